@@ -1,0 +1,108 @@
+package model
+
+import (
+	"fmt"
+	"time"
+)
+
+// Limits and defaults of the cluster parameters.
+const (
+	MinControllers              = 3
+	MaxControllers              = 10_000
+	MaxDepth                    = 8
+	MinBudgetPerSlot            = 32
+	MinRetentionSlots           = 1024
+	DefaultMaxSetpointKilowatts = 100_000_000
+	DefaultRetentionSlots       = 30 * 24 * 3600 * 4
+)
+
+// HeaderOverheadBytes is the IPv4 and UDP header size that a link charges per datagram.
+const HeaderOverheadBytes = 28
+
+// NodeID identifies a controller. IDs run from 0 to the cluster size minus 1.
+type NodeID uint16
+
+// Link describes the access link for which the schedule is derived.
+type Link struct {
+	RateKbitPerSecond float64
+	Delay             time.Duration
+	Jitter            time.Duration
+	LossPercent       float64
+	BudgetPerSlot     int
+}
+
+// GetReferenceLink returns the default link.
+func GetReferenceLink() Link {
+	return Link{RateKbitPerSecond: 1000, Delay: 5 * time.Millisecond, Jitter: 2 * time.Millisecond, LossPercent: 0.1, BudgetPerSlot: 128}
+}
+
+// GetSerializationTime returns how long a UDP payload occupies one direction of the link.
+func (l Link) GetSerializationTime(payloadBytes int) time.Duration {
+	return time.Duration(float64(payloadBytes+HeaderOverheadBytes) * 8e6 / l.RateKbitPerSecond)
+}
+
+// Cluster holds the parameters on which all controllers must agree. Every MAC binds them.
+type Cluster struct {
+	// Zones holds the zone index of each controller. Its length is the cluster size.
+	Zones     []int
+	MaxFaults int
+	Depth     int
+	// MaxExcluded is the most controllers that a certificate may count out.
+	MaxExcluded          int
+	MaxSetpointKilowatts uint32
+	RetentionSlots       int64
+	// FirstRoundCoordinators is 3 or 5. Later rounds always have 3.
+	FirstRoundCoordinators int
+	Link                   Link
+}
+
+// NewCluster returns a cluster of contiguous, equal zones with default parameters.
+func NewCluster(controllerCount, maxFaults, zoneCount int) Cluster {
+	zones := make([]int, controllerCount)
+	for id := range zones {
+		zones[id] = id * zoneCount / controllerCount
+	}
+	return Cluster{
+		Zones:                  zones,
+		MaxFaults:              maxFaults,
+		Depth:                  2,
+		MaxExcluded:            min(2*maxFaults, (controllerCount-1)/2),
+		MaxSetpointKilowatts:   DefaultMaxSetpointKilowatts,
+		RetentionSlots:         DefaultRetentionSlots,
+		FirstRoundCoordinators: 3,
+		Link:                   GetReferenceLink(),
+	}
+}
+
+// GetSize returns the number of controllers.
+func (c *Cluster) GetSize() int { return len(c.Zones) }
+
+// Validate returns an error that names the first impossible parameter by its configuration key.
+func (c *Cluster) Validate() error {
+	size := c.GetSize()
+	milliseconds := func(duration time.Duration) float64 { return float64(duration) / float64(time.Millisecond) }
+	for _, parameter := range []struct {
+		key              string
+		value, low, high float64
+	}{
+		{"controllers", float64(size), MinControllers, MaxControllers},
+		{"max_faults", float64(c.MaxFaults), 0, float64((size - 1) / 2)},
+		{"depth", float64(c.Depth), 1, MaxDepth},
+		{"max_excluded", float64(c.MaxExcluded), 0, float64((size - 1) / 2)},
+		{"max_setpoint_kw", float64(c.MaxSetpointKilowatts), 1, 1<<32 - 2},
+		{"retention_slots", float64(c.RetentionSlots), MinRetentionSlots, 1 << 32},
+		{"link.rate_kbit_s", c.Link.RateKbitPerSecond, 32, 1e8},
+		{"link.delay_ms", milliseconds(c.Link.Delay), 0, 100},
+		{"link.jitter_ms", milliseconds(c.Link.Jitter), 0, 100},
+		{"link.loss_percent", c.Link.LossPercent, 0, 100},
+		{"link.budget_per_slot", float64(c.Link.BudgetPerSlot), MinBudgetPerSlot, 1e6},
+	} {
+		if !(parameter.value >= parameter.low && parameter.value <= parameter.high) {
+			return fmt.Errorf("%s=%.12g, expected %.12g to %.12g", parameter.key, parameter.value, parameter.low, parameter.high)
+		}
+	}
+	if c.FirstRoundCoordinators != 3 && (c.FirstRoundCoordinators != 5 || size < 5) {
+		return fmt.Errorf("first_round_coordinators=%d, expected 3, or 5 with at least 5 controllers", c.FirstRoundCoordinators)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package model
+
+import "time"
+
+// Proposal is a setpoint and its proposer. The zero value is "no proposal",
+// which decides a slot as refused.
+type Proposal struct {
+	Kilowatts uint32
+	Proposer  NodeID
+	Present   bool
+}
+
+// Exceeds orders proposals by setpoint, then by proposer.
+func (p Proposal) Exceeds(other Proposal) bool {
+	if p.Present != other.Present {
+		return p.Present
+	}
+	if p.Kilowatts != other.Kilowatts {
+		return p.Kilowatts > other.Kilowatts
+	}
+	return p.Proposer > other.Proposer
+}
+
+// RosterID names one roster.
+type RosterID uint64
+
+// Value is the subject of one consensus instance.
+type Value struct {
+	Proposal
+	Roster RosterID
+}
+
+// Ballot orders the attempts to decide one slot. Zero is "none".
+type Ballot uint64
+
+// Vote is an acceptor's durable state for one slot. A later Vote for the slot replaces it.
+type Vote struct {
+	Slot     Slot
+	Promised Ballot
+	Accepted Ballot
+	Value    Value
+}
+
+// Decision is the outcome of a slot.
+type Decision struct {
+	Proposal
+	// Round is the round in which the outcome was announced, or 0 for a slot
+	// that background recovery closed.
+	Round uint8
+}
+
+// Counts is the cost of one slot. A datagram belongs to the slot in which it
+// was sent, and Bytes includes HeaderOverheadBytes for each.
+type Counts struct {
+	Datagrams uint32
+	Bytes     uint32
+	Calls     uint32
+	Rounds    uint8
+	Hops      uint8
+	// Complete is false while the count of any controller is missing.
+	Complete bool
+}
+
+// SlotRecord is what one controller knows about a decided or refused slot.
+// A later record for the slot replaces it; Decision never changes.
+type SlotRecord struct {
+	Slot Slot
+	Decision
+	KnownDepth uint8
+	// Excluded lists, in ascending order, the controllers that this
+	// controller's marks of the slot counted out. It is immutable.
+	Excluded []NodeID
+	// AppliedAt is the Unix time at which the slot became the output, or 0.
+	AppliedAt time.Duration
+	// Counts is cluster-wide.
+	Counts Counts
+}
+
+// History is the protocol's read access to stored decisions. It must include
+// every SlotRecord that the engine has emitted in earlier calls.
+type History interface {
+	// GetDecision returns false if the slot is not stored or its record is corrupt.
+	GetDecision(slot Slot) (Decision, bool)
+	// FindNewestMissing returns the highest slot in [low, high] for which
+	// GetDecision returns false. The range has at most 4,096 slots.
+	FindNewestMissing(low, high Slot) (Slot, bool)
+	// GetOldestSlot returns false if nothing is stored.
+	GetOldestSlot() (Slot, bool)
+}

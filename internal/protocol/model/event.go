@@ -1,0 +1,48 @@
+package model
+
+import "time"
+
+// EventKind selects the fields of an Event.
+type EventKind uint8
+
+// Event kinds, with the fields that each sets besides At.
+const (
+	// EventProposed: this controller proposed Decision.Proposal for Slot.
+	EventProposed EventKind = iota + 1
+	// EventDecided: Slot has Decision, learned after Hops datagrams (0 if it
+	// came from a peer's history). Decision.Present is false for a refusal.
+	EventDecided
+	// EventKnown: Slot is marked to Depth, counting out Excluded. Each depth has its own event.
+	EventKnown
+	// EventApplied: the output became Decision.Kilowatts, from Slot.
+	EventApplied
+	// EventOutputCurrent: the output equals the decision of Slot, which ended
+	// last, until Until. The output is valid while it is current and the controller is live.
+	EventOutputCurrent
+	// EventLive: the controller became live.
+	EventLive
+	// EventLease: the controller is live from At to Until, unless EventFenced comes first.
+	EventLease
+	// EventFenced: the controller is fenced, for Reason.
+	EventFenced
+	// EventCounts: the cluster-wide Counts of Slot arrived or improved.
+	EventCounts
+	// EventPeerProblem: Peer has the problem Reason. It repeats at most once a minute per peer.
+	EventPeerProblem
+)
+
+// Event reports a change of the controller's state. At and Until are monotonic times.
+type Event struct {
+	Kind     EventKind
+	Depth    uint8
+	Hops     uint8
+	Peer     NodeID
+	At       time.Duration
+	Until    time.Duration
+	Slot     Slot
+	Decision Decision
+	Counts   Counts
+	// Excluded is ascending and immutable. Events share it.
+	Excluded []NodeID
+	Reason   string
+}

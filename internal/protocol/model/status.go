@@ -1,0 +1,70 @@
+package model
+
+import "time"
+
+// Role is a duty in one slot.
+type Role string
+
+// Roles. A certifier, the root of the acknowledgement tree, is a relay.
+const (
+	RoleCoordinator Role = "coordinator"
+	RoleAcceptor    Role = "acceptor"
+	RoleRelay       Role = "relay"
+)
+
+// Duty is one controller's role in a slot.
+type Duty struct {
+	ID   NodeID
+	Role Role
+	// End is the scheduled offset from the slot start at which the controller
+	// has done its part for the decision.
+	End time.Duration
+}
+
+// Actuation is the controller's output. Slot is 0 until a setpoint was applied.
+type Actuation struct {
+	Slot      Slot
+	Kilowatts uint32
+	// KnownDepth is the depth to which Slot is marked.
+	KnownDepth uint8
+	Valid      bool
+	// ValidUntil is a Unix time, or 0 if the output is invalid.
+	ValidUntil time.Duration
+}
+
+// PeerProblem names a peer that misbehaves or is absent.
+type PeerProblem struct {
+	ID     NodeID
+	Reason string
+}
+
+// Counters are totals since the controller started.
+type Counters struct {
+	SentDatagrams, SentBytes, ReceivedDatagrams uint64
+	// Dropped on receipt.
+	MalformedDatagrams, ForgedDatagrams, ReplayedDatagrams uint64
+	// ThrottledDatagrams were withheld by the budget governor.
+	ThrottledDatagrams uint64
+}
+
+// Status is the controller's state at one instant.
+type Status struct {
+	ID   NodeID
+	Slot Slot
+	Live bool
+	// Reason says why the controller is fenced. It is empty while Live.
+	Reason string
+	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.
+	VotingProblem string
+	Roles         []Role
+	Output        Actuation
+	ClockVerified bool
+	// ClockOffset is the host clock minus the committee's clock, if measured.
+	ClockOffset       time.Duration
+	NewestDecidedSlot Slot
+	// Unlisted and Weak are the ascending, immutable sets of the newest roster.
+	// Unlisted controllers get no lease; neither kind gets a heavy role.
+	Unlisted, Weak []NodeID
+	PeerProblems   []PeerProblem
+	Counters       Counters
+}
