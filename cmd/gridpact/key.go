@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/internal/config"
+)
+
+func newKeyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "key",
+		Short: "Rotate the cluster key without stopping the cluster",
+		Long: "Rotate the cluster key in three steps: add, activate, retire.\n" +
+			"After each step, copy the key file to every controller before you take the next.\n" +
+			"Running controllers reload the file by themselves.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		newKeyStepCommand("show", "Print the fingerprints of the keys", nil),
+		newKeyStepCommand("add", "Step 1: accept a fresh key", config.Keys.AddNext),
+		newKeyStepCommand("activate", "Step 2: sign with the fresh key", config.Keys.ActivateNext),
+		newKeyStepCommand("retire", "Step 3: refuse the old key", config.Keys.RetirePrevious),
+	)
+	return command
+}
+
+// newKeyStepCommand returns a command that applies step, unless it is nil, and prints the fingerprints.
+func newKeyStepCommand(name, description string, step func(config.Keys) (config.Keys, error)) *cobra.Command {
+	command := &cobra.Command{Use: name + " --config FILE", Short: description, Args: cobra.NoArgs}
+	configPath := addClusterFileFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		clusterConfig, err := config.Load(*configPath)
+		if err != nil {
+			return newUsageError(err)
+		}
+		keys, err := config.LoadKeys(clusterConfig.KeyFile)
+		if err != nil {
+			return newUsageError(err)
+		}
+		if step != nil {
+			if keys, err = step(keys); err != nil {
+				return newUsageError(fmt.Errorf("%s: %w", clusterConfig.KeyFile, err))
+			}
+			if err := replaceKeysAfterReload(command, clusterConfig.KeyFile, keys); err != nil {
+				return err
+			}
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", clusterConfig.KeyFile, keys)
+		return err
+	}
+	return command
+}
+
+// replaceKeysAfterReload first waits until controllers that read path have had
+// time to load its present content, so that none of them skips a rotation step.
+func replaceKeysAfterReload(command *cobra.Command, path string, keys config.Keys) error {
+	const minFileAge = 2 * config.KeyReloadInterval
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-time.After(min(minFileAge, minFileAge-time.Since(info.ModTime()))):
+		return config.ReplaceKeys(path, keys)
+	case <-command.Context().Done():
+		return command.Context().Err()
+	}
+}
+
+func addClusterFileFlag(command *cobra.Command) *string {
+	path := command.Flags().String("config", "", "cluster file, as written by init")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return path
+}

@@ -1,0 +1,114 @@
+// Package config reads and writes the cluster file, the key file and the inventory.
+package config
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// File names in a cluster directory.
+const (
+	ClusterFileName = "cluster.yaml"
+	KeyFileName     = "cluster.key"
+)
+
+// DefaultBasePort is the port of controller 0 in a loopback cluster.
+const DefaultBasePort = 12000
+
+var loopbackHost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// Controller is one member of the cluster. Its ID is its index in Config.Controllers.
+type Controller struct {
+	Name string
+	// Address is the UDP address. The API listens on the TCP port of the same number.
+	Address netip.AddrPort
+	Zone    string
+}
+
+// API holds the settings of the HTTP API.
+type API struct {
+	ListenHost netip.Addr
+	// The files are empty if unused.
+	TLSCertificateFile, TLSKeyFile, TokenFile string
+}
+
+// Modbus holds the settings of the Modbus server.
+type Modbus struct {
+	AllowedClients []netip.Prefix
+	// ProposalDuration is how long a proposal stands after each write.
+	ProposalDuration time.Duration
+}
+
+// Config is the content of a cluster file. Load resolves its paths against the file's directory.
+type Config struct {
+	Cluster     model.Cluster
+	Controllers []Controller
+	KeyFile     string
+	API         API
+	Modbus      Modbus
+}
+
+// New returns a configuration with default parameters.
+func New(controllers []Controller, maxFaults int) *Config {
+	cluster := model.NewCluster(len(controllers), maxFaults, 1)
+	// Zone indices follow the order of first appearance.
+	zoneIndices := map[string]int{}
+	for id, controller := range controllers {
+		if _, found := zoneIndices[controller.Zone]; !found {
+			zoneIndices[controller.Zone] = len(zoneIndices)
+		}
+		cluster.Zones[id] = zoneIndices[controller.Zone]
+	}
+	return &Config{
+		Cluster:     cluster,
+		Controllers: controllers,
+		KeyFile:     KeyFileName,
+		API:         API{ListenHost: loopbackHost},
+		Modbus:      Modbus{ProposalDuration: 5 * time.Second},
+	}
+}
+
+// NewLoopback returns a configuration in which controller I uses UDP and TCP
+// port basePort+I on 127.0.0.1. The caller may change Controllers[I].Address.
+func NewLoopback(cluster model.Cluster, basePort int) (*Config, error) {
+	if highest := math.MaxUint16 + 1 - cluster.GetSize(); basePort < 1 || basePort > highest {
+		return nil, fmt.Errorf("base port=%d, expected 1 to %d for %d controllers", basePort, highest, cluster.GetSize())
+	}
+	controllers := make([]Controller, cluster.GetSize())
+	for id, zone := range cluster.Zones {
+		controllers[id] = Controller{
+			Name:    fmt.Sprint("controller-", id),
+			Address: netip.AddrPortFrom(loopbackHost, uint16(basePort+id)),
+			Zone:    fmt.Sprint("zone-", zone),
+		}
+	}
+	config := New(controllers, cluster.MaxFaults)
+	config.Cluster = cluster
+	return config, nil
+}
+
+// GetAPIAddress returns the TCP address on which the API of a controller listens.
+func (c *Config) GetAPIAddress(id model.NodeID) netip.AddrPort {
+	return netip.AddrPortFrom(c.API.ListenHost, c.Controllers[id].Address.Port())
+}
+
+// Validate returns an error that names the first impossible value by its key.
+func (c *Config) Validate() error {
+	if err := c.Cluster.Validate(); err != nil {
+		return err
+	}
+	if c.KeyFile == "" {
+		return fmt.Errorf("key_file is empty, expected a path such as %s", KeyFileName)
+	}
+	if (c.API.TLSCertificateFile == "") != (c.API.TLSKeyFile == "") {
+		return fmt.Errorf("api.tls_certificate_file=%q and api.tls_key_file=%q, expected both or neither", c.API.TLSCertificateFile, c.API.TLSKeyFile)
+	}
+	if duration := c.Modbus.ProposalDuration; duration < model.SlotDuration || duration > time.Hour {
+		return fmt.Errorf("modbus.proposal_duration_ms=%d, expected 250 to 3600000", duration.Milliseconds())
+	}
+	return validateControllers(c.Controllers, func(id int) string { return fmt.Sprintf("controllers[%d]", id) })
+}

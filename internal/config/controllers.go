@@ -1,0 +1,66 @@
+package config
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+const maxLabelBytes = 128
+
+var broadcastHost = netip.AddrFrom4([4]byte{255, 255, 255, 255})
+
+// parseAddress parses IP:PORT. Host names are refused, so that a controller never depends on DNS.
+func parseAddress(text string) (netip.AddrPort, error) {
+	address, err := netip.ParseAddrPort(text)
+	if err != nil {
+		return address, fmt.Errorf("address=%.64q, expected an IP address and a port, such as 10.1.2.3:12000 or [fd00::3]:12000", text)
+	}
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()), nil
+}
+
+func validateLabel(key, label string) error {
+	if label == "" || len(label) > maxLabelBytes || !utf8.ValidString(label) || strings.ContainsFunc(label, unicode.IsControl) {
+		return fmt.Errorf("%s=%.64q, expected 1 to %d bytes of UTF-8 text without control characters", key, label, maxLabelBytes)
+	}
+	return nil
+}
+
+func (c Controller) validate() error {
+	host := c.Address.Addr()
+	if !host.IsValid() || host.IsUnspecified() || host.IsMulticast() || host == broadcastHost || host.Zone() != "" || c.Address.Port() == 0 {
+		return fmt.Errorf("address=%s, expected a unicast IP address without a scope, and a port from 1 to 65535", c.Address)
+	}
+	if err := validateLabel("name", c.Name); err != nil {
+		return err
+	}
+	return validateLabel("zone", c.Zone)
+}
+
+// validateControllers checks each controller and the uniqueness of names and
+// addresses. formatLocation names the source of a controller in errors.
+func validateControllers(controllers []Controller, formatLocation func(id int) string) error {
+	idsByName := make(map[string]int, len(controllers))
+	idsByAddress := make(map[netip.AddrPort]int, len(controllers))
+	for id, controller := range controllers {
+		if err := controller.validate(); err != nil {
+			return fmt.Errorf("%s: %w", formatLocation(id), err)
+		}
+		name := strings.ToLower(controller.Name)
+		if earlier, found := idsByName[name]; found {
+			return fmt.Errorf("%s: name=%q duplicates %s", formatLocation(id), controller.Name, formatLocation(earlier))
+		}
+		if earlier, found := idsByAddress[controller.Address]; found {
+			return fmt.Errorf("%s: address=%s duplicates %s", formatLocation(id), controller.Address, formatLocation(earlier))
+		}
+		host, firstHost := controller.Address.Addr(), controllers[0].Address.Addr()
+		if host.Is4() != firstHost.Is4() || host.IsLoopback() != firstHost.IsLoopback() {
+			return fmt.Errorf("%s: address=%s cannot exchange datagrams with %s of %s: expected one IP version, and loopback for all or none",
+				formatLocation(id), controller.Address, firstHost, formatLocation(0))
+		}
+		idsByName[name], idsByAddress[controller.Address] = id, id
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+func readBoundedFile(path string, maxBytes int64) ([]byte, fs.FileInfo, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxBytes+1))
+	if err == nil && int64(len(content)) > maxBytes {
+		err = fmt.Errorf("%s: size exceeds the limit of %d bytes", path, maxBytes)
+	}
+	return content, info, err
+}
+
+// ReadPrivateFile reads a file of secrets. It refuses one to which other users have access.
+func ReadPrivateFile(path string) ([]byte, error) {
+	const maxPrivateFileBytes = 64 << 10
+	content, info, err := readBoundedFile(path, maxPrivateFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("%s: mode=%04o gives other users access, expected 0600: run chmod 600 on it", path, mode)
+	}
+	return content, nil
+}
+
+// createFile fails if path exists, and leaves no partial file.
+func createFile(path string, content []byte, mode fs.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// replacePrivateFile replaces path atomically and keeps its owner, so that a
+// service account can still read a file that root has changed.
+func replacePrivateFile(path string, content []byte) error {
+	var status syscall.Stat_t
+	if err := syscall.Stat(path, &status); err != nil {
+		return fmt.Errorf("stat %s: %w", path, err)
+	}
+	temporaryPath := path + ".new"
+	if err := createFile(temporaryPath, content, 0o600); err != nil {
+		return err
+	}
+	err := os.Chown(temporaryPath, int(status.Uid), -1)
+	if err == nil {
+		err = os.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
