@@ -1,0 +1,116 @@
+// Package linkmodel emulates one controller's access link, for the simulator
+// and for real processes. It is pure: the caller passes the time and the slot.
+//
+// The network stores and forwards. A datagram is serialized on the sender's
+// egress, delayed, and serialized again on the receiver's ingress:
+//
+//	transmission := sender.Send(now, slot, to, size)    // wait until each of transmission.Arrivals
+//	delivery, fate := receiver.Receive(now, slot, from, size) // wait until delivery
+//
+// Times are on any monotonic clock, and the two ends need not share one.
+package linkmodel
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Profile describes one controller's access link.
+type Profile struct {
+	model.Link
+	DuplicatePercent float64
+}
+
+// Fate is what a link did with a datagram.
+type Fate uint8
+
+// Fates.
+const (
+	FateForwarded Fate = iota
+	FateOverBudget
+	FateQueueFull
+	FateCut
+	FateLost
+)
+
+func (f Fate) String() string {
+	return [...]string{"forwarded", "over budget", "queue full", "cut", "lost"}[f]
+}
+
+// Transmission is the result of Send.
+type Transmission struct {
+	Fate Fate
+	// Departure is when the last bit leaves the egress. A sender that dies earlier loses the datagram.
+	Departure time.Duration
+	// Arrivals[:CopyCount] are the times at which the datagram and its duplicate
+	// reach the receiver's ingress. CopyCount is 0 unless Fate is FateForwarded.
+	Arrivals  [2]time.Duration
+	CopyCount int
+}
+
+// AccessLink is both directions of one controller's link. It is not safe for concurrent use.
+type AccessLink struct {
+	egress, ingress queue
+	profile         Profile
+	profiles        []Profile
+	random          *rand.Rand
+	impairments     []activeImpairment
+}
+
+// NewAccessLink returns the link of controller id. profiles is indexed by
+// controller, and is shared, not copied.
+func NewAccessLink(id model.NodeID, profiles []Profile, seed uint64) *AccessLink {
+	return &AccessLink{profile: profiles[id], profiles: profiles, random: rand.New(rand.NewPCG(seed, uint64(id)))}
+}
+
+// Send offers a datagram to the egress. It gets the larger delay, jitter, loss and duplication of its two ends.
+func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, payloadBytes int) Transmission {
+	departure, fate := l.egress.enqueue(&l.profile.Link, now, slot, payloadBytes)
+	if fate == FateForwarded {
+		fate = l.applyDrops(DirectionOut, to)
+	}
+	own, peer := &l.profile, &l.profiles[to]
+	if fate == FateForwarded && l.drawPercent(max(own.LossPercent, peer.LossPercent)) {
+		fate = FateLost
+	}
+	transmission := Transmission{Fate: fate, Departure: departure}
+	if fate != FateForwarded {
+		return transmission
+	}
+	transmission.CopyCount = 1
+	if l.drawPercent(max(own.DuplicatePercent, peer.DuplicatePercent)) {
+		transmission.CopyCount = 2
+	}
+	for index := range transmission.CopyCount {
+		transmission.Arrivals[index] = departure + max(own.Delay, peer.Delay) + l.drawDuration(max(own.Jitter, peer.Jitter)) + l.drawReorderDelay()
+	}
+	return transmission
+}
+
+// Receive offers an arriving datagram to the ingress, and returns when the controller gets it.
+// Deliveries are in the order of the calls.
+func (l *AccessLink) Receive(now time.Duration, slot model.Slot, from model.NodeID, payloadBytes int) (time.Duration, Fate) {
+	if fate := l.applyDrops(DirectionIn, from); fate != FateForwarded {
+		l.ingress.countOffer(slot, payloadBytes)
+		return now, fate
+	}
+	return l.ingress.enqueue(&l.profile.Link, now, slot, payloadBytes)
+}
+
+// GetTraffic returns the counts of a slot among the last TrafficWindowSlots.
+func (l *AccessLink) GetTraffic(slot model.Slot) (egress, ingress Traffic) {
+	return l.egress.getTraffic(slot), l.ingress.getTraffic(slot)
+}
+
+// ClearEgress discards the egress backlog, as the death of the sender does.
+func (l *AccessLink) ClearEgress() { l.egress.busyUntil = 0 }
+
+func (l *AccessLink) drawPercent(percent float64) bool {
+	return percent > 0 && l.random.Float64()*100 < percent
+}
+
+func (l *AccessLink) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(l.random.Int64N(int64(limit) + 1))
+}

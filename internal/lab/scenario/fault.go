@@ -1,0 +1,163 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+)
+
+// Action is the kind of a fault.
+type Action string
+
+// Actions of both real runs and the simulator.
+const (
+	ActionKill             Action = "kill"
+	ActionPause            Action = "pause"
+	ActionIsolate          Action = "isolate"
+	ActionPartition        Action = "partition"
+	ActionClockStep        Action = "clock_step"
+	ActionSlowDisk         Action = "slow_disk"
+	ActionCoordinatorChain Action = "coordinator_chain"
+)
+
+// Actions of the simulator only.
+const (
+	// ActionPowerLoss is a kill that drops unsynced writes.
+	ActionPowerLoss Action = "power_loss"
+	// ActionTornWrite is a kill that keeps a random part of the unsynced writes.
+	ActionTornWrite  Action = "torn_write"
+	ActionBitFlip    Action = "bit_flip"
+	ActionFsyncError Action = "fsync_error"
+	ActionDiskFull   Action = "disk_full"
+	ActionClockDrift Action = "clock_drift"
+	ActionLossBurst  Action = "loss_burst"
+	ActionReorder    Action = "reorder"
+	// ActionWrongKey and ActionWrongConfig make each target sign and verify with another key or configuration.
+	ActionWrongKey    Action = "wrong_key"
+	ActionWrongConfig Action = "wrong_config"
+)
+
+// Disk is the disk with which a killed controller restarts. The zero value means DiskKeep.
+type Disk string
+
+// Disks.
+const (
+	DiskKeep  Disk = "keep"
+	DiskEmpty Disk = "empty"
+	DiskOld   Disk = "old"
+)
+
+// Fault is one entry of the fault list.
+type Fault struct {
+	AtSlot   int               `yaml:"at_slot" required:"true"`
+	OffsetMs Drawable[float64] `yaml:"offset_ms,omitempty"`
+	Action   Action            `yaml:"action" required:"true"`
+	Target   *Target           `yaml:"target,flow,omitempty"`
+	// DurationMs is nil for a permanent fault.
+	DurationMs     *float64            `yaml:"duration_ms,omitempty"`
+	EverySlots     *int                `yaml:"every_slots,omitempty"`
+	UntilSlot      *int                `yaml:"until_slot,omitempty"`
+	Disk           Disk                `yaml:"disk,omitempty"`
+	Direction      linkmodel.Direction `yaml:"direction,omitempty"`
+	StepMs         float64             `yaml:"step_ms,omitempty"`
+	FsyncMs        float64             `yaml:"fsync_ms,omitempty"`
+	Count          int                 `yaml:"count,omitempty"`
+	DriftPPM       float64             `yaml:"drift_ppm,omitempty"`
+	LossPercent    float64             `yaml:"loss_percent,omitempty"`
+	ReorderPercent float64             `yaml:"reorder_percent,omitempty"`
+	ReorderMs      float64             `yaml:"reorder_ms,omitempty"`
+}
+
+// EndsProcess reports whether the action kills its targets.
+func (a Action) EndsProcess() bool {
+	return a == ActionKill || a == ActionPowerLoss || a == ActionTornWrite || a == ActionCoordinatorChain
+}
+
+var actionRules = map[Action]struct {
+	requiredKeys, optionalKeys []string
+	simulatorOnly              bool
+}{
+	ActionKill:             {[]string{"target"}, []string{"disk"}, false},
+	ActionPause:            {[]string{"target"}, nil, false},
+	ActionIsolate:          {[]string{"target"}, []string{"direction"}, false},
+	ActionPartition:        {[]string{"target"}, []string{"direction"}, false},
+	ActionClockStep:        {[]string{"target", "step_ms"}, nil, false},
+	ActionSlowDisk:         {[]string{"target", "fsync_ms"}, nil, false},
+	ActionCoordinatorChain: {[]string{"count"}, nil, false},
+	ActionPowerLoss:        {[]string{"target"}, nil, true},
+	ActionTornWrite:        {[]string{"target"}, nil, true},
+	ActionBitFlip:          {[]string{"target"}, []string{"count"}, true},
+	ActionFsyncError:       {[]string{"target"}, nil, true},
+	ActionDiskFull:         {[]string{"target"}, nil, true},
+	ActionClockDrift:       {[]string{"target", "drift_ppm"}, nil, true},
+	ActionLossBurst:        {[]string{"target", "loss_percent"}, []string{"direction"}, true},
+	ActionReorder:          {[]string{"target", "reorder_percent", "reorder_ms"}, nil, true},
+	ActionWrongKey:         {[]string{"target"}, nil, true},
+	ActionWrongConfig:      {[]string{"target"}, nil, true},
+}
+
+// ListActions returns every action in alphabetical order.
+func ListActions() []Action { return slices.Sorted(maps.Keys(actionRules)) }
+
+const maxFaultMilliseconds = 366 * 24 * 3600 * 1000.0
+
+func (f *Fault) validate(scenario *Scenario) error {
+	if err := f.validateKeys(); err != nil {
+		return err
+	}
+	switch {
+	case !slices.Contains([]Disk{"", DiskKeep, DiskEmpty, DiskOld}, f.Disk):
+		return fmt.Errorf("disk=%q, expected keep, empty or old", f.Disk)
+	case !slices.Contains([]linkmodel.Direction{"", linkmodel.DirectionBoth, linkmodel.DirectionIn, linkmodel.DirectionOut}, f.Direction):
+		return fmt.Errorf("direction=%q, expected both, in or out", f.Direction)
+	case f.UntilSlot != nil && f.EverySlots == nil:
+		return fmt.Errorf("until_slot=%d applies only with every_slots", *f.UntilSlot)
+	}
+	err := cmp.Or(
+		checkRange("at_slot", f.AtSlot, 0, MaxSlots),
+		checkRange("offset_ms", f.OffsetMs.Value, 0, 60_000),
+		checkOptionalRange("duration_ms", f.DurationMs, 0, maxFaultMilliseconds),
+		checkOptionalRange("every_slots", f.EverySlots, 1, MaxSlots),
+		checkOptionalRange("until_slot", f.UntilSlot, f.AtSlot, MaxSlots),
+		checkRange("step_ms", f.StepMs, -maxFaultMilliseconds, maxFaultMilliseconds),
+		checkRange("fsync_ms", f.FsyncMs, 0, maxFaultMilliseconds),
+		checkRange("count", f.Count, 0, scenario.Controllers),
+		checkRange("drift_ppm", f.DriftPPM, -100_000, 100_000),
+		checkRange("loss_percent", f.LossPercent, 0, 100),
+		checkRange("reorder_percent", f.ReorderPercent, 0, 100),
+		checkRange("reorder_ms", f.ReorderMs, 0, 60_000),
+	)
+	if err == nil && f.Target != nil {
+		return f.Target.validate(scenario)
+	}
+	return err
+}
+
+// validateKeys checks that the fault has the keys of its action and no others.
+func (f *Fault) validateKeys() error {
+	rule, known := actionRules[f.Action]
+	if !known {
+		return fmt.Errorf("action=%q, expected one of %v", f.Action, ListActions())
+	}
+	for _, key := range []struct {
+		name  string
+		isSet bool
+	}{
+		{"target", f.Target != nil}, {"disk", f.Disk != ""}, {"direction", f.Direction != ""},
+		{"step_ms", f.StepMs != 0}, {"fsync_ms", f.FsyncMs != 0}, {"count", f.Count != 0},
+		{"drift_ppm", f.DriftPPM != 0}, {"loss_percent", f.LossPercent != 0},
+		{"reorder_percent", f.ReorderPercent != 0}, {"reorder_ms", f.ReorderMs != 0},
+	} {
+		required := slices.Contains(rule.requiredKeys, key.name)
+		if required && !key.isSet {
+			return fmt.Errorf("%s is missing or 0, but action=%s requires it", key.name, f.Action)
+		}
+		if key.isSet && !required && !slices.Contains(rule.optionalKeys, key.name) {
+			return fmt.Errorf("%s does not apply to action=%s", key.name, f.Action)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Pattern is the kind of a proposal workload.
+type Pattern string
+
+// Patterns.
+const (
+	// PatternAll: every controller proposes a fresh value in each slot.
+	PatternAll Pattern = "all"
+	// PatternZipf: PerSlot draws of a controller; a controller that is drawn again proposes once.
+	PatternZipf Pattern = "zipf"
+	// PatternSingle: one random controller proposes in each slot.
+	PatternSingle Pattern = "single"
+	// PatternStanding: one fixed controller proposes MaxKilowatts, and all others fresh lower values.
+	PatternStanding Pattern = "standing"
+	// PatternFile: the rows of a CSV file.
+	PatternFile Pattern = "file"
+)
+
+const (
+	defaultMaxKilowatts = 1_000_000
+	defaultZipfExponent = 1.2
+)
+
+// Proposals describes the workload.
+type Proposals struct {
+	Pattern      Pattern  `yaml:"pattern"`
+	PerSlot      int      `yaml:"per_slot,omitempty"`
+	ZipfExponent *float64 `yaml:"zipf_exponent,omitempty"`
+	MinKilowatts int      `yaml:"min_kw"`
+	MaxKilowatts int      `yaml:"max_kw"`
+	// Controller holds the standing proposal. If nil, it is drawn from the seed.
+	Controller *int   `yaml:"controller,omitempty"`
+	Path       string `yaml:"path,omitempty"`
+
+	// rowsBySlot holds the file of PatternFile.
+	rowsBySlot map[int][]model.Proposal
+}
+
+func (p *Proposals) validate(controllerCount int) error {
+	switch {
+	case !slices.Contains([]Pattern{PatternAll, PatternZipf, PatternSingle, PatternStanding, PatternFile}, p.Pattern):
+		return fmt.Errorf("pattern=%q, expected all, zipf, single, standing or file", p.Pattern)
+	case (p.Path != "") != (p.Pattern == PatternFile):
+		return errors.New("path is required with pattern=file, and applies to no other pattern")
+	case p.Controller != nil && p.Pattern != PatternStanding:
+		return errors.New("controller applies only to pattern=standing")
+	case p.Pattern == PatternStanding && p.MinKilowatts == p.MaxKilowatts:
+		return fmt.Errorf("min_kw=%d, expected less than max_kw with pattern=standing", p.MinKilowatts)
+	}
+	minPerSlot := 0
+	if p.Pattern == PatternZipf {
+		minPerSlot = 1
+	}
+	return cmp.Or(
+		checkRange("per_slot", p.PerSlot, minPerSlot, 100_000),
+		checkOptionalRange("zipf_exponent", p.ZipfExponent, 0, 100),
+		checkRange("max_kw", p.MaxKilowatts, 0, model.DefaultMaxSetpointKilowatts),
+		checkRange("min_kw", p.MinKilowatts, 0, p.MaxKilowatts),
+		checkOptionalRange("controller", p.Controller, 0, controllerCount-1),
+	)
+}
+
+// ProposalSource computes the proposals of any slot. It is immutable and safe for concurrent use.
+type ProposalSource struct {
+	scenario *Scenario
+	// controllerByRank is a seeded permutation, so that frequent proposers are not all in zone 0.
+	controllerByRank  []int
+	cumulativeWeights []float64
+}
+
+// NewProposalSource returns the workload for the scenario's current seed.
+func (s *Scenario) NewProposalSource() *ProposalSource {
+	source := &ProposalSource{scenario: s, controllerByRank: s.NewRandom(streamProposalRanks).Perm(s.Controllers)}
+	exponent, total := *cmp.Or(s.Proposals.ZipfExponent, new(defaultZipfExponent)), 0.0
+	for rank := range s.Controllers {
+		total += math.Pow(float64(rank+1), -exponent)
+		source.cumulativeWeights = append(source.cumulativeWeights, total)
+	}
+	return source
+}
+
+// ListProposals returns the proposals of a measured slot, at most one per controller,
+// in ascending order of Proposer. It overwrites and returns buffer, which may be nil.
+func (p *ProposalSource) ListProposals(slot int, buffer []model.Proposal) []model.Proposal {
+	settings, controllerCount := &p.scenario.Proposals, p.scenario.Controllers
+	random, proposals := p.scenario.NewRandom(streamProposals, slot), buffer[:0]
+	addProposal := func(id, lowKilowatts, highKilowatts int) {
+		kilowatts := lowKilowatts + random.IntN(highKilowatts-lowKilowatts+1)
+		proposals = append(proposals, model.Proposal{Kilowatts: uint32(kilowatts), Proposer: model.NodeID(id), Present: true})
+	}
+	switch settings.Pattern {
+	case PatternAll:
+		for id := range controllerCount {
+			addProposal(id, settings.MinKilowatts, settings.MaxKilowatts)
+		}
+	case PatternStanding:
+		for id := range controllerCount {
+			addProposal(id, settings.MinKilowatts, settings.MaxKilowatts-1)
+		}
+		proposals[*cmp.Or(settings.Controller, &p.controllerByRank[0])].Kilowatts = uint32(settings.MaxKilowatts)
+	case PatternSingle:
+		addProposal(random.IntN(controllerCount), settings.MinKilowatts, settings.MaxKilowatts)
+	case PatternZipf:
+		for range settings.PerSlot {
+			rank, _ := slices.BinarySearch(p.cumulativeWeights, random.Float64()*p.cumulativeWeights[controllerCount-1])
+			addProposal(p.controllerByRank[rank], settings.MinKilowatts, settings.MaxKilowatts)
+		}
+	case PatternFile:
+		proposals = append(proposals, settings.rowsBySlot[slot]...)
+	}
+	slices.SortStableFunc(proposals, func(a, b model.Proposal) int { return cmp.Compare(a.Proposer, b.Proposer) })
+	return slices.CompactFunc(proposals, func(a, b model.Proposal) bool { return a.Proposer == b.Proposer })
+}
