@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// FS is the file system of a Store. It must be safe for concurrent use.
+type FS interface {
+	// MakeDirectory durably creates path and its parents, unless it exists.
+	MakeDirectory(path string) error
+	// LockDirectory takes an exclusive lock, or returns an error that wraps ErrLocked.
+	LockDirectory(path string) (io.Closer, error)
+	// ListDirectory returns the names of the entries in any order.
+	ListDirectory(path string) ([]string, error)
+	// SyncDirectory makes earlier creations, renames and removals in path durable.
+	SyncDirectory(path string) error
+	// OpenFile opens path for reading and writing, without truncation. If path
+	// does not exist and create is false, the error wraps fs.ErrNotExist.
+	OpenFile(path string, create bool) (File, error)
+	// RenameFile atomically replaces newPath.
+	RenameFile(oldPath, newPath string) error
+	RemoveFile(path string) error
+}
+
+// File is an open file. Unwritten ranges below its size read as zeros.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the file's contents durable, whichever handle wrote them.
+	Sync() error
+	GetSize() (int64, error)
+}
+
+// readPadded fills buffer from offset, with zeros past the end of the file.
+func readPadded(file File, buffer []byte, offset int64) error {
+	byteCount, err := file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		clear(buffer[byteCount:])
+		return nil
+	}
+	return err
+}
+
+func readFile(fs FS, path string) ([]byte, error) {
+	file, err := fs.OpenFile(path, false)
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	contents := make([]byte, size)
+	return contents, errors.Join(readPadded(file, contents, 0), file.Close())
+}
+
+// syncFile uses its own handle, so that no other handle is busy while it stalls.
+func syncFile(fs FS, path string) error {
+	file, err := fs.OpenFile(path, false)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// replaceFile durably and atomically sets the contents of path.
+func replaceFile(fs FS, path string, contents []byte) error {
+	temporaryPath := path + ".tmp"
+	if err := removeIfPresent(fs, temporaryPath); err != nil {
+		return err
+	}
+	file, err := fs.OpenFile(temporaryPath, true)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeAndSync(file, contents, 0), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.RenameFile(temporaryPath, path); err != nil {
+		return err
+	}
+	return fs.SyncDirectory(filepath.Dir(path))
+}
+
+func removeIfPresent(fs FS, path string) error {
+	if err := fs.RemoveFile(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func writeAndSync(file File, contents []byte, offset int64) error {
+	if _, err := file.WriteAt(contents, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}

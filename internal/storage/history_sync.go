@@ -1,0 +1,55 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// pendingSync lists the changes since the last sync began.
+type pendingSync struct {
+	// segmentStarts is ascending.
+	segmentStarts    []model.Slot
+	directoryChanged bool
+	newestSlot       model.Slot
+}
+
+func (p *pendingSync) addSegment(start model.Slot) {
+	if index, found := slices.BinarySearch(p.segmentStarts, start); !found {
+		p.segmentStarts = slices.Insert(p.segmentStarts, index, start)
+	}
+}
+
+// scheduleSyncIfDecided reports whether slot has a decision, and if so includes
+// it in the next sync: an earlier process can have written it without syncing.
+func (h *history) scheduleSyncIfDecided(slot model.Slot) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	source, _, found := h.readDecision(slot)
+	if found {
+		h.pending.addSegment(source.start)
+	}
+	return found
+}
+
+// syncSegments returns the newest slot written since the last sync, or 0.
+// Calls must not overlap each other or deleteExpiredSegments.
+func (h *history) syncSegments() (model.Slot, error) {
+	h.mutex.Lock()
+	pending := h.pending
+	if len(pending.segmentStarts) == 0 {
+		h.mutex.Unlock()
+		return 0, nil
+	}
+	h.pending = pendingSync{}
+	h.mutex.Unlock()
+	for _, start := range pending.segmentStarts {
+		if err := syncFile(h.segments.fs, h.segments.getPath(start)); err != nil {
+			return 0, err
+		}
+	}
+	if pending.directoryChanged {
+		return pending.newestSlot, h.segments.fs.SyncDirectory(h.segments.directory)
+	}
+	return pending.newestSlot, nil
+}

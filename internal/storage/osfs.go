@@ -1,0 +1,104 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// OSFS is the operating system's file system. It creates files private to their owner.
+type OSFS struct{}
+
+// MakeDirectory implements FS.
+func (fs OSFS) MakeDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := fs.MakeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return fs.SyncDirectory(parent)
+}
+
+// LockDirectory implements FS with flock, which the kernel releases when the process ends.
+func (OSFS) LockDirectory(path string) (io.Closer, error) {
+	directory, err := openDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+// ListDirectory implements FS.
+func (OSFS) ListDirectory(path string) ([]string, error) {
+	directory, err := openDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	names, err := directory.Readdirnames(0)
+	return names, errors.Join(err, directory.Close())
+}
+
+// SyncDirectory implements FS.
+func (OSFS) SyncDirectory(path string) error {
+	directory, err := openDirectory(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// OpenFile implements FS.
+func (OSFS) OpenFile(path string, create bool) (File, error) {
+	flags := os.O_RDWR
+	if create {
+		flags |= os.O_CREATE
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// RenameFile implements FS.
+func (OSFS) RenameFile(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// RemoveFile implements FS.
+func (OSFS) RemoveFile(path string) error { return os.Remove(path) }
+
+func openDirectory(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Sync() error {
+	descriptor := int(f.Fd())
+	err := unix.Fdatasync(descriptor)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Fdatasync(descriptor)
+	}
+	if err == nil {
+		return nil
+	}
+	// Linux marks pages clean after a failed writeback. Evict them, or a
+	// restarted process would read data that is not on the disk.
+	return errors.Join(&os.PathError{Op: "fdatasync", Path: f.Name(), Err: err},
+		unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED))
+}
+
+func (f osFile) GetSize() (int64, error) { return f.Seek(0, io.SeekEnd) }

@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// voteFileScan is the newest generation in one file.
+type voteFileScan struct {
+	generation uint32
+	entries    []voteEntry
+	// corruptCount counts the entries that fail their checksum, or that are
+	// absent although a later append proves that they were synced.
+	corruptCount int
+	// torn reports that the last append lacks entries, with old contents in their place.
+	torn bool
+}
+
+// scanVoteFile relies on entries being written atomically: an interrupted
+// append leaves each one new or old, and both have a valid checksum or are zeros.
+func scanVoteFile(contents []byte) voteFileScan {
+	var scan voteFileScan
+	var corruptIndexes []uint32
+	index := uint32(0)
+	for block := range slices.Chunk(contents, entrySizeBytes) {
+		entry, valid := decodeVoteEntry(block, index)
+		switch {
+		case !valid && !isUnwritten(block):
+			corruptIndexes = append(corruptIndexes, index)
+		case valid && entry.generation > scan.generation:
+			scan.generation, scan.entries = entry.generation, append(scan.entries[:0], entry)
+		case valid && entry.generation == scan.generation:
+			scan.entries = append(scan.entries, entry)
+		}
+		index++
+	}
+	scan.corruptCount = len(corruptIndexes)
+	if len(scan.entries) == 0 {
+		return scan
+	}
+	last := scan.entries[len(scan.entries)-1]
+	earlierCount := slices.IndexFunc(scan.entries, func(entry voteEntry) bool { return entry.batchStart == last.batchStart })
+	corruptBeforeStart, _ := slices.BinarySearch(corruptIndexes, last.batchStart)
+	corruptBeforeEnd, _ := slices.BinarySearch(corruptIndexes, last.batchEnd)
+	scan.corruptCount += max(int(last.batchStart)-earlierCount-corruptBeforeStart, 0)
+	scan.torn = len(scan.entries)-earlierCount+corruptBeforeEnd-corruptBeforeStart < int(last.batchEnd-last.batchStart)
+	return scan
+}
+
+// openVoteLog recovers the log and rewrites it, which makes everything that it
+// returns durable and removes torn and corrupt entries.
+func openVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
+	log := &voteLog{fs: fs, directory: directory, votes: map[model.Slot]model.Vote{}}
+	var contents [2][]byte
+	existingCount := 0
+	for parity := range contents {
+		var err error
+		if contents[parity], err = readFile(fs, log.getPath(uint32(parity))); err == nil {
+			existingCount++
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, Recovered{}, err
+		}
+	}
+	if existingCount == 0 {
+		return log, Recovered{}, nil
+	}
+	recovered := log.replayFiles(contents)
+	recovered.WriteFailure = log.recordFailure(log.replaceFiles())
+	return log, recovered, nil
+}
+
+func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
+	var recovered Recovered
+	scans := [2]voteFileScan{scanVoteFile(contents[0]), scanVoteFile(contents[1])}
+	l.generation = max(scans[0].generation, scans[1].generation)
+	for parity, scan := range scans {
+		path := l.getPath(uint32(parity))
+		if scan.corruptCount > 0 {
+			recovered.Corruption = errors.Join(recovered.Corruption, fmt.Errorf("vote log %s: corrupt entries=%d", path, scan.corruptCount))
+		}
+		// Generation 1 creates votes-1 first, so a crash can leave it without votes-0.
+		if size := len(contents[parity]); size < minVoteFileEntries*entrySizeBytes && (parity == 1 || l.generation != 1) {
+			recovered.Corruption = errors.Join(recovered.Corruption,
+				fmt.Errorf("vote log %s: size=%d bytes, expected at least %d", path, size, minVoteFileEntries*entrySizeBytes))
+		}
+	}
+	older, newer := scans[0], scans[1]
+	if older.generation > newer.generation {
+		older, newer = newer, older
+	}
+	recovered.TornTail = newer.torn
+	// The previous generation supplies what a torn or corrupt snapshot lacks.
+	if newer.torn || newer.corruptCount > 0 {
+		l.replayEntries(older.entries)
+	}
+	l.replayEntries(newer.entries)
+	recovered.Horizon, recovered.Votes = l.horizon, l.listVotes()
+	return recovered
+}
+
+func (l *voteLog) replayEntries(entries []voteEntry) {
+	for _, entry := range entries {
+		l.horizon = max(l.horizon, entry.horizon)
+		if entry.hasVote {
+			l.votes[entry.vote.Slot] = entry.vote
+		}
+	}
+}
