@@ -48,9 +48,7 @@ type history struct {
 }
 
 func newHistory(segments *segmentSet, retentionSlots model.Slot) *history {
-	// An earlier process can have created segments without syncing the directory.
-	return &history{retentionSlots: retentionSlots, segments: segments, expiringStart: -1,
-		pending: pendingSync{directoryChanged: true}, reportedSlots: map[model.Slot]struct{}{}}
+	return &history{retentionSlots: retentionSlots, segments: segments, expiringStart: -1, reportedSlots: map[model.Slot]struct{}{}}
 }
 
 // TakeCorruption returns the number of corrupt or unreadable records that

@@ -93,7 +93,9 @@ func openStore(fs FS, directory string, identity Identity, retentionSlots int64)
 	if err != nil {
 		return nil, recovered, err
 	}
-	votes, recovered, err := openVoteLog(fs, directory)
+	// A killed process can have left directory entries unsynced. Later writes depend on them.
+	syncFailure := fs.SyncDirectory(directory)
+	votes, recovered, err := openVoteLog(fs, directory, syncFailure)
 	if err != nil {
 		return nil, recovered, err
 	}
@@ -103,7 +105,7 @@ func openStore(fs FS, directory string, identity Identity, retentionSlots int64)
 			writeIdentityFile(fs, directory, header))
 	}
 	segments := newSegmentSet(fs, directory, names, model.Slot(header.segmentSlots))
-	return &Store{history: newHistory(segments, model.Slot(retentionSlots)), votes: votes, lock: lock}, recovered, nil
+	return &Store{history: newHistory(segments, model.Slot(retentionSlots)), votes: votes, lock: lock, syncFailure: syncFailure}, recovered, nil
 }
 
 // AppendVotes makes horizon and votes durable with one write and one fdatasync.

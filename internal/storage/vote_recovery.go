@@ -16,7 +16,7 @@ type voteFileScan struct {
 	// corruptCount counts the entries that fail their checksum, or that are
 	// absent although a later append proves that they were synced.
 	corruptCount int
-	// torn reports that the last append lacks entries, with old contents in their place.
+	// torn reports that the last append lacks entries, whose indexes hold older contents.
 	torn bool
 }
 
@@ -52,8 +52,9 @@ func scanVoteFile(contents []byte) voteFileScan {
 }
 
 // openVoteLog recovers the log and rewrites it, which makes everything that it
-// returns durable and removes torn and corrupt entries.
-func openVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
+// returns durable and removes torn and corrupt entries. If diskFailure is set, the
+// log is only read.
+func openVoteLog(fs FS, directory string, diskFailure error) (*voteLog, Recovered, error) {
 	log := &voteLog{fs: fs, directory: directory, votes: map[model.Slot]model.Vote{}}
 	var contents [2][]byte
 	existingCount := 0
@@ -65,11 +66,14 @@ func openVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
 			return nil, Recovered{}, err
 		}
 	}
-	if existingCount == 0 {
-		return log, Recovered{}, nil
+	var recovered Recovered
+	if existingCount > 0 {
+		recovered = log.replayFiles(contents)
+		if diskFailure == nil {
+			diskFailure = log.replaceFiles()
+		}
 	}
-	recovered := log.replayFiles(contents)
-	recovered.WriteFailure = log.recordFailure(log.replaceFiles())
+	recovered.WriteFailure = log.recordFailure(diskFailure)
 	return log, recovered, nil
 }
 

@@ -1,0 +1,135 @@
+package storage_test
+
+import (
+	"io"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+)
+
+const (
+	dataDirectory = "/data"
+	// baseSlot starts a segment of every size.
+	baseSlot = model.Slot(440_000 * 16384)
+	// shortRetention gives segments of shortSegmentSlots.
+	shortRetention    = 1024
+	shortSegmentSlots = 256
+	cellSizeBytes     = 64
+	entrySizeBytes    = 64
+)
+
+var testIdentity = storage.Identity{ClusterID: "north-grid", ControllerID: 7}
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireEqual[T any](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s=%+v, expected %+v", name, actual, expected)
+	}
+}
+
+func openDirectory(t testing.TB, fs storage.FS, directory string, retentionSlots int64) (*storage.Store, storage.Recovered) {
+	t.Helper()
+	store, recovered, err := storage.Open(fs, directory, testIdentity, retentionSlots)
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, store.Close()) })
+	return store, recovered
+}
+
+func openStore(t testing.TB, disk *memfs.FS) (*storage.Store, storage.Recovered) {
+	t.Helper()
+	return openDirectory(t, disk, dataDirectory, shortRetention)
+}
+
+func createStore(t testing.TB) (*memfs.FS, *storage.Store) {
+	t.Helper()
+	disk := memfs.New()
+	store, _ := openStore(t, disk)
+	return disk, store
+}
+
+func makeVotes(first model.Slot, count int) []model.Vote {
+	votes := make([]model.Vote, count)
+	for index := range votes {
+		slot := first + model.Slot(index)
+		votes[index] = model.Vote{Slot: slot, Promised: 1<<63 + 9, Accepted: 1<<40 + 8,
+			Value: model.Value{Proposal: makeRecord(slot).Proposal, Roster: model.RosterID(slot) * 0x9e3779b97f4a7c15}}
+	}
+	return votes
+}
+
+// makeRecord refuses every tenth slot, and changes the excluded list every 16 slots.
+func makeRecord(slot model.Slot) model.SlotRecord {
+	record := model.SlotRecord{Slot: slot, KnownDepth: 2, AppliedAt: slot.GetStart() + 170*time.Millisecond,
+		Decision: model.Decision{Round: 3},
+		Counts:   model.Counts{Datagrams: 4700, Bytes: 320_000, Calls: 3300, Rounds: 4, Hops: 9, Complete: true}}
+	if slot%10 != 0 {
+		record.Proposal = model.Proposal{Kilowatts: uint32(slot), Proposer: model.NodeID(slot % 1000), Present: true}
+	}
+	for index := range slot / 16 % 61 {
+		record.Excluded = append(record.Excluded, model.NodeID(index*16+slot/16%16))
+	}
+	return record
+}
+
+func makeRecords(first model.Slot, count int) []model.SlotRecord {
+	records := make([]model.SlotRecord, count)
+	for index := range records {
+		records[index] = makeRecord(first + model.Slot(index))
+	}
+	return records
+}
+
+func writeAndSyncRecords(t testing.TB, store *storage.Store, records []model.SlotRecord) {
+	t.Helper()
+	requireSuccess(t, store.WriteRecords(records))
+	requireSuccess(t, store.SyncHistory())
+}
+
+func requireRecords(t testing.TB, store *storage.Store, records []model.SlotRecord) {
+	t.Helper()
+	for _, expected := range records {
+		actual, _ := store.GetRecord(expected.Slot)
+		requireEqual(t, "record", actual, expected)
+	}
+}
+
+// editFile durably applies edit to the bytes at [offset, offset+size) of a data file.
+func editFile(t testing.TB, disk *memfs.FS, name string, offset int64, size int, edit func([]byte)) {
+	t.Helper()
+	file, err := disk.OpenFile(filepath.Join(dataDirectory, name), false)
+	requireSuccess(t, err)
+	contents, err := io.ReadAll(io.NewSectionReader(file, offset, int64(size)))
+	requireSuccess(t, err)
+	edit(contents)
+	_, err = file.WriteAt(contents, offset)
+	requireSuccess(t, err)
+	requireSuccess(t, file.Sync())
+}
+
+func flipBit(t testing.TB, disk *memfs.FS, name string, offset int64) {
+	t.Helper()
+	editFile(t, disk, name, offset, 1, func(contents []byte) { contents[0] ^= 1 << (offset % 8) })
+}
+
+func countOperations(disk *memfs.FS, action func()) map[memfs.Operation]int {
+	counts := map[memfs.Operation]int{}
+	disk.SetHook(func(operation memfs.Operation, _ string) error {
+		counts[operation]++
+		return nil
+	})
+	defer disk.SetHook(nil)
+	action()
+	return counts
+}

@@ -1,0 +1,144 @@
+package storage_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+)
+
+var baseSegmentName = fmt.Sprintf("history-%d", baseSlot)
+
+func TestNearbyRecordsShareOneReadAndOneWrite(t *testing.T) {
+	disk, store := createStore(t)
+	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot, 4)))
+	counts := countOperations(disk, func() {
+		requireSuccess(t, store.WriteRecords([]model.SlotRecord{makeRecord(baseSlot + 4), makeRecord(baseSlot + 1), makeRecord(baseSlot + 3)}))
+	})
+	requireEqual(t, "operations", counts, map[memfs.Operation]int{memfs.OperationRead: 1, memfs.OperationWrite: 1})
+	requireRecords(t, store, makeRecords(baseSlot, 5))
+}
+
+func TestLongestExcludedListIsStored(t *testing.T) {
+	_, store := createStore(t)
+	record := model.SlotRecord{Slot: baseSlot, KnownDepth: 1}
+	for id := range 4999 {
+		record.Excluded = append(record.Excluded, model.NodeID(5001+id))
+	}
+	writeAndSyncRecords(t, store, []model.SlotRecord{record})
+	requireRecords(t, store, []model.SlotRecord{record})
+}
+
+func TestInvalidRecordIsRefusedAndOthersAreWritten(t *testing.T) {
+	_, store := createStore(t)
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 1))
+	conflicting := makeRecord(baseSlot)
+	conflicting.Kilowatts++
+	if err := store.WriteRecords([]model.SlotRecord{conflicting, makeRecord(baseSlot + 1)}); !errors.Is(err, storage.ErrConflictingDecision) {
+		t.Fatalf("err=%v, expected a conflict", err)
+	}
+	if err := store.WriteRecords([]model.SlotRecord{{Slot: -1}, makeRecord(baseSlot + 2)}); err == nil {
+		t.Fatal("slot=-1 was accepted")
+	}
+	requireRecords(t, store, makeRecords(baseSlot, 3))
+}
+
+func TestCorruptRecordIsReportedOnceAndCanBeRewritten(t *testing.T) {
+	record := makeRecord(baseSlot)
+	record.Excluded = []model.NodeID{3, 900}
+	withoutList := record
+	withoutList.Excluded, withoutList.KnownDepth = nil, 0
+	for _, part := range []struct {
+		start, size int64
+		expected    model.SlotRecord
+	}{
+		{0, 16, model.SlotRecord{}},
+		{16, cellSizeBytes - 16, model.SlotRecord{Slot: baseSlot, Decision: record.Decision}},
+		{shortSegmentSlots * cellSizeBytes, 3, withoutList},
+	} {
+		for offset := part.start; offset < part.start+part.size; offset++ {
+			disk, store := createStore(t)
+			writeAndSyncRecords(t, store, []model.SlotRecord{record})
+			flipBit(t, disk, baseSegmentName, offset)
+			actual, found := store.GetRecord(baseSlot)
+			requireEqual(t, "record", actual, part.expected)
+			_, missing := store.FindNewestMissing(baseSlot, baseSlot)
+			requireEqual(t, "found and missing", []bool{found, missing}, []bool{part.start > 0, part.start == 0})
+			if count, err := store.TakeCorruption(); count != 1 || !strings.Contains(err.Error(), baseSegmentName) {
+				t.Fatalf("offset=%d: count=%d err=%v, expected one report that names the file", offset, count, err)
+			}
+			store.GetRecord(baseSlot)
+			writeAndSyncRecords(t, store, []model.SlotRecord{record})
+			requireRecords(t, store, []model.SlotRecord{record})
+			_, err := store.TakeCorruption()
+			requireSuccess(t, err)
+		}
+	}
+}
+
+func TestMisdirectedCellReadsAsMissing(t *testing.T) {
+	disk, store := createStore(t)
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 2))
+	editFile(t, disk, baseSegmentName, 0, 2*cellSizeBytes, func(cells []byte) { copy(cells[cellSizeBytes:], cells) })
+	_, found := store.GetDecision(baseSlot + 1)
+	requireEqual(t, "found", found, false)
+}
+
+func TestFullDiskKeepsDecisionWithoutItsList(t *testing.T) {
+	disk, store := createStore(t)
+	writeAndSyncRecords(t, store, []model.SlotRecord{{Slot: baseSlot}})
+	disk.SetFull(true)
+	record := model.SlotRecord{Slot: baseSlot + 1, Decision: model.Decision{Round: 2}, KnownDepth: 1, Excluded: []model.NodeID{4}}
+	if err := store.WriteRecords([]model.SlotRecord{record}); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("err=%v, expected ENOSPC", err)
+	}
+	requireRecords(t, store, []model.SlotRecord{{Slot: record.Slot, Decision: record.Decision}})
+	disk.SetFull(false)
+	writeAndSyncRecords(t, store, []model.SlotRecord{record})
+	requireRecords(t, store, []model.SlotRecord{record})
+}
+
+func TestRetentionBoundsDiskUseAndReleasesExpiredVotes(t *testing.T) {
+	const batchSlots, maxStoredSlots = 50, shortRetention + 2*shortSegmentSlots
+	disk, store := createStore(t)
+	requireSuccess(t, store.AppendVotes(baseSlot, makeVotes(baseSlot-1, 1)))
+	emptyBytes := disk.GetUsedBytes()
+	end := baseSlot
+	for ; end < baseSlot+20*shortRetention; end += batchSlots {
+		writeAndSyncRecords(t, store, makeRecords(end, batchSlots))
+		newest := end + batchSlots - 1
+		if slot, missing := store.FindNewestMissing(max(baseSlot, newest-shortRetention+1), newest); missing {
+			t.Fatalf("slot=%d is missing at newest=%d", slot, newest)
+		}
+		oldest, _ := store.GetOldestSlot()
+		if usedBytes := disk.GetUsedBytes() - emptyBytes; newest-oldest >= maxStoredSlots || usedBytes > maxStoredSlots*(cellSizeBytes+8) {
+			t.Fatalf("newest=%d oldest=%d usedBytes=%d, expected at most %d slots", newest, oldest, usedBytes, maxStoredSlots)
+		}
+	}
+	requireEqual(t, "IsPastRetention", []bool{store.IsPastRetention(end-shortRetention, end), store.IsPastRetention(end-shortRetention+1, end)}, []bool{true, false})
+	forceCompaction(t, store)
+	disk.LosePower()
+	_, recovered := openStore(t, disk)
+	requireEqual(t, "vote count", len(recovered.Votes), 0)
+}
+
+func TestFarFutureSlotDeletesNothingWithinRetention(t *testing.T) {
+	const tenYearsSlots, slotCount = 10 * 365 * 24 * 3600 * 4, 5*shortRetention + 1
+	disk, store := createStore(t)
+	records := makeRecords(baseSlot, slotCount)
+	writeAndSyncRecords(t, store, records)
+	requireSuccess(t, store.AppendVotes(baseSlot+tenYearsSlots, nil))
+	writeAndSyncRecords(t, store, makeRecords(baseSlot+tenYearsSlots, 1))
+	requireRecords(t, store, records[slotCount-shortRetention:])
+
+	disk.LosePower()
+	store, _ = openStore(t, disk)
+	records = makeRecords(baseSlot+slotCount, 3*shortRetention)
+	writeAndSyncRecords(t, store, records)
+	requireRecords(t, store, records[2*shortRetention:])
+}

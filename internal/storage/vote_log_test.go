@@ -1,0 +1,165 @@
+package storage_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+)
+
+func indexVotes(votes []model.Vote) map[model.Slot]model.Vote {
+	index := map[model.Slot]model.Vote{}
+	for _, vote := range votes {
+		index[vote.Slot] = vote
+	}
+	return index
+}
+
+// forceCompaction appends more entries than a log of few votes has room for.
+func forceCompaction(t *testing.T, store *storage.Store) {
+	t.Helper()
+	for range 2*storage.MaxVotesPerAppend + 1 {
+		requireSuccess(t, store.AppendVotes(baseSlot, nil))
+	}
+}
+
+func TestAppendIsOneWriteAndOneSyncIntoAllocatedSpace(t *testing.T) {
+	disk, store := createStore(t)
+	requireSuccess(t, store.AppendVotes(baseSlot, nil))
+	disk.SetFull(true)
+	for _, voteCount := range slices.Repeat([]int{0, 1, storage.MaxVotesPerAppend, 700}, 5) {
+		counts := countOperations(disk, func() { requireSuccess(t, store.AppendVotes(baseSlot, makeVotes(baseSlot, voteCount))) })
+		requireEqual(t, "operations", counts, map[memfs.Operation]int{memfs.OperationWrite: 1, memfs.OperationSync: 1})
+	}
+}
+
+func TestHorizonNeverDecreases(t *testing.T) {
+	disk, store := createStore(t)
+	requireSuccess(t, store.AppendVotes(baseSlot+9, nil))
+	forceCompaction(t, store)
+	for range 2 {
+		disk.LosePower()
+		store, recovered := openStore(t, disk)
+		requireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot + 9})
+		requireSuccess(t, store.AppendVotes(baseSlot+1, nil))
+	}
+}
+
+func TestCompactionDropsOnlyVotesWithSyncedDecision(t *testing.T) {
+	disk, store := createStore(t)
+	votes := makeVotes(baseSlot, 3)
+	requireSuccess(t, store.AppendVotes(baseSlot, votes))
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 1))
+	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot+1, 1)))
+	disk.SetSyncFailure(true)
+	requireEqual(t, "first sync failed", errors.Is(store.SyncHistory(), syscall.EIO), true)
+	disk.SetSyncFailure(false)
+	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot+1, 1)))
+	requireEqual(t, "second sync failed", errors.Is(store.SyncHistory(), syscall.EIO), true)
+	forceCompaction(t, store)
+	disk.LosePower()
+	_, recovered := openStore(t, disk)
+	requireEqual(t, "votes", recovered.Votes, votes[1:])
+}
+
+func TestDecisionOfKilledProcessIsSyncedBeforeItsVoteIsDropped(t *testing.T) {
+	disk, store := createStore(t)
+	requireSuccess(t, store.AppendVotes(baseSlot, makeVotes(baseSlot, 1)))
+	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot, 1)))
+	disk.KillProcess()
+	store, _ = openStore(t, disk)
+	requireSuccess(t, store.SyncHistory())
+	forceCompaction(t, store)
+	disk.LosePower()
+	store, recovered := openStore(t, disk)
+	requireEqual(t, "vote count", len(recovered.Votes), 0)
+	requireRecords(t, store, makeRecords(baseSlot, 1))
+}
+
+func TestLogGrowsForOpenSlots(t *testing.T) {
+	disk, store := createStore(t)
+	votes := makeVotes(baseSlot, 20_000)
+	for batch := range slices.Chunk(votes, storage.MaxVotesPerAppend) {
+		requireSuccess(t, store.AppendVotes(baseSlot, batch))
+	}
+	disk.LosePower()
+	_, recovered := openStore(t, disk)
+	requireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot, Votes: votes})
+}
+
+func TestFailedSyncFailsLaterAppends(t *testing.T) {
+	disk, store := createStore(t)
+	requireSuccess(t, store.AppendVotes(baseSlot, nil))
+	for _, failing := range []bool{true, false} {
+		disk.SetSyncFailure(failing)
+		if err := store.AppendVotes(baseSlot, nil); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("failing=%t: err=%v, expected EIO", failing, err)
+		}
+	}
+}
+
+func TestTornTailIsNotCorruption(t *testing.T) {
+	disk, store := createStore(t)
+	votes := makeVotes(baseSlot, 1000)
+	requireSuccess(t, store.AppendVotes(baseSlot, votes[:5]))
+	disk.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationSync {
+			return errCrash
+		}
+		return nil
+	})
+	requireEqual(t, "append interrupted", errors.Is(store.AppendVotes(baseSlot, votes[5:]), errCrash), true)
+	disk.SetHook(nil)
+	disk.TearWrites(rand.New(rand.NewPCG(1, 2)), memfs.SectorSizeBytes)
+	_, recovered := openStore(t, disk)
+	requireEqual(t, "TornTail", recovered.TornTail, true)
+	requireSuccess(t, recovered.Corruption)
+	requireEqual(t, "synced votes", recovered.Votes[:5], votes[:5])
+}
+
+func createLogOfSingleAppends(t *testing.T, votes []model.Vote) *memfs.FS {
+	t.Helper()
+	disk, store := createStore(t)
+	for batch := range slices.Chunk(votes, 1) {
+		requireSuccess(t, store.AppendVotes(baseSlot, batch))
+	}
+	return disk.Clone()
+}
+
+func TestBitFlipInAnyByteIsCorruptionAndLosesOneVote(t *testing.T) {
+	votes := makeVotes(baseSlot, 3)
+	original := createLogOfSingleAppends(t, votes)
+	for offset := range len(votes) * entrySizeBytes {
+		disk := original.Clone()
+		flipBit(t, disk, "votes-1", int64(offset))
+		_, recovered := openStore(t, disk)
+		if recovered.Corruption == nil || recovered.TornTail {
+			t.Fatalf("offset=%d: recovered=%+v, expected corruption and no torn tail", offset, recovered)
+		}
+		expected := slices.Delete(slices.Clone(votes), offset/entrySizeBytes, offset/entrySizeBytes+1)
+		requireEqual(t, "votes", recovered.Votes, expected)
+		disk.LosePower()
+		_, recovered = openStore(t, disk)
+		requireEqual(t, "second recovery", recovered, storage.Recovered{Horizon: baseSlot, Votes: expected})
+	}
+}
+
+func TestZeroedSectorOrMissingFileIsCorruption(t *testing.T) {
+	votes := makeVotes(baseSlot, 20)
+	disk := createLogOfSingleAppends(t, votes)
+	editFile(t, disk, "votes-1", 0, memfs.SectorSizeBytes, func(contents []byte) { clear(contents) })
+	_, recovered := openStore(t, disk)
+	requireEqual(t, "corruption reported", recovered.Corruption != nil, true)
+	requireEqual(t, "votes", recovered.Votes, votes[8:])
+
+	disk = createLogOfSingleAppends(t, votes)
+	requireSuccess(t, disk.RemoveFile(filepath.Join(dataDirectory, "votes-1")))
+	_, recovered = openStore(t, disk)
+	requireEqual(t, "missing file reported", recovered.Corruption != nil, true)
+}
