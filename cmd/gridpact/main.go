@@ -24,7 +24,9 @@ var version string
 func listCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newInitCommand(),
+		newNodeCommand(),
 		newKeyCommand(),
+		newSimCommand(),
 	}
 }
 

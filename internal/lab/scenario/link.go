@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -86,4 +87,12 @@ func (o *LinkOverride) validate(scenario *Scenario) error {
 		return fmt.Errorf("target.role=%s changes in every slot, but an override lasts the whole run: expected acceptor", role)
 	}
 	return cmp.Or(o.Target.validate(scenario), o.Link.validate())
+}
+
+// HasSlowLinks reports whether an override gives some link a lower rate, or more delay or jitter, than the configured link.
+func (s *Scenario) HasSlowLinks() bool {
+	base := s.getBaseProfile()
+	return slices.ContainsFunc(s.ListLinkProfiles(), func(profile linkmodel.Profile) bool {
+		return profile.RateKbitPerSecond < base.RateKbitPerSecond || profile.Delay > base.Delay || profile.Jitter > base.Jitter
+	})
 }

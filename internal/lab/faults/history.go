@@ -1,0 +1,54 @@
+package faults
+
+import (
+	"math"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// A drift within both limits is normal operation, and leaves its target healthy.
+const (
+	toleratedDriftPPM     = 100
+	toleratedDriftErrorMs = 2
+)
+
+var historyFaults = map[scenario.Action]history.Fault{
+	scenario.ActionKill:             history.FaultKill,
+	scenario.ActionPowerLoss:        history.FaultKill,
+	scenario.ActionTornWrite:        history.FaultKill,
+	scenario.ActionCoordinatorChain: history.FaultKill,
+	scenario.ActionPause:            history.FaultPause,
+	scenario.ActionIsolate:          history.FaultIsolate,
+	scenario.ActionPartition:        history.FaultPartition,
+	scenario.ActionWrongKey:         history.FaultPartition,
+	scenario.ActionWrongConfig:      history.FaultPartition,
+	scenario.ActionClockStep:        history.FaultClock,
+	scenario.ActionClockDrift:       history.FaultClock,
+	scenario.ActionSlowDisk:         history.FaultDisk,
+	scenario.ActionBitFlip:          history.FaultDisk,
+	scenario.ActionFsyncError:       history.FaultDisk,
+	scenario.ActionDiskFull:         history.FaultDisk,
+	scenario.ActionLossBurst:        history.FaultLink,
+	scenario.ActionReorder:          history.FaultLink,
+}
+
+// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift.
+func (s *Step) GetHistoryFault() history.Fault {
+	fault := s.Fault
+	if ppm := math.Abs(fault.DriftPPM); fault.Action == scenario.ActionClockDrift && fault.DurationMs != nil &&
+		ppm <= toleratedDriftPPM && *fault.DurationMs*ppm/1e6 <= toleratedDriftErrorMs {
+		return 0
+	}
+	return historyFaults[fault.Action]
+}
+
+// GetEndTime returns beginTime plus the scheduled duration, or model.Never.
+func (s *Step) GetEndTime(beginTime time.Duration) time.Duration {
+	if s.Fault.DurationMs == nil {
+		return model.Never
+	}
+	return beginTime + scenario.ConvertMilliseconds(*s.Fault.DurationMs)
+}

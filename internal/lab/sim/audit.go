@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// voteMemorySlots is how long the audit remembers a vote, at least.
+	voteMemorySlots      = 1024
+	statusSamplesPerSlot = 4
+)
+
+type voteKey struct {
+	acceptor model.NodeID
+	slot     model.Slot
+	ballot   model.Ballot
+}
+
+// voteAudit remembers what each acceptor accepted, whatever becomes of its disk.
+type voteAudit struct {
+	current, previous map[voteKey]model.Value
+}
+
+// add returns the earlier value and false if the vote contradicts an earlier one.
+func (a *voteAudit) add(acceptor model.NodeID, vote model.Vote) (model.Value, bool) {
+	if vote.Accepted == 0 {
+		return model.Value{}, true
+	}
+	key := voteKey{acceptor, vote.Slot, vote.Accepted}
+	earlier, isKnown := a.current[key]
+	if !isKnown {
+		earlier, isKnown = a.previous[key]
+	}
+	if a.current == nil {
+		a.current = map[voteKey]model.Value{}
+	}
+	a.current[key] = vote.Value
+	return earlier, !isKnown || earlier == vote.Value
+}
+
+func (a *voteAudit) expire(slot model.Slot) {
+	if slot%voteMemorySlots == 0 {
+		clear(a.previous)
+		a.current, a.previous = a.previous, a.current
+	}
+}
+
+func (s *simulation) auditVotes(owner *controller, votes []model.Vote) {
+	for _, vote := range votes {
+		if earlier, isConsistent := s.votes.add(owner.id, vote); !isConsistent {
+			s.failRun("acceptor=%d voted twice in slot=%d ballot=%d: %+v, then %+v", owner.id, vote.Slot, vote.Accepted, earlier, vote.Value)
+		}
+	}
+}
+
+// claims is the state that a process's events imply. The checker sees only
+// events and clients see only the status, so the two must agree.
+type claims struct {
+	// Both times are monotonic.
+	liveUntil, currentUntil time.Duration
+	outputKilowatts         uint32
+	// isClockChanged is true from a clock fault until the next timer call, which can report it.
+	isClockChanged bool
+}
+
+func (c *claims) addEvent(event *model.Event) {
+	switch event.Kind {
+	case model.EventLease:
+		c.liveUntil = event.Until
+	case model.EventFenced:
+		c.liveUntil = 0
+	case model.EventOutputCurrent:
+		c.currentUntil = event.Until
+	case model.EventApplied:
+		c.outputKilowatts = event.Decision.Kilowatts
+	default:
+	}
+}
+
+// matchesStatus reports whether the status at a monotonic time is the one that the events imply.
+func (c *claims) matchesStatus(status *model.Status, monotonic time.Duration) bool {
+	isLive := monotonic < c.liveUntil && (status.Live || !c.isClockChanged)
+	isValid := isLive && monotonic < c.currentUntil
+	return status.Live == isLive && status.Output.Valid == isValid && (!isValid || status.Output.Kilowatts == c.outputKilowatts)
+}
+
+func (s *simulation) scheduleStatusSamples() {
+	for range statusSamplesPerSlot {
+		s.queue.push(event{at: s.now + s.drawDuration(model.SlotDuration), kind: eventStatusSample, controller: model.NodeID(s.random.IntN(len(s.controllers)))})
+	}
+}
+
+// auditStatus also reads a paused process, whose answer must be right at the first instruction after the pause.
+func (s *simulation) auditStatus(owner *controller) {
+	if owner.process == nil {
+		return
+	}
+	now, claimed := owner.clock.getInstant(s.now), &owner.process.claims
+	if status := owner.process.engine.GetStatus(now); !claimed.matchesStatus(&status, now.Monotonic) {
+		s.failRun("controller=%d (paused=%t): status has live=%t (%s) output=%+v, but at monotonic=%v its events imply live until %v and output=%d kW current until %v",
+			owner.id, owner.process.isPaused, status.Live, status.Reason, status.Output, now.Monotonic, claimed.liveUntil, claimed.outputKilowatts, claimed.currentUntil)
+	}
+}

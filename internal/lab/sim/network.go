@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/protocol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// socketQueueLength is about what Linux's default receive buffer holds of small datagrams.
+const socketQueueLength = 256
+
+type packet struct {
+	payload []byte
+	// senderExit points to the time at which the sending process ended.
+	senderExit        *time.Duration
+	sentAt, departure time.Duration
+	from, to          model.NodeID
+}
+
+// packetPool holds the datagrams in flight. Events refer to them by index.
+type packetPool struct {
+	packets     []packet
+	freeIndexes []uint32
+}
+
+func (p *packetPool) add(added packet) uint32 {
+	if last := len(p.freeIndexes) - 1; last >= 0 {
+		index := p.freeIndexes[last]
+		p.freeIndexes = p.freeIndexes[:last]
+		p.packets[index] = added
+		return index
+	}
+	p.packets = append(p.packets, added)
+	return uint32(len(p.packets) - 1)
+}
+
+func (p *packetPool) remove(index uint32) packet {
+	removed := p.packets[index]
+	p.packets[index] = packet{}
+	p.freeIndexes = append(p.freeIndexes, index)
+	return removed
+}
+
+// sendDatagrams offers datagrams to the egress. Those still queued at *senderExit are lost.
+func (s *simulation) sendDatagrams(sender *controller, datagrams []protocol.Datagram, senderExit *time.Duration) {
+	if len(datagrams) == 0 {
+		return
+	}
+	slot := s.advanceTraffic(sender)
+	for _, datagram := range datagrams {
+		sizeBytes := uint32(len(datagram.Payload) + model.HeaderOverheadBytes)
+		if datagram.Slot == slot {
+			sender.traffic.SentDatagrams++
+			sender.traffic.SentBytes += sizeBytes
+		} else {
+			s.addRecord(history.Record{Kind: history.KindTraffic, Controller: sender.id, Slot: datagram.Slot, Traffic: history.Traffic{SentDatagrams: 1, SentBytes: sizeBytes}})
+		}
+		transmission := sender.link.Send(s.now, datagram.Slot, datagram.To, len(datagram.Payload))
+		sent := packet{payload: datagram.Payload, senderExit: senderExit, sentAt: s.now, departure: transmission.Departure, from: sender.id, to: datagram.To}
+		if s.options.DropDatagram != nil && s.options.DropDatagram(s.describePacket(&sent, "")) {
+			transmission = linkmodel.Transmission{Fate: linkmodel.FateLost}
+		}
+		if transmission.Fate != linkmodel.FateForwarded {
+			sender.traffic.LostDatagrams++
+			s.tracePacket(&sent, Fate(transmission.Fate.String()))
+		}
+		for _, arrival := range transmission.Arrivals[:transmission.CopyCount] {
+			s.queue.push(event{at: arrival, kind: eventArrival, controller: datagram.To, reference: s.packets.add(sent)})
+		}
+	}
+}
+
+func (s *simulation) handleArrival(receiver *controller, index uint32) {
+	arrived := &s.packets.packets[index]
+	var fate Fate
+	switch {
+	case *arrived.senderExit < arrived.departure:
+		fate = FateSenderDead
+	case receiver.process == nil:
+		fate = FateReceiverDead
+	default:
+		slot := s.advanceTraffic(receiver)
+		receiver.traffic.IngressDatagrams++
+		delivery, linkFate := receiver.link.Receive(s.now, slot, arrived.from, len(arrived.payload))
+		if linkFate == linkmodel.FateForwarded {
+			s.queue.push(event{at: delivery, kind: eventDelivery, controller: receiver.id, reference: index})
+			return
+		}
+		receiver.traffic.LostDatagrams++
+		fate = Fate(linkFate.String())
+	}
+	s.tracePacket(arrived, fate)
+	s.packets.remove(index)
+}
+
+func (s *simulation) handleDelivery(receiver *controller, index uint32) {
+	delivered := s.packets.remove(index)
+	switch running := receiver.process; {
+	case running == nil:
+		s.tracePacket(&delivered, FateReceiverDead)
+	case !running.isPaused:
+		s.deliverPacket(receiver, &delivered)
+	case len(running.socketQueue) < socketQueueLength:
+		running.socketQueue = append(running.socketQueue, delivered)
+	default:
+		s.advanceTraffic(receiver)
+		receiver.traffic.LostDatagrams++
+		s.tracePacket(&delivered, FateSocketFull)
+	}
+}
+
+func (s *simulation) deliverPacket(receiver *controller, delivered *packet) {
+	s.tracePacket(delivered, FateDelivered)
+	receiver.process.engine.HandleDatagram(receiver.clock.getInstant(s.now), delivered.payload, &s.output)
+	s.applyOutput(receiver)
+}
+
+// advanceTraffic records the traffic of each slot that has ended, and returns the present slot of the link.
+func (s *simulation) advanceTraffic(owner *controller) model.Slot {
+	slot := owner.clock.getLinkSlot(s.now)
+	if slot != owner.trafficSlot {
+		s.recordTraffic(owner)
+		owner.trafficSlot = slot
+	}
+	return slot
+}
+
+func (s *simulation) recordTraffic(owner *controller) {
+	s.addRecord(history.Record{Kind: history.KindTraffic, Controller: owner.id, Slot: owner.trafficSlot, Traffic: owner.traffic})
+	owner.traffic = history.Traffic{}
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+type eventKind uint8
+
+const (
+	// eventArrival: packet reference reaches the controller's ingress.
+	eventArrival eventKind = iota
+	// eventDelivery: packet reference has passed the ingress.
+	eventDelivery
+	eventWake
+	eventSyncDone
+	eventLaunch
+	eventFault
+	eventStatusSample
+	eventTick
+)
+
+// event holds no pointer, so the garbage collector does not scan the queue.
+type event struct {
+	at time.Duration
+	// sequence orders simultaneous events by their creation.
+	sequence   uint64
+	reference  uint32
+	controller model.NodeID
+	kind       eventKind
+}
+
+func (e *event) precedes(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.sequence < other.sequence
+}
+
+// eventQueue is a 4-ary min-heap. container/heap would allocate for each event.
+type eventQueue struct {
+	heap         []event
+	lastSequence uint64
+}
+
+const heapArity = 4
+
+func (q *eventQueue) push(added event) {
+	q.lastSequence++
+	added.sequence = q.lastSequence
+	index := len(q.heap)
+	q.heap = append(q.heap, added)
+	for index > 0 {
+		parent := (index - 1) / heapArity
+		if !added.precedes(&q.heap[parent]) {
+			break
+		}
+		q.heap[index] = q.heap[parent]
+		index = parent
+	}
+	q.heap[index] = added
+}
+
+// pop requires a queue that is not empty.
+func (q *eventQueue) pop() event {
+	heap, length := q.heap, len(q.heap)-1
+	first, moved := heap[0], heap[length]
+	index := 0
+	for firstChild := 1; firstChild < length; firstChild = index*heapArity + 1 {
+		smallest := firstChild
+		for child := firstChild + 1; child < min(firstChild+heapArity, length); child++ {
+			if heap[child].precedes(&heap[smallest]) {
+				smallest = child
+			}
+		}
+		if !heap[smallest].precedes(&moved) {
+			break
+		}
+		heap[index] = heap[smallest]
+		index = smallest
+	}
+	heap[index] = moved
+	q.heap = heap[:length]
+	return first
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// maxRecoverySettleSlots is the time after the last measured slot by which every history must be complete.
+const maxRecoverySettleSlots = 240
+
+// recoveryAudit checks simulator.recovery_slots: in those final slots all
+// controllers are live together, each marks each slot to the full depth, and
+// in the end each stores every decision that anyone reported.
+type recoveryAudit struct {
+	// reported holds the decision of each measured slot that is still within the retention.
+	reported map[model.Slot]model.Proposal
+	// marked has the bit index*controllers+id, with index counted from the first recovery slot.
+	marked     bitset.BitSet
+	wasAllLive bool
+}
+
+func (s *simulation) getFirstRecoveryIndex() int {
+	return s.scenario.Slots - s.scenario.Simulator.RecoverySlots
+}
+
+// getOldestAuditedIndex returns the first measured slot that is certain to be retained until the end.
+func (s *simulation) getOldestAuditedIndex() int {
+	return max(0, s.scenario.Slots+2*maxRecoverySettleSlots-int(s.topology.Cluster.RetentionSlots))
+}
+
+func (s *simulation) auditRecoveryEvent(owner *controller, event *model.Event) {
+	index := int(event.Slot - s.firstSlot)
+	if s.scenario.Simulator.RecoverySlots == 0 || index < s.getOldestAuditedIndex() || index >= s.scenario.Slots {
+		return
+	}
+	if event.Kind == model.EventDecided {
+		if s.recovery.reported == nil {
+			s.recovery.reported = map[model.Slot]model.Proposal{}
+		}
+		s.recovery.reported[event.Slot] = event.Decision.Proposal
+	}
+	if index -= s.getFirstRecoveryIndex(); index >= 0 && event.Kind == model.EventKnown && int(event.Depth) == s.scenario.Depth {
+		s.recovery.marked.Set(uint(index*len(s.controllers) + int(owner.id)))
+	}
+}
+
+func (s *simulation) auditRecoveryLiveness(index int) {
+	if s.recovery.wasAllLive || index < s.getFirstRecoveryIndex() || index >= s.scenario.Slots {
+		return
+	}
+	fenced := s.describeFenced()
+	if s.recovery.wasAllLive = fenced == ""; !s.recovery.wasAllLive && index == s.scenario.Slots-1 {
+		s.failRun("no recovery: %s", fenced)
+	}
+}
+
+func (s *simulation) isRecovered(settleSlots int) bool {
+	gap := s.findRecoveryGap()
+	if gap != "" && settleSlots >= maxRecoverySettleSlots {
+		s.failRun("no recovery: %s", gap)
+	}
+	return gap == ""
+}
+
+// findRecoveryGap describes the first missing mark or decision, or returns "".
+func (s *simulation) findRecoveryGap() string {
+	firstIndex := s.getFirstRecoveryIndex()
+	for index := s.getOldestAuditedIndex(); index < s.scenario.Slots; index++ {
+		slot := s.firstSlot + model.Slot(index)
+		expected, isReported := s.recovery.reported[slot]
+		for id := range s.controllers {
+			running := s.controllers[id].process
+			if running == nil {
+				return fmt.Sprintf("controller=%d is not running", id)
+			}
+			if index >= firstIndex && !s.recovery.marked.Test(uint((index-firstIndex)*len(s.controllers)+id)) {
+				return fmt.Sprintf("controller=%d has not marked slot %d (%d) to depth=%d", id, index, slot, s.scenario.Depth)
+			}
+			if stored, isStored := running.writer.store.GetDecision(slot); isReported && (!isStored || stored.Proposal != expected) {
+				return fmt.Sprintf("controller=%d has stored=%t %+v for slot %d (%d), expected the reported decision %+v", id, isStored, stored.Proposal, index, slot, expected)
+			}
+		}
+	}
+	return ""
+}

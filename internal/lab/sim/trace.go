@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Time is a true time in a run.
+type Time struct {
+	// SlotIndex counts from measured slot 0 or, while IsWarmUp, from the launch.
+	SlotIndex int
+	IsWarmUp  bool
+	// Slot is the absolute slot, and Offset the time since its start.
+	Slot   model.Slot
+	Offset time.Duration
+}
+
+func (t Time) String() string {
+	label := "slot"
+	if t.IsWarmUp {
+		label = "warm-up slot"
+	}
+	return fmt.Sprintf("%s %d (%d) +%07.3f ms", label, t.SlotIndex, t.Slot, t.Offset.Seconds()*1000)
+}
+
+// Fate is what became of a datagram: one of these constants, or the text of a linkmodel.Fate.
+type Fate string
+
+// Fates that do not come from the link model.
+const (
+	FateDelivered    Fate = "delivered"
+	FateSenderDead   Fate = "sender dead"
+	FateReceiverDead Fate = "receiver dead"
+	FateSocketFull   Fate = "socket full"
+)
+
+// TracedDatagram describes one datagram. Payload must not be changed.
+type TracedDatagram struct {
+	SentAt Time
+	// Latency is the time from the send until Fate.
+	Latency  time.Duration
+	From, To model.NodeID
+	Payload  []byte
+	Fate     Fate
+}
+
+// TracedEvent is an engine event with its true time.
+type TracedEvent struct {
+	Time       Time
+	Controller model.NodeID
+	Event      model.Event
+}
+
+func (s *simulation) getTime(trueTime time.Duration) Time {
+	slot := model.GetSlot(trueTime)
+	result := Time{SlotIndex: int(slot - s.firstSlot), Slot: slot, Offset: trueTime - slot.GetStart()}
+	if s.firstSlot == 0 || slot < s.firstSlot {
+		result.SlotIndex, result.IsWarmUp = int(slot-s.launchSlot), true
+	}
+	return result
+}
+
+func (s *simulation) describePacket(datagram *packet, fate Fate) TracedDatagram {
+	return TracedDatagram{
+		SentAt: s.getTime(datagram.sentAt), Latency: s.now - datagram.sentAt,
+		From: datagram.from, To: datagram.to, Payload: datagram.payload, Fate: fate,
+	}
+}
+
+func (s *simulation) tracePacket(datagram *packet, fate Fate) {
+	if s.options.OnDatagram != nil {
+		s.options.OnDatagram(s.describePacket(datagram, fate))
+	}
+}
