@@ -27,6 +27,7 @@ func listCommands() []*cobra.Command {
 		newNodeCommand(),
 		newKeyCommand(),
 		newSimCommand(),
+		newCampaignCommand(),
 	}
 }
 

@@ -1,0 +1,159 @@
+// Package client is the Go client of a controller's HTTP API, and defines the API's JSON types.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const (
+	defaultTimeout = 10 * time.Second
+	maxReplyBytes  = 64 << 20
+	maxErrorBytes  = 4096
+)
+
+// Options configures a Client. The zero value suits a controller on loopback.
+type Options struct {
+	// Token is sent as a bearer token if it is not empty.
+	Token string
+	// TLSConfig sets the trusted certificate authorities. Nil uses the system's.
+	TLSConfig *tls.Config
+	// Timeout limits each request except the event stream. The default is 10 s.
+	Timeout time.Duration
+}
+
+// Client calls one controller. It is safe for concurrent use.
+type Client struct {
+	baseURL    string
+	options    Options
+	httpClient *http.Client
+}
+
+// Error is a reply with a status code other than 200.
+type Error struct {
+	StatusCode int    `json:"-"`
+	Message    string `json:"error"`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("HTTP %d: %s", e.StatusCode, e.Message) }
+
+// New returns a client for address: "host:port", "http://host:port" or "https://host:port".
+// Without a scheme it uses HTTPS if options has a Token or TLSConfig, and HTTP otherwise.
+func New(address string, options Options) (*Client, error) {
+	if !strings.Contains(address, "://") {
+		scheme := "http://"
+		if options.Token != "" || options.TLSConfig != nil {
+			scheme = "https://"
+		}
+		address = scheme + address
+	}
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Hostname() == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.RawQuery != "" {
+		return nil, fmt.Errorf("address=%q, expected host:port or an http or https URL without a query", address)
+	}
+	if host := parsed.Hostname(); options.Token != "" && parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return nil, fmt.Errorf("address=%q would send the token without TLS, expected https or a loopback host", address)
+	}
+	if options.Timeout == 0 {
+		options.Timeout = defaultTimeout
+	}
+	transport := &http.Transport{
+		TLSClientConfig:       options.TLSConfig,
+		TLSHandshakeTimeout:   options.Timeout,
+		ResponseHeaderTimeout: options.Timeout,
+		IdleConnTimeout:       30 * time.Second, // Below the server's idle timeout.
+		MaxIdleConnsPerHost:   8,
+		DisableCompression:    true,
+	}
+	return &Client{baseURL: strings.TrimRight(address, "/"), options: options, httpClient: &http.Client{Transport: transport}}, nil
+}
+
+// Close releases the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// SetProposal replaces the controller's proposal for slotCount slots from the next cut-off.
+func (c *Client) SetProposal(ctx context.Context, kilowatts, slotCount int64) (ProposalRange, error) {
+	body, err := json.Marshal(Proposal{SetpointKilowatts: kilowatts, SlotCount: slotCount})
+	if err != nil {
+		return ProposalRange{}, err
+	}
+	return requestJSON[ProposalRange](ctx, c, http.MethodPut, "/v1/proposal", body)
+}
+
+// WithdrawProposal withdraws the controller's proposal from the next cut-off.
+func (c *Client) WithdrawProposal(ctx context.Context) (Withdrawal, error) {
+	return requestJSON[Withdrawal](ctx, c, http.MethodDelete, "/v1/proposal", nil)
+}
+
+// GetStatus returns the controller's state.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return requestJSON[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// GetCluster returns the controller's view of the cluster.
+func (c *Client) GetCluster(ctx context.Context) (Cluster, error) {
+	return requestJSON[Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)
+}
+
+// GetSlot returns the record of a slot. Past retention, the error is an *Error with StatusCode 410.
+func (c *Client) GetSlot(ctx context.Context, slot int64) (Slot, error) {
+	return requestJSON[Slot](ctx, c, http.MethodGet, fmt.Sprintf("/v1/slots/%d", slot), nil)
+}
+
+// ListSlots returns the slots from first to last, inclusive and at most MaxRangeSlots,
+// without those past retention. If all are past retention, it fails as GetSlot does.
+func (c *Client) ListSlots(ctx context.Context, first, last int64) ([]Slot, error) {
+	reply, err := requestJSON[SlotRange](ctx, c, http.MethodGet, fmt.Sprintf("/v1/slots?from=%d&to=%d", first, last), nil)
+	return reply.Slots, err
+}
+
+func requestJSON[Reply any](ctx context.Context, c *Client, method, path string, body []byte) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	var reply Reply
+	response, err := c.sendRequest(ctx, method, path, body, http.Header{"Content-Type": {"application/json"}})
+	if err != nil {
+		return reply, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err == nil {
+		err = json.Unmarshal(content, &reply)
+	}
+	if err != nil {
+		return reply, fmt.Errorf("read reply of %s %s: %w", method, path, err)
+	}
+	return reply, nil
+}
+
+// sendRequest returns a response with status 200, whose body the caller closes, or an error.
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte, header http.Header) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	if c.options.Token != "" {
+		header.Set("Authorization", "Bearer "+c.options.Token)
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	replyError := &Error{StatusCode: response.StatusCode}
+	content, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	if json.Unmarshal(content, replyError) != nil {
+		replyError.Message = fmt.Sprintf("%q", bytes.TrimSpace(content))
+	}
+	return nil, replyError
+}

@@ -1,0 +1,217 @@
+package client
+
+import "time"
+
+// SlotState is the outcome of a slot as one controller knows it.
+type SlotState string
+
+// Slot states. Only a decided slot has a setpoint and a proposer.
+const (
+	StateDecided SlotState = "decided"
+	StateRefused SlotState = "refused"
+	StatePending SlotState = "pending"
+)
+
+// Limits of a request.
+const (
+	// MaxSlotCount is the largest slot_count of a proposal: 24 hours.
+	MaxSlotCount = 24 * 3600 * 4
+	// MaxRangeSlots is the most slots in one reply of GET /v1/slots.
+	MaxRangeSlots = 1000
+)
+
+// Proposal is the body of PUT /v1/proposal.
+type Proposal struct {
+	SetpointKilowatts int64 `json:"setpoint_kw"`
+	SlotCount         int64 `json:"slot_count"`
+}
+
+// ProposalRange holds the slots, inclusive, for which a proposal stands.
+type ProposalRange struct {
+	FirstSlot int64 `json:"first_slot"`
+	LastSlot  int64 `json:"last_slot"`
+}
+
+// Withdrawal holds the last slot for which a withdrawn proposal can have stood.
+type Withdrawal struct {
+	LastSlot int64 `json:"last_slot"`
+}
+
+// Counts is the cluster-wide cost of one slot.
+type Counts struct {
+	Datagrams int64 `json:"datagrams"`
+	Bytes     int64 `json:"bytes"`
+	Calls     int64 `json:"calls"`
+	Rounds    int   `json:"rounds"`
+	Hops      int   `json:"hops"`
+	// Complete is false while the count of any controller is missing.
+	Complete bool `json:"complete"`
+}
+
+// Slot is one controller's record of a slot.
+type Slot struct {
+	// Slot is Unix milliseconds divided by 250.
+	Slot      int64     `json:"slot"`
+	StartTime time.Time `json:"start_time"`
+	State     SlotState `json:"state"`
+	// SetpointKilowatts and Proposer are nil unless State is StateDecided.
+	SetpointKilowatts *int64 `json:"setpoint_kw"`
+	Proposer          *int   `json:"proposer"`
+	ProposerName      string `json:"proposer_name,omitempty"`
+	// Round is 0 for a pending slot and for one that background recovery closed.
+	Round      int `json:"round"`
+	KnownDepth int `json:"known_depth"`
+	// Excluded lists the controllers that the marks counted out. It is never nil.
+	Excluded []int `json:"excluded"`
+	// AppliedAt is nil if the slot never became this controller's output.
+	AppliedAt *time.Time `json:"applied_at"`
+	Counts    Counts     `json:"counts"`
+}
+
+// SlotRange is the reply of GET /v1/slots, in ascending order. It omits slots past retention.
+type SlotRange struct {
+	Slots []Slot `json:"slots"`
+}
+
+// Output is the setpoint on which a controller acts.
+type Output struct {
+	// Slot is 0 and SetpointKilowatts is nil until a setpoint was applied.
+	Slot              int64  `json:"slot"`
+	SetpointKilowatts *int64 `json:"setpoint_kw"`
+	KnownDepth        int    `json:"known_depth"`
+	Valid             bool   `json:"valid"`
+	// ValidUntil is nil unless Valid.
+	ValidUntil *time.Time `json:"valid_until"`
+}
+
+// PeerProblem names a peer that misbehaves or is absent.
+type PeerProblem struct {
+	ID     int    `json:"id"`
+	Name   string `json:"name,omitempty"`
+	Reason string `json:"reason"`
+}
+
+// Counters are totals since the controller started.
+type Counters struct {
+	SentDatagrams      uint64 `json:"sent_datagrams"`
+	SentBytes          uint64 `json:"sent_bytes"`
+	ReceivedDatagrams  uint64 `json:"received_datagrams"`
+	MalformedDatagrams uint64 `json:"malformed_datagrams"`
+	ForgedDatagrams    uint64 `json:"forged_datagrams"`
+	ReplayedDatagrams  uint64 `json:"replayed_datagrams"`
+	ThrottledDatagrams uint64 `json:"throttled_datagrams"`
+}
+
+// Status is a controller's state at one instant.
+type Status struct {
+	ID   int    `json:"id"`
+	Name string `json:"name,omitempty"`
+	Slot int64  `json:"slot"`
+	Live bool   `json:"live"`
+	// Reason says why the controller is fenced. It is empty while Live.
+	Reason string `json:"reason"`
+	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.
+	VotingProblem string `json:"voting_problem"`
+	// Roles holds any of "coordinator", "acceptor" and "relay".
+	Roles         []string `json:"roles"`
+	Output        Output   `json:"output"`
+	ClockVerified bool     `json:"clock_verified"`
+	// ClockOffsetMilliseconds is the host clock minus the committee's clock.
+	ClockOffsetMilliseconds float64 `json:"clock_offset_ms"`
+	NewestDecidedSlot       int64   `json:"newest_decided_slot"`
+	// Unlisted controllers get no lease. Neither they nor Weak ones get a heavy role.
+	Unlisted     []int         `json:"unlisted"`
+	Weak         []int         `json:"weak"`
+	PeerProblems []PeerProblem `json:"peer_problems"`
+	Counters     Counters      `json:"counters"`
+}
+
+// ControllerState is a controller's standing in the newest roster.
+type ControllerState string
+
+// Controller states.
+const (
+	ControllerListed   ControllerState = "listed"
+	ControllerWeak     ControllerState = "weak"
+	ControllerUnlisted ControllerState = "unlisted"
+)
+
+// Controller is one entry of the cluster view.
+type Controller struct {
+	ID      int             `json:"id"`
+	Name    string          `json:"name,omitempty"`
+	Zone    string          `json:"zone"`
+	State   ControllerState `json:"state"`
+	Roles   []string        `json:"roles"`
+	Problem string          `json:"problem,omitempty"`
+}
+
+// Bounds holds the limits and lower bounds with which a slot's cost is compared.
+type Bounds struct {
+	SlotMilliseconds     int `json:"slot_ms"`
+	DeadlineMilliseconds int `json:"deadline_ms"`
+	BudgetPerSlot        int `json:"budget_per_slot"`
+	// GossipCalls is (depth+1)(n-2) and GossipDatagrams is (depth+1)(n-1).
+	GossipCalls     int `json:"gossip_calls"`
+	GossipDatagrams int `json:"gossip_datagrams"`
+}
+
+// Cluster is the reply of GET /v1/cluster: the cluster as controller ID sees it in Slot.
+type Cluster struct {
+	ID                   int          `json:"id"`
+	Slot                 int64        `json:"slot"`
+	MaxFaults            int          `json:"max_faults"`
+	Depth                int          `json:"depth"`
+	MaxSetpointKilowatts int64        `json:"max_setpoint_kw"`
+	RetentionSlots       int64        `json:"retention_slots"`
+	Bounds               Bounds       `json:"bounds"`
+	Controllers          []Controller `json:"controllers"`
+}
+
+// EventType is the name of a server-sent event.
+type EventType string
+
+// Event types, with the fields that each sets besides Type and Time.
+const (
+	// EventDecided: Slot, SetpointKilowatts, Proposer, Round, LatencyMilliseconds.
+	EventDecided EventType = "decided"
+	// EventRefused: Slot, Round, LatencyMilliseconds.
+	EventRefused EventType = "refused"
+	// EventKnown: Slot, Depth, Excluded, LatencyMilliseconds. Each depth has its own event.
+	EventKnown EventType = "known"
+	// EventApplied: Slot, SetpointKilowatts, LatencyMilliseconds.
+	EventApplied EventType = "applied"
+	// EventFenced: Reason.
+	EventFenced EventType = "fenced"
+	// EventLive has no other fields.
+	EventLive EventType = "live"
+	// EventGap: Reason. Events before this one were lost; the slots remain readable.
+	EventGap EventType = "gap"
+)
+
+// ListEventTypes returns the types of a controller's own events, which EventGap is not.
+func ListEventTypes() []EventType {
+	return []EventType{EventDecided, EventRefused, EventKnown, EventApplied, EventFenced, EventLive}
+}
+
+// Event is one server-sent event.
+type Event struct {
+	// ID is opaque. A stream resumes after it.
+	ID   string    `json:"event_id"`
+	Type EventType `json:"type"`
+	// Time is the instant of the change, by the controller's clock.
+	Time              time.Time `json:"time"`
+	Slot              int64     `json:"slot,omitzero"`
+	SetpointKilowatts *int64    `json:"setpoint_kw,omitzero"`
+	Proposer          *int      `json:"proposer,omitzero"`
+	Round             *int      `json:"round,omitzero"`
+	Depth             int       `json:"depth,omitzero"`
+	Excluded          []int     `json:"excluded,omitzero"`
+	// LatencyMilliseconds is Time minus the start of Slot.
+	LatencyMilliseconds float64 `json:"latency_ms,omitzero"`
+	Reason              string  `json:"reason,omitzero"`
+}
+
+// StreamStartHeader is the response header of GET /v1/events that holds the
+// event ID after which the stream starts.
+const StreamStartHeader = "Gridpact-Last-Event-Id"

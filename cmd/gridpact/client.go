@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// clientFlags selects a controller and the output format for the commands that call the API.
+type clientFlags struct {
+	address, configPath string
+	id                  int
+	tokenFile, caFile   string
+	timeout             time.Duration
+	printsJSON          bool
+}
+
+// configureClientCommand adds the flags to command, and makes it call run with a client.
+func configureClientCommand(command *cobra.Command, run func(controller *client.Client, printsJSON bool) error) *cobra.Command {
+	var flags clientFlags
+	set := command.Flags()
+	set.StringVar(&flags.address, "address", fmt.Sprint("127.0.0.1:", config.DefaultBasePort), "controller's API as host:port or URL; HTTPS by default with --token-file or --ca-file")
+	set.StringVar(&flags.configPath, "config", "", "cluster file that gives the address, token and certificate of controller --id")
+	set.IntVar(&flags.id, "id", 0, "controller ID in --config")
+	set.StringVar(&flags.tokenFile, "token-file", "", "private file that holds the API token")
+	set.StringVar(&flags.caFile, "ca-file", "", "PEM certificates to trust instead of the system's")
+	set.DurationVar(&flags.timeout, "timeout", 10*time.Second, "timeout of each request")
+	set.BoolVar(&flags.printsJSON, "json", false, "print JSON")
+	command.MarkFlagsMutuallyExclusive("address", "config")
+	command.MarkFlagsRequiredTogether("config", "id")
+	command.RunE = func(*cobra.Command, []string) error {
+		controller, err := flags.newClient()
+		if err != nil {
+			return newUsageError(err)
+		}
+		defer controller.Close()
+		err = run(controller, flags.printsJSON)
+		if client.HasStatusCode(err, http.StatusBadRequest) {
+			return newUsageError(err)
+		}
+		if client.HasStatusCode(err, http.StatusUnauthorized) {
+			return fmt.Errorf("the token is missing or wrong (HTTP 401): --token-file=%q, expected a copy of the controller's api.token_file", flags.tokenFile)
+		}
+		return err
+	}
+	return command
+}
+
+func (f *clientFlags) newClient() (*client.Client, error) {
+	if f.timeout <= 0 {
+		return nil, fmt.Errorf("--timeout=%v, expected a positive duration", f.timeout)
+	}
+	options := client.Options{Timeout: f.timeout}
+	var err error
+	if f.configPath != "" {
+		if options.TLSConfig, err = f.applyClusterFile(); err != nil {
+			return nil, err
+		}
+	}
+	if f.caFile != "" {
+		if options.TLSConfig, err = newTLSConfig(x509.NewCertPool(), f.caFile); err != nil {
+			return nil, fmt.Errorf("--ca-file: %w", err)
+		}
+	}
+	if f.tokenFile != "" {
+		if options.Token, err = api.ReadTokenFile(f.tokenFile); err != nil {
+			return nil, err
+		}
+	}
+	return client.New(f.address, options)
+}
+
+// applyClusterFile sets the address and the default token file. Without --ca-file,
+// it trusts the configured certificate, which may be self-signed, besides the system's.
+func (f *clientFlags) applyClusterFile() (*tls.Config, error) {
+	clusterConfig, err := config.Load(f.configPath)
+	if err != nil {
+		return nil, err
+	}
+	if f.id < 0 || f.id >= len(clusterConfig.Controllers) {
+		return nil, fmt.Errorf("--id=%d, expected 0 to %d for %s", f.id, len(clusterConfig.Controllers)-1, f.configPath)
+	}
+	address := clusterConfig.GetAPIAddress(model.NodeID(f.id))
+	if address.Addr().IsUnspecified() {
+		address = netip.AddrPortFrom(clusterConfig.Controllers[f.id].Address.Addr(), address.Port())
+	}
+	f.tokenFile = cmp.Or(f.tokenFile, clusterConfig.API.TokenFile)
+	if clusterConfig.API.TLSCertificateFile == "" {
+		f.address = "http://" + address.String()
+		return nil, nil
+	}
+	f.address = "https://" + address.String()
+	if f.caFile != "" {
+		return nil, nil
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, err
+	}
+	return newTLSConfig(roots, clusterConfig.API.TLSCertificateFile)
+}
+
+func newTLSConfig(roots *x509.CertPool, certificateFile string) (*tls.Config, error) {
+	certificates, err := os.ReadFile(certificateFile)
+	if err != nil {
+		return nil, err
+	}
+	if !roots.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("%s: expected at least one PEM certificate", certificateFile)
+	}
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
+}

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+)
+
+// service holds the state of the request handlers.
+type service struct {
+	options Options
+	backend Backend
+	hub     *Hub
+	limits  rateLimits
+	// subscribers is a semaphore.
+	subscribers chan struct{}
+
+	// topology is built at the first request for the cluster view. It is not
+	// the engine's, so that such requests never delay the engine.
+	topologyMutex sync.Mutex
+	topology      *overlay.Topology
+}
+
+type handlersByMethod map[string]http.HandlerFunc
+
+func newHandler(options Options, token string, backend Backend, hub *Hub) http.Handler {
+	s := &service{options: options, backend: backend, hub: hub, limits: newRateLimits(), subscribers: make(chan struct{}, maxSubscribers)}
+	mux := http.NewServeMux()
+	addGetRoute := func(pattern string, limiter *rate.Limiter, handler http.HandlerFunc) {
+		mux.Handle(pattern, newRoute(limiter, handlersByMethod{http.MethodGet: handler, http.MethodHead: handler}))
+	}
+	mux.Handle("/v1/proposal", newRoute(s.limits.proposals, handlersByMethod{
+		http.MethodPut:    serveJSON(s.setProposal),
+		http.MethodDelete: serveJSON(s.withdrawProposal),
+	}))
+	mux.Handle("/v1/events", newRoute(s.limits.reads, handlersByMethod{http.MethodGet: s.serveEvents}))
+	addGetRoute("/v1/slots/{slot}", s.limits.reads, serveJSON(s.getSlot))
+	addGetRoute("/v1/slots", s.limits.reads, serveJSON(s.listSlots))
+	addGetRoute("/v1/cluster", s.limits.reads, serveJSON(s.getCluster))
+	addGetRoute("/v1/status", s.limits.reads, serveJSON(s.getStatus))
+	addGetRoute("/healthz", s.limits.monitoring, serveJSON(s.getHealth))
+	addGetRoute("/metrics", s.limits.monitoring, s.newMetricsHandler())
+	page := dashboard.NewHandler(s, nil).ServeHTTP
+	addGetRoute("/{$}", s.limits.reads, page)
+	addGetRoute("/dashboard/snapshot", s.limits.reads, page)
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeError(writer, newError(http.StatusNotFound, "path=%q does not exist", request.URL.Path))
+	})
+	if token == "" {
+		return NewBrowserGuard(mux)
+	}
+	return NewBrowserGuard(requireToken(token, s.limits.unauthorized, mux))
+}
+
+// newRoute dispatches by method itself, because the 405 reply of http.ServeMux is not JSON.
+func newRoute(limiter *rate.Limiter, handlers handlersByMethod) http.HandlerFunc {
+	allowed := strings.Join(slices.Sorted(maps.Keys(handlers)), ", ")
+	return func(writer http.ResponseWriter, request *http.Request) {
+		handler, found := handlers[request.Method]
+		if !found {
+			writer.Header().Set("Allow", allowed)
+			writeError(writer, newError(http.StatusMethodNotAllowed, "method=%s, expected one of %s", request.Method, allowed))
+		} else if err := takeTokens(limiter, 1); err != nil {
+			writeError(writer, err)
+		} else {
+			handler(writer, request)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Options configures the HTTP server.
+type Options struct {
+	// Address is the TCP host:port. Unless it is loopback, all three files are required.
+	Address string
+	// TLSCertificateFile and TLSKeyFile are PEM files, given together. The key file must be private.
+	TLSCertificateFile, TLSKeyFile string
+	// TokenFile holds the bearer token and must be private.
+	TokenFile string
+	// Cluster must be validated.
+	Cluster model.Cluster
+	// Names is indexed by controller ID, and ZoneNames by zone index. Either can be nil.
+	Names, ZoneNames []string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Server is a running HTTP server.
+type Server struct {
+	httpServer *http.Server
+	address    net.Addr
+	endStreams context.CancelFunc
+}
+
+// Start validates options, binds the address and serves in the background.
+// Each error is one of configuration, and names the address or file.
+func Start(options Options, backend Backend, hub *Hub) (*Server, error) {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	address, err := net.ResolveTCPAddr("tcp", options.Address)
+	if err != nil {
+		return nil, fmt.Errorf("API address=%q: %w", options.Address, err)
+	}
+	tlsConfig, token, err := loadCredentials(options, address.IP.IsLoopback())
+	if err != nil {
+		return nil, err
+	}
+	listener, err := Listen(address, ConnectionLimits{Total: maxConnections, PerRemoteHost: maxConnectionsPerHost})
+	if err != nil {
+		return nil, fmt.Errorf("API address=%q: %w", options.Address, err)
+	}
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	server := &Server{address: listener.Addr(), endStreams: cancel, httpServer: &http.Server{
+		Handler:           newHandler(options, token, backend, hub),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: readTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		// Any remote host can cause a handshake error, so these must not fill the log.
+		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}}
+	go func() {
+		if err := server.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			options.Logger.Error("API server stopped", "address", options.Address, "error", err)
+		}
+	}()
+	return server, nil
+}
+
+// GetAddress returns the bound address.
+func (s *Server) GetAddress() net.Addr { return s.address }
+
+// Close ends the event streams, gives other requests 200 ms to finish, and closes all connections.
+func (s *Server) Close() error {
+	s.endStreams()
+	ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
+	defer cancel()
+	if s.httpServer.Shutdown(ctx) == nil {
+		return nil
+	}
+	return s.httpServer.Close()
+}
