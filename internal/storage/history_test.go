@@ -142,3 +142,24 @@ func TestFarFutureSlotDeletesNothingWithinRetention(t *testing.T) {
 	writeAndSyncRecords(t, store, records)
 	requireRecords(t, store, records[2*shortRetention:])
 }
+
+func TestSeveralFarFutureSegmentsDoNotShortenLaterRetention(t *testing.T) {
+	_, store := createStore(t)
+	for index := range model.Slot(5) {
+		writeAndSyncRecords(t, store, makeRecords(baseSlot+(index+1)<<30, 1))
+	}
+	records := makeRecords(baseSlot, 3*shortRetention)
+	writeAndSyncRecords(t, store, records)
+	requireRecords(t, store, records[2*shortRetention:])
+}
+
+func TestSyncCoversSegmentCreatedByKilledProcess(t *testing.T) {
+	disk, store := createStore(t)
+	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot, 1)))
+	disk.KillProcess()
+	store, _ = openStore(t, disk)
+	writeAndSyncRecords(t, store, makeRecords(baseSlot+1, 1))
+	disk.LosePower()
+	store, _ = openStore(t, disk)
+	requireRecords(t, store, makeRecords(baseSlot+1, 1))
+}
