@@ -2,6 +2,7 @@ package faults
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type DutyLister func(measuredSlot int) []model.Duty
 type Schedule struct {
 	scenario *scenario.Scenario
 	zones    []int
+	// ordinals holds, for each fault, the number of earlier ones with the same at_slot.
+	ordinals []int
 	// pending is in descending order, so that the next step is the last element.
 	pending []pendingStep
 	// active holds the occurrences that have begun and not ended.
@@ -45,7 +48,10 @@ type pendingStep struct {
 // NewSchedule requires a validated scenario. No fault begins after the last measured slot.
 func NewSchedule(source *scenario.Scenario) *Schedule {
 	schedule := &Schedule{scenario: source, zones: source.GetCluster().Zones, controllers: make([]controllerState, source.Controllers)}
+	countBySlot := map[int]int{}
 	for index, fault := range source.Faults {
+		schedule.ordinals = append(schedule.ordinals, countBySlot[fault.AtSlot])
+		countBySlot[fault.AtSlot]++
 		schedule.addOccurrence(index, fault.AtSlot)
 	}
 	return schedule
@@ -85,6 +91,12 @@ func (s *Schedule) PopStep(listDuties DutyLister) Step {
 	return step
 }
 
+// newRandom identifies a fault by its at_slot, not by its index, so that removing
+// a fault from a scenario leaves the draws of faults in other slots unchanged.
+func (s *Schedule) newRandom(stream scenario.Stream, faultIndex, slot int) *rand.Rand {
+	return s.scenario.NewRandom(stream, s.scenario.Faults[faultIndex].AtSlot, s.ordinals[faultIndex], slot)
+}
+
 func needsPreparation(fault *scenario.Fault) bool {
 	return fault.Disk == scenario.DiskOld || fault.Action == scenario.ActionCoordinatorChain
 }
@@ -96,7 +108,7 @@ func (s *Schedule) addOccurrence(faultIndex, slot int) {
 	}
 	offset := scenario.ConvertMilliseconds(fault.OffsetMs.Value)
 	if fault.OffsetMs.Random {
-		offset = time.Duration(s.scenario.NewRandom(scenario.StreamFaultOffsets, faultIndex, slot).Int64N(int64(model.SlotDuration)))
+		offset = time.Duration(s.newRandom(scenario.StreamFaultOffsets, faultIndex, slot).Int64N(int64(model.SlotDuration)))
 	}
 	s.lastID++
 	at := model.Slot(slot).GetStart() + offset
@@ -122,7 +134,7 @@ func (s *Schedule) selectTargets(current *occurrence, listDuties DutyLister) []m
 	if target == nil {
 		return nil
 	}
-	random := s.scenario.NewRandom(scenario.StreamFaultTargets, current.faultIndex, current.begin.Slot)
+	random := s.newRandom(scenario.StreamFaultTargets, current.faultIndex, current.begin.Slot)
 	var holders []model.NodeID
 	if target.Role != "" {
 		duties := slices.Clone(listDuties(int(model.GetSlot(current.begin.At))))

@@ -102,7 +102,10 @@ var actionRules = map[Action]struct {
 // ListActions returns every action in alphabetical order.
 func ListActions() []Action { return slices.Sorted(maps.Keys(actionRules)) }
 
-const maxFaultMilliseconds = 366 * 24 * 3600 * 1000.0
+const (
+	maxFaultMilliseconds = 366 * 24 * 3600 * 1000.0
+	maxBitFlips          = 1000
+)
 
 func (f *Fault) validate(scenario *Scenario) error {
 	if err := f.validateKeys(); err != nil {
@@ -116,6 +119,10 @@ func (f *Fault) validate(scenario *Scenario) error {
 	case f.UntilSlot != nil && f.EverySlots == nil:
 		return fmt.Errorf("until_slot=%d applies only with every_slots", *f.UntilSlot)
 	}
+	maxCount := scenario.Controllers
+	if f.Action == ActionBitFlip {
+		maxCount = maxBitFlips
+	}
 	err := cmp.Or(
 		checkRange("at_slot", f.AtSlot, 0, MaxSlots),
 		checkRange("offset_ms", f.OffsetMs.Value, 0, 60_000),
@@ -124,7 +131,7 @@ func (f *Fault) validate(scenario *Scenario) error {
 		checkOptionalRange("until_slot", f.UntilSlot, f.AtSlot, MaxSlots),
 		checkRange("step_ms", f.StepMs, -maxFaultMilliseconds, maxFaultMilliseconds),
 		checkRange("fsync_ms", f.FsyncMs, 0, maxFaultMilliseconds),
-		checkRange("count", f.Count, 0, scenario.Controllers),
+		checkRange("count", f.Count, 0, maxCount),
 		checkRange("drift_ppm", f.DriftPPM, -100_000, 100_000),
 		checkRange("loss_percent", f.LossPercent, 0, 100),
 		checkRange("reorder_percent", f.ReorderPercent, 0, 100),

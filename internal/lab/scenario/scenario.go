@@ -108,6 +108,7 @@ const (
 	StreamFaultOffsets
 	StreamFaultTargets
 	StreamSimulator
+	StreamCampaign
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

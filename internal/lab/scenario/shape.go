@@ -45,6 +45,9 @@ func checkShape(node *yaml.Node, valueType reflect.Type, path string) error {
 		if node.Tag != nullTag && !truncated && node.Decode(reflect.New(valueType).Interface()) == nil {
 			return nil
 		}
+		if node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0 {
+			expected += " without quotes"
+		}
 	}
 	return fmt.Errorf("line %d: %s=%.40q, expected %s", node.Line, cmp.Or(path, "scenario"), node.Value, expected)
 }

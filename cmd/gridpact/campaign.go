@@ -1,0 +1,67 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/internal/lab/campaign"
+)
+
+// campaignGCPercent trades memory for throughput: the live heap of small clusters is a few megabytes.
+const campaignGCPercent = 800
+
+func newCampaignCommand() *cobra.Command {
+	var options campaign.Options
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:     "campaign",
+		Short:   "Simulate random clusters under random faults, and check safety and recovery",
+		Example: "  gridpact campaign --slots 10000000 --seed 1",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runCampaign(command, options, outputDirectory) },
+	}
+	flags := command.Flags()
+	flags.Int64Var(&options.FirstSeed, "seed", 1, "seed of the first run; each further run takes the next")
+	flags.Int64Var(&options.SlotCount, "slots", 100_000, fmt.Sprintf("measured slots in all, in runs of %d", campaign.SlotsPerRun))
+	flags.IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "runs in parallel")
+	flags.IntVar(&options.MaxControllers, "max-controllers", campaign.DefaultMaxControllers, "size of the largest cluster")
+	flags.IntVar(&options.MaxFailures, "max-failures", 10, "stop after this many failed runs")
+	flags.StringVar(&outputDirectory, "out", "campaign-failures", "`directory` for the scenario file of each failed run")
+	return command
+}
+
+func runCampaign(command *cobra.Command, options campaign.Options, outputDirectory string) error {
+	if err := options.Validate(); err != nil {
+		return newUsageError(err)
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(campaignGCPercent))
+	var outputError error
+	printLine := func(format string, arguments ...any) {
+		_, err := fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
+		outputError = cmp.Or(outputError, err)
+	}
+	progress, start := newProgressBar(command, options.GetRunCount()*campaign.SlotsPerRun, "slots"), time.Now()
+	options.OnRun = func(failure *campaign.Failure) {
+		if failure != nil {
+			_ = progress.Clear()
+			path, err := failure.WriteScenario(outputDirectory)
+			outputError = cmp.Or(outputError, err)
+			printLine("FAIL seed=%d controllers=%d faults=%d: %s\n  reproduce: gridpact sim %s --out DIR",
+				failure.Scenario.Seed, failure.Scenario.Controllers, len(failure.Scenario.Faults), failure.GetHeadline(), path)
+		}
+		_ = progress.Add(campaign.SlotsPerRun)
+	}
+	result, err := campaign.Run(command.Context(), options)
+	_ = progress.Clear()
+	printLine("%d runs from seed %d in %v: %d slots, %d decisions and %d marks checked, %d failed runs", result.RunCount, options.FirstSeed,
+		time.Since(start).Round(100*time.Millisecond), result.SlotCount, result.DecisionCount, result.MarkCount, len(result.Failures))
+	if err = cmp.Or(err, outputError); err == nil && len(result.Failures) > 0 {
+		return fmt.Errorf("%d of %d runs failed", len(result.Failures), result.RunCount)
+	}
+	return err
+}

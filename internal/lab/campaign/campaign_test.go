@@ -1,0 +1,111 @@
+package campaign
+
+import (
+	"math"
+	"reflect"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/faults"
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+)
+
+func TestQuickCampaign(t *testing.T) {
+	const runCount = 100
+	result, err := Run(t.Context(), Options{FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: 40, MaxFailures: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, failure := range result.Failures {
+		content, _ := failure.Scenario.Encode()
+		t.Errorf("seed=%d: %s\n%s", failure.Scenario.Seed, failure.Cause, content)
+	}
+	if result.SlotCount != runCount*SlotsPerRun || result.DecisionCount < result.SlotCount || result.MarkCount < result.SlotCount {
+		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, runCount*SlotsPerRun)
+	}
+}
+
+func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
+	seenActions := map[scenario.Action]bool{}
+	for seed := range int64(300) {
+		generated := GenerateScenario(seed, DefaultMaxControllers)
+		if err := generated.Validate(); err != nil {
+			t.Fatalf("seed=%d: %v", seed, err)
+		}
+		topology, schedule := overlay.NewTopology(generated.GetCluster()), faults.NewSchedule(generated)
+		damagedDisks, badClocks := map[int]bool{}, map[int]bool{}
+		for _, fault := range generated.Faults {
+			seenActions[fault.Action] = true
+			var bounded map[int]bool
+			switch {
+			case fault.Action == scenario.ActionBitFlip || fault.Disk == scenario.DiskOld || fault.Disk == scenario.DiskEmpty:
+				bounded = damagedDisks
+			case fault.StepMs != 0 || math.Abs(fault.DriftPPM) > 100:
+				bounded = badClocks
+			default:
+				continue
+			}
+			if len(fault.Target.IDs) == 0 {
+				t.Fatalf("seed=%d: fault=%+v, expected explicit ids", seed, fault)
+			}
+			for _, id := range fault.Target.IDs {
+				bounded[id] = true
+			}
+		}
+		if len(damagedDisks) > generated.MaxFaults || 2*len(badClocks) >= len(topology.Committee) {
+			t.Errorf("seed=%d: %d damaged disks with t=%d, %d bad clocks with %d acceptors", seed, len(damagedDisks), generated.MaxFaults, len(badClocks), len(topology.Committee))
+		}
+		for at, exists := schedule.GetNextTime(); exists; at, exists = schedule.GetNextTime() {
+			if step := schedule.PopStep(func(int) []model.Duty { return nil }); model.GetSlot(at) >= faultSlots {
+				t.Fatalf("seed=%d: step=%+v, expected none after slot %d", seed, step, faultSlots)
+			}
+		}
+	}
+	if len(seenActions) != len(scenario.ListActions()) {
+		t.Errorf("actions=%v, expected all of %v", seenActions, scenario.ListActions())
+	}
+}
+
+func TestWrittenScenarioEqualsTheGeneratedOne(t *testing.T) {
+	directory := t.TempDir()
+	for seed := range int64(50) {
+		failure := Failure{GenerateScenario(seed, DefaultMaxControllers), "first line\nsecond line"}
+		path, err := failure.WriteScenario(directory)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if loaded, err := scenario.Load(path); err != nil || !reflect.DeepEqual(loaded, failure.Scenario) {
+			t.Fatalf("seed=%d: loaded=%+v error=%v, expected %+v", seed, loaded, err, failure.Scenario)
+		}
+	}
+}
+
+func TestShrinkingKeepsNecessaryFaultsAndTheirRepairs(t *testing.T) {
+	listActions := func(source *scenario.Scenario) (actions []scenario.Action) {
+		for _, fault := range source.Faults {
+			actions = append(actions, fault.Action)
+		}
+		return actions
+	}
+	source := &scenario.Scenario{}
+	for _, action := range []scenario.Action{scenario.ActionPause, scenario.ActionDiskFull, scenario.ActionKill, scenario.ActionIsolate, scenario.ActionReorder} {
+		source.Faults = append(source.Faults, scenario.Fault{Action: action})
+	}
+	shrunk := shrinkFailure(Failure{source, "split in slot 3"}, func(candidate *scenario.Scenario) string {
+		switch actions := listActions(candidate); {
+		case !slices.Contains(actions, scenario.ActionDiskFull):
+			return ""
+		case !slices.Contains(actions, scenario.ActionIsolate):
+			return "another failure"
+		default:
+			return "split in slot 4"
+		}
+	})
+	expected := []scenario.Action{scenario.ActionDiskFull, scenario.ActionKill, scenario.ActionIsolate}
+	if actual := listActions(shrunk.Scenario); !slices.Equal(actual, expected) || shrunk.Cause != "split in slot 4" {
+		t.Errorf("actions=%v cause=%q, expected %v and the cause of the smaller scenario", actual, shrunk.Cause, expected)
+	}
+}
