@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,14 +33,17 @@ const (
 	acceptRetryDelay  = 100 * time.Millisecond
 )
 
+// DefaultProposalLifetime is the default of the flag that sets Options.ProposalLifetime.
+const DefaultProposalLifetime = 5 * time.Second
+
 // Options configures the server.
 type Options struct {
 	// Address is the TCP host:port. Unless it is loopback, AllowedClients is required.
 	Address string
-	// AllowedClients restricts the client addresses if it is not empty.
-	AllowedClients []netip.Prefix
-	// ProposalDuration is how long a proposal stands after each write, rounded up to whole slots.
-	ProposalDuration time.Duration
+	// AllowedClients holds IP addresses and CIDR prefixes. It restricts the clients if it is not empty.
+	AllowedClients []string
+	// ProposalLifetime is how long a proposal stands after each write, rounded up to whole slots.
+	ProposalLifetime time.Duration
 	// MaxSetpointKilowatts is the cluster's limit.
 	MaxSetpointKilowatts uint32
 	// Logger defaults to slog.Default().
@@ -59,18 +63,22 @@ func Start(options Options, backend api.Backend) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	slotCount := int64((options.ProposalDuration + model.SlotDuration - 1) / model.SlotDuration)
+	slotCount := int64((options.ProposalLifetime + model.SlotDuration - 1) / model.SlotDuration)
 	if slotCount < 1 || slotCount > client.MaxSlotCount {
-		return nil, fmt.Errorf("modbus proposal duration=%v, expected %v to %v", options.ProposalDuration, model.SlotDuration, client.MaxSlotCount*model.SlotDuration)
+		return nil, fmt.Errorf("modbus proposal lifetime=%v, expected %v to %v", options.ProposalLifetime, model.SlotDuration, client.MaxSlotCount*model.SlotDuration)
 	}
 	address, err := net.ResolveTCPAddr("tcp", options.Address)
 	if err != nil {
 		return nil, fmt.Errorf("modbus address=%q: %w", options.Address, err)
 	}
 	if !address.IP.IsLoopback() && len(options.AllowedClients) == 0 {
-		return nil, fmt.Errorf("modbus address=%q is not loopback, which requires a list of clients in modbus.allowed_clients", options.Address)
+		return nil, fmt.Errorf("modbus address=%q is not loopback, which requires a list of clients in --modbus-allow", options.Address)
 	}
-	listener, err := api.Listen(address, api.ConnectionLimits{Total: maxConnections, PerRemoteHost: maxConnectionsPerHost, AllowHost: newHostFilter(options)})
+	allowHost, err := newHostFilter(options)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := api.Listen(address, api.ConnectionLimits{Total: maxConnections, PerRemoteHost: maxConnectionsPerHost, AllowHost: allowHost})
 	if err != nil {
 		return nil, fmt.Errorf("modbus address=%q: %w", options.Address, err)
 	}
@@ -80,15 +88,26 @@ func Start(options Options, backend api.Backend) (*Server, error) {
 	return server, nil
 }
 
-func newHostFilter(options Options) func(netip.Addr) bool {
+func newHostFilter(options Options) (func(netip.Addr) bool, error) {
+	var prefixes []netip.Prefix
+	for _, text := range options.AllowedClients {
+		prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
+		if host, hostError := netip.ParseAddr(strings.TrimSpace(text)); hostError == nil {
+			prefix, err = host.Unmap().Prefix(host.Unmap().BitLen())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--modbus-allow=%q, expected an IP address or a prefix such as 10.0.0.0/24", text)
+		}
+		prefixes = append(prefixes, prefix)
+	}
 	warnings := &rate.Sometimes{Interval: time.Minute}
 	return func(host netip.Addr) bool {
-		if len(options.AllowedClients) == 0 || slices.ContainsFunc(options.AllowedClients, func(prefix netip.Prefix) bool { return prefix.Contains(host) }) {
+		if len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(host) }) {
 			return true
 		}
-		warnings.Do(func() { options.Logger.Warn("Modbus client is not in modbus.allowed_clients", "client", host) })
+		warnings.Do(func() { options.Logger.Warn("refused a Modbus client that is not in --modbus-allow", "client", host) })
 		return false
-	}
+	}, nil
 }
 
 // GetAddress returns the bound address.

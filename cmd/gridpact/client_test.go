@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// fakeController is a real API server in front of a fake backend.
+type fakeController struct {
+	*apitest.Backend
+	hub     *api.Hub
+	server  *api.Server
+	address string
+}
+
+func startFakeController(t *testing.T, credentials apitest.Credentials) fakeController {
+	t.Helper()
+	backend, hub := apitest.NewBackend(), api.NewHub()
+	server, err := api.Start(api.Options{
+		Address: "127.0.0.1:0", Cluster: model.NewCluster(3, 1, 1), Names: []string{"A", "B\x1b[2J", "=1+1\n"},
+		TLSCertificateFile: credentials.CertificateFile, TLSKeyFile: credentials.KeyFile, TokenFile: credentials.TokenFile,
+	}, backend, hub)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Close() })
+	return fakeController{backend, hub, server, "--address " + server.GetAddress().String()}
+}
+
+// runClientCommand checks the exit status and that the output has each substring. It returns the output of both streams.
+func runClientCommand(t *testing.T, commandLine string, expectedStatus int, substrings ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var output strings.Builder
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetErr(&output)
+	root.SetArgs(strings.Fields(commandLine))
+	status := executeCommand(ctx, root)
+	if status != expectedStatus || slices.ContainsFunc(substrings, func(substring string) bool { return !strings.Contains(output.String(), substring) }) {
+		t.Errorf("gridpact %s: status=%d output=%.2000s\nexpected status %d and %q", commandLine, status, &output, expectedStatus, substrings)
+	}
+	return output.String()
+}
+
+func TestProposeCommand(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	runClientCommand(t, "propose 120000 --slot-count 40 "+controller.address, 0, "120000 kW for slots 7200000001 to 7200000040")
+	runClientCommand(t, "propose --withdraw --json "+controller.address, 0, `{"last_slot":7200000000}`)
+	for arguments, substring := range map[string]string{"": "either", "1 --withdraw": "either", "1,000": "integer", "100000001": "0 to 100000000", "1 --slot-count 0": "slot_count=0"} {
+		runClientCommand(t, "propose "+arguments+" "+controller.address, exitUsage, substring)
+	}
+	if actual, expected := controller.ListProposals(), []apitest.Proposal{{Kilowatts: 120_000, SlotCount: 40}, {}}; !slices.Equal(actual, expected) {
+		t.Errorf("proposals=%v, expected %v", actual, expected)
+	}
+}
+
+func TestStatusCommandExplainsFencing(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	controller.UpdateState(func(state *apitest.State) {
+		state.Status.Live, state.Status.Reason, state.Status.VotingProblem = false, "the clock is 1h ahead", "the disk is full"
+		state.Status.Output = model.Actuation{Slot: 5, Kilowatts: 7}
+		state.Status.PeerProblems = []model.PeerProblem{{ID: 0, Reason: "uses another key"}}
+	})
+	runClientCommand(t, "status "+controller.address, 0, `1 (B\x1b[2J)`, "fenced: the clock is 1h ahead", "the disk is full", "7 kW", "held and invalid", "0 (A): uses another key")
+	runClientCommand(t, "status --json "+controller.address, 0, `"live":false`)
+}
+
+func TestWatchCommand(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	at := apitest.CurrentSlot.GetStart() + 90*time.Millisecond
+	controller.hub.Publish(model.Instant{}, []model.Event{
+		{Kind: model.EventDecided, At: at, Slot: apitest.CurrentSlot, Decision: apitest.NewDecision(0)},
+		{Kind: model.EventKnown, At: at, Slot: apitest.CurrentSlot, Depth: 1, Excluded: []model.NodeID{2}},
+	})
+	runClientCommand(t, "watch --replay --count 2 "+controller.address, 0,
+		"2027-01-15T08:00:00.090Z decided slot=7200000000 latency_ms=90.0 setpoint_kw=0 proposer=2 round=2\n", "depth=1 excluded=[2]\n")
+	runClientCommand(t, "watch --after old --type known --count 2 --json "+controller.address, 0, `"type":"gap"`, `"type":"known"`)
+	runClientCommand(t, "watch --type decide "+controller.address, exitUsage, "--type")
+}
+
+func TestSlotsCommand(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	controller.AddRecord(model.SlotRecord{
+		Slot: apitest.CurrentSlot - 3, Decision: apitest.NewDecision(7), KnownDepth: 2, Excluded: []model.NodeID{0, 1}, AppliedAt: (apitest.CurrentSlot - 2).GetStart(),
+		Counts: model.Counts{Datagrams: 20, Bytes: 1400, Calls: 12, Rounds: 2, Hops: 4, Complete: true},
+	})
+	controller.AddRecord(model.SlotRecord{Slot: apitest.CurrentSlot - 2, Decision: model.Decision{Round: 2}})
+	const expectedCSV = `slot,start_time,state,setpoint_kw,proposer,proposer_name,round,known_depth,excluded,applied_at,datagrams,bytes,calls,rounds,hops,complete
+7199999997,2027-01-15T07:59:59.250Z,decided,7,2,'=1+1\n,2,2,0 1,2027-01-15T07:59:59.500Z,20,1400,12,2,4,true
+7199999998,2027-01-15T07:59:59.500Z,refused,,,,2,0,,,,,,,,false
+7199999999,2027-01-15T07:59:59.750Z,pending,,,,,0,,,,,,,,false
+`
+	for _, selection := range []string{"--last 3", "--from 7199999997", "--from 2027-01-15T08:59:59.3+01:00 --to 7199999999"} {
+		if actual := runClientCommand(t, "slots --format csv "+selection+" "+controller.address, 0); actual != expectedCSV {
+			t.Errorf("%s: CSV=%s, expected %s", selection, actual, expectedCSV)
+		}
+	}
+	runClientCommand(t, "slots "+controller.address, 0, "SETPOINT_KW", `  =1+1\n  `)
+	var slots []client.Slot
+	if err := json.Unmarshal([]byte(runClientCommand(t, "slots --json --last 2500 "+controller.address, 0)), &slots); err != nil || len(slots) != 2500 || slots[2497].State != client.StateDecided {
+		t.Errorf("slot count=%d error=%v, expected 2500 with a decision at index 2497", len(slots), err)
+	}
+	runClientCommand(t, "slots --from 7199999999 --to 9000000000 "+controller.address, 0, "exporting slots 7199999999 to 7200000000")
+	runClientCommand(t, "slots --from 1 --to 2 "+controller.address, exitFailure, "past retention")
+	for _, arguments := range []string{"--from=yesterday", "--last=0", "--format=xml", "--from=9 --to=8"} {
+		runClientCommand(t, "slots "+arguments+" "+controller.address, exitUsage, strings.Split(arguments, "=")[0])
+	}
+}
+
+func TestClientCommandCredentials(t *testing.T) {
+	credentials := apitest.WriteCredentials(t)
+	controller := startFakeController(t, credentials)
+	runClientCommand(t, fmt.Sprintf("status %s --ca-file %s --token-file %s", controller.address, credentials.CertificateFile, credentials.TokenFile), 0, "live")
+	runClientCommand(t, fmt.Sprintf("status %s --ca-file %s", controller.address, credentials.CertificateFile), exitFailure, "--token-file")
+	runClientCommand(t, fmt.Sprintf("watch %s --token-file %s", controller.address, credentials.TokenFile), exitFailure, "certificate")
+
+	clusterConfig, err := config.NewLoopback(model.NewCluster(3, 1, 1), controller.server.GetAddress().(*net.TCPAddr).Port-1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	clusterConfig.API.TLSCertificateFile, clusterConfig.API.TLSKeyFile, clusterConfig.API.TokenFile = credentials.CertificateFile, credentials.KeyFile, credentials.TokenFile
+	path, err := config.WriteDirectory(t.TempDir(), clusterConfig)
+	if err != nil {
+		t.Fatal(err)
+	}
+	runClientCommand(t, "status --id 1 --config "+path, 0, "live")
+	runClientCommand(t, "status --id 3 --config "+path, exitUsage, "--id=3")
+}
+
+func TestEscapeForSpreadsheet(t *testing.T) {
+	for name, expected := range map[string]string{
+		"": "", "Łódź 132 kV": "Łódź 132 kV", "132kV North": "132kV North", "controller-1": "controller-1",
+		"=A1": "'=A1", " +A1": "' +A1", "-A1": "'-A1", "@A1": "'@A1", "a;=A1": "a;'=A1", "\t=A1": `\t=A1`,
+		"007": "'007", "1E5": "'1E5", "3/4": "'3/4", "a\u202eb": `a\u202eb`,
+	} {
+		if actual := escapeForSpreadsheet(name); actual != expected {
+			t.Errorf("name=%q: cell=%q, expected %q", name, actual, expected)
+		}
+	}
+}

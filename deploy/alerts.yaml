@@ -1,0 +1,74 @@
+# Prometheus alert rules for controllers scraped as job "gridpact". docs/monitoring.md explains them.
+# Rules about the whole cluster aggregate by job, so that one cause raises one alert.
+groups:
+  - name: gridpact-cluster
+    rules:
+      - alert: GridpactNoDecisions
+        expr: min by (job) (gridpact_slot - gridpact_newest_decided_slot) > 8
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No controller has decided a slot for 2 s. Outputs are held and invalid.
+      - alert: GridpactFaultLimitExceeded
+        expr: quantile by (job) (0.5, gridpact_unlisted_controllers - gridpact_max_faults) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: More controllers are unlisted than max_faults. Slots can be late or refused.
+      - alert: GridpactNoProposals
+        expr: >
+          sum by (job) (increase(gridpact_events_total{type="refused"}[2m])) > 0
+          and sum by (job) (increase(gridpact_events_total{type="decided"}[2m])) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Every slot is refused because no proposal stands. Outputs are held and invalid.
+      - alert: GridpactLateDecisions
+        expr: >
+          sum by (job) (rate(gridpact_decision_latency_seconds_bucket{le="0.15"}[10m]))
+          / sum by (job) (rate(gridpact_decision_latency_seconds_count[10m])) < 0.999
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 0.1% of the controllers' decisions take longer than 150 ms.
+  - name: gridpact-controller
+    rules:
+      - alert: GridpactControllerDown
+        expr: up{job="gridpact"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: GridpactControllerFenced
+        expr: gridpact_live == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is fenced. gridpact status gives the reason."
+      - alert: GridpactControllerNotVoting
+        expr: gridpact_voting_problem == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote or cannot use its disk. gridpact status gives the reason."
+      - alert: GridpactOutputInvalid
+        expr: >
+          avg_over_time(gridpact_output_valid[5m]) < 0.5
+          and gridpact_live == 1
+          and ignoring (type) increase(gridpact_events_total{type="refused"}[5m]) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is live and no slot is refused, but its output is mostly invalid."
+      - alert: GridpactForgedDatagrams
+        expr: rate(gridpact_dropped_datagrams_total{reason="forged"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives datagrams with another key or configuration."
+      - alert: GridpactLinkBudgetExhausted
+        expr: rate(gridpact_throttled_datagrams_total[5m]) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} withholds datagrams to stay within link.budget_per_slot."

@@ -1,0 +1,111 @@
+# Run with: promtool test rules deploy/alerts_test.yaml
+# Each test has 20 minutes of normal operation, without the alert, and then 30 minutes of the fault.
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_slot{job="gridpact",instance="a"}', values: 0+240x50}
+      - {series: 'gridpact_newest_decided_slot{job="gridpact",instance="a"}', values: 0+240x20 4800x29}
+    alert_rule_test:
+      - {alertname: GridpactNoDecisions, eval_time: 20m}
+      - alertname: GridpactNoDecisions
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "No controller has decided a slot for 2 s. Outputs are held and invalid."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_unlisted_controllers{job="gridpact",instance="a"}', values: 30x20 31x29}
+      - {series: 'gridpact_max_faults{job="gridpact",instance="a"}', values: 30x50}
+    alert_rule_test:
+      - {alertname: GridpactFaultLimitExceeded, eval_time: 20m}
+      - alertname: GridpactFaultLimitExceeded
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "More controllers are unlisted than max_faults. Slots can be late or refused."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_events_total{job="gridpact",instance="a",type="decided"}', values: 0+239x20 4780x29}
+      - {series: 'gridpact_events_total{job="gridpact",instance="a",type="refused"}', values: 0+1x20 260+240x29}
+    alert_rule_test:
+      - {alertname: GridpactNoProposals, eval_time: 20m}
+      - alertname: GridpactNoProposals
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "Every slot is refused because no proposal stands. Outputs are held and invalid."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_decision_latency_seconds_bucket{job="gridpact",instance="a",le="0.15"}', values: 0+240x20 5039+239x29}
+      - {series: 'gridpact_decision_latency_seconds_count{job="gridpact",instance="a"}', values: 0+240x50}
+    alert_rule_test:
+      - {alertname: GridpactLateDecisions, eval_time: 20m}
+      - alertname: GridpactLateDecisions
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "More than 0.1% of the controllers' decisions take longer than 150 ms."}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="gridpact",instance="a"}', values: 1x20 0x29}
+    alert_rule_test:
+      - {alertname: GridpactControllerDown, eval_time: 20m}
+      - alertname: GridpactControllerDown
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a}
+            exp_annotations: {summary: "a does not answer scrapes."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x20 0x29}
+    alert_rule_test:
+      - {alertname: GridpactControllerFenced, eval_time: 20m}
+      - alertname: GridpactControllerFenced
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a}
+            exp_annotations: {summary: "a is fenced. gridpact status gives the reason."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_voting_problem{job="gridpact",instance="a"}', values: 0x20 1x29}
+    alert_rule_test:
+      - {alertname: GridpactControllerNotVoting, eval_time: 20m}
+      - alertname: GridpactControllerNotVoting
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a}
+            exp_annotations: {summary: "a does not vote or cannot use its disk. gridpact status gives the reason."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_output_valid{job="gridpact",instance="a"}', values: 1x20 0x29}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x50}
+      - {series: 'gridpact_events_total{job="gridpact",instance="a",type="refused"}', values: 3x50}
+    alert_rule_test:
+      - {alertname: GridpactOutputInvalid, eval_time: 20m}
+      - alertname: GridpactOutputInvalid
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a}
+            exp_annotations: {summary: "a is live and no slot is refused, but its output is mostly invalid."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_dropped_datagrams_total{job="gridpact",instance="a",reason="forged"}', values: 1x20 5+4x29}
+    alert_rule_test:
+      - {alertname: GridpactForgedDatagrams, eval_time: 20m}
+      - alertname: GridpactForgedDatagrams
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a, reason: forged}
+            exp_annotations: {summary: "a receives datagrams with another key or configuration."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_throttled_datagrams_total{job="gridpact",instance="a"}', values: 0+10x20 800+600x29}
+    alert_rule_test:
+      - {alertname: GridpactLinkBudgetExhausted, eval_time: 20m}
+      - alertname: GridpactLinkBudgetExhausted
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a}
+            exp_annotations: {summary: "a withholds datagrams to stay within link.budget_per_slot."}

@@ -1,0 +1,166 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// publishEvents takes events whose At is a Unix time.
+func (f *fixture) publishEvents(events ...model.Event) { f.hub.Publish(model.Instant{}, events) }
+
+func (f *fixture) publishDecisions(first, count model.Slot) {
+	for slot := first; slot < first+count; slot++ {
+		f.publishEvents(model.Event{Kind: model.EventDecided, Slot: slot, Decision: apitest.NewDecision(5)})
+	}
+}
+
+func (f *fixture) collectEvents(options client.WatchOptions, count int) (events []client.Event) {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.Context(), 20*time.Second)
+	defer cancel()
+	err := f.client.WatchEvents(ctx, options, func(event client.Event) error {
+		if events = append(events, event); len(events) == count {
+			return context.Canceled
+		}
+		return nil
+	})
+	if !errors.Is(err, context.Canceled) {
+		f.Fatalf("event count=%d error=%v, expected %d events", len(events), err, count)
+	}
+	return events
+}
+
+// openStream returns the raw stream after its response header.
+func (f *fixture) openStream() *bufio.Reader {
+	f.Helper()
+	connection, err := net.Dial("tcp", f.server.GetAddress().String())
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(func() { connection.Close() })
+	_ = connection.SetDeadline(time.Now().Add(20 * time.Second))
+	fmt.Fprint(connection, "GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // Closing the body would read the endless stream.
+	if err != nil || response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "text/event-stream" {
+		f.Fatalf("response=%v error=%v, expected an event stream", response, err)
+	}
+	return bufio.NewReader(response.Body)
+}
+
+func TestEventEncoding(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.publishDecisions(1, 1) // It precedes the subscription.
+	stream := f.openStream()
+	now := model.Instant{Wall: currentSlot.GetStart() + 100*time.Millisecond, Monotonic: time.Hour}
+	at := now.Monotonic - 10*time.Millisecond
+	f.hub.Publish(now, []model.Event{
+		{Kind: model.EventLease, At: at},
+		{Kind: model.EventDecided, At: at, Slot: currentSlot, Decision: apitest.NewDecision(0)},
+		{Kind: model.EventDecided, At: at, Slot: currentSlot, Decision: model.Decision{Round: 3}},
+		{Kind: model.EventKnown, At: at, Slot: currentSlot, Depth: 2},
+		{Kind: model.EventApplied, At: at, Slot: currentSlot, Decision: apitest.NewDecision(7)},
+		{Kind: model.EventFenced, At: at, Reason: "two\nlines"},
+		{Kind: model.EventLive, At: at},
+	})
+	for index, event := range [][2]string{
+		{"decided", `,"slot":7200000000,"setpoint_kw":0,"proposer":2,"round":2,"latency_ms":90`},
+		{"refused", `,"slot":7200000000,"round":3,"latency_ms":90`},
+		{"known", `,"slot":7200000000,"depth":2,"excluded":[],"latency_ms":90`},
+		{"applied", `,"slot":7200000000,"setpoint_kw":7,"latency_ms":90`},
+		{"fenced", `,"reason":"two\nlines"`},
+		{"live", ""},
+	} {
+		expected := fmt.Sprintf("id: %[1]s\nevent: %[2]s\ndata: {\"event_id\":%[1]q,\"type\":%[2]q,\"time\":\"2027-01-15T08:00:00.09Z\"%[3]s}\n\n",
+			f.hub.formatEventID(uint64(index+2)), event[0], event[1])
+		var actual string
+		for range 4 {
+			line, _ := stream.ReadString('\n')
+			actual += line
+		}
+		if actual != expected {
+			t.Fatalf("event=%q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestStreamResumesAndReportsLoss(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.publishDecisions(1, 3)
+	firstID := f.collectEvents(client.WatchOptions{Replay: true}, 1)[0].ID
+	f.publishDecisions(4, ringCapacity-2)
+	for index, event := range f.collectEvents(client.WatchOptions{LastEventID: firstID}, ringCapacity) {
+		if event.Slot != int64(index+2) {
+			t.Fatalf("full ring: event=%+v, expected slot %d", event, index+2)
+		}
+	}
+	f.publishDecisions(ringCapacity+2, 5)
+	events := f.collectEvents(client.WatchOptions{LastEventID: firstID}, 2)
+	if events[0].Type != client.EventGap || !strings.HasPrefix(events[0].Reason, "5 events were lost") || events[1].Slot != 7 {
+		t.Errorf("events=%+v, expected a gap of 5 events and slot 7", events)
+	}
+	if event := f.collectEvents(client.WatchOptions{LastEventID: events[0].ID}, 1)[0]; event.Slot != 7 {
+		t.Errorf("after the gap: event=%+v, expected slot 7", event)
+	}
+}
+
+func TestForeignEventIDStartsWithGap(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.publishDecisions(1, 3)
+	for _, id := range []string{NewHub().formatEventID(2), f.hub.formatEventID(4), "2", "-"} {
+		if events := f.collectEvents(client.WatchOptions{LastEventID: id}, 2); events[0].Type != client.EventGap || events[1].Slot != 1 {
+			t.Errorf("id=%q: events=%+v, expected a gap and slot 1", id, events)
+		}
+	}
+}
+
+func TestStalledSubscriberLosesEventsWithoutBlockingPublish(t *testing.T) {
+	f := startFixture(t, newOptions())
+	stream := f.openStream()
+	const eventCount = 200_000 // 40 MB of text, far more than the socket buffers hold.
+	f.publishDecisions(1, eventCount)
+	hasGap := false
+	for {
+		line, err := stream.ReadString('\n')
+		if err != nil {
+			t.Fatal(err)
+		}
+		hasGap = hasGap || line == "event: gap\n"
+		if line == "id: "+f.hub.formatEventID(eventCount)+"\n" {
+			break
+		}
+	}
+	if !hasGap {
+		t.Error("the stream has no gap event, so the server buffered all events")
+	}
+}
+
+func TestSubscriberLimitAndAllocations(t *testing.T) {
+	hub, events := NewHub(), []model.Event{{Kind: model.EventDecided, Hops: 1}, {Kind: model.EventKnown, Depth: 1}}
+	if count := testing.AllocsPerRun(2*ringCapacity, func() { hub.Publish(model.Instant{}, events) }); count != 0 {
+		t.Errorf("allocations per Publish=%v, expected 0", count)
+	}
+	f := startFixture(t, newOptions())
+	for range maxSubscribers {
+		f.openStream()
+	}
+	f.assertError(f.sendRequest("GET", "/v1/events", ""), 429, "64 event subscribers")
+	f.assertJSON(f.sendRequest("GET", "/healthz", ""), `{"live": true}`)
+}
+
+func BenchmarkPublish(b *testing.B) {
+	hub, events := NewHub(), []model.Event{{Kind: model.EventDecided, Hops: 1}}
+	for b.Loop() {
+		hub.Publish(model.Instant{}, events)
+	}
+}

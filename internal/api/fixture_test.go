@@ -1,0 +1,96 @@
+package api
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const currentSlot = apitest.CurrentSlot
+
+type fixture struct {
+	testing.TB
+	backend    *apitest.Backend
+	hub        *Hub
+	server     *Server
+	baseURL    string
+	httpClient *http.Client
+	client     *client.Client
+}
+
+type reply struct {
+	statusCode int
+	header     http.Header
+	body       string
+}
+
+func newOptions() Options {
+	return Options{Address: "127.0.0.1:0", Cluster: model.NewCluster(4, 1, 2), Names: []string{"A", "B", "C", "D"}, ZoneNames: []string{"north", "south"}}
+}
+
+func startFixture(t testing.TB, options Options) *fixture {
+	t.Helper()
+	f := &fixture{TB: t, backend: apitest.NewBackend(), hub: NewHub(), httpClient: &http.Client{Transport: &http.Transport{}}}
+	var err error
+	if f.server, err = Start(options, f.backend, f.hub); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = f.server.Close() })
+	f.baseURL = "http://" + f.server.GetAddress().String()
+	if f.client, err = client.New(f.baseURL, client.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// sendRequest takes headers in the form "Name: value".
+func (f *fixture) sendRequest(method, path, body string, headers ...string) reply {
+	f.Helper()
+	request, err := http.NewRequestWithContext(f.Context(), method, f.baseURL+path, strings.NewReader(body))
+	if err != nil {
+		f.Fatal(err)
+	}
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ": ")
+		request.Header.Set(name, value)
+	}
+	request.Host = request.Header.Get("Host")
+	response, err := f.httpClient.Do(request)
+	if err != nil {
+		f.Fatal(err)
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return reply{response.StatusCode, response.Header, string(content)}
+}
+
+func (f *fixture) assertJSON(actual reply, expected string) {
+	f.Helper()
+	var actualValue, expectedValue any
+	if err := json.Unmarshal([]byte(expected), &expectedValue); err != nil {
+		f.Fatal(err)
+	}
+	err := json.Unmarshal([]byte(actual.body), &actualValue)
+	if err != nil || actual.statusCode != http.StatusOK || !reflect.DeepEqual(actualValue, expectedValue) {
+		f.Errorf("status=%d body=%s, expected 200 and %s", actual.statusCode, actual.body, expected)
+	}
+}
+
+func (f *fixture) assertError(actual reply, statusCode int, substring string) {
+	f.Helper()
+	var body client.Error
+	err := json.Unmarshal([]byte(actual.body), &body)
+	if err != nil || actual.statusCode != statusCode || actual.header.Get("Content-Type") != "application/json" || !strings.Contains(body.Message, substring) {
+		f.Errorf("status=%d body=%s, expected %d and a JSON error with %q", actual.statusCode, actual.body, statusCode, substring)
+	}
+}
