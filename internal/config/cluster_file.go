@@ -35,7 +35,7 @@ func Load(path string) (*Config, error) {
 
 func parseClusterFile(content []byte) (*Config, error) {
 	parsed := newDocument(New(nil, 0))
-	parsed.Version, parsed.MaxFaults, parsed.MaxExcluded = 0, nil, nil
+	parsed.Version, parsed.ClusterID, parsed.MaxFaults, parsed.MaxExcluded = 0, "", nil, nil
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	var typeError *yaml.TypeError

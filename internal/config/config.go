@@ -2,10 +2,11 @@
 package config
 
 import (
+	"crypto/rand"
 	"fmt"
 	"math"
 	"net/netip"
-	"time"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -36,23 +37,17 @@ type API struct {
 	TLSCertificateFile, TLSKeyFile, TokenFile string
 }
 
-// Modbus holds the settings of the Modbus server.
-type Modbus struct {
-	AllowedClients []netip.Prefix
-	// ProposalDuration is how long a proposal stands after each write.
-	ProposalDuration time.Duration
-}
-
 // Config is the content of a cluster file. Load resolves its paths against the file's directory.
 type Config struct {
+	// ClusterID ties data directories to this cluster. It never changes.
+	ClusterID   string
 	Cluster     model.Cluster
 	Controllers []Controller
 	KeyFile     string
 	API         API
-	Modbus      Modbus
 }
 
-// New returns a configuration with default parameters.
+// New returns a configuration with a fresh cluster ID and default parameters.
 func New(controllers []Controller, maxFaults int) *Config {
 	cluster := model.NewCluster(len(controllers), maxFaults, 1)
 	// Zone indices follow the order of first appearance.
@@ -64,11 +59,11 @@ func New(controllers []Controller, maxFaults int) *Config {
 		cluster.Zones[id] = zoneIndices[controller.Zone]
 	}
 	return &Config{
+		ClusterID:   rand.Text(),
 		Cluster:     cluster,
 		Controllers: controllers,
 		KeyFile:     KeyFileName,
 		API:         API{ListenHost: loopbackHost},
-		Modbus:      Modbus{ProposalDuration: 5 * time.Second},
 	}
 }
 
@@ -101,14 +96,24 @@ func (c *Config) Validate() error {
 	if err := c.Cluster.Validate(); err != nil {
 		return err
 	}
+	if err := validateLabel("cluster_id", c.ClusterID); err != nil {
+		return err
+	}
 	if c.KeyFile == "" {
 		return fmt.Errorf("key_file is empty, expected a path such as %s", KeyFileName)
 	}
 	if (c.API.TLSCertificateFile == "") != (c.API.TLSKeyFile == "") {
 		return fmt.Errorf("api.tls_certificate_file=%q and api.tls_key_file=%q, expected both or neither", c.API.TLSCertificateFile, c.API.TLSKeyFile)
 	}
-	if duration := c.Modbus.ProposalDuration; duration < model.SlotDuration || duration > time.Hour {
-		return fmt.Errorf("modbus.proposal_duration_ms=%d, expected 250 to 3600000", duration.Milliseconds())
-	}
 	return validateControllers(c.Controllers, func(id int) string { return fmt.Sprintf("controllers[%d]", id) })
+}
+
+// ListNames returns the controller names by ID, and the zone names by zone index.
+func (c *Config) ListNames() (controllerNames, zoneNames []string) {
+	zoneNames = make([]string, slices.Max(c.Cluster.Zones)+1)
+	for id, controller := range c.Controllers {
+		controllerNames = append(controllerNames, controller.Name)
+		zoneNames[c.Cluster.Zones[id]] = controller.Zone
+	}
+	return controllerNames, zoneNames
 }

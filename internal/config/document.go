@@ -16,6 +16,7 @@ const clusterFileVersion = 1
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
 type document struct {
 	Version                integer              `yaml:"version"`
+	ClusterID              string               `yaml:"cluster_id"`
 	MaxFaults              *integer             `yaml:"max_faults"`
 	Depth                  integer              `yaml:"depth"`
 	MaxExcluded            *integer             `yaml:"max_excluded"`
@@ -25,7 +26,6 @@ type document struct {
 	KeyFile                string               `yaml:"key_file"`
 	Link                   linkDocument         `yaml:"link"`
 	API                    apiDocument          `yaml:"api"`
-	Modbus                 modbusDocument       `yaml:"modbus"`
 	Controllers            []controllerDocument `yaml:"controllers"`
 }
 
@@ -42,11 +42,6 @@ type apiDocument struct {
 	TLSCertificateFile string `yaml:"tls_certificate_file"`
 	TLSKeyFile         string `yaml:"tls_key_file"`
 	TokenFile          string `yaml:"token_file"`
-}
-
-type modbusDocument struct {
-	AllowedClients               []string `yaml:"allowed_clients"`
-	ProposalDurationMilliseconds float64  `yaml:"proposal_duration_ms"`
 }
 
 type controllerDocument struct {
@@ -82,6 +77,7 @@ func newDocument(config *Config) document {
 	cluster, link := config.Cluster, config.Cluster.Link
 	result := document{
 		Version:                clusterFileVersion,
+		ClusterID:              config.ClusterID,
 		MaxFaults:              new(integer(cluster.MaxFaults)),
 		Depth:                  integer(cluster.Depth),
 		MaxExcluded:            new(integer(cluster.MaxExcluded)),
@@ -91,11 +87,7 @@ func newDocument(config *Config) document {
 		KeyFile:                config.KeyFile,
 		Link: linkDocument{link.RateKbitPerSecond, convertToMilliseconds(link.Delay), convertToMilliseconds(link.Jitter),
 			link.LossPercent, integer(link.BudgetPerSlot)},
-		API:    apiDocument{config.API.ListenHost.String(), config.API.TLSCertificateFile, config.API.TLSKeyFile, config.API.TokenFile},
-		Modbus: modbusDocument{ProposalDurationMilliseconds: convertToMilliseconds(config.Modbus.ProposalDuration)},
-	}
-	for _, prefix := range config.Modbus.AllowedClients {
-		result.Modbus.AllowedClients = append(result.Modbus.AllowedClients, prefix.String())
+		API: apiDocument{config.API.ListenHost.String(), config.API.TLSCertificateFile, config.API.TLSKeyFile, config.API.TokenFile},
 	}
 	for id, controller := range config.Controllers {
 		result.Controllers = append(result.Controllers, controllerDocument{integer(id), controller.Name, controller.Address.String(), controller.Zone})
@@ -148,25 +140,10 @@ func (d *document) buildConfig() (*Config, error) {
 		LossPercent:       d.Link.LossPercent,
 		BudgetPerSlot:     int(d.Link.BudgetPerSlot),
 	}
-	config.KeyFile = d.KeyFile
+	config.ClusterID, config.KeyFile = d.ClusterID, d.KeyFile
 	config.API = API{TLSCertificateFile: d.API.TLSCertificateFile, TLSKeyFile: d.API.TLSKeyFile, TokenFile: d.API.TokenFile}
 	if config.API.ListenHost, err = netip.ParseAddr(d.API.ListenHost); err != nil {
 		return nil, fmt.Errorf("api.listen_host=%.64q, expected an IP address without a port", d.API.ListenHost)
 	}
-	config.Modbus.ProposalDuration = convertToDuration(d.Modbus.ProposalDurationMilliseconds)
-	for index, text := range d.Modbus.AllowedClients {
-		prefix, err := parsePrefix(text)
-		if err != nil {
-			return nil, fmt.Errorf("modbus.allowed_clients[%d]=%.64q, expected an IP address or a prefix such as 10.1.2.0/24", index, text)
-		}
-		config.Modbus.AllowedClients = append(config.Modbus.AllowedClients, prefix)
-	}
 	return config, config.Validate()
-}
-
-func parsePrefix(text string) (netip.Prefix, error) {
-	if host, err := netip.ParseAddr(text); err == nil {
-		return host.Prefix(host.BitLen())
-	}
-	return netip.ParsePrefix(text)
 }
