@@ -23,6 +23,9 @@ var version string
 
 func listCommands() []*cobra.Command {
 	return []*cobra.Command{
+		newUpCommand(),
+		newRunCommand(),
+		newOutageCommand(),
 		newInitCommand(),
 		newNodeCommand(),
 		newKeyCommand(),

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/modbus"
+	"github.com/mistral-grid/gridpact/internal/node"
+	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+)
+
+type nodeOptions struct {
+	configPath    *string
+	id            int
+	dataDirectory string
+	listenAddress netip.AddrPort
+	api           api.Options
+	modbus        modbus.Options
+	logLevel      slog.Level
+	logJSON, lab  bool
+}
+
+func newNodeCommand() *cobra.Command {
+	var options nodeOptions
+	command := &cobra.Command{
+		Use:   "node --config FILE --id I --data-dir PATH",
+		Short: "Run one controller in the foreground",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.runController(command.Context(), command.ErrOrStderr())
+		},
+	}
+	options.configPath = addClusterFileFlag(command)
+	flags := command.Flags()
+	flags.IntVar(&options.id, "id", 0, "this controller's id in the cluster file")
+	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for votes and history; created if missing")
+	flags.TextVar(&options.listenAddress, "listen", netip.AddrPort{}, "local UDP `IP:PORT`, if it differs from the address in the cluster file")
+	flags.StringVar(&options.api.Address, "api-listen", "", "API `HOST:PORT` (default: api.listen_host and the controller's port)")
+	flags.StringVar(&options.api.TLSCertificateFile, "api-tls-cert", "", "PEM certificate `FILE` (default: api.tls_certificate_file)")
+	flags.StringVar(&options.api.TLSKeyFile, "api-tls-key", "", "PEM private key `FILE` (default: api.tls_key_file)")
+	flags.StringVar(&options.api.TokenFile, "api-token-file", "", "`FILE` with the API token (default: api.token_file)")
+	flags.StringVar(&options.modbus.Address, "modbus-listen", "", "serve Modbus TCP on `HOST:PORT` (default: off)")
+	flags.StringSliceVar(&options.modbus.AllowedClients, "modbus-allow", nil, "IP addresses or prefixes of Modbus clients; required unless loopback")
+	flags.DurationVar(&options.modbus.ProposalLifetime, "modbus-proposal-lifetime", modbus.DefaultProposalLifetime, "how long a Modbus proposal stands after each write")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: info, warn or error")
+	flags.BoolVar(&options.logJSON, "log-json", false, "log JSON instead of key=value text")
+	flags.BoolVar(&options.lab, "lab", false, "emulate the link and accept injected faults; set by run and up")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("id"), command.MarkFlagRequired("data-dir"), flags.MarkHidden("lab")))
+	return command
+}
+
+func (o *nodeOptions) newLogger(output io.Writer) *slog.Logger {
+	handlerOptions := &slog.HandlerOptions{Level: o.logLevel}
+	if o.logJSON {
+		return slog.New(slog.NewJSONHandler(output, handlerOptions))
+	}
+	return slog.New(slog.NewTextHandler(output, handlerOptions))
+}
+
+func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, err error) {
+	clusterConfig, err := config.Load(*o.configPath)
+	if err != nil {
+		return options, err
+	}
+	if o.id < 0 || o.id >= len(clusterConfig.Controllers) {
+		return options, fmt.Errorf("--id=%d, expected 0 to %d", o.id, len(clusterConfig.Controllers)-1)
+	}
+	if o.dataDirectory == "" {
+		return options, errors.New("--data-dir is empty, expected a directory")
+	}
+	options = node.Options{
+		Config: clusterConfig, ID: model.NodeID(o.id), DataDirectory: o.dataDirectory, FS: storage.OSFS{}, ListenAddress: o.listenAddress,
+		Hub: api.NewHub(), Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[o.id].Name),
+	}
+	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())
+	o.api.TLSCertificateFile = cmp.Or(o.api.TLSCertificateFile, clusterConfig.API.TLSCertificateFile)
+	o.api.TLSKeyFile = cmp.Or(o.api.TLSKeyFile, clusterConfig.API.TLSKeyFile)
+	o.api.TokenFile = cmp.Or(o.api.TokenFile, clusterConfig.API.TokenFile)
+	o.api.Cluster, o.api.Logger = clusterConfig.Cluster, options.Logger
+	o.api.Names, o.api.ZoneNames = clusterConfig.ListNames()
+	o.modbus.MaxSetpointKilowatts, o.modbus.Logger = clusterConfig.Cluster.MaxSetpointKilowatts, options.Logger
+	if o.lab {
+		options.Lab, err = labcontrol.OpenInherited()
+	}
+	return options, err
+}
+
+func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) error {
+	node.LimitParallelism()
+	options, err := o.buildOptions(logOutput)
+	if err != nil {
+		return newUsageError(err)
+	}
+	node.ReleaseStartupMemory()
+	controller, err := node.Open(options)
+	if err != nil {
+		return newUsageError(err)
+	}
+	defer controller.Close()
+	apiServer, err := api.Start(o.api, controller, options.Hub)
+	if err != nil {
+		return newUsageError(err)
+	}
+	defer apiServer.Close()
+	if o.modbus.Address != "" {
+		modbusServer, err := modbus.Start(o.modbus, controller)
+		if err != nil {
+			return newUsageError(err)
+		}
+		defer modbusServer.Close()
+	}
+	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
+	start := time.Now()
+	if err := controller.Run(ctx); err != nil {
+		return err
+	}
+	options.Logger.Info("stopped", "uptime", time.Since(start).Round(time.Second).String())
+	return nil
+}

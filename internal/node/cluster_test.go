@@ -1,0 +1,234 @@
+package node_test
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const conditionTimeout = 30 * time.Second
+
+var binaryPath string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "gridpact-test")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	binaryPath = filepath.Join(directory, "gridpact")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../../cmd/gridpact").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build gridpact: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+// testCluster is a cluster of real processes on loopback.
+type testCluster struct {
+	t          *testing.T
+	directory  string
+	configPath string
+	config     *config.Config
+	processes  []*testProcess
+}
+
+type testProcess struct {
+	command *exec.Cmd
+	exited  chan struct{}
+	lab     *labcontrol.Client
+	records []history.Record
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(conditionTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %v: %s", conditionTimeout, description)
+		}
+	}
+}
+
+func getCurrentSlot() model.Slot { return model.GetSlot(time.Duration(time.Now().UnixNano())) }
+
+// usedPorts keeps parallel tests from selecting a port that another has not bound yet.
+var usedPorts sync.Map
+
+// findFreePort returns a port that is free for TCP and UDP, below the kernel's ephemeral range.
+func findFreePort() uint16 {
+	for {
+		port := uint16(22000 + time.Now().UnixNano()%10000)
+		if _, used := usedPorts.LoadOrStore(port, true); used {
+			continue
+		}
+		address := fmt.Sprint("127.0.0.1:", port)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			listener.Close()
+			if socket, err := net.ListenPacket("udp", address); err == nil {
+				socket.Close()
+				return port
+			}
+		}
+	}
+}
+
+func newTestCluster(t *testing.T, controllerCount, maxFaults int) *testCluster {
+	t.Helper()
+	t.Parallel()
+	clusterConfig, err := config.NewLoopback(model.NewCluster(controllerCount, maxFaults, controllerCount), config.DefaultBasePort)
+	requireNoError(t, err)
+	for id := range clusterConfig.Controllers {
+		address := &clusterConfig.Controllers[id].Address
+		*address = netip.AddrPortFrom(address.Addr(), findFreePort())
+	}
+	cluster := &testCluster{t: t, directory: t.TempDir(), processes: make([]*testProcess, controllerCount)}
+	cluster.configPath, err = config.WriteDirectory(cluster.directory, clusterConfig)
+	requireNoError(t, err)
+	cluster.config, err = config.Load(cluster.configPath)
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		for id := 0; t.Failed() && id < controllerCount; id++ {
+			t.Logf("log of controller %d:\n%s", id, cluster.readLog(id))
+		}
+	})
+	return cluster
+}
+
+func (c *testCluster) getPath(kind string, id int) string {
+	return filepath.Join(c.directory, fmt.Sprint(kind, "-", id))
+}
+
+func (c *testCluster) readLog(id int) string {
+	content, _ := os.ReadFile(c.getPath("log", id))
+	return string(content)
+}
+
+func (c *testCluster) waitForLog(id int, text string) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("controller %d logs %q", id, text), func() bool { return strings.Contains(c.readLog(id), text) })
+}
+
+func (c *testCluster) newNodeCommand(id int) *exec.Cmd {
+	return exec.Command(binaryPath, "node", "--config", c.configPath, "--id", fmt.Sprint(id), "--data-dir", c.getPath("data", id))
+}
+
+// startController starts a process, in lab mode unless settings is nil.
+func (c *testCluster) startController(id int, settings *labcontrol.Settings) {
+	c.t.Helper()
+	process := &testProcess{command: c.newNodeCommand(id), exited: make(chan struct{})}
+	log, err := os.OpenFile(c.getPath("log", id), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	requireNoError(c.t, err)
+	defer log.Close()
+	process.command.Stderr, process.command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if settings != nil {
+		process.lab, err = labcontrol.Attach(process.command, *settings)
+		requireNoError(c.t, err)
+		defer process.lab.CloseChildFiles()
+		c.t.Cleanup(func() { process.lab.Close() })
+	}
+	requireNoError(c.t, process.command.Start())
+	go func() {
+		_ = process.command.Wait()
+		close(process.exited)
+	}()
+	c.t.Cleanup(func() { process.stop(syscall.SIGKILL) })
+	c.processes[id] = process
+}
+
+func (p *testProcess) stop(signal syscall.Signal) {
+	_ = p.command.Process.Signal(signal)
+	<-p.exited
+}
+
+func (p *testProcess) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// newLabSettings returns lossless links with the cluster's rate and delay.
+func (c *testCluster) newLabSettings() *labcontrol.Settings {
+	profile := linkmodel.Profile{Link: c.config.Cluster.Link}
+	profile.LossPercent = 0
+	return &labcontrol.Settings{Seed: 1, Profiles: slices.Repeat([]linkmodel.Profile{profile}, len(c.processes))}
+}
+
+// startAll starts every controller, waits until all are live, and makes controller 0 propose.
+func (c *testCluster) startAll(settings *labcontrol.Settings) {
+	c.t.Helper()
+	for id := range c.processes {
+		c.startController(id, settings)
+	}
+	for id := range c.processes {
+		c.waitForLiveness(id, true)
+	}
+	c.propose(0)
+}
+
+func (c *testCluster) getClient(id int) *client.Client {
+	apiClient, err := client.New("http://"+c.config.GetAPIAddress(model.NodeID(id)).String(), client.Options{})
+	requireNoError(c.t, err)
+	return apiClient
+}
+
+func (c *testCluster) waitForLiveness(id int, expected bool) {
+	c.t.Helper()
+	apiClient := c.getClient(id)
+	waitUntil(c.t, fmt.Sprintf("controller %d has live=%v", id, expected), func() bool {
+		status, err := apiClient.GetStatus(c.t.Context())
+		return err == nil && status.Live == expected
+	})
+}
+
+func (c *testCluster) propose(id int) {
+	c.t.Helper()
+	_, err := c.getClient(id).SetProposal(c.t.Context(), 120_000, 1000)
+	requireNoError(c.t, err)
+}
+
+// waitForOutcome returns the slot as soon as the controller has decided or refused it.
+func (c *testCluster) waitForOutcome(id int, slot model.Slot) (record client.Slot) {
+	c.t.Helper()
+	apiClient := c.getClient(id)
+	waitUntil(c.t, fmt.Sprintf("controller %d decides slot %d", id, slot), func() bool {
+		var err error
+		record, err = apiClient.GetSlot(c.t.Context(), int64(slot))
+		return err == nil && record.State != client.StatePending
+	})
+	return record
+}
+
+// listRecords returns the lab records of one kind that the controller has written so far.
+func (c *testCluster) listRecords(id int, kind history.Kind) []history.Record {
+	c.t.Helper()
+	process := c.processes[id]
+	var err error
+	process.records, err = process.lab.ReadRecords(process.records)
+	requireNoError(c.t, err)
+	return slices.DeleteFunc(slices.Clone(process.records), func(record history.Record) bool { return record.Kind != kind })
+}

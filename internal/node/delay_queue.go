@@ -1,0 +1,49 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// maxHeldDatagrams bounds a delayQueue. The link's budget and queue limit normally keep it far below.
+const maxHeldDatagrams = 1 << 14
+
+type heldDatagram struct {
+	due     time.Duration
+	peer    model.NodeID
+	payload []byte
+}
+
+// delayQueue holds datagrams in order of due time, and of insertion among equal times.
+// Insertions are near the end and the queue is short, so a sorted slice beats a heap.
+type delayQueue struct {
+	datagrams []heldDatagram
+}
+
+// insert returns false if the queue is full.
+func (q *delayQueue) insert(datagram heldDatagram) bool {
+	index := len(q.datagrams)
+	if index == maxHeldDatagrams {
+		return false
+	}
+	for index > 0 && q.datagrams[index-1].due > datagram.due {
+		index--
+	}
+	q.datagrams = slices.Insert(q.datagrams, index, datagram)
+	return true
+}
+
+func (q *delayQueue) getNextDue() time.Duration {
+	if len(q.datagrams) == 0 {
+		return model.Never
+	}
+	return q.datagrams[0].due
+}
+
+func (q *delayQueue) removeFirst() heldDatagram {
+	first := q.datagrams[0]
+	q.datagrams = slices.Delete(q.datagrams, 0, 1)
+	return first
+}

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+)
+
+const (
+	historySyncInterval = 5 * time.Second
+	// maxPendingVotes bounds the votes that wait behind a stalled sync. Exceeding it is a disk failure.
+	maxPendingVotes = 1 << 16
+)
+
+// voteBatch merges the vote writes that the engine requested since the last sync began.
+type voteBatch struct {
+	sequence uint64
+	horizon  model.Slot
+	votes    []model.Vote
+}
+
+func (n *Node) queueVotes(output *protocol.Output) error {
+	batch := &n.pendingVotes
+	if n.diskFailed {
+		return nil
+	}
+	if len(batch.votes)+len(output.Votes) > maxPendingVotes {
+		return fmt.Errorf("more than %d votes wait for a stalled sync", maxPendingVotes)
+	}
+	*batch = voteBatch{output.SyncSequence, max(batch.horizon, output.Horizon), append(batch.votes, output.Votes...)}
+	select {
+	case n.votesQueued <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (n *Node) runVoteSyncs(ctx context.Context) {
+	var batch voteBatch
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.votesQueued:
+		}
+		n.mutex.Lock()
+		batch, n.pendingVotes = n.pendingVotes, voteBatch{votes: batch.votes[:0]}
+		n.mutex.Unlock()
+		if batch.sequence == 0 {
+			continue
+		}
+		n.waitForInjectedSyncDelay(ctx)
+		start := time.Now()
+		err := n.store.AppendVotes(batch.horizon, batch.votes)
+		// The only error of callEngine is errStopped, and ctx then ends.
+		_ = n.callEngine(func(now model.Instant) {
+			if n.lab != nil {
+				n.lab.observeHostDelay(now, time.Since(start))
+			}
+			if err != nil {
+				n.handleDiskFailure(now, err)
+			} else {
+				n.engine.HandleSync(now, batch.sequence, &n.output)
+			}
+		})
+	}
+}
+
+// runHistorySyncs offsets its period by the controller's ID, so that controllers that share a disk do not sync together.
+func (n *Node) runHistorySyncs(ctx context.Context) {
+	offset := historySyncInterval * time.Duration(n.options.ID) / time.Duration(n.options.Config.Cluster.GetSize())
+	for sleepUnlessDone(ctx, historySyncInterval-(time.Duration(time.Now().UnixNano())-offset)%historySyncInterval) {
+		n.waitForInjectedSyncDelay(ctx)
+		err := n.store.SyncHistory()
+		corruptCount, corruption := n.store.TakeCorruption()
+		if err == nil && corruptCount == 0 {
+			continue
+		}
+		_ = n.callEngine(func(now model.Instant) {
+			if corruptCount > 0 {
+				n.handleCorruption(fmt.Errorf("%d history records, the first: %w", corruptCount, corruption))
+			}
+			if err != nil {
+				n.handleDiskFailure(now, err)
+			}
+		})
+	}
+}
+
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func (n *Node) reportRecovery(recovered storage.Recovered) {
+	if recovered.TornTail {
+		n.log.add(slog.LevelInfo, "discarded an interrupted write at the end of the vote log", "data_directory", n.options.DataDirectory)
+	}
+	if recovered.Corruption != nil {
+		n.handleCorruption(recovered.Corruption)
+	}
+	if recovered.WriteFailure != nil {
+		now := n.readClock()
+		n.handleDiskFailure(now, recovered.WriteFailure)
+		n.applyOutput(now)
+	}
+}
+
+func (n *Node) handleCorruption(cause error) {
+	n.log.add(slog.LevelWarn, "stored data is corrupt; repairing from peers", "data_directory", n.options.DataDirectory, "error", cause)
+	n.engine.HandleCorruption()
+}
+
+// handleDiskFailure passes the first failure to the engine. The caller applies the output.
+func (n *Node) handleDiskFailure(now model.Instant, cause error) {
+	if n.diskFailed {
+		return
+	}
+	n.diskFailed = true
+	n.log.add(slog.LevelError, "disk failed; not voting until restart", "data_directory", n.options.DataDirectory, "error", cause)
+	n.engine.HandleDiskFailure(now, cause, &n.output)
+}

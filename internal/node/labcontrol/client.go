@@ -1,0 +1,139 @@
+package labcontrol
+
+import (
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+)
+
+// Client is the launcher's end, for one start of one controller. It is safe for concurrent use.
+// Records and counts stay readable after the process has ended, until Close.
+type Client struct {
+	socket *os.File
+
+	mutex      sync.Mutex
+	childFiles []*os.File
+	// memory is a private copy of the counters after Close.
+	memory  *sharedMemory
+	closed  bool
+	decoder *gob.Decoder
+}
+
+// Attach adds --lab and the two descriptors to a gridpact node command, whose
+// ExtraFiles must be empty. Start the command, then call CloseChildFiles.
+func Attach(command *exec.Cmd, settings Settings) (*Client, error) {
+	memoryFile, err := createMemoryFile(settings)
+	if err != nil {
+		return nil, err
+	}
+	memory, err := mapMemory(memoryFile)
+	if err != nil {
+		return nil, errors.Join(err, memoryFile.Close())
+	}
+	memory.version = memoryVersion
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create lab socket: %w", err), memory.unmap(), memoryFile.Close())
+	}
+	command.Args = append(command.Args, "--lab")
+	command.ExtraFiles = []*os.File{os.NewFile(uintptr(sockets[1]), "lab socket"), memoryFile}
+	return &Client{
+		socket: os.NewFile(uintptr(sockets[0]), "lab socket"), childFiles: command.ExtraFiles,
+		memory: memory, decoder: gob.NewDecoder(memory),
+	}, nil
+}
+
+func createMemoryFile(settings Settings) (*os.File, error) {
+	descriptor, err := unix.MemfdCreate("gridpact-lab", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create lab memory: %w", err)
+	}
+	file := os.NewFile(uintptr(descriptor), "lab memory")
+	if err := json.NewEncoder(io.NewOffsetWriter(file, settingsOffset)).Encode(newSettingsDocument(settings)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// CloseChildFiles closes the launcher's copies of the descriptors that the process inherited.
+func (c *Client) CloseChildFiles() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, file := range c.childFiles {
+		file.Close()
+	}
+	c.childFiles = nil
+}
+
+// Send queues a command and does not wait for its effect. A paused controller
+// applies it when it resumes. Send fails if the process has ended.
+func (c *Client) Send(command Command) error {
+	const writeTimeout = 100 * time.Millisecond
+	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	return json.NewEncoder(c.socket).Encode(command)
+}
+
+// ReadRecords appends the records written since the last call, in order, and
+// never blocks. The controller emits its engine events, KindTraffic, and the
+// KindFaultStarted of a chain kill; the launcher emits all other kinds. The ring
+// holds about a minute of records, after which ReadRecords returns ErrOverflow.
+func (c *Client) ReadRecords(records []history.Record) ([]history.Record, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for !c.closed {
+		var batch []history.Record
+		err := c.decoder.Decode(&batch)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return records, err
+		}
+		records = append(records, batch...)
+	}
+	if c.memory.overflowed.Load() {
+		return records, ErrOverflow
+	}
+	return records, nil
+}
+
+// GetSentDatagrams returns the number of datagrams that the process has given to its socket.
+func (c *Client) GetSentDatagrams() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.memory.sentDatagrams.Load()
+}
+
+// GetFiredChainID returns the ID of the CommandArmChain that killed the process, or 0.
+func (c *Client) GetFiredChainID() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return int(c.memory.firedChainID.Load())
+}
+
+// Close releases the client, and stops the controller if it still runs.
+func (c *Client) Close() error {
+	c.CloseChildFiles()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed {
+		return nil
+	}
+	mapped := c.memory
+	c.memory, c.closed = new(sharedMemory), true
+	c.memory.sentDatagrams.Store(mapped.sentDatagrams.Load())
+	c.memory.firedChainID.Store(mapped.firedChainID.Load())
+	return errors.Join(c.socket.Close(), mapped.unmap())
+}

@@ -1,0 +1,92 @@
+// Package labcontrol connects a launcher to one controller process in lab mode.
+//
+// The process inherits two descriptors, so lab control has no address that
+// another process or a web page could reach:
+//
+//   - a Unix socket, on which the launcher sends commands as JSON lines. The
+//     controller stops when the launcher's end closes.
+//   - a shared memory file with the settings, the datagram count and a ring of
+//     history records. Writing costs no system call, and all of it survives SIGKILL.
+package labcontrol
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Descriptor numbers in the controller process.
+const (
+	commandDescriptor = 3
+	memoryDescriptor  = 4
+)
+
+// CommandKind selects the fields of a Command.
+type CommandKind uint8
+
+// Command kinds, with the fields that each uses besides ID.
+const (
+	// CommandImpairLink adds Impairment to the link: an isolation, a partition or extra loss.
+	CommandImpairLink CommandKind = iota + 1
+	// CommandStepClock adds Duration to the wall clock. Steps add up.
+	CommandStepClock
+	// CommandSlowDisk adds Duration to each sync. The longest one applies.
+	CommandSlowDisk
+	// CommandArmChain kills the controller if it takes a turn in the absolute Slot with an
+	// ordinal below Count. It sends a quarter of that turn's datagrams, emits a
+	// history.KindFaultStarted record that lasts Duration (0: permanent), and sends itself SIGKILL.
+	CommandArmChain
+	// CommandEndFault undoes the command with the same ID, if there is one.
+	CommandEndFault
+)
+
+// Command starts or ends a fault inside a controller.
+type Command struct {
+	Kind CommandKind
+	// ID is positive and identifies the fault. A command replaces an earlier one with its ID.
+	ID         int
+	Impairment linkmodel.Impairment `json:",omitzero"`
+	Duration   time.Duration        `json:",omitzero"`
+	Slot       model.Slot           `json:",omitzero"`
+	Count      int                  `json:",omitzero"`
+}
+
+// Settings configure one start of a controller.
+type Settings struct {
+	// Seed seeds the link's loss and jitter, together with the controller's ID.
+	Seed uint64
+	// Profiles holds the link of each controller.
+	Profiles []linkmodel.Profile `json:"-"`
+	// Commands are applied before the engine starts: the faults that outlast a restart.
+	Commands []Command
+}
+
+// settingsDocument stores each distinct profile once, because every process parses it.
+type settingsDocument struct {
+	Settings
+	DistinctProfiles []linkmodel.Profile
+	ProfileIndices   []int
+}
+
+func newSettingsDocument(settings Settings) settingsDocument {
+	document := settingsDocument{Settings: settings}
+	indices := map[linkmodel.Profile]int{}
+	for _, profile := range settings.Profiles {
+		if _, found := indices[profile]; !found {
+			indices[profile] = len(indices)
+			document.DistinctProfiles = append(document.DistinctProfiles, profile)
+		}
+		document.ProfileIndices = append(document.ProfileIndices, indices[profile])
+	}
+	return document
+}
+
+func (d *settingsDocument) buildSettings() Settings {
+	settings := d.Settings
+	settings.Profiles = make([]linkmodel.Profile, len(d.ProfileIndices))
+	for id, index := range d.ProfileIndices {
+		settings.Profiles[id] = d.DistinctProfiles[index]
+	}
+	return settings
+}

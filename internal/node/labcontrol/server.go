@@ -1,0 +1,82 @@
+package labcontrol
+
+import (
+	"bytes"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+)
+
+// Server is the controller's end. It lives as long as the process.
+type Server struct {
+	Settings Settings
+	memory   *sharedMemory
+	commands *json.Decoder
+	// encoder writes to batch.
+	encoder *gob.Encoder
+	batch   *bytes.Buffer
+}
+
+// OpenInherited opens the descriptors that Attach passed to this process.
+func OpenInherited() (*Server, error) {
+	// Only a memory file has seals.
+	if _, err := unix.FcntlInt(memoryDescriptor, unix.F_GET_SEALS, 0); err != nil {
+		return nil, errors.New("--lab needs the descriptors of a launcher: use gridpact run or gridpact up")
+	}
+	memoryFile := os.NewFile(memoryDescriptor, "lab memory")
+	defer memoryFile.Close()
+	var document settingsDocument
+	if err := json.NewDecoder(io.NewSectionReader(memoryFile, settingsOffset, math.MaxInt32)).Decode(&document); err != nil {
+		return nil, fmt.Errorf("read lab settings: %w", err)
+	}
+	memory, err := mapMemory(memoryFile)
+	if err != nil {
+		return nil, err
+	}
+	if memory.version != memoryVersion {
+		return nil, fmt.Errorf("lab memory version=%d, expected %d", memory.version, memoryVersion)
+	}
+	// A non-blocking descriptor waits in the runtime's poller instead of occupying a thread.
+	if err := unix.SetNonblock(commandDescriptor, true); err != nil {
+		return nil, fmt.Errorf("open lab socket: %w", err)
+	}
+	batch := new(bytes.Buffer)
+	return &Server{
+		Settings: document.buildSettings(),
+		memory:   memory,
+		commands: json.NewDecoder(os.NewFile(commandDescriptor, "lab socket")),
+		encoder:  gob.NewEncoder(batch),
+		batch:    batch,
+	}, nil
+}
+
+// ReceiveCommand blocks until the next command. It fails when the launcher has closed its end.
+func (s *Server) ReceiveCommand() (command Command, err error) {
+	err = s.commands.Decode(&command)
+	return command, err
+}
+
+// WriteRecords never blocks. The launcher learns of an overflow from Client.ReadRecords.
+func (s *Server) WriteRecords(records []history.Record) {
+	if err := s.encoder.Encode(records); err != nil {
+		panic(fmt.Sprint("encode lab records: ", err))
+	}
+	// One write publishes the batch with the type definitions that precede it.
+	_, _ = s.memory.Write(s.batch.Bytes())
+	s.batch.Reset()
+}
+
+// GetDatagramCounter returns the counter that Client.GetSentDatagrams reads.
+func (s *Server) GetDatagramCounter() *atomic.Uint64 { return &s.memory.sentDatagrams }
+
+// SetFiredChainID sets the result of Client.GetFiredChainID.
+func (s *Server) SetFiredChainID(id int) { s.memory.firedChainID.Store(int64(id)) }

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const logQueueCapacity = 128
+
+// logQueue keeps a blocked log destination from blocking the event loop. It drops and counts entries when full.
+type logQueue struct {
+	logger       *slog.Logger
+	entries      chan *slog.Record
+	droppedCount atomic.Int64
+}
+
+func newLogQueue(logger *slog.Logger) *logQueue {
+	return &logQueue{logger: logger, entries: make(chan *slog.Record, logQueueCapacity)}
+}
+
+func (q *logQueue) add(level slog.Level, message string, attributes ...any) {
+	if !q.logger.Enabled(context.Background(), level) {
+		return
+	}
+	entry := slog.NewRecord(time.Now(), level, message, 0)
+	entry.Add(attributes...)
+	select {
+	case q.entries <- &entry:
+	default:
+		q.droppedCount.Add(1)
+	}
+}
+
+// run writes entries until ctx has ended and the queue is empty.
+func (q *logQueue) run(ctx context.Context) {
+	for ctx.Err() == nil || len(q.entries) > 0 {
+		select {
+		case <-ctx.Done():
+		case entry := <-q.entries:
+			// A failure to log has nowhere to be reported.
+			_ = q.logger.Handler().Handle(context.Background(), *entry)
+		}
+		if count := q.droppedCount.Swap(0); count > 0 {
+			q.logger.Warn("dropped log entries", "count", count)
+		}
+	}
+}
+
+func (n *Node) logEvents(events []model.Event) {
+	for index := range events {
+		switch event := &events[index]; event.Kind {
+		case model.EventLive:
+			n.log.add(slog.LevelInfo, "live")
+		case model.EventFenced:
+			n.log.add(slog.LevelWarn, "fenced", "reason", event.Reason)
+		case model.EventPeerProblem:
+			peer := &n.options.Config.Controllers[event.Peer]
+			n.log.add(slog.LevelWarn, "peer problem", "peer_id", event.Peer, "peer", peer.Name, "address", peer.Address, "reason", event.Reason)
+		}
+	}
+}
