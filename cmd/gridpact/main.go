@@ -29,6 +29,10 @@ func listCommands() []*cobra.Command {
 		newInitCommand(),
 		newNodeCommand(),
 		newKeyCommand(),
+		newProposeCommand(),
+		newStatusCommand(),
+		newWatchCommand(),
+		newSlotsCommand(),
 		newSimCommand(),
 		newCampaignCommand(),
 	}
