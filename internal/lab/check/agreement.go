@@ -1,0 +1,72 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func getOutcome(record *history.Record) model.Proposal {
+	if !record.Decision.Present {
+		return model.Proposal{}
+	}
+	return record.Decision.Proposal
+}
+
+// checkAgreement compares a decision or a read-back with the slot's first outcome.
+func (c *Checker) checkAgreement(record *history.Record) {
+	outcome, isReadBack := getOutcome(record), record.Kind == history.KindReadBack
+	entry := c.ledger.getEntry(record.Slot)
+	if !entry.isDecided {
+		entry.isDecided, entry.decision, entry.reporter = true, outcome, record.Controller
+		c.checkValidity(record, entry)
+	}
+	if outcome != entry.decision {
+		promise, verb := PromiseAgreement, "decided"
+		if isReadBack && entry.isReported {
+			promise, verb = PromiseValidity, "finally stores"
+		}
+		c.addViolation(newViolation(promise, record.Slot, listIDs(entry.reporter, record.Controller),
+			"controller %d decided %s, but controller %d %s %s",
+			entry.reporter, formatProposal(entry.decision), record.Controller, verb, formatProposal(outcome)))
+	}
+	if isReadBack && !entry.isReadBack && c.isMeasured(record.Slot) {
+		c.result.Coverage.ReadBackSlots++
+	}
+	entry.isReadBack, entry.isReported = entry.isReadBack || isReadBack, entry.isReported || !isReadBack
+}
+
+// checkValidity requires that the slot's first outcome was proposed for it, by its proposer.
+func (c *Checker) checkValidity(record *history.Record, entry *entry) {
+	slot, decision := record.Slot, entry.decision
+	proposals := c.ledger.takeProposals(slot)
+	if !decision.Present || slices.Contains(proposals, decision) {
+		return
+	}
+	violation := newViolation(PromiseValidity, slot, listIDs(record.Controller, decision.Proposer),
+		"controller %d decided %s, which made no such proposal for the slot", record.Controller, formatProposal(decision))
+	hasOtherProposal := slices.ContainsFunc(proposals, func(p model.Proposal) bool { return p.Proposer == decision.Proposer })
+	switch {
+	case uint(decision.Proposer) >= c.size || hasOtherProposal && !entry.hasDroppedProposals:
+		c.addViolation(violation)
+	case entry.hasDroppedProposals || slot < c.ledger.forgottenUntil || c.mayHaveLostEvent(decision.Proposer, (slot-1).GetStart(), (slot+1).GetStart()):
+		c.result.Coverage.Unverifiable++
+	default:
+		c.addSuspicion(decision.Proposer, record.At, violation, func(event *history.Record) bool {
+			return event.Kind == history.KindProposed && event.Slot == slot && event.Decision.Kilowatts == decision.Kilowatts
+		})
+	}
+}
+
+// checkReadBack requires that each reported decision of a measured slot was read back.
+func (c *Checker) checkReadBack() {
+	for _, key := range c.ledger.chunkOrder {
+		for index, entry := range c.ledger.chunks[key] {
+			if slot := key*chunkSlots + model.Slot(index); entry.isReported && !entry.isReadBack && c.isMeasured(slot) {
+				c.addViolation(newViolation(PromiseValidity, slot, listIDs(entry.reporter),
+					"controller %d reported %s, but the final read-back found the slot nowhere", entry.reporter, formatProposal(entry.decision)))
+			}
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// ClockError is the error of a verified clock that the checker accepts.
+const ClockError = 10 * time.Millisecond
+
+// Checker checks valid records in time order. Its memory does not grow with
+// the length of the run beyond the bounds of the ledger.
+type Checker struct {
+	header history.Header
+	size   uint
+	// now is the newest record time, and presentSlot its slot.
+	now         time.Duration
+	presentSlot model.Slot
+	// firstSlot is measured slot 0, or 0 until the measurement starts.
+	firstSlot model.Slot
+
+	controllers []controller
+	// leased is a superset of the live controllers: expiry is applied on use.
+	leased *bitset.BitSet
+	// unlisted holds the dead controllers that a mark has counted out.
+	unlisted *bitset.BitSet
+	window   [2 * windowSlots]*slotState
+	ledger   ledger
+
+	result          Result
+	listedByPromise [PromiseCost + 1]int
+}
+
+// NewChecker requires a valid header.
+func NewChecker(header *history.Header) *Checker {
+	size := uint(header.Cluster.GetSize())
+	return &Checker{
+		header: *header, size: size, controllers: make([]controller, size),
+		leased: bitset.New(size), unlisted: bitset.New(size), ledger: newLedger(),
+	}
+}
+
+// CheckRecord takes the next record. One that is older than its predecessor is checked as far as is still possible.
+func (c *Checker) CheckRecord(record *history.Record) {
+	if record.At < c.now {
+		c.result.Coverage.LateRecords++
+	}
+	c.advanceTime(record.At)
+	c.resolveSuspicions(record)
+	c.updateController(record)
+	switch record.Kind {
+	case history.KindProposed:
+		c.ledger.addProposal(record.Slot, model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: record.Controller, Present: true})
+	case history.KindDecided:
+		c.result.Coverage.Decisions++
+		c.checkAgreement(record)
+		c.addLevel(record, 0)
+		c.addDecisionRound(record)
+	case history.KindKnown:
+		c.checkMark(record)
+	case history.KindApplied:
+		c.checkApplied(record)
+	case history.KindOutputCurrent:
+		c.checkOutputValue(record.Controller)
+	case history.KindCounts:
+		c.addCounts(record)
+	case history.KindTraffic:
+		c.addTraffic(record)
+	case history.KindMeasurementStarted:
+		c.firstSlot = record.Slot
+	case history.KindReadBack:
+		c.checkAgreement(record)
+	case history.KindReadBackDone:
+		c.checkReadBack()
+	default:
+	}
+}
+
+// Finish completes the checks that wait for later records. No record may follow.
+func (c *Checker) Finish() Result {
+	for id := range c.controllers {
+		c.settleOutput(model.NodeID(id), c.now)
+		c.expireSuspicions(&c.controllers[id], model.Never, !c.header.Simulated)
+	}
+	c.closeSlots(c.presentSlot + windowSlots)
+	return c.GetResult()
+}
+
+// GetResult returns what has been found so far.
+func (c *Checker) GetResult() Result {
+	result := c.result
+	result.Violations = append([]Violation{}, result.Violations...)
+	for index := range result.Violations {
+		violation := &result.Violations[index]
+		violation.Slot = int64(violation.AbsoluteSlot - c.firstSlot)
+	}
+	return result
+}
+
+func (c *Checker) isMeasured(slot model.Slot) bool {
+	return c.firstSlot != 0 && slot >= c.firstSlot && (c.header.SlotCount == 0 || int64(slot-c.firstSlot) < c.header.SlotCount)
+}
+
+func newViolation(promise Promise, slot model.Slot, controllers []model.NodeID, format string, arguments ...any) Violation {
+	return Violation{Promise: promise, AbsoluteSlot: slot, Controllers: slices.Compact(controllers), Evidence: fmt.Sprintf(format, arguments...)}
+}
+
+func (c *Checker) addViolation(violation Violation) {
+	c.result.ViolationCount++
+	if c.listedByPromise[violation.Promise] < MaxViolations {
+		c.listedByPromise[violation.Promise]++
+		c.result.Violations = append(c.result.Violations, violation)
+	}
+}
+
+func listIDs(ids ...model.NodeID) []model.NodeID { return append([]model.NodeID{}, ids...) }
+
+// formatOffset returns a time as the offset from the slot's start.
+func formatOffset(at time.Duration, slot model.Slot) string {
+	return fmt.Sprintf("%+.3f ms", float64(at-slot.GetStart())/float64(time.Millisecond))
+}
+
+func formatProposal(proposal model.Proposal) string {
+	if !proposal.Present {
+		return "refused"
+	}
+	return fmt.Sprintf("%d kW from controller %d", proposal.Kilowatts, proposal.Proposer)
+}

@@ -1,0 +1,113 @@
+package check
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// settlingTime is how long after its end a fault can still cost time or datagrams.
+	settlingTime = 2 * time.Second
+	// votingDelay is how long after its first lease a restarted controller may still abstain.
+	votingDelay = time.Second
+)
+
+type controller struct {
+	isRunning bool
+	startedAt time.Duration
+	// recoveredAt is when the present process stops counting as down.
+	recoveredAt                     time.Duration
+	faults                          ActiveFaults
+	disturbedUntil, clockFaultUntil time.Duration
+
+	output Output
+	// currentSlot is the slot whose decision the output claims to equal.
+	currentSlot model.Slot
+
+	lastEventAt time.Duration
+	// The events from gapStart to gapEnd may have been lost in the last crash.
+	gapStart, gapEnd time.Duration
+	suspicions       []suspicion
+
+	// sentDatagrams is what the present process sent in trafficSlot.
+	trafficSlot   model.Slot
+	sentDatagrams uint32
+}
+
+func (c *Checker) updateController(record *history.Record) {
+	controller := &c.controllers[record.Controller]
+	// An event can trail the record of the kill, or arrive after that of the restart.
+	isPresentProcess := controller.isRunning && record.At >= controller.startedAt
+	if record.Kind.IsEngineEvent() && isPresentProcess {
+		controller.lastEventAt = max(controller.lastEventAt, record.At)
+	}
+	if AffectsOutput(record) && (isPresentProcess || !record.Kind.IsEngineEvent()) {
+		c.settleOutput(record.Controller, record.At)
+		controller.output.ApplyRecord(record)
+	}
+	switch {
+	case record.Kind == history.KindLease && isPresentProcess:
+		c.leased.Set(uint(record.Controller))
+		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
+	case record.Kind == history.KindOutputCurrent && isPresentProcess:
+		controller.currentSlot = record.Slot
+	case record.Kind == history.KindStarted:
+		c.startProcess(record)
+	case IsCrash(record):
+		c.stopProcess(record)
+	case record.Kind == history.KindFaultStarted || record.Kind == history.KindFaultEnded:
+		c.updateDisturbance(record)
+	}
+}
+
+func (c *Checker) startProcess(record *history.Record) {
+	controller := &c.controllers[record.Controller]
+	controller.faults.ApplyRecord(record)
+	controller.isRunning, controller.startedAt, controller.lastEventAt = true, record.At, record.At
+	controller.recoveredAt, controller.sentDatagrams = model.Never, 0
+	c.unlisted.Clear(uint(record.Controller))
+	c.openSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
+	c.forgetLevels(record.Controller)
+}
+
+func (c *Checker) stopProcess(record *history.Record) {
+	controller := &c.controllers[record.Controller]
+	c.updateDisturbance(record)
+	if !controller.isRunning {
+		return
+	}
+	controller.isRunning = false
+	present := c.openSlot(c.presentSlot)
+	present.crashes = append(present.crashes, crash{record.Controller, record.At})
+	if !c.header.Simulated {
+		controller.gapStart, controller.gapEnd = controller.lastEventAt, record.At
+		c.expireSuspicions(controller, model.Never, true)
+	}
+}
+
+func (c *Checker) updateDisturbance(record *history.Record) {
+	controller := &c.controllers[record.Controller]
+	controller.faults.ApplyRecord(record)
+	getEnd := func(previousEnd time.Duration, isActive bool) time.Duration {
+		if isActive {
+			return model.Never
+		}
+		return min(previousEnd, record.At+settlingTime)
+	}
+	controller.disturbedUntil = getEnd(controller.disturbedUntil, controller.faults.HasAny(history.FaultPause, history.FaultLink))
+	controller.clockFaultUntil = getEnd(controller.clockFaultUntil, controller.faults[history.FaultClock] > 0)
+	if record.Kind != history.KindFaultStarted || record.Fault == history.FaultKill {
+		return
+	}
+	c.openSlot(c.presentSlot).hasDisturbance = true
+	if record.Fault == history.FaultClock {
+		// A clock that steps back moves datagrams into earlier slots.
+		for slot := model.GetSlot(c.now - settlingTime); slot <= c.presentSlot; slot++ {
+			if state := c.findSlot(slot); state != nil {
+				state.hasClockFault = true
+			}
+		}
+	}
+}

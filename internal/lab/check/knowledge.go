@@ -1,0 +1,143 @@
+package check
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// level says who has one level of knowledge of a slot. Level 0 is the decision.
+// A controller that has been accused of lacking the level is added to it, so
+// that it is accused once and not once per mark.
+type level struct {
+	// holds refers to each controller's present process, and held to any.
+	holds, held *bitset.BitSet
+	// checkedExcluded is the list of the last mark that was compared with held, which only grows.
+	checkedExcluded []model.NodeID
+	isChecked       bool
+}
+
+func newLevels(depth int, size uint) []level {
+	levels := make([]level, depth+1)
+	for index := range levels {
+		levels[index] = level{holds: bitset.New(size), held: bitset.New(size)}
+	}
+	return levels
+}
+
+// iterateDifference yields the members of set that other lacks. The sets have one length.
+func iterateDifference(set, other *bitset.BitSet) iter.Seq[model.NodeID] {
+	return func(yield func(model.NodeID) bool) {
+		otherWords := other.Words()
+		for index, word := range set.Words() {
+			for word &^= otherWords[index]; word != 0; word &= word - 1 {
+				if !yield(model.NodeID(index*64 + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// addLevel records that a controller has a level, which implies the lower ones.
+func (c *Checker) addLevel(record *history.Record, depth int) {
+	state := c.openSlot(record.Slot)
+	if state == nil {
+		return
+	}
+	for index := range depth + 1 {
+		state.levels[index].held.Set(uint(record.Controller))
+		if record.At >= c.controllers[record.Controller].startedAt {
+			state.levels[index].holds.Set(uint(record.Controller))
+		}
+	}
+}
+
+func (c *Checker) forgetLevels(id model.NodeID) {
+	for _, state := range c.window {
+		if state != nil {
+			for index := range state.levels {
+				state.levels[index].holds.Clear(uint(id))
+			}
+		}
+	}
+}
+
+func (c *Checker) checkMark(mark *history.Record) {
+	cluster := &c.header.Cluster
+	if int(mark.Depth) > cluster.Depth || len(mark.Excluded) > cluster.MaxExcluded {
+		c.addViolation(newViolation(PromiseKnowledge, mark.Slot, listIDs(mark.Controller),
+			"controller %d marked depth %d and counted out %d controllers, expected at most depth %d and %d controllers",
+			mark.Controller, mark.Depth, len(mark.Excluded), cluster.Depth, cluster.MaxExcluded))
+		return
+	}
+	state := c.openSlot(mark.Slot)
+	if state == nil {
+		c.result.Coverage.Unverifiable++
+		return
+	}
+	required := &state.levels[mark.Depth-1]
+	if mark.At == c.now {
+		c.result.Coverage.Marks++
+		c.checkLiveHolders(mark, required)
+	} else {
+		c.result.Coverage.Unverifiable++
+	}
+	if !required.isChecked || !slices.Equal(required.checkedExcluded, mark.Excluded) {
+		required.isChecked, required.checkedExcluded = true, mark.Excluded
+		c.checkIncludedHolders(mark, required)
+	}
+	c.addLevel(mark, int(mark.Depth))
+}
+
+// checkLiveHolders requires the level of every controller that is live at the mark's instant.
+func (c *Checker) checkLiveHolders(mark *history.Record, required *level) {
+	tolerance := c.header.ClockTolerance
+	for id := range iterateDifference(c.leased, required.holds) {
+		output := &c.controllers[id].output
+		if output.LeaseEnd <= mark.At+tolerance {
+			c.leased.Clear(uint(id))
+		} else if output.LeaseStart+tolerance < mark.At {
+			required.holds.Set(uint(id))
+			if !slices.Contains(mark.Excluded, id) {
+				required.held.Set(uint(id))
+			}
+			c.accuseController(mark, id, true, "live until "+formatOffset(output.LeaseEnd, mark.Slot))
+		}
+	}
+}
+
+// checkIncludedHolders requires that each controller that the mark does not count out has had the level.
+func (c *Checker) checkIncludedHolders(mark *history.Record, required *level) {
+	included := bitset.New(c.size).SetAll()
+	for _, id := range mark.Excluded {
+		included.Clear(uint(id))
+		if !c.controllers[id].isRunning {
+			c.unlisted.Set(uint(id))
+		}
+	}
+	for id := range iterateDifference(included, required.held) {
+		required.held.Set(uint(id))
+		if c.mayHaveLostEvent(id, mark.Slot.GetStart(), mark.At) {
+			c.result.Coverage.Unverifiable++
+		} else {
+			c.accuseController(mark, id, false, "not counted out")
+		}
+	}
+}
+
+func (c *Checker) accuseController(mark *history.Record, id model.NodeID, isExcusedByFence bool, condition string) {
+	slot, requiredLevel := mark.Slot, mark.Depth-1
+	violation := newViolation(PromiseKnowledge, slot, listIDs(mark.Controller, id),
+		"controller %d marked depth %d at %s, but controller %d, %s, lacked level %d",
+		mark.Controller, mark.Depth, formatOffset(mark.At, slot), id, condition, requiredLevel)
+	c.addSuspicion(id, mark.At, violation, func(event *history.Record) bool {
+		hasLevel := event.Kind == history.KindDecided && requiredLevel == 0 || event.Kind == history.KindKnown && event.Depth >= requiredLevel
+		return hasLevel && event.Slot == slot || isExcusedByFence && event.Kind == history.KindFenced
+	})
+}

@@ -1,0 +1,85 @@
+package check
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// validSpan bounds the time in which any valid output came from one slot.
+type validSpan struct {
+	start, end          time.Duration
+	firstUser, lastUser model.NodeID
+}
+
+func (c *Checker) checkApplied(record *history.Record) {
+	slot, id := record.Slot, record.Controller
+	reject := func(promise Promise, problem string) {
+		c.addViolation(newViolation(promise, slot, listIDs(id), "controller %d applied %d kW at %s, %s",
+			id, record.Decision.Kilowatts, formatOffset(record.At, slot), problem))
+	}
+	if entry := c.ledger.getEntry(slot); !entry.decision.Present || entry.decision.Kilowatts != record.Decision.Kilowatts {
+		reject(PromiseAgreement, "but the slot is "+formatEntry(entry))
+	}
+	if state := c.openSlot(slot); state == nil {
+		c.result.Coverage.Unverifiable++
+	} else if !state.levels[1].held.Test(uint(id)) && !c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
+		reject(PromiseKnowledge, "without depth 1")
+	}
+	if record.At < (slot+1).GetStart()-ClockError-c.header.ClockTolerance && record.At >= c.controllers[id].clockFaultUntil {
+		reject(PromiseKnowledge, "before the slot's end")
+	}
+}
+
+func formatEntry(entry *entry) string {
+	if !entry.isDecided {
+		return "undecided"
+	}
+	return formatProposal(entry.decision)
+}
+
+// checkOutputValue requires that an output that claims to be current equals its slot's decision.
+func (c *Checker) checkOutputValue(id model.NodeID) {
+	controller := &c.controllers[id]
+	entry := c.ledger.getEntry(controller.currentSlot)
+	if controller.isRunning && (!entry.decision.Present || entry.decision.Kilowatts != controller.output.Kilowatts) {
+		c.addViolation(newViolation(PromiseAgreement, controller.currentSlot, listIDs(id),
+			"controller %d flagged its output of %d kW as current, but the slot is %s", id, controller.output.Kilowatts, formatEntry(entry)))
+	}
+}
+
+// settleOutput accounts for a controller's valid output until now.
+func (c *Checker) settleOutput(id model.NodeID, now time.Duration) {
+	controller := &c.controllers[id]
+	start, end := controller.output.Settle(now)
+	state := c.findSlot(controller.currentSlot)
+	if start == end || state == nil {
+		return
+	}
+	span := &state.valid
+	if span.end == 0 || start < span.start {
+		span.start, span.firstUser = start, id
+	}
+	if end > span.end {
+		span.end, span.lastUser = end, id
+	}
+}
+
+// checkValidSpan requires that a slot's setpoint is valid nowhere once a later, different one is valid anywhere.
+func (c *Checker) checkValidSpan(state *slotState) {
+	kilowatts := c.ledger.getEntry(state.slot).decision.Kilowatts
+	for slot := state.slot + 1; slot < state.slot+windowSlots; slot++ {
+		later := c.findSlot(slot)
+		if later == nil || later.valid.end == 0 || state.valid.end-later.valid.start <= 2*ClockError+c.header.ClockTolerance {
+			continue
+		}
+		if laterKilowatts := c.ledger.getEntry(slot).decision.Kilowatts; laterKilowatts != kilowatts {
+			c.addViolation(newViolation(PromiseAgreement, state.slot, listIDs(state.valid.lastUser, later.valid.firstUser),
+				"controller %d had the valid output %d kW until %s, but controller %d had the valid output %d kW from %s",
+				state.valid.lastUser, kilowatts, formatOffset(state.valid.end, state.slot),
+				later.valid.firstUser, laterKilowatts, formatOffset(later.valid.start, state.slot)))
+			return
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package check
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// MinFaultsForRoundCap is the smallest t for which a slot is held to t+1 rounds as well as to f+2.
+	MinFaultsForRoundCap = 3
+	// maxHostDelay is the longest delay by a real host at which datagrams count as on time.
+	maxHostDelay = 5 * time.Millisecond
+	// slotsPerRound is a generous length of a round, which says when a slot counts as undecided.
+	slotsPerRound = 2
+)
+
+// decisionTime is one controller's first decision of a slot. at is 0 without one.
+type decisionTime struct {
+	at    time.Duration
+	round uint8
+}
+
+type roundState struct {
+	decisions []decisionTime
+	// maxRound covers all decisions, and maxRoundInSlot those before the slot's end.
+	maxRound, maxRoundInSlot uint8
+	// followsLateDatagram is set if a datagram of the previous slot was lost or
+	// late. Round 1 depends on that slot's decision and reports.
+	followsLateDatagram bool
+}
+
+func (c *Checker) addDecisionRound(record *history.Record) {
+	state := c.openSlot(record.Slot)
+	if state == nil {
+		return
+	}
+	rounds := &state.rounds
+	rounds.maxRound = max(rounds.maxRound, record.Decision.Round)
+	if record.At < (record.Slot + 1).GetStart() {
+		rounds.maxRoundInSlot = max(rounds.maxRoundInSlot, record.Decision.Round)
+	}
+	if decision := &rounds.decisions[record.Controller]; decision.at == 0 {
+		*decision = decisionTime{record.At, record.Decision.Round}
+	}
+}
+
+func (s *slotState) hasLateDatagram() bool {
+	return s.hasDisturbance || s.cost.lostDatagrams > 0 || s.cost.hostDelay > maxHostDelay
+}
+
+func (c *Checker) getRoundBound(crashCount int) int {
+	if maxFaults := c.header.Cluster.MaxFaults; maxFaults >= MinFaultsForRoundCap {
+		return min(crashCount+2, maxFaults+1)
+	}
+	return crashCount + 2
+}
+
+// checkRoundBound follows the slot until every controller that stays up has
+// decided it, and gives up at the first sign that the promise does not apply.
+func (c *Checker) checkRoundBound(state *slotState) {
+	if next := c.findSlot(state.slot + 1); next != nil {
+		next.rounds.followsLateDatagram = state.hasLateDatagram()
+	}
+	if !c.isMeasured(state.slot) || c.header.HasSlowLinks || state.rounds.followsLateDatagram {
+		return
+	}
+	down := state.downAtStart.Clone()
+	var crashes []crash
+	// The traffic records of the last two slots may be outstanding.
+	for slot := state.slot; slot < c.presentSlot-1; slot++ {
+		elapsed := c.findSlot(slot)
+		if elapsed == nil || elapsed.hasLateDatagram() {
+			return
+		}
+		for _, crash := range elapsed.crashes {
+			if !down.Test(uint(crash.controller)) {
+				down.Set(uint(crash.controller))
+				crashes = append(crashes, crash)
+			}
+		}
+		if int(down.Count()) > c.header.Cluster.MaxFaults || c.checkDecisions(state, down, crashes, slot+1) {
+			return
+		}
+	}
+}
+
+// checkDecisions returns false if the slot is neither decided nor overdue at the start of endSlot.
+func (c *Checker) checkDecisions(state *slotState, down *bitset.BitSet, crashes []crash, endSlot model.Slot) bool {
+	lastAt := time.Duration(0)
+	for id, decision := range state.rounds.decisions {
+		if !down.Test(uint(id)) {
+			lastAt = max(lastAt, decision.getTime())
+		}
+	}
+	crashCount := int(state.downAtStart.DifferenceCardinality(state.unlistedAtStart))
+	for _, crash := range crashes {
+		if crash.at-c.header.ClockTolerance <= lastAt {
+			crashCount++
+		}
+	}
+	bound, end := c.getRoundBound(crashCount), endSlot.GetStart()
+	if lastAt >= end && int(endSlot-state.slot) < slotsPerRound*(bound+1) {
+		return false
+	}
+	c.result.Coverage.RoundBoundSlots++
+	for index, decision := range state.rounds.decisions {
+		switch id := model.NodeID(index); {
+		case down.Test(uint(id)):
+		case decision.getTime() >= end:
+			c.addViolation(newViolation(PromiseRounds, state.slot, listIDs(id),
+				"controller %d had not decided at %s, with f=%d and no datagram lost or late", id, formatOffset(end, state.slot), crashCount))
+			return true
+		case decision.round == 0 || int(decision.round) > bound:
+			c.addViolation(newViolation(PromiseRounds, state.slot, listIDs(id),
+				"controller %d decided in round %d, expected 1 to %d with f=%d and no datagram lost or late", id, decision.round, bound, crashCount))
+			return true
+		}
+	}
+	return true
+}
+
+func (d decisionTime) getTime() time.Duration {
+	if d.at == 0 {
+		return model.Never
+	}
+	return d.at
+}

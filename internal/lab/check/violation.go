@@ -1,0 +1,64 @@
+// Package check verifies a stream of history records against the five
+// promises. It shares only data types with the engine.
+package check
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Promise numbers one of the guarantees.
+type Promise int
+
+// The promises.
+const (
+	PromiseAgreement Promise = iota + 1
+	PromiseValidity
+	PromiseRounds
+	PromiseKnowledge
+	PromiseCost
+)
+
+// MaxViolations bounds the violations that a Result lists for each promise.
+const MaxViolations = 20
+
+// Violation is one broken promise.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	// Slot counts from the first measured slot, and is negative before it. If
+	// the measurement never started, it equals AbsoluteSlot.
+	Slot         int64          `json:"slot"`
+	AbsoluteSlot model.Slot     `json:"absolute_slot"`
+	Controllers  []model.NodeID `json:"controllers"`
+	Evidence     string         `json:"evidence"`
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("promise %d, slot %d: %s", v.Promise, v.Slot, v.Evidence)
+}
+
+// Coverage says how much was checked, so that a run that checked nothing is evident.
+type Coverage struct {
+	Decisions int64 `json:"decisions"`
+	Marks     int64 `json:"marks"`
+	// RoundBoundSlots met the conditions of the round bound.
+	RoundBoundSlots int64 `json:"round_bound_slots"`
+	// ExactCountSlots had complete in-band counts and complete link records to compare.
+	ExactCountSlots int64 `json:"exact_count_slots"`
+	// LinearCostSlots had no fault, and were held to the near-linear limit.
+	LinearCostSlots int64 `json:"linear_cost_slots"`
+	ReadBackSlots   int64 `json:"read_back_slots"`
+	// Unverifiable counts the claims whose evidence a kill may have lost, or that outlived the checker's window.
+	Unverifiable int64 `json:"unverifiable"`
+	// LateRecords arrived after newer records had been checked.
+	LateRecords int64 `json:"late_records"`
+}
+
+// Result is the outcome of a check.
+type Result struct {
+	// Violations is never nil. ViolationCount includes those that it omits.
+	Violations     []Violation `json:"violations"`
+	ViolationCount int64       `json:"violation_count"`
+	Coverage       Coverage    `json:"checked"`
+}

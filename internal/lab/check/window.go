@@ -1,0 +1,102 @@
+package check
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// windowSlots is the distance from the present slot, in each direction, within
+// which the checker keeps per-controller state. It is twice the age up to which
+// a slot can be marked. Agreement and validity are checked at any distance.
+const windowSlots = 128
+
+// slotState holds what happened to one slot, and during it.
+type slotState struct {
+	slot   model.Slot
+	levels []level
+	rounds roundState
+	cost   costState
+	valid  validSpan
+
+	// downAtStart holds the controllers that were dead or recovering at the slot's start.
+	downAtStart *bitset.BitSet
+	// unlistedAtStart holds those of them that an earlier roster had dropped.
+	unlistedAtStart *bitset.BitSet
+	crashes         []crash
+	// hasDisturbance is set during, and for settlingTime after, a fault other than a crash.
+	hasDisturbance, hasClockFault bool
+}
+
+type crash struct {
+	controller model.NodeID
+	at         time.Duration
+}
+
+// findSlot returns nil for a slot without state.
+func (c *Checker) findSlot(slot model.Slot) *slotState {
+	if state := c.window[uint64(slot)%uint64(len(c.window))]; state != nil && state.slot == slot {
+		return state
+	}
+	return nil
+}
+
+// openSlot returns nil for a slot outside the window.
+func (c *Checker) openSlot(slot model.Slot) *slotState {
+	if state := c.findSlot(slot); state != nil || slot <= c.presentSlot-windowSlots || slot >= c.presentSlot+windowSlots {
+		return state
+	}
+	state := &slotState{
+		slot: slot, levels: newLevels(c.header.Cluster.Depth, c.size),
+		rounds: roundState{decisions: make([]decisionTime, c.size)}, cost: costState{missing: bitset.New(c.size)},
+		downAtStart: bitset.New(c.size), unlistedAtStart: bitset.New(c.size),
+	}
+	c.window[uint64(slot)%uint64(len(c.window))] = state
+	return state
+}
+
+func (c *Checker) advanceTime(now time.Duration) {
+	c.now = max(c.now, now)
+	target := model.GetSlot(c.now)
+	if target-c.presentSlot > 2*windowSlots {
+		c.closeSlots(c.presentSlot + windowSlots)
+		c.presentSlot = target - 1
+	}
+	for c.presentSlot < target {
+		c.closeSlots(c.presentSlot + 1 - windowSlots)
+		c.presentSlot++
+		c.startSlot(c.openSlot(c.presentSlot))
+	}
+}
+
+func (c *Checker) startSlot(state *slotState) {
+	start := state.slot.GetStart()
+	c.unlisted.Copy(state.unlistedAtStart)
+	for id := range c.controllers {
+		controller := &c.controllers[id]
+		c.settleOutput(model.NodeID(id), start)
+		c.expireSuspicions(controller, start-suspicionTimeout, controller.faults[history.FaultPause] > 0 && !c.header.Simulated)
+		state.downAtStart.SetTo(uint(id), !controller.isRunning || start < controller.recoveredAt)
+		state.cost.missing.SetTo(uint(id), controller.isRunning)
+		state.hasDisturbance = state.hasDisturbance || start < controller.disturbedUntil
+		state.hasClockFault = state.hasClockFault || start < controller.clockFaultUntil
+	}
+}
+
+// closeSlots runs the final checks of each slot up to last, and discards its state.
+func (c *Checker) closeSlots(last model.Slot) {
+	for slot := c.presentSlot + 1 - windowSlots; slot <= last; slot++ {
+		state := c.findSlot(slot)
+		if state == nil {
+			continue
+		}
+		c.checkRoundBound(state)
+		c.checkCounts(state)
+		c.checkQuietCost(state)
+		c.checkValidSpan(state)
+		c.window[uint64(slot)%uint64(len(c.window))] = nil
+	}
+}

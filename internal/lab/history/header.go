@@ -1,0 +1,46 @@
+package history
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// FileName is the name of the history in a result directory.
+const FileName = "history.bin"
+
+// Header describes a run. With the records, it is all that the checker needs.
+type Header struct {
+	Name    string        `json:"name"`
+	Seed    int64         `json:"seed"`
+	Cluster model.Cluster `json:"cluster"`
+	// SlotCount is the number of measured slots, or 0 for a run without a planned end.
+	SlotCount int64 `json:"slot_count"`
+	// Simulated is false for real processes, whose last records a SIGKILL can lose.
+	Simulated bool `json:"simulated"`
+	// HasSlowLinks is true if some link has a lower rate, or more delay or
+	// jitter, than Cluster.Link. Its datagrams are late for the schedule.
+	HasSlowLinks bool `json:"has_slow_links"`
+	// ClockTolerance bounds the error between the times of two controllers'
+	// records. It is 0 on one host.
+	ClockTolerance time.Duration `json:"clock_tolerance_ns"`
+}
+
+// Validate returns an error that names the first impossible field.
+func (h *Header) Validate() error {
+	if h.SlotCount < 0 {
+		return fmt.Errorf("slot_count=%d, expected at least 0", h.SlotCount)
+	}
+	if h.ClockTolerance < 0 || h.ClockTolerance > time.Second {
+		return fmt.Errorf("clock tolerance=%v, expected 0 to 1s", h.ClockTolerance)
+	}
+	return h.Cluster.Validate()
+}
+
+// Resources are the totals of a run on real processes. They are 0 for a simulation.
+type Resources struct {
+	UDPDatagramsTotal     uint64  `json:"udp_datagrams_total,omitempty"`
+	CPUCores              float64 `json:"cpu_cores,omitempty"`
+	MemoryMBPerController float64 `json:"memory_mb_per_controller,omitempty"`
+}

@@ -1,0 +1,73 @@
+package history
+
+import (
+	"encoding/json"
+	"strconv"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+var kindNames = [kindCount]string{
+	KindProposed: "proposed", KindDecided: "decided", KindKnown: "known", KindApplied: "applied",
+	KindOutputCurrent: "output_current", KindLease: "lease", KindFenced: "fenced", KindCounts: "counts",
+	KindTraffic: "traffic", KindStarted: "started", KindExited: "exited",
+	KindFaultStarted: "fault_started", KindFaultEnded: "fault_ended",
+	KindMeasurementStarted: "measurement_started", KindReadBack: "read_back", KindReadBackDone: "read_back_done",
+}
+
+var faultNames = [FaultLimit]string{
+	FaultKill: "kill", FaultPause: "pause", FaultIsolate: "isolate", FaultPartition: "partition",
+	FaultClock: "clock", FaultDisk: "disk", FaultLink: "link",
+}
+
+func getName(names []string, index int) string {
+	if index < len(names) {
+		return names[index]
+	}
+	return strconv.Itoa(index)
+}
+
+func (k Kind) String() string { return getName(kindNames[:], int(k)) }
+
+func (f Fault) String() string { return getName(faultNames[:], int(f)) }
+
+type countsJSON struct {
+	Datagrams uint32 `json:"datagrams"`
+	Bytes     uint32 `json:"bytes"`
+	Calls     uint32 `json:"calls"`
+	Rounds    uint8  `json:"rounds"`
+	Hops      uint8  `json:"hops"`
+	Complete  bool   `json:"complete"`
+}
+
+type recordJSON struct {
+	Kind       string         `json:"kind"`
+	At         int64          `json:"at_us"`
+	Controller model.NodeID   `json:"controller"`
+	Slot       model.Slot     `json:"slot,omitzero"`
+	Until      int64          `json:"until_us,omitzero"`
+	Fault      string         `json:"fault,omitzero"`
+	Kilowatts  *uint32        `json:"setpoint_kw,omitzero"`
+	Proposer   *model.NodeID  `json:"proposer,omitzero"`
+	Round      uint8          `json:"round,omitzero"`
+	Hops       uint8          `json:"hops,omitzero"`
+	Depth      uint8          `json:"depth,omitzero"`
+	Excluded   []model.NodeID `json:"excluded,omitempty"`
+	Counts     countsJSON     `json:"counts,omitzero"`
+	Traffic    Traffic        `json:"traffic,omitzero"`
+}
+
+// EncodeJSON returns the record as one JSON object, without its unset fields.
+func (r *Record) EncodeJSON() ([]byte, error) {
+	encoded := recordJSON{
+		Kind: r.Kind.String(), At: r.At.Microseconds(), Controller: r.Controller, Slot: r.Slot, Fault: r.Fault.String(),
+		Round: r.Decision.Round, Hops: r.Hops, Depth: r.Depth, Excluded: r.Excluded, Counts: countsJSON(r.Counts), Traffic: r.Traffic,
+	}
+	if r.Until != model.Never {
+		encoded.Until = r.Until.Microseconds()
+	}
+	if r.Decision.Present {
+		encoded.Kilowatts, encoded.Proposer = &r.Decision.Kilowatts, &r.Decision.Proposer
+	}
+	return json.Marshal(encoded)
+}

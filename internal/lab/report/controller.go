@@ -1,0 +1,105 @@
+package report
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/check"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// healthDelay is how long after a fault's end a controller is unhealthy.
+	healthDelay = time.Second
+	// exclusionDelay is how long after a long fault's end a mark may count a controller out.
+	exclusionDelay = 2 * time.Second
+)
+
+type controller struct {
+	faults                check.ActiveFaults
+	hasStarted, isRunning bool
+	faultCount            int
+	// The controller is healthy in slots that start at or after unhealthyUntil,
+	// and may be counted out of those that start before excusedUntil.
+	unhealthyUntil, excusedUntil time.Duration
+
+	// restartedAt is the last restart, from which the controller awaits a current decision and a lease.
+	restartedAt                 time.Duration
+	awaitsDecision, awaitsLease bool
+
+	proposalSlot      model.Slot
+	proposalKilowatts uint32
+}
+
+func (c *controller) hasHealthFault() bool {
+	return c.faults.HasAny(history.FaultKill, history.FaultClock)
+}
+
+func (m *meter) updateController(record *history.Record) {
+	controller := &m.controllers[record.Controller]
+	switch record.Kind {
+	case history.KindDecided:
+		if record.Slot >= model.GetSlot(record.At)-1 {
+			controller.endWait(&controller.awaitsDecision, &m.recovery.RestartToDecision, record.At)
+		}
+	case history.KindLease:
+		controller.endWait(&controller.awaitsLease, &m.recovery.RestartToLive, record.At)
+	case history.KindExited:
+		m.exitCount++
+	case history.KindFaultStarted:
+		m.startFault(controller, record)
+	case history.KindFaultEnded:
+		m.endFault(controller, record)
+	case history.KindStarted:
+		m.endFault(controller, record)
+		if controller.hasStarted {
+			m.recovery.Restarts++
+			isUnimpeded := !controller.hasHealthFault()
+			controller.restartedAt, controller.awaitsDecision, controller.awaitsLease = record.At, isUnimpeded, isUnimpeded
+		}
+		controller.hasStarted, controller.isRunning = true, true
+	default:
+	}
+	if check.IsCrash(record) {
+		controller.isRunning = false
+	}
+}
+
+func (m *meter) startFault(controller *controller, record *history.Record) {
+	controller.faults.ApplyRecord(record)
+	controller.faultCount++
+	if !record.Fault.AffectsHealth() {
+		return
+	}
+	controller.unhealthyUntil = model.Never
+	if record.Until-record.At > model.ToleratedPause+history.Resolution {
+		controller.excusedUntil = model.Never
+	}
+	m.endRecovery(controller, record.At)
+	for _, slot := range m.open {
+		slot.interruptController(record.Controller)
+	}
+}
+
+func (m *meter) endFault(controller *controller, record *history.Record) {
+	controller.faults.ApplyRecord(record)
+	if controller.unhealthyUntil != model.Never || controller.hasHealthFault() {
+		return
+	}
+	controller.unhealthyUntil = record.At + healthDelay
+	controller.excusedUntil = min(controller.excusedUntil, record.At+exclusionDelay)
+	if m.repairAt == 0 {
+		m.repairAt = record.At
+	}
+}
+
+func (m *meter) endRecovery(controller *controller, at time.Duration) {
+	controller.endWait(&controller.awaitsDecision, &m.recovery.RestartToDecision, at)
+	controller.endWait(&controller.awaitsLease, &m.recovery.RestartToLive, at)
+}
+
+func (c *controller) endWait(isWaiting *bool, longest *Milliseconds, at time.Duration) {
+	if *isWaiting && at >= c.restartedAt {
+		*isWaiting, *longest = false, max(*longest, convertDuration(at-c.restartedAt))
+	}
+}

@@ -1,0 +1,142 @@
+package report
+
+import (
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// progress follows the healthy controllers to one level. Level 0 is the decision.
+type progress struct {
+	waiting *bitset.BitSet
+	// latency is that of lastController, if hasArrival.
+	latency        time.Duration
+	lastController model.NodeID
+	hasArrival     bool
+}
+
+// openSlot is a slot that has ended, and whose result can still change.
+type openSlot struct {
+	result             SlotResult
+	healthy, unapplied *bitset.BitSet
+	levels             []progress
+	// timelyMarkCount counts the healthy controllers that held depth 1 by the slot's end.
+	timelyMarkCount int
+	// isInterrupted is set if a fault hit a healthy controller before it had decided.
+	isInterrupted bool
+	// standingProposal is the highest that a healthy controller also made for the previous slot.
+	standingProposal model.Proposal
+}
+
+func newOpenSlot(slot model.Slot, depth int, healthy *bitset.BitSet) *openSlot {
+	levels := make([]progress, depth+1)
+	for index := range levels {
+		levels[index].waiting = healthy.Clone()
+	}
+	return &openSlot{
+		result:  SlotResult{Slot: slot, State: StatePending, HealthyCount: int(healthy.Count()), FirstDecisionMs: never},
+		healthy: healthy, unapplied: healthy.Clone(), levels: levels,
+	}
+}
+
+func (s *openSlot) addProposal(record *history.Record, isStanding bool) {
+	if !s.healthy.Test(uint(record.Controller)) {
+		return
+	}
+	proposal := model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: record.Controller, Present: true}
+	if proposal.Exceeds(s.result.HighestProposal) {
+		s.result.HighestProposal = proposal
+	}
+	if isStanding && proposal.Exceeds(s.standingProposal) {
+		s.standingProposal = proposal
+	}
+}
+
+// addArrival returns false unless the controller is healthy and lacked the level.
+func (s *openSlot) addArrival(record *history.Record, level int) bool {
+	progress := &s.levels[level]
+	if !progress.waiting.Test(uint(record.Controller)) {
+		return false
+	}
+	progress.waiting.Clear(uint(record.Controller))
+	if latency := record.At - record.Slot.GetStart(); !progress.hasArrival || latency >= progress.latency {
+		progress.latency, progress.lastController, progress.hasArrival = latency, record.Controller, true
+	}
+	return true
+}
+
+func (s *openSlot) addDecision(record *history.Record) {
+	result := &s.result
+	if result.State == StatePending {
+		result.State, result.FirstDecisionMs = StateRefused, convertDuration(record.At-record.Slot.GetStart())
+		if record.Decision.Present {
+			result.State, result.Decision = StateDecided, record.Decision.Proposal
+		}
+	}
+	if s.addArrival(record, 0) {
+		result.Rounds, result.Hops = max(result.Rounds, int(record.Decision.Round)), max(result.Hops, int(record.Hops))
+	}
+}
+
+func (s *openSlot) addMark(record *history.Record) {
+	for level := 1; level <= int(record.Depth) && level < len(s.levels); level++ {
+		if s.addArrival(record, level) && level == 1 && record.At <= (record.Slot+1).GetStart() {
+			s.timelyMarkCount++
+		}
+	}
+}
+
+func (s *openSlot) addTraffic(record *history.Record) {
+	result, traffic := &s.result, &record.Traffic
+	result.Datagrams += int64(traffic.SentDatagrams)
+	result.Bytes += int64(traffic.SentBytes)
+	result.LostDatagrams += int64(traffic.LostDatagrams)
+	if load := int64(max(traffic.SentDatagrams, traffic.IngressDatagrams)); load > result.BusiestLinkDatagrams {
+		result.BusiestLinkDatagrams, result.BusiestController = load, record.Controller
+	}
+}
+
+// interruptController stops waiting for a controller that a fault hits after the slot's end.
+func (s *openSlot) interruptController(id model.NodeID) {
+	s.isInterrupted = s.isInterrupted || s.levels[0].waiting.Test(uint(id))
+	for _, level := range s.levels {
+		level.waiting.Clear(uint(id))
+	}
+}
+
+func (p *progress) getLatency() Milliseconds {
+	if !p.hasArrival || p.waiting.Any() {
+		return never
+	}
+	return convertDuration(p.latency)
+}
+
+func isBelow(decision, proposal model.Proposal) bool {
+	return proposal.Present && (!decision.Present || decision.Kilowatts < proposal.Kilowatts)
+}
+
+func (s *openSlot) getResult() SlotResult {
+	result := s.result
+	result.DecisionMs, result.LastController = s.levels[0].getLatency(), s.levels[0].lastController
+	if straggler, exists := s.levels[0].waiting.NextSet(0); exists {
+		result.LastController = model.NodeID(straggler)
+	}
+	for level, progress := range s.levels {
+		result.hasSample[level] = progress.hasArrival || progress.waiting.Any()
+		if level == 0 {
+			continue
+		}
+		result.KnownMs = append(result.KnownMs, progress.getLatency())
+		if result.KnownMs[level-1].IsFinite() {
+			result.KnownDepth = level
+		}
+	}
+	result.OnTime = result.Decision.Present && !s.isInterrupted && result.DecisionMs <= convertDuration(model.DecisionDeadline)
+	result.Applied = result.HealthyCount > 0 && s.timelyMarkCount == result.HealthyCount && s.unapplied.None()
+	result.Highest = result.Decision.Present && !isBelow(result.Decision, result.HighestProposal)
+	result.Dip = result.State != StatePending && isBelow(result.Decision, s.standingProposal)
+	return result
+}

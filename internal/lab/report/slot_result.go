@@ -1,0 +1,78 @@
+package report
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Slot states. A slot is pending while no controller has decided it.
+const (
+	StateDecided = "decided"
+	StateRefused = "refused"
+	StatePending = "pending"
+)
+
+// SlotResult is one row of slots.csv. Latencies count from the slot's start.
+type SlotResult struct {
+	// Index counts from the first measured slot.
+	Index    int64
+	Slot     model.Slot
+	State    string
+	Decision model.Proposal
+
+	HealthyCount int
+	// HighestProposal is the highest of the healthy controllers' proposals.
+	HighestProposal model.Proposal
+	// DecisionMs is the latency of LastController, the last healthy one to decide or the first that never did.
+	DecisionMs, FirstDecisionMs Milliseconds
+	LastController              model.NodeID
+	// KnownMs holds the latency of the last healthy mark of depth 1, 2 and so on.
+	KnownMs                  []Milliseconds
+	KnownDepth, Rounds, Hops int
+	// ValidMs is summed over the healthy controllers.
+	ValidMs, MismatchMs Milliseconds
+
+	OnTime, Applied, Highest, Dip, HealthyExcluded bool
+
+	Datagrams, Bytes, Calls, LostDatagrams int64
+	BusiestLinkDatagrams                   int64
+	BusiestController                      model.NodeID
+
+	// hasSample is false for a level (0 is the decision) that no healthy controller reached or still lacks.
+	hasSample [model.MaxDepth + 1]bool
+	hasCounts bool
+	// repairAt is the time of the first repair during the slot, or 0.
+	repairAt time.Duration
+}
+
+// String returns the slot's line for a terminal.
+func (r *SlotResult) String() string {
+	setpoint := r.State
+	if r.State == StateDecided {
+		setpoint = fmt.Sprintf("%d kW", r.Decision.Kilowatts)
+	}
+	latency, remark := "waiting", ""
+	if r.DecisionMs.IsFinite() {
+		latency = r.DecisionMs.String()
+	}
+	if r.HighestProposal.Present && !r.OnTime {
+		remark = "  MISS"
+	}
+	return fmt.Sprintf("slot %-6d %12s  %9s  rounds %d  depth %d  datagrams %d  healthy %d%s",
+		r.Index, setpoint, latency, r.Rounds, r.KnownDepth, r.Datagrams, r.HealthyCount, remark)
+}
+
+// GetDashboardSlot returns the result as the dashboard shows it.
+func (r *SlotResult) GetDashboardSlot() dashboard.Slot {
+	slot := dashboard.Slot{Slot: r.Index, State: r.State, KnownDepth: r.KnownDepth, Rounds: r.Rounds, Datagrams: int(r.Datagrams)}
+	if r.Decision.Present {
+		slot.SetpointKilowatts = new(r.Decision.Kilowatts)
+	}
+	if r.DecisionMs.IsFinite() {
+		slot.DecisionMs = new(float64(r.DecisionMs))
+	}
+	return slot
+}

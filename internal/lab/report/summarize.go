@@ -1,0 +1,123 @@
+package report
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// summarizeRows returns a summary without the check's result and the resources.
+func (m *meter) summarizeRows(rows []SlotResult) *Summary {
+	cluster := &m.header.Cluster
+	summary := &Summary{
+		Name: m.header.Name, Seed: m.header.Seed, Simulated: m.header.Simulated, Controllers: cluster.GetSize(),
+		FirstSlot: m.firstSlot, Slots: int64(len(rows)), KnownMs: map[string]Percentiles{},
+		Recovery: m.recovery, UnexpectedExits: m.exitCount, ClockToleranceMs: convertDuration(m.header.ClockTolerance),
+		DecisionMs:       getPercentiles(rows, 0),
+		DatagramsPerSlot: getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Datagrams, true }),
+		BytesPerSlot:     getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Bytes, true }),
+		CallsPerSlot:     getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Calls, row.hasCounts }),
+	}
+	for depth := 1; depth <= cluster.Depth; depth++ {
+		summary.KnownMs[strconv.Itoa(depth)] = getPercentiles(rows, depth)
+	}
+	summary.OutputMismatchMs.Longest = convertDuration(m.outputs.longestMismatch)
+	summary.Recovery.RepairToService = getLongestRepair(rows)
+	for index := range rows {
+		row := &rows[index]
+		summary.OutputMismatchMs.Total += row.MismatchMs
+		summary.SetpointDips += countFlag(row.Dip)
+		summary.HealthyExcludedSlots += countFlag(row.HealthyExcluded)
+		summary.OverBudgetSlots += countFlag(row.BusiestLinkDatagrams > int64(cluster.Link.BudgetPerSlot))
+		summary.RoundsMax, summary.HopsMax = max(summary.RoundsMax, row.Rounds), max(summary.HopsMax, row.Hops)
+		summary.BusiestLinkDatagrams = max(summary.BusiestLinkDatagrams, row.BusiestLinkDatagrams)
+	}
+	summary.setFractions(rows, cluster.Depth)
+	return summary
+}
+
+func countFlag(flag bool) int64 {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
+// setFractions leaves out the slots without a healthy proposal, which neither extend nor end a run of misses.
+func (s *Summary) setFractions(rows []SlotResult, depth int) {
+	var knownCount, appliedCount, highestCount, missRun int64
+	var validMs, healthyMs Milliseconds
+	for index := range rows {
+		row := &rows[index]
+		if !row.HighestProposal.Present {
+			s.SlotsWithoutProposal++
+			continue
+		}
+		if missRun++; row.OnTime {
+			missRun = 0
+		}
+		s.LongestMissRun = max(s.LongestMissRun, missRun)
+		s.MissedSlots += countFlag(!row.OnTime)
+		knownCount += countFlag(row.KnownDepth == depth)
+		appliedCount += countFlag(row.Applied)
+		highestCount += countFlag(row.Highest)
+		validMs += row.ValidMs
+		healthyMs += Milliseconds(row.HealthyCount) * convertDuration(model.SlotDuration)
+	}
+	if slotCount := float64(s.Slots - s.SlotsWithoutProposal); slotCount > 0 {
+		s.OnTimeFraction = (slotCount - float64(s.MissedSlots)) / slotCount
+		s.KnownFraction = float64(knownCount) / slotCount
+		s.AppliedFraction = float64(appliedCount) / slotCount
+		s.HighestFraction = float64(highestCount) / slotCount
+		s.ValidFraction = float64(validMs / healthyMs)
+	}
+}
+
+// getPercentiles summarizes the latency of one level. Level 0 is the decision.
+func getPercentiles(rows []SlotResult, level int) Percentiles {
+	latencies := make([]Milliseconds, 0, len(rows))
+	for index := range rows {
+		switch row := &rows[index]; {
+		case !row.hasSample[level]:
+		case level == 0:
+			latencies = append(latencies, row.DecisionMs)
+		default:
+			latencies = append(latencies, row.KnownMs[level-1])
+		}
+	}
+	if len(latencies) == 0 {
+		return Percentiles{never, never, never, never}
+	}
+	slices.Sort(latencies)
+	getRank := func(perMille int) Milliseconds { return latencies[(len(latencies)*perMille+999)/1000-1] }
+	return Percentiles{P50: getRank(500), P99: getRank(990), P999: getRank(999), Max: getRank(1000)}
+}
+
+func getMeanAndMax(rows []SlotResult, getValue func(*SlotResult) (value int64, exists bool)) MeanAndMax {
+	var total, count, highest int64
+	for index := range rows {
+		if value, exists := getValue(&rows[index]); exists {
+			total, count, highest = total+value, count+1, max(highest, value)
+		}
+	}
+	return MeanAndMax{Mean: float64(total) / float64(max(count, 1)), Max: highest}
+}
+
+// getLongestRepair returns the longest time from a repair until every healthy
+// controller has decided, and marked to depth 1, a slot that started after it.
+func getLongestRepair(rows []SlotResult) Milliseconds {
+	var longest Milliseconds
+	slotMs := convertDuration(model.SlotDuration)
+	// serviceMs counts from the start of the slot at index.
+	serviceMs := Milliseconds(0)
+	for index := len(rows) - 1; index >= 0; index-- {
+		row := &rows[index]
+		serviceMs += slotMs
+		if row.repairAt != 0 {
+			longest = max(longest, serviceMs-convertDuration(row.repairAt-row.Slot.GetStart()))
+		}
+		serviceMs = min(serviceMs, max(row.DecisionMs, row.KnownMs[0]))
+	}
+	return longest
+}

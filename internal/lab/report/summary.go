@@ -1,0 +1,112 @@
+// Package report turns the records of a run into its results: the history,
+// summary.json, slots.csv and report.html.
+package report
+
+import (
+	"encoding/json"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/check"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Milliseconds is a latency. It is +Inf, and null in JSON, for an event that never happened.
+type Milliseconds float64
+
+var never = Milliseconds(math.Inf(1))
+
+func convertDuration(duration time.Duration) Milliseconds {
+	return Milliseconds(duration) / Milliseconds(time.Millisecond)
+}
+
+// IsFinite reports whether the event happened.
+func (m Milliseconds) IsFinite() bool { return m != never }
+
+// MarshalJSON implements json.Marshaler.
+func (m Milliseconds) MarshalJSON() ([]byte, error) {
+	if !m.IsFinite() {
+		return []byte("null"), nil
+	}
+	return json.Marshal(float64(m))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Milliseconds) UnmarshalJSON(text []byte) error {
+	*m = never
+	return json.Unmarshal(text, (*float64)(m))
+}
+
+func (m Milliseconds) String() string {
+	if !m.IsFinite() {
+		return "never"
+	}
+	return strconv.FormatFloat(float64(m), 'f', 1, 64) + " ms"
+}
+
+// Percentiles are nearest-rank percentiles over slots.
+type Percentiles struct {
+	P50  Milliseconds `json:"p50"`
+	P99  Milliseconds `json:"p99"`
+	P999 Milliseconds `json:"p999"`
+	Max  Milliseconds `json:"max"`
+}
+
+// MeanAndMax summarizes a count over the measured slots.
+type MeanAndMax struct {
+	Mean float64 `json:"mean"`
+	Max  int64   `json:"max"`
+}
+
+// Mismatch is the time in which two healthy controllers' outputs differed.
+type Mismatch struct {
+	Total   Milliseconds `json:"total"`
+	Longest Milliseconds `json:"longest"`
+}
+
+// Recovery holds the longest recovery times. One that the run's end cut short counts up to there.
+type Recovery struct {
+	Restarts          int64        `json:"restarts"`
+	RestartToDecision Milliseconds `json:"restart_to_decision_ms"`
+	RestartToLive     Milliseconds `json:"restart_to_live_ms"`
+	RepairToService   Milliseconds `json:"repair_to_service_ms"`
+}
+
+// Summary is the content of summary.json. docs/results.md defines each key.
+type Summary struct {
+	Name        string `json:"name"`
+	Seed        int64  `json:"seed"`
+	Simulated   bool   `json:"simulated"`
+	Controllers int    `json:"controllers"`
+	// FirstSlot is the absolute number of measured slot 0.
+	FirstSlot            model.Slot `json:"first_slot"`
+	Slots                int64      `json:"slots"`
+	SlotsWithoutProposal int64      `json:"slots_without_proposal"`
+	check.Result
+
+	OnTimeFraction       float64                `json:"on_time_fraction"`
+	MissedSlots          int64                  `json:"missed_slots"`
+	LongestMissRun       int64                  `json:"longest_miss_run"`
+	DecisionMs           Percentiles            `json:"decision_ms"`
+	KnownMs              map[string]Percentiles `json:"known_ms"`
+	KnownFraction        float64                `json:"known_fraction"`
+	AppliedFraction      float64                `json:"applied_fraction"`
+	ValidFraction        float64                `json:"valid_fraction"`
+	OutputMismatchMs     Mismatch               `json:"output_mismatch_ms"`
+	HighestFraction      float64                `json:"highest_fraction"`
+	SetpointDips         int64                  `json:"setpoint_dips"`
+	HealthyExcludedSlots int64                  `json:"healthy_excluded_slots"`
+	RoundsMax            int                    `json:"rounds_max"`
+	HopsMax              int                    `json:"hops_max"`
+	DatagramsPerSlot     MeanAndMax             `json:"datagrams_per_slot"`
+	BytesPerSlot         MeanAndMax             `json:"bytes_per_slot"`
+	CallsPerSlot         MeanAndMax             `json:"calls_per_slot"`
+	BusiestLinkDatagrams int64                  `json:"busiest_link_datagrams"`
+	OverBudgetSlots      int64                  `json:"over_budget_slots"`
+	Recovery             Recovery               `json:"recovery"`
+	UnexpectedExits      int64                  `json:"unexpected_exits"`
+	ClockToleranceMs     Milliseconds           `json:"clock_tolerance_ms"`
+	history.Resources
+}

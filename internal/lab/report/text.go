@@ -1,0 +1,75 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+)
+
+// formatFraction rounds down, so that a fraction below a target never displays as the target.
+func formatFraction(fraction float64) string {
+	return strconv.FormatFloat(math.Floor(fraction*1e5+1e-6)/1e3, 'f', -1, 64) + "%"
+}
+
+func (p Percentiles) String() string {
+	return fmt.Sprintf("p50 %v, p99 %v, p99.9 %v, max %v", p.P50, p.P99, p.P999, p.Max)
+}
+
+func (s *Summary) describeRun() string {
+	mode := "real processes"
+	if s.Simulated {
+		mode = "simulated"
+	}
+	return fmt.Sprintf("%d controllers, %d slots, seed %d, %s", s.Controllers, s.Slots, s.Seed, mode)
+}
+
+// listViolations returns one line per listed violation, and one for the rest.
+func listViolations(s *Summary) []string {
+	var lines []string
+	for _, violation := range s.Violations {
+		lines = append(lines, violation.String())
+	}
+	if omittedCount := s.ViolationCount - int64(len(lines)); omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("and %d more violations", omittedCount))
+	}
+	return lines
+}
+
+// WriteText writes the summary for a terminal.
+func (s *Summary) WriteText(output io.Writer) error {
+	var text strings.Builder
+	addLine := func(label, format string, arguments ...any) {
+		fmt.Fprintf(&text, "  %-11s %s\n", label, fmt.Sprintf(format, arguments...))
+	}
+	fmt.Fprintf(&text, "%q: %s\n", s.Name, s.describeRun())
+	addLine("on time", "%s within 150 ms; %d missed, at most %d in a row; %d without a proposal",
+		formatFraction(s.OnTimeFraction), s.MissedSlots, s.LongestMissRun, s.SlotsWithoutProposal)
+	addLine("decision", "%v; at most %d rounds, %d hops", s.DecisionMs, s.RoundsMax, s.HopsMax)
+	for depth := 1; depth <= len(s.KnownMs); depth++ {
+		addLine(fmt.Sprint("depth ", depth), "%v", s.KnownMs[strconv.Itoa(depth)])
+	}
+	addLine("slots", "%s known, %s applied, %s highest; %d dips, %d with a healthy controller counted out",
+		formatFraction(s.KnownFraction), formatFraction(s.AppliedFraction), formatFraction(s.HighestFraction), s.SetpointDips, s.HealthyExcludedSlots)
+	addLine("outputs", "%s valid; differed for %v, longest %v", formatFraction(s.ValidFraction), s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest)
+	addLine("per slot", "%.0f datagrams (max %d), %.1f kB, %.0f calls; busiest link %d datagrams, %d slots over budget",
+		s.DatagramsPerSlot.Mean, s.DatagramsPerSlot.Max, s.BytesPerSlot.Mean/1000, s.CallsPerSlot.Mean, s.BusiestLinkDatagrams, s.OverBudgetSlots)
+	if recovery := s.Recovery; recovery != (Recovery{}) {
+		addLine("recovery", "%d restarts; longest to a decision %v, to live %v; repair to service %v",
+			recovery.Restarts, recovery.RestartToDecision, recovery.RestartToLive, recovery.RepairToService)
+	}
+	if !s.Simulated {
+		addLine("host", "%.2f cores, %.1f MB per controller, %d UDP datagrams, %d unexpected exits",
+			s.CPUCores, s.MemoryMBPerController, s.UDPDatagramsTotal, s.UnexpectedExits)
+	}
+	coverage := s.Coverage
+	addLine("checked", "%d decisions, %d marks; slots: %d round bound, %d exact counts, %d read back; %d claims unverifiable",
+		coverage.Decisions, coverage.Marks, coverage.RoundBoundSlots, coverage.ExactCountSlots, coverage.ReadBackSlots, coverage.Unverifiable)
+	addLine("violations", "%d", s.ViolationCount)
+	for _, line := range listViolations(s) {
+		fmt.Fprintf(&text, "    %s\n", line)
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}
