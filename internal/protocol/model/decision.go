@@ -81,6 +81,8 @@ type SlotRecord struct {
 type History interface {
 	// GetDecision returns false if the slot is not stored or its record is corrupt.
 	GetDecision(slot Slot) (Decision, bool)
+	// GetRecord is GetDecision with the marks and counts.
+	GetRecord(slot Slot) (SlotRecord, bool)
 	// FindNewestMissing returns the highest slot in [low, high] for which
 	// GetDecision returns false. The range has at most 4,096 slots.
 	FindNewestMissing(low, high Slot) (Slot, bool)

@@ -27,7 +27,7 @@ const (
 	EventFenced
 	// EventCounts: the cluster-wide Counts of Slot arrived or improved.
 	EventCounts
-	// EventPeerProblem: Peer has the problem Reason. It repeats at most once a minute per peer.
+	// EventPeerProblem: Peer has the problem Reason. It is rate-limited per peer.
 	EventPeerProblem
 )
 

@@ -1,0 +1,88 @@
+package protocol
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// retirePeriodSlots is how often an acceptor drops the votes of decided slots.
+const retirePeriodSlots = 16
+
+func (e *Engine) canVote() bool {
+	return e.acceptor != nil && e.guard.HasFloor() && e.disk.isUsable(e.instant.Monotonic)
+}
+
+// startAcceptor waits for round 1's proposals. Without the previous decision,
+// round 1's coordinators are not fixed, so the round needs a gather.
+func (e *Engine) startAcceptor(state *slotState) {
+	if slot := state.getSlot(); e.acceptor != nil && e.getDecidedRoster(slot-1) == nil {
+		e.reportTimeout(state)
+	} else if e.acceptor != nil && !state.isDecided {
+		e.setTimer(timerReport, slot, e.timing.GetRoundStart(slot, 2))
+	}
+}
+
+// reportTimeout opens the current round, unless a vote has already done so.
+func (e *Engine) reportTimeout(state *slotState) {
+	if !e.runsRounds(state) {
+		return
+	}
+	slot := state.getSlot()
+	round := e.getCurrentRound(slot)
+	if round < consensus.MaxRound-1 {
+		e.setTimer(timerReport, slot, e.timing.GetRoundStart(slot, round+1))
+	}
+	switch {
+	case !e.canVote() || !e.guard.IsAboveFloor(slot):
+	case !e.mayActIn(slot):
+		e.persist(slot, nil, func() { e.sendReport(slot, consensus.Report{Round: round}) })
+	default:
+		if vote, ok := e.acceptor.Promise(slot, round); ok {
+			e.persist(slot, nil, func() { e.sendPromise(vote) })
+		}
+	}
+}
+
+func (e *Engine) handlePropose(from model.NodeID, state *slotState, propose *wire.Propose) {
+	slot := state.getSlot()
+	// A coordinator proposes only below a horizon that a quorum has stored.
+	e.guard.RaiseHorizon(slot)
+	if !e.canVote() || !e.mayActIn(slot) {
+		return
+	}
+	state.observeHops(propose.Hops)
+	if vote, ok := e.acceptor.HandleProposal(slot, from, propose.Ballot, propose.Value); ok {
+		e.extendHistory(slot)
+		e.persist(slot+e.timing.HorizonLead, []model.Vote{vote}, func() { e.sendPromise(vote) })
+	}
+}
+
+// sendPromise reports a synced vote to the round that it promises.
+func (e *Engine) sendPromise(vote model.Vote) {
+	e.sendReport(vote.Slot, consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value})
+}
+
+func (e *Engine) sendReport(slot model.Slot, report consensus.Report) {
+	if !e.isActive(slot) {
+		return
+	}
+	layout := e.getRoundLayout(slot)
+	report.Roster = layout.Roster.ID
+	e.sendToAll(layout.GetCoordinators(report.Round), e.getClass(slot), &wire.Report{Slot: slot, Hops: e.getSlotState(slot).getNextHops(), Report: report})
+}
+
+// retireVotes drops the votes of inactive slots that the history can answer for, or that are past retention.
+func (e *Engine) retireVotes() {
+	if e.acceptor == nil || e.slot%retirePeriodSlots != 0 || !e.guard.HasFloor() {
+		return
+	}
+	for _, slot := range e.acceptor.ListSlots() {
+		if slot >= e.slot-e.timing.ActiveSlots {
+			return
+		}
+		if _, isDecided := e.history.GetDecision(slot); isDecided || slot < e.getRetentionStart() {
+			e.acceptor.Retire(slot)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	// maxSubtreeAcks bounds a relay's acknowledgements in one wave. Later ones add stragglers.
+	maxSubtreeAcks = 4
+	maxEarlyAcks   = 64
+)
+
+// relayWave merges the acknowledgements of a relay's subtree.
+type relayWave struct {
+	tally    *knowledge.Tally
+	deadline time.Duration
+	ackCount int
+}
+
+type earlyAck struct {
+	from model.NodeID
+	ack  *wire.Ack
+}
+
+// startWave begins the controller's part in the wave of a slot whose decision and roster it holds.
+func (e *Engine) startWave(state *slotState) {
+	slot, work, layout := state.getSlot(), state.work, e.getWaveLayout(state)
+	// An older wave can yield neither a certificate nor timely counts.
+	if slot < e.slot-e.timing.LeaseChain-settleSlots {
+		return
+	}
+	e.startCertifier(state, layout)
+	if index, position := e.getOwnPosition(layout); len(position.Children) == 0 {
+		e.sendAckUp(state, e.buildAck(state), true)
+	} else {
+		own := e.buildAck(state)
+		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + position.AckTimeout}
+		e.setTimer(timerRetry, slot, e.now+e.timing.RoundTrip+e.getBurstDuration(len(position.Children)))
+		e.setTimer(timerAck, slot, work.relay.deadline)
+		e.handleAck(e.id, state, own)
+	}
+	for _, early := range work.earlyAcks {
+		e.handleAck(early.from, state, early.ack)
+	}
+	work.earlyAcks = nil
+	if work.certificate != nil {
+		e.forwardCertificate(state)
+	}
+}
+
+// buildAck returns what the controller can state: about its subtree if it is a relay, and else about itself.
+func (e *Engine) buildAck(state *slotState) *wire.Ack {
+	anchor := state.getSlot()
+	if relay := state.work.relay; relay != nil {
+		return &wire.Ack{Anchor: anchor, ForSubtree: true, Statement: relay.tally.Merge()}
+	}
+	ack := &wire.Ack{Anchor: anchor}
+	for age := range ack.Levels {
+		if held := e.getSlotState(anchor - model.Slot(age)); held.isDecided {
+			ack.Levels[age] = min(held.level+1, uint8(e.topology.Cluster.Depth))
+		}
+	}
+	previous := e.getSlotState(anchor - 1)
+	ack.Counts = previous.sent
+	ack.Counts.Rounds, ack.Counts.Hops = previous.record.Round, previous.hops
+	ack.Counts.Complete = previous.isDecided && anchor > e.transport.exactFrom && anchor <= e.slot
+	if state.roster != nil && state.roster.Weak.Contains(e.id) != e.isWeak() {
+		ack.WeakToggles = roster.Set{e.id}
+	}
+	return ack
+}
+
+// sendAckUp sends ack to the parent. The first one answers the parent's Decide.
+func (e *Engine) sendAckUp(state *slotState, ack *wire.Ack, isFirst bool) {
+	layout, class := e.getWaveLayout(state), e.getClass(state.getSlot())
+	if _, position := e.getOwnPosition(layout); position.Parent == overlay.RootPosition {
+		e.sendToAll(layout.Certifiers, class, ack)
+	} else {
+		e.send(layout.GetOccupant(position.Parent), class, ack, isFirst)
+	}
+}
+
+func (e *Engine) handleAck(from model.NodeID, state *slotState, ack *wire.Ack) {
+	work := state.work
+	if state.roster == nil {
+		if len(work.earlyAcks) < maxEarlyAcks {
+			work.earlyAcks = append(work.earlyAcks, earlyAck{from, ack})
+		}
+		return
+	}
+	layout := e.getWaveLayout(state)
+	first := layout.GetPosition(from)
+	end := first + 1
+	if ack.ForSubtree {
+		end = e.topology.Tree.Positions[first].End
+	}
+	if work.certifier != nil && work.certifier.tally.Add(first, end, &ack.Statement) {
+		e.tryCertify(state)
+	}
+	if relay := work.relay; relay != nil && relay.tally.Add(first, end, &ack.Statement) {
+		isAwaited := func(position int) bool { return layout.Roster.Lists(layout.GetOccupant(position)) }
+		if e.now >= relay.deadline || relay.ackCount == 0 && !relay.tally.IsMissing(isAwaited) {
+			e.cancelTimer(timerAck, state.getSlot())
+			e.sendSubtreeAck(state)
+			if e.now < relay.deadline {
+				e.cancelTimer(timerRetry, state.getSlot())
+			}
+		} else {
+			e.setTimer(timerAck, state.getSlot(), relay.deadline)
+		}
+	}
+}
+
+func (e *Engine) sendSubtreeAck(state *slotState) {
+	if relay := state.work.relay; relay.ackCount < maxSubtreeAcks {
+		relay.ackCount++
+		e.sendAckUp(state, e.buildAck(state), relay.ackCount == 1)
+	}
+}
+
+// retrySilentLeaves repeats the decision once, so that a leaf that is reported
+// missing has been silent since this moment, and did not just lose a datagram.
+func (e *Engine) retrySilentLeaves(state *slotState) {
+	layout, retry := e.getWaveLayout(state), e.buildDecide(state)
+	retry.Retry = true
+	_, position := e.getOwnPosition(layout)
+	for _, child := range position.Children {
+		id := layout.GetOccupant(child)
+		if e.topology.Tree.IsLeaf(child) && !state.work.relay.tally.Covers(child) && layout.Roster.Lists(id) {
+			e.sendCall(id, e.getClass(state.getSlot()), retry)
+		}
+	}
+}

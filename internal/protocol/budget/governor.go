@@ -1,0 +1,66 @@
+// Package budget divides a link's datagram budget among kinds of traffic.
+package budget
+
+// Class is a kind of traffic.
+type Class uint8
+
+const (
+	// Current is the newest slot's consensus and gossip.
+	Current Class = iota
+	// Old is consensus and gossip of earlier slots.
+	Old
+	// Probe is requests for clock readings and horizons.
+	Probe
+	// CatchUp is requests for history, and link tests.
+	CatchUp
+	// Closing is requests that decide abandoned slots.
+	Closing
+	// Reply is answers to Probe, CatchUp and Closing requests.
+	Reply
+	classCount
+)
+
+// capSixteenths is each class's largest share of the budget. The caps on
+// requests also bound the replies, which arrive on the sender's ingress.
+var capSixteenths = [classCount]int{Current: 16, Old: 10, Probe: 5, CatchUp: 1, Closing: 4, Reply: 8}
+
+// Governor admits or refuses each datagram of a slot.
+type Governor struct {
+	budget   int
+	expected int
+	total    int
+	sent     [classCount]int
+}
+
+// NewGovernor returns a governor for budgetPerSlot datagrams.
+func NewGovernor(budgetPerSlot int) Governor { return Governor{budget: budgetPerSlot} }
+
+// StartSlot resets the counts, and holds expectedCurrent datagrams for the Current class.
+func (g *Governor) StartSlot(expectedCurrent int) {
+	*g = Governor{budget: g.budget, expected: min(expectedCurrent, g.budget-g.getReserve())}
+}
+
+// getReserve returns the part that consensus and gossip leave to the other classes.
+func (g *Governor) getReserve() int { return g.budget / 16 }
+
+// GetRemaining returns how many more datagrams class may send in this slot.
+func (g *Governor) GetRemaining(class Class) int {
+	free := g.budget - g.total
+	if class != Current {
+		free -= max(0, g.expected-g.sent[Current])
+	}
+	if class <= Old {
+		free -= max(0, g.getReserve()-(g.total-g.sent[Current]-g.sent[Old]))
+	}
+	return max(0, min(free, g.budget*capSixteenths[class]/16-g.sent[class]))
+}
+
+// Admit counts one datagram, or reports false if class has no budget left.
+func (g *Governor) Admit(class Class) bool {
+	if g.GetRemaining(class) == 0 {
+		return false
+	}
+	g.sent[class]++
+	g.total++
+	return true
+}

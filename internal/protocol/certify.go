@@ -1,0 +1,147 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	// minPollRounds is how often a certifier polls before it closes the wave, however late the wave is.
+	minPollRounds = 2
+	// maxUncertifiedSlots is how long the cluster goes without a certificate before late ones are sent.
+	maxUncertifiedSlots = 3
+)
+
+// certifierWave is the root of one acknowledgement wave. The three certifiers work independently.
+type certifierWave struct {
+	index int
+	tally *knowledge.Tally
+	// startedAt estimates when the coordinators announced the decision.
+	startedAt, closeAt     time.Duration
+	pollRounds             int
+	pollCounts             map[int]int
+	isClosed, hasCertified bool
+	// published is the total that this certifier's certificate carried.
+	published model.Counts
+}
+
+func (e *Engine) startCertifier(state *slotState, layout *overlay.Layout) {
+	index := slices.Index(layout.Certifiers, e.id)
+	if index < 0 {
+		return
+	}
+	slot, root := state.getSlot(), &e.topology.Tree.Root
+	wave := &certifierWave{index: index, tally: knowledge.NewTally(0, root.End), pollCounts: map[int]int{}}
+	wave.startedAt = e.now - e.topology.Cluster.Link.Delay - e.getBurstDuration(len(root.Children)+1)
+	firstPoll := wave.startedAt + root.AckTimeout
+	wave.closeAt = max(slot.GetStart()+e.timing.Close, firstPoll+minPollRounds*e.timing.RoundTrip)
+	state.work.certifier = wave
+	e.setTimer(timerPoll, slot, firstPoll)
+	e.setTimer(timerTotals, slot, wave.closeAt+settleSlots*model.SlotDuration)
+}
+
+// isAwaited reports whether the wave waits for a controller until it closes. It
+// does for one that has only just been unlisted, which may merely be paused.
+func (e *Engine) isAwaited(state *slotState, id model.NodeID) bool {
+	previous := e.getDecidedRoster(state.getSlot() - 1)
+	return state.roster.Lists(id) || previous == nil || previous.Lists(id)
+}
+
+func (e *Engine) pollOrClose(state *slotState) {
+	slot, wave := state.getSlot(), state.work.certifier
+	if e.now >= wave.closeAt && wave.pollRounds >= minPollRounds {
+		wave.isClosed = true
+		e.tryCertify(state)
+		e.draftRoster(state)
+		return
+	}
+	hasPolled := e.pollMissing(state)
+	if wave.pollRounds++; !hasPolled {
+		wave.pollRounds = minPollRounds
+	}
+	next := e.now + e.timing.RoundTrip
+	if wave.pollRounds >= minPollRounds && (!hasPolled || next+e.timing.RoundTrip-e.timing.Hop/2 > wave.closeAt) {
+		next = max(wave.closeAt, next-e.timing.Hop/2)
+	}
+	e.setTimer(timerPoll, slot, next)
+}
+
+// pollMissing asks the awaited controllers directly, as many as one round trip
+// and the budget allow. It reports whether any was missing.
+func (e *Engine) pollMissing(state *slotState) bool {
+	wave, layout, tree := state.work.certifier, e.getWaveLayout(state), &e.topology.Tree
+	missing := slices.DeleteFunc(wave.tally.ListMissing(), func(position int) bool { return !e.isAwaited(state, layout.GetOccupant(position)) })
+	// A relay answers for many. A listed leaf whose parent has answered was already retried.
+	getPriority := func(position int) int {
+		switch {
+		case !tree.IsLeaf(position):
+			return 0
+		case wave.hasParentReported(tree, position) && state.roster.Lists(layout.GetOccupant(position)):
+			return 2
+		default:
+			return 1
+		}
+	}
+	slices.SortStableFunc(missing, func(a, b int) int {
+		return cmp.Or(cmp.Compare(wave.pollCounts[a], wave.pollCounts[b]), cmp.Compare(getPriority(a), getPriority(b)))
+	})
+	class, poll := e.getClass(state.getSlot()), e.buildDecide(state)
+	poll.Poll = true
+	closingDatagrams := len(tree.Root.Children) + layout.GetFirstOrdinal(3) + 2
+	quota := min(int(e.timing.RoundTrip/e.timing.Gap), (e.transport.governor.GetRemaining(class)-closingDatagrams)/max(1, minPollRounds+1-wave.pollRounds))
+	for _, position := range missing[:max(0, min(quota, len(missing)))] {
+		wave.pollCounts[position]++
+		e.sendCall(layout.GetOccupant(position), class, poll)
+	}
+	return len(missing) > 0
+}
+
+func (w *certifierWave) hasParentReported(tree *overlay.Tree, position int) bool {
+	parent := tree.Positions[position].Parent
+	return parent == overlay.RootPosition || w.tally.Covers(parent)
+}
+
+func (e *Engine) listMissing(state *slotState) roster.Set {
+	var ids []model.NodeID
+	layout := e.getWaveLayout(state)
+	for _, position := range state.work.certifier.tally.ListMissing() {
+		ids = append(ids, layout.GetOccupant(position))
+	}
+	return roster.NewSet(ids)
+}
+
+// tryCertify sends the certificate once every listed controller has acknowledged.
+func (e *Engine) tryCertify(state *slotState) {
+	slot, wave, layout := state.getSlot(), state.work.certifier, e.getWaveLayout(state)
+	isRequired := func(position int) bool {
+		id := layout.GetOccupant(position)
+		return state.roster.Lists(id) || !wave.isClosed && e.isAwaited(state, id)
+	}
+	// A late certificate would compete with the next slot's decision, whose own wave replaces it.
+	isTooLate := e.now > wave.closeAt+e.timing.Hop && slot-e.gossip.newestAnchor <= maxUncertifiedSlots
+	if wave.hasCertified || isTooLate || e.now+e.timing.Spread >= e.lease.rules.GetExpiry(slot) || !e.isClockVerified() || wave.tally.IsMissing(isRequired) {
+		return
+	}
+	missing := e.listMissing(state)
+	if len(missing) > e.topology.Cluster.MaxExcluded {
+		return
+	}
+	statement := wave.tally.Merge()
+	wave.hasCertified, wave.published = true, getTotal(&statement)
+	certificate := &wire.Certificate{
+		Anchor: slot,
+		// Outputs change at the first boundary before which the certificate can be both spread and repaired.
+		ActSlot: max(slot, model.GetSlot(e.now+e.timing.Spread+e.timing.Repair-e.timing.Hop)) + 1,
+		Levels:  statement.Levels,
+		Present: state.roster.Unlisted.Toggle(missing),
+		Totals:  append(e.takeQueuedTotals(wire.MaxTotals-1), wire.Total{Slot: slot - 1, Counts: wave.published}),
+	}
+	e.sendToChildren(layout, &e.topology.Tree.Root, certificate)
+}

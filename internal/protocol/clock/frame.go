@@ -1,0 +1,95 @@
+// Package clock verifies the host clock against a majority of the committee.
+package clock
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// Validity is how long a measurement can verify a clock.
+	Validity = 90 * time.Second
+	// RefreshAge is the age at which a measurement is due for renewal.
+	RefreshAge = 40 * time.Second
+	// driftDivisor states the assumed drift between a monotonic clock and a committee clock: 100 ppm.
+	driftDivisor = 10_000
+	// MaxDrift is how far a frame widens on each side during its validity.
+	MaxDrift = Validity / driftDivisor
+)
+
+// GetDrift returns how far two clocks can drift apart during elapsed.
+func GetDrift(elapsed time.Duration) time.Duration { return elapsed / driftDivisor }
+
+// Interval bounds a remote wall clock minus the local monotonic clock.
+type Interval struct{ Low, High time.Duration }
+
+// Measure returns the interval that a round trip proves. At some local
+// monotonic time between sentAt and receivedAt, the remote clock lay in remote.
+func Measure(remote Interval, sentAt, receivedAt time.Duration) Interval {
+	return Interval{Low: remote.Low - receivedAt, High: remote.High - sentAt}
+}
+
+// GetWidth returns High - Low.
+func (i Interval) GetWidth() time.Duration { return i.High - i.Low }
+
+// FindMajority returns the narrowest interval that contains count of samples.
+func FindMajority(samples []Interval, count int) (Interval, bool) {
+	byHigh := slices.SortedFunc(slices.Values(samples), func(a, b Interval) int { return cmp.Compare(a.High, b.High) })
+	best, found := Interval{}, false
+	for _, lowest := range samples {
+		containedCount := 0
+		for _, sample := range byHigh {
+			if sample.Low < lowest.Low {
+				continue
+			}
+			if containedCount++; containedCount == count {
+				if candidate := (Interval{lowest.Low, sample.High}); !found || candidate.GetWidth() < best.GetWidth() {
+					best, found = candidate, true
+				}
+				break
+			}
+		}
+	}
+	return best, found
+}
+
+// Frame is an interval that contains the clocks of a majority of the committee.
+// Two majorities share a member, so two clocks that each lie within a bound of
+// their whole frame differ by at most twice the bound. The zero value is "not measured".
+type Frame struct {
+	Interval
+	Measured bool
+	// UpdatedAt is the monotonic time at which Interval held.
+	UpdatedAt time.Duration
+	// ExpiresAt is the monotonic time at which the oldest reading behind Interval expires.
+	ExpiresAt time.Duration
+}
+
+// GetInterval returns the interval at a later monotonic time, widened by drift.
+func (f *Frame) GetInterval(monotonic time.Duration) Interval {
+	drift := GetDrift(monotonic - f.UpdatedAt)
+	return Interval{f.Low - drift, f.High + drift}
+}
+
+// IsCurrent reports whether the frame is measured and has not expired.
+func (f *Frame) IsCurrent(now model.Instant) bool { return f.Measured && now.Monotonic < f.ExpiresAt }
+
+// Verifies reports whether the wall clock is proven to be within bound of a majority.
+func (f *Frame) Verifies(now model.Instant, bound time.Duration) bool {
+	interval, offset := f.GetInterval(now.Monotonic), now.Wall-now.Monotonic
+	return f.IsCurrent(now) && interval.High-offset <= bound && offset-interval.Low <= bound
+}
+
+// Refutes reports whether the wall clock is farther than bound from the whole frame.
+func (f *Frame) Refutes(now model.Instant, bound time.Duration) bool {
+	interval, offset := f.GetInterval(now.Monotonic), now.Wall-now.Monotonic
+	return f.Measured && (offset < interval.Low-bound || offset > interval.High+bound)
+}
+
+// EstimateTime returns the committee's time, at the middle of the frame.
+func (f *Frame) EstimateTime(now model.Instant) time.Duration {
+	return now.Monotonic + f.Low + f.GetWidth()/2
+}

@@ -1,0 +1,32 @@
+package consensus
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// Guard keeps a controller from acting twice in a slot across a restart, even
+// with an old disk. A controller acts only up to a horizon that a quorum has
+// stored. After a start it reads the quorum's horizon, and acts only above it.
+// The zero value permits nothing.
+type Guard struct {
+	floor    model.Slot
+	hasFloor bool
+	horizon  model.Slot
+}
+
+// SetFloor records the result of the first horizon read. Later reads are ignored.
+func (g *Guard) SetFloor(floor model.Slot) {
+	if !g.hasFloor {
+		g.floor, g.hasFloor = floor, true
+	}
+}
+
+// HasFloor reports whether a horizon read has completed since the start.
+func (g *Guard) HasFloor() bool { return g.hasFloor }
+
+// IsAboveFloor reports whether no earlier run of this controller can have acted in slot.
+func (g *Guard) IsAboveFloor(slot model.Slot) bool { return g.hasFloor && slot > g.floor }
+
+// RaiseHorizon records proof that a quorum has stored horizon.
+func (g *Guard) RaiseHorizon(horizon model.Slot) { g.horizon = max(g.horizon, horizon) }
+
+// Permits reports whether the controller may promise, vote or coordinate in slot.
+func (g *Guard) Permits(slot model.Slot) bool { return g.IsAboveFloor(slot) && slot <= g.horizon }

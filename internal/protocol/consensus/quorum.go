@@ -1,0 +1,31 @@
+package consensus
+
+// Quorums holds the committee's thresholds.
+type Quorums struct {
+	CommitteeSize int
+	// Majority is the quorum for promises and votes.
+	Majority  int
+	MaxFaults int
+}
+
+// NewQuorums sizes the committee: 2t+1, plus slack so that a lost datagram
+// does not cost a round while t members are down. The size is odd.
+func NewQuorums(controllerCount, maxFaults int) Quorums {
+	size := min(2*maxFaults+1+2*max(1, (maxFaults+9)/10), controllerCount-1+controllerCount%2)
+	return Quorums{CommitteeSize: size, Majority: size/2 + 1, MaxFaults: maxFaults}
+}
+
+// GetSlack returns how many members beyond MaxFaults a majority can do without.
+func (q Quorums) GetSlack() int { return q.CommitteeSize - q.Majority - q.MaxFaults }
+
+// GetHorizonQuorum returns the replies that a horizon read needs: as many as
+// are available with t members down. It shares GetSlack()+1 members with every
+// majority, so it tolerates GetSlack() old or empty disks.
+func (q Quorums) GetHorizonQuorum() int { return q.CommitteeSize - q.MaxFaults }
+
+// GetClosingQuorum returns the replies that each phase of closing needs when
+// restartedCount of the repliers have restarted since the slot. It intersects
+// every majority in an intact disk if at most MaxFaults disks are old or empty.
+func (q Quorums) GetClosingQuorum(restartedCount int) int {
+	return q.Majority + min(restartedCount, q.MaxFaults)
+}

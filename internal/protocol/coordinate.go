@@ -1,0 +1,173 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// coordination is a controller's state as a coordinator of one slot.
+type coordination struct {
+	*consensus.Coordinator
+	// round is the highest round that this controller was asked to coordinate.
+	round, proposedRound int
+	highest              model.Proposal
+	completeRelays       []model.NodeID
+	draft                *wire.RosterList
+}
+
+func (e *Engine) getCoordination(state *slotState, round int) *coordination {
+	if state.work.coordinator == nil {
+		state.work.coordinator = &coordination{Coordinator: consensus.NewCoordinator(e.topology.Quorum)}
+	}
+	work := state.work.coordinator
+	work.round = max(work.round, round)
+	return work
+}
+
+// getCurrentRound returns the round whose window contains the present.
+func (e *Engine) getCurrentRound(slot model.Slot) int {
+	return max(1, min(int((e.now-slot.GetStart())/e.timing.Round)+1, consensus.MaxRound-1))
+}
+
+// runsRounds reports whether a slot gets further rounds. While the cluster is
+// stalled only the newest slots do, so that open slots cannot fill the budget.
+func (e *Engine) runsRounds(state *slotState) bool {
+	return !state.isDecided && (!e.isStalled() || state.getSlot() >= e.slot-e.timing.HorizonLead)
+}
+
+// mayActIn reports whether the controller may promise, vote or coordinate in
+// slot. The check of its own clock makes the clock a second restart guard.
+func (e *Engine) mayActIn(slot model.Slot) bool {
+	return e.guard.Permits(slot) && slot.GetStart() <= e.now+e.timing.ClockError
+}
+
+// coordinatesPreparedBallot reports whether the previous decision names this controller for round 1.
+func (e *Engine) coordinatesPreparedBallot(slot model.Slot) bool {
+	members := e.getDecidedRoster(slot - 1)
+	return members != nil && slices.Contains(e.topology.GetLayout(slot, members).GetCoordinators(1), e.id)
+}
+
+func (e *Engine) startCoordinator(state *slotState) {
+	if e.coordinatesPreparedBallot(state.getSlot()) {
+		e.getCoordination(state, 1)
+		e.tryPropose(state)
+	}
+}
+
+func (e *Engine) considerDraft(state *slotState, draft *wire.RosterList) {
+	if work := e.getCoordination(state, 0); work.draft == nil || draft.Rank > work.draft.Rank {
+		work.draft = draft
+	}
+}
+
+func (e *Engine) handleTopOffer(from model.NodeID, state *slotState, offer *wire.Offer) {
+	work := e.getCoordination(state, offer.Round)
+	if offer.Proposal.Exceeds(work.highest) {
+		work.highest = offer.Proposal
+	}
+	if offer.Complete && !slices.Contains(work.completeRelays, from) {
+		work.completeRelays = append(work.completeRelays, from)
+	}
+	e.tryPropose(state)
+}
+
+func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.Report) {
+	slot := state.getSlot()
+	if state.isDecided {
+		// A report for a later round than the deciding one comes from an acceptor that missed the decision.
+		if report.Round > int(state.record.Round) {
+			e.sendReply(from, e.getClass(slot), e.buildDecide(state))
+		}
+		return
+	}
+	state.observeHops(report.Hops)
+	work := e.getCoordination(state, report.Round)
+	work.HandleReport(from, report.Report)
+	if value, isChosen := work.GetChosen(); isChosen {
+		e.announceDecision(state, value, report.Round)
+		return
+	}
+	if work.HasHorizon() {
+		e.guard.RaiseHorizon(slot)
+		e.tryPropose(state)
+	}
+	if !report.Binding {
+		e.setTimer(timerHorizon, slot, e.timing.GetRoundStart(slot, report.Round)+e.timing.Round/2)
+	}
+}
+
+// getFreeValue returns what to propose if no vote forces a value, or nil while offers can still arrive.
+func (e *Engine) getFreeValue(state *slotState) *model.Value {
+	slot, work := state.getSlot(), state.work.coordinator
+	members, deadline := e.getRoundRoster(slot), slot.GetStart()+e.timing.Collect
+	if work.round > 1 {
+		deadline = e.timing.GetRoundStart(slot, work.round) + e.timing.Reoffer
+	}
+	if e.now < deadline && !hasHeardFromAll(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root, work.completeRelays) {
+		e.setTimer(timerPropose, slot, deadline)
+		return nil
+	}
+	if work.draft != nil {
+		members = &work.draft.Roster
+	}
+	return &model.Value{Proposal: work.highest, Roster: members.ID}
+}
+
+// tryPropose sends the round's one proposal as soon as it is allowed.
+func (e *Engine) tryPropose(state *slotState) {
+	slot, work := state.getSlot(), state.work.coordinator
+	if state.isDecided || work.proposedRound == work.round || work.round >= consensus.MaxRound {
+		return
+	}
+	freeValue := e.getFreeValue(state)
+	if !e.mayActIn(slot) {
+		return
+	}
+	ballot := consensus.GetGatheredBallot(work.round)
+	value, isReady := work.Propose(work.round, freeValue)
+	// After round 1's window, as after a pause, the acceptors have promised a later round.
+	if !isReady && freeValue != nil && e.getCurrentRound(slot) == 1 && e.coordinatesPreparedBallot(slot) && work.ProposePrepared() {
+		ballot, value, isReady = consensus.PreparedBallot, *freeValue, true
+	}
+	if !isReady {
+		return
+	}
+	work.proposedRound = consensus.GetRound(ballot)
+	e.cancelTimer(timerPropose, slot)
+	e.broadcastToAcceptors(state, &wire.Propose{Slot: slot, Hops: state.getNextHops(), Ballot: ballot, Value: value})
+	e.recordTurn(slot, work.proposedRound)
+}
+
+// announceHorizon lets acceptors that know no recent decision give binding promises in the next round.
+func (e *Engine) announceHorizon(state *slotState) {
+	if work := state.work.coordinator; work.HasHorizon() && work.proposedRound < work.round {
+		e.broadcastToAcceptors(state, &wire.Horizon{Slot: state.getSlot()})
+	}
+}
+
+// broadcastToAcceptors addresses as many acceptors as the budget allows. If that
+// is not all of them, each round starts at a different one.
+func (e *Engine) broadcastToAcceptors(state *slotState, message wire.Message) {
+	slot, fanOut := state.getSlot(), e.topology.ProposeFanOut
+	acceptors := e.getRoundLayout(slot).Acceptors
+	first := (state.work.coordinator.round - 1) * (len(acceptors) - fanOut)
+	for index := range fanOut {
+		e.sendCall(acceptors[(first+index)%len(acceptors)], e.getClass(slot), message)
+	}
+}
+
+func (e *Engine) recordTurn(slot model.Slot, round int) {
+	layout := e.getRoundLayout(slot)
+	if index := slices.Index(layout.GetCoordinators(round), e.id); index >= 0 {
+		e.output.Turns = append(e.output.Turns, Turn{Slot: slot, Round: round, Ordinal: layout.GetFirstOrdinal(round) + index})
+	}
+}
+
+// getBurstDuration returns how long count typical datagrams occupy the link.
+func (e *Engine) getBurstDuration(count int) time.Duration {
+	return time.Duration(count) * e.timing.Gap
+}

@@ -1,0 +1,49 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// maxDraftAge is how many slots after its wave a draft can still be proposed.
+const maxDraftAge = 4
+
+// draftRoster sends the roster that follows from a closed wave to the next
+// slot's coordinators. They prefer the newest wave, and then the first certifier.
+func (e *Engine) draftRoster(state *slotState) {
+	anchor, wave, target := state.getSlot(), state.work.certifier, e.slot+1
+	// The guard keeps a restarted certifier from giving one ID to a second roster.
+	if !e.guard.Permits(anchor) || target <= anchor || target-anchor > maxDraftAge {
+		return
+	}
+	draft := roster.Draft(state.roster, roster.GetID(anchor, wave.index), &e.topology.Cluster, roster.Observation{
+		Missing:       e.listMissing(state),
+		IsSilentEarly: func(id model.NodeID) bool { return e.isSilentEarly(state, id) },
+		WeakToggles:   wave.tally.Merge().WeakToggles,
+		Damped:        e.rosters.flaps.ListDamped(),
+	})
+	layout := e.getRoundLayout(target)
+	receivers := roster.NewSet(slices.Concat(layout.GetCoordinators(1), layout.GetCoordinators(2)))
+	rank := uint8(maxDraftAge-(target-anchor)+1)*overlay.CertifierCount - uint8(wave.index)
+	e.sendToAll(receivers, e.getClass(target), &wire.RosterList{Slot: target, Rank: rank, Roster: *draft})
+}
+
+// isSilentEarly reports whether a missing controller, if it is only paused,
+// will answer before the next wave closes. That holds if its acknowledgement
+// was due early enough, and its parent was there to miss it.
+func (e *Engine) isSilentEarly(state *slotState, id model.NodeID) bool {
+	wave, tree := state.work.certifier, &e.topology.Tree
+	index := e.getWaveLayout(state).GetPosition(id)
+	position := &tree.Positions[index]
+	dueAt := wave.startedAt + position.Arrival + position.AckTimeout
+	if tree.IsLeaf(index) {
+		// The last chance of a leaf is its parent's retry.
+		dueAt = wave.startedAt + e.timing.Spread + e.timing.RoundTrip
+	}
+	nextClose := (state.getSlot() + 1).GetStart() + e.timing.Close
+	return wave.hasParentReported(tree, index) && dueAt+model.ToleratedPause+e.timing.Hop <= nextClose
+}

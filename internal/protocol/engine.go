@@ -1,0 +1,179 @@
+// Package protocol joins consensus, gossip, leases and recovery into one pure
+// state machine. Time, datagrams and sync completions go in; datagrams, writes
+// and events come out. The real node and the simulator drive the same Engine.
+//
+// One slot passes through these files in order: collect.go, coordinate.go,
+// accept.go, spread.go, acknowledge.go, certify.go, marks.go, actuation.go.
+package protocol
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// Config holds what an Engine needs to start.
+type Config struct {
+	ID model.NodeID
+	// Topology may be shared by engines that run on one goroutine.
+	Topology      *overlay.Topology
+	Authenticator wire.Authenticator
+	History       model.History
+	// Horizon and Votes come from the vote log.
+	Horizon model.Slot
+	Votes   []model.Vote
+	// Seed must be random, and different at each start.
+	Seed uint64
+}
+
+// Engine is one controller. It is not safe for concurrent use.
+type Engine struct {
+	id       model.NodeID
+	topology *overlay.Topology
+	timing   *overlay.Timing
+	history  model.History
+	random   *rand.Rand
+
+	// instant, now and output belong to the call in progress. now is the protocol's time.
+	instant model.Instant
+	now     time.Duration
+	output  *Output
+	slot    model.Slot
+	timers  []timer
+
+	guard consensus.Guard
+	// acceptor is nil outside the committee.
+	acceptor *consensus.Acceptor
+
+	transport transportState
+	disk      diskState
+	slots     slotWindow
+	rosters   rosterState
+	proposal  proposalState
+	gossip    gossipState
+	lease     leaseState
+	actuation actuationState
+	survey    surveyState
+	catchUp   catchUpState
+	closing   closingState
+	link      linkState
+	problems  problemState
+}
+
+// NewEngine returns an engine whose first timer is due at once.
+func NewEngine(config Config, now model.Instant) *Engine {
+	topology := config.Topology
+	cluster, timing := &topology.Cluster, &topology.Timing
+	e := &Engine{
+		id:       config.ID,
+		topology: topology,
+		timing:   timing,
+		history:  config.History,
+		random:   rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
+		instant:  now,
+		now:      now.Wall,
+		transport: transportState{
+			endpoint: wire.NewEndpoint(config.ID, cluster.GetSize(), config.Authenticator, now.Monotonic, timing.ClockError),
+			governor: budget.NewGovernor(cluster.Link.BudgetPerSlot),
+		},
+		disk:    diskState{horizon: config.Horizon},
+		rosters: rosterState{newest: &initialRoster},
+		lease:   leaseState{rules: knowledge.LeaseRules{Duration: timing.Lease, Chain: timing.LeaseChain, ClockError: timing.ClockError}},
+	}
+	e.survey = surveyState{tokenSalt: e.random.Uint64(), dueAt: now.Monotonic}
+	if topology.IsAcceptor(e.id) {
+		e.acceptor = consensus.NewAcceptor(cluster.FirstRoundCoordinators, config.Votes)
+	}
+	return e
+}
+
+// HandleDatagram processes one UDP payload, and does not retain it.
+func (e *Engine) HandleDatagram(now model.Instant, payload []byte, output *Output) {
+	e.beginCall(now, output)
+	e.receive(payload)
+	e.deliverLoopback()
+}
+
+// HandleTimer runs the timers that are due. It may be called at any time. After
+// a pause, the caller hands over the queued datagrams first.
+func (e *Engine) HandleTimer(now model.Instant, output *Output) {
+	e.beginCall(now, output)
+	for due, found := e.popDueTimer(); found; due, found = e.popDueTimer() {
+		e.runTimer(due)
+		e.deliverLoopback()
+	}
+}
+
+// getProtocolTime returns the wall clock, or the committee's time if the wall
+// clock is proven wrong. So a controller with a bad clock is fenced, but still
+// learns, relays and votes on schedule.
+func (e *Engine) getProtocolTime(now model.Instant) time.Duration {
+	if frame := &e.survey.frame; frame.Refutes(now, e.timing.ClockError) {
+		return frame.EstimateTime(now)
+	}
+	return now.Wall
+}
+
+func (e *Engine) beginCall(now model.Instant, output *Output) {
+	expected := e.now + now.Monotonic - e.instant.Monotonic
+	e.instant, e.now, e.output = now, e.getProtocolTime(now), output
+	slot := model.GetSlot(e.now)
+	hasJumped := e.slot == 0 || slot < e.slot-1 || (e.now-expected).Abs() > model.SlotDuration
+	if hasJumped {
+		e.timers = e.timers[:0]
+		e.transport.exactFrom = max(slot, min(e.slot, slot+windowSlots)) + 1
+	}
+	e.updateLiveness()
+	if slot > e.slot || slot < e.slot-1 {
+		e.enterSlot(slot)
+		e.deliverLoopback()
+	}
+}
+
+// enterSlot does the work of a slot boundary. Slots are skipped after a pause.
+func (e *Engine) enterSlot(slot model.Slot) {
+	e.slot = slot
+	e.transport.governor.StartSlot(e.estimateDutyDatagrams())
+	e.renewLease()
+	e.updateOutput()
+
+	state := e.getSlotState(slot)
+	e.startCollection(state)
+	e.startCoordinator(state)
+	e.startAcceptor(state)
+	e.scheduleRepairs(state)
+
+	e.scheduleSurvey()
+	e.scheduleCatchUp()
+	e.scheduleClosing()
+	e.scheduleLinkTest()
+	e.reportRosterProblems()
+	e.releaseOldSlots()
+}
+
+// initialRoster lists every controller.
+var initialRoster roster.Roster
+
+func (e *Engine) emit(event model.Event) {
+	if event.At == 0 {
+		event.At = e.instant.Monotonic
+	}
+	e.output.Events = append(e.output.Events, event)
+}
+
+// convertToMonotonic returns the monotonic time at which the protocol's clock will read protocolTime.
+func (e *Engine) convertToMonotonic(protocolTime time.Duration) time.Duration {
+	return protocolTime - e.now + e.instant.Monotonic
+}
+
+// drawDuration returns a uniform duration below limit.
+func (e *Engine) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(e.random.Int64N(int64(limit)))
+}

@@ -1,0 +1,96 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Allowances for what the link does not describe.
+const (
+	// TypicalPayloadBytes is the UDP payload of the datagrams on the critical path.
+	TypicalPayloadBytes = 27
+	// handlingAllowance is the time from a datagram's arrival to the first send that it causes.
+	handlingAllowance = time.Millisecond
+	// hostAllowance covers timer lateness and clock skew at a scheduled instant, and one fsync.
+	hostAllowance = 2 * time.Millisecond
+	// skewAllowance is the clock skew that never fences a controller on the configured link.
+	skewAllowance = 12 * time.Millisecond
+)
+
+// Timing holds the schedule of a slot. Offsets count from the slot start. Every
+// value derives from the configured link and the cluster size.
+type Timing struct {
+	// Gap is the serialization time of a typical datagram.
+	Gap time.Duration
+	// Hop is the longest time from a send on an idle link to its handling.
+	Hop, RoundTrip time.Duration
+	// Collect is the offset at which round 1's coordinators propose at the latest.
+	Collect time.Duration
+	// Reoffer is the time from the start of a later round until its offers have arrived.
+	Reoffer time.Duration
+	// Announce is the offset by which round 2's coordinators decide, without faults.
+	Announce time.Duration
+	// Spread is the time that a message takes down the whole tree.
+	Spread time.Duration
+	// Pull is the offset at which a controller without the decision asks its peers.
+	Pull time.Duration
+	// Round is the length of a round's window.
+	Round time.Duration
+	// Close is the offset at which the certifiers stop waiting for acknowledgements.
+	Close time.Duration
+	// Repair is how long before a slot boundary a controller without a certificate asks its peers.
+	Repair time.Duration
+	// Lease is the offset at which the lease from a slot's decision ends.
+	Lease time.Duration
+	// ClockError bounds the distance of a verified clock from a majority of the committee.
+	ClockError time.Duration
+	// LeaseChain is how many preceding decisions must also list a lease holder.
+	// A certificate expires LeaseChain+1 slots after the start of its anchor.
+	LeaseChain model.Slot
+	// HorizonLead is how far beyond a vote's slot the acceptor stores its horizon.
+	HorizonLead model.Slot
+	// ActiveSlots is the age at which rounds stop, and closing takes over.
+	ActiveSlots model.Slot
+}
+
+func countSlots(duration time.Duration) model.Slot {
+	return model.GetSlot(duration + model.SlotDuration - 1)
+}
+
+// deriveTiming completes t.Timing from Gap, Hop and the tree.
+func (t *Topology) deriveTiming() {
+	timing, root := &t.Timing, &t.Tree.Root
+	getBurst := func(count int) time.Duration { return timing.Hop + time.Duration(count)*timing.Gap }
+
+	timing.RoundTrip = 2 * timing.Hop
+	timing.Collect = root.OfferDeadline
+	timing.Reoffer = getBurst(len(root.Children)) + hostAllowance
+	// Votes leave while the proposals are still being sent, so the two bursts overlap.
+	timing.Announce = timing.Collect + getBurst(t.Quorum+t.Quorums.GetSlack()) + hostAllowance + timing.Hop
+	for index := range t.Tree.Positions {
+		timing.Spread = max(timing.Spread, t.Tree.Positions[index].Arrival)
+	}
+	timing.Pull = timing.Announce + timing.Spread + hostAllowance
+
+	committeeBurst := getBurst(t.ProposeFanOut)
+	timing.Round = (max(timing.Collect, committeeBurst) + committeeBurst + hostAllowance) * 7 / 5
+	timing.Round = max(timing.Round, model.DecisionDeadline-timing.Spread-timing.Hop)
+
+	timing.Repair = timing.RoundTrip + timing.Hop + hostAllowance
+	timing.Close = max(timing.Announce+root.AckTimeout+2*timing.RoundTrip, model.SlotDuration-timing.Repair-timing.Spread)
+	timing.Lease = model.SlotDuration + max(model.DecisionDeadline, timing.Pull+2*timing.RoundTrip)
+	// A clock is verified through at most one acceptor: two round trips, each uncertain by half its length.
+	timing.ClockError = timing.RoundTrip + clock.MaxDrift + skewAllowance
+
+	lastUse := max(timing.Close+timing.Spread, timing.Lease-model.SlotDuration+2*timing.ClockError) + timing.Repair
+	timing.LeaseChain = max(1, countSlots(lastUse+2*timing.ClockError)-1)
+	timing.HorizonLead = countSlots(timing.Pull+timing.Round) + 1
+	timing.ActiveSlots = min(48, countSlots(time.Duration(t.Cluster.MaxFaults/2+6)*timing.Round)+2)
+}
+
+// GetRoundStart returns the time at which round starts in slot.
+func (t *Timing) GetRoundStart(slot model.Slot, round int) time.Duration {
+	return slot.GetStart() + time.Duration(round-1)*t.Round
+}

@@ -1,0 +1,93 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// A controller that lacks a decision or a certificate at its scheduled time
+// asks two peers. This repairs any loss or dead relay in one round trip.
+const (
+	maxDecisionPulls = 2
+	maxSubscribers   = 8
+)
+
+// subscriber asked for something that this controller did not hold yet.
+type subscriber struct {
+	id        model.NodeID
+	expiresAt time.Duration
+}
+
+func (e *Engine) scheduleRepairs(state *slotState) {
+	slot := state.getSlot()
+	if e.isStalled() {
+		return
+	}
+	if !state.isDecided {
+		e.setTimer(timerPull, slot, slot.GetStart()+e.timing.Pull)
+	}
+	e.setTimer(timerCertificatePull, 0, (slot+1).GetStart()-e.timing.Repair%model.SlotDuration)
+}
+
+// sendPull asks two peers that are below other top-level relays, in different zones.
+func (e *Engine) sendPull(pull *wire.Pull) {
+	layout, positions, zones := e.getSpreadLayout(pull.Slot), e.topology.Tree.Positions, e.topology.Cluster.Zones
+	getTop := func(id model.NodeID) int { return positions[layout.GetPosition(id)].Top }
+	first := e.choosePeer(func(peer model.NodeID) bool { return getTop(peer) != getTop(e.id) })
+	second := e.choosePeer(func(peer model.NodeID) bool {
+		return getTop(peer) != getTop(e.id) && getTop(peer) != getTop(first) && zones[peer] != zones[first]
+	})
+	e.sendToAll(slices.Compact([]model.NodeID{first, second}), e.getClass(e.slot), pull)
+}
+
+func (e *Engine) pullDecision(state *slotState) {
+	e.sendPull(&wire.Pull{Slot: state.getSlot()})
+	if state.work.spreading.pullCount++; state.work.spreading.pullCount < maxDecisionPulls {
+		e.setTimer(timerPull, state.getSlot(), e.now+e.timing.RoundTrip)
+	}
+}
+
+func (e *Engine) pullCertificate() {
+	if oldestAnchor := max(e.gossip.newestAnchor+1, e.slot-e.timing.LeaseChain); oldestAnchor <= e.slots.newestDecided {
+		e.sendPull(&wire.Pull{Slot: oldestAnchor, WantsCertificate: true})
+	}
+}
+
+func (e *Engine) handlePull(from model.NodeID, state *slotState, pull *wire.Pull) {
+	class := e.getClass(pull.Slot)
+	switch {
+	case pull.WantsRoster:
+		if state.roster != nil {
+			e.sendReply(from, class, &wire.RosterList{Slot: pull.Slot, Roster: *state.roster})
+		}
+	case pull.WantsCertificate && e.gossip.newestAnchor >= pull.Slot:
+		e.sendNewestCertificate(from)
+	case pull.WantsCertificate:
+		e.addSubscriber(&e.gossip.subscribers, from)
+	case state.isDecided:
+		e.sendReply(from, class, e.buildDecide(state))
+	default:
+		e.addSubscriber(&state.work.spreading.subscribers, from)
+	}
+}
+
+func (e *Engine) addSubscriber(subscribers *[]subscriber, id model.NodeID) {
+	*subscribers = slices.DeleteFunc(*subscribers, func(s subscriber) bool { return s.expiresAt < e.now })
+	if len(*subscribers) < maxSubscribers {
+		*subscribers = append(*subscribers, subscriber{id, e.now + e.timing.RoundTrip})
+	}
+}
+
+// takeSubscribers empties subscribers, and returns those that have not expired.
+func (e *Engine) takeSubscribers(subscribers *[]subscriber) (ids []model.NodeID) {
+	for _, s := range *subscribers {
+		if s.expiresAt >= e.now {
+			ids = append(ids, s.id)
+		}
+	}
+	*subscribers = nil
+	return ids
+}

@@ -1,0 +1,48 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// maxWeakCount keeps a full roster of the largest cluster inside one datagram.
+const maxWeakCount = 400
+
+// Observation is what a certifier learned in one wave.
+type Observation struct {
+	// Missing controllers did not acknowledge.
+	Missing Set
+	// IsSilentEarly reports whether a missing controller fell silent so early
+	// that a tolerated pause ends before the next wave closes.
+	IsSilentEarly func(model.NodeID) bool
+	// WeakToggles asked to enter or leave the weak set.
+	WeakToggles Set
+	// Damped controllers flap, and stay unlisted although they acknowledged.
+	Damped Set
+}
+
+// Draft returns the successor of base, or base itself if nothing changes.
+func Draft(base *Roster, id model.RosterID, cluster *model.Cluster, observation Observation) *Roster {
+	// A certifier that hears from less than half of the cluster is itself cut off.
+	if 2*len(observation.Missing) >= cluster.GetSize() {
+		return base
+	}
+	draft := &Roster{ID: id, Weak: base.Weak.Toggle(observation.WeakToggles)}
+	for _, missing := range observation.Missing {
+		if !base.Lists(missing) || base.Suspect.Contains(missing) || observation.IsSilentEarly(missing) {
+			draft.Unlisted = append(draft.Unlisted, missing)
+		} else {
+			draft.Suspect = append(draft.Suspect, missing)
+		}
+	}
+	damped := slices.DeleteFunc(slices.Clone(observation.Damped), base.Lists)
+	if withDamped := draft.Unlisted.Unite(damped); len(withDamped) <= cluster.MaxFaults {
+		draft.Unlisted = withDamped
+	}
+	draft.Weak = draft.Weak[:min(len(draft.Weak), cluster.GetSize()/3, maxWeakCount)]
+	if draft.HasSameSets(base) {
+		return base
+	}
+	return draft
+}

@@ -1,0 +1,137 @@
+package protocol
+
+import (
+	"errors"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+type transportState struct {
+	endpoint *wire.Endpoint
+	governor budget.Governor
+	counters model.Counters
+	// loopback holds the messages that the controller sent to itself. They cost no datagram.
+	loopback []wire.Message
+	// exactFrom is the first slot of which this run has counted every datagram.
+	exactFrom model.Slot
+}
+
+func (e *Engine) getClass(slot model.Slot) budget.Class {
+	if slot >= e.slot {
+		return budget.Current
+	}
+	return budget.Old
+}
+
+// sendCall sends a message that starts a call. It reports false if the governor withheld it.
+func (e *Engine) sendCall(to model.NodeID, class budget.Class, message wire.Message) bool {
+	return e.send(to, class, message, false)
+}
+
+// sendReply sends a message that answers the receiver's call.
+func (e *Engine) sendReply(to model.NodeID, class budget.Class, message wire.Message) {
+	e.send(to, class, message, true)
+}
+
+func (e *Engine) sendToAll(receivers []model.NodeID, class budget.Class, message wire.Message) {
+	for _, to := range receivers {
+		e.sendCall(to, class, message)
+	}
+}
+
+// send is the only way out of the engine. The message must not change afterwards.
+func (e *Engine) send(to model.NodeID, class budget.Class, message wire.Message, isReply bool) bool {
+	transport := &e.transport
+	if to == e.id {
+		transport.loopback = append(transport.loopback, message)
+		return true
+	}
+	payload := transport.endpoint.Seal(to, e.now, message)
+	if len(payload) > wire.MaxDatagramBytes || !transport.governor.Admit(class) {
+		transport.counters.ThrottledDatagrams++
+		return false
+	}
+	byteCount := len(payload) + model.HeaderOverheadBytes
+	transport.counters.SentDatagrams++
+	transport.counters.SentBytes += uint64(byteCount)
+	sent := &e.getSlotState(e.slot).sent
+	sent.Datagrams++
+	sent.Bytes += uint32(byteCount)
+	if !isReply {
+		sent.Calls++
+	}
+	e.output.Datagrams = append(e.output.Datagrams, Datagram{To: to, Slot: e.slot, Payload: payload})
+	return true
+}
+
+func (e *Engine) deliverLoopback() {
+	for index := 0; index < len(e.transport.loopback); index++ {
+		e.dispatch(e.id, e.transport.loopback[index])
+	}
+	e.transport.loopback = e.transport.loopback[:0]
+}
+
+func (e *Engine) receive(payload []byte) {
+	counters := &e.transport.counters
+	sender, message, err := e.transport.endpoint.Open(model.Instant{Wall: e.now, Monotonic: e.instant.Monotonic}, payload)
+	switch {
+	case err == nil:
+		counters.ReceivedDatagrams++
+		e.dispatch(sender, message)
+	case errors.Is(err, wire.ErrForged):
+		counters.ForgedDatagrams++
+		e.reportProblem(sender, problemAuthentication)
+	case errors.Is(err, wire.ErrReplayed):
+		counters.ReplayedDatagrams++
+	default:
+		counters.MalformedDatagrams++
+	}
+}
+
+// handleForSlot calls handle if slot is active, and ignores the message otherwise.
+func handleForSlot[M any](e *Engine, handle func(*Engine, model.NodeID, *slotState, M), from model.NodeID, slot model.Slot, message M) {
+	if e.isActive(slot) {
+		handle(e, from, e.getSlotState(slot), message)
+	}
+}
+
+func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Offer:
+		handleForSlot(e, (*Engine).handleOffer, from, m.Slot, m)
+	case *wire.Propose:
+		handleForSlot(e, (*Engine).handlePropose, from, m.Slot, m)
+	case *wire.Report:
+		handleForSlot(e, (*Engine).handleReport, from, m.Slot, m)
+	case *wire.Horizon:
+		e.guard.RaiseHorizon(m.Slot)
+	case *wire.Decide:
+		handleForSlot(e, (*Engine).handleDecide, from, m.Slot, m)
+	case *wire.Pull:
+		handleForSlot(e, (*Engine).handlePull, from, m.Slot, m)
+	case *wire.Ack:
+		handleForSlot(e, (*Engine).handleAck, from, m.Anchor, m)
+	case *wire.Certificate:
+		handleForSlot(e, (*Engine).handleCertificate, from, m.Anchor, m)
+	case *wire.Totals:
+		e.queueTotals(m.Totals...)
+	case *wire.RosterList:
+		handleForSlot(e, (*Engine).handleRosterList, from, m.Slot, m)
+	case *wire.Probe:
+		e.handleProbe(from, m)
+	case *wire.ProbeReply:
+		e.handleProbeReply(from, m)
+	case *wire.LinkTest:
+		e.handleLinkTest(from, m)
+	case *wire.Fetch:
+		e.sendHistory(from, m.Last, m.Count)
+	case *wire.Batch:
+		e.handleBatch(m)
+	case *wire.Close:
+		e.handleClose(from, m)
+	case *wire.CloseReply:
+		e.handleCloseReply(from, m)
+	}
+}

@@ -1,0 +1,86 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// A controller judges itself, and asks the roster to keep heavy roles away from it.
+const (
+	// slowTestCount is how many link tests in a row, with different peers, must be slow or lost.
+	slowTestCount = 4
+	// Periods of the link test, in slots: on a sound link, on a slow one, and before the first test.
+	soundTestPeriod = 480
+	slowTestPeriod  = 120
+	firstTestPeriod = 32
+	maxPaddingBytes = 1000
+	// retryMemorySlots is the time constant of the score of retries that the controller needed.
+	retryMemorySlots = 1024
+	minLossyScore    = 8
+)
+
+type linkState struct {
+	dueSlot   model.Slot
+	sequence  uint8
+	sentAt    time.Duration
+	slowCount int
+	// retryScore is a decaying count of the decisions that a parent had to repeat.
+	retryScore float64
+	isLossy    bool
+}
+
+func (e *Engine) isWeak() bool {
+	monotonic := e.instant.Monotonic
+	return e.link.slowCount > slowTestCount || e.link.isLossy || monotonic < e.disk.slowUntil || !e.disk.isUsable(monotonic) ||
+		e.survey.frame.Refutes(e.instant, e.timing.ClockError)
+}
+
+func (e *Engine) scheduleLinkTest() {
+	link := &e.link
+	// A decision or its acknowledgement is lost at twice the loss rate. Lossy is three times that.
+	threshold := max(minLossyScore, 3*2*retryMemorySlots*e.topology.Cluster.Link.LossPercent/100)
+	link.retryScore *= 1 - 1.0/retryMemorySlots
+	link.isLossy = link.retryScore >= threshold || link.isLossy && link.retryScore >= threshold/2
+
+	switch {
+	case e.isStalled():
+	case link.dueSlot == 0 || link.dueSlot > e.slot+2*soundTestPeriod:
+		link.dueSlot = e.slot + 1 + model.Slot(e.random.IntN(firstTestPeriod))
+	case e.slot >= link.dueSlot:
+		e.setTimer(timerLinkTest, 0, e.drawQuietTime())
+	}
+}
+
+// getLinkTestPadding returns a size at which half the rate lengthens a round trip by more than jitter can.
+func (e *Engine) getLinkTestPadding() int {
+	link := e.topology.Cluster.Link
+	return min(maxPaddingBytes, int((link.Jitter+e.timing.Hop/6).Seconds()*link.RateKbitPerSecond*1000/8))
+}
+
+// runLinkTest counts the test as slow until a timely reply says otherwise.
+func (e *Engine) runLinkTest() {
+	link := &e.link
+	link.sequence++
+	if !e.sendCall(e.chooseLeaf(), budget.CatchUp, &wire.LinkTest{Sequence: link.sequence, PaddingBytes: e.getLinkTestPadding()}) {
+		return
+	}
+	link.sentAt, link.dueSlot = e.instant.Monotonic, e.slot+1+model.GetSlot(2*e.timing.RoundTrip)
+	if link.slowCount++; link.slowCount > slowTestCount {
+		link.dueSlot = e.slot + slowTestPeriod
+	}
+}
+
+func (e *Engine) handleLinkTest(from model.NodeID, test *wire.LinkTest) {
+	if !test.IsReply {
+		e.sendReply(from, budget.Reply, &wire.LinkTest{IsReply: true, Sequence: test.Sequence, PaddingBytes: test.PaddingBytes})
+		return
+	}
+	// A round trip serializes the datagram four times.
+	serialization := e.topology.Cluster.Link.GetSerializationTime(test.PaddingBytes + wire.MinDatagramBytes)
+	if limit := e.timing.RoundTrip + 4*(serialization-e.timing.Gap); test.Sequence == e.link.sequence && e.instant.Monotonic-e.link.sentAt <= limit {
+		e.link.slowCount, e.link.dueSlot = 0, e.slot+soundTestPeriod/2+model.Slot(e.random.IntN(soundTestPeriod))
+	}
+}

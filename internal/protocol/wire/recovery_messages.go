@@ -1,0 +1,131 @@
+package wire
+
+import (
+	"math"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Probe asks an acceptor for its clock and its horizon. It is accepted at any clock offset.
+type Probe struct {
+	// Token is returned in the reply. It is unique to one start of the sender.
+	Token uint64
+	// ForCommittee asks for what a majority holds. WantsFloor also asks for a horizon read that starts after this probe.
+	ForCommittee, WantsFloor bool
+}
+
+func (m *Probe) code(c *coder) {
+	c.codeFlags(&m.ForCommittee, &m.WantsFloor)
+	codeUnsigned(c, &m.Token, math.MaxUint64)
+}
+
+// ProbeReply answers a Probe. It is accepted at any clock offset.
+type ProbeReply struct {
+	Token uint64
+	// Hold is the time between the probe's arrival and this reply.
+	Hold time.Duration
+	// If HasClock, the clocks read from Time to Time+Width, and may verify another for Validity.
+	HasClock, HasHorizon  bool
+	Time, Width, Validity time.Duration
+	Horizon               model.Slot
+	// Origin is the oldest stored decision, or 0 if there is none.
+	Origin model.Slot
+}
+
+func (m *ProbeReply) code(c *coder) {
+	c.codeFlags(&m.HasClock, &m.HasHorizon)
+	codeUnsigned(c, &m.Token, math.MaxUint64)
+	c.codeDuration(&m.Hold)
+	c.codeDuration(&m.Time)
+	c.codeDuration(&m.Width)
+	c.codeDuration(&m.Validity)
+	c.codeSlot(&m.Horizon)
+	c.codeSlot(&m.Origin)
+}
+
+// LinkTest is a padded echo. Its round trip reveals both the delay and the rate of a link.
+type LinkTest struct {
+	IsReply      bool
+	Sequence     uint8
+	PaddingBytes int
+}
+
+func (m *LinkTest) code(c *coder) {
+	c.codeFlags(&m.IsReply)
+	c.codeByte(&m.Sequence)
+	if c.isDecoding {
+		m.PaddingBytes, c.buffer = len(c.buffer), nil
+	} else {
+		c.buffer = append(c.buffer, make([]byte, m.PaddingBytes)...)
+	}
+}
+
+// Fetch asks a peer for its decisions of Count slots, from Last downward.
+type Fetch struct {
+	Last  model.Slot
+	Count int
+}
+
+func (m *Fetch) code(c *coder) {
+	c.codeSlot(&m.Last)
+	codeUnsigned(c, &m.Count, consensus.MaxClosingSlots)
+}
+
+// MaxBatchRuns keeps a Batch near 200 bytes, so that it delays a current datagram only briefly.
+const MaxBatchRuns = 20
+
+// DecisionRun is Count slots, from Last downward, that have the same decision.
+type DecisionRun struct {
+	Last     model.Slot
+	Count    int
+	Decision model.Decision
+}
+
+// Batch carries past decisions, newest first.
+type Batch struct{ Runs []DecisionRun }
+
+func (m *Batch) code(c *coder) {
+	slotCount := 0
+	codeList(c, &m.Runs, MaxBatchRuns, func(run *DecisionRun) {
+		c.codeSlot(&run.Last)
+		c.baseSlot = run.Last
+		codeUnsigned(c, &run.Count, min(uint64(run.Last), consensus.MaxClosingSlots))
+		c.codeProposal(&run.Decision.Proposal)
+		c.codeByte(&run.Decision.Round)
+		slotCount += run.Count
+	})
+	c.require(slotCount <= consensus.MaxClosingSlots)
+}
+
+// Close is a request of a closing attempt: to promise Ballot for Count slots
+// from First, or, if it has Runs, to accept them.
+type Close struct {
+	Ballot model.Ballot
+	First  model.Slot
+	Count  int
+	Runs   []consensus.Run
+}
+
+func (m *Close) code(c *coder) {
+	c.codeBallot(&m.Ballot)
+	c.require(consensus.IsClosingBallot(m.Ballot))
+	c.codeSlot(&m.First)
+	codeUnsigned(c, &m.Count, consensus.MaxClosingSlots)
+	c.codeRuns(&m.Runs)
+}
+
+// CloseReply is a promise, with the sender's votes in Runs, or without Runs an acceptance.
+type CloseReply struct {
+	Ballot model.Ballot
+	// Restarted states that the sender may have lost its votes for the range.
+	Restarted bool
+	Runs      []consensus.Run
+}
+
+func (m *CloseReply) code(c *coder) {
+	c.codeFlags(&m.Restarted)
+	c.codeBallot(&m.Ballot)
+	c.codeRuns(&m.Runs)
+}
