@@ -27,6 +27,7 @@ func listCommands() []*cobra.Command {
 		newRunCommand(),
 		newOutageCommand(),
 		newInitCommand(),
+		newCheckCommand(),
 		newNodeCommand(),
 		newKeyCommand(),
 		newProposeCommand(),

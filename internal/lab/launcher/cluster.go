@@ -1,0 +1,141 @@
+// Package launcher runs controllers as real processes: a scenario with faults
+// (Run), or an interactive cluster with a dashboard (RunDemo).
+package launcher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const requestTimeout = 5 * time.Second
+
+// InputError marks an error in the options, as opposed to a failure of the run.
+type InputError struct{ error }
+
+func (e InputError) Unwrap() error { return e.error }
+
+type clusterOptions struct {
+	cluster  model.Cluster
+	profiles []linkmodel.Profile
+	seed     int64
+	// clusterID, which ties the data directories to the cluster, is random if empty.
+	clusterID string
+	Placement
+	// preferredBasePort is tried first if Placement.BasePort is 0.
+	preferredBasePort int
+	// log receives the controllers' output, a line at a time. It can be nil.
+	log io.Writer
+}
+
+// localCluster is the controllers of this host. Its methods are safe for concurrent use.
+type localCluster struct {
+	clusterOptions
+	config    *config.Config
+	workspace *workspace
+	ports     io.Closer
+	spawner   *spawner
+	// controllers is ascending, and has consecutive IDs.
+	controllers []*controller
+	records     recordQueue
+	// fail cancels the context that openCluster returned.
+	fail context.CancelCauseFunc
+	// handleExit, if set, is called when a process ends that the launcher did
+	// not signal. It returns false if the exit is a failure.
+	handleExit func(*controller, *process) bool
+
+	// exitedDatagrams and exitedCPUNanoseconds are totals of the processes that have ended.
+	exitedDatagrams      atomic.Uint64
+	exitedCPUNanoseconds atomic.Int64
+	// background counts the controllers' task goroutines and the disk copies.
+	background sync.WaitGroup
+}
+
+// openCluster acquires ports and directories but starts no process. The returned
+// context ends with the first failure as its cause. The caller must call close.
+func openCluster(ctx context.Context, options clusterOptions) (context.Context, *localCluster, error) {
+	size := options.cluster.GetSize()
+	ranges, err := options.splitControllers(size)
+	if err != nil {
+		return nil, nil, InputError{err}
+	}
+	local := ranges[options.HostIndex]
+	if err := raiseFileLimit(local.count); err != nil {
+		return nil, nil, err
+	}
+	cluster := &localCluster{clusterOptions: options, records: recordQueue{observations: make([]observation, size)}}
+	if cluster.BasePort, cluster.ports, err = acquirePorts(&options, local); err != nil {
+		return nil, nil, err
+	}
+	if cluster.config, err = cluster.buildConfig(options.cluster, ranges); err != nil {
+		return nil, nil, errors.Join(InputError{err}, cluster.ports.Close())
+	}
+	cluster.config.ClusterID = cmp.Or(options.clusterID, cluster.config.ClusterID)
+	if cluster.workspace, err = openWorkspace(cluster.config, &options.Placement); err != nil {
+		return nil, nil, errors.Join(err, cluster.ports.Close())
+	}
+	cluster.spawner = newSpawner()
+	ctx, cluster.fail = context.WithCancelCause(ctx)
+	for index := range local.count {
+		id := model.NodeID(local.first + index)
+		api, err := client.New(cluster.config.GetAPIAddress(id).String(), client.Options{Timeout: requestTimeout})
+		if err != nil {
+			return nil, nil, errors.Join(err, cluster.close())
+		}
+		cluster.controllers = append(cluster.controllers, newController(cluster, id, api))
+	}
+	return ctx, cluster, nil
+}
+
+// findController returns nil for a controller of another host.
+func (c *localCluster) findController(id model.NodeID) *controller {
+	if index := int(id) - int(c.controllers[0].id); index >= 0 && index < len(c.controllers) {
+		return c.controllers[index]
+	}
+	return nil
+}
+
+// startProcesses returns at once.
+func (c *localCluster) startProcesses() {
+	for _, member := range c.controllers {
+		member.enqueueTask(member.startProcess)
+	}
+}
+
+// stopProcesses returns when every process has ended. No process starts after it.
+func (c *localCluster) stopProcesses() {
+	for _, member := range c.controllers {
+		member.requestStop()
+	}
+	c.background.Wait()
+}
+
+// close stops the processes, removes temporary data and releases the ports.
+func (c *localCluster) close() error {
+	c.fail(nil)
+	c.stopProcesses()
+	c.spawner.close()
+	return errors.Join(c.workspace.close(), c.ports.Close())
+}
+
+func (c *localCluster) listIDs() (ids []model.NodeID) {
+	for _, member := range c.controllers {
+		ids = append(ids, member.id)
+	}
+	return ids
+}
+
+func (c *localCluster) describePorts() string {
+	first, last := c.controllers[0].id, c.controllers[len(c.controllers)-1].id
+	return fmt.Sprintf("controllers %d to %d on ports %d to %d", first, last, c.BasePort+int(first), c.BasePort+int(last))
+}

@@ -1,0 +1,125 @@
+package launcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/report"
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// demoRetentionSlots bounds the disk use to one hour of history.
+	demoRetentionSlots = 3600 * 4
+	// defaultDashboardPort is just below the controllers' default ports.
+	defaultDashboardPort = config.DefaultBasePort - 1
+)
+
+// DemoOptions configures RunDemo.
+type DemoOptions struct {
+	ControllerCount int
+	// BasePort and DashboardPort are chosen if they are 0.
+	BasePort, DashboardPort int
+	StartTimeout            time.Duration
+	// Program is how the printed examples call this program.
+	Program string
+	Output  io.Writer
+}
+
+// newDemoScenario scales the reference cluster of 1,000 controllers, 30 faults and 20 zones.
+func newDemoScenario(controllerCount int) *scenario.Scenario {
+	source := scenario.New(controllerCount, min(30, max(1, controllerCount/10)), 1)
+	source.Name, source.Seed, source.Zones = "gridpact up", rand.Int64(), min(20, max(3, controllerCount/10))
+	return source
+}
+
+// RunDemo runs a cluster on emulated reference links, with built-in proposals and a
+// dashboard, until ctx ends. It returns an error if a promise was broken meanwhile.
+func RunDemo(ctx context.Context, options DemoOptions) (err error) {
+	source := newDemoScenario(options.ControllerCount)
+	if err := source.Validate(); err != nil {
+		return InputError{fmt.Errorf("--%w", err)}
+	}
+	listener, err := listenForDashboard(options.DashboardPort)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	setup := clusterOptions{
+		cluster: source.GetCluster(), profiles: source.ListLinkProfiles(), seed: source.Seed,
+		Placement: Placement{BasePort: options.BasePort}, preferredBasePort: config.DefaultBasePort,
+	}
+	setup.cluster.RetentionSlots = demoRetentionSlots
+	runContext, cluster, err := openCluster(ctx, setup)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.close()) }()
+	terminal := newDemoTerminal(cluster, &options, fmt.Sprintf("http://%s/", listener.Addr()))
+	recorder, err := report.NewRecorder(report.Options{
+		Header: history.Header{Name: source.Name, Seed: source.Seed, Cluster: cluster.cluster}, OnSlot: terminal.printSlot,
+		ReorderWindow: 2 * model.SlotDuration,
+	})
+	if err != nil {
+		return err
+	}
+	stopCollection := cluster.startCollection(recorder)
+	err = serveDemo(runContext, newDemoBackend(cluster, recorder, terminal), listener, options.StartTimeout)
+	terminal.close()
+	stopCollection()
+	if ctx.Err() != nil || errors.Is(err, errOutputClosed) {
+		err = nil
+	}
+	if violationCount := recorder.GetViolationCount(); violationCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d violations: %q", violationCount, recorder.GetSnapshot().Alerts))
+	}
+	return err
+}
+
+func listenForDashboard(port int) (net.Listener, error) {
+	if port == 0 {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", defaultDashboardPort)); err == nil {
+			return listener, nil
+		}
+	}
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+	if err != nil {
+		return nil, InputError{fmt.Errorf("--dashboard-port=%d: %w", port, err)}
+	}
+	return listener, nil
+}
+
+// serveDemo returns the cause with which ctx ends, or the reason why the cluster did not start.
+func serveDemo(ctx context.Context, backend *demoBackend, listener net.Listener, startTimeout time.Duration) error {
+	cluster := backend.cluster
+	backend.terminal.printLine(fmt.Sprintf("Starting %s, one process each. Up to %d can fail at once.", cluster.describePorts(), cluster.cluster.MaxFaults))
+	cluster.startProcesses()
+	if err := cluster.waitUntilLive(ctx, getUnixTime()+startTimeout); err != nil {
+		return err
+	}
+	proposer := newDemoProposer(cluster)
+	defer startTasks(ctx, proposer.submitProposals, backend.roster.followRoster)()
+	// Two slots of proposals make the outputs valid before the first printed slot.
+	cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: model.GetSlot(getUnixTime()) + 4})
+
+	server := &http.Server{
+		Handler:     api.NewBrowserGuard(dashboard.NewHandler(backend, backend)),
+		ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: time.Minute,
+	}
+	defer server.Close()
+	go func() { cluster.fail(fmt.Errorf("serve the dashboard: %w", server.Serve(listener))) }()
+	backend.terminal.printInstructions()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}

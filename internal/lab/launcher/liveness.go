@@ -1,0 +1,55 @@
+package launcher
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// DefaultStartTimeout is how long the controllers may take to become live.
+const DefaultStartTimeout = 60 * time.Second
+
+// waitUntilLive returns when all local controllers hold a lease at one instant,
+// or an error with their reasons at the deadline. flushRecords must run in each slot meanwhile.
+func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration) error {
+	for {
+		checkTime := (model.GetSlot(getUnixTime()) + 1).GetStart()
+		if !sleepUntil(ctx, checkTime) {
+			return context.Cause(ctx)
+		}
+		var fenced []*controller
+		for _, member := range c.controllers {
+			if !member.hasLease(checkTime) {
+				fenced = append(fenced, member)
+			}
+		}
+		if len(fenced) == 0 {
+			return nil
+		}
+		if checkTime >= deadline {
+			return fmt.Errorf("%d of %d controllers did not become live in time (too many for this machine, or links too poor?):%s",
+				len(fenced), len(c.controllers), describeFencing(ctx, fenced))
+		}
+	}
+}
+
+func describeFencing(ctx context.Context, fenced []*controller) string {
+	const maxReasonCount = 5
+	var text strings.Builder
+	count := min(maxReasonCount, len(fenced))
+	for index := range count {
+		member := fenced[index*len(fenced)/count]
+		status, err := member.api.GetStatus(ctx)
+		reason := strings.TrimSuffix(status.Reason+"; "+status.VotingProblem, "; ")
+		if err != nil {
+			reason = err.Error()
+		} else if status.Live {
+			reason = "live only intermittently"
+		}
+		fmt.Fprintf(&text, "\n  controller %d: %s", member.id, reason)
+	}
+	return text.String()
+}

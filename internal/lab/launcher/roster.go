@@ -1,0 +1,73 @@
+package launcher
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+)
+
+// rosterTracker reads the roster before each slot, so that a fault with a role
+// target waits for no request. It is safe for concurrent use.
+type rosterTracker struct {
+	cluster *localCluster
+	// sourceIndex selects the controller that gave the last current roster. Only followRoster uses it.
+	sourceIndex int
+
+	mutex          sync.Mutex
+	topology       *overlay.Topology
+	unlisted, weak []model.NodeID
+}
+
+func newRosterTracker(cluster *localCluster) *rosterTracker {
+	return &rosterTracker{cluster: cluster, topology: overlay.NewTopology(cluster.cluster)}
+}
+
+func (r *rosterTracker) followRoster(ctx context.Context) {
+	repeatEachSlot(ctx, rosterOffset, func(slot model.Slot) {
+		if status, found := r.findCurrentStatus(ctx, slot); found {
+			r.mutex.Lock()
+			r.unlisted, r.weak = convertIDs(status.Unlisted), convertIDs(status.Weak)
+			r.mutex.Unlock()
+		}
+		// The topology caches the layout, which takes its computation out of the fault's timing.
+		r.listDuties(slot + 1)
+	})
+}
+
+// findCurrentStatus returns the status of a controller that has decided the slot.
+func (r *rosterTracker) findCurrentStatus(ctx context.Context, slot model.Slot) (client.Status, bool) {
+	const maxRequestCount, timeout = 3, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	members, requestCount := r.cluster.controllers, 0
+	for range members {
+		if member := members[r.sourceIndex]; member.canAnswer() && member.hasLease(getUnixTime()) {
+			if requestCount++; requestCount > maxRequestCount {
+				break
+			}
+			if status, err := member.api.GetStatus(ctx); err == nil && status.NewestDecidedSlot >= int64(slot) {
+				return status, true
+			}
+		}
+		r.sourceIndex = (r.sourceIndex + 1) % len(members)
+	}
+	return client.Status{}, false
+}
+
+// listDuties returns the duties of the slot under the last roster that was read.
+func (r *rosterTracker) listDuties(slot model.Slot) []model.Duty {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.topology.ListDuties(slot, r.unlisted, r.weak)
+}
+
+func convertIDs(ids []int) (converted []model.NodeID) {
+	for _, id := range ids {
+		converted = append(converted, model.NodeID(id))
+	}
+	return converted
+}

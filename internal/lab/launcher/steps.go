@@ -1,0 +1,67 @@
+package launcher
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/faults"
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
+)
+
+// applyStep queues a PhaseBegin or PhaseEnd step at each of its local targets.
+// reportDone, if it is not nil, is called for each target that has acted.
+func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
+	for index, id := range step.Targets {
+		member := c.findController(id)
+		if member == nil {
+			continue
+		}
+		member.enqueueTask(func() {
+			if step.Phase == faults.PhaseBegin {
+				member.beginFault(&step, step.GetEndTime(0))
+			} else {
+				member.endFault(&step, index)
+			}
+			if reportDone != nil {
+				reportDone()
+			}
+		})
+	}
+}
+
+// beginFault is a task.
+func (c *controller) beginFault(step *faults.Step, duration time.Duration) {
+	switch action := step.Fault.Action; {
+	case action.EndsProcess():
+		c.killProcess(duration)
+	case action == scenario.ActionPause:
+		c.pauseProcess(duration)
+	default:
+		c.recordFaultStart(step.GetHistoryFault(), duration)
+		c.applyCommand(convertLabCommand(step))
+	}
+}
+
+// endFault is a task. targetIndex is the controller's index in step.Targets.
+func (c *controller) endFault(step *faults.Step, targetIndex int) {
+	switch action := step.Fault.Action; {
+	case action.EndsProcess():
+		c.restartProcess(step.Disks[targetIndex])
+	case action == scenario.ActionPause:
+		c.resumeProcess()
+	default:
+		c.applyCommand(labcontrol.Command{Kind: labcontrol.CommandEndFault, ID: step.ID})
+		c.recordFaultEnd(step.GetHistoryFault())
+	}
+}
+
+// convertLabCommand converts a fault that takes effect inside the controller's process.
+func convertLabCommand(step *faults.Step) labcontrol.Command {
+	if impairment, found := step.GetImpairment(); found {
+		return labcontrol.Command{Kind: labcontrol.CommandImpairLink, ID: step.ID, Impairment: impairment}
+	}
+	if step.Fault.Action == scenario.ActionClockStep {
+		return labcontrol.Command{Kind: labcontrol.CommandStepClock, ID: step.ID, Duration: scenario.ConvertMilliseconds(step.Fault.StepMs)}
+	}
+	return labcontrol.Command{Kind: labcontrol.CommandSlowDisk, ID: step.ID, Duration: scenario.ConvertMilliseconds(step.Fault.FsyncMs)}
+}
