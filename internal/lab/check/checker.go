@@ -11,9 +11,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// ClockError is the error of a verified clock that the checker accepts.
-const ClockError = 10 * time.Millisecond
-
 // Checker checks valid records in time order. Its memory does not grow with
 // the length of the run beyond the bounds of the ledger.
 type Checker struct {

@@ -7,10 +7,29 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+const (
+	// timingError is accepted between the times of two records, even with true clocks.
+	timingError = 5 * time.Millisecond
+	// verificationMargin is the drift and skew that a clock check accepts beyond its round trip.
+	verificationMargin = 20 * time.Millisecond
+	clockPayloadBytes  = 64
+)
+
 // validSpan bounds the time in which any valid output came from one slot.
 type validSpan struct {
 	start, end          time.Duration
 	firstUser, lastUser model.NodeID
+}
+
+// getClockError returns how far from true time a live controller may act in
+// the slot. While some clock has a fault, that is the offset that round trips
+// on the configured link cannot reveal.
+func (c *Checker) getClockError(state *slotState) time.Duration {
+	clockError := timingError + c.header.ClockTolerance
+	if link := c.header.Cluster.Link; state != nil && state.hasClockFault {
+		clockError += verificationMargin + 2*(link.Delay+link.Jitter+link.GetSerializationTime(clockPayloadBytes))
+	}
+	return clockError
 }
 
 func (c *Checker) checkApplied(record *history.Record) {
@@ -22,12 +41,13 @@ func (c *Checker) checkApplied(record *history.Record) {
 	if entry := c.ledger.getEntry(slot); !entry.decision.Present || entry.decision.Kilowatts != record.Decision.Kilowatts {
 		reject(PromiseAgreement, "but the slot is "+formatEntry(entry))
 	}
-	if state := c.openSlot(slot); state == nil {
+	state := c.openSlot(slot)
+	if state == nil {
 		c.result.Coverage.Unverifiable++
 	} else if !state.levels[1].held.Test(uint(id)) && !c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
 		reject(PromiseKnowledge, "without depth 1")
 	}
-	if record.At < (slot+1).GetStart()-ClockError-c.header.ClockTolerance && record.At >= c.controllers[id].clockFaultUntil {
+	if record.At < (slot+1).GetStart()-c.getClockError(state) && record.At >= c.controllers[id].clockFaultUntil {
 		reject(PromiseKnowledge, "before the slot's end")
 	}
 }
@@ -71,7 +91,7 @@ func (c *Checker) checkValidSpan(state *slotState) {
 	kilowatts := c.ledger.getEntry(state.slot).decision.Kilowatts
 	for slot := state.slot + 1; slot < state.slot+windowSlots; slot++ {
 		later := c.findSlot(slot)
-		if later == nil || later.valid.end == 0 || state.valid.end-later.valid.start <= 2*ClockError+c.header.ClockTolerance {
+		if later == nil || later.valid.end == 0 || state.valid.end-later.valid.start <= 2*max(c.getClockError(state), c.getClockError(later)) {
 			continue
 		}
 		if laterKilowatts := c.ledger.getEntry(slot).decision.Kilowatts; laterKilowatts != kilowatts {
