@@ -113,7 +113,7 @@ type runResult struct {
 }
 
 func runScenario(ctx context.Context, source *scenario.Scenario) (result runResult) {
-	summary, err := sim.Run(ctx, source, sim.Options{})
+	summary, err := sim.Run(ctx, source, sim.Options{IsSequential: true})
 	if err != nil {
 		result.cause = err.Error()
 	}

@@ -47,7 +47,7 @@ func (a *voteAudit) expire(slot model.Slot) {
 	}
 }
 
-func (s *simulation) auditVotes(owner *controller, votes []model.Vote) {
+func (s *shard) auditVotes(owner *controller, votes []model.Vote) {
 	for _, vote := range votes {
 		if earlier, isConsistent := s.votes.add(owner.id, vote); !isConsistent {
 			s.failRun("acceptor=%d voted twice in slot=%d ballot=%d: %+v, then %+v", owner.id, vote.Slot, vote.Accepted, earlier, vote.Value)
@@ -88,12 +88,13 @@ func (c *claims) matchesStatus(status *model.Status, monotonic time.Duration) bo
 
 func (s *simulation) scheduleStatusSamples() {
 	for range statusSamplesPerSlot {
-		s.queue.push(event{at: s.now + s.drawDuration(model.SlotDuration), kind: eventStatusSample, controller: model.NodeID(s.random.IntN(len(s.controllers)))})
+		owner := &s.controllers[s.main.random.IntN(len(s.controllers))]
+		owner.shard.queue.push(event{at: s.main.now + s.main.drawDuration(model.SlotDuration), kind: eventStatusSample, controller: owner.id})
 	}
 }
 
 // auditStatus also reads a paused process, whose answer must be right at the first instruction after the pause.
-func (s *simulation) auditStatus(owner *controller) {
+func (s *shard) auditStatus(owner *controller) {
 	if owner.process == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
@@ -8,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 )
 
@@ -18,6 +20,9 @@ const restartDelay = time.Second
 
 // controller is one host: all that outlives a process.
 type controller struct {
+	shard *shard
+	// nextProposal is submitted at the next eventTick.
+	nextProposal model.Proposal
 	// process is nil while the controller is dead.
 	process       *process
 	clock         clock
@@ -45,24 +50,45 @@ type process struct {
 	claims            claims
 }
 
-func (s *simulation) newController(id model.NodeID, profiles []linkmodel.Profile) controller {
+// addController creates a host, whose process starts within the first slot.
+func (s *shard) addController(id model.NodeID, profiles []linkmodel.Profile) {
 	spread := scenario.ConvertMilliseconds(s.scenario.Simulator.ClockOffsetMs)
-	return controller{
-		id:    id,
+	s.controllers[id] = controller{
+		id: id, shard: s, isStartPending: true,
 		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(spread)-spread/2),
 		link:  linkmodel.NewAccessLink(id, profiles, s.random.Uint64()),
 		disk:  disk{files: memfs.New()},
-
-		isStartPending: true,
 	}
+	s.queue.push(event{at: s.now + s.drawDuration(model.SlotDuration), kind: eventLaunch, controller: id})
+	s.queue.push(event{at: s.now + tickOffset, kind: eventTick, controller: id})
+}
+
+func (s *shard) handleTick(owner *controller) {
+	s.queue.push(event{at: s.now + model.SlotDuration, kind: eventTick, controller: owner.id})
+	proposal := owner.nextProposal
+	if owner.nextProposal = (model.Proposal{}); owner.process == nil {
+		return
+	}
+	s.advanceTraffic(owner)
+	if owner.process.isPaused {
+		return
+	}
+	s.syncHistory(owner)
+	if proposal.Present {
+		owner.process.engine.SetProposal(owner.clock.getInstant(s.now), proposal.Kilowatts, 1, &s.output)
+	}
+	s.applyOutput(owner)
 }
 
 // startProcess retries, as a service manager does, while a disk fault prevents the start.
-func (s *simulation) startProcess(owner *controller) {
+func (s *shard) startProcess(owner *controller) {
 	config := protocol.Config{ID: owner.id, Topology: s.topology, Authenticator: &owner.authenticator, Seed: s.random.Uint64()}
 	writer, err := s.openStore(owner, &config)
 	if owner.isStartPending = err != nil; owner.isStartPending {
-		if !owner.disk.isFull && !owner.disk.isSyncFailing {
+		if errors.Is(err, storage.ErrUnknownOwner) && owner.disk.lingeringFaultCount > 0 {
+			// Bit flips destroyed the identity. The operator follows the error message and supplies an empty disk.
+			owner.disk.replaceFiles(scenario.DiskEmpty)
+		} else if !owner.disk.isFull && !owner.disk.isSyncFailing {
 			s.failRun("controller=%d cannot start: %v", owner.id, err)
 		}
 		s.queue.push(event{at: s.now + restartDelay, kind: eventLaunch, controller: owner.id})
@@ -75,7 +101,7 @@ func (s *simulation) startProcess(owner *controller) {
 	s.applyOutput(owner)
 }
 
-func (s *simulation) killProcess(owner *controller, action scenario.Action) {
+func (s *shard) killProcess(owner *controller, action scenario.Action) {
 	killed := owner.process
 	if owner.isStartPending = false; killed == nil {
 		return
@@ -92,7 +118,7 @@ func (s *simulation) killProcess(owner *controller, action scenario.Action) {
 }
 
 // resumeProcess hands the engine its queued datagrams before its timer.
-func (s *simulation) resumeProcess(owner *controller) {
+func (s *shard) resumeProcess(owner *controller) {
 	resumed := owner.process
 	resumed.isPaused = false
 	for len(resumed.socketQueue) > 0 && owner.process == resumed {
@@ -105,7 +131,7 @@ func (s *simulation) resumeProcess(owner *controller) {
 }
 
 // applyOutput performs the effects of the engine call that has just returned. It can kill the process.
-func (s *simulation) applyOutput(owner *controller) {
+func (s *shard) applyOutput(owner *controller) {
 	output, running := &s.output, owner.process
 	s.writeRecords(owner)
 	for index := range output.Events {
@@ -125,12 +151,9 @@ func (s *simulation) applyOutput(owner *controller) {
 	s.scheduleWake(owner)
 }
 
-func (s *simulation) publishEvent(owner *controller, published *model.Event) {
+func (s *shard) publishEvent(owner *controller, published *model.Event) {
 	owner.process.claims.addEvent(published)
-	s.auditRecoveryEvent(owner, published)
-	if s.options.OnEvent != nil {
-		s.options.OnEvent(TracedEvent{Time: s.getTime(s.now), Controller: owner.id, Event: *published})
-	}
+	s.traceEvent(owner, published)
 	now := model.Instant{Wall: s.now, Monotonic: owner.clock.getInstant(s.now).Monotonic}
 	if record, isRecorded := history.ConvertEvent(owner.id, published, now); isRecorded {
 		if owner.clock.drift != 0 && published.Until != 0 {
@@ -142,7 +165,7 @@ func (s *simulation) publishEvent(owner *controller, published *model.Event) {
 
 // scheduleWake queues an event only if the timer moved earlier. If it moved
 // later, the queued event finds that out, which halves the queue operations.
-func (s *simulation) scheduleWake(owner *controller) {
+func (s *shard) scheduleWake(owner *controller) {
 	running := owner.process
 	if running == nil || running.isPaused {
 		return
@@ -153,7 +176,7 @@ func (s *simulation) scheduleWake(owner *controller) {
 	}
 }
 
-func (s *simulation) handleWake(owner *controller) {
+func (s *shard) handleWake(owner *controller) {
 	running := owner.process
 	if running == nil || running.wakeAt != s.now {
 		return

@@ -60,9 +60,9 @@ func (d *disk) replaceFiles(choice scenario.Disk) {
 }
 
 // openStore returns the writer of a new process, and fills in the recovered part of config.
-func (s *simulation) openStore(owner *controller, config *protocol.Config) (diskWriter, error) {
+func (s *shard) openStore(owner *controller, config *protocol.Config) (diskWriter, error) {
 	identity := storage.Identity{ClusterID: "simulation", ControllerID: owner.id}
-	store, recovered, err := storage.Open(owner.disk.files, dataDirectory, identity, s.topology.Cluster.RetentionSlots)
+	store, recovered, err := storage.Open(owner.disk.files, dataDirectory, identity, s.cluster.RetentionSlots)
 	if err != nil {
 		owner.disk.files.KillProcess()
 		return diskWriter{}, err
@@ -74,23 +74,23 @@ func (s *simulation) openStore(owner *controller, config *protocol.Config) (disk
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
 }
 
-func (s *simulation) writeRecords(owner *controller) {
+func (s *shard) writeRecords(owner *controller) {
 	if len(s.output.Records) > 0 {
 		s.noteDiskError(owner, owner.process.writer.store.WriteRecords(s.output.Records))
 	}
 }
 
-func (s *simulation) syncHistory(owner *controller, slot model.Slot) {
-	if !owner.process.isPaused && (slot+model.Slot(owner.id))%historySyncPeriodSlots == 0 {
-		s.noteDiskError(owner, owner.process.writer.store.SyncHistory())
-		if corruptCount, _ := owner.process.writer.store.TakeCorruption(); corruptCount > 0 {
-			owner.process.engine.HandleCorruption()
-		}
-		s.applyOutput(owner)
+func (s *shard) syncHistory(owner *controller) {
+	if (model.GetSlot(s.now)+model.Slot(owner.id))%historySyncPeriodSlots != 0 {
+		return
+	}
+	s.noteDiskError(owner, owner.process.writer.store.SyncHistory())
+	if corruptCount, _ := owner.process.writer.store.TakeCorruption(); corruptCount > 0 {
+		owner.process.engine.HandleCorruption()
 	}
 }
 
-func (s *simulation) noteDiskError(owner *controller, err error) {
+func (s *shard) noteDiskError(owner *controller, err error) {
 	if errors.Is(err, storage.ErrConflictingDecision) {
 		s.failRun("controller=%d: %v", owner.id, err)
 	}
@@ -99,7 +99,7 @@ func (s *simulation) noteDiskError(owner *controller, err error) {
 	}
 }
 
-func (s *simulation) reportDiskFailure(owner *controller) {
+func (s *shard) reportDiskFailure(owner *controller) {
 	writer := &owner.process.writer
 	if cause := writer.unreportedFailure; cause != nil {
 		writer.unreportedFailure, writer.hasFailed = nil, true
@@ -108,7 +108,7 @@ func (s *simulation) reportDiskFailure(owner *controller) {
 	}
 }
 
-func (s *simulation) requestSync(owner *controller) {
+func (s *shard) requestSync(owner *controller) {
 	waiting := &owner.process.writer.waiting
 	waiting.sequence, waiting.horizon = s.output.SyncSequence, max(waiting.horizon, s.output.Horizon)
 	waiting.votes = append(waiting.votes, s.output.Votes...)
@@ -116,7 +116,7 @@ func (s *simulation) requestSync(owner *controller) {
 }
 
 // startSync draws a duration of half the mean plus an exponential tail.
-func (s *simulation) startSync(owner *controller) {
+func (s *shard) startSync(owner *controller) {
 	writer := &owner.process.writer
 	if writer.syncing.sequence != 0 || writer.waiting.sequence == 0 {
 		return
@@ -128,7 +128,7 @@ func (s *simulation) startSync(owner *controller) {
 }
 
 // finishSync confirms the running sync if it is complete and the process runs.
-func (s *simulation) finishSync(owner *controller) {
+func (s *shard) finishSync(owner *controller) {
 	if owner.process == nil || owner.process.isPaused {
 		return
 	}
@@ -150,7 +150,7 @@ func (s *simulation) finishSync(owner *controller) {
 var errInterrupted = errors.New("process ended during the sync")
 
 // crashDisk leaves the disk as the end of the process does. A running sync has written, but not synced.
-func (s *simulation) crashDisk(owner *controller, action scenario.Action) {
+func (s *shard) crashDisk(owner *controller, action scenario.Action) {
 	files, writer := owner.disk.files, &owner.process.writer
 	if writer.syncing.sequence != 0 {
 		files.SetHook(func(operation memfs.Operation, _ string) error {

@@ -11,21 +11,24 @@ import (
 )
 
 // chainLifetimeSlots is longer than the rounds of one slot can last.
-const chainLifetimeSlots = 256
+const chainLifetimeSlots = 64
 
-// executeDueSteps executes the steps of the fault schedule that are due, and queues an event for the next.
-func (s *simulation) executeDueSteps() {
-	for {
+// runFaultsUntil runs the shards until end, and executes each step of the fault schedule at its time.
+func (s *simulation) runFaultsUntil(end time.Duration) error {
+	for s.firstSlot != 0 {
 		offset, exists := s.schedule.GetNextTime()
-		if !exists {
-			return
+		at := max(s.main.now, s.firstSlot.GetStart()+offset)
+		if !exists || at > end {
+			break
 		}
-		if at := s.firstSlot.GetStart() + offset; at > s.now {
-			s.queue.push(event{at: at, kind: eventFault})
-			return
+		if err := s.runUntil(at); err != nil {
+			return err
 		}
 		s.executeStep(s.schedule.PopStep(s.listDuties))
 	}
+	err := s.runUntil(end)
+	s.chains = slices.DeleteFunc(s.chains, func(chain faults.Step) bool { return s.getTime(end).SlotIndex > chain.Slot+chainLifetimeSlots })
+	return err
 }
 
 // listDuties uses the roster of the first live controller or, if there is none, of the last that runs.
@@ -33,16 +36,15 @@ func (s *simulation) listDuties(slotIndex int) []model.Duty {
 	var status model.Status
 	for id := 0; id < len(s.controllers) && !status.Live; id++ {
 		if owner := &s.controllers[id]; owner.process != nil && !s.schedule.IsDown(owner.id) {
-			status = owner.process.engine.GetStatus(owner.clock.getInstant(s.now))
+			status = owner.process.engine.GetStatus(owner.clock.getInstant(s.main.now))
 		}
 	}
-	return s.topology.ListDuties(s.firstSlot+model.Slot(slotIndex), status.Unlisted, status.Weak)
+	return s.main.topology.ListDuties(s.firstSlot+model.Slot(slotIndex), status.Unlisted, status.Weak)
 }
 
 func (s *simulation) executeStep(step faults.Step) {
 	switch {
 	case step.Fault.Action == scenario.ActionCoordinatorChain && step.Phase == faults.PhaseBegin:
-		s.chains = slices.DeleteFunc(s.chains, func(chain faults.Step) bool { return chain.Slot < step.Slot-chainLifetimeSlots })
 		s.chains = append(s.chains, step)
 	case step.Fault.Disk == scenario.DiskOld && step.Phase == faults.PhasePrepare:
 		for id := range s.controllers {
@@ -54,17 +56,17 @@ func (s *simulation) executeStep(step faults.Step) {
 	for index, id := range step.Targets {
 		switch owner := &s.controllers[id]; {
 		case step.Phase == faults.PhaseBegin:
-			s.beginFault(owner, &step)
+			owner.shard.beginFault(owner, &step)
 		case step.Fault.Action.EndsProcess():
 			owner.disk.replaceFiles(step.Disks[index])
-			s.startProcess(owner)
+			owner.shard.startProcess(owner)
 		default:
-			s.endFault(owner, &step)
+			owner.shard.endFault(owner, &step)
 		}
 	}
 }
 
-func (s *simulation) beginFault(owner *controller, step *faults.Step) {
+func (s *shard) beginFault(owner *controller, step *faults.Step) {
 	s.recordFaultStart(owner, step)
 	impairment, isLinkFault := step.GetImpairment()
 	switch action := step.Fault.Action; {
@@ -84,7 +86,7 @@ func (s *simulation) beginFault(owner *controller, step *faults.Step) {
 	}
 }
 
-func (s *simulation) endFault(owner *controller, step *faults.Step) {
+func (s *shard) endFault(owner *controller, step *faults.Step) {
 	action, running, class := step.Fault.Action, owner.process, step.GetHistoryFault()
 	switch {
 	case class == 0 || action == scenario.ActionBitFlip:
@@ -100,14 +102,14 @@ func (s *simulation) endFault(owner *controller, step *faults.Step) {
 	}
 }
 
-func (s *simulation) recordFaultStart(owner *controller, step *faults.Step) {
+func (s *shard) recordFaultStart(owner *controller, step *faults.Step) {
 	if class := step.GetHistoryFault(); class != 0 {
 		s.addRecord(history.Record{Kind: history.KindFaultStarted, Controller: owner.id, Fault: class, Until: step.GetEndTime(s.now)})
 	}
 }
 
 // applyHostFaults derives the state of the clock, the disk and the key from the faults that are active.
-func (s *simulation) applyHostFaults(owner *controller) {
+func (s *shard) applyHostFaults(owner *controller) {
 	var clockStep time.Duration
 	var drift float64
 	owner.authenticator = checksumAuthenticator{}
@@ -143,7 +145,7 @@ func (s *simulation) applyHostFaults(owner *controller) {
 
 // applyChains kills a coordinator whose turn is in an armed chain, after a prefix
 // of at most a quarter of its datagrams has left. It reports whether it did.
-func (s *simulation) applyChains(owner *controller) bool {
+func (s *shard) applyChains(owner *controller) bool {
 	for _, turn := range s.output.Turns {
 		for index := range s.chains {
 			chain := &s.chains[index]

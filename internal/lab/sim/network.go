@@ -20,6 +20,12 @@ type packet struct {
 	from, to          model.NodeID
 }
 
+// arrival is a packet on its way to the receiver's shard.
+type arrival struct {
+	at     time.Duration
+	packet packet
+}
+
 // packetPool holds the datagrams in flight. Events refer to them by index.
 type packetPool struct {
 	packets     []packet
@@ -45,7 +51,7 @@ func (p *packetPool) remove(index uint32) packet {
 }
 
 // sendDatagrams offers datagrams to the egress. Those still queued at *senderExit are lost.
-func (s *simulation) sendDatagrams(sender *controller, datagrams []protocol.Datagram, senderExit *time.Duration) {
+func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram, senderExit *time.Duration) {
 	if len(datagrams) == 0 {
 		return
 	}
@@ -67,13 +73,13 @@ func (s *simulation) sendDatagrams(sender *controller, datagrams []protocol.Data
 			sender.traffic.LostDatagrams++
 			s.tracePacket(&sent, Fate(transmission.Fate.String()))
 		}
-		for _, arrival := range transmission.Arrivals[:transmission.CopyCount] {
-			s.queue.push(event{at: arrival, kind: eventArrival, controller: datagram.To, reference: s.packets.add(sent)})
+		for _, at := range transmission.Arrivals[:transmission.CopyCount] {
+			s.outbox = append(s.outbox, arrival{at, sent})
 		}
 	}
 }
 
-func (s *simulation) handleArrival(receiver *controller, index uint32) {
+func (s *shard) handleArrival(receiver *controller, index uint32) {
 	arrived := &s.packets.packets[index]
 	var fate Fate
 	switch {
@@ -96,7 +102,7 @@ func (s *simulation) handleArrival(receiver *controller, index uint32) {
 	s.packets.remove(index)
 }
 
-func (s *simulation) handleDelivery(receiver *controller, index uint32) {
+func (s *shard) handleDelivery(receiver *controller, index uint32) {
 	delivered := s.packets.remove(index)
 	switch running := receiver.process; {
 	case running == nil:
@@ -112,14 +118,14 @@ func (s *simulation) handleDelivery(receiver *controller, index uint32) {
 	}
 }
 
-func (s *simulation) deliverPacket(receiver *controller, delivered *packet) {
+func (s *shard) deliverPacket(receiver *controller, delivered *packet) {
 	s.tracePacket(delivered, FateDelivered)
 	receiver.process.engine.HandleDatagram(receiver.clock.getInstant(s.now), delivered.payload, &s.output)
 	s.applyOutput(receiver)
 }
 
 // advanceTraffic records the traffic of each slot that has ended, and returns the present slot of the link.
-func (s *simulation) advanceTraffic(owner *controller) model.Slot {
+func (s *shard) advanceTraffic(owner *controller) model.Slot {
 	slot := owner.clock.getLinkSlot(s.now)
 	if slot != owner.trafficSlot {
 		s.recordTraffic(owner)
@@ -128,7 +134,7 @@ func (s *simulation) advanceTraffic(owner *controller) model.Slot {
 	return slot
 }
 
-func (s *simulation) recordTraffic(owner *controller) {
+func (s *shard) recordTraffic(owner *controller) {
 	s.addRecord(history.Record{Kind: history.KindTraffic, Controller: owner.id, Slot: owner.trafficSlot, Traffic: owner.traffic})
 	owner.traffic = history.Traffic{}
 }

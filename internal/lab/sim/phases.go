@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"strings"
 
@@ -28,49 +30,46 @@ type phases struct {
 	firstSlot model.Slot
 	// readBackCount is the number of measured slots that were read back from the stores.
 	readBackCount int
-	isFinished    bool
 }
 
-// handleTick runs once in each slot.
-func (s *simulation) handleTick() {
-	slot := model.GetSlot(s.now)
-	s.queue.push(event{at: s.now + model.SlotDuration, kind: eventTick})
-	index := -1
-	if s.firstSlot == 0 {
-		s.checkWarmUp(slot)
-	} else {
-		index = int(slot - s.firstSlot)
-	}
-	s.submitProposals(max(index+1, 0))
-	for id := range s.controllers {
-		if owner := &s.controllers[id]; owner.process != nil {
-			s.advanceTraffic(owner)
-			s.syncHistory(owner, slot)
+// runPhases advances the run by one slot at a time, stopping just before the controllers' eventTick.
+func (s *simulation) runPhases(ctx context.Context) error {
+	defer s.main.recoverPanic(nil)
+	for slot := s.launchSlot; ; slot++ {
+		if err := cmp.Or(s.runFaultsUntil(slot.GetStart()+tickOffset), ctx.Err()); err != nil {
+			return err
+		}
+		index := -1
+		if s.firstSlot == 0 {
+			s.checkWarmUp(slot)
+		} else {
+			index = int(slot - s.firstSlot)
+		}
+		s.assignProposals(max(index+1, 0))
+		s.scheduleStatusSamples()
+		for _, part := range s.shards {
+			part.votes.expire(slot)
+		}
+		s.auditRecoveryLiveness(index)
+		// A long run reads each slot back before the retention deletes it.
+		s.readBackSlots(index - int(s.cluster.RetentionSlots/2))
+		s.flushRecords(s.main.now)
+		if settleSlots := index + 1 - s.scenario.Slots; settleSlots >= minSettleSlots && s.isSettled(settleSlots) {
+			if s.readBackSlots(s.scenario.Slots); s.readBackCount == s.scenario.Slots {
+				s.main.addRecord(history.Record{Kind: history.KindReadBackDone})
+			}
+			return nil
 		}
 	}
-	s.scheduleStatusSamples()
-	s.votes.expire(slot)
-	s.auditRecoveryLiveness(index)
-	// A long run reads each slot back before the retention deletes it.
-	s.readBackSlots(index - int(s.topology.Cluster.RetentionSlots/2))
-	if settleSlots := index + 1 - s.scenario.Slots; settleSlots >= minSettleSlots && s.isSettled(settleSlots) {
-		s.readBackSlots(s.scenario.Slots)
-		if s.readBackCount == s.scenario.Slots {
-			s.addRecord(history.Record{Kind: history.KindReadBackDone})
-		}
-		s.isFinished = true
-	}
-	s.flushRecords()
 }
 
 func (s *simulation) checkWarmUp(slot model.Slot) {
 	fenced := s.describeFenced()
 	if fenced == "" {
 		s.firstSlot = slot + 2
-		s.addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: s.firstSlot})
-		s.executeDueSteps()
+		s.main.addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: s.firstSlot})
 	} else if slot-s.launchSlot >= maxWarmUpSlots {
-		s.failRun("warm-up exceeded %v: %s", maxWarmUpSlots*model.SlotDuration, fenced)
+		s.main.failRun("warm-up exceeded %v: %s", maxWarmUpSlots*model.SlotDuration, fenced)
 	}
 }
 
@@ -81,7 +80,7 @@ func (s *simulation) describeFenced() string {
 	for id := range s.controllers {
 		status := model.Status{Reason: "not running"}
 		if owner := &s.controllers[id]; owner.process != nil {
-			status = owner.process.engine.GetStatus(owner.clock.getInstant(s.now))
+			status = owner.process.engine.GetStatus(owner.clock.getInstant(s.main.now))
 		}
 		if status.Live {
 			continue
@@ -96,15 +95,12 @@ func (s *simulation) describeFenced() string {
 	return fmt.Sprintf("%d of %d controllers are fenced; %s", fencedCount, len(s.controllers), strings.Join(reasons, "; "))
 }
 
-// submitProposals submits a measured slot's workload for the next cut-off. The
+// assignProposals assigns a measured slot's workload for the next cut-off. The
 // warm-up repeats that of slot 0, so that the outputs are valid from the start.
-func (s *simulation) submitProposals(slotIndex int) {
+func (s *simulation) assignProposals(slotIndex int) {
 	s.proposalBuffer = s.proposals.ListProposals(slotIndex, s.proposalBuffer)
 	for _, proposal := range s.proposalBuffer {
-		if owner := &s.controllers[proposal.Proposer]; owner.process != nil && !owner.process.isPaused {
-			owner.process.engine.SetProposal(owner.clock.getInstant(s.now), proposal.Kilowatts, 1, &s.output)
-			s.applyOutput(owner)
-		}
+		s.controllers[proposal.Proposer].nextProposal = proposal
 	}
 }
 
@@ -126,26 +122,4 @@ func (s *simulation) isSettled(settleSlots int) bool {
 		}
 	}
 	return true
-}
-
-// readBackSlots records, for each measured slot below endIndex, the decision
-// in the store of one running controller. It waits while none is running.
-func (s *simulation) readBackSlots(endIndex int) {
-	for ; s.readBackCount < min(endIndex, s.scenario.Slots); s.readBackCount++ {
-		slot, isAnyRunning := s.firstSlot+model.Slot(s.readBackCount), false
-		for offset := range s.controllers {
-			owner := &s.controllers[(s.readBackCount+offset)%len(s.controllers)]
-			if owner.process == nil {
-				continue
-			}
-			isAnyRunning = true
-			if decision, isStored := owner.process.writer.store.GetDecision(slot); isStored {
-				s.addRecord(history.Record{Kind: history.KindReadBack, Controller: owner.id, Slot: slot, Decision: decision})
-				break
-			}
-		}
-		if !isAnyRunning {
-			return
-		}
-	}
 }

@@ -16,8 +16,8 @@ const (
 	eventWake
 	eventSyncDone
 	eventLaunch
-	eventFault
 	eventStatusSample
+	// eventTick: the controller submits its proposal, and does its periodic work.
 	eventTick
 )
 
@@ -57,6 +57,14 @@ func (q *eventQueue) push(added event) {
 		index = parent
 	}
 	q.heap[index] = added
+}
+
+// getNextTime returns model.Never if the queue is empty.
+func (q *eventQueue) getNextTime() time.Duration {
+	if len(q.heap) == 0 {
+		return model.Never
+	}
+	return q.heap[0].at
 }
 
 // pop requires a queue that is not empty.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -28,22 +29,26 @@ func (s *simulation) getFirstRecoveryIndex() int {
 
 // getOldestAuditedIndex returns the first measured slot that is certain to be retained until the end.
 func (s *simulation) getOldestAuditedIndex() int {
-	return max(0, s.scenario.Slots+2*maxRecoverySettleSlots-int(s.topology.Cluster.RetentionSlots))
+	return max(0, s.scenario.Slots+2*maxRecoverySettleSlots-int(s.cluster.RetentionSlots))
 }
 
-func (s *simulation) auditRecoveryEvent(owner *controller, event *model.Event) {
-	index := int(event.Slot - s.firstSlot)
-	if s.scenario.Simulator.RecoverySlots == 0 || index < s.getOldestAuditedIndex() || index >= s.scenario.Slots {
+func (s *simulation) auditRecoveryRecords(records []history.Record) {
+	if s.scenario.Simulator.RecoverySlots == 0 {
 		return
 	}
-	if event.Kind == model.EventDecided {
-		if s.recovery.reported == nil {
-			s.recovery.reported = map[model.Slot]model.Proposal{}
-		}
-		s.recovery.reported[event.Slot] = event.Decision.Proposal
+	if s.recovery.reported == nil {
+		s.recovery.reported = map[model.Slot]model.Proposal{}
 	}
-	if index -= s.getFirstRecoveryIndex(); index >= 0 && event.Kind == model.EventKnown && int(event.Depth) == s.scenario.Depth {
-		s.recovery.marked.Set(uint(index*len(s.controllers) + int(owner.id)))
+	oldestIndex, firstIndex := s.getOldestAuditedIndex(), s.getFirstRecoveryIndex()
+	for position := range records {
+		record := &records[position]
+		switch index := int(record.Slot - s.firstSlot); {
+		case index < oldestIndex || index >= s.scenario.Slots:
+		case record.Kind == history.KindDecided:
+			s.recovery.reported[record.Slot] = record.Decision.Proposal
+		case record.Kind == history.KindKnown && index >= firstIndex && int(record.Depth) == s.scenario.Depth:
+			s.recovery.marked.Set(uint((index-firstIndex)*len(s.controllers) + int(record.Controller)))
+		}
 	}
 }
 
@@ -53,14 +58,14 @@ func (s *simulation) auditRecoveryLiveness(index int) {
 	}
 	fenced := s.describeFenced()
 	if s.recovery.wasAllLive = fenced == ""; !s.recovery.wasAllLive && index == s.scenario.Slots-1 {
-		s.failRun("no recovery: %s", fenced)
+		s.main.failRun("no recovery: %s", fenced)
 	}
 }
 
 func (s *simulation) isRecovered(settleSlots int) bool {
 	gap := s.findRecoveryGap()
 	if gap != "" && settleSlots >= maxRecoverySettleSlots {
-		s.failRun("no recovery: %s", gap)
+		s.main.failRun("no recovery: %s", gap)
 	}
 	return gap == ""
 }

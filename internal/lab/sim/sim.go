@@ -6,16 +6,13 @@ package sim
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"math/rand/v2"
-	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
-	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
@@ -24,7 +21,9 @@ import (
 type Options struct {
 	// OutputDirectory receives the history and the results, unless it is empty.
 	OutputDirectory string
-	// OnSlot receives the result of each measured slot, in order.
+	// IsSequential keeps the run on one goroutine, as OnDatagram, OnEvent and DropDatagram do. The results are the same.
+	IsSequential bool
+	// OnSlot receives the result of each measured slot, in order. In a parallel run, other goroutines call it, one at a time.
 	OnSlot func(report.SlotResult)
 	// OnDatagram receives each datagram when it is delivered or dropped.
 	OnDatagram func(TracedDatagram)
@@ -41,32 +40,30 @@ const (
 	storedRecordLimit = 4 << 20
 )
 
+// simulation is a conservative parallel simulation: the shards advance in
+// windows shorter than any link delay, and exchange datagrams between windows.
+// Faults and the phases of the run are handled between windows too.
 type simulation struct {
 	scenario    *scenario.Scenario
 	options     Options
-	topology    *overlay.Topology
-	random      *rand.Rand
+	cluster     model.Cluster
 	controllers []controller
-
-	// now is the true Unix time.
-	now     time.Duration
-	queue   eventQueue
-	packets packetPool
-	// output is shared by all engine calls, and is empty between them.
-	output protocol.Output
+	shards      []*shard
+	// main is the first shard. Between windows it supplies the time, the random numbers and the failure of the whole run.
+	main       *shard
+	lookahead  time.Duration
+	isParallel bool
 
 	phases
 	proposals      *scenario.ProposalSource
 	proposalBuffer []model.Proposal
 	schedule       *faults.Schedule
 	chains         []faults.Step
-	votes          voteAudit
 	recovery       recoveryAudit
 
-	recorder *report.Recorder
-	records  []history.Record
-	// failure ends the run.
-	failure error
+	recorder       *report.Recorder
+	recording      sync.WaitGroup
+	flushedRecords [][]history.Record
 }
 
 // Run simulates a scenario. A broken promise is reported in the summary. An
@@ -80,93 +77,43 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (*repo
 	if err != nil {
 		return nil, err
 	}
-	s.runEvents(ctx)
-	s.flushRecords()
+	failure := cmp.Or(s.runPhases(ctx), s.finishWindow())
+	s.flushRecords(s.main.now)
+	s.recording.Wait()
 	summary, err := s.recorder.Close(history.Resources{})
-	return summary, cmp.Or(s.failure, err)
+	return summary, cmp.Or(failure, err)
 }
 
 func newSimulation(source *scenario.Scenario, options Options) (*simulation, error) {
 	cluster, profiles := source.GetCluster(), source.ListLinkProfiles()
 	cluster.RetentionSlots = max(model.MinRetentionSlots, int64(storedRecordLimit/source.Controllers))
-	header := history.Header{Name: source.Name, Seed: source.Seed, Cluster: cluster, SlotCount: int64(source.Slots), Simulated: true}
-	header.HasSlowLinks = source.HasSlowLinks()
+	header := history.Header{
+		Name: source.Name, Seed: source.Seed, Cluster: cluster, SlotCount: int64(source.Slots), Simulated: true, HasSlowLinks: source.HasSlowLinks(),
+	}
 	recorder, err := report.NewRecorder(report.Options{Header: header, OutputDirectory: options.OutputDirectory, OnSlot: options.OnSlot})
 	if err != nil {
 		return nil, err
 	}
+	shardCount := min(max(source.Controllers/minShardSize, 1), maxShardCount)
 	s := &simulation{
-		scenario: source, options: options, recorder: recorder,
-		topology:    overlay.NewTopology(cluster),
-		random:      source.NewRandom(scenario.StreamSimulator),
-		controllers: make([]controller, source.Controllers),
-		proposals:   source.NewProposalSource(),
-		schedule:    faults.NewSchedule(source),
+		scenario: source, options: options, cluster: cluster, recorder: recorder,
+		controllers:    make([]controller, source.Controllers),
+		lookahead:      getLookahead(profiles),
+		proposals:      source.NewProposalSource(),
+		schedule:       faults.NewSchedule(source),
+		flushedRecords: make([][]history.Record, shardCount),
 	}
-	s.launchSlot = baseSlot + model.Slot(s.random.Int64N(1<<24))
-	s.now = s.launchSlot.GetStart()
+	s.isParallel = shardCount > 1 && s.lookahead >= minParallelLookahead &&
+		!options.IsSequential && options.OnDatagram == nil && options.OnEvent == nil && options.DropDatagram == nil
+	s.launchSlot = baseSlot + model.Slot(source.NewRandom(scenario.StreamSimulator).Int64N(1<<24))
+	for index := range shardCount {
+		s.shards = append(s.shards, &shard{
+			simulation: s, topology: overlay.NewTopology(cluster), random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart(),
+		})
+	}
+	s.main = s.shards[0]
 	for id := range s.controllers {
-		s.controllers[id] = s.newController(model.NodeID(id), profiles)
-		s.queue.push(event{at: s.now + s.drawDuration(model.SlotDuration), kind: eventLaunch, controller: model.NodeID(id)})
+		s.shards[id%shardCount].addController(model.NodeID(id), profiles)
 	}
-	s.queue.push(event{at: s.now + tickOffset, kind: eventTick})
 	return s, nil
-}
-
-func (s *simulation) runEvents(ctx context.Context) {
-	var next event
-	defer func() {
-		if cause := recover(); cause != nil {
-			s.failRun("panic at controller=%d: %v\n%s", next.controller, cause, debug.Stack())
-		}
-	}()
-	for s.failure == nil && !s.isFinished {
-		next = s.queue.pop()
-		s.now = next.at
-		target := &s.controllers[next.controller]
-		switch next.kind {
-		case eventArrival:
-			s.handleArrival(target, next.reference)
-		case eventDelivery:
-			s.handleDelivery(target, next.reference)
-		case eventWake:
-			s.handleWake(target)
-		case eventSyncDone:
-			s.finishSync(target)
-		case eventLaunch:
-			if target.isStartPending {
-				s.startProcess(target)
-			}
-		case eventFault:
-			s.executeDueSteps()
-		case eventStatusSample:
-			s.auditStatus(target)
-		case eventTick:
-			s.handleTick()
-			s.failure = cmp.Or(s.failure, ctx.Err())
-		}
-	}
-}
-
-// failRun ends the run after the current event, and keeps the first failure.
-func (s *simulation) failRun(format string, arguments ...any) {
-	if s.failure == nil {
-		s.failure = fmt.Errorf("seed=%d, %v: %s", s.scenario.Seed, s.getTime(s.now), fmt.Sprintf(format, arguments...))
-	}
-}
-
-// drawDuration returns a uniform duration from 0 to limit.
-func (s *simulation) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(s.random.Int64N(int64(limit) + 1))
-}
-
-func (s *simulation) addRecord(record history.Record) {
-	record.At = s.now
-	s.records = append(s.records, record)
-}
-
-func (s *simulation) flushRecords() {
-	s.recorder.Add(s.records...)
-	s.recorder.Advance(s.now)
-	s.records = s.records[:0]
 }

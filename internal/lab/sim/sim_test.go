@@ -56,28 +56,41 @@ func TestCalmClusterDecidesMarksAndCountsEverySlot(t *testing.T) {
 	}
 }
 
+func readResults(t *testing.T, source *scenario.Scenario, isSequential bool) (content []byte) {
+	t.Helper()
+	directory := t.TempDir()
+	runWithoutViolation(t, source, Options{OutputDirectory: directory, IsSequential: isSequential})
+	for _, name := range []string{history.FileName, "summary.json", "slots.csv"} {
+		part, err := os.ReadFile(filepath.Join(directory, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		content = append(content, part...)
+	}
+	return content
+}
+
 func TestSameSeedGivesIdenticalFiles(t *testing.T) {
 	source := parseScenario(t, `link: {loss_percent: 1, duplicate_percent: 1}
 faults:
   - {at_slot: 2, offset_ms: random, action: torn_write, target: {random: 2}, duration_ms: 700, every_slots: 6}
   - {at_slot: 4, offset_ms: random, action: pause, target: {role: coordinator, count: 1}, duration_ms: 300, every_slots: 6}
   - {at_slot: 20, action: partition, target: {zone: random}, duration_ms: 1500}`)
-	readResults := func(seed int64) (content []byte) {
-		directory := t.TempDir()
-		source.Seed = seed
-		runWithoutViolation(t, source, Options{OutputDirectory: directory})
-		for _, name := range []string{history.FileName, "summary.json", "slots.csv"} {
-			part, err := os.ReadFile(filepath.Join(directory, name))
-			if err != nil {
-				t.Fatal(err)
-			}
-			content = append(content, part...)
-		}
-		return content
-	}
-	first := readResults(1)
-	if !bytes.Equal(first, readResults(1)) || bytes.Equal(first, readResults(2)) {
+	first, second := readResults(t, source, false), readResults(t, source, false)
+	source.Seed++
+	if !bytes.Equal(first, second) || bytes.Equal(first, readResults(t, source, false)) {
 		t.Error("expected identical results for one seed, and different results for another")
+	}
+}
+
+func TestParallelRunEqualsSequentialRun(t *testing.T) {
+	source := parseScenario(t, `faults:
+  - {at_slot: 2, offset_ms: random, action: kill, target: {role: relay, count: 2}, duration_ms: 700, every_slots: 6}
+  - {at_slot: 4, offset_ms: random, action: pause, target: {random: 3}, duration_ms: 300, every_slots: 6}
+  - {at_slot: 40, action: coordinator_chain, count: 4, duration_ms: 1000}`)
+	source.Controllers = 3 * minShardSize
+	if !bytes.Equal(readResults(t, source, false), readResults(t, source, true)) {
+		t.Error("the results of a parallel run differ from those of a sequential run")
 	}
 }
 

@@ -62,15 +62,29 @@ func (s *simulation) getTime(trueTime time.Duration) Time {
 	return result
 }
 
-func (s *simulation) describePacket(datagram *packet, fate Fate) TracedDatagram {
+func (s *shard) describePacket(datagram *packet, fate Fate) TracedDatagram {
 	return TracedDatagram{
 		SentAt: s.getTime(datagram.sentAt), Latency: s.now - datagram.sentAt,
 		From: datagram.from, To: datagram.to, Payload: datagram.payload, Fate: fate,
 	}
 }
 
-func (s *simulation) tracePacket(datagram *packet, fate Fate) {
+// trace is a hook call that waits for the end of the window, when the calls of all shards are sorted by time.
+type trace struct {
+	at       time.Duration
+	callHook func()
+}
+
+func (s *shard) tracePacket(datagram *packet, fate Fate) {
 	if s.options.OnDatagram != nil {
-		s.options.OnDatagram(s.describePacket(datagram, fate))
+		traced := s.describePacket(datagram, fate)
+		s.traces = append(s.traces, trace{s.now, func() { s.options.OnDatagram(traced) }})
+	}
+}
+
+func (s *shard) traceEvent(owner *controller, published *model.Event) {
+	if s.options.OnEvent != nil {
+		traced := TracedEvent{Time: s.getTime(s.now), Controller: owner.id, Event: *published}
+		s.traces = append(s.traces, trace{s.now, func() { s.options.OnEvent(traced) }})
 	}
 }

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// The number of shards depends on the scenario alone, so results do not depend on the host.
+const (
+	minShardSize  = 48
+	maxShardCount = 16
+	// minParallelLookahead is the shortest window for which a goroutine per shard pays.
+	minParallelLookahead = time.Millisecond
+)
+
+// getLookahead returns a positive lower bound on the time from a send to its
+// arrival. Nothing that a shard does affects another shard sooner.
+func getLookahead(profiles []linkmodel.Profile) time.Duration {
+	lookahead := model.Never
+	for _, profile := range profiles {
+		lookahead = min(lookahead, profile.Delay+profile.GetSerializationTime(0))
+	}
+	return lookahead
+}
+
+// runUntil runs the shards, one window at a time, until all of them have reached end or one has failed.
+func (s *simulation) runUntil(end time.Duration) error {
+	for {
+		if err := s.finishWindow(); err != nil {
+			return err
+		}
+		start := model.Never
+		for _, part := range s.shards {
+			start = min(start, part.queue.getNextTime())
+		}
+		if start >= end {
+			break
+		}
+		s.runWindow(min(start+s.lookahead, end))
+	}
+	for _, part := range s.shards {
+		part.now = end
+	}
+	return nil
+}
+
+func (s *simulation) runWindow(end time.Duration) {
+	// A coordinator chain changes the fault schedule from inside a shard.
+	isParallel := s.isParallel && len(s.chains) == 0
+	var workers sync.WaitGroup
+	for _, part := range s.shards {
+		switch {
+		case part.queue.getNextTime() >= end:
+		case isParallel:
+			workers.Go(func() { part.runEvents(end) })
+		default:
+			part.runEvents(end)
+		}
+	}
+	workers.Wait()
+}
+
+// finishWindow passes on the datagrams and traces of all shards, and returns the first failure.
+func (s *simulation) finishWindow() (failure error) {
+	var traces []trace
+	for _, part := range s.shards {
+		for index := range part.outbox {
+			sent := &part.outbox[index]
+			receiver := s.controllers[sent.packet.to].shard
+			receiver.queue.push(event{at: sent.at, kind: eventArrival, controller: sent.packet.to, reference: receiver.packets.add(sent.packet)})
+		}
+		traces = append(traces, part.traces...)
+		part.outbox, part.traces = part.outbox[:0], part.traces[:0]
+		failure = cmp.Or(failure, part.failure)
+	}
+	slices.SortStableFunc(traces, func(a, b trace) int { return cmp.Compare(a.at, b.at) })
+	for _, buffered := range traces {
+		buffered.callHook()
+	}
+	return failure
+}
