@@ -11,16 +11,15 @@ import (
 )
 
 const (
-	// maxSubtreeAcks bounds a relay's acknowledgements in one wave. Later ones add stragglers.
-	maxSubtreeAcks = 4
-	maxEarlyAcks   = 64
+	// maxAcks bounds a relay's acknowledgements in one wave. Later ones add stragglers.
+	maxAcks      = 4
+	maxEarlyAcks = 64
 )
 
 // relayWave merges the acknowledgements of a relay's subtree.
 type relayWave struct {
 	tally    *knowledge.Tally
 	deadline time.Duration
-	ackCount int
 }
 
 type earlyAck struct {
@@ -36,14 +35,18 @@ func (e *Engine) startWave(state *slotState) {
 		return
 	}
 	e.startCertifier(state, layout)
-	if index, position := e.getOwnPosition(layout); len(position.Children) == 0 {
-		e.sendAckUp(state, e.buildAck(state), true)
-	} else {
-		own := e.buildAck(state)
-		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + position.AckTimeout}
-		e.setTimer(timerRetry, slot, e.now+e.timing.RoundTrip+e.getBurstDuration(len(position.Children)))
-		e.setTimer(timerAck, slot, work.relay.deadline)
+	index, position := e.getOwnPosition(layout)
+	switch {
+	case len(position.Children) > 0:
+		own, stretch := e.buildAck(state), e.getDecideStretch(state)
+		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + position.GetAckTimeout(stretch)}
+		e.setTimer(timerRetry, slot, e.now+e.timing.RoundTrip+time.Duration(len(position.Children))*(e.timing.Gap+stretch))
 		e.handleAck(e.id, state, own)
+	case e.isReturning(state):
+		// An acknowledgement that lacks the latest slots would hold up everyone's marks of them.
+		e.setTimer(timerAck, slot, e.now+e.timing.RoundTrip)
+	default:
+		e.sendAck(state)
 	}
 	for _, early := range work.earlyAcks {
 		e.handleAck(early.from, state, early.ack)
@@ -52,6 +55,11 @@ func (e *Engine) startWave(state *slotState) {
 	if work.certificate != nil {
 		e.forwardCertificate(state)
 	}
+}
+
+// isReturning reports whether the controller missed the previous slot, and no wave waits for it.
+func (e *Engine) isReturning(state *slotState) bool {
+	return !e.getSlotState(state.getSlot()-1).isDecided && (state.roster == nil || !state.roster.Lists(e.id))
 }
 
 // buildAck returns what the controller can state: about its subtree if it is a relay, and else about itself.
@@ -76,13 +84,18 @@ func (e *Engine) buildAck(state *slotState) *wire.Ack {
 	return ack
 }
 
-// sendAckUp sends ack to the parent. The first one answers the parent's Decide.
-func (e *Engine) sendAckUp(state *slotState, ack *wire.Ack, isFirst bool) {
-	layout, class := e.getWaveLayout(state), e.getClass(state.getSlot())
+// sendAck acknowledges to the parent. The first acknowledgement answers the parent's Decide.
+func (e *Engine) sendAck(state *slotState) {
+	work := state.work
+	if work.ackCount == maxAcks {
+		return
+	}
+	work.ackCount++
+	layout, class, ack := e.getWaveLayout(state), e.getClass(state.getSlot()), e.buildAck(state)
 	if _, position := e.getOwnPosition(layout); position.Parent == overlay.RootPosition {
 		e.sendToAll(layout.Certifiers, class, ack)
 	} else {
-		e.send(layout.GetOccupant(position.Parent), class, ack, isFirst)
+		e.send(layout.GetOccupant(position.Parent), class, ack, work.ackCount == 1)
 	}
 }
 
@@ -105,9 +118,9 @@ func (e *Engine) handleAck(from model.NodeID, state *slotState, ack *wire.Ack) {
 	}
 	if relay := work.relay; relay != nil && relay.tally.Add(first, end, &ack.Statement) {
 		isAwaited := func(position int) bool { return layout.Roster.Lists(layout.GetOccupant(position)) }
-		if e.now >= relay.deadline || relay.ackCount == 0 && !relay.tally.IsMissing(isAwaited) {
+		if e.now >= relay.deadline || work.ackCount == 0 && !relay.tally.IsMissing(isAwaited) {
 			e.cancelTimer(timerAck, state.getSlot())
-			e.sendSubtreeAck(state)
+			e.sendAck(state)
 			if e.now < relay.deadline {
 				e.cancelTimer(timerRetry, state.getSlot())
 			}
@@ -117,17 +130,10 @@ func (e *Engine) handleAck(from model.NodeID, state *slotState, ack *wire.Ack) {
 	}
 }
 
-func (e *Engine) sendSubtreeAck(state *slotState) {
-	if relay := state.work.relay; relay.ackCount < maxSubtreeAcks {
-		relay.ackCount++
-		e.sendAckUp(state, e.buildAck(state), relay.ackCount == 1)
-	}
-}
-
 // retrySilentLeaves repeats the decision once, so that a leaf that is reported
 // missing has been silent since this moment, and did not just lose a datagram.
 func (e *Engine) retrySilentLeaves(state *slotState) {
-	layout, retry := e.getWaveLayout(state), e.buildDecide(state)
+	layout, retry := e.getWaveLayout(state), buildBareDecide(state)
 	retry.Retry = true
 	_, position := e.getOwnPosition(layout)
 	for _, child := range position.Children {

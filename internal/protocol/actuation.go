@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -14,7 +16,9 @@ type actuationState struct {
 
 // updateOutput applies the newest setpoint that has ended, is known to depth 1,
 // and whose certificate's instant to act has come. Otherwise the output is held.
-func (e *Engine) updateOutput() {
+// The change counts from since. Every read runs the due timers first, so a change
+// at a slot boundary is visible from the boundary on, however late the process wakes.
+func (e *Engine) updateOutput(since time.Duration) {
 	output := &e.actuation
 	for slot := e.slot - 1; slot > max(output.applied.Slot, e.slot-2-knowledge.WindowSlots); slot-- {
 		state := e.findSlotState(slot)
@@ -22,15 +26,15 @@ func (e *Engine) updateOutput() {
 			continue
 		}
 		if state.record.AppliedAt == 0 {
-			state.record.AppliedAt, state.isDirty = e.now, true
+			state.record.AppliedAt, state.isDirty = since, true
 		}
 		output.applied = state.record
-		e.emit(model.Event{Kind: model.EventApplied, Slot: slot, Decision: state.record.Decision})
+		e.emit(model.Event{Kind: model.EventApplied, At: e.convertToMonotonic(since), Slot: slot, Decision: state.record.Decision})
 	}
 	last := e.findSlotState(e.slot - 1)
 	if output.currentDuring != e.slot && output.applied.Present && last != nil && last.record.Present && last.record.Kilowatts == output.applied.Kilowatts {
 		output.currentDuring = e.slot
-		e.emit(model.Event{Kind: model.EventOutputCurrent, Slot: e.slot - 1, Until: e.convertToMonotonic((e.slot + 1).GetStart())})
+		e.emit(model.Event{Kind: model.EventOutputCurrent, At: e.convertToMonotonic(since), Slot: e.slot - 1, Until: e.convertToMonotonic((e.slot + 1).GetStart())})
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 type certifierWave struct {
 	index int
 	tally *knowledge.Tally
-	// startedAt estimates when the coordinators announced the decision.
+	// startedAt estimates when the coordinators announced the decision, plus the delay that a large roster delta adds.
 	startedAt, closeAt     time.Duration
 	pollRounds             int
 	pollCounts             map[int]int
@@ -39,7 +39,9 @@ func (e *Engine) startCertifier(state *slotState, layout *overlay.Layout) {
 	}
 	slot, root := state.getSlot(), &e.topology.Tree.Root
 	wave := &certifierWave{index: index, tally: knowledge.NewTally(0, root.End), pollCounts: map[int]int{}}
-	wave.startedAt = e.now - e.topology.Cluster.Link.Delay - e.getBurstDuration(len(root.Children)+1)
+	stretch := e.getDecideStretch(state)
+	announcedAt := e.now - e.topology.Cluster.Link.Delay - time.Duration(len(root.Children)+1)*(e.timing.Gap+stretch)
+	wave.startedAt = announcedAt + time.Duration(root.Serializations)*stretch
 	firstPoll := wave.startedAt + root.AckTimeout
 	wave.closeAt = max(slot.GetStart()+e.timing.Close, firstPoll+minPollRounds*e.timing.RoundTrip)
 	state.work.certifier = wave
@@ -92,7 +94,7 @@ func (e *Engine) pollMissing(state *slotState) bool {
 	slices.SortStableFunc(missing, func(a, b int) int {
 		return cmp.Or(cmp.Compare(wave.pollCounts[a], wave.pollCounts[b]), cmp.Compare(getPriority(a), getPriority(b)))
 	})
-	class, poll := e.getClass(state.getSlot()), e.buildDecide(state)
+	class, poll := e.getClass(state.getSlot()), buildBareDecide(state)
 	poll.Poll = true
 	closingDatagrams := len(tree.Root.Children) + layout.GetFirstOrdinal(3) + 2
 	quota := min(int(e.timing.RoundTrip/e.timing.Gap), (e.transport.governor.GetRemaining(class)-closingDatagrams)/max(1, minPollRounds+1-wave.pollRounds))

@@ -101,7 +101,7 @@ func (e *Engine) probeCommittee() {
 		}
 	}
 	if sentCount > 0 {
-		e.setTimer(timerSurvey, 0, e.now+max(e.timing.Hop, 4*e.getBurstDuration(sentCount)))
+		e.setTimer(timerSurvey, 0, e.now+max(e.timing.Hop, 4*burstDatagrams*e.timing.Gap))
 	}
 }
 

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"slices"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -165,9 +164,4 @@ func (e *Engine) recordTurn(slot model.Slot, round int) {
 	if index := slices.Index(layout.GetCoordinators(round), e.id); index >= 0 {
 		e.output.Turns = append(e.output.Turns, Turn{Slot: slot, Round: round, Ordinal: layout.GetFirstOrdinal(round) + index})
 	}
-}
-
-// getBurstDuration returns how long count typical datagrams occupy the link.
-func (e *Engine) getBurstDuration(count int) time.Duration {
-	return time.Duration(count) * e.timing.Gap
 }

@@ -23,6 +23,7 @@ func (e *Engine) draftRoster(state *slotState) {
 	draft := roster.Draft(state.roster, roster.GetID(anchor, wave.index), &e.topology.Cluster, roster.Observation{
 		Missing:       e.listMissing(state),
 		IsSilentEarly: func(id model.NodeID) bool { return e.isSilentEarly(state, id) },
+		WasAsked:      func(id model.NodeID) bool { return e.wasAsked(state, id) },
 		WeakToggles:   wave.tally.Merge().WeakToggles,
 		Damped:        e.rosters.flaps.ListDamped(),
 	})
@@ -30,6 +31,12 @@ func (e *Engine) draftRoster(state *slotState) {
 	receivers := roster.NewSet(slices.Concat(layout.GetCoordinators(1), layout.GetCoordinators(2)))
 	rank := uint8(maxDraftAge-(target-anchor)+1)*overlay.CertifierCount - uint8(wave.index)
 	e.sendToAll(receivers, e.getClass(target), &wire.RosterList{Slot: target, Rank: rank, Roster: *draft})
+}
+
+// wasAsked reports whether a poll or a working parent has asked a missing controller.
+func (e *Engine) wasAsked(state *slotState, id model.NodeID) bool {
+	wave, position := state.work.certifier, e.getWaveLayout(state).GetPosition(id)
+	return wave.pollCounts[position] > 0 || wave.hasParentReported(&e.topology.Tree, position)
 }
 
 // isSilentEarly reports whether a missing controller, if it is only paused,

@@ -122,7 +122,8 @@ func (e *Engine) getProtocolTime(now model.Instant) time.Duration {
 }
 
 func (e *Engine) beginCall(now model.Instant, output *Output) {
-	expected := e.now + now.Monotonic - e.instant.Monotonic
+	elapsed := now.Monotonic - e.instant.Monotonic
+	expected := e.now + elapsed
 	e.instant, e.now, e.output = now, e.getProtocolTime(now), output
 	slot := model.GetSlot(e.now)
 	hasJumped := e.slot == 0 || slot < e.slot-1 || (e.now-expected).Abs() > model.SlotDuration
@@ -132,17 +133,17 @@ func (e *Engine) beginCall(now model.Instant, output *Output) {
 	}
 	e.updateLiveness()
 	if slot > e.slot || slot < e.slot-1 {
-		e.enterSlot(slot)
+		e.enterSlot(slot, e.now-elapsed)
 		e.deliverLoopback()
 	}
 }
 
 // enterSlot does the work of a slot boundary. Slots are skipped after a pause.
-func (e *Engine) enterSlot(slot model.Slot) {
+func (e *Engine) enterSlot(slot model.Slot, previousCall time.Duration) {
 	e.slot = slot
 	e.transport.governor.StartSlot(e.estimateDutyDatagrams())
 	e.renewLease()
-	e.updateOutput()
+	e.updateOutput(max(slot.GetStart(), previousCall))
 
 	state := e.getSlotState(slot)
 	e.startCollection(state)

@@ -72,7 +72,7 @@ func (e *Engine) useCertificate(anchorState *slotState) {
 			e.markSlot(state, depth, excluded)
 		}
 	}
-	e.updateOutput()
+	e.updateOutput(e.now)
 }
 
 func (e *Engine) markSlot(state *slotState, depth uint8, excluded roster.Set) {

@@ -32,13 +32,16 @@ func (e *Engine) scheduleRepairs(state *slotState) {
 	e.setTimer(timerCertificatePull, 0, (slot+1).GetStart()-e.timing.Repair%model.SlotDuration)
 }
 
-// sendPull asks two peers that are below other top-level relays, in different zones.
+// sendPull asks two leaves below other top-level relays, in different zones. A reply from a relay would delay its subtree.
 func (e *Engine) sendPull(pull *wire.Pull) {
 	layout, positions, zones := e.getSpreadLayout(pull.Slot), e.topology.Tree.Positions, e.topology.Cluster.Zones
 	getTop := func(id model.NodeID) int { return positions[layout.GetPosition(id)].Top }
-	first := e.choosePeer(func(peer model.NodeID) bool { return getTop(peer) != getTop(e.id) })
+	isSuitable := func(peer model.NodeID) bool {
+		return getTop(peer) != getTop(e.id) && e.topology.Tree.IsLeaf(layout.GetPosition(peer))
+	}
+	first := e.choosePeer(isSuitable)
 	second := e.choosePeer(func(peer model.NodeID) bool {
-		return getTop(peer) != getTop(e.id) && getTop(peer) != getTop(first) && zones[peer] != zones[first]
+		return isSuitable(peer) && getTop(peer) != getTop(first) && zones[peer] != zones[first]
 	})
 	e.sendToAll(slices.Compact([]model.NodeID{first, second}), e.getClass(e.slot), pull)
 }

@@ -44,6 +44,7 @@ type slotWork struct {
 	coordinator *coordination
 	relay       *relayWave
 	certifier   *certifierWave
+	ackCount    int
 	// earlyAcks arrived before the slot's layout was known.
 	earlyAcks   []earlyAck
 	certificate *wire.Certificate
@@ -128,7 +129,7 @@ func (e *Engine) learnDecision(state *slotState, decision model.Decision, roster
 	e.extendHistory(slot)
 	e.abandonClosing(slot)
 	if slot == e.slot-1 {
-		e.updateOutput()
+		e.updateOutput(e.now)
 	}
 	return true
 }

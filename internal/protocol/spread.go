@@ -1,14 +1,21 @@
 package protocol
 
 import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// maxDeltaMembers keeps a Decide with a roster delta inside one datagram.
-const maxDeltaMembers = 500
+const (
+	// maxDeltaMembers keeps a Decide with a roster delta inside one datagram.
+	maxDeltaMembers = 500
+	// returnFetchSlots covers the slots whose marks can still be outstanding when a controller returns.
+	returnFetchSlots = 8
+)
 
 // spreading is the progress of a decision through this controller.
 type spreading struct {
@@ -17,20 +24,32 @@ type spreading struct {
 	subscribers  []subscriber
 }
 
+// buildBareDecide returns the decision without its roster.
+func buildBareDecide(state *slotState) *wire.Decide {
+	return &wire.Decide{Slot: state.getSlot(), Hops: state.getNextHops(), Value: state.getValue(), Round: state.record.Round}
+}
+
 // buildDecide attaches the roster as a delta from the previous slot's, if it changed.
 func (e *Engine) buildDecide(state *slotState) *wire.Decide {
-	decide := &wire.Decide{Slot: state.getSlot(), Hops: state.getNextHops(), Value: state.getValue(), Round: state.record.Round}
-	base := e.getDecidedRoster(decide.Slot - 1)
+	decide, base := buildBareDecide(state), e.getDecidedRoster(state.getSlot()-1)
 	if base == nil {
 		base = &initialRoster
 	}
 	if state.roster != nil && state.roster.ID != base.ID {
-		delta := state.roster.Toggle(base)
-		if len(delta.Unlisted)+len(delta.Suspect)+len(delta.Weak) <= maxDeltaMembers {
-			decide.HasDelta, decide.BaseID, decide.Delta = true, base.ID, *delta
+		delta := state.roster.GetDelta(base)
+		if len(delta.UnlistedToggles)+len(delta.Suspect)+len(delta.WeakToggles) <= maxDeltaMembers {
+			decide.HasDelta, decide.BaseID, decide.Delta = true, base.ID, delta
 		}
 	}
 	return decide
+}
+
+// getDecideStretch returns how much longer than a typical datagram the slot's Decide takes to
+// transmit. Timeouts include it: otherwise a large delta makes sound controllers
+// miss their deadlines, which enlarges the next delta.
+func (e *Engine) getDecideStretch(state *slotState) time.Duration {
+	payloadBytes := e.transport.endpoint.MeasurePayload(e.now, e.buildDecide(state))
+	return max(0, e.topology.Cluster.Link.GetSerializationTime(payloadBytes)-e.timing.Gap)
 }
 
 // announceDecision is a coordinator's broadcast of a chosen value.
@@ -40,7 +59,11 @@ func (e *Engine) announceDecision(state *slotState, value model.Value, round int
 	hasRoster := e.resolveRoster(state)
 	layout, decide := e.getSpreadLayout(slot), e.buildDecide(state)
 	e.sendToChildren(layout, &e.topology.Tree.Root, decide)
-	e.sendToAll(layout.Certifiers, e.getClass(slot), decide)
+	for _, id := range layout.Certifiers {
+		if e.topology.Tree.Positions[layout.GetPosition(id)].Parent != overlay.RootPosition {
+			e.sendCall(id, e.getClass(slot), decide)
+		}
+	}
 	e.recordTurn(slot, round)
 	e.forwardDecision(state, hasRoster)
 }
@@ -54,22 +77,22 @@ func (e *Engine) sendToChildren(layout *overlay.Layout, position *overlay.Positi
 func (e *Engine) handleDecide(from model.NodeID, state *slotState, decide *wire.Decide) {
 	slot := state.getSlot()
 	state.observeHops(decide.Hops)
-	e.learnDecision(state, model.Decision{Proposal: decide.Value.Proposal, Round: decide.Round}, decide.Value.Roster)
+	isNew := e.learnDecision(state, model.Decision{Proposal: decide.Value.Proposal, Round: decide.Round}, decide.Value.Roster)
 	if base := e.rosters.find(decide.BaseID); decide.HasDelta && base != nil && state.roster == nil {
-		delta := decide.Delta
-		delta.ID = decide.Value.Roster
-		e.handleRosterList(from, state, &wire.RosterList{Slot: slot, Roster: *base.Toggle(&delta)})
+		e.rosters.remember(base.ApplyDelta(decide.Value.Roster, decide.Delta))
 	}
 	e.advanceDecision(state)
 	if decide.Retry {
 		e.link.retryScore++
 	}
-	// A controller without the roster knows no parent, so it answers the sender.
-	if decide.Poll || decide.Retry || state.roster == nil {
+	if decide.Poll || decide.Retry {
 		e.sendReply(from, e.getClass(slot), e.buildAck(state))
 	}
 	if state.roster == nil && decide.Value.Roster != roster.UnknownID {
 		e.sendCall(from, e.getClass(slot), &wire.Pull{Slot: slot, WantsRoster: true})
+	}
+	if isNew && e.isReturning(state) {
+		e.sendCall(e.chooseLeaf(), budget.CatchUp, &wire.Fetch{Last: slot - 1, Count: returnFetchSlots})
 	}
 }
 

@@ -14,7 +14,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	status := model.Status{
 		ID:                e.id,
 		Slot:              model.GetSlot(e.getProtocolTime(now)),
-		Live:              e.isLiveAt(now),
+		Live:              e.lease.wasLive && e.isLiveAt(now),
 		ClockVerified:     frame.Verifies(now, e.timing.ClockError),
 		NewestDecidedSlot: e.slots.newestDecided,
 		Unlisted:          members.Unlisted,

@@ -102,10 +102,14 @@ func (e *Engine) adoptSurvey(result surveyResult) bool {
 	if frame.GetWidth() > model.SlotDuration+2*e.timing.RoundTrip {
 		return false
 	}
-	remainingDrift := clock.GetDrift(frame.ExpiresAt - e.instant.Monotonic)
-	isLasting := frame.Verifies(e.instant, bound-remainingDrift)
-	// One slow round trip does not replace a frame that still verifies the clock.
-	if isLasting || !e.isClockVerified() {
+	margin := clock.GetDrift(frame.ExpiresAt - e.instant.Monotonic)
+	if e.acceptor != nil && len(e.topology.Committee) < e.topology.Cluster.GetSize() {
+		// The controllers that rely on this frame widen it by their own round trip.
+		margin += e.timing.Hop + e.timing.Hop/2
+	}
+	isLasting := frame.Verifies(e.instant, bound-margin)
+	// One slow round trip does not replace a frame that verifies the clock for longer.
+	if !e.isClockVerified() || frame.GetVerifiedUntil(e.instant, bound) > e.survey.frame.GetVerifiedUntil(e.instant, bound) {
 		e.survey.frame = *frame
 	}
 	if result.hasHorizon && !e.guard.HasFloor() {

@@ -128,7 +128,7 @@ func (e *Engine) runSlotTimer(kind timerKind, state *slotState) {
 	case timerRetry:
 		e.retrySilentLeaves(state)
 	case timerAck:
-		e.sendSubtreeAck(state)
+		e.sendAck(state)
 	case timerPoll:
 		e.pollOrClose(state)
 	case timerTotals:

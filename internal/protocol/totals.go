@@ -13,7 +13,7 @@ import (
 // or that late acknowledgements completed, travels with a later one.
 
 // maxQueuedTotals bounds the totals that wait for a certificate. The oldest are dropped.
-const maxQueuedTotals = wire.MaxTotals
+const maxQueuedTotals = 2 * wire.MaxTotals
 
 // getTotal returns the counts of a statement about the whole tree.
 func getTotal(statement *knowledge.Statement) model.Counts {

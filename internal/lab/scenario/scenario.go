@@ -50,7 +50,7 @@ func New(controllerCount, maxFaults, slotCount int) *Scenario {
 		Name: "unnamed", Controllers: controllerCount, MaxFaults: maxFaults, Slots: slotCount,
 		Zones: 1, Depth: 2, Seed: 1, FirstRoundCoordinators: 3,
 		Proposals: Proposals{Pattern: PatternAll, MaxKilowatts: defaultMaxKilowatts},
-		Simulator: Simulator{ClockOffsetMs: 1, FsyncMs: 1},
+		Simulator: Simulator{ClockOffsetMs: 0.1, FsyncMs: 1},
 	}
 }
 

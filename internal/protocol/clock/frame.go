@@ -3,6 +3,7 @@ package clock
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -77,10 +78,20 @@ func (f *Frame) GetInterval(monotonic time.Duration) Interval {
 // IsCurrent reports whether the frame is measured and has not expired.
 func (f *Frame) IsCurrent(now model.Instant) bool { return f.Measured && now.Monotonic < f.ExpiresAt }
 
+// GetVerifiedUntil returns the monotonic time until which the wall clock, if it
+// does not step, is proven to be within bound of a majority.
+func (f *Frame) GetVerifiedUntil(now model.Instant, bound time.Duration) time.Duration {
+	offset := now.Wall - now.Monotonic
+	margin := bound - max(f.High-offset, offset-f.Low)
+	if !f.Measured || margin < 0 {
+		return math.MinInt64
+	}
+	return min(f.ExpiresAt, f.UpdatedAt+margin*driftDivisor)
+}
+
 // Verifies reports whether the wall clock is proven to be within bound of a majority.
 func (f *Frame) Verifies(now model.Instant, bound time.Duration) bool {
-	interval, offset := f.GetInterval(now.Monotonic), now.Wall-now.Monotonic
-	return f.IsCurrent(now) && interval.High-offset <= bound && offset-interval.Low <= bound
+	return now.Monotonic < f.GetVerifiedUntil(now, bound)
 }
 
 // Refutes reports whether the wall clock is farther than bound from the whole frame.

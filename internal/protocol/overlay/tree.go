@@ -25,6 +25,13 @@ type Position struct {
 	OfferDeadline time.Duration
 	// AckTimeout is how long after a decision's arrival the position waits for its subtree.
 	AckTimeout time.Duration
+	// Serializations is the longest sequence of transmissions that takes a message through the subtree.
+	Serializations int
+}
+
+// GetAckTimeout returns AckTimeout for a decision whose transmission takes stretch longer than a typical datagram's.
+func (p *Position) GetAckTimeout(stretch time.Duration) time.Duration {
+	return p.AckTimeout + time.Duration(p.Serializations)*stretch
 }
 
 // Tree is the shape of the relay tree. It is the same in every slot.
@@ -99,6 +106,7 @@ func (t *Tree) appendChildren(source *sender, position Position, index int, shap
 		t.Positions[childIndex] = completed
 		position.Children = append(position.Children, childIndex)
 		position.AckTimeout = max(position.AckTimeout, child.arrival-source.arrival+completed.AckTimeout+shape.hop)
+		position.Serializations = max(position.Serializations, len(position.Children)+1+completed.Serializations)
 		offerDeadlines = append(offerDeadlines, max(completed.OfferDeadline, hostAllowance))
 	}
 	// The offers queue on the ingress. Relays also receive backup offers.

@@ -13,6 +13,8 @@ const maxWeakCount = 400
 type Observation struct {
 	// Missing controllers did not acknowledge.
 	Missing Set
+	// WasAsked is false for a missing controller that may only have been cut off by a dead relay.
+	WasAsked func(model.NodeID) bool
 	// IsSilentEarly reports whether a missing controller fell silent so early
 	// that a tolerated pause ends before the next wave closes.
 	IsSilentEarly func(model.NodeID) bool
@@ -30,9 +32,10 @@ func Draft(base *Roster, id model.RosterID, cluster *model.Cluster, observation 
 	}
 	draft := &Roster{ID: id, Weak: base.Weak.Toggle(observation.WeakToggles)}
 	for _, missing := range observation.Missing {
-		if !base.Lists(missing) || base.Suspect.Contains(missing) || observation.IsSilentEarly(missing) {
+		switch {
+		case !base.Lists(missing) || base.Suspect.Contains(missing) || observation.IsSilentEarly(missing):
 			draft.Unlisted = append(draft.Unlisted, missing)
-		} else {
+		case observation.WasAsked(missing):
 			draft.Suspect = append(draft.Suspect, missing)
 		}
 	}

@@ -48,8 +48,16 @@ func (r *Roster) HasSameSets(other *Roster) bool {
 	return slices.Equal(r.Unlisted, other.Unlisted) && slices.Equal(r.Suspect, other.Suspect) && slices.Equal(r.Weak, other.Weak)
 }
 
-// Toggle returns the set-wise symmetric difference, with the ID of other. It
-// both computes a delta (new.Toggle(base)) and applies one (base.Toggle(delta)).
-func (r *Roster) Toggle(other *Roster) *Roster {
-	return &Roster{ID: other.ID, Unlisted: r.Unlisted.Toggle(other.Unlisted), Suspect: r.Suspect.Toggle(other.Suspect), Weak: r.Weak.Toggle(other.Weak)}
+// Delta is the difference between two rosters. It predicts that the base's
+// suspects become unlisted, so that a mass failure is spelled out only once.
+type Delta struct{ UnlistedToggles, Suspect, WeakToggles Set }
+
+// GetDelta returns the delta that turns base into r.
+func (r *Roster) GetDelta(base *Roster) Delta {
+	return Delta{UnlistedToggles: base.Unlisted.Toggle(base.Suspect).Toggle(r.Unlisted), Suspect: r.Suspect, WeakToggles: base.Weak.Toggle(r.Weak)}
+}
+
+// ApplyDelta returns the roster, named id, that delta turns r into.
+func (r *Roster) ApplyDelta(id model.RosterID, delta Delta) *Roster {
+	return &Roster{ID: id, Unlisted: r.Unlisted.Toggle(r.Suspect).Toggle(delta.UnlistedToggles), Suspect: delta.Suspect, Weak: r.Weak.Toggle(delta.WeakToggles)}
 }

@@ -94,10 +94,10 @@ type Decide struct {
 	Round uint8
 	// Poll asks for an Ack to the sender. Retry marks a parent's second attempt.
 	Poll, Retry bool
-	// If HasDelta, Delta toggles the roster BaseID into the roster of Value. Delta.ID is not coded.
+	// If HasDelta, Delta turns the roster BaseID into the roster of Value.
 	HasDelta bool
 	BaseID   model.RosterID
-	Delta    roster.Roster
+	Delta    roster.Delta
 }
 
 func (m *Decide) code(c *coder) {
@@ -108,9 +108,9 @@ func (m *Decide) code(c *coder) {
 	c.codeByte(&m.Round)
 	if m.HasDelta {
 		c.codeRosterID(&m.BaseID)
-		codeSet(c, &m.Delta.Unlisted)
+		codeSet(c, &m.Delta.UnlistedToggles)
 		codeSet(c, &m.Delta.Suspect)
-		codeSet(c, &m.Delta.Weak)
+		codeSet(c, &m.Delta.WeakToggles)
 	}
 }
 

@@ -83,6 +83,13 @@ func (e *Endpoint) Seal(receiver model.NodeID, unixTime time.Duration, message M
 	return append(append(datagram, e.scratch[prefixBytes:]...), tag[:]...)
 }
 
+// MeasurePayload returns the size of the datagram that Seal would return for a message without a full timestamp.
+func (e *Endpoint) MeasurePayload(unixTime time.Duration, message Message) int {
+	e.coder = coder{buffer: e.scratch[:0], baseSlot: model.GetSlot(unixTime), clusterSize: e.clusterSize}
+	message.code(&e.coder)
+	return MinDatagramBytes + len(e.coder.buffer)
+}
+
 type envelope struct {
 	kind      kind
 	sender    model.NodeID

@@ -7,7 +7,7 @@ import (
 )
 
 // MaxTotals bounds the Totals in one message.
-const MaxTotals = 4
+const MaxTotals = 3
 
 // Ack is a statement about the sender, or about its subtree in the layout that Anchor decided.
 type Ack struct {
