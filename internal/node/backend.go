@@ -8,7 +8,10 @@ import (
 
 // GetStatus implements api.Backend.
 func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
-	err = n.callEngine(func(now model.Instant) { status = n.engine.GetStatus(now) })
+	err = n.callEngine(func(now model.Instant) {
+		n.engine.ObserveClock(now, &n.output)
+		status = n.engine.GetStatus(now)
+	})
 	return status, err
 }
 

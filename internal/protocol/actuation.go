@@ -12,11 +12,13 @@ type actuationState struct {
 	applied model.SlotRecord
 	// currentDuring is the slot during which the output is known to equal the previous slot's decision.
 	currentDuring model.Slot
+	// currentUntil is the end of that slot on the monotonic clock, which no clock step extends.
+	currentUntil time.Duration
 }
 
 // updateOutput applies the newest setpoint that has ended, is known to depth 1,
 // and whose certificate's instant to act has come. Otherwise the output is held.
-// The change counts from since. Every read runs the due timers first, so a change
+// The change counts from since. Every read calls ObserveClock first, so a change
 // at a slot boundary is visible from the boundary on, however late the process wakes.
 func (e *Engine) updateOutput(since time.Duration) {
 	output := &e.actuation
@@ -33,8 +35,8 @@ func (e *Engine) updateOutput(since time.Duration) {
 	}
 	last := e.findSlotState(e.slot - 1)
 	if output.currentDuring != e.slot && output.applied.Present && last != nil && last.record.Present && last.record.Kilowatts == output.applied.Kilowatts {
-		output.currentDuring = e.slot
-		e.emit(model.Event{Kind: model.EventOutputCurrent, At: e.convertToMonotonic(since), Slot: e.slot - 1, Until: e.convertToMonotonic((e.slot + 1).GetStart())})
+		output.currentDuring, output.currentUntil = e.slot, e.convertToMonotonic((e.slot + 1).GetStart())
+		e.emit(model.Event{Kind: model.EventOutputCurrent, At: e.convertToMonotonic(since), Slot: e.slot - 1, Until: output.currentUntil})
 	}
 }
 
@@ -45,7 +47,7 @@ func (e *Engine) getActuation(now model.Instant, isLive bool) model.Actuation {
 	if record, found := e.GetRecentRecord(applied.Slot); found {
 		actuation.KnownDepth = record.KnownDepth
 	}
-	if slot := model.GetSlot(now.Wall); isLive && slot == e.actuation.currentDuring {
+	if slot := model.GetSlot(now.Wall); isLive && slot == e.actuation.currentDuring && now.Monotonic < e.actuation.currentUntil {
 		actuation.Valid, actuation.ValidUntil = true, min(e.lease.end, (slot+1).GetStart())
 	}
 	return actuation

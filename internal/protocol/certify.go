@@ -96,8 +96,10 @@ func (e *Engine) pollMissing(state *slotState) bool {
 	})
 	class, poll := e.getClass(state.getSlot()), buildBareDecide(state)
 	poll.Poll = true
-	closingDatagrams := len(tree.Root.Children) + layout.GetFirstOrdinal(3) + 2
-	quota := min(int(e.timing.RoundTrip/e.timing.Gap), (e.transport.governor.GetRemaining(class)-closingDatagrams)/max(1, minPollRounds+1-wave.pollRounds))
+	// The egress keeps room for the certificate and the drafts, and the ingress for late acknowledgements.
+	governor, topCount := &e.transport.governor, len(tree.Root.Children)
+	room := min(governor.GetRemaining(class)-topCount-layout.GetFirstOrdinal(3), governor.GetIngressRemaining()-2*topCount) - 2
+	quota := min(int(e.timing.RoundTrip/e.timing.Gap), room/max(1, minPollRounds+1-wave.pollRounds))
 	for _, position := range missing[:max(0, min(quota, len(missing)))] {
 		wave.pollCounts[position]++
 		e.sendCall(layout.GetOccupant(position), class, poll)

@@ -111,6 +111,10 @@ func (e *Engine) HandleTimer(now model.Instant, output *Output) {
 	}
 }
 
+// ObserveClock crosses a slot boundary that has passed, and runs no other timer.
+// It precedes each read, so that the output changes at the boundary itself.
+func (e *Engine) ObserveClock(now model.Instant, output *Output) { e.beginCall(now, output) }
+
 // getProtocolTime returns the wall clock, or the committee's time if the wall
 // clock is proven wrong. So a controller with a bad clock is fenced, but still
 // learns, relays and votes on schedule.

@@ -7,8 +7,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// GetStatus computes the controller's state at now. It changes no protocol
-// state, so the caller first calls HandleTimer if a timer is due.
+// GetStatus computes the controller's state at now. It changes no state,
+// so the caller first calls ObserveClock.
 func (e *Engine) GetStatus(now model.Instant) model.Status {
 	frame, members := &e.survey.frame, e.rosters.newest
 	status := model.Status{

@@ -17,6 +17,8 @@ const (
 	probeTimeout = 3 * time.Second
 	// refreshSpread keeps controllers that started together from renewing together.
 	refreshSpread = 10 * time.Second
+	// oddTimestampLimit is how many implausible timestamps in a row start a survey.
+	oddTimestampLimit = 3
 	// maxSurveyBackoff is the longest wait after a result that did not verify the clock.
 	maxSurveyBackoff = 16
 )
@@ -25,9 +27,10 @@ type surveyState struct {
 	frame     clock.Frame
 	tokenSalt uint64
 	// dueAt is the monotonic time of the next survey.
-	dueAt           time.Duration
-	unverifiedCount int
-	read            committeeRead
+	dueAt             time.Duration
+	unverifiedCount   int
+	oddTimestampCount int
+	read              committeeRead
 }
 
 // surveyResult is what a quorum of the committee holds.
@@ -50,6 +53,19 @@ func (e *Engine) scheduleSurvey() {
 		e.setTimer(timerSurvey, 0, e.drawQuietTime())
 	} else {
 		e.setTimer(timerSurvey, 0, e.now+e.drawDuration(e.timing.RoundTrip))
+	}
+}
+
+// observeTimestamp brings the survey forward when decisions keep arriving before
+// they were sent, or long after. That exposes an oscillator that drifts far
+// more than assumed, which the local clocks alone cannot show.
+func (e *Engine) observeTimestamp(sentAt time.Duration) {
+	survey, tolerance := &e.survey, e.timing.ClockError/2
+	age := survey.frame.EstimateTime(e.instant) - sentAt
+	if !survey.frame.Measured || age > -tolerance && age < e.timing.RoundTrip+tolerance {
+		survey.oddTimestampCount = 0
+	} else if survey.oddTimestampCount++; survey.oddTimestampCount >= oddTimestampLimit {
+		survey.oddTimestampCount, survey.dueAt = 0, min(survey.dueAt, survey.frame.UpdatedAt+time.Second)
 	}
 }
 
@@ -108,8 +124,8 @@ func (e *Engine) adoptSurvey(result surveyResult) bool {
 		margin += e.timing.Hop + e.timing.Hop/2
 	}
 	isLasting := frame.Verifies(e.instant, bound-margin)
-	// One slow round trip does not replace a frame that verifies the clock for longer.
-	if !e.isClockVerified() || frame.GetVerifiedUntil(e.instant, bound) > e.survey.frame.GetVerifiedUntil(e.instant, bound) {
+	// One slow round trip does not replace a frame that verifies the clock for longer, unless it contradicts it.
+	if !e.isClockVerified() || !frame.Contains(e.survey.frame.GetMiddle()) || frame.GetVerifiedUntil(e.instant, bound) > e.survey.frame.GetVerifiedUntil(e.instant, bound) {
 		e.survey.frame = *frame
 	}
 	if result.hasHorizon && !e.guard.HasFloor() {

@@ -75,14 +75,18 @@ func (e *Engine) deliverLoopback() {
 
 func (e *Engine) receive(payload []byte) {
 	counters := &e.transport.counters
-	sender, message, err := e.transport.endpoint.Open(model.Instant{Wall: e.now, Monotonic: e.instant.Monotonic}, payload)
+	received, err := e.transport.endpoint.Open(model.Instant{Wall: e.now, Monotonic: e.instant.Monotonic}, payload)
 	switch {
 	case err == nil:
 		counters.ReceivedDatagrams++
-		e.dispatch(sender, message)
+		e.transport.governor.CountReceived()
+		if _, isDecide := received.Message.(*wire.Decide); isDecide {
+			e.observeTimestamp(received.SentAt)
+		}
+		e.dispatch(received.Sender, received.Message)
 	case errors.Is(err, wire.ErrForged):
 		counters.ForgedDatagrams++
-		e.reportProblem(sender, problemAuthentication)
+		e.reportProblem(received.Sender, problemAuthentication)
 	case errors.Is(err, wire.ErrReplayed):
 		counters.ReplayedDatagrams++
 	default:

@@ -30,6 +30,7 @@ type Governor struct {
 	expected int
 	total    int
 	sent     [classCount]int
+	received int
 }
 
 // NewGovernor returns a governor for budgetPerSlot datagrams.
@@ -54,6 +55,12 @@ func (g *Governor) GetRemaining(class Class) int {
 	}
 	return max(0, min(free, g.budget*capSixteenths[class]/16-g.sent[class]))
 }
+
+// CountReceived counts one datagram on the ingress.
+func (g *Governor) CountReceived() { g.received++ }
+
+// GetIngressRemaining returns how many more datagrams the link delivers in this slot.
+func (g *Governor) GetIngressRemaining() int { return max(0, g.budget-g.received) }
 
 // Admit counts one datagram, or reports false if class has no budget left.
 func (g *Governor) Admit(class Class) bool {

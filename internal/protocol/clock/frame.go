@@ -36,6 +36,12 @@ func Measure(remote Interval, sentAt, receivedAt time.Duration) Interval {
 // GetWidth returns High - Low.
 func (i Interval) GetWidth() time.Duration { return i.High - i.Low }
 
+// GetMiddle returns the best estimate within the interval.
+func (i Interval) GetMiddle() time.Duration { return i.Low + i.GetWidth()/2 }
+
+// Contains reports whether offset lies in the interval.
+func (i Interval) Contains(offset time.Duration) bool { return i.Low <= offset && offset <= i.High }
+
 // FindMajority returns the narrowest interval that contains count of samples.
 func FindMajority(samples []Interval, count int) (Interval, bool) {
 	byHigh := slices.SortedFunc(slices.Values(samples), func(a, b Interval) int { return cmp.Compare(a.High, b.High) })
@@ -102,5 +108,5 @@ func (f *Frame) Refutes(now model.Instant, bound time.Duration) bool {
 
 // EstimateTime returns the committee's time, at the middle of the frame.
 func (f *Frame) EstimateTime(now model.Instant) time.Duration {
-	return now.Monotonic + f.Low + f.GetWidth()/2
+	return now.Monotonic + f.GetMiddle()
 }

@@ -134,23 +134,31 @@ func (c *coder) decodeBody(parsed *envelope, clusterSize int) (Message, error) {
 	return message, nil
 }
 
+// Received is an authentic message.
+type Received struct {
+	Sender model.NodeID
+	// SentAt is the sender's Unix time, rounded down to a millisecond.
+	SentAt  time.Duration
+	Message Message
+}
+
 // Open authenticates and decodes a datagram. now.Wall is the protocol's time.
-// With ErrForged, sender is only what the datagram claims.
-func (e *Endpoint) Open(now model.Instant, datagram []byte) (sender model.NodeID, message Message, err error) {
+// With ErrForged, Sender is only what the datagram claims.
+func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 	parsed, err := parseEnvelope(datagram, now.Wall.Milliseconds(), e.clusterSize)
 	if err != nil {
-		return 0, nil, err
+		return Received{}, err
 	}
+	received := Received{Sender: parsed.sender, SentAt: time.Duration(parsed.timestamp) * time.Millisecond}
 	e.scratch = append(appendPrefix(e.scratch[:0], e.id, parsed.timestamp), datagram[:len(datagram)-TagSizeBytes]...)
 	if !e.authenticator.Verify(e.scratch, parsed.tag) {
-		return parsed.sender, nil, ErrForged
+		return received, ErrForged
 	}
-	age := time.Duration(now.Wall.Milliseconds()-parsed.timestamp) * time.Millisecond
-	if !parsed.kind.hasFullTimestamp() && !e.replays.isFresh(now.Monotonic, age) || !e.replays.insert(now.Monotonic, parsed.tag) {
-		return parsed.sender, nil, ErrReplayed
+	if !parsed.kind.hasFullTimestamp() && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {
+		return received, ErrReplayed
 	}
-	message, err = e.coder.decodeBody(&parsed, e.clusterSize)
-	return parsed.sender, message, err
+	received.Message, err = e.coder.decodeBody(&parsed, e.clusterSize)
+	return received, err
 }
 
 // Describe formats a datagram that was sent near unixTime, without verifying it.
