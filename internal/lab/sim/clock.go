@@ -47,11 +47,12 @@ func (c *clock) getTrueTime(monotonic time.Duration) time.Duration {
 	return c.anchorTime + time.Duration(math.Ceil(float64(elapsed)/(1+c.drift))) + 1
 }
 
-// setDrift changes the rate of both clocks. When the drift returns to 0, the
-// time source steps the accumulated error out of the wall clock.
+// setDrift changes the rate of both clocks.
 func (c *clock) setDrift(now time.Duration, drift float64) {
 	c.anchorTime, c.anchorMonotonic, c.drift = now, c.getInstant(now).Monotonic, drift
-	if drift == 0 {
-		c.wallMinusMonotonic = now + c.offset - c.anchorMonotonic
-	}
+}
+
+// correctWall steps the error that drift has accumulated out of the wall clock, as a time source does.
+func (c *clock) correctWall(now time.Duration) {
+	c.wallMinusMonotonic = now + c.offset - c.getInstant(now).Monotonic
 }

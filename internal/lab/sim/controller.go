@@ -85,7 +85,7 @@ func (s *shard) startProcess(owner *controller) {
 	config := protocol.Config{ID: owner.id, Topology: s.topology, Authenticator: &owner.authenticator, Seed: s.random.Uint64()}
 	writer, err := s.openStore(owner, &config)
 	if owner.isStartPending = err != nil; owner.isStartPending {
-		if errors.Is(err, storage.ErrUnknownOwner) && owner.disk.lingeringFaultCount > 0 {
+		if errors.Is(err, storage.ErrUnknownOwner) && owner.disk.hadBitFlips {
 			// Bit flips destroyed the identity. The operator follows the error message and supplies an empty disk.
 			owner.disk.replaceFiles(scenario.DiskEmpty)
 		} else if !owner.disk.isFull && !owner.disk.isSyncFailing {

@@ -24,6 +24,7 @@ type disk struct {
 	oldFiles              *memfs.FS
 	extraSyncTime         time.Duration
 	isFull, isSyncFailing bool
+	hadBitFlips           bool
 	// lingeringFaultCount counts the disk faults whose effect lasts until the next start.
 	lingeringFaultCount int
 }

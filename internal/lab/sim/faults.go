@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -80,6 +81,7 @@ func (s *shard) beginFault(owner *controller, step *faults.Step) {
 		for range max(1, step.Fault.Count) {
 			owner.disk.files.FlipBit(s.random)
 		}
+		owner.disk.hadBitFlips = true
 		owner.disk.lingeringFaultCount++
 	default:
 		s.applyHostFaults(owner)
@@ -97,6 +99,10 @@ func (s *shard) endFault(owner *controller, step *faults.Step) {
 	}
 	owner.link.RemoveImpairment(step.ID)
 	s.applyHostFaults(owner)
+	if action == scenario.ActionClockDrift {
+		owner.clock.correctWall(s.now)
+		s.noteClockChange(owner)
+	}
 	if action == scenario.ActionPause && running != nil {
 		s.resumeProcess(owner)
 	}
@@ -117,7 +123,9 @@ func (s *shard) applyHostFaults(owner *controller) {
 	for _, step := range s.schedule.ListActiveSteps(owner.id) {
 		fault := step.Fault
 		clockStep += scenario.ConvertMilliseconds(fault.StepMs)
-		drift += fault.DriftPPM / 1e6
+		if math.Abs(fault.DriftPPM/1e6) > math.Abs(drift) {
+			drift = fault.DriftPPM / 1e6
+		}
 		owner.disk.extraSyncTime = max(owner.disk.extraSyncTime, scenario.ConvertMilliseconds(fault.FsyncMs))
 		switch fault.Action {
 		case scenario.ActionDiskFull:
@@ -132,11 +140,14 @@ func (s *shard) applyHostFaults(owner *controller) {
 		}
 	}
 	owner.disk.applyFaults()
-	if drift = min(max(drift, -0.5), 0.5); clockStep == owner.clock.step && drift == owner.clock.drift {
-		return
+	if clockStep != owner.clock.step || drift != owner.clock.drift {
+		owner.clock.step = clockStep
+		owner.clock.setDrift(s.now, drift)
+		s.noteClockChange(owner)
 	}
-	owner.clock.step = clockStep
-	owner.clock.setDrift(s.now, drift)
+}
+
+func (s *shard) noteClockChange(owner *controller) {
 	if owner.process != nil {
 		owner.process.claims.isClockChanged = true
 		s.scheduleWake(owner)

@@ -41,7 +41,7 @@ func TestDriftingClockWakesJustAfterTheDeadline(t *testing.T) {
 		}
 		end := start + 11*time.Second
 		before := tested.getInstant(end)
-		tested.setDrift(end, 0)
+		tested.correctWall(end)
 		after := tested.getInstant(end)
 		if gain := before.Wall - after.Wall; after.Monotonic != before.Monotonic || after.Wall != end+time.Millisecond || (gain-time.Duration(drift*1e10)).Abs() > 1 {
 			t.Errorf("drift=%g: before=%+v after=%+v, expected only the wall clock to step back to its offset", drift, before, after)

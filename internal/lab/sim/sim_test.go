@@ -116,7 +116,6 @@ func TestEachActionHasItsEffectAndTheClusterRecovers(t *testing.T) {
 		target + "action: isolate, direction: in":                         hasFate("cut"),
 		target + "action: partition, direction: out":                      hasFate("cut"),
 		target + "action: clock_step, step_ms: 3600000":                   isFenced,
-		target + "action: clock_drift, drift_ppm: 100000":                 isFenced,
 		target + "action: loss_burst, loss_percent: 50":                   hasFate("lost"),
 		target + "action: reorder, reorder_percent: 90, reorder_ms: 2000": isDelayed,
 		target + "action: wrong_key":                                      isFenced,
@@ -149,6 +148,19 @@ func TestEachActionHasItsEffectAndTheClusterRecovers(t *testing.T) {
 				t.Errorf("observations=%+v, expected the effect of the fault", seen)
 			}
 		})
+	}
+}
+
+func TestDriftMovesTheCutOff(t *testing.T) {
+	source := parseScenario(t, "simulator: {clock_offset_ms: 0}\nfaults: [{at_slot: 0, action: clock_drift, target: {ids: [5]}, drift_ppm: -100, duration_ms: 11000}]")
+	var offsets [21]time.Duration
+	runWithoutViolation(t, source, Options{OnEvent: func(traced TracedEvent) {
+		if !traced.Time.IsWarmUp && traced.Time.SlotIndex == 40 && traced.Event.Kind == model.EventProposed {
+			offsets[traced.Controller] = traced.Time.Offset
+		}
+	}})
+	if lag := (offsets[5] - offsets[4]).Round(10 * time.Microsecond); lag != time.Millisecond {
+		t.Errorf("lag=%v, expected 1 ms after 10 s at -100 ppm", lag)
 	}
 }
 

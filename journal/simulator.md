@@ -1,0 +1,49 @@
+# Simulator speed and the fault campaign
+
+## Problem
+
+A p99.99 claim needs 100,000 slots of 1,000 controllers, and the campaign needs 10 million slots of small clusters. The
+aim was under 10 ms per slot at 1,000 controllers, in bounded memory, with identical results for one seed.
+
+All times are from one 32-core host that ran other jobs (load average 3 to 80), so they are upper bounds.
+
+## Speed
+
+The first guess was that the event queue and HMAC would dominate. The first version therefore had a pointer-free 4-ary
+heap, lazy timer cancellation and a keyed CRC. The guess was wrong about the rest: the queue took 3% of the time, and
+the profile was flat, with the top entries being first touches of an engine's state (`GetNextWake`, a single field
+read, took 3.5%). Consecutive events belong to different controllers, so nearly every event starts with cache misses.
+
+| Option, `calm.yaml`, 300 slots | Wall time | CPU time | Per slot, with warm-up |
+|---|---|---|---|
+| One event queue | 9.25 s | 9.5 s | 30 ms |
+| 16 shards in windows of one link delay, checker on its own goroutine | 4.71 s | 15.2 s | 15 ms |
+
+One run each; the two changes in the second row were not measured apart. A 14,000-slot `storm.yaml` ran at 16 ms per
+slot. The aim of 10 ms is missed. Only about 3.5 cores are busy: a slot has about 50 windows, each ends at a barrier,
+and the checker needs 4 ms per slot on one goroutine. Not tried: spinning workers in place of a goroutine per window.
+
+The shard count depends on the scenario alone and each shard has its own random stream, so a parallel run and a
+sequential run write identical files; a test compares them. A coordinator chain kills from inside a shard and changes
+the fault schedule, so the shards run in turn while one is armed.
+
+## Memory
+
+With the default retention, 100,000 slots would store 6.4 GB of 64-byte records. The simulator sets the retention to
+4 million records in all, and reads each slot back for the durability check before it expires. In the 14,000-slot run,
+resident memory stopped growing at 1.36 GB after about 7,000 slots.
+
+## Campaign
+
+- Draws were first seeded by a fault's index in the list. Removing one fault while shrinking a failure would then change
+  the targets of all later ones, so they are seeded by `at_slot`.
+- The first repair period was 12 s. The roster keeps a flapping controller out for 20 s by design, so it is 27 s.
+- Several bit flips can hit both copies of a data directory's identity. The store then refuses to open, and asks for an
+  empty directory. The simulator first reported this as a failure (5 of the first 100 seeds); it now acts as the operator.
+- Overlapping drifts first added up, so repeats of a tolerated 100 ppm left the assumption without any fault record.
+  Now the largest applies.
+- A unit test first used a drift of 10% to see the action take effect. Valid outputs then differed for 92 ms before the
+  controller was fenced. The promises assume 100 ppm, so the test now measures the cut-off's lag at 100 ppm. The
+  campaign still applies up to 2% to a minority.
+- 150 runs (60,000 slots) took 72 s of CPU time, shrinking included. That extrapolates to about 6 minutes for
+  10 million slots on 32 cores.
