@@ -94,6 +94,10 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 		e.guard.RaiseHorizon(slot)
 		e.tryPropose(state)
 	}
+	// An acceptor that names other coordinators has probably missed a roster, and would split the next round too.
+	if source := e.findRoundSource(slot); source != nil && source.roster.ID != report.Roster {
+		e.sendReply(from, e.getClass(source.getSlot()), e.buildDecide(source))
+	}
 	if !report.Binding {
 		e.setTimer(timerHorizon, slot, e.timing.GetRoundStart(slot, report.Round)+e.timing.Round/2)
 	}

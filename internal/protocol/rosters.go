@@ -52,14 +52,22 @@ func (e *Engine) getDecidedRoster(slot model.Slot) *roster.Roster {
 	return nil
 }
 
-// getRoundRoster returns the roster that chooses the coordinators of slot: that
-// of the nearest earlier slot. After a stall it is the initial roster, so that
-// controllers that hold different rosters still name the same coordinators.
-func (e *Engine) getRoundRoster(slot model.Slot) *roster.Roster {
+// findRoundSource returns the nearest earlier slot whose roster is known, or nil after a stall.
+func (e *Engine) findRoundSource(slot model.Slot) *slotState {
 	for earlier := slot - 1; earlier >= slot-staleSlots-e.timing.LeaseChain; earlier-- {
-		if members := e.getDecidedRoster(earlier); members != nil {
-			return members
+		if state := e.findSlotState(earlier); state != nil && state.roster != nil {
+			return state
 		}
+	}
+	return nil
+}
+
+// getRoundRoster returns the roster that chooses the coordinators of slot. After
+// a stall it is the initial roster, so that controllers that hold different
+// rosters still name the same coordinators.
+func (e *Engine) getRoundRoster(slot model.Slot) *roster.Roster {
+	if source := e.findRoundSource(slot); source != nil {
+		return source.roster
 	}
 	return &initialRoster
 }
