@@ -18,6 +18,8 @@ const (
 	writeTimeout          = 10 * time.Second
 	idleTimeout           = time.Minute
 	heartbeatInterval     = 5 * time.Second
+	// maxConcurrentLists bounds the memory of replies that list slots or controllers, about 1 MB each.
+	maxConcurrentLists = 2
 	// itemsPerRateToken is how many slots or controllers in a reply cost as much as one request.
 	itemsPerRateToken = 10
 )
@@ -25,14 +27,15 @@ const (
 // rateLimits has one token bucket for each class of request, so that a flood
 // of one class cannot displace another.
 type rateLimits struct {
-	reads, proposals, monitoring, unauthorized *rate.Limiter
+	reads, proposals, status, metrics, unauthorized *rate.Limiter
 }
 
 func newRateLimits() rateLimits {
 	return rateLimits{
 		reads:        rate.NewLimiter(2000, 20_000),
 		proposals:    rate.NewLimiter(500, 1000),
-		monitoring:   rate.NewLimiter(1000, 2000),
+		status:       rate.NewLimiter(2000, 20_000),
+		metrics:      rate.NewLimiter(500, 1000),
 		unauthorized: rate.NewLimiter(10, 100),
 	}
 }
@@ -43,4 +46,17 @@ func takeTokens(limiter *rate.Limiter, tokenCount int) error {
 		return nil
 	}
 	return newError(http.StatusTooManyRequests, "the request rate exceeds the limit of %g per second with a burst of %d", limiter.Limit(), limiter.Burst())
+}
+
+// limitConcurrency makes a request wait until semaphore has room, or until its client disconnects.
+func limitConcurrency(semaphore chan struct{}, handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case semaphore <- struct{}{}:
+			defer func() { <-semaphore }()
+			handler(writer, request)
+		case <-request.Context().Done():
+			writeError(writer, request.Context().Err())
+		}
+	}
 }

@@ -40,16 +40,17 @@ func newHandler(options Options, token string, backend Backend, hub *Hub) http.H
 		http.MethodPut:    serveJSON(s.setProposal),
 		http.MethodDelete: serveJSON(s.withdrawProposal),
 	}))
-	mux.Handle("/v1/events", newRoute(s.limits.reads, handlersByMethod{http.MethodGet: s.serveEvents}))
+	mux.Handle("/v1/events", newRoute(s.limits.status, handlersByMethod{http.MethodGet: s.serveEvents}))
+	addGetRoute("/v1/status", s.limits.status, serveJSON(s.getStatus))
+	addGetRoute("/healthz", s.limits.status, serveJSON(s.getHealth))
+	// One scrape at a time leaves the other processor to the engine.
+	addGetRoute("/metrics", s.limits.metrics, limitConcurrency(make(chan struct{}, 1), s.newMetricsHandler()))
 	addGetRoute("/v1/slots/{slot}", s.limits.reads, serveJSON(s.getSlot))
-	addGetRoute("/v1/slots", s.limits.reads, serveJSON(s.listSlots))
-	addGetRoute("/v1/cluster", s.limits.reads, serveJSON(s.getCluster))
-	addGetRoute("/v1/status", s.limits.reads, serveJSON(s.getStatus))
-	addGetRoute("/healthz", s.limits.monitoring, serveJSON(s.getHealth))
-	addGetRoute("/metrics", s.limits.monitoring, s.newMetricsHandler())
-	page := dashboard.NewHandler(s, nil).ServeHTTP
+	lists, page := make(chan struct{}, maxConcurrentLists), dashboard.NewHandler(s, nil).ServeHTTP
+	addGetRoute("/v1/slots", s.limits.reads, limitConcurrency(lists, serveJSON(s.listSlots)))
+	addGetRoute("/v1/cluster", s.limits.reads, limitConcurrency(lists, serveJSON(s.getCluster)))
+	addGetRoute("/dashboard/snapshot", s.limits.reads, limitConcurrency(lists, page))
 	addGetRoute("/{$}", s.limits.reads, page)
-	addGetRoute("/dashboard/snapshot", s.limits.reads, page)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, newError(http.StatusNotFound, "path=%q does not exist", request.URL.Path))
 	})

@@ -88,7 +88,7 @@ func TestBrowserGuard(t *testing.T) {
 	}
 }
 
-func TestRateLimitOfReadsLeavesProposalsAvailable(t *testing.T) {
+func TestRateLimitOfReadsLeavesOtherClassesAvailable(t *testing.T) {
 	f := startFixture(t, newOptions())
 	var last reply
 	// Each of these requests takes 100 tokens and, being past retention, has a short reply.
@@ -102,6 +102,12 @@ func TestRateLimitOfReadsLeavesProposalsAvailable(t *testing.T) {
 		t.Errorf("Retry-After=%q, expected 1", retryAfter)
 	}
 	f.assertJSON(f.sendRequest("DELETE", "/v1/proposal", ""), `{"last_slot": 7200000000}`)
+	// These requests exceed what remains in the bucket of reads.
+	for range 2000 {
+		if _, err := f.client.GetStatus(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
 	if actual := f.sendRequest("GET", "/healthz", "", "Padding: "+strings.Repeat("x", 2*maxHeaderBytes)); actual.statusCode != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("large header: status=%d, expected 431", actual.statusCode)
 	}
