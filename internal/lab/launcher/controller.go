@@ -16,7 +16,7 @@ import (
 const maxQueuedTasks = 64
 
 // controller is one controller over all of its starts. Every change of its state
-// is a task on its own goroutine, so a slow restart delays no fault of another.
+// is a task. Tasks run in order on its own goroutine, so a slow restart delays no fault of another.
 type controller struct {
 	id      model.NodeID
 	cluster *localCluster
@@ -25,6 +25,9 @@ type controller struct {
 	tasks       chan func()
 	stopping    chan struct{}
 	requestStop func()
+	// taskMutex is held while a task runs. pendingTaskCount includes the running task.
+	taskMutex        sync.Mutex
+	pendingTaskCount atomic.Int32
 
 	// process is the newest start, or nil before the first. Only tasks replace it.
 	process             atomic.Pointer[process]
@@ -53,7 +56,10 @@ func (c *controller) runTasks() {
 	for {
 		select {
 		case task := <-c.tasks:
+			c.taskMutex.Lock()
 			task()
+			c.taskMutex.Unlock()
+			c.pendingTaskCount.Add(-1)
 		case <-c.stopping:
 			c.api.Close()
 			if current := c.process.Load(); current != nil {
@@ -66,10 +72,22 @@ func (c *controller) runTasks() {
 
 // enqueueTask blocks while the queue is full, and discards the task after requestStop.
 func (c *controller) enqueueTask(task func()) {
+	c.pendingTaskCount.Add(1)
 	select {
 	case c.tasks <- task:
 	case <-c.stopping:
 	}
+}
+
+// runUrgentTask runs a task that never blocks on the caller's thread, unless earlier tasks are pending.
+// Signals to many controllers then leave in one loop, without a wait for the scheduler between them.
+func (c *controller) runUrgentTask(task func()) {
+	if c.pendingTaskCount.Load() > 0 || !c.taskMutex.TryLock() {
+		c.enqueueTask(task)
+		return
+	}
+	defer c.taskMutex.Unlock()
+	task()
 }
 
 // canAnswer reports whether a request to the API can be answered now.

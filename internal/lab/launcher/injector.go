@@ -3,8 +3,10 @@ package launcher
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
@@ -64,7 +66,11 @@ func (i *injector) popStep() faults.Step {
 
 // runSchedule executes the steps until none remains or ctx ends.
 func (i *injector) runSchedule(ctx context.Context) {
-	const runtimeTimerMargin = 3 * time.Millisecond
+	const runtimeTimerMargin, highestPriority = 3 * time.Millisecond, -20
+	// With the privilege for it, this thread is not preempted by the processes that it
+	// signals. It stays locked, so the runtime discards it together with its priority.
+	runtime.LockOSThread()
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), highestPriority)
 	for offset := i.getNextTime(); offset != model.Never; offset = i.getNextTime() {
 		due := i.firstSlot.GetStart() + offset
 		if !sleepUntil(ctx, due-runtimeTimerMargin) {

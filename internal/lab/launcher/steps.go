@@ -8,15 +8,19 @@ import (
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 )
 
-// applyStep queues a PhaseBegin or PhaseEnd step at each of its local targets.
+// applyStep submits a PhaseBegin or PhaseEnd step to each of its local targets.
 // reportDone, if it is not nil, is called for each target that has acted.
 func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
+	submitTask := (*controller).enqueueTask
+	if action := step.Fault.Action; action == scenario.ActionPause || action.EndsProcess() && step.Phase == faults.PhaseBegin {
+		submitTask = (*controller).runUrgentTask
+	}
 	for index, id := range step.Targets {
 		member := c.findController(id)
 		if member == nil {
 			continue
 		}
-		member.enqueueTask(func() {
+		submitTask(member, func() {
 			if step.Phase == faults.PhaseBegin {
 				member.beginFault(&step, step.GetEndTime(0))
 			} else {

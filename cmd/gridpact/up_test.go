@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func postFault(t *testing.T, dashboardURL, origin, body string) int {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, dashboardURL+"dashboard/faults", strings.NewReader(body))
+	requireSuccess(t, err)
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Origin": {strings.TrimSuffix(origin, "/")}}
+	response, err := http.DefaultClient.Do(request)
+	requireSuccess(t, err)
+	requireSuccess(t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestUpServesUsersAndStopsEverything(t *testing.T) {
+	t.Parallel()
+	up := startLauncher(t, "up", "--controllers", "5")
+	dashboardURL := up.waitForOutput(`Dashboard: (\S+)`)[1]
+	up.waitForOutput(`slot \d+ +\d{5} kW`)
+
+	startLauncher(t, strings.Fields(up.waitForOutput(`  \S+ (propose .*)`)[1])...).requireExitStatus(0)
+	up.waitForOutput(`(?s)(120000 kW.*){8}`)
+	// The last controller has built-in proposals, which must leave the user's standing.
+	address := "127.0.0.1:" + up.waitForOutput(`on ports \d+ to (\d+)`)[1]
+	waitForCondition(t, "16 slots won by the user's proposal at the last controller", func() bool {
+		// Repeating it covers the few milliseconds of each slot in which a built-in one can replace it.
+		if !strings.Contains(up.readOutput(), "130000 kW") {
+			startLauncher(t, "propose", "130000", "--slot-count", "1000", "--address", address).requireExitStatus(0)
+		}
+		return strings.Count(up.readOutput(), "130000 kW") >= 16
+	})
+
+	const kill = `{"action": "kill", "controllers": [1], "duration_ms": 500}`
+	if status := postFault(t, dashboardURL, "http://other.example", kill); status != http.StatusForbidden {
+		t.Errorf("fault from another origin: status=%d, expected 403", status)
+	}
+	before := up.findControllers()
+	if status := postFault(t, dashboardURL, dashboardURL, kill); status != http.StatusOK {
+		t.Fatalf("kill: status=%d, expected 200", status)
+	}
+	requireSuccess(t, syscall.Kill(before[2], syscall.SIGKILL))
+	waitForCondition(t, "the restart of controllers 1 and 2", func() bool {
+		after := up.findControllers()
+		return len(after) == 5 && after[1] != before[1] && after[2] != before[2]
+	})
+	for _, fault := range []struct {
+		action       string
+		id, expected int
+	}{{"pause", 0, http.StatusOK}, {"cut_off", 3, http.StatusOK}, {"kill", 0, http.StatusConflict}} {
+		body := fmt.Sprintf(`{"action": %q, "controllers": [%d], "duration_ms": 3600000}`, fault.action, fault.id)
+		if status := postFault(t, dashboardURL, dashboardURL, body); status != fault.expected {
+			t.Errorf("%s: status=%d, expected %d", body, status, fault.expected)
+		}
+	}
+
+	requireSuccess(t, up.Process.Signal(syscall.SIGINT))
+	up.requireExitStatus(0).requireNoTemporaryData()
+	if remaining := up.findControllers(); len(remaining) > 0 {
+		t.Errorf("processes=%v outlived the launcher", remaining)
+	}
+}
