@@ -26,12 +26,18 @@ func (n *Node) GetRecord(_ context.Context, slot model.Slot) (record model.SlotR
 
 // SetProposal implements api.Backend.
 func (n *Node) SetProposal(_ context.Context, kilowatts uint32, slotCount int64) (first, last model.Slot, err error) {
-	err = n.callEngine(func(now model.Instant) { first, last = n.engine.SetProposal(now, kilowatts, slotCount, &n.output) })
+	err = n.callEngine(func(now model.Instant) {
+		first, last = n.engine.SetProposal(now, kilowatts, slotCount, &n.output)
+		n.lastUserProposalSlot = last
+	})
 	return first, last, err
 }
 
 // WithdrawProposal implements api.Backend.
 func (n *Node) WithdrawProposal(context.Context) (last model.Slot, err error) {
-	err = n.callEngine(func(now model.Instant) { last = n.engine.WithdrawProposal(now, &n.output) })
+	err = n.callEngine(func(now model.Instant) {
+		last = n.engine.WithdrawProposal(now, &n.output)
+		n.lastUserProposalSlot = 0
+	})
 	return last, err
 }

@@ -71,9 +71,18 @@ func (n *Node) runVoteSyncs(ctx context.Context) {
 	}
 }
 
-// runHistorySyncs offsets its period by the controller's ID, so that controllers that share a disk do not sync together.
+// getHistorySyncOffset returns when a controller syncs within historySyncInterval.
+// A sync can block the event loop's next history write and delay vote syncs, so it
+// starts in the part of a slot that has neither. IDs spread the load on a shared disk.
+func getHistorySyncOffset(id model.NodeID) time.Duration {
+	const windowStart, step, stepCount = 125 * time.Millisecond, time.Millisecond, 50
+	const slotCount = historySyncInterval / model.SlotDuration
+	index := time.Duration(id)
+	return index%slotCount*model.SlotDuration + windowStart + index/slotCount%stepCount*step
+}
+
 func (n *Node) runHistorySyncs(ctx context.Context) {
-	offset := historySyncInterval * time.Duration(n.options.ID) / time.Duration(n.options.Config.Cluster.GetSize())
+	offset := getHistorySyncOffset(n.options.ID)
 	for sleepUnlessDone(ctx, historySyncInterval-(time.Duration(time.Now().UnixNano())-offset)%historySyncInterval) {
 		n.waitForInjectedSyncDelay(ctx)
 		err := n.store.SyncHistory()

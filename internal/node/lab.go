@@ -57,10 +57,24 @@ func (n *Node) serveLabCommands() {
 		if err != nil {
 			return
 		}
+		if command.Kind == labcontrol.CommandPropose {
+			n.proposeUnlessUserProposed(command.Kilowatts)
+			continue
+		}
 		n.mutex.Lock()
 		n.lab.applyCommand(command)
 		n.mutex.Unlock()
 	}
+}
+
+func (n *Node) proposeUnlessUserProposed(kilowatts uint32) {
+	// A stopped controller needs no proposal.
+	_ = n.callEngine(func(now model.Instant) {
+		n.engine.ObserveClock(now, &n.output)
+		if n.engine.GetStatus(now).Slot >= n.lastUserProposalSlot {
+			n.engine.SetProposal(now, min(kilowatts, n.options.Config.Cluster.MaxSetpointKilowatts), 1, &n.output)
+		}
+	})
 }
 
 func (l *labState) applyCommand(command labcontrol.Command) {

@@ -91,6 +91,24 @@ func TestChainKillsOneCoordinatorAndKeepsItsRecords(t *testing.T) {
 	}
 }
 
+func TestLabProposalYieldsToUserProposal(t *testing.T) {
+	const labKilowatts = 7
+	cluster := newTestCluster(t, 3, 1)
+	cluster.startAll(cluster.newLabSettings())
+	sendAndCheckProposal := func() bool {
+		requireNoError(t, cluster.processes[0].lab.Send(labcontrol.Command{Kind: labcontrol.CommandPropose, Kilowatts: labKilowatts}))
+		return slices.ContainsFunc(cluster.listRecords(0, history.KindProposed), func(record history.Record) bool { return record.Decision.Kilowatts == labKilowatts })
+	}
+	for endSlot := getCurrentSlot() + 3; getCurrentSlot() < endSlot; time.Sleep(50 * time.Millisecond) {
+		if sendAndCheckProposal() {
+			t.Fatal("the lab proposal replaced the standing user proposal")
+		}
+	}
+	_, err := cluster.getClient(0).WithdrawProposal(t.Context())
+	requireNoError(t, err)
+	waitUntil(t, "the lab proposal is used after the withdrawal", sendAndCheckProposal)
+}
+
 func TestControllerStopsWhenItsLauncherDisconnects(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	cluster.startController(0, cluster.newLabSettings())

@@ -6,20 +6,28 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const logQueueCapacity = 128
+const (
+	logQueueCapacity = 128
+	// Every controller reports the same absent peers. A mass outage must not turn into a log storm.
+	peerProblemBurst      = 32
+	peerProblemsPerSecond = 1
+)
 
 // logQueue keeps a blocked log destination from blocking the event loop. It drops and counts entries when full.
 type logQueue struct {
-	logger       *slog.Logger
-	entries      chan *slog.Record
-	droppedCount atomic.Int64
+	logger             *slog.Logger
+	entries            chan *slog.Record
+	droppedCount       atomic.Int64
+	peerProblemLimiter *rate.Limiter
 }
 
 func newLogQueue(logger *slog.Logger) *logQueue {
-	return &logQueue{logger: logger, entries: make(chan *slog.Record, logQueueCapacity)}
+	return &logQueue{logger: logger, entries: make(chan *slog.Record, logQueueCapacity), peerProblemLimiter: rate.NewLimiter(peerProblemsPerSecond, peerProblemBurst)}
 }
 
 func (q *logQueue) add(level slog.Level, message string, attributes ...any) {
@@ -58,6 +66,10 @@ func (n *Node) logEvents(events []model.Event) {
 		case model.EventFenced:
 			n.log.add(slog.LevelWarn, "fenced", "reason", event.Reason)
 		case model.EventPeerProblem:
+			if !n.log.peerProblemLimiter.Allow() {
+				n.log.droppedCount.Add(1)
+				continue
+			}
 			peer := &n.options.Config.Controllers[event.Peer]
 			n.log.add(slog.LevelWarn, "peer problem", "peer_id", event.Peer, "peer", peer.Name, "address", peer.Address, "reason", event.Reason)
 		}

@@ -15,6 +15,8 @@ const (
 	maxBatchesPerWake = 256
 	// pauseThreshold is the gap between two clock readings after which the socket is read again.
 	pauseThreshold = 2 * time.Millisecond
+	// timerTolerance absorbs the noise with which the engine converts one deadline between the clocks at each call.
+	timerTolerance = 10 * time.Microsecond
 	// maxTimerDelay keeps model.Never from overflowing the kernel's timer.
 	maxTimerDelay = time.Hour
 )
@@ -159,7 +161,7 @@ func (n *Node) updateTimer() {
 		deadline = min(deadline, n.lab.egress.getNextDue(), n.lab.ingress.getNextDue())
 	}
 	// An expired timer must be replaced even by one for model.Never, which clears its readiness.
-	if deadline != n.timerDeadline || deadline == model.Never {
+	if (deadline-n.timerDeadline).Abs() > timerTolerance || deadline == model.Never {
 		n.timerDeadline = deadline
 		n.poller.SetTimer(min(deadline-n.readClock().Monotonic, maxTimerDelay))
 	}

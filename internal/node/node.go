@@ -63,8 +63,10 @@ type Node struct {
 	keyring       *wire.Keyring
 	keys          config.Keys
 	pendingVotes  voteBatch
-	diskFailed    bool
-	sentDatagrams *atomic.Uint64
+	// lastUserProposalSlot is the last slot for which a proposal from the API or Modbus stands.
+	lastUserProposalSlot model.Slot
+	diskFailed           bool
+	sentDatagrams        *atomic.Uint64
 	// nextSendWarning is the monotonic time before which send errors are not logged.
 	nextSendWarning time.Duration
 	lab             *labState

@@ -39,9 +39,11 @@ const (
 	CommandArmChain
 	// CommandEndFault undoes the command with the same ID, if there is one.
 	CommandEndFault
+	// CommandPropose proposes Kilowatts for the next slot, unless a proposal from the API or Modbus stands for it. It has no ID.
+	CommandPropose
 )
 
-// Command starts or ends a fault inside a controller.
+// Command starts or ends a fault inside a controller, or proposes.
 type Command struct {
 	Kind CommandKind
 	// ID is positive and identifies the fault. A command replaces an earlier one with its ID.
@@ -49,6 +51,7 @@ type Command struct {
 	Impairment linkmodel.Impairment `json:",omitzero"`
 	Duration   time.Duration        `json:",omitzero"`
 	Slot       model.Slot           `json:",omitzero"`
+	Kilowatts  uint32               `json:",omitzero"`
 	Count      int                  `json:",omitzero"`
 }
 
