@@ -44,6 +44,6 @@ resident memory stopped growing at 1.36 GB after about 7,000 slots.
   Now the largest applies.
 - A unit test first used a drift of 10% to see the action take effect. Valid outputs then differed for 92 ms before the
   controller was fenced. The promises assume 100 ppm, so the test now measures the cut-off's lag at 100 ppm. The
-  campaign still applies up to 2% to a minority.
+  campaign applies faster drift to a minority, up to the rate that the engine can detect in time.
 - 150 runs (60,000 slots) took 72 s of CPU time, shrinking included. That extrapolates to about 6 minutes for
   10 million slots on 32 cores.

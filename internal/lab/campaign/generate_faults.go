@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	slotMs        = 250
-	maxDurationMs = 10_000
-	maxReorderMs  = 5000
+	slotMs                = 250
+	maxDurationMs         = 10_000
+	maxReorderMs          = 5000
+	driftDetectionSeconds = 1.5
 	// lastFaultSlot leaves room for the longest duration and for the restart that follows a disk failure.
 	lastFaultSlot = faultSlots - maxDurationMs/slotMs - 4
 )
@@ -28,11 +29,14 @@ type faultGenerator struct {
 	damagedDiskIDs []int
 	// badClockIDs, fewer than half the committee's size, get clock steps and drift above 100 ppm.
 	badClockIDs []int
+	// maxDriftPPM is the fastest drift that peers detect before it adds half the clock error bound.
+	maxDriftPPM float64
 }
 
 func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
-	committee := overlay.NewTopology(generated.GetCluster()).Committee
-	generator := &faultGenerator{random: random, scenario: generated}
+	topology := overlay.NewTopology(generated.GetCluster())
+	committee := topology.Committee
+	generator := &faultGenerator{random: random, scenario: generated, maxDriftPPM: 1e6 * topology.Timing.ClockError.Seconds() / 2 / driftDetectionSeconds}
 	generator.damagedDiskIDs = generator.drawIDs(committee, generated.MaxFaults)
 	generator.badClockIDs = generator.drawIDs(committee, (len(committee)-1)/2)
 
@@ -125,7 +129,7 @@ func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
 		fault.Target, fault.StepMs = g.drawSubset(g.badClockIDs), sign*drawChoice(random, g.drawMagnitude(5, 2000), g.drawMagnitude(5, 7_200_000))
 	case scenario.ActionClockDrift:
 		if fault.DriftPPM = sign * g.drawMagnitude(1, 100); random.IntN(2) == 0 {
-			fault.Target, fault.DriftPPM = g.drawSubset(g.badClockIDs), sign*g.drawMagnitude(100, 20_000)
+			fault.Target, fault.DriftPPM = g.drawSubset(g.badClockIDs), sign*g.drawMagnitude(100, g.maxDriftPPM)
 		}
 	case scenario.ActionSlowDisk:
 		fault.FsyncMs = g.drawMagnitude(5, 3000)

@@ -10,6 +10,8 @@ const (
 	// voteMemorySlots is how long the audit remembers a vote, at least.
 	voteMemorySlots      = 1024
 	statusSamplesPerSlot = 4
+	// maxClaimDuration exceeds the time for which one event can state a lease or a current output.
+	maxClaimDuration = 2 * model.SlotDuration
 )
 
 type voteKey struct {
@@ -61,8 +63,11 @@ type claims struct {
 	// Both times are monotonic.
 	liveUntil, currentUntil time.Duration
 	outputKilowatts         uint32
-	// isClockChanged is true from a clock fault until the next timer call, which can report it.
-	isClockChanged bool
+	// upperBoundUntil ends the time after a clock fault in which the status may be
+	// fenced or invalid earlier than the events stated. It may never be so later.
+	upperBoundUntil time.Duration
+	// hasUnobservedClockChange is true if the clock changed during the current pause.
+	hasUnobservedClockChange bool
 }
 
 func (c *claims) addEvent(event *model.Event) {
@@ -81,8 +86,9 @@ func (c *claims) addEvent(event *model.Event) {
 
 // matchesStatus reports whether the status at a monotonic time is the one that the events imply.
 func (c *claims) matchesStatus(status *model.Status, monotonic time.Duration) bool {
-	isLive := monotonic < c.liveUntil && (status.Live || !c.isClockChanged)
-	isValid := isLive && monotonic < c.currentUntil
+	isExact := monotonic >= c.upperBoundUntil
+	isLive := monotonic < c.liveUntil && (isExact || status.Live)
+	isValid := isLive && monotonic < c.currentUntil && (isExact || status.Output.Valid)
 	return status.Live == isLive && status.Output.Valid == isValid && (!isValid || status.Output.Kilowatts == c.outputKilowatts)
 }
 
@@ -93,9 +99,18 @@ func (s *simulation) scheduleStatusSamples() {
 	}
 }
 
+// observeClock lets a running engine see its clocks, as a real controller does before it answers a status request.
+func (s *shard) observeClock(owner *controller) {
+	if running := owner.process; running != nil && !running.isPaused {
+		running.claims.hasUnobservedClockChange = false
+		running.engine.ObserveClock(owner.clock.getInstant(s.now), &s.output)
+		s.applyOutput(owner)
+	}
+}
+
 // auditStatus also reads a paused process, whose answer must be right at the first instruction after the pause.
 func (s *shard) auditStatus(owner *controller) {
-	if owner.process == nil {
+	if s.observeClock(owner); owner.process == nil || owner.process.claims.hasUnobservedClockChange {
 		return
 	}
 	now, claimed := owner.clock.getInstant(s.now), &owner.process.claims

@@ -187,7 +187,6 @@ func (s *shard) handleWake(owner *controller) {
 		s.scheduleWake(owner)
 		return
 	}
-	running.claims.isClockChanged = false
 	running.engine.HandleTimer(now, &s.output)
 	s.applyOutput(owner)
 	if running.wakeAt != s.now {

@@ -103,7 +103,7 @@ func (s *shard) endFault(owner *controller, step *faults.Step) {
 		owner.clock.correctWall(s.now)
 		s.noteClockChange(owner)
 	}
-	if action == scenario.ActionPause && running != nil {
+	if action == scenario.ActionPause && owner.process != nil {
 		s.resumeProcess(owner)
 	}
 }
@@ -149,8 +149,9 @@ func (s *shard) applyHostFaults(owner *controller) {
 
 func (s *shard) noteClockChange(owner *controller) {
 	if owner.process != nil {
-		owner.process.claims.isClockChanged = true
-		s.scheduleWake(owner)
+		claimed := &owner.process.claims
+		claimed.upperBoundUntil, claimed.hasUnobservedClockChange = owner.clock.getInstant(s.now).Monotonic+maxClaimDuration, true
+		s.observeClock(owner)
 	}
 }
 

@@ -58,6 +58,10 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 	slot := s.advanceTraffic(sender)
 	for _, datagram := range datagrams {
 		sizeBytes := uint32(len(datagram.Payload) + model.HeaderOverheadBytes)
+		if datagram.Slot < slot-1 || datagram.Slot > slot+1 {
+			// The sender's clock is far off. The link and the record follow the true time.
+			datagram.Slot = slot
+		}
 		if datagram.Slot == slot {
 			sender.traffic.SentDatagrams++
 			sender.traffic.SentBytes += sizeBytes

@@ -87,6 +87,16 @@ func TestStatusAuditRejectsDisagreement(t *testing.T) {
 	}
 }
 
+func TestStatusMayOnlyExpireEarlierAfterAClockFault(t *testing.T) {
+	claimed := claims{liveUntil: 400, currentUntil: 250, upperBoundUntil: 500}
+	if !claimed.matchesStatus(&model.Status{}, 100) || !claimed.matchesStatus(&model.Status{Live: true}, 100) {
+		t.Error("an earlier expiry was rejected")
+	}
+	if claimed.matchesStatus(&model.Status{Live: true}, 400) || claimed.matchesStatus(&model.Status{Live: true, Output: model.Actuation{Valid: true}}, 250) {
+		t.Error("a later expiry was accepted")
+	}
+}
+
 func TestAuthenticatorRejectsOtherKeysConfigurationsAndMessages(t *testing.T) {
 	signer, message := &checksumAuthenticator{}, []byte("message")
 	tag := signer.Sign(message)
