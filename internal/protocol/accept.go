@@ -1,6 +1,9 @@
 package protocol
 
 import (
+	"slices"
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -33,6 +36,12 @@ func (e *Engine) reportTimeout(state *slotState) {
 	if round < consensus.MaxRound-1 {
 		e.setTimer(timerReport, slot, e.timing.GetRoundStart(slot, round+1))
 	}
+	e.openRound(state, round)
+}
+
+// openRound reports to the coordinators of round.
+func (e *Engine) openRound(state *slotState, round int) {
+	slot := state.getSlot()
 	switch {
 	case !e.canVote() || !e.guard.IsAboveFloor(slot):
 	case !e.mayActIn(slot):
@@ -53,9 +62,24 @@ func (e *Engine) handlePropose(from model.NodeID, state *slotState, propose *wir
 	}
 	state.observeHops(propose.Hops)
 	if vote, ok := e.acceptor.HandleProposal(slot, from, propose.Ballot, propose.Value); ok {
+		state.work.hasVoted = true
+		e.cancelTimer(timerEarlyReport, slot)
 		e.extendHistory(slot)
 		e.persist(slot+e.timing.HorizonLead, []model.Vote{vote}, func() { e.sendPromise(vote) })
+	} else if propose.Ballot == consensus.PreparedBallot && !state.work.hasVoted && !state.isDecided {
+		e.awaitMatch(state, propose.Value.Proposal)
 	}
+}
+
+// awaitMatch ends round 1 early if a proposal stays unmatched after the others
+// were due. Round 2 can then still meet the deadline when two coordinators have
+// died, because the report passes on the survivor's proposal.
+func (e *Engine) awaitMatch(state *slotState, proposal model.Proposal) {
+	slot, timing := state.getSlot(), e.timing
+	state.work.unmatched.merge(proposal)
+	sendIndex := slices.Index(e.getRoundLayout(slot).Acceptors, e.id)
+	dueAt := slot.GetStart() + timing.Collect + timing.Hop + time.Duration(sendIndex)*timing.Gap
+	e.setTimer(timerEarlyReport, slot, max(dueAt+timing.Hop/2, e.now+timing.Hop))
 }
 
 // sendPromise reports a synced vote to the round that it promises.
@@ -67,9 +91,13 @@ func (e *Engine) sendReport(slot model.Slot, report consensus.Report) {
 	if !e.isActive(slot) {
 		return
 	}
-	layout := e.getRoundLayout(slot)
+	state, layout := e.getSlotState(slot), e.getRoundLayout(slot)
 	report.Roster = layout.Roster.ID
-	e.sendToAll(layout.GetCoordinators(report.Round), e.getClass(slot), &wire.Report{Slot: slot, Hops: e.getSlotState(slot).getNextHops(), Report: report})
+	message := &wire.Report{Slot: slot, Hops: state.getNextHops(), Report: report}
+	if report.Accepted == 0 {
+		message.Unmatched = state.work.unmatched.highest
+	}
+	e.sendToAll(layout.GetCoordinators(report.Round), e.getClass(slot), message)
 }
 
 // retireVotes drops the votes of inactive slots that the history can answer for, or that are past retention.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -15,8 +16,9 @@ const maxOffers = 4
 // slot's tree, which every holder of the previous decision knows at the cut-off.
 type collection struct {
 	// layout is nil until the slot starts on this controller's clock.
-	layout           *overlay.Layout
-	highest, offered model.Proposal
+	layout *overlay.Layout
+	highestProposal
+	offered          model.Proposal
 	completeChildren []model.NodeID
 	offerCount       int
 }
@@ -35,7 +37,10 @@ func (e *Engine) startCollection(state *slotState) {
 	}
 }
 
-func (c *collection) merge(proposal model.Proposal) {
+// highestProposal is a running maximum.
+type highestProposal struct{ highest model.Proposal }
+
+func (c *highestProposal) merge(proposal model.Proposal) {
 	if proposal.Exceeds(c.highest) {
 		c.highest = proposal
 	}
@@ -100,12 +105,13 @@ func (e *Engine) offerToCoordinators(state *slotState, round int, isComplete boo
 	slot := state.getSlot()
 	offer := &wire.Offer{Slot: slot, Hops: state.getNextHops(), Proposal: state.work.collection.highest, ToCoordinator: true, Round: round, Complete: isComplete}
 	e.sendToAll(e.getRoundLayout(slot).GetCoordinators(round), e.getClass(slot), offer)
-	e.setTimer(timerReoffer, slot, e.timing.GetRoundStart(slot, max(round, e.getCurrentRound(slot))+1))
+	// The offer arrives ahead of the acceptors' reports, or it would queue behind them.
+	e.setTimer(timerReoffer, slot, e.timing.GetRoundStart(slot, round+1)-e.timing.Hop)
 }
 
 // repeatOffer gives a top-level relay's result to the coordinators of a later round.
 func (e *Engine) repeatOffer(state *slotState) {
-	if e.runsRounds(state) {
-		e.offerToCoordinators(state, e.getCurrentRound(state.getSlot()), true)
+	if round := e.timing.GetRound(state.getSlot(), e.now+e.timing.Hop); e.runsRounds(state) && round < consensus.MaxRound {
+		e.offerToCoordinators(state, round, true)
 	}
 }

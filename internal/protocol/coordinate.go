@@ -13,9 +13,11 @@ type coordination struct {
 	*consensus.Coordinator
 	// round is the highest round that this controller was asked to coordinate.
 	round, proposedRound int
-	highest              model.Proposal
-	completeRelays       []model.NodeID
-	draft                *wire.RosterList
+	highestProposal
+	// hasFirstRoundResult is set if highest includes what a coordinator of round 1 collected.
+	hasFirstRoundResult bool
+	completeRelays      []model.NodeID
+	draft               *wire.RosterList
 }
 
 func (e *Engine) getCoordination(state *slotState, round int) *coordination {
@@ -29,7 +31,7 @@ func (e *Engine) getCoordination(state *slotState, round int) *coordination {
 
 // getCurrentRound returns the round whose window contains the present.
 func (e *Engine) getCurrentRound(slot model.Slot) int {
-	return max(1, min(int((e.now-slot.GetStart())/e.timing.Round)+1, consensus.MaxRound-1))
+	return min(e.timing.GetRound(slot, e.now), consensus.MaxRound-1)
 }
 
 // runsRounds reports whether a slot gets further rounds. While the cluster is
@@ -65,9 +67,7 @@ func (e *Engine) considerDraft(state *slotState, draft *wire.RosterList) {
 
 func (e *Engine) handleTopOffer(from model.NodeID, state *slotState, offer *wire.Offer) {
 	work := e.getCoordination(state, offer.Round)
-	if offer.Proposal.Exceeds(work.highest) {
-		work.highest = offer.Proposal
-	}
+	work.merge(offer.Proposal)
 	if offer.Complete && !slices.Contains(work.completeRelays, from) {
 		work.completeRelays = append(work.completeRelays, from)
 	}
@@ -86,6 +86,10 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 	state.observeHops(report.Hops)
 	work := e.getCoordination(state, report.Round)
 	work.HandleReport(from, report.Report)
+	if report.Unmatched.Present {
+		work.merge(report.Unmatched)
+		work.hasFirstRoundResult = true
+	}
 	if value, isChosen := work.GetChosen(); isChosen {
 		e.announceDecision(state, value, report.Round)
 		return
@@ -110,11 +114,12 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 	if work.round > 1 {
 		deadline = e.timing.GetRoundStart(slot, work.round) + e.timing.Reoffer
 	}
-	if e.now < deadline && !hasHeardFromAll(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root, work.completeRelays) {
+	if e.now < deadline && !work.hasFirstRoundResult && !hasHeardFromAll(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root, work.completeRelays) {
 		e.setTimer(timerPropose, slot, deadline)
 		return nil
 	}
-	if work.draft != nil {
+	// The next round announces the roster, and drafts reach only the first rounds.
+	if work.draft != nil && work.round < draftRounds {
 		members = &work.draft.Roster
 	}
 	return &model.Value{Proposal: work.highest, Roster: members.ID}

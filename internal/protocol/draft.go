@@ -9,8 +9,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// maxDraftAge is how many slots after its wave a draft can still be proposed.
-const maxDraftAge = 4
+const (
+	// maxDraftAge is how many slots after its wave a draft can still be proposed.
+	maxDraftAge = 4
+	// draftRounds is how many rounds' coordinators receive a changed roster.
+	draftRounds = 3
+)
 
 // draftRoster sends the roster that follows from a closed wave to the next
 // slot's coordinators. They prefer the newest wave, and then the first certifier.
@@ -28,9 +32,12 @@ func (e *Engine) draftRoster(state *slotState) {
 		Damped:        e.rosters.flaps.ListDamped(),
 	})
 	layout := e.getRoundLayout(target)
-	receivers := roster.NewSet(slices.Concat(layout.GetCoordinators(1), layout.GetCoordinators(2)))
+	receivers := slices.Clone(layout.GetCoordinators(1))
+	for round := 2; round <= draftRounds && draft != state.roster; round++ {
+		receivers = append(receivers, layout.GetCoordinators(round)...)
+	}
 	rank := uint8(maxDraftAge-(target-anchor)+1)*overlay.CertifierCount - uint8(wave.index)
-	e.sendToAll(receivers, e.getClass(target), &wire.RosterList{Slot: target, Rank: rank, Roster: *draft})
+	e.sendToAll(roster.NewSet(receivers), e.getClass(target), &wire.RosterList{Slot: target, Rank: rank, Roster: *draft})
 }
 
 // wasAsked reports whether a poll or a working parent has asked a missing controller.

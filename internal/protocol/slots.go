@@ -44,7 +44,10 @@ type slotWork struct {
 	coordinator *coordination
 	relay       *relayWave
 	certifier   *certifierWave
-	ackCount    int
+	// unmatched is the highest proposal that this acceptor received before it voted.
+	unmatched highestProposal
+	hasVoted  bool
+	ackCount  int
 	// earlyAcks arrived before the slot's layout was known.
 	earlyAcks   []earlyAck
 	certificate *wire.Certificate

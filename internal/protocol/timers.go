@@ -16,6 +16,7 @@ const (
 	timerPropose
 	timerHorizon
 	timerReport
+	timerEarlyReport
 	timerPull
 	timerRetry
 	timerAck
@@ -123,6 +124,8 @@ func (e *Engine) runSlotTimer(kind timerKind, state *slotState) {
 		e.announceHorizon(state)
 	case timerReport:
 		e.reportTimeout(state)
+	case timerEarlyReport:
+		e.openRound(state, 2)
 	case timerPull:
 		e.pullDecision(state)
 	case timerRetry:

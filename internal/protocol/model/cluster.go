@@ -51,7 +51,10 @@ type Cluster struct {
 	MaxExcluded          int
 	MaxSetpointKilowatts uint32
 	RetentionSlots       int64
-	// FirstRoundCoordinators is 3 or 5. Later rounds always have 3.
+	// FirstRoundCoordinators is 3 or 5; later rounds have 3. With 5, the loss of
+	// two costs no time instead of 30 ms, for 4% more datagrams in every slot. It is
+	// off because 3 also meet the deadline then. Turn it on if the link leaves less
+	// than 30 ms to spare. See journal/two-coordinators.md.
 	FirstRoundCoordinators int
 	Link                   Link
 }

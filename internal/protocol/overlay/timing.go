@@ -94,3 +94,8 @@ func (t *Topology) deriveTiming() {
 func (t *Timing) GetRoundStart(slot model.Slot, round int) time.Duration {
 	return slot.GetStart() + time.Duration(round-1)*t.Round
 }
+
+// GetRound returns the round of slot whose window contains unixTime.
+func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
+	return max(1, int((unixTime-slot.GetStart())/t.Round)+1)
+}

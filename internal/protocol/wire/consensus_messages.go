@@ -56,6 +56,8 @@ type Report struct {
 	Slot model.Slot
 	Hops uint8
 	consensus.Report
+	// Unmatched is the highest proposal of round 1, from an acceptor that has accepted nothing.
+	Unmatched model.Proposal
 }
 
 func (m *Report) code(c *coder) {
@@ -73,6 +75,8 @@ func (m *Report) code(c *coder) {
 	}
 	if m.Accepted != 0 {
 		c.codeValue(&m.Value)
+	} else {
+		c.codeProposal(&m.Unmatched)
 	}
 	if !hasSameRoster {
 		c.codeRosterID(&m.Roster)
