@@ -65,7 +65,9 @@ func checkHistories(ctx context.Context, output io.Writer, directories []string,
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case errors.Is(err, history.ErrCorrupt) || errors.Is(err, history.ErrTruncated) || errors.Is(err, history.ErrUnrelated):
+	case errors.Is(err, history.ErrTruncated):
+		return newUsageError(fmt.Errorf("%w; if its host was lost during a run, 'gridpact outage' completes it", err))
+	case errors.Is(err, history.ErrCorrupt) || errors.Is(err, history.ErrUnrelated):
 		return newUsageError(err)
 	case err != nil || options.dump:
 		return err

@@ -9,11 +9,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// A slot without faults may cost this many datagrams per controller, plus this
-// many for each of 2t+1 acceptors, which allows for a repeated round.
 const (
+	// A slot without faults may cost this many datagrams per controller, plus
+	// this many per pair of a coordinator and an acceptor: four rounds of two.
 	datagramsPerController = 10
-	datagramsPerAcceptor   = 24
+	datagramsPerPair       = 8
 	// Beyond maxQuietLossPercent and maxQuietHostDelay, repair dominates the cost.
 	maxQuietLossPercent = 2
 	maxQuietHostDelay   = 25 * time.Millisecond
@@ -111,7 +111,9 @@ func (c *Checker) checkQuietCost(state *slotState) {
 		return
 	}
 	c.result.Coverage.LinearCostSlots++
-	if limit := uint64(datagramsPerController*cluster.GetSize() + datagramsPerAcceptor*(2*cluster.MaxFaults+1)); cost.datagrams > limit {
+	// The smallest committee with slack has 2t+3 acceptors.
+	pairCount := cluster.FirstRoundCoordinators * (2*cluster.MaxFaults + 3)
+	if limit := uint64(datagramsPerController*cluster.GetSize() + datagramsPerPair*pairCount); cost.datagrams > limit {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(),
 			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.GetSize(), cost.datagrams, limit))
 	}

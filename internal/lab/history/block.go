@@ -178,8 +178,9 @@ func (d *blockDecoder) loadBlock(block []byte) error {
 		}
 		d.columns[index], block = block[:length], block[length:]
 	}
-	if d.malformed || recordCount < 0 || recordCount > maxBlockRecords {
-		return fmt.Errorf("%w: record count=%d, expected 0 to %d", errMalformedBlock, recordCount, maxBlockRecords)
+	limit := min(lengths[columnContext], maxBlockRecords)
+	if d.malformed || recordCount < 0 || recordCount > limit {
+		return fmt.Errorf("%w: record count=%d, expected 0 to %d", errMalformedBlock, recordCount, limit)
 	}
 	d.remainingCount = recordCount
 	return nil

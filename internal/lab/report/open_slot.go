@@ -94,7 +94,8 @@ func (s *openSlot) addTraffic(record *history.Record) {
 	result.Datagrams += int64(traffic.SentDatagrams)
 	result.Bytes += int64(traffic.SentBytes)
 	result.LostDatagrams += int64(traffic.LostDatagrams)
-	if load := int64(max(traffic.SentDatagrams, traffic.IngressDatagrams)); load > result.BusiestLinkDatagrams {
+	load := int64(max(traffic.SentDatagrams, traffic.IngressDatagrams))
+	if load > result.BusiestLinkDatagrams || load == result.BusiestLinkDatagrams && record.Controller < result.BusiestController {
 		result.BusiestLinkDatagrams, result.BusiestController = load, record.Controller
 	}
 }

@@ -65,11 +65,11 @@ func (m *meter) getReportSnapshot(summary *Summary, rows []SlotResult) *dashboar
 		snapshot.Slots = append(snapshot.Slots, rows[index].GetDashboardSlot())
 	}
 	snapshot.Figures = append([]dashboard.Figure{
-		{Label: "Decided within 150 ms", Value: formatFraction(summary.OnTimeFraction), Alarm: summary.OnTimeFraction < 0.999},
+		{Label: "Within 150 ms", Value: formatFraction(summary.OnTimeFraction), Alarm: summary.OnTimeFraction < 0.999},
 		{Label: "Decision, median", Value: summary.DecisionMs.P50.String()},
 		{Label: "Decision, p99.9", Value: summary.DecisionMs.P999.String(), Alarm: summary.DecisionMs.P999 > convertDuration(model.DecisionDeadline)},
 		{Label: fmt.Sprint("Known to depth ", snapshot.Depth), Value: formatFraction(summary.KnownFraction)},
-		{Label: "Applied at the slot's end", Value: formatFraction(summary.AppliedFraction)},
+		{Label: "Applied on time", Value: formatFraction(summary.AppliedFraction)},
 		{Label: "Outputs valid", Value: formatFraction(summary.ValidFraction)},
 		{Label: "Datagrams per slot", Value: fmt.Sprintf("%.0f", summary.DatagramsPerSlot.Mean)},
 	}, snapshot.Figures...)

@@ -59,7 +59,7 @@ func (s *Summary) setFractions(rows []SlotResult, depth int) {
 		}
 		s.LongestMissRun = max(s.LongestMissRun, missRun)
 		s.MissedSlots += countFlag(!row.OnTime)
-		knownCount += countFlag(row.KnownDepth == depth)
+		knownCount += countFlag(row.KnownDepth == depth || !row.hasSample[depth])
 		appliedCount += countFlag(row.Applied)
 		highestCount += countFlag(row.Highest)
 		validMs += row.ValidMs

@@ -19,6 +19,9 @@ function createMarkers(getValue, color) {
 function listChartDefinitions(snapshot) {
   const scope = snapshot.cluster_wide ? "the last healthy controller" : "this controller";
   const callBound = (snapshot.depth + 1) * (snapshot.controllers.length - 2);
+  // One outage would otherwise flatten every other slot against the axis.
+  const latencyCapMs = 2 * deadlineMs;
+  const getCappedLatency = (slot) => Math.min(slot.decision_ms ?? Infinity, latencyCapMs);
   const integerSteps = [1, 2, 5, 10, 20, 50, 100];
   return [
     {
@@ -30,12 +33,12 @@ function listChartDefinitions(snapshot) {
       formatValue: formatSetpoint,
     },
     {
-      title: "Decision latency, ms", note: `From the slot's start until ${scope} has the decision. Red dots: late, or at 0, not decided.`, isWide: true,
+      title: "Decision latency, ms", note: `From the slot's start until ${scope} has the decision. Red: late. At ${latencyCapMs}: that or more, or never.`, isWide: true,
       series: [
-        createLine((slot) => slot.decision_ms),
-        createMarkers((slot) => (slot.decision_ms === null ? 0 : slot.decision_ms > deadlineMs ? slot.decision_ms : null), "alarm"),
+        createLine((slot) => (slot.decision_ms === null ? null : getCappedLatency(slot))),
+        createMarkers((slot) => (getCappedLatency(slot) > deadlineMs ? getCappedLatency(slot) : null), "alarm"),
       ],
-      limit: { value: deadlineMs, label: `limit ${deadlineMs} ms` }, formatValue: formatLatency,
+      limit: { value: deadlineMs, label: `limit ${deadlineMs} ms`, isLabelAbove: true }, formatValue: formatLatency,
     },
     {
       title: "Rounds", note: "2 without a crash.", series: [createSteps((slot) => slot.rounds || null, "series")],
@@ -59,14 +62,14 @@ function drawLimit(plot, limit) {
   context.save();
   Object.assign(context, {
     strokeStyle: getColor("limit"), fillStyle: getColor("limit"), lineWidth: 1.5 * ratio,
-    font: `600 ${11 * ratio}px system-ui, sans-serif`, textAlign: "left", textBaseline: "top",
+    font: `600 ${11 * ratio}px system-ui, sans-serif`, textAlign: "left", textBaseline: limit.isLabelAbove ? "bottom" : "top",
   });
   context.setLineDash([6 * ratio, 4 * ratio]);
   context.beginPath();
   context.moveTo(box.left, y);
   context.lineTo(box.left + box.width, y);
   context.stroke();
-  context.fillText(limit.label, box.left + 4 * ratio, y + 4 * ratio);
+  context.fillText(limit.label, box.left + 4 * ratio, y + (limit.isLabelAbove ? -2 : 4) * ratio);
   context.restore();
 }
 
@@ -88,7 +91,7 @@ class Chart {
       padding: [10, 22, 0, 0],
       legend: { show: false },
       cursor: { y: false, points: { show: false }, drag: { x: canZoom }, sync: { key: "slots" } },
-      scales: { x: { time: false }, y: { range: (_plot, _low, high) => [0, 1.12 * (Math.max(high ?? 0, minimumTop) || 1)] } },
+      scales: { x: { time: false }, y: { range: (_plot, _low, high) => [0, 1.15 * (Math.max(high ?? 0, minimumTop) || 1)] } },
       axes: [
         {
           ...axis, size: 24, space: 70, filter: (_plot, ticks) => ticks.map((tick) => (Number.isInteger(tick) ? tick : null)),

@@ -1,0 +1,113 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// markup must reach the page as text.
+const markup = `</script><img id="injected" src="x">{{script}}&amp;`
+
+func newTestSnapshot(controllerCount, slotCount int) Snapshot {
+	snapshot := Snapshot{
+		Title: markup, Subtitle: markup, ClusterWide: true, Depth: 2,
+		Alerts: []string{markup}, Figures: []Figure{{Label: markup, Value: markup}},
+	}
+	for id := range controllerCount {
+		snapshot.Controllers = append(snapshot.Controllers, Controller{ID: model.NodeID(id), Name: markup, Zone: fmt.Sprint(markup, id/50), State: StateLive})
+	}
+	snapshot.Controllers[1].Roles = []model.Role{model.RoleCoordinator}
+	for index := range slotCount {
+		slot := Slot{Slot: int64(index), State: "pending"}
+		if index != 3 {
+			slot.State, slot.SetpointKilowatts, slot.DecisionMs = "decided", new(uint32(1000*index)), new(float64(80+index%90))
+			slot.KnownDepth, slot.Rounds, slot.Datagrams = 2, 2, 4*controllerCount
+		}
+		snapshot.Slots = append(snapshot.Slots, slot)
+	}
+	return snapshot
+}
+
+// fakeCluster shows each killed controller as down.
+type fakeCluster struct {
+	mutex    sync.Mutex
+	snapshot Snapshot
+	err      error
+	faults   []FaultRequest
+}
+
+func (c *fakeCluster) GetSnapshot(context.Context) (Snapshot, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	snapshot := c.snapshot
+	snapshot.Controllers = slices.Clone(snapshot.Controllers)
+	return snapshot, c.err
+}
+
+func (c *fakeCluster) InjectFault(_ context.Context, request FaultRequest) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if request.Action != ActionKill {
+		return fmt.Errorf("action=%s is unavailable", request.Action)
+	}
+	c.faults = append(c.faults, request)
+	for _, id := range request.Controllers {
+		c.snapshot.Controllers[id].State = StateDown
+	}
+	return nil
+}
+
+func TestFaultRequestsAreValidated(t *testing.T) {
+	const valid = `{"action":"kill","controllers":[2,2],"duration_ms":300}`
+	for _, test := range []struct {
+		name, body, header, value string
+		status                    int
+	}{
+		{"valid", valid, "Origin", "http://127.0.0.1:8000", http.StatusOK},
+		{"other origin", valid, "Origin", "http://other.test", http.StatusForbidden},
+		{"cross-site fetch", valid, "Sec-Fetch-Site", "cross-site", http.StatusForbidden},
+		{"other host name", valid, "Host", "other.test:8000", http.StatusForbidden},
+		{"form post", valid, "Content-Type", "text/plain", http.StatusUnsupportedMediaType},
+		{"refused by the cluster", strings.Replace(valid, "kill", "pause", 1), "", "", http.StatusConflict},
+		{"unknown action", strings.Replace(valid, "kill", "erase", 1), "", "", http.StatusBadRequest},
+		{"unknown field", strings.Replace(valid, "action", "verb", 1), "", "", http.StatusBadRequest},
+		{"unknown controller", strings.Replace(valid, "2,2", "5", 1), "", "", http.StatusBadRequest},
+		{"no controller", strings.Replace(valid, "2,2", "", 1), "", "", http.StatusBadRequest},
+		{"no duration", strings.Replace(valid, "300", "0", 1), "", "", http.StatusBadRequest},
+		{"too large", strings.Repeat(" ", maxRequestBytes) + valid, "", "", http.StatusBadRequest},
+	} {
+		cluster, response := &fakeCluster{snapshot: newTestSnapshot(5, 0)}, httptest.NewRecorder()
+		request := httptest.NewRequest(http.MethodPost, "http://127.0.0.1:8000/dashboard/faults", strings.NewReader(test.body))
+		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set(test.header, test.value)
+		if test.header == "Host" {
+			request.Host = test.value
+		}
+		NewHandler(cluster, cluster).ServeHTTP(response, request)
+		if isInjected := len(cluster.faults) > 0; response.Code != test.status || isInjected != (test.status == http.StatusOK) {
+			t.Errorf("%s: status=%d isInjected=%v body=%s, expected status %d", test.name, response.Code, isInjected, response.Body, test.status)
+		}
+	}
+}
+
+func TestControllerPageHasPolicyAndNoFaultRoute(t *testing.T) {
+	handler := NewHandler(&fakeCluster{}, nil)
+	page, fault := httptest.NewRecorder(), httptest.NewRecorder()
+	handler.ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/", nil))
+	handler.ServeHTTP(fault, httptest.NewRequest(http.MethodPost, "http://127.0.0.1/dashboard/faults", nil))
+	policy := page.Header().Get("Content-Security-Policy")
+	if !strings.Contains(policy, "default-src 'none'") || !strings.Contains(policy, "frame-ancestors 'none'") || strings.Contains(policy, "unsafe") {
+		t.Errorf("policy=%q, expected no default source, no framing and nothing unsafe", policy)
+	}
+	if fault.Code != http.StatusNotFound {
+		t.Errorf("fault status=%d, expected 404", fault.Code)
+	}
+}

@@ -1,0 +1,219 @@
+package report
+
+import (
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/history/historytest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	controllerCount = 5
+	slotCount       = 20
+	// target is the measured slot that tests alter, and subject the controller.
+	target  = 10
+	subject = model.NodeID(2)
+	ms      = time.Millisecond
+)
+
+type (
+	run    = historytest.Run
+	record = history.Record
+)
+
+var (
+	getTime    = historytest.GetTime
+	match      = historytest.Match
+	matchMarks = historytest.MatchMarks
+)
+
+func recordRun(t testing.TB, options Options, records []record) *Summary {
+	t.Helper()
+	recorder, err := NewRecorder(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	recorder.Add(records...)
+	summary, err := recorder.Close(history.Resources{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return summary
+}
+
+func measureAlteredRun(t *testing.T, alter func(*run)) *Summary {
+	altered := historytest.NewRun(controllerCount, 1, slotCount)
+	alter(altered)
+	return recordRun(t, Options{Header: altered.Header}, altered.GetSorted())
+}
+
+func requireEqual(t *testing.T, name string, actual, expected any) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("%s=%+v, expected %+v", name, actual, expected)
+	}
+}
+
+func TestRunWithoutFaults(t *testing.T) {
+	summary := measureAlteredRun(t, func(*run) {})
+	getUniform := func(value Milliseconds) Percentiles { return Percentiles{value, value, value, value} }
+	requireEqual(t, "summary", *summary, Summary{
+		Name: "synthetic", Simulated: true, Controllers: controllerCount, FirstSlot: historytest.FirstSlot, Slots: slotCount, Result: summary.Result,
+		OnTimeFraction: 1, KnownFraction: 1, AppliedFraction: 1, ValidFraction: 1, HighestFraction: 1, RoundsMax: 2, HopsMax: 5,
+		DecisionMs: getUniform(80.04), KnownMs: map[string]Percentiles{"1": getUniform(170.04), "2": getUniform(420.04)},
+		DatagramsPerSlot: MeanAndMax{20, 20}, BytesPerSlot: MeanAndMax{1200, 1200}, CallsPerSlot: MeanAndMax{15, 15}, BusiestLinkDatagrams: 4,
+	})
+}
+
+func TestHealthComesFromTheFaultSchedule(t *testing.T) {
+	// The subject decides the target slot at 400 ms.
+	for _, test := range []struct {
+		name        string
+		fault       history.Fault
+		start, end  time.Duration
+		missedSlots int64
+		maxLatency  Milliseconds
+	}{
+		{"slow disk", history.FaultDisk, 0, 500 * ms, 1, 400},
+		{"lossy link", history.FaultLink, 0, 500 * ms, 1, 400},
+		{"ended one second before", history.FaultPause, -1300 * ms, -1000 * ms, 1, 400},
+		{"ended within the second before", history.FaultPause, -1300 * ms, -999 * ms, 0, 80.04},
+		{"cut off at the last moment of the slot", history.FaultIsolate, 249 * ms, 260 * ms, 0, 80.04},
+		{"clock step during the slot", history.FaultClock, 10 * ms, 20 * ms, 0, 80.04},
+		{"hit after the slot's end, undecided", history.FaultPause, 250 * ms, 390 * ms, 1, 80.04},
+		{"hit after deciding", history.FaultPause, 401 * ms, 410 * ms, 1, 400},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			summary := measureAlteredRun(t, func(r *run) {
+				r.SetTime(match(history.KindDecided, target, subject), getTime(target, 400*ms))
+				r.AddFault(test.fault, subject, getTime(target, test.start), getTime(target, test.end))
+			})
+			requireEqual(t, "missed_slots", summary.MissedSlots, test.missedSlots)
+			requireEqual(t, "decision_ms.max", summary.DecisionMs.Max, test.maxLatency)
+		})
+	}
+}
+
+func TestUnexpectedExitIsNoExcuse(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		r.Remove(historytest.MatchPeriod(subject, getTime(target, 0), model.Never))
+		r.Add(record{Kind: history.KindExited, Controller: subject, At: getTime(target, 0)})
+	})
+	requireEqual(t, "on_time_fraction", summary.OnTimeFraction, 0.5)
+	requireEqual(t, "longest_miss_run", summary.LongestMissRun, int64(slotCount-target))
+	requireEqual(t, "decision_ms", summary.DecisionMs, Percentiles{80.04, never, never, never})
+	requireEqual(t, "unexpected_exits", summary.UnexpectedExits, int64(1))
+}
+
+func TestDeadlineIsInclusive(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		r.SetTime(match(history.KindDecided, target, subject), getTime(target, 150*ms))
+		r.SetTime(match(history.KindDecided, target+1, subject), getTime(target+1, 150*ms+history.Resolution))
+	})
+	requireEqual(t, "missed_slots", summary.MissedSlots, int64(1))
+}
+
+func TestDecisionAfterLongOutageCounts(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) { r.SetTime(match(history.KindDecided, target, subject), getTime(target, time.Hour)) })
+	requireEqual(t, "decision_ms.max", summary.DecisionMs.Max, convertDuration(time.Hour))
+}
+
+func TestSlotsWithoutHealthyProposalLeaveTheFractions(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		for index := target; index < target+3; index++ {
+			r.Edit(match(history.KindDecided, index), func(record *record) { record.Decision.Proposal = model.Proposal{} })
+		}
+		r.Remove(match(history.KindProposed, target+1, 0, 1, 3, 4))
+		r.AddFault(history.FaultPause, subject, getTime(target+1, 240*ms), getTime(target+1, 245*ms))
+	})
+	requireEqual(t, "slots_without_proposal", summary.SlotsWithoutProposal, int64(1))
+	requireEqual(t, "on_time_fraction", summary.OnTimeFraction, 17.0/19)
+	requireEqual(t, "highest_fraction", summary.HighestFraction, 17.0/19)
+	requireEqual(t, "longest_miss_run", summary.LongestMissRun, int64(2))
+}
+
+func TestLateAndMissingMarks(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		r.SetTime(matchMarks(1, 2, subject), getTime(2, 251*ms))
+		r.Remove(match(history.KindApplied, 4, subject), matchMarks(2, 6, subject))
+		// A fault before the mark excuses the mark.
+		r.Remove(matchMarks(2, target, subject))
+		r.AddFault(history.FaultPause, subject, getTime(target, 400*ms), getTime(target, 410*ms))
+		r.SetTime(matchMarks(2, 6, 0), getTime(6, 900*ms))
+		r.Remove(matchMarks(2, 15, 0))
+	})
+	requireEqual(t, "applied_fraction", summary.AppliedFraction, 0.9)
+	requireEqual(t, "known_fraction", summary.KnownFraction, 0.95)
+	requireEqual(t, "known_ms.1.max", summary.KnownMs["1"].Max, Milliseconds(251))
+	requireEqual(t, "known_ms.2.max", summary.KnownMs["2"].Max, never)
+}
+
+func TestOutputValidityAndMismatch(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		// The subject skips one slot, applies the next 50 ms late, and later is 20 ms late.
+		for _, kind := range []history.Kind{history.KindApplied, history.KindOutputCurrent} {
+			r.Remove(match(kind, 2, subject))
+			r.SetTime(match(kind, 3, subject), getTime(4, 50*ms))
+			r.SetTime(match(kind, target, subject), getTime(target+1, 20*ms))
+		}
+		// Its lease lapses for 180 ms.
+		r.Remove(match(history.KindLease, 15, subject))
+	})
+	requireEqual(t, "output_mismatch_ms", summary.OutputMismatchMs, Mismatch{Total: 320, Longest: 300})
+	if expected := 1 - (320+180.02)/(controllerCount*slotCount*250); math.Abs(summary.ValidFraction-expected) > 1e-9 {
+		t.Errorf("valid_fraction=%v, expected %v", summary.ValidFraction, expected)
+	}
+}
+
+func TestDipNeedsStandingProposal(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		for _, index := range []int{target, target + 1, target + 2} {
+			r.Edit(match(history.KindProposed, index, subject), func(record *record) { record.Decision.Kilowatts = 1_000_000 })
+		}
+	})
+	requireEqual(t, "highest_fraction", summary.HighestFraction, 0.85)
+	requireEqual(t, "setpoint_dips", summary.SetpointDips, int64(2))
+}
+
+func TestHealthyExcludedSlots(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		start, end time.Duration
+		expected   int64
+	}{
+		{"pause of 300 ms", 0, 300 * ms, 1},
+		{"longer pause", 0, 301 * ms, 0},
+		{"ended 2 s before", -3000 * ms, -2000 * ms, 1},
+		{"ended less than 2 s before", -3000 * ms, -1999 * ms, 0},
+		{"began after the mark", 500 * ms, 1500 * ms, 1},
+	} {
+		summary := measureAlteredRun(t, func(r *run) {
+			r.Edit(match(history.KindKnown, target), func(record *record) { record.Excluded = []model.NodeID{subject} })
+			r.AddFault(history.FaultPause, subject, getTime(target, test.start), getTime(target, test.end))
+		})
+		requireEqual(t, test.name+": healthy_excluded_slots", summary.HealthyExcludedSlots, test.expected)
+	}
+}
+
+func TestRecoveryTimes(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		restart := getTime(target, 100*ms)
+		r.Remove(historytest.MatchPeriod(0, getTime(5, 0), getTime(target+2, 0)), match(history.KindLease, target+2, 0))
+		r.AddFault(history.FaultKill, 0, getTime(5, 0), restart)
+		r.Add(record{Kind: history.KindDecided, At: restart + ms, Slot: historytest.FirstSlot + 6})
+		r.Remove(match(history.KindKnown, target+1, subject))
+	})
+	requireEqual(t, "recovery", summary.Recovery, Recovery{Restarts: 1, RestartToDecision: 480, RestartToLive: 730, RepairToService: 570.04})
+}
+
+func TestBusiestLinkCoversBothDirections(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		r.Edit(match(history.KindTraffic, target, subject), func(record *record) { record.Traffic.IngressDatagrams = 130 })
+	})
+	requireEqual(t, "busiest_link_datagrams", summary.BusiestLinkDatagrams, int64(130))
+	requireEqual(t, "over_budget_slots", summary.OverBudgetSlots, int64(1))
+}
