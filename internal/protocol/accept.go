@@ -94,7 +94,7 @@ func (e *Engine) sendReport(slot model.Slot, report consensus.Report) {
 	state, layout := e.getSlotState(slot), e.getRoundLayout(slot)
 	report.Roster = layout.Roster.ID
 	message := &wire.Report{Slot: slot, Hops: state.getNextHops(), Report: report}
-	if report.Accepted == 0 {
+	if report.Accepted == 0 && report.Round == 2 {
 		message.Unmatched = state.work.unmatched.highest
 	}
 	e.sendToAll(layout.GetCoordinators(report.Round), e.getClass(slot), message)

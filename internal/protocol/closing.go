@@ -61,8 +61,6 @@ func (e *Engine) startClosing() {
 	count, size := chosen.getFetchCount(), len(e.topology.Committee)
 	e.closing.attempt = consensus.NewCloser(e.topology.Quorums, consensus.GetClosingBallot(e.slot, e.id), chosen.last+1-model.Slot(count), count)
 	e.closing.expiresAt = e.slot + closingTimeoutSlots*model.Slot(1+size/e.topology.Cluster.Link.BudgetPerSlot)
-	// The hold also keeps a clock that goes back from reusing this slot's ballot.
-	e.closing.holdUntil = e.slot + 1
 }
 
 // sendClosingRequests sends the next burst to the acceptors that have not answered the current phase.
@@ -99,7 +97,9 @@ func (e *Engine) handleClose(from model.NodeID, request *wire.Close) {
 	if e.sendHistory(from, request.First+model.Slot(request.Count)-1, request.Count) {
 		return
 	}
-	reply := &wire.CloseReply{Ballot: request.Ballot, Restarted: !e.guard.IsAboveFloor(request.First) || request.First <= e.disk.corruptThrough}
+	// A decision that corruption removed is a lost vote, and the read above may have been the first to notice.
+	mayHaveLostVotes := !e.guard.IsAboveFloor(request.First) || request.First <= e.disk.corruptThrough || e.history.HasCorruption()
+	reply := &wire.CloseReply{Ballot: request.Ballot, Restarted: mayHaveLostVotes}
 	var votes []model.Vote
 	var ok bool
 	if len(request.Runs) == 0 {

@@ -13,11 +13,18 @@ type coordination struct {
 	*consensus.Coordinator
 	// round is the highest round that this controller was asked to coordinate.
 	round, proposedRound int
+	draft                *wire.RosterList
+	roundOffers
+}
+
+// roundOffers is what a coordinator has collected for its current round. It is
+// not kept for the next: a proposal that only this coordinator holds, from a
+// sender that died, would divide the coordinators of every round.
+type roundOffers struct {
 	highestProposal
+	completeRelays []model.NodeID
 	// hasFirstRoundResult is set if highest includes what a coordinator of round 1 collected.
 	hasFirstRoundResult bool
-	completeRelays      []model.NodeID
-	draft               *wire.RosterList
 }
 
 func (e *Engine) getCoordination(state *slotState, round int) *coordination {
@@ -25,7 +32,9 @@ func (e *Engine) getCoordination(state *slotState, round int) *coordination {
 		state.work.coordinator = &coordination{Coordinator: consensus.NewCoordinator(e.topology.Quorum)}
 	}
 	work := state.work.coordinator
-	work.round = max(work.round, round)
+	if round > work.round {
+		work.round, work.roundOffers = round, roundOffers{}
+	}
 	return work
 }
 
@@ -43,7 +52,8 @@ func (e *Engine) runsRounds(state *slotState) bool {
 // mayActIn reports whether the controller may promise, vote or coordinate in
 // slot. The check of its own clock makes the clock a second restart guard.
 func (e *Engine) mayActIn(slot model.Slot) bool {
-	return e.guard.Permits(slot) && slot.GetStart() <= e.now+e.timing.ClockError
+	earliest := e.instant.Monotonic + e.survey.frame.GetInterval(e.instant.Monotonic).Low
+	return e.guard.Permits(slot) && slot.GetStart() <= min(e.now+e.timing.ClockError, earliest+3*e.timing.ClockError)
 }
 
 // coordinatesPreparedBallot reports whether the previous decision names this controller for round 1.
@@ -67,6 +77,9 @@ func (e *Engine) considerDraft(state *slotState, draft *wire.RosterList) {
 
 func (e *Engine) handleTopOffer(from model.NodeID, state *slotState, offer *wire.Offer) {
 	work := e.getCoordination(state, offer.Round)
+	if offer.Round < work.round {
+		return
+	}
 	work.merge(offer.Proposal)
 	if offer.Complete && !slices.Contains(work.completeRelays, from) {
 		work.completeRelays = append(work.completeRelays, from)
@@ -86,7 +99,7 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 	state.observeHops(report.Hops)
 	work := e.getCoordination(state, report.Round)
 	work.HandleReport(from, report.Report)
-	if report.Unmatched.Present {
+	if report.Unmatched.Present && report.Round == work.round {
 		work.merge(report.Unmatched)
 		work.hasFirstRoundResult = true
 	}
@@ -118,8 +131,7 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 		e.setTimer(timerPropose, slot, deadline)
 		return nil
 	}
-	// The next round announces the roster, and drafts reach only the first rounds.
-	if work.draft != nil && work.round < draftRounds {
+	if work.draft != nil && work.round == 1 {
 		members = &work.draft.Roster
 	}
 	return &model.Value{Proposal: work.highest, Roster: members.ID}

@@ -13,6 +13,7 @@ const (
 	// maxDraftAge is how many slots after its wave a draft can still be proposed.
 	maxDraftAge = 4
 	// draftRounds is how many rounds' coordinators receive a changed roster.
+	// Round 1 proposes it, and round 2 or 3 announces it.
 	draftRounds = 3
 )
 

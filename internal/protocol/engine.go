@@ -126,28 +126,36 @@ func (e *Engine) getProtocolTime(now model.Instant) time.Duration {
 }
 
 func (e *Engine) beginCall(now model.Instant, output *Output) {
-	elapsed := now.Monotonic - e.instant.Monotonic
-	expected := e.now + elapsed
+	previous, elapsed := e.now, now.Monotonic-e.instant.Monotonic
 	e.instant, e.now, e.output = now, e.getProtocolTime(now), output
-	slot := model.GetSlot(e.now)
-	hasJumped := e.slot == 0 || slot < e.slot-1 || (e.now-expected).Abs() > model.SlotDuration
-	if hasJumped {
+	slot, step := model.GetSlot(e.now), (e.now - previous - elapsed).Abs()
+	// A small step back across a boundary leaves the slot as it is.
+	hasGoneBack := slot < e.slot-1
+	if hasGoneBack {
+		e.guard.ExcludeThrough(e.slot + 1)
+	}
+	if e.slot == 0 || hasGoneBack || step > model.SlotDuration {
 		e.timers = e.timers[:0]
 		e.transport.exactFrom = max(slot, min(e.slot, slot+windowSlots)) + 1
 	}
 	e.updateLiveness()
-	if slot > e.slot || slot < e.slot-1 {
-		e.enterSlot(slot, e.now-elapsed)
+	if slot > e.slot || hasGoneBack {
+		// After a step, the instant at which the clock passed the boundary is unknown.
+		enteredAt := e.now
+		if step < time.Millisecond {
+			enteredAt = max(slot.GetStart(), e.now-elapsed)
+		}
+		e.enterSlot(slot, enteredAt)
 		e.deliverLoopback()
 	}
 }
 
 // enterSlot does the work of a slot boundary. Slots are skipped after a pause.
-func (e *Engine) enterSlot(slot model.Slot, previousCall time.Duration) {
+func (e *Engine) enterSlot(slot model.Slot, enteredAt time.Duration) {
 	e.slot = slot
 	e.transport.governor.StartSlot(e.estimateDutyDatagrams())
 	e.renewLease()
-	e.updateOutput(max(slot.GetStart(), previousCall))
+	e.updateOutput(enteredAt)
 
 	state := e.getSlotState(slot)
 	e.startCollection(state)

@@ -92,7 +92,8 @@ func (e *Engine) handleDecide(from model.NodeID, state *slotState, decide *wire.
 		e.sendCall(from, e.getClass(slot), &wire.Pull{Slot: slot, WantsRoster: true})
 	}
 	if isNew && e.isReturning(state) {
-		e.sendCall(e.chooseLeaf(), budget.CatchUp, &wire.Fetch{Last: slot - 1, Count: returnFetchSlots})
+		// Two peers, because a controller without the roster cannot tell which are down.
+		e.sendToAll(roster.NewSet([]model.NodeID{e.chooseLeaf(), e.chooseLeaf()}), budget.CatchUp, &wire.Fetch{Last: slot - 1, Count: returnFetchSlots})
 	}
 }
 

@@ -62,6 +62,13 @@ func (h *history) TakeCorruption() (recordCount int, first error) {
 	return recordCount, first
 }
 
+// HasCorruption reports whether TakeCorruption would return a record.
+func (h *history) HasCorruption() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.corruptionCount > 0
+}
+
 func (h *history) reportCorruption(slot model.Slot, cause error) {
 	if slot == h.oldestSlot {
 		h.oldestKnown = false

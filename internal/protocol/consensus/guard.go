@@ -19,6 +19,11 @@ func (g *Guard) SetFloor(floor model.Slot) {
 	}
 }
 
+// ExcludeThrough raises the floor over the slots up to slot in which the
+// controller can have acted. It is for a running controller whose time goes
+// back to slots that it has forgotten.
+func (g *Guard) ExcludeThrough(slot model.Slot) { g.floor = max(g.floor, min(slot, g.horizon)) }
+
 // HasFloor reports whether a horizon read has completed since the start.
 func (g *Guard) HasFloor() bool { return g.hasFloor }
 

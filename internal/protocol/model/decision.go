@@ -86,6 +86,9 @@ type History interface {
 	// FindNewestMissing returns the highest slot in [low, high] for which
 	// GetDecision returns false. The range has at most 4,096 slots.
 	FindNewestMissing(low, high Slot) (Slot, bool)
+	// HasCorruption reports whether a read has found a corrupt record that the
+	// driver has not yet passed on to the engine.
+	HasCorruption() bool
 	// GetOldestSlot returns false if nothing is stored.
 	GetOldestSlot() (Slot, bool)
 }

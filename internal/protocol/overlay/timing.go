@@ -65,7 +65,8 @@ func (t *Topology) deriveTiming() {
 	getBurst := func(count int) time.Duration { return timing.Hop + time.Duration(count)*timing.Gap }
 
 	timing.RoundTrip = 2 * timing.Hop
-	timing.Collect = root.OfferDeadline
+	// A top-level relay addresses the coordinators one after another.
+	timing.Collect = root.OfferDeadline + time.Duration(t.Cluster.FirstRoundCoordinators-1)*timing.Gap
 	timing.Reoffer = getBurst(len(root.Children)) + hostAllowance
 	// Votes leave while the proposals are still being sent, so the two bursts overlap.
 	timing.Announce = timing.Collect + getBurst(t.Quorum+t.Quorums.GetSlack()) + hostAllowance + timing.Hop
