@@ -47,7 +47,6 @@ type localCluster struct {
 	spawner   *spawner
 	// controllers is ascending, and has consecutive IDs.
 	controllers []*controller
-	records     recordQueue
 	// fail cancels the context that openCluster returned.
 	fail context.CancelCauseFunc
 	// handleExit, if set, is called when a process ends that the launcher did
@@ -64,8 +63,7 @@ type localCluster struct {
 // openCluster acquires ports and directories but starts no process. The returned
 // context ends with the first failure as its cause. The caller must call close.
 func openCluster(ctx context.Context, options clusterOptions) (context.Context, *localCluster, error) {
-	size := options.cluster.GetSize()
-	ranges, err := options.splitControllers(size)
+	ranges, err := options.splitControllers(options.cluster.GetSize())
 	if err != nil {
 		return nil, nil, InputError{err}
 	}
@@ -73,7 +71,7 @@ func openCluster(ctx context.Context, options clusterOptions) (context.Context, 
 	if err := raiseFileLimit(local.count); err != nil {
 		return nil, nil, err
 	}
-	cluster := &localCluster{clusterOptions: options, records: recordQueue{observations: make([]observation, size)}}
+	cluster := &localCluster{clusterOptions: options}
 	if cluster.BasePort, cluster.ports, err = acquirePorts(&options, local); err != nil {
 		return nil, nil, err
 	}

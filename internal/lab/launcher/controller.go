@@ -21,6 +21,7 @@ type controller struct {
 	id      model.NodeID
 	cluster *localCluster
 	api     *client.Client
+	records recordQueue
 
 	tasks       chan func()
 	stopping    chan struct{}

@@ -32,20 +32,26 @@ func (c *controller) sendSignal(signal syscall.Signal) {
 	}
 }
 
-func (c *controller) killProcess(duration time.Duration) {
+// freezeForKill is the instant of a kill, and SIGKILL must follow. The teardown of a killed
+// process takes much CPU time, and would delay the signals to the other targets.
+func (c *controller) freezeForKill(duration time.Duration) {
 	current := c.process.Load()
 	if current == nil {
 		return
 	}
 	current.isExitExpected.Store(true)
-	current.sendSignal(syscall.SIGKILL)
+	current.sendSignal(syscall.SIGSTOP)
 	c.isRunning.Store(false)
 	c.recordFaultStart(history.FaultKill, duration)
 	c.isPaused.Store(false)
 }
 
-// restartProcess requires that the previous process, if any, was killed.
+// restartProcess has no effect on a controller that runs.
 func (c *controller) restartProcess(disk scenario.Disk) {
+	if c.isRunning.Load() {
+		return
+	}
+	c.isPaused.Store(false)
 	if previous := c.process.Load(); previous != nil {
 		<-previous.exited
 	}

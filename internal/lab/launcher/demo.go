@@ -108,9 +108,8 @@ func serveDemo(ctx context.Context, backend *demoBackend, listener net.Listener,
 	if err := cluster.waitUntilLive(ctx, getUnixTime()+startTimeout); err != nil {
 		return err
 	}
-	proposer := newDemoProposer(cluster)
-	defer startTasks(ctx, proposer.submitProposals, backend.roster.followRoster)()
-	// Two slots of proposals make the outputs valid before the first printed slot.
+	defer startTasks(ctx, cluster.submitDemoProposals, backend.roster.followRoster)()
+	// A few slots of proposals make the outputs valid before the first printed slot.
 	cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: model.GetSlot(getUnixTime()) + 4})
 
 	server := &http.Server{

@@ -13,7 +13,7 @@ import (
 const DefaultStartTimeout = 60 * time.Second
 
 // waitUntilLive returns when all local controllers hold a lease at one instant,
-// or an error with their reasons at the deadline. flushRecords must run in each slot meanwhile.
+// or an error with their reasons at the deadline. It requires startCollection.
 func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration) error {
 	for {
 		checkTime := (model.GetSlot(getUnixTime()) + 1).GetStart()

@@ -18,16 +18,12 @@ type recordSink interface {
 	Advance(now time.Duration)
 }
 
-// recordQueue holds the records of about one slot, so that no fault waits for the checker.
+// recordQueue holds about one slot of one controller's records, so that a fault
+// waits neither for the checker nor for another controller.
 type recordQueue struct {
-	mutex   sync.Mutex
-	pending []history.Record
-	// observations is indexed by controller ID.
-	observations []observation
-
-	// spare and lastFlush belong to the one goroutine that calls flushRecords.
-	spare     []history.Record
-	lastFlush time.Duration
+	mutex    sync.Mutex
+	pending  []history.Record
+	observed observation
 }
 
 // observation is what the collected records say about one controller.
@@ -35,13 +31,6 @@ type observation struct {
 	leaseEnd time.Duration
 	// markedSlot is the newest slot that is known to the configured depth.
 	markedSlot model.Slot
-	// proposal is the newest that the controller has made, whoever submitted it.
-	proposal slotProposal
-}
-
-type slotProposal struct {
-	slot      model.Slot
-	kilowatts uint32
 }
 
 // addRecord sets the record's controller and, if it is 0, its time.
@@ -50,7 +39,7 @@ func (c *controller) addRecord(record history.Record) {
 	if record.At == 0 {
 		record.At = getUnixTime()
 	}
-	queue := &c.cluster.records
+	queue := &c.records
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	queue.pending = append(queue.pending, record)
@@ -61,7 +50,7 @@ func (c *controller) collectRecords(source *process) {
 	if source == nil {
 		return
 	}
-	queue := &c.cluster.records
+	queue := &c.records
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	firstIndex := len(queue.pending)
@@ -69,24 +58,22 @@ func (c *controller) collectRecords(source *process) {
 	if queue.pending, err = source.lab.ReadRecords(queue.pending); err != nil {
 		c.cluster.fail(fmt.Errorf("read the records of controller %d: %w", c.id, err))
 	}
-	observed := &queue.observations[c.id]
+	observed := &queue.observed
 	for index := firstIndex; index < len(queue.pending); index++ {
 		switch record := &queue.pending[index]; {
 		case record.Kind == history.KindLease || record.Kind == history.KindFenced:
 			observed.leaseEnd = record.Until
 		case record.Kind == history.KindKnown && int(record.Depth) == c.cluster.cluster.Depth:
 			observed.markedSlot = max(observed.markedSlot, record.Slot)
-		case record.Kind == history.KindProposed:
-			observed.proposal = slotProposal{record.Slot, record.Decision.Kilowatts}
 		}
 	}
 }
 
 func (c *controller) getObservation() observation {
-	queue := &c.cluster.records
+	queue := &c.records
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	return queue.observations[c.id]
+	return queue.observed
 }
 
 // hasLease reports whether the collected records show the controller live at unixTime.
@@ -94,35 +81,42 @@ func (c *controller) hasLease(unixTime time.Duration) bool {
 	return c.getObservation().leaseEnd > unixTime
 }
 
-// flushRecords passes every record so far to sink.
-func (c *localCluster) flushRecords(sink recordSink) {
-	start := getUnixTime()
-	for _, member := range c.controllers {
-		member.collectRecords(member.process.Load())
-	}
+// takeRecords appends every record so far to batch, and empties the queue.
+func (c *controller) takeRecords(batch []history.Record) []history.Record {
+	c.collectRecords(c.process.Load())
 	queue := &c.records
 	queue.mutex.Lock()
-	batch := queue.pending
-	queue.pending = queue.spare[:0]
-	queue.mutex.Unlock()
-	// After a stall of the launcher, the batch can span more than the sink's reorder window.
-	if getUnixTime()-queue.lastFlush > model.SlotDuration*3/2 {
-		slices.SortStableFunc(batch, func(a, b history.Record) int { return cmp.Compare(a.At, b.At) })
-	}
-	sink.Add(batch...)
-	sink.Advance(start)
-	queue.spare, queue.lastFlush = batch, start
+	defer queue.mutex.Unlock()
+	batch = append(batch, queue.pending...)
+	queue.pending = queue.pending[:0]
+	return batch
 }
 
 // startCollection passes the records to sink in each slot. The returned function
 // stops every process, and returns when their last records are in the sink.
 func (c *localCluster) startCollection(sink recordSink) (stop func()) {
+	var batch []history.Record
+	var previousStart time.Duration
+	flushRecords := func() {
+		start := getUnixTime()
+		batch = batch[:0]
+		for _, member := range c.controllers {
+			batch = member.takeRecords(batch)
+		}
+		// After a stall of the launcher, the batch can span more than the sink's reorder window.
+		if getUnixTime()-previousStart > model.SlotDuration*3/2 {
+			slices.SortStableFunc(batch, func(a, b history.Record) int { return cmp.Compare(a.At, b.At) })
+		}
+		sink.Add(batch...)
+		sink.Advance(start)
+		previousStart = start
+	}
 	stopTask := startTasks(context.Background(), func(ctx context.Context) {
-		repeatEachSlot(ctx, collectionOffset, func(model.Slot) { c.flushRecords(sink) })
+		repeatEachSlot(ctx, collectionOffset, func(model.Slot) { flushRecords() })
 	})
 	return func() {
 		c.stopProcesses()
 		stopTask()
-		c.flushRecords(sink)
+		flushRecords()
 	}
 }

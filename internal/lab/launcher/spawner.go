@@ -14,7 +14,7 @@ type spawner struct {
 }
 
 func newSpawner() *spawner {
-	const maxThreadCount = 8
+	const maxThreadCount = 16
 	created := &spawner{requests: make(chan func())}
 	// A spawn blocks its scheduler processor until the exec. Half of them stay free for fault timing.
 	for range min(maxThreadCount, max(1, runtime.GOMAXPROCS(0)/2)) {

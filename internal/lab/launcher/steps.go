@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
@@ -12,7 +13,8 @@ import (
 // reportDone, if it is not nil, is called for each target that has acted.
 func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
 	submitTask := (*controller).enqueueTask
-	if action := step.Fault.Action; action == scenario.ActionPause || action.EndsProcess() && step.Phase == faults.PhaseBegin {
+	isKill := step.Fault.Action.EndsProcess() && step.Phase == faults.PhaseBegin
+	if isKill || step.Fault.Action == scenario.ActionPause {
 		submitTask = (*controller).runUrgentTask
 	}
 	for index, id := range step.Targets {
@@ -31,13 +33,18 @@ func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
 			}
 		})
 	}
+	for _, id := range step.Targets {
+		if member := c.findController(id); member != nil && isKill {
+			submitTask(member, func() { member.sendSignal(syscall.SIGKILL) })
+		}
+	}
 }
 
 // beginFault is a task.
 func (c *controller) beginFault(step *faults.Step, duration time.Duration) {
 	switch action := step.Fault.Action; {
 	case action.EndsProcess():
-		c.killProcess(duration)
+		c.freezeForKill(duration)
 	case action == scenario.ActionPause:
 		c.pauseProcess(duration)
 	default:

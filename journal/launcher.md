@@ -1,0 +1,50 @@
+# The launcher
+
+All figures are from one host with 32 virtual cores that other jobs shared (load average 60 to 200), with 1,000
+controller processes. They compare options; they are not benchmarks.
+
+## Fault timing
+
+A power cut must hit all its targets together, and a 300 ms pause must last 300 ms. The history has the true instant of
+each signal, so the spread can be read from it. One run per option.
+
+| Option | First to last of 1,000 kills | 100 pauses of 300 ms |
+|---|---|---|
+| Each controller's goroutine sends its own signal | 625 ms | not measured |
+| One loop on one thread at nice -20 | 420 and 405 ms (two runs) | 255 to 414 ms, and 285 to 313 ms |
+| Also SIGSTOP to all before any SIGKILL, and a record queue per controller | 13 ms | 299.9 to 301.0 ms |
+
+The wrong guess was that thread priority would be enough. The first kills start the teardown of processes and wake the
+launcher's exit handlers, which took the one lock that the signal loop also needed for its records. The last two changes
+were made together, and the host was less loaded in the last run, so their separate gains are unknown.
+
+## Starting
+
+1,000 processes start in 1.5 to 1.7 s and are all live after 3.4 to 5 s. Each spends about 30 ms of CPU time on its
+start, most of it parsing the cluster file. Starting processes ahead of a restart and holding them would hide that time
+from the recovery figures, so it was rejected.
+
+The kernel sends the parent-death signal when the spawning thread ends, so spawns use threads that are held until the
+cluster closes. A process's exit is detected by the end of its log pipe; a blocking wait would take a thread for each.
+
+A cleanup process could remove temporary data after a SIGKILL of the launcher, but it would itself outlive the launcher.
+Instead each launch removes the directories whose lock is free.
+
+## CPU time
+
+With a proposal at every controller in every slot (4,000 requests a second) the launcher takes 0.9 cores and under
+400 MB. About 10% of the profile is the collection and checking of records; nearly all the rest is HTTP and the
+scheduling of its goroutines. A hand-written client could cut that, but the run would no longer exercise the public one.
+
+## Built-in proposals of `up`
+
+A proposal replaces the one that stands at its controller. The first version sent the built-in ones through the API 10 ms
+after the cut-off, on a few controllers, and skipped those whose records showed a user's value. That still lost a user's
+proposal made in those 10 ms. They now go through the lab control, and the controller ignores them while a user's stands.
+
+## Several hosts
+
+Launchers share only the scenario, the seed, a key and a start time. One host's history cannot be checked alone, since
+winning proposals and acknowledgements come from other hosts. A launcher that dies loses its last records, while its
+controllers may have acted. The completed history therefore makes them unhealthy from the last record and dead up to
+2 s later: the checker already treats the time between a controller's last event and its kill as unverifiable.
