@@ -16,9 +16,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/modbus"
 	"github.com/mistral-grid/gridpact/internal/node"
+	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 type nodeOptions struct {
@@ -81,7 +81,7 @@ func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, e
 		return options, errors.New("--data-dir is empty, expected a directory")
 	}
 	options = node.Options{
-		Config: clusterConfig, ID: model.NodeID(o.id), DataDirectory: o.dataDirectory, FS: storage.OSFS{}, ListenAddress: o.listenAddress,
+		Config: clusterConfig, ID: model.NodeID(o.id), DataDirectory: o.dataDirectory, FS: hostio.FS{}, ListenAddress: o.listenAddress,
 		Hub: api.NewHub(), Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[o.id].Name),
 	}
 	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())

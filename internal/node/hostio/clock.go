@@ -1,7 +1,7 @@
-// Package hostio gives the event loop its clocks, UDP socket and timer.
+// Package hostio gives the event loop its clocks, UDP socket, timer and files.
 //
-// None of its calls on the hot path can block, so they use raw system calls,
-// which do not wake the runtime's monitor thread. See journal/event-loop.md.
+// Its calls on the hot path are raw system calls, which do not
+// wake the runtime's monitor thread. See journal/event-loop.md.
 package hostio
 
 import (

@@ -2,7 +2,9 @@ package hostio
 
 import (
 	"errors"
+	"io"
 	"net/netip"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -89,6 +91,27 @@ func TestTimerExpiresRepeatedlyAndNeverEarly(t *testing.T) {
 		}
 		return expiryCount == 200
 	})
+}
+
+func TestFileFollowsReaderAtAndWriterAtContracts(t *testing.T) {
+	file, err := FS{}.OpenFile(filepath.Join(t.TempDir(), "file"), true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count, err := file.WriteAt([]byte("abc"), 2); count != 3 || err != nil {
+		t.Fatalf("WriteAt: count=%d error=%v, expected 3 bytes", count, err)
+	}
+	buffer := make([]byte, 8)
+	if count, err := file.ReadAt(buffer, 1); string(buffer[:count]) != "\x00abc" || !errors.Is(err, io.EOF) {
+		t.Errorf("ReadAt: bytes=%q error=%v, expected the last 4 bytes and io.EOF", buffer[:count], err)
+	}
+	if _, err := file.WriteAt(buffer, -1); !errors.Is(err, unix.EINVAL) {
+		t.Errorf("WriteAt at offset -1: error=%v, expected EINVAL", err)
+	}
+	file.Close()
+	if _, err := file.ReadAt(buffer, 0); err == nil {
+		t.Error("ReadAt after Close succeeded")
+	}
 }
 
 func TestMonotonicTimeNeverDecreases(t *testing.T) {
