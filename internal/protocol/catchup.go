@@ -154,8 +154,14 @@ func (e *Engine) narrowGap(index int) *gap {
 	if oldest > g.first && len(state.gaps) < maxGaps {
 		older := gap{first: g.first, last: oldest - 1, retryAt: e.slot + 1}
 		g.first = oldest
-		state.gaps = slices.Insert(state.gaps, index, older)
-		index++
+		// A gap that grows during an outage would otherwise leave one short remainder per fetch.
+		if index > 0 && state.gaps[index-1].last == older.first-1 {
+			older.first = state.gaps[index-1].first
+			state.gaps[index-1] = older
+		} else {
+			state.gaps = slices.Insert(state.gaps, index, older)
+			index++
+		}
 	}
 	return &state.gaps[index]
 }
@@ -197,7 +203,7 @@ func (e *Engine) handleBatch(batch *wire.Batch) {
 			continue
 		}
 		for index := range e.catchUp.gaps {
-			if g := &e.catchUp.gaps[index]; g.first <= run.Last && run.Last <= g.last {
+			if g := &e.catchUp.gaps[index]; g.first <= run.Last && run.Last-model.Slot(run.Count) < g.last {
 				g.attempts, g.retryAt = 0, 0
 			}
 		}
