@@ -9,8 +9,8 @@
  *
  * Controllers 0..ACCEPTORS-1 are acceptors. Controller ACCEPTORS only coordinates.
  *
- * Parameters: ACCEPTORS, MAX_FAULTS, RESTARTS, LOST_DISKS. With CLOCK_GUARD, the floor
- * from the verified clock is at least S once a quorum has reported a horizon of at least S.
+ * Parameters: ACCEPTORS, MAX_FAULTS, RESTARTS, LOST_DISKS. Without CLOCK_GUARD the clocks
+ * contribute nothing. With it, the committee's clock reaches S once and never goes back.
  * Each BROKEN_ macro removes one rule.
  */
 
@@ -33,6 +33,7 @@
 #define OWN(field) FIELD(controller, field)
 
 byte restart_count, lost_disk_count;
+bool clock_reached_slot;
 bool any_acted; /* acting changes no other state, so one arbitrary controller acts */
 
 /* Step arguments and temporaries. They are 0 between steps. */
@@ -45,6 +46,12 @@ byte controller, acceptor, reporter_count, reply_count, recovering_count;
 #define MAY_BIND OWN(REPORTED)
 #else
 #define MAY_BIND HORIZON_ON_QUORUM
+#endif
+
+#if defined(CLOCK_GUARD) && !defined(BROKEN_ACTING_BEFORE_SLOT)
+#define CLOCK_PERMITS clock_reached_slot
+#else
+#define CLOCK_PERMITS true
 #endif
 
 #if defined(BROKEN_PLAIN_READ_QUORUM)
@@ -111,7 +118,7 @@ inline set_floor() {
 		discard_replies();
 		OWN(READ) = 0;
 #ifdef CLOCK_GUARD
-		OWN(FLOOR_COVERS) = OWN(FLOOR_COVERS) || HORIZON_ON_QUORUM
+		OWN(FLOOR_COVERS) = OWN(FLOOR_COVERS) || clock_reached_slot
 #endif
 	}
 }
@@ -128,10 +135,13 @@ active proctype run_cluster() {
 		}
 		if
 		:: controller < ACCEPTORS && !OWN(STORED) -> report_horizon()
-		:: !OWN(READ) && !OWN(FLOOR_COVERS) && MAY_BIND && (!any_acted || OWN(ACTED) != NEVER) -> act_in_slot()
+		:: !OWN(READ) && !OWN(FLOOR_COVERS) && MAY_BIND && CLOCK_PERMITS && (!any_acted || OWN(ACTED) != NEVER) -> act_in_slot()
 		:: restart_count < RESTARTS -> restart_controller()
 		:: OWN(READ) && !OWN(FLOOR_COVERS) -> read_horizon()
 		:: OWN(READ) && (OWN(FLOOR_COVERS) || reply_count >= READ_QUORUM) -> set_floor()
+#ifdef CLOCK_GUARD
+		:: clock_reached_slot = true
+#endif
 		:: else
 		fi;
 		d_step {

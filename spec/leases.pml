@@ -6,10 +6,11 @@
  *
  * Time advances in ticks. Each reading of a verified clock differs from true time by up
  * to CLOCK_ERROR, independently, which covers drift and small steps. Each decided roster
- * lists the subject or not, arbitrarily, so an old roster can be decided again. Decisions
- * and certificates arrive at any time, even before their slot starts.
+ * lists the subject or not, arbitrarily, so an old roster can be decided again. A slot is
+ * decided no earlier than 2*CLOCK_ERROR before its start, and messages take any time.
+ * The rules are those of knowledge.LeaseRules.
  *
- * Parameters: SLOTS, and in ticks SLOT_TICKS, LEASE_TICKS, CLOCK_ERROR.
+ * Parameters: SLOTS, CHAIN, and in ticks SLOT_TICKS, LEASE_TICKS, CLOCK_ERROR.
  * Each BROKEN_ macro removes one rule.
  */
 #include "bits.h"
@@ -22,14 +23,13 @@
 #define MARGIN (2 * CLOCK_ERROR)
 #endif
 
-short now = START(1);
+short now = START(CHAIN);
 short listed; /* mask of slots whose decided roster lists the subject */
 
 /* The subject. */
 bool has_level, clock_verified = true;
 byte first_lease_slot;
-byte uptime = 2 * CLOCK_ERROR; /* saturates */
-short acknowledged;            /* mask of anchors in whose wave it acknowledged the level */
+short acknowledged; /* mask of anchors in whose wave it acknowledged the level */
 
 /* Step arguments. They are 0 between steps. */
 byte anchor, slot;
@@ -46,28 +46,25 @@ inline read_clock() {
 #ifdef BROKEN_LEASE_FROM_ONE_DECISION
 #define GRANTS_LEASE(slot) HAS(listed, slot)
 #else
-#define GRANTS_LEASE(slot) (HAS(listed, slot) && HAS(listed, (slot) - 1))
+#define GRANTS_LEASE(slot) (((~listed >> ((slot) - CHAIN)) & (BIT(CHAIN + 1) - 1)) == 0)
 #endif
 
 #define MAY_HOLD_LEASE(slot) (clock_verified && (slot) >= first_lease_slot && GRANTS_LEASE(slot) && \
 	now + CLOCK_ERROR >= START(slot) && now - CLOCK_ERROR < START(slot) + LEASE_TICKS)
 
-#ifdef BROKEN_NO_RESTART_DELAY
-#define RESTART_DELAY_SLOTS 1
+#if defined(BROKEN_NO_RESTART_DELAY)
+#define FIRST_LEASE_SLOT ((reading + 3 * CLOCK_ERROR) / SLOT_TICKS + CHAIN)
+#elif defined(BROKEN_NO_RESTART_MARGIN)
+#define FIRST_LEASE_SLOT ((reading + 2 * CLOCK_ERROR) / SLOT_TICKS + CHAIN + 1)
 #else
-#define RESTART_DELAY_SLOTS 2
+#define FIRST_LEASE_SLOT ((reading + 3 * CLOCK_ERROR) / SLOT_TICKS + CHAIN + 1)
 #endif
 
-#ifdef BROKEN_INSTANT_VERIFICATION
-#define MAY_VERIFY_CLOCK true
+/* An acceptor votes at most CLOCK_ERROR before the slot starts on its own clock. */
+#ifdef BROKEN_EARLY_DECISION
+#define IS_DECIDED(anchor) true
 #else
-#define MAY_VERIFY_CLOCK (uptime == 2 * CLOCK_ERROR)
-#endif
-
-#ifdef BROKEN_EARLY_ACKNOWLEDGEMENT
-#define MAY_ACKNOWLEDGE(anchor) true
-#else
-#define MAY_ACKNOWLEDGE(anchor) (now + CLOCK_ERROR >= START(anchor))
+#define IS_DECIDED(anchor) (now + 2 * CLOCK_ERROR >= START(anchor))
 #endif
 
 #ifdef BROKEN_NO_COVER
@@ -77,23 +74,24 @@ inline read_clock() {
 #endif
 
 #ifdef BROKEN_NO_EXPIRY
-#define EXPIRY(anchor) (START((anchor) + 3) - MARGIN)
+#define EXPIRY(anchor) (START((anchor) + CHAIN + 2) - MARGIN)
 #else
-#define EXPIRY(anchor) (START((anchor) + 2) - MARGIN)
+#define EXPIRY(anchor) (START((anchor) + CHAIN + 1) - MARGIN)
 #endif
 
-/*
- * The certifier checks only roster(anchor - 1), and waits out every older lease.
- * A certifier that lacks that roster waits longer, which is a subset of these behaviors.
- */
+/* A user that lacks an earlier roster waits longer, which is a subset of these behaviors. */
 inline compute_maturity() {
-#if defined(BROKEN_NO_MATURITY)
-	maturity = START(anchor - 2) + LEASE_TICKS + MARGIN
-#elif defined(BROKEN_EARLY_USE)
-	maturity = (HAS(listed, anchor - 1) && !HAS(acknowledged, anchor) -> START(anchor - 1) + LEASE_TICKS + MARGIN : 0)
-#else
-	maturity = START((HAS(listed, anchor - 1) && !HAS(acknowledged, anchor) -> anchor - 1 : anchor - 2)) + LEASE_TICKS + MARGIN
+	maturity = START(anchor);
+#ifndef BROKEN_NO_MATURITY
+	for (slot : 0 .. anchor - 1) {
+		if
+		:: HAS(listed, slot) && !HAS(acknowledged, anchor) && START(slot) + LEASE_TICKS + MARGIN > START(anchor) ->
+			maturity = START(slot) + LEASE_TICKS + MARGIN
+		:: else
+		fi
+	}
 #endif
+	skip
 }
 
 inline use_certificate() {
@@ -101,7 +99,7 @@ inline use_certificate() {
 	read_clock();
 	if
 	:: reading >= maturity && reading < EXPIRY(anchor) ->
-		for (slot : 1 .. SLOTS - 1) {
+		for (slot : CHAIN .. SLOTS - 1) {
 			assert(has_level || !MAY_HOLD_LEASE(slot))
 		}
 	:: else
@@ -117,17 +115,17 @@ active proctype run_cluster() {
 	}
 	do
 	:: atomic {
-		select(anchor : 2 .. SLOTS - 1);
+		select(anchor : CHAIN + 1 .. SLOTS - 1);
 		if
-		:: now < START(SLOTS + 1) -> now++; uptime = (uptime < 2 * CLOCK_ERROR -> uptime + 1 : uptime)
+		:: now < START(SLOTS) + LEASE_TICKS -> now++
 		:: has_level = true
-		:: has_level && MAY_ACKNOWLEDGE(anchor) -> acknowledged = acknowledged | BIT(anchor)
-		:: has_level = false; clock_verified = false; first_lease_slot = 0; uptime = 0 /* restart */
-		:: !clock_verified && MAY_VERIFY_CLOCK ->
+		:: has_level && IS_DECIDED(anchor) -> acknowledged = acknowledged | BIT(anchor)
+		:: has_level = false; clock_verified = false; first_lease_slot = 0 /* restart */
+		:: !clock_verified ->
 			read_clock();
 			clock_verified = true;
-			first_lease_slot = reading / SLOT_TICKS + RESTART_DELAY_SLOTS
-		:: COVERS_ROSTER(anchor) -> use_certificate()
+			first_lease_slot = FIRST_LEASE_SLOT
+		:: IS_DECIDED(anchor) && COVERS_ROSTER(anchor) -> use_certificate()
 		fi;
 		anchor = 0; slot = 0; reading = 0; maturity = 0
 	}

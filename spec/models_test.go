@@ -32,7 +32,9 @@ func listModelSizes() []modelSize {
 			"BROKEN_ONE_OF_THREE", "BROKEN_RIVAL_FIRST_SETS", "BROKEN_IGNORED_PROMISE", "BROKEN_IGNORED_VOTES",
 			"BROKEN_NO_ACCEPTOR_FLOOR", "BROKEN_NO_COORDINATOR_FLOOR",
 		}},
-		{name: "rounds_3_acceptors_3_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 3, 0), variants: []string{"BROKEN_NO_SET_NAMING"}},
+		{name: "rounds_3_acceptors_3_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 3, 0), variants: []string{
+			"BROKEN_NO_SET_NAMING FIRST_COORDINATORS=0", // Without proposals in ballot 0, the search finds the violation sooner.
+		}},
 		{name: "rounds_5_acceptors_5_first_coordinators", file: consensus, parameters: formatConsensus(5, 2, 5, 2, 0) + " FIRST_COORDINATORS=5"},
 		{name: "closing_3_acceptors_kept_disks", file: consensus, parameters: formatConsensus(3, 1, 0, 1, 2), variants: []string{"BROKEN_REUSED_CLOSING_BALLOT"}},
 		{name: "closing_3_acceptors_2_leaders", file: consensus, parameters: formatConsensus(3, 1, 1, 1, 2), variants: []string{
@@ -45,17 +47,18 @@ func listModelSizes() []modelSize {
 		{name: "horizon_3_acceptors_kept_disks", file: horizon, parameters: formatHorizon(3, 1, 3, 0), variants: []string{
 			"BROKEN_BINDING_ABOVE_HORIZON", "BROKEN_REPORT_BEFORE_SYNC",
 		}},
-		{name: "horizon_3_acceptors_clock_guard", file: horizon, parameters: formatHorizon(3, 1, 3, 3) + " CLOCK_GUARD"},
+		{name: "horizon_3_acceptors_clock_guard", file: horizon, parameters: formatHorizon(3, 1, 3, 3) + " CLOCK_GUARD", variants: []string{"BROKEN_ACTING_BEFORE_SLOT"}},
 		{name: "horizon_5_acceptors_1_lost_disk", file: horizon, parameters: formatHorizon(5, 1, 2, 1), variants: []string{
 			"BROKEN_PLAIN_READ_QUORUM", "BROKEN_QUORUM_RAISED_BY_RECOVERING",
 		}},
 		{name: "horizon_5_acceptors_3_restarts", file: horizon, parameters: formatHorizon(5, 1, 3, 1), large: true},
 
-		{name: "leases_6_slots", file: leases, parameters: "SLOTS=6 SLOT_TICKS=10 LEASE_TICKS=16 CLOCK_ERROR=1", variants: []string{
-			"BROKEN_LEASE_FROM_ONE_DECISION", "BROKEN_NO_COVER", "BROKEN_NO_MATURITY", "BROKEN_EARLY_USE", "BROKEN_NO_EXPIRY",
-			"BROKEN_NO_CLOCK_MARGIN", "BROKEN_NO_RESTART_DELAY", "BROKEN_INSTANT_VERIFICATION", "BROKEN_EARLY_ACKNOWLEDGEMENT",
+		{name: "leases_6_slots", file: leases, parameters: "SLOTS=6 CHAIN=1 SLOT_TICKS=10 LEASE_TICKS=16 CLOCK_ERROR=1", variants: []string{
+			"BROKEN_LEASE_FROM_ONE_DECISION", "BROKEN_NO_COVER", "BROKEN_NO_MATURITY", "BROKEN_NO_EXPIRY",
+			"BROKEN_NO_CLOCK_MARGIN", "BROKEN_NO_RESTART_DELAY", "BROKEN_NO_RESTART_MARGIN", "BROKEN_EARLY_DECISION",
 		}},
-		{name: "leases_8_slots_double_error", file: leases, parameters: "SLOTS=8 SLOT_TICKS=10 LEASE_TICKS=16 CLOCK_ERROR=2", large: true},
+		{name: "leases_slow_link", file: leases, parameters: "SLOTS=7 CHAIN=2 SLOT_TICKS=5 LEASE_TICKS=13 CLOCK_ERROR=2"},
+		{name: "leases_8_slots_double_error", file: leases, parameters: "SLOTS=8 CHAIN=1 SLOT_TICKS=10 LEASE_TICKS=16 CLOCK_ERROR=2", large: true},
 	}
 }
 
@@ -72,7 +75,7 @@ func TestModelsHold(t *testing.T) {
 			if !result.exhausted {
 				t.Fatalf("%s with %s: expected an exhaustive search without errors:\n%s", size.file, size.parameters, result.output)
 			}
-			t.Logf("states=%s", result.stateCount)
+			t.Logf("size=%s states=%s", size.name, result.stateCount)
 		})
 	}
 }

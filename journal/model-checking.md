@@ -1,0 +1,48 @@
+# Model checking
+
+## Problem
+
+Agreement across restarts and the truth of marks depend on interleavings that a random campaign rarely reaches: a disk lost
+between two particular messages, or a clock at the edge of its bound. Sizes, state counts and commands are in
+[spec/README.md](../spec/README.md).
+
+## Findings
+
+| Finding | How found | Fix proposed |
+|---|---|---|
+| A horizon read of Q + min(recovering repliers, slack) misses a horizon with one lost disk. A stores it, restarts empty and finishes recovering before B and C store it. The writer counts {A, B, C}, and the reader {A, D, E} sees nobody recovering | While writing `horizon.pml`; Spin confirms it (`BROKEN_QUORUM_RAISED_BY_RECOVERING`) | Always read size - t replies |
+| With slack 0, one lost disk defeats the horizon | `horizon.pml` | None is possible with t down. The clock is the guard there, so nobody acts before a slot starts |
+| A closing leader that reuses its ballot after a restart splits the slot | Reasoning; both searches confirm it | The ballot holds a slot above the leader's floor |
+| "Live from the first verified slot + 2" is too early when the old clock was ahead and the new one is behind | Reasoning; `leases.pml` confirms it | Add 3 clock errors; 2 are too few |
+| A coordinator that proposes after the first quorum of reports lets 3 crashes waste every round with 5 acceptors: the three coordinators see an old vote, a newer vote and none. With 3 acceptors each crash wastes a round (f+1) | Round search | Wait for all on-time reports from round 3 on |
+| With 3 controllers, a coordinator that keeps the offer of a dead source disagrees with its peer in every round | Reading the engine; the round search confirms it | Drop offers and drafts between rounds |
+| An acceptor that discovers a corrupt decision while it answers a closing request says "no vote, not restarted" | Reading the engine | Ask the history for corruption in the same call |
+| A coordinator's record of its proposals is released with the slot, so a protocol clock that goes back lets it propose twice | Reading the engine | Raise the floor on a backward jump |
+| With fewer than 3f controllers, f+2 fails: 5 rounds for n=5, f=2; 7 for n=7, f=3; 6 for n=8, f=3 | Round search | None; a documented limit |
+
+Waiting for all reports in every round gives floor(f/2)+2 rounds (5 acceptors, f <= 6; 7 acceptors, f <= 5). Waiting only
+from round 3 on costs one more round at odd f from 3, and keeps round 2 fast, which is the round that can still meet the deadline.
+
+## Making the searches fit
+
+One model of everything was not tried: the parts alone were too large at first. Times are from one core of a shared host.
+
+| Attempt | Result |
+|---|---|
+| Spin, plain arrays, a set of reports per acceptor and ballot | 3 acceptors with 3 ballots did not finish in 40 s; nor did the horizon with 5 acceptors |
+| Sorting the acceptors after each step, one report per ballot, the first proposal fixed to value 0 | 1.3 million states, 7 s |
+| A restart merged with the acceptor's next reply; used closing reports discarded | Two closing leaders: 2.9 million states to 126,000 |
+| Horizon: only one controller acts | 519,000 states to 126,000 |
+| Go: acceptor states identified by their replies and log; a fresh coordinator per step | 6.9 million states for three rounds, 25 s; closing did not finish in 40 s |
+| Go: a proposal is sent in the step that first delivers it | 327,000 states, 5 s |
+| Go: one restart per acceptor, and one promise per closing ballot (with the previous row) | Closing: 277,000 and 639,000 states |
+| Rounds: enumerating the receivers of each crashed coordinator | 19.7 million states for 3 acceptors and 8 crashes |
+| Rounds: enumerating each acceptor's outcomes instead, and renumbering votes | 271,000 states, the same result |
+
+## Wrong guesses
+
+- "No set naming" was expected to split with two ballots. It cannot: an acceptor votes once per ballot, so two values in one
+  ballot do harm only when a later ballot must choose between them.
+- Broken variants were expected to fail quickly. Depth-first search took 182 s for that one, and 72 s for the reused closing
+  ballot, until each got the smallest size that shows it.
+- floor(f/2)+3 was expected to hold at every cluster size. It needs coordinators that are not also sources.
