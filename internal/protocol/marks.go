@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -51,16 +53,29 @@ func (e *Engine) sendNewestCertificate(to model.NodeID) {
 	}
 }
 
+// getVerifiedTime returns the wall clock if it is verified, and else the
+// committee's time. A controller with a wrong clock is fenced but listed, so
+// every deeper mark of the others waits for its marks.
+func (e *Engine) getVerifiedTime() (now time.Duration, isVerified bool) {
+	frame := &e.survey.frame
+	if e.isClockVerified() || !frame.Measured {
+		return e.now, frame.Measured
+	}
+	estimate := model.Instant{Wall: frame.EstimateTime(e.instant), Monotonic: e.instant.Monotonic}
+	return estimate.Wall, frame.Verifies(estimate, e.timing.ClockError)
+}
+
 // useCertificate marks the slots that the certificate covers, if every
 // controller that it counts out is certain to be without a lease now.
 func (e *Engine) useCertificate(anchorState *slotState) {
 	anchor, certificate := anchorState.getSlot(), anchorState.work.certificate
 	excluded := anchorState.roster.Unlisted.Toggle(certificate.Present)
-	if maturity := e.lease.rules.GetMaturity(anchor, excluded, e.getDecidedRoster); e.now < maturity {
-		e.setTimer(timerMaturity, anchor, maturity)
+	now, isVerified := e.getVerifiedTime()
+	if maturity := e.lease.rules.GetMaturity(anchor, excluded, e.getDecidedRoster); now < maturity {
+		e.setTimer(timerMaturity, anchor, e.now+maturity-now)
 		return
 	}
-	if !e.isClockVerified() || e.now >= e.lease.rules.GetExpiry(anchor) {
+	if !isVerified || now >= e.lease.rules.GetExpiry(anchor) {
 		return
 	}
 	for age := len(certificate.Levels) - 1; age >= 0; age-- {
