@@ -86,12 +86,12 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 	for sleepUnlessDone(ctx, historySyncInterval-(time.Duration(time.Now().UnixNano())-offset)%historySyncInterval) {
 		n.waitForInjectedSyncDelay(ctx)
 		err := n.store.SyncHistory()
-		corruptCount, corruption := n.store.TakeCorruption()
-		if err == nil && corruptCount == 0 {
+		if err == nil && !n.store.HasCorruption() {
 			continue
 		}
 		_ = n.callEngine(func(now model.Instant) {
-			if corruptCount > 0 {
+			// Inside the engine call, so that the engine never sees the corruption vanish unreported.
+			if corruptCount, corruption := n.store.TakeCorruption(); corruptCount > 0 {
 				n.handleCorruption(fmt.Errorf("%d history records, the first: %w", corruptCount, corruption))
 			}
 			if err != nil {

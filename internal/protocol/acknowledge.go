@@ -11,15 +11,16 @@ import (
 )
 
 const (
-	// maxAcks bounds a relay's acknowledgements in one wave. Later ones add stragglers.
-	maxAcks      = 4
-	maxEarlyAcks = 64
+	// maxPartialAcks bounds a relay's acknowledgements in one wave, besides the complete one.
+	maxPartialAcks = 3
+	maxEarlyAcks   = 64
 )
 
 // relayWave merges the acknowledgements of a relay's subtree.
 type relayWave struct {
-	tally    *knowledge.Tally
-	deadline time.Duration
+	tally      *knowledge.Tally
+	deadline   time.Duration
+	isComplete bool
 }
 
 type earlyAck struct {
@@ -87,9 +88,6 @@ func (e *Engine) buildAck(state *slotState) *wire.Ack {
 // sendAck acknowledges to the parent. The first acknowledgement answers the parent's Decide.
 func (e *Engine) sendAck(state *slotState) {
 	work := state.work
-	if work.ackCount == maxAcks {
-		return
-	}
 	work.ackCount++
 	layout, class, ack := e.getWaveLayout(state), e.getClass(state.getSlot()), e.buildAck(state)
 	if _, position := e.getOwnPosition(layout); position.Parent == overlay.RootPosition {
@@ -117,16 +115,23 @@ func (e *Engine) handleAck(from model.NodeID, state *slotState, ack *wire.Ack) {
 		e.tryCertify(state)
 	}
 	if relay := work.relay; relay != nil && relay.tally.Add(first, end, &ack.Statement) {
-		isAwaited := func(position int) bool { return layout.Roster.Lists(layout.GetOccupant(position)) }
-		if e.now >= relay.deadline || work.ackCount == 0 && !relay.tally.IsMissing(isAwaited) {
-			e.cancelTimer(timerAck, state.getSlot())
-			e.sendAck(state)
-			if e.now < relay.deadline {
-				e.cancelTimer(timerRetry, state.getSlot())
-			}
-		} else {
-			e.setTimer(timerAck, state.getSlot(), relay.deadline)
-		}
+		e.advanceRelay(state, layout)
+	}
+}
+
+// advanceRelay acknowledges as soon as every listed controller of the subtree
+// has, and otherwise at the deadline. Stragglers are reported in batches.
+func (e *Engine) advanceRelay(state *slotState, layout *overlay.Layout) {
+	slot, relay := state.getSlot(), state.work.relay
+	isListed := func(position int) bool { return layout.Roster.Lists(layout.GetOccupant(position)) }
+	switch {
+	case !relay.isComplete && !relay.tally.IsMissing(isListed):
+		relay.isComplete = true
+		e.cancelTimer(timerAck, slot)
+		e.cancelTimer(timerRetry, slot)
+		e.sendAck(state)
+	case state.work.ackCount < maxPartialAcks && e.findTimer(timerAck, slot) < 0:
+		e.setTimer(timerAck, slot, max(relay.deadline, e.now+e.timing.Hop/2))
 	}
 }
 

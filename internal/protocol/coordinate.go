@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -13,6 +14,7 @@ type coordination struct {
 	*consensus.Coordinator
 	// round is the highest round that this controller was asked to coordinate.
 	round, proposedRound int
+	lastReportAt         time.Duration
 	draft                *wire.RosterList
 	roundOffers
 }
@@ -99,6 +101,7 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 	state.observeHops(report.Hops)
 	work := e.getCoordination(state, report.Round)
 	work.HandleReport(from, report.Report)
+	work.lastReportAt = e.now
 	if report.Unmatched.Present && report.Round == work.round {
 		work.merge(report.Unmatched)
 		work.hasFirstRoundResult = true
@@ -145,6 +148,11 @@ func (e *Engine) tryPropose(state *slotState) {
 	}
 	freeValue := e.getFreeValue(state)
 	if !e.mayActIn(slot) {
+		return
+	}
+	// A proposal would occupy the link just when the next vote allows the decision.
+	if quietAt := work.lastReportAt + e.timing.Hop/2; e.now < quietAt && work.IsVoteLeading() {
+		e.setTimer(timerPropose, slot, quietAt)
 		return
 	}
 	ballot := consensus.GetGatheredBallot(work.round)

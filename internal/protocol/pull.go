@@ -71,7 +71,7 @@ func (e *Engine) handlePull(from model.NodeID, state *slotState, pull *wire.Pull
 	case pull.WantsCertificate:
 		e.addSubscriber(&e.gossip.subscribers, from)
 	case state.isDecided:
-		e.sendReply(from, class, e.buildDecide(state))
+		e.sendReply(from, class, e.buildUrgentDecide(state))
 	default:
 		e.addSubscriber(&state.work.spreading.subscribers, from)
 	}

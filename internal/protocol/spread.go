@@ -19,9 +19,9 @@ const (
 
 // spreading is the progress of a decision through this controller.
 type spreading struct {
-	hasForwarded bool
-	pullCount    int
-	subscribers  []subscriber
+	hasForwarded, rosterFollows bool
+	pullCount                   int
+	subscribers                 []subscriber
 }
 
 // buildBareDecide returns the decision without its roster.
@@ -52,11 +52,25 @@ func (e *Engine) getDecideStretch(state *slotState) time.Duration {
 	return max(0, e.topology.Cluster.Link.GetSerializationTime(payloadBytes)-e.timing.Gap)
 }
 
+// buildUrgentDecide returns the decision for a receiver that lacks it. It leaves
+// out a delta that would delay the whole tree by more than one hop.
+func (e *Engine) buildUrgentDecide(state *slotState) *wire.Decide {
+	if state.roster != nil && e.getDecideStretch(state)*time.Duration(e.topology.Tree.Root.Serializations) <= e.timing.Hop {
+		return e.buildDecide(state)
+	}
+	decide := buildBareDecide(state)
+	decide.RosterFollows = state.roster != nil || state.work.spreading.rosterFollows
+	return decide
+}
+
 // announceDecision is a coordinator's broadcast of a chosen value.
 func (e *Engine) announceDecision(state *slotState, value model.Value, round int) {
 	slot := state.getSlot()
 	e.learnDecision(state, model.Decision{Proposal: value.Proposal, Round: uint8(round)}, value.Roster)
 	hasRoster := e.resolveRoster(state)
+	if urgent := e.buildUrgentDecide(state); urgent.RosterFollows {
+		e.sendToChildren(e.getRoundLayout(slot), &e.topology.Tree.Root, urgent)
+	}
 	layout, decide := e.getSpreadLayout(slot), e.buildDecide(state)
 	e.sendToChildren(layout, &e.topology.Tree.Root, decide)
 	for _, id := range layout.Certifiers {
@@ -81,6 +95,7 @@ func (e *Engine) handleDecide(from model.NodeID, state *slotState, decide *wire.
 	if base := e.rosters.find(decide.BaseID); decide.HasDelta && base != nil && state.roster == nil {
 		e.rosters.remember(base.ApplyDelta(decide.Value.Roster, decide.Delta))
 	}
+	state.work.spreading.rosterFollows = decide.RosterFollows
 	e.advanceDecision(state)
 	if decide.Retry {
 		e.link.retryScore++
@@ -88,7 +103,7 @@ func (e *Engine) handleDecide(from model.NodeID, state *slotState, decide *wire.
 	if decide.Poll || decide.Retry {
 		e.sendReply(from, e.getClass(slot), e.buildAck(state))
 	}
-	if state.roster == nil && decide.Value.Roster != roster.UnknownID {
+	if state.roster == nil && !decide.RosterFollows && decide.Value.Roster != roster.UnknownID {
 		e.sendCall(from, e.getClass(slot), &wire.Pull{Slot: slot, WantsRoster: true})
 	}
 	if isNew && e.isReturning(state) {
@@ -115,10 +130,12 @@ func (e *Engine) forwardDecision(state *slotState, hasNewRoster bool) {
 	work.hasForwarded = true
 	layout := e.getSpreadLayout(slot)
 	if _, position := e.getOwnPosition(layout); len(position.Children) > 0 {
-		e.sendToChildren(layout, position, e.buildDecide(state))
+		decide := e.buildDecide(state)
+		decide.RosterFollows = state.roster == nil && work.rosterFollows
+		e.sendToChildren(layout, position, decide)
 	}
 	for _, id := range e.takeSubscribers(&work.subscribers) {
-		e.sendReply(id, e.getClass(slot), e.buildDecide(state))
+		e.sendReply(id, e.getClass(slot), e.buildUrgentDecide(state))
 	}
 	if hasNewRoster {
 		e.startWave(state)

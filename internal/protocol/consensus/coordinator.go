@@ -91,6 +91,12 @@ func (c *Coordinator) GetChosen() (model.Value, bool) {
 	return model.Value{}, false
 }
 
+// IsVoteLeading reports whether most reporters have accepted in one ballot, so
+// that a few more reports are likely to show a chosen value.
+func (c *Coordinator) IsVoteLeading() bool {
+	return slices.ContainsFunc(c.votes, func(group voteGroup) bool { return 2*len(group.acceptors) > len(c.reporters) })
+}
+
 // ProposePrepared reports whether the caller may now send its one proposal of
 // PreparedBallot. The caller must be a coordinator of round 1 under the roster
 // decided in the previous slot.

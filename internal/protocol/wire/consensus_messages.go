@@ -98,6 +98,8 @@ type Decide struct {
 	Round uint8
 	// Poll asks for an Ack to the sender. Retry marks a parent's second attempt.
 	Poll, Retry bool
+	// RosterFollows announces a second Decide with a delta that is too large for this one.
+	RosterFollows bool
 	// If HasDelta, Delta turns the roster BaseID into the roster of Value.
 	HasDelta bool
 	BaseID   model.RosterID
@@ -105,7 +107,7 @@ type Decide struct {
 }
 
 func (m *Decide) code(c *coder) {
-	c.codeFlags(&m.Poll, &m.Retry, &m.HasDelta)
+	c.codeFlags(&m.Poll, &m.Retry, &m.HasDelta, &m.RosterFollows)
 	c.codeSlot(&m.Slot)
 	c.codeByte(&m.Hops)
 	c.codeValue(&m.Value)
