@@ -35,6 +35,10 @@ func (e *Engine) startWave(state *slotState) {
 	if slot < e.slot-e.timing.LeaseChain-settleSlots {
 		return
 	}
+	// A controller that cannot use certificates would hold up everyone's deeper marks, so it lets itself be unlisted.
+	if _, canMark := e.getVerifiedTime(); !canMark {
+		return
+	}
 	e.startCertifier(state, layout)
 	index, position := e.getOwnPosition(layout)
 	switch {

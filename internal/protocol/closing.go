@@ -118,23 +118,32 @@ func (e *Engine) handleCloseReply(from model.NodeID, reply *wire.CloseReply) {
 	switch {
 	case attempt == nil || attempt.Ballot != reply.Ballot || !e.topology.IsAcceptor(from):
 	case len(reply.Runs) > 0:
-		if attempt.HandlePromise(from, reply.Restarted, reply.Runs) {
+		isPrepared := attempt.HandlePromise(from, reply.Restarted, reply.Runs)
+		var runs []wire.DecisionRun
+		for _, vote := range attempt.ListChosen() {
+			runs = append(runs, wire.DecisionRun{Last: vote.Slot, Count: 1, Decision: model.Decision{Proposal: vote.Value.Proposal}})
+		}
+		if len(runs) > 0 {
+			e.announceClosed(runs)
+		} else if isPrepared {
 			e.closing.cursor = 0
 			e.setTimer(timerClosing, 0, e.now)
 		}
 	case attempt.HandleAccepted(from, reply.Restarted):
-		e.closing.attempt = nil
-		e.announceClosed(attempt)
+		var runs []wire.DecisionRun
+		last := attempt.First - 1
+		for _, run := range attempt.Runs {
+			last += model.Slot(run.Count)
+			runs = slices.Insert(runs, 0, wire.DecisionRun{Last: last, Count: run.Count, Decision: model.Decision{Proposal: run.Value.Proposal}})
+		}
+		e.announceClosed(runs)
 	}
 }
 
-// announceClosed stores the chosen values, and tells some acceptors. All other controllers fetch them.
-func (e *Engine) announceClosed(attempt *consensus.Closer) {
-	batch, last := &wire.Batch{}, attempt.First-1
-	for _, run := range attempt.Runs {
-		last += model.Slot(run.Count)
-		batch.Runs = slices.Insert(batch.Runs, 0, wire.DecisionRun{Last: last, Count: run.Count, Decision: model.Decision{Proposal: run.Value.Proposal}})
-	}
+// announceClosed ends the attempt, stores the chosen values, and tells some acceptors. All other controllers fetch them.
+func (e *Engine) announceClosed(runs []wire.DecisionRun) {
+	e.closing.attempt = nil
+	batch := &wire.Batch{Runs: runs}
 	e.handleBatch(batch)
 	for _, id := range e.getRoundLayout(e.slot).Acceptors {
 		if id != e.id && e.transport.governor.GetRemaining(budget.Reply) > 0 {

@@ -119,7 +119,7 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 		e.sendReply(from, e.getClass(source.getSlot()), e.buildDecide(source))
 	}
 	if !report.Binding {
-		e.setTimer(timerHorizon, slot, e.timing.GetRoundStart(slot, report.Round)+e.timing.Round/2)
+		e.setTimer(timerHorizon, slot, e.timing.GetRoundStart(slot, report.Round)+e.timing.Gather+e.timing.Hop/2)
 	}
 }
 
@@ -140,6 +140,20 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 	return &model.Value{Proposal: work.highest, Roster: members.ID}
 }
 
+// getGatherEnd returns until when a coordinator that has a quorum waits for further reports.
+func (e *Engine) getGatherEnd(state *slotState) time.Duration {
+	switch work := state.work.coordinator; {
+	case work.round > 2:
+		// Coordinators that act on different quorums can see different votes, and waste the round.
+		return e.timing.GetRoundStart(state.getSlot(), work.round) + e.timing.Gather
+	case work.IsVoteLeading():
+		// A proposal would occupy the link just when the next vote allows the decision.
+		return work.lastReportAt + e.timing.Hop/2
+	default:
+		return 0
+	}
+}
+
 // tryPropose sends the round's one proposal as soon as it is allowed.
 func (e *Engine) tryPropose(state *slotState) {
 	slot, work := state.getSlot(), state.work.coordinator
@@ -150,9 +164,8 @@ func (e *Engine) tryPropose(state *slotState) {
 	if !e.mayActIn(slot) {
 		return
 	}
-	// A proposal would occupy the link just when the next vote allows the decision.
-	if quietAt := work.lastReportAt + e.timing.Hop/2; e.now < quietAt && work.IsVoteLeading() {
-		e.setTimer(timerPropose, slot, quietAt)
+	if readyAt := e.getGatherEnd(state); e.now < readyAt {
+		e.setTimer(timerPropose, slot, readyAt)
 		return
 	}
 	ballot := consensus.GetGatheredBallot(work.round)

@@ -100,7 +100,7 @@ func (e *Engine) handleDecide(from model.NodeID, state *slotState, decide *wire.
 	if decide.Retry {
 		e.link.retryScore++
 	}
-	if decide.Poll || decide.Retry {
+	if _, canMark := e.getVerifiedTime(); canMark && (decide.Poll || decide.Retry) {
 		e.sendReply(from, e.getClass(slot), e.buildAck(state))
 	}
 	if state.roster == nil && !decide.RosterFollows && decide.Value.Roster != roster.UnknownID {

@@ -17,6 +17,8 @@ const (
 	probeTimeout = 3 * time.Second
 	// refreshSpread keeps controllers that started together from renewing together.
 	refreshSpread = 10 * time.Second
+	// dependentSlack is what an acceptor leaves of the clock error bound for a slow round trip to it.
+	dependentSlack = 4 * time.Millisecond
 	// oddTimestampLimit is how many implausible timestamps in a row start a survey.
 	oddTimestampLimit = 3
 	// maxSurveyBackoff is the longest wait after a result that did not verify the clock.
@@ -121,7 +123,7 @@ func (e *Engine) adoptSurvey(result surveyResult) bool {
 	margin := clock.GetDrift(frame.ExpiresAt - e.instant.Monotonic)
 	if e.acceptor != nil && len(e.topology.Committee) < e.topology.Cluster.GetSize() {
 		// The controllers that rely on this frame widen it by their own round trip.
-		margin += e.timing.Hop + e.timing.Hop/2
+		margin += e.timing.Hop + dependentSlack
 	}
 	isLasting := frame.Verifies(e.instant, bound-margin)
 	// One slow round trip does not replace a frame that verifies the clock for longer, unless it contradicts it.

@@ -92,15 +92,17 @@ type Closer struct {
 	// Runs is nil in the prepare phase, and holds the values to accept afterwards.
 	Runs []Run
 
-	quorums        Quorums
-	highest        []model.Vote
+	quorums Quorums
+	highest []model.Vote
+	// voteCounts holds, for each slot, how many repliers accepted the ballot in highest.
+	voteCounts     []int
 	repliers       []model.NodeID
 	restartedCount int
 }
 
 // NewCloser starts the prepare phase for count slots from first.
 func NewCloser(quorums Quorums, ballot model.Ballot, first model.Slot, count int) *Closer {
-	return &Closer{Ballot: ballot, First: first, quorums: quorums, highest: make([]model.Vote, count)}
+	return &Closer{Ballot: ballot, First: first, quorums: quorums, highest: make([]model.Vote, count), voteCounts: make([]int, count)}
 }
 
 // GetCount returns the length of the range. It shrinks when a reply covers only a prefix.
@@ -126,7 +128,10 @@ func (c *Closer) HandlePromise(acceptor model.NodeID, restarted bool, runs []Run
 	c.highest = c.highest[:min(len(c.highest), len(votes))]
 	for index := range c.highest {
 		if votes[index].Accepted > c.highest[index].Accepted {
-			c.highest[index] = votes[index]
+			c.highest[index], c.voteCounts[index] = votes[index], 0
+		}
+		if votes[index].Accepted != 0 && votes[index].Accepted == c.highest[index].Accepted {
+			c.voteCounts[index]++
 		}
 	}
 	if !c.countReply(acceptor, restarted) {
@@ -134,6 +139,18 @@ func (c *Closer) HandlePromise(acceptor model.NodeID, restarted bool, runs []Run
 	}
 	c.Runs, c.repliers, c.restartedCount = compressVotes(c.highest), nil, 0
 	return true
+}
+
+// ListChosen returns, newest first and at most MaxRuns, the votes that a majority
+// has reported from one round. They are decisions, whatever the other disks hold,
+// so they come back even while too few acceptors are up to close the other slots.
+func (c *Closer) ListChosen() (chosen []model.Vote) {
+	for index, vote := range slices.Backward(c.highest) {
+		if c.voteCounts[index] >= c.quorums.Majority && !IsClosingBallot(vote.Accepted) && len(chosen) < MaxRuns {
+			chosen = append(chosen, vote)
+		}
+	}
+	return chosen
 }
 
 // HandleAccepted records a reply to the accept phase, and reports whether Runs is chosen.

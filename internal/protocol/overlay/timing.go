@@ -30,6 +30,8 @@ type Timing struct {
 	Collect time.Duration
 	// Reoffer is the time from the start of a later round until its offers have arrived.
 	Reoffer time.Duration
+	// Gather is the time from the start of a round until every report has arrived.
+	Gather time.Duration
 	// Announce is the offset by which round 2's coordinators decide, without faults.
 	Announce time.Duration
 	// Spread is the time that a message takes down the whole tree.
@@ -76,7 +78,8 @@ func (t *Topology) deriveTiming() {
 	timing.Pull = timing.Announce + timing.Spread + hostAllowance
 
 	committeeBurst := getBurst(t.ProposeFanOut)
-	timing.Round = (max(timing.Collect, committeeBurst) + committeeBurst + hostAllowance) * 7 / 5
+	timing.Gather = getBurst(t.Quorums.CommitteeSize) + hostAllowance
+	timing.Round = (max(timing.Collect, timing.Gather) + committeeBurst + hostAllowance) * 7 / 5
 	timing.Round = max(timing.Round, model.DecisionDeadline-timing.Spread-timing.Hop)
 
 	timing.Repair = timing.RoundTrip + timing.Hop + hostAllowance

@@ -10,6 +10,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// maxRootFanOut bounds the top level, where every datagram is sent three times.
+const maxRootFanOut = 16
+
 // Topology is the schedule derived from a cluster. It caches layouts, so it is
 // not safe for concurrent use.
 type Topology struct {
@@ -42,7 +45,7 @@ func NewTopology(cluster model.Cluster) *Topology {
 	t.Timing.Gap = link.GetSerializationTime(TypicalPayloadBytes)
 	t.Timing.Hop = link.Delay + link.Jitter + 2*t.Timing.Gap + handlingAllowance
 	// A relay receives up to two offers and one acknowledgement per child, besides repairs.
-	t.Tree = buildTree(size, treeShape{gap: t.Timing.Gap, hop: t.Timing.Hop, rootFanOut: link.BudgetPerSlot / 8, fanOutLimit: link.BudgetPerSlot / 5})
+	t.Tree = buildTree(size, treeShape{gap: t.Timing.Gap, hop: t.Timing.Hop, rootFanOut: min(link.BudgetPerSlot/8, maxRootFanOut), fanOutLimit: link.BudgetPerSlot / 5})
 	t.deriveTiming()
 
 	order := interleaveZones(cluster.Zones)
