@@ -29,6 +29,8 @@ type Checker struct {
 	unlisted *bitset.BitSet
 	window   [2 * windowSlots]*slotState
 	ledger   ledger
+	// quietDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.
+	quietDatagrams uint64
 
 	result          Result
 	listedByPromise [PromiseCost + 1]int
@@ -86,6 +88,7 @@ func (c *Checker) Finish() Result {
 		c.expireSuspicions(&c.controllers[id], model.Never, !c.header.Simulated)
 	}
 	c.closeSlots(c.presentSlot + windowSlots)
+	c.checkMeanCost()
 	return c.GetResult()
 }
 

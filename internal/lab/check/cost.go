@@ -9,16 +9,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// A slot without faults may cost this many datagrams per controller, plus
-	// this many per pair of a coordinator and an acceptor: four rounds of two.
-	datagramsPerController = 10
-	datagramsPerPair       = 8
-	// Beyond maxQuietLossPercent and maxQuietHostDelay, repair dominates the cost.
-	maxQuietLossPercent = 2
-	maxQuietHostDelay   = 25 * time.Millisecond
-)
-
 type costState struct {
 	// These are sums and maximums of the link records.
 	datagrams, bytes, lostDatagrams, excessDatagrams uint64
@@ -98,27 +88,5 @@ func (c *Checker) checkCounts(state *slotState) {
 	if cost.reported.Rounds < rounds.maxRoundInSlot || isExact && cost.reported.Rounds > rounds.maxRound {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.reporter),
 			"controller %d reported %d rounds as complete, but the highest round of a decision was %d", cost.reporter, cost.reported.Rounds, rounds.maxRound))
-	}
-}
-
-// checkQuietCost holds a slot without faults to the near-linear limit, and each ingress to the budget.
-func (c *Checker) checkQuietCost(state *slotState) {
-	cost, cluster := &state.cost, &c.header.Cluster
-	// Drops by the budget are the product's doing, so they excuse nothing.
-	isLossy := 100*cost.lostDatagrams > maxQuietLossPercent*cost.datagrams+100*cost.excessDatagrams
-	if !c.isMeasured(state.slot) || cost.datagrams == 0 || c.header.HasSlowLinks || isLossy || cost.hostDelay > maxQuietHostDelay ||
-		state.hasDisturbance || state.downAtStart.Any() || len(state.crashes) > 0 {
-		return
-	}
-	c.result.Coverage.LinearCostSlots++
-	// The smallest committee with slack has 2t+3 acceptors.
-	pairCount := cluster.FirstRoundCoordinators * (2*cluster.MaxFaults + 3)
-	if limit := uint64(datagramsPerController*cluster.GetSize() + datagramsPerPair*pairCount); cost.datagrams > limit {
-		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(),
-			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.GetSize(), cost.datagrams, limit))
-	}
-	if cost.excessDatagrams > 0 {
-		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.busiestReceiver),
-			"controller %d was sent %d datagrams without any fault, expected at most the budget of %d", cost.busiestReceiver, cost.busiestIngress, cluster.Link.BudgetPerSlot))
 	}
 }

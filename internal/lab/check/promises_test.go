@@ -1,6 +1,7 @@
 package check
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -210,8 +211,21 @@ func TestCost(t *testing.T) {
 		{"ingress over budget", editTraffic(target, func(traffic *history.Traffic) {
 			traffic.IngressDatagrams, traffic.LostDatagrams = 200, 72
 		}), "controller 5 was sent 200"},
+		{"ingress over budget on a late host", editTraffic(target, func(traffic *history.Traffic) {
+			traffic.IngressDatagrams, traffic.LostDatagrams, traffic.HostDelay = 200, 72, 10*ms
+		}), ""},
 		{"repeated all-to-all rounds", func(r *run) {
-			r.Edit(match(history.KindTraffic, target), func(record *record) { record.Traffic.SentDatagrams = 5 * controllerCount })
-		}, "9 controllers sent 405 datagrams"},
+			r.Edit(match(history.KindTraffic, target), func(record *record) { record.Traffic.SentDatagrams = 6 * controllerCount })
+		}, "9 controllers sent 486 datagrams"},
 	})
+}
+
+func TestMeanCost(t *testing.T) {
+	result := checkAlteredRun(func(r *run) {
+		r.Remove(func(record *record) bool { return record.Kind == history.KindCounts })
+		r.Edit(func(record *record) bool { return record.Kind == history.KindTraffic }, func(record *record) { record.Traffic.SentDatagrams = 30 })
+	})
+	if result.ViolationCount != 1 || !strings.Contains(result.Violations[0].Evidence, "a mean of 270.0 datagrams") {
+		t.Fatalf("violations=%v, expected only that of the mean", result.Violations)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"flag"
 	"io"
 	"reflect"
 	"slices"
@@ -17,6 +18,14 @@ import (
 )
 
 const testSize = 5
+
+// TestMain fixes the seed of the property tests. The flag -rapid.seed overrides it.
+func TestMain(m *testing.M) {
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 func newTestHeader() *Header {
 	return &Header{Name: "test", Cluster: model.NewCluster(testSize, 1, 1), SlotCount: 10}

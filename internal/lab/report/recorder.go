@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -130,6 +131,7 @@ func (r *Recorder) GetSnapshot() dashboard.Snapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	snapshot := r.meter.newSnapshot(&Summary{Result: r.checker.GetResult()})
+	snapshot.Title, snapshot.Subtitle = "Local cluster", fmt.Sprintf("%d controller processes on one host, with emulated links", len(r.meter.controllers))
 	snapshot.Slots, snapshot.Controllers = r.meter.listRecentSlots(), r.meter.listControllers()
 	return snapshot
 }

@@ -33,7 +33,7 @@ function listChartDefinitions(snapshot) {
       formatValue: formatSetpoint,
     },
     {
-      title: "Decision latency, ms", note: `From the slot's start until ${scope} has the decision. Red: late. At ${latencyCapMs}: that or more, or never.`, isWide: true,
+      title: "Decision latency, ms", note: `From the slot's start until ${scope} has the decision. Red dots: late; clipped at ${latencyCapMs}.`, isWide: true,
       series: [
         createLine((slot) => (slot.decision_ms === null ? null : getCappedLatency(slot))),
         createMarkers((slot) => (getCappedLatency(slot) > deadlineMs ? getCappedLatency(slot) : null), "alarm"),

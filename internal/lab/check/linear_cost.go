@@ -1,0 +1,63 @@
+package check
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// Beyond maxQuietLossPercent and maxQuietHostDelay, repair dominates the cost.
+	maxQuietLossPercent = 2
+	maxQuietHostDelay   = 25 * time.Millisecond
+	// minMeanSlots is the fewest quiet slots whose mean one repair cannot dominate.
+	minMeanSlots = 20
+)
+
+// costLimit allows datagrams per controller, and per pair of a coordinator and an acceptor.
+type costLimit struct{ perController, perPair int }
+
+var (
+	meanCostLimit = costLimit{perController: 7, perPair: 4}
+	// slotCostLimit adds a repair by every controller, and two repeated rounds.
+	slotCostLimit = costLimit{perController: 20, perPair: 8}
+)
+
+func (l costLimit) getDatagrams(cluster *model.Cluster) uint64 {
+	// The smallest committee with slack has 2t+3 acceptors.
+	pairCount := cluster.FirstRoundCoordinators * (2*cluster.MaxFaults + 3)
+	// Each top-level relay exchanges 8 datagrams with the roots, within one link budget in all.
+	topLevelCost := min(8*cluster.GetSize(), cluster.Link.BudgetPerSlot)
+	return uint64(l.perController*cluster.GetSize() + l.perPair*pairCount + topLevelCost)
+}
+
+// checkQuietCost holds a slot without faults to the linear worst case, and,
+// if nothing was lost or late, each ingress to the budget.
+func (c *Checker) checkQuietCost(state *slotState) {
+	cost, cluster := &state.cost, &c.header.Cluster
+	// Drops by the budget are the product's doing, so they excuse nothing.
+	lostCount := cost.lostDatagrams - min(cost.lostDatagrams, cost.excessDatagrams)
+	if !c.isMeasured(state.slot) || cost.datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxQuietLossPercent*cost.datagrams ||
+		cost.hostDelay > maxQuietHostDelay || state.hasDisturbance || state.downAtStart.Any() || len(state.crashes) > 0 {
+		return
+	}
+	c.result.Coverage.LinearCostSlots++
+	c.quietDatagrams += cost.datagrams
+	if limit := slotCostLimit.getDatagrams(cluster); cost.datagrams > limit {
+		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(),
+			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.GetSize(), cost.datagrams, limit))
+	}
+	if cost.excessDatagrams > 0 && lostCount == 0 && cost.hostDelay <= maxHostDelay && !state.rounds.followsLateDatagram {
+		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.busiestReceiver),
+			"controller %d was sent %d datagrams without any fault, loss or delay, expected at most the budget of %d",
+			cost.busiestReceiver, cost.busiestIngress, cluster.Link.BudgetPerSlot))
+	}
+}
+
+func (c *Checker) checkMeanCost() {
+	slotCount, limit := uint64(c.result.Coverage.LinearCostSlots), meanCostLimit.getDatagrams(&c.header.Cluster)
+	if slotCount >= minMeanSlots && c.quietDatagrams > slotCount*limit {
+		c.addViolation(newViolation(PromiseCost, c.firstSlot, listIDs(),
+			"the %d slots without any fault took a mean of %.1f datagrams, expected at most %d", slotCount, float64(c.quietDatagrams)/float64(slotCount), limit))
+	}
+}
