@@ -1,0 +1,167 @@
+package main
+
+import (
+	"slices"
+)
+
+type markKey struct {
+	slot  Slot
+	depth int
+}
+
+type mark struct {
+	at         Instant
+	controller int
+}
+
+// markSet has the marks of one slot and depth.
+type markSet struct {
+	// instants has the time of each known event, in ascending order.
+	instants []Instant
+	// earliest has the first mark with each excluded list. Knowledge only grows, so it implies the later ones.
+	earliest map[int]mark
+}
+
+func (c *checker) groupMarks() map[markKey]*markSet {
+	sets := map[markKey]*markSet{}
+	addMark := func(key markKey, excluded int, added mark) *markSet {
+		if sets[key] == nil {
+			sets[key] = &markSet{earliest: map[int]mark{}}
+		}
+		if previous, found := sets[key].earliest[excluded]; !found || added.at < previous.at {
+			sets[key].earliest[excluded] = added
+		}
+		return sets[key]
+	}
+	for _, process := range c.Processes {
+		for _, event := range process.Events {
+			if event.Type == eventKnown {
+				set := addMark(markKey{event.Slot, event.Depth}, event.Excluded, mark{event.At, process.Controller})
+				set.instants = append(set.instants, event.At)
+			}
+		}
+		for _, read := range process.Reads {
+			if read.Depth > 0 {
+				addMark(markKey{read.Slot, min(read.Depth, knowledgeDepth)}, read.Excluded, mark{read.Received, process.Controller})
+			}
+		}
+	}
+	for _, set := range sets {
+		slices.Sort(set.instants)
+	}
+	return sets
+}
+
+// checkMarks checks promise 4 against both the excluded lists and the controllers' own live and fenced events.
+func (c *checker) checkMarks() {
+	liveIntervals := make([][]interval, len(c.Processes))
+	for index, process := range c.Processes {
+		liveIntervals[index] = listLiveIntervals(process)
+	}
+	for key, set := range c.groupMarks() {
+		for excluded, earliest := range set.earliest {
+			c.checkIncluded(key, earliest, c.ExcludedLists[excluded])
+			c.checkExcluded(key, earliest, c.ExcludedLists[excluded], set.instants)
+		}
+		for index, intervals := range liveIntervals {
+			c.checkLiveProcess(key, set.instants, index, intervals)
+		}
+	}
+}
+
+func (c *checker) checkIncluded(key markKey, made mark, excluded []int) {
+	for controller := range c.ControllerCount {
+		if slices.Contains(excluded, controller) {
+			continue
+		}
+		reported := c.getFirstReport(controller, key.slot, key.depth-1)
+		if reported > made.at && c.mayHaveLostEvent(controller, key.slot, made.at) {
+			c.totals["mark comparisons skipped because a kill truncated the event stream"]++
+		} else if !c.verify(checkMarkIncluded, reported <= made.at) {
+			c.addFinding(checkMarkIncluded, key.slot, "controller %d marked depth %d at %s without excluding controller %d, which reported level %d later by %s",
+				made.controller, key.depth, formatTime(made.at), controller, key.depth-1, formatDuration(reported-made.at))
+		}
+	}
+}
+
+// mayHaveLostEvent reports whether a process of controller may have been killed with an unsent event about slot from
+// before deadline. Events are sent in order, so such an event would follow the last one that arrived.
+func (c *checker) mayHaveLostEvent(controller int, slot Slot, deadline Instant) bool {
+	return slices.ContainsFunc(c.processesByController[controller], func(index int) bool {
+		process := c.Processes[index]
+		lastSeen := process.Started
+		if len(process.Events) > 0 {
+			lastSeen = process.Events[len(process.Events)-1].At
+		}
+		return process.Exited != never && process.Exited >= slot.getStart() && lastSeen <= deadline
+	})
+}
+
+// checkExcluded checks the size of an excluded list, and that it has no controller that was only paused for 300 ms.
+func (c *checker) checkExcluded(key markKey, made mark, excluded []int, eventInstants []Instant) {
+	limit := min(2*c.MaxFaults, (c.ControllerCount-1)/2)
+	_, isEvent := slices.BinarySearch(eventInstants, made.at)
+	if !isEvent {
+		return // A read has the union of the lists of all depths.
+	}
+	if !c.verify(checkMaxExcluded, len(excluded) <= limit) {
+		c.addFinding(checkMaxExcluded, key.slot, "controller %d excluded %d controllers, expected at most %d", made.controller, len(excluded), limit)
+	}
+	period := interval{key.slot.getStart() - recoveryLimit, made.at}
+	if period.start < c.Start {
+		return
+	}
+	unexpected := slices.DeleteFunc(slices.Clone(excluded), func(controller int) bool { return c.hasFault(controller, period, true) })
+	if !c.verify(checkHealthyListed, len(unexpected) == 0) {
+		c.addFinding(checkHealthyListed, key.slot, "the depth %d mark at %s excluded %d controllers without a fault over 300 ms, such as %d with faults %s",
+			key.depth, formatTime(made.at), len(unexpected), unexpected[0], c.formatFaults(unexpected[0], period))
+	}
+}
+
+func (c *checker) formatFaults(controller int, period interval) []string {
+	var faults []string
+	for _, fault := range c.faultsByController[controller] {
+		if period.overlaps(interval{fault.Start, fault.End}) {
+			faults = append(faults, formatTime(fault.Start)+" for "+formatDuration(fault.End-fault.Start))
+		}
+	}
+	return faults
+}
+
+func listLiveIntervals(process *Process) []interval {
+	var intervals []interval
+	start := never
+	for _, event := range process.Events {
+		if event.Type == eventLive {
+			start = min(start, event.At)
+		} else if event.Type == eventFenced && start != never {
+			intervals, start = append(intervals, interval{start, event.At}), never
+		}
+	}
+	if start != never {
+		// After its last event, a killed process may have been fenced or have reached a level without sending that event.
+		end := never
+		if process.Killed != never {
+			end = process.Events[len(process.Events)-1].At
+		}
+		intervals = append(intervals, interval{start, end})
+	}
+	return intervals
+}
+
+// checkLiveProcess looks for a mark that was made while the process was live and lacked the level below.
+func (c *checker) checkLiveProcess(key markKey, instants []Instant, processIndex int, intervals []interval) {
+	for _, live := range intervals {
+		first, _ := slices.BinarySearch(instants, live.start)
+		if first == len(instants) || instants[first] >= live.end {
+			continue
+		}
+		process := c.Processes[processIndex]
+		reported := c.getLevels(processIndex, key.slot)[key.depth-1]
+		if !c.verify(checkMarkLive, reported <= instants[first]) {
+			c.addFinding(checkMarkLive, key.slot, "depth %d was marked at %s; controller %d (%s disk, started %s) was live from %s for %s, and reported level %d later by %s",
+				key.depth, formatTime(instants[first]), process.Controller, process.Disk, formatTime(process.Started), formatTime(live.start),
+				formatDuration(live.end-live.start), key.depth-1, formatDuration(reported-instants[first]))
+		}
+	}
+}

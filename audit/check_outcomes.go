@@ -1,0 +1,62 @@
+package main
+
+// checkOutcomes checks promise 1 over every event and read, across restarts.
+func (c *checker) checkOutcomes() {
+	reporters := map[Slot]int{}
+	for _, process := range c.Processes {
+		compareOutcome := func(slot Slot, outcome Outcome) {
+			if !outcome.isKnown() {
+				return
+			}
+			if _, found := c.outcomes[slot]; !found {
+				c.outcomes[slot], reporters[slot] = outcome, process.Controller
+			}
+			if !c.verify(checkAgreement, c.outcomes[slot] == outcome) {
+				c.addFinding(checkAgreement, slot, "controller %d reported %+v, controller %d (%s disk) reported %+v",
+					reporters[slot], c.outcomes[slot], process.Controller, process.Disk, outcome)
+			}
+		}
+		for _, event := range process.Events {
+			compareOutcome(event.Slot, event.Outcome)
+		}
+		for _, read := range process.Reads {
+			compareOutcome(read.Slot, read.Outcome)
+		}
+	}
+}
+
+// checkStoredOutcomes checks the second half of promise 2: a reported outcome survives restarts.
+func (c *checker) checkStoredOutcomes() {
+	finalHolders := map[Slot]int{}
+	for index, process := range c.Processes {
+		for _, read := range process.Reads {
+			reported := c.getLevels(index, read.Slot)[0]
+			if reported < read.Sent && c.isDiskIntactSince(process, reported) && !c.verify(checkKeptDisk, read.Outcome.isKnown()) {
+				c.addFinding(checkKeptDisk, read.Slot, "controller %d (%s disk) reported the outcome at %s, and answered pending at %s",
+					process.Controller, process.Disk, formatTime(reported), formatTime(read.Sent))
+			}
+			if read.Final && read.Outcome.isKnown() {
+				finalHolders[read.Slot]++
+			}
+		}
+	}
+	for _, slot := range c.listSlots() {
+		outcome, isReported := c.outcomes[slot]
+		if isReported && !c.verify(checkDurability, finalHolders[slot] > 0) {
+			c.addFinding(checkDurability, slot, "%+v was reported, and no controller has it at the end", outcome)
+		}
+		if !c.verify(checkHistoryFilled, finalHolders[slot] == c.ControllerCount) {
+			c.addFinding(checkHistoryFilled, slot, "%d of %d controllers have the outcome at the end", finalHolders[slot], c.ControllerCount)
+		}
+	}
+}
+
+// isDiskIntactSince reports whether the audit left the data directory of process undamaged after since.
+func (c *checker) isDiskIntactSince(process *Process, since Instant) bool {
+	for ; process.Started > since && process.Parent != noProcess; process = c.Processes[process.Parent] {
+		if process.Disk == diskCorrupt {
+			return false
+		}
+	}
+	return true
+}

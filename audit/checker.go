@@ -1,0 +1,169 @@
+package main
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Limits from the requirements and the documentation.
+const (
+	decisionDeadline = 150 * time.Millisecond
+	shortPauseLimit  = 300 * time.Millisecond
+	leaseLength      = 400 * time.Millisecond
+	catchUpLimit     = time.Second
+	recoveryLimit    = 2 * time.Second
+	// markLimit is the audit's own bound for a mark that is late, not skipped.
+	markLimit = 4 * time.Second
+)
+
+// levelTimes has the instant at which a process first reported each level of a slot: 0 is the outcome, k is depth k.
+type levelTimes [knowledgeDepth + 1]Instant
+
+var noLevels = levelTimes{never, never, never}
+
+type interval struct{ start, end Instant }
+
+func (i interval) overlaps(other interval) bool { return i.start <= other.end && other.start <= i.end }
+
+// checker indexes a record.
+type checker struct {
+	*Record
+	*Report
+	// outcomes has the first known outcome of each slot; checkOutcomes compares all others with it.
+	outcomes map[Slot]Outcome
+	// levels has, by process index, what a process reported or inherited with its data directory.
+	levels                []map[Slot]levelTimes
+	processesByController [][]int
+	faultsByController    [][]Fault
+	// outages are the periods with more than t controllers down.
+	outages []interval
+}
+
+func checkRecord(record *Record) *Report {
+	c := &checker{
+		Record: record,
+		Report: &Report{
+			record: record, comparisons: map[Check]int{}, findings: map[Check]map[Slot]*Finding{},
+			samples: map[string][]time.Duration{}, totals: map[string]int{},
+		},
+		outcomes:              map[Slot]Outcome{},
+		processesByController: make([][]int, record.ControllerCount),
+		faultsByController:    make([][]Fault, record.ControllerCount),
+	}
+	c.indexProcesses()
+	c.indexFaults()
+	if !c.verify(checkRecordComplete, len(record.Errors) == 0) {
+		c.addFinding(checkRecordComplete, getSlot(record.End), "%d errors: %q", len(record.Errors), record.Errors[:min(10, len(record.Errors))])
+	}
+	c.checkOutcomes()
+	c.checkProposals()
+	c.checkStoredOutcomes()
+	c.checkMarks()
+	c.checkOutputs()
+	c.checkCounts()
+	c.checkSlotTiming()
+	c.checkRecovery()
+	for _, slot := range c.listSlots() {
+		c.addSample("host lag per slot", c.HostLag[slot])
+	}
+	return c.Report
+}
+
+func (c *checker) indexProcesses() {
+	for index, process := range c.Processes {
+		c.processesByController[process.Controller] = append(c.processesByController[process.Controller], index)
+		c.levels = append(c.levels, map[Slot]levelTimes{})
+		if process.Parent != noProcess {
+			c.levels[index] = maps.Clone(c.levels[process.Parent])
+		}
+		addLevel := func(slot Slot, level int, at Instant) {
+			times := c.getLevels(index, slot)
+			times[level] = min(times[level], at)
+			c.levels[index][slot] = times
+		}
+		for _, event := range process.Events {
+			if event.Type == eventOutcome || event.Type == eventKnown {
+				addLevel(event.Slot, event.Depth, event.At)
+			}
+		}
+		for _, read := range process.Reads {
+			for level := 0; read.Outcome.isKnown() && level <= min(read.Depth, knowledgeDepth); level++ {
+				addLevel(read.Slot, level, read.Received)
+			}
+		}
+	}
+}
+
+func (c *checker) getLevels(processIndex int, slot Slot) levelTimes {
+	if times, found := c.levels[processIndex][slot]; found {
+		return times
+	}
+	return noLevels
+}
+
+// getFirstReport returns when any process of controller first reported level of slot.
+func (c *checker) getFirstReport(controller int, slot Slot, level int) Instant {
+	first := never
+	for _, index := range c.processesByController[controller] {
+		first = min(first, c.getLevels(index, slot)[level])
+	}
+	return first
+}
+
+func (c *checker) indexFaults() {
+	type change struct {
+		at    Instant
+		delta int
+	}
+	var changes []change
+	for _, fault := range c.Faults {
+		c.faultsByController[fault.Controller] = append(c.faultsByController[fault.Controller], fault)
+		changes = append(changes, change{fault.Start, 1}, change{fault.End, -1})
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	// An outage ends with the last restart or SIGCONT of its repair.
+	downCount, start := 0, never
+	for _, change := range changes {
+		downCount += change.delta
+		if downCount > c.MaxFaults {
+			start = min(start, change.at)
+		} else if downCount == 0 && start != never {
+			c.outages, start = append(c.outages, interval{start, change.at}), never
+		}
+	}
+}
+
+// listSlots returns the slots under load.
+func (c *checker) listSlots() []Slot {
+	var slots []Slot
+	for slot := getSlot(c.Start) + 1; slot <= getSlot(c.End); slot++ {
+		slots = append(slots, slot)
+	}
+	return slots
+}
+
+// hasFault reports whether controller has a fault in period. With ignoreShortPauses, pauses up to 300 ms do not count.
+func (c *checker) hasFault(controller int, period interval, ignoreShortPauses bool) bool {
+	return slices.ContainsFunc(c.faultsByController[controller], func(fault Fault) bool {
+		isIgnored := ignoreShortPauses && fault.Pause && fault.End-fault.Start <= shortPauseLimit
+		return !isIgnored && period.overlaps(interval{fault.Start, fault.End})
+	})
+}
+
+// getRecoveryPeriod returns the period from recoveryLimit before slot until after past its start.
+func getRecoveryPeriod(slot Slot, after time.Duration) interval {
+	return interval{slot.getStart() - recoveryLimit, slot.getStart() + after}
+}
+
+func (c *checker) hasOutage(period interval) bool {
+	return slices.ContainsFunc(c.outages, period.overlaps)
+}
+
+// isFaultFree reports whether no controller has a fault or its first start in period.
+func (c *checker) isFaultFree(period interval) bool {
+	return period.start >= c.Start && !slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		return period.overlaps(interval{fault.Start, fault.End})
+	})
+}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func forEachProcess(change func(*Process)) func(*Record) {
+	return func(record *Record) {
+		for _, process := range record.Processes {
+			change(process)
+		}
+	}
+}
+
+func excludePausedController(record *Record, pauseMilliseconds int) {
+	record.Faults = []Fault{{Controller: 1, Pause: true, Start: getTestInstant(-pauseMilliseconds), End: getTestInstant(0)}}
+	getTestEvent(record.Processes[0], eventKnown, 1).Excluded = 1
+}
+
+var badRecords = []struct {
+	name     string
+	expected Check
+	change   func(*Record)
+}{
+	{"unexpected exit", checkRecordComplete, func(r *Record) { r.Errors = []string{"controller 1 exited"} }},
+	{"two setpoints in events", checkAgreement, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Outcome.SetpointKilowatts++ }},
+	{"refused after a restart", checkAgreement, func(r *Record) {
+		getTestRead(restartTestProcess(r, 1, diskEmpty, time.Second)).Outcome = Outcome{Refused: true}
+	}},
+	{"value never proposed", checkValidity, func(r *Record) { getTestProposal(r).SetpointKilowatts-- }},
+	{"another proposer", checkValidity, func(r *Record) { r.Processes[1].Proposals, r.Processes[0].Proposals = r.Processes[0].Proposals, nil }},
+	{"withdrawn value", checkValidity, func(r *Record) {
+		withdrawal := Proposal{Withdrawal: true, Answered: true, Sent: getTestInstant(-50), Received: getTestInstant(-50), LastSlot: testSlot - 1}
+		r.Processes[0].Proposals = slices.Insert(r.Processes[0].Proposals, int(testSlot-firstTestSlot)+1, withdrawal)
+	}},
+	{"replaced value", checkValidity, func(r *Record) { r.Processes[0].Proposals[testSlot-firstTestSlot+1].FirstSlot = testSlot }},
+	{"value from before a restart", checkValidity, func(r *Record) { restartTestProcess(r, 0, diskKept, time.Second) }},
+	{"first slot already started", checkProposalReply, func(r *Record) { getTestProposal(r).Sent = getTestInstant(1) }},
+	{"own outcome lost", checkKeptDisk, func(r *Record) { restartTestProcess(r, 1, diskKept, time.Second).Reads[5].Outcome = Outcome{} }},
+	{"outcome lost everywhere", checkDurability, forEachProcess(func(p *Process) { getTestRead(p).Outcome = Outcome{} })},
+	{"history not filled", checkHistoryFilled, func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second).Reads[5].Outcome = Outcome{} }},
+	{"depth 1 before a decision", checkMarkIncluded, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(41) }},
+	{"depth 2 before a depth 1", checkMarkIncluded, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 1).At = getTestInstant(61) }},
+	{"mark includes a dead controller", checkMarkIncluded, func(r *Record) {
+		process := r.Processes[1]
+		process.Events, process.Killed, process.Exited = process.Events[:5], getTestInstant(-6000), getTestInstant(-6000)
+	}},
+	{"excluded controller is live", checkMarkLive, func(r *Record) {
+		forEachProcess(func(p *Process) { getTestEvent(p, eventKnown, 1).Excluded = 1 })(r)
+		getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(41)
+	}},
+	{"live with an empty disk", checkMarkLive, func(r *Record) {
+		restartTestProcess(r, 1, diskEmpty, 0)
+		r.Processes[0].Events = append(r.Processes[0].Events, Event{Type: eventKnown, At: getTestInstant(5), Slot: testSlot - 1, Depth: 1})
+	}},
+	{"majority excluded", checkMaxExcluded, func(r *Record) { getTestEvent(r.Processes[0], eventKnown, 1).Excluded = 2 }},
+	{"300 ms pause excluded", checkHealthyListed, func(r *Record) { excludePausedController(r, 300) }},
+	{"live with an expired lease", checkLease, func(r *Record) { getTestStatus(r.Processes[1]).NewestDecided -= 2 }},
+	{"valid with a stale setpoint", checkValidOutput, func(r *Record) {
+		status := getTestStatus(r.Processes[1])
+		status.OutputSlot--
+		status.SetpointKilowatts--
+	}},
+	{"valid past the boundary", checkValidOutput, func(r *Record) { getTestStatus(r.Processes[1]).ValidUntil += time.Millisecond }},
+	{"valid while fenced", checkValidOutput, func(r *Record) { getTestStatus(r.Processes[1]).Live = false }},
+	{"applied before depth 1", checkOutputDepth, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 1).At = getTestInstant(251) }},
+	{"applied before the boundary", checkOutputDepth, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At = getTestInstant(249) }},
+	{"applied another setpoint", checkOutputDepth, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).Outcome.SetpointKilowatts++ }},
+	{"different complete counts", checkCountsEqual, func(r *Record) { getTestRead(r.Processes[1]).Counts.Bytes++ }},
+	{"one datagram not counted", checkCountsKernel, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams-- })},
+	{"counts never complete", checkCountsPresent, forEachProcess(func(p *Process) { getTestRead(p).Counts.Complete = false })},
+	{"too many datagrams", checkCountsLinear, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams = 621 })},
+	{"third round without a fault", checkRounds, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Round = 3 }},
+	{"closed by recovery", checkRounds, forEachProcess(func(p *Process) { getTestEvent(p, eventOutcome, 0).Round = 0 })},
+	{"decided after 151 ms", checkDeadline, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(151) }},
+	{"late with one coordinator down", checkDeadline, func(r *Record) {
+		r.Coordinators = map[Slot][]int{testSlot: {2, 3, 4}}
+		restartTestProcess(r, 2, diskKept, time.Second)
+		getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(151)
+	}},
+	{"higher proposal lost", checkHighest, func(r *Record) {
+		r.Processes[1].Proposals = []Proposal{*getTestProposal(r)}
+		r.Processes[1].Proposals[0].SetpointKilowatts++
+	}},
+	{"depth 2 skipped", checkStragglers, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 2).Depth = 1 }},
+	{"live 2.1 s after a restart", checkRestartTime, func(r *Record) { restartTestProcess(r, 1, diskKept, 2100*time.Millisecond) }},
+	{"no decision within 1 s of a restart", checkRestartTime, func(r *Record) {
+		process := restartTestProcess(r, 1, diskKept, time.Second)
+		process.Events = slices.Delete(process.Events, 1, 17)
+	}},
+	{"live 2.1 s after a repair", checkRepairTime, func(r *Record) {
+		restartTestProcess(r, 1, diskKept, time.Second)
+		restartTestProcess(r, 2, diskKept, 2100*time.Millisecond)
+	}},
+}
+
+func TestChecksRejectBadRecords(t *testing.T) {
+	tested := map[Check]bool{}
+	for _, test := range badRecords {
+		tested[test.expected] = true
+		t.Run(test.name, func(t *testing.T) {
+			record := newCorrectRecord()
+			test.change(record)
+			if report := checkRecord(record); len(report.findings[test.expected]) == 0 || report.getExitStatus() != exitFailed {
+				t.Fatalf("expected a finding of %s:\n%s", test.expected.Name, report.formatText(3))
+			}
+		})
+	}
+	for _, check := range allChecks {
+		if !tested[check] {
+			t.Errorf("check %s has no bad record", check.Name)
+		}
+	}
+}
+
+func TestChecksAcceptCorrectRecords(t *testing.T) {
+	for name, change := range map[string]func(*Record){
+		"no fault":              func(*Record) {},
+		"301 ms pause excluded": func(r *Record) { excludePausedController(r, 301) },
+		"restart":               func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second) },
+		"repair": func(r *Record) {
+			restartTestProcess(r, 1, diskKept, time.Second)
+			restartTestProcess(r, 2, diskCorrupt, recoveryLimit)
+		},
+	} {
+		record := newCorrectRecord()
+		change(record)
+		if report := checkRecord(record); report.getExitStatus() != 0 {
+			t.Errorf("%s: expected no finding:\n%s", name, report.formatText(3))
+		}
+	}
+}
+
+func TestHostLagAffectsOnlyTimingChecks(t *testing.T) {
+	record := newCorrectRecord()
+	record.HostLag[testSlot] = 2 * hostLagLimit
+	event := getTestEvent(record.Processes[1], eventOutcome, 0)
+	event.Round = 3
+	if actual := checkRecord(record).getExitStatus(); actual != exitInconclusive {
+		t.Errorf("third round during host lag: exit status=%d, expected %d", actual, exitInconclusive)
+	}
+	event.Outcome.SetpointKilowatts++
+	if actual := checkRecord(record).getExitStatus(); actual != exitFailed {
+		t.Errorf("two setpoints during host lag: exit status=%d, expected %d", actual, exitFailed)
+	}
+}

@@ -1,0 +1,207 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// cluster runs the controllers and fills the record.
+type cluster struct {
+	options  options
+	basePort int
+	// observers counts the goroutines that write to the record.
+	observers sync.WaitGroup
+	// newestOutcome is the newest slot for which any controller has sent an outcome event.
+	newestOutcome atomic.Int64
+
+	mutex           sync.Mutex // Guards the fields below.
+	record          *Record
+	nodes           []*node // The newest process of each controller.
+	excludedIndexes map[string]int
+}
+
+// node is the handle of one process.
+type node struct {
+	*Process
+	index     int
+	url       string
+	client    *http.Client
+	command   *exec.Cmd
+	lifetime  context.Context // Ends after the process has exited.
+	live      atomic.Bool
+	reachable atomic.Bool
+	// proposing is held during a proposal request, and for ever after an unanswered one.
+	proposing atomic.Bool
+	mutex     sync.Mutex // Guards Process.
+}
+
+func createCluster(options options, basePort int) (*cluster, error) {
+	output, err := exec.Command(options.binary, "init", "--dir", options.outputDirectory,
+		"--controllers", strconv.Itoa(options.controllerCount), "--max-faults", strconv.Itoa(options.maxFaults),
+		"--zones", strconv.Itoa(min(20, options.controllerCount)), "--depth", strconv.Itoa(knowledgeDepth),
+		"--base-port", strconv.Itoa(basePort)).CombinedOutput()
+	if err != nil {
+		return nil, fmt.Errorf("gridpact init: %w: %s", err, output)
+	}
+	return &cluster{
+		options:         options,
+		basePort:        basePort,
+		nodes:           make([]*node, options.controllerCount),
+		excludedIndexes: map[string]int{"": 0, "[]": 0},
+		record: &Record{
+			Seed: options.seed, ControllerCount: options.controllerCount, MaxFaults: options.maxFaults,
+			ExcludedLists: [][]int{{}}, Coordinators: map[Slot][]int{}, HostLag: map[Slot]time.Duration{},
+		},
+	}, os.Mkdir(filepath.Join(options.outputDirectory, "logs"), 0o755)
+}
+
+func (c *cluster) getDataDirectory(controller int) string {
+	return filepath.Join(c.options.outputDirectory, "data", strconv.Itoa(controller))
+}
+
+func (c *cluster) getNode(controller int) *node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.nodes[controller]
+}
+
+func (c *cluster) addError(format string, arguments ...any) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.record.Errors = append(c.record.Errors, formatTime(getNow())+" "+fmt.Sprintf(format, arguments...))
+}
+
+func (c *cluster) addFault(fault Fault) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.record.Faults = append(c.record.Faults, fault)
+}
+
+// startNode starts a process and its observers. A restart also records the fault that it ends.
+func (c *cluster) startNode(controller int, disk Disk, parent int) error {
+	logPath := filepath.Join(c.options.outputDirectory, "logs", strconv.Itoa(controller)+".log")
+	logFile, err := os.OpenFile(logPath, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(c.options.binary, "node", "--config", filepath.Join(c.options.outputDirectory, "cluster.yaml"),
+		"--id", strconv.Itoa(controller), "--data-dir", c.getDataDirectory(controller))
+	command.Stderr = logFile
+	// Pdeathsig follows the creating thread. The audit locks no goroutine to a thread, so its threads end only with it.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start controller %d: %w", controller, err)
+	}
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	started := &node{
+		Process:  &Process{Controller: controller, Disk: disk, Parent: parent, Started: getNow(), Killed: never, Exited: never},
+		url:      fmt.Sprintf("http://127.0.0.1:%d", c.basePort+controller),
+		client:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}},
+		command:  command,
+		lifetime: lifetime,
+	}
+	c.mutex.Lock()
+	previous := c.nodes[controller]
+	started.index = len(c.record.Processes)
+	c.record.Processes = append(c.record.Processes, started.Process)
+	c.nodes[controller] = started
+	c.mutex.Unlock()
+	if previous != nil {
+		c.addFault(Fault{Controller: controller, Start: previous.Killed, End: started.Started})
+	}
+	c.observers.Go(func() { c.waitForExit(started); endLifetime() })
+	c.observers.Go(func() { c.observeNode(started) })
+	return nil
+}
+
+func (c *cluster) waitForExit(target *node) {
+	err := target.command.Wait()
+	target.reachable.Store(false)
+	target.client.CloseIdleConnections()
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	target.Exited = getNow()
+	if target.Killed == never {
+		target.Killed = target.Exited
+		c.addError("controller %d (%s disk) exited without a signal from the audit: %v", target.Controller, target.Disk, err)
+	}
+}
+
+// killNodes sends SIGKILL to all controllers first, and then waits for their exits.
+func (c *cluster) killNodes(controllers []int) {
+	var targets []*node
+	for _, controller := range controllers {
+		if target := c.getNode(controller); target != nil {
+			target.mutex.Lock()
+			target.Killed = min(target.Killed, getNow())
+			target.mutex.Unlock()
+			_ = target.command.Process.Kill() // waitForExit reports a process that had already exited.
+			targets = append(targets, target)
+		}
+	}
+	for _, target := range targets {
+		<-target.lifetime.Done()
+	}
+}
+
+// pauseNode stops a controller for length. A status request waits in its socket, so it is served directly after SIGCONT.
+func (c *cluster) pauseNode(controller int, length time.Duration) {
+	target := c.getNode(controller)
+	start := getNow()
+	_ = target.command.Process.Signal(syscall.SIGSTOP) // waitForExit reports a process that has exited.
+	sleepUntil(start + length - 50*time.Millisecond)
+	replies := make(chan *Status, 1)
+	go func() { replies <- target.getStatus() }()
+	sleepUntil(start + length)
+	resumed := getNow()
+	_ = target.command.Process.Signal(syscall.SIGCONT)
+	c.addFault(Fault{Controller: controller, Pause: true, Start: start, End: getNow()})
+	if status := <-replies; status != nil {
+		status.Earliest, status.AfterPause = max(status.Earliest, resumed), true
+		target.addStatus(status)
+	}
+}
+
+// waitUntilLive returns the controllers that are not live at the timeout.
+func (c *cluster) waitUntilLive(timeout time.Duration) []int {
+	for deadline := getNow() + timeout; ; time.Sleep(50 * time.Millisecond) {
+		var fenced []int
+		for controller := range c.nodes {
+			if !c.getNode(controller).live.Load() {
+				fenced = append(fenced, controller)
+			}
+		}
+		if len(fenced) == 0 || getNow() > deadline {
+			return fenced
+		}
+	}
+}
+
+func (c *cluster) listControllers() []int {
+	controllers := make([]int, len(c.nodes))
+	for controller := range controllers {
+		controllers[controller] = controller
+	}
+	return controllers
+}
+
+// runConcurrently calls action for each controller, with at most limit calls at a time.
+func runConcurrently(controllers []int, limit int, action func(controller int)) {
+	var group sync.WaitGroup
+	semaphore := make(chan struct{}, limit)
+	for _, controller := range controllers {
+		semaphore <- struct{}{}
+		group.Go(func() { action(controller); <-semaphore })
+	}
+	group.Wait()
+}

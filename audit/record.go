@@ -1,0 +1,180 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"math"
+	"os"
+	"time"
+)
+
+// Instant is the host's wall clock as an offset from the Unix epoch. The audit and all controllers share that clock.
+type Instant = time.Duration
+
+// Slot is Unix milliseconds divided by 250.
+type Slot int64
+
+const (
+	slotLength     = 250 * time.Millisecond
+	knowledgeDepth = 2
+	never          = Instant(math.MaxInt64 / 2) // Halved so that adding a duration cannot overflow.
+	noProcess      = -1
+)
+
+func getNow() Instant              { return Instant(time.Now().UnixNano()) }
+func getSlot(at Instant) Slot      { return Slot(at / slotLength) }
+func (s Slot) getStart() Instant   { return Instant(s) * slotLength }
+func sleepUntil(deadline Instant)  { time.Sleep(deadline - getNow()) }
+func formatTime(at Instant) string { return time.Unix(0, int64(at)).UTC().Format("15:04:05.000000") }
+
+// Record holds what the audit did and what the controllers replied. The checks read nothing else.
+type Record struct {
+	Seed            uint64
+	ControllerCount int
+	MaxFaults       int
+	// Start and End bound the time under load. Start is the instant at which every controller was first live.
+	Start, End    Instant
+	Steps         []Step
+	Processes     []*Process
+	Faults        []Fault
+	ExcludedLists [][]int
+	KernelSamples []KernelSample
+	// Coordinators has the holders of that role in each slot, as one controller reported them.
+	Coordinators map[Slot][]int
+	// HostLag is the longest timer delay that the audit itself had in each slot.
+	HostLag map[Slot]time.Duration
+	// Errors lists the reasons for which the record is incomplete.
+	Errors []string
+}
+
+// Step is one executed entry of the fault schedule.
+type Step struct {
+	Name  string
+	Start Instant
+}
+
+// Disk is the state of the data directory with which a process started.
+type Disk string
+
+const (
+	diskKept    Disk = "kept"
+	diskEmpty   Disk = "empty"
+	diskOld     Disk = "old"
+	diskCorrupt Disk = "corrupt"
+)
+
+// Process is one run of one controller.
+type Process struct {
+	Controller int
+	Disk       Disk
+	// Parent indexes the process that last wrote the data directory, or is noProcess.
+	Parent int
+	// Killed precedes the SIGKILL, and Exited follows the exit. Both are never while the process runs.
+	Started, Killed, Exited Instant
+	Events                  []Event
+	Statuses                []Status
+	Reads                   []Read
+	Proposals               []Proposal
+}
+
+// Outcome is the result of a slot. The zero value is pending.
+type Outcome struct {
+	Decided, Refused  bool
+	SetpointKilowatts int64
+	Proposer          int
+}
+
+func (o Outcome) isKnown() bool { return o.Decided || o.Refused }
+
+// EventType is the type of a server-sent event.
+type EventType uint8
+
+const (
+	eventOutcome EventType = iota
+	eventKnown
+	eventApplied
+	eventLive
+	eventFenced
+)
+
+// Event is a server-sent event. Excluded indexes Record.ExcludedLists.
+type Event struct {
+	Type                   EventType
+	At                     Instant
+	Slot                   Slot
+	Outcome                Outcome
+	Round, Depth, Excluded int
+}
+
+// Status is a reply to GET /v1/status, computed between Earliest and Received.
+type Status struct {
+	Earliest, Received     Instant
+	AfterPause             bool
+	Live, Valid, HasOutput bool
+	NewestDecided          Slot
+	OutputSlot             Slot
+	SetpointKilowatts      int64
+	ValidUntil             Instant
+}
+
+// Counts is the cluster-wide cost of a slot.
+type Counts struct {
+	Datagrams, Bytes, Calls, Rounds, Hops int64
+	Complete                              bool
+}
+
+// Read is one slot in a reply to GET /v1/slots. Final marks the last read of the audit.
+type Read struct {
+	Sent, Received  Instant
+	Final           bool
+	Slot            Slot
+	Outcome         Outcome
+	Depth, Excluded int
+	Counts          Counts
+}
+
+// Proposal is a PUT or DELETE of /v1/proposal. A process gets one at a time, and none after an unanswered one.
+type Proposal struct {
+	Sent, Received       Instant
+	Withdrawal, Answered bool
+	SetpointKilowatts    int64
+	SlotCount            int
+	FirstSlot, LastSlot  Slot
+}
+
+// Fault lasts from before the SIGKILL or SIGSTOP until after the restart or SIGCONT.
+type Fault struct {
+	Controller int
+	Pause      bool
+	Start, End Instant
+}
+
+// KernelSample is UDP OutDatagrams at the start of Slot, taken while no controller was sending.
+type KernelSample struct {
+	Slot      Slot
+	Datagrams int64
+}
+
+func writeRecord(path string, record *Record) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
+	return errors.Join(gob.NewEncoder(compressor).Encode(record), compressor.Close(), file.Close())
+}
+
+func readRecord(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	record := &Record{}
+	return record, gob.NewDecoder(decompressor).Decode(record)
+}

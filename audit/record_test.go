@@ -1,0 +1,102 @@
+package main
+
+import (
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	firstTestSlot Slot = 1000
+	lastTestSlot  Slot = 1060
+	testSlot      Slot = 1030
+	testDatagrams      = 40
+)
+
+// getTestInstant returns an instant relative to the start of testSlot.
+func getTestInstant(milliseconds int) Instant {
+	return testSlot.getStart() + time.Duration(milliseconds)*time.Millisecond
+}
+
+// newCorrectRecord returns a fault-free run of 5 controllers. Controller 0 proposes the slot's number in each slot.
+// Outcomes come at 20 ms, depth 1 at 40 ms, depth 2 at 60 ms, and each controller answers a status request at 100 ms.
+func newCorrectRecord() *Record {
+	record := &Record{
+		ControllerCount: 5, MaxFaults: 1, Start: firstTestSlot.getStart(), End: lastTestSlot.getStart(),
+		ExcludedLists: [][]int{{}, {1}, {1, 2, 3}}, HostLag: map[Slot]time.Duration{firstTestSlot: time.Millisecond},
+	}
+	for controller := range record.ControllerCount {
+		process := &Process{Controller: controller, Disk: diskEmpty, Parent: noProcess, Started: record.Start - time.Second, Killed: never, Exited: never}
+		process.Events = []Event{{Type: eventLive, At: record.Start}}
+		for slot := firstTestSlot; slot <= lastTestSlot; slot++ {
+			appendSlot(process, slot)
+		}
+		record.Processes = append(record.Processes, process)
+	}
+	for slot := firstTestSlot; slot <= lastTestSlot; slot++ {
+		sent := slot.getStart() - 100*time.Millisecond
+		record.Processes[0].Proposals = append(record.Processes[0].Proposals, Proposal{
+			Sent: sent, Received: sent, Answered: true, SetpointKilowatts: int64(slot), SlotCount: 1, FirstSlot: slot, LastSlot: slot,
+		})
+		record.KernelSamples = append(record.KernelSamples, KernelSample{Slot: slot, Datagrams: int64(slot) * testDatagrams})
+	}
+	return record
+}
+
+func appendSlot(process *Process, slot Slot) {
+	start, outcome := slot.getStart(), Outcome{Decided: true, SetpointKilowatts: int64(slot)}
+	process.Events = append(process.Events,
+		Event{Type: eventOutcome, At: start + 20*time.Millisecond, Slot: slot, Outcome: outcome, Round: 2},
+		Event{Type: eventKnown, At: start + 40*time.Millisecond, Slot: slot, Depth: 1},
+		Event{Type: eventKnown, At: start + 60*time.Millisecond, Slot: slot, Depth: 2},
+		Event{Type: eventApplied, At: start + slotLength, Slot: slot, Outcome: Outcome{SetpointKilowatts: int64(slot)}})
+	if at := start + 100*time.Millisecond; slot > firstTestSlot {
+		process.Statuses = append(process.Statuses, Status{
+			Earliest: at, Received: at, Live: true, Valid: true, HasOutput: true, NewestDecided: slot,
+			OutputSlot: slot - 1, SetpointKilowatts: int64(slot - 1), ValidUntil: start + slotLength,
+		})
+	}
+	end := (lastTestSlot + 40).getStart()
+	process.Reads = append(process.Reads, Read{
+		Sent: end, Received: end, Final: true, Slot: slot, Outcome: outcome, Depth: 2, Counts: Counts{Datagrams: testDatagrams, Complete: true},
+	})
+}
+
+func getTestEvent(process *Process, eventType EventType, depth int) *Event {
+	return &process.Events[slices.IndexFunc(process.Events, func(event Event) bool {
+		return event.Slot == testSlot && event.Type == eventType && event.Depth == depth
+	})]
+}
+
+func getTestRead(process *Process) *Read     { return &process.Reads[testSlot-firstTestSlot] }
+func getTestStatus(process *Process) *Status { return &process.Statuses[testSlot-firstTestSlot-1] }
+func getTestProposal(r *Record) *Proposal    { return &r.Processes[0].Proposals[testSlot-firstTestSlot] }
+
+// restartTestProcess kills a controller at the start of testSlot and restarts it at once.
+// The new process keeps the later events, and is live after liveDelay.
+func restartTestProcess(record *Record, controller int, disk Disk, liveDelay time.Duration) *Process {
+	previous, at := record.Processes[controller], getTestInstant(1)
+	restarted := &Process{Controller: controller, Disk: disk, Parent: controller, Started: at, Killed: never, Exited: never, Reads: previous.Reads}
+	if disk == diskEmpty {
+		restarted.Parent = noProcess
+	}
+	split := slices.IndexFunc(previous.Events, func(event Event) bool { return event.At > at })
+	restarted.Events = append([]Event{{Type: eventLive, At: at + liveDelay}}, previous.Events[split:]...)
+	previous.Events, previous.Reads, previous.Statuses, previous.Killed, previous.Exited = previous.Events[:split], nil, nil, at, at
+	record.Processes = append(record.Processes, restarted)
+	record.Faults = append(record.Faults, Fault{Controller: controller, Start: at - 1, End: at})
+	return restarted
+}
+
+func TestRecordSurvivesWriteAndRead(t *testing.T) {
+	path, expected := filepath.Join(t.TempDir(), "record.gob.gz"), newCorrectRecord()
+	expected.ExcludedLists[0] = nil // The encoding does not distinguish an empty list from nil.
+	if err := writeRecord(path, expected); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := readRecord(path); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("readRecord returned a different record, error=%v", err)
+	}
+}

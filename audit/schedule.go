@@ -1,0 +1,169 @@
+package main
+
+import (
+	"context"
+	"log"
+	"slices"
+	"time"
+)
+
+const (
+	calmLength = 8 * time.Second
+	// settleLength separates the steps by more than the documented recovery time.
+	settleLength        = recoveryLimit + 2*slotLength
+	stepCalm            = "calm"
+	stepKillCoordinator = "kill-coordinators"
+)
+
+// faultSteps each return with every controller running.
+var faultSteps = map[string]func(*injector){
+	stepKillCoordinator: (*injector).killCoordinators,
+	"kill-acceptors":    func(i *injector) { i.killRole("acceptor", diskKept) },
+	"kill-relays":       func(i *injector) { i.killRole("relay", diskEmpty) },
+	"empty-disks":       func(i *injector) { i.killRole("acceptor", diskEmpty) },
+	"corrupt-disks":     func(i *injector) { i.killRole("acceptor", diskCorrupt) },
+	"old-disks":         (*injector).restoreOldDisks,
+	"quick-restarts":    (*injector).restartQuickly,
+	"short-pauses":      (*injector).pauseBriefly,
+	"long-pauses":       (*injector).pauseLong,
+	"storm":             (*injector).runStorm,
+	"kill-30-percent":   (*injector).killThirtyPercent,
+	"pause-quorum":      (*injector).pauseQuorum,
+	"kill-cluster":      func(i *injector) { i.killCluster(0) },
+	"kill-cluster-disks": func(i *injector) {
+		i.killCluster(i.options.maxFaults)
+	},
+}
+
+// runSchedule runs a calm step, and then the fault steps in shuffled passes until the duration has elapsed.
+func (i *injector) runSchedule(ctx context.Context) {
+	deadline := getNow() + i.options.duration
+	beginStep := func(name string) {
+		log.Printf("step %s", name)
+		i.record.Steps = append(i.record.Steps, Step{Name: name, Start: getNow()})
+	}
+	beginStep(stepCalm)
+	time.Sleep(calmLength)
+	for names := slices.Clone(i.options.stepNames); ; {
+		i.random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+		for _, name := range names {
+			if ctx.Err() != nil || getNow() > deadline {
+				return
+			}
+			beginStep(name)
+			faultSteps[name](i)
+			time.Sleep(settleLength)
+			if fenced := i.waitUntilLive(20 * time.Second); len(fenced) > 0 {
+				i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
+				return
+			}
+		}
+	}
+}
+
+// killCoordinators kills up to 6 current coordinators in each of several slots in a row, until t are dead.
+func (i *injector) killCoordinators() {
+	var dead []int
+	for range 10 {
+		targets := i.drawTargets("coordinator", min(1+i.random.IntN(6), i.options.maxFaults-len(dead)), dead)
+		i.killNodes(targets)
+		dead = append(dead, targets...)
+	}
+	time.Sleep(time.Second)
+	i.restartNodes(dead, useDisk(diskKept))
+}
+
+func (i *injector) killRole(role string, disk Disk) {
+	targets := i.drawTargets(role, i.options.maxFaults, nil)
+	i.killNodes(targets)
+	time.Sleep(i.drawDuration(time.Second, 2500*time.Millisecond))
+	i.restartNodes(targets, useDisk(disk))
+}
+
+func (i *injector) restoreOldDisks() {
+	targets := i.drawTargets("acceptor", i.options.maxFaults, nil)
+	i.killNodes(targets)
+	for _, controller := range targets {
+		i.backupParents[controller] = i.getNode(controller).index
+		if err := backUpDirectory(i.getDataDirectory(controller)); err != nil {
+			i.addError("back up controller %d: %v", controller, err)
+		}
+	}
+	i.restartNodes(targets, useDisk(diskKept))
+	time.Sleep(3 * time.Second)
+	i.waitForFirstOutcome()
+	i.killNodes(targets)
+	i.restartNodes(targets, useDisk(diskOld))
+}
+
+// restartQuickly restarts controllers within the slot in which they were killed, while their leases still run.
+func (i *injector) restartQuickly() {
+	for range 2 {
+		targets := i.drawTargets(i.drawRole(), i.options.maxFaults/2+i.options.maxFaults%2, nil)
+		i.killNodes(targets)
+		i.restartNodes(targets, i.drawDisk)
+		time.Sleep(recoveryLimit)
+	}
+}
+
+func (i *injector) pauseBriefly() {
+	for range 8 {
+		// The margin keeps the measured length, which includes the timer's delay, within shortPauseLimit.
+		i.pauseNodes(i.drawTargets(i.drawRole(), i.options.maxFaults, nil), func() time.Duration { return shortPauseLimit - 3*time.Millisecond })
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+func (i *injector) pauseLong() {
+	i.pauseNodes(i.drawTargets(i.drawRole(), i.options.maxFaults, nil), func() time.Duration {
+		return i.drawDuration(shortPauseLimit, 3*time.Second)
+	})
+}
+
+// runStorm kills controllers of random roles in every slot, and restarts them 6 slots later. A controller counts against
+// t until recoveryLimit after its restart.
+func (i *injector) runStorm() {
+	const killSlots, downSlots, affectedSlots = 28, 6, 6 + int(recoveryLimit/slotLength)
+	var batches [][]int
+	for index := range killSlots + downSlots {
+		affected := slices.Concat(batches[max(0, index-affectedSlots):]...)
+		count := min(1+i.options.maxFaults/affectedSlots, i.options.maxFaults-len(affected))
+		if index >= killSlots {
+			count = 0
+		}
+		batches = append(batches, i.drawTargets(i.drawRole(), count, affected))
+		i.killNodes(batches[index])
+		if index >= downSlots {
+			i.restartNodes(batches[index-downSlots], i.drawDisk)
+		}
+	}
+}
+
+func (i *injector) killThirtyPercent() {
+	targets := i.drawTargets(anyRole, max(i.options.maxFaults+1, i.options.controllerCount*3/10), nil)
+	i.killNodes(targets)
+	time.Sleep(4 * time.Second)
+	i.restartNodes(targets, useDisk(diskKept))
+}
+
+func (i *injector) pauseQuorum() {
+	acceptors := i.listRoleHolders("acceptor", nil)
+	time.Sleep(i.drawDuration(0, 25*time.Millisecond))
+	i.pauseNodes(i.drawControllers(acceptors, len(acceptors)/2+1), func() time.Duration { return 3 * time.Second })
+}
+
+// killCluster kills every controller while a decision spreads. lostDiskCount acceptors restart with an empty or corrupt disk.
+func (i *injector) killCluster(lostDiskCount int) {
+	lost := i.drawTargets("acceptor", lostDiskCount, nil)
+	controllers := i.drawControllers(i.listControllers(), i.options.controllerCount)
+	i.waitForFirstOutcome()
+	i.killNodes(controllers)
+	time.Sleep(i.drawDuration(0, 2*time.Second))
+	i.restartNodes(controllers, func(controller int) Disk {
+		if slices.Contains(lost, controller) {
+			return []Disk{diskEmpty, diskCorrupt}[i.random.IntN(2)]
+		}
+		return diskKept
+	})
+	time.Sleep(time.Second)
+}
