@@ -75,13 +75,12 @@ func TestKeyRotationMissesNoSlotWhileAControllerIsDown(t *testing.T) {
 	firstSlot := getCurrentSlot() + 1
 
 	// The steps run back to back: each must wait for the reload of the last.
-	var keys config.Keys
 	for _, step := range []string{"add", "activate", "retire"} {
 		if output, err := exec.Command(binaryPath, "key", step, "--config", cluster.configPath).CombinedOutput(); err != nil {
 			t.Fatalf("key %s: %v: %s", step, err, output)
 		}
 	}
-	keys, err = config.LoadKeys(cluster.config.KeyFile)
+	keys, err := config.LoadKeys(cluster.config.KeyFile)
 	requireNoError(t, err)
 	for id := range runningCount {
 		cluster.waitForLog(id, keys.String())
