@@ -42,15 +42,23 @@ func (e *Engine) reportTimeout(state *slotState) {
 // openRound reports to the coordinators of round.
 func (e *Engine) openRound(state *slotState, round int) {
 	slot := state.getSlot()
-	switch {
-	case !e.canVote() || !e.guard.IsAboveFloor(slot):
-	case !e.mayActIn(slot):
-		e.persist(slot, nil, func() { e.sendReport(slot, consensus.Report{Round: round}) })
-	default:
-		if vote, ok := e.acceptor.Promise(slot, round); ok {
-			e.persist(slot, nil, func() { e.sendPromise(vote) })
-		}
+	if !e.canVote() || !e.guard.IsAboveFloor(slot) {
+		return
 	}
+	report := consensus.Report{Round: round}
+	if e.mayActIn(slot) {
+		vote, ok := e.acceptor.Promise(slot, round)
+		if !ok {
+			return
+		}
+		report = buildPromise(vote)
+	}
+	e.persist(slot, nil, func() {
+		// After a slow sync, the round can be over.
+		if e.getCurrentRound(slot) <= round {
+			e.sendReport(slot, report)
+		}
+	})
 }
 
 func (e *Engine) handlePropose(from model.NodeID, state *slotState, propose *wire.Propose) {
@@ -65,7 +73,7 @@ func (e *Engine) handlePropose(from model.NodeID, state *slotState, propose *wir
 		state.work.hasVoted = true
 		e.cancelTimer(timerEarlyReport, slot)
 		e.extendHistory(slot)
-		e.persist(slot+e.timing.HorizonLead, []model.Vote{vote}, func() { e.sendPromise(vote) })
+		e.persist(slot+e.timing.HorizonLead, []model.Vote{vote}, func() { e.sendReport(slot, buildPromise(vote)) })
 	} else if propose.Ballot == consensus.PreparedBallot && !state.work.hasVoted && !state.isDecided {
 		e.awaitMatch(state, propose.Value.Proposal)
 	}
@@ -82,9 +90,9 @@ func (e *Engine) awaitMatch(state *slotState, proposal model.Proposal) {
 	e.setTimer(timerEarlyReport, slot, max(dueAt+timing.Hop/2, e.now+timing.Hop))
 }
 
-// sendPromise reports a synced vote to the round that it promises.
-func (e *Engine) sendPromise(vote model.Vote) {
-	e.sendReport(vote.Slot, consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value})
+// buildPromise returns the report of vote to the round that it promises.
+func buildPromise(vote model.Vote) consensus.Report {
+	return consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value}
 }
 
 func (e *Engine) sendReport(slot model.Slot, report consensus.Report) {

@@ -75,8 +75,9 @@ func (e *Engine) addWaiter(added waiter) {
 	if read.members == nil {
 		read.members, read.cursor = make([]member, len(e.topology.Committee)), slices.Index(e.topology.Committee, e.id)
 	}
-	read.waiters = slices.DeleteFunc(read.waiters, func(w waiter) bool { return w.id == e.id && added.id == e.id })
-	if len(read.waiters) < maxWaiters || added.id == e.id {
+	// The controller's own read is never restarted: it can take longer than one slot's budget.
+	isOwn := func(w waiter) bool { return w.id == e.id }
+	if isOwn(added) && !slices.ContainsFunc(read.waiters, isOwn) || !isOwn(added) && len(read.waiters) < maxWaiters {
 		read.waiters = append(read.waiters, added)
 	}
 }

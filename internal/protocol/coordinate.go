@@ -13,9 +13,9 @@ import (
 type coordination struct {
 	*consensus.Coordinator
 	// round is the highest round that this controller was asked to coordinate.
-	round, proposedRound int
-	lastReportAt         time.Duration
-	draft                *wire.RosterList
+	round, proposedRound, horizonRound int
+	lastReportAt                       time.Duration
+	draft                              *wire.RosterList
 	roundOffers
 }
 
@@ -130,12 +130,20 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 	if work.round > 1 {
 		deadline = e.timing.GetRoundStart(slot, work.round) + e.timing.Reoffer
 	}
+	// Silence right after a slot with proposals is more likely lateness than their end.
+	if !work.highest.Present && e.getSlotState(slot-1).record.Present {
+		deadline += e.timing.RoundTrip
+	}
 	if e.now < deadline && !work.hasFirstRoundResult && !hasHeardFromAll(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root, work.completeRelays) {
 		e.setTimer(timerPropose, slot, deadline)
 		return nil
 	}
 	if work.draft != nil && work.round == 1 {
 		members = &work.draft.Roster
+	}
+	// On a starved host no offer may have arrived. The coordinator's own proposal is then better than a refusal.
+	if !work.highest.Present && work.round == 1 {
+		return &model.Value{Proposal: state.work.collection.highest, Roster: members.ID}
 	}
 	return &model.Value{Proposal: work.highest, Roster: members.ID}
 }
@@ -185,7 +193,8 @@ func (e *Engine) tryPropose(state *slotState) {
 
 // announceHorizon lets acceptors that know no recent decision give binding promises in the next round.
 func (e *Engine) announceHorizon(state *slotState) {
-	if work := state.work.coordinator; work.HasHorizon() && work.proposedRound < work.round {
+	if work := state.work.coordinator; work.HasHorizon() && max(work.proposedRound, work.horizonRound) < work.round {
+		work.horizonRound = work.round
 		e.broadcastToAcceptors(state, &wire.Horizon{Slot: state.getSlot()})
 	}
 }

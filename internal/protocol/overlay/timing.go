@@ -13,6 +13,8 @@ const (
 	TypicalPayloadBytes = 27
 	// handlingAllowance is the time from a datagram's arrival to the first send that it causes.
 	handlingAllowance = time.Millisecond
+	// minHop keeps the timeouts of a very fast link above the hosts' own jitter.
+	minHop = 6 * time.Millisecond
 	// hostAllowance covers timer lateness and clock skew at a scheduled instant, and one fsync.
 	hostAllowance = 2 * time.Millisecond
 	// skewAllowance is the clock skew that never fences a controller on the configured link.

@@ -43,7 +43,7 @@ func NewTopology(cluster model.Cluster) *Topology {
 	t.ProposeFanOut = min(t.Quorums.CommitteeSize, max(t.Quorum, link.BudgetPerSlot*3/4))
 
 	t.Timing.Gap = link.GetSerializationTime(TypicalPayloadBytes)
-	t.Timing.Hop = link.Delay + link.Jitter + 2*t.Timing.Gap + handlingAllowance
+	t.Timing.Hop = max(minHop, link.Delay+link.Jitter+2*t.Timing.Gap+handlingAllowance)
 	// A relay receives up to two offers and one acknowledgement per child, besides repairs.
 	t.Tree = buildTree(size, treeShape{gap: t.Timing.Gap, hop: t.Timing.Hop, rootFanOut: min(link.BudgetPerSlot/8, maxRootFanOut), fanOutLimit: link.BudgetPerSlot / 5})
 	t.deriveTiming()
