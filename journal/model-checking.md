@@ -8,7 +8,7 @@ between two particular messages, or a clock at the edge of its bound. Sizes, sta
 
 ## Findings
 
-| Finding | How found | Fix proposed |
+| Finding | How found | Fix |
 |---|---|---|
 | A horizon read of Q + min(recovering repliers, slack) misses a horizon with one lost disk. A stores it, restarts empty and finishes recovering before B and C store it. The writer counts {A, B, C}, and the reader {A, D, E} sees nobody recovering | While writing `horizon.pml`; Spin confirms it (`BROKEN_QUORUM_RAISED_BY_RECOVERING`) | Always read size - t replies |
 | With slack 0, one lost disk defeats the horizon | `horizon.pml` | None is possible with t down. The clock is the guard there, so nobody acts before a slot starts |
@@ -16,8 +16,9 @@ between two particular messages, or a clock at the edge of its bound. Sizes, sta
 | "Live from the first verified slot + 2" is too early when the old clock was ahead and the new one is behind | Reasoning; `leases.pml` confirms it | Add 3 clock errors; 2 are too few |
 | A coordinator that proposes after the first quorum of reports lets 3 crashes waste every round with 5 acceptors: the three coordinators see an old vote, a newer vote and none. With 3 acceptors each crash wastes a round (f+1) | Round search | Wait for all on-time reports from round 3 on |
 | With 3 controllers, a coordinator that keeps the offer of a dead source disagrees with its peer in every round | Reading the engine; the round search confirms it | Drop offers and drafts between rounds |
-| An acceptor that discovers a corrupt decision while it answers a closing request says "no vote, not restarted" | Reading the engine | Ask the history for corruption in the same call |
+| An acceptor that discovers a corrupt decision while it answers a closing request says "no vote, not restarted" | Reading the engine | Ask the history for corruption in the same call, and hand it to the engine under the engine's lock |
 | A coordinator's record of its proposals is released with the slot, so a protocol clock that goes back lets it propose twice | Reading the engine | Raise the floor on a backward jump |
+| A decided acceptor stops reporting and pulls end in round 2, so a later announcement that is cut off can leave the rest without a quorum | Reading the engine | None; the history fetch of each slot repairs it, late. The round search does not cover this |
 | With fewer than 3f controllers, f+2 fails: 5 rounds for n=5, f=2; 7 for n=7, f=3; 6 for n=8, f=3 | Round search | None; a documented limit |
 
 Waiting for all reports in every round gives floor(f/2)+2 rounds (5 acceptors, f <= 6; 7 acceptors, f <= 5). Waiting only

@@ -190,4 +190,7 @@ func (m *coordinatorModel) evaluateClosing(ballotIndex int, sequence []receivedR
 			result.proposals |= proposal{ballotIndex, 0, m.getValueIndex(preparing.Runs[0].Value)}.getBit()
 		}
 	}
+	for _, vote := range preparing.ListChosen() {
+		result.decided |= 1 << m.getValueIndex(vote.Value)
+	}
 }
