@@ -1,0 +1,118 @@
+package protocol_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+)
+
+const (
+	// With a budget of 32, eight controllers have relays, leaves, acceptors and others.
+	clusterSize, clusterBudget = 8, model.MinBudgetPerSlot
+	launchTime                 = 1_800_000_000 * time.Second
+	stepDuration               = 5 * time.Millisecond
+)
+
+type member struct {
+	engine    *protocol.Engine
+	store     *storage.Store
+	clockStep time.Duration
+	inbox     [][]byte
+	// unconfirmedSync is confirmed in the next step.
+	unconfirmedSync uint64
+}
+
+// cluster runs real engines, keys and stores in steps. Unlike the simulator, it lets a test call the engines.
+type cluster struct {
+	t       *testing.T
+	keyring *wire.Keyring
+	members [clusterSize]member
+	elapsed time.Duration
+	output  protocol.Output
+}
+
+// startCluster returns a cluster whose controllers are all live.
+func startCluster(t *testing.T) *cluster {
+	parameters := model.NewCluster(clusterSize, 1, 2)
+	parameters.Link.BudgetPerSlot, parameters.RetentionSlots = clusterBudget, model.MinRetentionSlots
+	c, topology := &cluster{t: t, keyring: wire.NewKeyring(parameters)}, overlay.NewTopology(parameters)
+	c.keyring.SetKeys([]byte("test key"))
+	for id := range model.NodeID(clusterSize) {
+		store, _, err := storage.Open(memfs.New(), "data", storage.Identity{ClusterID: "test", ControllerID: id}, parameters.RetentionSlots)
+		if err != nil {
+			t.Fatal(err)
+		}
+		config := protocol.Config{ID: id, Topology: topology, Authenticator: c.keyring, History: store, Seed: 1}
+		c.members[id] = member{engine: protocol.NewEngine(config, c.getInstant(id)), store: store}
+	}
+	c.runFor(4 * time.Second)
+	for id := range model.NodeID(clusterSize) {
+		if status := c.getStatus(id); !status.Live {
+			t.Fatalf("status=%+v, expected a live controller", status)
+		}
+	}
+	return c
+}
+
+func (c *cluster) getInstant(id model.NodeID) model.Instant {
+	return model.Instant{Wall: launchTime + c.elapsed + c.members[id].clockStep, Monotonic: time.Minute + c.elapsed}
+}
+
+func (c *cluster) getStatus(id model.NodeID) model.Status {
+	c.members[id].engine.ObserveClock(c.getInstant(id), &c.output)
+	c.applyOutput(id)
+	return c.members[id].engine.GetStatus(c.getInstant(id))
+}
+
+func (c *cluster) applyOutput(id model.NodeID) {
+	// An injected message can state a false decision.
+	if err := c.members[id].store.WriteRecords(c.output.Records); err != nil && !errors.Is(err, storage.ErrConflictingDecision) {
+		c.t.Fatalf("controller=%d: records=%+v: %v", id, c.output.Records, err)
+	}
+	for _, datagram := range c.output.Datagrams {
+		if datagram.To == id || len(datagram.Payload) > wire.MaxDatagramBytes {
+			c.t.Fatalf("controller=%d sent %d bytes to controller=%d", id, len(datagram.Payload), datagram.To)
+		}
+		c.members[datagram.To].inbox = append(c.members[datagram.To].inbox, datagram.Payload)
+	}
+	c.members[id].unconfirmedSync = max(c.members[id].unconfirmedSync, c.output.SyncSequence)
+	c.output.Reset()
+}
+
+func (c *cluster) deliverDatagram(id model.NodeID, payload []byte) {
+	c.members[id].engine.HandleDatagram(c.getInstant(id), payload, &c.output)
+	c.applyOutput(id)
+}
+
+func (c *cluster) runFor(duration time.Duration) {
+	for end := c.elapsed + duration; c.elapsed < end; {
+		c.elapsed += stepDuration
+		for id := range model.NodeID(clusterSize) {
+			c.stepMember(id)
+		}
+	}
+}
+
+func (c *cluster) stepMember(id model.NodeID) {
+	stepped, now := &c.members[id], c.getInstant(id)
+	if sequence := stepped.unconfirmedSync; sequence != 0 {
+		stepped.unconfirmedSync = 0
+		stepped.engine.HandleSync(now, sequence, &c.output)
+		c.applyOutput(id)
+	}
+	for _, payload := range stepped.inbox {
+		c.deliverDatagram(id, payload)
+	}
+	stepped.inbox = nil
+	if stepped.engine.GetNextWake() <= now.Monotonic {
+		stepped.engine.HandleTimer(now, &c.output)
+		c.applyOutput(id)
+	}
+}
