@@ -41,7 +41,14 @@ func (c *checker) checkDecisionLatency(slot Slot) time.Duration {
 		if !c.isHealthy(controller, slot) {
 			continue
 		}
-		elapsed := c.getFirstReport(controller, slot, 0) - slot.getStart()
+		// A fault after the end of the slot and before the decision makes the slot late, but its length is not latency.
+		end := c.getFirstReport(controller, slot, 0)
+		for _, fault := range c.faultsByController[controller] {
+			if fault.Start > slot.getStart() {
+				end = min(end, fault.Start)
+			}
+		}
+		elapsed := end - slot.getStart()
 		if elapsed > latency {
 			latency, slowest = elapsed, controller
 		}
@@ -55,6 +62,8 @@ func (c *checker) checkDecisionLatency(slot Slot) time.Duration {
 		c.addSample("decision with two or more coordinators down", latency)
 		if latency > decisionDeadline {
 			c.totals["slots over 150 ms with two or more coordinators down"]++
+			c.notes = append(c.notes, fmt.Sprintf("slot %d (step %s) took %s with %d coordinators down",
+				slot, c.getStepName(slot), formatDuration(latency), c.countFailedCoordinators(slot)))
 		}
 	} else if !c.verify(checkDeadline, latency <= decisionDeadline) {
 		c.addFinding(checkDeadline, slot, "%d healthy controllers decided late; controller %d took %s, with faults %s",

@@ -123,13 +123,15 @@ func (c *checker) indexFaults() {
 		changes = append(changes, change{fault.Start, 1}, change{fault.End, -1})
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
-	// An outage ends with the last restart or SIGCONT of its repair.
+	// An outage ends with the last restart or SIGCONT of the batch that leaves at most t controllers down.
+	const batchGap = 500 * time.Millisecond
 	downCount, start := 0, never
-	for _, change := range changes {
+	for index, change := range changes {
 		downCount += change.delta
+		endsBatch := index+1 == len(changes) || changes[index+1].at-change.at > batchGap
 		if downCount > c.MaxFaults {
 			start = min(start, change.at)
-		} else if downCount == 0 && start != never {
+		} else if endsBatch && start != never {
 			c.outages, start = append(c.outages, interval{start, change.at}), never
 		}
 	}

@@ -135,7 +135,7 @@ func TestChecksAcceptCorrectRecords(t *testing.T) {
 
 func TestHostLagAffectsOnlyTimingChecks(t *testing.T) {
 	record := newCorrectRecord()
-	record.HostLag[testSlot] = 2 * hostLagLimit
+	record.HostLag[testSlot] = 2 * roundLagLimit
 	event := getTestEvent(record.Processes[1], eventOutcome, 0)
 	event.Round = 3
 	if actual := checkRecord(record).getExitStatus(); actual != exitInconclusive {

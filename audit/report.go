@@ -9,37 +9,38 @@ import (
 	"time"
 )
 
-// Check is one promise. A timing check assumes that the host ran every process on time; the others assume nothing.
+// Check is one promise.
 type Check struct {
-	Name     string
-	IsTiming bool
+	Name string
+	// LagLimit is the host lag above which a failure is inconclusive.
+	LagLimit time.Duration
 }
 
 var (
-	checkRecordComplete = Check{"record-complete", false}
-	checkAgreement      = Check{"agreement", false}
-	checkValidity       = Check{"validity", false}
-	checkProposalReply  = Check{"proposal-reply", false}
-	checkKeptDisk       = Check{"kept-disk", false}
-	checkDurability     = Check{"durability", false}
-	checkMarkIncluded   = Check{"mark-included", false}
-	checkMarkLive       = Check{"mark-live", false}
-	checkMaxExcluded    = Check{"max-excluded", false}
-	checkLease          = Check{"lease", false}
-	checkValidOutput    = Check{"valid-output", false}
-	checkOutputDepth    = Check{"output-depth", false}
-	checkCountsEqual    = Check{"counts-equal", false}
-	checkCountsKernel   = Check{"counts-kernel", false}
-	checkCountsPresent  = Check{"counts-present", true}
-	checkCountsLinear   = Check{"counts-linear", true}
-	checkRounds         = Check{"rounds", true}
-	checkDeadline       = Check{"deadline", true}
-	checkHighest        = Check{"highest", true}
-	checkStragglers     = Check{"stragglers", true}
-	checkHealthyListed  = Check{"healthy-included", true}
-	checkRestartTime    = Check{"restart-time", true}
-	checkRepairTime     = Check{"repair-time", true}
-	checkHistoryFilled  = Check{"history-filled", true}
+	checkRecordComplete = Check{"record-complete", never}
+	checkAgreement      = Check{"agreement", never}
+	checkValidity       = Check{"validity", never}
+	checkProposalReply  = Check{"proposal-reply", never}
+	checkKeptDisk       = Check{"kept-disk", never}
+	checkDurability     = Check{"durability", never}
+	checkMarkIncluded   = Check{"mark-included", never}
+	checkMarkLive       = Check{"mark-live", never}
+	checkMaxExcluded    = Check{"max-excluded", never}
+	checkLease          = Check{"lease", never}
+	checkValidOutput    = Check{"valid-output", never}
+	checkOutputDepth    = Check{"output-depth", never}
+	checkCountsEqual    = Check{"counts-equal", never}
+	checkCountsKernel   = Check{"counts-kernel", never}
+	checkCountsPresent  = Check{"counts-present", roundLagLimit}
+	checkCountsLinear   = Check{"counts-linear", roundLagLimit}
+	checkRounds         = Check{"rounds", roundLagLimit}
+	checkDeadline       = Check{"deadline", roundLagLimit}
+	checkHighest        = Check{"highest", roundLagLimit}
+	checkStragglers     = Check{"stragglers", recoveryLagLimit}
+	checkHealthyListed  = Check{"healthy-included", roundLagLimit}
+	checkRestartTime    = Check{"restart-time", recoveryLagLimit}
+	checkRepairTime     = Check{"repair-time", recoveryLagLimit}
+	checkHistoryFilled  = Check{"history-filled", never}
 
 	allChecks = []Check{
 		checkRecordComplete, checkAgreement, checkValidity, checkProposalReply, checkKeptDisk, checkDurability,
@@ -49,8 +50,11 @@ var (
 	}
 )
 
-// hostLagLimit is the timer delay above which a timing failure is inconclusive.
-const hostLagLimit = 10 * time.Millisecond
+// Host lag can explain the failure of a check that depends on a round's timeouts, or on a limit of seconds.
+const (
+	roundLagLimit    = 10 * time.Millisecond
+	recoveryLagLimit = 100 * time.Millisecond
+)
 
 // Finding is the first failed comparison of a check in a slot. Count includes the later ones.
 type Finding struct {
@@ -66,6 +70,7 @@ type Report struct {
 	findings    map[Check]map[Slot]*Finding
 	samples     map[string][]time.Duration
 	totals      map[string]int
+	notes       []string
 }
 
 // verify counts a comparison and returns whether it holds. The caller adds a finding if it does not.
@@ -91,7 +96,7 @@ func (r *Report) addSample(name string, value time.Duration) {
 // getHostLag returns the longest timer delay in the period that a finding depends on.
 func (r *Report) getHostLag(check Check, slot Slot) (lag time.Duration) {
 	last := slot + 1
-	if check == checkRestartTime || check == checkRepairTime {
+	if check.LagLimit == recoveryLagLimit {
 		last = slot + Slot(recoveryLimit/slotLength)
 	}
 	for neighbor := slot - 1; neighbor <= last; neighbor++ {
@@ -102,7 +107,7 @@ func (r *Report) getHostLag(check Check, slot Slot) (lag time.Duration) {
 
 func (r *Report) countInconclusive(check Check) (count int) {
 	for slot := range r.findings[check] {
-		if check.IsTiming && r.getHostLag(check, slot) > hostLagLimit {
+		if r.getHostLag(check, slot) > check.LagLimit {
 			count++
 		}
 	}
@@ -135,6 +140,11 @@ func (r *Report) formatText(findingLimit int) string {
 	record := r.record
 	fmt.Fprintf(&text, "controllers=%d t=%d seed=%d slots=%d processes=%d faults=%d steps=%d\n\n", record.ControllerCount,
 		record.MaxFaults, record.Seed, getSlot(record.End)-getSlot(record.Start), len(record.Processes), len(record.Faults), len(record.Steps))
+	for _, name := range slices.Sorted(maps.Keys(faultSteps)) {
+		if !slices.ContainsFunc(record.Steps, func(step Step) bool { return step.Name == name }) {
+			fmt.Fprintf(&text, "step not run: %s\n", name)
+		}
+	}
 	fmt.Fprintf(&text, "%-18s %12s %13s %14s\n", "check", "comparisons", "failed slots", "with host lag")
 	for _, check := range allChecks {
 		fmt.Fprintf(&text, "%-18s %12d %13d %14d\n", check.Name, r.comparisons[check], len(r.findings[check]), r.countInconclusive(check))
@@ -147,6 +157,9 @@ func (r *Report) formatText(findingLimit int) string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.totals)) {
 		fmt.Fprintf(&text, "%s: %d\n", name, r.totals[name])
+	}
+	for _, note := range r.notes[:min(findingLimit, len(r.notes))] {
+		fmt.Fprintln(&text, note)
 	}
 	for _, check := range allChecks {
 		findings := slices.SortedFunc(maps.Values(r.findings[check]), func(a, b *Finding) int { return cmp.Compare(a.Slot, b.Slot) })

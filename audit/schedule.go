@@ -17,22 +17,21 @@ const (
 
 // faultSteps each return with every controller running.
 var faultSteps = map[string]func(*injector){
-	stepKillCoordinator: (*injector).killCoordinators,
-	"kill-acceptors":    func(i *injector) { i.killRole("acceptor", diskKept) },
-	"kill-relays":       func(i *injector) { i.killRole("relay", diskEmpty) },
-	"empty-disks":       func(i *injector) { i.killRole("acceptor", diskEmpty) },
-	"corrupt-disks":     func(i *injector) { i.killRole("acceptor", diskCorrupt) },
-	"old-disks":         (*injector).restoreOldDisks,
-	"quick-restarts":    (*injector).restartQuickly,
-	"short-pauses":      (*injector).pauseBriefly,
-	"long-pauses":       (*injector).pauseLong,
-	"storm":             (*injector).runStorm,
-	"kill-30-percent":   (*injector).killThirtyPercent,
-	"pause-quorum":      (*injector).pauseQuorum,
-	"kill-cluster":      func(i *injector) { i.killCluster(0) },
-	"kill-cluster-disks": func(i *injector) {
-		i.killCluster(i.options.maxFaults)
-	},
+	stepKillCoordinator:    (*injector).killCoordinators,
+	"kill-acceptors":       func(i *injector) { i.killRole("acceptor", diskKept) },
+	"kill-relays":          func(i *injector) { i.killRole("relay", diskEmpty) },
+	"empty-disks":          func(i *injector) { i.killRole("acceptor", diskEmpty) },
+	"corrupt-disks":        func(i *injector) { i.killRole("acceptor", diskCorrupt) },
+	"old-disks":            (*injector).restoreOldDisks,
+	"quick-restarts":       (*injector).restartQuickly,
+	"short-pauses":         (*injector).pauseBriefly,
+	"long-pauses":          (*injector).pauseLong,
+	"storm":                (*injector).runStorm,
+	"kill-30-percent":      (*injector).killThirtyPercent,
+	"pause-quorum":         (*injector).pauseQuorum,
+	"kill-cluster":         func(i *injector) { i.killCluster(0, 0) },
+	"kill-cluster-disks":   func(i *injector) { i.killCluster(i.options.maxFaults, 0) },
+	"kill-cluster-partial": func(i *injector) { i.killCluster(i.options.maxFaults, 3*time.Second) },
 }
 
 // runSchedule runs a calm step, and then the fault steps in shuffled passes until the duration has elapsed.
@@ -120,10 +119,10 @@ func (i *injector) pauseLong() {
 	})
 }
 
-// runStorm kills controllers of random roles in every slot, and restarts them 6 slots later. A controller counts against
+// runStorm kills controllers of random roles in every slot for 20 s, and restarts them 6 slots later. A controller counts against
 // t until recoveryLimit after its restart.
 func (i *injector) runStorm() {
-	const killSlots, downSlots, affectedSlots = 28, 6, 6 + int(recoveryLimit/slotLength)
+	const killSlots, downSlots, affectedSlots = 80, 6, 6 + int(recoveryLimit/slotLength)
 	var batches [][]int
 	for index := range killSlots + downSlots {
 		affected := slices.Concat(batches[max(0, index-affectedSlots):]...)
@@ -152,18 +151,26 @@ func (i *injector) pauseQuorum() {
 	i.pauseNodes(i.drawControllers(acceptors, len(acceptors)/2+1), func() time.Duration { return 3 * time.Second })
 }
 
-// killCluster kills every controller while a decision spreads. lostDiskCount acceptors restart with an empty or corrupt disk.
-func (i *injector) killCluster(lostDiskCount int) {
+// killCluster kills every controller while a decision spreads. lostDiskCount acceptors restart with an empty or corrupt
+// disk, lostDelay after the others.
+func (i *injector) killCluster(lostDiskCount int, lostDelay time.Duration) {
 	lost := i.drawTargets("acceptor", lostDiskCount, nil)
+	isLost := func(controller int) bool { return slices.Contains(lost, controller) }
+	getDisk := func(controller int) Disk {
+		if isLost(controller) {
+			return []Disk{diskEmpty, diskCorrupt}[i.random.IntN(2)]
+		}
+		return diskKept
+	}
 	controllers := i.drawControllers(i.listControllers(), i.options.controllerCount)
 	i.waitForFirstOutcome()
 	i.killNodes(controllers)
 	time.Sleep(i.drawDuration(0, 2*time.Second))
-	i.restartNodes(controllers, func(controller int) Disk {
-		if slices.Contains(lost, controller) {
-			return []Disk{diskEmpty, diskCorrupt}[i.random.IntN(2)]
-		}
-		return diskKept
-	})
+	if lostDelay > 0 {
+		i.restartNodes(slices.DeleteFunc(controllers, isLost), getDisk)
+		time.Sleep(lostDelay)
+		controllers = lost
+	}
+	i.restartNodes(controllers, getDisk)
 	time.Sleep(time.Second)
 }
