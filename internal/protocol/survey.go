@@ -78,6 +78,8 @@ func (e *Engine) drawQuietTime() time.Duration {
 }
 
 func (e *Engine) runSurvey() {
+	// The next survey is due just when the previous read times out, which must be dropped first.
+	e.serveWaiters()
 	survey, monotonic := &e.survey, e.instant.Monotonic
 	isDue := monotonic >= survey.dueAt
 	if e.acceptor != nil {
