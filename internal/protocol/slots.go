@@ -123,7 +123,11 @@ func (e *Engine) learnDecision(state *slotState, decision model.Decision, roster
 	}
 	state.isDecided, state.record.Decision, state.rosterID = true, decision, rosterID
 	e.output.Records = append(e.output.Records, state.record)
-	e.emit(model.Event{Kind: model.EventDecided, Slot: slot, Decision: decision, Hops: state.hops})
+	event := model.Event{Kind: model.EventDecided, Slot: slot, Decision: decision, Hops: state.hops}
+	if members := e.rosters.find(rosterID); members != nil {
+		event.Excluded = members.Unlisted
+	}
+	e.emit(event)
 	e.slots.newestDecided = max(e.slots.newestDecided, slot)
 	if decision.Round > 0 {
 		e.guard.RaiseHorizon(slot + e.timing.HorizonLead)

@@ -11,6 +11,7 @@ const (
 	EventProposed EventKind = iota + 1
 	// EventDecided: Slot has Decision, learned after Hops datagrams (0 if it
 	// came from a peer's history). Decision.Present is false for a refusal.
+	// Excluded is whom the slot's roster does not list, or empty if that roster is not known yet.
 	EventDecided
 	// EventKnown: Slot is marked to Depth, counting out Excluded. Each depth has its own event.
 	EventKnown
