@@ -36,6 +36,9 @@ func listCommands() []*cobra.Command {
 		newSlotsCommand(),
 		newSimCommand(),
 		newCampaignCommand(),
+		newPlanCommand(),
+		newBaselineCommand(),
+		newSweepCommand(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
@@ -44,8 +45,8 @@ func (s *service) getCluster(request *http.Request) (client.Cluster, error) {
 			SlotMilliseconds:     int(model.SlotDuration.Milliseconds()),
 			DeadlineMilliseconds: int(model.DecisionDeadline.Milliseconds()),
 			BudgetPerSlot:        cluster.Link.BudgetPerSlot,
-			GossipCalls:          (cluster.Depth + 1) * (size - 2),
-			GossipDatagrams:      (cluster.Depth + 1) * (size - 1),
+			GossipCalls:          bounds.GetGossipCalls(size, cluster.Depth),
+			GossipDatagrams:      bounds.GetGossipDatagrams(size, cluster.Depth),
 		},
 		Controllers: s.listControllers(status),
 	}, nil

@@ -4,7 +4,9 @@ package dashboard
 
 import (
 	"context"
+	"encoding/json"
 
+	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -77,6 +79,15 @@ type Snapshot struct {
 	Figures []Figure `json:"figures,omitempty"`
 	// Alerts are shown prominently: violations, or why the controller is fenced.
 	Alerts []string `json:"alerts,omitempty"`
+}
+
+// MarshalJSON adds the lower bound with which the page compares the datagrams.
+func (s Snapshot) MarshalJSON() ([]byte, error) {
+	type fields Snapshot
+	return json.Marshal(struct {
+		fields
+		GossipCallBound int `json:"gossip_call_bound"`
+	}{fields(s), bounds.GetGossipCalls(len(s.Controllers), s.Depth)})
 }
 
 // Source provides the live state. Each open page calls it about twice a second.

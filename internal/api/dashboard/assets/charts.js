@@ -18,7 +18,7 @@ function createMarkers(getValue, color) {
 
 function listChartDefinitions(snapshot) {
   const scope = snapshot.cluster_wide ? "the last healthy controller" : "this controller";
-  const callBound = (snapshot.depth + 1) * (snapshot.controllers.length - 2);
+  const callBound = snapshot.gossip_call_bound;
   // One outage would otherwise flatten every other slot against the axis.
   const latencyCapMs = 2 * deadlineMs;
   const getCappedLatency = (slot) => Math.min(slot.decision_ms ?? Infinity, latencyCapMs);
