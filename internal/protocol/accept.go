@@ -86,7 +86,7 @@ func (e *Engine) awaitMatch(state *slotState, proposal model.Proposal) {
 	slot, timing := state.getSlot(), e.timing
 	state.work.unmatched.merge(proposal)
 	sendIndex := slices.Index(e.getRoundLayout(slot).Acceptors, e.id)
-	dueAt := slot.GetStart() + timing.Collect + timing.Hop + time.Duration(sendIndex)*timing.Gap
+	dueAt := slot.GetStart() + timing.Collect + e.getRefusalDelay(slot, proposal) + timing.Hop + time.Duration(sendIndex)*timing.Gap
 	e.setTimer(timerEarlyReport, slot, max(dueAt+timing.Hop/2, e.now+timing.Hop))
 }
 

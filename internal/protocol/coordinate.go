@@ -130,11 +130,8 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 	if work.round > 1 {
 		deadline = e.timing.GetRoundStart(slot, work.round) + e.timing.Reoffer
 	}
-	// Silence right after a slot with proposals is more likely lateness than their end.
-	if !work.highest.Present && e.getSlotState(slot-1).record.Present {
-		deadline += e.timing.RoundTrip
-	}
-	if e.now < deadline && !work.hasFirstRoundResult && !hasHeardFromAll(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root, work.completeRelays) {
+	deadline += e.getRefusalDelay(slot, work.highest)
+	if e.now < deadline && !work.hasFirstRoundResult && !e.hasAllTopOffers(slot, work.completeRelays) {
 		e.setTimer(timerPropose, slot, deadline)
 		return nil
 	}
@@ -146,6 +143,22 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 		return &model.Value{Proposal: state.work.collection.highest, Roster: members.ID}
 	}
 	return &model.Value{Proposal: work.highest, Roster: members.ID}
+}
+
+// getRefusalDelay returns how much longer a coordinator waits for offers while highest is absent.
+// Silence right after a slot with proposals is more likely lateness than their end.
+func (e *Engine) getRefusalDelay(slot model.Slot, highest model.Proposal) time.Duration {
+	if !highest.Present && e.getSlotState(slot-1).record.Present {
+		return e.timing.RoundTrip
+	}
+	return 0
+}
+
+// hasAllTopOffers reports whether every child of the root is among senders. That includes
+// unlisted ones: one that has returned offers too, and would divide coordinators that do not wait for it.
+func (e *Engine) hasAllTopOffers(slot model.Slot, senders []model.NodeID) bool {
+	layout := e.topology.GetLayout(slot-1, e.getRoundRoster(slot))
+	return !slices.ContainsFunc(e.topology.Tree.Root.Children, func(child int) bool { return !slices.Contains(senders, layout.GetOccupant(child)) })
 }
 
 // getGatherEnd returns until when a coordinator that has a quorum waits for further reports.
