@@ -68,6 +68,10 @@ func (o *Options) GetRunCount() int64 { return (o.SlotCount + SlotsPerRun - 1) /
 
 // Run executes a campaign. After cancellation it returns the runs that completed, and the context's error.
 func Run(ctx context.Context, options Options) (Result, error) {
+	return runScenarios(ctx, options, GenerateScenario)
+}
+
+func runScenarios(ctx context.Context, options Options, generateScenario func(seed int64, maxControllers int) *scenario.Scenario) (Result, error) {
 	var result Result
 	if err := options.Validate(); err != nil {
 		return result, err
@@ -82,7 +86,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 				if index >= options.GetRunCount() {
 					return
 				}
-				generated := GenerateScenario(options.FirstSeed+index, options.MaxControllers)
+				generated := generateScenario(options.FirstSeed+index, options.MaxControllers)
 				run := runScenario(ctx, generated)
 				if ctx.Err() != nil {
 					return

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
@@ -25,6 +26,29 @@ func TestQuickCampaign(t *testing.T) {
 	}
 	if result.SlotCount != runCount*SlotsPerRun || result.DecisionCount < result.SlotCount || result.MarkCount < result.SlotCount {
 		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, runCount*SlotsPerRun)
+	}
+}
+
+// Emptying every disk at once is outside the assumptions, and destroys decisions that were reported as saved.
+func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
+	const runCount = 2
+	dataLoss := scenario.Fault{AtSlot: faultSlots - 2, Action: scenario.ActionKill, Target: &scenario.Target{All: true}, DurationMs: new(100.0), Disk: scenario.DiskEmpty}
+	options := Options{FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: 2, MaxControllers: 5, MaxFailures: runCount}
+	if result, err := Run(t.Context(), options); err != nil || len(result.Failures) != 0 {
+		t.Fatalf("failures=%v error=%v, expected none without the data loss", result.Failures, err)
+	}
+	result, err := runScenarios(t.Context(), options, func(seed int64, maxControllers int) *scenario.Scenario {
+		generated := GenerateScenario(seed, maxControllers)
+		generated.Faults = append(generated.Faults, dataLoss)
+		return generated
+	})
+	if err != nil || len(result.Failures) != runCount {
+		t.Fatalf("failures=%v error=%v, expected %d failures", result.Failures, err, runCount)
+	}
+	for _, failure := range result.Failures {
+		if !strings.Contains(failure.Cause, "expected the reported decision") || !reflect.DeepEqual(failure.Scenario.Faults, []scenario.Fault{dataLoss}) {
+			t.Errorf("seed=%d: cause=%q faults=%+v, expected a lost decision, and the data loss as the only fault", failure.Scenario.Seed, failure.Cause, failure.Scenario.Faults)
+		}
 	}
 }
 

@@ -41,6 +41,10 @@ type diskWriter struct {
 	store            *storage.Store
 	syncing, waiting voteBatch
 	syncDoneAt       time.Duration
+	// isSyncSlow is set while a sync runs that a slow_disk fault has prolonged.
+	isSyncSlow bool
+	// expiredFaultCount counts the slow_disk faults whose effect lasts until that sync ends.
+	expiredFaultCount int
 	// unreportedFailure waits for the end of the current engine call.
 	unreportedFailure error
 	hasFailed         bool
@@ -69,10 +73,15 @@ func (s *shard) openStore(owner *controller, config *protocol.Config) (diskWrite
 		return diskWriter{}, err
 	}
 	config.History, config.Horizon, config.Votes = store, recovered.Horizon, recovered.Votes
-	for ; owner.disk.lingeringFaultCount > 0; owner.disk.lingeringFaultCount-- {
+	s.endDiskFaults(owner, &owner.disk.lingeringFaultCount)
+	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
+}
+
+// endDiskFaults records the end of faultCount disk faults, and resets it.
+func (s *shard) endDiskFaults(owner *controller, faultCount *int) {
+	for ; *faultCount > 0; *faultCount-- {
 		s.addRecord(history.Record{Kind: history.KindFaultEnded, Controller: owner.id, Fault: history.FaultDisk})
 	}
-	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
 }
 
 func (s *shard) writeRecords(owner *controller) {
@@ -124,7 +133,7 @@ func (s *shard) startSync(owner *controller) {
 	}
 	writer.syncing, writer.waiting = writer.waiting, voteBatch{votes: writer.syncing.votes[:0]}
 	duration := scenario.ConvertMilliseconds(s.scenario.Simulator.FsyncMs * (1 + s.random.ExpFloat64()) / 2)
-	writer.syncDoneAt = s.now + duration + owner.disk.extraSyncTime
+	writer.syncDoneAt, writer.isSyncSlow = s.now+duration+owner.disk.extraSyncTime, owner.disk.extraSyncTime > 0
 	s.queue.push(event{at: writer.syncDoneAt, kind: eventSyncDone, controller: owner.id})
 }
 
@@ -140,7 +149,8 @@ func (s *shard) finishSync(owner *controller) {
 	}
 	err := writer.store.AppendVotes(batch.horizon, batch.votes)
 	s.noteDiskError(owner, err)
-	writer.syncing.sequence = 0
+	writer.syncing.sequence, writer.isSyncSlow = 0, false
+	s.endDiskFaults(owner, &writer.expiredFaultCount)
 	s.startSync(owner)
 	if err == nil {
 		owner.process.engine.HandleSync(owner.clock.getInstant(s.now), batch.sequence, &s.output)
@@ -153,6 +163,7 @@ var errInterrupted = errors.New("process ended during the sync")
 // crashDisk leaves the disk as the end of the process does. A running sync has written, but not synced.
 func (s *shard) crashDisk(owner *controller, action scenario.Action) {
 	files, writer := owner.disk.files, &owner.process.writer
+	s.endDiskFaults(owner, &writer.expiredFaultCount)
 	if writer.syncing.sequence != 0 {
 		files.SetHook(func(operation memfs.Operation, _ string) error {
 			if operation == memfs.OperationSync {

@@ -94,6 +94,8 @@ func (s *shard) endFault(owner *controller, step *faults.Step) {
 	case class == 0 || action == scenario.ActionBitFlip:
 	case (action == scenario.ActionFsyncError || action == scenario.ActionDiskFull) && running != nil && running.writer.hasFailed:
 		owner.disk.lingeringFaultCount++
+	case action == scenario.ActionSlowDisk && running != nil && running.writer.isSyncSlow:
+		running.writer.expiredFaultCount++
 	default:
 		s.addRecord(history.Record{Kind: history.KindFaultEnded, Controller: owner.id, Fault: class})
 	}

@@ -116,6 +116,7 @@ func TestEachActionHasItsEffectAndTheClusterRecovers(t *testing.T) {
 		target + "action: isolate, direction: in":                         hasFate("cut"),
 		target + "action: partition, direction: out":                      hasFate("cut"),
 		target + "action: clock_step, step_ms: 3600000":                   isFenced,
+		target + "action: clock_drift, drift_ppm: 100000":                 isFenced,
 		target + "action: loss_burst, loss_percent: 50":                   hasFate("lost"),
 		target + "action: reorder, reorder_percent: 90, reorder_ms: 2000": isDelayed,
 		target + "action: wrong_key":                                      isFenced,
