@@ -25,10 +25,8 @@ type Checker struct {
 	controllers []controller
 	// leased is a superset of the live controllers: expiry is applied on use.
 	leased *bitset.BitSet
-	// unlisted holds the dead controllers that a mark has counted out.
-	unlisted *bitset.BitSet
-	window   [2 * windowSlots]*slotState
-	ledger   ledger
+	window [2 * windowSlots]*slotState
+	ledger ledger
 	// quietDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.
 	quietDatagrams uint64
 
@@ -41,7 +39,7 @@ func NewChecker(header *history.Header) *Checker {
 	size := uint(header.Cluster.GetSize())
 	return &Checker{
 		header: *header, size: size, controllers: make([]controller, size),
-		leased: bitset.New(size), unlisted: bitset.New(size), ledger: newLedger(),
+		leased: bitset.New(size), ledger: newLedger(),
 	}
 }
 

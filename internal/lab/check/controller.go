@@ -67,7 +67,6 @@ func (c *Checker) startProcess(record *history.Record) {
 	controller.faults.ApplyRecord(record)
 	controller.isRunning, controller.startedAt, controller.lastEventAt = true, record.At, record.At
 	controller.recoveredAt, controller.sentDatagrams = model.Never, 0
-	c.unlisted.Clear(uint(record.Controller))
 	c.openSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
 	c.forgetLevels(record.Controller)
 }

@@ -117,9 +117,6 @@ func (c *Checker) checkIncludedHolders(mark *history.Record, required *level) {
 	included := bitset.New(c.size).SetAll()
 	for _, id := range mark.Excluded {
 		included.Clear(uint(id))
-		if !c.controllers[id].isRunning {
-			c.unlisted.Set(uint(id))
-		}
 	}
 	for id := range iterateDifference(included, required.held) {
 		required.held.Set(uint(id))

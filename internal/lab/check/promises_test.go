@@ -106,6 +106,21 @@ func crashAndSetRound(crashCount model.NodeID, at time.Duration, round uint8) fu
 	}
 }
 
+// relistDeadController kills controller 0 long before the target slot, and lists it in the roster of one slot.
+func relistDeadController(slotIndex int, round uint8) func(*run) {
+	return func(r *run) {
+		crashAndSetRound(1, getTime(target-5, 10*ms), round)(r)
+		r.Edit(match(history.KindDecided, slotIndex), func(record *record) { record.Excluded = nil })
+	}
+}
+
+func restartUnlistedController(round uint8) func(*run) {
+	return func(r *run) {
+		crashAndSetRound(1, getTime(target-5, 10*ms), round)(r)
+		r.Add(record{Kind: history.KindStarted, Controller: 0, At: getTime(target-1, 10*ms)})
+	}
+}
+
 func editTraffic(slotIndex int, edit func(*history.Traffic)) func(*run) {
 	return func(r *run) {
 		r.Edit(match(history.KindTraffic, slotIndex, 5), func(record *record) { edit(&record.Traffic) })
@@ -131,6 +146,22 @@ func TestRoundBound(t *testing.T) {
 		{"crash after the decision", crashAndSetRound(1, getTime(target, 120*ms), 3), "with f=0"},
 		{"dead controller still in the roster", crashAndSetRound(1, getTime(target-1, 200*ms), 3), ""},
 		{"dead controller counted out", crashAndSetRound(1, getTime(target-5, 10*ms), 3), "with f=0"},
+		{"dead controller unlisted by the previous slot", crashAndSetRound(1, getTime(target-2, 200*ms), 3), "with f=0"},
+		{"dead controller listed again by the previous slot", relistDeadController(target-1, 3), ""},
+		{"f+3 rounds with a controller that is listed again", relistDeadController(target-1, 4), "expected 1 to 3 with f=1"},
+		{"dead controller listed again by an older slot", relistDeadController(target-2, 3), "with f=0"},
+		{"dead controller listed again by the slot itself", relistDeadController(target, 3), "with f=0"},
+		{"older roster in use while the previous slot is open", func(r *run) {
+			relistDeadController(target-2, 4)(r)
+			r.SetTime(match(history.KindDecided, target-1, 4), getTime(target, ms))
+		}, "expected 1 to 3 with f=1"},
+		{"restarted controller without the previous decision", restartUnlistedController(3), ""},
+		{"f+3 rounds with a restarted controller", restartUnlistedController(4), "expected 1 to 3 with f=1"},
+		{"restarted controller with the previous decision", func(r *run) {
+			restartUnlistedController(3)(r)
+			decision := model.Decision{Proposal: historytest.GetProposal(target-1, winner), Round: 2}
+			r.Add(record{Kind: history.KindDecided, At: getTime(target-1, 200*ms), Slot: targetSlot - 1, Decision: decision})
+		}, "with f=0"},
 		{"lost datagram", withThirdRound(editTraffic(target, loseDatagram)), ""},
 		{"lost datagram in the previous slot", withThirdRound(editTraffic(target-1, loseDatagram)), ""},
 		{"lost datagram in the next slot", withThirdRound(editTraffic(target+1, loseDatagram)), "round 3"},

@@ -16,6 +16,8 @@ const (
 	maxHostDelay = 5 * time.Millisecond
 	// slotsPerRound is a generous length of a round, which says when a slot counts as undecided.
 	slotsPerRound = 2
+	// maxRosterAge is the age in slots beyond which a roster no longer chooses coordinators.
+	maxRosterAge = 5
 )
 
 // decisionTime is one controller's first decision of a slot. at is 0 without one.
@@ -26,6 +28,8 @@ type decisionTime struct {
 
 type roundState struct {
 	decisions []decisionTime
+	// unlisted holds the controllers that the roster decided in this slot does not list.
+	unlisted *bitset.BitSet
 	// maxRound covers all decisions, and maxRoundInSlot those before the slot's end.
 	maxRound, maxRoundInSlot uint8
 	// followsLateDatagram is set if a datagram of the previous slot was lost or
@@ -39,6 +43,9 @@ func (c *Checker) addDecisionRound(record *history.Record) {
 		return
 	}
 	rounds := &state.rounds
+	for _, id := range record.Excluded {
+		rounds.unlisted.Set(uint(id))
+	}
 	rounds.maxRound = max(rounds.maxRound, record.Decision.Round)
 	if record.At < (record.Slot + 1).GetStart() {
 		rounds.maxRoundInSlot = max(rounds.maxRoundInSlot, record.Decision.Round)
@@ -46,6 +53,42 @@ func (c *Checker) addDecisionRound(record *history.Record) {
 	if decision := &rounds.decisions[record.Controller]; decision.at == 0 {
 		*decision = decisionTime{record.At, record.Decision.Round}
 	}
+}
+
+// findListedAtStart runs at the slot's start. Each controller takes the
+// coordinators from the newest roster that it holds, and after a stall from the
+// initial one, which lists everyone.
+func (c *Checker) findListedAtStart(state *slotState) {
+	unlisted, lacksRoster := state.downAtStart.Clone(), state.downAtStart.Complement()
+	for slot := state.slot - 1; slot >= state.slot-maxRosterAge && lacksRoster.Any(); slot-- {
+		earlier := c.findSlot(slot)
+		if earlier == nil {
+			break
+		}
+		previousCount := lacksRoster.Count()
+		for id, decision := range earlier.rounds.decisions {
+			if decision.at != 0 {
+				lacksRoster.Clear(uint(id))
+			}
+		}
+		if lacksRoster.Count() < previousCount {
+			unlisted.InPlaceIntersection(earlier.rounds.unlisted)
+		}
+	}
+	// A restarted controller that has no recent roster yet sends its offer to the initial roster's coordinators.
+	for id := range unlisted.EachSet() {
+		if c.controllers[id].isRunning && !c.hasDecided(model.NodeID(id), state.slot-1) {
+			unlisted.Clear(id)
+		}
+	}
+	if state.downAtStart.Copy(state.listedAtStart); lacksRoster.None() {
+		state.listedAtStart.InPlaceDifference(unlisted)
+	}
+}
+
+func (c *Checker) hasDecided(id model.NodeID, slot model.Slot) bool {
+	state := c.findSlot(slot)
+	return state != nil && state.rounds.decisions[id].at != 0
 }
 
 func (s *slotState) hasLateDatagram() bool {
@@ -96,7 +139,7 @@ func (c *Checker) checkDecisions(state *slotState, down *bitset.BitSet, crashes 
 			lastAt = max(lastAt, decision.getTime())
 		}
 	}
-	crashCount := int(state.downAtStart.DifferenceCardinality(state.unlistedAtStart))
+	crashCount := int(state.listedAtStart.Count())
 	for _, crash := range crashes {
 		if crash.at-c.header.ClockTolerance <= lastAt {
 			crashCount++

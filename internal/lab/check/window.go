@@ -24,9 +24,9 @@ type slotState struct {
 
 	// downAtStart holds the controllers that were dead or recovering at the slot's start.
 	downAtStart *bitset.BitSet
-	// unlistedAtStart holds those of them that an earlier roster had dropped.
-	unlistedAtStart *bitset.BitSet
-	crashes         []crash
+	// listedAtStart holds those of them that the roster that chose the slot's coordinators lists.
+	listedAtStart *bitset.BitSet
+	crashes       []crash
 	// hasDisturbance is set during, and for settlingTime after, a fault other than a crash.
 	hasDisturbance, hasClockFault bool
 }
@@ -51,8 +51,8 @@ func (c *Checker) openSlot(slot model.Slot) *slotState {
 	}
 	state := &slotState{
 		slot: slot, levels: newLevels(c.header.Cluster.Depth, c.size),
-		rounds: roundState{decisions: make([]decisionTime, c.size)}, cost: costState{missing: bitset.New(c.size)},
-		downAtStart: bitset.New(c.size), unlistedAtStart: bitset.New(c.size),
+		rounds: roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size)}, cost: costState{missing: bitset.New(c.size)},
+		downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
 	}
 	c.window[uint64(slot)%uint64(len(c.window))] = state
 	return state
@@ -74,7 +74,6 @@ func (c *Checker) advanceTime(now time.Duration) {
 
 func (c *Checker) startSlot(state *slotState) {
 	start := state.slot.GetStart()
-	c.unlisted.Copy(state.unlistedAtStart)
 	for id := range c.controllers {
 		controller := &c.controllers[id]
 		c.settleOutput(model.NodeID(id), start)
@@ -84,6 +83,7 @@ func (c *Checker) startSlot(state *slotState) {
 		state.hasDisturbance = state.hasDisturbance || start < controller.disturbedUntil
 		state.hasClockFault = state.hasClockFault || start < controller.clockFaultUntil
 	}
+	c.findListedAtStart(state)
 }
 
 // closeSlots runs the final checks of each slot up to last, and discards its state.

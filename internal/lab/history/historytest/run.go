@@ -149,14 +149,14 @@ func (r *Run) AddFault(fault history.Fault, id model.NodeID, start, end time.Dur
 	}
 }
 
-// Kill ends a controller for good. Later marks count it out, and later counts are incomplete.
+// Kill ends a controller for good. Later marks and the rosters of later slots count it out, and later counts are incomplete.
 // The winning proposer must stay up.
 func (r *Run) Kill(id model.NodeID, at time.Duration) {
 	r.Remove(MatchPeriod(id, at, model.Never))
 	r.AddFault(history.FaultKill, id, at, model.Never)
 	r.Edit(func(record *history.Record) bool { return record.At > at }, func(record *history.Record) {
 		record.Counts.Complete = false
-		if record.Kind == history.KindKnown {
+		if record.Kind == history.KindKnown || record.Kind == history.KindDecided && record.Slot > model.GetSlot(at) {
 			record.Excluded = slices.Sorted(slices.Values(append([]model.NodeID{id}, record.Excluded...)))
 		}
 	})
