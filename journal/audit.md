@@ -1,0 +1,63 @@
+# Independent audit
+
+This is a model-written audit. Its author wrote none of the product, and wrote the checks from the requirements and `docs/`
+before reading the engine. [audit/README.md](../audit/README.md) lists the promises, the method and its limits.
+All runs used real processes on one 32-core host, over loopback, with other work running.
+
+## Runs
+
+| Commit | Controllers | Seed | Slots | Faults | Checks without timing assumptions | Timing checks that failed |
+|---|---|---|---|---|---|---|
+| effb671 | 1,000 | 2 | 447 | 3,177 | Passed | `stragglers` 3 slots |
+| e72fd38 | 1,000 | 3 | 575 | 5,051 | Passed | `stragglers` 11, `healthy-included` 12, `repair-time` 2, `deadline` 1 |
+| Up to e72fd38 | 3 to 100, 12 runs | 1, 11-15, 21-25 | About 5,700 | | Passed | `rounds`, `highest`, `deadline`, `stragglers` |
+
+No run had two outcomes for a slot, a value that was not proposed, a lost decision, a false mark, a stale `live` or `valid`
+reply, or complete counts that differed from the kernel's. The run with seed 3 compared 1.8 million reports of outcomes,
+5.0 million levels under marks, and 256 status replies directly after SIGCONT. A fault-free slot had at most 6,406 datagrams.
+A restarted controller had a current decision within 0.35 s and was live within 1.25 s, with every kind of disk.
+
+## Findings
+
+1. **Depth 2 starves while controllers keep returning.** In a storm with restarts in most slots and at most t down, 11 of 80
+   slots reached depth 2 only after 6 to 11.6 s at 1,000 controllers, and 8 of 80 after 4 to 14.8 s at 100. Depth 1 was
+   not affected in this way. A wave intersects the levels of everyone who acknowledges, and a controller that has just returned lacks
+   level 1 of older slots. A certificate covers 64 slots, so after 16 s the mark would be lost. The first storm lasted 7 s
+   and showed only 3 such slots, so it now lasts 20 s.
+2. **Recovery from a whole-cluster kill takes over 2 s if t acceptors stay down.** In both such steps at 1,000, 19 and 27
+   controllers were live only after up to 2.35 and 2.53 s, and marks excluded up to 16 controllers that had run for over 2 s.
+   Host lag was 20 to 70 ms, so the host may share the cause. All other repairs took at most 1.2 s.
+3. **A restarted controller costs rounds like a crashed one.** With nothing down and no host lag, a slot 0.46 s after 4 of 9
+   restarted took round 4 and 279 ms. With 3 controllers and t=1, a slot 0.43 s after a restart took round 3, which exceeds t+1.
+4. **Several failed coordinators miss the deadline.** With 3 to 6 of a slot's 6 coordinators down, slots took 150 to 470 ms,
+   within f+2 rounds. The lease ends 150 ms into the slot, so every controller is then fenced until the decision.
+5. **The highest proposal wins only while the host is on time.** With 8 to 45 ms of host lag, fault-free slots of 3 to 40
+   controllers decided a lower value, or `refused`, although a confirmed proposal stood. At 1,000 none of 180 did.
+
+## Can it fail?
+
+The unit tests give every check a bad record. Eight binaries with one deliberate defect each also ran for 32 s on 25 controllers.
+
+| Defect | Checks that failed |
+|---|---|
+| History replies merge different decisions | `agreement` |
+| A withdrawal is ignored | `validity` |
+| An acknowledgement claims one level too many | `mark-included`, `mark-live` |
+| Certificates wait neither for a pause nor for leases | `mark-live`, `healthy-included` |
+| The lease never expires | `lease`, `valid-output`, `mark-live` |
+| The output does not wait for depth 1 | `output-depth` |
+| One datagram in 100 is not counted | `counts-kernel` |
+| A restarted controller takes a lease without waiting for old certificates to expire | **None.** The audit has no delayed datagrams, which this probably needs |
+
+## Changes to the checks after the first runs
+
+- `rounds` took f from marks made after the slot had started, so it reported f=0 with two dead controllers in the roster.
+  It now uses only a mark from before the start.
+- One decision seemed to take 2.5 s. The controller had been killed after the slot's end, before it decided. The slot still
+  counts as late, but the downtime is no longer latency.
+- `deadline` first covered every slot. The schedule aims at coordinators, and promise 3 lets two of them cost a round, so those
+  slots are now listed with their latencies instead (finding 4). This is the one check that became narrower.
+- One limit of 10 ms for host lag labelled the 8 s marks of finding 1 inconclusive. Checks with limits of seconds now need 100 ms.
+
+Host lag is the audit's own timer delay. It reached 100 to 140 ms while the audit started hundreds of processes, and it misses a stall
+of a single controller or of the disk. So it is a hint, and no finding is dropped because of it.
