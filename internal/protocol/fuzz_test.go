@@ -88,7 +88,7 @@ func (s *script) fillOther(value reflect.Value) {
 }
 
 func readSet[T ~uint16](s *script) (set []T) {
-	mask := s.readInt(256) & s.readInt(256)
+	mask := s.readInt(256) >> s.readInt(clusterSize)
 	for id := range T(clusterSize) {
 		if mask>>id&1 == 1 {
 			set = append(set, id)
@@ -133,6 +133,7 @@ func drawInput(seed uint64, length int) []byte {
 }
 
 // The engine tolerates crashes, not lies, so it may decide wrongly here. It must not panic, hang or send an invalid datagram.
+// Pass -fuzzminimizetime 1x with -fuzz, or the workers spend their time shrinking inputs.
 func FuzzEngineSurvivesAuthenticMessages(f *testing.F) {
 	for seed := range uint64(100) {
 		f.Add(drawInput(seed, 4000))
@@ -172,8 +173,8 @@ func measureBytes(value reflect.Value, visited map[uintptr]bool) (total int) {
 func TestEngineMemoryIsBoundedUnderArbitraryMessages(t *testing.T) {
 	const (
 		slotCount, messagesPerSlot = 3000, clusterBudget
-		// The open votes of closing attempts can take 600 kB. A leak of 8 bytes per message adds 768 kB.
-		limitBytes = 700 << 10
+		// An engine takes about 50 kB. A leak of 2 bytes per message exceeds the limit.
+		limitBytes = 200 << 10
 	)
 	actions := script{startCluster(t), drawInput(1, slotCount*messagesPerSlot*80)}
 	var sizes []int
@@ -186,7 +187,6 @@ func TestEngineMemoryIsBoundedUnderArbitraryMessages(t *testing.T) {
 		}
 	}
 	counters := actions.getStatus(0).Counters
-	t.Log(sizes, counters)
 	if slices.Max(sizes) > limitBytes || counters.MalformedDatagrams > slotCount*messagesPerSlot/2 {
 		t.Errorf("sizes=%v counters=%+v, expected at most %d bytes, and mostly well-formed messages", sizes, counters, limitBytes)
 	}

@@ -1,0 +1,97 @@
+package acceptance_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	standingKilowatts = 5000
+	attackedSlot      = 2
+)
+
+func parseStandingScenario(t *testing.T, cluster string, holder model.NodeID) *scenario.Scenario {
+	return parseScenario(t, cluster+withoutLoss+"slots: 5\nproposals: {pattern: standing, controller: %d, max_kw: %d}", holder, standingKilowatts)
+}
+
+func (o *outcome) checkNoDip() {
+	o.t.Helper()
+	o.checkSlots(0, len(o.slots), "the standing setpoint", func(slot *slotRow) bool { return slot.Kilowatts == standingKilowatts })
+}
+
+func describeDatagram(datagram *sim.TracedDatagram) string {
+	return wire.Describe(datagram.Payload, datagram.SentAt.Slot.GetStart()+datagram.SentAt.Offset)
+}
+
+// loseEachDatagram runs source once for each datagram of attackedSlot that isSelected, and loses only that one.
+func loseEachDatagram(t *testing.T, source *scenario.Scenario, isSelected func(description string) bool) {
+	for lostIndex, wasLost := 0, true; wasLost && !t.Failed(); lostIndex++ {
+		seenCount, lost := 0, ""
+		result := simulate(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+			if datagram.SentAt.IsWarmUp || datagram.SentAt.SlotIndex != attackedSlot || lost != "" || !isSelected(describeDatagram(&datagram)) {
+				return false
+			}
+			if seenCount++; seenCount > lostIndex {
+				lost = fmt.Sprintf("%d -> %d %s", datagram.From, datagram.To, describeDatagram(&datagram))
+			}
+			return lost != ""
+		}})
+		result.checkNoDip()
+		result.checkOnTime(0, source.Slots)
+		result.checkMarked(0, source.Slots)
+		if wasLost = lost != ""; t.Failed() || !wasLost && lostIndex < 10 {
+			t.Errorf("lostIndex=%d, lost datagram: %q", lostIndex, lost)
+		}
+	}
+}
+
+func TestStandingProposalSurvivesAnyLostDatagram(t *testing.T) {
+	t.Parallel()
+	t.Run("n=3", func(t *testing.T) {
+		t.Parallel()
+		loseEachDatagram(t, parseStandingScenario(t, "controllers: 3\nmax_faults: 1\n", 1), func(string) bool { return true })
+	})
+	t.Run("n=21", func(t *testing.T) {
+		t.Parallel()
+		loseEachDatagram(t, parseStandingScenario(t, smallCluster, 10), func(string) bool { return true })
+	})
+	t.Run("n=100, datagrams that carry the proposal upward", func(t *testing.T) {
+		t.Parallel()
+		loseEachDatagram(t, parseStandingScenario(t, mediumCluster, learnerID), func(description string) bool {
+			return (strings.HasPrefix(description, "Offer") || strings.HasPrefix(description, "Propose")) && strings.Contains(description, fmt.Sprint("Kilowatts:", standingKilowatts, " "))
+		})
+	})
+}
+
+func TestStandingProposalSurvivesAnyCrashedRelay(t *testing.T) {
+	t.Parallel()
+	calm := simulate(t, parseStandingScenario(t, mediumCluster, learnerID), sim.Options{})
+	topology := getTopology(calm.source)
+	victims := roster.Set{}
+	// Offers can use the tree of the previous slot.
+	for _, slot := range []model.Slot{attackedSlot - 1, attackedSlot} {
+		for _, duty := range topology.ListDuties(calm.FirstSlot+slot, nil, nil) {
+			if duty.Role != model.RoleAcceptor && duty.ID != learnerID {
+				victims = victims.Unite(roster.Set{duty.ID})
+			}
+		}
+	}
+	if len(victims) < len(topology.Tree.Root.Children) {
+		t.Fatalf("victims=%v, expected every relay and coordinator", victims)
+	}
+	for _, id := range victims {
+		t.Run(fmt.Sprint("id=", id), func(t *testing.T) {
+			t.Parallel()
+			source := parseStandingScenario(t, mediumCluster, learnerID)
+			source.Faults = []scenario.Fault{{AtSlot: attackedSlot, Action: scenario.ActionKill, Target: &scenario.Target{IDs: []int{int(id)}}}}
+			simulate(t, source, sim.Options{}).checkNoDip()
+		})
+	}
+}
