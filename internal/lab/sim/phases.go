@@ -47,6 +47,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		}
 		s.assignProposals(max(index+1, 0))
 		s.scheduleStatusSamples()
+		s.traceStatuses()
 		for _, part := range s.shards {
 			part.votes.expire(slot)
 		}

@@ -29,6 +29,8 @@ type Options struct {
 	OnDatagram func(TracedDatagram)
 	// OnEvent receives each engine event.
 	OnEvent func(TracedEvent)
+	// OnStatus receives the status of each running controller, once in each slot.
+	OnStatus func(Time, model.Status)
 	// DropDatagram is asked at each send, and makes the network lose the datagram by returning true.
 	DropDatagram func(TracedDatagram) bool
 }

@@ -88,3 +88,11 @@ func (s *shard) traceEvent(owner *controller, published *model.Event) {
 		s.traces = append(s.traces, trace{s.now, func() { s.options.OnEvent(traced) }})
 	}
 }
+
+func (s *simulation) traceStatuses() {
+	for id := 0; id < len(s.controllers) && s.options.OnStatus != nil; id++ {
+		if owner := &s.controllers[id]; owner.process != nil {
+			s.options.OnStatus(s.getTime(s.main.now), owner.process.engine.GetStatus(owner.clock.getInstant(s.main.now)))
+		}
+	}
+}
