@@ -42,13 +42,14 @@ type history struct {
 	// expiringStart is the segment whose file is being removed, or -1.
 	expiringStart model.Slot
 
-	reportedSlots   map[model.Slot]struct{}
+	// reportedSlots holds the last cause for each slot: corrupt details must not hide a later corrupt decision.
+	reportedSlots   map[model.Slot]string
 	corruptionCount int
 	firstCorruption error
 }
 
 func newHistory(segments *segmentSet, retentionSlots model.Slot) *history {
-	return &history{retentionSlots: retentionSlots, segments: segments, expiringStart: -1, reportedSlots: map[model.Slot]struct{}{}}
+	return &history{retentionSlots: retentionSlots, segments: segments, expiringStart: -1, reportedSlots: map[model.Slot]string{}}
 }
 
 // TakeCorruption returns the number of corrupt or unreadable records that
@@ -73,13 +74,13 @@ func (h *history) reportCorruption(slot model.Slot, cause error) {
 	if slot == h.oldestSlot {
 		h.oldestKnown = false
 	}
-	if _, reported := h.reportedSlots[slot]; reported {
+	if h.reportedSlots[slot] == cause.Error() {
 		return
 	}
 	if len(h.reportedSlots) == maxReportedSlots {
 		clear(h.reportedSlots)
 	}
-	h.reportedSlots[slot] = struct{}{}
+	h.reportedSlots[slot] = cause.Error()
 	h.corruptionCount++
 	if h.firstCorruption == nil {
 		h.firstCorruption = fmt.Errorf("history %s: slot=%d: %w", h.segments.getPath(slot), slot, cause)

@@ -81,6 +81,18 @@ func TestCorruptRecordIsReportedOnceAndCanBeRewritten(t *testing.T) {
 	}
 }
 
+func TestCorruptDecisionIsReportedAfterCorruptDetails(t *testing.T) {
+	disk, store := createStore(t)
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 1))
+	for _, offset := range []int64{cellSizeBytes - 1, 0} {
+		flipBit(t, disk, baseSegmentName, offset)
+		store.GetRecord(baseSlot)
+		if count, _ := store.TakeCorruption(); count != 1 {
+			t.Fatalf("offset=%d: count=%d, expected 1", offset, count)
+		}
+	}
+}
+
 func TestMisdirectedCellReadsAsMissing(t *testing.T) {
 	disk, store := createStore(t)
 	writeAndSyncRecords(t, store, makeRecords(baseSlot, 2))
