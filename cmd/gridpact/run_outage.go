@@ -33,6 +33,7 @@ func newOutageCommand() *cobra.Command {
 	}
 	outputDirectory := command.Flags().String("out", "", "`directory` for the copy")
 	cobra.CheckErr(command.MarkFlagRequired("out"))
+	clockOffset := command.Flags().Duration("clock-offset", 0, "how far the host's clock was ahead throughout, such as -700ms; corrects the recorded times")
 	intervals := make([][]string, len(outageFlags))
 	for index, flag := range outageFlags {
 		command.Flags().StringArrayVar(&intervals[index], flag.name, nil, "the host "+flag.condition+" in `FROM[,UNTIL]`; repeatable")
@@ -48,7 +49,7 @@ func newOutageCommand() *cobra.Command {
 				outages = append(outages, outage)
 			}
 		}
-		controllerCount, err := launcher.DeclareOutages(arguments[0], *outputDirectory, outages)
+		controllerCount, err := launcher.DeclareOutages(arguments[0], *outputDirectory, outages, *clockOffset)
 		if err != nil {
 			return classifyLauncherError(err)
 		}

@@ -74,7 +74,7 @@ func (m pathModel) enumerateSlot(slot model.Slot, sizes payloadSizes, schedule *
 func (m pathModel) addCertificatePulls(load slotLoad, layout *overlay.Layout, sizes payloadSizes, schedule *calmSchedule) {
 	pullAt, peer := model.SlotDuration-m.Timing.Repair%model.SlotDuration, 0
 	for index, arrival := range schedule.certificateArrivals {
-		if arrival < pullAt || schedule.decisionArrivals[index] > pullAt {
+		if m.Timing.CertificateLag > 0 || arrival < pullAt || schedule.decisionArrivals[index] > pullAt {
 			continue
 		}
 		for range 2 {

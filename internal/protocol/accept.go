@@ -36,7 +36,10 @@ func (e *Engine) reportTimeout(state *slotState) {
 	if round < consensus.MaxRound-1 {
 		e.setTimer(timerReport, slot, e.timing.GetRoundStart(slot, round+1))
 	}
-	e.openRound(state, round)
+	// Under a small budget, the reports of the whole committee would crowd out round 1's offers.
+	if round > 1 || slices.Contains(e.getRoundLayout(slot).Acceptors[:e.topology.ProposeFanOut], e.id) {
+		e.openRound(state, round)
+	}
 }
 
 // openRound reports to the coordinators of round.

@@ -40,18 +40,13 @@ func (e *Engine) startWave(state *slotState) {
 		return
 	}
 	e.startCertifier(state, layout)
-	index, position := e.getOwnPosition(layout)
-	switch {
-	case len(position.Children) > 0:
+	if index, position := e.getOwnPosition(layout); len(position.Children) == 0 {
+		e.sendAck(state)
+	} else {
 		own, stretch := e.buildAck(state), e.getDecideStretch(state)
 		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + position.GetAckTimeout(stretch)}
 		e.setTimer(timerRetry, slot, e.now+e.timing.RoundTrip+time.Duration(len(position.Children))*(e.timing.Gap+stretch))
 		e.handleAck(e.id, state, own)
-	case e.isReturning(state):
-		// An acknowledgement that lacks the latest slots would hold up everyone's marks of them.
-		e.setTimer(timerAck, slot, e.now+e.timing.RoundTrip)
-	default:
-		e.sendAck(state)
 	}
 	for _, early := range work.earlyAcks {
 		e.handleAck(early.from, state, early.ack)
@@ -62,9 +57,10 @@ func (e *Engine) startWave(state *slotState) {
 	}
 }
 
-// isReturning reports whether the controller missed the previous slot, and no wave waits for it.
+// isReturning reports whether the controller is back after an absence for which no wave waits.
 func (e *Engine) isReturning(state *slotState) bool {
-	return !e.getSlotState(state.getSlot()-1).isDecided && (state.roster == nil || !state.roster.Lists(e.id))
+	slot := state.getSlot()
+	return e.getDecidedRoster(slot-1) == nil && slot-e.gossip.newestAnchor > maxUncertifiedSlots && (state.roster == nil || !state.roster.Lists(e.id))
 }
 
 // buildAck returns what the controller can state: about its subtree if it is a relay, and else about itself.
@@ -72,6 +68,10 @@ func (e *Engine) buildAck(state *slotState) *wire.Ack {
 	anchor := state.getSlot()
 	if relay := state.work.relay; relay != nil {
 		return &wire.Ack{Anchor: anchor, ForSubtree: true, Statement: relay.tally.Merge()}
+	}
+	// The levels of a controller that has just returned would hold up everyone's marks.
+	if state.roster != nil && e.isReturning(state) {
+		return &wire.Ack{Anchor: anchor, Statement: knowledge.NewReturningStatement(e.id)}
 	}
 	ack := &wire.Ack{Anchor: anchor}
 	for age := range ack.Levels {
@@ -83,7 +83,7 @@ func (e *Engine) buildAck(state *slotState) *wire.Ack {
 	ack.Counts = previous.sent
 	ack.Counts.Rounds, ack.Counts.Hops = previous.record.Round, previous.hops
 	ack.Counts.Complete = previous.isDecided && anchor > e.transport.exactFrom && anchor <= e.slot
-	if state.roster != nil && state.roster.Weak.Contains(e.id) != e.isWeak() {
+	if state.roster != nil && state.roster.NeedsWeakToggle(e.id, e.isWeak(), e.topology.Cluster.GetSize()) {
 		ack.WeakToggles = roster.Set{e.id}
 	}
 	return ack

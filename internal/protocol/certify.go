@@ -128,8 +128,11 @@ func (e *Engine) tryCertify(state *slotState) {
 		id := layout.GetOccupant(position)
 		return state.roster.Lists(id) || !wave.isClosed && e.isAwaited(state, id)
 	}
-	// A late certificate would compete with the next slot's decision, whose own wave replaces it.
-	isTooLate := e.now > wave.closeAt+e.timing.Hop && slot-e.gossip.newestAnchor <= maxUncertifiedSlots
+	// A late certificate would compete with the next slot's decision, and could expire
+	// before it is repaired. The next wave replaces it, unless the waves keep failing.
+	actSlot := max(slot+1, e.timing.GetActSlot(e.now))
+	isLate := e.now > wave.closeAt+e.timing.Hop || actSlot.GetStart() > e.lease.rules.GetExpiry(slot)
+	isTooLate := isLate && slot-e.gossip.newestAnchor <= maxUncertifiedSlots+e.timing.CertificateLag
 	if wave.hasCertified || isTooLate || e.now+e.timing.Spread >= e.lease.rules.GetExpiry(slot) || !e.isClockVerified() || wave.tally.IsMissing(isRequired) {
 		return
 	}
@@ -140,9 +143,8 @@ func (e *Engine) tryCertify(state *slotState) {
 	statement := wave.tally.Merge()
 	wave.hasCertified, wave.published = true, getTotal(&statement)
 	certificate := &wire.Certificate{
-		Anchor: slot,
-		// Outputs change at the first boundary before which the certificate can be both spread and repaired.
-		ActSlot: max(slot, model.GetSlot(e.now+e.timing.Spread+e.timing.Repair-e.timing.Hop)) + 1,
+		Anchor:  slot,
+		ActSlot: actSlot,
 		Levels:  statement.Levels,
 		Present: state.roster.Unlisted.Toggle(missing),
 		Totals:  append(e.takeQueuedTotals(wire.MaxTotals-1), wire.Total{Slot: slot - 1, Counts: wave.published}),

@@ -68,12 +68,10 @@ func (e *Engine) handleOffer(from model.NodeID, state *slotState, offer *wire.Of
 	}
 }
 
-// hasHeardFromAll reports whether every listed child of position is among senders.
+// hasHeardFromAll reports whether every child of position is among senders. That includes
+// unlisted ones: one that has returned offers too, and would divide coordinators that do not wait for it.
 func hasHeardFromAll(layout *overlay.Layout, position *overlay.Position, senders []model.NodeID) bool {
-	return !slices.ContainsFunc(position.Children, func(child int) bool {
-		id := layout.GetOccupant(child)
-		return !slices.Contains(senders, id) && layout.Roster.Lists(id)
-	})
+	return !slices.ContainsFunc(position.Children, func(child int) bool { return !slices.Contains(senders, layout.GetOccupant(child)) })
 }
 
 // forwardOffer sends the highest proposal up once the subtree is complete or its deadline has come.

@@ -36,7 +36,9 @@ type sample struct {
 type member struct {
 	sample
 	hasAnswered bool
-	retryAt     time.Duration
+	// isSilent is set from a probe until the next datagram from the member.
+	isSilent bool
+	retryAt  time.Duration
 }
 
 // committeeRead is an acceptor's rolling poll of the committee. It runs while there are waiters.
@@ -65,6 +67,9 @@ func (e *Engine) handleProbe(from model.NodeID, probe *wire.Probe) {
 			e.setTimer(timerSurvey, 0, e.now)
 		}
 	default:
+		if index := slices.Index(e.topology.Committee, from); index >= 0 && e.survey.read.members != nil {
+			e.survey.read.members[index].isSilent = false
+		}
 		own := e.takeOwnSample()
 		e.sendReply(from, budget.Reply, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: e.instant.Wall, Horizon: own.horizon, Origin: own.origin})
 	}
@@ -88,17 +93,21 @@ func (e *Engine) probeCommittee() {
 	if e.serveWaiters(); len(read.waiters) == 0 {
 		return
 	}
+	// Members that are probably down come last, and share what the budget leaves.
 	sentCount := 0
-	for range read.members {
-		if sentCount == burstDatagrams || e.transport.governor.GetRemaining(budget.Probe) == 0 {
-			break
-		}
-		read.cursor = (read.cursor + 1) % len(read.members)
-		target, id := &read.members[read.cursor], e.topology.Committee[read.cursor]
-		if id != e.id && monotonic >= target.retryAt && (!target.hasAnswered || target.sentAt < read.waiters[0].arrivedAt) {
-			target.retryAt = monotonic + max(model.SlotDuration, 2*e.timing.RoundTrip)
-			e.sendCall(id, budget.Probe, &wire.Probe{Token: e.createToken()})
-			sentCount++
+	for _, includesSilent := range []bool{false, true} {
+		for range read.members {
+			if sentCount == burstDatagrams || e.transport.governor.GetRemaining(budget.Probe) == 0 {
+				break
+			}
+			read.cursor = (read.cursor + 1) % len(read.members)
+			target, id := &read.members[read.cursor], e.topology.Committee[read.cursor]
+			isNeeded := id != e.id && monotonic >= target.retryAt && (!target.hasAnswered || target.sentAt < read.waiters[0].arrivedAt)
+			if isNeeded && (includesSilent || !target.isSilent && e.rosters.newest.Lists(id)) {
+				target.isSilent, target.retryAt = true, monotonic+max(model.SlotDuration, 2*e.timing.RoundTrip)
+				e.sendCall(id, budget.Probe, &wire.Probe{Token: e.createToken()})
+				sentCount++
+			}
 		}
 	}
 	if sentCount > 0 {

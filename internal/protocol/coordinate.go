@@ -131,7 +131,7 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 		deadline = e.timing.GetRoundStart(slot, work.round) + e.timing.Reoffer
 	}
 	deadline += e.getRefusalDelay(slot, work.highest)
-	if e.now < deadline && !work.hasFirstRoundResult && !e.hasAllTopOffers(slot, work.completeRelays) {
+	if e.now < deadline && !work.hasFirstRoundResult && !hasHeardFromAll(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root, work.completeRelays) {
 		e.setTimer(timerPropose, slot, deadline)
 		return nil
 	}
@@ -152,13 +152,6 @@ func (e *Engine) getRefusalDelay(slot model.Slot, highest model.Proposal) time.D
 		return e.timing.RoundTrip
 	}
 	return 0
-}
-
-// hasAllTopOffers reports whether every child of the root is among senders. That includes
-// unlisted ones: one that has returned offers too, and would divide coordinators that do not wait for it.
-func (e *Engine) hasAllTopOffers(slot model.Slot, senders []model.NodeID) bool {
-	layout := e.topology.GetLayout(slot-1, e.getRoundRoster(slot))
-	return !slices.ContainsFunc(e.topology.Tree.Root.Children, func(child int) bool { return !slices.Contains(senders, layout.GetOccupant(child)) })
 }
 
 // getGatherEnd returns until when a coordinator that has a quorum waits for further reports.
@@ -213,14 +206,15 @@ func (e *Engine) announceHorizon(state *slotState) {
 }
 
 // broadcastToAcceptors addresses as many acceptors as the budget allows. If that
-// is not all of them, each round starts at a different one.
+// is not all of them, those that have reported come first: the others may be down.
 func (e *Engine) broadcastToAcceptors(state *slotState, message wire.Message) {
-	slot, fanOut := state.getSlot(), e.topology.ProposeFanOut
+	slot, hasReported := state.getSlot(), state.work.coordinator.HasReported
 	acceptors := e.getRoundLayout(slot).Acceptors
-	first := (state.work.coordinator.round - 1) * (len(acceptors) - fanOut)
-	for index := range fanOut {
-		e.sendCall(acceptors[(first+index)%len(acceptors)], e.getClass(slot), message)
+	if e.topology.ProposeFanOut < len(acceptors) {
+		reporters := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !hasReported(id) })
+		acceptors = append(reporters, slices.DeleteFunc(slices.Clone(acceptors), hasReported)...)
 	}
+	e.sendToAll(acceptors[:e.topology.ProposeFanOut], e.getClass(slot), message)
 }
 
 func (e *Engine) recordTurn(slot model.Slot, round int) {

@@ -25,11 +25,12 @@ func (e *Engine) draftRoster(state *slotState) {
 	if !e.guard.Permits(anchor) || target <= anchor || target-anchor > maxDraftAge {
 		return
 	}
+	statement := wave.tally.Merge()
 	draft := roster.Draft(state.roster, roster.GetID(anchor, wave.index), &e.topology.Cluster, roster.Observation{
-		Missing:       e.listMissing(state),
+		Missing:       slices.DeleteFunc(e.listMissing(state), statement.Returning.Contains),
 		IsSilentEarly: func(id model.NodeID) bool { return e.isSilentEarly(state, id) },
 		WasAsked:      func(id model.NodeID) bool { return e.wasAsked(state, id) },
-		WeakToggles:   wave.tally.Merge().WeakToggles,
+		WeakToggles:   statement.WeakToggles,
 		Damped:        e.rosters.flaps.ListDamped(),
 	})
 	layout := e.getRoundLayout(target)

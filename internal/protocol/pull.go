@@ -54,7 +54,7 @@ func (e *Engine) pullDecision(state *slotState) {
 }
 
 func (e *Engine) pullCertificate() {
-	if oldestAnchor := max(e.gossip.newestAnchor+1, e.slot-e.timing.LeaseChain); oldestAnchor <= e.slots.newestDecided {
+	if oldestAnchor := max(e.gossip.newestAnchor+1, e.slot-e.timing.LeaseChain); oldestAnchor <= min(e.slots.newestDecided, e.slot-e.timing.CertificateLag) {
 		e.sendPull(&wire.Pull{Slot: oldestAnchor, WantsCertificate: true})
 	}
 }

@@ -14,7 +14,7 @@ const (
 	// maxDeltaMembers keeps a Decide with a roster delta inside one datagram.
 	maxDeltaMembers = 500
 	// returnFetchSlots covers the slots whose marks can still be outstanding when a controller returns.
-	returnFetchSlots = 8
+	returnFetchSlots = wire.MaxBatchRuns
 )
 
 // spreading is the progress of a decision through this controller.
@@ -106,7 +106,7 @@ func (e *Engine) handleDecide(from model.NodeID, state *slotState, decide *wire.
 	if state.roster == nil && !decide.RosterFollows && decide.Value.Roster != roster.UnknownID {
 		e.sendCall(from, e.getClass(slot), &wire.Pull{Slot: slot, WantsRoster: true})
 	}
-	if isNew && e.isReturning(state) {
+	if isNew && e.isReturning(state) && !e.getSlotState(slot-1).isDecided {
 		// Two peers, because a controller without the roster cannot tell which are down.
 		e.sendToAll(roster.NewSet([]model.NodeID{e.chooseLeaf(), e.chooseLeaf()}), budget.CatchUp, &wire.Fetch{Last: slot - 1, Count: returnFetchSlots})
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -32,6 +33,7 @@ type surveyState struct {
 	dueAt             time.Duration
 	unverifiedCount   int
 	oddTimestampCount int
+	probeCount        int
 	read              committeeRead
 }
 
@@ -93,7 +95,12 @@ func (e *Engine) runSurvey() {
 		cluster := &e.topology.Cluster
 		periodSlots := model.Slot(4 * cluster.GetSize() / (len(e.topology.Committee) * cluster.Link.BudgetPerSlot))
 		survey.dueAt = monotonic + periodSlots.GetStart() + e.drawDuration(periodSlots.GetStart()+1)
-		e.sendCall(e.chooseAcceptor(), budget.Probe, &wire.Probe{Token: e.createToken(), ForCommittee: true, WantsFloor: !e.guard.HasFloor()})
+		acceptors := []model.NodeID{e.chooseAcceptor()}
+		// Nearly half of the acceptors may be down. Once decisions show that the rest work, a second probe is worth it.
+		if survey.probeCount++; survey.probeCount > 1 && !e.guard.HasFloor() && e.slots.newestDecided != 0 {
+			acceptors = append(acceptors, e.chooseAcceptor())
+		}
+		e.sendToAll(roster.NewSet(acceptors), budget.Probe, &wire.Probe{Token: e.createToken(), ForCommittee: true, WantsFloor: !e.guard.HasFloor()})
 	}
 }
 

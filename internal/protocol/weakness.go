@@ -27,6 +27,8 @@ type linkState struct {
 	sequence  uint8
 	sentAt    time.Duration
 	slowCount int
+	// roundTrips holds the latest results, or 0.
+	roundTrips [3]time.Duration
 	// retryScore is a decaying count of the decisions that a parent had to repeat.
 	retryScore float64
 	isLossy    bool
@@ -63,6 +65,10 @@ func (e *Engine) getLinkTestPadding() int {
 // runLinkTest counts the test as slow until a timely reply says otherwise.
 func (e *Engine) runLinkTest() {
 	link := &e.link
+	// On a slow link, the previous test's reply can arrive after this one was scheduled.
+	if e.slot < link.dueSlot {
+		return
+	}
 	link.sequence++
 	if !e.sendCall(e.chooseLeaf(), budget.CatchUp, &wire.LinkTest{Sequence: link.sequence, PaddingBytes: e.getLinkTestPadding()}) {
 		return
@@ -73,14 +79,35 @@ func (e *Engine) runLinkTest() {
 	}
 }
 
+func (l *linkState) getBestRoundTrip() (best time.Duration) {
+	for _, roundTrip := range l.roundTrips {
+		if best == 0 || roundTrip != 0 && roundTrip < best {
+			best = roundTrip
+		}
+	}
+	return best
+}
+
+// handleLinkTest counts a link as sound if it meets the configuration, or is no
+// slower than the peer's. If all links are slow, moving roles would not help.
 func (e *Engine) handleLinkTest(from model.NodeID, test *wire.LinkTest) {
+	link, configured := &e.link, e.topology.Cluster.Link
 	if !test.IsReply {
-		e.sendReply(from, budget.Reply, &wire.LinkTest{IsReply: true, Sequence: test.Sequence, PaddingBytes: test.PaddingBytes})
+		e.sendReply(from, budget.Reply, &wire.LinkTest{IsReply: true, Sequence: test.Sequence, RoundTrip: link.getBestRoundTrip(), PaddingBytes: test.PaddingBytes})
 		return
 	}
+	if test.Sequence != link.sequence || link.slowCount == 0 {
+		return
+	}
+	roundTrip := e.instant.Monotonic - link.sentAt
+	link.roundTrips[int(link.sequence)%len(link.roundTrips)] = roundTrip
 	// A round trip serializes the datagram four times.
-	serialization := e.topology.Cluster.Link.GetSerializationTime(test.PaddingBytes + wire.MinDatagramBytes)
-	if limit := e.timing.RoundTrip + 4*(serialization-e.timing.Gap); test.Sequence == e.link.sequence && e.instant.Monotonic-e.link.sentAt <= limit {
-		e.link.slowCount, e.link.dueSlot = 0, e.slot+soundTestPeriod/2+model.Slot(e.random.IntN(soundTestPeriod))
+	limit := e.timing.RoundTrip + 4*(configured.GetSerializationTime(test.PaddingBytes+wire.MinDatagramBytes)-e.timing.Gap)
+	switch {
+	case roundTrip <= max(limit, test.RoundTrip+configured.Jitter+e.timing.Hop/6):
+		link.slowCount, link.dueSlot = 0, e.slot+soundTestPeriod/2+model.Slot(e.random.IntN(soundTestPeriod))
+	case test.RoundTrip == 0 && link.slowCount <= slowTestCount:
+		// The peer has nothing to compare with yet.
+		link.slowCount, link.dueSlot = link.slowCount-1, e.slot+firstTestPeriod/4
 	}
 }

@@ -24,8 +24,9 @@ type Outage struct {
 // DeclareOutages copies the history of one host from inputDirectory to
 // outputDirectory, with a fault record of each outage for each of the host's
 // controllers. It also completes the history of a launcher that never finished.
-// It returns the number of controllers.
-func DeclareOutages(inputDirectory, outputDirectory string, outages []Outage) (int, error) {
+// It subtracts clockOffset, by which the host's clock was ahead, from every
+// recorded time. It returns the number of controllers.
+func DeclareOutages(inputDirectory, outputDirectory string, outages []Outage, clockOffset time.Duration) (int, error) {
 	input, err := os.Open(filepath.Join(inputDirectory, history.FileName))
 	if err != nil {
 		return 0, InputError{err}
@@ -56,8 +57,13 @@ func DeclareOutages(inputDirectory, outputDirectory string, outages []Outage) (i
 		}
 	}
 	if _, err := replayHostHistory(input, model.Never, func(record *history.Record) {
-		writePendingUntil(record.At)
-		output.writer.WriteRecord(record)
+		corrected := *record
+		corrected.At -= clockOffset
+		if corrected.Until != 0 && corrected.Until != model.Never {
+			corrected.Until -= clockOffset
+		}
+		writePendingUntil(corrected.At)
+		output.writer.WriteRecord(&corrected)
 	}); err != nil {
 		return 0, errors.Join(err, output.discard())
 	}

@@ -78,6 +78,11 @@ func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 	}
 }
 
+// HasReported reports whether acceptor has sent any report for the slot.
+func (c *Coordinator) HasReported(acceptor model.NodeID) bool {
+	return slices.Contains(c.reporters, acceptor)
+}
+
 // HasHorizon reports whether a quorum has stored a horizon that includes the slot.
 func (c *Coordinator) HasHorizon() bool { return len(c.reporters) >= c.quorum }
 

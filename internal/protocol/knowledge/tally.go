@@ -19,6 +19,20 @@ type Statement struct {
 	Counts model.Counts
 	// WeakToggles are the covered controllers that ask to enter or leave the roster's weak set.
 	WeakToggles roster.Set
+	// Returning are missing controllers that ask to be listed again, and state nothing else.
+	Returning roster.Set
+}
+
+// maxWeakToggles bounds the changes of the weak set in one wave, and so the size of acknowledgements and deltas.
+const maxWeakToggles = 8
+
+// NewReturningStatement returns the statement of a controller that covers nothing, and so lowers no level.
+func NewReturningStatement(id model.NodeID) Statement {
+	statement := Statement{Missing: []uint16{0}, Counts: model.Counts{Complete: true}, Returning: roster.Set{id}}
+	for index := range statement.Levels {
+		statement.Levels[index] = model.MaxDepth
+	}
+	return statement
 }
 
 type piece struct {
@@ -42,11 +56,11 @@ func (p *piece) visitCovered(visit func(position int) bool) bool {
 // Tally merges the statements for the positions [first, end). Statements may
 // overlap and repeat, because certifiers poll below a silent relay.
 type Tally struct {
-	first, end  int
-	covered     *bitset.BitSet
-	pieces      []piece
-	levels      Levels
-	weakToggles roster.Set
+	first, end             int
+	covered                *bitset.BitSet
+	pieces                 []piece
+	levels                 Levels
+	weakToggles, returning roster.Set
 }
 
 // NewTally returns an empty tally.
@@ -55,7 +69,7 @@ func NewTally(first, end int) *Tally {
 }
 
 // Add merges a statement for the positions [first, end), and reports whether it
-// covered a new one. It ignores a range outside the tally.
+// covered a new one, or named a new returning controller. It ignores a range outside the tally.
 func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	if first < t.first || end > t.end {
 		return false
@@ -71,6 +85,9 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	})
 	t.levels.Intersect(&statement.Levels)
 	t.weakToggles = t.weakToggles.Unite(statement.WeakToggles)
+	t.weakToggles = t.weakToggles[:min(len(t.weakToggles), maxWeakToggles)]
+	hasGained = hasGained || !t.returning.Includes(statement.Returning)
+	t.returning = t.returning.Unite(statement.Returning)
 
 	index, found := slices.BinarySearchFunc(t.pieces, first, func(p piece, first int) int { return cmp.Compare(p.first, first) })
 	if !found {
@@ -106,7 +123,7 @@ func (t *Tally) ListMissing() (positions []int) {
 // Merge returns one statement for the whole range. Its counts sum disjoint
 // statements only, and are complete if those cover every acknowledged position.
 func (t *Tally) Merge() Statement {
-	merged := Statement{Levels: t.levels, WeakToggles: t.weakToggles, Counts: model.Counts{Complete: true}}
+	merged := Statement{Levels: t.levels, WeakToggles: t.weakToggles, Returning: t.returning, Counts: model.Counts{Complete: true}}
 	for _, position := range t.ListMissing() {
 		merged.Missing = append(merged.Missing, uint16(position-t.first))
 	}

@@ -192,7 +192,7 @@ func TestLeasesAndCertificatesOutlastAFaultFreeSlot(t *testing.T) {
 	checkTopologies(t, func(topology *Topology, _ *rand.Rand) error {
 		timing := &topology.Timing
 		expiry := (timing.LeaseChain + 1).GetStart() - 2*timing.ClockError
-		if timing.Collect >= timing.Announce || timing.Announce+timing.Spread > timing.Pull ||
+		if timing.Collect >= timing.Announce || timing.Announce+timing.Spread-timing.Hop > timing.Pull ||
 			timing.Lease < model.SlotDuration+timing.Pull || expiry < timing.Close+timing.Spread {
 			return fmt.Errorf("timing=%+v", *timing)
 		}

@@ -53,6 +53,8 @@ type Timing struct {
 	// LeaseChain is how many preceding decisions must also list a lease holder.
 	// A certificate expires LeaseChain+1 slots after the start of its anchor.
 	LeaseChain model.Slot
+	// CertificateLag is how many slots after its anchor a typical certificate arrives.
+	CertificateLag model.Slot
 	// HorizonLead is how far beyond a vote's slot the acceptor stores its horizon.
 	HorizonLead model.Slot
 	// ActiveSlots is the age at which rounds stop, and closing takes over.
@@ -78,6 +80,10 @@ func (t *Topology) deriveTiming() {
 		timing.Spread = max(timing.Spread, t.Tree.Positions[index].Arrival)
 	}
 	timing.Pull = timing.Announce + timing.Spread + hostAllowance
+	// The sum of worst cases is seldom reached. Up to one hop of it is given up, if the repair then meets the deadline.
+	if latest := model.DecisionDeadline - timing.RoundTrip; timing.Pull > latest && timing.Pull-latest <= timing.Hop {
+		timing.Pull = latest
+	}
 
 	committeeBurst := getBurst(t.ProposeFanOut)
 	timing.Gather = getBurst(t.Quorums.CommitteeSize) + hostAllowance
@@ -90,7 +96,9 @@ func (t *Topology) deriveTiming() {
 	// A clock is verified through at most one acceptor: two round trips, each uncertain by half its length.
 	timing.ClockError = timing.RoundTrip + clock.MaxDrift + skewAllowance
 
-	lastUse := max(timing.Close+timing.Spread, timing.Lease-model.SlotDuration+2*timing.ClockError) + timing.Repair
+	timing.CertificateLag = timing.GetActSlot(timing.Announce+root.AckTimeout*3/4) - 1
+	// A certificate from the close of its wave must still be usable when it has matured, and when it has been repaired.
+	lastUse := max(timing.GetActSlot(timing.Close).GetStart(), timing.Lease-model.SlotDuration+2*timing.ClockError+timing.Repair)
 	timing.LeaseChain = max(1, countSlots(lastUse+2*timing.ClockError)-1)
 	timing.HorizonLead = countSlots(timing.Pull+timing.Round) + 1
 	timing.ActiveSlots = min(48, countSlots(time.Duration(t.Cluster.MaxFaults/2+6)*timing.Round)+2)
@@ -104,4 +112,10 @@ func (t *Timing) GetRoundStart(slot model.Slot, round int) time.Duration {
 // GetRound returns the round of slot whose window contains unixTime.
 func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
 	return max(1, int((unixTime-slot.GetStart())/t.Round)+1)
+}
+
+// GetActSlot returns the slot at whose start a certificate issued at issuedAt
+// changes the outputs: the first before which it can be both spread and repaired.
+func (t *Timing) GetActSlot(issuedAt time.Duration) model.Slot {
+	return model.GetSlot(issuedAt+t.Spread+t.Repair-t.Hop) + 1
 }

@@ -9,6 +9,13 @@ import (
 // maxWeakCount keeps a full roster of the largest cluster inside one datagram.
 const maxWeakCount = 400
 
+func getWeakLimit(clusterSize int) int { return min(clusterSize/3, maxWeakCount) }
+
+// NeedsWeakToggle reports whether the weak set disagrees with isWeak about id, and has room to change.
+func (r *Roster) NeedsWeakToggle(id model.NodeID, isWeak bool, clusterSize int) bool {
+	return r.Weak.Contains(id) != isWeak && (!isWeak || len(r.Weak) < getWeakLimit(clusterSize))
+}
+
 // Observation is what a certifier learned in one wave.
 type Observation struct {
 	// Missing controllers did not acknowledge.
@@ -43,7 +50,7 @@ func Draft(base *Roster, id model.RosterID, cluster *model.Cluster, observation 
 	if withDamped := draft.Unlisted.Unite(damped); len(withDamped) <= cluster.MaxFaults {
 		draft.Unlisted = withDamped
 	}
-	draft.Weak = draft.Weak[:min(len(draft.Weak), cluster.GetSize()/3, maxWeakCount)]
+	draft.Weak = draft.Weak[:min(len(draft.Weak), getWeakLimit(cluster.GetSize()))]
 	if draft.HasSameSets(base) {
 		return base
 	}

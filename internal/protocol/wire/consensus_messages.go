@@ -17,7 +17,7 @@ type Offer struct {
 	// ToCoordinator is set by a top-level relay. Round is then the round that the receiver coordinates.
 	ToCoordinator bool
 	Round         int
-	// Complete states that every listed controller of the subtree has offered.
+	// Complete states that every controller of the subtree has offered.
 	Complete bool
 	// Backup marks the second copy of a proposal, sent outside the sender's subtree.
 	Backup bool

@@ -17,7 +17,7 @@ type Ack struct {
 }
 
 func (m *Ack) code(c *coder) {
-	hasSets := len(m.Missing)+len(m.WeakToggles) > 0
+	hasSets := len(m.Missing)+len(m.WeakToggles)+len(m.Returning) > 0
 	c.codeFlags(&m.ForSubtree, &m.Counts.Complete, &hasSets)
 	c.codeSlot(&m.Anchor)
 	c.codeLevels(&m.Levels)
@@ -25,6 +25,7 @@ func (m *Ack) code(c *coder) {
 	if hasSets {
 		codeSet(c, &m.Missing)
 		codeSet(c, &m.WeakToggles)
+		codeSet(c, &m.Returning)
 	}
 }
 

@@ -47,14 +47,17 @@ func (m *ProbeReply) code(c *coder) {
 
 // LinkTest is a padded echo. Its round trip reveals both the delay and the rate of a link.
 type LinkTest struct {
-	IsReply      bool
-	Sequence     uint8
+	IsReply  bool
+	Sequence uint8
+	// RoundTrip is, in a reply, the best of the replier's own recent tests, or 0.
+	RoundTrip    time.Duration
 	PaddingBytes int
 }
 
 func (m *LinkTest) code(c *coder) {
 	c.codeFlags(&m.IsReply)
 	c.codeByte(&m.Sequence)
+	c.codeDuration(&m.RoundTrip)
 	if c.isDecoding {
 		m.PaddingBytes, c.buffer = len(c.buffer), nil
 	} else {
