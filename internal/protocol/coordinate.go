@@ -14,6 +14,7 @@ type coordination struct {
 	*consensus.Coordinator
 	// round is the highest round that this controller was asked to coordinate.
 	round, proposedRound, horizonRound int
+	firstRoundReportCount              int
 	lastReportAt                       time.Duration
 	draft                              *wire.RosterList
 	roundOffers
@@ -102,6 +103,9 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 	work := e.getCoordination(state, report.Round)
 	work.HandleReport(from, report.Report)
 	work.lastReportAt = e.now
+	if report.Round == 1 {
+		work.firstRoundReportCount++
+	}
 	if report.Unmatched.Present && report.Round == work.round {
 		work.merge(report.Unmatched)
 		work.hasFirstRoundResult = true
@@ -127,6 +131,10 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 func (e *Engine) getFreeValue(state *slotState) *model.Value {
 	slot, work := state.getSlot(), state.work.coordinator
 	members, deadline := e.getRoundRoster(slot), slot.GetStart()+e.timing.Collect
+	// In a gathered round 1, the offers queue behind the acceptors' reports.
+	if count := min(work.firstRoundReportCount, len(e.topology.Committee)); count > 0 {
+		deadline = max(deadline, slot.GetStart()+e.timing.Reoffer+time.Duration(count)*e.timing.Gap)
+	}
 	if work.round > 1 {
 		deadline = e.timing.GetRoundStart(slot, work.round) + e.timing.Reoffer
 	}

@@ -59,3 +59,14 @@ faults: [{at_slot: 2, action: kill, target: {ids: [0]}}]`,
 		})
 	}
 }
+
+// The first slots after a start are gathered. If that costs a round, each decision comes after the next slot's start, which is then gathered too.
+func TestLargeCommitteeOnSlowLinksLeavesGatheredRounds(t *testing.T) {
+	for seed := range int64(4) {
+		source := parseScenario(t, `link: {rate_kbit_s: 512, delay_ms: 10, jitter_ms: 0, loss_percent: 0, budget_per_slot: 96}
+link_overrides: [{target: {random: 9}, rate_kbit_s: 256}]
+proposals: {pattern: all}`)
+		source.Controllers, source.MaxFaults, source.Zones, source.Slots, source.Seed = 85, 25, 1, 8, seed
+		runWithoutViolation(t, source, Options{})
+	}
+}
