@@ -19,6 +19,8 @@ type costLimit struct{ perController, perPair int }
 
 var (
 	meanCostLimit = costLimit{perController: 7, perPair: 4}
+	// timelySlotCostLimit holds if no datagram of the slot or the previous one was lost or late, so that nothing needs repair.
+	timelySlotCostLimit = costLimit{perController: 10, perPair: 8}
 	// slotCostLimit adds a repair by every controller, and two repeated rounds.
 	slotCostLimit = costLimit{perController: 20, perPair: 8}
 )
@@ -43,11 +45,16 @@ func (c *Checker) checkQuietCost(state *slotState) {
 	}
 	c.result.Coverage.LinearCostSlots++
 	c.quietDatagrams += cost.datagrams
-	if limit := slotCostLimit.getDatagrams(cluster); cost.datagrams > limit {
+	isTimely := lostCount == 0 && cost.hostDelay <= maxHostDelay && !state.rounds.followsLateDatagram
+	limit := slotCostLimit.getDatagrams(cluster)
+	if isTimely {
+		limit = timelySlotCostLimit.getDatagrams(cluster)
+	}
+	if cost.datagrams > limit {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(),
 			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.GetSize(), cost.datagrams, limit))
 	}
-	if cost.excessDatagrams > 0 && lostCount == 0 && cost.hostDelay <= maxHostDelay && !state.rounds.followsLateDatagram {
+	if cost.excessDatagrams > 0 && isTimely {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.busiestReceiver),
 			"controller %d was sent %d datagrams without any fault, loss or delay, expected at most the budget of %d",
 			cost.busiestReceiver, cost.busiestIngress, cluster.Link.BudgetPerSlot))

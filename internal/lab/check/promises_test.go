@@ -225,6 +225,15 @@ func TestKnowledge(t *testing.T) {
 	})
 }
 
+func repeatAllToAll(roundCount uint32, hostDelay time.Duration) func(*run) {
+	return func(r *run) {
+		r.Remove(match(history.KindCounts, target))
+		r.Edit(match(history.KindTraffic, target), func(record *record) {
+			record.Traffic.SentDatagrams, record.Traffic.HostDelay = roundCount*controllerCount, hostDelay
+		})
+	}
+}
+
 func TestCost(t *testing.T) {
 	editCounts := func(edit func(*model.Counts), ids ...model.NodeID) func(*run) {
 		return func(r *run) {
@@ -245,9 +254,9 @@ func TestCost(t *testing.T) {
 		{"ingress over budget on a late host", editTraffic(target, func(traffic *history.Traffic) {
 			traffic.IngressDatagrams, traffic.LostDatagrams, traffic.HostDelay = 200, 72, 10*ms
 		}), ""},
-		{"repeated all-to-all rounds", func(r *run) {
-			r.Edit(match(history.KindTraffic, target), func(record *record) { record.Traffic.SentDatagrams = 6 * controllerCount })
-		}, "9 controllers sent 486 datagrams"},
+		{"repeated all-to-all rounds", repeatAllToAll(5, 0), "9 controllers sent 405 datagrams"},
+		{"repair on a late host", repeatAllToAll(5, 10*ms), ""},
+		{"repeated all-to-all rounds on a late host", repeatAllToAll(6, 10*ms), "9 controllers sent 486 datagrams"},
 	})
 }
 

@@ -35,8 +35,8 @@ func TestSlowDiskFaultEndsWithItsLastSlowSync(t *testing.T) {
 	calm := runWithoutViolation(t, parseScenario(t, link), Options{})
 	summary := runWithoutViolation(t, parseScenario(t, link+"faults: [{at_slot: 10, action: slow_disk, target: {all: true}, duration_ms: 100, fsync_ms: 2500}]"), Options{})
 	// The sync ends inside a slot, and the slot after a disturbed one is not checked either.
-	expected := int64(calm.Coverage.RoundBoundSlots) - int64((syncTime+settlingTime)/model.SlotDuration) - 2
-	if actual := int64(summary.Coverage.RoundBoundSlots); actual != expected {
+	expected := calm.Coverage.RoundBoundSlots - int64((syncTime+settlingTime)/model.SlotDuration) - 2
+	if actual := summary.Coverage.RoundBoundSlots; actual != expected {
 		t.Errorf("round bound checked in %d slots, expected %d", actual, expected)
 	}
 }
