@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxPartialAcks bounds a relay's acknowledgements in one wave, besides the complete one.
-	maxPartialAcks = 3
+	maxPartialAcks = 2
 	maxEarlyAcks   = 64
 )
 
@@ -115,8 +115,8 @@ func (e *Engine) handleAck(from model.NodeID, state *slotState, ack *wire.Ack) {
 	if ack.ForSubtree {
 		end = e.topology.Tree.Positions[first].End
 	}
-	if work.certifier != nil && work.certifier.tally.Add(first, end, &ack.Statement) {
-		e.tryCertify(state)
+	if work.certifier != nil {
+		e.tallyAtRoot(state, first, end, ack)
 	}
 	if relay := work.relay; relay != nil && relay.tally.Add(first, end, &ack.Statement) {
 		e.advanceRelay(state, layout)

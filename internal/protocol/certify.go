@@ -24,12 +24,14 @@ type certifierWave struct {
 	index int
 	tally *knowledge.Tally
 	// startedAt estimates when the coordinators announced the decision, plus the delay that a large roster delta adds.
-	startedAt, closeAt     time.Duration
+	startedAt, closeAt time.Duration
+	// topAckCount is how many acknowledgements came from the top level.
+	topAckCount            int
 	pollRounds             int
 	pollCounts             map[int]int
 	isClosed, hasCertified bool
-	// published is the total that this certifier's certificate carried.
-	published model.Counts
+	// published is the total that this certifier's certificate carried, or nil.
+	published *model.Counts
 }
 
 func (e *Engine) startCertifier(state *slotState, layout *overlay.Layout) {
@@ -47,6 +49,17 @@ func (e *Engine) startCertifier(state *slotState, layout *overlay.Layout) {
 	state.work.certifier = wave
 	e.setTimer(timerPoll, slot, firstPoll)
 	e.setTimer(timerTotals, slot, wave.closeAt+settleSlots*model.SlotDuration)
+}
+
+// tallyAtRoot adds an acknowledgement for the positions [first, end).
+func (e *Engine) tallyAtRoot(state *slotState, first, end int, ack *wire.Ack) {
+	wave := state.work.certifier
+	if e.topology.Tree.Positions[first].Parent == overlay.RootPosition {
+		wave.topAckCount = min(wave.topAckCount+1, (maxPartialAcks+1)*len(e.topology.Tree.Root.Children))
+	}
+	if wave.tally.Add(first, end, &ack.Statement) {
+		e.tryCertify(state)
+	}
 }
 
 // isAwaited reports whether the wave waits for a controller until it closes. It
@@ -98,7 +111,7 @@ func (e *Engine) pollMissing(state *slotState) bool {
 	poll.Poll = true
 	// The egress keeps room for the certificate and the drafts, and the ingress for late acknowledgements.
 	governor, topCount := &e.transport.governor, len(tree.Root.Children)
-	room := min(governor.GetRemaining(class)-topCount-layout.GetFirstOrdinal(draftRounds+1), governor.GetIngressRemaining()-2*topCount) - 2
+	room := min(governor.GetRemaining(class)-topCount-layout.GetFirstOrdinal(draftRounds+1), governor.GetIngressRemaining()-(maxPartialAcks+1)*topCount+wave.topAckCount) - leafDatagrams
 	quota := min(int(e.timing.RoundTrip/e.timing.Gap), room/max(1, minPollRounds+1-wave.pollRounds))
 	for _, position := range missing[:max(0, min(quota, len(missing)))] {
 		wave.pollCounts[position]++
@@ -141,13 +154,13 @@ func (e *Engine) tryCertify(state *slotState) {
 		return
 	}
 	statement := wave.tally.Merge()
-	wave.hasCertified, wave.published = true, getTotal(&statement)
-	certificate := &wire.Certificate{
-		Anchor:  slot,
-		ActSlot: actSlot,
-		Levels:  statement.Levels,
-		Present: state.roster.Unlisted.Toggle(missing),
-		Totals:  append(e.takeQueuedTotals(wire.MaxTotals-1), wire.Total{Slot: slot - 1, Counts: wave.published}),
+	wave.hasCertified = true
+	certificate := &wire.Certificate{Anchor: slot, ActSlot: actSlot, Levels: statement.Levels, Present: state.roster.Unlisted.Toggle(missing)}
+	// Near the close, totals would make the certificate arrive after everyone has asked for it.
+	if e.now < wave.closeAt-e.timing.Hop || e.now > wave.closeAt+e.timing.Hop {
+		total := getTotal(&statement)
+		wave.published = &total
+		certificate.Totals = append(e.takeQueuedTotals(wire.MaxTotals-1), wire.Total{Slot: slot - 1, Counts: total})
 	}
 	e.sendToChildren(layout, &e.topology.Tree.Root, certificate)
 }

@@ -11,6 +11,8 @@ import (
 
 const (
 	cachedRosters = 16
+	// leafDatagrams is what any controller may need of its budget in one slot, repairs included.
+	leafDatagrams = 8
 	// peerDraws bounds the search for a suitable peer.
 	peerDraws = 16
 )
@@ -157,7 +159,6 @@ func (e *Engine) chooseAcceptor() (acceptor model.NodeID) {
 
 // estimateDutyDatagrams returns how much of the budget the new slot's duties need.
 func (e *Engine) estimateDutyDatagrams() int {
-	const leafDatagrams = 12
 	layout := e.getRoundLayout(e.slot)
 	_, position := e.getOwnPosition(layout)
 	estimate := leafDatagrams + 2*len(position.Children)

@@ -54,7 +54,7 @@ func (e *Engine) takeQueuedTotals(limit int) []wire.Total {
 func (e *Engine) passOnTotals(state *slotState) {
 	wave := state.work.certifier
 	statement := wave.tally.Merge()
-	if total := getTotal(&statement); !wave.hasCertified || total.Complete && !wave.published.Complete {
+	if total := getTotal(&statement); wave.published == nil || total.Complete && !wave.published.Complete {
 		e.queueTotals(wire.Total{Slot: state.getSlot() - 1, Counts: total})
 	}
 	if totals := e.takeQueuedTotals(wire.MaxTotals); len(totals) > 0 {

@@ -72,7 +72,8 @@ func (t *Topology) deriveTiming() {
 
 	timing.RoundTrip = 2 * timing.Hop
 	// A top-level relay addresses the coordinators one after another.
-	timing.Collect = root.OfferDeadline + time.Duration(t.Cluster.FirstRoundCoordinators-1)*timing.Gap
+	// Its clock and theirs can differ.
+	timing.Collect = root.OfferDeadline + hostAllowance + time.Duration(t.Cluster.FirstRoundCoordinators-1)*timing.Gap
 	timing.Reoffer = getBurst(len(root.Children)) + hostAllowance
 	// Votes leave while the proposals are still being sent, so the two bursts overlap.
 	timing.Announce = timing.Collect + getBurst(t.Quorum+t.Quorums.GetSlack()) + hostAllowance + timing.Hop
