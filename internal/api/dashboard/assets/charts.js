@@ -1,26 +1,59 @@
 // The five charts. They share the cursor and, in a report, the zoom.
 
+/** @typedef {(slot: Slot) => number | null} ValueGetter */
+/** @typedef {{ value: number, label: string, isLabelAbove?: boolean }} Limit */
+
+/**
+ * @typedef {object} ChartDefinition
+ * @property {string} title
+ * @property {string} note
+ * @property {{ getValue: ValueGetter, style: uPlot.Series }[]} series
+ * @property {(slot: Slot) => string} formatValue
+ * @property {boolean} [isWide]
+ * @property {Limit} [limit] A horizontal line, which the y axis always includes.
+ * @property {number} [minimumTop] The least upper end of the y axis.
+ * @property {number[]} [steps] The allowed distances between ticks of the y axis.
+ */
+
+/** @param {string} name */
 function getColor(name) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 }
 
+/**
+ * @param {ValueGetter} getValue
+ * @param {uPlot.Series} style
+ */
 function createLine(getValue, style = {}) {
   return { getValue, style: { stroke: getColor("series"), width: 1.5, points: { show: false }, ...style } };
 }
 
+/**
+ * @param {ValueGetter} getValue
+ * @param {string} color
+ */
 function createSteps(getValue, color) {
-  return createLine(getValue, { stroke: getColor(color), fill: `${getColor(color)}18`, paths: uPlot.paths.stepped({ align: 1 }) });
+  return createLine(getValue, { stroke: getColor(color), fill: `${getColor(color)}18`, paths: uPlot.paths.stepped?.({ align: 1 }) });
 }
 
+/**
+ * @param {ValueGetter} getValue
+ * @param {string} color
+ */
 function createMarkers(getValue, color) {
   return createLine(getValue, { stroke: getColor(color), paths: () => null, points: { show: true, size: 6, fill: getColor(color) } });
 }
 
+/**
+ * @param {Snapshot} snapshot
+ * @returns {ChartDefinition[]}
+ */
 function listChartDefinitions(snapshot) {
   const scope = snapshot.cluster_wide ? "the last healthy controller" : "this controller";
   const callBound = snapshot.gossip_call_bound;
   // One outage would otherwise flatten every other slot against the axis.
   const latencyCapMs = 2 * deadlineMs;
+  /** @param {Slot} slot */
   const getCappedLatency = (slot) => Math.min(slot.decision_ms ?? Infinity, latencyCapMs);
   const integerSteps = [1, 2, 5, 10, 20, 50, 100];
   return [
@@ -55,6 +88,10 @@ function listChartDefinitions(snapshot) {
   ];
 }
 
+/**
+ * @param {uPlot} plot
+ * @param {Limit} limit
+ */
 function drawLimit(plot, limit) {
   const { ctx: context, bbox: box } = plot;
   const y = plot.valToPos(limit.value, "y", true);
@@ -74,8 +111,17 @@ function drawLimit(plot, limit) {
 }
 
 class Chart {
+  /**
+   * @param {ChartDefinition} definition
+   * @param {boolean} isClusterWide
+   * @param {boolean} canZoom
+   */
   constructor(definition, isClusterWide, canZoom) {
-    Object.assign(this, { definition, isClusterWide, slots: [], readout: createElement("output", "") });
+    this.definition = definition;
+    this.isClusterWide = isClusterWide;
+    /** @type {Slot[]} */
+    this.slots = [];
+    this.readout = createElement("output", "");
     const card = createElement("section", definition.isWide ? "card wide" : "card");
     const heading = createElement("div", "chart-heading");
     const container = createElement("div", "");
@@ -108,12 +154,14 @@ class Chart {
     new ResizeObserver(() => this.plot.setSize(getSize())).observe(container);
   }
 
+  /** @param {number | null | undefined} index */
   updateReadout(index) {
-    const slot = this.slots[index];
+    const slot = this.slots[index ?? -1];
     const prefix = slot && this.definition.isWide ? `slot ${formatSlotNumber(slot.slot, this.isClusterWide)}: ` : "";
     this.readout.textContent = slot ? prefix + this.definition.formatValue(slot) : "";
   }
 
+  /** @param {Slot[]} slots */
   setSlots(slots) {
     this.slots = slots;
     this.plot.setData([slots.map((slot) => slot.slot), ...this.definition.series.map((series) => slots.map(series.getValue))]);

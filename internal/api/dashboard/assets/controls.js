@@ -1,12 +1,14 @@
 // Fault injection, on a page whose server offers it.
 
 class Controls {
+  /** @param {Grid} grid */
   constructor(grid) {
     this.grid = grid;
+    /** @type {NodeListOf<HTMLButtonElement>} */
     this.actionButtons = document.querySelectorAll("button[data-action]");
     getElement("controls").hidden = false;
     getElement("zones").classList.add("selectable");
-    for (const name of document.querySelectorAll(".zone-name")) {
+    for (const name of getElement("zones").querySelectorAll("button")) {
       name.disabled = false;
     }
     grid.onSelect = (ids) => this.toggleControllers(ids);
@@ -22,15 +24,18 @@ class Controls {
     this.setSelection([]);
   }
 
+  /** @param {(controller: Controller) => boolean | undefined} isIncluded */
   listLiveIDs(isIncluded) {
     return this.grid.controllers.filter((controller) => controller.state === "live" && isIncluded(controller)).map((controller) => controller.id);
   }
 
+  /** @param {number[]} ids */
   toggleControllers(ids) {
     const selected = [...this.grid.selection];
     this.setSelection(ids.every((id) => this.grid.selection.has(id)) ? selected.filter((id) => !ids.includes(id)) : [...selected, ...ids]);
   }
 
+  /** @param {number[]} ids */
   setSelection(ids) {
     this.grid.selection = new Set(ids);
     this.grid.render();
@@ -41,8 +46,12 @@ class Controls {
     getElement("control-status").textContent = count === 0 ? "Click controllers or a zone's name to select them." : `${count} selected.`;
   }
 
+  /**
+   * @param {string | undefined} action
+   * @param {string} label
+   */
   async sendFault(action, label) {
-    const duration = getElement("duration").selectedOptions[0];
+    const duration = /** @type {HTMLSelectElement} */ (getElement("duration")).selectedOptions[0];
     const controllers = [...this.grid.selection];
     let status = `${label}: ${controllers.length} selected, for ${duration.textContent}.`;
     try {
@@ -52,7 +61,7 @@ class Controls {
       });
       this.setSelection([]);
     } catch (error) {
-      status = `${label} failed: ${error.message}`;
+      status = `${label} failed: ${/** @type {Error} */ (error).message}`;
     }
     getElement("control-status").textContent = status;
   }

@@ -1,17 +1,23 @@
 // The grid of controllers. Color shows the state, and a symbol the role.
 
+/** @type {Record<string, string>} */
 const stateLabels = {
   live: "live", recovered: "live after a fault", weak: "weak link or disk", fenced: "fenced",
   unlisted: "not in the roster", down: "down", paused: "paused", cut_off: "cut off",
 };
 const roleNames = ["coordinator", "acceptor", "relay"];
 
+/**
+ * @param {string} className
+ * @param {string} label
+ */
 function createLegendItem(className, label) {
   const item = createElement("span", "");
   item.append(createElement("span", `cell ${className}`), label);
   return item;
 }
 
+/** @param {Controller} controller */
 function describeController(controller) {
   return [
     `Controller ${controller.id}`, controller.name, `zone ${controller.zone}`, stateLabels[controller.state], ...(controller.roles ?? []),
@@ -20,12 +26,26 @@ function describeController(controller) {
 }
 
 class Grid {
+  /**
+   * @param {Controller[]} controllers
+   * @param {boolean} isReport
+   */
   constructor(controllers, isReport) {
-    // The controls set onSelect, which takes the IDs that were clicked.
-    Object.assign(this, { controllers, isReport, cells: [], selection: new Set(), hoveredID: null, onSelect: null });
+    this.controllers = controllers;
+    this.isReport = isReport;
+    /** @type {HTMLElement[]} */
+    this.cells = [];
+    /** @type {Set<number>} */
+    this.selection = new Set();
+    this.hoveredID = -1;
+    /** @type {((ids: number[]) => void) | null} Set by the controls. It takes the IDs that were clicked. */
+    this.onSelect = null;
+    /** @type {Map<string, number[]>} */
     const idsByZone = new Map();
     for (const { id, zone } of controllers) {
-      idsByZone.set(zone, idsByZone.get(zone) ?? []).get(zone).push(id);
+      const ids = idsByZone.get(zone) ?? [];
+      ids.push(id);
+      idsByZone.set(zone, ids);
     }
     const container = getElement("zones");
     container.classList.toggle("few-zones", idsByZone.size < 4);
@@ -33,10 +53,14 @@ class Grid {
     container.replaceChildren(...[...idsByZone].map(([zone, ids]) => this.createZone(zone, ids)));
   }
 
+  /**
+   * @param {string} zone
+   * @param {number[]} ids
+   */
   createZone(zone, ids) {
     const name = createElement("button", "zone-name", /^\d+$/.test(zone) ? `Zone ${zone}` : zone);
     name.disabled = true;
-    name.onclick = () => this.onSelect(ids);
+    name.onclick = () => this.onSelect?.(ids);
     const cells = createElement("div", "cells");
     for (const id of ids) {
       const cell = createElement("span", "cell");
@@ -61,6 +85,7 @@ class Grid {
 
   render(controllers = this.controllers) {
     this.controllers = controllers;
+    /** @type {Record<string, number>} */
     const counts = {};
     for (const controller of controllers) {
       const roles = controller.roles ?? [];
@@ -71,6 +96,7 @@ class Grid {
         counts[key] = (counts[key] ?? 0) + 1;
       }
     }
+    /** @type {(keys: string[], getLabel: (key: string) => string) => HTMLElement[]} */
     const listItems = (keys, getLabel) => keys.filter((key) => counts[key]).map((key) => createLegendItem(key, `${formatNumber(counts[key])} ${getLabel(key)}`));
     getElement("state-legend").replaceChildren(...listItems(Object.keys(stateLabels), (state) => stateLabels[state]));
     getElement("role-legend").replaceChildren(...listItems(roleNames, (role) => (counts[role] === 1 ? role : `${role}s`)));

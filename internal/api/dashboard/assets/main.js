@@ -2,10 +2,16 @@
 
 const pollIntervalMs = 500;
 const requestTimeoutMs = 5000;
+/** @type {PageData} */
 const pageData = JSON.parse(getElement("page-data").textContent);
 const isReport = pageData.report !== null;
+/** @type {ReturnType<typeof createView> | null} */
 let view = null;
 
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ */
 async function requestJSON(path, options = {}) {
   // A relative URL would inherit any credentials in the page's address, which fetch rejects.
   const url = new URL(path, location.origin + location.pathname);
@@ -17,6 +23,10 @@ async function requestJSON(path, options = {}) {
   return body;
 }
 
+/**
+ * @param {Snapshot} snapshot
+ * @returns {Figure[]}
+ */
 function listLiveFigures({ slots, controllers, cluster_wide: isClusterWide }) {
   const newest = slots.findLast((slot) => slot.state !== "pending");
   const counted = slots.findLast((slot) => slot.datagrams > 0);
@@ -32,12 +42,14 @@ function listLiveFigures({ slots, controllers, cluster_wide: isClusterWide }) {
   ];
 }
 
+/** @param {Figure} figure */
 function createFigure({ label, value, alarm }) {
   const figure = createElement("div", alarm ? "card alarm" : "card");
   figure.append(createElement("dt", "note", label), createElement("dd", "", value));
   return figure;
 }
 
+/** @param {Snapshot} snapshot */
 function createView(snapshot) {
   const grid = new Grid(snapshot.controllers, isReport);
   let gridNote = snapshot.cluster_wide ? "Present state. Roles change every slot." : "As this controller knows them from the roster.";
@@ -51,6 +63,7 @@ function createView(snapshot) {
   };
 }
 
+/** @param {ReceivedSnapshot} received */
 function renderSnapshot(received) {
   const snapshot = { alerts: [], figures: [], ...received, slots: received.slots ?? [] };
   // The server can come back with another cluster.
@@ -75,6 +88,10 @@ function renderSnapshot(received) {
   }
 }
 
+/**
+ * @param {string} className
+ * @param {string} text
+ */
 function setConnection(className, text) {
   Object.assign(getElement("connection"), { className, textContent: text });
   document.body.classList.toggle("stale", className === "disconnected");
@@ -87,12 +104,12 @@ async function pollSnapshot() {
       setConnection("connected", "Connected");
     }
   } catch (error) {
-    setConnection("disconnected", `Not updating: ${error.message}`);
+    setConnection("disconnected", `Not updating: ${/** @type {Error} */ (error).message}`);
   }
   setTimeout(pollSnapshot, pollIntervalMs);
 }
 
-if (isReport) {
+if (pageData.report !== null) {
   renderSnapshot(pageData.report);
   setConnection("", "Recorded run. Drag on a chart to zoom; double-click to reset.");
 } else {
