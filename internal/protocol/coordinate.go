@@ -20,16 +20,6 @@ type coordination struct {
 	roundOffers
 }
 
-// roundOffers is what a coordinator has collected for its current round. It is
-// not kept for the next: a proposal that only this coordinator holds, from a
-// sender that died, would divide the coordinators of every round.
-type roundOffers struct {
-	highestProposal
-	completeRelays []model.NodeID
-	// hasFirstRoundResult is set if highest includes what a coordinator of round 1 collected.
-	hasFirstRoundResult bool
-}
-
 func (e *Engine) getCoordination(state *slotState, round int) *coordination {
 	if state.work.coordinator == nil {
 		state.work.coordinator = &coordination{Coordinator: consensus.NewCoordinator(e.topology.Quorum)}
@@ -39,24 +29,6 @@ func (e *Engine) getCoordination(state *slotState, round int) *coordination {
 		work.round, work.roundOffers = round, roundOffers{}
 	}
 	return work
-}
-
-// getCurrentRound returns the round whose window contains the present.
-func (e *Engine) getCurrentRound(slot model.Slot) int {
-	return min(e.timing.GetRound(slot, e.now), consensus.MaxRound-1)
-}
-
-// runsRounds reports whether a slot gets further rounds. While the cluster is
-// stalled only the newest slots do, so that open slots cannot fill the budget.
-func (e *Engine) runsRounds(state *slotState) bool {
-	return !state.isDecided && (!e.isStalled() || state.getSlot() >= e.slot-e.timing.HorizonLead)
-}
-
-// mayActIn reports whether the controller may promise, vote or coordinate in
-// slot. The check of its own clock makes the clock a second restart guard.
-func (e *Engine) mayActIn(slot model.Slot) bool {
-	earliest := e.instant.Monotonic + e.survey.frame.GetInterval(e.instant.Monotonic).Low
-	return e.guard.Permits(slot) && slot.GetStart() <= min(e.now+e.timing.ClockError, earliest+3*e.timing.ClockError)
 }
 
 // coordinatesPreparedBallot reports whether the previous decision names this controller for round 1.
@@ -70,24 +42,6 @@ func (e *Engine) startCoordinator(state *slotState) {
 		e.getCoordination(state, 1)
 		e.tryPropose(state)
 	}
-}
-
-func (e *Engine) considerDraft(state *slotState, draft *wire.RosterList) {
-	if work := e.getCoordination(state, 0); work.draft == nil || draft.Rank > work.draft.Rank {
-		work.draft = draft
-	}
-}
-
-func (e *Engine) handleTopOffer(from model.NodeID, state *slotState, offer *wire.Offer) {
-	work := e.getCoordination(state, offer.Round)
-	if offer.Round < work.round {
-		return
-	}
-	work.merge(offer.Proposal)
-	if offer.Complete && !slices.Contains(work.completeRelays, from) {
-		work.completeRelays = append(work.completeRelays, from)
-	}
-	e.tryPropose(state)
 }
 
 func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.Report) {
@@ -125,41 +79,6 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 	if !report.Binding {
 		e.setTimer(timerHorizon, slot, e.timing.GetRoundStart(slot, report.Round)+e.timing.Gather+e.timing.Hop/2)
 	}
-}
-
-// getFreeValue returns what to propose if no vote forces a value, or nil while offers can still arrive.
-func (e *Engine) getFreeValue(state *slotState) *model.Value {
-	slot, work := state.getSlot(), state.work.coordinator
-	members, deadline := e.getRoundRoster(slot), slot.GetStart()+e.timing.Collect
-	// In a gathered round 1, the offers queue behind the acceptors' reports.
-	if count := min(work.firstRoundReportCount, len(e.topology.Committee)); count > 0 {
-		deadline = max(deadline, slot.GetStart()+e.timing.Reoffer+time.Duration(count)*e.timing.Gap)
-	}
-	if work.round > 1 {
-		deadline = e.timing.GetRoundStart(slot, work.round) + e.timing.Reoffer
-	}
-	deadline += e.getRefusalDelay(slot, work.highest)
-	if e.now < deadline && !work.hasFirstRoundResult && !hasHeardFromAll(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root, work.completeRelays) {
-		e.setTimer(timerPropose, slot, deadline)
-		return nil
-	}
-	if work.draft != nil && work.round == 1 {
-		members = &work.draft.Roster
-	}
-	// On a starved host no offer may have arrived. The coordinator's own proposal is then better than a refusal.
-	if !work.highest.Present && work.round == 1 {
-		return &model.Value{Proposal: state.work.collection.highest, Roster: members.ID}
-	}
-	return &model.Value{Proposal: work.highest, Roster: members.ID}
-}
-
-// getRefusalDelay returns how much longer a coordinator waits for offers while highest is absent.
-// Silence right after a slot with proposals is more likely lateness than their end.
-func (e *Engine) getRefusalDelay(slot model.Slot, highest model.Proposal) time.Duration {
-	if !highest.Present && e.getSlotState(slot-1).record.Present {
-		return e.timing.RoundTrip
-	}
-	return 0
 }
 
 // getGatherEnd returns until when a coordinator that has a quorum waits for further reports.
