@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -64,12 +65,10 @@ func replaceKeysAfterReload(command *cobra.Command, path string, keys config.Key
 	if err != nil {
 		return err
 	}
-	select {
-	case <-time.After(min(minFileAge, minFileAge-time.Since(info.ModTime()))):
-		return config.ReplaceKeys(path, keys)
-	case <-command.Context().Done():
+	if !timeutil.SleepUnlessDone(command.Context(), min(minFileAge, minFileAge-time.Since(info.ModTime()))) {
 		return command.Context().Err()
 	}
+	return config.ReplaceKeys(path, keys)
 }
 
 func addClusterFileFlag(command *cobra.Command) *string {

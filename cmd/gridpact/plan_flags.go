@@ -1,12 +1,11 @@
 package main
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const (
@@ -21,18 +20,14 @@ type clusterFlags struct {
 	rateKbitPerSecond, delayMs, jitterMs, lossPercent float64
 }
 
-func getMilliseconds(duration time.Duration) float64 {
-	return float64(duration) / float64(time.Millisecond)
-}
-
 func (f *clusterFlags) register(command *cobra.Command) {
 	flags, link := command.Flags(), model.GetReferenceLink()
 	flags.IntVar(&f.controllerCount, "controllers", referenceControllers, "number of controllers")
 	flags.IntVar(&f.maxFaults, "max-faults", referenceMaxFaults, "most controllers that may be down at once (t); the default shrinks to fit a small cluster")
 	flags.IntVar(&f.depth, "depth", 2, "knowledge depth, 1 to 8")
 	flags.Float64Var(&f.rateKbitPerSecond, "rate-kbit-s", link.RateKbitPerSecond, "rate of each direction of a controller's link")
-	flags.Float64Var(&f.delayMs, "delay-ms", getMilliseconds(link.Delay), "one-way delay between two controllers")
-	flags.Float64Var(&f.jitterMs, "jitter-ms", getMilliseconds(link.Jitter), "largest random addition to the delay")
+	flags.Float64Var(&f.delayMs, "delay-ms", timeutil.ConvertToMilliseconds(link.Delay), "one-way delay between two controllers")
+	flags.Float64Var(&f.jitterMs, "jitter-ms", timeutil.ConvertToMilliseconds(link.Jitter), "largest random addition to the delay")
 	flags.Float64Var(&f.lossPercent, "loss-percent", link.LossPercent, "datagrams lost")
 	flags.IntVar(&f.budgetPerSlot, "budget-per-slot", link.BudgetPerSlot, "datagrams per slot in each direction of a link")
 }
@@ -53,8 +48,8 @@ func (f *clusterFlags) buildScenario(command *cobra.Command, base *model.Cluster
 		setUnlessGiven(command, "max-faults", &f.maxFaults, base.MaxFaults)
 		setUnlessGiven(command, "depth", &f.depth, base.Depth)
 		setUnlessGiven(command, "rate-kbit-s", &f.rateKbitPerSecond, base.Link.RateKbitPerSecond)
-		setUnlessGiven(command, "delay-ms", &f.delayMs, getMilliseconds(base.Link.Delay))
-		setUnlessGiven(command, "jitter-ms", &f.jitterMs, getMilliseconds(base.Link.Jitter))
+		setUnlessGiven(command, "delay-ms", &f.delayMs, timeutil.ConvertToMilliseconds(base.Link.Delay))
+		setUnlessGiven(command, "jitter-ms", &f.jitterMs, timeutil.ConvertToMilliseconds(base.Link.Jitter))
 		setUnlessGiven(command, "loss-percent", &f.lossPercent, base.Link.LossPercent)
 		setUnlessGiven(command, "budget-per-slot", &f.budgetPerSlot, base.Link.BudgetPerSlot)
 		source.FirstRoundCoordinators = base.FirstRoundCoordinators

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // findFreeBasePort starts a cluster only to keep its ports reserved, and returns the first.
@@ -44,7 +45,7 @@ func TestRunOnSeveralHosts(t *testing.T) {
 		hosts[index].requireExitStatus(-1)
 	}
 	startHost(1, "--seed", "99").requireExitStatus(2).waitForOutput("another scenario, seed or --start-at")
-	rejoinTime := time.Duration(time.Now().UnixNano())
+	rejoinTime := timeutil.GetUnixTime()
 	startHost(1).requireExitStatus(0).waitForOutput("Joining the run")
 	hosts[0].requireExitStatus(0)
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 func (s *service) convertRecord(record model.SlotRecord) client.Slot {
@@ -46,7 +47,7 @@ func (s *service) convertStatus(status model.Status) client.Status {
 			ValidUntil: convertOptionalTime(status.Output.ValidUntil),
 		},
 		ClockVerified:           status.ClockVerified,
-		ClockOffsetMilliseconds: convertToMilliseconds(status.ClockOffset),
+		ClockOffsetMilliseconds: convertToTruncatedMilliseconds(status.ClockOffset),
 		NewestDecidedSlot:       int64(status.NewestDecidedSlot),
 		Unlisted:                convertIDs(status.Unlisted),
 		Weak:                    convertIDs(status.Weak),
@@ -105,7 +106,7 @@ func convertEvent(id string, event *model.Event) client.Event {
 	case client.EventApplied:
 		reply.SetpointKilowatts = new(int64(event.Decision.Kilowatts))
 	}
-	reply.Slot, reply.LatencyMilliseconds = int64(event.Slot), convertToMilliseconds(event.At-event.Slot.GetStart())
+	reply.Slot, reply.LatencyMilliseconds = int64(event.Slot), convertToTruncatedMilliseconds(event.At-event.Slot.GetStart())
 	return reply
 }
 
@@ -141,6 +142,6 @@ func convertOptionalTime(unixTime time.Duration) *time.Time {
 	return new(convertTime(unixTime))
 }
 
-func convertToMilliseconds(duration time.Duration) float64 {
-	return float64(duration.Microseconds()) / 1000
+func convertToTruncatedMilliseconds(duration time.Duration) float64 {
+	return timeutil.ConvertToMilliseconds(duration.Truncate(time.Microsecond))
 }

@@ -64,7 +64,7 @@ func (s *service) listDashboardSlots(ctx context.Context, status model.Status) (
 			slot.SetpointKilowatts = new(uint32(*record.SetpointKilowatts))
 		}
 		if latency, found := latencies[model.Slot(record.Slot)]; found {
-			slot.DecisionMs = new(convertToMilliseconds(latency))
+			slot.DecisionMs = new(convertToTruncatedMilliseconds(latency))
 		}
 		slots = append(slots, slot)
 	}

@@ -9,6 +9,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const clusterFileVersion = 1
@@ -61,10 +62,6 @@ func (i *integer) UnmarshalYAML(node *yaml.Node) error {
 	return node.Decode((*int64)(i))
 }
 
-func convertToMilliseconds(duration time.Duration) float64 {
-	return float64(duration) / float64(time.Millisecond)
-}
-
 // convertToDuration maps NaN and values that would overflow to a duration that validation refuses.
 func convertToDuration(milliseconds float64) time.Duration {
 	if !(math.Abs(milliseconds) < 1e12) {
@@ -85,7 +82,7 @@ func newDocument(config *Config) document {
 		RetentionSlots:         integer(cluster.RetentionSlots),
 		FirstRoundCoordinators: integer(cluster.FirstRoundCoordinators),
 		KeyFile:                config.KeyFile,
-		Link: linkDocument{link.RateKbitPerSecond, convertToMilliseconds(link.Delay), convertToMilliseconds(link.Jitter),
+		Link: linkDocument{link.RateKbitPerSecond, timeutil.ConvertToMilliseconds(link.Delay), timeutil.ConvertToMilliseconds(link.Jitter),
 			link.LossPercent, integer(link.BudgetPerSlot)},
 		API: apiDocument{config.API.ListenHost.String(), config.API.TLSCertificateFile, config.API.TLSKeyFile, config.API.TokenFile},
 	}

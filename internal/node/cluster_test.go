@@ -20,6 +20,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const conditionTimeout = 30 * time.Second
@@ -71,7 +72,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
-func getCurrentSlot() model.Slot { return model.GetSlot(time.Duration(time.Now().UnixNano())) }
+func getCurrentSlot() model.Slot { return model.GetSlot(timeutil.GetUnixTime()) }
 
 // usedPorts keeps parallel tests from selecting a port that another has not bound yet.
 var usedPorts sync.Map

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const (
@@ -83,7 +84,7 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 
 func (n *Node) runHistorySyncs(ctx context.Context) {
 	offset := getHistorySyncOffset(n.options.ID)
-	for sleepUnlessDone(ctx, historySyncInterval-(time.Duration(time.Now().UnixNano())-offset)%historySyncInterval) {
+	for timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval) {
 		n.waitForInjectedSyncDelay(ctx)
 		err := n.store.SyncHistory()
 		if err == nil && !n.store.HasCorruption() {
@@ -98,15 +99,6 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 				n.handleDiskFailure(now, err)
 			}
 		})
-	}
-}
-
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 func (n *Node) setKeys(keys config.Keys) {
@@ -15,7 +16,7 @@ func (n *Node) setKeys(keys config.Keys) {
 // runKeyReloads applies changes of the key file. An unusable file leaves the keys as they are, and is logged once.
 func (n *Node) runKeyReloads(ctx context.Context) {
 	var loggedError string
-	for sleepUnlessDone(ctx, config.KeyReloadInterval) {
+	for timeutil.SleepUnlessDone(ctx, config.KeyReloadInterval) {
 		keys, err := config.LoadKeys(n.options.Config.KeyFile)
 		if err != nil {
 			if err.Error() != loggedError {

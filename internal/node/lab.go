@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // labState is the emulated link, the injected faults and the record stream. Node.mutex guards it.
@@ -106,7 +107,7 @@ func (n *Node) waitForInjectedSyncDelay(ctx context.Context) {
 	delay := n.lab.syncDelay
 	n.mutex.Unlock()
 	if delay > 0 {
-		sleepUnlessDone(ctx, delay)
+		timeutil.SleepUnlessDone(ctx, delay)
 	}
 }
 

@@ -31,7 +31,7 @@ func (p *Plan) listFindings() []Finding {
 	addFinding := func(code FindingCode, format string, arguments ...any) {
 		findings = append(findings, Finding{code, fmt.Sprintf(format, arguments...)})
 	}
-	deadlineMs, slotMs := convertToMilliseconds(model.DecisionDeadline), convertToMilliseconds(model.SlotDuration)
+	deadlineMs, slotMs := convertToRoundedMilliseconds(model.DecisionDeadline), convertToRoundedMilliseconds(model.SlotDuration)
 	switch {
 	case p.Roofline.FloorMs > deadlineMs:
 		addFinding(FindingBeyondFloor, "%.0f ms is physically out of reach for any protocol: one broadcast on this link takes %.1f ms.", deadlineMs, p.Roofline.FloorMs)

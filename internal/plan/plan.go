@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // enumeratedSlots is the length of the role rotation over which traffic is averaged.
@@ -67,16 +68,16 @@ type Plan struct {
 	Findings []Finding `json:"findings"`
 }
 
-func convertToMilliseconds(duration time.Duration) float64 {
-	return float64(duration.Round(time.Microsecond)) / float64(time.Millisecond)
+func convertToRoundedMilliseconds(duration time.Duration) float64 {
+	return timeutil.ConvertToMilliseconds(duration.Round(time.Microsecond))
 }
 
 // GetRoofline returns the roofline of a cluster for the protocol's typical datagram.
 func GetRoofline(cluster *model.Cluster) Roofline {
 	roofline := bounds.GetRoofline(cluster.GetSize(), cluster.MaxFaults, cluster.Link, overlay.TypicalPayloadBytes)
 	return Roofline{
-		FloorMs: convertToMilliseconds(roofline.Floor), BroadcastMs: convertToMilliseconds(roofline.Broadcast),
-		CommitMs: convertToMilliseconds(roofline.Commit), SequentialMs: convertToMilliseconds(roofline.Sequential),
+		FloorMs: convertToRoundedMilliseconds(roofline.Floor), BroadcastMs: convertToRoundedMilliseconds(roofline.Broadcast),
+		CommitMs: convertToRoundedMilliseconds(roofline.Commit), SequentialMs: convertToRoundedMilliseconds(roofline.Sequential),
 	}
 }
 
@@ -87,21 +88,21 @@ func New(cluster model.Cluster) *Plan {
 	plan := &Plan{
 		Input: Input{
 			Controllers: cluster.GetSize(), MaxFaults: cluster.MaxFaults, Depth: cluster.Depth,
-			RateKbitPerSecond: link.RateKbitPerSecond, DelayMs: convertToMilliseconds(link.Delay), JitterMs: convertToMilliseconds(link.Jitter),
+			RateKbitPerSecond: link.RateKbitPerSecond, DelayMs: convertToRoundedMilliseconds(link.Delay), JitterMs: convertToRoundedMilliseconds(link.Jitter),
 			LossPercent: link.LossPercent, BudgetPerSlot: link.BudgetPerSlot,
 		},
 		Bounds:   bounds.GetCounts(cluster.GetSize(), cluster.MaxFaults, cluster.Depth),
 		Roofline: GetRoofline(&cluster),
 		Calm: Calm{
-			DecisionMs: convertToMilliseconds(schedule.decided),
-			Depth1Ms:   convertToMilliseconds(schedule.known),
+			DecisionMs: convertToRoundedMilliseconds(schedule.decided),
+			Depth1Ms:   convertToRoundedMilliseconds(schedule.known),
 			// Each further depth rides on the first wave that starts after the previous certificate.
-			FullDepthMs: convertToMilliseconds(schedule.known + time.Duration(cluster.Depth-1)*(model.GetSlot(schedule.known-schedule.decided)+1).GetStart()),
+			FullDepthMs: convertToRoundedMilliseconds(schedule.known + time.Duration(cluster.Depth-1)*(model.GetSlot(schedule.known-schedule.decided)+1).GetStart()),
 		},
 		Storm: Storm{
-			DecisionP50Ms:      convertToMilliseconds(getQuantile(outcomes, 0.5)),
-			DecisionP999Ms:     convertToMilliseconds(getQuantile(outcomes, 0.999)),
-			Depth1AfterCrashMs: convertToMilliseconds(paths.getCrashedKnownTime()),
+			DecisionP50Ms:      convertToRoundedMilliseconds(getQuantile(outcomes, 0.5)),
+			DecisionP999Ms:     convertToRoundedMilliseconds(getQuantile(outcomes, 0.999)),
+			Depth1AfterCrashMs: convertToRoundedMilliseconds(paths.getCrashedKnownTime()),
 		},
 	}
 	meter := newTrafficMeter(paths.Topology)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Result is one protocol in one experiment. An experiment sets only the fields that its table shows.
@@ -36,7 +37,7 @@ func getMedian(latencies []time.Duration) report.Milliseconds {
 	if median == model.Never {
 		return report.Milliseconds(math.Inf(1))
 	}
-	return report.Milliseconds(median.Seconds() * 1000)
+	return report.Milliseconds(timeutil.ConvertToMilliseconds(median))
 }
 
 // setTraffic requires SlotCount.

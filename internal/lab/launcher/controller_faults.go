@@ -9,13 +9,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // The methods of this file are tasks. Each records the instant at which it acted.
 // A duration is the scheduled one, or model.Never for a permanent fault.
 
 func (c *controller) recordFaultStart(fault history.Fault, duration time.Duration) {
-	record := history.Record{Kind: history.KindFaultStarted, Fault: fault, At: getUnixTime(), Until: model.Never}
+	record := history.Record{Kind: history.KindFaultStarted, Fault: fault, At: timeutil.GetUnixTime(), Until: model.Never}
 	if duration != model.Never {
 		record.Until = record.At + duration
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const (
@@ -105,12 +106,12 @@ func serveDemo(ctx context.Context, backend *demoBackend, listener net.Listener,
 	cluster := backend.cluster
 	backend.terminal.printLine(fmt.Sprintf("Starting %s, one process each. Up to %d can fail at once.", cluster.describePorts(), cluster.cluster.MaxFaults))
 	cluster.startProcesses()
-	if err := cluster.waitUntilLive(ctx, getUnixTime()+startTimeout); err != nil {
+	if err := cluster.waitUntilLive(ctx, timeutil.GetUnixTime()+startTimeout); err != nil {
 		return err
 	}
 	defer startTasks(ctx, cluster.submitDemoProposals, backend.roster.followRoster)()
 	// A few slots of proposals make the outputs valid before the first printed slot.
-	cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: model.GetSlot(getUnixTime()) + 4})
+	cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: model.GetSlot(timeutil.GetUnixTime()) + 4})
 
 	server := &http.Server{
 		Handler:     api.NewBrowserGuard(dashboard.NewHandler(backend, backend)),

@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // externalKillDuration is how long a controller stays down after a SIGKILL from another program.
@@ -45,7 +46,7 @@ func newDemoBackend(cluster *localCluster, recorder *report.Recorder, terminal *
 // GetSnapshot implements dashboard.Source.
 func (b *demoBackend) GetSnapshot(context.Context) (dashboard.Snapshot, error) {
 	snapshot := b.recorder.GetSnapshot()
-	for _, duty := range b.roster.listDuties(model.GetSlot(getUnixTime())) {
+	for _, duty := range b.roster.listDuties(model.GetSlot(timeutil.GetUnixTime())) {
 		if roles := &snapshot.Controllers[duty.ID].Roles; !slices.Contains(*roles, duty.Role) {
 			*roles = append(*roles, duty.Role)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // hostReorderWindow is short, because the records within it are lost with the launcher.
@@ -50,7 +51,7 @@ func openHostRecorder(options *Options, header *history.Header, localIDs []model
 }
 
 func (h *hostRecorder) continueHistory(path string, header *history.Header, localIDs []model.NodeID) error {
-	now := getUnixTime()
+	now := timeutil.GetUnixTime()
 	input, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		start := min(now, h.firstSlot.GetStart())

@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // injector executes a scenario's fault schedule on the local controllers.
@@ -100,7 +101,7 @@ func (i *injector) executeStep(ctx context.Context, step faults.Step, due time.D
 		i.cluster.applyStep(step, nil)
 	default:
 		i.cluster.applyStep(step, func() {
-			delay := getUnixTime() - due
+			delay := timeutil.GetUnixTime() - due
 			i.mutex.Lock()
 			defer i.mutex.Unlock()
 			i.longestDelay = max(i.longestDelay, delay)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // DefaultStartTimeout is how long the controllers may take to become live.
@@ -16,7 +17,7 @@ const DefaultStartTimeout = 60 * time.Second
 // or an error with their reasons at the deadline. It requires startCollection.
 func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration) error {
 	for {
-		checkTime := (model.GetSlot(getUnixTime()) + 1).GetStart()
+		checkTime := (model.GetSlot(timeutil.GetUnixTime()) + 1).GetStart()
 		if !sleepUntil(ctx, checkTime) {
 			return context.Cause(ctx)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const (
@@ -87,7 +88,7 @@ func (r *scenarioRun) setFirstSlot(slot model.Slot) {
 
 // startCluster returns before the lead-in, or during the run if the launcher joins one in progress.
 func (r *scenarioRun) startCluster(ctx context.Context) error {
-	launchTime := getUnixTime()
+	launchTime := timeutil.GetUnixTime()
 	r.printMessage("Starting %s.", r.cluster.describePorts())
 	if r.options.hasHosts() {
 		r.joinHosts(ctx, launchTime)
@@ -97,9 +98,9 @@ func (r *scenarioRun) startCluster(ctx context.Context) error {
 	if err := r.cluster.waitUntilLive(ctx, launchTime+r.options.StartTimeout); err != nil {
 		return fmt.Errorf("--start-timeout=%v: %w", r.options.StartTimeout, err)
 	}
-	r.setFirstSlot(model.GetSlot(getUnixTime()) + leadInSlots)
+	r.setFirstSlot(model.GetSlot(timeutil.GetUnixTime()) + leadInSlots)
 	r.cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: r.firstSlot})
-	r.printMessage("All live after %.1f s. Measuring %d slots.", (getUnixTime() - launchTime).Seconds(), r.proposer.slotCount)
+	r.printMessage("All live after %.1f s. Measuring %d slots.", (timeutil.GetUnixTime() - launchTime).Seconds(), r.proposer.slotCount)
 	return nil
 }
 
@@ -119,7 +120,7 @@ func (r *scenarioRun) joinHosts(ctx context.Context, launchTime time.Duration) {
 	if err := r.cluster.waitUntilLive(waitContext, leadInStart); err != nil {
 		r.printMessage("Warning: not all controllers are live before --start-at: %v", err)
 	} else {
-		r.printMessage("All local controllers are live. The measurement starts in %.0f s.", (r.firstSlot.GetStart() - getUnixTime()).Seconds())
+		r.printMessage("All local controllers are live. The measurement starts in %.0f s.", (r.firstSlot.GetStart() - timeutil.GetUnixTime()).Seconds())
 	}
 	sleepUntil(ctx, leadInStart)
 }
@@ -132,9 +133,9 @@ func (r *scenarioRun) measureSlots(ctx context.Context) error {
 	// The CPU clocks are read shortly before a slot boundary, outside the decision phase.
 	const cpuReadingLead = model.SlotDuration - rosterOffset
 	sleepUntil(ctx, r.firstSlot.GetStart()-cpuReadingLead)
-	startTime, startCPUTime := getUnixTime(), r.cluster.getCPUTime()
+	startTime, startCPUTime := timeutil.GetUnixTime(), r.cluster.getCPUTime()
 	sleepUntil(ctx, r.endSlot.GetStart()-cpuReadingLead)
-	r.resources.CPUCores = float64(r.cluster.getCPUTime()-startCPUTime) / float64(getUnixTime()-startTime)
+	r.resources.CPUCores = float64(r.cluster.getCPUTime()-startCPUTime) / float64(timeutil.GetUnixTime()-startTime)
 
 	minSlots, maxSlots := model.Slot(minSettleSlots), model.Slot(maxSettleSlots)
 	if r.options.hasHosts() {

@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // The proposals of a slot are sent in the previous slot, in batches between these
@@ -54,7 +55,7 @@ func (p *proposer) listLocalProposals(slot model.Slot) (local []model.Proposal) 
 func (p *proposer) submitProposals(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for slot := model.GetSlot(getUnixTime()) + 1; ; slot = max(slot, model.GetSlot(getUnixTime())) + 1 {
+	for slot := model.GetSlot(timeutil.GetUnixTime()) + 1; ; slot = max(slot, model.GetSlot(timeutil.GetUnixTime())) + 1 {
 		proposals := p.listLocalProposals(slot)
 		windowStart := getProposalWindowStart(len(proposals), runtime.GOMAXPROCS(0))
 		batchCount := max(1, min(len(proposals), int((proposalWindowEnd-windowStart)/proposalBatchInterval)))

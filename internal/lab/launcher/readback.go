@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const (
@@ -22,7 +23,7 @@ func (c *localCluster) readBackDecisions(ctx context.Context, firstSlot model.Sl
 	readerCount := max(minReadersPerRange, readBackBudget/slotCount)
 	endSlot, nextIndex := int64(firstSlot)+int64(slotCount), 0
 	// The start of a run that is longer than the retention is gone.
-	retainedSlot := int64(model.GetSlot(getUnixTime())) - c.cluster.RetentionSlots
+	retainedSlot := int64(model.GetSlot(timeutil.GetUnixTime())) - c.cluster.RetentionSlots
 	for first := max(int64(firstSlot), retainedSlot); first < endSlot; first += client.MaxRangeSlots {
 		last := min(first+client.MaxRangeSlots, endSlot) - 1
 		found := map[int64]bool{}
@@ -48,7 +49,7 @@ func (c *localCluster) readBackDecisions(ctx context.Context, firstSlot model.Sl
 func (c *controller) readBackRange(ctx context.Context, first, last int64, found map[int64]bool) error {
 	slots, err := c.api.ListSlots(ctx, first, last)
 	// A controller that has just restarted may not listen yet.
-	for deadline := getUnixTime() + requestTimeout; err != nil && getUnixTime() < deadline && sleepUntil(ctx, getUnixTime()+model.SlotDuration); {
+	for deadline := timeutil.GetUnixTime() + requestTimeout; err != nil && timeutil.GetUnixTime() < deadline && timeutil.SleepUnlessDone(ctx, model.SlotDuration); {
 		slots, err = c.api.ListSlots(ctx, first, last)
 	}
 	for _, slot := range slots {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // recordSink is a report.Recorder, or the history file of one of several hosts.
@@ -37,7 +38,7 @@ type observation struct {
 func (c *controller) addRecord(record history.Record) {
 	record.Controller = c.id
 	if record.At == 0 {
-		record.At = getUnixTime()
+		record.At = timeutil.GetUnixTime()
 	}
 	queue := &c.records
 	queue.mutex.Lock()
@@ -98,13 +99,13 @@ func (c *localCluster) startCollection(sink recordSink) (stop func()) {
 	var batch []history.Record
 	var previousStart time.Duration
 	flushRecords := func() {
-		start := getUnixTime()
+		start := timeutil.GetUnixTime()
 		batch = batch[:0]
 		for _, member := range c.controllers {
 			batch = member.takeRecords(batch)
 		}
 		// After a stall of the launcher, the batch can span more than the sink's reorder window.
-		if getUnixTime()-previousStart > model.SlotDuration*3/2 {
+		if timeutil.GetUnixTime()-previousStart > model.SlotDuration*3/2 {
 			slices.SortStableFunc(batch, func(a, b history.Record) int { return cmp.Compare(a.At, b.At) })
 		}
 		sink.Add(batch...)

@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // rosterTracker reads the roster before each slot, so that a fault with a role
@@ -45,7 +46,7 @@ func (r *rosterTracker) findCurrentStatus(ctx context.Context, slot model.Slot) 
 	defer cancel()
 	members, requestCount := r.cluster.controllers, 0
 	for range members {
-		if member := members[r.sourceIndex]; member.canAnswer() && member.hasLease(getUnixTime()) {
+		if member := members[r.sourceIndex]; member.canAnswer() && member.hasLease(timeutil.GetUnixTime()) {
 			if requestCount++; requestCount > maxRequestCount {
 				break
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Options configures Run.
@@ -99,7 +100,7 @@ func (o *Options) validate(source *scenario.Scenario) error {
 		return errors.New("--hosts requires --start-at, --key-file, --data-dir and a --base-port above 0")
 	case time.Until(o.StartAt) > 24*time.Hour:
 		return fmt.Errorf("--start-at=%s, expected a time within the next 24 hours", o.StartAt.Format(time.RFC3339))
-	case o.StartAt.Unix() < 0 || endSlot.GetStart() <= getUnixTime():
+	case o.StartAt.Unix() < 0 || endSlot.GetStart() <= timeutil.GetUnixTime():
 		return fmt.Errorf("--start-at=%s: the run of %d slots has already ended", o.StartAt.Format(time.RFC3339), source.Slots)
 	}
 	return nil
