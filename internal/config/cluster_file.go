@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 const maxClusterFileBytes = 4 << 20
@@ -93,5 +95,5 @@ func WriteDirectory(directory string, config *Config) (string, error) {
 	if err := createFile(keyPath, Keys{Signing: generateKey()}.format(), 0o600); err != nil {
 		return "", errors.Join(err, os.Remove(clusterPath))
 	}
-	return clusterPath, syncDirectory(directory)
+	return clusterPath, storage.OSFS{}.SyncDirectory(directory)
 }

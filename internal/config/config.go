@@ -20,7 +20,8 @@ const (
 // DefaultBasePort is the port of controller 0 in a loopback cluster.
 const DefaultBasePort = 12000
 
-var loopbackHost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+// LoopbackHost is the address of every controller of a loopback cluster.
+var LoopbackHost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // Controller is one member of the cluster. Its ID is its index in Config.Controllers.
 type Controller struct {
@@ -63,7 +64,7 @@ func New(controllers []Controller, maxFaults int) *Config {
 		Cluster:     cluster,
 		Controllers: controllers,
 		KeyFile:     KeyFileName,
-		API:         API{ListenHost: loopbackHost},
+		API:         API{ListenHost: LoopbackHost},
 	}
 }
 
@@ -77,7 +78,7 @@ func NewLoopback(cluster model.Cluster, basePort int) (*Config, error) {
 	for id, zone := range cluster.Zones {
 		controllers[id] = Controller{
 			Name:    fmt.Sprint("controller-", id),
-			Address: netip.AddrPortFrom(loopbackHost, uint16(basePort+id)),
+			Address: netip.AddrPortFrom(LoopbackHost, uint16(basePort+id)),
 			Zone:    fmt.Sprint("zone-", zone),
 		}
 	}

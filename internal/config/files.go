@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 func readBoundedFile(path string, maxBytes int64) ([]byte, fs.FileInfo, error) {
@@ -71,13 +73,5 @@ func replacePrivateFile(path string, content []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(temporaryPath))
 	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return storage.OSFS{}.SyncDirectory(filepath.Dir(path))
 }

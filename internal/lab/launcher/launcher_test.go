@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 )
 
@@ -46,7 +47,7 @@ func TestAcquirePortsAvoidsReservedAndBoundPorts(t *testing.T) {
 	if second, _ := acquire(first); max(first, second)-min(first, second) < portCount {
 		t.Errorf("base ports=%d and %d overlap", first, second)
 	}
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: loopbackHost.AsSlice(), Port: first + portCount - 1})
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: config.LoopbackHost.AsSlice(), Port: first + portCount - 1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -27,7 +27,7 @@ type idRange struct{ first, count int }
 
 func (p *Placement) getLocalHost() netip.Addr {
 	if len(p.Hosts) == 0 {
-		return loopbackHost
+		return config.LoopbackHost
 	}
 	return p.Hosts[p.HostIndex]
 }

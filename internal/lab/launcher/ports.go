@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+
+	"github.com/mistral-grid/gridpact/internal/config"
 )
 
 const (
@@ -17,8 +19,6 @@ const (
 	firstSearchedPort = 14000
 	firstUserPort     = 1024
 )
-
-var loopbackHost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // portReservation holds one abstract Unix socket per block. Such a name belongs
 // to the network namespace, as ports do, and the kernel releases it with the process.
@@ -48,7 +48,7 @@ func acquirePorts(options *clusterOptions, local idRange) (int, io.Closer, error
 	}
 	for _, basePort := range candidates {
 		reservation, err := reserveBlocks(basePort, local.count)
-		if err == nil && probePorts(loopbackHost, basePort, local.count) == nil {
+		if err == nil && probePorts(config.LoopbackHost, basePort, local.count) == nil {
 			return basePort, reservation, nil
 		}
 		if err := reservation.Close(); err != nil {
@@ -105,7 +105,7 @@ func probePorts(host netip.Addr, firstPort, portCount int) error {
 			return err
 		}
 		socket.Close()
-		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(loopbackHost, uint16(port))))
+		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(config.LoopbackHost, uint16(port))))
 		if err != nil {
 			return err
 		}
