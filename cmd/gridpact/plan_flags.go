@@ -8,12 +8,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-const (
-	referenceControllers = 1000
-	referenceMaxFaults   = 30
-	referenceZones       = 20
-)
-
 // clusterFlags describe a cluster and its link. The defaults are the reference cluster.
 type clusterFlags struct {
 	controllerCount, maxFaults, depth, budgetPerSlot  int
@@ -22,8 +16,8 @@ type clusterFlags struct {
 
 func (f *clusterFlags) register(command *cobra.Command) {
 	flags, link := command.Flags(), model.GetReferenceLink()
-	flags.IntVar(&f.controllerCount, "controllers", referenceControllers, "number of controllers")
-	flags.IntVar(&f.maxFaults, "max-faults", referenceMaxFaults, "most controllers that may be down at once (t); the default shrinks to fit a small cluster")
+	flags.IntVar(&f.controllerCount, "controllers", scenario.ReferenceControllers, "number of controllers")
+	flags.IntVar(&f.maxFaults, "max-faults", scenario.ReferenceMaxFaults, "most controllers that may be down at once (t); the default shrinks to fit a small cluster")
 	flags.IntVar(&f.depth, "depth", 2, "knowledge depth, 1 to 8")
 	flags.Float64Var(&f.rateKbitPerSecond, "rate-kbit-s", link.RateKbitPerSecond, "rate of each direction of a controller's link")
 	flags.Float64Var(&f.delayMs, "delay-ms", timeutil.ConvertToMilliseconds(link.Delay), "one-way delay between two controllers")
@@ -54,7 +48,7 @@ func (f *clusterFlags) buildScenario(command *cobra.Command, base *model.Cluster
 		setUnlessGiven(command, "budget-per-slot", &f.budgetPerSlot, base.Link.BudgetPerSlot)
 		source.FirstRoundCoordinators = base.FirstRoundCoordinators
 	}
-	source.Controllers, source.MaxFaults, source.Depth, source.Zones = f.controllerCount, f.maxFaults, f.depth, min(referenceZones, f.controllerCount)
+	source.Controllers, source.MaxFaults, source.Depth, source.Zones = f.controllerCount, f.maxFaults, f.depth, min(scenario.ReferenceZones, f.controllerCount)
 	source.Link = scenario.Link{
 		RateKbitPerSecond: &f.rateKbitPerSecond, DelayMs: &f.delayMs, JitterMs: &f.jitterMs, LossPercent: &f.lossPercent, BudgetPerSlot: &f.budgetPerSlot,
 	}

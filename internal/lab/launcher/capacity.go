@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -26,7 +27,7 @@ const (
 )
 
 // DefaultControllerCount is the size of the cluster where the machine can carry it.
-const DefaultControllerCount = 1000
+const DefaultControllerCount = scenario.ReferenceControllers
 
 // raiseFileLimit raises the hard limit too, where the process is privileged.
 func raiseFileLimit(controllerCount int) error {

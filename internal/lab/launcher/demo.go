@@ -38,10 +38,10 @@ type DemoOptions struct {
 	Output  io.Writer
 }
 
-// newDemoScenario scales the reference cluster of 1,000 controllers, 30 faults and 20 zones.
+// newDemoScenario scales the reference cluster to controllerCount.
 func newDemoScenario(controllerCount int) *scenario.Scenario {
-	source := scenario.New(controllerCount, min(30, max(1, controllerCount/10)), 1)
-	source.Name, source.Seed, source.Zones = "gridpact up", rand.Int64(), min(20, max(3, controllerCount/10))
+	source := scenario.New(controllerCount, scenario.GetScaledMaxFaults(controllerCount), 1)
+	source.Name, source.Seed, source.Zones = "gridpact up", rand.Int64(), min(scenario.ReferenceZones, max(3, controllerCount/10))
 	return source
 }
 

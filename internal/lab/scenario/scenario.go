@@ -44,6 +44,18 @@ type Simulator struct {
 	RecoverySlots int `yaml:"recovery_slots,omitempty"`
 }
 
+// The size of the reference cluster, from which the commands derive their defaults.
+const (
+	ReferenceControllers = 1000
+	ReferenceMaxFaults   = 30
+	ReferenceZones       = 20
+)
+
+// GetScaledMaxFaults returns one fault per ten controllers, from 1 to ReferenceMaxFaults.
+func GetScaledMaxFaults(controllerCount int) int {
+	return min(ReferenceMaxFaults, max(1, controllerCount/10))
+}
+
 // New returns a scenario without faults, on the reference link, in which every controller proposes.
 func New(controllerCount, maxFaults, slotCount int) *Scenario {
 	return &Scenario{

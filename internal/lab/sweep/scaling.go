@@ -11,20 +11,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 )
 
-// The scaling runs tolerate one fault per ten controllers, up to the reference cluster's 30.
-const (
-	controllersPerFault = 10
-	maxScalingFaults    = 30
-	maxScalingZones     = 20
-)
-
 // ListScalingScenarios returns a fault-free scenario on the lossless reference
 // link for each size and depth, in ascending order of size and then of depth.
 func ListScalingScenarios(sizes, depths []int, slotCount int, seed int64) (scenarios []*scenario.Scenario, err error) {
 	for _, size := range slices.Compact(slices.Sorted(slices.Values(sizes))) {
 		for _, depth := range slices.Compact(slices.Sorted(slices.Values(depths))) {
-			source := scenario.New(size, min(maxScalingFaults, max(1, size/controllersPerFault)), slotCount)
-			source.Name, source.Zones, source.Depth, source.Seed = "scaling", min(maxScalingZones, size), depth, seed
+			source := scenario.New(size, scenario.GetScaledMaxFaults(size), slotCount)
+			source.Name, source.Zones, source.Depth, source.Seed = "scaling", min(scenario.ReferenceZones, size), depth, seed
 			source.Link.LossPercent = new(0.0)
 			if err := source.Validate(); err != nil {
 				return nil, err
