@@ -12,20 +12,21 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history/historytest"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // writeHostHistory records the given controllers of a run, or else all.
 func writeHostHistory(t *testing.T, run *historytest.Run, ids ...model.NodeID) string {
 	directory := t.TempDir()
 	recorder, err := report.NewRecorder(report.Options{Header: run.Header, OutputDirectory: directory})
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	for _, record := range run.GetSorted() {
 		if len(ids) == 0 || slices.Contains(ids, record.Controller) {
 			recorder.Add(record)
 		}
 	}
 	_, err = recorder.Close(history.Resources{})
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	return directory
 }
 
@@ -53,7 +54,7 @@ func TestCheckExitStatus(t *testing.T) {
 
 	requireCheckResult(t, exitUsage, "history.bin: no such file", t.TempDir())
 	requireCheckResult(t, exitUsage, "expected a directory without a history", correct, "--out", correct)
-	requireSuccess(t, os.Truncate(filepath.Join(correct, history.FileName), 600))
+	testutil.RequireNoError(t, os.Truncate(filepath.Join(correct, history.FileName), 600))
 	requireCheckResult(t, exitUsage, "history is truncated", correct)
 }
 

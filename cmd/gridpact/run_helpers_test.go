@@ -16,6 +16,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // launcherVariable makes the test binary act as gridpact. The controllers inherit it from the launcher.
@@ -47,11 +48,11 @@ func startLauncherCommand(t *testing.T, temporaryDirectory string, command *exec
 	t.Helper()
 	started := &launcherProcess{Cmd: command, t: t, outputPath: filepath.Join(t.TempDir(), "output"), temporaryDirectory: temporaryDirectory, exited: make(chan struct{})}
 	output, err := os.Create(started.outputPath)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	defer output.Close()
 	command.Stdout, command.Stderr = output, output
 	command.Env = append(os.Environ(), launcherVariable+"=1", "TMPDIR="+temporaryDirectory)
-	requireSuccess(t, command.Start())
+	testutil.RequireNoError(t, command.Start())
 	go func() {
 		_ = command.Wait()
 		close(started.exited)
@@ -64,22 +65,6 @@ func startLauncherCommand(t *testing.T, temporaryDirectory string, command *exec
 		}
 	})
 	return started
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitForCondition(t *testing.T, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(launcherTimeout); !isMet(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting for: %s", description)
-		}
-	}
 }
 
 func (p *launcherProcess) readOutput() string {
@@ -100,7 +85,7 @@ func (p *launcherProcess) hasExited() bool {
 func (p *launcherProcess) waitForOutput(pattern string) (match []string) {
 	p.t.Helper()
 	expression := regexp.MustCompile(pattern)
-	waitForCondition(p.t, "output "+pattern, func() bool {
+	testutil.WaitUntil(p.t, launcherTimeout, "output "+pattern, func() bool {
 		hasExited := p.hasExited()
 		match = expression.FindStringSubmatch(p.readOutput())
 		return match != nil || hasExited
@@ -113,7 +98,7 @@ func (p *launcherProcess) waitForOutput(pattern string) (match []string) {
 
 func (p *launcherProcess) requireExitStatus(expected int) *launcherProcess {
 	p.t.Helper()
-	waitForCondition(p.t, "exit", p.hasExited)
+	testutil.WaitUntil(p.t, launcherTimeout, "exit", p.hasExited)
 	if actual := p.ProcessState.ExitCode(); actual != expected {
 		p.t.Fatalf("exit status=%d, expected %d", actual, expected)
 	}
@@ -145,7 +130,7 @@ func (p *launcherProcess) findControllers() map[int]int {
 func writeRunScenario(t *testing.T, controllerCount, maxFaults, slotCount int, faults ...string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
-	requireSuccess(t, os.WriteFile(path, fmt.Appendf(nil, "controllers: %d\nmax_faults: %d\nslots: %d\nzones: 3\nlink: {loss_percent: 0}\nfaults: [%s]\n",
+	testutil.RequireNoError(t, os.WriteFile(path, fmt.Appendf(nil, "controllers: %d\nmax_faults: %d\nslots: %d\nzones: 3\nlink: {loss_percent: 0}\nfaults: [%s]\n",
 		controllerCount, maxFaults, slotCount, strings.Join(faults, ", ")), 0o600))
 	return path
 }
@@ -153,8 +138,8 @@ func writeRunScenario(t *testing.T, controllerCount, maxFaults, slotCount int, f
 func readRunSummary(t *testing.T, directory string) (summary report.Summary) {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(directory, "summary.json"))
-	requireSuccess(t, err)
-	requireSuccess(t, json.Unmarshal(content, &summary))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, json.Unmarshal(content, &summary))
 	return summary
 }
 
@@ -162,10 +147,10 @@ func readRunSummary(t *testing.T, directory string) (summary report.Summary) {
 func readRunHistory(t *testing.T, directory string) (records []history.Record) {
 	t.Helper()
 	file, err := os.Open(filepath.Join(directory, history.FileName))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	defer file.Close()
 	reader, err := history.NewReader(bufio.NewReader(file), file.Name())
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	for record := (history.Record{}); reader.ReadRecord(&record) == nil; {
 		records = append(records, record)
 	}

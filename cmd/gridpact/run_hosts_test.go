@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -18,7 +19,7 @@ func findFreeBasePort(t *testing.T) (port int) {
 	t.Helper()
 	holder := startLauncher(t, "run", "--out", t.TempDir(), writeRunScenario(t, 3, 1, 10_000, "{at_slot: 0, action: kill, target: {all: true}}"))
 	_, err := fmt.Sscan(holder.waitForOutput(`on ports \d+ to (\d+)`)[1], &port)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	return port + 1
 }
 
@@ -38,10 +39,10 @@ func TestRunOnSeveralHosts(t *testing.T) {
 	hosts := []*launcherProcess{startHost(0), startHost(1), startHost(2)}
 	for _, index := range []int{1, 2} {
 		hosts[index].waitForOutput("live")
-		waitForCondition(t, "a synced record of the scheduled fault", func() bool {
+		testutil.WaitUntil(t, launcherTimeout, "a synced record of the scheduled fault", func() bool {
 			return len(filterRecords(readRunHistory(t, getPath("out", index)), func(r history.Record) bool { return r.Fault == history.FaultDisk })) > 0
 		})
-		requireSuccess(t, hosts[index].Process.Signal(syscall.SIGKILL))
+		testutil.RequireNoError(t, hosts[index].Process.Signal(syscall.SIGKILL))
 		hosts[index].requireExitStatus(-1)
 	}
 	startHost(1, "--seed", "99").requireExitStatus(2).waitForOutput("another scenario, seed or --start-at")

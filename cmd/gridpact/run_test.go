@@ -12,6 +12,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestRunCountsEveryDatagram(t *testing.T) {
@@ -118,7 +119,7 @@ func TestRunFailsAtUnexpectedExit(t *testing.T) {
 	run := startLauncher(t, "run", "--out", t.TempDir(), writeRunScenario(t, 3, 1, 10_000))
 	run.waitForOutput("All live")
 	// The Go runtime answers SIGQUIT with a stack dump, which must reach the error message.
-	requireSuccess(t, syscall.Kill(run.findControllers()[1], syscall.SIGQUIT))
+	testutil.RequireNoError(t, syscall.Kill(run.findControllers()[1], syscall.SIGQUIT))
 	run.requireExitStatus(1).waitForOutput(`(?s)controller 1 ended unexpectedly.*goroutine`)
 	run.requireNoTemporaryData()
 }
@@ -127,8 +128,8 @@ func TestRunNamesControllersThatDoNotBecomeLive(t *testing.T) {
 	t.Parallel()
 	source := writeRunScenario(t, 3, 1, 4)
 	content, err := os.ReadFile(source)
-	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(source, append(content, "link_overrides: [{target: {all: true}, loss_percent: 100}]\n"...), 0o600))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(source, append(content, "link_overrides: [{target: {all: true}, loss_percent: 100}]\n"...), 0o600))
 	startLauncher(t, "run", "--out", t.TempDir(), "--start-timeout", "1s", source).requireExitStatus(1).
 		waitForOutput(`3 of 3 controllers did not become live.*\n  controller 0: \w+`)
 }
@@ -136,14 +137,14 @@ func TestRunNamesControllersThatDoNotBecomeLive(t *testing.T) {
 func TestNoProcessOutlivesKilledLauncher(t *testing.T) {
 	t.Parallel()
 	run := startLauncher(t, "run", "--out", t.TempDir(), writeRunScenario(t, 3, 1, 10_000))
-	waitForCondition(t, "3 controllers", func() bool { return len(run.findControllers()) == 3 })
-	requireSuccess(t, syscall.Kill(run.findControllers()[0], syscall.SIGSTOP))
-	requireSuccess(t, run.Process.Kill())
-	waitForCondition(t, "the end of all controllers", func() bool { return run.hasExited() && len(run.findControllers()) == 0 })
+	testutil.WaitUntil(t, launcherTimeout, "3 controllers", func() bool { return len(run.findControllers()) == 3 })
+	testutil.RequireNoError(t, syscall.Kill(run.findControllers()[0], syscall.SIGSTOP))
+	testutil.RequireNoError(t, run.Process.Kill())
+	testutil.WaitUntil(t, launcherTimeout, "the end of all controllers", func() bool { return run.hasExited() && len(run.findControllers()) == 0 })
 
 	next := startLauncherCommand(t, run.temporaryDirectory, exec.Command(os.Args[0], "up", "--controllers", "3"))
 	next.waitForOutput("Starting")
-	requireSuccess(t, next.Process.Signal(syscall.SIGINT))
+	testutil.RequireNoError(t, next.Process.Signal(syscall.SIGINT))
 	next.requireExitStatus(0).requireNoTemporaryData()
 }
 

@@ -6,16 +6,18 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func postFault(t *testing.T, dashboardURL, origin, body string) int {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, dashboardURL+"dashboard/faults", strings.NewReader(body))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	request.Header = http.Header{"Content-Type": {"application/json"}, "Origin": {strings.TrimSuffix(origin, "/")}}
 	response, err := http.DefaultClient.Do(request)
-	requireSuccess(t, err)
-	requireSuccess(t, response.Body.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, response.Body.Close())
 	return response.StatusCode
 }
 
@@ -37,8 +39,8 @@ func TestUpServesUsersAndStopsEverything(t *testing.T) {
 	if status := postFault(t, dashboardURL, dashboardURL, kill); status != http.StatusOK {
 		t.Fatalf("kill: status=%d, expected 200", status)
 	}
-	requireSuccess(t, syscall.Kill(before[2], syscall.SIGKILL))
-	waitForCondition(t, "the restart of controllers 1 and 2", func() bool {
+	testutil.RequireNoError(t, syscall.Kill(before[2], syscall.SIGKILL))
+	testutil.WaitUntil(t, launcherTimeout, "the restart of controllers 1 and 2", func() bool {
 		after := up.findControllers()
 		return len(after) == 5 && after[1] != before[1] && after[2] != before[2]
 	})
@@ -52,7 +54,7 @@ func TestUpServesUsersAndStopsEverything(t *testing.T) {
 		}
 	}
 
-	requireSuccess(t, up.Process.Signal(syscall.SIGINT))
+	testutil.RequireNoError(t, up.Process.Signal(syscall.SIGINT))
 	up.requireExitStatus(0).requireNoTemporaryData()
 	if remaining := up.findControllers(); len(remaining) > 0 {
 		t.Errorf("processes=%v outlived the launcher", remaining)

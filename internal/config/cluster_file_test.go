@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const minimalClusterFile = `version: 1
@@ -21,13 +22,6 @@ controllers:
   - {id: 2, name: c, address: "10.0.0.3:12000", zone: north}
 `
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireErrorText(t *testing.T, err error, expected string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), expected) {
@@ -38,14 +32,14 @@ func requireErrorText(t *testing.T, err error, expected string) {
 func writeTemporaryFile(t testing.TB, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "input")
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
 func newLoopbackConfig(t testing.TB, controllerCount int) *Config {
 	t.Helper()
 	config, err := NewLoopback(model.NewCluster(controllerCount, 2, 3), DefaultBasePort)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return config
 }
 
@@ -56,21 +50,21 @@ func TestWrittenDirectoryLoadsUnchanged(t *testing.T) {
 	expected.Cluster.Link.Jitter, expected.Cluster.MaxExcluded = 1_100_001, 0
 	directory := filepath.Join(t.TempDir(), "new")
 	path, err := WriteDirectory(directory, expected)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	actual, err := Load(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	expected.KeyFile = filepath.Join(directory, KeyFileName)
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("loaded %+v, expected %+v", actual, expected)
 	}
 	_, err = LoadKeys(actual.KeyFile)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 func TestWriteDirectoryNeverOverwrites(t *testing.T) {
 	for _, name := range []string{ClusterFileName, KeyFileName} {
 		directory := t.TempDir()
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte("existing"), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte("existing"), 0o600))
 		_, err := WriteDirectory(directory, newLoopbackConfig(t, 5))
 		content, _ := os.ReadFile(filepath.Join(directory, name))
 		entries, _ := os.ReadDir(directory)
@@ -82,7 +76,7 @@ func TestWriteDirectoryNeverOverwrites(t *testing.T) {
 
 func TestOmittedKeysGetDefaults(t *testing.T) {
 	config, err := parseClusterFile([]byte("\ufeff" + strings.ReplaceAll(minimalClusterFile, "\n", "\r\n")))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	expected := model.NewCluster(3, 1, 1)
 	expected.Zones = []int{0, 1, 0}
 	if !reflect.DeepEqual(config.Cluster, expected) || config.GetAPIAddress(2).String() != "127.0.0.1:12000" {
@@ -134,7 +128,7 @@ func FuzzClusterFile(f *testing.F) {
 			return
 		}
 		formatted, err := formatClusterFile(config)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		reparsed, err := parseClusterFile(formatted)
 		if err != nil || !reflect.DeepEqual(reparsed, config) {
 			t.Fatalf("reparsed %+v with error=%v, expected %+v", reparsed, err, config)
@@ -144,10 +138,10 @@ func FuzzClusterFile(f *testing.F) {
 
 func BenchmarkLoadThousandControllers(b *testing.B) {
 	path, err := WriteDirectory(b.TempDir(), newLoopbackConfig(b, 1000))
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.ReportAllocs()
 	for b.Loop() {
 		_, err := Load(path)
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func acceptsKey(keys Keys, key Key) bool {
@@ -26,9 +28,9 @@ func TestConsecutiveRotationStepsAcceptEachOther(t *testing.T) {
 			}
 		}
 		changed, _ := step(before)
-		requireNoError(t, ReplaceKeys(path, changed))
+		testutil.RequireNoError(t, ReplaceKeys(path, changed))
 		after, err := LoadKeys(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if after != changed || !acceptsKey(before, after.Signing) || !acceptsKey(after, before.Signing) {
 			t.Fatalf("step %d: keys %v and %v, expected mutual acceptance", index, before, after)
 		}
@@ -41,7 +43,7 @@ func TestConsecutiveRotationStepsAcceptEachOther(t *testing.T) {
 
 func TestKeyFileMustBePrivate(t *testing.T) {
 	path := writeTemporaryFile(t, string(Keys{Signing: generateKey()}.format()))
-	requireNoError(t, os.Chmod(path, 0o640))
+	testutil.RequireNoError(t, os.Chmod(path, 0o640))
 	_, err := LoadKeys(path)
 	requireErrorText(t, err, "mode=0640")
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -56,22 +57,6 @@ type testProcess struct {
 	records []history.Record
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(conditionTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v: %s", conditionTimeout, description)
-		}
-	}
-}
-
 func getCurrentSlot() model.Slot { return model.GetSlot(timeutil.GetUnixTime()) }
 
 // usedPorts keeps parallel tests from selecting a port that another has not bound yet.
@@ -99,16 +84,16 @@ func newTestCluster(t *testing.T, controllerCount, maxFaults int) *testCluster {
 	t.Helper()
 	t.Parallel()
 	clusterConfig, err := config.NewLoopback(model.NewCluster(controllerCount, maxFaults, controllerCount), config.DefaultBasePort)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for id := range clusterConfig.Controllers {
 		address := &clusterConfig.Controllers[id].Address
 		*address = netip.AddrPortFrom(address.Addr(), findFreePort())
 	}
 	cluster := &testCluster{t: t, directory: t.TempDir(), processes: make([]*testProcess, controllerCount)}
 	cluster.configPath, err = config.WriteDirectory(cluster.directory, clusterConfig)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	cluster.config, err = config.Load(cluster.configPath)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() {
 		for id := 0; t.Failed() && id < controllerCount; id++ {
 			t.Logf("log of controller %d:\n%s", id, cluster.readLog(id))
@@ -128,7 +113,7 @@ func (c *testCluster) readLog(id int) string {
 
 func (c *testCluster) waitForLog(id int, text string) {
 	c.t.Helper()
-	waitUntil(c.t, fmt.Sprintf("controller %d logs %q", id, text), func() bool { return strings.Contains(c.readLog(id), text) })
+	testutil.WaitUntil(c.t, conditionTimeout, fmt.Sprintf("controller %d logs %q", id, text), func() bool { return strings.Contains(c.readLog(id), text) })
 }
 
 func (c *testCluster) newNodeCommand(id int) *exec.Cmd {
@@ -140,16 +125,16 @@ func (c *testCluster) startController(id int, settings *labcontrol.Settings) {
 	c.t.Helper()
 	process := &testProcess{command: c.newNodeCommand(id), exited: make(chan struct{})}
 	log, err := os.OpenFile(c.getPath("log", id), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	defer log.Close()
 	process.command.Stderr, process.command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if settings != nil {
 		process.lab, err = labcontrol.Attach(process.command, *settings)
-		requireNoError(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		defer process.lab.CloseChildFiles()
 		c.t.Cleanup(func() { process.lab.Close() })
 	}
-	requireNoError(c.t, process.command.Start())
+	testutil.RequireNoError(c.t, process.command.Start())
 	go func() {
 		_ = process.command.Wait()
 		close(process.exited)
@@ -193,14 +178,14 @@ func (c *testCluster) startAll(settings *labcontrol.Settings) {
 
 func (c *testCluster) getClient(id int) *client.Client {
 	apiClient, err := client.New("http://"+c.config.GetAPIAddress(model.NodeID(id)).String(), client.Options{})
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return apiClient
 }
 
 func (c *testCluster) waitForLiveness(id int, expected bool) {
 	c.t.Helper()
 	apiClient := c.getClient(id)
-	waitUntil(c.t, fmt.Sprintf("controller %d has live=%v", id, expected), func() bool {
+	testutil.WaitUntil(c.t, conditionTimeout, fmt.Sprintf("controller %d has live=%v", id, expected), func() bool {
 		status, err := apiClient.GetStatus(c.t.Context())
 		return err == nil && status.Live == expected
 	})
@@ -209,14 +194,14 @@ func (c *testCluster) waitForLiveness(id int, expected bool) {
 func (c *testCluster) propose(id int) {
 	c.t.Helper()
 	_, err := c.getClient(id).SetProposal(c.t.Context(), 120_000, 1000)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 }
 
 // waitForOutcome returns the slot as soon as the controller has decided or refused it.
 func (c *testCluster) waitForOutcome(id int, slot model.Slot) (record client.Slot) {
 	c.t.Helper()
 	apiClient := c.getClient(id)
-	waitUntil(c.t, fmt.Sprintf("controller %d decides slot %d", id, slot), func() bool {
+	testutil.WaitUntil(c.t, conditionTimeout, fmt.Sprintf("controller %d decides slot %d", id, slot), func() bool {
 		var err error
 		record, err = apiClient.GetSlot(c.t.Context(), int64(slot))
 		return err == nil && record.State != client.StatePending
@@ -230,6 +215,6 @@ func (c *testCluster) listRecords(id int, kind history.Kind) []history.Record {
 	process := c.processes[id]
 	var err error
 	process.records, err = process.lab.ReadRecords(process.records)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return slices.DeleteFunc(slices.Clone(process.records), func(record history.Record) bool { return record.Kind != kind })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // syncHookFS calls hook, once it is set, instead of each file sync.
@@ -53,25 +54,25 @@ func TestControllerKeepsLearningAfterSyncsFailOrStall(t *testing.T) {
 			controller, err := node.Open(node.Options{
 				Config: cluster.config, ID: 2, DataDirectory: cluster.getPath("data", 2), FS: &fs, Hub: api.NewHub(), Logger: slog.New(slog.DiscardHandler),
 			})
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			var running sync.WaitGroup
 			running.Go(func() { _ = controller.Run(t.Context()) })
 			t.Cleanup(func() {
 				running.Wait()
 				controller.Close()
 			})
-			waitUntil(t, "controller 2 is live and votes", func() bool {
+			testutil.WaitUntil(t, conditionTimeout, "controller 2 is live and votes", func() bool {
 				status, _ := controller.GetStatus(t.Context())
 				return status.Live && status.VotingProblem == ""
 			})
 
 			fs.hook.Store(new(func() error { return hook(t.Context()) }))
-			waitUntil(t, "the status names the disk problem", func() bool {
+			testutil.WaitUntil(t, conditionTimeout, "the status names the disk problem", func() bool {
 				status, _ := controller.GetStatus(t.Context())
 				return strings.Contains(status.VotingProblem, expectedProblem)
 			})
 			slot := getCurrentSlot() + 2
-			waitUntil(t, "controller 2 learns a later decision", func() bool {
+			testutil.WaitUntil(t, conditionTimeout, "controller 2 learns a later decision", func() bool {
 				_, found, _ := controller.GetRecord(t.Context(), slot)
 				return found
 			})

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestInjectedFaultsFenceUntilTheyEnd(t *testing.T) {
@@ -20,9 +21,9 @@ func TestInjectedFaultsFenceUntilTheyEnd(t *testing.T) {
 		{Kind: labcontrol.CommandImpairLink, ID: 2, Impairment: linkmodel.Impairment{Cut: true, Direction: linkmodel.DirectionOut}},
 		{Kind: labcontrol.CommandStepClock, ID: 3, Duration: time.Hour},
 	} {
-		requireNoError(t, lab.Send(command))
+		testutil.RequireNoError(t, lab.Send(command))
 		cluster.waitForLiveness(4, false)
-		requireNoError(t, lab.Send(labcontrol.Command{Kind: labcontrol.CommandEndFault, ID: command.ID}))
+		testutil.RequireNoError(t, lab.Send(labcontrol.Command{Kind: labcontrol.CommandEndFault, ID: command.ID}))
 		cluster.waitForLiveness(4, true)
 	}
 	fencings := cluster.listRecords(4, history.KindFenced)
@@ -64,10 +65,10 @@ func TestChainKillsOneCoordinatorAndKeepsItsRecords(t *testing.T) {
 	cluster.startAll(cluster.newLabSettings())
 	chain := labcontrol.Command{Kind: labcontrol.CommandArmChain, ID: 9, Slot: getCurrentSlot() + 4, Count: 1, Duration: time.Second}
 	for _, process := range cluster.processes {
-		requireNoError(t, process.lab.Send(chain))
+		testutil.RequireNoError(t, process.lab.Send(chain))
 	}
 	victimID := -1
-	waitUntil(t, "a controller exits", func() bool {
+	testutil.WaitUntil(t, conditionTimeout, "a controller exits", func() bool {
 		victimID = slices.IndexFunc(cluster.processes, (*testProcess).hasExited)
 		return victimID >= 0
 	})
@@ -96,7 +97,7 @@ func TestLabProposalYieldsToUserProposal(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	cluster.startAll(cluster.newLabSettings())
 	sendAndCheckProposal := func() bool {
-		requireNoError(t, cluster.processes[0].lab.Send(labcontrol.Command{Kind: labcontrol.CommandPropose, Kilowatts: labKilowatts}))
+		testutil.RequireNoError(t, cluster.processes[0].lab.Send(labcontrol.Command{Kind: labcontrol.CommandPropose, Kilowatts: labKilowatts}))
 		return slices.ContainsFunc(cluster.listRecords(0, history.KindProposed), func(record history.Record) bool { return record.Decision.Kilowatts == labKilowatts })
 	}
 	for endSlot := getCurrentSlot() + 3; getCurrentSlot() < endSlot; time.Sleep(50 * time.Millisecond) {
@@ -105,14 +106,14 @@ func TestLabProposalYieldsToUserProposal(t *testing.T) {
 		}
 	}
 	_, err := cluster.getClient(0).WithdrawProposal(t.Context())
-	requireNoError(t, err)
-	waitUntil(t, "the lab proposal is used after the withdrawal", sendAndCheckProposal)
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, conditionTimeout, "the lab proposal is used after the withdrawal", sendAndCheckProposal)
 }
 
 func TestControllerStopsWhenItsLauncherDisconnects(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	cluster.startController(0, cluster.newLabSettings())
 	cluster.waitForLog(0, "started")
-	requireNoError(t, cluster.processes[0].lab.Close())
-	waitUntil(t, "the controller exits", cluster.processes[0].hasExited)
+	testutil.RequireNoError(t, cluster.processes[0].lab.Close())
+	testutil.WaitUntil(t, conditionTimeout, "the controller exits", cluster.processes[0].hasExited)
 }

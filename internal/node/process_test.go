@@ -11,6 +11,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func requireUsageError(t *testing.T, command *exec.Cmd, expected string) {
@@ -43,10 +44,10 @@ func TestStartErrorsNameTheirCause(t *testing.T) {
 	requireStartError(1, "unknown flag", "--unknown")
 
 	listener, err := net.Listen("tcp", cluster.config.GetAPIAddress(1).String())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	requireStartError(1, "address already in use")
-	requireNoError(t, os.Chmod(cluster.config.KeyFile, 0o644))
+	testutil.RequireNoError(t, os.Chmod(cluster.config.KeyFile, 0o644))
 	requireStartError(2, "chmod 600")
 	requireUsageError(t, exec.Command(binaryPath, "init", "--dir", cluster.directory, "--controllers", "3", "--max-faults", "1"), "never overwrites")
 }
@@ -71,7 +72,7 @@ func TestKeyRotationMissesNoSlotWhileAControllerIsDown(t *testing.T) {
 	cluster.startAll(nil)
 	cluster.processes[runningCount].stop(syscall.SIGKILL)
 	oldKeys, err := config.LoadKeys(cluster.config.KeyFile)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	firstSlot := getCurrentSlot() + 1
 
 	// The steps run back to back: each must wait for the reload of the last.
@@ -81,14 +82,14 @@ func TestKeyRotationMissesNoSlotWhileAControllerIsDown(t *testing.T) {
 		}
 	}
 	keys, err := config.LoadKeys(cluster.config.KeyFile)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for id := range runningCount {
 		cluster.waitForLog(id, keys.String())
 	}
 	cluster.startController(runningCount, nil)
 	cluster.waitForLiveness(runningCount, true)
 
-	requireNoError(t, os.WriteFile(cluster.config.KeyFile, []byte("truncated"), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(cluster.config.KeyFile, []byte("truncated"), 0o600))
 	cluster.waitForLog(0, "keeping the loaded keys")
 	lastSlot := getCurrentSlot() + 2
 	for id := range runningCount {
@@ -98,7 +99,7 @@ func TestKeyRotationMissesNoSlotWhileAControllerIsDown(t *testing.T) {
 			}
 		}
 		status, err := cluster.getClient(id).GetStatus(t.Context())
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if status.Counters.ForgedDatagrams != 0 {
 			t.Errorf("controller %d refused %d datagrams, expected 0", id, status.Counters.ForgedDatagrams)
 		}
@@ -115,21 +116,21 @@ func TestControllerWithAnotherKeyIsNamedAndRejoinsWithoutRestart(t *testing.T) {
 	cluster.startAll(nil)
 	cluster.processes[2].stop(syscall.SIGKILL)
 	keys, err := config.LoadKeys(cluster.config.KeyFile)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	content, err := os.ReadFile(cluster.configPath)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	cluster.configPath = cluster.getPath("config", 2)
-	requireNoError(t, os.WriteFile(cluster.configPath, []byte(strings.Replace(string(content), config.KeyFileName, "key-2", 1)), 0o600))
-	requireNoError(t, os.WriteFile(cluster.getPath("key", 2), nil, 0o600))
-	requireNoError(t, config.ReplaceKeys(cluster.getPath("key", 2), config.Keys{Signing: config.Key{1}}))
+	testutil.RequireNoError(t, os.WriteFile(cluster.configPath, []byte(strings.Replace(string(content), config.KeyFileName, "key-2", 1)), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(cluster.getPath("key", 2), nil, 0o600))
+	testutil.RequireNoError(t, config.ReplaceKeys(cluster.getPath("key", 2), config.Keys{Signing: config.Key{1}}))
 
 	cluster.startController(2, nil)
-	waitUntil(t, "controller 0 refuses a datagram", func() bool {
+	testutil.WaitUntil(t, conditionTimeout, "controller 0 refuses a datagram", func() bool {
 		status, err := cluster.getClient(0).GetStatus(t.Context())
 		return err == nil && status.Counters.ForgedDatagrams > 0
 	})
 	cluster.waitForLog(0, "peer=controller-2")
 	cluster.waitForLiveness(2, false)
-	requireNoError(t, config.ReplaceKeys(cluster.getPath("key", 2), keys))
+	testutil.RequireNoError(t, config.ReplaceKeys(cluster.getPath("key", 2), keys))
 	cluster.waitForLiveness(2, true)
 }

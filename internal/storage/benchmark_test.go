@@ -15,6 +15,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 var storedSlots = flag.Int64("stored-slots", 10_000_000, "slots that BenchmarkLargeHistory stores, at about 66 bytes each")
@@ -23,15 +24,15 @@ var storedSlots = flag.Int64("stored-slots", 10_000_000, "slots that BenchmarkLa
 // Directory entries and inodes stay cached.
 func evictPageCache(b *testing.B, directory string) (usedBytes int64) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*"))
-	requireSuccess(b, err)
+	testutil.RequireNoError(b, err)
 	for _, path := range paths {
 		file, err := os.Open(path)
-		requireSuccess(b, err)
+		testutil.RequireNoError(b, err)
 		var status unix.Stat_t
-		requireSuccess(b, unix.Fstat(int(file.Fd()), &status))
+		testutil.RequireNoError(b, unix.Fstat(int(file.Fd()), &status))
 		usedBytes += status.Blocks * 512
-		requireSuccess(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
-		requireSuccess(b, file.Close())
+		testutil.RequireNoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		testutil.RequireNoError(b, file.Close())
 	}
 	return usedBytes
 }
@@ -56,12 +57,12 @@ func BenchmarkLargeHistory(b *testing.B) {
 	const batchSlots, readCount = 4096, 300
 	directory := b.TempDir()
 	store, _ := openDirectory(b, storage.OSFS{}, directory, *storedSlots)
-	requireSuccess(b, store.AppendVotes(baseSlot, makeVotes(baseSlot-2000, 2000)))
+	testutil.RequireNoError(b, store.AppendVotes(baseSlot, makeVotes(baseSlot-2000, 2000)))
 	for offset := int64(0); offset < *storedSlots; offset += batchSlots {
-		requireSuccess(b, store.WriteRecords(makeRecords(baseSlot+model.Slot(offset), int(min(batchSlots, *storedSlots-offset)))))
+		testutil.RequireNoError(b, store.WriteRecords(makeRecords(baseSlot+model.Slot(offset), int(min(batchSlots, *storedSlots-offset)))))
 	}
-	requireSuccess(b, store.SyncHistory())
-	requireSuccess(b, store.Close())
+	testutil.RequireNoError(b, store.SyncHistory())
+	testutil.RequireNoError(b, store.Close())
 
 	random := rand.New(rand.NewPCG(1, 1))
 	var openLatencies, readLatencies []time.Duration
@@ -71,16 +72,16 @@ func BenchmarkLargeHistory(b *testing.B) {
 		store, _ = openDirectory(b, storage.OSFS{}, directory, *storedSlots)
 		oldest, _ := store.GetOldestSlot()
 		openLatencies = append(openLatencies, time.Since(start))
-		requireEqual(b, "oldest slot", oldest, baseSlot)
+		testutil.RequireEqual(b, "oldest slot", oldest, baseSlot)
 		for range readCount {
 			expected := makeRecord(baseSlot + model.Slot(random.Int64N(*storedSlots)))
 			start = time.Now()
 			record, _ := store.GetRecord(expected.Slot)
 			readLatencies = append(readLatencies, time.Since(start))
-			requireEqual(b, "record", record, expected)
+			testutil.RequireEqual(b, "record", record, expected)
 		}
 		b.ReportMetric(float64(measureHeapBytes()-heapBytes)/1e3, "heap-kB")
-		requireSuccess(b, store.Close())
+		testutil.RequireNoError(b, store.Close())
 	}
 	reportLatencies(b, "open", openLatencies)
 	reportLatencies(b, "read", readLatencies)
@@ -89,11 +90,11 @@ func BenchmarkLargeHistory(b *testing.B) {
 func BenchmarkAppendVotes(b *testing.B) {
 	store, _ := openDirectory(b, storage.OSFS{}, b.TempDir(), shortRetention)
 	votes := makeVotes(baseSlot, 1)
-	requireSuccess(b, store.AppendVotes(baseSlot, votes))
+	testutil.RequireNoError(b, store.AppendVotes(baseSlot, votes))
 	var latencies []time.Duration
 	for b.Loop() {
 		start := time.Now()
-		requireSuccess(b, store.AppendVotes(baseSlot, votes))
+		testutil.RequireNoError(b, store.AppendVotes(baseSlot, votes))
 		latencies = append(latencies, time.Since(start))
 	}
 	reportLatencies(b, "append", latencies)

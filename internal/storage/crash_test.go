@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 var errCrash = errors.New("injected crash")
@@ -57,7 +58,7 @@ func runProcess(t *testing.T, disk *memfs.FS, reference *referenceStore, random 
 	})
 	store, recovered, err := storage.Open(disk, dataDirectory, testIdentity, model.DefaultRetentionSlots)
 	if atomicSectors {
-		requireSuccess(t, recovered.Corruption)
+		testutil.RequireNoError(t, recovered.Corruption)
 	}
 	if err = errors.Join(err, recovered.WriteFailure); err == nil {
 		reference.verifyRecovery(t, store, recovered)
@@ -67,7 +68,7 @@ func runProcess(t *testing.T, disk *memfs.FS, reference *referenceStore, random 
 		err = runRandomStep(store, reference, random)
 	}
 	if !errors.Is(err, errCrash) {
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	return err != nil
 }

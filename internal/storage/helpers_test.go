@@ -3,13 +3,13 @@ package storage_test
 import (
 	"io"
 	"path/filepath"
-	"reflect"
 	"testing"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const (
@@ -25,25 +25,11 @@ const (
 
 var testIdentity = storage.Identity{ClusterID: "north-grid", ControllerID: 7}
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireEqual[T any](t testing.TB, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s=%+v, expected %+v", name, actual, expected)
-	}
-}
-
 func openDirectory(t testing.TB, fs storage.FS, directory string, retentionSlots int64) (*storage.Store, storage.Recovered) {
 	t.Helper()
 	store, recovered, err := storage.Open(fs, directory, testIdentity, retentionSlots)
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, store.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
 	return store, recovered
 }
 
@@ -93,15 +79,15 @@ func makeRecords(first model.Slot, count int) []model.SlotRecord {
 
 func writeAndSyncRecords(t testing.TB, store *storage.Store, records []model.SlotRecord) {
 	t.Helper()
-	requireSuccess(t, store.WriteRecords(records))
-	requireSuccess(t, store.SyncHistory())
+	testutil.RequireNoError(t, store.WriteRecords(records))
+	testutil.RequireNoError(t, store.SyncHistory())
 }
 
 func requireRecords(t testing.TB, store *storage.Store, records []model.SlotRecord) {
 	t.Helper()
 	for _, expected := range records {
 		actual, _ := store.GetRecord(expected.Slot)
-		requireEqual(t, "record", actual, expected)
+		testutil.RequireEqual(t, "record", actual, expected)
 	}
 }
 
@@ -109,13 +95,13 @@ func requireRecords(t testing.TB, store *storage.Store, records []model.SlotReco
 func editFile(t testing.TB, disk *memfs.FS, name string, offset int64, size int, edit func([]byte)) {
 	t.Helper()
 	file, err := disk.OpenFile(filepath.Join(dataDirectory, name), false)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	contents, err := io.ReadAll(io.NewSectionReader(file, offset, int64(size)))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	edit(contents)
 	_, err = file.WriteAt(contents, offset)
-	requireSuccess(t, err)
-	requireSuccess(t, file.Sync())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Sync())
 }
 
 func flipBit(t testing.TB, disk *memfs.FS, name string, offset int64) {

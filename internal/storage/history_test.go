@@ -10,17 +10,18 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 var baseSegmentName = fmt.Sprintf("history-%d", baseSlot)
 
 func TestNearbyRecordsShareOneReadAndOneWrite(t *testing.T) {
 	disk, store := createStore(t)
-	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot, 4)))
+	testutil.RequireNoError(t, store.WriteRecords(makeRecords(baseSlot, 4)))
 	counts := countOperations(disk, func() {
-		requireSuccess(t, store.WriteRecords([]model.SlotRecord{makeRecord(baseSlot + 4), makeRecord(baseSlot + 1), makeRecord(baseSlot + 3)}))
+		testutil.RequireNoError(t, store.WriteRecords([]model.SlotRecord{makeRecord(baseSlot + 4), makeRecord(baseSlot + 1), makeRecord(baseSlot + 3)}))
 	})
-	requireEqual(t, "operations", counts, map[memfs.Operation]int{memfs.OperationRead: 1, memfs.OperationWrite: 1})
+	testutil.RequireEqual(t, "operations", counts, map[memfs.Operation]int{memfs.OperationRead: 1, memfs.OperationWrite: 1})
 	requireRecords(t, store, makeRecords(baseSlot, 5))
 }
 
@@ -66,9 +67,9 @@ func TestCorruptRecordIsReportedOnceAndCanBeRewritten(t *testing.T) {
 			writeAndSyncRecords(t, store, []model.SlotRecord{record})
 			flipBit(t, disk, baseSegmentName, offset)
 			actual, found := store.GetRecord(baseSlot)
-			requireEqual(t, "record", actual, part.expected)
+			testutil.RequireEqual(t, "record", actual, part.expected)
 			_, missing := store.FindNewestMissing(baseSlot, baseSlot)
-			requireEqual(t, "found and missing", []bool{found, missing}, []bool{part.start > 0, part.start == 0})
+			testutil.RequireEqual(t, "found and missing", []bool{found, missing}, []bool{part.start > 0, part.start == 0})
 			if count, err := store.TakeCorruption(); count != 1 || !strings.Contains(err.Error(), baseSegmentName) {
 				t.Fatalf("offset=%d: count=%d err=%v, expected one report that names the file", offset, count, err)
 			}
@@ -76,7 +77,7 @@ func TestCorruptRecordIsReportedOnceAndCanBeRewritten(t *testing.T) {
 			writeAndSyncRecords(t, store, []model.SlotRecord{record})
 			requireRecords(t, store, []model.SlotRecord{record})
 			_, err := store.TakeCorruption()
-			requireSuccess(t, err)
+			testutil.RequireNoError(t, err)
 		}
 	}
 }
@@ -98,7 +99,7 @@ func TestMisdirectedCellReadsAsMissing(t *testing.T) {
 	writeAndSyncRecords(t, store, makeRecords(baseSlot, 2))
 	editFile(t, disk, baseSegmentName, 0, 2*cellSizeBytes, func(cells []byte) { copy(cells[cellSizeBytes:], cells) })
 	_, found := store.GetDecision(baseSlot + 1)
-	requireEqual(t, "found", found, false)
+	testutil.RequireEqual(t, "found", found, false)
 }
 
 func TestFullDiskKeepsDecisionWithoutItsList(t *testing.T) {
@@ -118,7 +119,7 @@ func TestFullDiskKeepsDecisionWithoutItsList(t *testing.T) {
 func TestRetentionBoundsDiskUseAndReleasesExpiredVotes(t *testing.T) {
 	const batchSlots, maxStoredSlots = 50, shortRetention + 2*shortSegmentSlots
 	disk, store := createStore(t)
-	requireSuccess(t, store.AppendVotes(baseSlot, makeVotes(baseSlot-1, 1)))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeVotes(baseSlot-1, 1)))
 	emptyBytes := disk.GetUsedBytes()
 	end := baseSlot
 	for ; end < baseSlot+20*shortRetention; end += batchSlots {
@@ -132,11 +133,11 @@ func TestRetentionBoundsDiskUseAndReleasesExpiredVotes(t *testing.T) {
 			t.Fatalf("newest=%d oldest=%d usedBytes=%d, expected at most %d slots", newest, oldest, usedBytes, maxStoredSlots)
 		}
 	}
-	requireEqual(t, "IsPastRetention", []bool{store.IsPastRetention(end-shortRetention, end), store.IsPastRetention(end-shortRetention+1, end)}, []bool{true, false})
+	testutil.RequireEqual(t, "IsPastRetention", []bool{store.IsPastRetention(end-shortRetention, end), store.IsPastRetention(end-shortRetention+1, end)}, []bool{true, false})
 	forceCompaction(t, store)
 	disk.LosePower()
 	_, recovered := openStore(t, disk)
-	requireEqual(t, "vote count", len(recovered.Votes), 0)
+	testutil.RequireEqual(t, "vote count", len(recovered.Votes), 0)
 }
 
 func TestFarFutureSlotDeletesNothingWithinRetention(t *testing.T) {
@@ -144,7 +145,7 @@ func TestFarFutureSlotDeletesNothingWithinRetention(t *testing.T) {
 	disk, store := createStore(t)
 	records := makeRecords(baseSlot, slotCount)
 	writeAndSyncRecords(t, store, records)
-	requireSuccess(t, store.AppendVotes(baseSlot+tenYearsSlots, nil))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot+tenYearsSlots, nil))
 	writeAndSyncRecords(t, store, makeRecords(baseSlot+tenYearsSlots, 1))
 	requireRecords(t, store, records[slotCount-shortRetention:])
 
@@ -167,7 +168,7 @@ func TestSeveralFarFutureSegmentsDoNotShortenLaterRetention(t *testing.T) {
 
 func TestSyncCoversSegmentCreatedByKilledProcess(t *testing.T) {
 	disk, store := createStore(t)
-	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot, 1)))
+	testutil.RequireNoError(t, store.WriteRecords(makeRecords(baseSlot, 1)))
 	disk.KillProcess()
 	store, _ = openStore(t, disk)
 	writeAndSyncRecords(t, store, makeRecords(baseSlot+1, 1))

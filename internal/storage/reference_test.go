@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // referenceStore is a naive model of the states that a Store may be in.
@@ -90,7 +91,7 @@ func (r *referenceStore) verifyRecovery(t *testing.T, store *storage.Store, reco
 		whole, synced := r.synced[slot]
 		switch {
 		case whole:
-			requireEqual(t, "synced record", record, r.records[slot])
+			testutil.RequireEqual(t, "synced record", record, r.records[slot])
 		case !found && synced:
 			t.Fatalf("slot=%d lost its synced decision", slot)
 		case !found:
@@ -114,7 +115,7 @@ func isVersionOrRemainder(record, version model.SlotRecord) bool {
 func (r *referenceStore) verifyQueries(t *testing.T, store *storage.Store, random *rand.Rand) {
 	slot := drawSlot(random)
 	record, _ := store.GetRecord(slot)
-	requireEqual(t, "record", record, r.records[slot])
+	testutil.RequireEqual(t, "record", record, r.records[slot])
 
 	low, expectedMissing := slot-model.Slot(random.IntN(600)), slot
 	for ; expectedMissing >= low && r.records[expectedMissing].Slot != 0; expectedMissing-- {
@@ -123,8 +124,8 @@ func (r *referenceStore) verifyQueries(t *testing.T, store *storage.Store, rando
 		t.Fatalf("FindNewestMissing(%d, %d)=%d, %t, expected %d", low, slot, missing, found, expectedMissing)
 	}
 	oldest, found := store.GetOldestSlot()
-	requireEqual(t, "history is not empty", found, len(r.records) > 0)
+	testutil.RequireEqual(t, "history is not empty", found, len(r.records) > 0)
 	if found {
-		requireEqual(t, "oldest slot", oldest, slices.Min(slices.Collect(maps.Keys(r.records))))
+		testutil.RequireEqual(t, "oldest slot", oldest, slices.Min(slices.Collect(maps.Keys(r.records))))
 	}
 }

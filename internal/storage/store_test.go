@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func requireOpenError(t *testing.T, fs storage.FS, directory string, identity storage.Identity, expected error) {
@@ -30,7 +31,7 @@ func TestOpenRefusesLockedOrForeignDirectory(t *testing.T) {
 		store, _ := openDirectory(t, fs, directory, shortRetention)
 		writeAndSyncRecords(t, store, makeRecords(baseSlot, 40))
 		requireOpenError(t, fs, directory, testIdentity, storage.ErrLocked)
-		requireSuccess(t, store.Close())
+		testutil.RequireNoError(t, store.Close())
 		requireOpenError(t, fs, directory, storage.Identity{ClusterID: testIdentity.ClusterID, ControllerID: 8}, storage.ErrWrongOwner)
 		requireOpenError(t, fs, directory, storage.Identity{ClusterID: "south-grid", ControllerID: 7}, storage.ErrWrongOwner)
 		store, _ = openDirectory(t, fs, directory, model.DefaultRetentionSlots)
@@ -40,7 +41,7 @@ func TestOpenRefusesLockedOrForeignDirectory(t *testing.T) {
 
 func TestOpenRefusesRegularFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
-	requireSuccess(t, os.WriteFile(path, nil, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, nil, 0o600))
 	requireOpenError(t, storage.OSFS{}, path, testIdentity, syscall.ENOTDIR)
 }
 
@@ -68,7 +69,7 @@ func TestOpenRepairsIdentityFromEitherCopy(t *testing.T) {
 	flipBit(t, disk, "identity", 20)
 	flipBit(t, disk, "identity", 512+20)
 	requireOpenError(t, disk, dataDirectory, testIdentity, storage.ErrUnknownOwner)
-	requireSuccess(t, disk.RemoveFile(filepath.Join(dataDirectory, "identity")))
+	testutil.RequireNoError(t, disk.RemoveFile(filepath.Join(dataDirectory, "identity")))
 	requireOpenError(t, disk, dataDirectory, testIdentity, storage.ErrUnknownOwner)
 }
 
@@ -76,25 +77,25 @@ func TestOpenSucceedsReadOnlyOnFailingDisk(t *testing.T) {
 	for expected, setFault := range map[error]func(*memfs.FS, bool){syscall.ENOSPC: (*memfs.FS).SetFull, syscall.EIO: (*memfs.FS).SetSyncFailure} {
 		disk, store := createStore(t)
 		votes := makeVotes(baseSlot, 3)
-		requireSuccess(t, store.AppendVotes(baseSlot, votes))
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes))
 		disk.LosePower()
 		setFault(disk, true)
 		store, recovered := openStore(t, disk)
-		requireEqual(t, "votes", recovered.Votes, votes)
+		testutil.RequireEqual(t, "votes", recovered.Votes, votes)
 		if err := store.AppendVotes(baseSlot, nil); !errors.Is(err, expected) || !errors.Is(recovered.WriteFailure, expected) {
 			t.Fatalf("err=%v WriteFailure=%v, expected %v", err, recovered.WriteFailure, expected)
 		}
 		disk.LosePower()
 		setFault(disk, false)
 		_, recovered = openStore(t, disk)
-		requireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot, Votes: votes})
+		testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot, Votes: votes})
 	}
 }
 
 func TestStalledSyncsDoNotBlockHistory(t *testing.T) {
 	disk, store := createStore(t)
-	requireSuccess(t, store.AppendVotes(baseSlot, nil))
-	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot, 1)))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
+	testutil.RequireNoError(t, store.WriteRecords(makeRecords(baseSlot, 1)))
 	stalled, resume := make(chan struct{}), make(chan struct{})
 	disk.SetHook(func(operation memfs.Operation, _ string) error {
 		if operation == memfs.OperationSync {
@@ -112,10 +113,10 @@ func TestStalledSyncsDoNotBlockHistory(t *testing.T) {
 
 	// A lock held by either sync would deadlock here.
 	records := makeRecords(baseSlot, 8*shortSegmentSlots)
-	requireSuccess(t, store.WriteRecords(records))
+	testutil.RequireNoError(t, store.WriteRecords(records))
 	requireRecords(t, store, records)
 	close(resume)
-	requireSuccess(t, errors.Join(<-results, <-results))
+	testutil.RequireNoError(t, errors.Join(<-results, <-results))
 }
 
 func TestConcurrentUseLosesNoSlot(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func indexVotes(votes []model.Vote) map[model.Slot]model.Vote {
@@ -25,60 +26,60 @@ func indexVotes(votes []model.Vote) map[model.Slot]model.Vote {
 func forceCompaction(t *testing.T, store *storage.Store) {
 	t.Helper()
 	for range 2*storage.MaxVotesPerAppend + 1 {
-		requireSuccess(t, store.AppendVotes(baseSlot, nil))
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
 	}
 }
 
 func TestAppendIsOneWriteAndOneSyncIntoAllocatedSpace(t *testing.T) {
 	disk, store := createStore(t)
-	requireSuccess(t, store.AppendVotes(baseSlot, nil))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
 	disk.SetFull(true)
 	for _, voteCount := range slices.Repeat([]int{0, 1, storage.MaxVotesPerAppend, 700}, 5) {
-		counts := countOperations(disk, func() { requireSuccess(t, store.AppendVotes(baseSlot, makeVotes(baseSlot, voteCount))) })
-		requireEqual(t, "operations", counts, map[memfs.Operation]int{memfs.OperationWrite: 1, memfs.OperationSync: 1})
+		counts := countOperations(disk, func() { testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeVotes(baseSlot, voteCount))) })
+		testutil.RequireEqual(t, "operations", counts, map[memfs.Operation]int{memfs.OperationWrite: 1, memfs.OperationSync: 1})
 	}
 }
 
 func TestHorizonNeverDecreases(t *testing.T) {
 	disk, store := createStore(t)
-	requireSuccess(t, store.AppendVotes(baseSlot+9, nil))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot+9, nil))
 	forceCompaction(t, store)
 	for range 2 {
 		disk.LosePower()
 		store, recovered := openStore(t, disk)
-		requireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot + 9})
-		requireSuccess(t, store.AppendVotes(baseSlot+1, nil))
+		testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot + 9})
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot+1, nil))
 	}
 }
 
 func TestCompactionDropsOnlyVotesWithSyncedDecision(t *testing.T) {
 	disk, store := createStore(t)
 	votes := makeVotes(baseSlot, 3)
-	requireSuccess(t, store.AppendVotes(baseSlot, votes))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes))
 	writeAndSyncRecords(t, store, makeRecords(baseSlot, 1))
-	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot+1, 1)))
+	testutil.RequireNoError(t, store.WriteRecords(makeRecords(baseSlot+1, 1)))
 	disk.SetSyncFailure(true)
-	requireEqual(t, "first sync failed", errors.Is(store.SyncHistory(), syscall.EIO), true)
+	testutil.RequireEqual(t, "first sync failed", errors.Is(store.SyncHistory(), syscall.EIO), true)
 	disk.SetSyncFailure(false)
-	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot+1, 1)))
-	requireEqual(t, "second sync failed", errors.Is(store.SyncHistory(), syscall.EIO), true)
+	testutil.RequireNoError(t, store.WriteRecords(makeRecords(baseSlot+1, 1)))
+	testutil.RequireEqual(t, "second sync failed", errors.Is(store.SyncHistory(), syscall.EIO), true)
 	forceCompaction(t, store)
 	disk.LosePower()
 	_, recovered := openStore(t, disk)
-	requireEqual(t, "votes", recovered.Votes, votes[1:])
+	testutil.RequireEqual(t, "votes", recovered.Votes, votes[1:])
 }
 
 func TestDecisionOfKilledProcessIsSyncedBeforeItsVoteIsDropped(t *testing.T) {
 	disk, store := createStore(t)
-	requireSuccess(t, store.AppendVotes(baseSlot, makeVotes(baseSlot, 1)))
-	requireSuccess(t, store.WriteRecords(makeRecords(baseSlot, 1)))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeVotes(baseSlot, 1)))
+	testutil.RequireNoError(t, store.WriteRecords(makeRecords(baseSlot, 1)))
 	disk.KillProcess()
 	store, _ = openStore(t, disk)
-	requireSuccess(t, store.SyncHistory())
+	testutil.RequireNoError(t, store.SyncHistory())
 	forceCompaction(t, store)
 	disk.LosePower()
 	store, recovered := openStore(t, disk)
-	requireEqual(t, "vote count", len(recovered.Votes), 0)
+	testutil.RequireEqual(t, "vote count", len(recovered.Votes), 0)
 	requireRecords(t, store, makeRecords(baseSlot, 1))
 }
 
@@ -86,16 +87,16 @@ func TestLogGrowsForOpenSlots(t *testing.T) {
 	disk, store := createStore(t)
 	votes := makeVotes(baseSlot, 20_000)
 	for batch := range slices.Chunk(votes, storage.MaxVotesPerAppend) {
-		requireSuccess(t, store.AppendVotes(baseSlot, batch))
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot, batch))
 	}
 	disk.LosePower()
 	_, recovered := openStore(t, disk)
-	requireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot, Votes: votes})
+	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot, Votes: votes})
 }
 
 func TestFailedSyncFailsLaterAppends(t *testing.T) {
 	disk, store := createStore(t)
-	requireSuccess(t, store.AppendVotes(baseSlot, nil))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
 	for _, failing := range []bool{true, false} {
 		disk.SetSyncFailure(failing)
 		if err := store.AppendVotes(baseSlot, nil); !errors.Is(err, syscall.EIO) {
@@ -107,27 +108,27 @@ func TestFailedSyncFailsLaterAppends(t *testing.T) {
 func TestTornTailIsNotCorruption(t *testing.T) {
 	disk, store := createStore(t)
 	votes := makeVotes(baseSlot, 1000)
-	requireSuccess(t, store.AppendVotes(baseSlot, votes[:5]))
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes[:5]))
 	disk.SetHook(func(operation memfs.Operation, _ string) error {
 		if operation == memfs.OperationSync {
 			return errCrash
 		}
 		return nil
 	})
-	requireEqual(t, "append interrupted", errors.Is(store.AppendVotes(baseSlot, votes[5:]), errCrash), true)
+	testutil.RequireEqual(t, "append interrupted", errors.Is(store.AppendVotes(baseSlot, votes[5:]), errCrash), true)
 	disk.SetHook(nil)
 	disk.TearWrites(rand.New(rand.NewPCG(1, 2)), memfs.SectorSizeBytes)
 	_, recovered := openStore(t, disk)
-	requireEqual(t, "TornTail", recovered.TornTail, true)
-	requireSuccess(t, recovered.Corruption)
-	requireEqual(t, "synced votes", recovered.Votes[:5], votes[:5])
+	testutil.RequireEqual(t, "TornTail", recovered.TornTail, true)
+	testutil.RequireNoError(t, recovered.Corruption)
+	testutil.RequireEqual(t, "synced votes", recovered.Votes[:5], votes[:5])
 }
 
 func createLogOfSingleAppends(t *testing.T, votes []model.Vote) *memfs.FS {
 	t.Helper()
 	disk, store := createStore(t)
 	for batch := range slices.Chunk(votes, 1) {
-		requireSuccess(t, store.AppendVotes(baseSlot, batch))
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot, batch))
 	}
 	return disk.Clone()
 }
@@ -143,10 +144,10 @@ func TestBitFlipInAnyByteIsCorruptionAndLosesOneVote(t *testing.T) {
 			t.Fatalf("offset=%d: recovered=%+v, expected corruption and no torn tail", offset, recovered)
 		}
 		expected := slices.Delete(slices.Clone(votes), offset/entrySizeBytes, offset/entrySizeBytes+1)
-		requireEqual(t, "votes", recovered.Votes, expected)
+		testutil.RequireEqual(t, "votes", recovered.Votes, expected)
 		disk.LosePower()
 		_, recovered = openStore(t, disk)
-		requireEqual(t, "second recovery", recovered, storage.Recovered{Horizon: baseSlot, Votes: expected})
+		testutil.RequireEqual(t, "second recovery", recovered, storage.Recovered{Horizon: baseSlot, Votes: expected})
 	}
 }
 
@@ -155,11 +156,11 @@ func TestZeroedSectorOrMissingFileIsCorruption(t *testing.T) {
 	disk := createLogOfSingleAppends(t, votes)
 	editFile(t, disk, "votes-1", 0, memfs.SectorSizeBytes, func(contents []byte) { clear(contents) })
 	_, recovered := openStore(t, disk)
-	requireEqual(t, "corruption reported", recovered.Corruption != nil, true)
-	requireEqual(t, "votes", recovered.Votes, votes[8:])
+	testutil.RequireEqual(t, "corruption reported", recovered.Corruption != nil, true)
+	testutil.RequireEqual(t, "votes", recovered.Votes, votes[8:])
 
 	disk = createLogOfSingleAppends(t, votes)
-	requireSuccess(t, disk.RemoveFile(filepath.Join(dataDirectory, "votes-1")))
+	testutil.RequireNoError(t, disk.RemoveFile(filepath.Join(dataDirectory, "votes-1")))
 	_, recovered = openStore(t, disk)
-	requireEqual(t, "missing file reported", recovered.Corruption != nil, true)
+	testutil.RequireEqual(t, "missing file reported", recovered.Corruption != nil, true)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const filePath = "/data/file"
@@ -21,29 +22,22 @@ var (
 	newContents = bytes.Repeat([]byte{'n'}, len(oldContents))
 )
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func writeContents(t *testing.T, fs storage.FS, path string, contents []byte, offset int64) storage.File {
 	t.Helper()
 	file, err := fs.OpenFile(path, true)
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, file.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, file.Close()) })
 	_, err = file.WriteAt(contents, offset)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	return file
 }
 
 func readContents(t *testing.T, fs storage.FS, path string) []byte {
 	t.Helper()
 	file, err := fs.OpenFile(path, false)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	contents, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
-	requireSuccess(t, errors.Join(err, file.Close()))
+	testutil.RequireNoError(t, errors.Join(err, file.Close()))
 	return contents
 }
 
@@ -58,8 +52,8 @@ func requireContents(t *testing.T, fs storage.FS, expected []byte) {
 func createDisk(t *testing.T) (*memfs.FS, storage.File) {
 	t.Helper()
 	disk := memfs.New()
-	requireSuccess(t, writeContents(t, disk, filePath, oldContents, 0).Sync())
-	requireSuccess(t, disk.SyncDirectory("/data"))
+	testutil.RequireNoError(t, writeContents(t, disk, filePath, oldContents, 0).Sync())
+	testutil.RequireNoError(t, disk.SyncDirectory("/data"))
 	return disk, writeContents(t, disk, filePath, newContents, 0)
 }
 
@@ -69,7 +63,7 @@ func TestRandomWritesMatchOperatingSystem(t *testing.T) {
 		contents, offset := bytes.Repeat([]byte{byte(random.IntN(3))}, 1+random.IntN(1500)), random.Int64N(20_000)
 		writeContents(t, storage.OSFS{}, realPath, contents, offset)
 		if file := writeContents(t, disk, filePath, contents, offset); random.IntN(4) == 0 {
-			requireSuccess(t, file.Sync())
+			testutil.RequireNoError(t, file.Sync())
 		}
 		requireContents(t, disk, readContents(t, storage.OSFS{}, realPath))
 	}
@@ -77,13 +71,13 @@ func TestRandomWritesMatchOperatingSystem(t *testing.T) {
 
 func TestUnsyncedChangesSurviveKillButNotPowerLoss(t *testing.T) {
 	disk, file := createDisk(t)
-	requireSuccess(t, writeContents(t, disk, "/data/unlisted", oldContents, 0).Sync())
+	testutil.RequireNoError(t, writeContents(t, disk, "/data/unlisted", oldContents, 0).Sync())
 	disk.KillProcess()
 	if err := file.Sync(); !errors.Is(err, os.ErrClosed) {
 		t.Fatalf("err=%v, expected a closed handle", err)
 	}
 	requireContents(t, disk, newContents)
-	requireSuccess(t, disk.RemoveFile(filePath))
+	testutil.RequireNoError(t, disk.RemoveFile(filePath))
 	disk.LosePower()
 	requireContents(t, disk, oldContents)
 	if _, err := disk.OpenFile("/data/unlisted", false); !errors.Is(err, os.ErrNotExist) {
