@@ -2,11 +2,9 @@ package faults
 
 import (
 	"math"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // A drift within both limits is normal operation, and leaves its target healthy.
@@ -43,12 +41,4 @@ func (s *Step) GetHistoryFault() history.Fault {
 		return 0
 	}
 	return historyFaults[fault.Action]
-}
-
-// GetEndTime returns beginTime plus the scheduled duration, or model.Never.
-func (s *Step) GetEndTime(beginTime time.Duration) time.Duration {
-	if s.Fault.DurationMs == nil {
-		return model.Never
-	}
-	return beginTime + scenario.ConvertMilliseconds(*s.Fault.DurationMs)
 }

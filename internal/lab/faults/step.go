@@ -65,3 +65,11 @@ func (s *Step) GetImpairment() (linkmodel.Impairment, bool) {
 	}
 	return impairment, true
 }
+
+// GetEndTime returns beginTime plus the scheduled duration, or model.Never.
+func (s *Step) GetEndTime(beginTime time.Duration) time.Duration {
+	if s.Fault.DurationMs == nil {
+		return model.Never
+	}
+	return beginTime + scenario.ConvertMilliseconds(*s.Fault.DurationMs)
+}

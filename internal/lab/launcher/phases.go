@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
@@ -41,19 +40,6 @@ func newScenarioRun(source *scenario.Scenario, options *Options, cluster *localC
 		options: options, cluster: cluster, sink: sink, injector: newInjector(cluster, source),
 		proposer: &proposer{cluster: cluster, source: source.NewProposalSource(), slotCount: source.Slots},
 		memory:   memorySampler{controllers: cluster.controllers},
-	}
-}
-
-// startTasks runs each task on a goroutine. The returned function cancels them and waits; it can be called repeatedly.
-func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	for _, task := range tasks {
-		group.Go(func() { task(ctx) })
-	}
-	return func() {
-		cancel()
-		group.Wait()
 	}
 }
 

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+)
+
+// newProgressBar writes to standard error. Unless that is a terminal, it writes a line every 10 s.
+func newProgressBar(command *cobra.Command, total int64, unit string) *progressbar.ProgressBar {
+	output := command.ErrOrStderr()
+	if !term.IsTerminal(int(os.Stderr.Fd())) {
+		output = &progressLog{output: output, nextLineAt: time.Now().Add(progressLogInterval)}
+	}
+	return progressbar.NewOptions64(total, progressbar.OptionSetWriter(output), progressbar.OptionThrottle(200*time.Millisecond),
+		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString(unit), progressbar.OptionClearOnFinish())
+}
+
+const progressLogInterval = 10 * time.Second
+
+// progressLog turns the redraws of a progress bar into occasional lines.
+type progressLog struct {
+	output     io.Writer
+	nextLineAt time.Time
+}
+
+func (l *progressLog) Write(text []byte) (int, error) {
+	line := bytes.TrimSpace(text)
+	if len(line) == 0 || time.Now().Before(l.nextLineAt) {
+		return len(text), nil
+	}
+	l.nextLineAt = time.Now().Add(progressLogInterval)
+	_, err := fmt.Fprintf(l.output, "%s\n", line)
+	return len(text), err
+}
