@@ -42,7 +42,7 @@ func newBaselineCommand() *cobra.Command {
 	for _, experiment := range baseline.ListExperiments() {
 		command.ValidArgs = append(command.ValidArgs, experiment.Name)
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().Int64Var(&seed, "seed", 1, "seed of all random choices")
 	return command
 }

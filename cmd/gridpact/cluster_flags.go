@@ -14,7 +14,7 @@ type clusterFlags struct {
 	rateKbitPerSecond, delayMs, jitterMs, lossPercent float64
 }
 
-func (f *clusterFlags) register(command *cobra.Command) {
+func (f *clusterFlags) registerFlags(command *cobra.Command) {
 	flags, link := command.Flags(), model.GetReferenceLink()
 	flags.IntVar(&f.controllerCount, "controllers", scenario.ReferenceControllers, "number of controllers")
 	flags.IntVar(&f.maxFaults, "max-faults", scenario.ReferenceMaxFaults, "most controllers that may be down at once (t); the default shrinks to fit a small cluster")

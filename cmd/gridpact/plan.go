@@ -28,7 +28,7 @@ func newPlanCommand() *cobra.Command {
 			return printReply(command, printsJSON, result, strings.TrimSpace(result.FormatText()))
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().StringVar(&configPath, "config", "", "take the parameters from this cluster `file`; other flags override them")
 	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
 	return command

@@ -33,7 +33,7 @@ func newRunCommand() *cobra.Command {
 			return flags.runScenario(command, arguments[0])
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	set, options := command.Flags(), &flags.options
 	set.BoolVar(&flags.printSlots, "print-slots", false, "print a line for each measured slot")
 	set.DurationVar(&options.StartTimeout, "start-timeout", launcher.DefaultStartTimeout, "how long the controllers may take to become live")

@@ -16,7 +16,7 @@ type scenarioFlags struct {
 	slotCount       int
 }
 
-func (f *scenarioFlags) register(command *cobra.Command) {
+func (f *scenarioFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.outputDirectory, "out", "", "`directory` for the history and the results")
 	command.Flags().Int64Var(&f.seed, "seed", 0, "replace the scenario's seed")
 	command.Flags().IntVar(&f.slotCount, "slots", 0, "replace the scenario's number of measured slots")

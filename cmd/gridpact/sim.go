@@ -30,7 +30,7 @@ func newSimCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, arguments []string) error { return runSim(command, arguments[0], &flags) },
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().BoolVar(&flags.printSlots, "print-slots", false, "print a line for each measured slot")
 	command.Flags().IntSliceVar(&flags.tracer.SlotIndexes, "trace-slot", nil, "print the datagrams and events of these measured `slots`")
 	command.Flags().BoolVar(&flags.tracer.WarmUp, "trace-warm-up", false, "print the datagrams and events before measured slot 0")

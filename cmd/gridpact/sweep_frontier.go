@@ -35,7 +35,7 @@ func newFrontierCommand(workerCount *int) *cobra.Command {
 			})
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().Lookup("out").Usage = "`directory` for the results"
 	command.Flags().StringVar(&parameterName, "parameter", "rate", "what to vary: rate (kbit/s), budget (datagrams per slot), delay (ms) or loss (%)")
 	command.Flags().Float64SliceVar(&values, "values", nil, "`values` to run (default: six, from the reference link's on)")

@@ -92,7 +92,7 @@ func WriteDirectory(directory string, config *Config) (string, error) {
 	if err := createFile(clusterPath, content, 0o644); err != nil {
 		return "", err
 	}
-	if err := createFile(keyPath, Keys{Signing: generateKey()}.format(), 0o600); err != nil {
+	if err := createFile(keyPath, Keys{Signing: generateKey()}.formatFile(), 0o600); err != nil {
 		return "", errors.Join(err, os.Remove(clusterPath))
 	}
 	return clusterPath, storage.OSFS{}.SyncDirectory(directory)

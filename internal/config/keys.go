@@ -78,7 +78,7 @@ func (k Keys) RetirePrevious() (Keys, error) {
 	return Keys{Signing: k.Signing}, nil
 }
 
-func (k Keys) format() []byte {
+func (k Keys) formatFile() []byte {
 	content := fmt.Appendf(nil, "%s\nsigning %x\n", keyFileHeader, k.Signing[:])
 	if k.Next != (Key{}) {
 		content = fmt.Appendf(content, "next %x\n", k.Next[:])
@@ -130,4 +130,4 @@ func LoadKeys(path string) (Keys, error) {
 }
 
 // ReplaceKeys atomically replaces an existing key file.
-func ReplaceKeys(path string, keys Keys) error { return replacePrivateFile(path, keys.format()) }
+func ReplaceKeys(path string, keys Keys) error { return replacePrivateFile(path, keys.formatFile()) }

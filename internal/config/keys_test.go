@@ -18,7 +18,7 @@ func acceptsKey(keys Keys, key Key) bool {
 
 func TestConsecutiveRotationStepsAcceptEachOther(t *testing.T) {
 	first := Keys{Signing: generateKey()}
-	path := writeTemporaryFile(t, string(first.format()))
+	path := writeTemporaryFile(t, string(first.formatFile()))
 	before := first
 	steps := []func(Keys) (Keys, error){Keys.AddNext, Keys.ActivateNext, Keys.RetirePrevious}
 	for index, step := range steps {
@@ -42,7 +42,7 @@ func TestConsecutiveRotationStepsAcceptEachOther(t *testing.T) {
 }
 
 func TestKeyFileMustBePrivate(t *testing.T) {
-	path := writeTemporaryFile(t, string(Keys{Signing: generateKey()}.format()))
+	path := writeTemporaryFile(t, string(Keys{Signing: generateKey()}.formatFile()))
 	testutil.RequireNoError(t, os.Chmod(path, 0o640))
 	_, err := LoadKeys(path)
 	requireErrorText(t, err, "mode=0640")
@@ -68,10 +68,10 @@ func TestErrorsAndFormattingHideKeys(t *testing.T) {
 }
 
 func FuzzKeyFile(f *testing.F) {
-	f.Add(Keys{Signing: Key{1}, Next: Key{2}}.format())
+	f.Add(Keys{Signing: Key{1}, Next: Key{2}}.formatFile())
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if keys, err := parseKeys(content); err == nil {
-			if reparsed, err := parseKeys(keys.format()); err != nil || reparsed != keys {
+			if reparsed, err := parseKeys(keys.formatFile()); err != nil || reparsed != keys {
 				t.Fatalf("reparsed %v with error=%v, expected %v", reparsed, err, keys)
 			}
 		}

@@ -22,8 +22,8 @@ type delayQueue struct {
 	datagrams []heldDatagram
 }
 
-// insert returns false if the queue is full.
-func (q *delayQueue) insert(datagram heldDatagram) bool {
+// insertDatagram returns false if the queue is full.
+func (q *delayQueue) insertDatagram(datagram heldDatagram) bool {
 	index := len(q.datagrams)
 	if index == maxHeldDatagrams {
 		return false

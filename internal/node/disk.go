@@ -104,7 +104,7 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 
 func (n *Node) reportRecovery(recovered storage.Recovered) {
 	if recovered.TornTail {
-		n.log.add(slog.LevelInfo, "discarded an interrupted write at the end of the vote log", "data_directory", n.options.DataDirectory)
+		n.log.addEntry(slog.LevelInfo, "discarded an interrupted write at the end of the vote log", "data_directory", n.options.DataDirectory)
 	}
 	if recovered.Corruption != nil {
 		n.handleCorruption(recovered.Corruption)
@@ -117,7 +117,7 @@ func (n *Node) reportRecovery(recovered storage.Recovered) {
 }
 
 func (n *Node) handleCorruption(cause error) {
-	n.log.add(slog.LevelWarn, "stored data is corrupt; repairing from peers", "data_directory", n.options.DataDirectory, "error", cause)
+	n.log.addEntry(slog.LevelWarn, "stored data is corrupt; repairing from peers", "data_directory", n.options.DataDirectory, "error", cause)
 	n.engine.HandleCorruption()
 }
 
@@ -127,6 +127,6 @@ func (n *Node) handleDiskFailure(now model.Instant, cause error) {
 		return
 	}
 	n.diskFailed = true
-	n.log.add(slog.LevelError, "disk failed; not voting until restart", "data_directory", n.options.DataDirectory, "error", cause)
+	n.log.addEntry(slog.LevelError, "disk failed; not voting until restart", "data_directory", n.options.DataDirectory, "error", cause)
 	n.engine.HandleDiskFailure(now, cause, &n.output)
 }

@@ -21,14 +21,14 @@ func (n *Node) runKeyReloads(ctx context.Context) {
 		if err != nil {
 			if err.Error() != loggedError {
 				loggedError = err.Error()
-				n.log.add(slog.LevelError, "cannot reload the key file; keeping the loaded keys", "error", err)
+				n.log.addEntry(slog.LevelError, "cannot reload the key file; keeping the loaded keys", "error", err)
 			}
 			continue
 		}
 		n.mutex.Lock()
 		if keys != n.keys || loggedError != "" {
 			n.setKeys(keys)
-			n.log.add(slog.LevelInfo, "loaded keys", "fingerprints", keys.String())
+			n.log.addEntry(slog.LevelInfo, "loaded keys", "fingerprints", keys.String())
 		}
 		n.mutex.Unlock()
 		loggedError = ""

@@ -32,7 +32,7 @@ func (l *labState) holdDatagrams(now model.Instant, output *protocol.Output) {
 		}
 		serialization := l.server.Settings.Profiles[datagram.To].GetSerializationTime(size)
 		for _, arrival := range transmission.Arrivals[:transmission.CopyCount] {
-			if !l.egress.insert(heldDatagram{arrival + serialization, datagram.To, datagram.Payload}) {
+			if !l.egress.insertDatagram(heldDatagram{arrival + serialization, datagram.To, datagram.Payload}) {
 				traffic.LostDatagrams++
 			}
 		}
@@ -56,7 +56,7 @@ func (l *labState) interceptPacket(now model.Instant, packet *hostio.Packet) boo
 	if fate == linkmodel.FateForwarded && delivery <= now.Monotonic && l.ingress.getNextDue() == model.Never {
 		return false
 	}
-	if fate != linkmodel.FateForwarded || !l.ingress.insert(heldDatagram{delivery, from, bytes.Clone(packet.Payload)}) {
+	if fate != linkmodel.FateForwarded || !l.ingress.insertDatagram(heldDatagram{delivery, from, bytes.Clone(packet.Payload)}) {
 		traffic.LostDatagrams++
 	}
 	return true

@@ -30,7 +30,7 @@ func newLogQueue(logger *slog.Logger) *logQueue {
 	return &logQueue{logger: logger, entries: make(chan *slog.Record, logQueueCapacity), peerProblemLimiter: rate.NewLimiter(peerProblemsPerSecond, peerProblemBurst)}
 }
 
-func (q *logQueue) add(level slog.Level, message string, attributes ...any) {
+func (q *logQueue) addEntry(level slog.Level, message string, attributes ...any) {
 	if !q.logger.Enabled(context.Background(), level) {
 		return
 	}
@@ -43,8 +43,8 @@ func (q *logQueue) add(level slog.Level, message string, attributes ...any) {
 	}
 }
 
-// run writes entries until ctx has ended and the queue is empty.
-func (q *logQueue) run(ctx context.Context) {
+// writeEntries runs until ctx has ended and the queue is empty.
+func (q *logQueue) writeEntries(ctx context.Context) {
 	for ctx.Err() == nil || len(q.entries) > 0 {
 		select {
 		case <-ctx.Done():
@@ -62,16 +62,16 @@ func (n *Node) logEvents(events []model.Event) {
 	for index := range events {
 		switch event := &events[index]; event.Kind {
 		case model.EventLive:
-			n.log.add(slog.LevelInfo, "live")
+			n.log.addEntry(slog.LevelInfo, "live")
 		case model.EventFenced:
-			n.log.add(slog.LevelWarn, "fenced", "reason", event.Reason)
+			n.log.addEntry(slog.LevelWarn, "fenced", "reason", event.Reason)
 		case model.EventPeerProblem:
 			if !n.log.peerProblemLimiter.Allow() {
 				n.log.droppedCount.Add(1)
 				continue
 			}
 			peer := &n.options.Config.Controllers[event.Peer]
-			n.log.add(slog.LevelWarn, "peer problem", "peer_id", event.Peer, "peer", peer.Name, "address", peer.Address, "reason", event.Reason)
+			n.log.addEntry(slog.LevelWarn, "peer problem", "peer_id", event.Peer, "peer", peer.Name, "address", peer.Address, "reason", event.Reason)
 		}
 	}
 }

@@ -149,7 +149,7 @@ func (n *Node) sendDatagram(to model.NodeID, payload []byte) {
 		n.sentDatagrams.Add(^uint64(0))
 		if now := n.readClock().Monotonic; now >= n.nextSendWarning {
 			n.nextSendWarning = now + time.Minute
-			n.log.add(slog.LevelWarn, "cannot send datagram", "peer_id", to, "peer", peer.Name, "address", peer.Address, "error", err)
+			n.log.addEntry(slog.LevelWarn, "cannot send datagram", "peer_id", to, "peer", peer.Name, "address", peer.Address, "error", err)
 		}
 	}
 }

@@ -131,7 +131,7 @@ func (n *Node) openSocket() (err error) {
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistorySyncs, n.runKeyReloads, n.log.run} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistorySyncs, n.runKeyReloads, n.log.writeEntries} {
 		workers.Go(func() { work(ctx) })
 	}
 	if n.lab != nil {

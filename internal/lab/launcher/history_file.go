@@ -9,7 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
-// historyFile is written under a temporary name until publish, so that the history it replaces survives a failure.
+// historyFile is written under a temporary name until publishFile, so that the history it replaces survives a failure.
 type historyFile struct {
 	path   string
 	file   *os.File
@@ -23,16 +23,16 @@ func createHistoryFile(path string, header *history.Header) (*historyFile, error
 	}
 	created := &historyFile{path: path, file: file}
 	if created.writer, err = history.NewWriter(file, header); err != nil {
-		return nil, errors.Join(err, created.discard())
+		return nil, errors.Join(err, created.discardFile())
 	}
 	return created, nil
 }
 
-func (h *historyFile) sync() error { return errors.Join(h.writer.Flush(), h.file.Sync()) }
+func (h *historyFile) syncFile() error { return errors.Join(h.writer.Flush(), h.file.Sync()) }
 
-// publish durably gives the file its name. Writing can continue.
-func (h *historyFile) publish() error {
-	if err := h.sync(); err != nil {
+// publishFile durably gives the file its name. Writing can continue.
+func (h *historyFile) publishFile() error {
+	if err := h.syncFile(); err != nil {
 		return err
 	}
 	if err := os.Rename(h.file.Name(), h.path); err != nil {
@@ -41,8 +41,10 @@ func (h *historyFile) publish() error {
 	return storage.OSFS{}.SyncDirectory(filepath.Dir(h.path))
 }
 
-// discard removes a file that has not been published.
-func (h *historyFile) discard() error { return errors.Join(h.file.Close(), os.Remove(h.file.Name())) }
+// discardFile removes a file that has not been published.
+func (h *historyFile) discardFile() error {
+	return errors.Join(h.file.Close(), os.Remove(h.file.Name()))
+}
 
 func (h *historyFile) close(resources history.Resources) error {
 	return errors.Join(h.writer.Close(resources), h.file.Sync(), h.file.Close())

@@ -45,9 +45,9 @@ func openHostRecorder(options *Options, header *history.Header, localIDs []model
 		onSlot: options.OnSlot, firstSlot: options.getFirstSlot(), slotCount: header.SlotCount,
 	}
 	if err := created.continueHistory(path, header, localIDs); err != nil {
-		return nil, errors.Join(InputError{err}, file.discard())
+		return nil, errors.Join(InputError{err}, file.discardFile())
 	}
-	return created, file.publish()
+	return created, file.publishFile()
 }
 
 func (h *hostRecorder) continueHistory(path string, header *history.Header, localIDs []model.NodeID) error {
@@ -84,7 +84,7 @@ func (h *hostRecorder) Add(records ...history.Record) {
 
 func (h *hostRecorder) Advance(now time.Duration) {
 	h.reorderer.Advance(now)
-	h.err = cmp.Or(h.err, h.sync())
+	h.err = cmp.Or(h.err, h.syncFile())
 	for ; h.onSlot != nil && h.nextIndex < min(h.slotCount, int64(model.GetSlot(now)-h.firstSlot)); h.nextIndex++ {
 		h.onSlot(report.SlotResult{Index: h.nextIndex})
 	}

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// LogFileName is the file in the output directory that holds the controllers' logs.
-const LogFileName = "controllers.log"
+// logFileName is the file in the output directory that holds the controllers' logs.
+const logFileName = "controllers.log"
 
 const maxLogBytes = 64 << 20
 

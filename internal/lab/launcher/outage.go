@@ -65,10 +65,10 @@ func DeclareOutages(inputDirectory, outputDirectory string, outages []Outage, cl
 		writePendingUntil(corrected.At)
 		output.writer.WriteRecord(&corrected)
 	}); err != nil {
-		return 0, errors.Join(err, output.discard())
+		return 0, errors.Join(err, output.discardFile())
 	}
 	writePendingUntil(model.Never)
-	return len(source.faults), errors.Join(output.publish(), output.close(source.resources))
+	return len(source.faults), errors.Join(output.publishFile(), output.close(source.resources))
 }
 
 // convertOutages returns the fault records in time order.

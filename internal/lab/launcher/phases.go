@@ -47,8 +47,8 @@ func (r *scenarioRun) printMessage(format string, arguments ...any) {
 	_, _ = fmt.Fprintf(r.options.Messages, format+"\n", arguments...)
 }
 
-// execute returns with every process ended and every record in the sink.
-func (r *scenarioRun) execute(ctx context.Context) error {
+// executePhases returns with every process ended and every record in the sink.
+func (r *scenarioRun) executePhases(ctx context.Context) error {
 	stopCollection := r.cluster.startCollection(r.sink)
 	err := r.startCluster(ctx)
 	if err == nil {

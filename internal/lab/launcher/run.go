@@ -20,7 +20,7 @@ import (
 // Options configures Run.
 type Options struct {
 	Placement
-	// OutputDirectory must exist. It receives the results and LogFileName.
+	// OutputDirectory must exist. It receives the results and the controllers' log.
 	OutputDirectory string
 	// StartAt is the start of measured slot 0, rounded up to a slot boundary. It is
 	// required with Hosts. Otherwise the measurement starts once every controller is live.
@@ -56,7 +56,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 	if err := cmp.Or(source.ValidateForRealRun(), options.validate(source)); err != nil {
 		return result, InputError{err}
 	}
-	log := newBoundedLog(filepath.Join(options.OutputDirectory, LogFileName))
+	log := newBoundedLog(filepath.Join(options.OutputDirectory, logFileName))
 	defer func() { err = errors.Join(err, log.Close()) }()
 	setup := clusterOptions{cluster: source.GetCluster(), profiles: options.listProfiles(source), seed: source.Seed, Placement: options.Placement, log: log}
 	if options.hasHosts() {
@@ -75,7 +75,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 		return result, err
 	}
 	run := newScenarioRun(source, &options, cluster, sink)
-	runError := run.execute(ctx)
+	runError := run.executePhases(ctx)
 	result = Result{
 		SubmittedProposals: run.proposer.submittedCount.Load(), ConfirmedProposals: run.proposer.confirmedCount.Load(),
 		LongestFaultDelay: run.injector.longestDelay,

@@ -36,7 +36,7 @@ type chart struct {
 	Series         []series
 	isLogX, isLogY bool
 
-	// layOut sets these.
+	// computeLayout sets these.
 	Origin         point
 	XTicks, YTicks []tick
 }
@@ -93,8 +93,8 @@ func (a axis) listTicks() (ticks []tick) {
 	return ticks
 }
 
-// layOut converts the points to pixels from the lower left corner. Upward is negative in SVG.
-func (c *chart) layOut(index int) {
+// computeLayout converts the points to pixels from the lower left corner. Upward is negative in SVG.
+func (c *chart) computeLayout(index int) {
 	c.Origin = point{float64(index % chartsPerRow * chartWidth), float64(titleHeight + index/chartsPerRow*chartHeight)}
 	var xValues, yValues []float64
 	for seriesIndex := range c.Series {
@@ -116,7 +116,7 @@ func (c *chart) layOut(index int) {
 // writeFigure creates an SVG file without external references. It changes the charts.
 func writeFigure(outputDirectory, name string, content figure) error {
 	for index := range content.Charts {
-		content.Charts[index].layOut(index)
+		content.Charts[index].computeLayout(index)
 	}
 	content.Width, content.Height = chartsPerRow*chartWidth, titleHeight+(len(content.Charts)+chartsPerRow-1)/chartsPerRow*chartHeight
 	file, err := os.Create(filepath.Join(outputDirectory, name))

@@ -30,7 +30,7 @@ func encodeAddress(address netip.AddrPort) (encoded socketAddress) {
 	return encoded
 }
 
-func (a *socketAddress) decode() netip.AddrPort {
+func (a *socketAddress) decodeAddress() netip.AddrPort {
 	port := binary.BigEndian.Uint16(a[2:])
 	if binary.NativeEndian.Uint16(a[0:]) == unix.AF_INET {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(a[4:])), port)

@@ -94,7 +94,7 @@ func (s *Socket) ReceiveBatch() []Packet {
 	}
 	for index := range int(count) {
 		buffer := &s.buffers[index]
-		s.packets[index] = Packet{buffer.from.decode(), buffer.payload[:s.headers[index].length], time.Duration(buffer.control.timestamp.Nano())}
+		s.packets[index] = Packet{buffer.from.decodeAddress(), buffer.payload[:s.headers[index].length], time.Duration(buffer.control.timestamp.Nano())}
 		s.resetHeader(index)
 	}
 	return s.packets[:count]

@@ -39,7 +39,7 @@ func (o *outcome) checkNamed(statuses statusLog, peer model.NodeID, cause string
 	}
 }
 
-func TestAwkwardPeerCannotStallTheRestAndIsNamed(t *testing.T) {
+func TestFaultyPeerCannotStallTheRestAndIsNamed(t *testing.T) {
 	t.Parallel()
 	const slotCount = 80
 	for name, peer := range map[string]struct{ fault, cause string }{
