@@ -57,7 +57,7 @@ func TestEachDatagramWakesThePoller(t *testing.T) {
 			sendNext()
 			runPoller(t, socket, func(*Poller, bool) bool {
 				for _, packet := range socket.ReceiveBatch() {
-					if packet.From != address || string(packet.Payload) != string([]byte{byte(receivedCount), 7}) || packet.ReceivedAt < start {
+					if packet.From != address || string(packet.Payload) != string([]byte{byte(receivedCount), 7}) || packet.ReceivedAt < start.Truncate(time.Microsecond) {
 						t.Fatalf("packet %d=%+v, expected one from %s after %v", receivedCount, packet, address, start)
 					}
 					receivedCount++

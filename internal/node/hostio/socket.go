@@ -20,7 +20,7 @@ const maxPayloadBytes = 2048
 type Packet struct {
 	From    netip.AddrPort
 	Payload []byte
-	// ReceivedAt is the Unix time at which the kernel queued the datagram.
+	// ReceivedAt is the Unix time at which the kernel queued the datagram, truncated to microseconds.
 	ReceivedAt time.Duration
 }
 
@@ -34,7 +34,7 @@ type receiveBuffer struct {
 	vector  unix.Iovec
 	control struct {
 		unix.Cmsghdr
-		timestamp unix.Timespec
+		timestamp unix.Timeval
 	}
 	from    socketAddress
 	payload [maxPayloadBytes]byte
@@ -59,7 +59,8 @@ func Listen(address netip.AddrPort) (*Socket, error) {
 	err = errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
+		// Microseconds suffice, and QEMU's user mode lacks SO_TIMESTAMPNS.
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1))
 	encoded := encodeAddress(address)
 	if _, _, errno := unix.RawSyscall(unix.SYS_BIND, uintptr(descriptor), uintptr(unsafe.Pointer(&encoded)), uintptr(len(encoded))); errno != 0 {
 		err = errno
