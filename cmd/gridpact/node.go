@@ -69,8 +69,23 @@ func (o *nodeOptions) newLogger(output io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(output, handlerOptions))
 }
 
+// loadConfig reads the cluster file, unless the launcher has passed its content. lab can be nil.
+func (o *nodeOptions) loadConfig(lab *labcontrol.Server) (*config.Config, error) {
+	if lab != nil && lab.Settings.Config != nil {
+		return lab.Settings.Config, nil
+	}
+	defer node.ReleaseStartupMemory()
+	return config.Load(*o.configPath)
+}
+
 func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, err error) {
-	clusterConfig, err := config.Load(*o.configPath)
+	var lab *labcontrol.Server
+	if o.lab {
+		if lab, err = labcontrol.OpenInherited(); err != nil {
+			return options, err
+		}
+	}
+	clusterConfig, err := o.loadConfig(lab)
 	if err != nil {
 		return options, err
 	}
@@ -82,7 +97,7 @@ func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, e
 	}
 	options = node.Options{
 		Config: clusterConfig, ID: model.NodeID(o.id), DataDirectory: o.dataDirectory, FS: hostio.FS{}, ListenAddress: o.listenAddress,
-		Hub: api.NewHub(), Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[o.id].Name),
+		Hub: api.NewHub(), Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[o.id].Name), Lab: lab,
 	}
 	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())
 	o.api.TLSCertificateFile = cmp.Or(o.api.TLSCertificateFile, clusterConfig.API.TLSCertificateFile)
@@ -91,10 +106,7 @@ func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, e
 	o.api.Cluster, o.api.Logger = clusterConfig.Cluster, options.Logger
 	o.api.Names, o.api.ZoneNames = clusterConfig.ListNames()
 	o.modbus.MaxSetpointKilowatts, o.modbus.Logger = clusterConfig.Cluster.MaxSetpointKilowatts, options.Logger
-	if o.lab {
-		options.Lab, err = labcontrol.OpenInherited()
-	}
-	return options, err
+	return options, nil
 }
 
 func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) error {
@@ -103,7 +115,6 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) er
 	if err != nil {
 		return newUsageError(err)
 	}
-	node.ReleaseStartupMemory()
 	controller, err := node.Open(options)
 	if err != nil {
 		return newUsageError(err)

@@ -98,6 +98,7 @@ func (c *controller) canAnswer() bool { return c.isRunning.Load() && !c.isPaused
 func (c *controller) startProcess() {
 	c.startCount++
 	settings := labcontrol.Settings{
+		Config:   c.cluster.workspace.loadedConfig,
 		Seed:     uint64(c.cluster.seed) + c.startCount<<32,
 		Profiles: c.cluster.profiles,
 		Commands: slices.Collect(maps.Values(c.commands)),

@@ -24,6 +24,8 @@ type workspace struct {
 	directory, clusterPath string
 	isTemporary            bool
 	lock                   io.Closer
+	// loadedConfig is the content of clusterPath, as a controller would load it.
+	loadedConfig *config.Config
 }
 
 func openWorkspace(clusterConfig *config.Config, placement *Placement) (opened *workspace, err error) {
@@ -51,6 +53,9 @@ func (w *workspace) writeSetup(clusterConfig *config.Config, keyFile string) (er
 		return err
 	}
 	if w.clusterPath, err = config.WriteDirectory(directory, clusterConfig); err != nil {
+		return err
+	}
+	if w.loadedConfig, err = config.Load(w.clusterPath); err != nil {
 		return err
 	}
 	if keyFile != "" {

@@ -12,6 +12,7 @@ package labcontrol
 import (
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -57,6 +58,9 @@ type Command struct {
 
 // Settings configure one start of a controller.
 type Settings struct {
+	// Config, unless nil, is the loaded cluster file. Parsing its YAML is half of the CPU time
+	// of a start, which delays a restart of 1,000 controllers that share one host.
+	Config *config.Config
 	// Seed seeds the link's loss and jitter, together with the controller's ID.
 	Seed uint64
 	// Profiles holds the link of each controller.
