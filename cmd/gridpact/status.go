@@ -51,10 +51,10 @@ func formatStatus(status client.Status) string {
 	addLine("Datagrams", "%d sent, %d received, %d throttled; dropped: %d malformed, %d forged, %d replayed", counters.SentDatagrams,
 		counters.ReceivedDatagrams, counters.ThrottledDatagrams, counters.MalformedDatagrams, counters.ForgedDatagrams, counters.ReplayedDatagrams)
 	if len(status.Unlisted) > 0 {
-		addLine("Unlisted", "%s", formatIDList(status.Unlisted))
+		addLine("Unlisted", "%s (absent or fenced)", formatIDList(status.Unlisted))
 	}
 	if len(status.Weak) > 0 {
-		addLine("Weak", "%s", formatIDList(status.Weak))
+		addLine("Weak", "%s (slow or recently absent, so given no heavy role)", formatIDList(status.Weak))
 	}
 	for _, problem := range status.PeerProblems {
 		addLine("Peer", "%s: %s", formatControllerLabel(problem.ID, problem.Name), problem.Reason)

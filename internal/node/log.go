@@ -24,10 +24,14 @@ type logQueue struct {
 	entries            chan *slog.Record
 	droppedCount       atomic.Int64
 	peerProblemLimiter *rate.Limiter
+	omissionNotice     rate.Sometimes
 }
 
 func newLogQueue(logger *slog.Logger) *logQueue {
-	return &logQueue{logger: logger, entries: make(chan *slog.Record, logQueueCapacity), peerProblemLimiter: rate.NewLimiter(peerProblemsPerSecond, peerProblemBurst)}
+	return &logQueue{
+		logger: logger, entries: make(chan *slog.Record, logQueueCapacity),
+		peerProblemLimiter: rate.NewLimiter(peerProblemsPerSecond, peerProblemBurst), omissionNotice: rate.Sometimes{Interval: time.Minute},
+	}
 }
 
 func (q *logQueue) addEntry(level slog.Level, message string, attributes ...any) {
@@ -53,7 +57,7 @@ func (q *logQueue) writeEntries(ctx context.Context) {
 			_ = q.logger.Handler().Handle(context.Background(), *entry)
 		}
 		if count := q.droppedCount.Swap(0); count > 0 {
-			q.logger.Warn("dropped log entries", "count", count)
+			q.logger.Warn("dropped log entries", "count", count, "reason", "standard error is blocked or too slow")
 		}
 	}
 }
@@ -67,7 +71,7 @@ func (n *Node) logEvents(events []model.Event) {
 			n.log.addEntry(slog.LevelWarn, "fenced", "reason", event.Reason)
 		case model.EventPeerProblem:
 			if !n.log.peerProblemLimiter.Allow() {
-				n.log.droppedCount.Add(1)
+				n.log.omissionNotice.Do(func() { n.log.addEntry(slog.LevelWarn, "too many peer problems to log; gridpact status lists all") })
 				continue
 			}
 			peer := &n.options.Config.Controllers[event.Peer]
