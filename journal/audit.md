@@ -10,12 +10,15 @@ All runs used real processes on one 32-core host, over loopback, with other work
 |---|---|---|---|---|---|---|
 | effb671 | 1,000 | 2 | 447 | 3,177 | Passed | `stragglers` 3 slots |
 | e72fd38 | 1,000 | 3 | 575 | 5,051 | Passed | `stragglers` 11, `healthy-included` 12, `repair-time` 2, `deadline` 1 |
-| Up to e72fd38 | 3 to 100, 12 runs | 1, 11-15, 21-25 | About 5,700 | | Passed | `rounds`, `highest`, `deadline`, `stragglers` |
+| Up to e72fd38 | 3 to 100, 12 runs | 1, 11-15, 21-25 | About 5,650 | | Passed | `rounds`, `highest`, `deadline`, `stragglers` |
+| d379b13 | 1,000 | 4 | 579 | 5,007 | Passed | None |
+| d379b13 | 1,000, only `kill-cluster-partial` | 3 | 193 | 4,000 | Passed | `repair-time` 3 of 4 repairs, `healthy-included` 4 |
+| d379b13 | 100, only `storm` | 15 | 128 | 110 | Passed | None |
 
 No run had two outcomes for a slot, a value that was not proposed, a lost decision, a false mark, a stale `live` or `valid`
-reply, or complete counts that differed from the kernel's. The run with seed 3 compared 1.8 million reports of outcomes,
+reply, or complete counts that differed from the kernel's. The run on e72fd38 compared 1.8 million reports of outcomes,
 5.0 million levels under marks, and 256 status replies directly after SIGCONT. A fault-free slot had at most 6,406 datagrams.
-A restarted controller had a current decision within 0.35 s and was live within 1.25 s, with every kind of disk.
+A restarted controller had a current decision within 0.35 s and was live within 1.27 s, with every kind of disk.
 
 ## Findings
 
@@ -24,15 +27,19 @@ A restarted controller had a current decision within 0.35 s and was live within 
    not affected in this way. A wave intersects the levels of everyone who acknowledges, and a controller that has just returned lacks
    level 1 of older slots. A certificate covers 64 slots, so after 16 s the mark would be lost. The first storm lasted 7 s
    and showed only 3 such slots, so it now lasts 20 s.
+   **Fixed in 20c49a2:** the slowest depth 2 mark is now 3.3 s at both sizes.
 2. **Recovery from a whole-cluster kill takes over 2 s if t acceptors stay down.** In both such steps at 1,000, 19 and 27
    controllers were live only after up to 2.35 and 2.53 s, and marks excluded up to 16 controllers that had run for over 2 s.
    Host lag was 20 to 70 ms, so the host may share the cause. All other repairs took at most 1.2 s.
+   **Smaller, but still open on d379b13:** 3 of 5 such repairs left 1 to 8 controllers fenced for 2.2 to 2.3 s, and marks
+   excluded up to 5. The full run passed with 1.95 s. To reproduce: `--steps kill-cluster-partial --duration 48s`.
 3. **A restarted controller costs rounds like a crashed one.** With nothing down and no host lag, a slot 0.46 s after 4 of 9
    restarted took round 4 and 279 ms. With 3 controllers and t=1, a slot 0.43 s after a restart took round 3, which exceeds t+1.
-4. **Several failed coordinators miss the deadline.** With 3 to 6 of a slot's 6 coordinators down, slots took 150 to 470 ms,
+   Seen on e72fd38; these sizes were not run on later commits.
+4. **Several failed coordinators miss the deadline.** With 2 to 6 of a slot's 6 coordinators down, slots took up to 470 ms,
    within f+2 rounds. The lease ends 150 ms into the slot, so every controller is then fenced until the decision.
-5. **The highest proposal wins only while the host is on time.** With 8 to 45 ms of host lag, fault-free slots of 3 to 40
-   controllers decided a lower value, or `refused`, although a confirmed proposal stood. At 1,000 none of 180 did.
+5. **The highest proposal wins only while the host is on time.** With 6 to 44 ms of host lag, fault-free slots of 3 to 40
+   controllers decided a lower value, or `refused`, although a confirmed proposal stood. At 1,000 none of 278 did.
 
 ## Can it fail?
 
