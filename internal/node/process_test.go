@@ -70,6 +70,10 @@ func TestKeyRotationMissesNoSlotWhileAControllerIsDown(t *testing.T) {
 	const runningCount = 4
 	cluster := newTestCluster(t, runningCount+1, 2)
 	cluster.startAll(nil)
+	// On a starved host a single proposal can be late, and the slot is then refused.
+	for id := range runningCount {
+		cluster.propose(id)
+	}
 	cluster.processes[runningCount].stop(syscall.SIGKILL)
 	oldKeys, err := config.LoadKeys(cluster.config.KeyFile)
 	testutil.RequireNoError(t, err)
