@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"flag"
-	"io"
 	"reflect"
 	"slices"
 	"strings"
@@ -87,23 +86,12 @@ func drawRecord(t *rapid.T) Record {
 	return record
 }
 
-func TestFileAndStreamPreserveRecords(t *testing.T) {
+func TestFilePreservesRecords(t *testing.T) {
 	rapid.Check(t, func(property *rapid.T) {
 		expected := rapid.SliceOfN(rapid.Custom(drawRecord), 1, 30).Draw(property, "records")
 		merger, actual, err := decodeHistories(encodeHistory(t, newTestHeader(), expected, Resources{CPUCores: 2}))
 		if err != nil || !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(&merger.Header, newTestHeader()) || merger.Resources.CPUCores != 2 {
-			property.Fatalf("file: records=%+v err=%v, expected %+v", actual, err, expected)
-		}
-		var stream bytes.Buffer
-		if err := NewStreamEncoder(&stream).Encode(expected); err != nil {
-			property.Fatal(err)
-		}
-		decoder := NewStreamDecoder(&stream)
-		if actual, err = decoder.Decode(); err != nil || !reflect.DeepEqual(actual, expected) {
-			property.Fatalf("stream: records=%+v err=%v, expected %+v", actual, err, expected)
-		}
-		if _, err := decoder.Decode(); !errors.Is(err, io.EOF) {
-			property.Fatalf("stream: err=%v at the end, expected io.EOF", err)
+			property.Fatalf("records=%+v err=%v, expected %+v", actual, err, expected)
 		}
 	})
 }
@@ -234,13 +222,13 @@ func FuzzBlock(f *testing.F) {
 	seed.addRecord(&Record{Kind: KindTraffic, Controller: 4, Traffic: Traffic{SentDatagrams: 3}})
 	f.Add(seed.appendBlock(nil))
 	f.Fuzz(func(t *testing.T, block []byte) {
-		var stream bytes.Buffer
-		if err := writeFrame(&stream, frameBlock, block); err != nil {
-			t.Fatal(err)
+		reader := Reader{Header: *newTestHeader()}
+		err := wrapCorruption(reader.decoder.loadBlock(block))
+		for err == nil && reader.decoder.remainingCount > 0 {
+			err = reader.ReadRecord(new(Record))
 		}
-		records, err := NewStreamDecoder(&stream).Decode()
-		if err != nil && !errors.Is(err, ErrCorrupt) || len(records) > len(block) {
-			t.Fatalf("record count=%d err=%v, expected at most %d or ErrCorrupt", len(records), err, len(block))
+		if err != nil && !errors.Is(err, ErrCorrupt) || reader.recordCount > int64(len(block)) {
+			t.Fatalf("record count=%d err=%v, expected at most %d or ErrCorrupt", reader.recordCount, err, len(block))
 		}
 	})
 }
