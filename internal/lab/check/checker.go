@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Checker checks valid records in time order. Its memory does not grow with
@@ -121,7 +122,7 @@ func listIDs(ids ...model.NodeID) []model.NodeID { return append([]model.NodeID{
 
 // formatOffset returns a time as the offset from the slot's start.
 func formatOffset(at time.Duration, slot model.Slot) string {
-	return fmt.Sprintf("%+.3f ms", float64(at-slot.GetStart())/float64(time.Millisecond))
+	return fmt.Sprintf("%+.3f ms", timeutil.ConvertToMilliseconds(at-slot.GetStart()))
 }
 
 func formatProposal(proposal model.Proposal) string {

@@ -2,13 +2,13 @@ package report
 
 import (
 	"math"
-	"reflect"
 	"testing"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/history/historytest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const (
@@ -51,17 +51,10 @@ func measureAlteredRun(t *testing.T, alter func(*run)) *Summary {
 	return recordRun(t, Options{Header: altered.Header}, altered.GetSorted())
 }
 
-func requireEqual(t *testing.T, name string, actual, expected any) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Errorf("%s=%+v, expected %+v", name, actual, expected)
-	}
-}
-
 func TestRunWithoutFaults(t *testing.T) {
 	summary := measureAlteredRun(t, func(*run) {})
 	getUniform := func(value Milliseconds) Percentiles { return Percentiles{value, value, value, value} }
-	requireEqual(t, "summary", *summary, Summary{
+	testutil.RequireEqual(t, "summary", *summary, Summary{
 		Name: "synthetic", Simulated: true, Controllers: controllerCount, FirstSlot: historytest.FirstSlot, Slots: slotCount, Result: summary.Result,
 		OnTimeFraction: 1, KnownFraction: 1, AppliedFraction: 1, ValidFraction: 1, HighestFraction: 1, RoundsMax: 2, HopsMax: 5,
 		DecisionMs: getUniform(80.04), KnownMs: map[string]Percentiles{"1": getUniform(170.04), "2": getUniform(420.04)},
@@ -92,8 +85,8 @@ func TestHealthComesFromTheFaultSchedule(t *testing.T) {
 				r.SetTime(match(history.KindDecided, target, subject), getTime(target, 400*ms))
 				r.AddFault(test.fault, subject, getTime(target, test.start), getTime(target, test.end))
 			})
-			requireEqual(t, "missed_slots", summary.MissedSlots, test.missedSlots)
-			requireEqual(t, "decision_ms.max", summary.DecisionMs.Max, test.maxLatency)
+			testutil.RequireEqual(t, "missed_slots", summary.MissedSlots, test.missedSlots)
+			testutil.RequireEqual(t, "decision_ms.max", summary.DecisionMs.Max, test.maxLatency)
 		})
 	}
 }
@@ -103,10 +96,10 @@ func TestUnexpectedExitIsNoExcuse(t *testing.T) {
 		r.Remove(historytest.MatchPeriod(subject, getTime(target, 0), model.Never))
 		r.Add(record{Kind: history.KindExited, Controller: subject, At: getTime(target, 0)})
 	})
-	requireEqual(t, "on_time_fraction", summary.OnTimeFraction, 0.5)
-	requireEqual(t, "longest_miss_run", summary.LongestMissRun, int64(slotCount-target))
-	requireEqual(t, "decision_ms", summary.DecisionMs, Percentiles{80.04, never, never, never})
-	requireEqual(t, "unexpected_exits", summary.UnexpectedExits, int64(1))
+	testutil.RequireEqual(t, "on_time_fraction", summary.OnTimeFraction, 0.5)
+	testutil.RequireEqual(t, "longest_miss_run", summary.LongestMissRun, int64(slotCount-target))
+	testutil.RequireEqual(t, "decision_ms", summary.DecisionMs, Percentiles{80.04, never, never, never})
+	testutil.RequireEqual(t, "unexpected_exits", summary.UnexpectedExits, int64(1))
 }
 
 func TestDeadlineIsInclusive(t *testing.T) {
@@ -114,12 +107,12 @@ func TestDeadlineIsInclusive(t *testing.T) {
 		r.SetTime(match(history.KindDecided, target, subject), getTime(target, 150*ms))
 		r.SetTime(match(history.KindDecided, target+1, subject), getTime(target+1, 150*ms+history.Resolution))
 	})
-	requireEqual(t, "missed_slots", summary.MissedSlots, int64(1))
+	testutil.RequireEqual(t, "missed_slots", summary.MissedSlots, int64(1))
 }
 
 func TestDecisionAfterLongOutageCounts(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) { r.SetTime(match(history.KindDecided, target, subject), getTime(target, time.Hour)) })
-	requireEqual(t, "decision_ms.max", summary.DecisionMs.Max, convertDuration(time.Hour))
+	testutil.RequireEqual(t, "decision_ms.max", summary.DecisionMs.Max, convertDuration(time.Hour))
 }
 
 func TestSlotsWithoutHealthyProposalLeaveTheFractions(t *testing.T) {
@@ -130,10 +123,10 @@ func TestSlotsWithoutHealthyProposalLeaveTheFractions(t *testing.T) {
 		r.Remove(match(history.KindProposed, target+1, 0, 1, 3, 4))
 		r.AddFault(history.FaultPause, subject, getTime(target+1, 240*ms), getTime(target+1, 245*ms))
 	})
-	requireEqual(t, "slots_without_proposal", summary.SlotsWithoutProposal, int64(1))
-	requireEqual(t, "on_time_fraction", summary.OnTimeFraction, 17.0/19)
-	requireEqual(t, "highest_fraction", summary.HighestFraction, 17.0/19)
-	requireEqual(t, "longest_miss_run", summary.LongestMissRun, int64(2))
+	testutil.RequireEqual(t, "slots_without_proposal", summary.SlotsWithoutProposal, int64(1))
+	testutil.RequireEqual(t, "on_time_fraction", summary.OnTimeFraction, 17.0/19)
+	testutil.RequireEqual(t, "highest_fraction", summary.HighestFraction, 17.0/19)
+	testutil.RequireEqual(t, "longest_miss_run", summary.LongestMissRun, int64(2))
 }
 
 func TestLateAndMissingMarks(t *testing.T) {
@@ -146,10 +139,10 @@ func TestLateAndMissingMarks(t *testing.T) {
 		r.SetTime(matchMarks(2, 6, 0), getTime(6, 900*ms))
 		r.Remove(matchMarks(2, 15, 0))
 	})
-	requireEqual(t, "applied_fraction", summary.AppliedFraction, 0.9)
-	requireEqual(t, "known_fraction", summary.KnownFraction, 0.95)
-	requireEqual(t, "known_ms.1.max", summary.KnownMs["1"].Max, Milliseconds(251))
-	requireEqual(t, "known_ms.2.max", summary.KnownMs["2"].Max, never)
+	testutil.RequireEqual(t, "applied_fraction", summary.AppliedFraction, 0.9)
+	testutil.RequireEqual(t, "known_fraction", summary.KnownFraction, 0.95)
+	testutil.RequireEqual(t, "known_ms.1.max", summary.KnownMs["1"].Max, Milliseconds(251))
+	testutil.RequireEqual(t, "known_ms.2.max", summary.KnownMs["2"].Max, never)
 }
 
 func TestOutputValidityAndMismatch(t *testing.T) {
@@ -163,7 +156,7 @@ func TestOutputValidityAndMismatch(t *testing.T) {
 		// Its lease lapses for 180 ms.
 		r.Remove(match(history.KindLease, 15, subject))
 	})
-	requireEqual(t, "output_mismatch_ms", summary.OutputMismatchMs, Mismatch{Total: 320, Longest: 300})
+	testutil.RequireEqual(t, "output_mismatch_ms", summary.OutputMismatchMs, Mismatch{Total: 320, Longest: 300})
 	if expected := 1 - (320+180.02)/(controllerCount*slotCount*250); math.Abs(summary.ValidFraction-expected) > 1e-9 {
 		t.Errorf("valid_fraction=%v, expected %v", summary.ValidFraction, expected)
 	}
@@ -175,8 +168,8 @@ func TestDipNeedsStandingProposal(t *testing.T) {
 			r.Edit(match(history.KindProposed, index, subject), func(record *record) { record.Decision.Kilowatts = 1_000_000 })
 		}
 	})
-	requireEqual(t, "highest_fraction", summary.HighestFraction, 0.85)
-	requireEqual(t, "setpoint_dips", summary.SetpointDips, int64(2))
+	testutil.RequireEqual(t, "highest_fraction", summary.HighestFraction, 0.85)
+	testutil.RequireEqual(t, "setpoint_dips", summary.SetpointDips, int64(2))
 }
 
 func TestHealthyExcludedSlots(t *testing.T) {
@@ -195,7 +188,7 @@ func TestHealthyExcludedSlots(t *testing.T) {
 			r.Edit(match(history.KindKnown, target), func(record *record) { record.Excluded = []model.NodeID{subject} })
 			r.AddFault(history.FaultPause, subject, getTime(target, test.start), getTime(target, test.end))
 		})
-		requireEqual(t, test.name+": healthy_excluded_slots", summary.HealthyExcludedSlots, test.expected)
+		testutil.RequireEqual(t, test.name+": healthy_excluded_slots", summary.HealthyExcludedSlots, test.expected)
 	}
 }
 
@@ -207,13 +200,13 @@ func TestRecoveryTimes(t *testing.T) {
 		r.Add(record{Kind: history.KindDecided, At: restart + ms, Slot: historytest.FirstSlot + 6})
 		r.Remove(match(history.KindKnown, target+1, subject))
 	})
-	requireEqual(t, "recovery", summary.Recovery, Recovery{Restarts: 1, RestartToDecision: 480, RestartToLive: 730, RepairToService: 570.04})
+	testutil.RequireEqual(t, "recovery", summary.Recovery, Recovery{Restarts: 1, RestartToDecision: 480, RestartToLive: 730, RepairToService: 570.04})
 }
 
 func TestBusiestLinkCoversBothDirections(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
 		r.Edit(match(history.KindTraffic, target, subject), func(record *record) { record.Traffic.IngressDatagrams = 130 })
 	})
-	requireEqual(t, "busiest_link_datagrams", summary.BusiestLinkDatagrams, int64(130))
-	requireEqual(t, "over_budget_slots", summary.OverBudgetSlots, int64(1))
+	testutil.RequireEqual(t, "busiest_link_datagrams", summary.BusiestLinkDatagrams, int64(130))
+	testutil.RequireEqual(t, "over_budget_slots", summary.OverBudgetSlots, int64(1))
 }

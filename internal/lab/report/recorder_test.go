@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/history/historytest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func readResult(t *testing.T, directory, name string) []byte {
@@ -45,15 +46,15 @@ func TestResultFiles(t *testing.T) {
 			t.Errorf("summary.json lacks %q", key)
 		}
 	}
-	requireEqual(t, "decision_ms", document["decision_ms"], map[string]any{"p50": 80.04, "p99": nil, "p999": nil, "max": nil})
+	testutil.RequireEqual[any](t, "decision_ms", document["decision_ms"], map[string]any{"p50": 80.04, "p99": nil, "p999": nil, "max": nil})
 	var decoded Summary
 	if err := json.Unmarshal(readResult(t, directory, SummaryFileName), &decoded); err != nil {
 		t.Fatal(err)
 	}
-	requireEqual(t, "decoded summary", &decoded, summary)
+	testutil.RequireEqual(t, "decoded summary", &decoded, summary)
 
 	lines := strings.Split(strings.TrimSpace(string(readResult(t, directory, SlotsFileName))), "\n")
-	requireEqual(t, "line count", len(lines), slotCount+1)
+	testutil.RequireEqual(t, "line count", len(lines), slotCount+1)
 	for index, prefix := range map[int]string{
 		0: "slot,state,setpoint_kw,decision_ms,known_depth,rounds,hops,datagrams,",
 		1: "0,decided,9004,80.040,2,2,5,20,", target + 1: "10,decided,19004,,2,2,5,20,",
@@ -106,14 +107,14 @@ func TestLiveResultsFollowWithLowLag(t *testing.T) {
 		}
 	}
 	recorder.Advance(now)
-	requireEqual(t, "published count", len(published), target+1)
-	requireEqual(t, "line", strings.Fields(published[target].String()), strings.Fields("slot 10 19004 kW 80.0 ms rounds 2 depth 2 datagrams 20 healthy 4"))
+	testutil.RequireEqual(t, "published count", len(published), target+1)
+	testutil.RequireEqual(t, "line", strings.Fields(published[target].String()), strings.Fields("slot 10 19004 kW 80.0 ms rounds 2 depth 2 datagrams 20 healthy 4"))
 	snapshot := recorder.GetSnapshot()
-	requireEqual(t, "snapshot slot count", len(snapshot.Slots), target+1)
-	requireEqual(t, "states", []dashboard.State{snapshot.Controllers[0].State, snapshot.Controllers[subject].State}, []dashboard.State{dashboard.StateLive, dashboard.StatePaused})
+	testutil.RequireEqual(t, "snapshot slot count", len(snapshot.Slots), target+1)
+	testutil.RequireEqual(t, "states", []dashboard.State{snapshot.Controllers[0].State, snapshot.Controllers[subject].State}, []dashboard.State{dashboard.StateLive, dashboard.StatePaused})
 
 	recorder.Advance(now + time.Second)
-	requireEqual(t, "state without records", published[len(published)-1].State, StatePending)
+	testutil.RequireEqual(t, "state without records", published[len(published)-1].State, StatePending)
 }
 
 func TestRecorderRemovesOldResultsAndReportsInvalidRecords(t *testing.T) {

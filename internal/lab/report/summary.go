@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Milliseconds is a latency. It is +Inf, and null in JSON, for an event that never happened.
@@ -19,7 +20,7 @@ type Milliseconds float64
 var never = Milliseconds(math.Inf(1))
 
 func convertDuration(duration time.Duration) Milliseconds {
-	return Milliseconds(duration) / Milliseconds(time.Millisecond)
+	return Milliseconds(timeutil.ConvertToMilliseconds(duration))
 }
 
 // IsFinite reports whether the event happened.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Time is a true time in a run.
@@ -22,7 +23,7 @@ func (t Time) String() string {
 	if t.IsWarmUp {
 		label = "warm-up slot"
 	}
-	return fmt.Sprintf("%s %d (%d) +%07.3f ms", label, t.SlotIndex, t.Slot, t.Offset.Seconds()*1000)
+	return fmt.Sprintf("%s %d (%d) +%07.3f ms", label, t.SlotIndex, t.Slot, timeutil.ConvertToMilliseconds(t.Offset))
 }
 
 // Fate is what became of a datagram: one of these constants, or the text of a linkmodel.Fate.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // TextTracer prints one line for each selected datagram and engine event. Its
@@ -32,7 +33,8 @@ func (t *TextTracer) isSelected(at Time, first, second model.NodeID) bool {
 func (t *TextTracer) PrintDatagram(datagram TracedDatagram) {
 	if t.isSelected(datagram.SentAt, datagram.From, datagram.To) {
 		_, _ = fmt.Fprintf(t.Output, "%v  %4d -> %-4d %s +%07.3f  %3d B  %s\n", datagram.SentAt, datagram.From, datagram.To,
-			datagram.Fate, (datagram.SentAt.Offset+datagram.Latency).Seconds()*1000, len(datagram.Payload), wire.Describe(datagram.Payload, datagram.SentAt.Slot.GetStart()+datagram.SentAt.Offset))
+			datagram.Fate, timeutil.ConvertToMilliseconds(datagram.SentAt.Offset+datagram.Latency), len(datagram.Payload),
+			wire.Describe(datagram.Payload, datagram.SentAt.Slot.GetStart()+datagram.SentAt.Offset))
 	}
 }
 
