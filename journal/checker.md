@@ -36,11 +36,11 @@ controllers is verified once and not once per mark.
 | Ignore a killed controller for a fixed time before its kill | Blind exactly where marks go wrong, and the time is a guess |
 | Treat a missing record as proof | False violations after SIGKILL |
 | Wait for every stream before checking | A paused controller stalls the check and `up`'s output; unbounded memory |
-| **Hold the accusation until the accused delivers a later event** | Chosen |
+| **Hold the suspicion until the suspected controller delivers a later event** | Chosen |
 
 One controller's events arrive in order, so a later event proves that the missing one never happened. A kill before
 that proof makes the claim unverifiable, and the summary counts those. The same mechanism gives the clock tolerance
-between hosts: the accusation's deadline moves by the tolerance.
+between hosts: the suspicion's deadline moves by the tolerance.
 
 ## The round bound without rosters
 

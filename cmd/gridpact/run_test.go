@@ -97,7 +97,7 @@ func TestRunExecutesEveryFault(t *testing.T) {
 	}
 }
 
-func TestRunRestartsVictimsOfCoordinatorChain(t *testing.T) {
+func TestRunRestartsTargetsOfCoordinatorChain(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	startLauncher(t, "run", "--out", directory, writeRunScenario(t, 9, 3, 24,

@@ -122,9 +122,9 @@ func (l *labState) findFiredChain(turns []protocol.Turn) *labcontrol.Command {
 	return nil
 }
 
-// killAsChainVictim does not return. The caller holds the mutex, so the engine
+// killByChain does not return. The caller holds the mutex, so the engine
 // is dead from now on; the process stays only to emulate the datagrams in flight.
-func (n *Node) killAsChainVictim(now model.Instant) {
+func (n *Node) killByChain(now model.Instant) {
 	lab, chain := n.lab, n.lab.firedChain
 	kill := history.Record{Kind: history.KindFaultStarted, Fault: history.FaultKill, Controller: lab.id, At: lab.getTrueInstant(now).Wall, Until: model.Never}
 	if chain.Duration > 0 {

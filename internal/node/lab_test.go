@@ -67,26 +67,26 @@ func TestChainKillsOneCoordinatorAndKeepsItsRecords(t *testing.T) {
 	for _, process := range cluster.processes {
 		testutil.RequireNoError(t, process.lab.Send(chain))
 	}
-	victimID := -1
+	targetID := -1
 	testutil.WaitUntil(t, conditionTimeout, "a controller exits", func() bool {
-		victimID = slices.IndexFunc(cluster.processes, (*testProcess).hasExited)
-		return victimID >= 0
+		targetID = slices.IndexFunc(cluster.processes, (*testProcess).hasExited)
+		return targetID >= 0
 	})
-	victim, kills := cluster.processes[victimID], cluster.listRecords(victimID, history.KindFaultStarted)
-	signal := victim.command.ProcessState.Sys().(syscall.WaitStatus).Signal()
-	if signal != syscall.SIGKILL || victim.lab.GetFiredChainID() != chain.ID || len(kills) != 1 || kills[0].Until-kills[0].At != chain.Duration {
-		t.Fatalf("signal=%v chain=%d records=%+v, expected SIGKILL by chain %d and its record", signal, victim.lab.GetFiredChainID(), kills, chain.ID)
+	target, kills := cluster.processes[targetID], cluster.listRecords(targetID, history.KindFaultStarted)
+	signal := target.command.ProcessState.Sys().(syscall.WaitStatus).Signal()
+	if signal != syscall.SIGKILL || target.lab.GetFiredChainID() != chain.ID || len(kills) != 1 || kills[0].Until-kills[0].At != chain.Duration {
+		t.Fatalf("signal=%v chain=%d records=%+v, expected SIGKILL by chain %d and its record", signal, target.lab.GetFiredChainID(), kills, chain.ID)
 	}
-	// The links are lossless and the victim drains its egress, so each offered datagram reached the socket.
+	// The links are lossless and the target drains its egress, so each offered datagram reached the socket.
 	var offeredCount uint64
-	for _, record := range cluster.listRecords(victimID, history.KindTraffic) {
+	for _, record := range cluster.listRecords(targetID, history.KindTraffic) {
 		offeredCount += uint64(record.Traffic.SentDatagrams)
 	}
-	if sentCount := victim.lab.GetSentDatagrams(); sentCount == 0 || sentCount != offeredCount {
+	if sentCount := target.lab.GetSentDatagrams(); sentCount == 0 || sentCount != offeredCount {
 		t.Errorf("sent=%d, expected the %d offered datagrams", sentCount, offeredCount)
 	}
 	for id := range cluster.processes {
-		if id != victimID {
+		if id != targetID {
 			cluster.waitForOutcome(id, chain.Slot)
 		}
 	}

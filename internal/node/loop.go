@@ -132,7 +132,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	}
 	output.Reset()
 	if n.lab != nil && n.lab.firedChain != nil {
-		n.killAsChainVictim(now)
+		n.killByChain(now)
 	}
 	if diskError != nil && !n.diskFailed {
 		n.handleDiskFailure(now, diskError)

@@ -18,7 +18,7 @@ func TestCoordinatorChainCostsOneRoundPerSet(t *testing.T) {
 	result.checkSlots(chain.AtSlot, chain.AtSlot+1, fmt.Sprintf("a decision in %d to 31 rounds", minRounds), func(slot *slotRow) bool {
 		return slot.State == report.StateDecided && slot.Rounds >= minRounds && slot.Rounds <= 31
 	})
-	result.checkSlots(20, len(result.slots), "2 rounds with all victims dead", func(slot *slotRow) bool {
+	result.checkSlots(20, len(result.slots), "2 rounds with all targets dead", func(slot *slotRow) bool {
 		return slot.Rounds == 2 && slot.HealthyCount == result.Controllers-chain.Count
 	})
 	result.checkOnTime(20, len(result.slots))

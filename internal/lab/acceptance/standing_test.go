@@ -74,19 +74,19 @@ func TestStandingProposalSurvivesAnyCrashedRelay(t *testing.T) {
 	t.Parallel()
 	calm := simulate(t, parseStandingScenario(t, mediumCluster, learnerID), sim.Options{})
 	topology := getTopology(calm.source)
-	victims := roster.Set{}
+	targets := roster.Set{}
 	// Offers can use the tree of the previous slot.
 	for _, slot := range []model.Slot{attackedSlot - 1, attackedSlot} {
 		for _, duty := range topology.ListDuties(calm.FirstSlot+slot, nil, nil) {
 			if duty.Role != model.RoleAcceptor && duty.ID != learnerID {
-				victims = victims.Unite(roster.Set{duty.ID})
+				targets = targets.Unite(roster.Set{duty.ID})
 			}
 		}
 	}
-	if len(victims) < len(topology.Tree.Root.Children) {
-		t.Fatalf("victims=%v, expected every relay and coordinator", victims)
+	if len(targets) < len(topology.Tree.Root.Children) {
+		t.Fatalf("targets=%v, expected every relay and coordinator", targets)
 	}
-	for _, id := range victims {
+	for _, id := range targets {
 		t.Run(fmt.Sprint("id=", id), func(t *testing.T) {
 			t.Parallel()
 			source := parseStandingScenario(t, mediumCluster, learnerID)

@@ -17,7 +17,7 @@ func getOutcome(record *history.Record) model.Proposal {
 // checkAgreement compares a decision or a read-back with the slot's first outcome.
 func (c *Checker) checkAgreement(record *history.Record) {
 	outcome, isReadBack := getOutcome(record), record.Kind == history.KindReadBack
-	entry := c.ledger.getEntry(record.Slot)
+	entry := c.outcomes.getEntry(record.Slot)
 	if !entry.isDecided {
 		entry.isDecided, entry.decision, entry.reporter = true, outcome, record.Controller
 		c.checkValidity(record, entry)
@@ -40,7 +40,7 @@ func (c *Checker) checkAgreement(record *history.Record) {
 // checkValidity requires that the slot's first outcome was proposed for it, by its proposer.
 func (c *Checker) checkValidity(record *history.Record, entry *entry) {
 	slot, decision := record.Slot, entry.decision
-	proposals := c.ledger.takeProposals(slot)
+	proposals := c.outcomes.takeProposals(slot)
 	if !decision.Present || slices.Contains(proposals, decision) {
 		return
 	}
@@ -50,7 +50,7 @@ func (c *Checker) checkValidity(record *history.Record, entry *entry) {
 	switch {
 	case uint(decision.Proposer) >= c.size || hasOtherProposal && !entry.hasDroppedProposals:
 		c.addViolation(violation)
-	case entry.hasDroppedProposals || slot < c.ledger.forgottenUntil || c.mayHaveLostEvent(decision.Proposer, (slot-1).GetStart(), (slot+1).GetStart()):
+	case entry.hasDroppedProposals || slot < c.outcomes.discardedUntil || c.mayHaveLostEvent(decision.Proposer, (slot-1).GetStart(), (slot+1).GetStart()):
 		c.result.Coverage.Unverifiable++
 	default:
 		c.addSuspicion(decision.Proposer, record.At, violation, func(event *history.Record) bool {
@@ -61,8 +61,8 @@ func (c *Checker) checkValidity(record *history.Record, entry *entry) {
 
 // checkReadBack requires that each reported decision of a measured slot was read back.
 func (c *Checker) checkReadBack() {
-	for _, key := range c.ledger.chunkOrder {
-		for index, entry := range c.ledger.chunks[key] {
+	for _, key := range c.outcomes.chunkOrder {
+		for index, entry := range c.outcomes.chunks[key] {
 			if slot := key*chunkSlots + model.Slot(index); entry.isReported && !entry.isReadBack && c.isMeasured(slot) {
 				c.addViolation(newViolation(PromiseValidity, slot, listIDs(entry.reporter),
 					"controller %d reported %s, but the final read-back found the slot nowhere", entry.reporter, formatProposal(entry.decision)))

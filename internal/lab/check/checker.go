@@ -13,7 +13,7 @@ import (
 )
 
 // Checker checks valid records in time order. Its memory does not grow with
-// the length of the run beyond the bounds of the ledger.
+// the length of the run beyond the bounds of the outcome table.
 type Checker struct {
 	header history.Header
 	size   uint
@@ -25,11 +25,11 @@ type Checker struct {
 
 	controllers []controller
 	// leased is a superset of the live controllers: expiry is applied on use.
-	leased *bitset.BitSet
-	window [2 * windowSlots]*slotState
-	ledger ledger
-	// quietDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.
-	quietDatagrams uint64
+	leased   *bitset.BitSet
+	window   [2 * windowSlots]*slotState
+	outcomes outcomeTable
+	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.
+	faultFreeDatagrams uint64
 
 	result          Result
 	listedByPromise [PromiseCost + 1]int
@@ -40,7 +40,7 @@ func NewChecker(header *history.Header) *Checker {
 	size := uint(header.Cluster.GetSize())
 	return &Checker{
 		header: *header, size: size, controllers: make([]controller, size),
-		leased: bitset.New(size), ledger: newLedger(),
+		leased: bitset.New(size), outcomes: newOutcomeTable(),
 	}
 }
 
@@ -54,7 +54,7 @@ func (c *Checker) CheckRecord(record *history.Record) {
 	c.updateController(record)
 	switch record.Kind {
 	case history.KindProposed:
-		c.ledger.addProposal(record.Slot, model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: record.Controller, Present: true})
+		c.outcomes.addProposal(record.Slot, model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: record.Controller, Present: true})
 	case history.KindDecided:
 		c.result.Coverage.Decisions++
 		c.checkAgreement(record)

@@ -98,15 +98,15 @@ func TestViolationListIsBoundedPerPromise(t *testing.T) {
 	}
 }
 
-func TestLedgerIsBounded(t *testing.T) {
-	ledger := newLedger()
+func TestOutcomeTableIsBounded(t *testing.T) {
+	outcomes := newOutcomeTable()
 	for slot := range model.Slot(maxChunks + 10) {
-		ledger.getEntry(slot * chunkSlots)
+		outcomes.getEntry(slot * chunkSlots)
 	}
 	for index := range maxOpenProposals + 1 {
-		ledger.addProposal(20*chunkSlots+model.Slot(index>>16), model.Proposal{Present: true})
+		outcomes.addProposal(20*chunkSlots+model.Slot(index>>16), model.Proposal{Present: true})
 	}
-	if len(ledger.chunks) != maxChunks || ledger.proposalCount > maxOpenProposals || !ledger.getEntry(20*chunkSlots).hasDroppedProposals {
-		t.Fatalf("chunks=%d proposals=%d, expected %d, at most %d and the oldest slot flagged", len(ledger.chunks), ledger.proposalCount, maxChunks, maxOpenProposals)
+	if len(outcomes.chunks) != maxChunks || outcomes.proposalCount > maxOpenProposals || !outcomes.getEntry(20*chunkSlots).hasDroppedProposals {
+		t.Fatalf("chunks=%d proposals=%d, expected %d, at most %d and the oldest slot flagged", len(outcomes.chunks), outcomes.proposalCount, maxChunks, maxOpenProposals)
 	}
 }

@@ -68,7 +68,7 @@ func (c *Checker) startProcess(record *history.Record) {
 	controller.isRunning, controller.startedAt, controller.lastEventAt = true, record.At, record.At
 	controller.recoveredAt, controller.sentDatagrams = model.Never, 0
 	c.openSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
-	c.forgetLevels(record.Controller)
+	c.clearLevels(record.Controller)
 }
 
 func (c *Checker) stopProcess(record *history.Record) {

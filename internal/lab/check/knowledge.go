@@ -12,8 +12,8 @@ import (
 )
 
 // level says who has one level of knowledge of a slot. Level 0 is the decision.
-// A controller that has been accused of lacking the level is added to it, so
-// that it is accused once and not once per mark.
+// A controller that is suspected of lacking the level is added to it, so
+// that it is suspected once and not once per mark.
 type level struct {
 	// holds refers to each controller's present process, and held to any.
 	holds, held *bitset.BitSet
@@ -58,7 +58,7 @@ func (c *Checker) addLevel(record *history.Record, depth int) {
 	}
 }
 
-func (c *Checker) forgetLevels(id model.NodeID) {
+func (c *Checker) clearLevels(id model.NodeID) {
 	for _, state := range c.window {
 		if state != nil {
 			for index := range state.levels {
@@ -107,7 +107,7 @@ func (c *Checker) checkLiveHolders(mark *history.Record, required *level) {
 			if !slices.Contains(mark.Excluded, id) {
 				required.held.Set(uint(id))
 			}
-			c.accuseController(mark, id, true, "live until "+formatOffset(output.LeaseEnd, mark.Slot))
+			c.suspectMissingLevel(mark, id, true, "live until "+formatOffset(output.LeaseEnd, mark.Slot))
 		}
 	}
 }
@@ -123,12 +123,12 @@ func (c *Checker) checkIncludedHolders(mark *history.Record, required *level) {
 		if c.mayHaveLostEvent(id, mark.Slot.GetStart(), mark.At) {
 			c.result.Coverage.Unverifiable++
 		} else {
-			c.accuseController(mark, id, false, "not counted out")
+			c.suspectMissingLevel(mark, id, false, "not counted out")
 		}
 	}
 }
 
-func (c *Checker) accuseController(mark *history.Record, id model.NodeID, isExcusedByFence bool, condition string) {
+func (c *Checker) suspectMissingLevel(mark *history.Record, id model.NodeID, isExcusedByFence bool, condition string) {
 	slot, requiredLevel := mark.Slot, mark.Depth-1
 	violation := newViolation(PromiseKnowledge, slot, listIDs(mark.Controller, id),
 		"controller %d marked depth %d at %s, but controller %d, %s, lacked level %d",

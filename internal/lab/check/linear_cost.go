@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// Beyond maxQuietLossPercent and maxQuietHostDelay, repair dominates the cost.
-	maxQuietLossPercent = 2
-	maxQuietHostDelay   = 25 * time.Millisecond
-	// minMeanSlots is the fewest quiet slots whose mean one repair cannot dominate.
+	// Beyond maxFaultFreeLossPercent and maxFaultFreeHostDelay, repair dominates the cost.
+	maxFaultFreeLossPercent = 2
+	maxFaultFreeHostDelay   = 25 * time.Millisecond
+	// minMeanSlots is the fewest fault-free slots whose mean one repair cannot dominate.
 	minMeanSlots = 20
 )
 
@@ -33,18 +33,18 @@ func (l costLimit) getDatagrams(cluster *model.Cluster) uint64 {
 	return uint64(l.perController*cluster.GetSize() + l.perPair*pairCount + topLevelCost)
 }
 
-// checkQuietCost holds a slot without faults to the linear worst case, and,
+// checkFaultFreeCost holds a slot without faults to the linear worst case, and,
 // if nothing was lost or late, each ingress to the budget.
-func (c *Checker) checkQuietCost(state *slotState) {
+func (c *Checker) checkFaultFreeCost(state *slotState) {
 	cost, cluster := &state.cost, &c.header.Cluster
 	// Drops by the budget are the product's doing, so they excuse nothing.
 	lostCount := cost.lostDatagrams - min(cost.lostDatagrams, cost.excessDatagrams)
-	if !c.isMeasured(state.slot) || cost.datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxQuietLossPercent*cost.datagrams ||
-		cost.hostDelay > maxQuietHostDelay || state.hasDisturbance || state.downAtStart.Any() || len(state.crashes) > 0 {
+	if !c.isMeasured(state.slot) || cost.datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxFaultFreeLossPercent*cost.datagrams ||
+		cost.hostDelay > maxFaultFreeHostDelay || state.hasDisturbance || state.downAtStart.Any() || len(state.crashes) > 0 {
 		return
 	}
 	c.result.Coverage.LinearCostSlots++
-	c.quietDatagrams += cost.datagrams
+	c.faultFreeDatagrams += cost.datagrams
 	isTimely := lostCount == 0 && cost.hostDelay <= maxHostDelay && !state.rounds.followsLateDatagram
 	limit := slotCostLimit.getDatagrams(cluster)
 	if isTimely {
@@ -63,8 +63,8 @@ func (c *Checker) checkQuietCost(state *slotState) {
 
 func (c *Checker) checkMeanCost() {
 	slotCount, limit := uint64(c.result.Coverage.LinearCostSlots), meanCostLimit.getDatagrams(&c.header.Cluster)
-	if slotCount >= minMeanSlots && c.quietDatagrams > slotCount*limit {
+	if slotCount >= minMeanSlots && c.faultFreeDatagrams > slotCount*limit {
 		c.addViolation(newViolation(PromiseCost, c.firstSlot, listIDs(),
-			"the %d slots without any fault took a mean of %.1f datagrams, expected at most %d", slotCount, float64(c.quietDatagrams)/float64(slotCount), limit))
+			"the %d slots without any fault took a mean of %.1f datagrams, expected at most %d", slotCount, float64(c.faultFreeDatagrams)/float64(slotCount), limit))
 	}
 }

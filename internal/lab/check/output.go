@@ -38,7 +38,7 @@ func (c *Checker) checkApplied(record *history.Record) {
 		c.addViolation(newViolation(promise, slot, listIDs(id), "controller %d applied %d kW at %s, %s",
 			id, record.Decision.Kilowatts, formatOffset(record.At, slot), problem))
 	}
-	if entry := c.ledger.getEntry(slot); !entry.decision.Present || entry.decision.Kilowatts != record.Decision.Kilowatts {
+	if entry := c.outcomes.getEntry(slot); !entry.decision.Present || entry.decision.Kilowatts != record.Decision.Kilowatts {
 		reject(PromiseAgreement, "but the slot is "+formatEntry(entry))
 	}
 	state := c.openSlot(slot)
@@ -62,7 +62,7 @@ func formatEntry(entry *entry) string {
 // checkOutputValue requires that an output that claims to be current equals its slot's decision.
 func (c *Checker) checkOutputValue(id model.NodeID) {
 	controller := &c.controllers[id]
-	entry := c.ledger.getEntry(controller.currentSlot)
+	entry := c.outcomes.getEntry(controller.currentSlot)
 	if controller.isRunning && (!entry.decision.Present || entry.decision.Kilowatts != controller.output.Kilowatts) {
 		c.addViolation(newViolation(PromiseAgreement, controller.currentSlot, listIDs(id),
 			"controller %d flagged its output of %d kW as current, but the slot is %s", id, controller.output.Kilowatts, formatEntry(entry)))
@@ -88,13 +88,13 @@ func (c *Checker) settleOutput(id model.NodeID, now time.Duration) {
 
 // checkValidSpan requires that a slot's setpoint is valid nowhere once a later, different one is valid anywhere.
 func (c *Checker) checkValidSpan(state *slotState) {
-	kilowatts := c.ledger.getEntry(state.slot).decision.Kilowatts
+	kilowatts := c.outcomes.getEntry(state.slot).decision.Kilowatts
 	for slot := state.slot + 1; slot < state.slot+windowSlots; slot++ {
 		later := c.findSlot(slot)
 		if later == nil || later.valid.end == 0 || state.valid.end-later.valid.start <= 2*max(c.getClockError(state), c.getClockError(later)) {
 			continue
 		}
-		if laterKilowatts := c.ledger.getEntry(slot).decision.Kilowatts; laterKilowatts != kilowatts {
+		if laterKilowatts := c.outcomes.getEntry(slot).decision.Kilowatts; laterKilowatts != kilowatts {
 			c.addViolation(newViolation(PromiseAgreement, state.slot, listIDs(state.valid.lastUser, later.valid.firstUser),
 				"controller %d had the valid output %d kW until %s, but controller %d had the valid output %d kW from %s",
 				state.valid.lastUser, kilowatts, formatOffset(state.valid.end, state.slot),

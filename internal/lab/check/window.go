@@ -95,7 +95,7 @@ func (c *Checker) closeSlots(last model.Slot) {
 		}
 		c.checkRoundBound(state)
 		c.checkCounts(state)
-		c.checkQuietCost(state)
+		c.checkFaultFreeCost(state)
 		c.checkValidSpan(state)
 		c.window[uint64(slot)%uint64(len(c.window))] = nil
 	}

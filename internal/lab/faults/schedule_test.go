@@ -97,14 +97,14 @@ func TestDrawsVaryAndDependOnlyOnTheSeed(t *testing.T) {
 	}
 }
 
-func TestChainVictimsRestart(t *testing.T) {
+func TestChainTargetsRestart(t *testing.T) {
 	schedule := newTestSchedule(t, "at_slot: 9, action: coordinator_chain, count: 2, duration_ms: 1000")
 	prepare := schedule.PopStep(nil)
-	if prepare.Phase != PhasePrepare || schedule.AddChainVictim(prepare.ID, 7) {
-		t.Fatalf("step=%+v, expected a preparation that accepts no victim", prepare)
+	if prepare.Phase != PhasePrepare || schedule.AddChainTarget(prepare.ID, 7) {
+		t.Fatalf("step=%+v, expected a preparation that accepts no target", prepare)
 	}
 	begin := schedule.PopStep(nil)
-	if !schedule.AddChainVictim(begin.ID, 7) || !schedule.AddChainVictim(begin.ID, 2) || !schedule.IsDown(7) || len(schedule.ListActiveSteps(7)) != 1 {
+	if !schedule.AddChainTarget(begin.ID, 7) || !schedule.AddChainTarget(begin.ID, 2) || !schedule.IsDown(7) || len(schedule.ListActiveSteps(7)) != 1 {
 		t.Fatal("controller 7 is not held down by the chain")
 	}
 	if end := schedule.PopStep(nil); !slices.Equal(end.Targets, []model.NodeID{2, 7}) || schedule.IsDown(7) {

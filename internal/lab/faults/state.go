@@ -32,10 +32,10 @@ func (s *Schedule) ListActiveSteps(id model.NodeID) (steps []Step) {
 	return steps
 }
 
-// AddChainVictim records that the coordinator_chain with the given Step.ID killed a
+// AddChainTarget records that the coordinator_chain with the given Step.ID killed a
 // controller, so that draws skip it and the chain's PhaseEnd restarts it.
 // It returns false if the chain is not between PhaseBegin and PhaseEnd.
-func (s *Schedule) AddChainVictim(stepID int, id model.NodeID) bool {
+func (s *Schedule) AddChainTarget(stepID int, id model.NodeID) bool {
 	index := slices.IndexFunc(s.active, func(current *occurrence) bool { return current.begin.ID == stepID })
 	if index < 0 {
 		return false

@@ -23,10 +23,10 @@ type injector struct {
 	roster    *rosterTracker
 	firstSlot model.Slot
 
-	// mutex guards the schedule, to which exiting processes add chain victims, and all later fields.
+	// mutex guards the schedule, to which exiting processes add chain targets, and all later fields.
 	mutex    sync.Mutex
 	schedule *faults.Schedule
-	// armedChains holds, for each chain that has not ended, the victims that the schedule has not taken yet.
+	// armedChains holds, for each chain that has not ended, the targets that the schedule has not taken yet.
 	armedChains map[int][]model.NodeID
 	// longestDelay is the most by which a fault began, or a pause or cut ended, after its scheduled time.
 	longestDelay time.Duration
@@ -51,8 +51,8 @@ func (i *injector) getNextTime() time.Duration {
 func (i *injector) popStep() faults.Step {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for chainID, victims := range i.armedChains {
-		i.armedChains[chainID] = slices.DeleteFunc(victims, func(id model.NodeID) bool { return i.schedule.AddChainVictim(chainID, id) })
+	for chainID, targets := range i.armedChains {
+		i.armedChains[chainID] = slices.DeleteFunc(targets, func(id model.NodeID) bool { return i.schedule.AddChainTarget(chainID, id) })
 	}
 	step := i.schedule.PopStep(func(measuredSlot int) []model.Duty {
 		return i.roster.listDuties(i.firstSlot + model.Slot(measuredSlot))
@@ -123,8 +123,8 @@ func (i *injector) handleChainKill(member *controller, ended *process) bool {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if victims, isArmed := i.armedChains[chainID]; isArmed {
-		i.armedChains[chainID] = append(victims, member.id)
+	if targets, isArmed := i.armedChains[chainID]; isArmed {
+		i.armedChains[chainID] = append(targets, member.id)
 	} else {
 		// The chain ended while the process was dying.
 		go member.enqueueTask(func() { member.restartProcess(scenario.DiskKeep) })

@@ -45,7 +45,7 @@ func (s *Scenario) ListLinkProfiles() []linkmodel.Profile {
 			}
 		}
 		for _, id := range override.Target.Select(random, cluster.Zones, acceptors, func(model.NodeID) bool { return false }) {
-			override.applyTo(&profiles[id])
+			override.updateProfile(&profiles[id])
 		}
 	}
 	return profiles
@@ -53,11 +53,11 @@ func (s *Scenario) ListLinkProfiles() []linkmodel.Profile {
 
 func (s *Scenario) getBaseProfile() linkmodel.Profile {
 	profile := linkmodel.Profile{Link: model.GetReferenceLink()}
-	s.Link.applyTo(&profile)
+	s.Link.updateProfile(&profile)
 	return profile
 }
 
-func (l *Link) applyTo(profile *linkmodel.Profile) {
+func (l *Link) updateProfile(profile *linkmodel.Profile) {
 	profile.RateKbitPerSecond = *cmp.Or(l.RateKbitPerSecond, &profile.RateKbitPerSecond)
 	profile.LossPercent = *cmp.Or(l.LossPercent, &profile.LossPercent)
 	profile.DuplicatePercent = *cmp.Or(l.DuplicatePercent, &profile.DuplicatePercent)

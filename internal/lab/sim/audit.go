@@ -49,10 +49,10 @@ func (a *voteAudit) expire(slot model.Slot) {
 	}
 }
 
-func (s *shard) auditVotes(owner *controller, votes []model.Vote) {
+func (s *shard) auditVotes(host *controller, votes []model.Vote) {
 	for _, vote := range votes {
-		if earlier, isConsistent := s.votes.add(owner.id, vote); !isConsistent {
-			s.failRun("acceptor=%d voted twice in slot=%d ballot=%d: %+v, then %+v", owner.id, vote.Slot, vote.Accepted, earlier, vote.Value)
+		if earlier, isConsistent := s.votes.add(host.id, vote); !isConsistent {
+			s.failRun("acceptor=%d voted twice in slot=%d ballot=%d: %+v, then %+v", host.id, vote.Slot, vote.Accepted, earlier, vote.Value)
 		}
 	}
 }
@@ -94,28 +94,28 @@ func (c *claims) matchesStatus(status *model.Status, monotonic time.Duration) bo
 
 func (s *simulation) scheduleStatusSamples() {
 	for range statusSamplesPerSlot {
-		owner := &s.controllers[s.main.random.IntN(len(s.controllers))]
-		owner.shard.queue.push(event{at: s.main.now + s.main.drawDuration(model.SlotDuration), kind: eventStatusSample, controller: owner.id})
+		host := &s.controllers[s.main.random.IntN(len(s.controllers))]
+		host.shard.queue.push(event{at: s.main.now + s.main.drawDuration(model.SlotDuration), kind: eventStatusSample, controller: host.id})
 	}
 }
 
 // observeClock lets a running engine see its clocks, as a real controller does before it answers a status request.
-func (s *shard) observeClock(owner *controller) {
-	if running := owner.process; running != nil && !running.isPaused {
+func (s *shard) observeClock(host *controller) {
+	if running := host.process; running != nil && !running.isPaused {
 		running.claims.hasUnobservedClockChange = false
-		running.engine.ObserveClock(owner.clock.getInstant(s.now), &s.output)
-		s.applyOutput(owner)
+		running.engine.ObserveClock(host.clock.getInstant(s.now), &s.output)
+		s.applyOutput(host)
 	}
 }
 
 // auditStatus also reads a paused process, whose answer must be right at the first instruction after the pause.
-func (s *shard) auditStatus(owner *controller) {
-	if s.observeClock(owner); owner.process == nil || owner.process.claims.hasUnobservedClockChange {
+func (s *shard) auditStatus(host *controller) {
+	if s.observeClock(host); host.process == nil || host.process.claims.hasUnobservedClockChange {
 		return
 	}
-	now, claimed := owner.clock.getInstant(s.now), &owner.process.claims
-	if status := owner.process.engine.GetStatus(now); !claimed.matchesStatus(&status, now.Monotonic) {
+	now, claimed := host.clock.getInstant(s.now), &host.process.claims
+	if status := host.process.engine.GetStatus(now); !claimed.matchesStatus(&status, now.Monotonic) {
 		s.failRun("controller=%d (paused=%t): status has live=%t (%s) output=%+v, but at monotonic=%v its events imply live until %v and output=%d kW current until %v",
-			owner.id, owner.process.isPaused, status.Live, status.Reason, status.Output, now.Monotonic, claimed.liveUntil, claimed.outputKilowatts, claimed.currentUntil)
+			host.id, host.process.isPaused, status.Live, status.Reason, status.Output, now.Monotonic, claimed.liveUntil, claimed.outputKilowatts, claimed.currentUntil)
 	}
 }

@@ -63,101 +63,101 @@ func (s *shard) addController(id model.NodeID, profiles []linkmodel.Profile) {
 	s.queue.push(event{at: s.now + tickOffset, kind: eventTick, controller: id})
 }
 
-func (s *shard) handleTick(owner *controller) {
-	s.queue.push(event{at: s.now + model.SlotDuration, kind: eventTick, controller: owner.id})
-	proposal := owner.nextProposal
-	if owner.nextProposal = (model.Proposal{}); owner.process == nil {
+func (s *shard) handleTick(host *controller) {
+	s.queue.push(event{at: s.now + model.SlotDuration, kind: eventTick, controller: host.id})
+	proposal := host.nextProposal
+	if host.nextProposal = (model.Proposal{}); host.process == nil {
 		return
 	}
-	s.advanceTraffic(owner)
-	if owner.process.isPaused {
+	s.advanceTraffic(host)
+	if host.process.isPaused {
 		return
 	}
-	s.syncHistory(owner)
+	s.syncHistory(host)
 	if proposal.Present {
-		owner.process.engine.SetProposal(owner.clock.getInstant(s.now), proposal.Kilowatts, 1, &s.output)
+		host.process.engine.SetProposal(host.clock.getInstant(s.now), proposal.Kilowatts, 1, &s.output)
 	}
-	s.applyOutput(owner)
+	s.applyOutput(host)
 }
 
 // startProcess retries, as a service manager does, while a disk fault prevents the start.
-func (s *shard) startProcess(owner *controller) {
-	config := protocol.Config{ID: owner.id, Topology: s.topology, Authenticator: &owner.authenticator, Seed: s.random.Uint64()}
-	writer, err := s.openStore(owner, &config)
-	if owner.isStartPending = err != nil; owner.isStartPending {
-		if errors.Is(err, storage.ErrUnknownOwner) && owner.disk.hadBitFlips {
+func (s *shard) startProcess(host *controller) {
+	config := protocol.Config{ID: host.id, Topology: s.topology, Authenticator: &host.authenticator, Seed: s.random.Uint64()}
+	writer, err := s.openStore(host, &config)
+	if host.isStartPending = err != nil; host.isStartPending {
+		if errors.Is(err, storage.ErrUnknownOwner) && host.disk.hadBitFlips {
 			// Bit flips destroyed the identity. The operator follows the error message and supplies an empty disk.
-			owner.disk.replaceFiles(scenario.DiskEmpty)
-		} else if !owner.disk.isFull && !owner.disk.isSyncFailing {
-			s.failRun("controller=%d cannot start: %v", owner.id, err)
+			host.disk.replaceFiles(scenario.DiskEmpty)
+		} else if !host.disk.isFull && !host.disk.isSyncFailing {
+			s.failRun("controller=%d cannot start: %v", host.id, err)
 		}
-		s.queue.push(event{at: s.now + restartDelay, kind: eventLaunch, controller: owner.id})
+		s.queue.push(event{at: s.now + restartDelay, kind: eventLaunch, controller: host.id})
 		return
 	}
-	owner.trafficSlot = owner.clock.getLinkSlot(s.now)
-	s.addRecord(history.Record{Kind: history.KindStarted, Controller: owner.id})
-	engine := protocol.NewEngine(config, owner.clock.getInstant(s.now))
-	owner.process = &process{engine: engine, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
-	s.applyOutput(owner)
+	host.trafficSlot = host.clock.getLinkSlot(s.now)
+	s.addRecord(history.Record{Kind: history.KindStarted, Controller: host.id})
+	engine := protocol.NewEngine(config, host.clock.getInstant(s.now))
+	host.process = &process{engine: engine, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
+	s.applyOutput(host)
 }
 
-func (s *shard) killProcess(owner *controller, action scenario.Action) {
-	killed := owner.process
-	if owner.isStartPending = false; killed == nil {
+func (s *shard) killProcess(host *controller, action scenario.Action) {
+	killed := host.process
+	if host.isStartPending = false; killed == nil {
 		return
 	}
 	for index := range killed.socketQueue {
 		s.tracePacket(&killed.socketQueue[index], FateReceiverDead)
 	}
-	s.advanceTraffic(owner)
-	s.recordTraffic(owner)
-	s.crashDisk(owner, action)
-	owner.link.ClearEgress()
+	s.advanceTraffic(host)
+	s.recordTraffic(host)
+	s.crashDisk(host, action)
+	host.link.ClearEgress()
 	*killed.exitTime = s.now
-	owner.process = nil
+	host.process = nil
 }
 
 // resumeProcess hands the engine its queued datagrams before its timer.
-func (s *shard) resumeProcess(owner *controller) {
-	resumed := owner.process
+func (s *shard) resumeProcess(host *controller) {
+	resumed := host.process
 	resumed.isPaused = false
-	for len(resumed.socketQueue) > 0 && owner.process == resumed {
+	for len(resumed.socketQueue) > 0 && host.process == resumed {
 		queued := resumed.socketQueue[0]
 		resumed.socketQueue = resumed.socketQueue[1:]
-		s.deliverPacket(owner, &queued)
+		s.deliverPacket(host, &queued)
 	}
-	s.finishSync(owner)
-	s.scheduleWake(owner)
+	s.finishSync(host)
+	s.scheduleWake(host)
 }
 
 // applyOutput performs the effects of the engine call that has just returned. It can kill the process.
-func (s *shard) applyOutput(owner *controller) {
-	output, running := &s.output, owner.process
-	s.writeRecords(owner)
+func (s *shard) applyOutput(host *controller) {
+	output, running := &s.output, host.process
+	s.writeRecords(host)
 	for index := range output.Events {
-		s.publishEvent(owner, &output.Events[index])
+		s.publishEvent(host, &output.Events[index])
 	}
 	if output.SyncSequence != 0 {
-		s.auditVotes(owner, output.Votes)
-		s.requestSync(owner)
+		s.auditVotes(host, output.Votes)
+		s.requestSync(host)
 	}
-	if len(output.Turns) == 0 || !s.applyChains(owner) {
-		s.sendDatagrams(owner, output.Datagrams, running.exitTime)
+	if len(output.Turns) == 0 || !s.applyChains(host) {
+		s.sendDatagrams(host, output.Datagrams, running.exitTime)
 	}
 	output.Reset()
-	if owner.process != nil {
-		s.reportDiskFailure(owner)
+	if host.process != nil {
+		s.reportDiskFailure(host)
 	}
-	s.scheduleWake(owner)
+	s.scheduleWake(host)
 }
 
-func (s *shard) publishEvent(owner *controller, published *model.Event) {
-	owner.process.claims.addEvent(published)
-	s.traceEvent(owner, published)
-	now := model.Instant{Wall: s.now, Monotonic: owner.clock.getInstant(s.now).Monotonic}
-	if record, isRecorded := history.ConvertEvent(owner.id, published, now); isRecorded {
-		if owner.clock.drift != 0 && published.Until != 0 {
-			record.Until = owner.clock.getTrueTime(published.Until)
+func (s *shard) publishEvent(host *controller, published *model.Event) {
+	host.process.claims.addEvent(published)
+	s.traceEvent(host, published)
+	now := model.Instant{Wall: s.now, Monotonic: host.clock.getInstant(s.now).Monotonic}
+	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {
+		if host.clock.drift != 0 && published.Until != 0 {
+			record.Until = host.clock.getTrueTime(published.Until)
 		}
 		s.records = append(s.records, record)
 	}
@@ -165,33 +165,33 @@ func (s *shard) publishEvent(owner *controller, published *model.Event) {
 
 // scheduleWake queues an event only if the timer moved earlier. If it moved
 // later, the queued event finds that out, which halves the queue operations.
-func (s *shard) scheduleWake(owner *controller) {
-	running := owner.process
+func (s *shard) scheduleWake(host *controller) {
+	running := host.process
 	if running == nil || running.isPaused {
 		return
 	}
-	if at := max(s.now, owner.clock.getTrueTime(running.engine.GetNextWake())); at < running.wakeAt {
+	if at := max(s.now, host.clock.getTrueTime(running.engine.GetNextWake())); at < running.wakeAt {
 		running.wakeAt = at
-		s.queue.push(event{at: at, kind: eventWake, controller: owner.id})
+		s.queue.push(event{at: at, kind: eventWake, controller: host.id})
 	}
 }
 
-func (s *shard) handleWake(owner *controller) {
-	running := owner.process
+func (s *shard) handleWake(host *controller) {
+	running := host.process
 	if running == nil || running.wakeAt != s.now {
 		return
 	}
 	running.wakeAt = model.Never
-	now := owner.clock.getInstant(s.now)
+	now := host.clock.getInstant(s.now)
 	if running.isPaused || running.engine.GetNextWake() > now.Monotonic {
-		s.scheduleWake(owner)
+		s.scheduleWake(host)
 		return
 	}
 	running.engine.HandleTimer(now, &s.output)
-	s.applyOutput(owner)
+	s.applyOutput(host)
 	if running.wakeAt != s.now {
 		running.repeatedWakeCount = 0
 	} else if running.repeatedWakeCount++; running.repeatedWakeCount > maxWakesPerInstant {
-		s.failRun("controller=%d: GetNextWake is still due after %d HandleTimer calls", owner.id, maxWakesPerInstant)
+		s.failRun("controller=%d: GetNextWake is still due after %d HandleTimer calls", host.id, maxWakesPerInstant)
 	}
 }

@@ -25,8 +25,8 @@ type disk struct {
 	extraSyncTime         time.Duration
 	isFull, isSyncFailing bool
 	hadBitFlips           bool
-	// lingeringFaultCount counts the disk faults whose effect lasts until the next start.
-	lingeringFaultCount int
+	// persistentFaultCount counts the disk faults whose effect lasts until the next start.
+	persistentFaultCount int
 }
 
 // voteBatch is one append to the vote log. Its sequence is 0 if it is empty.
@@ -65,105 +65,105 @@ func (d *disk) replaceFiles(choice scenario.Disk) {
 }
 
 // openStore returns the writer of a new process, and fills in the recovered part of config.
-func (s *shard) openStore(owner *controller, config *protocol.Config) (diskWriter, error) {
-	identity := storage.Identity{ClusterID: "simulation", ControllerID: owner.id}
-	store, recovered, err := storage.Open(owner.disk.files, dataDirectory, identity, s.cluster.RetentionSlots)
+func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter, error) {
+	identity := storage.Identity{ClusterID: "simulation", ControllerID: host.id}
+	store, recovered, err := storage.Open(host.disk.files, dataDirectory, identity, s.cluster.RetentionSlots)
 	if err != nil {
-		owner.disk.files.KillProcess()
+		host.disk.files.KillProcess()
 		return diskWriter{}, err
 	}
 	config.History, config.Horizon, config.Votes = store, recovered.Horizon, recovered.Votes
-	s.endDiskFaults(owner, &owner.disk.lingeringFaultCount)
+	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
 }
 
 // endDiskFaults records the end of faultCount disk faults, and resets it.
-func (s *shard) endDiskFaults(owner *controller, faultCount *int) {
+func (s *shard) endDiskFaults(host *controller, faultCount *int) {
 	for ; *faultCount > 0; *faultCount-- {
-		s.addRecord(history.Record{Kind: history.KindFaultEnded, Controller: owner.id, Fault: history.FaultDisk})
+		s.addRecord(history.Record{Kind: history.KindFaultEnded, Controller: host.id, Fault: history.FaultDisk})
 	}
 }
 
-func (s *shard) writeRecords(owner *controller) {
+func (s *shard) writeRecords(host *controller) {
 	if len(s.output.Records) > 0 {
-		s.noteDiskError(owner, owner.process.writer.store.WriteRecords(s.output.Records))
+		s.handleDiskError(host, host.process.writer.store.WriteRecords(s.output.Records))
 	}
 }
 
-func (s *shard) syncHistory(owner *controller) {
-	if (model.GetSlot(s.now)+model.Slot(owner.id))%historySyncPeriodSlots != 0 {
+func (s *shard) syncHistory(host *controller) {
+	if (model.GetSlot(s.now)+model.Slot(host.id))%historySyncPeriodSlots != 0 {
 		return
 	}
-	s.noteDiskError(owner, owner.process.writer.store.SyncHistory())
-	if corruptCount, _ := owner.process.writer.store.TakeCorruption(); corruptCount > 0 {
-		owner.process.engine.HandleCorruption()
+	s.handleDiskError(host, host.process.writer.store.SyncHistory())
+	if corruptCount, _ := host.process.writer.store.TakeCorruption(); corruptCount > 0 {
+		host.process.engine.HandleCorruption()
 	}
 }
 
-func (s *shard) noteDiskError(owner *controller, err error) {
+func (s *shard) handleDiskError(host *controller, err error) {
 	if errors.Is(err, storage.ErrConflictingDecision) {
-		s.failRun("controller=%d: %v", owner.id, err)
+		s.failRun("controller=%d: %v", host.id, err)
 	}
-	if writer := &owner.process.writer; err != nil && !writer.hasFailed {
+	if writer := &host.process.writer; err != nil && !writer.hasFailed {
 		writer.unreportedFailure = err
 	}
 }
 
-func (s *shard) reportDiskFailure(owner *controller) {
-	writer := &owner.process.writer
+func (s *shard) reportDiskFailure(host *controller) {
+	writer := &host.process.writer
 	if cause := writer.unreportedFailure; cause != nil {
 		writer.unreportedFailure, writer.hasFailed = nil, true
-		owner.process.engine.HandleDiskFailure(owner.clock.getInstant(s.now), cause, &s.output)
-		s.applyOutput(owner)
+		host.process.engine.HandleDiskFailure(host.clock.getInstant(s.now), cause, &s.output)
+		s.applyOutput(host)
 	}
 }
 
-func (s *shard) requestSync(owner *controller) {
-	waiting := &owner.process.writer.waiting
+func (s *shard) requestSync(host *controller) {
+	waiting := &host.process.writer.waiting
 	waiting.sequence, waiting.horizon = s.output.SyncSequence, max(waiting.horizon, s.output.Horizon)
 	waiting.votes = append(waiting.votes, s.output.Votes...)
-	s.startSync(owner)
+	s.startSync(host)
 }
 
 // startSync draws a duration of half the mean plus an exponential tail.
-func (s *shard) startSync(owner *controller) {
-	writer := &owner.process.writer
+func (s *shard) startSync(host *controller) {
+	writer := &host.process.writer
 	if writer.syncing.sequence != 0 || writer.waiting.sequence == 0 {
 		return
 	}
 	writer.syncing, writer.waiting = writer.waiting, voteBatch{votes: writer.syncing.votes[:0]}
 	duration := scenario.ConvertMilliseconds(s.scenario.Simulator.FsyncMs * (1 + s.random.ExpFloat64()) / 2)
-	writer.syncDoneAt, writer.isSyncSlow = s.now+duration+owner.disk.extraSyncTime, owner.disk.extraSyncTime > 0
-	s.queue.push(event{at: writer.syncDoneAt, kind: eventSyncDone, controller: owner.id})
+	writer.syncDoneAt, writer.isSyncSlow = s.now+duration+host.disk.extraSyncTime, host.disk.extraSyncTime > 0
+	s.queue.push(event{at: writer.syncDoneAt, kind: eventSyncDone, controller: host.id})
 }
 
 // finishSync confirms the running sync if it is complete and the process runs.
-func (s *shard) finishSync(owner *controller) {
-	if owner.process == nil || owner.process.isPaused {
+func (s *shard) finishSync(host *controller) {
+	if host.process == nil || host.process.isPaused {
 		return
 	}
-	writer := &owner.process.writer
+	writer := &host.process.writer
 	batch := writer.syncing
 	if batch.sequence == 0 || writer.syncDoneAt > s.now {
 		return
 	}
 	err := writer.store.AppendVotes(batch.horizon, batch.votes)
-	s.noteDiskError(owner, err)
+	s.handleDiskError(host, err)
 	writer.syncing.sequence, writer.isSyncSlow = 0, false
-	s.endDiskFaults(owner, &writer.expiredFaultCount)
-	s.startSync(owner)
+	s.endDiskFaults(host, &writer.expiredFaultCount)
+	s.startSync(host)
 	if err == nil {
-		owner.process.engine.HandleSync(owner.clock.getInstant(s.now), batch.sequence, &s.output)
+		host.process.engine.HandleSync(host.clock.getInstant(s.now), batch.sequence, &s.output)
 	}
-	s.applyOutput(owner)
+	s.applyOutput(host)
 }
 
 var errInterrupted = errors.New("process ended during the sync")
 
 // crashDisk leaves the disk as the end of the process does. A running sync has written, but not synced.
-func (s *shard) crashDisk(owner *controller, action scenario.Action) {
-	files, writer := owner.disk.files, &owner.process.writer
-	s.endDiskFaults(owner, &writer.expiredFaultCount)
+func (s *shard) crashDisk(host *controller, action scenario.Action) {
+	files, writer := host.disk.files, &host.process.writer
+	s.endDiskFaults(host, &writer.expiredFaultCount)
 	if writer.syncing.sequence != 0 {
 		files.SetHook(func(operation memfs.Operation, _ string) error {
 			if operation == memfs.OperationSync {

@@ -36,8 +36,8 @@ func (s *simulation) runFaultsUntil(end time.Duration) error {
 func (s *simulation) listDuties(slotIndex int) []model.Duty {
 	var status model.Status
 	for id := 0; id < len(s.controllers) && !status.Live; id++ {
-		if owner := &s.controllers[id]; owner.process != nil && !s.schedule.IsDown(owner.id) {
-			status = owner.process.engine.GetStatus(owner.clock.getInstant(s.main.now))
+		if host := &s.controllers[id]; host.process != nil && !s.schedule.IsDown(host.id) {
+			status = host.process.engine.GetStatus(host.clock.getInstant(s.main.now))
 		}
 	}
 	return s.main.topology.ListDuties(s.firstSlot+model.Slot(slotIndex), status.Unlisted, status.Weak)
@@ -49,124 +49,124 @@ func (s *simulation) executeStep(step faults.Step) {
 		s.chains = append(s.chains, step)
 	case step.Fault.Disk == scenario.DiskOld && step.Phase == faults.PhasePrepare:
 		for id := range s.controllers {
-			if owner := &s.controllers[id]; owner.process != nil {
-				owner.disk.oldFiles = owner.disk.files.Clone()
+			if host := &s.controllers[id]; host.process != nil {
+				host.disk.oldFiles = host.disk.files.Clone()
 			}
 		}
 	}
 	for index, id := range step.Targets {
-		switch owner := &s.controllers[id]; {
+		switch host := &s.controllers[id]; {
 		case step.Phase == faults.PhaseBegin:
-			owner.shard.beginFault(owner, &step)
+			host.shard.beginFault(host, &step)
 		case step.Fault.Action.EndsProcess():
-			owner.disk.replaceFiles(step.Disks[index])
-			owner.shard.startProcess(owner)
+			host.disk.replaceFiles(step.Disks[index])
+			host.shard.startProcess(host)
 		default:
-			owner.shard.endFault(owner, &step)
+			host.shard.endFault(host, &step)
 		}
 	}
 }
 
-func (s *shard) beginFault(owner *controller, step *faults.Step) {
-	s.recordFaultStart(owner, step)
+func (s *shard) beginFault(host *controller, step *faults.Step) {
+	s.recordFaultStart(host, step)
 	impairment, isLinkFault := step.GetImpairment()
 	switch action := step.Fault.Action; {
 	case action.EndsProcess():
-		s.killProcess(owner, action)
+		s.killProcess(host, action)
 	case isLinkFault:
-		owner.link.AddImpairment(step.ID, impairment)
-	case action == scenario.ActionPause && owner.process != nil:
-		owner.process.isPaused = true
+		host.link.AddImpairment(step.ID, impairment)
+	case action == scenario.ActionPause && host.process != nil:
+		host.process.isPaused = true
 	case action == scenario.ActionBitFlip:
 		for range max(1, step.Fault.Count) {
-			owner.disk.files.FlipBit(s.random)
+			host.disk.files.FlipBit(s.random)
 		}
-		owner.disk.hadBitFlips = true
-		owner.disk.lingeringFaultCount++
+		host.disk.hadBitFlips = true
+		host.disk.persistentFaultCount++
 	default:
-		s.applyHostFaults(owner)
+		s.applyHostFaults(host)
 	}
 }
 
-func (s *shard) endFault(owner *controller, step *faults.Step) {
-	action, running, class := step.Fault.Action, owner.process, step.GetHistoryFault()
+func (s *shard) endFault(host *controller, step *faults.Step) {
+	action, running, class := step.Fault.Action, host.process, step.GetHistoryFault()
 	switch {
 	case class == 0 || action == scenario.ActionBitFlip:
 	case (action == scenario.ActionFsyncError || action == scenario.ActionDiskFull) && running != nil && running.writer.hasFailed:
-		owner.disk.lingeringFaultCount++
+		host.disk.persistentFaultCount++
 	case action == scenario.ActionSlowDisk && running != nil && running.writer.isSyncSlow:
 		running.writer.expiredFaultCount++
 	default:
-		s.addRecord(history.Record{Kind: history.KindFaultEnded, Controller: owner.id, Fault: class})
+		s.addRecord(history.Record{Kind: history.KindFaultEnded, Controller: host.id, Fault: class})
 	}
-	owner.link.RemoveImpairment(step.ID)
-	s.applyHostFaults(owner)
+	host.link.RemoveImpairment(step.ID)
+	s.applyHostFaults(host)
 	if action == scenario.ActionClockDrift {
-		owner.clock.correctWall(s.now)
-		s.noteClockChange(owner)
+		host.clock.correctWall(s.now)
+		s.handleClockChange(host)
 	}
-	if action == scenario.ActionPause && owner.process != nil {
-		s.resumeProcess(owner)
+	if action == scenario.ActionPause && host.process != nil {
+		s.resumeProcess(host)
 	}
 }
 
-func (s *shard) recordFaultStart(owner *controller, step *faults.Step) {
+func (s *shard) recordFaultStart(host *controller, step *faults.Step) {
 	if class := step.GetHistoryFault(); class != 0 {
-		s.addRecord(history.Record{Kind: history.KindFaultStarted, Controller: owner.id, Fault: class, Until: step.GetEndTime(s.now)})
+		s.addRecord(history.Record{Kind: history.KindFaultStarted, Controller: host.id, Fault: class, Until: step.GetEndTime(s.now)})
 	}
 }
 
 // applyHostFaults derives the state of the clock, the disk and the key from the faults that are active.
-func (s *shard) applyHostFaults(owner *controller) {
+func (s *shard) applyHostFaults(host *controller) {
 	var clockStep time.Duration
 	var drift float64
-	owner.authenticator = checksumAuthenticator{}
-	owner.disk.extraSyncTime, owner.disk.isFull, owner.disk.isSyncFailing = 0, false, false
-	for _, step := range s.schedule.ListActiveSteps(owner.id) {
+	host.authenticator = checksumAuthenticator{}
+	host.disk.extraSyncTime, host.disk.isFull, host.disk.isSyncFailing = 0, false, false
+	for _, step := range s.schedule.ListActiveSteps(host.id) {
 		fault := step.Fault
 		clockStep += scenario.ConvertMilliseconds(fault.StepMs)
 		if math.Abs(fault.DriftPPM/1e6) > math.Abs(drift) {
 			drift = fault.DriftPPM / 1e6
 		}
-		owner.disk.extraSyncTime = max(owner.disk.extraSyncTime, scenario.ConvertMilliseconds(fault.FsyncMs))
+		host.disk.extraSyncTime = max(host.disk.extraSyncTime, scenario.ConvertMilliseconds(fault.FsyncMs))
 		switch fault.Action {
 		case scenario.ActionDiskFull:
-			owner.disk.isFull = true
+			host.disk.isFull = true
 		case scenario.ActionFsyncError:
-			owner.disk.isSyncFailing = true
+			host.disk.isSyncFailing = true
 		case scenario.ActionWrongKey:
-			owner.authenticator.key = uint32(step.ID)
+			host.authenticator.key = uint32(step.ID)
 		case scenario.ActionWrongConfig:
-			owner.authenticator.configuration = uint16(step.ID) | 1<<15
+			host.authenticator.configuration = uint16(step.ID) | 1<<15
 		default:
 		}
 	}
-	owner.disk.applyFaults()
-	if clockStep != owner.clock.step || drift != owner.clock.drift {
-		owner.clock.step = clockStep
-		owner.clock.setDrift(s.now, drift)
-		s.noteClockChange(owner)
+	host.disk.applyFaults()
+	if clockStep != host.clock.step || drift != host.clock.drift {
+		host.clock.step = clockStep
+		host.clock.setDrift(s.now, drift)
+		s.handleClockChange(host)
 	}
 }
 
-func (s *shard) noteClockChange(owner *controller) {
-	if owner.process != nil {
-		claimed := &owner.process.claims
-		claimed.upperBoundUntil, claimed.hasUnobservedClockChange = owner.clock.getInstant(s.now).Monotonic+maxClaimDuration, true
-		s.observeClock(owner)
+func (s *shard) handleClockChange(host *controller) {
+	if host.process != nil {
+		claimed := &host.process.claims
+		claimed.upperBoundUntil, claimed.hasUnobservedClockChange = host.clock.getInstant(s.now).Monotonic+maxClaimDuration, true
+		s.observeClock(host)
 	}
 }
 
 // applyChains kills a coordinator whose turn is in an armed chain, after a prefix
 // of at most a quarter of its datagrams has left. It reports whether it did.
-func (s *shard) applyChains(owner *controller) bool {
+func (s *shard) applyChains(host *controller) bool {
 	for _, turn := range s.output.Turns {
 		for index := range s.chains {
 			chain := &s.chains[index]
-			if turn.Slot == s.firstSlot+model.Slot(chain.Slot) && turn.Ordinal < chain.Fault.Count && s.schedule.AddChainVictim(chain.ID, owner.id) {
-				s.sendDatagrams(owner, s.output.Datagrams[:s.random.IntN(len(s.output.Datagrams)/4+1)], new(model.Never))
-				s.recordFaultStart(owner, chain)
-				s.killProcess(owner, scenario.ActionKill)
+			if turn.Slot == s.firstSlot+model.Slot(chain.Slot) && turn.Ordinal < chain.Fault.Count && s.schedule.AddChainTarget(chain.ID, host.id) {
+				s.sendDatagrams(host, s.output.Datagrams[:s.random.IntN(len(s.output.Datagrams)/4+1)], new(model.Never))
+				s.recordFaultStart(host, chain)
+				s.killProcess(host, scenario.ActionKill)
 				return true
 			}
 		}

@@ -129,16 +129,16 @@ func (s *shard) deliverPacket(receiver *controller, delivered *packet) {
 }
 
 // advanceTraffic records the traffic of each slot that has ended, and returns the present slot of the link.
-func (s *shard) advanceTraffic(owner *controller) model.Slot {
-	slot := owner.clock.getLinkSlot(s.now)
-	if slot != owner.trafficSlot {
-		s.recordTraffic(owner)
-		owner.trafficSlot = slot
+func (s *shard) advanceTraffic(host *controller) model.Slot {
+	slot := host.clock.getLinkSlot(s.now)
+	if slot != host.trafficSlot {
+		s.recordTraffic(host)
+		host.trafficSlot = slot
 	}
 	return slot
 }
 
-func (s *shard) recordTraffic(owner *controller) {
-	s.addRecord(history.Record{Kind: history.KindTraffic, Controller: owner.id, Slot: owner.trafficSlot, Traffic: owner.traffic})
-	owner.traffic = history.Traffic{}
+func (s *shard) recordTraffic(host *controller) {
+	s.addRecord(history.Record{Kind: history.KindTraffic, Controller: host.id, Slot: host.trafficSlot, Traffic: host.traffic})
+	host.traffic = history.Traffic{}
 }

@@ -80,8 +80,8 @@ func (s *simulation) describeFenced() string {
 	fencedCount := 0
 	for id := range s.controllers {
 		status := model.Status{Reason: "not running"}
-		if owner := &s.controllers[id]; owner.process != nil {
-			status = owner.process.engine.GetStatus(owner.clock.getInstant(s.main.now))
+		if host := &s.controllers[id]; host.process != nil {
+			status = host.process.engine.GetStatus(host.clock.getInstant(s.main.now))
 		}
 		if status.Live {
 			continue

@@ -34,13 +34,13 @@ func (s *simulation) readBackSlots(endIndex int) {
 	for ; s.readBackCount < min(endIndex, s.scenario.Slots); s.readBackCount++ {
 		slot, isAnyRunning := s.firstSlot+model.Slot(s.readBackCount), false
 		for offset := range s.controllers {
-			owner := &s.controllers[(s.readBackCount+offset)%len(s.controllers)]
-			if owner.process == nil {
+			host := &s.controllers[(s.readBackCount+offset)%len(s.controllers)]
+			if host.process == nil {
 				continue
 			}
 			isAnyRunning = true
-			if decision, isStored := owner.process.writer.store.GetDecision(slot); isStored {
-				s.main.addRecord(history.Record{Kind: history.KindReadBack, Controller: owner.id, Slot: slot, Decision: decision})
+			if decision, isStored := host.process.writer.store.GetDecision(slot); isStored {
+				s.main.addRecord(history.Record{Kind: history.KindReadBack, Controller: host.id, Slot: slot, Decision: decision})
 				break
 			}
 		}

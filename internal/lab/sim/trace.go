@@ -83,17 +83,17 @@ func (s *shard) tracePacket(datagram *packet, fate Fate) {
 	}
 }
 
-func (s *shard) traceEvent(owner *controller, published *model.Event) {
+func (s *shard) traceEvent(host *controller, published *model.Event) {
 	if s.options.OnEvent != nil {
-		traced := TracedEvent{Time: s.getTime(s.now), Controller: owner.id, Event: *published}
+		traced := TracedEvent{Time: s.getTime(s.now), Controller: host.id, Event: *published}
 		s.traces = append(s.traces, trace{s.now, func() { s.options.OnEvent(traced) }})
 	}
 }
 
 func (s *simulation) traceStatuses() {
 	for id := 0; id < len(s.controllers) && s.options.OnStatus != nil; id++ {
-		if owner := &s.controllers[id]; owner.process != nil {
-			s.options.OnStatus(s.getTime(s.main.now), owner.process.engine.GetStatus(owner.clock.getInstant(s.main.now)))
+		if host := &s.controllers[id]; host.process != nil {
+			s.options.OnStatus(s.getTime(s.main.now), host.process.engine.GetStatus(host.clock.getInstant(s.main.now)))
 		}
 	}
 }
