@@ -20,8 +20,22 @@ were made together, and the host was less loaded in the last run, so their separ
 
 ## Starting
 
-1,000 processes start in 1.5 to 1.7 s and are all live after 3.4 to 5 s. Each spends about 30 ms of CPU time on its
-start, most of it parsing the cluster file. Starting processes ahead of a restart and holding them would hide that time
+A start took about 30 ms of CPU time at 1,000 controllers: 13 to 19 ms to parse the cluster file, 2 to 6 ms to return the parse
+tree to the kernel, 1 ms to compile the token pattern, and 2 ms for the data directory and the engine. Turning the garbage collector
+off during the parse only moved its cost into the release. The launcher now parses the file once and passes the result in the lab
+settings; a deployed controller still parses it, on a CPU of its own.
+
+| `blackout.yaml`, 32 cores, one run each | Each process parses | The launcher parses |
+|---|---|---|
+| First to last `started` after the kill of all | 1.50 s | 0.81 s |
+| Longest from a restart to a decision | 1.88 s | 1.14 s |
+| Longest from a restart to live | 2.77 s | 2.26 s |
+| Repair to service | 2.38 s | 1.66 s |
+
+The first column ran the first 100 slots only, on a slightly older commit. With other work overloading the host (load average 70 to
+195), repair to service took 9.1 s even with the change, without a violation.
+
+Starting processes ahead of a restart and holding them would hide the start
 from the recovery figures, so it was rejected.
 
 The kernel sends the parent-death signal when the spawning thread ends, so spawns use threads that are held until the
