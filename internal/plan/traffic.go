@@ -72,7 +72,7 @@ func (m pathModel) enumerateSlot(slot model.Slot, sizes payloadSizes, schedule *
 
 // addCertificatePulls adds the repairs of a slow link: a controller whose certificate is still in transit asks two leaves.
 func (m pathModel) addCertificatePulls(load slotLoad, layout *overlay.Layout, sizes payloadSizes, schedule *calmSchedule) {
-	pullAt, peer := model.SlotDuration-m.Timing.Repair%model.SlotDuration, 0
+	pullAt, peer := m.Timing.CertificatePull, 0
 	for index, arrival := range schedule.certificateArrivals {
 		if m.Timing.CertificateLag > 0 || arrival < pullAt || schedule.decisionArrivals[index] > pullAt {
 			continue

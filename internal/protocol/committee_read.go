@@ -93,7 +93,7 @@ func (e *Engine) probeCommittee() {
 	if e.serveWaiters(); len(read.waiters) == 0 {
 		return
 	}
-	// Members that are probably down come last, and share what the budget leaves.
+	// Members that are busy or probably down come last, and share what the budget leaves.
 	sentCount := 0
 	for _, includesSilent := range []bool{false, true} {
 		for range read.members {
@@ -103,7 +103,7 @@ func (e *Engine) probeCommittee() {
 			read.cursor = (read.cursor + 1) % len(read.members)
 			target, id := &read.members[read.cursor], e.topology.Committee[read.cursor]
 			isNeeded := id != e.id && monotonic >= target.retryAt && (!target.hasAnswered || target.sentAt < read.waiters[0].arrivedAt)
-			if isNeeded && (includesSilent || !target.isSilent && e.rosters.newest.Lists(id)) {
+			if isNeeded && (includesSilent || !target.isSilent && e.rosters.newest.Lists(id) && !e.isBusyRoot(id)) {
 				target.isSilent, target.retryAt = true, monotonic+max(model.SlotDuration, 2*e.timing.RoundTrip)
 				e.sendCall(id, budget.Probe, &wire.Probe{Token: e.createToken()})
 				sentCount++

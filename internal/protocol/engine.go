@@ -136,7 +136,8 @@ func (e *Engine) beginCall(now model.Instant, output *Output) {
 	}
 	if e.slot == 0 || hasGoneBack || step > model.SlotDuration {
 		e.timers = e.timers[:0]
-		e.transport.exactFrom = max(slot, min(e.slot, slot+windowSlots)) + 1
+		// The window can hold counts from a time that was wrong.
+		e.transport.exactFrom = min(max(e.transport.exactFrom, e.slot+1, slot+1), slot+windowSlots+1)
 	}
 	e.updateLiveness()
 	if slot > e.slot || hasGoneBack {

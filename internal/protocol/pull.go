@@ -29,7 +29,7 @@ func (e *Engine) scheduleRepairs(state *slotState) {
 	if !state.isDecided {
 		e.setTimer(timerPull, slot, slot.GetStart()+e.timing.Pull)
 	}
-	e.setTimer(timerCertificatePull, 0, (slot+1).GetStart()-e.timing.Repair%model.SlotDuration)
+	e.setTimer(timerCertificatePull, 0, slot.GetStart()+e.timing.CertificatePull)
 }
 
 // sendPull asks two leaves below other top-level relays, in different zones. A reply from a relay would delay its subtree.

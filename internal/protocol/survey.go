@@ -52,12 +52,20 @@ func (e *Engine) scheduleSurvey() {
 	if e.instant.Monotonic < survey.dueAt && len(survey.read.waiters) == 0 {
 		return
 	}
+	if e.isBusyRoot(e.id) && e.isClockVerified() && len(survey.read.waiters) == 0 {
+		return
+	}
 	// A controller that already runs leaves the decision's part of the slot alone.
 	if e.guard.HasFloor() && len(survey.read.waiters) == 0 {
 		e.setTimer(timerSurvey, 0, e.drawQuietTime())
 	} else {
 		e.setTimer(timerSurvey, 0, e.now+e.drawDuration(e.timing.RoundTrip))
 	}
+}
+
+// isBusyRoot reports whether id has a duty in this slot that leaves its link no room for a read of the committee.
+func (e *Engine) isBusyRoot(id model.NodeID) bool {
+	return 3*len(e.topology.Committee) > e.topology.Cluster.Link.BudgetPerSlot && e.getRoundLayout(e.slot).HasRootDuty(id)
 }
 
 // observeTimestamp brings the survey forward when decisions keep arriving before

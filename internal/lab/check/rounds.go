@@ -111,7 +111,7 @@ func (c *Checker) checkRoundBound(state *slotState) {
 	if !c.isMeasured(state.slot) || c.header.HasSlowLinks || state.rounds.followsLateDatagram {
 		return
 	}
-	down := state.downAtStart.Clone()
+	down, counted := state.downAtStart.Clone(), state.listedAtStart.Clone()
 	var crashes []crash
 	// The traffic records of the last two slots may be outstanding.
 	for slot := state.slot; slot < c.presentSlot-1; slot++ {
@@ -120,8 +120,10 @@ func (c *Checker) checkRoundBound(state *slotState) {
 			return
 		}
 		for _, crash := range elapsed.crashes {
-			if !down.Test(uint(crash.controller)) {
-				down.Set(uint(crash.controller))
+			// A restarted controller can still count as down, and yet crash again in the middle of a send.
+			if id := uint(crash.controller); !counted.Test(id) {
+				counted.Set(id)
+				down.Set(id)
 				crashes = append(crashes, crash)
 			}
 		}

@@ -17,6 +17,8 @@ const (
 	minHop = 6 * time.Millisecond
 	// hostAllowance covers timer lateness and clock skew at a scheduled instant, and one fsync.
 	hostAllowance = 2 * time.Millisecond
+	// offerSkewAllowance, with handlingAllowance, is the clock skew at which offers still meet the coordinators' deadline.
+	offerSkewAllowance = 3 * time.Millisecond
 	// skewAllowance is the clock skew that never fences a controller on the configured link.
 	skewAllowance = 12 * time.Millisecond
 )
@@ -44,8 +46,10 @@ type Timing struct {
 	Round time.Duration
 	// Close is the offset at which the certifiers stop waiting for acknowledgements.
 	Close time.Duration
-	// Repair is how long before a slot boundary a controller without a certificate asks its peers.
+	// Repair is the time before a slot boundary that is set aside for repairing a certificate.
 	Repair time.Duration
+	// CertificatePull is the offset at which a controller without a certificate asks its peers.
+	CertificatePull time.Duration
 	// Lease is the offset at which the lease from a slot's decision ends.
 	Lease time.Duration
 	// ClockError bounds the distance of a verified clock from a majority of the committee.
@@ -72,8 +76,7 @@ func (t *Topology) deriveTiming() {
 
 	timing.RoundTrip = 2 * timing.Hop
 	// A top-level relay addresses the coordinators one after another.
-	// Its clock and theirs can differ.
-	timing.Collect = root.OfferDeadline + hostAllowance + time.Duration(t.Cluster.FirstRoundCoordinators-1)*timing.Gap
+	timing.Collect = root.OfferDeadline + offerSkewAllowance + time.Duration(t.Cluster.FirstRoundCoordinators-1)*timing.Gap
 	timing.Reoffer = getBurst(len(root.Children)) + hostAllowance
 	// Votes leave while the proposals are still being sent, so the two bursts overlap.
 	timing.Announce = timing.Collect + getBurst(t.Quorum+t.Quorums.GetSlack()) + hostAllowance + timing.Hop
@@ -93,6 +96,11 @@ func (t *Topology) deriveTiming() {
 
 	timing.Repair = timing.RoundTrip + timing.Hop + hostAllowance
 	timing.Close = max(timing.Announce+root.AckTimeout+2*timing.RoundTrip, model.SlotDuration-timing.Repair-timing.Spread)
+	// If certificates arrive just at that time, the pull gives up its spare hop rather than ask for all of them.
+	timing.CertificatePull = model.SlotDuration - timing.Repair%model.SlotDuration
+	if timing.Close+timing.Spread > timing.CertificatePull && timing.Repair < model.SlotDuration {
+		timing.CertificatePull = min(timing.Close+timing.Spread, timing.CertificatePull+timing.Hop)
+	}
 	timing.Lease = model.SlotDuration + max(model.DecisionDeadline, timing.Pull+2*timing.RoundTrip)
 	// A clock is verified through at most one acceptor: two round trips, each uncertain by half its length.
 	timing.ClockError = timing.RoundTrip + clock.MaxDrift + skewAllowance

@@ -107,7 +107,7 @@ func (t *Tree) appendChildren(source *sender, position Position, index int, shap
 		position.Children = append(position.Children, childIndex)
 		position.AckTimeout = max(position.AckTimeout, child.arrival-source.arrival+completed.AckTimeout+shape.hop)
 		position.Serializations = max(position.Serializations, len(position.Children)+1+completed.Serializations)
-		offerDeadlines = append(offerDeadlines, max(completed.OfferDeadline, hostAllowance))
+		offerDeadlines = append(offerDeadlines, max(completed.OfferDeadline, handlingAllowance))
 	}
 	// The offers queue on the ingress. Relays also receive backup offers.
 	offerGap := shape.gap
