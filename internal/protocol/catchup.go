@@ -151,7 +151,7 @@ func (e *Engine) narrowGap(index int) *gap {
 		oldest--
 	}
 	if oldest > g.first && len(state.gaps) < maxGaps {
-		older := gap{first: g.first, last: oldest - 1, retryAt: e.slot + 1}
+		older := gap{first: g.first, last: oldest - 1, retryAt: e.slot}
 		g.first = oldest
 		// A gap that grows during an outage would otherwise leave one short remainder per fetch.
 		if index > 0 && state.gaps[index-1].last == older.first-1 {
