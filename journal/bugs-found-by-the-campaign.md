@@ -40,19 +40,33 @@ is stricter in two cases: while marks still wait for an unlisted controller, and
 that holds the previous decision. One without it still counts in f, as before: it offers to the wrong coordinators
 (20313), with the effect of a crash during a send.
 
-## Open
+## The first 10 million slots
 
-The last campaigns failed 1 of 5,000 runs from seed 20000 and 3 of 5,000 from seed 25000.
+Seeds 100000 to 124999 failed 7 of 25,000 runs. None split a slot, lost a decision or made a false mark.
 
-- **Clock skew of 4 ms costs a round** (27648, 28784, 28872; promise 3). The collection deadline allows 3 ms for skew and
-  handling, so offers from a late clock miss it. With 2 ms more, all three pass, and 0 instead of 2 of 60 seeds of the
-  last scenario fail. It raises the storm's p99.9 from 127.0 to 128.9 ms, and is not applied.
-- **Fast drift without a clock majority** (20944: n = 3, one controller dead, another drifting by 1.5%; promises 3 and 4).
-  After its wall clock is corrected, the controller's stale frame refutes it, so no new majority forms. It runs on
-  the frame's time, and applies outputs up to 90 ms early. The drift is far above the assumed 100 ppm.
-- **Rounds of an old slot overload a coordinator** (22011 without its `link_overrides`, slot 7). After the start, 27
-  reports for round 20 of an open slot and 56 for the present one make 105 datagrams against a budget of 96.
-- **The roster can regress** (8970), as described above. No promise breaks, but 3 of the 6 slots after the crash took 3 or 4 rounds.
+| Seed | Symptom | Cause | Outcome |
+|---|---|---|---|
+| 120383; earlier 27648, 28784, 28872 | Round 3 without a fault | 4 ms of skew between a top-level relay and a coordinator | The allowance is now at that hop. The storm's p99.9 rose from 127 to 129 ms |
+| 104219 | A count flagged complete was 4 too high | A second clock jump reset the first exact slot, while the window held counts from a wrong time | Fixed |
+| 114864 | 97 datagrams against a budget of 96 | Probes reached an acceptor in its turn as coordinator | Probes avoid such members |
+| 107005 | A mean of 10n datagrams | The certificate arrived just after everyone had asked for it | The pull moves up to a hop later |
+| 119570 | Round 3 with f = 0 | A recovering controller crashed again in mid-send, and the checker counted it as already down | Checker corrected |
+| 119220 | A mean of 8.7n datagrams, against the checker's 7n | As 107005, on a link of 15 ms and 1% to 2% loss | Open. Not pulling would let outputs differ for a slot |
+| 110775; earlier 20944 | A fenced controller applied 50 to 90 ms early | It took its time from an acceptor whose oscillator drifted by over 1% | Open. The assumption is 100 ppm |
+
+## The next 20 million
+
+Seeds 200000 to 224999 failed 7 runs, and after the first fix below, seeds 300000 to 324999 failed 1.
+
+| Seed | Symptom | Cause | Outcome |
+|---|---|---|---|
+| 203256, 206918 | A controller still lacked a decision 100 s after the faults | Scattered corrupt slots were refetched at one per slot | Fixed |
+| 210877, 223962, 208561 | 97 to 120 datagrams offered to a link with a budget of 96, just after a start or restart, in clusters of 85 to 195 | Not traced. Probably late rounds or closing on a controller that also coordinates | Open |
+| 220934 | Round 3 with f = 0, three slots after 12 of 16 controllers restarted | Acceptors without the roster gathered while the coordinators did not | Open |
+| 210022 | Round 3 with f = 0 | A controller kept the time of a frame from a drift of 0.8% | Open; outside the assumptions |
+| 311261 | 6 rounds at n = 7, f = 3 | The rotation returns to dead controllers, as the exhaustive search predicts | Documented |
+
+Also open: a slot that follows a late one can decide an older roster again (8970). No promise breaks, but 3 of the 6 slots after that crash took 3 or 4 rounds.
 
 ## Review of earlier test changes
 
