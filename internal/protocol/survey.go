@@ -20,6 +20,8 @@ const (
 	refreshSpread = 10 * time.Second
 	// dependentSlack is what an acceptor leaves of the clock error bound for a slow round trip to it.
 	dependentSlack = 4 * time.Millisecond
+	// retryProbeCount is how many acceptors a controller without a floor asks when its first probe went unanswered.
+	retryProbeCount = 5
 	// oddTimestampLimit is how many implausible timestamps in a row start a survey.
 	oddTimestampLimit = 3
 	// maxSurveyBackoff is the longest wait after a result that did not verify the clock.
@@ -104,9 +106,11 @@ func (e *Engine) runSurvey() {
 		periodSlots := model.Slot(4 * cluster.GetSize() / (len(e.topology.Committee) * cluster.Link.BudgetPerSlot))
 		survey.dueAt = monotonic + periodSlots.GetStart() + e.drawDuration(periodSlots.GetStart()+1)
 		acceptors := []model.NodeID{e.chooseAcceptor()}
-		// Nearly half of the acceptors may be down. Once decisions show that the rest work, a second probe is worth it.
+		// Nearly half of the acceptors may be down. Once decisions show that the rest work, more probes are worth it.
 		if survey.probeCount++; survey.probeCount > 1 && !e.guard.HasFloor() && e.slots.newestDecided != 0 {
-			acceptors = append(acceptors, e.chooseAcceptor())
+			for len(acceptors) < retryProbeCount {
+				acceptors = append(acceptors, e.chooseAcceptor())
+			}
 		}
 		e.sendToAll(roster.NewSet(acceptors), budget.Probe, &wire.Probe{Token: e.createToken(), ForCommittee: true, WantsFloor: !e.guard.HasFloor()})
 	}
