@@ -68,3 +68,9 @@ The unit tests give every check a bad record. Eight binaries with one deliberate
 
 Host lag is the audit's own timer delay. It reached 100 to 140 ms while the audit started hundreds of processes, and it misses a stall
 of a single controller or of the disk. So it is a hint, and no finding is dropped because of it.
+
+## Repeat on the finished engine
+
+Seed 77, 1,000 processes, 4,980 faults, while the hypervisor withheld about 3 cores. Every check without timing passed. `repair-time` and `healthy-included` failed
+in `kill-cluster-partial`: 18 controllers needed up to 2.3 s. A controller without a roster asks a random acceptor for its floor, and 30 of 67 were dead.
+It now asks five once decisions arrive. Four repeats of the step then took up to 2.14 s, with one controller late in one of them. Still open.

@@ -70,3 +70,13 @@ Two runs over eleven virtual machines, each with one host lost, gave 99.875% (80
 no slot in either. In the second run most late controllers that we looked at were on two of the hosts, which points to stalls of those machines.
 A disk capped at 20 operations per second blocked the history write, and with it the event loop, for seconds. A write-behind queue would keep such a controller
 relaying, but the engine also reads the history in each slot, so it needs a cache in front of the store. Not built.
+
+## The 10,000-slot run on real processes
+
+Slots 0 to 8,995 had 3 misses. Then the first decision moved from 72 ms to 78 to 85 ms, and stayed there, for 270 more. We suspected something that ages: the vote log
+wraps every 2,048 votes and no history segment ended there, so neither fits. The host delay in the traffic records rose from 2.8 to 10.6 ms at the median, and was
+the same for processes under 60 s and over 2,000 s old. Steal time was 3 cores in the next measurement, and 1 core in a fresh storm of 720 slots that had no miss.
+We did not record steal time during the run, and cannot rule out the launcher. The run must be repeated, with steal time recorded.
+
+It also showed a real fault at normal speed: when part of the host stalls for about 30 ms, some link is offered up to 141 datagrams. We suspect a certifier, whose polls and
+late acknowledgements then arrive together. And a controller that restarts re-marks the last 64 slots, so one bad certificate makes up to 64 slots count out a healthy controller.
