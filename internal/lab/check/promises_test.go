@@ -121,6 +121,16 @@ func restartUnlistedController(round uint8) func(*run) {
 	}
 }
 
+// crashRecoveringController kills a restarted, unlisted controller again, in the target slot.
+func crashRecoveringController(round uint8) func(*run) {
+	return func(r *run) {
+		restartUnlistedController(round)(r)
+		decision := model.Decision{Proposal: historytest.GetProposal(target-1, winner), Round: 2}
+		r.Add(record{Kind: history.KindDecided, At: getTime(target-1, 200*ms), Slot: targetSlot - 1, Decision: decision})
+		r.AddFault(history.FaultKill, 0, getTime(target, 10*ms), model.Never)
+	}
+}
+
 func editTraffic(slotIndex int, edit func(*history.Traffic)) func(*run) {
 	return func(r *run) {
 		r.Edit(match(history.KindTraffic, slotIndex, 5), func(record *record) { edit(&record.Traffic) })
@@ -162,6 +172,8 @@ func TestRoundBound(t *testing.T) {
 			decision := model.Decision{Proposal: historytest.GetProposal(target-1, winner), Round: 2}
 			r.Add(record{Kind: history.KindDecided, At: getTime(target-1, 200*ms), Slot: targetSlot - 1, Decision: decision})
 		}, "with f=0"},
+		{"second crash of a recovering controller", crashRecoveringController(3), ""},
+		{"f+3 rounds after a second crash", crashRecoveringController(4), "expected 1 to 3 with f=1"},
 		{"lost datagram", withThirdRound(editTraffic(target, loseDatagram)), ""},
 		{"lost datagram in the previous slot", withThirdRound(editTraffic(target-1, loseDatagram)), ""},
 		{"lost datagram in the next slot", withThirdRound(editTraffic(target+1, loseDatagram)), "round 3"},
