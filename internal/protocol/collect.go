@@ -17,10 +17,9 @@ const maxOffers = 4
 type collection struct {
 	// layout is nil until the slot starts on this controller's clock.
 	layout *overlay.Layout
-	highestProposal
-	offered          model.Proposal
-	completeChildren []model.NodeID
-	offerCount       int
+	offerTally
+	offered    model.Proposal
+	offerCount int
 }
 
 func (e *Engine) startCollection(state *slotState) {
@@ -46,6 +45,25 @@ func (c *highestProposal) merge(proposal model.Proposal) {
 	}
 }
 
+// offerTally merges the offers that a relay or a coordinator receives.
+type offerTally struct {
+	highestProposal
+	completeSenders []model.NodeID
+}
+
+func (t *offerTally) addOffer(from model.NodeID, offer *wire.Offer) {
+	t.merge(offer.Proposal)
+	if offer.Complete && !slices.Contains(t.completeSenders, from) {
+		t.completeSenders = append(t.completeSenders, from)
+	}
+}
+
+// isComplete reports whether every child of position has sent a complete offer. That includes
+// unlisted ones: one that has returned offers too, and would divide coordinators that do not wait for it.
+func (t *offerTally) isComplete(layout *overlay.Layout, position *overlay.Position) bool {
+	return !slices.ContainsFunc(position.Children, func(child int) bool { return !slices.Contains(t.completeSenders, layout.GetOccupant(child)) })
+}
+
 func (e *Engine) handleOffer(from model.NodeID, state *slotState, offer *wire.Offer) {
 	if state.isDecided {
 		return
@@ -56,22 +74,13 @@ func (e *Engine) handleOffer(from model.NodeID, state *slotState, offer *wire.Of
 		return
 	}
 	work := &state.work.collection
-	work.merge(offer.Proposal)
-	if offer.Complete && !slices.Contains(work.completeChildren, from) {
-		work.completeChildren = append(work.completeChildren, from)
-	}
+	work.addOffer(from, offer)
 	if work.layout != nil {
 		e.forwardOffer(state)
 	}
 	if !offer.Backup && !offer.HoldsCertificate && e.gossip.newestAnchor == offer.Slot-1 {
 		e.sendNewestCertificate(from)
 	}
-}
-
-// hasHeardFromAll reports whether every child of position is among senders. That includes
-// unlisted ones: one that has returned offers too, and would divide coordinators that do not wait for it.
-func hasHeardFromAll(layout *overlay.Layout, position *overlay.Position, senders []model.NodeID) bool {
-	return !slices.ContainsFunc(position.Children, func(child int) bool { return !slices.Contains(senders, layout.GetOccupant(child)) })
 }
 
 // forwardOffer sends the highest proposal up once the subtree is complete or its deadline has come.
@@ -81,7 +90,7 @@ func (e *Engine) forwardOffer(state *slotState) {
 		return
 	}
 	_, position := e.getOwnPosition(work.layout)
-	isComplete := hasHeardFromAll(work.layout, position, work.completeChildren)
+	isComplete := work.isComplete(work.layout, position)
 	if deadline := slot.GetStart() + position.OfferDeadline; !isComplete && e.now < deadline {
 		e.setTimer(timerOffer, slot, deadline)
 		return

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -14,8 +13,7 @@ import (
 // not kept for the next: a proposal that only this coordinator holds, from a
 // sender that died, would divide the coordinators of every round.
 type roundOffers struct {
-	highestProposal
-	completeRelays []model.NodeID
+	offerTally
 	// hasFirstRoundResult is set if highest includes what a coordinator of round 1 collected.
 	hasFirstRoundResult bool
 }
@@ -31,10 +29,7 @@ func (e *Engine) handleTopOffer(from model.NodeID, state *slotState, offer *wire
 	if offer.Round < work.round {
 		return
 	}
-	work.merge(offer.Proposal)
-	if offer.Complete && !slices.Contains(work.completeRelays, from) {
-		work.completeRelays = append(work.completeRelays, from)
-	}
+	work.addOffer(from, offer)
 	e.tryPropose(state)
 }
 
@@ -50,7 +45,7 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 		deadline = e.timing.GetRoundStart(slot, work.round) + e.timing.Reoffer
 	}
 	deadline += e.getRefusalDelay(slot, work.highest)
-	if e.now < deadline && !work.hasFirstRoundResult && !hasHeardFromAll(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root, work.completeRelays) {
+	if e.now < deadline && !work.hasFirstRoundResult && !work.isComplete(e.topology.GetLayout(slot-1, members), &e.topology.Tree.Root) {
 		e.setTimer(timerPropose, slot, deadline)
 		return nil
 	}
