@@ -33,7 +33,7 @@ const (
 	columnFirstField
 	columnCount = columnFirstField + fieldCount
 
-	fieldCount   = 19
+	fieldCount   = 20
 	excludedBit  = 1 << fieldCount
 	contextCount = int(kindCount) + model.MaxDepth + 1
 
@@ -62,6 +62,7 @@ func getFields(r *Record) fields {
 		int64(r.Traffic.HostDelay / Resolution), int64(r.Until / Resolution), int64(r.Slot),
 		convertFlag(r.Decision.Present), int64(r.Decision.Round), int64(r.Fault),
 		int64(r.Counts.Datagrams), int64(r.Counts.Bytes), int64(r.Counts.Calls), int64(r.Counts.Rounds), int64(r.Counts.Hops), convertFlag(r.Counts.Complete),
+		int64(r.StealTime / Resolution),
 	}
 }
 
@@ -78,6 +79,7 @@ func setFields(r *Record, f *fields) {
 	r.Counts = model.Counts{
 		Datagrams: uint32(f[13]), Bytes: uint32(f[14]), Calls: uint32(f[15]), Rounds: uint8(f[16]), Hops: uint8(f[17]), Complete: f[18] != 0,
 	}
+	r.StealTime = time.Duration(f[19]) * Resolution
 }
 
 // predictor holds the values from which a record's differences count.

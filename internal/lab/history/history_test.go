@@ -76,7 +76,7 @@ func drawRecord(t *rapid.T) Record {
 		Decision: rapid.Make[model.Decision]().Draw(t, "decision"), Counts: rapid.Make[model.Counts]().Draw(t, "counts"),
 		Traffic: rapid.Make[Traffic]().Draw(t, "traffic"), Excluded: append([]model.NodeID(nil), rapid.SliceOf(ids).Draw(t, "excluded")...),
 	}
-	record.Traffic.HostDelay = times.Draw(t, "delay")
+	record.Traffic.HostDelay, record.StealTime = times.Draw(t, "delay"), times.Draw(t, "steal time")
 	if record.Kind == KindKnown {
 		record.Depth = rapid.Uint8Range(1, model.MaxDepth).Draw(t, "depth")
 	}
@@ -132,7 +132,7 @@ func TestUnusableFilesAreExplained(t *testing.T) {
 	newer[len(magic)]++
 	for expected, content := range map[string][]byte{
 		"not a gridpact history":    []byte("slot,state,setpoint_kw\n"),
-		"version=2, expected 1":     newer,
+		"version=3, expected 2":     newer,
 		"data follows the trailer":  append(slices.Clone(file), 0),
 		"controller=5, expected":    encodeHistory(t, newTestHeader(), listDecisions(1, testSize, 0), Resources{}),
 		"controllers=0, expected 3": encodeHistory(t, &Header{}, nil, Resources{}),

@@ -13,6 +13,7 @@ var kindNames = [kindCount]string{
 	KindTraffic: "traffic", KindStarted: "started", KindExited: "exited",
 	KindFaultStarted: "fault_started", KindFaultEnded: "fault_ended",
 	KindMeasurementStarted: "measurement_started", KindReadBack: "read_back", KindReadBackDone: "read_back_done",
+	KindStealTime: "steal_time",
 }
 
 var faultNames = [FaultLimit]string{
@@ -55,6 +56,7 @@ type recordJSON struct {
 	Excluded   []model.NodeID `json:"excluded,omitempty"`
 	Counts     countsJSON     `json:"counts,omitzero"`
 	Traffic    Traffic        `json:"traffic,omitzero"`
+	StealTime  int64          `json:"steal_time_us,omitzero"`
 }
 
 // EncodeJSON returns the record as one JSON object, without its unset fields.
@@ -62,6 +64,7 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 	encoded := recordJSON{
 		Kind: r.Kind.String(), At: r.At.Microseconds(), Controller: r.Controller, Slot: r.Slot, Fault: r.Fault.String(),
 		Round: r.Decision.Round, Hops: r.Hops, Depth: r.Depth, Excluded: r.Excluded, Counts: countsJSON(r.Counts), Traffic: r.Traffic,
+		StealTime: r.StealTime.Microseconds(),
 	}
 	if r.Until != model.Never {
 		encoded.Until = r.Until.Microseconds()

@@ -47,6 +47,9 @@ const (
 	// KindReadBackDone: every measured slot that any running controller holds
 	// has at least one KindReadBack record. A reported decision without one is lost.
 	KindReadBackDone
+	// KindStealTime: StealTime is the CPU time, summed over all cores, that the
+	// hypervisor withheld from the controller's host in Slot. Each launcher emits one per slot.
+	KindStealTime
 
 	kindCount
 )
@@ -110,6 +113,7 @@ type Record struct {
 	Decision   model.Decision
 	Counts     model.Counts
 	Traffic    Traffic
+	StealTime  time.Duration
 	// Excluded is ascending and immutable. Records share it.
 	Excluded []model.NodeID
 }

@@ -113,7 +113,7 @@ func (r *scenarioRun) joinHosts(ctx context.Context, launchTime time.Duration) {
 
 // measureSlots runs the workload and the faults through the settle period.
 func (r *scenarioRun) measureSlots(ctx context.Context) error {
-	defer startTasks(ctx, r.proposer.submitProposals, r.injector.runSchedule, r.injector.roster.followRoster, func(ctx context.Context) {
+	defer startTasks(ctx, r.proposer.submitProposals, r.injector.runSchedule, r.injector.roster.followRoster, r.cluster.recordStealTime, func(ctx context.Context) {
 		repeatEachSlot(ctx, rosterOffset, func(model.Slot) { r.memory.sampleNext(memorySamplesPerSlot) })
 	})()
 	// The CPU clocks are read shortly before a slot boundary, outside the decision phase.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 )
 
 type column struct {
@@ -24,7 +26,7 @@ func formatLatency(latency Milliseconds) any {
 	return getOptional(strconv.FormatFloat(float64(latency), 'f', 3, 64), latency.IsFinite())
 }
 
-func listColumns(depth int) []column {
+func listColumns(header *history.Header) []column {
 	columns := []column{
 		{"slot", func(r *SlotResult) any { return r.Index }},
 		{"state", func(r *SlotResult) any { return r.State }},
@@ -52,14 +54,23 @@ func listColumns(depth int) []column {
 		{"healthy_excluded", func(r *SlotResult) any { return countFlag(r.HealthyExcluded) }},
 		{"output_mismatch_ms", func(r *SlotResult) any { return formatLatency(r.MismatchMs) }},
 	}
-	for index := range depth {
+	for index := range header.Cluster.Depth {
 		columns = append(columns, column{fmt.Sprintf("known_%d_ms", index+1), func(r *SlotResult) any { return formatLatency(r.KnownMs[index]) }})
 	}
-	return columns
+	if header.Simulated {
+		return columns
+	}
+	return append(columns,
+		column{"host_delay_mean_ms", func(r *SlotResult) any { return formatLatency(r.host.getDelay().Mean) }},
+		column{"host_delay_max_ms", func(r *SlotResult) any { return formatLatency(r.host.getDelay().Max) }},
+		column{"steal_cores", func(r *SlotResult) any {
+			return getOptional(strconv.FormatFloat(r.host.getStealCores(), 'f', 2, 64), r.host.hasStealTime)
+		}},
+	)
 }
 
-func writeCSV(output io.Writer, rows []SlotResult, depth int) error {
-	writer, columns := csv.NewWriter(output), listColumns(depth)
+func writeCSV(output io.Writer, rows []SlotResult, header *history.Header) error {
+	writer, columns := csv.NewWriter(output), listColumns(header)
 	cells := make([]string, len(columns))
 	for index, column := range columns {
 		cells[index] = column.name

@@ -63,7 +63,7 @@ func (m *meter) addRecord(record *history.Record) {
 	switch record.Kind {
 	case history.KindMeasurementStarted:
 		m.firstSlot = record.Slot
-	case history.KindProposed, history.KindDecided, history.KindKnown, history.KindApplied, history.KindCounts, history.KindTraffic:
+	case history.KindProposed, history.KindDecided, history.KindKnown, history.KindApplied, history.KindCounts, history.KindTraffic, history.KindStealTime:
 		if slot := m.findOpenSlot(record.Slot); slot != nil {
 			m.addSlotRecord(slot, record)
 		} else if record.Slot >= m.presentSlot && record.Slot < m.presentSlot+maxLeadSlots {
@@ -159,6 +159,8 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 		slot.unapplied.Clear(uint(record.Controller))
 	case history.KindCounts:
 		slot.result.Calls, slot.result.hasCounts = max(slot.result.Calls, int64(record.Counts.Calls)), true
+	case history.KindStealTime:
+		slot.result.host.addStealTime(record.StealTime)
 	default:
 		slot.addTraffic(record)
 	}

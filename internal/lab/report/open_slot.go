@@ -94,6 +94,10 @@ func (s *openSlot) addTraffic(record *history.Record) {
 	result.Datagrams += int64(traffic.SentDatagrams)
 	result.Bytes += int64(traffic.SentBytes)
 	result.LostDatagrams += int64(traffic.LostDatagrams)
+	// A controller that resumes reports its scheduled pause as a delay.
+	if s.healthy.Test(uint(record.Controller)) {
+		result.host.addDelay(traffic.HostDelay)
+	}
 	load := int64(max(traffic.SentDatagrams, traffic.IngressDatagrams))
 	if load > result.BusiestLinkDatagrams || load == result.BusiestLinkDatagrams && record.Controller < result.BusiestController {
 		result.BusiestLinkDatagrams, result.BusiestController = load, record.Controller

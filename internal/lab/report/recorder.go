@@ -152,7 +152,7 @@ func (r *Recorder) Close(resources history.Resources) (*Summary, error) {
 	}
 	return summary, errors.Join(r.invalidRecord, r.writer.Close(resources), r.file.Close(),
 		r.writeFile(SummaryFileName, summary.WriteJSON),
-		r.writeFile(SlotsFileName, func(output io.Writer) error { return writeCSV(output, rows, r.options.Header.Cluster.Depth) }),
+		r.writeFile(SlotsFileName, func(output io.Writer) error { return writeCSV(output, rows, &r.options.Header) }),
 		r.writeFile(ReportFileName, func(output io.Writer) error {
 			return dashboard.WriteReport(output, r.meter.getReportSnapshot(summary, rows))
 		}))

@@ -41,6 +41,7 @@ type SlotResult struct {
 	BusiestLinkDatagrams                   int64
 	BusiestController                      model.NodeID
 
+	host hostSample
 	// hasSample is false for a level (0 is the decision) that no healthy controller reached or still lacks.
 	hasSample [model.MaxDepth + 1]bool
 	hasCounts bool

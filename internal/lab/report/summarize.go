@@ -33,6 +33,9 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		summary.RoundsMax, summary.HopsMax = max(summary.RoundsMax, row.Rounds), max(summary.HopsMax, row.Hops)
 		summary.BusiestLinkDatagrams = max(summary.BusiestLinkDatagrams, row.BusiestLinkDatagrams)
 	}
+	if !m.header.Simulated {
+		summary.HostDelayMs, summary.StealCores = summarizeHostDelay(rows), summarizeStealTime(rows)
+	}
 	summary.setFractions(rows, cluster.Depth)
 	return summary
 }

@@ -63,6 +63,12 @@ func (s *Summary) WriteText(output io.Writer) error {
 		addLine("host", "%.2f cores, %.1f MB per controller, %d UDP datagrams, %d unexpected exits",
 			s.CPUCores, s.MemoryMBPerController, s.UDPDatagramsTotal, s.UnexpectedExits)
 	}
+	if delay := s.HostDelayMs; delay != nil {
+		addLine("host delay", "mean %v, max %v", delay.Mean, delay.Max)
+	}
+	if steal := s.StealCores; steal != nil {
+		addLine("steal time", "mean %.2f cores, worst second %.2f cores", steal.Mean, steal.WorstSecond)
+	}
 	coverage := s.Coverage
 	addLine("checked", "%d decisions, %d marks; slots: %d round bound, %d exact counts, %d read back; %d claims unverifiable",
 		coverage.Decisions, coverage.Marks, coverage.RoundBoundSlots, coverage.ExactCountSlots, coverage.ReadBackSlots, coverage.Unverifiable)
