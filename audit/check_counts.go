@@ -32,6 +32,58 @@ func (c *checker) checkCounts() {
 		c.totals[name] = max(c.totals[name], int(counts.Datagrams))
 	}
 	c.checkKernelCounts(complete)
+	c.checkCompleteCounts(complete)
+	for _, process := range c.Processes {
+		c.checkBudget(process)
+	}
+}
+
+// checkCompleteCounts checks the complete flag against the kills, and the round count against the outcome events.
+func (c *checker) checkCompleteCounts(complete map[Slot]Counts) {
+	// An outcome from after the end of its slot may have missed the count.
+	roundInSlot, highestRound := map[Slot]int64{}, map[Slot]int64{}
+	for _, process := range c.Processes {
+		for _, event := range process.Events {
+			highestRound[event.Slot] = max(highestRound[event.Slot], int64(event.Round))
+			if getSlot(event.At) == event.Slot {
+				roundInSlot[event.Slot] = max(roundInSlot[event.Slot], int64(event.Round))
+			}
+		}
+		// The process took its count of this slot with it.
+		if slot := getSlot(process.Exited); slot == getSlot(process.Killed) && !c.verify(checkCountsFlag, !complete[slot].Complete) {
+			c.addFinding(checkCountsFlag, slot, "the counts are flagged complete, and controller %d was killed at %s", process.Controller, formatTime(process.Killed))
+		}
+	}
+	for _, fault := range c.Faults {
+		for slot := getSlot(fault.Start) + 2; !fault.Pause && slot < getSlot(fault.End); slot++ {
+			if !c.verify(checkCountsFlag, !complete[slot].Complete) {
+				c.addFinding(checkCountsFlag, slot, "the counts are flagged complete, and controller %d was down", fault.Controller)
+			}
+		}
+	}
+	for slot, counts := range complete {
+		if !c.verify(checkCountsRounds, roundInSlot[slot] <= counts.Rounds && counts.Rounds <= highestRound[slot]) {
+			c.addFinding(checkCountsRounds, slot, "rounds=%d in complete counts, expected %d to %d from the events", counts.Rounds, roundInSlot[slot], highestRound[slot])
+		}
+	}
+}
+
+// checkBudget compares the counter in each status with that in the first status of the same or the last observed slot.
+func (c *checker) checkBudget(process *Process) {
+	var first Status
+	for _, status := range process.Statuses {
+		if status.Source != sourceStatus || status.Slot < first.Slot {
+			continue
+		}
+		sentCount, slotCount := status.SentDatagrams-first.SentDatagrams, int64(status.Slot-first.Slot+1)
+		if first.Slot != 0 && !c.verify(checkBudget, sentCount <= slotCount*budgetPerSlot) {
+			c.addFinding(checkBudget, status.Slot, "controller %d sent %d datagrams in %d slots, expected at most %d per slot",
+				process.Controller, sentCount, slotCount, budgetPerSlot)
+		}
+		if status.Slot > first.Slot {
+			first = status
+		}
+	}
 }
 
 // checkKernelCounts compares the sum of complete counts between two kernel samples with the kernel's difference.

@@ -1,5 +1,7 @@
 package main
 
+import "cmp"
+
 // checkOutputs checks applied events and status replies.
 func (c *checker) checkOutputs() {
 	for index, process := range c.Processes {
@@ -16,6 +18,38 @@ func (c *checker) checkOutputs() {
 		}
 		for _, status := range process.Statuses {
 			c.checkStatus(index, status)
+		}
+		c.checkFaultFreeOutputs(process)
+	}
+}
+
+// checkFaultFreeOutputs checks that, without faults, a process stays live, applies each decided slot at its end, and
+// answers valid during the next slot.
+func (c *checker) checkFaultFreeOutputs(process *Process) {
+	appliedAt, fencedIn := map[Slot]Instant{}, map[Slot]bool{}
+	for _, event := range process.Events {
+		switch event.Type {
+		case eventApplied:
+			appliedAt[event.Slot] = event.At
+		case eventFenced:
+			fencedIn[getSlot(event.At)] = true
+		}
+	}
+	invalidAfter := map[Slot]bool{}
+	for _, status := range process.Statuses {
+		if status.Source != sourceHealth && !status.Valid && getSlot(status.Earliest) == getSlot(status.Received) {
+			invalidAfter[getSlot(status.Received)-1] = true
+		}
+	}
+	for slot := getSlot(process.Started) + 1; slot <= getSlot(min(process.Killed, c.End)); slot++ {
+		if !c.isFaultFree(getRecoveryPeriod(slot, 2*slotLength)) {
+			continue
+		}
+		delay := cmp.Or(appliedAt[slot], never) - (slot + 1).getStart()
+		isApplied := delay <= eventTimeTolerance && !invalidAfter[slot]
+		if !c.verify(checkOutputOnTime, !fencedIn[slot] && (isApplied || c.outcomes[slot].Refused)) {
+			c.addFinding(checkOutputOnTime, slot, "controller %d applied the slot %s after its end; fenced during it: %t; invalid during the next: %t",
+				process.Controller, formatDuration(delay), fencedIn[slot], invalidAfter[slot])
 		}
 	}
 }
@@ -38,7 +72,7 @@ func (c *checker) checkStatus(processIndex int, status Status) {
 	if status.HasOutput {
 		c.checkOutputSlot(processIndex, status.OutputSlot, status.SetpointKilowatts, status.Received)
 	}
-	if status.Live && !c.verify(checkLease, status.Earliest <= status.NewestDecided.getStart()+leaseLength) {
+	if status.Source == sourceStatus && status.Live && !c.verify(checkLease, status.Earliest <= status.NewestDecided.getStart()+leaseLength) {
 		c.addFinding(checkLease, slot, "controller %d answered live after %s (after a pause: %t) with newest_decided_slot=%d",
 			controller, formatTime(status.Earliest), status.AfterPause, status.NewestDecided)
 	}
@@ -47,15 +81,17 @@ func (c *checker) checkStatus(processIndex int, status Status) {
 	}
 	// From the reply until valid_until, the output must equal the decision of the slot that ended last.
 	// That makes any two valid outputs equal at every instant.
-	holds := status.Live && status.HasOutput && status.ValidUntil > status.Earliest
-	lastValid := status.ValidUntil - 1
-	for current := getSlot(min(status.Received, lastValid)); holds && current <= getSlot(lastValid); current++ {
+	holds, last := status.Live && status.HasOutput, status.Slot
+	if status.Source == sourceStatus {
+		holds, last = holds && status.ValidUntil > max(status.Earliest, status.Slot.getStart()), getSlot(status.ValidUntil-1)
+	}
+	for current := status.Slot; holds && current <= last; current++ {
 		outcome := c.outcomes[current-1]
 		holds = outcome.Decided && outcome.SetpointKilowatts == status.SetpointKilowatts
 	}
 	if !c.verify(checkValidOutput, holds) {
-		c.addFinding(checkValidOutput, slot, "controller %d answered after %s (after a pause: %t) with live=%t and %d kW of slot %d, valid until %s; the previous slot has %+v",
-			controller, formatTime(status.Earliest), status.AfterPause, status.Live, status.SetpointKilowatts, status.OutputSlot,
+		c.addFinding(checkValidOutput, slot, "controller %d answered %s after %s (after a pause: %t) with live=%t and %d kW of slot %d, valid until %s; the previous slot has %+v",
+			controller, status.Source, formatTime(status.Earliest), status.AfterPause, status.Live, status.SetpointKilowatts, status.OutputSlot,
 			formatTime(status.ValidUntil), c.outcomes[slot-1])
 	}
 }

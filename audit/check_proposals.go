@@ -16,14 +16,14 @@ func (c *checker) checkProposals() {
 	standing := map[Slot][]standingProposal{}
 	for _, process := range c.Processes {
 		for index, proposal := range process.Proposals {
+			c.checkProposalReply(process, proposal)
 			if proposal.Withdrawal {
 				continue
 			}
-			c.checkProposalReply(process, proposal)
 			first, last, lastCertain := getStandingRange(process, index)
 			outcome := Outcome{Decided: true, SetpointKilowatts: proposal.SetpointKilowatts, Proposer: process.Controller}
 			for slot := first; slot <= last; slot++ {
-				standing[slot] = append(standing[slot], standingProposal{outcome, slot <= lastCertain})
+				standing[slot] = append(standing[slot], standingProposal{outcome, slot >= first+proposal.Uncertainty && slot <= lastCertain})
 			}
 		}
 	}
@@ -39,7 +39,7 @@ func (c *checker) checkProposals() {
 		}
 	}
 	for _, slot := range c.listSlots() {
-		c.checkHighestProposal(slot, standing[slot])
+		c.checkHighestProposal(slot, standing[slot], standing[slot-1])
 	}
 }
 
@@ -50,31 +50,35 @@ func getStandingRange(process *Process, index int) (first, last, lastCertain Slo
 	if !proposal.Answered {
 		return getSlot(proposal.Sent) + 1, getSlot(min(process.Exited, proposal.Received+time.Minute)), 0
 	}
-	last = min(proposal.LastSlot, getSlot(process.Exited))
-	lastCertain = last
+	last, lastCertain = min(proposal.LastSlot+proposal.Uncertainty, getSlot(process.Exited)), proposal.LastSlot
 	if index+1 < len(process.Proposals) {
 		switch next := process.Proposals[index+1]; {
 		case !next.Answered:
-			lastCertain = getSlot(next.Sent)
+			lastCertain = min(lastCertain, getSlot(next.Sent))
 		case next.Withdrawal:
 			last = min(last, next.LastSlot, getSlot(next.Received))
 		default:
-			last = min(last, next.FirstSlot-1)
+			last, lastCertain = min(last, next.FirstSlot+next.Uncertainty-1), min(lastCertain, next.FirstSlot-1)
 		}
 	}
 	return proposal.FirstSlot, last, lastCertain
 }
 
 func (c *checker) checkProposalReply(process *Process, proposal Proposal) {
-	isNextCutOff := proposal.FirstSlot > getSlot(proposal.Sent) && proposal.FirstSlot <= getSlot(proposal.Received)+1
-	if proposal.Answered && !c.verify(checkProposalReply, isNextCutOff && proposal.LastSlot-proposal.FirstSlot+1 == Slot(proposal.SlotCount)) {
+	cutOff, hasSlotCount := proposal.FirstSlot, proposal.LastSlot-proposal.FirstSlot+1 == Slot(proposal.SlotCount)
+	if proposal.Withdrawal {
+		cutOff, hasSlotCount = proposal.LastSlot+1, true
+	}
+	isNextCutOff := cutOff > getSlot(proposal.Sent) && cutOff <= getSlot(proposal.Received)+1
+	if proposal.Answered && !c.verify(checkProposalReply, isNextCutOff && hasSlotCount) {
 		c.addFinding(checkProposalReply, getSlot(proposal.Sent), "controller %d answered a request from %s to %s for %d slots with slots %d to %d",
 			process.Controller, formatTime(proposal.Sent), formatTime(proposal.Received), proposal.SlotCount, proposal.FirstSlot, proposal.LastSlot)
 	}
 }
 
-// checkHighestProposal fails a fault-free slot that decided less than a proposal. With faults it only counts the slot.
-func (c *checker) checkHighestProposal(slot Slot, proposals []standingProposal) {
+// checkHighestProposal fails a slot that decided less than the highest proposal, if the slot is fault-free, or if it has
+// one faulty controller and that proposal stood in the previous slot too. It only counts other such slots.
+func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standingProposal) {
 	period := getRecoveryPeriod(slot, slotLength)
 	var highest Outcome
 	for _, proposal := range proposals {
@@ -90,7 +94,8 @@ func (c *checker) checkHighestProposal(slot Slot, proposals []standingProposal) 
 	if !isHighest {
 		c.totals["slots below the highest healthy proposal, step "+c.getStepName(slot)]++
 	}
-	if c.isFaultFree(period) && !c.verify(checkHighest, isHighest) {
+	isStanding := slices.Contains(previous, standingProposal{highest, true})
+	if (c.isFaultFree(period) || isStanding && period.start >= c.Start && len(c.listFaultyControllers(period)) == 1) && !c.verify(checkHighest, isHighest) {
 		c.addFinding(checkHighest, slot, "outcome %+v, expected at least %+v", outcome, highest)
 	}
 }

@@ -57,11 +57,11 @@ func (c *checker) checkDecisionLatency(slot Slot) time.Duration {
 		}
 	}
 	c.addSample("decision at the last healthy controller", latency)
-	if c.countFailedCoordinators(slot) >= 2 {
-		// Promise 3 lets two failed coordinators cost a round, and the schedule aims at them far more often than a storm.
-		c.addSample("decision with two or more coordinators down", latency)
+	if c.countFailedCoordinators(slot) > 2 {
+		// The guarantees let such a slot be late by whole rounds.
+		c.addSample("decision with three or more coordinators down", latency)
 		if latency > decisionDeadline {
-			c.totals["slots over 150 ms with two or more coordinators down"]++
+			c.totals["slots over 150 ms with three or more coordinators down"]++
 			c.notes = append(c.notes, fmt.Sprintf("slot %d (step %s) took %s with %d coordinators down",
 				slot, c.getStepName(slot), formatDuration(latency), c.countFailedCoordinators(slot)))
 		}
@@ -84,13 +84,13 @@ func (c *checker) countFailedCoordinators(slot Slot) (count int) {
 // checkRoundBound takes as f the controllers that are down or recovering before the decision, without those that the
 // previous slot's mark had excluded before the start. Round 0 means that background recovery closed the slot.
 func (c *checker) checkRoundBound(slot Slot, round int, latency time.Duration, excluded []int) {
-	faultCount := 0
-	for controller := range c.ControllerCount {
-		if c.hasFault(controller, getRecoveryPeriod(slot, latency), false) && !slices.Contains(excluded, controller) {
-			faultCount++
-		}
-	}
+	faultCount := len(slices.DeleteFunc(c.listFaultyControllers(getRecoveryPeriod(slot, latency)), func(controller int) bool {
+		return slices.Contains(excluded, controller)
+	}))
 	limit := max(2, min(faultCount+2, c.MaxFaults+1))
+	if c.ControllerCount >= largeClusterSize {
+		limit = min(limit, faultCount/2+3)
+	}
 	c.totals[fmt.Sprintf("slots decided in round %2d", round)]++
 	if !c.verify(checkRounds, round >= 1 && round <= limit) {
 		c.addFinding(checkRounds, slot, "round=%d with f=%d, expected 1 to %d", round, faultCount, limit)

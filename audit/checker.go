@@ -14,6 +14,9 @@ const (
 	leaseLength      = 400 * time.Millisecond
 	catchUpLimit     = time.Second
 	recoveryLimit    = 2 * time.Second
+	budgetPerSlot    = 128
+	// largeClusterSize is the size from which coordinators have no second role.
+	largeClusterSize = 180
 	// markLimit is the audit's own bound for a mark that is late, not skipped.
 	markLimit = 4 * time.Second
 )
@@ -62,6 +65,8 @@ func checkRecord(record *Record) *Report {
 	c.checkStoredOutcomes()
 	c.checkMarks()
 	c.checkOutputs()
+	c.checkReplies()
+	c.checkQuorums()
 	c.checkCounts()
 	c.checkSlotTiming()
 	c.checkRecovery()
@@ -151,6 +156,23 @@ func (c *checker) hasFault(controller int, period interval, ignoreShortPauses bo
 	return slices.ContainsFunc(c.faultsByController[controller], func(fault Fault) bool {
 		isIgnored := ignoreShortPauses && fault.Pause && fault.End-fault.Start <= shortPauseLimit
 		return !isIgnored && period.overlaps(interval{fault.Start, fault.End})
+	})
+}
+
+func (c *checker) listFaultyControllers(period interval) []int {
+	var controllers []int
+	for controller := range c.ControllerCount {
+		if c.hasFault(controller, period, false) {
+			controllers = append(controllers, controller)
+		}
+	}
+	return controllers
+}
+
+// hasFaultThroughout reports whether one fault of controller covers period.
+func (c *checker) hasFaultThroughout(controller int, period interval) bool {
+	return slices.ContainsFunc(c.faultsByController[controller], func(fault Fault) bool {
+		return fault.Start <= period.start && period.end <= fault.End
 	})
 }
 

@@ -75,14 +75,61 @@ var badRecords = []struct {
 	{"third round without a fault", checkRounds, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Round = 3 }},
 	{"closed by recovery", checkRounds, forEachProcess(func(p *Process) { getTestEvent(p, eventOutcome, 0).Round = 0 })},
 	{"decided after 151 ms", checkDeadline, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(151) }},
-	{"late with one coordinator down", checkDeadline, func(r *Record) {
-		r.Coordinators = map[Slot][]int{testSlot: {2, 3, 4}}
-		restartTestProcess(r, 2, diskKept, time.Second)
-		getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(151)
+	{"late with one coordinator down", checkDeadline, func(r *Record) { delayWithFailedCoordinators(r, 2) }},
+	{"late with two coordinators down", checkDeadline, func(r *Record) { delayWithFailedCoordinators(r, 2, 3) }},
+	{"higher proposal lost", checkHighest, func(r *Record) { addLosingProposal(r, 1) }},
+	{"standing proposal lost with one fault", checkHighest, func(r *Record) {
+		addLosingProposal(r, 2)
+		pauseTestControllers(r, 2)
 	}},
-	{"higher proposal lost", checkHighest, func(r *Record) {
-		r.Processes[1].Proposals = []Proposal{*getTestProposal(r)}
-		r.Processes[1].Proposals[0].SetpointKilowatts++
+	{"one round per crash in a large cluster", checkRounds, func(r *Record) {
+		r.ControllerCount, r.MaxFaults = largeClusterSize, 30
+		pauseTestControllers(r, 10, 11, 12, 13)
+		getTestEvent(r.Processes[1], eventOutcome, 0).Round = 6
+	}},
+	{"withdrawal ends a slot late", checkProposalReply, func(r *Record) {
+		r.Processes[1].Proposals = []Proposal{{Withdrawal: true, Answered: true, Sent: getTestInstant(1), Received: getTestInstant(2), LastSlot: testSlot + 1}}
+	}},
+	{"valid over Modbus with a stale setpoint", checkValidOutput, func(r *Record) {
+		status := getTestStatus(r.Processes[1])
+		status.Source, status.ValidUntil, status.OutputSlot, status.SetpointKilowatts = sourceModbus, 0, testSlot-2, int64(testSlot-2)
+	}},
+	{"wrong current slot", checkStatusFields, func(r *Record) { getTestStatus(r.Processes[1]).Slot-- }},
+	{"live with a reason", checkStatusFields, func(r *Record) { getTestStatus(r.Processes[1]).HasReason = true }},
+	{"invalid with valid_until", checkStatusFields, func(r *Record) { getTestStatus(r.Processes[1]).Valid = false }},
+	{"unhealthy while live", checkStatusEvents, func(r *Record) {
+		*getTestStatus(r.Processes[1]) = Status{Source: sourceHealth, Earliest: getTestInstant(100), Received: getTestInstant(100)}
+	}},
+	{"live without a live event", checkStatusEvents, func(r *Record) { r.Processes[1].Events = r.Processes[1].Events[1:] }},
+	{"output zeroed", checkStatusEvents, func(r *Record) {
+		status := getTestStatus(r.Processes[1])
+		status.Valid, status.HasOutput, status.ValidUntil, status.OutputSlot, status.SetpointKilowatts = false, false, 0, 0, 0
+	}},
+	{"refused slot with a setpoint", checkSlotFields, func(r *Record) { getTestRead(r.Processes[1]).Outcome = Outcome{Refused: true} }},
+	{"mark missing from the slot", checkSlotFields, func(r *Record) { getTestRead(r.Processes[1]).Depth = 1 }},
+	{"applied_at missing from the slot", checkSlotFields, func(r *Record) { getTestRead(r.Processes[1]).IsApplied = false }},
+	{"depth 1 twice", checkEventOrder, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 2).Depth = 1 }},
+	{"live twice", checkEventOrder, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).Type = eventLive }},
+	{"resumed after another event", checkEventResume, func(r *Record) { r.Processes[1].Resumptions = []Probe{{Expected: "a-8", Actual: "a-9"}} }},
+	{"bad proposal accepted", checkBadRequest, func(r *Record) { r.Processes[1].BadRequests = []Probe{{Expected: "status 400", Actual: "status 200"}} }},
+	{"complete counts in the slot of a kill", checkCountsFlag, func(r *Record) {
+		getTestRead(restartTestProcess(r, 1, diskKept, time.Second)).Counts.Complete = true
+	}},
+	{"complete counts while a controller is down", checkCountsFlag, func(r *Record) {
+		r.Faults = []Fault{{Controller: 1, Start: getTestInstant(-500), End: getTestInstant(250)}}
+	}},
+	{"one round too few in the counts", checkCountsRounds, forEachProcess(func(p *Process) { getTestRead(p).Counts.Rounds-- })},
+	{"one round too many in the counts", checkCountsRounds, forEachProcess(func(p *Process) { getTestRead(p).Counts.Rounds++ })},
+	{"over budget", checkBudget, func(r *Record) { getTestStatus(r.Processes[1]).SentDatagrams = 2*budgetPerSlot + 1 }},
+	{"decided without a quorum", checkNoQuorum, func(r *Record) { pauseTestControllers(r, 3, 4) }},
+	{"undecided with a quorum", checkQuorumDecides, func(r *Record) {
+		pauseTestControllers(r, 2, 3)
+		getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(2001)
+	}},
+	{"applied after the boundary", checkOutputOnTime, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At = getTestInstant(252) }},
+	{"invalid without a fault", checkOutputOnTime, func(r *Record) { getTestStatus(r.Processes[1]).Valid = false }},
+	{"fenced without a fault", checkOutputOnTime, func(r *Record) {
+		r.Processes[1].Events = append(r.Processes[1].Events, Event{Type: eventFenced, At: getTestInstant(150)})
 	}},
 	{"depth 2 skipped", checkStragglers, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 2).Depth = 1 }},
 	{"live 2.1 s after a restart", checkRestartTime, func(r *Record) { restartTestProcess(r, 1, diskKept, 2100*time.Millisecond) }},
@@ -117,9 +164,10 @@ func TestChecksRejectBadRecords(t *testing.T) {
 
 func TestChecksAcceptCorrectRecords(t *testing.T) {
 	for name, change := range map[string]func(*Record){
-		"no fault":              func(*Record) {},
-		"301 ms pause excluded": func(r *Record) { excludePausedController(r, 301) },
-		"restart":               func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second) },
+		"no fault":                           func(*Record) {},
+		"301 ms pause excluded":              func(r *Record) { excludePausedController(r, 301) },
+		"fresh proposal lost with one fault": func(r *Record) { addLosingProposal(r, 1); pauseTestControllers(r, 2) },
+		"restart":                            func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second) },
 		"repair": func(r *Record) {
 			restartTestProcess(r, 1, diskKept, time.Second)
 			restartTestProcess(r, 2, diskCorrupt, recoveryLimit)
@@ -138,6 +186,7 @@ func TestHostLagAffectsOnlyTimingChecks(t *testing.T) {
 	record.HostLag[testSlot] = 2 * roundLagLimit
 	event := getTestEvent(record.Processes[1], eventOutcome, 0)
 	event.Round = 3
+	forEachProcess(func(process *Process) { getTestRead(process).Counts.Rounds = 3 })(record)
 	if actual := checkRecord(record).getExitStatus(); actual != exitInconclusive {
 		t.Errorf("third round during host lag: exit status=%d, expected %d", actual, exitInconclusive)
 	}

@@ -32,16 +32,21 @@ type cluster struct {
 // node is the handle of one process.
 type node struct {
 	*Process
-	index     int
-	url       string
-	client    *http.Client
-	command   *exec.Cmd
-	lifetime  context.Context // Ends after the process has exited.
-	live      atomic.Bool
-	reachable atomic.Bool
+	index         int
+	url           string
+	modbusAddress string
+	client        *http.Client
+	command       *exec.Cmd
+	lifetime      context.Context // Ends after the process has exited.
+	live          atomic.Bool
+	reachable     atomic.Bool
 	// proposing is held during a proposal request, and for ever after an unanswered one.
 	proposing atomic.Bool
-	mutex     sync.Mutex // Guards Process.
+	// previousEventID is the newest event ID of the controller's previous process, or empty.
+	previousEventID string
+
+	mutex          sync.Mutex // Guards Process and recentEventIDs.
+	recentEventIDs []string
 }
 
 func createCluster(options options, basePort int) (*cluster, error) {
@@ -68,6 +73,14 @@ func (c *cluster) getDataDirectory(controller int) string {
 	return filepath.Join(c.options.outputDirectory, "data", strconv.Itoa(controller))
 }
 
+func (c *cluster) getLogPath(controller int) string {
+	return filepath.Join(c.options.outputDirectory, "logs", strconv.Itoa(controller)+".log")
+}
+
+func (c *cluster) getConfigPath() string {
+	return filepath.Join(c.options.outputDirectory, "cluster.yaml")
+}
+
 func (c *cluster) getNode(controller int) *node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -88,14 +101,16 @@ func (c *cluster) addFault(fault Fault) {
 
 // startNode starts a process and its observers. A restart also records the fault that it ends.
 func (c *cluster) startNode(controller int, disk Disk, parent int) error {
-	logPath := filepath.Join(c.options.outputDirectory, "logs", strconv.Itoa(controller)+".log")
-	logFile, err := os.OpenFile(logPath, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+	logFile, err := os.OpenFile(c.getLogPath(controller), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(c.options.binary, "node", "--config", filepath.Join(c.options.outputDirectory, "cluster.yaml"),
-		"--id", strconv.Itoa(controller), "--data-dir", c.getDataDirectory(controller))
+	// A second loopback address lets Modbus use the API's port number.
+	modbusAddress := fmt.Sprintf("127.0.0.2:%d", c.basePort+controller)
+	command := exec.Command(c.options.binary, "node", "--config", c.getConfigPath(),
+		"--id", strconv.Itoa(controller), "--data-dir", c.getDataDirectory(controller),
+		"--modbus-listen", modbusAddress, "--modbus-proposal-lifetime", (modbusProposalSlots * slotLength).String())
 	command.Stderr = logFile
 	// Pdeathsig follows the creating thread. The audit locks no goroutine to a thread, so its threads end only with it.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
@@ -104,11 +119,12 @@ func (c *cluster) startNode(controller int, disk Disk, parent int) error {
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	started := &node{
-		Process:  &Process{Controller: controller, Disk: disk, Parent: parent, Started: getNow(), Killed: never, Exited: never},
-		url:      fmt.Sprintf("http://127.0.0.1:%d", c.basePort+controller),
-		client:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}},
-		command:  command,
-		lifetime: lifetime,
+		Process:       &Process{Controller: controller, Disk: disk, Parent: parent, Started: getNow(), Killed: never, Exited: never},
+		url:           fmt.Sprintf("http://127.0.0.1:%d", c.basePort+controller),
+		client:        &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}},
+		command:       command,
+		lifetime:      lifetime,
+		modbusAddress: modbusAddress,
 	}
 	c.mutex.Lock()
 	previous := c.nodes[controller]
@@ -118,6 +134,9 @@ func (c *cluster) startNode(controller int, disk Disk, parent int) error {
 	c.mutex.Unlock()
 	if previous != nil {
 		c.addFault(Fault{Controller: controller, Start: previous.Killed, End: started.Started})
+		if eventIDs := previous.getRecentEventIDs(); len(eventIDs) > 0 {
+			started.previousEventID = eventIDs[len(eventIDs)-1]
+		}
 	}
 	c.observers.Go(func() { c.waitForExit(started); endLifetime() })
 	c.observers.Go(func() { c.observeNode(started) })

@@ -23,12 +23,13 @@ func (c *cluster) generateLoad(ctx context.Context) {
 	random := rand.New(rand.NewPCG(c.options.seed, 1<<32))
 	sequence := int64(0)
 	var standing []int
-	schedule := func(controller int, proposal Proposal) {
+	scheduleRequest := func(controller int, proposal Proposal, send func(*node, *Proposal)) {
 		sequence++
 		proposal.SetpointKilowatts = random.Int64N(100)*sequenceLimit + sequence%sequenceLimit
 		delay := time.Duration(random.Int64N(int64(slotLength)))
-		c.observers.Go(func() { time.Sleep(delay); c.getNode(controller).sendProposal(proposal) })
+		c.observers.Go(func() { time.Sleep(delay); c.getNode(controller).recordProposal(proposal, send) })
 	}
+	schedule := func(controller int, proposal Proposal) { scheduleRequest(controller, proposal, (*node).sendProposal) }
 	for index := 0; ctx.Err() == nil; index = (index + 1) % loadCycleSlots {
 		sleepUntil((getSlot(getNow()) + 1).getStart())
 		switch {
@@ -45,6 +46,9 @@ func (c *cluster) generateLoad(ctx context.Context) {
 					schedule(controller, Proposal{SlotCount: 2 + random.IntN(14)})
 				case draw == 1 && len(standing) > 0:
 					schedule(standing[len(standing)-1], Proposal{Withdrawal: true})
+				case draw == 2:
+					standing = append(standing, controller)
+					scheduleRequest(controller, Proposal{SlotCount: modbusProposalSlots}, (*node).writeHoldingRegisters)
 				default:
 					schedule(controller, Proposal{SlotCount: 1})
 				}
@@ -58,10 +62,19 @@ func (c *cluster) generateLoad(ctx context.Context) {
 	}
 }
 
-func (n *node) sendProposal(proposal Proposal) {
+// recordProposal calls send, unless the process is unreachable or has an unanswered proposal.
+func (n *node) recordProposal(proposal Proposal, send func(*node, *Proposal)) {
 	if !n.reachable.Load() || !n.proposing.CompareAndSwap(false, true) {
 		return
 	}
+	send(n, &proposal)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.Proposals = append(n.Proposals, proposal)
+	n.proposing.Store(!proposal.Answered)
+}
+
+func (n *node) sendProposal(proposal *Proposal) {
 	method, body := http.MethodDelete, ""
 	if !proposal.Withdrawal {
 		method = http.MethodPut
@@ -74,8 +87,4 @@ func (n *node) sendProposal(proposal Proposal) {
 	proposal.Sent = getNow()
 	proposal.Answered = n.sendRequest(method, "/v1/proposal", body, &reply) == nil
 	proposal.Received, proposal.FirstSlot, proposal.LastSlot = getNow(), reply.FirstSlot, reply.LastSlot
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.Proposals = append(n.Proposals, proposal)
-	n.proposing.Store(!proposal.Answered)
 }

@@ -44,7 +44,7 @@ func parseOptions() (options, error) {
 	flag.IntVar(&parsed.controllerCount, "controllers", 1000, "number of controllers")
 	flag.IntVar(&parsed.maxFaults, "max-faults", 0, "t (default: a fifth of the controllers, from 1 to 30)")
 	flag.Uint64Var(&parsed.seed, "seed", 1, "seed of the load and the faults")
-	flag.DurationVar(&parsed.duration, "duration", 140*time.Second, "time after which no fault step starts")
+	flag.DurationVar(&parsed.duration, "duration", 165*time.Second, "time after which no fault step starts")
 	flag.BoolVar(&parsed.recheck, "recheck", false, "check the record in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
@@ -135,7 +135,7 @@ func recordRun(parsed options) (*Record, error) {
 	record := cluster.record
 	record.Start = getNow()
 	cluster.observers.Go(func() { cluster.generateLoad(ctx) })
-	cluster.observers.Go(func() { cluster.sampleCoordinators(ctx) })
+	cluster.observers.Go(func() { cluster.sampleRoles(ctx) })
 	faults := injector{cluster: cluster, random: rand.New(rand.NewPCG(parsed.seed, 2<<32)), backupParents: map[int]int{}}
 	faults.runSchedule(ctx)
 	record.End = getNow()

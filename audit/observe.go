@@ -16,6 +16,8 @@ const (
 	statusRate = 1500
 	// restartReadSlots is the length of the history that is read directly after each start.
 	restartReadSlots = 60
+	// recentEventCount is how many events back a probe resumes the event stream.
+	recentEventCount = 8
 )
 
 var eventTypes = map[string]EventType{
@@ -46,23 +48,32 @@ func (c *cluster) observeNode(target *node) {
 	}
 }
 
+type eventReply struct {
+	outcomeReply
+	ID    string `json:"event_id"`
+	Type  string
+	Time  time.Time
+	Depth int
+}
+
+// readEventData returns the next data line of an event stream.
+func readEventData(stream *bufio.Reader) ([]byte, error) {
+	for {
+		line, err := stream.ReadBytes('\n')
+		if data, isData := bytes.CutPrefix(line, []byte("data: ")); isData || err != nil {
+			return data, err
+		}
+	}
+}
+
 func (c *cluster) readEvents(target *node, stream *bufio.Reader) {
 	defer target.live.Store(false)
 	for {
-		line, err := stream.ReadBytes('\n')
+		data, err := readEventData(stream)
 		if err != nil {
 			return
 		}
-		data, isData := bytes.CutPrefix(line, []byte("data: "))
-		if !isData {
-			continue
-		}
-		var reply struct {
-			slotReply
-			Type  string
-			Time  time.Time
-			Depth int
-		}
+		var reply eventReply
 		err = json.Unmarshal(data, &reply)
 		eventType, isExpected := eventTypes[reply.Type]
 		if err != nil || !isExpected || reply.Depth < 0 || reply.Depth > knowledgeDepth {
@@ -75,6 +86,7 @@ func (c *cluster) readEvents(target *node, stream *bufio.Reader) {
 		}
 		target.mutex.Lock()
 		target.Events = append(target.Events, event)
+		target.recentEventIDs = append(target.recentEventIDs[max(0, len(target.recentEventIDs)+1-recentEventCount):], reply.ID)
 		target.mutex.Unlock()
 		if eventType == eventLive || eventType == eventFenced {
 			target.live.Store(eventType == eventLive)
@@ -85,7 +97,7 @@ func (c *cluster) readEvents(target *node, stream *bufio.Reader) {
 	}
 }
 
-// pollNode reads the stored history once, and then the status and recent slots at random instants.
+// pollNode reads the stored history once, and then the status at random instants. One in four is followed by another request.
 func (c *cluster) pollNode(target *node) {
 	random := rand.New(rand.NewPCG(c.options.seed, uint64(target.index)))
 	meanInterval := max(50*time.Millisecond, time.Duration(c.options.controllerCount)*time.Second/statusRate)
@@ -98,25 +110,40 @@ func (c *cluster) pollNode(target *node) {
 	if target.Parent != noProcess {
 		readRecentSlots(restartReadSlots)
 	}
+	if target.previousEventID != "" {
+		target.probeResumption(target.previousEventID, expectedGap)
+	}
 	for target.lifetime.Err() == nil {
-		if status := target.getStatus(); status != nil {
-			target.addStatus(status)
-		}
-		if random.IntN(20) == 0 {
+		target.addStatus(target.getStatus())
+		switch random.IntN(40) {
+		case 0, 1:
 			readRecentSlots(8)
+		case 2, 3:
+			c.readSlot(target, getSlot(getNow())+1-Slot(random.IntN(8)))
+		case 4, 5, 6:
+			target.addStatus(target.readInputRegisters())
+		case 7:
+			target.addStatus(target.getHealth())
+		case 8:
+			target.probeBadRequest(badRequests[random.IntN(len(badRequests))])
+		case 9:
+			if eventIDs := target.getRecentEventIDs(); len(eventIDs) > 1 {
+				target.probeResumption(eventIDs[0], eventIDs[1])
+			}
 		}
 		time.Sleep(time.Duration(random.Int64N(int64(2 * meanInterval))))
 	}
 }
 
-// sampleCoordinators asks controllers in turn for the coordinators of each slot, until one answers.
-func (c *cluster) sampleCoordinators(ctx context.Context) {
+// sampleRoles asks controllers in turn for the coordinators and acceptors of each slot, until one answers.
+func (c *cluster) sampleRoles(ctx context.Context) {
 	for source := 0; ctx.Err() == nil; {
 		slot := getSlot(getNow()) + 1
-		sleepUntil(slot.getStart() + 100*time.Millisecond)
+		// After the slot's decision, the reply follows that decision's roster, which can name other coordinators.
+		sleepUntil(slot.getStart() + time.Millisecond)
 		for ; getSlot(getNow()+50*time.Millisecond) == slot; time.Sleep(time.Millisecond) {
 			if holders, err := c.getNode(source).getRoleHolders(30 * time.Millisecond); err == nil && getSlot(getNow()) == slot {
-				c.record.Coordinators[slot] = holders["coordinator"]
+				c.record.Coordinators[slot], c.record.Acceptors = holders["coordinator"], holders["acceptor"]
 				break
 			}
 			source = (source + 1) % len(c.nodes)

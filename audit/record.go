@@ -33,6 +33,7 @@ type Record struct {
 	Seed            uint64
 	ControllerCount int
 	MaxFaults       int
+	Acceptors       []int
 	// Start and End bound the time under load. Start is the instant at which every controller was first live.
 	Start, End    Instant
 	Steps         []Step
@@ -76,6 +77,8 @@ type Process struct {
 	Statuses                []Status
 	Reads                   []Read
 	Proposals               []Proposal
+	// BadRequests and Resumptions have the requests whose replies the documentation fixes.
+	BadRequests, Resumptions []Probe
 }
 
 // Outcome is the result of a slot. The zero value is pending.
@@ -107,15 +110,35 @@ type Event struct {
 	Round, Depth, Excluded int
 }
 
-// Status is a reply to GET /v1/status, computed between Earliest and Received.
+// Source is the request that a Status answers.
+type Source string
+
+const (
+	sourceStatus Source = "/v1/status"
+	sourceModbus Source = "Modbus"
+	sourceHealth Source = "/healthz"
+)
+
+// Status is a controller's state, computed between Earliest and Received.
 type Status struct {
-	Earliest, Received     Instant
-	AfterPause             bool
-	Live, Valid, HasOutput bool
-	NewestDecided          Slot
-	OutputSlot             Slot
-	SetpointKilowatts      int64
-	ValidUntil             Instant
+	Source             Source
+	Earliest, Received Instant
+	AfterPause, Live   bool
+	// sourceHealth does not report these fields, and sourceModbus reports Slot only if HasOutput.
+	Valid, HasOutput  bool
+	Slot, OutputSlot  Slot
+	SetpointKilowatts int64
+	// Only sourceStatus reports these fields.
+	HasReason     bool
+	NewestDecided Slot
+	ValidUntil    Instant
+	SentDatagrams int64
+}
+
+// Probe is a request with a known correct reply.
+type Probe struct {
+	Sent                      Instant
+	Request, Expected, Actual string
 }
 
 // Counts is the cluster-wide cost of a slot.
@@ -124,23 +147,25 @@ type Counts struct {
 	Complete                              bool
 }
 
-// Read is one slot in a reply to GET /v1/slots. Final marks the last read of the audit.
+// Read is one slot in a reply to GET /v1/slots or /v1/slots/{slot}. Final marks the last read of the audit.
 type Read struct {
-	Sent, Received  Instant
-	Final           bool
-	Slot            Slot
-	Outcome         Outcome
-	Depth, Excluded int
-	Counts          Counts
+	Sent, Received                Instant
+	Final, HasSetpoint, IsApplied bool
+	Slot                          Slot
+	Outcome                       Outcome
+	Depth, Excluded               int
+	Counts                        Counts
 }
 
-// Proposal is a PUT or DELETE of /v1/proposal. A process gets one at a time, and none after an unanswered one.
+// Proposal is a PUT or DELETE of /v1/proposal, or a Modbus write. A process gets one at a time, and none after an unanswered one.
 type Proposal struct {
 	Sent, Received       Instant
 	Withdrawal, Answered bool
 	SetpointKilowatts    int64
 	SlotCount            int
 	FirstSlot, LastSlot  Slot
+	// A Modbus reply names no slots, so its range can be up to Uncertainty slots later than FirstSlot to LastSlot.
+	Uncertainty Slot
 }
 
 // Fault lasts from before the SIGKILL or SIGSTOP until after the restart or SIGCONT.

@@ -24,7 +24,7 @@ func getTestInstant(milliseconds int) Instant {
 // Outcomes come at 20 ms, depth 1 at 40 ms, depth 2 at 60 ms, and each controller answers a status request at 100 ms.
 func newCorrectRecord() *Record {
 	record := &Record{
-		ControllerCount: 5, MaxFaults: 1, Start: firstTestSlot.getStart(), End: lastTestSlot.getStart(),
+		ControllerCount: 5, MaxFaults: 1, Acceptors: []int{0, 3, 4}, Start: firstTestSlot.getStart(), End: lastTestSlot.getStart(),
 		ExcludedLists: [][]int{{}, {1}, {1, 2, 3}}, HostLag: map[Slot]time.Duration{firstTestSlot: time.Millisecond},
 	}
 	for controller := range record.ControllerCount {
@@ -54,13 +54,14 @@ func appendSlot(process *Process, slot Slot) {
 		Event{Type: eventApplied, At: start + slotLength, Slot: slot, Outcome: Outcome{SetpointKilowatts: int64(slot)}})
 	if at := start + 100*time.Millisecond; slot > firstTestSlot {
 		process.Statuses = append(process.Statuses, Status{
-			Earliest: at, Received: at, Live: true, Valid: true, HasOutput: true, NewestDecided: slot,
+			Source: sourceStatus, Earliest: at, Received: at, Slot: slot, Live: true, Valid: true, HasOutput: true, NewestDecided: slot,
 			OutputSlot: slot - 1, SetpointKilowatts: int64(slot - 1), ValidUntil: start + slotLength,
 		})
 	}
 	end := (lastTestSlot + 40).getStart()
 	process.Reads = append(process.Reads, Read{
-		Sent: end, Received: end, Final: true, Slot: slot, Outcome: outcome, Depth: 2, Counts: Counts{Datagrams: testDatagrams, Complete: true},
+		Sent: end, Received: end, Final: true, Slot: slot, Outcome: outcome, HasSetpoint: true, IsApplied: true, Depth: 2,
+		Counts: Counts{Datagrams: testDatagrams, Rounds: 2, Complete: true},
 	})
 }
 
@@ -87,7 +88,33 @@ func restartTestProcess(record *Record, controller int, disk Disk, liveDelay tim
 	previous.Events, previous.Reads, previous.Statuses, previous.Killed, previous.Exited = previous.Events[:split], nil, nil, at, at
 	record.Processes = append(record.Processes, restarted)
 	record.Faults = append(record.Faults, Fault{Controller: controller, Start: at - 1, End: at})
+	for _, process := range record.Processes {
+		if len(process.Reads) > 0 {
+			getTestRead(process).Counts.Complete = false
+		}
+	}
 	return restarted
+}
+
+// pauseTestControllers records a pause from 1 s before testSlot until 1 s after its start, and changes no event.
+func pauseTestControllers(record *Record, controllers ...int) {
+	for _, controller := range controllers {
+		record.Faults = append(record.Faults, Fault{Controller: controller, Pause: true, Start: getTestInstant(-1000), End: getTestInstant(1000)})
+	}
+}
+
+// addLosingProposal gives controller 1 a proposal above the decision, for the slotCount slots that end with testSlot.
+func addLosingProposal(record *Record, slotCount int) {
+	proposal := record.Processes[0].Proposals[int(testSlot-firstTestSlot)+1-slotCount]
+	proposal.SetpointKilowatts, proposal.SlotCount, proposal.LastSlot = int64(testSlot)+1, slotCount, testSlot
+	record.Processes[1].Proposals = []Proposal{proposal}
+}
+
+// delayWithFailedCoordinators makes controller 1 decide testSlot after 151 ms.
+func delayWithFailedCoordinators(record *Record, coordinators ...int) {
+	record.MaxFaults, record.Coordinators = len(coordinators), map[Slot][]int{testSlot: coordinators}
+	pauseTestControllers(record, coordinators...)
+	getTestEvent(record.Processes[1], eventOutcome, 0).At = getTestInstant(151)
 }
 
 func TestRecordSurvivesWriteAndRead(t *testing.T) {

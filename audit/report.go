@@ -31,6 +31,18 @@ var (
 	checkOutputDepth    = Check{"output-depth", never}
 	checkCountsEqual    = Check{"counts-equal", never}
 	checkCountsKernel   = Check{"counts-kernel", never}
+	checkCountsFlag     = Check{"counts-flag", never}
+	checkCountsRounds   = Check{"counts-rounds", never}
+	checkBudget         = Check{"budget", never}
+	checkStatusFields   = Check{"status-fields", never}
+	checkStatusEvents   = Check{"status-events", never}
+	checkSlotFields     = Check{"slot-fields", never}
+	checkEventOrder     = Check{"event-order", never}
+	checkEventResume    = Check{"event-resume", never}
+	checkBadRequest     = Check{"bad-request", never}
+	checkNoQuorum       = Check{"no-quorum", never}
+	checkQuorumDecides  = Check{"quorum-decides", recoveryLagLimit}
+	checkOutputOnTime   = Check{"output-on-time", roundLagLimit}
 	checkCountsPresent  = Check{"counts-present", roundLagLimit}
 	checkCountsLinear   = Check{"counts-linear", roundLagLimit}
 	checkRounds         = Check{"rounds", roundLagLimit}
@@ -45,7 +57,9 @@ var (
 	allChecks = []Check{
 		checkRecordComplete, checkAgreement, checkValidity, checkProposalReply, checkKeptDisk, checkDurability,
 		checkMarkIncluded, checkMarkLive, checkMaxExcluded, checkLease, checkValidOutput, checkOutputDepth,
-		checkCountsEqual, checkCountsKernel, checkCountsPresent, checkCountsLinear, checkRounds, checkDeadline,
+		checkStatusFields, checkStatusEvents, checkSlotFields, checkEventOrder, checkEventResume, checkBadRequest,
+		checkCountsEqual, checkCountsKernel, checkCountsFlag, checkCountsRounds, checkBudget, checkNoQuorum,
+		checkCountsPresent, checkCountsLinear, checkRounds, checkDeadline, checkQuorumDecides, checkOutputOnTime,
 		checkHighest, checkStragglers, checkHealthyListed, checkRestartTime, checkRepairTime, checkHistoryFilled,
 	}
 )

@@ -18,31 +18,51 @@ func (n *node) sendRequest(method, path, body string, reply any) error {
 }
 
 func (n *node) sendTimedRequest(method, path, body string, timeout time.Duration, reply any) error {
+	statusCode, content, err := n.fetchReply(method, path, body, timeout)
+	if err != nil {
+		return err
+	}
+	if statusCode != http.StatusOK {
+		return fmt.Errorf("%s %s: status %d: %s", method, path, statusCode, content)
+	}
+	return json.Unmarshal(content, reply)
+}
+
+func (n *node) fetchReply(method, path, body string, timeout time.Duration) (statusCode int, content []byte, err error) {
 	ctx, cancel := context.WithTimeout(n.lifetime, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, n.url+path, strings.NewReader(body))
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
 	response, err := n.client.Do(request)
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
+	content, err = io.ReadAll(response.Body)
+	return response.StatusCode, content, err
+}
+
+// getHealth returns nil if the controller does not answer.
+func (n *node) getHealth() *Status {
+	sent := getNow()
+	statusCode, _, err := n.fetchReply(http.MethodGet, "/healthz", "", requestTimeout)
 	if err != nil {
-		return err
+		return nil
 	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s %s: status %d: %s", method, path, response.StatusCode, content)
-	}
-	return json.Unmarshal(content, reply)
+	return &Status{Source: sourceHealth, Earliest: sent, Received: getNow(), Live: statusCode == http.StatusOK}
 }
 
 // getStatus returns nil if the controller does not answer.
 func (n *node) getStatus() *Status {
 	var reply struct {
-		Live          bool
+		Slot     Slot
+		Live     bool
+		Reason   string
+		Counters struct {
+			SentDatagrams int64 `json:"sent_datagrams"`
+		}
 		NewestDecided Slot `json:"newest_decided_slot"`
 		Output        struct {
 			Slot       Slot
@@ -56,8 +76,8 @@ func (n *node) getStatus() *Status {
 		return nil
 	}
 	status := &Status{
-		Earliest: sent, Received: getNow(), Live: reply.Live, Valid: reply.Output.Valid,
-		NewestDecided: reply.NewestDecided, OutputSlot: reply.Output.Slot,
+		Source: sourceStatus, Earliest: sent, Received: getNow(), Slot: reply.Slot, Live: reply.Live, HasReason: reply.Reason != "",
+		Valid: reply.Output.Valid, NewestDecided: reply.NewestDecided, OutputSlot: reply.Output.Slot, SentDatagrams: reply.Counters.SentDatagrams,
 	}
 	if reply.Output.Setpoint != nil {
 		status.HasOutput, status.SetpointKilowatts = true, *reply.Output.Setpoint
@@ -68,23 +88,55 @@ func (n *node) getStatus() *Status {
 	return status
 }
 
+// addStatus ignores nil.
 func (n *node) addStatus(status *Status) {
+	if status == nil {
+		return
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.Statuses = append(n.Statuses, *status)
 }
 
-// slotReply has the fields that events and slots share.
-type slotReply struct {
+// outcomeReply has the fields that events and slots share.
+type outcomeReply struct {
 	Slot     Slot
-	Setpoint int64 `json:"setpoint_kw"`
+	Setpoint *int64 `json:"setpoint_kw"`
 	Proposer int
 	Round    int
 	Excluded json.RawMessage
 }
 
-func (r slotReply) getOutcome(state string) Outcome {
-	return Outcome{Decided: state == "decided", Refused: state == "refused", SetpointKilowatts: r.Setpoint, Proposer: r.Proposer}
+func (r outcomeReply) getOutcome(state string) Outcome {
+	outcome := Outcome{Decided: state == "decided", Refused: state == "refused", Proposer: r.Proposer}
+	if r.Setpoint != nil {
+		outcome.SetpointKilowatts = *r.Setpoint
+	}
+	return outcome
+}
+
+type slotReply struct {
+	outcomeReply
+	State     string
+	Depth     int        `json:"known_depth"`
+	AppliedAt *time.Time `json:"applied_at"`
+	Counts    Counts
+}
+
+func (c *cluster) convertSlot(reply slotReply, sent, received Instant) Read {
+	return Read{
+		Sent: sent, Received: received, Slot: reply.Slot, Outcome: reply.getOutcome(reply.State), HasSetpoint: reply.Setpoint != nil,
+		IsApplied: reply.AppliedAt != nil, Depth: reply.Depth, Excluded: c.internExcluded(reply.Excluded), Counts: reply.Counts,
+	}
+}
+
+// readSlot records one slot if the controller answers.
+func (c *cluster) readSlot(target *node, slot Slot) {
+	var reply slotReply
+	sent := getNow()
+	if target.sendRequest(http.MethodGet, fmt.Sprintf("/v1/slots/%d", slot), "", &reply) == nil {
+		target.addReads([]Read{c.convertSlot(reply, sent, getNow())})
+	}
 }
 
 // getSlots reads the slots from first to last, inclusive.
@@ -92,14 +144,7 @@ func (c *cluster) getSlots(target *node, first, last Slot) ([]Read, error) {
 	const pageSize = 1000
 	var reads []Read
 	for ; first <= last; first += pageSize {
-		var reply struct {
-			Slots []struct {
-				slotReply
-				State  string
-				Depth  int `json:"known_depth"`
-				Counts Counts
-			}
-		}
+		var reply struct{ Slots []slotReply }
 		sent := getNow()
 		path := fmt.Sprintf("/v1/slots?from=%d&to=%d", first, min(last, first+pageSize-1))
 		if err := target.sendRequest(http.MethodGet, path, "", &reply); err != nil {
@@ -107,10 +152,7 @@ func (c *cluster) getSlots(target *node, first, last Slot) ([]Read, error) {
 		}
 		received := getNow()
 		for _, slot := range reply.Slots {
-			reads = append(reads, Read{
-				Sent: sent, Received: received, Slot: slot.Slot, Outcome: slot.getOutcome(slot.State),
-				Depth: slot.Depth, Excluded: c.internExcluded(slot.Excluded), Counts: slot.Counts,
-			})
+			reads = append(reads, c.convertSlot(slot, sent, received))
 		}
 	}
 	return reads, nil

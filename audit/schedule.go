@@ -22,6 +22,8 @@ var faultSteps = map[string]func(*injector){
 	"kill-relays":          func(i *injector) { i.killRole("relay", diskEmpty) },
 	"empty-disks":          func(i *injector) { i.killRole("acceptor", diskEmpty) },
 	"corrupt-disks":        func(i *injector) { i.killRole("acceptor", diskCorrupt) },
+	"single-kills":         (*injector).killSingleControllers,
+	"rotate-key":           (*injector).rotateKey,
 	"old-disks":            (*injector).restoreOldDisks,
 	"quick-restarts":       (*injector).restartQuickly,
 	"short-pauses":         (*injector).pauseBriefly,
@@ -77,6 +79,18 @@ func (i *injector) killRole(role string, disk Disk) {
 	i.killNodes(targets)
 	time.Sleep(i.drawDuration(time.Second, 2500*time.Millisecond))
 	i.restartNodes(targets, useDisk(disk))
+}
+
+// killSingleControllers kills one holder of each role, each after the previous one has recovered.
+func (i *injector) killSingleControllers() {
+	for _, role := range []string{"relay", "acceptor", "coordinator"} {
+		time.Sleep(slotLength)
+		targets := i.drawTargets(role, 1, nil)
+		i.killNodes(targets)
+		time.Sleep(time.Second)
+		i.restartNodes(targets, useDisk(diskKept))
+		time.Sleep(recoveryLimit)
+	}
 }
 
 func (i *injector) restoreOldDisks() {

@@ -1,0 +1,61 @@
+package main
+
+import "time"
+
+// checkQuorums checks that a slot has no outcome while a majority of the acceptors is down, and has one while a majority is up.
+func (c *checker) checkQuorums() {
+	for _, slot := range c.listSlots() {
+		c.checkNoQuorum(slot)
+		c.checkQuorumDecides(slot)
+	}
+}
+
+// hasMajority reports whether matches is true of a majority of the acceptors.
+func (c *checker) hasMajority(matches func(acceptor int) bool) bool {
+	count := 0
+	for _, acceptor := range c.Acceptors {
+		if matches(acceptor) {
+			count++
+		}
+	}
+	return count > len(c.Acceptors)/2
+}
+
+// checkNoQuorum extends its periods by a slot at each end, because a Fault includes the delays of its signals.
+func (c *checker) checkNoQuorum(slot Slot) {
+	lacksQuorumUntil := func(end Instant) bool {
+		return c.hasMajority(func(acceptor int) bool {
+			return c.hasFaultThroughout(acceptor, interval{slot.getStart() - slotLength, end + slotLength})
+		})
+	}
+	if !lacksQuorumUntil(slot.getStart()) {
+		return
+	}
+	for controller := range c.ControllerCount {
+		if reported := c.getFirstReport(controller, slot, 0); !c.verify(checkNoQuorum, !lacksQuorumUntil(reported)) {
+			c.addFinding(checkNoQuorum, slot, "controller %d reported the outcome at %s, with a majority of the acceptors down since before the slot",
+				controller, formatTime(reported))
+		}
+	}
+}
+
+// checkQuorumDecides covers the slots with more than t controllers down, which the deadline check leaves out.
+func (c *checker) checkQuorumDecides(slot Slot) {
+	period := getRecoveryPeriod(slot, recoveryLimit)
+	isUp := func(controller int) bool { return !c.hasFault(controller, period, false) }
+	if !c.hasOutage(getRecoveryPeriod(slot, slotLength)) || !c.hasMajority(isUp) {
+		return
+	}
+	var latency time.Duration
+	for controller := range c.ControllerCount {
+		if !isUp(controller) {
+			continue
+		}
+		elapsed := c.getFirstReport(controller, slot, 0) - slot.getStart()
+		latency = max(latency, elapsed)
+		if !c.verify(checkQuorumDecides, elapsed <= recoveryLimit) {
+			c.addFinding(checkQuorumDecides, slot, "controller %d had the outcome after %s, with a majority of the acceptors up", controller, formatDuration(elapsed))
+		}
+	}
+	c.addSample("decision with more than t down and a quorum up", latency)
+}

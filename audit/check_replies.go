@@ -1,0 +1,110 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// eventTimeTolerance covers a controller's conversion of an event's time from its monotonic clock.
+const eventTimeTolerance = time.Millisecond
+
+// checkReplies checks that each process's replies have the documented form, and agree with its own events.
+func (c *checker) checkReplies() {
+	for _, process := range c.Processes {
+		c.checkEventOrder(process)
+		c.checkReads(process)
+		c.checkStatusesAgainstEvents(process)
+		for _, status := range process.Statuses {
+			c.checkStatusFields(process, status)
+		}
+		c.checkProbes(checkBadRequest, process, process.BadRequests)
+		c.checkProbes(checkEventResume, process, process.Resumptions)
+	}
+}
+
+// checkEventOrder checks that a process sends one known event for each depth, ascending, and alternates live and fenced.
+func (c *checker) checkEventOrder(process *Process) {
+	depths, isLive := map[Slot]int{}, false
+	for _, event := range process.Events {
+		switch event.Type {
+		case eventKnown:
+			if !c.verify(checkEventOrder, event.Depth == depths[event.Slot]+1) {
+				c.addFinding(checkEventOrder, event.Slot, "controller %d sent depth %d after depth %d", process.Controller, event.Depth, depths[event.Slot])
+			}
+			depths[event.Slot] = event.Depth
+		case eventLive, eventFenced:
+			if !c.verify(checkEventOrder, isLive != (event.Type == eventLive)) {
+				c.addFinding(checkEventOrder, getSlot(event.At), "controller %d repeated live=%t at %s", process.Controller, isLive, formatTime(event.At))
+			}
+			isLive = event.Type == eventLive
+		}
+	}
+}
+
+// checkReads checks that only a decided slot has a setpoint, and that a slot shows the process's earlier known and applied events.
+func (c *checker) checkReads(process *Process) {
+	eventsBySlot := map[Slot][]Event{}
+	for _, event := range process.Events {
+		eventsBySlot[event.Slot] = append(eventsBySlot[event.Slot], event)
+	}
+	for _, read := range process.Reads {
+		lacksEvent := slices.ContainsFunc(eventsBySlot[read.Slot], func(event Event) bool {
+			return event.At+eventTimeTolerance < read.Sent && (event.Depth > read.Depth || event.Type == eventApplied && !read.IsApplied)
+		})
+		if !c.verify(checkSlotFields, read.HasSetpoint == read.Outcome.Decided && !lacksEvent) {
+			c.addFinding(checkSlotFields, read.Slot, "controller %d answered after %s with %+v, setpoint present: %t, known_depth=%d, applied: %t; an earlier event is missing: %t",
+				process.Controller, formatTime(read.Sent), read.Outcome, read.HasSetpoint, read.Depth, read.IsApplied, lacksEvent)
+		}
+	}
+}
+
+func (c *checker) checkStatusFields(process *Process, status Status) {
+	hasSlot := status.Source == sourceStatus || status.HasOutput
+	holds := status.HasOutput == (status.OutputSlot != 0) && (!hasSlot || getSlot(status.Earliest) <= status.Slot && status.Slot <= getSlot(status.Received))
+	if status.Source == sourceStatus {
+		holds = holds && status.HasReason != status.Live && status.Valid == (status.ValidUntil != 0)
+	}
+	if !c.verify(checkStatusFields, holds) {
+		c.addFinding(checkStatusFields, getSlot(status.Earliest), "controller %d answered after %s with %+v", process.Controller, formatTime(status.Earliest), status)
+	}
+}
+
+// checkStatusesAgainstEvents checks that the liveness and the output in a reply are those that the events give for some
+// instant of the request. So an output is held between applied events, and mark-live can rely on the events.
+func (c *checker) checkStatusesAgainstEvents(process *Process) {
+	if len(process.Events) == 0 {
+		return
+	}
+	liveIntervals := listLiveIntervals(process)
+	applied := slices.DeleteFunc(slices.Clone(process.Events), func(event Event) bool { return event.Type != eventApplied })
+	getOutputSlot := func(at Instant) Slot {
+		count, _ := slices.BinarySearchFunc(applied, at, func(event Event, at Instant) int { return cmp.Compare(event.At, at) })
+		if count == 0 {
+			return 0
+		}
+		return applied[count-1].Slot
+	}
+	for _, status := range process.Statuses {
+		period := interval{status.Earliest - eventTimeTolerance, status.Received + eventTimeTolerance}
+		if period.end >= process.Events[len(process.Events)-1].At {
+			continue // A kill can have dropped later events.
+		}
+		canBeLive := slices.ContainsFunc(liveIntervals, period.overlaps)
+		mustBeLive := slices.ContainsFunc(liveIntervals, func(live interval) bool { return live.start <= period.start && period.end <= live.end })
+		oldest, newest := getOutputSlot(period.start), getOutputSlot(period.end)
+		hasExpectedOutput := status.Source == sourceHealth || oldest <= status.OutputSlot && status.OutputSlot <= newest
+		if !c.verify(checkStatusEvents, hasExpectedOutput && (status.Live && canBeLive || !status.Live && !mustBeLive)) {
+			c.addFinding(checkStatusEvents, getSlot(status.Earliest), "controller %d answered %s after %s with live=%t and output slot %d; its events give live=%t to %t and slot %d to %d",
+				process.Controller, status.Source, formatTime(status.Earliest), status.Live, status.OutputSlot, mustBeLive, canBeLive, oldest, newest)
+		}
+	}
+}
+
+func (c *checker) checkProbes(check Check, process *Process, probes []Probe) {
+	for _, probe := range probes {
+		if !c.verify(check, probe.Actual == probe.Expected) {
+			c.addFinding(check, getSlot(probe.Sent), "controller %d answered %q with %q, expected %q", process.Controller, probe.Request, probe.Actual, probe.Expected)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"time"
+)
+
+// modbusProposalSlots is the lifetime of a Modbus proposal with which the audit starts each controller.
+const modbusProposalSlots = 4
+
+// exchangeModbus sends one protocol data unit (PDU) on a new connection and returns that of the reply. A frame is:
+//
+//	0-1 transaction ID | 2-3 protocol ID | 4-5 length of the rest | 6 unit ID | PDU
+func (n *node) exchangeModbus(request []byte) ([]byte, error) {
+	connection, err := net.DialTimeout("tcp", n.modbusAddress, requestTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	_ = connection.SetDeadline(time.Now().Add(requestTimeout))
+	header := []byte{0, 1, 0, 0, 0, byte(1 + len(request)), 1}
+	if _, err := connection.Write(append(header, request...)); err != nil {
+		return nil, err
+	}
+	if _, err := io.ReadFull(connection, header); err != nil {
+		return nil, err
+	}
+	reply := make([]byte, max(1, header[5])-1)
+	_, err = io.ReadFull(connection, reply)
+	return reply, err
+}
+
+// readInputRegisters returns nil if the controller does not answer. The registers are:
+//
+//	0-1 output in kW | 2 valid | 3 known depth | 4-7 slot | 8-9 age in slots | 10 live
+func (n *node) readInputRegisters() *Status {
+	var registers struct {
+		Kilowatts    uint32
+		Valid, Depth uint16
+		Slot         Slot
+		AgeSlots     uint32
+		Live         uint16
+	}
+	const function, registerCount = 4, 11
+	sent := getNow()
+	reply, err := n.exchangeModbus([]byte{function, 0, 0, 0, registerCount})
+	if err != nil || len(reply) < 2 {
+		return nil
+	}
+	if _, err := binary.Decode(reply[2:], binary.BigEndian, &registers); err != nil {
+		return nil
+	}
+	return &Status{
+		Source: sourceModbus, Earliest: sent, Received: getNow(), Live: registers.Live == 1, Valid: registers.Valid == 1,
+		HasOutput: registers.Slot != 0, Slot: registers.Slot + Slot(registers.AgeSlots), OutputSlot: registers.Slot,
+		SetpointKilowatts: int64(registers.Kilowatts),
+	}
+}
+
+func (n *node) writeHoldingRegisters(proposal *Proposal) {
+	const function, registerCount = 16, 2
+	request := binary.BigEndian.AppendUint32([]byte{function, 0, 0, 0, registerCount, 2 * registerCount}, uint32(proposal.SetpointKilowatts))
+	proposal.Sent = getNow()
+	reply, err := n.exchangeModbus(request)
+	proposal.Received, proposal.Answered = getNow(), err == nil && bytes.Equal(reply, request[:5])
+	proposal.FirstSlot, proposal.LastSlot = getSlot(proposal.Sent)+1, getSlot(proposal.Sent)+modbusProposalSlots
+	proposal.Uncertainty = getSlot(proposal.Received) - getSlot(proposal.Sent)
+}
