@@ -10,19 +10,19 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-func (o *outcome) checkFaultFree() {
-	o.t.Helper()
-	o.checkOnTime(0, len(o.slots))
-	o.checkMarked(0, len(o.slots))
-	o.checkWithinBudget()
-	o.checkSlots(0, len(o.slots), "the highest proposal in 2 rounds", func(slot *slotRow) bool {
-		return slot.Rounds == 2 && slot.Kilowatts == slot.HighestKilowatts && slot.HealthyCount == o.Controllers
+func (r *runResult) checkFaultFree() {
+	r.t.Helper()
+	r.checkOnTime(0, len(r.slots))
+	r.checkMarked(0, len(r.slots))
+	r.checkWithinBudget()
+	r.checkSlots(0, len(r.slots), "the highest proposal in 2 rounds", func(slot *slotRow) bool {
+		return slot.Rounds == 2 && slot.Kilowatts == slot.HighestKilowatts && slot.HealthyCount == r.Controllers
 	})
 }
 
 func TestCalmScenarioStaysWithinItsCost(t *testing.T) {
 	t.Parallel()
-	result := simulate(t, loadScenario(t, "calm"), sim.Options{})
+	result := runSimulation(t, loadScenario(t, "calm"), sim.Options{})
 	result.checkFaultFree()
 	if result.CallsPerSlot.Mean == 0 || result.DatagramsPerSlot.Mean > 4700 || result.BytesPerSlot.Mean > 320_000 || result.CallsPerSlot.Mean > 3300 {
 		t.Errorf("datagrams=%+v bytes=%+v calls=%+v, expected means of at most 4,700, 320 kB and 3,300", result.DatagramsPerSlot, result.BytesPerSlot, result.CallsPerSlot)
@@ -34,7 +34,7 @@ func TestEveryDepthIsMarkedInOrder(t *testing.T) {
 	for depth := 1; depth <= model.MaxDepth; depth++ {
 		t.Run(fmt.Sprint("depth=", depth), func(t *testing.T) {
 			t.Parallel()
-			result := simulate(t, parseScenario(t, smallCluster+withoutLoss+"slots: 24\ndepth: %d", depth), sim.Options{})
+			result := runSimulation(t, parseScenario(t, smallCluster+withoutLoss+"slots: 24\ndepth: %d", depth), sim.Options{})
 			result.checkFaultFree()
 			result.checkSlots(0, len(result.slots), "each depth after the one before", func(slot *slotRow) bool {
 				previous := slot.DecisionMs
@@ -56,7 +56,7 @@ func TestSmallestClustersDecideEverySlot(t *testing.T) {
 		for _, maxFaults := range []int{0, (size - 1) / 2} {
 			t.Run(fmt.Sprintf("n=%d,t=%d", size, maxFaults), func(t *testing.T) {
 				t.Parallel()
-				simulate(t, parseScenario(t, withoutLoss+"controllers: %d\nmax_faults: %d\nslots: 24", size, maxFaults), sim.Options{}).checkFaultFree()
+				runSimulation(t, parseScenario(t, withoutLoss+"controllers: %d\nmax_faults: %d\nslots: 24", size, maxFaults), sim.Options{}).checkFaultFree()
 			})
 		}
 	}
@@ -68,7 +68,7 @@ func TestThreeControllersSurviveEachCrash(t *testing.T) {
 		for offset := 0; offset < 60; offset += 4 {
 			t.Run(fmt.Sprintf("id=%d,offset_ms=%d", id, offset), func(t *testing.T) {
 				t.Parallel()
-				result := simulateWithEvents(t, parseScenario(t, withoutLoss+`controllers: 3
+				result := runSimulationWithEvents(t, parseScenario(t, withoutLoss+`controllers: 3
 max_faults: 1
 slots: 40
 simulator: {recovery_slots: 4}
@@ -77,7 +77,7 @@ faults: [{at_slot: 4, offset_ms: %d, action: kill, target: {ids: [%d]}, duration
 					return slot.State == report.StateDecided && slot.Rounds >= 2 && slot.Rounds <= 3
 				})
 				result.checkMarked(0, 40)
-				result.checkReturn(id, 5*time.Second+time.Duration(offset)*time.Millisecond)
+				result.checkRestartRecovery(id, 5*time.Second+time.Duration(offset)*time.Millisecond)
 			})
 		}
 	}
@@ -87,7 +87,7 @@ func TestFirstStartIsFencedUntilADecisionListsTheController(t *testing.T) {
 	t.Parallel()
 	const startLimit = 4 * time.Second
 	hasDecided, liveAt := map[model.NodeID]bool{}, map[model.NodeID]time.Duration{}
-	result := simulate(t, parseScenario(t, mediumCluster+withoutLoss+"slots: 8"), sim.Options{OnEvent: func(traced sim.TracedEvent) {
+	result := runSimulation(t, parseScenario(t, mediumCluster+withoutLoss+"slots: 8"), sim.Options{OnEvent: func(traced sim.TracedEvent) {
 		switch id := traced.Controller; traced.Event.Kind {
 		case model.EventDecided:
 			hasDecided[id] = true

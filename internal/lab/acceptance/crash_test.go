@@ -12,7 +12,7 @@ import (
 
 func TestCoordinatorChainCostsOneRoundPerSet(t *testing.T) {
 	t.Parallel()
-	result := simulate(t, loadScenario(t, "coordinator-chain"), sim.Options{})
+	result := runSimulation(t, loadScenario(t, "coordinator-chain"), sim.Options{})
 	chain := result.source.Faults[0]
 	minRounds := chain.Count/consensus.CoordinatorsPerRound + 1
 	result.checkSlots(chain.AtSlot, chain.AtSlot+1, fmt.Sprintf("a decision in %d to 31 rounds", minRounds), func(slot *slotRow) bool {
@@ -25,11 +25,11 @@ func TestCoordinatorChainCostsOneRoundPerSet(t *testing.T) {
 	result.checkMarked(0, len(result.slots))
 }
 
-func TestPausesCountNobodyOutAndLeaveNoStraggler(t *testing.T) {
+func TestPausesExcludeNoControllerAndAllMarkEverySlot(t *testing.T) {
 	t.Parallel()
 	source := loadScenario(t, "pauses")
 	fullDepthMarks, exclusionCount := map[model.Slot]int{}, 0
-	result := simulate(t, source, sim.Options{OnEvent: func(traced sim.TracedEvent) {
+	result := runSimulation(t, source, sim.Options{OnEvent: func(traced sim.TracedEvent) {
 		event := &traced.Event
 		if event.Kind != model.EventKnown || traced.Time.IsWarmUp {
 			return
@@ -54,7 +54,7 @@ func TestCountsAreExactOrIncompleteAroundKills(t *testing.T) {
 faults:
   - {at_slot: 6, offset_ms: random, action: kill, target: {role: relay, count: 1}, duration_ms: 100, every_slots: 16}
   - {at_slot: 14, offset_ms: random, action: kill, target: {random: 2}, duration_ms: 900, every_slots: 16}`)
-	result := simulateWithEvents(t, source, sim.Options{})
+	result := runSimulationWithEvents(t, source, sim.Options{})
 	completeCount, incompleteCount := 0, 0
 	for _, traced := range result.events {
 		index, counts := int(traced.Event.Slot-result.FirstSlot), traced.Event.Counts

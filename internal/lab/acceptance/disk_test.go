@@ -15,7 +15,7 @@ func TestTornTailRecoversByItself(t *testing.T) {
 		t.Run(fmt.Sprint("offset_ms=", offset), func(t *testing.T) {
 			t.Parallel()
 			statuses := statusLog{}
-			result := simulate(t, parseScenario(t, smallCluster+withoutLoss+`slots: 32
+			result := runSimulation(t, parseScenario(t, smallCluster+withoutLoss+`slots: 32
 simulator: {recovery_slots: 4, fsync_ms: 3}
 faults: [{at_slot: 10, offset_ms: %d, action: torn_write, target: {ids: [0, 7, 14, 20]}, duration_ms: 500}]`, offset), sim.Options{OnStatus: statuses.addStatus})
 			result.checkLatency("restart_to_live_ms", result.Recovery.RestartToLive, restartToLiveLimit)
@@ -35,7 +35,7 @@ func TestCorruptionIsRepairedFromPeers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := simulate(t, parseScenario(t, withoutLoss+`controllers: 7
+			result := runSimulation(t, parseScenario(t, withoutLoss+`controllers: 7
 max_faults: 2
 slots: 140
 simulator: {recovery_slots: 4}
@@ -46,7 +46,7 @@ faults: [{at_slot: 100, action: bit_flip, target: {ids: [2]}, count: 40}%s]`, re
 	}
 }
 
-func TestFailedDiskStopsVotingAndSaysWhy(t *testing.T) {
+func TestFailedDiskStopsVotingAndReportsTheCause(t *testing.T) {
 	t.Parallel()
 	const faultSlot, slotCount = 4, 48
 	for action, cause := range map[string]string{"fsync_error": "input/output error", "disk_full": "no space left"} {
@@ -55,7 +55,7 @@ func TestFailedDiskStopsVotingAndSaysWhy(t *testing.T) {
 			// The fault ends, but the state of the file is unknown until a restart.
 			source := parseScenario(t, mediumCluster+withoutLoss+"slots: %d\nfaults: [{at_slot: %d, action: %s, target: {ids: [%d]}, duration_ms: 5000}]", slotCount, faultSlot, action, acceptorID)
 			statuses, lastVoteIndex := statusLog{}, -1
-			result := simulateWithEvents(t, source, sim.Options{OnStatus: statuses.addStatus, OnDatagram: func(datagram sim.TracedDatagram) {
+			result := runSimulationWithEvents(t, source, sim.Options{OnStatus: statuses.addStatus, OnDatagram: func(datagram sim.TracedDatagram) {
 				if datagram.From == acceptorID && !datagram.SentAt.IsWarmUp && strings.HasPrefix(describeDatagram(&datagram), "Report") {
 					lastVoteIndex = max(lastVoteIndex, datagram.SentAt.SlotIndex)
 				}
@@ -70,7 +70,7 @@ func TestFailedDiskStopsVotingAndSaysWhy(t *testing.T) {
 				}
 			}
 			result.checkOnTime(0, slotCount)
-			result.checkNamed(statuses, acceptorID, "disk")
+			result.checkPeerProblemReported(statuses, acceptorID, "disk")
 		})
 	}
 }

@@ -23,28 +23,28 @@ func (l statusLog) addStatus(at sim.Time, status model.Status) {
 	l[status.ID][at.SlotIndex] = status
 }
 
-// checkNamed requires that controller 0 names peer in an event and in its status, and that some controller's reason contains cause.
-func (o *outcome) checkNamed(statuses statusLog, peer model.NodeID, cause string) {
-	o.t.Helper()
-	isNamedInEvent, hasCause := false, false
-	for _, traced := range o.events {
+// checkPeerProblemReported requires that controller 0 names peer in an event and in its status, and that some controller's reason contains cause.
+func (r *runResult) checkPeerProblemReported(statuses statusLog, peer model.NodeID, cause string) {
+	r.t.Helper()
+	isReportedInEvent, hasCause := false, false
+	for _, traced := range r.events {
 		if traced.Event.Kind == model.EventPeerProblem && traced.Event.Peer == peer {
-			isNamedInEvent = isNamedInEvent || traced.Controller == 0
+			isReportedInEvent = isReportedInEvent || traced.Controller == 0
 			hasCause = hasCause || strings.Contains(traced.Event.Reason, cause)
 		}
 	}
-	problems := statuses[0][o.source.Slots-1].PeerProblems
-	if !isNamedInEvent || !hasCause || len(problems) != 1 || problems[0].ID != peer {
-		o.t.Errorf("isNamedInEvent=%t hasCause=%t peer_problems=%+v, expected only peer=%d, for cause=%q", isNamedInEvent, hasCause, problems, peer, cause)
+	problems := statuses[0][r.source.Slots-1].PeerProblems
+	if !isReportedInEvent || !hasCause || len(problems) != 1 || problems[0].ID != peer {
+		r.t.Errorf("isReportedInEvent=%t hasCause=%t peer_problems=%+v, expected only peer=%d, for cause=%q", isReportedInEvent, hasCause, problems, peer, cause)
 	}
 }
 
-func TestFaultyPeerCannotStallTheRestAndIsNamed(t *testing.T) {
+func TestFaultyPeerDelaysNoDecisionAndIsReported(t *testing.T) {
 	t.Parallel()
 	const slotCount = 80
 	for name, peer := range map[string]struct{ fault, cause string }{
 		"only sends":          {"action: isolate, direction: in", "cut off"},
-		"only hears":          {"action: isolate, direction: out", "cut off"},
+		"only receives":       {"action: isolate, direction: out", "cut off"},
 		"flaps":               {"action: isolate, duration_ms: 750, every_slots: 6", "too often"},
 		"far slower link":     {"action: reorder, reorder_percent: 100, reorder_ms: 2000", "slow"},
 		"stalled disk":        {"action: slow_disk, fsync_ms: 600000", "disk"},
@@ -63,11 +63,11 @@ func TestFaultyPeerCannotStallTheRestAndIsNamed(t *testing.T) {
 				t.Parallel()
 				source := parseScenario(t, mediumCluster+withoutLoss+"slots: %d\nfaults: [{at_slot: 4, target: {ids: [%d]}, %s}]", slotCount, id, peer.fault)
 				statuses := statusLog{}
-				result := simulateWithEvents(t, source, sim.Options{OnStatus: statuses.addStatus})
+				result := runSimulationWithEvents(t, source, sim.Options{OnStatus: statuses.addStatus})
 				result.checkOnTime(0, slotCount)
 				result.checkMarked(0, slotCount)
 				result.checkWithinBudget()
-				result.checkNamed(statuses, id, peer.cause)
+				result.checkPeerProblemReported(statuses, id, peer.cause)
 				for _, traced := range result.events {
 					if excluded := traced.Event.Excluded; len(excluded) > 1 || len(excluded) == 1 && excluded[0] != id {
 						t.Fatalf("%v: excluded=%v, expected at most controller=%d", traced.Time, excluded, id)
@@ -85,12 +85,12 @@ func TestNoClockOffsetOfOnePeerStallsMarks(t *testing.T) {
 		t.Run(fmt.Sprint("step_ms=", step), func(t *testing.T) {
 			t.Parallel()
 			source := parseScenario(t, smallCluster+withoutLoss+"slots: 80\nfaults: [{at_slot: 4, action: clock_step, target: {ids: [20]}, step_ms: %d}]", step)
-			simulate(t, source, sim.Options{}).checkMarked(0, source.Slots)
+			runSimulation(t, source, sim.Options{}).checkMarked(0, source.Slots)
 		})
 	}
 }
 
-func TestHeavyRolesMoveAwayFromWeakLinks(t *testing.T) {
+func TestControllerOnWeakLinkGetsNoRole(t *testing.T) {
 	t.Parallel()
 	const settledSlot, slotCount = 240, 300
 	for _, link := range []string{"rate_kbit_s: 64", "delay_ms: 25", "loss_percent: 10"} {
@@ -98,8 +98,8 @@ func TestHeavyRolesMoveAwayFromWeakLinks(t *testing.T) {
 			t.Parallel()
 			source := parseScenario(t, mediumCluster+withoutLoss+"slots: %d\nlink_overrides: [{target: {ids: [%d]}, %s}]", slotCount, learnerID, link)
 			statuses := statusLog{}
-			simulate(t, source, sim.Options{OnStatus: statuses.addStatus}).checkMarked(0, slotCount)
-			countHeavySlots := func(id model.NodeID) (count int) {
+			runSimulation(t, source, sim.Options{OnStatus: statuses.addStatus}).checkMarked(0, slotCount)
+			countSlotsWithRole := func(id model.NodeID) (count int) {
 				for index := settledSlot; index < slotCount; index++ {
 					if len(statuses[id][index].Roles) > 0 {
 						count++
@@ -107,8 +107,8 @@ func TestHeavyRolesMoveAwayFromWeakLinks(t *testing.T) {
 				}
 				return count
 			}
-			if weakCount, soundCount := countHeavySlots(learnerID), countHeavySlots(learnerID+1); weakCount > 0 || soundCount == 0 {
-				t.Errorf("slots with a role: %d on the weak link and %d on a sound one, expected none and some", weakCount, soundCount)
+			if weakCount, normalCount := countSlotsWithRole(learnerID), countSlotsWithRole(learnerID+1); weakCount > 0 || normalCount == 0 {
+				t.Errorf("slots with a role: %d on the weak link and %d on a normal one, expected none and some", weakCount, normalCount)
 			}
 			if status := statuses[0][slotCount-1]; !slices.Contains(status.Weak, learnerID) {
 				t.Errorf("weak=%v, expected controller=%d", status.Weak, learnerID)

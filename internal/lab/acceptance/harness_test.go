@@ -33,8 +33,8 @@ const (
 	repairToServiceLimit   = 2 * time.Second
 )
 
-// outcome is a finished run without violations.
-type outcome struct {
+// runResult is a finished run without violations.
+type runResult struct {
 	*report.Summary
 	t      *testing.T
 	source *scenario.Scenario
@@ -65,9 +65,9 @@ func getTopology(source *scenario.Scenario) *overlay.Topology {
 	return overlay.NewTopology(source.GetCluster())
 }
 
-func simulate(t *testing.T, source *scenario.Scenario, options sim.Options) *outcome {
+func runSimulation(t *testing.T, source *scenario.Scenario, options sim.Options) *runResult {
 	t.Helper()
-	result := &outcome{t: t, source: source}
+	result := &runResult{t: t, source: source}
 	options.OutputDirectory = t.TempDir()
 	t.Cleanup(func() {
 		if text, err := source.Encode(); t.Failed() && err == nil {
@@ -85,7 +85,7 @@ func simulate(t *testing.T, source *scenario.Scenario, options sim.Options) *out
 	return result
 }
 
-func simulateWithEvents(t *testing.T, source *scenario.Scenario, options sim.Options) *outcome {
+func runSimulationWithEvents(t *testing.T, source *scenario.Scenario, options sim.Options) *runResult {
 	t.Helper()
 	var events []sim.TracedEvent
 	options.OnEvent = func(traced sim.TracedEvent) {
@@ -93,7 +93,7 @@ func simulateWithEvents(t *testing.T, source *scenario.Scenario, options sim.Opt
 			events = append(events, traced)
 		}
 	}
-	result := simulate(t, source, options)
+	result := runSimulation(t, source, options)
 	result.events = events
 	return result
 }
@@ -102,65 +102,65 @@ func simulateWithEvents(t *testing.T, source *scenario.Scenario, options sim.Opt
 func getElapsed(at sim.Time) time.Duration { return model.Slot(at.SlotIndex).GetStart() + at.Offset }
 
 // checkSlots reports the first slot in [first, end) for which isExpected is false.
-func (o *outcome) checkSlots(first, end int, expected string, isExpected func(*slotRow) bool) {
-	o.t.Helper()
+func (r *runResult) checkSlots(first, end int, expected string, isExpected func(*slotRow) bool) {
+	r.t.Helper()
 	for index := first; index < end; index++ {
-		if slot := &o.slots[index]; !isExpected(slot) {
-			o.t.Errorf("expected %s in slots %d to %d: %+v", expected, first, end-1, *slot)
+		if slot := &r.slots[index]; !isExpected(slot) {
+			r.t.Errorf("expected %s in slots %d to %d: %+v", expected, first, end-1, *slot)
 			return
 		}
 	}
 }
 
-func (o *outcome) checkOnTime(first, end int) {
-	o.t.Helper()
-	o.checkSlots(first, end, "a decision within 150 ms", func(slot *slotRow) bool { return slot.OnTime })
+func (r *runResult) checkOnTime(first, end int) {
+	r.t.Helper()
+	r.checkSlots(first, end, "a decision within 150 ms", func(slot *slotRow) bool { return slot.OnTime })
 }
 
-func (o *outcome) checkMarked(first, end int) {
-	o.t.Helper()
-	o.checkSlots(first, end, "marks to the full depth", func(slot *slotRow) bool { return slot.KnownDepth == o.source.Depth })
+func (r *runResult) checkMarked(first, end int) {
+	r.t.Helper()
+	r.checkSlots(first, end, "marks to the full depth", func(slot *slotRow) bool { return slot.KnownDepth == r.source.Depth })
 }
 
-func (o *outcome) checkNoOpenSlot() {
-	o.t.Helper()
-	o.checkSlots(0, len(o.slots), "a decision or a refusal", func(slot *slotRow) bool { return slot.State != report.StatePending })
+func (r *runResult) checkNoOpenSlot() {
+	r.t.Helper()
+	r.checkSlots(0, len(r.slots), "a decision or a refusal", func(slot *slotRow) bool { return slot.State != report.StatePending })
 }
 
-func (o *outcome) checkWithinBudget() {
-	o.t.Helper()
-	budget := o.source.GetCluster().Link.BudgetPerSlot
-	o.checkSlots(0, len(o.slots), "every link within its budget", func(slot *slotRow) bool { return slot.BusiestLinkDatagrams <= budget })
+func (r *runResult) checkWithinBudget() {
+	r.t.Helper()
+	budget := r.source.GetCluster().Link.BudgetPerSlot
+	r.checkSlots(0, len(r.slots), "every link within its budget", func(slot *slotRow) bool { return slot.BusiestLinkDatagrams <= budget })
 }
 
-func (o *outcome) checkLatency(name string, actual report.Milliseconds, limit time.Duration) {
-	o.t.Helper()
+func (r *runResult) checkLatency(name string, actual report.Milliseconds, limit time.Duration) {
+	r.t.Helper()
 	if actual <= 0 || actual > report.Milliseconds(limit.Milliseconds()) {
-		o.t.Errorf("%s=%v, expected above 0 and at most %v", name, actual, limit)
+		r.t.Errorf("%s=%v, expected above 0 and at most %v", name, actual, limit)
 	}
 }
 
 // checkEventWithin requires an event of kind at controller id in [since, since+limit],
 // for a slot that had not ended at since.
-func (o *outcome) checkEventWithin(name string, kind model.EventKind, id model.NodeID, since, limit time.Duration) {
-	o.t.Helper()
-	for index := range o.events {
-		traced := &o.events[index]
+func (r *runResult) checkEventWithin(name string, kind model.EventKind, id model.NodeID, since, limit time.Duration) {
+	r.t.Helper()
+	for index := range r.events {
+		traced := &r.events[index]
 		latency := getElapsed(traced.Time) - since
-		isCurrent := traced.Event.Slot >= max(o.FirstSlot+model.GetSlot(since), traced.Time.Slot-1)
+		isCurrent := traced.Event.Slot >= max(r.FirstSlot+model.GetSlot(since), traced.Time.Slot-1)
 		if traced.Controller == id && traced.Event.Kind == kind && latency >= 0 && isCurrent {
 			if latency > limit {
-				o.t.Errorf("controller=%d: %s after %v, expected within %v", id, name, latency, limit)
+				r.t.Errorf("controller=%d: %s after %v, expected within %v", id, name, latency, limit)
 			}
 			return
 		}
 	}
-	o.t.Errorf("controller=%d: never %s, expected within %v", id, name, limit)
+	r.t.Errorf("controller=%d: never %s, expected within %v", id, name, limit)
 }
 
-// checkReturn requires a current decision within 1 s of a restart, and liveness within 2 s.
-func (o *outcome) checkReturn(id model.NodeID, restartedAt time.Duration) {
-	o.t.Helper()
-	o.checkEventWithin("a current decision", model.EventDecided, id, restartedAt, restartToDecisionLimit)
-	o.checkEventWithin("live", model.EventLive, id, restartedAt, restartToLiveLimit)
+// checkRestartRecovery requires a current decision within 1 s of a restart, and liveness within 2 s.
+func (r *runResult) checkRestartRecovery(id model.NodeID, restartedAt time.Duration) {
+	r.t.Helper()
+	r.checkEventWithin("a current decision", model.EventDecided, id, restartedAt, restartToDecisionLimit)
+	r.checkEventWithin("live", model.EventLive, id, restartedAt, restartToLiveLimit)
 }

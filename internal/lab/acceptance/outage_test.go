@@ -13,7 +13,7 @@ func TestBlackoutRecoversAfterEachRepair(t *testing.T) {
 	t.Parallel()
 	source := loadScenario(t, "blackout")
 	source.Simulator.RecoverySlots = 16
-	result := simulate(t, source, sim.Options{})
+	result := runSimulation(t, source, sim.Options{})
 	if result.MissedSlots == 0 {
 		t.Error("missed_slots=0, expected an outage")
 	}
@@ -22,9 +22,9 @@ func TestBlackoutRecoversAfterEachRepair(t *testing.T) {
 	result.checkWithinBudget()
 }
 
-func TestThreeHundredReturnAtOnceWithinBudget(t *testing.T) {
+func TestSimultaneousRestartOf300ControllersStaysWithinBudget(t *testing.T) {
 	t.Parallel()
-	result := simulate(t, parseScenario(t, `controllers: 1000
+	result := runSimulation(t, parseScenario(t, `controllers: 1000
 max_faults: 30
 zones: 20
 slots: 72
@@ -76,7 +76,7 @@ slots: %d
 simulator: {recovery_slots: 8}
 faults: [{at_slot: %d, offset_ms: 25, action: isolate, target: {ids: [0, 1, 2, 3]}, duration_ms: 3600000}]`, repairSlot+240, cutSlot)
 	var engineBytes []int64
-	result := simulate(t, source, sim.Options{OnDatagram: func(datagram sim.TracedDatagram) {
+	result := runSimulation(t, source, sim.Options{OnDatagram: func(datagram sim.TracedDatagram) {
 		if index := datagram.SentAt.SlotIndex; len(engineBytes) == 0 && index >= firstSampleSlot || len(engineBytes) == 1 && index >= repairSlot-8 {
 			engineBytes = append(engineBytes, measureEngineBytes())
 		}

@@ -15,18 +15,18 @@ import (
 // With recovery_slots, the simulator fails a run unless every controller ends up
 // storing every reported decision. It always fails a run in which an acceptor votes twice.
 
-func TestRestartedControllersReturnInTime(t *testing.T) {
+func TestRestartedControllersRecoverWithinTheLimits(t *testing.T) {
 	t.Parallel()
 	for _, disk := range []scenario.Disk{scenario.DiskKeep, scenario.DiskOld, scenario.DiskEmpty} {
 		for _, downtime := range []int{10, 610, 8130} {
 			t.Run(fmt.Sprintf("disk=%s,duration_ms=%d", disk, downtime), func(t *testing.T) {
 				t.Parallel()
-				result := simulateWithEvents(t, parseScenario(t, mediumCluster+withoutLoss+`slots: 72
+				result := runSimulationWithEvents(t, parseScenario(t, mediumCluster+withoutLoss+`slots: 72
 simulator: {recovery_slots: 8}
 faults: [{at_slot: 16, offset_ms: 30, action: kill, target: {ids: [%d, %d]}, duration_ms: %d, disk: %s}]`, acceptorID, learnerID, downtime, disk), sim.Options{})
 				restartedAt := model.Slot(16).GetStart() + time.Duration(30+downtime)*time.Millisecond
-				result.checkReturn(acceptorID, restartedAt)
-				result.checkReturn(learnerID, restartedAt)
+				result.checkRestartRecovery(acceptorID, restartedAt)
+				result.checkRestartRecovery(learnerID, restartedAt)
 				result.checkOnTime(0, 72)
 				result.checkMarked(0, 72)
 				result.checkWithinBudget()
@@ -38,7 +38,7 @@ faults: [{at_slot: 16, offset_ms: 30, action: kill, target: {ids: [%d, %d]}, dur
 func TestEmptyDiskFillsALongHistoryWithoutDelayingCurrentSlots(t *testing.T) {
 	t.Parallel()
 	const killSlot = 6000
-	result := simulate(t, parseScenario(t, withoutLoss+`controllers: 7
+	result := runSimulation(t, parseScenario(t, withoutLoss+`controllers: 7
 max_faults: 2
 slots: %d
 simulator: {recovery_slots: 8}
@@ -56,7 +56,7 @@ func TestRollingRestartMissesNoDecision(t *testing.T) {
 	for id := range size {
 		fmt.Fprintf(&faults, "  - {at_slot: %d, offset_ms: random, action: kill, target: {ids: [%d]}, duration_ms: 200}\n", 2+id*periodSlots, id)
 	}
-	result := simulate(t, parseScenario(t, smallCluster+withoutLoss+"slots: %d\nsimulator: {recovery_slots: 4}\nfaults:\n%s", (size+1)*periodSlots, &faults), sim.Options{})
+	result := runSimulation(t, parseScenario(t, smallCluster+withoutLoss+"slots: %d\nsimulator: {recovery_slots: 4}\nfaults:\n%s", (size+1)*periodSlots, &faults), sim.Options{})
 	if result.Recovery.Restarts != size {
 		t.Errorf("restarts=%d, expected %d", result.Recovery.Restarts, size)
 	}
@@ -85,7 +85,7 @@ func TestPowerCutKeepsReportedDecisionsWhileTStayDown(t *testing.T) {
 	for offset := 32; offset <= 60; offset += 2 {
 		t.Run(fmt.Sprint("offset_ms=", offset), func(t *testing.T) {
 			t.Parallel()
-			result := simulate(t, parseScenario(t, smallCluster+withoutLoss+`slots: 80
+			result := runSimulation(t, parseScenario(t, smallCluster+withoutLoss+`slots: 80
 faults:
   - {at_slot: 16, offset_ms: %d, action: power_loss, target: {all: true}, duration_ms: 2000}
   - {at_slot: 18, action: kill, target: {ids: [0, 1, 7, 14]}}`, offset), sim.Options{})
@@ -110,7 +110,7 @@ faults: [{at_slot: %d, offset_ms: %d, action: %s, target: {all: true}, duration_
 			AtSlot: cutSlot + 2, Action: scenario.ActionKill, Target: &scenario.Target{IDs: []int{int(id)}}, DurationMs: new(250.0 * (returnSlot - cutSlot - 2)),
 		})
 	}
-	result := simulate(t, source, sim.Options{})
+	result := runSimulation(t, source, sim.Options{})
 	result.checkNoOpenSlot()
 	result.checkMarked(repairSlot+9, slotCount)
 	result.checkSlots(repairSlot+9, returnSlot, "service within 2 s of the repair", func(slot *slotRow) bool {

@@ -14,28 +14,28 @@ import (
 
 const (
 	standingKilowatts = 5000
-	attackedSlot      = 2
+	standingFaultSlot = 2
 )
 
 func parseStandingScenario(t *testing.T, cluster string, holder model.NodeID) *scenario.Scenario {
 	return parseScenario(t, cluster+withoutLoss+"slots: 5\nproposals: {pattern: standing, controller: %d, max_kw: %d}", holder, standingKilowatts)
 }
 
-func (o *outcome) checkNoDip() {
-	o.t.Helper()
-	o.checkSlots(0, len(o.slots), "the standing setpoint", func(slot *slotRow) bool { return slot.Kilowatts == standingKilowatts })
+func (r *runResult) checkNoDip() {
+	r.t.Helper()
+	r.checkSlots(0, len(r.slots), "the standing setpoint", func(slot *slotRow) bool { return slot.Kilowatts == standingKilowatts })
 }
 
 func describeDatagram(datagram *sim.TracedDatagram) string {
 	return wire.Describe(datagram.Payload, datagram.SentAt.Slot.GetStart()+datagram.SentAt.Offset)
 }
 
-// loseEachDatagram runs source once for each datagram of attackedSlot that isSelected, and loses only that one.
-func loseEachDatagram(t *testing.T, source *scenario.Scenario, isSelected func(description string) bool) {
+// dropEachDatagram runs source once for each datagram of standingFaultSlot that isSelected, and loses only that one.
+func dropEachDatagram(t *testing.T, source *scenario.Scenario, isSelected func(description string) bool) {
 	for lostIndex, wasLost := 0, true; wasLost && !t.Failed(); lostIndex++ {
 		seenCount, lost := 0, ""
-		result := simulate(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
-			if datagram.SentAt.IsWarmUp || datagram.SentAt.SlotIndex != attackedSlot || lost != "" || !isSelected(describeDatagram(&datagram)) {
+		result := runSimulation(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+			if datagram.SentAt.IsWarmUp || datagram.SentAt.SlotIndex != standingFaultSlot || lost != "" || !isSelected(describeDatagram(&datagram)) {
 				return false
 			}
 			if seenCount++; seenCount > lostIndex {
@@ -56,15 +56,15 @@ func TestStandingProposalSurvivesAnyLostDatagram(t *testing.T) {
 	t.Parallel()
 	t.Run("n=3", func(t *testing.T) {
 		t.Parallel()
-		loseEachDatagram(t, parseStandingScenario(t, "controllers: 3\nmax_faults: 1\n", 1), func(string) bool { return true })
+		dropEachDatagram(t, parseStandingScenario(t, "controllers: 3\nmax_faults: 1\n", 1), func(string) bool { return true })
 	})
 	t.Run("n=21", func(t *testing.T) {
 		t.Parallel()
-		loseEachDatagram(t, parseStandingScenario(t, smallCluster, 10), func(string) bool { return true })
+		dropEachDatagram(t, parseStandingScenario(t, smallCluster, 10), func(string) bool { return true })
 	})
 	t.Run("n=100, datagrams that carry the proposal upward", func(t *testing.T) {
 		t.Parallel()
-		loseEachDatagram(t, parseStandingScenario(t, mediumCluster, learnerID), func(description string) bool {
+		dropEachDatagram(t, parseStandingScenario(t, mediumCluster, learnerID), func(description string) bool {
 			return (strings.HasPrefix(description, "Offer") || strings.HasPrefix(description, "Propose")) && strings.Contains(description, fmt.Sprint("Kilowatts:", standingKilowatts, " "))
 		})
 	})
@@ -72,11 +72,11 @@ func TestStandingProposalSurvivesAnyLostDatagram(t *testing.T) {
 
 func TestStandingProposalSurvivesAnyCrashedRelay(t *testing.T) {
 	t.Parallel()
-	calm := simulate(t, parseStandingScenario(t, mediumCluster, learnerID), sim.Options{})
+	calm := runSimulation(t, parseStandingScenario(t, mediumCluster, learnerID), sim.Options{})
 	topology := getTopology(calm.source)
 	targets := roster.Set{}
 	// Offers can use the tree of the previous slot.
-	for _, slot := range []model.Slot{attackedSlot - 1, attackedSlot} {
+	for _, slot := range []model.Slot{standingFaultSlot - 1, standingFaultSlot} {
 		for _, duty := range topology.ListDuties(calm.FirstSlot+slot, nil, nil) {
 			if duty.Role != model.RoleAcceptor && duty.ID != learnerID {
 				targets = targets.Unite(roster.Set{duty.ID})
@@ -90,8 +90,8 @@ func TestStandingProposalSurvivesAnyCrashedRelay(t *testing.T) {
 		t.Run(fmt.Sprint("id=", id), func(t *testing.T) {
 			t.Parallel()
 			source := parseStandingScenario(t, mediumCluster, learnerID)
-			source.Faults = []scenario.Fault{{AtSlot: attackedSlot, Action: scenario.ActionKill, Target: &scenario.Target{IDs: []int{int(id)}}}}
-			simulate(t, source, sim.Options{}).checkNoDip()
+			source.Faults = []scenario.Fault{{AtSlot: standingFaultSlot, Action: scenario.ActionKill, Target: &scenario.Target{IDs: []int{int(id)}}}}
+			runSimulation(t, source, sim.Options{}).checkNoDip()
 		})
 	}
 }

@@ -33,10 +33,10 @@ type allToAll struct {
 }
 
 type allToAllState struct {
-	value, round, heardCount, previousHeardCount int
-	// isFinal is set once value is known to be the highest. hasHeardFinal is set if a peer's was.
-	isFinal, hasHeardFinal bool
-	decidedAt              time.Duration
+	value, round, receivedCount, previousReceivedCount int
+	// isFinal is set once value is known to be the highest. hasReceivedFinal is set if a peer's was.
+	isFinal, hasReceivedFinal bool
+	decidedAt                 time.Duration
 }
 
 func runAllToAll(ctx context.Context, cluster *model.Cluster, policy budgetPolicy, seed uint64) Result {
@@ -56,7 +56,7 @@ func runAllToAll(ctx context.Context, cluster *model.Cluster, policy budgetPolic
 		protocol.roundLength = (model.Slot((size-2)/burstSize) + model.GetSlot(protocol.roundLength) + 1).GetStart()
 	}
 	for id := range size {
-		protocol.states[id] = allToAllState{value: id, previousHeardCount: size, decidedAt: model.Never}
+		protocol.states[id] = allToAllState{value: id, previousReceivedCount: size, decidedAt: model.Never}
 		protocol.startRound(id)
 	}
 	protocol.runEvents(ctx)
@@ -78,7 +78,7 @@ func runAllToAll(ctx context.Context, cluster *model.Cluster, policy budgetPolic
 func (p *allToAll) startRound(id int) {
 	state, size := &p.states[id], len(p.states)
 	state.round++
-	state.heardCount = 1
+	state.receivedCount = 1
 	value, isFinal := state.value, state.isFinal
 	for first := 1; first < size; first += p.burstSize {
 		p.scheduleEvent(p.now+model.Slot((first-1)/p.burstSize).GetStart(), func() {
@@ -93,22 +93,22 @@ func (p *allToAll) startRound(id int) {
 }
 
 func (s *allToAllState) handleValue(value int, isFinal bool) {
-	s.heardCount++
+	s.receivedCount++
 	if !s.isFinal {
-		s.value, s.hasHeardFinal = max(s.value, value), s.hasHeardFinal || isFinal
+		s.value, s.hasReceivedFinal = max(s.value, value), s.hasReceivedFinal || isFinal
 	}
 }
 
 func (p *allToAll) endRound(id int) {
 	state := &p.states[id]
 	switch {
-	case !state.isFinal && !state.hasHeardFinal && state.heardCount < len(p.states)-p.maxFaults:
-		// More than max_faults peers are silent. Going on could split the decision.
+	case !state.isFinal && !state.hasReceivedFinal && state.receivedCount < len(p.states)-p.maxFaults:
+		// More than max_faults peers are silent. Another round could split the decision.
 	case state.isFinal || state.round == p.maxFaults+1:
 		state.decidedAt = p.now
 	default:
-		state.isFinal = state.hasHeardFinal || state.heardCount == state.previousHeardCount
-		state.previousHeardCount = state.heardCount
+		state.isFinal = state.hasReceivedFinal || state.receivedCount == state.previousReceivedCount
+		state.previousReceivedCount = state.receivedCount
 		p.startRound(id)
 	}
 }

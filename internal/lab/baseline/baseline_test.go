@@ -47,10 +47,10 @@ func TestAllToAllIsCorrectButQuadratic(t *testing.T) {
 func TestChainSlowsLaterSlotsUnlessRotationAdapts(t *testing.T) {
 	results, require := runExperiment(t, compareChain)
 	fixed, advancing, engine := results[0], results[1], results[2]
-	require(fixed.AttackedRounds == testMaxFaults+1 && fixed.MeanRounds == testMaxFaults+1 && fixed.OnTimeFraction == 0, "t+1 rounds in every slot of the fixed order")
+	require(fixed.FaultSlotRounds == testMaxFaults+1 && fixed.MeanRounds == testMaxFaults+1 && fixed.OnTimeFraction == 0, "t+1 rounds in every slot of the fixed order")
 	require(advancing.MaxRounds == testMaxFaults+1 && advancing.MeanRounds < 2 && advancing.OnTimeFraction > 0.9, "t+1 rounds once per rotation")
 	require(fixed.SplitSlots+advancing.SplitSlots == 0, "no split from crashes alone")
-	require(engine.AttackedRounds > 2 && engine.MaxRounds == 2 && engine.OnTimeFraction == 1, "2 rounds in the engine's later slots")
+	require(engine.FaultSlotRounds > 2 && engine.MaxRounds == 2 && engine.OnTimeFraction == 1, "2 rounds in the engine's later slots")
 }
 
 func TestPauseSplitsOrExcludesUnderTimeouts(t *testing.T) {

@@ -25,10 +25,10 @@ type singleCoordinator struct {
 	*network
 	coordinatorOptions
 	topology *overlay.Topology
-	// occupants is indexed by position. The leafCount lowest IDs are the leaves.
-	occupants   []int
-	leafCount   int
-	roundLength time.Duration
+	// idByPosition is indexed by position. The leafCount lowest IDs are the leaves.
+	idByPosition []int
+	leafCount    int
+	roundLength  time.Duration
 	// states is indexed by slot and controller.
 	states [][]coordinatorState
 	// onRoundStart injects faults.
@@ -42,13 +42,13 @@ type coordinatorState struct {
 
 func newSingleCoordinator(cluster *model.Cluster, options coordinatorOptions, slotCount int, seed uint64) *singleCoordinator {
 	size, topology := cluster.GetSize(), overlay.NewTopology(*cluster)
-	p := &singleCoordinator{network: newNetwork(size, cluster.Link, seed), coordinatorOptions: options, topology: topology, occupants: make([]int, size)}
+	p := &singleCoordinator{network: newNetwork(size, cluster.Link, seed), coordinatorOptions: options, topology: topology, idByPosition: make([]int, size)}
 	var commitDelay time.Duration
 	for position, relayID := 0, size-1; position < size; position++ {
 		if topology.Tree.IsLeaf(position) {
-			p.occupants[position], p.leafCount = p.leafCount, p.leafCount+1
+			p.idByPosition[position], p.leafCount = p.leafCount, p.leafCount+1
 		} else {
-			p.occupants[position], relayID = relayID, relayID-1
+			p.idByPosition[position], relayID = relayID, relayID-1
 		}
 		// The commit follows the estimate by at most one sender's burst.
 		commitDelay = max(commitDelay, time.Duration(len(topology.Tree.Positions[position].Children))*topology.Timing.Gap)
@@ -67,8 +67,8 @@ func newSingleCoordinator(cluster *model.Cluster, options coordinatorOptions, sl
 
 func (p *singleCoordinator) startRound(slot model.Slot, round int) {
 	id, roundStart := round-1, p.now
-	if size := len(p.occupants); p.advancesEachSlot {
-		id = ((id+int(slot)-attackedSlot)%size + size) % size
+	if size := len(p.idByPosition); p.advancesEachSlot {
+		id = ((id+int(slot)-faultSlot)%size + size) % size
 	}
 	if round <= p.topology.Cluster.MaxFaults {
 		p.scheduleEvent(roundStart+p.roundLength, func() { p.startRound(slot, round+1) })
@@ -97,7 +97,7 @@ func (p *singleCoordinator) startRound(slot model.Slot, round int) {
 
 func (p *singleCoordinator) broadcastToSubtree(from int, position *overlay.Position, handle func(to int)) {
 	for _, child := range position.Children {
-		to := p.occupants[child]
+		to := p.idByPosition[child]
 		p.sendDatagram(from, to, valuePayloadBytes, func() {
 			handle(to)
 			p.broadcastToSubtree(to, &p.topology.Tree.Positions[child], handle)

@@ -17,9 +17,9 @@ const (
 	minControllers = 20
 	maxControllers = 2000
 
-	// The chain attacks attackedSlot. The later slots are measured from settledSlot on.
-	attackedSlot = 10
-	settledSlot  = 20
+	// The chain kills in faultSlot. The later slots are measured from settledSlot on.
+	faultSlot   = 10
+	settledSlot = 20
 
 	engineSlots   = 80
 	floodingSlots = 20
@@ -75,13 +75,13 @@ func compareChain(ctx context.Context, source *scenario.Scenario) (*Table, error
 	source, cluster := removeLoss(source)
 	table := &Table{
 		Title:   "A chain of crashing coordinators",
-		Setting: fmt.Sprintf("No loss. %d coordinators die one after another in slot %d. Later slots are those from %d on.", cluster.MaxFaults, attackedSlot, settledSlot),
+		Setting: fmt.Sprintf("No loss. %d coordinators die one after another in slot %d. Later slots are those from %d on.", cluster.MaxFaults, faultSlot, settledSlot),
 		columns: chainColumns,
 	}
 	runVariant := func(options coordinatorOptions, slotCount int) Result {
 		protocol := newSingleCoordinator(cluster, options, slotCount, uint64(source.Seed))
 		protocol.onRoundStart = func(slot model.Slot, round, coordinator int) {
-			if slot == attackedSlot && round <= cluster.MaxFaults {
+			if slot == faultSlot && round <= cluster.MaxFaults {
 				protocol.resumeTimes[coordinator] = model.Never
 			}
 		}
@@ -91,7 +91,7 @@ func compareChain(ctx context.Context, source *scenario.Scenario) (*Table, error
 	table.addResult("single coordinator, fixed order", runVariant(coordinatorOptions{}, engineSlots))
 	// The later slots are one whole rotation.
 	table.addResult("single coordinator, order advances each slot", runVariant(coordinatorOptions{advancesEachSlot: true}, settledSlot+source.Controllers))
-	return table, table.addEngineResult(ctx, source, engineSlots, 0, scenario.Fault{AtSlot: attackedSlot, Action: scenario.ActionCoordinatorChain, Count: cluster.MaxFaults})
+	return table, table.addEngineResult(ctx, source, engineSlots, 0, scenario.Fault{AtSlot: faultSlot, Action: scenario.ActionCoordinatorChain, Count: cluster.MaxFaults})
 }
 
 func comparePauses(ctx context.Context, source *scenario.Scenario) (*Table, error) {
@@ -105,7 +105,7 @@ func comparePauses(ctx context.Context, source *scenario.Scenario) (*Table, erro
 	runVariant := func(options coordinatorOptions) Result {
 		protocol, random := newSingleCoordinator(cluster, options, pauseSlots, uint64(source.Seed)), rand.New(rand.NewPCG(uint64(source.Seed), 0))
 		protocol.onRoundStart = func(slot model.Slot, round, coordinator int) {
-			if round == 1 && slot%pausePeriodSlots == attackedSlot {
+			if round == 1 && slot%pausePeriodSlots == faultSlot {
 				for _, id := range append(random.Perm(protocol.leafCount)[:randomCount], coordinator) {
 					protocol.resumeTimes[id] = protocol.now + model.ToleratedPause
 				}
@@ -118,7 +118,7 @@ func comparePauses(ctx context.Context, source *scenario.Scenario) (*Table, erro
 	table.addResult("single coordinator, checks its clock on waking", runVariant(coordinatorOptions{checksClock: true}))
 	newPause := func(target scenario.Target) scenario.Fault {
 		durationMs := float64(model.ToleratedPause / time.Millisecond)
-		return scenario.Fault{AtSlot: attackedSlot, Action: scenario.ActionPause, Target: &target, DurationMs: &durationMs, EverySlots: new(pausePeriodSlots)}
+		return scenario.Fault{AtSlot: faultSlot, Action: scenario.ActionPause, Target: &target, DurationMs: &durationMs, EverySlots: new(pausePeriodSlots)}
 	}
 	return table, table.addEngineResult(ctx, source, pauseSlots, 0,
 		newPause(scenario.Target{Role: model.RoleCoordinator, Count: new(1)}), newPause(scenario.Target{Random: &randomCount}))

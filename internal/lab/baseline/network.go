@@ -97,8 +97,8 @@ func (n *network) sendDatagram(from, to, payloadBytes int, handle func()) {
 }
 
 func (n *network) observeLink(id int) {
-	egress, ingress := n.links[id].GetTraffic(model.GetSlot(n.now))
-	n.busiestLink = max(n.busiestLink, int(egress.Datagrams), int(ingress.Datagrams))
+	egress, ingress := n.links[id].GetOfferedCounts(model.GetSlot(n.now))
+	n.busiestLink = max(n.busiestLink, egress, ingress)
 }
 
 // runEvents returns when no event is left, or ctx is cancelled.

@@ -22,8 +22,8 @@ type Result struct {
 	// Stragglers is the mean number of healthy controllers that never finish a slot.
 	Stragglers float64
 
-	// AttackedRounds is the rounds of the attacked slot. MeanRounds, MaxRounds and OnTimeFraction cover the later slots.
-	AttackedRounds, MaxRounds  int
+	// FaultSlotRounds is the round count of faultSlot. MeanRounds, MaxRounds and OnTimeFraction cover the later slots.
+	FaultSlotRounds, MaxRounds int
 	MeanRounds, OnTimeFraction float64
 
 	// SplitSlots had two different decisions. In CountedOutSlots, controllers acted while a paused one lacked the decision.
@@ -49,7 +49,7 @@ func (r *Result) setTraffic(source *network) {
 
 // setRounds takes the rounds of each slot from slot 0 on, and whether it was on time.
 func (r *Result) setRounds(rounds []int, onTimeFlags []bool) {
-	r.AttackedRounds = rounds[attackedSlot]
+	r.FaultSlotRounds = rounds[faultSlot]
 	laterCount := float64(len(rounds) - settledSlot)
 	for slot := settledSlot; slot < len(rounds); slot++ {
 		r.MaxRounds = max(r.MaxRounds, rounds[slot])

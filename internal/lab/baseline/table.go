@@ -25,7 +25,7 @@ var (
 	busiestLinkColumn = column{"Busiest link", "%d", func(r *Result) any { return r.BusiestLink }}
 
 	chainColumns = []column{
-		{"Rounds of the attacked slot", "%d", func(r *Result) any { return r.AttackedRounds }},
+		{"Rounds of the attacked slot", "%d", func(r *Result) any { return r.FaultSlotRounds }},
 		{"Later slots: mean rounds", "%.2f", func(r *Result) any { return r.MeanRounds }},
 		{"Most rounds", "%d", func(r *Result) any { return r.MaxRounds }},
 		{"Within 150 ms", "%.1f%%", func(r *Result) any { return 100 * r.OnTimeFraction }},

@@ -20,7 +20,8 @@ const (
 
 	// DefaultMaxControllers bounds the size of a generated cluster.
 	DefaultMaxControllers = 300
-	maxGeneratedFaults    = 30
+	// maxFaultTolerance bounds its max_faults.
+	maxFaultTolerance = 30
 )
 
 // GenerateScenario derives a cluster, its links, a workload and faults from the seed.
@@ -33,7 +34,7 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	size := drawBetween(random, model.MinControllers, min(maxControllers, drawSizeLimit(random)))
 	generated.Controllers = size
 	if random.IntN(20) > 0 {
-		generated.MaxFaults = drawBetween(random, 1, min((size-1)/2, maxGeneratedFaults))
+		generated.MaxFaults = drawBetween(random, 1, min((size-1)/2, maxFaultTolerance))
 	}
 	generated.Zones = drawBetween(random, 1, min(size, 20))
 	generated.Depth = drawChoice(random, 2, 2, drawBetween(random, 1, model.MaxDepth))

@@ -38,7 +38,7 @@ func (c *Checker) checkAgreement(record *history.Record) {
 }
 
 // checkValidity requires that the slot's first outcome was proposed for it, by its proposer.
-func (c *Checker) checkValidity(record *history.Record, entry *entry) {
+func (c *Checker) checkValidity(record *history.Record, entry *outcomeEntry) {
 	slot, decision := record.Slot, entry.decision
 	proposals := c.outcomes.takeProposals(slot)
 	if !decision.Present || slices.Contains(proposals, decision) {
@@ -53,7 +53,7 @@ func (c *Checker) checkValidity(record *history.Record, entry *entry) {
 	case entry.hasDroppedProposals || slot < c.outcomes.discardedUntil || c.mayHaveLostEvent(decision.Proposer, (slot-1).GetStart(), (slot+1).GetStart()):
 		c.result.Coverage.Unverifiable++
 	default:
-		c.addSuspicion(decision.Proposer, record.At, violation, func(event *history.Record) bool {
+		c.addPendingViolation(decision.Proposer, record.At, violation, func(event *history.Record) bool {
 			return event.Kind == history.KindProposed && event.Slot == slot && event.Decision.Kilowatts == decision.Kilowatts
 		})
 	}

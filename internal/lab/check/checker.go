@@ -1,15 +1,14 @@
+// Package check verifies a stream of history records against the five
+// promises. It shares only data types with the engine.
 package check
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Checker checks valid records in time order. Its memory does not grow with
@@ -50,7 +49,7 @@ func (c *Checker) CheckRecord(record *history.Record) {
 		c.result.Coverage.LateRecords++
 	}
 	c.advanceTime(record.At)
-	c.resolveSuspicions(record)
+	c.resolvePendingViolations(record)
 	c.updateController(record)
 	switch record.Kind {
 	case history.KindProposed:
@@ -83,8 +82,8 @@ func (c *Checker) CheckRecord(record *history.Record) {
 // Finish completes the checks that wait for later records. No record may follow.
 func (c *Checker) Finish() Result {
 	for id := range c.controllers {
-		c.settleOutput(model.NodeID(id), c.now)
-		c.expireSuspicions(&c.controllers[id], model.Never, !c.header.Simulated)
+		c.accumulateValidTime(model.NodeID(id), c.now)
+		c.expirePendingViolations(&c.controllers[id], model.Never, !c.header.Simulated)
 	}
 	c.closeSlots(c.presentSlot + windowSlots)
 	c.checkMeanCost()
@@ -103,31 +102,5 @@ func (c *Checker) GetResult() Result {
 }
 
 func (c *Checker) isMeasured(slot model.Slot) bool {
-	return c.firstSlot != 0 && slot >= c.firstSlot && (c.header.SlotCount == 0 || int64(slot-c.firstSlot) < c.header.SlotCount)
-}
-
-func newViolation(promise Promise, slot model.Slot, controllers []model.NodeID, format string, arguments ...any) Violation {
-	return Violation{Promise: promise, AbsoluteSlot: slot, Controllers: slices.Compact(controllers), Evidence: fmt.Sprintf(format, arguments...)}
-}
-
-func (c *Checker) addViolation(violation Violation) {
-	c.result.ViolationCount++
-	if c.listedByPromise[violation.Promise] < MaxViolations {
-		c.listedByPromise[violation.Promise]++
-		c.result.Violations = append(c.result.Violations, violation)
-	}
-}
-
-func listIDs(ids ...model.NodeID) []model.NodeID { return append([]model.NodeID{}, ids...) }
-
-// formatOffset returns a time as the offset from the slot's start.
-func formatOffset(at time.Duration, slot model.Slot) string {
-	return fmt.Sprintf("%+.3f ms", timeutil.ConvertToMilliseconds(at-slot.GetStart()))
-}
-
-func formatProposal(proposal model.Proposal) string {
-	if !proposal.Present {
-		return "refused"
-	}
-	return fmt.Sprintf("%d kW from controller %d", proposal.Kilowatts, proposal.Proposer)
+	return c.header.IsMeasured(c.firstSlot, slot)
 }

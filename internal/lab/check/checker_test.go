@@ -15,11 +15,11 @@ const (
 	controllerCount = 9
 	maxFaults       = 3
 	slotCount       = 40
-	winner          = model.NodeID(controllerCount - 1)
-	// target is the measured slot that tests alter.
-	target     = 10
-	targetSlot = historytest.FirstSlot + target
-	ms         = time.Millisecond
+	winnerID        = model.NodeID(controllerCount - 1)
+	// targetIndex is the measured slot that tests alter.
+	targetIndex = 10
+	targetSlot  = historytest.FirstSlot + targetIndex
+	ms          = time.Millisecond
 )
 
 type (
@@ -28,10 +28,10 @@ type (
 )
 
 var (
-	getTime     = historytest.GetTime
-	match       = historytest.Match
-	matchMarks  = historytest.MatchMarks
-	matchPeriod = historytest.MatchPeriod
+	getTime      = historytest.GetTime
+	matchRecords = historytest.Match
+	matchMarks   = historytest.MatchMarks
+	matchPeriod  = historytest.MatchPeriod
 )
 
 func checkRecords(header *history.Header, records []record) Result {
@@ -60,13 +60,13 @@ func runTestCases(t *testing.T, promise Promise, cases []testCase) {
 		t.Run(test.name, func(t *testing.T) {
 			result := checkAlteredRun(test.alter)
 			isExpected := func(v Violation) bool {
-				return v.Promise == promise && v.Slot == target && strings.Contains(v.Evidence, test.evidence)
+				return v.Promise == promise && v.Slot == targetIndex && strings.Contains(v.Evidence, test.evidence)
 			}
 			if test.evidence == "" && result.ViolationCount != 0 {
 				t.Fatalf("violations=%v, expected none", result.Violations)
 			}
 			if test.evidence != "" && !slices.ContainsFunc(result.Violations, isExpected) {
-				t.Fatalf("violations=%v, expected promise %d in slot %d with %q", result.Violations, promise, target, test.evidence)
+				t.Fatalf("violations=%v, expected promise %d in slot %d with %q", result.Violations, promise, targetIndex, test.evidence)
 			}
 		})
 	}
@@ -89,7 +89,7 @@ func TestCorrectHistoryIsFullyChecked(t *testing.T) {
 func TestViolationListIsBoundedPerPromise(t *testing.T) {
 	result := checkAlteredRun(func(r *run) {
 		r.Edit(func(record *record) bool { return record.Kind == history.KindTraffic }, func(record *record) { record.Traffic.SentDatagrams = 200 })
-		r.Edit(match(history.KindDecided, slotCount-1, 3), func(record *record) { record.Decision.Kilowatts++ })
+		r.Edit(matchRecords(history.KindDecided, slotCount-1, 3), func(record *record) { record.Decision.Kilowatts++ })
 	})
 	hasSplit := slices.ContainsFunc(result.Violations, func(v Violation) bool { return v.Promise == PromiseAgreement })
 	if len(result.Violations) != MaxViolations+1 || result.ViolationCount < controllerCount*slotCount || !hasSplit {

@@ -28,8 +28,8 @@ type controller struct {
 
 	lastEventAt time.Duration
 	// The events from gapStart to gapEnd may have been lost in the last crash.
-	gapStart, gapEnd time.Duration
-	suspicions       []suspicion
+	gapStart, gapEnd  time.Duration
+	pendingViolations []pendingViolation
 
 	// sentDatagrams is what the present process sent in trafficSlot.
 	trafficSlot   model.Slot
@@ -44,7 +44,7 @@ func (c *Checker) updateController(record *history.Record) {
 		controller.lastEventAt = max(controller.lastEventAt, record.At)
 	}
 	if AffectsOutput(record) && (isPresentProcess || !record.Kind.IsEngineEvent()) {
-		c.settleOutput(record.Controller, record.At)
+		c.accumulateValidTime(record.Controller, record.At)
 		controller.output.ApplyRecord(record)
 	}
 	switch {
@@ -67,7 +67,7 @@ func (c *Checker) startProcess(record *history.Record) {
 	controller.faults.ApplyRecord(record)
 	controller.isRunning, controller.startedAt, controller.lastEventAt = true, record.At, record.At
 	controller.recoveredAt, controller.sentDatagrams = model.Never, 0
-	c.openSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
+	c.getOrCreateSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
 	c.clearLevels(record.Controller)
 }
 
@@ -78,11 +78,11 @@ func (c *Checker) stopProcess(record *history.Record) {
 		return
 	}
 	controller.isRunning = false
-	present := c.openSlot(c.presentSlot)
+	present := c.getOrCreateSlot(c.presentSlot)
 	present.crashes = append(present.crashes, crash{record.Controller, record.At})
 	if !c.header.Simulated {
 		controller.gapStart, controller.gapEnd = controller.lastEventAt, record.At
-		c.expireSuspicions(controller, model.Never, true)
+		c.expirePendingViolations(controller, model.Never, true)
 	}
 }
 
@@ -100,7 +100,7 @@ func (c *Checker) updateDisturbance(record *history.Record) {
 	if record.Kind != history.KindFaultStarted || record.Fault == history.FaultKill {
 		return
 	}
-	c.openSlot(c.presentSlot).hasDisturbance = true
+	c.getOrCreateSlot(c.presentSlot).hasDisturbance = true
 	if record.Fault == history.FaultClock {
 		// A clock that steps back moves datagrams into earlier slots.
 		for slot := model.GetSlot(c.now - settlingTime); slot <= c.presentSlot; slot++ {

@@ -24,7 +24,7 @@ type costState struct {
 }
 
 func (c *Checker) addTraffic(record *history.Record) {
-	state := c.openSlot(record.Slot)
+	state := c.getOrCreateSlot(record.Slot)
 	if state == nil {
 		return
 	}
@@ -52,7 +52,7 @@ func (c *Checker) addTraffic(record *history.Record) {
 }
 
 func (c *Checker) addCounts(record *history.Record) {
-	state := c.openSlot(record.Slot)
+	state := c.getOrCreateSlot(record.Slot)
 	if state == nil || !record.Counts.Complete {
 		return
 	}

@@ -11,21 +11,21 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// level says who has one level of knowledge of a slot. Level 0 is the decision.
-// A controller that is suspected of lacking the level is added to it, so
-// that it is suspected once and not once per mark.
-type level struct {
-	// holds refers to each controller's present process, and held to any.
-	holds, held *bitset.BitSet
-	// checkedExcluded is the list of the last mark that was compared with held, which only grows.
+// levelHolders holds the controllers that have one level of knowledge of a slot. Level 0 is the decision.
+// A controller that is reported for lacking the level is added to it, so
+// that it is reported once and not once per mark.
+type levelHolders struct {
+	// currentHolders refers to each controller's present process, and allHolders to any of its processes.
+	currentHolders, allHolders *bitset.BitSet
+	// checkedExcluded is the list of the last mark that was compared with allHolders, which only grows.
 	checkedExcluded []model.NodeID
 	isChecked       bool
 }
 
-func newLevels(depth int, size uint) []level {
-	levels := make([]level, depth+1)
+func newLevelHolders(depth int, size uint) []levelHolders {
+	levels := make([]levelHolders, depth+1)
 	for index := range levels {
-		levels[index] = level{holds: bitset.New(size), held: bitset.New(size)}
+		levels[index] = levelHolders{currentHolders: bitset.New(size), allHolders: bitset.New(size)}
 	}
 	return levels
 }
@@ -46,14 +46,14 @@ func iterateDifference(set, other *bitset.BitSet) iter.Seq[model.NodeID] {
 
 // addLevel records that a controller has a level, which implies the lower ones.
 func (c *Checker) addLevel(record *history.Record, depth int) {
-	state := c.openSlot(record.Slot)
+	state := c.getOrCreateSlot(record.Slot)
 	if state == nil {
 		return
 	}
 	for index := range depth + 1 {
-		state.levels[index].held.Set(uint(record.Controller))
+		state.levels[index].allHolders.Set(uint(record.Controller))
 		if record.At >= c.controllers[record.Controller].startedAt {
-			state.levels[index].holds.Set(uint(record.Controller))
+			state.levels[index].currentHolders.Set(uint(record.Controller))
 		}
 	}
 }
@@ -62,7 +62,7 @@ func (c *Checker) clearLevels(id model.NodeID) {
 	for _, state := range c.window {
 		if state != nil {
 			for index := range state.levels {
-				state.levels[index].holds.Clear(uint(id))
+				state.levels[index].currentHolders.Clear(uint(id))
 			}
 		}
 	}
@@ -76,7 +76,7 @@ func (c *Checker) checkMark(mark *history.Record) {
 			mark.Controller, mark.Depth, len(mark.Excluded), cluster.Depth, cluster.MaxExcluded))
 		return
 	}
-	state := c.openSlot(mark.Slot)
+	state := c.getOrCreateSlot(mark.Slot)
 	if state == nil {
 		c.result.Coverage.Unverifiable++
 		return
@@ -96,45 +96,45 @@ func (c *Checker) checkMark(mark *history.Record) {
 }
 
 // checkLiveHolders requires the level of every controller that is live at the mark's instant.
-func (c *Checker) checkLiveHolders(mark *history.Record, required *level) {
+func (c *Checker) checkLiveHolders(mark *history.Record, required *levelHolders) {
 	tolerance := c.header.ClockTolerance
-	for id := range iterateDifference(c.leased, required.holds) {
+	for id := range iterateDifference(c.leased, required.currentHolders) {
 		output := &c.controllers[id].output
 		if output.LeaseEnd <= mark.At+tolerance {
 			c.leased.Clear(uint(id))
 		} else if output.LeaseStart+tolerance < mark.At {
-			required.holds.Set(uint(id))
+			required.currentHolders.Set(uint(id))
 			if !slices.Contains(mark.Excluded, id) {
-				required.held.Set(uint(id))
+				required.allHolders.Set(uint(id))
 			}
-			c.suspectMissingLevel(mark, id, true, "live until "+formatOffset(output.LeaseEnd, mark.Slot))
+			c.reportMissingLevel(mark, id, true, "live until "+formatOffset(output.LeaseEnd, mark.Slot))
 		}
 	}
 }
 
 // checkIncludedHolders requires that each controller that the mark does not count out has had the level.
-func (c *Checker) checkIncludedHolders(mark *history.Record, required *level) {
+func (c *Checker) checkIncludedHolders(mark *history.Record, required *levelHolders) {
 	included := bitset.New(c.size).SetAll()
 	for _, id := range mark.Excluded {
 		included.Clear(uint(id))
 	}
-	for id := range iterateDifference(included, required.held) {
-		required.held.Set(uint(id))
+	for id := range iterateDifference(included, required.allHolders) {
+		required.allHolders.Set(uint(id))
 		if c.mayHaveLostEvent(id, mark.Slot.GetStart(), mark.At) {
 			c.result.Coverage.Unverifiable++
 		} else {
-			c.suspectMissingLevel(mark, id, false, "not counted out")
+			c.reportMissingLevel(mark, id, false, "not counted out")
 		}
 	}
 }
 
-func (c *Checker) suspectMissingLevel(mark *history.Record, id model.NodeID, isExcusedByFence bool, condition string) {
+func (c *Checker) reportMissingLevel(mark *history.Record, id model.NodeID, isRefutedByFencing bool, condition string) {
 	slot, requiredLevel := mark.Slot, mark.Depth-1
 	violation := newViolation(PromiseKnowledge, slot, listIDs(mark.Controller, id),
 		"controller %d marked depth %d at %s, but controller %d, %s, lacked level %d",
 		mark.Controller, mark.Depth, formatOffset(mark.At, slot), id, condition, requiredLevel)
-	c.addSuspicion(id, mark.At, violation, func(event *history.Record) bool {
+	c.addPendingViolation(id, mark.At, violation, func(event *history.Record) bool {
 		hasLevel := event.Kind == history.KindDecided && requiredLevel == 0 || event.Kind == history.KindKnown && event.Depth >= requiredLevel
-		return hasLevel && event.Slot == slot || isExcusedByFence && event.Kind == history.KindFenced
+		return hasLevel && event.Slot == slot || isRefutedByFencing && event.Kind == history.KindFenced
 	})
 }

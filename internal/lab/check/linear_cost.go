@@ -37,7 +37,7 @@ func (l costLimit) getDatagrams(cluster *model.Cluster) uint64 {
 // if nothing was lost or late, each ingress to the budget.
 func (c *Checker) checkFaultFreeCost(state *slotState) {
 	cost, cluster := &state.cost, &c.header.Cluster
-	// Drops by the budget are the product's doing, so they excuse nothing.
+	// Drops by the budget are caused by the product, so they do not count as loss.
 	lostCount := cost.lostDatagrams - min(cost.lostDatagrams, cost.excessDatagrams)
 	if !c.isMeasured(state.slot) || cost.datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxFaultFreeLossPercent*cost.datagrams ||
 		cost.hostDelay > maxFaultFreeHostDelay || state.hasDisturbance || state.downAtStart.Any() || len(state.crashes) > 0 {

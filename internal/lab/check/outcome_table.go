@@ -10,8 +10,8 @@ const (
 	maxOpenProposals = 1 << 23
 )
 
-// entry is the first recorded outcome of a slot.
-type entry struct {
+// outcomeEntry is the first recorded outcome of a slot.
+type outcomeEntry struct {
 	decision model.Proposal
 	reporter model.NodeID
 	// isReported is false for an outcome that only a read-back has shown.
@@ -22,10 +22,10 @@ type entry struct {
 
 // outcomeTable holds the outcome of each slot, and the proposals of each undecided one.
 type outcomeTable struct {
-	chunks     map[model.Slot]*[chunkSlots]entry
+	chunks     map[model.Slot]*[chunkSlots]outcomeEntry
 	chunkOrder []model.Slot
 	// lastChunk caches the lookup of lastKey.
-	lastChunk *[chunkSlots]entry
+	lastChunk *[chunkSlots]outcomeEntry
 	lastKey   model.Slot
 	// discardedUntil is the end of the newest discarded chunk.
 	discardedUntil model.Slot
@@ -36,10 +36,10 @@ type outcomeTable struct {
 }
 
 func newOutcomeTable() outcomeTable {
-	return outcomeTable{chunks: map[model.Slot]*[chunkSlots]entry{}, proposals: map[model.Slot][]model.Proposal{}}
+	return outcomeTable{chunks: map[model.Slot]*[chunkSlots]outcomeEntry{}, proposals: map[model.Slot][]model.Proposal{}}
 }
 
-func (t *outcomeTable) getEntry(slot model.Slot) *entry {
+func (t *outcomeTable) getEntry(slot model.Slot) *outcomeEntry {
 	if key := slot / chunkSlots; t.lastChunk == nil || key != t.lastKey {
 		if t.chunks[key] == nil {
 			if len(t.chunkOrder) == maxChunks {
@@ -47,7 +47,7 @@ func (t *outcomeTable) getEntry(slot model.Slot) *entry {
 				delete(t.chunks, t.chunkOrder[0])
 				t.chunkOrder = t.chunkOrder[1:]
 			}
-			t.chunks[key], t.chunkOrder = new([chunkSlots]entry), append(t.chunkOrder, key)
+			t.chunks[key], t.chunkOrder = new([chunkSlots]outcomeEntry), append(t.chunkOrder, key)
 		}
 		t.lastChunk, t.lastKey = t.chunks[key], key
 	}

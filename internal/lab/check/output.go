@@ -17,8 +17,8 @@ const (
 
 // validSpan bounds the time in which any valid output came from one slot.
 type validSpan struct {
-	start, end          time.Duration
-	firstUser, lastUser model.NodeID
+	start, end                      time.Duration
+	firstController, lastController model.NodeID
 }
 
 // getClockError returns how far from true time a live controller may act in
@@ -41,10 +41,10 @@ func (c *Checker) checkApplied(record *history.Record) {
 	if entry := c.outcomes.getEntry(slot); !entry.decision.Present || entry.decision.Kilowatts != record.Decision.Kilowatts {
 		reject(PromiseAgreement, "but the slot is "+formatEntry(entry))
 	}
-	state := c.openSlot(slot)
+	state := c.getOrCreateSlot(slot)
 	if state == nil {
 		c.result.Coverage.Unverifiable++
-	} else if !state.levels[1].held.Test(uint(id)) && !c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
+	} else if !state.levels[1].allHolders.Test(uint(id)) && !c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
 		reject(PromiseKnowledge, "without depth 1")
 	}
 	if record.At < (slot+1).GetStart()-c.getClockError(state) && record.At >= c.controllers[id].clockFaultUntil {
@@ -52,7 +52,7 @@ func (c *Checker) checkApplied(record *history.Record) {
 	}
 }
 
-func formatEntry(entry *entry) string {
+func formatEntry(entry *outcomeEntry) string {
 	if !entry.isDecided {
 		return "undecided"
 	}
@@ -69,20 +69,20 @@ func (c *Checker) checkOutputValue(id model.NodeID) {
 	}
 }
 
-// settleOutput accounts for a controller's valid output until now.
-func (c *Checker) settleOutput(id model.NodeID, now time.Duration) {
+// accumulateValidTime accounts for a controller's valid output until now.
+func (c *Checker) accumulateValidTime(id model.NodeID, now time.Duration) {
 	controller := &c.controllers[id]
-	start, end := controller.output.Settle(now)
+	start, end := controller.output.TakeValidInterval(now)
 	state := c.findSlot(controller.currentSlot)
 	if start == end || state == nil {
 		return
 	}
 	span := &state.valid
 	if span.end == 0 || start < span.start {
-		span.start, span.firstUser = start, id
+		span.start, span.firstController = start, id
 	}
 	if end > span.end {
-		span.end, span.lastUser = end, id
+		span.end, span.lastController = end, id
 	}
 }
 
@@ -95,10 +95,10 @@ func (c *Checker) checkValidSpan(state *slotState) {
 			continue
 		}
 		if laterKilowatts := c.outcomes.getEntry(slot).decision.Kilowatts; laterKilowatts != kilowatts {
-			c.addViolation(newViolation(PromiseAgreement, state.slot, listIDs(state.valid.lastUser, later.valid.firstUser),
+			c.addViolation(newViolation(PromiseAgreement, state.slot, listIDs(state.valid.lastController, later.valid.firstController),
 				"controller %d had the valid output %d kW until %s, but controller %d had the valid output %d kW from %s",
-				state.valid.lastUser, kilowatts, formatOffset(state.valid.end, state.slot),
-				later.valid.firstUser, laterKilowatts, formatOffset(later.valid.start, state.slot)))
+				state.valid.lastController, kilowatts, formatOffset(state.valid.end, state.slot),
+				later.valid.firstController, laterKilowatts, formatOffset(later.valid.start, state.slot)))
 			return
 		}
 	}

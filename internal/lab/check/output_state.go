@@ -13,7 +13,7 @@ type Output struct {
 	// LeaseStart and LeaseEnd bound the newest unbroken lease.
 	LeaseStart, LeaseEnd time.Duration
 
-	currentUntil, settledUntil time.Duration
+	currentUntil, takenUntil time.Duration
 }
 
 // AffectsOutput reports whether Output.ApplyRecord uses the record.
@@ -21,10 +21,10 @@ func AffectsOutput(record *history.Record) bool {
 	return record.Kind >= history.KindApplied && record.Kind <= history.KindFenced || record.Kind == history.KindStarted || IsCrash(record)
 }
 
-// Settle returns the interval in which the output was valid, from the previous
+// TakeValidInterval returns the interval in which the output was valid, from the previous
 // call until now. It can be empty. Call it before each ApplyRecord.
-func (o *Output) Settle(now time.Duration) (start, end time.Duration) {
-	start, o.settledUntil = o.settledUntil, max(o.settledUntil, now)
+func (o *Output) TakeValidInterval(now time.Duration) (start, end time.Duration) {
+	start, o.takenUntil = o.takenUntil, max(o.takenUntil, now)
 	return start, max(start, min(now, o.currentUntil, o.LeaseEnd))
 }
 
@@ -43,6 +43,6 @@ func (o *Output) ApplyRecord(record *history.Record) {
 	case history.KindFenced:
 		o.LeaseEnd = min(o.LeaseEnd, record.At)
 	default:
-		*o = Output{settledUntil: o.settledUntil}
+		*o = Output{takenUntil: o.takenUntil}
 	}
 }

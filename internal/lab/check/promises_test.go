@@ -11,45 +11,45 @@ import (
 )
 
 func getDecision(proposer model.NodeID) model.Decision {
-	return model.Decision{Proposal: historytest.GetProposal(target, proposer)}
+	return model.Decision{Proposal: historytest.GetProposal(targetIndex, proposer)}
 }
 
 // shiftOutput makes controller 2 apply the slot after the target late, while the target's setpoint stays valid.
 func shiftOutput(r *run, delay time.Duration) {
-	r.Edit(match(history.KindOutputCurrent, target, 2), func(record *record) { record.Until += delay })
-	r.SetTime(match(history.KindApplied, target+1, 2), getTime(target+2, delay))
-	r.SetTime(match(history.KindOutputCurrent, target+1, 2), getTime(target+2, delay))
+	r.Edit(matchRecords(history.KindOutputCurrent, targetIndex, 2), func(record *record) { record.Until += delay })
+	r.SetTime(matchRecords(history.KindApplied, targetIndex+1, 2), getTime(targetIndex+2, delay))
+	r.SetTime(matchRecords(history.KindOutputCurrent, targetIndex+1, 2), getTime(targetIndex+2, delay))
 }
 
 func TestAgreement(t *testing.T) {
 	runTestCases(t, PromiseAgreement, []testCase{
 		{"different setpoint", func(r *run) {
-			r.Edit(match(history.KindDecided, target, 4), func(record *record) { record.Decision.Proposal = getDecision(4).Proposal })
+			r.Edit(matchRecords(history.KindDecided, targetIndex, 4), func(record *record) { record.Decision.Proposal = getDecision(4).Proposal })
 		}, "but controller 4 decided 19004 kW"},
 		{"refusal beside a setpoint", func(r *run) {
-			r.Edit(match(history.KindDecided, target, 4), func(record *record) { record.Decision.Proposal = model.Proposal{} })
+			r.Edit(matchRecords(history.KindDecided, targetIndex, 4), func(record *record) { record.Decision.Proposal = model.Proposal{} })
 		}, "controller 4 decided refused"},
 		{"different backfill after a restart two hours later", func(r *run) {
 			r.AddFault(history.FaultKill, 4, getTime(60, 0), getTime(0, 2*time.Hour))
 			r.Add(record{Kind: history.KindDecided, Controller: 4, At: getTime(1, 2*time.Hour), Slot: targetSlot, Decision: getDecision(4)})
 		}, "but controller 4 decided"},
 		{"output differs from the decision", func(r *run) {
-			r.Edit(match(history.KindApplied, target, 2), func(record *record) { record.Decision.Kilowatts = 5 })
+			r.Edit(matchRecords(history.KindApplied, targetIndex, 2), func(record *record) { record.Decision.Kilowatts = 5 })
 		}, "applied 5 kW"},
-		{"stale output flagged as current", func(r *run) { r.Remove(match(history.KindApplied, target, 2)) }, "as current"},
+		{"stale output flagged as current", func(r *run) { r.Remove(matchRecords(history.KindApplied, targetIndex, 2)) }, "as current"},
 		{"valid outputs differ", func(r *run) { shiftOutput(r, 30*ms) }, "had the valid output"},
 		{"valid outputs differ within the timing error", func(r *run) { shiftOutput(r, 2*timingError) }, ""},
 		{"valid outputs differ by an undetectable clock fault", func(r *run) {
-			r.AddFault(history.FaultClock, 2, getTime(target, 0), model.Never)
+			r.AddFault(history.FaultClock, 2, getTime(targetIndex, 0), model.Never)
 			shiftOutput(r, 30*ms)
 		}, ""},
 		{"valid outputs differ by a detectable clock fault", func(r *run) {
-			r.AddFault(history.FaultClock, 2, getTime(target, 0), model.Never)
+			r.AddFault(history.FaultClock, 2, getTime(targetIndex, 0), model.Never)
 			shiftOutput(r, 100*ms)
 		}, "had the valid output"},
 		{"a fenced output may differ", func(r *run) {
 			shiftOutput(r, 30*ms)
-			r.Add(record{Kind: history.KindFenced, Controller: 2, At: getTime(target+2, 0)})
+			r.Add(record{Kind: history.KindFenced, Controller: 2, At: getTime(targetIndex+2, 0)})
 		}, ""},
 	})
 }
@@ -58,7 +58,7 @@ func TestAgreement(t *testing.T) {
 func addReadBack(r *run) {
 	end := getTime(slotCount+20, 0)
 	for index := range slotCount {
-		decision := model.Decision{Proposal: historytest.GetProposal(index, winner)}
+		decision := model.Decision{Proposal: historytest.GetProposal(index, winnerID)}
 		r.Add(record{Kind: history.KindReadBack, At: end, Slot: historytest.FirstSlot + model.Slot(index), Decision: decision})
 	}
 	r.Add(record{Kind: history.KindReadBackDone, At: end})
@@ -66,31 +66,31 @@ func addReadBack(r *run) {
 
 func TestValidityAndDurability(t *testing.T) {
 	runTestCases(t, PromiseValidity, []testCase{
-		{"never proposed", func(r *run) { r.Remove(match(history.KindProposed, target, winner)) }, "made no such proposal"},
+		{"never proposed", func(r *run) { r.Remove(matchRecords(history.KindProposed, targetIndex, winnerID)) }, "made no such proposal"},
 		{"proposed by another controller", func(r *run) {
-			r.Edit(match(history.KindDecided, target), func(record *record) { record.Decision.Proposer = 1 })
+			r.Edit(matchRecords(history.KindDecided, targetIndex), func(record *record) { record.Decision.Proposer = 1 })
 		}, "made no such proposal"},
 		{"proposed for another slot", func(r *run) {
-			r.Edit(match(history.KindDecided, target), func(record *record) { record.Decision.Proposal = historytest.GetProposal(target-1, winner) })
+			r.Edit(matchRecords(history.KindDecided, targetIndex), func(record *record) { record.Decision.Proposal = historytest.GetProposal(targetIndex-1, winnerID) })
 		}, "made no such proposal"},
 		{"proposer outside the cluster", func(r *run) {
-			r.Edit(match(history.KindDecided, target), func(record *record) { record.Decision.Proposer = 999 })
+			r.Edit(matchRecords(history.KindDecided, targetIndex), func(record *record) { record.Decision.Proposer = 999 })
 		}, "made no such proposal"},
 		{"complete read-back", addReadBack, ""},
 		{"read-back contradicts", func(r *run) {
 			addReadBack(r)
-			r.Edit(match(history.KindReadBack, target), func(record *record) { record.Decision = model.Decision{} })
+			r.Edit(matchRecords(history.KindReadBack, targetIndex), func(record *record) { record.Decision = model.Decision{} })
 		}, "finally stores refused"},
 		{"read-back lacks the slot", func(r *run) {
 			addReadBack(r)
-			r.Remove(match(history.KindReadBack, target))
+			r.Remove(matchRecords(history.KindReadBack, targetIndex))
 		}, "found the slot nowhere"},
 	})
 }
 
 func setRound(r *run, round uint8) {
-	r.Edit(match(history.KindDecided, target), func(record *record) { record.Decision.Round = round })
-	r.Edit(match(history.KindCounts, target), func(record *record) { record.Counts.Rounds = round })
+	r.Edit(matchRecords(history.KindDecided, targetIndex), func(record *record) { record.Decision.Round = round })
+	r.Edit(matchRecords(history.KindCounts, targetIndex), func(record *record) { record.Counts.Rounds = round })
 }
 
 // crashAndSetRound kills controllers 0 to crashCount-1 at one time, and removes the marks that must then wait.
@@ -100,7 +100,7 @@ func crashAndSetRound(crashCount model.NodeID, at time.Duration, round uint8) fu
 			r.Kill(id, at)
 		}
 		index := int(model.GetSlot(at) - historytest.FirstSlot)
-		r.Remove(match(history.KindKnown, index), match(history.KindApplied, index), match(history.KindOutputCurrent, index))
+		r.Remove(matchRecords(history.KindKnown, index), matchRecords(history.KindApplied, index), matchRecords(history.KindOutputCurrent, index))
 		r.Header.Cluster.MaxExcluded = controllerCount / 2
 		setRound(r, round)
 	}
@@ -109,15 +109,15 @@ func crashAndSetRound(crashCount model.NodeID, at time.Duration, round uint8) fu
 // relistDeadController kills controller 0 long before the target slot, and lists it in the roster of one slot.
 func relistDeadController(slotIndex int, round uint8) func(*run) {
 	return func(r *run) {
-		crashAndSetRound(1, getTime(target-5, 10*ms), round)(r)
-		r.Edit(match(history.KindDecided, slotIndex), func(record *record) { record.Excluded = nil })
+		crashAndSetRound(1, getTime(targetIndex-5, 10*ms), round)(r)
+		r.Edit(matchRecords(history.KindDecided, slotIndex), func(record *record) { record.Excluded = nil })
 	}
 }
 
 func restartUnlistedController(round uint8) func(*run) {
 	return func(r *run) {
-		crashAndSetRound(1, getTime(target-5, 10*ms), round)(r)
-		r.Add(record{Kind: history.KindStarted, Controller: 0, At: getTime(target-1, 10*ms)})
+		crashAndSetRound(1, getTime(targetIndex-5, 10*ms), round)(r)
+		r.Add(record{Kind: history.KindStarted, Controller: 0, At: getTime(targetIndex-1, 10*ms)})
 	}
 }
 
@@ -125,15 +125,15 @@ func restartUnlistedController(round uint8) func(*run) {
 func crashRecoveringController(round uint8) func(*run) {
 	return func(r *run) {
 		restartUnlistedController(round)(r)
-		decision := model.Decision{Proposal: historytest.GetProposal(target-1, winner), Round: 2}
-		r.Add(record{Kind: history.KindDecided, At: getTime(target-1, 200*ms), Slot: targetSlot - 1, Decision: decision})
-		r.AddFault(history.FaultKill, 0, getTime(target, 10*ms), model.Never)
+		decision := model.Decision{Proposal: historytest.GetProposal(targetIndex-1, winnerID), Round: 2}
+		r.Add(record{Kind: history.KindDecided, At: getTime(targetIndex-1, 200*ms), Slot: targetSlot - 1, Decision: decision})
+		r.AddFault(history.FaultKill, 0, getTime(targetIndex, 10*ms), model.Never)
 	}
 }
 
 func editTraffic(slotIndex int, edit func(*history.Traffic)) func(*run) {
 	return func(r *run) {
-		r.Edit(match(history.KindTraffic, slotIndex, 5), func(record *record) { edit(&record.Traffic) })
+		r.Edit(matchRecords(history.KindTraffic, slotIndex, 5), func(record *record) { edit(&record.Traffic) })
 	}
 }
 
@@ -148,54 +148,54 @@ func TestRoundBound(t *testing.T) {
 	runTestCases(t, PromiseRounds, []testCase{
 		{"third round without a crash", func(r *run) { setRound(r, 3) }, "round 3, expected 1 to 2 with f=0"},
 		{"closed in the background", func(r *run) { setRound(r, 0) }, "round 0"},
-		{"never decided", func(r *run) { r.Remove(match(history.KindDecided, target, 4)) }, "controller 4 had not decided"},
-		{"f+2 rounds", crashAndSetRound(1, getTime(target, 10*ms), 3), ""},
-		{"f+3 rounds", crashAndSetRound(1, getTime(target, 10*ms), 4), "expected 1 to 3 with f=1"},
-		{"t+2 rounds", crashAndSetRound(maxFaults, getTime(target, 10*ms), maxFaults+2), "expected 1 to 4 with f=3"},
-		{"more than t down", crashAndSetRound(maxFaults+1, getTime(target, 10*ms), 20), ""},
-		{"crash after the decision", crashAndSetRound(1, getTime(target, 120*ms), 3), "with f=0"},
-		{"dead controller still in the roster", crashAndSetRound(1, getTime(target-1, 200*ms), 3), ""},
-		{"dead controller counted out", crashAndSetRound(1, getTime(target-5, 10*ms), 3), "with f=0"},
-		{"dead controller unlisted by the previous slot", crashAndSetRound(1, getTime(target-2, 200*ms), 3), "with f=0"},
-		{"dead controller listed again by the previous slot", relistDeadController(target-1, 3), ""},
-		{"f+3 rounds with a controller that is listed again", relistDeadController(target-1, 4), "expected 1 to 3 with f=1"},
-		{"dead controller listed again by an older slot", relistDeadController(target-2, 3), "with f=0"},
-		{"dead controller listed again by the slot itself", relistDeadController(target, 3), "with f=0"},
+		{"never decided", func(r *run) { r.Remove(matchRecords(history.KindDecided, targetIndex, 4)) }, "controller 4 had not decided"},
+		{"f+2 rounds", crashAndSetRound(1, getTime(targetIndex, 10*ms), 3), ""},
+		{"f+3 rounds", crashAndSetRound(1, getTime(targetIndex, 10*ms), 4), "expected 1 to 3 with f=1"},
+		{"t+2 rounds", crashAndSetRound(maxFaults, getTime(targetIndex, 10*ms), maxFaults+2), "expected 1 to 4 with f=3"},
+		{"more than t down", crashAndSetRound(maxFaults+1, getTime(targetIndex, 10*ms), 20), ""},
+		{"crash after the decision", crashAndSetRound(1, getTime(targetIndex, 120*ms), 3), "with f=0"},
+		{"dead controller still in the roster", crashAndSetRound(1, getTime(targetIndex-1, 200*ms), 3), ""},
+		{"dead controller counted out", crashAndSetRound(1, getTime(targetIndex-5, 10*ms), 3), "with f=0"},
+		{"dead controller unlisted by the previous slot", crashAndSetRound(1, getTime(targetIndex-2, 200*ms), 3), "with f=0"},
+		{"dead controller listed again by the previous slot", relistDeadController(targetIndex-1, 3), ""},
+		{"f+3 rounds with a controller that is listed again", relistDeadController(targetIndex-1, 4), "expected 1 to 3 with f=1"},
+		{"dead controller listed again by an older slot", relistDeadController(targetIndex-2, 3), "with f=0"},
+		{"dead controller listed again by the slot itself", relistDeadController(targetIndex, 3), "with f=0"},
 		{"older roster in use while the previous slot is open", func(r *run) {
-			relistDeadController(target-2, 4)(r)
-			r.SetTime(match(history.KindDecided, target-1, 4), getTime(target, ms))
+			relistDeadController(targetIndex-2, 4)(r)
+			r.SetTime(matchRecords(history.KindDecided, targetIndex-1, 4), getTime(targetIndex, ms))
 		}, "expected 1 to 3 with f=1"},
 		{"restarted controller without the previous decision", restartUnlistedController(3), ""},
 		{"f+3 rounds with a restarted controller", restartUnlistedController(4), "expected 1 to 3 with f=1"},
 		{"restarted controller with the previous decision", func(r *run) {
 			restartUnlistedController(3)(r)
-			decision := model.Decision{Proposal: historytest.GetProposal(target-1, winner), Round: 2}
-			r.Add(record{Kind: history.KindDecided, At: getTime(target-1, 200*ms), Slot: targetSlot - 1, Decision: decision})
+			decision := model.Decision{Proposal: historytest.GetProposal(targetIndex-1, winnerID), Round: 2}
+			r.Add(record{Kind: history.KindDecided, At: getTime(targetIndex-1, 200*ms), Slot: targetSlot - 1, Decision: decision})
 		}, "with f=0"},
 		{"second crash of a recovering controller", crashRecoveringController(3), ""},
 		{"f+3 rounds after a second crash", crashRecoveringController(4), "expected 1 to 3 with f=1"},
-		{"lost datagram", withThirdRound(editTraffic(target, loseDatagram)), ""},
-		{"lost datagram in the previous slot", withThirdRound(editTraffic(target-1, loseDatagram)), ""},
-		{"lost datagram in the next slot", withThirdRound(editTraffic(target+1, loseDatagram)), "round 3"},
-		{"late host", withThirdRound(editTraffic(target, func(traffic *history.Traffic) { traffic.HostDelay = 20 * ms })), ""},
-		{"slow disk", withThirdRound(func(r *run) { r.AddFault(history.FaultDisk, 1, getTime(target, 0), getTime(target+1, 0)) }), ""},
+		{"lost datagram", withThirdRound(editTraffic(targetIndex, loseDatagram)), ""},
+		{"lost datagram in the previous slot", withThirdRound(editTraffic(targetIndex-1, loseDatagram)), ""},
+		{"lost datagram in the next slot", withThirdRound(editTraffic(targetIndex+1, loseDatagram)), "round 3"},
+		{"late host", withThirdRound(editTraffic(targetIndex, func(traffic *history.Traffic) { traffic.HostDelay = 20 * ms })), ""},
+		{"slow disk", withThirdRound(func(r *run) { r.AddFault(history.FaultDisk, 1, getTime(targetIndex, 0), getTime(targetIndex+1, 0)) }), ""},
 		{"slow disk long before", withThirdRound(func(r *run) { r.AddFault(history.FaultDisk, 1, getTime(0, 0), getTime(1, 0)) }), "round 3"},
 	})
 }
 
 // delayDecision lets controller 4 decide the target slot only after the others have marked it.
 func delayDecision(r *run) {
-	r.SetTime(match(history.KindDecided, target, 4), getTime(target, 200*ms))
-	r.SetTime(matchMarks(1, target, 4), getTime(target, 210*ms))
+	r.SetTime(matchRecords(history.KindDecided, targetIndex, 4), getTime(targetIndex, 200*ms))
+	r.SetTime(matchMarks(1, targetIndex, 4), getTime(targetIndex, 210*ms))
 }
 
 func excludeController(r *run, id model.NodeID) {
-	r.Edit(match(history.KindKnown, target), func(record *record) { record.Excluded = []model.NodeID{id} })
+	r.Edit(matchRecords(history.KindKnown, targetIndex), func(record *record) { record.Excluded = []model.NodeID{id} })
 }
 
 func fenceController(r *run, at time.Duration) {
-	r.Remove(match(history.KindLease, target, 4))
-	r.Edit(match(history.KindLease, target-1, 4), func(record *record) { record.Until = getTime(target+1, 0) })
+	r.Remove(matchRecords(history.KindLease, targetIndex, 4))
+	r.Edit(matchRecords(history.KindLease, targetIndex-1, 4), func(record *record) { record.Until = getTime(targetIndex+1, 0) })
 	r.Add(record{Kind: history.KindFenced, Controller: 4, At: at})
 }
 
@@ -203,7 +203,7 @@ func TestKnowledge(t *testing.T) {
 	runTestCases(t, PromiseKnowledge, []testCase{
 		{"depth 1 before a live controller decides", delayDecision, "controller 4, live until +400.000 ms, lacked level 0"},
 		{"depth 2 before a live controller has depth 1", func(r *run) {
-			r.SetTime(matchMarks(2, target, 0), getTime(target, historytest.Depth1Offset+historytest.Stagger/2))
+			r.SetTime(matchMarks(2, targetIndex, 0), getTime(targetIndex, historytest.Depth1Offset+historytest.Stagger/2))
 		}, "lacked level 1"},
 		{"live controller counted out", func(r *run) {
 			delayDecision(r)
@@ -212,35 +212,35 @@ func TestKnowledge(t *testing.T) {
 		{"controller counted out after its lease", func(r *run) {
 			delayDecision(r)
 			excludeController(r, 4)
-			r.Remove(match(history.KindLease, target, 4))
+			r.Remove(matchRecords(history.KindLease, targetIndex, 4))
 		}, ""},
 		{"fenced controller counted out", func(r *run) {
 			delayDecision(r)
 			excludeController(r, 4)
-			fenceController(r, getTime(target, 100*ms))
+			fenceController(r, getTime(targetIndex, 100*ms))
 		}, ""},
 		{"fenced controller not counted out", func(r *run) {
 			delayDecision(r)
-			fenceController(r, getTime(target, 100*ms))
+			fenceController(r, getTime(targetIndex, 100*ms))
 		}, "controller 4, not counted out"},
 		{"level held only by an earlier incarnation", func(r *run) {
-			r.AddFault(history.FaultKill, 4, getTime(target, 100*ms), getTime(target, 110*ms))
-			r.Add(record{Kind: history.KindLease, Controller: 4, At: getTime(target, 120*ms), Until: getTime(target, 400*ms)})
+			r.AddFault(history.FaultKill, 4, getTime(targetIndex, 100*ms), getTime(targetIndex, 110*ms))
+			r.Add(record{Kind: history.KindLease, Controller: 4, At: getTime(targetIndex, 120*ms), Until: getTime(targetIndex, 400*ms)})
 		}, "controller 4, live until"},
 		{"too many counted out", func(r *run) {
-			r.Edit(matchMarks(1, target, 0), func(record *record) { record.Excluded = []model.NodeID{1, 2, 3, 4, 5} })
+			r.Edit(matchMarks(1, targetIndex, 0), func(record *record) { record.Excluded = []model.NodeID{1, 2, 3, 4, 5} })
 		}, "counted out 5 controllers"},
-		{"applied without depth 1", func(r *run) { r.SetTime(matchMarks(1, target, 2), getTime(target, 260*ms)) }, "without depth 1"},
+		{"applied without depth 1", func(r *run) { r.SetTime(matchMarks(1, targetIndex, 2), getTime(targetIndex, 260*ms)) }, "without depth 1"},
 		{"applied before the slot's end", func(r *run) {
-			r.SetTime(match(history.KindApplied, target, 2), getTime(target, 200*ms))
+			r.SetTime(matchRecords(history.KindApplied, targetIndex, 2), getTime(targetIndex, 200*ms))
 		}, "before the slot's end"},
 	})
 }
 
 func repeatAllToAll(roundCount uint32, hostDelay time.Duration) func(*run) {
 	return func(r *run) {
-		r.Remove(match(history.KindCounts, target))
-		r.Edit(match(history.KindTraffic, target), func(record *record) {
+		r.Remove(matchRecords(history.KindCounts, targetIndex))
+		r.Edit(matchRecords(history.KindTraffic, targetIndex), func(record *record) {
 			record.Traffic.SentDatagrams, record.Traffic.HostDelay = roundCount*controllerCount, hostDelay
 		})
 	}
@@ -249,7 +249,7 @@ func repeatAllToAll(roundCount uint32, hostDelay time.Duration) func(*run) {
 func TestCost(t *testing.T) {
 	editCounts := func(edit func(*model.Counts), ids ...model.NodeID) func(*run) {
 		return func(r *run) {
-			r.Edit(match(history.KindCounts, target, ids...), func(record *record) { edit(&record.Counts) })
+			r.Edit(matchRecords(history.KindCounts, targetIndex, ids...), func(record *record) { edit(&record.Counts) })
 		}
 	}
 	runTestCases(t, PromiseCost, []testCase{
@@ -259,11 +259,11 @@ func TestCost(t *testing.T) {
 		{"controllers disagree", editCounts(func(counts *model.Counts) { counts.Calls++ }, 6), "but controller 6 reported"},
 		{"too few rounds", editCounts(func(counts *model.Counts) { counts.Rounds = 1 }), "reported 1 rounds"},
 		{"too many rounds", editCounts(func(counts *model.Counts) { counts.Rounds = 3 }), "reported 3 rounds"},
-		{"egress over budget", editTraffic(target, func(traffic *history.Traffic) { traffic.SentDatagrams = 129 }), "controller 5 sent 129"},
-		{"ingress over budget", editTraffic(target, func(traffic *history.Traffic) {
+		{"egress over budget", editTraffic(targetIndex, func(traffic *history.Traffic) { traffic.SentDatagrams = 129 }), "controller 5 sent 129"},
+		{"ingress over budget", editTraffic(targetIndex, func(traffic *history.Traffic) {
 			traffic.IngressDatagrams, traffic.LostDatagrams = 200, 72
 		}), "controller 5 was sent 200"},
-		{"ingress over budget on a late host", editTraffic(target, func(traffic *history.Traffic) {
+		{"ingress over budget on a late host", editTraffic(targetIndex, func(traffic *history.Traffic) {
 			traffic.IngressDatagrams, traffic.LostDatagrams, traffic.HostDelay = 200, 72, 10*ms
 		}), ""},
 		{"repeated all-to-all rounds", repeatAllToAll(5, 0), "9 controllers sent 405 datagrams"},

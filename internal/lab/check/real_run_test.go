@@ -15,15 +15,15 @@ func killWithLoss(lossStart, killTime time.Duration) func(*run) {
 	return func(r *run) {
 		r.Header.Simulated = false
 		r.Kill(4, killTime)
-		r.Remove(matchPeriod(4, lossStart, model.Never), matchMarks(2, target))
-		r.Edit(matchMarks(1, target), func(record *record) { record.Excluded = nil })
+		r.Remove(matchPeriod(4, lossStart, model.Never), matchMarks(2, targetIndex))
+		r.Edit(matchMarks(1, targetIndex), func(record *record) { record.Excluded = nil })
 	}
 }
 
 func TestLostRecordsOfKilledController(t *testing.T) {
-	killAfterMark := killWithLoss(getTime(target, 50*ms), getTime(target, 200*ms))
+	killAfterMark := killWithLoss(getTime(targetIndex, 50*ms), getTime(targetIndex, 200*ms))
 	runTestCases(t, PromiseKnowledge, []testCase{
-		{"decision lost, killed before the mark", killWithLoss(getTime(target, 50*ms), getTime(target, 120*ms)), ""},
+		{"decision lost, killed before the mark", killWithLoss(getTime(targetIndex, 50*ms), getTime(targetIndex, 120*ms)), ""},
 		{"decision lost, killed after the mark", killAfterMark, ""},
 		{"the simulator loses no record", func(r *run) {
 			killAfterMark(r)
@@ -31,12 +31,12 @@ func TestLostRecordsOfKilledController(t *testing.T) {
 		}, "controller 4"},
 		{"a later record proves the absence", func(r *run) {
 			killAfterMark(r)
-			r.Add(record{Kind: history.KindFenced, Controller: 4, At: getTime(target, 190*ms)})
+			r.Add(record{Kind: history.KindFenced, Controller: 4, At: getTime(targetIndex, 190*ms)})
 		}, "controller 4"},
-		{"killed before the slot began", killWithLoss(getTime(target-1, 100*ms), getTime(target-1, 210*ms)), "controller 4, not counted out"},
+		{"killed before the slot began", killWithLoss(getTime(targetIndex-1, 100*ms), getTime(targetIndex-1, 210*ms)), "controller 4, not counted out"},
 		{"a running controller stays silent", func(r *run) {
 			r.Header.Simulated = false
-			r.Remove(matchPeriod(4, getTime(target, 50*ms), model.Never))
+			r.Remove(matchPeriod(4, getTime(targetIndex, 50*ms), model.Never))
 		}, "controller 4"},
 	})
 	if result := checkAlteredRun(killAfterMark); result.Coverage.Unverifiable == 0 {
@@ -48,15 +48,15 @@ func TestLostProposalOfKilledController(t *testing.T) {
 	loseProposal := func(killTime time.Duration) func(*run) {
 		return func(r *run) {
 			r.Header.Simulated = false
-			r.Remove(matchPeriod(winner, getTime(target-1, 200*ms), model.Never), func(record *record) bool { return record.At > getTime(target, 100*ms) })
-			r.AddFault(history.FaultKill, winner, killTime, model.Never)
+			r.Remove(matchPeriod(winnerID, getTime(targetIndex-1, 200*ms), model.Never), func(record *record) bool { return record.At > getTime(targetIndex, 100*ms) })
+			r.AddFault(history.FaultKill, winnerID, killTime, model.Never)
 		}
 	}
 	runTestCases(t, PromiseValidity, []testCase{
-		{"killed after the cut-off", loseProposal(getTime(target, 5*ms)), ""},
+		{"killed after the cut-off", loseProposal(getTime(targetIndex, 5*ms)), ""},
 		{"a running proposer has later records", func(r *run) {
 			r.Header.Simulated = false
-			r.Remove(match(history.KindProposed, target, winner))
+			r.Remove(matchRecords(history.KindProposed, targetIndex, winnerID))
 		}, "made no such proposal"},
 	})
 }
@@ -64,13 +64,13 @@ func TestLostProposalOfKilledController(t *testing.T) {
 func TestLostLinkRecordLeavesLowerBound(t *testing.T) {
 	loseTraffic := func(r *run) {
 		r.Header.Simulated = false
-		r.Remove(match(history.KindTraffic, target, 4))
+		r.Remove(matchRecords(history.KindTraffic, targetIndex, 4))
 	}
 	runTestCases(t, PromiseCost, []testCase{
 		{"counts above the recorded sum", loseTraffic, ""},
 		{"counts below the recorded sum", func(r *run) {
 			loseTraffic(r)
-			r.Edit(match(history.KindCounts, target), func(record *record) { record.Counts.Datagrams = 20 })
+			r.Edit(matchRecords(history.KindCounts, targetIndex), func(record *record) { record.Counts.Datagrams = 20 })
 		}, "reported 20 datagrams"},
 	})
 }
@@ -85,8 +85,8 @@ func TestRecordsAfterReorderWindow(t *testing.T) {
 		altered.Header.Simulated = false
 		test.alter(altered)
 		// Controller 4 delivers the records of 300 ms only at their end.
-		end := getTime(target, 350*ms)
-		isDelayed := matchPeriod(4, getTime(target, 50*ms), end)
+		end := getTime(targetIndex, 350*ms)
+		isDelayed := matchPeriod(4, getTime(targetIndex, 50*ms), end)
 		getDelivery := func(record record) time.Duration {
 			if isDelayed(&record) {
 				return end
@@ -105,8 +105,8 @@ func TestClockToleranceBetweenHosts(t *testing.T) {
 	decideAfterMark := func(tolerance time.Duration) func(*run) {
 		return func(r *run) {
 			r.Header.Simulated, r.Header.ClockTolerance = false, tolerance
-			r.SetTime(match(history.KindDecided, target, 4), getTime(target, historytest.Depth1Offset+3*ms))
-			r.SetTime(matchMarks(1, target, 4), getTime(target, 200*ms))
+			r.SetTime(matchRecords(history.KindDecided, targetIndex, 4), getTime(targetIndex, historytest.Depth1Offset+3*ms))
+			r.SetTime(matchMarks(1, targetIndex, 4), getTime(targetIndex, 200*ms))
 		}
 	}
 	runTestCases(t, PromiseKnowledge, []testCase{

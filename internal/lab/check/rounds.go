@@ -14,7 +14,7 @@ const (
 	MinFaultsForRoundCap = 3
 	// maxHostDelay is the longest delay by a real host at which datagrams count as on time.
 	maxHostDelay = 5 * time.Millisecond
-	// slotsPerRound is a generous length of a round, which says when a slot counts as undecided.
+	// slotsPerRound is an upper bound on the length of a round. It determines when a slot counts as undecided.
 	slotsPerRound = 2
 	// maxRosterAge is the age in slots beyond which a roster no longer chooses coordinators.
 	maxRosterAge = 5
@@ -38,7 +38,7 @@ type roundState struct {
 }
 
 func (c *Checker) addDecisionRound(record *history.Record) {
-	state := c.openSlot(record.Slot)
+	state := c.getOrCreateSlot(record.Slot)
 	if state == nil {
 		return
 	}
@@ -103,7 +103,7 @@ func (c *Checker) getRoundBound(crashCount int) int {
 }
 
 // checkRoundBound follows the slot until every controller that stays up has
-// decided it, and gives up at the first sign that the promise does not apply.
+// decided it, and returns as soon as a precondition of the promise fails.
 func (c *Checker) checkRoundBound(state *slotState) {
 	if next := c.findSlot(state.slot + 1); next != nil {
 		next.rounds.followsLateDatagram = state.hasLateDatagram()

@@ -1,11 +1,12 @@
-// Package check verifies a stream of history records against the five
-// promises. It shares only data types with the engine.
 package check
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Promise numbers one of the guarantees.
@@ -61,4 +62,30 @@ type Result struct {
 	Violations     []Violation `json:"violations"`
 	ViolationCount int64       `json:"violation_count"`
 	Coverage       Coverage    `json:"checked"`
+}
+
+func newViolation(promise Promise, slot model.Slot, controllers []model.NodeID, format string, arguments ...any) Violation {
+	return Violation{Promise: promise, AbsoluteSlot: slot, Controllers: slices.Compact(controllers), Evidence: fmt.Sprintf(format, arguments...)}
+}
+
+func (c *Checker) addViolation(violation Violation) {
+	c.result.ViolationCount++
+	if c.listedByPromise[violation.Promise] < MaxViolations {
+		c.listedByPromise[violation.Promise]++
+		c.result.Violations = append(c.result.Violations, violation)
+	}
+}
+
+func listIDs(ids ...model.NodeID) []model.NodeID { return append([]model.NodeID{}, ids...) }
+
+// formatOffset returns a time as the offset from the slot's start.
+func formatOffset(at time.Duration, slot model.Slot) string {
+	return fmt.Sprintf("%+.3f ms", timeutil.ConvertToMilliseconds(at-slot.GetStart()))
+}
+
+func formatProposal(proposal model.Proposal) string {
+	if !proposal.Present {
+		return "refused"
+	}
+	return fmt.Sprintf("%d kW from controller %d", proposal.Kilowatts, proposal.Proposer)
 }

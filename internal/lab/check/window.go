@@ -17,7 +17,7 @@ const windowSlots = 128
 // slotState holds what happened to one slot, and during it.
 type slotState struct {
 	slot   model.Slot
-	levels []level
+	levels []levelHolders
 	rounds roundState
 	cost   costState
 	valid  validSpan
@@ -44,13 +44,13 @@ func (c *Checker) findSlot(slot model.Slot) *slotState {
 	return nil
 }
 
-// openSlot returns nil for a slot outside the window.
-func (c *Checker) openSlot(slot model.Slot) *slotState {
+// getOrCreateSlot returns nil for a slot outside the window.
+func (c *Checker) getOrCreateSlot(slot model.Slot) *slotState {
 	if state := c.findSlot(slot); state != nil || slot <= c.presentSlot-windowSlots || slot >= c.presentSlot+windowSlots {
 		return state
 	}
 	state := &slotState{
-		slot: slot, levels: newLevels(c.header.Cluster.Depth, c.size),
+		slot: slot, levels: newLevelHolders(c.header.Cluster.Depth, c.size),
 		rounds: roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size)}, cost: costState{missing: bitset.New(c.size)},
 		downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
 	}
@@ -68,7 +68,7 @@ func (c *Checker) advanceTime(now time.Duration) {
 	for c.presentSlot < target {
 		c.closeSlots(c.presentSlot + 1 - windowSlots)
 		c.presentSlot++
-		c.startSlot(c.openSlot(c.presentSlot))
+		c.startSlot(c.getOrCreateSlot(c.presentSlot))
 	}
 }
 
@@ -76,8 +76,8 @@ func (c *Checker) startSlot(state *slotState) {
 	start := state.slot.GetStart()
 	for id := range c.controllers {
 		controller := &c.controllers[id]
-		c.settleOutput(model.NodeID(id), start)
-		c.expireSuspicions(controller, start-suspicionTimeout, controller.faults[history.FaultPause] > 0 && !c.header.Simulated)
+		c.accumulateValidTime(model.NodeID(id), start)
+		c.expirePendingViolations(controller, start-pendingViolationTimeout, controller.faults[history.FaultPause] > 0 && !c.header.Simulated)
 		state.downAtStart.SetTo(uint(id), !controller.isRunning || start < controller.recoveredAt)
 		state.cost.missing.SetTo(uint(id), controller.isRunning)
 		state.hasDisturbance = state.hasDisturbance || start < controller.disturbedUntil

@@ -15,7 +15,7 @@ import (
 type DutyLister func(measuredSlot int) []model.Duty
 
 // Schedule yields the steps of a scenario in time order. Its memory does not
-// grow with the number of repeats. It is not safe for concurrent use.
+// grow with the repeats of a fault that ends. It is not safe for concurrent use.
 //
 // Offsets and the order of each draw depend on the seed alone. Two schedules of
 // one scenario therefore select the same controllers for a target without a

@@ -1,11 +1,6 @@
 package history
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -42,8 +37,6 @@ const (
 	maxBlockExcludedBytes = 4 << 20
 	maxBlockBytes         = 64 << 20
 )
-
-var errMalformedBlock = errors.New("malformed block")
 
 type fields [fieldCount]int64
 
@@ -87,145 +80,4 @@ type predictor struct {
 	time, controller int64
 	fields           [contextCount]fields
 	excluded         [contextCount][]model.NodeID
-}
-
-type blockEncoder struct {
-	previous    predictor
-	columns     [columnCount][]byte
-	recordCount int
-}
-
-func (e *blockEncoder) appendValue(column int, value int64) {
-	e.columns[column] = binary.AppendVarint(e.columns[column], value)
-}
-
-func (e *blockEncoder) addRecord(record *Record) {
-	context := int(record.Kind)
-	if record.Kind == KindKnown {
-		context = int(kindCount) + int(min(record.Depth, model.MaxDepth))
-	}
-	at, controller := int64(record.At/Resolution), int64(record.Controller)
-	e.appendValue(columnContext, int64(context))
-	e.appendValue(columnTime, at-e.previous.time)
-	e.appendValue(columnController, controller-e.previous.controller)
-	e.previous.time, e.previous.controller = at, controller
-
-	var mask int64
-	current, previous := getFields(record), &e.previous.fields[context]
-	for index := range current {
-		if difference := current[index] - previous[index]; difference != 0 {
-			mask |= 1 << index
-			previous[index] = current[index]
-			e.appendValue(columnFirstField+index, difference)
-		}
-	}
-	if !slices.Equal(record.Excluded, e.previous.excluded[context]) {
-		mask |= excludedBit
-		e.previous.excluded[context] = record.Excluded
-		e.appendValue(columnExcluded, int64(len(record.Excluded)))
-		for _, id := range record.Excluded {
-			e.appendValue(columnExcluded, int64(id))
-		}
-	}
-	e.appendValue(columnMask, mask)
-	e.recordCount++
-}
-
-func (e *blockEncoder) isFull() bool {
-	return e.recordCount >= maxBlockRecords || len(e.columns[columnExcluded]) >= maxBlockExcludedBytes
-}
-
-// appendBlock appends the block to buffer, and starts a new one.
-func (e *blockEncoder) appendBlock(buffer []byte) []byte {
-	buffer = binary.AppendVarint(buffer, int64(e.recordCount))
-	for _, column := range e.columns {
-		buffer = binary.AppendVarint(buffer, int64(len(column)))
-	}
-	for index, column := range e.columns {
-		buffer = append(buffer, column...)
-		e.columns[index] = column[:0]
-	}
-	e.previous, e.recordCount = predictor{}, 0
-	return buffer
-}
-
-type blockDecoder struct {
-	previous       predictor
-	columns        [columnCount][]byte
-	remainingCount int64
-	malformed      bool
-}
-
-func (d *blockDecoder) readValue(data *[]byte) int64 {
-	value, size := binary.Varint(*data)
-	if size <= 0 {
-		d.malformed = true
-		return 0
-	}
-	*data = (*data)[size:]
-	return value
-}
-
-// loadBlock retains block until its last record is decoded.
-func (d *blockDecoder) loadBlock(block []byte) error {
-	*d = blockDecoder{}
-	recordCount := d.readValue(&block)
-	var lengths [columnCount]int64
-	for index := range lengths {
-		lengths[index] = d.readValue(&block)
-	}
-	for index, length := range lengths {
-		if length < 0 || length > int64(len(block)) {
-			return fmt.Errorf("%w: column %d has length=%d, expected at most %d", errMalformedBlock, index, length, len(block))
-		}
-		d.columns[index], block = block[:length], block[length:]
-	}
-	limit := min(lengths[columnContext], maxBlockRecords)
-	if d.malformed || recordCount < 0 || recordCount > limit {
-		return fmt.Errorf("%w: record count=%d, expected 0 to %d", errMalformedBlock, recordCount, limit)
-	}
-	d.remainingCount = recordCount
-	return nil
-}
-
-func (d *blockDecoder) decodeRecord(record *Record) error {
-	d.remainingCount--
-	context, mask := d.readValue(&d.columns[columnContext]), uint64(d.readValue(&d.columns[columnMask]))
-	if context < 0 || context >= int64(contextCount) || mask >= 2*excludedBit {
-		return fmt.Errorf("%w: context=%d, mask=%#x", errMalformedBlock, context, mask)
-	}
-	d.previous.time += d.readValue(&d.columns[columnTime])
-	d.previous.controller += d.readValue(&d.columns[columnController])
-	values := &d.previous.fields[context]
-	for changed := mask &^ excludedBit; changed != 0; changed &= changed - 1 {
-		index := bits.TrailingZeros64(changed)
-		values[index] += d.readValue(&d.columns[columnFirstField+index])
-	}
-	if mask&excludedBit != 0 {
-		d.previous.excluded[context] = d.readExcluded()
-	}
-	record.Kind, record.Depth = Kind(context), 0
-	if context >= int64(kindCount) {
-		record.Kind, record.Depth = KindKnown, uint8(context-int64(kindCount))
-	}
-	record.At, record.Controller = time.Duration(d.previous.time)*Resolution, model.NodeID(d.previous.controller)
-	record.Excluded = d.previous.excluded[context]
-	setFields(record, values)
-	if d.malformed {
-		return fmt.Errorf("%w: a column ends early", errMalformedBlock)
-	}
-	return nil
-}
-
-func (d *blockDecoder) readExcluded() []model.NodeID {
-	length := d.readValue(&d.columns[columnExcluded])
-	if length < 0 || length > model.MaxControllers {
-		d.malformed = true
-		return nil
-	}
-	var excluded []model.NodeID
-	for range length {
-		excluded = append(excluded, model.NodeID(d.readValue(&d.columns[columnExcluded])))
-	}
-	return excluded
 }

@@ -38,6 +38,11 @@ func (h *Header) Validate() error {
 	return h.Cluster.Validate()
 }
 
+// IsMeasured reports whether slot is a measured one. firstSlot is measured slot 0, or 0 until the measurement starts.
+func (h *Header) IsMeasured(firstSlot, slot model.Slot) bool {
+	return firstSlot != 0 && slot >= firstSlot && (h.SlotCount == 0 || int64(slot-firstSlot) < h.SlotCount)
+}
+
 // Resources are the totals of a run on real processes. They are 0 for a simulation.
 type Resources struct {
 	UDPDatagramsTotal     uint64  `json:"udp_datagrams_total,omitempty"`

@@ -22,12 +22,12 @@ type Merger struct {
 	Resources Resources
 
 	sources []*source
-	// hosts holds the history with each controller's engine events.
-	hosts []*Reader
+	// readerByController holds the history with each controller's engine events.
+	readerByController []*Reader
 	// firstSlot is 0 until a history has named it.
 	firstSlot model.Slot
-	// readBackCount counts the histories whose read-back is not yet done.
-	readBackCount int
+	// pendingReadBackCount counts the histories whose read-back is not yet done.
+	pendingReadBackCount int
 }
 
 type source struct {
@@ -38,7 +38,7 @@ type source struct {
 // NewMerger requires at least one reader. clockTolerance bounds the difference between any two hosts' clocks.
 func NewMerger(readers []*Reader, clockTolerance time.Duration) (*Merger, error) {
 	first := readers[0]
-	merger := &Merger{Header: first.Header, hosts: make([]*Reader, first.Header.Cluster.GetSize()), readBackCount: len(readers)}
+	merger := &Merger{Header: first.Header, readerByController: make([]*Reader, first.Header.Cluster.GetSize()), pendingReadBackCount: len(readers)}
 	merger.Header.ClockTolerance = max(first.Header.ClockTolerance, clockTolerance)
 	for _, reader := range readers {
 		if !reflect.DeepEqual(reader.Header, first.Header) {
@@ -69,7 +69,7 @@ func (m *Merger) ReadRecord(record *Record) error {
 			return err
 		}
 		if record.Kind == KindReadBackDone {
-			if m.readBackCount--; m.readBackCount > 0 {
+			if m.pendingReadBackCount--; m.pendingReadBackCount > 0 {
 				continue
 			}
 		}
@@ -86,10 +86,10 @@ func (m *Merger) checkOrigin(record *Record, reader *Reader) error {
 		m.firstSlot = record.Slot
 	}
 	if record.Kind.IsEngineEvent() {
-		if host := m.hosts[record.Controller]; host != nil && host != reader {
+		if host := m.readerByController[record.Controller]; host != nil && host != reader {
 			return fmt.Errorf("%w: %s and %s both have events of controller %d", ErrUnrelated, host.name, reader.name, record.Controller)
 		}
-		m.hosts[record.Controller] = reader
+		m.readerByController[record.Controller] = reader
 	}
 	return nil
 }

@@ -30,8 +30,8 @@ type Reorderer struct {
 	buckets       []bucket
 	releasedUntil time.Duration
 	bufferedCount int
-	spare         [][]Record
-	keys          []uint64
+	freeBuffers   [][]Record
+	sortKeys      []uint64
 }
 
 // NewReorderer returns a Reorderer that calls release, which must not retain the record.
@@ -81,8 +81,8 @@ func (r *Reorderer) getBucket(start time.Duration) *bucket {
 	}
 	if index == len(r.buckets) || r.buckets[index].start != start {
 		created := bucket{start: start}
-		if last := len(r.spare) - 1; last >= 0 {
-			created.records, r.spare = r.spare[last], r.spare[:last]
+		if last := len(r.freeBuffers) - 1; last >= 0 {
+			created.records, r.freeBuffers = r.freeBuffers[last], r.freeBuffers[:last]
 		}
 		r.buckets = slices.Insert(r.buckets, index, created)
 	}
@@ -92,14 +92,14 @@ func (r *Reorderer) getBucket(start time.Duration) *bucket {
 func (r *Reorderer) releaseOldestBucket() {
 	oldest := r.buckets[0]
 	r.buckets = slices.Delete(r.buckets, 0, 1)
-	r.keys = r.keys[:0]
+	r.sortKeys = r.sortKeys[:0]
 	for index := range oldest.records {
-		r.keys = append(r.keys, uint64((oldest.records[index].At-oldest.start)/Resolution)<<32|uint64(index))
+		r.sortKeys = append(r.sortKeys, uint64((oldest.records[index].At-oldest.start)/Resolution)<<32|uint64(index))
 	}
-	slices.Sort(r.keys)
-	for _, key := range r.keys {
+	slices.Sort(r.sortKeys)
+	for _, key := range r.sortKeys {
 		r.release(&oldest.records[uint32(key)])
 	}
 	r.bufferedCount -= len(oldest.records)
-	r.spare = append(r.spare, oldest.records[:0])
+	r.freeBuffers = append(r.freeBuffers, oldest.records[:0])
 }

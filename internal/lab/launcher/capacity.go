@@ -16,7 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// What one controller takes from the machine, with a margin.
+// The resources that one controller needs, with a margin.
 const (
 	controllersPerCore       = 64
 	memoryBytesPerController = 25e6
@@ -26,7 +26,7 @@ const (
 	reservedFileCount  = 256
 )
 
-// DefaultControllerCount is the size of the cluster where the machine can carry it.
+// DefaultControllerCount is the size of the cluster if the machine has the resources for it.
 const DefaultControllerCount = scenario.ReferenceControllers
 
 // raiseFileLimit raises the hard limit too, where the process is privileged.
@@ -42,7 +42,7 @@ func raiseFileLimit(controllerCount int) error {
 	return nil
 }
 
-// machineLimit is one resource, and the number of controllers that it can carry.
+// machineLimit is one resource, and the number of controllers for which it suffices.
 type machineLimit struct {
 	description     string
 	controllerCount float64

@@ -33,9 +33,9 @@ func (c *controller) sendSignal(signal syscall.Signal) {
 	}
 }
 
-// freezeForKill is the instant of a kill, and SIGKILL must follow. The teardown of a killed
+// suspendForKill is the instant of a kill, and SIGKILL must follow. The teardown of a killed
 // process takes much CPU time, and would delay the signals to the other targets.
-func (c *controller) freezeForKill(duration time.Duration) {
+func (c *controller) suspendForKill(duration time.Duration) {
 	current := c.process.Load()
 	if current == nil {
 		return

@@ -31,7 +31,7 @@ func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration
 			return nil
 		}
 		if checkTime >= deadline {
-			return fmt.Errorf("%d of %d controllers did not become live in time (too many for this machine, or links too poor?):%s",
+			return fmt.Errorf("%d of %d controllers did not become live in time (too many for this machine, or links too slow or lossy?):%s",
 				len(fenced), len(c.controllers), describeFencing(ctx, fenced))
 		}
 	}

@@ -44,7 +44,7 @@ func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
 func (c *controller) beginFault(step *faults.Step, duration time.Duration) {
 	switch action := step.Fault.Action; {
 	case action.EndsProcess():
-		c.freezeForKill(duration)
+		c.suspendForKill(duration)
 	case action == scenario.ActionPause:
 		c.pauseProcess(duration)
 	default:

@@ -15,8 +15,8 @@ import (
 
 const (
 	temporaryPattern = "gridpact-lab-*"
-	// setupName is the subdirectory that each launch writes anew, while it holds the lock.
-	setupName = "launcher-setup"
+	// setupDirectoryName is the subdirectory that each launch writes anew, while it holds the lock.
+	setupDirectoryName = "launcher-setup"
 )
 
 // workspace is the locked directory with the cluster file, the key and the controllers' data.
@@ -48,7 +48,7 @@ func openWorkspace(clusterConfig *config.Config, placement *Placement) (opened *
 }
 
 func (w *workspace) writeSetup(clusterConfig *config.Config, keyFile string) (err error) {
-	directory := filepath.Join(w.directory, setupName)
+	directory := filepath.Join(w.directory, setupDirectoryName)
 	if err := os.RemoveAll(directory); err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (w *workspace) writeSetup(clusterConfig *config.Config, keyFile string) (er
 }
 
 func (w *workspace) getExecutablePath() string {
-	return filepath.Join(w.directory, setupName, "gridpact")
+	return filepath.Join(w.directory, setupDirectoryName, "gridpact")
 }
 
 func (w *workspace) getDataDirectory(id model.NodeID) string {
@@ -89,7 +89,7 @@ func (w *workspace) close() (err error) {
 // removeAbandonedWorkspaces removes the temporary data of launchers that ended by SIGKILL.
 // A directory without the setup subdirectory is not a workspace, or is about to be locked.
 func removeAbandonedWorkspaces() {
-	setupPaths, _ := filepath.Glob(filepath.Join(os.TempDir(), temporaryPattern, setupName))
+	setupPaths, _ := filepath.Glob(filepath.Join(os.TempDir(), temporaryPattern, setupDirectoryName))
 	for _, setupPath := range setupPaths {
 		directory := filepath.Dir(setupPath)
 		if lock, err := (storage.OSFS{}).LockDirectory(directory); err == nil {

@@ -93,15 +93,15 @@ func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, p
 // Deliveries are in the order of the calls.
 func (l *AccessLink) Receive(now time.Duration, slot model.Slot, from model.NodeID, payloadBytes int) (time.Duration, Fate) {
 	if fate := l.applyDrops(DirectionIn, from); fate != FateForwarded {
-		l.ingress.countOffer(slot, payloadBytes)
+		l.ingress.countOffer(slot)
 		return now, fate
 	}
 	return l.ingress.enqueue(&l.profile.Link, now, slot, payloadBytes)
 }
 
-// GetTraffic returns the counts of a slot among the last TrafficWindowSlots.
-func (l *AccessLink) GetTraffic(slot model.Slot) (egress, ingress Traffic) {
-	return l.egress.getTraffic(slot), l.ingress.getTraffic(slot)
+// GetOfferedCounts returns the datagrams offered in a recent slot, dropped ones included.
+func (l *AccessLink) GetOfferedCounts(slot model.Slot) (egress, ingress int) {
+	return l.egress.getOfferedCount(slot), l.ingress.getOfferedCount(slot)
 }
 
 // ClearEgress discards the egress backlog, as the death of the sender does.

@@ -41,8 +41,8 @@ func TestBudgetIsPerDirectionAndSlotAndCountsExcess(t *testing.T) {
 	if sent := link.Send(0, 8, 1, payloadBytes); sent.Fate != FateForwarded || sent.Departure != 4*time.Millisecond {
 		t.Errorf("next slot: transmission=%+v, expected departure at 4 ms", sent)
 	}
-	if egress, ingress := link.GetTraffic(7); egress != (Traffic{Datagrams: 4, Bytes: 500, OverBudget: 1}) || ingress != egress {
-		t.Errorf("egress=%+v ingress=%+v, expected 4 datagrams, 500 bytes and 1 over budget each", egress, ingress)
+	if egress, ingress := link.GetOfferedCounts(7); egress != 4 || ingress != 4 {
+		t.Errorf("egress=%d ingress=%d, expected 4 offered datagrams each", egress, ingress)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestBacklogIsBounded(t *testing.T) {
 	}
 }
 
-func TestDatagramGetsTheWorseOfItsTwoEnds(t *testing.T) {
+func TestDatagramGetsTheMaximumDelayAndLossOfBothLinks(t *testing.T) {
 	const sendCount = 20_000
 	profiles := newProfiles()
 	profiles[0].LossPercent, profiles[0].Jitter = 5, 4*time.Millisecond
@@ -99,7 +99,7 @@ func TestImpairmentsApplyByDirectionAndGroup(t *testing.T) {
 		for range 2 {
 			_, in := link.Receive(0, 0, 1, payloadBytes)
 			if out := link.Send(0, 0, 1, payloadBytes).Fate; out != test.expectedOut || in != test.expectedIn {
-				t.Errorf("%+v: out=%v in=%v", test, out, in)
+				t.Errorf("impairment=%+v: out=%v in=%v, expected %v and %v", test.impairment, out, in, test.expectedOut, test.expectedIn)
 			}
 			link.RemoveImpairment(4)
 			test.expectedOut, test.expectedIn = FateForwarded, FateForwarded

@@ -20,8 +20,8 @@ type controller struct {
 	hasStarted, isRunning bool
 	faultCount            int
 	// The controller is healthy in slots that start at or after unhealthyUntil,
-	// and may be counted out of those that start before excusedUntil.
-	unhealthyUntil, excusedUntil time.Duration
+	// and may be counted out of those that start before excludableUntil.
+	unhealthyUntil, excludableUntil time.Duration
 
 	// restartedAt is the last restart, from which the controller awaits a current decision and a lease.
 	restartedAt                 time.Duration
@@ -54,8 +54,8 @@ func (m *meter) updateController(record *history.Record) {
 		m.endFault(controller, record)
 		if controller.hasStarted {
 			m.recovery.Restarts++
-			isUnimpeded := !controller.hasHealthFault()
-			controller.restartedAt, controller.awaitsDecision, controller.awaitsLease = record.At, isUnimpeded, isUnimpeded
+			hasNoHealthFault := !controller.hasHealthFault()
+			controller.restartedAt, controller.awaitsDecision, controller.awaitsLease = record.At, hasNoHealthFault, hasNoHealthFault
 		}
 		controller.hasStarted, controller.isRunning = true, true
 	default:
@@ -73,11 +73,11 @@ func (m *meter) startFault(controller *controller, record *history.Record) {
 	}
 	controller.unhealthyUntil = model.Never
 	if record.Until-record.At > model.ToleratedPause+history.Resolution {
-		controller.excusedUntil = model.Never
+		controller.excludableUntil = model.Never
 	}
 	m.endRecovery(controller, record.At)
 	for _, slot := range m.open {
-		slot.interruptController(record.Controller)
+		slot.stopWaitingForController(record.Controller)
 	}
 }
 
@@ -87,7 +87,7 @@ func (m *meter) endFault(controller *controller, record *history.Record) {
 		return
 	}
 	controller.unhealthyUntil = record.At + healthDelay
-	controller.excusedUntil = min(controller.excusedUntil, record.At+exclusionDelay)
+	controller.excludableUntil = min(controller.excludableUntil, record.At+exclusionDelay)
 	if m.repairAt == 0 {
 		m.repairAt = record.At
 	}

@@ -13,20 +13,20 @@ import (
 func TestHostDelayAndStealTime(t *testing.T) {
 	delayed, directory := historytest.NewRun(controllerCount, 1, slotCount), t.TempDir()
 	delayed.Header.Simulated = false
-	delayed.Edit(match(history.KindTraffic, target, subject), func(record *record) { record.Traffic.HostDelay = 50 * ms })
+	delayed.Edit(matchRecords(history.KindTraffic, targetIndex, subjectID), func(record *record) { record.Traffic.HostDelay = 50 * ms })
 	for index := -1; index <= slotCount; index++ {
 		delayed.Add(record{Kind: history.KindStealTime, At: getTime(index, 225*ms), Slot: model.GetSlot(getTime(index, 0)), StealTime: 125 * ms})
 	}
 	// A second host has more steal time in two measured slots, and in one slot before the measurement.
-	for _, index := range []int{-1, target, target + 3} {
-		delayed.Add(record{Kind: history.KindStealTime, Controller: subject, At: getTime(index, 225*ms), Slot: model.GetSlot(getTime(index, 0)), StealTime: 750 * ms})
+	for _, index := range []int{-1, targetIndex, targetIndex + 3} {
+		delayed.Add(record{Kind: history.KindStealTime, Controller: subjectID, At: getTime(index, 225*ms), Slot: model.GetSlot(getTime(index, 0)), StealTime: 750 * ms})
 	}
 	summary := recordRun(t, Options{Header: delayed.Header, OutputDirectory: directory}, delayed.GetSorted())
 	testutil.RequireEqual(t, "host_delay_ms", summary.HostDelayMs, &HostDelay{Mean: 0.5, Max: 50})
 	testutil.RequireEqual(t, "steal_cores", summary.StealCores, &StealCores{Mean: 0.75, WorstSecond: 1.75})
 
 	lines := strings.Split(string(readResult(t, directory, SlotsFileName)), "\n")
-	for index, suffix := range map[int]string{0: ",host_delay_mean_ms,host_delay_max_ms,steal_cores", 1: ",0.000,0.000,0.50", target + 1: ",10.000,50.000,3.00"} {
+	for index, suffix := range map[int]string{0: ",host_delay_mean_ms,host_delay_max_ms,steal_cores", 1: ",0.000,0.000,0.50", targetIndex + 1: ",10.000,50.000,3.00"} {
 		if !strings.HasSuffix(lines[index], suffix) {
 			t.Errorf("slots.csv line %d=%q, expected the suffix %q", index, lines[index], suffix)
 		}
@@ -36,8 +36,8 @@ func TestHostDelayAndStealTime(t *testing.T) {
 func TestScheduledPauseIsNotAHostDelay(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
 		r.Header.Simulated = false
-		r.AddFault(history.FaultPause, subject, getTime(target-1, 0), getTime(target, 50*ms))
-		r.Edit(match(history.KindTraffic, target, subject), func(record *record) { record.Traffic.HostDelay = 300 * ms })
+		r.AddFault(history.FaultPause, subjectID, getTime(targetIndex-1, 0), getTime(targetIndex, 50*ms))
+		r.Edit(matchRecords(history.KindTraffic, targetIndex, subjectID), func(record *record) { record.Traffic.HostDelay = 300 * ms })
 	})
 	testutil.RequireEqual(t, "host_delay_ms", summary.HostDelayMs, &HostDelay{})
 }

@@ -84,10 +84,6 @@ func (m *meter) findOpenSlot(slot model.Slot) *openSlot {
 	return nil
 }
 
-func (m *meter) isMeasured(slot model.Slot) bool {
-	return m.firstSlot != 0 && slot >= m.firstSlot && (m.header.SlotCount == 0 || int64(slot-m.firstSlot) < m.header.SlotCount)
-}
-
 func (m *meter) advanceTime(now time.Duration) {
 	m.now = max(m.now, now)
 	target := model.GetSlot(m.now)
@@ -109,7 +105,7 @@ func (m *meter) advanceTime(now time.Duration) {
 func (m *meter) endSlot() {
 	waiting := &m.waitingRecords[m.presentSlot%maxLeadSlots]
 	healthy := bitset.New(uint(len(m.controllers)))
-	isMeasured := m.isMeasured(m.presentSlot)
+	isMeasured := m.header.IsMeasured(m.firstSlot, m.presentSlot)
 	for id := range m.controllers {
 		healthy.SetTo(uint(id), isMeasured && m.controllers[id].unhealthyUntil <= m.presentSlot.GetStart())
 	}
@@ -148,7 +144,7 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 		controller.proposalSlot, controller.proposalKilowatts = record.Slot, record.Decision.Kilowatts
 	case history.KindKnown:
 		for _, id := range record.Excluded {
-			if m.controllers[id].excusedUntil <= record.Slot.GetStart() {
+			if m.controllers[id].excludableUntil <= record.Slot.GetStart() {
 				slot.result.HealthyExcluded = true
 			}
 		}
@@ -166,8 +162,8 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 	}
 }
 
-// finish returns the rows of all measured slots that have ended.
-func (m *meter) finish() []SlotResult {
+// finishRows returns the rows of all measured slots that have ended.
+func (m *meter) finishRows() []SlotResult {
 	for _, slot := range m.open {
 		if m.onSlot != nil && slot.result.Slot > m.presentSlot-publicationDelay {
 			m.onSlot(slot.getResult())

@@ -9,8 +9,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// progress follows the healthy controllers to one level. Level 0 is the decision.
-type progress struct {
+// levelProgress follows the healthy controllers to one level. Level 0 is the decision.
+type levelProgress struct {
 	waiting *bitset.BitSet
 	// latency is that of lastController, if hasArrival.
 	latency        time.Duration
@@ -22,7 +22,7 @@ type progress struct {
 type openSlot struct {
 	result             SlotResult
 	healthy, unapplied *bitset.BitSet
-	levels             []progress
+	levels             []levelProgress
 	// timelyMarkCount counts the healthy controllers that held depth 1 by the slot's end.
 	timelyMarkCount int
 	// isInterrupted is set if a fault hit a healthy controller before it had decided.
@@ -32,7 +32,7 @@ type openSlot struct {
 }
 
 func newOpenSlot(slot model.Slot, depth int, healthy *bitset.BitSet) *openSlot {
-	levels := make([]progress, depth+1)
+	levels := make([]levelProgress, depth+1)
 	for index := range levels {
 		levels[index].waiting = healthy.Clone()
 	}
@@ -104,15 +104,15 @@ func (s *openSlot) addTraffic(record *history.Record) {
 	}
 }
 
-// interruptController stops waiting for a controller that a fault hits after the slot's end.
-func (s *openSlot) interruptController(id model.NodeID) {
+// stopWaitingForController stops waiting for a controller that a fault hits after the slot's end.
+func (s *openSlot) stopWaitingForController(id model.NodeID) {
 	s.isInterrupted = s.isInterrupted || s.levels[0].waiting.Test(uint(id))
 	for _, level := range s.levels {
 		level.waiting.Clear(uint(id))
 	}
 }
 
-func (p *progress) getLatency() Milliseconds {
+func (p *levelProgress) getLatency() Milliseconds {
 	if !p.hasArrival || p.waiting.Any() {
 		return never
 	}
@@ -126,8 +126,8 @@ func isBelow(decision, proposal model.Proposal) bool {
 func (s *openSlot) getResult() SlotResult {
 	result := s.result
 	result.DecisionMs, result.LastController = s.levels[0].getLatency(), s.levels[0].lastController
-	if straggler, exists := s.levels[0].waiting.NextSet(0); exists {
-		result.LastController = model.NodeID(straggler)
+	if undecidedID, exists := s.levels[0].waiting.NextSet(0); exists {
+		result.LastController = model.NodeID(undecidedID)
 	}
 	for level, progress := range s.levels {
 		result.hasSample[level] = progress.hasArrival || progress.waiting.Any()

@@ -31,13 +31,13 @@ func newOutputMeter(size int) outputMeter {
 	return outputMeter{outputs: make([]check.Output, size), validTimes: make([]time.Duration, size), kilowatts: make([]uint32, size)}
 }
 
-func (m *outputMeter) settleOutput(id model.NodeID, now time.Duration) {
-	start, end := m.outputs[id].Settle(now)
+func (m *outputMeter) accumulateValidTime(id model.NodeID, now time.Duration) {
+	start, end := m.outputs[id].TakeValidInterval(now)
 	m.validTimes[id] += end - start
 }
 
 func (m *outputMeter) addRecord(record *history.Record) {
-	m.settleOutput(record.Controller, record.At)
+	m.accumulateValidTime(record.Controller, record.At)
 	output := &m.outputs[record.Controller]
 	previous := output.Kilowatts
 	if output.ApplyRecord(record); output.Kilowatts != previous {
@@ -50,7 +50,7 @@ func (m *outputMeter) endSlot(slot model.Slot, healthy *bitset.BitSet) (validTim
 	cursor, end := slot.GetStart(), (slot + 1).GetStart()
 	countsByOutput := map[uint32]int{}
 	for id := range m.outputs {
-		m.settleOutput(model.NodeID(id), end)
+		m.accumulateValidTime(model.NodeID(id), end)
 		if healthy.Test(uint(id)) {
 			validTime += m.validTimes[id]
 			countsByOutput[m.kilowatts[id]]++

@@ -2,7 +2,6 @@ package report
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -144,7 +143,7 @@ func (r *Recorder) Close(resources history.Resources) (*Summary, error) {
 	defer r.mutex.Unlock()
 	r.isClosed = true
 	r.reorderer.Flush()
-	rows := r.meter.finish()
+	rows := r.meter.finishRows()
 	summary := r.meter.summarizeRows(rows)
 	summary.Result, summary.Resources = r.checker.Finish(), resources
 	if r.writer == nil {
@@ -164,31 +163,4 @@ func (r *Recorder) writeFile(name string, writeContent func(io.Writer) error) er
 		return err
 	}
 	return errors.Join(writeContent(file), file.Close())
-}
-
-// WriteJSON writes the content of summary.json.
-func (s *Summary) WriteJSON(output io.Writer) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(s)
-}
-
-// ReplayHistory checks and measures a stored history, in its stored order.
-// If outputDirectory is not empty, it receives a copy and the results.
-func ReplayHistory(source *history.Merger, outputDirectory string) (*Summary, error) {
-	recorder, err := NewRecorder(Options{Header: source.Header, OutputDirectory: outputDirectory})
-	if err != nil {
-		return nil, err
-	}
-	err = source.VisitRecords(func(record *history.Record) error {
-		recorder.processRecord(record)
-		return nil
-	})
-	if err == nil {
-		return recorder.Close(source.Resources)
-	}
-	if recorder.file != nil {
-		err = errors.Join(err, recorder.file.Close(), os.Remove(recorder.file.Name()))
-	}
-	return nil, err
 }

@@ -27,7 +27,7 @@ func readResult(t *testing.T, directory, name string) []byte {
 
 func newUndecidedRun() *run {
 	undecided := historytest.NewRun(controllerCount, 1, slotCount)
-	undecided.Remove(match(history.KindDecided, target, subject))
+	undecided.Remove(matchRecords(history.KindDecided, targetIndex, subjectID))
 	return undecided
 }
 
@@ -57,7 +57,7 @@ func TestResultFiles(t *testing.T) {
 	testutil.RequireEqual(t, "line count", len(lines), slotCount+1)
 	for index, prefix := range map[int]string{
 		0: "slot,state,setpoint_kw,decision_ms,known_depth,rounds,hops,datagrams,",
-		1: "0,decided,9004,80.040,2,2,5,20,", target + 1: "10,decided,19004,,2,2,5,20,",
+		1: "0,decided,9004,80.040,2,2,5,20,", targetIndex + 1: "10,decided,19004,,2,2,5,20,",
 	} {
 		if !strings.HasPrefix(lines[index], prefix) {
 			t.Errorf("slots.csv line %d=%q, expected the prefix %q", index, lines[index], prefix)
@@ -94,24 +94,24 @@ func TestLiveResultsFollowWithLowLag(t *testing.T) {
 	const window = 100 * time.Millisecond
 	live := historytest.NewRun(controllerCount, 1, slotCount)
 	live.Header.SlotCount = 0
-	live.AddFault(history.FaultPause, subject, getTime(3, 0), model.Never)
+	live.AddFault(history.FaultPause, subjectID, getTime(3, 0), model.Never)
 	var published []SlotResult
 	recorder, err := NewRecorder(Options{Header: live.Header, ReorderWindow: window, OnSlot: func(result SlotResult) { published = append(published, result) }})
 	if err != nil {
 		t.Fatal(err)
 	}
-	now := getTime(target+publicationDelay, window)
+	now := getTime(targetIndex+publicationDelay, window)
 	for _, record := range live.GetSorted() {
 		if record.At <= now {
 			recorder.Add(record)
 		}
 	}
 	recorder.Advance(now)
-	testutil.RequireEqual(t, "published count", len(published), target+1)
-	testutil.RequireEqual(t, "line", strings.Fields(published[target].String()), strings.Fields("slot 10 19004 kW 80.0 ms rounds 2 depth 2 datagrams 20 healthy 4"))
+	testutil.RequireEqual(t, "published count", len(published), targetIndex+1)
+	testutil.RequireEqual(t, "line", strings.Fields(published[targetIndex].String()), strings.Fields("slot 10 19004 kW 80.0 ms rounds 2 depth 2 datagrams 20 healthy 4"))
 	snapshot := recorder.GetSnapshot()
-	testutil.RequireEqual(t, "snapshot slot count", len(snapshot.Slots), target+1)
-	testutil.RequireEqual(t, "states", []dashboard.State{snapshot.Controllers[0].State, snapshot.Controllers[subject].State}, []dashboard.State{dashboard.StateLive, dashboard.StatePaused})
+	testutil.RequireEqual(t, "snapshot slot count", len(snapshot.Slots), targetIndex+1)
+	testutil.RequireEqual(t, "states", []dashboard.State{snapshot.Controllers[0].State, snapshot.Controllers[subjectID].State}, []dashboard.State{dashboard.StateLive, dashboard.StatePaused})
 
 	recorder.Advance(now + time.Second)
 	testutil.RequireEqual(t, "state without records", published[len(published)-1].State, StatePending)

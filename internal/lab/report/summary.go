@@ -4,48 +4,12 @@ package report
 
 import (
 	"encoding/json"
-	"math"
-	"strconv"
-	"time"
+	"io"
 
 	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
-
-// Milliseconds is a latency. It is +Inf, and null in JSON, for an event that never happened.
-type Milliseconds float64
-
-var never = Milliseconds(math.Inf(1))
-
-func convertDuration(duration time.Duration) Milliseconds {
-	return Milliseconds(timeutil.ConvertToMilliseconds(duration))
-}
-
-// IsFinite reports whether the event happened.
-func (m Milliseconds) IsFinite() bool { return m != never }
-
-// MarshalJSON implements json.Marshaler.
-func (m Milliseconds) MarshalJSON() ([]byte, error) {
-	if !m.IsFinite() {
-		return []byte("null"), nil
-	}
-	return json.Marshal(float64(m))
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (m *Milliseconds) UnmarshalJSON(text []byte) error {
-	*m = never
-	return json.Unmarshal(text, (*float64)(m))
-}
-
-func (m Milliseconds) String() string {
-	if !m.IsFinite() {
-		return "never"
-	}
-	return strconv.FormatFloat(float64(m), 'f', 1, 64) + " ms"
-}
 
 // Percentiles are nearest-rank percentiles over slots.
 type Percentiles struct {
@@ -113,4 +77,11 @@ type Summary struct {
 	// HostDelayMs and StealCores are nil for a simulation. StealCores is also nil if no launcher could read it.
 	HostDelayMs *HostDelay  `json:"host_delay_ms,omitempty"`
 	StealCores  *StealCores `json:"steal_cores,omitempty"`
+}
+
+// WriteJSON writes the content of summary.json.
+func (s *Summary) WriteJSON(output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(s)
 }

@@ -78,7 +78,7 @@ func (a Action) EndsProcess() bool {
 
 var actionRules = map[Action]struct {
 	requiredKeys, optionalKeys []string
-	simulatorOnly              bool
+	isSimulatorOnly            bool
 }{
 	ActionKill:             {[]string{"target"}, []string{"disk"}, false},
 	ActionPause:            {[]string{"target"}, nil, false},

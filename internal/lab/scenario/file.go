@@ -90,8 +90,8 @@ func decodeDocument(content []byte, scenario *Scenario) error {
 	if _, isTypeError := errors.AsType[*yaml.TypeError](err); err != nil && !isTypeError {
 		return err
 	}
-	if shapeError := checkShape(document.Content[0], reflect.TypeFor[Scenario](), ""); shapeError != nil {
-		return shapeError
+	if schemaError := checkSchema(document.Content[0], reflect.TypeFor[Scenario](), ""); schemaError != nil {
+		return schemaError
 	}
 	return err
 }

@@ -9,7 +9,7 @@ import (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// checksumAuthenticator stands in for HMAC, which would dominate the run time.
+// checksumAuthenticator replaces HMAC, which would dominate the run time.
 // It detects another key, another configuration and accidental changes, but not forgery.
 type checksumAuthenticator struct {
 	key           uint32

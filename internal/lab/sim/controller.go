@@ -47,15 +47,15 @@ type process struct {
 	isPaused          bool
 	socketQueue       []packet
 	writer            diskWriter
-	claims            claims
+	impliedStatus     impliedStatus
 }
 
 // addController creates a host, whose process starts within the first slot.
 func (s *shard) addController(id model.NodeID, profiles []linkmodel.Profile) {
-	spread := scenario.ConvertMilliseconds(s.scenario.Simulator.ClockOffsetMs)
+	offsetRange := scenario.ConvertMilliseconds(s.scenario.Simulator.ClockOffsetMs)
 	s.controllers[id] = controller{
 		id: id, shard: s, isStartPending: true,
-		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(spread)-spread/2),
+		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(offsetRange)-offsetRange/2),
 		link:  linkmodel.NewAccessLink(id, profiles, s.random.Uint64()),
 		disk:  disk{files: memfs.New()},
 	}
@@ -152,7 +152,7 @@ func (s *shard) applyOutput(host *controller) {
 }
 
 func (s *shard) publishEvent(host *controller, published *model.Event) {
-	host.process.claims.addEvent(published)
+	host.process.impliedStatus.addEvent(published)
 	s.traceEvent(host, published)
 	now := model.Instant{Wall: s.now, Monotonic: host.clock.getInstant(s.now).Monotonic}
 	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {

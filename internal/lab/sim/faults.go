@@ -11,14 +11,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// chainLifetimeSlots is longer than the rounds of one slot can last.
-const chainLifetimeSlots = 64
-
 // runFaultsUntil runs the shards until end, and executes each step of the fault schedule at its time.
 func (s *simulation) runFaultsUntil(end time.Duration) error {
 	for s.firstSlot != 0 {
 		offset, exists := s.schedule.GetNextTime()
-		at := max(s.main.now, s.firstSlot.GetStart()+offset)
+		at := max(s.mainShard.now, s.firstSlot.GetStart()+offset)
 		if !exists || at > end {
 			break
 		}
@@ -37,10 +34,10 @@ func (s *simulation) listDuties(slotIndex int) []model.Duty {
 	var status model.Status
 	for id := 0; id < len(s.controllers) && !status.Live; id++ {
 		if host := &s.controllers[id]; host.process != nil && !s.schedule.IsDown(host.id) {
-			status = host.process.engine.GetStatus(host.clock.getInstant(s.main.now))
+			status = host.process.engine.GetStatus(host.clock.getInstant(s.mainShard.now))
 		}
 	}
-	return s.main.topology.ListDuties(s.firstSlot+model.Slot(slotIndex), status.Unlisted, status.Weak)
+	return s.mainShard.topology.ListDuties(s.firstSlot+model.Slot(slotIndex), status.Unlisted, status.Weak)
 }
 
 func (s *simulation) executeStep(step faults.Step) {
@@ -151,25 +148,8 @@ func (s *shard) applyHostFaults(host *controller) {
 
 func (s *shard) handleClockChange(host *controller) {
 	if host.process != nil {
-		claimed := &host.process.claims
-		claimed.upperBoundUntil, claimed.hasUnobservedClockChange = host.clock.getInstant(s.now).Monotonic+maxClaimDuration, true
+		implied := &host.process.impliedStatus
+		implied.upperBoundUntil, implied.hasUnobservedClockChange = host.clock.getInstant(s.now).Monotonic+maxStatedDuration, true
 		s.observeClock(host)
 	}
-}
-
-// applyChains kills a coordinator whose turn is in an armed chain, after a prefix
-// of at most a quarter of its datagrams has left. It reports whether it did.
-func (s *shard) applyChains(host *controller) bool {
-	for _, turn := range s.output.Turns {
-		for index := range s.chains {
-			chain := &s.chains[index]
-			if turn.Slot == s.firstSlot+model.Slot(chain.Slot) && turn.Ordinal < chain.Fault.Count && s.schedule.AddChainTarget(chain.ID, host.id) {
-				s.sendDatagrams(host, s.output.Datagrams[:s.random.IntN(len(s.output.Datagrams)/4+1)], new(model.Never))
-				s.recordFaultStart(host, chain)
-				s.killProcess(host, scenario.ActionKill)
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -34,7 +34,7 @@ type phases struct {
 
 // runPhases advances the run by one slot at a time, stopping just before the controllers' eventTick.
 func (s *simulation) runPhases(ctx context.Context) error {
-	defer s.main.recoverPanic(nil)
+	defer s.mainShard.recoverPanic(nil)
 	for slot := s.launchSlot; ; slot++ {
 		if err := cmp.Or(s.runFaultsUntil(slot.GetStart()+tickOffset), ctx.Err()); err != nil {
 			return err
@@ -48,16 +48,16 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		s.assignProposals(max(index+1, 0))
 		s.scheduleStatusSamples()
 		s.traceStatuses()
-		for _, part := range s.shards {
-			part.votes.expire(slot)
+		for _, shard := range s.shards {
+			shard.votes.expire(slot)
 		}
 		s.auditRecoveryLiveness(index)
 		// A long run reads each slot back before the retention deletes it.
 		s.readBackSlots(index - int(s.cluster.RetentionSlots/2))
-		s.flushRecords(s.main.now)
+		s.flushRecords(s.mainShard.now)
 		if settleSlots := index + 1 - s.scenario.Slots; settleSlots >= minSettleSlots && s.isSettled(settleSlots) {
 			if s.readBackSlots(s.scenario.Slots); s.readBackCount == s.scenario.Slots {
-				s.main.addRecord(history.Record{Kind: history.KindReadBackDone})
+				s.mainShard.addRecord(history.Record{Kind: history.KindReadBackDone})
 			}
 			return nil
 		}
@@ -68,9 +68,9 @@ func (s *simulation) checkWarmUp(slot model.Slot) {
 	fenced := s.describeFenced()
 	if fenced == "" {
 		s.firstSlot = slot + 2
-		s.main.addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: s.firstSlot})
+		s.mainShard.addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: s.firstSlot})
 	} else if slot-s.launchSlot >= maxWarmUpSlots {
-		s.main.failRun("warm-up exceeded %v: %s", maxWarmUpSlots*model.SlotDuration, fenced)
+		s.mainShard.failRun("warm-up exceeded %v: %s", maxWarmUpSlots*model.SlotDuration, fenced)
 	}
 }
 
@@ -81,7 +81,7 @@ func (s *simulation) describeFenced() string {
 	for id := range s.controllers {
 		status := model.Status{Reason: "not running"}
 		if host := &s.controllers[id]; host.process != nil {
-			status = host.process.engine.GetStatus(host.clock.getInstant(s.main.now))
+			status = host.process.engine.GetStatus(host.clock.getInstant(s.mainShard.now))
 		}
 		if status.Live {
 			continue

@@ -41,7 +41,7 @@ func TestSlowDiskFaultEndsWithItsLastSlowSync(t *testing.T) {
 	}
 }
 
-// Without a fault in the slot, each of these once took a third round.
+// Each case has slots without a fault, which the checker limits to 2 rounds.
 func TestUnlistedControllerCostsNoRound(t *testing.T) {
 	for name, text := range map[string]string{
 		"it returns with the highest proposal": `proposals: {pattern: all}

@@ -51,8 +51,8 @@ type simulation struct {
 	cluster     model.Cluster
 	controllers []controller
 	shards      []*shard
-	// main is the first shard. Between windows it supplies the time, the random numbers and the failure of the whole run.
-	main       *shard
+	// mainShard is the first shard. Between windows it supplies the time, the random numbers and the failure of the whole run.
+	mainShard  *shard
 	lookahead  time.Duration
 	isParallel bool
 
@@ -80,7 +80,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (*repo
 		return nil, err
 	}
 	failure := cmp.Or(s.runPhases(ctx), s.finishWindow())
-	s.flushRecords(s.main.now)
+	s.flushRecords(s.mainShard.now)
 	s.recording.Wait()
 	summary, err := s.recorder.Close(history.Resources{})
 	return summary, cmp.Or(failure, err)
@@ -113,7 +113,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 			simulation: s, topology: overlay.NewTopology(cluster), random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart(),
 		})
 	}
-	s.main = s.shards[0]
+	s.mainShard = s.shards[0]
 	for id := range s.controllers {
 		s.shards[id%shardCount].addController(model.NodeID(id), profiles)
 	}

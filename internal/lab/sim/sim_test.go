@@ -61,11 +61,11 @@ func readResults(t *testing.T, source *scenario.Scenario, isSequential bool) (co
 	directory := t.TempDir()
 	runWithoutViolation(t, source, Options{OutputDirectory: directory, IsSequential: isSequential})
 	for _, name := range []string{history.FileName, "summary.json", "slots.csv"} {
-		part, err := os.ReadFile(filepath.Join(directory, name))
+		fileContent, err := os.ReadFile(filepath.Join(directory, name))
 		if err != nil {
 			t.Fatal(err)
 		}
-		content = append(content, part...)
+		content = append(content, fileContent...)
 	}
 	return content
 }

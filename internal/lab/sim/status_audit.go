@@ -8,13 +8,13 @@ import (
 
 const (
 	statusSamplesPerSlot = 4
-	// maxClaimDuration exceeds the time for which one event can state a lease or a current output.
-	maxClaimDuration = 2 * model.SlotDuration
+	// maxStatedDuration exceeds the time for which one event can state a lease or a current output.
+	maxStatedDuration = 2 * model.SlotDuration
 )
 
-// claims is the state that a process's events imply. The checker sees only
+// impliedStatus is the state that a process's events imply. The checker sees only
 // events and clients see only the status, so the two must agree.
-type claims struct {
+type impliedStatus struct {
 	// Both times are monotonic.
 	liveUntil, currentUntil time.Duration
 	outputKilowatts         uint32
@@ -25,7 +25,7 @@ type claims struct {
 	hasUnobservedClockChange bool
 }
 
-func (c *claims) addEvent(event *model.Event) {
+func (c *impliedStatus) addEvent(event *model.Event) {
 	switch event.Kind {
 	case model.EventLease:
 		c.liveUntil = event.Until
@@ -40,7 +40,7 @@ func (c *claims) addEvent(event *model.Event) {
 }
 
 // matchesStatus reports whether the status at a monotonic time is the one that the events imply.
-func (c *claims) matchesStatus(status *model.Status, monotonic time.Duration) bool {
+func (c *impliedStatus) matchesStatus(status *model.Status, monotonic time.Duration) bool {
 	isExact := monotonic >= c.upperBoundUntil
 	isLive := monotonic < c.liveUntil && (isExact || status.Live)
 	isValid := isLive && monotonic < c.currentUntil && (isExact || status.Output.Valid)
@@ -49,15 +49,15 @@ func (c *claims) matchesStatus(status *model.Status, monotonic time.Duration) bo
 
 func (s *simulation) scheduleStatusSamples() {
 	for range statusSamplesPerSlot {
-		host := &s.controllers[s.main.random.IntN(len(s.controllers))]
-		host.shard.queue.push(event{at: s.main.now + s.main.drawDuration(model.SlotDuration), kind: eventStatusSample, controller: host.id})
+		host := &s.controllers[s.mainShard.random.IntN(len(s.controllers))]
+		host.shard.queue.push(event{at: s.mainShard.now + s.mainShard.drawDuration(model.SlotDuration), kind: eventStatusSample, controller: host.id})
 	}
 }
 
 // observeClock lets a running engine see its clocks, as a real controller does before it answers a status request.
 func (s *shard) observeClock(host *controller) {
 	if running := host.process; running != nil && !running.isPaused {
-		running.claims.hasUnobservedClockChange = false
+		running.impliedStatus.hasUnobservedClockChange = false
 		running.engine.ObserveClock(host.clock.getInstant(s.now), &s.output)
 		s.applyOutput(host)
 	}
@@ -65,12 +65,12 @@ func (s *shard) observeClock(host *controller) {
 
 // auditStatus also reads a paused process, whose answer must be right at the first instruction after the pause.
 func (s *shard) auditStatus(host *controller) {
-	if s.observeClock(host); host.process == nil || host.process.claims.hasUnobservedClockChange {
+	if s.observeClock(host); host.process == nil || host.process.impliedStatus.hasUnobservedClockChange {
 		return
 	}
-	now, claimed := host.clock.getInstant(s.now), &host.process.claims
-	if status := host.process.engine.GetStatus(now); !claimed.matchesStatus(&status, now.Monotonic) {
+	now, implied := host.clock.getInstant(s.now), &host.process.impliedStatus
+	if status := host.process.engine.GetStatus(now); !implied.matchesStatus(&status, now.Monotonic) {
 		s.failRun("controller=%d (paused=%t): status has live=%t (%s) output=%+v, but at monotonic=%v its events imply live until %v and output=%d kW current until %v",
-			host.id, host.process.isPaused, status.Live, status.Reason, status.Output, now.Monotonic, claimed.liveUntil, claimed.outputKilowatts, claimed.currentUntil)
+			host.id, host.process.isPaused, status.Live, status.Reason, status.Output, now.Monotonic, implied.liveUntil, implied.outputKilowatts, implied.currentUntil)
 	}
 }

@@ -93,7 +93,7 @@ func (s *shard) traceEvent(host *controller, published *model.Event) {
 func (s *simulation) traceStatuses() {
 	for id := 0; id < len(s.controllers) && s.options.OnStatus != nil; id++ {
 		if host := &s.controllers[id]; host.process != nil {
-			s.options.OnStatus(s.getTime(s.main.now), host.process.engine.GetStatus(host.clock.getInstant(s.main.now)))
+			s.options.OnStatus(s.getTime(s.mainShard.now), host.process.engine.GetStatus(host.clock.getInstant(s.mainShard.now)))
 		}
 	}
 }

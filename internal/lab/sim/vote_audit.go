@@ -13,7 +13,7 @@ type voteKey struct {
 	ballot   model.Ballot
 }
 
-// voteAudit remembers what each acceptor accepted, whatever becomes of its disk.
+// voteAudit remembers what each acceptor accepted, independently of its disk.
 type voteAudit struct {
 	current, previous map[voteKey]model.Value
 }

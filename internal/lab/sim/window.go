@@ -14,7 +14,7 @@ import (
 const (
 	minShardSize  = 48
 	maxShardCount = 16
-	// minParallelLookahead is the shortest window for which a goroutine per shard pays.
+	// minParallelLookahead is the shortest window for which a goroutine per shard is faster than one for all.
 	minParallelLookahead = time.Millisecond
 )
 
@@ -35,16 +35,16 @@ func (s *simulation) runUntil(end time.Duration) error {
 			return err
 		}
 		start := model.Never
-		for _, part := range s.shards {
-			start = min(start, part.queue.getNextTime())
+		for _, shard := range s.shards {
+			start = min(start, shard.queue.getNextTime())
 		}
 		if start >= end {
 			break
 		}
 		s.runWindow(min(start+s.lookahead, end))
 	}
-	for _, part := range s.shards {
-		part.now = end
+	for _, shard := range s.shards {
+		shard.now = end
 	}
 	return nil
 }
@@ -53,13 +53,13 @@ func (s *simulation) runWindow(end time.Duration) {
 	// A coordinator chain changes the fault schedule from inside a shard.
 	isParallel := s.isParallel && len(s.chains) == 0
 	var workers sync.WaitGroup
-	for _, part := range s.shards {
+	for _, shard := range s.shards {
 		switch {
-		case part.queue.getNextTime() >= end:
+		case shard.queue.getNextTime() >= end:
 		case isParallel:
-			workers.Go(func() { part.runEvents(end) })
+			workers.Go(func() { shard.runEvents(end) })
 		default:
-			part.runEvents(end)
+			shard.runEvents(end)
 		}
 	}
 	workers.Wait()
@@ -68,15 +68,15 @@ func (s *simulation) runWindow(end time.Duration) {
 // finishWindow passes on the datagrams and traces of all shards, and returns the first failure.
 func (s *simulation) finishWindow() (failure error) {
 	var traces []trace
-	for _, part := range s.shards {
-		for index := range part.outbox {
-			sent := &part.outbox[index]
+	for _, shard := range s.shards {
+		for index := range shard.outbox {
+			sent := &shard.outbox[index]
 			receiver := s.controllers[sent.packet.to].shard
 			receiver.queue.push(event{at: sent.at, kind: eventArrival, controller: sent.packet.to, reference: receiver.packets.add(sent.packet)})
 		}
-		traces = append(traces, part.traces...)
-		part.outbox, part.traces = part.outbox[:0], part.traces[:0]
-		failure = cmp.Or(failure, part.failure)
+		traces = append(traces, shard.traces...)
+		shard.outbox, shard.traces = shard.outbox[:0], shard.traces[:0]
+		failure = cmp.Or(failure, shard.failure)
 	}
 	slices.SortStableFunc(traces, func(a, b trace) int { return cmp.Compare(a.at, b.at) })
 	for _, buffered := range traces {

@@ -1,6 +1,10 @@
 package sweep
 
 import (
+	"encoding/csv"
+	"errors"
+	"os"
+	"path/filepath"
 	"strconv"
 
 	"github.com/mistral-grid/gridpact/internal/lab/report"
@@ -16,4 +20,13 @@ func formatLatency(latency report.Milliseconds) string {
 		return ""
 	}
 	return formatDecimal(float64(latency), 1)
+}
+
+// writeCSV creates the file name in outputDirectory.
+func writeCSV(outputDirectory, name string, header []string, rows [][]string) error {
+	file, err := os.Create(filepath.Join(outputDirectory, name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(csv.NewWriter(file).WriteAll(append([][]string{header}, rows...)), file.Close())
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// targetOnTimeFraction is the share of slots that must be decided within the deadline.
 	targetOnTimeFraction = 0.999
-	// resolvingSlots is the shortest run in which the target allows one miss.
-	resolvingSlots = 1000
+	// minSlotsForTarget is the shortest run in which the target allows one miss.
+	minSlotsForTarget = 1000
 )
 
 // Frontier is a scenario at several values of one parameter.
@@ -65,8 +65,8 @@ func (f *Frontier) WriteResults(outputDirectory string, runs []Run) (string, err
 		})
 	}
 	notes = append(notes, f.describeLastValue(runs), f.parameter.describeLimit(f.Scenarios[0], f.parameter))
-	if slotCount := f.Scenarios[0].Slots; slotCount < resolvingSlots {
-		notes = append(notes, fmt.Sprintf("%d slots cannot establish 99.9%%: use --slots %d or more.", slotCount, 10*resolvingSlots))
+	if slotCount := f.Scenarios[0].Slots; slotCount < minSlotsForTarget {
+		notes = append(notes, fmt.Sprintf("%d slots cannot establish 99.9%%: use --slots %d or more.", slotCount, 10*minSlotsForTarget))
 	}
 	text := texttable.FormatMarkdown(header, rows) + "\n" + strings.Join(notes, "\n")
 	return text, writeCSV(outputDirectory, "frontier-"+f.parameter.Key+".csv", header, rows)

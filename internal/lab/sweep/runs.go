@@ -3,10 +3,6 @@ package sweep
 
 import (
 	"context"
-	"encoding/csv"
-	"errors"
-	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/mistral-grid/gridpact/internal/lab/report"
@@ -46,13 +42,4 @@ func RunAll(ctx context.Context, scenarios []*scenario.Scenario, options Options
 	}
 	group.Wait()
 	return runs, ctx.Err()
-}
-
-// writeCSV creates the file name in outputDirectory.
-func writeCSV(outputDirectory, name string, header []string, rows [][]string) error {
-	file, err := os.Create(filepath.Join(outputDirectory, name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(csv.NewWriter(file).WriteAll(append([][]string{header}, rows...)), file.Close())
 }

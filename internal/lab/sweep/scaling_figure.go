@@ -12,8 +12,8 @@ import (
 
 const (
 	// The figure shows the depth and the size that are nearest to these.
-	featuredDepth = 2
-	featuredSize  = 1000
+	plottedDepth = 2
+	plottedSize  = 1000
 
 	measuredColor = "#1f6fb2"
 	secondColor   = "#2e8b57"
@@ -91,8 +91,8 @@ func (g runGroup) listLinkSeries() []series {
 
 // buildScalingFigure requires at least one run.
 func buildScalingFigure(runs []Run) figure {
-	bySize, depth := selectRuns(runs, getSize, getDepth, featuredDepth)
-	byDepth, size := selectRuns(runs, getDepth, getSize, featuredSize)
+	bySize, depth := selectRuns(runs, getSize, getDepth, plottedDepth)
+	byDepth, size := selectRuns(runs, getDepth, getSize, plottedSize)
 	sizeLabel, depthLabel := fmt.Sprintf("controllers n (depth %.0f)", depth), fmt.Sprintf("depth d (%.0f controllers)", size)
 	return figure{
 		Title: fmt.Sprintf("Scaling on the reference link, simulated without faults or loss, %d slots per point", runs[0].Scenario.Slots),

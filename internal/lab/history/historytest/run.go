@@ -149,7 +149,7 @@ func (r *Run) AddFault(fault history.Fault, id model.NodeID, start, end time.Dur
 	}
 }
 
-// Kill ends a controller for good. Later marks and the rosters of later slots count it out, and later counts are incomplete.
+// Kill ends a controller permanently. Later marks and the rosters of later slots count it out, and later counts are incomplete.
 // The winning proposer must stay up.
 func (r *Run) Kill(id model.NodeID, at time.Duration) {
 	r.Remove(MatchPeriod(id, at, model.Never))

@@ -58,14 +58,14 @@ func (s *simulation) auditRecoveryLiveness(index int) {
 	}
 	fenced := s.describeFenced()
 	if s.recovery.wasAllLive = fenced == ""; !s.recovery.wasAllLive && index == s.scenario.Slots-1 {
-		s.main.failRun("no recovery: %s", fenced)
+		s.mainShard.failRun("no recovery: %s", fenced)
 	}
 }
 
 func (s *simulation) isRecovered(settleSlots int) bool {
 	gap := s.findRecoveryGap()
 	if gap != "" && settleSlots >= maxRecoverySettleSlots {
-		s.main.failRun("no recovery: %s", gap)
+		s.mainShard.failRun("no recovery: %s", gap)
 	}
 	return gap == ""
 }

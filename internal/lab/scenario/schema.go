@@ -12,9 +12,9 @@ import (
 
 const nullTag = "!!null"
 
-// checkShape returns an error, with the line and the path of the key, for an
+// checkSchema returns an error, with the line and the path of the key, for an
 // unknown, repeated or missing key, or a value that does not fit valueType.
-func checkShape(node *yaml.Node, valueType reflect.Type, path string) error {
+func checkSchema(node *yaml.Node, valueType reflect.Type, path string) error {
 	node = cmp.Or(node.Alias, node)
 	if valueType.Kind() == reflect.Pointer {
 		valueType = valueType.Elem()
@@ -25,7 +25,7 @@ func checkShape(node *yaml.Node, valueType reflect.Type, path string) error {
 		if node.Value == randomKeyword {
 			return nil
 		}
-		return checkShape(node, valueType.Field(0).Type, path)
+		return checkSchema(node, valueType.Field(0).Type, path)
 	case valueType.Kind() == reflect.Struct:
 		if expected = "a mapping"; node.Kind == yaml.MappingNode {
 			return checkMapping(node, valueType, path)
@@ -34,7 +34,7 @@ func checkShape(node *yaml.Node, valueType reflect.Type, path string) error {
 		if expected = "a list"; node.Kind == yaml.SequenceNode || node.Tag == nullTag {
 			var err error
 			for index := 0; index < len(node.Content) && err == nil; index++ {
-				err = checkShape(node.Content[index], valueType.Elem(), fmt.Sprintf("%s[%d]", path, index))
+				err = checkSchema(node.Content[index], valueType.Elem(), fmt.Sprintf("%s[%d]", path, index))
 			}
 			return err
 		}
@@ -74,7 +74,7 @@ func checkMapping(node *yaml.Node, structType reflect.Type, path string) error {
 			return fmt.Errorf("line %d: %s%s is repeated", key.Line, path, key.Value)
 		}
 		seenKeys = append(seenKeys, key.Value)
-		if err := checkShape(pair[1], fields[index].Type, path+key.Value); err != nil {
+		if err := checkSchema(pair[1], fields[index].Type, path+key.Value); err != nil {
 			return err
 		}
 	}

@@ -14,10 +14,10 @@ import (
 const (
 	controllerCount = 5
 	slotCount       = 20
-	// target is the measured slot that tests alter, and subject the controller.
-	target  = 10
-	subject = model.NodeID(2)
-	ms      = time.Millisecond
+	// targetIndex is the measured slot that tests alter, and subjectID the controller.
+	targetIndex = 10
+	subjectID   = model.NodeID(2)
+	ms          = time.Millisecond
 )
 
 type (
@@ -26,9 +26,9 @@ type (
 )
 
 var (
-	getTime    = historytest.GetTime
-	match      = historytest.Match
-	matchMarks = historytest.MatchMarks
+	getTime      = historytest.GetTime
+	matchRecords = historytest.Match
+	matchMarks   = historytest.MatchMarks
 )
 
 func recordRun(t testing.TB, options Options, records []record) *Summary {
@@ -82,8 +82,8 @@ func TestHealthComesFromTheFaultSchedule(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			summary := measureAlteredRun(t, func(r *run) {
-				r.SetTime(match(history.KindDecided, target, subject), getTime(target, 400*ms))
-				r.AddFault(test.fault, subject, getTime(target, test.start), getTime(target, test.end))
+				r.SetTime(matchRecords(history.KindDecided, targetIndex, subjectID), getTime(targetIndex, 400*ms))
+				r.AddFault(test.fault, subjectID, getTime(targetIndex, test.start), getTime(targetIndex, test.end))
 			})
 			testutil.RequireEqual(t, "missed_slots", summary.MissedSlots, test.missedSlots)
 			testutil.RequireEqual(t, "decision_ms.max", summary.DecisionMs.Max, test.maxLatency)
@@ -91,37 +91,39 @@ func TestHealthComesFromTheFaultSchedule(t *testing.T) {
 	}
 }
 
-func TestUnexpectedExitIsNoExcuse(t *testing.T) {
+func TestUnexpectedExitCountsAsMiss(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
-		r.Remove(historytest.MatchPeriod(subject, getTime(target, 0), model.Never))
-		r.Add(record{Kind: history.KindExited, Controller: subject, At: getTime(target, 0)})
+		r.Remove(historytest.MatchPeriod(subjectID, getTime(targetIndex, 0), model.Never))
+		r.Add(record{Kind: history.KindExited, Controller: subjectID, At: getTime(targetIndex, 0)})
 	})
 	testutil.RequireEqual(t, "on_time_fraction", summary.OnTimeFraction, 0.5)
-	testutil.RequireEqual(t, "longest_miss_run", summary.LongestMissRun, int64(slotCount-target))
+	testutil.RequireEqual(t, "longest_miss_run", summary.LongestMissRun, int64(slotCount-targetIndex))
 	testutil.RequireEqual(t, "decision_ms", summary.DecisionMs, Percentiles{80.04, never, never, never})
 	testutil.RequireEqual(t, "unexpected_exits", summary.UnexpectedExits, int64(1))
 }
 
 func TestDeadlineIsInclusive(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
-		r.SetTime(match(history.KindDecided, target, subject), getTime(target, 150*ms))
-		r.SetTime(match(history.KindDecided, target+1, subject), getTime(target+1, 150*ms+history.Resolution))
+		r.SetTime(matchRecords(history.KindDecided, targetIndex, subjectID), getTime(targetIndex, 150*ms))
+		r.SetTime(matchRecords(history.KindDecided, targetIndex+1, subjectID), getTime(targetIndex+1, 150*ms+history.Resolution))
 	})
 	testutil.RequireEqual(t, "missed_slots", summary.MissedSlots, int64(1))
 }
 
 func TestDecisionAfterLongOutageCounts(t *testing.T) {
-	summary := measureAlteredRun(t, func(r *run) { r.SetTime(match(history.KindDecided, target, subject), getTime(target, time.Hour)) })
+	summary := measureAlteredRun(t, func(r *run) {
+		r.SetTime(matchRecords(history.KindDecided, targetIndex, subjectID), getTime(targetIndex, time.Hour))
+	})
 	testutil.RequireEqual(t, "decision_ms.max", summary.DecisionMs.Max, convertDuration(time.Hour))
 }
 
-func TestSlotsWithoutHealthyProposalLeaveTheFractions(t *testing.T) {
+func TestSlotsWithoutHealthyProposalAreOmittedFromFractions(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
-		for index := target; index < target+3; index++ {
-			r.Edit(match(history.KindDecided, index), func(record *record) { record.Decision.Proposal = model.Proposal{} })
+		for index := targetIndex; index < targetIndex+3; index++ {
+			r.Edit(matchRecords(history.KindDecided, index), func(record *record) { record.Decision.Proposal = model.Proposal{} })
 		}
-		r.Remove(match(history.KindProposed, target+1, 0, 1, 3, 4))
-		r.AddFault(history.FaultPause, subject, getTime(target+1, 240*ms), getTime(target+1, 245*ms))
+		r.Remove(matchRecords(history.KindProposed, targetIndex+1, 0, 1, 3, 4))
+		r.AddFault(history.FaultPause, subjectID, getTime(targetIndex+1, 240*ms), getTime(targetIndex+1, 245*ms))
 	})
 	testutil.RequireEqual(t, "slots_without_proposal", summary.SlotsWithoutProposal, int64(1))
 	testutil.RequireEqual(t, "on_time_fraction", summary.OnTimeFraction, 17.0/19)
@@ -131,11 +133,11 @@ func TestSlotsWithoutHealthyProposalLeaveTheFractions(t *testing.T) {
 
 func TestLateAndMissingMarks(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
-		r.SetTime(matchMarks(1, 2, subject), getTime(2, 251*ms))
-		r.Remove(match(history.KindApplied, 4, subject), matchMarks(2, 6, subject))
-		// A fault before the mark excuses the mark.
-		r.Remove(matchMarks(2, target, subject))
-		r.AddFault(history.FaultPause, subject, getTime(target, 400*ms), getTime(target, 410*ms))
+		r.SetTime(matchMarks(1, 2, subjectID), getTime(2, 251*ms))
+		r.Remove(matchRecords(history.KindApplied, 4, subjectID), matchMarks(2, 6, subjectID))
+		// A controller with a fault before its mark does not count.
+		r.Remove(matchMarks(2, targetIndex, subjectID))
+		r.AddFault(history.FaultPause, subjectID, getTime(targetIndex, 400*ms), getTime(targetIndex, 410*ms))
 		r.SetTime(matchMarks(2, 6, 0), getTime(6, 900*ms))
 		r.Remove(matchMarks(2, 15, 0))
 	})
@@ -149,12 +151,12 @@ func TestOutputValidityAndMismatch(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
 		// The subject skips one slot, applies the next 50 ms late, and later is 20 ms late.
 		for _, kind := range []history.Kind{history.KindApplied, history.KindOutputCurrent} {
-			r.Remove(match(kind, 2, subject))
-			r.SetTime(match(kind, 3, subject), getTime(4, 50*ms))
-			r.SetTime(match(kind, target, subject), getTime(target+1, 20*ms))
+			r.Remove(matchRecords(kind, 2, subjectID))
+			r.SetTime(matchRecords(kind, 3, subjectID), getTime(4, 50*ms))
+			r.SetTime(matchRecords(kind, targetIndex, subjectID), getTime(targetIndex+1, 20*ms))
 		}
 		// Its lease lapses for 180 ms.
-		r.Remove(match(history.KindLease, 15, subject))
+		r.Remove(matchRecords(history.KindLease, 15, subjectID))
 	})
 	testutil.RequireEqual(t, "output_mismatch_ms", summary.OutputMismatchMs, Mismatch{Total: 320, Longest: 300})
 	if expected := 1 - (320+180.02)/(controllerCount*slotCount*250); math.Abs(summary.ValidFraction-expected) > 1e-9 {
@@ -164,8 +166,8 @@ func TestOutputValidityAndMismatch(t *testing.T) {
 
 func TestDipNeedsStandingProposal(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
-		for _, index := range []int{target, target + 1, target + 2} {
-			r.Edit(match(history.KindProposed, index, subject), func(record *record) { record.Decision.Kilowatts = 1_000_000 })
+		for _, index := range []int{targetIndex, targetIndex + 1, targetIndex + 2} {
+			r.Edit(matchRecords(history.KindProposed, index, subjectID), func(record *record) { record.Decision.Kilowatts = 1_000_000 })
 		}
 	})
 	testutil.RequireEqual(t, "highest_fraction", summary.HighestFraction, 0.85)
@@ -185,8 +187,8 @@ func TestHealthyExcludedSlots(t *testing.T) {
 		{"began after the mark", 500 * ms, 1500 * ms, 1},
 	} {
 		summary := measureAlteredRun(t, func(r *run) {
-			r.Edit(match(history.KindKnown, target), func(record *record) { record.Excluded = []model.NodeID{subject} })
-			r.AddFault(history.FaultPause, subject, getTime(target, test.start), getTime(target, test.end))
+			r.Edit(matchRecords(history.KindKnown, targetIndex), func(record *record) { record.Excluded = []model.NodeID{subjectID} })
+			r.AddFault(history.FaultPause, subjectID, getTime(targetIndex, test.start), getTime(targetIndex, test.end))
 		})
 		testutil.RequireEqual(t, test.name+": healthy_excluded_slots", summary.HealthyExcludedSlots, test.expected)
 	}
@@ -194,18 +196,18 @@ func TestHealthyExcludedSlots(t *testing.T) {
 
 func TestRecoveryTimes(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
-		restart := getTime(target, 100*ms)
-		r.Remove(historytest.MatchPeriod(0, getTime(5, 0), getTime(target+2, 0)), match(history.KindLease, target+2, 0))
+		restart := getTime(targetIndex, 100*ms)
+		r.Remove(historytest.MatchPeriod(0, getTime(5, 0), getTime(targetIndex+2, 0)), matchRecords(history.KindLease, targetIndex+2, 0))
 		r.AddFault(history.FaultKill, 0, getTime(5, 0), restart)
 		r.Add(record{Kind: history.KindDecided, At: restart + ms, Slot: historytest.FirstSlot + 6})
-		r.Remove(match(history.KindKnown, target+1, subject))
+		r.Remove(matchRecords(history.KindKnown, targetIndex+1, subjectID))
 	})
 	testutil.RequireEqual(t, "recovery", summary.Recovery, Recovery{Restarts: 1, RestartToDecision: 480, RestartToLive: 730, RepairToService: 570.04})
 }
 
 func TestBusiestLinkCoversBothDirections(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
-		r.Edit(match(history.KindTraffic, target, subject), func(record *record) { record.Traffic.IngressDatagrams = 130 })
+		r.Edit(matchRecords(history.KindTraffic, targetIndex, subjectID), func(record *record) { record.Traffic.IngressDatagrams = 130 })
 	})
 	testutil.RequireEqual(t, "busiest_link_datagrams", summary.BusiestLinkDatagrams, int64(130))
 	testutil.RequireEqual(t, "over_budget_slots", summary.OverBudgetSlots, int64(1))

@@ -1,0 +1,64 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Validate returns an error that names the first impossible field.
+func (s *Scenario) Validate() error {
+	if err := cmp.Or(
+		checkRange("controllers", s.Controllers, model.MinControllers, model.MaxControllers),
+		checkRange("zones", s.Zones, 1, s.Controllers),
+		checkRange("slots", s.Slots, 1, MaxSlots),
+		checkRange("simulator.clock_offset_ms", s.Simulator.ClockOffsetMs, 0, 1000),
+		checkRange("simulator.fsync_ms", s.Simulator.FsyncMs, 0, 1000),
+		checkRange("simulator.recovery_slots", s.Simulator.RecoverySlots, 0, s.Slots),
+		addPrefix("link.", s.Link.validate()),
+	); err != nil {
+		return err
+	}
+	cluster := s.GetCluster()
+	err := cmp.Or(cluster.Validate(), addPrefix("proposals.", s.Proposals.validate(s.Controllers)))
+	for index := range s.LinkOverrides {
+		err = cmp.Or(err, addPrefix(fmt.Sprintf("link_overrides[%d].", index), s.LinkOverrides[index].validate(s)))
+	}
+	for index := range s.Faults {
+		err = cmp.Or(err, addPrefix(fmt.Sprintf("faults[%d].", index), s.Faults[index].validate(s)))
+	}
+	return err
+}
+
+// ValidateForRealRun rejects the fault actions that only the simulator has.
+func (s *Scenario) ValidateForRealRun() error {
+	for index, fault := range s.Faults {
+		if actionRules[fault.Action].isSimulatorOnly {
+			return fmt.Errorf("faults[%d].action=%s exists only in the simulator: use `gridpact sim`", index, fault.Action)
+		}
+	}
+	return nil
+}
+
+func checkRange[T int | float64](key string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s=%.12g, expected %.12g to %.12g", key, float64(value), float64(low), float64(high))
+}
+
+func checkOptionalRange[T int | float64](key string, value *T, low, high T) error {
+	if value == nil {
+		return nil
+	}
+	return checkRange(key, *value, low, high)
+}
+
+func addPrefix(prefix string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(prefix + err.Error())
+}
