@@ -11,8 +11,8 @@ func (c *checker) checkCounts() {
 			if _, found := complete[read.Slot]; !found {
 				complete[read.Slot] = read.Counts
 			}
-			if !c.verify(checkCountsEqual, complete[read.Slot] == read.Counts) {
-				c.addFinding(checkCountsEqual, read.Slot, "controller %d reported %+v, another %+v", process.Controller, read.Counts, complete[read.Slot])
+			if !c.verify(countsEqualCheck, complete[read.Slot] == read.Counts) {
+				c.addFinding(countsEqualCheck, read.Slot, "controller %d reported %+v, another %+v", process.Controller, read.Counts, complete[read.Slot])
 			}
 		}
 	}
@@ -23,10 +23,10 @@ func (c *checker) checkCounts() {
 			continue
 		}
 		counts := complete[slot]
-		if !c.verify(checkCountsPresent, counts.Complete) {
-			c.addFinding(checkCountsPresent, slot, "no controller has complete counts for a fault-free slot")
-		} else if !c.verify(checkCountsLinear, counts.Datagrams <= limit) {
-			c.addFinding(checkCountsLinear, slot, "datagrams=%d in a fault-free slot, expected at most %d", counts.Datagrams, limit)
+		if !c.verify(countsPresentCheck, counts.Complete) {
+			c.addFinding(countsPresentCheck, slot, "no controller has complete counts for a fault-free slot")
+		} else if !c.verify(countsLinearCheck, counts.Datagrams <= limit) {
+			c.addFinding(countsLinearCheck, slot, "datagrams=%d in a fault-free slot, expected at most %d", counts.Datagrams, limit)
 		}
 		const name = "most datagrams in a fault-free slot"
 		c.totals[name] = max(c.totals[name], int(counts.Datagrams))
@@ -50,20 +50,20 @@ func (c *checker) checkCompleteCounts(complete map[Slot]Counts) {
 			}
 		}
 		// The process took its count of this slot with it.
-		if slot := getSlot(process.Exited); slot == getSlot(process.Killed) && !c.verify(checkCountsFlag, !complete[slot].Complete) {
-			c.addFinding(checkCountsFlag, slot, "the counts are flagged complete, and controller %d was killed at %s", process.Controller, formatTime(process.Killed))
+		if slot := getSlot(process.Exited); slot == getSlot(process.Killed) && !c.verify(countsFlagCheck, !complete[slot].Complete) {
+			c.addFinding(countsFlagCheck, slot, "the counts are flagged complete, and controller %d was killed at %s", process.Controller, formatTime(process.Killed))
 		}
 	}
 	for _, fault := range c.Faults {
 		for slot := getSlot(fault.Start) + 2; !fault.Pause && slot < getSlot(fault.End); slot++ {
-			if !c.verify(checkCountsFlag, !complete[slot].Complete) {
-				c.addFinding(checkCountsFlag, slot, "the counts are flagged complete, and controller %d was down", fault.Controller)
+			if !c.verify(countsFlagCheck, !complete[slot].Complete) {
+				c.addFinding(countsFlagCheck, slot, "the counts are flagged complete, and controller %d was down", fault.Controller)
 			}
 		}
 	}
 	for slot, counts := range complete {
-		if !c.verify(checkCountsRounds, roundInSlot[slot] <= counts.Rounds && counts.Rounds <= highestRound[slot]) {
-			c.addFinding(checkCountsRounds, slot, "rounds=%d in complete counts, expected %d to %d from the events", counts.Rounds, roundInSlot[slot], highestRound[slot])
+		if !c.verify(countsRoundsCheck, roundInSlot[slot] <= counts.Rounds && counts.Rounds <= highestRound[slot]) {
+			c.addFinding(countsRoundsCheck, slot, "rounds=%d in complete counts, expected %d to %d from the events", counts.Rounds, roundInSlot[slot], highestRound[slot])
 		}
 	}
 }
@@ -76,8 +76,8 @@ func (c *checker) checkBudget(process *Process) {
 			continue
 		}
 		sentCount, slotCount := status.SentDatagrams-first.SentDatagrams, int64(status.Slot-first.Slot+1)
-		if first.Slot != 0 && !c.verify(checkBudget, sentCount <= slotCount*budgetPerSlot) {
-			c.addFinding(checkBudget, status.Slot, "controller %d sent %d datagrams in %d slots, expected at most %d per slot",
+		if first.Slot != 0 && !c.verify(budgetCheck, sentCount <= slotCount*budgetPerSlot) {
+			c.addFinding(budgetCheck, status.Slot, "controller %d sent %d datagrams in %d slots, expected at most %d per slot",
 				process.Controller, sentCount, slotCount, budgetPerSlot)
 		}
 		if status.Slot > first.Slot {
@@ -99,8 +99,8 @@ func (c *checker) checkKernelCounts(complete map[Slot]Counts) {
 			sum, isComplete = sum+complete[slot].Datagrams, complete[slot].Complete
 		}
 		expected := sample.Datagrams - previous.Datagrams
-		if isComplete && !c.verify(checkCountsKernel, sum == expected) {
-			c.addFinding(checkCountsKernel, previous.Slot, "the complete counts of %d slots add up to %d datagrams, the kernel counted %d",
+		if isComplete && !c.verify(countsKernelCheck, sum == expected) {
+			c.addFinding(countsKernelCheck, previous.Slot, "the complete counts of %d slots add up to %d datagrams, the kernel counted %d",
 				sample.Slot-previous.Slot, sum, expected)
 		}
 		previous = sample

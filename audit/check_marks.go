@@ -77,8 +77,8 @@ func (c *checker) checkIncluded(key markKey, made mark, excluded []int) {
 		reported := c.getFirstReport(controller, key.slot, key.depth-1)
 		if reported > made.at && c.mayHaveLostEvent(controller, key.slot, made.at) {
 			c.totals["mark comparisons skipped because a kill truncated the event stream"]++
-		} else if !c.verify(checkMarkIncluded, reported <= made.at) {
-			c.addFinding(checkMarkIncluded, key.slot, "controller %d marked depth %d at %s without excluding controller %d, which reported level %d later by %s",
+		} else if !c.verify(markIncludedCheck, reported <= made.at) {
+			c.addFinding(markIncludedCheck, key.slot, "controller %d marked depth %d at %s without excluding controller %d, which reported level %d later by %s",
 				made.controller, key.depth, formatTime(made.at), controller, key.depth-1, formatDuration(reported-made.at))
 		}
 	}
@@ -104,16 +104,16 @@ func (c *checker) checkExcluded(key markKey, made mark, excluded []int, eventIns
 	if !isEvent {
 		return // A read has the union of the lists of all depths.
 	}
-	if !c.verify(checkMaxExcluded, len(excluded) <= limit) {
-		c.addFinding(checkMaxExcluded, key.slot, "controller %d excluded %d controllers, expected at most %d", made.controller, len(excluded), limit)
+	if !c.verify(maxExcludedCheck, len(excluded) <= limit) {
+		c.addFinding(maxExcludedCheck, key.slot, "controller %d excluded %d controllers, expected at most %d", made.controller, len(excluded), limit)
 	}
 	period := interval{key.slot.getStart() - recoveryLimit, made.at}
 	if period.start < c.Start {
 		return
 	}
 	unexpected := slices.DeleteFunc(slices.Clone(excluded), func(controller int) bool { return c.hasFault(controller, period, true) })
-	if !c.verify(checkHealthyListed, len(unexpected) == 0) {
-		c.addFinding(checkHealthyListed, key.slot, "the depth %d mark at %s excluded %d controllers without a fault over 300 ms, such as %d with faults %s",
+	if !c.verify(healthyIncludedCheck, len(unexpected) == 0) {
+		c.addFinding(healthyIncludedCheck, key.slot, "the depth %d mark at %s excluded %d controllers without a fault over 300 ms, such as %d with faults %s",
 			key.depth, formatTime(made.at), len(unexpected), unexpected[0], c.formatFaults(unexpected[0], period))
 	}
 }
@@ -158,8 +158,8 @@ func (c *checker) checkLiveProcess(key markKey, instants []Instant, processIndex
 		}
 		process := c.Processes[processIndex]
 		reported := c.getLevels(processIndex, key.slot)[key.depth-1]
-		if !c.verify(checkMarkLive, reported <= instants[first]) {
-			c.addFinding(checkMarkLive, key.slot, "depth %d was marked at %s; controller %d (%s disk, started %s) was live from %s for %s, and reported level %d later by %s",
+		if !c.verify(markLiveCheck, reported <= instants[first]) {
+			c.addFinding(markLiveCheck, key.slot, "depth %d was marked at %s; controller %d (%s disk, started %s) was live from %s for %s, and reported level %d later by %s",
 				key.depth, formatTime(instants[first]), process.Controller, process.Disk, formatTime(process.Started), formatTime(live.start),
 				formatDuration(live.end-live.start), key.depth-1, formatDuration(reported-instants[first]))
 		}

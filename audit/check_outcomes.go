@@ -11,8 +11,8 @@ func (c *checker) checkOutcomes() {
 			if _, found := c.outcomes[slot]; !found {
 				c.outcomes[slot], reporters[slot] = outcome, process.Controller
 			}
-			if !c.verify(checkAgreement, c.outcomes[slot] == outcome) {
-				c.addFinding(checkAgreement, slot, "controller %d reported %+v, controller %d (%s disk) reported %+v",
+			if !c.verify(agreementCheck, c.outcomes[slot] == outcome) {
+				c.addFinding(agreementCheck, slot, "controller %d reported %+v, controller %d (%s disk) reported %+v",
 					reporters[slot], c.outcomes[slot], process.Controller, process.Disk, outcome)
 			}
 		}
@@ -31,8 +31,8 @@ func (c *checker) checkStoredOutcomes() {
 	for index, process := range c.Processes {
 		for _, read := range process.Reads {
 			reported := c.getLevels(index, read.Slot)[0]
-			if reported < read.Sent && c.isDiskIntactSince(process, reported) && !c.verify(checkKeptDisk, read.Outcome.isKnown()) {
-				c.addFinding(checkKeptDisk, read.Slot, "controller %d (%s disk) reported the outcome at %s, and answered pending at %s",
+			if reported < read.Sent && c.isDiskIntactSince(process, reported) && !c.verify(keptDiskCheck, read.Outcome.isKnown()) {
+				c.addFinding(keptDiskCheck, read.Slot, "controller %d (%s disk) reported the outcome at %s, and answered pending at %s",
 					process.Controller, process.Disk, formatTime(reported), formatTime(read.Sent))
 			}
 			if read.Final && read.Outcome.isKnown() {
@@ -42,11 +42,11 @@ func (c *checker) checkStoredOutcomes() {
 	}
 	for _, slot := range c.listSlots() {
 		outcome, isReported := c.outcomes[slot]
-		if isReported && !c.verify(checkDurability, finalHolders[slot] > 0) {
-			c.addFinding(checkDurability, slot, "%+v was reported, and no controller has it at the end", outcome)
+		if isReported && !c.verify(durabilityCheck, finalHolders[slot] > 0) {
+			c.addFinding(durabilityCheck, slot, "%+v was reported, and no controller has it at the end", outcome)
 		}
-		if !c.verify(checkHistoryFilled, finalHolders[slot] == c.ControllerCount) {
-			c.addFinding(checkHistoryFilled, slot, "%d of %d controllers have the outcome at the end", finalHolders[slot], c.ControllerCount)
+		if !c.verify(historyFilledCheck, finalHolders[slot] == c.ControllerCount) {
+			c.addFinding(historyFilledCheck, slot, "%d of %d controllers have the outcome at the end", finalHolders[slot], c.ControllerCount)
 		}
 	}
 }

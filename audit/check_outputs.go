@@ -11,8 +11,8 @@ func (c *checker) checkOutputs() {
 				continue
 			}
 			c.checkOutputSlot(index, event.Slot, event.Outcome.SetpointKilowatts, event.At)
-			if !c.verify(checkOutputDepth, event.Slot > previous) {
-				c.addFinding(checkOutputDepth, event.Slot, "controller %d applied it after slot %d", process.Controller, previous)
+			if !c.verify(outputDepthCheck, event.Slot > previous) {
+				c.addFinding(outputDepthCheck, event.Slot, "controller %d applied it after slot %d", process.Controller, previous)
 			}
 			previous = event.Slot
 		}
@@ -47,8 +47,8 @@ func (c *checker) checkFaultFreeOutputs(process *Process) {
 		}
 		delay := cmp.Or(appliedAt[slot], never) - (slot + 1).getStart()
 		isApplied := delay <= eventTimeTolerance && !invalidAfter[slot]
-		if !c.verify(checkOutputOnTime, !fencedIn[slot] && (isApplied || c.outcomes[slot].Refused)) {
-			c.addFinding(checkOutputOnTime, slot, "controller %d applied the slot %s after its end; fenced during it: %t; invalid during the next: %t",
+		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && (isApplied || c.outcomes[slot].Refused)) {
+			c.addFinding(outputOnTimeCheck, slot, "controller %d applied the slot %s after its end; fenced during it: %t; invalid during the next: %t",
 				process.Controller, formatDuration(delay), fencedIn[slot], invalidAfter[slot])
 		}
 	}
@@ -58,8 +58,8 @@ func (c *checker) checkFaultFreeOutputs(process *Process) {
 func (c *checker) checkOutputSlot(processIndex int, slot Slot, setpointKilowatts int64, at Instant) {
 	marked, outcome := c.getLevels(processIndex, slot)[1], c.outcomes[slot]
 	holds := marked <= at && (slot+1).getStart() <= at && outcome.Decided && outcome.SetpointKilowatts == setpointKilowatts
-	if !c.verify(checkOutputDepth, holds) {
-		c.addFinding(checkOutputDepth, slot, "controller %d had output %d kW at %s; the outcome is %+v, and its depth 1 mark is later by %s",
+	if !c.verify(outputDepthCheck, holds) {
+		c.addFinding(outputDepthCheck, slot, "controller %d had output %d kW at %s; the outcome is %+v, and its depth 1 mark is later by %s",
 			c.Processes[processIndex].Controller, setpointKilowatts, formatTime(at), outcome, formatDuration(marked-at))
 	}
 }
@@ -72,8 +72,8 @@ func (c *checker) checkStatus(processIndex int, status Status) {
 	if status.HasOutput {
 		c.checkOutputSlot(processIndex, status.OutputSlot, status.SetpointKilowatts, status.Received)
 	}
-	if status.Source == sourceStatus && status.Live && !c.verify(checkLease, status.Earliest <= status.NewestDecided.getStart()+leaseLength) {
-		c.addFinding(checkLease, slot, "controller %d answered live after %s (after a pause: %t) with newest_decided_slot=%d",
+	if status.Source == sourceStatus && status.Live && !c.verify(leaseCheck, status.Earliest <= status.NewestDecided.getStart()+leaseLength) {
+		c.addFinding(leaseCheck, slot, "controller %d answered live after %s (after a pause: %t) with newest_decided_slot=%d",
 			controller, formatTime(status.Earliest), status.AfterPause, status.NewestDecided)
 	}
 	if !status.Valid {
@@ -89,8 +89,8 @@ func (c *checker) checkStatus(processIndex int, status Status) {
 		outcome := c.outcomes[current-1]
 		holds = outcome.Decided && outcome.SetpointKilowatts == status.SetpointKilowatts
 	}
-	if !c.verify(checkValidOutput, holds) {
-		c.addFinding(checkValidOutput, slot, "controller %d answered %s after %s (after a pause: %t) with live=%t and %d kW of slot %d, valid until %s; the previous slot has %+v",
+	if !c.verify(validOutputCheck, holds) {
+		c.addFinding(validOutputCheck, slot, "controller %d answered %s after %s (after a pause: %t) with live=%t and %d kW of slot %d, valid until %s; the previous slot has %+v",
 			controller, status.Source, formatTime(status.Earliest), status.AfterPause, status.Live, status.SetpointKilowatts, status.OutputSlot,
 			formatTime(status.ValidUntil), c.outcomes[slot-1])
 	}

@@ -34,8 +34,8 @@ func (c *checker) checkProposals() {
 		}
 		c.totals["slots decided"]++
 		isProposed := slices.ContainsFunc(standing[slot], func(proposal standingProposal) bool { return proposal.outcome == outcome })
-		if !c.verify(checkValidity, isProposed) {
-			c.addFinding(checkValidity, slot, "no request made %+v stand for this slot", outcome)
+		if !c.verify(validityCheck, isProposed) {
+			c.addFinding(validityCheck, slot, "no request made %+v stand for this slot", outcome)
 		}
 	}
 	for _, slot := range c.listSlots() {
@@ -70,8 +70,8 @@ func (c *checker) checkProposalReply(process *Process, proposal Proposal) {
 		cutOff, hasSlotCount = proposal.LastSlot+1, true
 	}
 	isNextCutOff := cutOff > getSlot(proposal.Sent) && cutOff <= getSlot(proposal.Received)+1
-	if proposal.Answered && !c.verify(checkProposalReply, isNextCutOff && hasSlotCount) {
-		c.addFinding(checkProposalReply, getSlot(proposal.Sent), "controller %d answered a request from %s to %s for %d slots with slots %d to %d",
+	if proposal.Answered && !c.verify(proposalReplyCheck, isNextCutOff && hasSlotCount) {
+		c.addFinding(proposalReplyCheck, getSlot(proposal.Sent), "controller %d answered a request from %s to %s for %d slots with slots %d to %d",
 			process.Controller, formatTime(proposal.Sent), formatTime(proposal.Received), proposal.SlotCount, proposal.FirstSlot, proposal.LastSlot)
 	}
 }
@@ -95,7 +95,7 @@ func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standing
 		c.totals["slots below the highest healthy proposal, step "+c.getStepName(slot)]++
 	}
 	isStanding := slices.Contains(previous, standingProposal{highest, true})
-	if (c.isFaultFree(period) || isStanding && period.start >= c.Start && len(c.listFaultyControllers(period)) == 1) && !c.verify(checkHighest, isHighest) {
-		c.addFinding(checkHighest, slot, "outcome %+v, expected at least %+v", outcome, highest)
+	if (c.isFaultFree(period) || isStanding && period.start >= c.Start && len(c.listFaultyControllers(period)) == 1) && !c.verify(highestCheck, isHighest) {
+		c.addFinding(highestCheck, slot, "outcome %+v, expected at least %+v", outcome, highest)
 	}
 }

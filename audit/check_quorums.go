@@ -32,8 +32,8 @@ func (c *checker) checkNoQuorum(slot Slot) {
 		return
 	}
 	for controller := range c.ControllerCount {
-		if reported := c.getFirstReport(controller, slot, 0); !c.verify(checkNoQuorum, !lacksQuorumUntil(reported)) {
-			c.addFinding(checkNoQuorum, slot, "controller %d reported the outcome at %s, with a majority of the acceptors down since before the slot",
+		if reported := c.getFirstReport(controller, slot, 0); !c.verify(noQuorumCheck, !lacksQuorumUntil(reported)) {
+			c.addFinding(noQuorumCheck, slot, "controller %d reported the outcome at %s, with a majority of the acceptors down since before the slot",
 				controller, formatTime(reported))
 		}
 	}
@@ -53,8 +53,8 @@ func (c *checker) checkQuorumDecides(slot Slot) {
 		}
 		elapsed := c.getFirstReport(controller, slot, 0) - slot.getStart()
 		latency = max(latency, elapsed)
-		if !c.verify(checkQuorumDecides, elapsed <= recoveryLimit) {
-			c.addFinding(checkQuorumDecides, slot, "controller %d had the outcome after %s, with a majority of the acceptors up", controller, formatDuration(elapsed))
+		if !c.verify(quorumDecidesCheck, elapsed <= recoveryLimit) {
+			c.addFinding(quorumDecidesCheck, slot, "controller %d had the outcome after %s, with a majority of the acceptors up", controller, formatDuration(elapsed))
 		}
 	}
 	c.addSample("decision with more than t down and a quorum up", latency)

@@ -18,8 +18,8 @@ func (c *checker) checkReplies() {
 		for _, status := range process.Statuses {
 			c.checkStatusFields(process, status)
 		}
-		c.checkProbes(checkBadRequest, process, process.BadRequests)
-		c.checkProbes(checkEventResume, process, process.Resumptions)
+		c.checkProbes(badRequestCheck, process, process.BadRequests)
+		c.checkProbes(eventResumeCheck, process, process.Resumptions)
 	}
 }
 
@@ -29,13 +29,13 @@ func (c *checker) checkEventOrder(process *Process) {
 	for _, event := range process.Events {
 		switch event.Type {
 		case eventKnown:
-			if !c.verify(checkEventOrder, event.Depth == depths[event.Slot]+1) {
-				c.addFinding(checkEventOrder, event.Slot, "controller %d sent depth %d after depth %d", process.Controller, event.Depth, depths[event.Slot])
+			if !c.verify(eventOrderCheck, event.Depth == depths[event.Slot]+1) {
+				c.addFinding(eventOrderCheck, event.Slot, "controller %d sent depth %d after depth %d", process.Controller, event.Depth, depths[event.Slot])
 			}
 			depths[event.Slot] = event.Depth
 		case eventLive, eventFenced:
-			if !c.verify(checkEventOrder, isLive != (event.Type == eventLive)) {
-				c.addFinding(checkEventOrder, getSlot(event.At), "controller %d repeated live=%t at %s", process.Controller, isLive, formatTime(event.At))
+			if !c.verify(eventOrderCheck, isLive != (event.Type == eventLive)) {
+				c.addFinding(eventOrderCheck, getSlot(event.At), "controller %d repeated live=%t at %s", process.Controller, isLive, formatTime(event.At))
 			}
 			isLive = event.Type == eventLive
 		}
@@ -52,8 +52,8 @@ func (c *checker) checkReads(process *Process) {
 		lacksEvent := slices.ContainsFunc(eventsBySlot[read.Slot], func(event Event) bool {
 			return event.At+eventTimeTolerance < read.Sent && (event.Depth > read.Depth || event.Type == eventApplied && !read.IsApplied)
 		})
-		if !c.verify(checkSlotFields, read.HasSetpoint == read.Outcome.Decided && !lacksEvent) {
-			c.addFinding(checkSlotFields, read.Slot, "controller %d answered after %s with %+v, setpoint present: %t, known_depth=%d, applied: %t; an earlier event is missing: %t",
+		if !c.verify(slotFieldsCheck, read.HasSetpoint == read.Outcome.Decided && !lacksEvent) {
+			c.addFinding(slotFieldsCheck, read.Slot, "controller %d answered after %s with %+v, setpoint present: %t, known_depth=%d, applied: %t; an earlier event is missing: %t",
 				process.Controller, formatTime(read.Sent), read.Outcome, read.HasSetpoint, read.Depth, read.IsApplied, lacksEvent)
 		}
 	}
@@ -65,8 +65,8 @@ func (c *checker) checkStatusFields(process *Process, status Status) {
 	if status.Source == sourceStatus {
 		holds = holds && status.HasReason != status.Live && status.Valid == (status.ValidUntil != 0)
 	}
-	if !c.verify(checkStatusFields, holds) {
-		c.addFinding(checkStatusFields, getSlot(status.Earliest), "controller %d answered after %s with %+v", process.Controller, formatTime(status.Earliest), status)
+	if !c.verify(statusFieldsCheck, holds) {
+		c.addFinding(statusFieldsCheck, getSlot(status.Earliest), "controller %d answered after %s with %+v", process.Controller, formatTime(status.Earliest), status)
 	}
 }
 
@@ -94,8 +94,8 @@ func (c *checker) checkStatusesAgainstEvents(process *Process) {
 		mustBeLive := slices.ContainsFunc(liveIntervals, func(live interval) bool { return live.start <= period.start && period.end <= live.end })
 		oldest, newest := getOutputSlot(period.start), getOutputSlot(period.end)
 		hasExpectedOutput := status.Source == sourceHealth || oldest <= status.OutputSlot && status.OutputSlot <= newest
-		if !c.verify(checkStatusEvents, hasExpectedOutput && (status.Live && canBeLive || !status.Live && !mustBeLive)) {
-			c.addFinding(checkStatusEvents, getSlot(status.Earliest), "controller %d answered %s after %s with live=%t and output slot %d; its events give live=%t to %t and slot %d to %d",
+		if !c.verify(statusEventsCheck, hasExpectedOutput && (status.Live && canBeLive || !status.Live && !mustBeLive)) {
+			c.addFinding(statusEventsCheck, getSlot(status.Earliest), "controller %d answered %s after %s with live=%t and output slot %d; its events give live=%t to %t and slot %d to %d",
 				process.Controller, status.Source, formatTime(status.Earliest), status.Live, status.OutputSlot, mustBeLive, canBeLive, oldest, newest)
 		}
 	}

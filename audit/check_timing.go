@@ -65,8 +65,8 @@ func (c *checker) checkDecisionLatency(slot Slot) time.Duration {
 			c.notes = append(c.notes, fmt.Sprintf("slot %d (step %s) took %s with %d coordinators down",
 				slot, c.getStepName(slot), formatDuration(latency), c.countFailedCoordinators(slot)))
 		}
-	} else if !c.verify(checkDeadline, latency <= decisionDeadline) {
-		c.addFinding(checkDeadline, slot, "%d healthy controllers decided late; controller %d took %s, with faults %s",
+	} else if !c.verify(deadlineCheck, latency <= decisionDeadline) {
+		c.addFinding(deadlineCheck, slot, "%d healthy controllers decided late; controller %d took %s, with faults %s",
 			lateCount, slowest, formatDuration(latency), c.formatFaults(slowest, getRecoveryPeriod(slot, time.Second)))
 	}
 	return latency
@@ -92,8 +92,8 @@ func (c *checker) checkRoundBound(slot Slot, round int, latency time.Duration, e
 		limit = min(limit, faultCount/2+3)
 	}
 	c.totals[fmt.Sprintf("slots decided in round %2d", round)]++
-	if !c.verify(checkRounds, round >= 1 && round <= limit) {
-		c.addFinding(checkRounds, slot, "round=%d with f=%d, expected 1 to %d", round, faultCount, limit)
+	if !c.verify(roundsCheck, round >= 1 && round <= limit) {
+		c.addFinding(roundsCheck, slot, "round=%d with f=%d, expected 1 to %d", round, faultCount, limit)
 	}
 }
 
@@ -110,8 +110,8 @@ func (c *checker) checkStragglers(slot Slot) {
 		}
 		elapsed := c.getFirstReport(controller, slot, knowledgeDepth) - slot.getStart()
 		latency = max(latency, elapsed)
-		if !c.verify(checkStragglers, elapsed <= markLimit) {
-			c.addFinding(checkStragglers, slot, "controller %d reached depth %d after %s", controller, knowledgeDepth, formatDuration(elapsed))
+		if !c.verify(stragglersCheck, elapsed <= markLimit) {
+			c.addFinding(stragglersCheck, slot, "controller %d reached depth %d after %s", controller, knowledgeDepth, formatDuration(elapsed))
 		}
 	}
 	c.addSample("depth 2 at the last healthy controller", latency)
@@ -127,8 +127,8 @@ func (c *checker) checkRecovery() {
 		decided, live := getRecoveryTimes(process, process.Started)
 		c.addSample(fmt.Sprintf("restart with %s disk until a current decision", process.Disk), decided)
 		c.addSample(fmt.Sprintf("restart with %s disk until live", process.Disk), live)
-		if !c.verify(checkRestartTime, decided <= catchUpLimit && live <= recoveryLimit) {
-			c.addFinding(checkRestartTime, getSlot(process.Started), "controller %d (%s disk) had a current decision after %s and was live after %s",
+		if !c.verify(restartTimeCheck, decided <= catchUpLimit && live <= recoveryLimit) {
+			c.addFinding(restartTimeCheck, getSlot(process.Started), "controller %d (%s disk) had a current decision after %s and was live after %s",
 				process.Controller, process.Disk, formatDuration(decided), formatDuration(live))
 		}
 	}
@@ -147,8 +147,8 @@ func (c *checker) checkRepair(repaired Instant) {
 		decided, live := getRecoveryTimes(process, repaired)
 		marked := getTimeUntilCurrentEvent(process, eventKnown, repaired)
 		slowest = max(slowest, live, marked)
-		if !c.verify(checkRepairTime, max(live, marked) <= recoveryLimit) {
-			c.addFinding(checkRepairTime, getSlot(repaired), "controller %d (%s disk) had a current decision after %s, was live after %s and had a current mark after %s",
+		if !c.verify(repairTimeCheck, max(live, marked) <= recoveryLimit) {
+			c.addFinding(repairTimeCheck, getSlot(repaired), "controller %d (%s disk) had a current decision after %s, was live after %s and had a current mark after %s",
 				process.Controller, process.Disk, formatDuration(decided), formatDuration(live), formatDuration(marked))
 		}
 	}

@@ -57,8 +57,8 @@ func checkRecord(record *Record) *Report {
 	}
 	c.indexProcesses()
 	c.indexFaults()
-	if !c.verify(checkRecordComplete, len(record.Errors) == 0) {
-		c.addFinding(checkRecordComplete, getSlot(record.End), "%d errors: %q", len(record.Errors), record.Errors[:min(10, len(record.Errors))])
+	if !c.verify(recordCompleteCheck, len(record.Errors) == 0) {
+		c.addFinding(recordCompleteCheck, getSlot(record.End), "%d errors: %q", len(record.Errors), record.Errors[:min(10, len(record.Errors))])
 	}
 	c.checkOutcomes()
 	c.checkProposals()

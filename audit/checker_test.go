@@ -24,120 +24,120 @@ var badRecords = []struct {
 	expected Check
 	change   func(*Record)
 }{
-	{"unexpected exit", checkRecordComplete, func(r *Record) { r.Errors = []string{"controller 1 exited"} }},
-	{"two setpoints in events", checkAgreement, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Outcome.SetpointKilowatts++ }},
-	{"refused after a restart", checkAgreement, func(r *Record) {
+	{"unexpected exit", recordCompleteCheck, func(r *Record) { r.Errors = []string{"controller 1 exited"} }},
+	{"two setpoints in events", agreementCheck, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Outcome.SetpointKilowatts++ }},
+	{"refused after a restart", agreementCheck, func(r *Record) {
 		getTestRead(restartTestProcess(r, 1, diskEmpty, time.Second)).Outcome = Outcome{Refused: true}
 	}},
-	{"value never proposed", checkValidity, func(r *Record) { getTestProposal(r).SetpointKilowatts-- }},
-	{"another proposer", checkValidity, func(r *Record) { r.Processes[1].Proposals, r.Processes[0].Proposals = r.Processes[0].Proposals, nil }},
-	{"withdrawn value", checkValidity, func(r *Record) {
+	{"value never proposed", validityCheck, func(r *Record) { getTestProposal(r).SetpointKilowatts-- }},
+	{"another proposer", validityCheck, func(r *Record) { r.Processes[1].Proposals, r.Processes[0].Proposals = r.Processes[0].Proposals, nil }},
+	{"withdrawn value", validityCheck, func(r *Record) {
 		withdrawal := Proposal{Withdrawal: true, Answered: true, Sent: getTestInstant(-50), Received: getTestInstant(-50), LastSlot: testSlot - 1}
 		r.Processes[0].Proposals = slices.Insert(r.Processes[0].Proposals, int(testSlot-firstTestSlot)+1, withdrawal)
 	}},
-	{"replaced value", checkValidity, func(r *Record) { r.Processes[0].Proposals[testSlot-firstTestSlot+1].FirstSlot = testSlot }},
-	{"value from before a restart", checkValidity, func(r *Record) { restartTestProcess(r, 0, diskKept, time.Second) }},
-	{"first slot already started", checkProposalReply, func(r *Record) { getTestProposal(r).Sent = getTestInstant(1) }},
-	{"own outcome lost", checkKeptDisk, func(r *Record) { restartTestProcess(r, 1, diskKept, time.Second).Reads[5].Outcome = Outcome{} }},
-	{"outcome lost everywhere", checkDurability, forEachProcess(func(p *Process) { getTestRead(p).Outcome = Outcome{} })},
-	{"history not filled", checkHistoryFilled, func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second).Reads[5].Outcome = Outcome{} }},
-	{"depth 1 before a decision", checkMarkIncluded, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(41) }},
-	{"depth 2 before a depth 1", checkMarkIncluded, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 1).At = getTestInstant(61) }},
-	{"mark includes a dead controller", checkMarkIncluded, func(r *Record) {
+	{"replaced value", validityCheck, func(r *Record) { r.Processes[0].Proposals[testSlot-firstTestSlot+1].FirstSlot = testSlot }},
+	{"value from before a restart", validityCheck, func(r *Record) { restartTestProcess(r, 0, diskKept, time.Second) }},
+	{"first slot already started", proposalReplyCheck, func(r *Record) { getTestProposal(r).Sent = getTestInstant(1) }},
+	{"own outcome lost", keptDiskCheck, func(r *Record) { restartTestProcess(r, 1, diskKept, time.Second).Reads[5].Outcome = Outcome{} }},
+	{"outcome lost everywhere", durabilityCheck, forEachProcess(func(p *Process) { getTestRead(p).Outcome = Outcome{} })},
+	{"history not filled", historyFilledCheck, func(r *Record) { restartTestProcess(r, 1, diskEmpty, time.Second).Reads[5].Outcome = Outcome{} }},
+	{"depth 1 before a decision", markIncludedCheck, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(41) }},
+	{"depth 2 before a depth 1", markIncludedCheck, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 1).At = getTestInstant(61) }},
+	{"mark includes a dead controller", markIncludedCheck, func(r *Record) {
 		process := r.Processes[1]
 		process.Events, process.Killed, process.Exited = process.Events[:5], getTestInstant(-6000), getTestInstant(-6000)
 	}},
-	{"excluded controller is live", checkMarkLive, func(r *Record) {
+	{"excluded controller is live", markLiveCheck, func(r *Record) {
 		forEachProcess(func(p *Process) { getTestEvent(p, eventKnown, 1).Excluded = 1 })(r)
 		getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(41)
 	}},
-	{"live with an empty disk", checkMarkLive, func(r *Record) {
+	{"live with an empty disk", markLiveCheck, func(r *Record) {
 		restartTestProcess(r, 1, diskEmpty, 0)
 		r.Processes[0].Events = append(r.Processes[0].Events, Event{Type: eventKnown, At: getTestInstant(5), Slot: testSlot - 1, Depth: 1})
 	}},
-	{"majority excluded", checkMaxExcluded, func(r *Record) { getTestEvent(r.Processes[0], eventKnown, 1).Excluded = 2 }},
-	{"300 ms pause excluded", checkHealthyListed, func(r *Record) { excludePausedController(r, 300) }},
-	{"live with an expired lease", checkLease, func(r *Record) { getTestStatus(r.Processes[1]).NewestDecided -= 2 }},
-	{"valid with a stale setpoint", checkValidOutput, func(r *Record) {
+	{"majority excluded", maxExcludedCheck, func(r *Record) { getTestEvent(r.Processes[0], eventKnown, 1).Excluded = 2 }},
+	{"300 ms pause excluded", healthyIncludedCheck, func(r *Record) { excludePausedController(r, 300) }},
+	{"live with an expired lease", leaseCheck, func(r *Record) { getTestStatus(r.Processes[1]).NewestDecided -= 2 }},
+	{"valid with a stale setpoint", validOutputCheck, func(r *Record) {
 		status := getTestStatus(r.Processes[1])
 		status.OutputSlot--
 		status.SetpointKilowatts--
 	}},
-	{"valid past the boundary", checkValidOutput, func(r *Record) { getTestStatus(r.Processes[1]).ValidUntil += time.Millisecond }},
-	{"valid while fenced", checkValidOutput, func(r *Record) { getTestStatus(r.Processes[1]).Live = false }},
-	{"applied before depth 1", checkOutputDepth, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 1).At = getTestInstant(251) }},
-	{"applied before the boundary", checkOutputDepth, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At = getTestInstant(249) }},
-	{"applied another setpoint", checkOutputDepth, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).Outcome.SetpointKilowatts++ }},
-	{"different complete counts", checkCountsEqual, func(r *Record) { getTestRead(r.Processes[1]).Counts.Bytes++ }},
-	{"one datagram not counted", checkCountsKernel, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams-- })},
-	{"counts never complete", checkCountsPresent, forEachProcess(func(p *Process) { getTestRead(p).Counts.Complete = false })},
-	{"too many datagrams", checkCountsLinear, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams = 621 })},
-	{"third round without a fault", checkRounds, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Round = 3 }},
-	{"closed by recovery", checkRounds, forEachProcess(func(p *Process) { getTestEvent(p, eventOutcome, 0).Round = 0 })},
-	{"decided after 151 ms", checkDeadline, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(151) }},
-	{"late with one coordinator down", checkDeadline, func(r *Record) { delayWithFailedCoordinators(r, 2) }},
-	{"late with two coordinators down", checkDeadline, func(r *Record) { delayWithFailedCoordinators(r, 2, 3) }},
-	{"higher proposal lost", checkHighest, func(r *Record) { addLosingProposal(r, 1) }},
-	{"standing proposal lost with one fault", checkHighest, func(r *Record) {
+	{"valid past the boundary", validOutputCheck, func(r *Record) { getTestStatus(r.Processes[1]).ValidUntil += time.Millisecond }},
+	{"valid while fenced", validOutputCheck, func(r *Record) { getTestStatus(r.Processes[1]).Live = false }},
+	{"applied before depth 1", outputDepthCheck, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 1).At = getTestInstant(251) }},
+	{"applied before the boundary", outputDepthCheck, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At = getTestInstant(249) }},
+	{"applied another setpoint", outputDepthCheck, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).Outcome.SetpointKilowatts++ }},
+	{"different complete counts", countsEqualCheck, func(r *Record) { getTestRead(r.Processes[1]).Counts.Bytes++ }},
+	{"one datagram not counted", countsKernelCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams-- })},
+	{"counts never complete", countsPresentCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Complete = false })},
+	{"too many datagrams", countsLinearCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams = 621 })},
+	{"third round without a fault", roundsCheck, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Round = 3 }},
+	{"closed by recovery", roundsCheck, forEachProcess(func(p *Process) { getTestEvent(p, eventOutcome, 0).Round = 0 })},
+	{"decided after 151 ms", deadlineCheck, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(151) }},
+	{"late with one coordinator down", deadlineCheck, func(r *Record) { delayWithFailedCoordinators(r, 2) }},
+	{"late with two coordinators down", deadlineCheck, func(r *Record) { delayWithFailedCoordinators(r, 2, 3) }},
+	{"higher proposal lost", highestCheck, func(r *Record) { addLosingProposal(r, 1) }},
+	{"standing proposal lost with one fault", highestCheck, func(r *Record) {
 		addLosingProposal(r, 2)
 		pauseTestControllers(r, 2)
 	}},
-	{"one round per crash in a large cluster", checkRounds, func(r *Record) {
+	{"one round per crash in a large cluster", roundsCheck, func(r *Record) {
 		r.ControllerCount, r.MaxFaults = largeClusterSize, 30
 		pauseTestControllers(r, 10, 11, 12, 13)
 		getTestEvent(r.Processes[1], eventOutcome, 0).Round = 6
 	}},
-	{"withdrawal ends a slot late", checkProposalReply, func(r *Record) {
+	{"withdrawal ends a slot late", proposalReplyCheck, func(r *Record) {
 		r.Processes[1].Proposals = []Proposal{{Withdrawal: true, Answered: true, Sent: getTestInstant(1), Received: getTestInstant(2), LastSlot: testSlot + 1}}
 	}},
-	{"valid over Modbus with a stale setpoint", checkValidOutput, func(r *Record) {
+	{"valid over Modbus with a stale setpoint", validOutputCheck, func(r *Record) {
 		status := getTestStatus(r.Processes[1])
 		status.Source, status.ValidUntil, status.OutputSlot, status.SetpointKilowatts = sourceModbus, 0, testSlot-2, int64(testSlot-2)
 	}},
-	{"wrong current slot", checkStatusFields, func(r *Record) { getTestStatus(r.Processes[1]).Slot-- }},
-	{"live with a reason", checkStatusFields, func(r *Record) { getTestStatus(r.Processes[1]).HasReason = true }},
-	{"invalid with valid_until", checkStatusFields, func(r *Record) { getTestStatus(r.Processes[1]).Valid = false }},
-	{"unhealthy while live", checkStatusEvents, func(r *Record) {
+	{"wrong current slot", statusFieldsCheck, func(r *Record) { getTestStatus(r.Processes[1]).Slot-- }},
+	{"live with a reason", statusFieldsCheck, func(r *Record) { getTestStatus(r.Processes[1]).HasReason = true }},
+	{"invalid with valid_until", statusFieldsCheck, func(r *Record) { getTestStatus(r.Processes[1]).Valid = false }},
+	{"unhealthy while live", statusEventsCheck, func(r *Record) {
 		*getTestStatus(r.Processes[1]) = Status{Source: sourceHealth, Earliest: getTestInstant(100), Received: getTestInstant(100)}
 	}},
-	{"live without a live event", checkStatusEvents, func(r *Record) { r.Processes[1].Events = r.Processes[1].Events[1:] }},
-	{"output zeroed", checkStatusEvents, func(r *Record) {
+	{"live without a live event", statusEventsCheck, func(r *Record) { r.Processes[1].Events = r.Processes[1].Events[1:] }},
+	{"output zeroed", statusEventsCheck, func(r *Record) {
 		status := getTestStatus(r.Processes[1])
 		status.Valid, status.HasOutput, status.ValidUntil, status.OutputSlot, status.SetpointKilowatts = false, false, 0, 0, 0
 	}},
-	{"refused slot with a setpoint", checkSlotFields, func(r *Record) { getTestRead(r.Processes[1]).Outcome = Outcome{Refused: true} }},
-	{"mark missing from the slot", checkSlotFields, func(r *Record) { getTestRead(r.Processes[1]).Depth = 1 }},
-	{"applied_at missing from the slot", checkSlotFields, func(r *Record) { getTestRead(r.Processes[1]).IsApplied = false }},
-	{"depth 1 twice", checkEventOrder, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 2).Depth = 1 }},
-	{"live twice", checkEventOrder, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).Type = eventLive }},
-	{"resumed after another event", checkEventResume, func(r *Record) { r.Processes[1].Resumptions = []Probe{{Expected: "a-8", Actual: "a-9"}} }},
-	{"bad proposal accepted", checkBadRequest, func(r *Record) { r.Processes[1].BadRequests = []Probe{{Expected: "status 400", Actual: "status 200"}} }},
-	{"complete counts in the slot of a kill", checkCountsFlag, func(r *Record) {
+	{"refused slot with a setpoint", slotFieldsCheck, func(r *Record) { getTestRead(r.Processes[1]).Outcome = Outcome{Refused: true} }},
+	{"mark missing from the slot", slotFieldsCheck, func(r *Record) { getTestRead(r.Processes[1]).Depth = 1 }},
+	{"applied_at missing from the slot", slotFieldsCheck, func(r *Record) { getTestRead(r.Processes[1]).IsApplied = false }},
+	{"depth 1 twice", eventOrderCheck, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 2).Depth = 1 }},
+	{"live twice", eventOrderCheck, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).Type = eventLive }},
+	{"resumed after another event", eventResumeCheck, func(r *Record) { r.Processes[1].Resumptions = []Probe{{Expected: "a-8", Actual: "a-9"}} }},
+	{"bad proposal accepted", badRequestCheck, func(r *Record) { r.Processes[1].BadRequests = []Probe{{Expected: "status 400", Actual: "status 200"}} }},
+	{"complete counts in the slot of a kill", countsFlagCheck, func(r *Record) {
 		getTestRead(restartTestProcess(r, 1, diskKept, time.Second)).Counts.Complete = true
 	}},
-	{"complete counts while a controller is down", checkCountsFlag, func(r *Record) {
+	{"complete counts while a controller is down", countsFlagCheck, func(r *Record) {
 		r.Faults = []Fault{{Controller: 1, Start: getTestInstant(-500), End: getTestInstant(250)}}
 	}},
-	{"one round too few in the counts", checkCountsRounds, forEachProcess(func(p *Process) { getTestRead(p).Counts.Rounds-- })},
-	{"one round too many in the counts", checkCountsRounds, forEachProcess(func(p *Process) { getTestRead(p).Counts.Rounds++ })},
-	{"over budget", checkBudget, func(r *Record) { getTestStatus(r.Processes[1]).SentDatagrams = 2*budgetPerSlot + 1 }},
-	{"decided without a quorum", checkNoQuorum, func(r *Record) { pauseTestControllers(r, 3, 4) }},
-	{"undecided with a quorum", checkQuorumDecides, func(r *Record) {
+	{"one round too few in the counts", countsRoundsCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Rounds-- })},
+	{"one round too many in the counts", countsRoundsCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Rounds++ })},
+	{"over budget", budgetCheck, func(r *Record) { getTestStatus(r.Processes[1]).SentDatagrams = 2*budgetPerSlot + 1 }},
+	{"decided without a quorum", noQuorumCheck, func(r *Record) { pauseTestControllers(r, 3, 4) }},
+	{"undecided with a quorum", quorumDecidesCheck, func(r *Record) {
 		pauseTestControllers(r, 2, 3)
 		getTestEvent(r.Processes[1], eventOutcome, 0).At = getTestInstant(2001)
 	}},
-	{"applied after the boundary", checkOutputOnTime, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At = getTestInstant(252) }},
-	{"invalid without a fault", checkOutputOnTime, func(r *Record) { getTestStatus(r.Processes[1]).Valid = false }},
-	{"fenced without a fault", checkOutputOnTime, func(r *Record) {
+	{"applied after the boundary", outputOnTimeCheck, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At = getTestInstant(252) }},
+	{"invalid without a fault", outputOnTimeCheck, func(r *Record) { getTestStatus(r.Processes[1]).Valid = false }},
+	{"fenced without a fault", outputOnTimeCheck, func(r *Record) {
 		r.Processes[1].Events = append(r.Processes[1].Events, Event{Type: eventFenced, At: getTestInstant(150)})
 	}},
-	{"depth 2 skipped", checkStragglers, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 2).Depth = 1 }},
-	{"live 2.1 s after a restart", checkRestartTime, func(r *Record) { restartTestProcess(r, 1, diskKept, 2100*time.Millisecond) }},
-	{"no decision within 1 s of a restart", checkRestartTime, func(r *Record) {
+	{"depth 2 skipped", stragglersCheck, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 2).Depth = 1 }},
+	{"live 2.1 s after a restart", restartTimeCheck, func(r *Record) { restartTestProcess(r, 1, diskKept, 2100*time.Millisecond) }},
+	{"no decision within 1 s of a restart", restartTimeCheck, func(r *Record) {
 		process := restartTestProcess(r, 1, diskKept, time.Second)
 		process.Events = slices.Delete(process.Events, 1, 17)
 	}},
-	{"live 2.1 s after a repair", checkRepairTime, func(r *Record) {
+	{"live 2.1 s after a repair", repairTimeCheck, func(r *Record) {
 		restartTestProcess(r, 1, diskKept, time.Second)
 		restartTestProcess(r, 2, diskKept, 2100*time.Millisecond)
 	}},

@@ -63,7 +63,7 @@ func createCluster(options options, basePort int) (*cluster, error) {
 		nodes:           make([]*node, options.controllerCount),
 		excludedIndexes: map[string]int{"": 0, "[]": 0},
 		record: &Record{
-			Seed: options.seed, ControllerCount: options.controllerCount, MaxFaults: options.maxFaults,
+			Version: recordVersion, Seed: options.seed, ControllerCount: options.controllerCount, MaxFaults: options.maxFaults,
 			ExcludedLists: [][]int{{}}, Coordinators: map[Slot][]int{}, HostLag: map[Slot]time.Duration{},
 		},
 	}, os.Mkdir(filepath.Join(options.outputDirectory, "logs"), 0o755)

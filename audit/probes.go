@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 )
 
 const (
@@ -49,12 +48,6 @@ func (n *node) probeBadRequest(request badRequest) {
 		Sent: sent, Request: request.method + " " + request.path + " " + request.body,
 		Expected: fmt.Sprintf(errorReplyFormat, request.expectedStatus, true), Actual: fmt.Sprintf(errorReplyFormat, statusCode, hasErrorText),
 	})
-}
-
-func (n *node) getRecentEventIDs() []string {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return slices.Clone(n.recentEventIDs)
 }
 
 // probeResumption records the first event of a stream that resumes after lastEventID. expected is an event ID or expectedGap.

@@ -4,6 +4,7 @@ import (
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"time"
@@ -18,6 +19,7 @@ type Slot int64
 const (
 	slotLength     = 250 * time.Millisecond
 	knowledgeDepth = 2
+	recordVersion  = 2
 	never          = Instant(math.MaxInt64 / 2) // Halved so that adding a duration cannot overflow.
 	noProcess      = -1
 )
@@ -30,6 +32,7 @@ func formatTime(at Instant) string { return time.Unix(0, int64(at)).UTC().Format
 
 // Record holds what the audit did and what the controllers replied. The checks read nothing else.
 type Record struct {
+	Version         int
 	Seed            uint64
 	ControllerCount int
 	MaxFaults       int
@@ -201,5 +204,11 @@ func readRecord(path string) (*Record, error) {
 		return nil, err
 	}
 	record := &Record{}
-	return record, gob.NewDecoder(decompressor).Decode(record)
+	if err := gob.NewDecoder(decompressor).Decode(record); err != nil {
+		return nil, err
+	}
+	if record.Version != recordVersion {
+		return nil, fmt.Errorf("%s: version=%d, expected %d", path, record.Version, recordVersion)
+	}
+	return record, nil
 }

@@ -24,7 +24,7 @@ func getTestInstant(milliseconds int) Instant {
 // Outcomes come at 20 ms, depth 1 at 40 ms, depth 2 at 60 ms, and each controller answers a status request at 100 ms.
 func newCorrectRecord() *Record {
 	record := &Record{
-		ControllerCount: 5, MaxFaults: 1, Acceptors: []int{0, 3, 4}, Start: firstTestSlot.getStart(), End: lastTestSlot.getStart(),
+		Version: recordVersion, ControllerCount: 5, MaxFaults: 1, Acceptors: []int{0, 3, 4}, Start: firstTestSlot.getStart(), End: lastTestSlot.getStart(),
 		ExcludedLists: [][]int{{}, {1}, {1, 2, 3}}, HostLag: map[Slot]time.Duration{firstTestSlot: time.Millisecond},
 	}
 	for controller := range record.ControllerCount {
@@ -125,5 +125,12 @@ func TestRecordSurvivesWriteAndRead(t *testing.T) {
 	}
 	if actual, err := readRecord(path); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("readRecord returned a different record, error=%v", err)
+	}
+	expected.Version--
+	if err := writeRecord(path, expected); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readRecord(path); err == nil {
+		t.Errorf("version=%d was read, expected an error", expected.Version)
 	}
 }

@@ -8,16 +8,14 @@ import (
 )
 
 const (
-	calmLength = 8 * time.Second
-	// settleLength separates the steps by more than the documented recovery time.
-	settleLength        = recoveryLimit + 2*slotLength
-	stepCalm            = "calm"
-	stepKillCoordinator = "kill-coordinators"
+	faultFreeLength = 8 * time.Second
+	// stepInterval separates the steps by more than the documented recovery time.
+	stepInterval = recoveryLimit + 2*slotLength
 )
 
 // faultSteps each return with every controller running.
 var faultSteps = map[string]func(*injector){
-	stepKillCoordinator:    (*injector).killCoordinators,
+	"kill-coordinators":    (*injector).killCoordinators,
 	"kill-acceptors":       func(i *injector) { i.killRole("acceptor", diskKept) },
 	"kill-relays":          func(i *injector) { i.killRole("relay", diskEmpty) },
 	"empty-disks":          func(i *injector) { i.killRole("acceptor", diskEmpty) },
@@ -36,15 +34,15 @@ var faultSteps = map[string]func(*injector){
 	"kill-cluster-partial": func(i *injector) { i.killCluster(i.options.maxFaults, 3*time.Second) },
 }
 
-// runSchedule runs a calm step, and then the fault steps in shuffled passes until the duration has elapsed.
+// runSchedule runs a fault-free step, and then the fault steps in shuffled passes until the duration has elapsed.
 func (i *injector) runSchedule(ctx context.Context) {
 	deadline := getNow() + i.options.duration
 	beginStep := func(name string) {
 		log.Printf("step %s", name)
 		i.record.Steps = append(i.record.Steps, Step{Name: name, Start: getNow()})
 	}
-	beginStep(stepCalm)
-	time.Sleep(calmLength)
+	beginStep("fault-free")
+	time.Sleep(faultFreeLength)
 	for names := slices.Clone(i.options.stepNames); ; {
 		i.random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 		for _, name := range names {
@@ -53,7 +51,7 @@ func (i *injector) runSchedule(ctx context.Context) {
 			}
 			beginStep(name)
 			faultSteps[name](i)
-			time.Sleep(settleLength)
+			time.Sleep(stepInterval)
 			if fenced := i.waitUntilLive(20 * time.Second); len(fenced) > 0 {
 				i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
 				return

@@ -1,0 +1,64 @@
+package main
+
+import "time"
+
+// Check is one promise.
+type Check struct {
+	Name string
+	// LagLimit is the host lag above which a failure is inconclusive.
+	LagLimit time.Duration
+}
+
+var (
+	recordCompleteCheck  = Check{"record-complete", never}
+	agreementCheck       = Check{"agreement", never}
+	validityCheck        = Check{"validity", never}
+	proposalReplyCheck   = Check{"proposal-reply", never}
+	keptDiskCheck        = Check{"kept-disk", never}
+	durabilityCheck      = Check{"durability", never}
+	markIncludedCheck    = Check{"mark-included", never}
+	markLiveCheck        = Check{"mark-live", never}
+	maxExcludedCheck     = Check{"max-excluded", never}
+	leaseCheck           = Check{"lease", never}
+	validOutputCheck     = Check{"valid-output", never}
+	outputDepthCheck     = Check{"output-depth", never}
+	countsEqualCheck     = Check{"counts-equal", never}
+	countsKernelCheck    = Check{"counts-kernel", never}
+	countsFlagCheck      = Check{"counts-flag", never}
+	countsRoundsCheck    = Check{"counts-rounds", never}
+	budgetCheck          = Check{"budget", never}
+	statusFieldsCheck    = Check{"status-fields", never}
+	statusEventsCheck    = Check{"status-events", never}
+	slotFieldsCheck      = Check{"slot-fields", never}
+	eventOrderCheck      = Check{"event-order", never}
+	eventResumeCheck     = Check{"event-resume", never}
+	badRequestCheck      = Check{"bad-request", never}
+	noQuorumCheck        = Check{"no-quorum", never}
+	quorumDecidesCheck   = Check{"quorum-decides", recoveryLagLimit}
+	outputOnTimeCheck    = Check{"output-on-time", roundLagLimit}
+	countsPresentCheck   = Check{"counts-present", roundLagLimit}
+	countsLinearCheck    = Check{"counts-linear", roundLagLimit}
+	roundsCheck          = Check{"rounds", roundLagLimit}
+	deadlineCheck        = Check{"deadline", roundLagLimit}
+	highestCheck         = Check{"highest", roundLagLimit}
+	stragglersCheck      = Check{"stragglers", recoveryLagLimit}
+	healthyIncludedCheck = Check{"healthy-included", roundLagLimit}
+	restartTimeCheck     = Check{"restart-time", recoveryLagLimit}
+	repairTimeCheck      = Check{"repair-time", recoveryLagLimit}
+	historyFilledCheck   = Check{"history-filled", never}
+
+	allChecks = []Check{
+		recordCompleteCheck, agreementCheck, validityCheck, proposalReplyCheck, keptDiskCheck, durabilityCheck,
+		markIncludedCheck, markLiveCheck, maxExcludedCheck, leaseCheck, validOutputCheck, outputDepthCheck,
+		statusFieldsCheck, statusEventsCheck, slotFieldsCheck, eventOrderCheck, eventResumeCheck, badRequestCheck,
+		countsEqualCheck, countsKernelCheck, countsFlagCheck, countsRoundsCheck, budgetCheck, noQuorumCheck,
+		countsPresentCheck, countsLinearCheck, roundsCheck, deadlineCheck, quorumDecidesCheck, outputOnTimeCheck,
+		highestCheck, stragglersCheck, healthyIncludedCheck, restartTimeCheck, repairTimeCheck, historyFilledCheck,
+	}
+)
+
+// Host lag can explain the failure of a check that depends on a round's timeouts, or on a limit of seconds.
+const (
+	roundLagLimit    = 10 * time.Millisecond
+	recoveryLagLimit = 100 * time.Millisecond
+)

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"net/http"
+	"time"
+)
+
+// getHealth returns nil if the controller does not answer.
+func (n *node) getHealth() *Status {
+	sent := getNow()
+	statusCode, _, err := n.fetchReply(http.MethodGet, "/healthz", "", requestTimeout)
+	if err != nil {
+		return nil
+	}
+	return &Status{Source: sourceHealth, Earliest: sent, Received: getNow(), Live: statusCode == http.StatusOK}
+}
+
+// getStatus returns nil if the controller does not answer.
+func (n *node) getStatus() *Status {
+	var reply struct {
+		Slot     Slot
+		Live     bool
+		Reason   string
+		Counters struct {
+			SentDatagrams int64 `json:"sent_datagrams"`
+		}
+		NewestDecided Slot `json:"newest_decided_slot"`
+		Output        struct {
+			Slot       Slot
+			Setpoint   *int64 `json:"setpoint_kw"`
+			Valid      bool
+			ValidUntil *time.Time `json:"valid_until"`
+		}
+	}
+	sent := getNow()
+	if n.sendRequest(http.MethodGet, "/v1/status", "", &reply) != nil {
+		return nil
+	}
+	status := &Status{
+		Source: sourceStatus, Earliest: sent, Received: getNow(), Slot: reply.Slot, Live: reply.Live, HasReason: reply.Reason != "",
+		Valid: reply.Output.Valid, NewestDecided: reply.NewestDecided, OutputSlot: reply.Output.Slot, SentDatagrams: reply.Counters.SentDatagrams,
+	}
+	if reply.Output.Setpoint != nil {
+		status.HasOutput, status.SetpointKilowatts = true, *reply.Output.Setpoint
+	}
+	if reply.Output.ValidUntil != nil {
+		status.ValidUntil = Instant(reply.Output.ValidUntil.UnixNano())
+	}
+	return status
+}
+
+// addStatus ignores nil.
+func (n *node) addStatus(status *Status) {
+	if status == nil {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.Statuses = append(n.Statuses, *status)
+}
+
+// getRoleHolders returns the controllers of each role in the current slot. One read of /v1/cluster gives the roles that
+// each controller's /v1/status gives, early enough in the slot to stop a coordinator before it has acted.
+func (n *node) getRoleHolders(timeout time.Duration) (map[string][]int, error) {
+	var reply struct {
+		Controllers []struct {
+			ID    int
+			Roles []string
+		}
+	}
+	err := n.sendTimedRequest(http.MethodGet, "/v1/cluster", "", timeout, &reply)
+	holders := map[string][]int{}
+	for _, controller := range reply.Controllers {
+		for _, role := range controller.Roles {
+			holders[role] = append(holders[role], controller.ID)
+		}
+	}
+	return holders, err
+}
