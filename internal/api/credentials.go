@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/config"
 )
 
@@ -82,8 +83,8 @@ func requireToken(token string, failures *rate.Limiter, next http.Handler) http.
 		writer.Header()["Www-Authenticate"] = []string{`Bearer realm="gridpact"`, `Basic realm="gridpact"`}
 		err := takeTokens(failures, 1)
 		if err == nil {
-			err = newError(http.StatusUnauthorized, "the token is missing or wrong: send it as Authorization: Bearer TOKEN, or as the password in a browser")
+			err = jsonreply.NewError(http.StatusUnauthorized, "the token is missing or wrong: send it as Authorization: Bearer TOKEN, or as the password in a browser")
 		}
-		writeError(writer, err)
+		jsonreply.WriteError(writer, err)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -19,14 +20,14 @@ const eventBatchSize = 32
 func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request) {
 	cursor, isUnknownID, err := s.findStartCursor(request)
 	if err != nil {
-		writeError(writer, err)
+		jsonreply.WriteError(writer, err)
 		return
 	}
 	select {
 	case s.subscribers <- struct{}{}:
 		defer func() { <-s.subscribers }()
 	default:
-		writeError(writer, newError(http.StatusTooManyRequests, "the controller has its limit of %d event subscribers", maxSubscribers))
+		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusTooManyRequests, "the controller has its limit of %d event subscribers", maxSubscribers))
 		return
 	}
 	writer.Header().Set("Content-Type", "text/event-stream")
@@ -73,7 +74,7 @@ func (s *service) findStartCursor(request *http.Request) (cursor uint64, isUnkno
 	replayText := cmp.Or(request.URL.Query().Get("replay"), "false")
 	replay, err := strconv.ParseBool(replayText)
 	if err != nil {
-		return 0, false, newError(http.StatusBadRequest, "replay=%.40q, expected true or false", replayText)
+		return 0, false, jsonreply.NewError(http.StatusBadRequest, "replay=%.40q, expected true or false", replayText)
 	}
 	oldest, next := s.hub.getCursorRange()
 	if id := request.Header.Get("Last-Event-ID"); id != "" {

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 )
 
 // NewBrowserGuard answers 403 to the requests that a web page of another origin can make, and
@@ -16,7 +18,7 @@ func NewBrowserGuard(next http.Handler) http.Handler {
 		writer.Header().Set("X-Frame-Options", "DENY")
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		if request.TLS == nil && !isUnrebindableHost(request.Host) {
-			writeError(writer, newError(http.StatusForbidden, "Host=%q, expected an IP address or localhost on a connection without TLS", request.Host))
+			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "Host=%q, expected an IP address or localhost on a connection without TLS", request.Host))
 			return
 		}
 		// Check permits every GET, but a foreign page could use up the subscriber and rate
@@ -26,7 +28,7 @@ func NewBrowserGuard(next http.Handler) http.Handler {
 			checked.Method = http.MethodPost
 		}
 		if err := protection.Check(&checked); err != nil {
-			writeError(writer, newError(http.StatusForbidden, "%v", err))
+			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "%v", err))
 			return
 		}
 		next.ServeHTTP(writer, request)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 )
 
 // The limits that docs/api.md states.
@@ -45,7 +47,7 @@ func takeTokens(limiter *rate.Limiter, tokenCount int) error {
 	if limiter.AllowN(time.Now(), tokenCount) {
 		return nil
 	}
-	return newError(http.StatusTooManyRequests, "the request rate exceeds the limit of %g per second with a burst of %d", limiter.Limit(), limiter.Burst())
+	return jsonreply.NewError(http.StatusTooManyRequests, "the request rate exceeds the limit of %g per second with a burst of %d", limiter.Limit(), limiter.Burst())
 }
 
 // limitConcurrency makes a request wait until semaphore has room, or until its client disconnects.
@@ -56,7 +58,7 @@ func limitConcurrency(semaphore chan struct{}, handler http.HandlerFunc) http.Ha
 			defer func() { <-semaphore }()
 			handler(writer, request)
 		case <-request.Context().Done():
-			writeError(writer, request.Context().Err())
+			jsonreply.WriteError(writer, request.Context().Err())
 		}
 	}
 }

@@ -9,16 +9,17 @@ import (
 	"strconv"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 )
 
 func (s *service) setProposal(request *http.Request) (client.ProposalRange, error) {
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxBodyBytes+1))
 	if err != nil {
-		return client.ProposalRange{}, newError(http.StatusBadRequest, "read body: %v", err)
+		return client.ProposalRange{}, jsonreply.NewError(http.StatusBadRequest, "read body: %v", err)
 	}
 	proposal, err := parseProposal(body, int64(s.options.Cluster.MaxSetpointKilowatts))
 	if err != nil {
-		return client.ProposalRange{}, newError(http.StatusBadRequest, "%v", err)
+		return client.ProposalRange{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
 	first, last, err := s.backend.SetProposal(request.Context(), uint32(proposal.SetpointKilowatts), proposal.SlotCount)
 	return client.ProposalRange{FirstSlot: int64(first), LastSlot: int64(last)}, err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
@@ -37,22 +38,22 @@ func newHandler(options Options, token string, backend Backend, hub *Hub) http.H
 		mux.Handle(pattern, newRoute(limiter, handlersByMethod{http.MethodGet: handler, http.MethodHead: handler}))
 	}
 	mux.Handle("/v1/proposal", newRoute(s.limits.proposals, handlersByMethod{
-		http.MethodPut:    serveJSON(s.setProposal),
-		http.MethodDelete: serveJSON(s.withdrawProposal),
+		http.MethodPut:    jsonreply.NewHandler(s.setProposal),
+		http.MethodDelete: jsonreply.NewHandler(s.withdrawProposal),
 	}))
 	mux.Handle("/v1/events", newRoute(s.limits.status, handlersByMethod{http.MethodGet: s.serveEvents}))
-	addGetRoute("/v1/status", s.limits.status, serveJSON(s.getStatus))
-	addGetRoute("/healthz", s.limits.status, serveJSON(s.getHealth))
+	addGetRoute("/v1/status", s.limits.status, jsonreply.NewHandler(s.getStatus))
+	addGetRoute("/healthz", s.limits.status, jsonreply.NewHandler(s.getHealth))
 	// One scrape at a time leaves the other processor to the engine.
 	addGetRoute("/metrics", s.limits.metrics, limitConcurrency(make(chan struct{}, 1), s.newMetricsHandler()))
-	addGetRoute("/v1/slots/{slot}", s.limits.reads, serveJSON(s.getSlot))
+	addGetRoute("/v1/slots/{slot}", s.limits.reads, jsonreply.NewHandler(s.getSlot))
 	lists, page := make(chan struct{}, maxConcurrentLists), dashboard.NewHandler(s, nil).ServeHTTP
-	addGetRoute("/v1/slots", s.limits.reads, limitConcurrency(lists, serveJSON(s.listSlots)))
-	addGetRoute("/v1/cluster", s.limits.reads, limitConcurrency(lists, serveJSON(s.getCluster)))
+	addGetRoute("/v1/slots", s.limits.reads, limitConcurrency(lists, jsonreply.NewHandler(s.listSlots)))
+	addGetRoute("/v1/cluster", s.limits.reads, limitConcurrency(lists, jsonreply.NewHandler(s.getCluster)))
 	addGetRoute("/dashboard/snapshot", s.limits.reads, limitConcurrency(lists, page))
 	addGetRoute("/{$}", s.limits.reads, page)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		writeError(writer, newError(http.StatusNotFound, "path=%q does not exist", request.URL.Path))
+		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusNotFound, "path=%q does not exist", request.URL.Path))
 	})
 	if token == "" {
 		return NewBrowserGuard(mux)
@@ -67,9 +68,9 @@ func newRoute(limiter *rate.Limiter, handlers handlersByMethod) http.HandlerFunc
 		handler, found := handlers[request.Method]
 		if !found {
 			writer.Header().Set("Allow", allowed)
-			writeError(writer, newError(http.StatusMethodNotAllowed, "method=%s, expected one of %s", request.Method, allowed))
+			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusMethodNotAllowed, "method=%s, expected one of %s", request.Method, allowed))
 		} else if err := takeTokens(limiter, 1); err != nil {
-			writeError(writer, err)
+			jsonreply.WriteError(writer, err)
 		} else {
 			handler(writer, request)
 		}

@@ -8,13 +8,14 @@ import (
 	"net/url"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 func (s *service) getSlot(request *http.Request) (client.Slot, error) {
 	number, err := parseInteger("slot", request.PathValue("slot"), 0, math.MaxInt64)
 	if err != nil {
-		return client.Slot{}, newError(http.StatusBadRequest, "%v", err)
+		return client.Slot{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
 	status, err := s.backend.GetStatus(request.Context())
 	if err != nil {
@@ -34,7 +35,7 @@ func (s *service) listSlots(request *http.Request) (client.SlotRange, error) {
 	}
 	first, count, err := parseSlotRange(request.URL.Query(), int64(status.Slot))
 	if err != nil {
-		return client.SlotRange{}, newError(http.StatusBadRequest, "%v", err)
+		return client.SlotRange{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
 	if err := takeTokens(s.limits.reads, int(count)/itemsPerRateToken); err != nil {
 		return client.SlotRange{}, err
@@ -81,7 +82,7 @@ func (s *service) readSlots(ctx context.Context, status model.Status, first, cou
 		}
 	}
 	if len(slots) == 0 {
-		return nil, newError(http.StatusGone, "slot=%d is past the retention of %d slots; the current slot is %d", first+count-1, retention, status.Slot)
+		return nil, jsonreply.NewError(http.StatusGone, "slot=%d is past the retention of %d slots; the current slot is %d", first+count-1, retention, status.Slot)
 	}
 	return slots, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +60,12 @@ func TestSlotRangeQuery(t *testing.T) {
 		"last=0": "last=0", "last=1001": "1 to 1000", "from=5&to=4": "to=4", "from=1&to=1001": "1 to 1000", "from=x&to=1": "from=x",
 	} {
 		f.assertError(f.sendRequest("GET", "/v1/slots?"+query, ""), 400, substring)
+	}
+}
+
+func TestErrorTextHasNoHTMLEscapes(t *testing.T) {
+	if body := startFixture(t, newOptions()).sendRequest("GET", "/v1/slots", "").body; !strings.Contains(body, "from=SLOT&to=SLOT") {
+		t.Errorf("body=%s, expected from=SLOT&to=SLOT", body)
 	}
 }
 

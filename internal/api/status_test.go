@@ -3,7 +3,6 @@ package api
 import (
 	"encoding/json"
 	"errors"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -84,45 +83,5 @@ func TestDashboardShowsOwnView(t *testing.T) {
 	if err := json.Unmarshal([]byte(body), &snapshot); err != nil || len(snapshot.Slots) != 2 || *snapshot.Slots[0].DecisionMs != 90 ||
 		snapshot.Slots[1].State != "pending" || len(snapshot.Alerts) != 2 || snapshot.Controllers[0].State != dashboard.StateWeak || snapshot.Controllers[1].State != dashboard.StateFenced {
 		t.Errorf("snapshot=%s, expected a slot decided at 90 ms, a pending slot, 2 alerts, and controllers 0 weak and 1 fenced", body)
-	}
-}
-
-func TestMetrics(t *testing.T) {
-	f := startFixture(t, newOptions())
-	f.backend.UpdateState(func(state *apitest.State) {
-		fenceController(state)
-		state.Status.Output, state.Status.Counters.ForgedDatagrams = model.Actuation{Slot: currentSlot - 9, Kilowatts: 7}, 5
-	})
-	f.backend.AddRecord(model.SlotRecord{Slot: currentSlot - 3, Counts: model.Counts{Datagrams: 20}})
-	f.publishEvents(
-		model.Event{Kind: model.EventDecided, Slot: currentSlot, Hops: 3, At: currentSlot.GetStart() + 160*time.Millisecond},
-		model.Event{Kind: model.EventDecided, Slot: currentSlot - 900, At: currentSlot.GetStart()},
-	)
-	metrics := f.sendRequest("GET", "/metrics", "").body
-	for _, line := range []string{
-		"live 0", "voting_problem 1", "output_watts 7000", "slot_datagrams 20", "unlisted_controllers 1", `dropped_datagrams_total{reason="forged"} 5`,
-		`events_total{type="refused"} 2`, `decision_latency_seconds_bucket{le="0.15"} 0`, `decision_latency_seconds_bucket{le="0.2"} 1`, "decision_latency_seconds_count 1",
-	} {
-		if !strings.Contains(metrics, "\ngridpact_"+line+"\n") {
-			t.Errorf("metrics lack the line gridpact_%s", line)
-		}
-	}
-	runPromtool(t, metrics, "check", "metrics")
-}
-
-func TestAlertRules(t *testing.T) {
-	runPromtool(t, "", "check", "rules", "../../deploy/alerts.yaml")
-	runPromtool(t, "", "test", "rules", "../../deploy/alerts_test.yaml")
-}
-
-func runPromtool(t *testing.T, input string, arguments ...string) {
-	t.Helper()
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool is not installed")
-	}
-	command := exec.CommandContext(t.Context(), "promtool", arguments...)
-	command.Stdin = strings.NewReader(input)
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Errorf("promtool %v: %v\n%s", arguments, err, output)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -32,9 +33,9 @@ func NewHandler(source Source, controls Controls) http.Handler {
 	h := &handler{source: source, controls: controls}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", h.servePage)
-	mux.HandleFunc("GET /dashboard/snapshot", h.serveSnapshot)
+	mux.HandleFunc("GET /dashboard/snapshot", jsonreply.NewHandler(h.getSnapshot))
 	if controls != nil {
-		mux.Handle("POST /dashboard/faults", http.NewCrossOriginProtection().Handler(http.HandlerFunc(h.serveFault)))
+		mux.Handle("POST /dashboard/faults", http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(jsonreply.NewHandler(h.injectFault), maxRequestBytes)))
 	}
 	return mux
 }
@@ -47,41 +48,30 @@ func (h *handler) servePage(response http.ResponseWriter, _ *http.Request) {
 	_ = writePage(response, pageData{HasControls: h.controls != nil})
 }
 
-func (h *handler) serveSnapshot(response http.ResponseWriter, request *http.Request) {
-	snapshot, err := h.source.GetSnapshot(request.Context())
-	if err != nil {
-		writeError(response, http.StatusServiceUnavailable, err)
-		return
-	}
-	writeJSON(response, http.StatusOK, snapshot)
+func (h *handler) getSnapshot(request *http.Request) (Snapshot, error) {
+	return h.source.GetSnapshot(request.Context())
 }
 
-func (h *handler) serveFault(response http.ResponseWriter, request *http.Request) {
+func (h *handler) injectFault(request *http.Request) (fault FaultRequest, err error) {
 	// A foreign name that resolves to this host would otherwise count as the same origin.
 	if !isLoopbackHost(request.Host) {
-		writeError(response, http.StatusForbidden, fmt.Errorf("host=%q, expected a loopback address or localhost", request.Host))
-		return
+		return fault, jsonreply.NewError(http.StatusForbidden, "host=%q, expected a loopback address or localhost", request.Host)
 	}
 	contentType := request.Header.Get("Content-Type")
 	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != "application/json" {
-		writeError(response, http.StatusUnsupportedMediaType, fmt.Errorf("content type=%q, expected application/json", contentType))
-		return
+		return fault, jsonreply.NewError(http.StatusUnsupportedMediaType, "content type=%q, expected application/json", contentType)
 	}
-	snapshot, err := h.source.GetSnapshot(request.Context())
+	snapshot, err := h.getSnapshot(request)
 	if err != nil {
-		writeError(response, http.StatusServiceUnavailable, err)
-		return
+		return fault, err
 	}
-	fault, err := decodeFault(http.MaxBytesReader(response, request.Body, maxRequestBytes), len(snapshot.Controllers))
-	if err != nil {
-		writeError(response, http.StatusBadRequest, err)
-		return
+	if fault, err = decodeFault(request.Body, len(snapshot.Controllers)); err != nil {
+		return fault, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
 	if err := h.controls.InjectFault(request.Context(), fault); err != nil {
-		writeError(response, http.StatusConflict, err)
-		return
+		return fault, jsonreply.NewError(http.StatusConflict, "%v", err)
 	}
-	writeJSON(response, http.StatusOK, fault)
+	return fault, nil
 }
 
 func isLoopbackHost(host string) bool {
@@ -107,17 +97,4 @@ func decodeFault(body io.Reader, controllerCount int) (FaultRequest, error) {
 		return fault, fmt.Errorf("controllers: expected one or more IDs from 0 to %d", controllerCount-1)
 	}
 	return fault, nil
-}
-
-func writeError(response http.ResponseWriter, status int, err error) {
-	writeJSON(response, status, map[string]string{"error": err.Error()})
-}
-
-func writeJSON(response http.ResponseWriter, status int, body any) {
-	response.Header().Set("Content-Type", "application/json")
-	response.Header().Set("Cache-Control", "no-store")
-	response.Header().Set("X-Content-Type-Options", "nosniff")
-	response.WriteHeader(status)
-	// A write fails only if the client has disconnected.
-	_ = json.NewEncoder(response).Encode(body)
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -109,5 +110,18 @@ func TestControllerPageHasPolicyAndNoFaultRoute(t *testing.T) {
 	}
 	if fault.Code != http.StatusNotFound {
 		t.Errorf("fault status=%d, expected 404", fault.Code)
+	}
+}
+
+func TestSnapshotErrorKeepsItsStatus(t *testing.T) {
+	for expected, err := range map[int]error{
+		http.StatusTooManyRequests:    jsonreply.NewError(http.StatusTooManyRequests, "rate limit"),
+		http.StatusServiceUnavailable: context.Canceled,
+	} {
+		response := httptest.NewRecorder()
+		NewHandler(&fakeCluster{err: err}, nil).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/dashboard/snapshot", nil))
+		if response.Code != expected {
+			t.Errorf("error=%v: status=%d, expected %d", err, response.Code, expected)
+		}
 	}
 }

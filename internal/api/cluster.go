@@ -1,0 +1,81 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/plan/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+)
+
+func (s *service) getCluster(request *http.Request) (client.Cluster, error) {
+	cluster := &s.options.Cluster
+	size := cluster.GetSize()
+	if err := takeTokens(s.limits.reads, size/itemsPerRateToken); err != nil {
+		return client.Cluster{}, err
+	}
+	status, err := s.backend.GetStatus(request.Context())
+	if err != nil {
+		return client.Cluster{}, err
+	}
+	return client.Cluster{
+		ID:                   int(status.ID),
+		Slot:                 int64(status.Slot),
+		MaxFaults:            cluster.MaxFaults,
+		Depth:                cluster.Depth,
+		MaxSetpointKilowatts: int64(cluster.MaxSetpointKilowatts),
+		RetentionSlots:       cluster.RetentionSlots,
+		Bounds: client.Bounds{
+			SlotMilliseconds:     int(model.SlotDuration.Milliseconds()),
+			DeadlineMilliseconds: int(model.DecisionDeadline.Milliseconds()),
+			BudgetPerSlot:        cluster.Link.BudgetPerSlot,
+			GossipCalls:          bounds.GetGossipCalls(size, cluster.Depth),
+			GossipDatagrams:      bounds.GetGossipDatagrams(size, cluster.Depth),
+		},
+		Controllers: s.listControllers(status),
+	}, nil
+}
+
+func (s *service) listControllers(status model.Status) []client.Controller {
+	controllers := make([]client.Controller, s.options.Cluster.GetSize())
+	for id, zone := range s.options.Cluster.Zones {
+		controllers[id] = client.Controller{ID: id, Name: s.getName(model.NodeID(id)), Zone: s.getZoneName(zone), State: client.ControllerListed, Roles: []string{}}
+	}
+	for _, id := range status.Weak {
+		controllers[id].State = client.ControllerWeak
+	}
+	for _, id := range status.Unlisted {
+		controllers[id].State = client.ControllerUnlisted
+	}
+	for _, problem := range status.PeerProblems {
+		// A datagram from another configuration can name an ID outside this cluster.
+		if int(problem.ID) < len(controllers) {
+			controllers[problem.ID].Problem = problem.Reason
+		}
+	}
+	for _, duty := range s.listDuties(status) {
+		if roles := &controllers[duty.ID].Roles; !slices.Contains(*roles, string(duty.Role)) {
+			*roles = append(*roles, string(duty.Role))
+		}
+	}
+	return controllers
+}
+
+func (s *service) getZoneName(zone int) string {
+	if zone < len(s.options.ZoneNames) {
+		return s.options.ZoneNames[zone]
+	}
+	return strconv.Itoa(zone)
+}
+
+func (s *service) listDuties(status model.Status) []model.Duty {
+	s.topologyMutex.Lock()
+	defer s.topologyMutex.Unlock()
+	if s.topology == nil {
+		s.topology = overlay.NewTopology(s.options.Cluster)
+	}
+	return slices.Clone(s.topology.ListDuties(status.Slot, status.Unlisted, status.Weak))
+}
