@@ -50,6 +50,9 @@ func (e *Error) Error() string { return fmt.Sprintf("HTTP %d: %s", e.StatusCode,
 // Without a scheme it uses HTTPS if options has a Token or TLSConfig, and HTTP otherwise.
 func New(address string, options Options) (*Client, error) {
 	if !strings.Contains(address, "://") {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("address=%q, expected host:port or a URL", address)
+		}
 		scheme := "http://"
 		if options.Token != "" || options.TLSConfig != nil {
 			scheme = "https://"

@@ -79,7 +79,7 @@ func TestIterateSlotsSkipsExpiredPageAndRetriesAfterRateLimit(t *testing.T) {
 }
 
 func TestNewRefusesBadAddress(t *testing.T) {
-	for address, substring := range map[string]string{"": "host:port", "ftp://localhost": "host:port", "localhost:x": "host:port", "http://192.0.2.1:1": "without TLS"} {
+	for address, substring := range map[string]string{"": "host:port", "ftp://localhost": "host:port", "localhost:x": "host:port", "localhost": "host:port", "http://192.0.2.1:1": "without TLS"} {
 		if _, err := New(address, Options{Token: "token"}); err == nil || !strings.Contains(err.Error(), substring) {
 			t.Errorf("address=%q: error=%v, expected one with %q", address, err, substring)
 		}

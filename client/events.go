@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 const (
@@ -59,8 +61,8 @@ func (c *Client) WatchEvents(ctx context.Context, options WatchOptions, handleEv
 		if options.LastEventID != previousID {
 			retryDelay = minRetryDelay
 		}
-		if err := sleep(ctx, retryDelay); err != nil {
-			return err
+		if !timeutil.SleepUnlessDone(ctx, retryDelay) {
+			return ctx.Err()
 		}
 		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}

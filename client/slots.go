@@ -6,6 +6,8 @@ import (
 	"iter"
 	"net/http"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // rateLimitDelay equals the Retry-After of the server's 429 replies.
@@ -19,9 +21,10 @@ func (c *Client) IterateSlots(ctx context.Context, first, last int64) iter.Seq2[
 			pageLast := min(last, next+MaxRangeSlots-1)
 			slots, err := c.ListSlots(ctx, next, pageLast)
 			if HasStatusCode(err, http.StatusTooManyRequests) {
-				if err = sleep(ctx, rateLimitDelay); err == nil {
+				if timeutil.SleepUnlessDone(ctx, rateLimitDelay) {
 					continue
 				}
+				err = ctx.Err()
 			}
 			if err != nil && !HasStatusCode(err, http.StatusGone) {
 				yield(Slot{}, err)
@@ -41,13 +44,4 @@ func (c *Client) IterateSlots(ctx context.Context, first, last int64) iter.Seq2[
 func HasStatusCode(err error, statusCode int) bool {
 	reply, ok := errors.AsType[*Error](err)
 	return ok && reply.StatusCode == statusCode
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }
