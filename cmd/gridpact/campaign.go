@@ -45,7 +45,7 @@ func runCampaign(command *cobra.Command, options campaign.Options, outputDirecto
 		_, err := fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
 		outputError = cmp.Or(outputError, err)
 	}
-	progress, start := newProgressBar(command, options.GetRunCount()*campaign.SlotsPerRun, "slots"), time.Now()
+	progress, start := newProgressBar(command, options.GetRunCount()*campaign.SlotsPerRun), time.Now()
 	options.OnRun = func(failure *campaign.Failure) {
 		if failure != nil {
 			_ = progress.Clear()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +18,9 @@ import (
 )
 
 type checkOptions struct {
-	outputDirectory string
-	clockTolerance  time.Duration
-	asJSON, dump    bool
+	outputDirectory  string
+	clockTolerance   time.Duration
+	printsJSON, dump bool
 }
 
 func newCheckCommand() *cobra.Command {
@@ -41,7 +42,7 @@ func newCheckCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.outputDirectory, "out", "", "write the merged history and its results to this `directory`")
 	flags.DurationVar(&options.clockTolerance, "clock-tolerance", 0, "largest difference between two hosts' clocks")
-	flags.BoolVar(&options.asJSON, "json", false, "print the summary as JSON")
+	flags.BoolVar(&options.printsJSON, "json", false, "print the summary as JSON")
 	flags.BoolVar(&options.dump, "dump", false, "print the records as JSON lines, and check nothing")
 	command.MarkFlagsMutuallyExclusive("dump", "json")
 	command.MarkFlagsMutuallyExclusive("dump", "out")
@@ -73,13 +74,10 @@ func checkHistories(ctx context.Context, output io.Writer, directories []string,
 		return err
 	}
 	writeSummary := summary.WriteText
-	if options.asJSON {
+	if options.printsJSON {
 		writeSummary = summary.WriteJSON
 	}
-	if err := writeSummary(output); err != nil || summary.ViolationCount == 0 {
-		return err
-	}
-	return fmt.Errorf("the history has %d violations", summary.ViolationCount)
+	return cmp.Or(writeSummary(output), getViolationError(summary))
 }
 
 // openHistories closes the files when ctx ends.

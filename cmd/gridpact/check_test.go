@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,14 +31,7 @@ func writeHostHistory(t *testing.T, run *historytest.Run, ids ...model.NodeID) s
 
 func requireCheckResult(t *testing.T, expectedStatus int, expectedText string, arguments ...string) {
 	t.Helper()
-	var output bytes.Buffer
-	root := newRootCommand()
-	root.SetArgs(append([]string{"check"}, arguments...))
-	root.SetOut(&output)
-	root.SetErr(&output)
-	if status := executeCommand(t.Context(), root); status != expectedStatus || !strings.Contains(output.String(), expectedText) {
-		t.Errorf("check %v: status=%d output=%.2000q, expected %d and %q", arguments, status, output.String(), expectedStatus, expectedText)
-	}
+	runCommand(t, "check "+strings.Join(arguments, " "), expectedStatus, expectedText)
 }
 
 func TestCheckExitStatus(t *testing.T) {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -39,29 +38,12 @@ func startFakeController(t *testing.T, credentials apitest.Credentials) fakeCont
 	return fakeController{backend, hub, server, "--address " + server.GetAddress().String()}
 }
 
-// runClientCommand checks the exit status and that the output has each substring. It returns the output of both streams.
-func runClientCommand(t *testing.T, commandLine string, expectedStatus int, substrings ...string) string {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	var output strings.Builder
-	root := newRootCommand()
-	root.SetOut(&output)
-	root.SetErr(&output)
-	root.SetArgs(strings.Fields(commandLine))
-	status := executeCommand(ctx, root)
-	if status != expectedStatus || slices.ContainsFunc(substrings, func(substring string) bool { return !strings.Contains(output.String(), substring) }) {
-		t.Errorf("gridpact %s: status=%d output=%.2000s\nexpected status %d and %q", commandLine, status, &output, expectedStatus, substrings)
-	}
-	return output.String()
-}
-
 func TestProposeCommand(t *testing.T) {
 	controller := startFakeController(t, apitest.Credentials{})
-	runClientCommand(t, "propose 120000 --slot-count 40 "+controller.address, 0, "120000 kW for slots 7200000001 to 7200000040")
-	runClientCommand(t, "propose --withdraw --json "+controller.address, 0, `{"last_slot":7200000000}`)
+	runCommand(t, "propose 120000 --slot-count 40 "+controller.address, 0, "120000 kW for slots 7200000001 to 7200000040")
+	runCommand(t, "propose --withdraw --json "+controller.address, 0, `{"last_slot":7200000000}`)
 	for arguments, substring := range map[string]string{"": "either", "1 --withdraw": "either", "1,000": "integer", "100000001": "0 to 100000000", "1 --slot-count 0": "slot_count=0"} {
-		runClientCommand(t, "propose "+arguments+" "+controller.address, exitUsage, substring)
+		runCommand(t, "propose "+arguments+" "+controller.address, exitUsage, substring)
 	}
 	if actual, expected := controller.ListProposals(), []apitest.Proposal{{Kilowatts: 120_000, SlotCount: 40}, {}}; !slices.Equal(actual, expected) {
 		t.Errorf("proposals=%v, expected %v", actual, expected)
@@ -75,8 +57,8 @@ func TestStatusCommandExplainsFencing(t *testing.T) {
 		state.Status.Output = model.Actuation{Slot: 5, Kilowatts: 7}
 		state.Status.PeerProblems = []model.PeerProblem{{ID: 0, Reason: "uses another key"}}
 	})
-	runClientCommand(t, "status "+controller.address, 0, `1 (B\x1b[2J)`, "fenced: the clock is 1h ahead", "the disk is full", "7 kW", "held and invalid", "0 (A): uses another key")
-	runClientCommand(t, "status --json "+controller.address, 0, `"live":false`)
+	runCommand(t, "status "+controller.address, 0, `1 (B\x1b[2J)`, "fenced: the clock is 1h ahead", "the disk is full", "7 kW", "held and invalid", "0 (A): uses another key")
+	runCommand(t, "status --json "+controller.address, 0, `"live":false`)
 }
 
 func TestWatchCommand(t *testing.T) {
@@ -86,10 +68,10 @@ func TestWatchCommand(t *testing.T) {
 		{Kind: model.EventDecided, At: at, Slot: apitest.CurrentSlot, Decision: apitest.NewDecision(0)},
 		{Kind: model.EventKnown, At: at, Slot: apitest.CurrentSlot, Depth: 1, Excluded: []model.NodeID{2}},
 	})
-	runClientCommand(t, "watch --replay --count 2 "+controller.address, 0,
+	runCommand(t, "watch --replay --count 2 "+controller.address, 0,
 		"2027-01-15T08:00:00.090Z decided slot=7200000000 latency_ms=90.0 setpoint_kw=0 proposer=2 round=2\n", "depth=1 excluded=[2]\n")
-	runClientCommand(t, "watch --after old --type known --count 2 --json "+controller.address, 0, `"type":"gap"`, `"type":"known"`)
-	runClientCommand(t, "watch --type decide "+controller.address, exitUsage, "--type")
+	runCommand(t, "watch --after old --type known --count 2 --json "+controller.address, 0, `"type":"gap"`, `"type":"known"`)
+	runCommand(t, "watch --type decide "+controller.address, exitUsage, "--type")
 }
 
 func TestSlotsCommand(t *testing.T) {
@@ -105,28 +87,28 @@ func TestSlotsCommand(t *testing.T) {
 7199999999,2027-01-15T07:59:59.750Z,pending,,,,,0,,,,,,,,false
 `
 	for _, selection := range []string{"--last 3", "--from 7199999997", "--from 2027-01-15T08:59:59.3+01:00 --to 7199999999"} {
-		if actual := runClientCommand(t, "slots --format csv "+selection+" "+controller.address, 0); actual != expectedCSV {
+		if actual := runCommand(t, "slots --format csv "+selection+" "+controller.address, 0); actual != expectedCSV {
 			t.Errorf("%s: CSV=%s, expected %s", selection, actual, expectedCSV)
 		}
 	}
-	runClientCommand(t, "slots "+controller.address, 0, "SETPOINT_KW", `  =1+1\n  `)
+	runCommand(t, "slots "+controller.address, 0, "SETPOINT_KW", `  =1+1\n  `)
 	var slots []client.Slot
-	if err := json.Unmarshal([]byte(runClientCommand(t, "slots --json --last 2500 "+controller.address, 0)), &slots); err != nil || len(slots) != 2500 || slots[2497].State != client.StateDecided {
+	if err := json.Unmarshal([]byte(runCommand(t, "slots --json --last 2500 "+controller.address, 0)), &slots); err != nil || len(slots) != 2500 || slots[2497].State != client.StateDecided {
 		t.Errorf("slot count=%d error=%v, expected 2500 with a decision at index 2497", len(slots), err)
 	}
-	runClientCommand(t, "slots --from 7199999999 --to 9000000000 "+controller.address, 0, "exporting slots 7199999999 to 7200000000")
-	runClientCommand(t, "slots --from 1 --to 2 "+controller.address, exitFailure, "past retention")
+	runCommand(t, "slots --from 7199999999 --to 9000000000 "+controller.address, 0, "exporting slots 7199999999 to 7200000000")
+	runCommand(t, "slots --from 1 --to 2 "+controller.address, exitFailure, "past retention")
 	for _, arguments := range []string{"--from=yesterday", "--last=0", "--format=xml", "--from=9 --to=8"} {
-		runClientCommand(t, "slots "+arguments+" "+controller.address, exitUsage, strings.Split(arguments, "=")[0])
+		runCommand(t, "slots "+arguments+" "+controller.address, exitUsage, strings.Split(arguments, "=")[0])
 	}
 }
 
 func TestClientCommandCredentials(t *testing.T) {
 	credentials := apitest.WriteCredentials(t)
 	controller := startFakeController(t, credentials)
-	runClientCommand(t, fmt.Sprintf("status %s --ca-file %s --token-file %s", controller.address, credentials.CertificateFile, credentials.TokenFile), 0, "live")
-	runClientCommand(t, fmt.Sprintf("status %s --ca-file %s", controller.address, credentials.CertificateFile), exitFailure, "--token-file")
-	runClientCommand(t, fmt.Sprintf("watch %s --token-file %s", controller.address, credentials.TokenFile), exitFailure, "certificate")
+	runCommand(t, fmt.Sprintf("status %s --ca-file %s --token-file %s", controller.address, credentials.CertificateFile, credentials.TokenFile), 0, "live")
+	runCommand(t, fmt.Sprintf("status %s --ca-file %s", controller.address, credentials.CertificateFile), exitFailure, "--token-file")
+	runCommand(t, fmt.Sprintf("watch %s --token-file %s", controller.address, credentials.TokenFile), exitFailure, "certificate")
 
 	clusterConfig, err := config.NewLoopback(model.NewCluster(3, 1, 1), controller.server.GetAddress().(*net.TCPAddr).Port-1)
 	if err != nil {
@@ -137,8 +119,8 @@ func TestClientCommandCredentials(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	runClientCommand(t, "status --id 1 --config "+path, 0, "live")
-	runClientCommand(t, "status --id 3 --config "+path, exitUsage, "--id=3")
+	runCommand(t, "status --id 1 --config "+path, 0, "live")
+	runCommand(t, "status --id 3 --config "+path, exitUsage, "--id=3")
 }
 
 func TestEscapeForSpreadsheet(t *testing.T) {

@@ -19,7 +19,7 @@ func newKeyCommand() *cobra.Command {
 			"After each step, copy the key file to every controller before you take the next.\n" +
 			"Running controllers reload the file by themselves.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		RunE: requireSubcommand,
 	}
 	command.AddCommand(
 		newKeyStepCommand("show", "Print the fingerprints of the keys", nil),
@@ -69,10 +69,4 @@ func replaceKeysAfterReload(command *cobra.Command, path string, keys config.Key
 		return command.Context().Err()
 	}
 	return config.ReplaceKeys(path, keys)
-}
-
-func addClusterFileFlag(command *cobra.Command) *string {
-	path := command.Flags().String("config", "", "cluster file, as written by init")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
-	return path
 }

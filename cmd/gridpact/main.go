@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -48,6 +49,15 @@ type usageError struct{ error }
 func (e usageError) Unwrap() error { return e.error }
 
 func newUsageError(err error) error { return usageError{err} }
+
+// requireSubcommand is the RunE of a command that only groups others.
+func requireSubcommand(command *cobra.Command, _ []string) error {
+	var names []string
+	for _, child := range command.Commands() {
+		names = append(names, child.Name())
+	}
+	return newUsageError(fmt.Errorf("expected a subcommand: %s", strings.Join(names, ", ")))
+}
 
 func getVersion() string {
 	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
@@ -92,7 +102,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 	}
 	root.PrintErrln("gridpact:", err)
 	if !started {
-		root.PrintErrln(fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath()))
+		root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
 	}
 	if errors.As(err, new(usageError)) {

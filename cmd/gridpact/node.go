@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/netip"
@@ -18,7 +17,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 type nodeOptions struct {
@@ -89,15 +87,16 @@ func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, e
 	if err != nil {
 		return options, err
 	}
-	if o.id < 0 || o.id >= len(clusterConfig.Controllers) {
-		return options, fmt.Errorf("--id=%d, expected 0 to %d", o.id, len(clusterConfig.Controllers)-1)
+	id, err := parseControllerID(o.id, clusterConfig)
+	if err != nil {
+		return options, err
 	}
 	if o.dataDirectory == "" {
 		return options, errors.New("--data-dir is empty, expected a directory")
 	}
 	options = node.Options{
-		Config: clusterConfig, ID: model.NodeID(o.id), DataDirectory: o.dataDirectory, FS: hostio.FS{}, ListenAddress: o.listenAddress,
-		Hub: api.NewHub(), Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[o.id].Name), Lab: lab,
+		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory, FS: hostio.FS{}, ListenAddress: o.listenAddress,
+		Hub: api.NewHub(), Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[id].Name), Lab: lab,
 	}
 	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())
 	o.api.TLSCertificateFile = cmp.Or(o.api.TLSCertificateFile, clusterConfig.API.TLSCertificateFile)
@@ -125,14 +124,16 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) er
 		return newUsageError(err)
 	}
 	defer apiServer.Close()
+	attributes := []any{"version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory}
 	if o.modbus.Address != "" {
 		modbusServer, err := modbus.Start(o.modbus, controller)
 		if err != nil {
 			return newUsageError(err)
 		}
 		defer modbusServer.Close()
+		attributes = append(attributes, "modbus", modbusServer.GetAddress().String())
 	}
-	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
+	options.Logger.Info("started", attributes...)
 	start := time.Now()
 	if err := controller.Run(ctx); err != nil {
 		return err

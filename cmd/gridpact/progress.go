@@ -13,13 +13,13 @@ import (
 )
 
 // newProgressBar writes to standard error. Unless that is a terminal, it writes a line every 10 s.
-func newProgressBar(command *cobra.Command, total int64, unit string) *progressbar.ProgressBar {
+func newProgressBar(command *cobra.Command, slotCount int64) *progressbar.ProgressBar {
 	output := command.ErrOrStderr()
 	if !term.IsTerminal(int(os.Stderr.Fd())) {
 		output = &progressLog{output: output, nextLineAt: time.Now().Add(progressLogInterval)}
 	}
-	return progressbar.NewOptions64(total, progressbar.OptionSetWriter(output), progressbar.OptionThrottle(200*time.Millisecond),
-		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString(unit), progressbar.OptionClearOnFinish())
+	return progressbar.NewOptions64(slotCount, progressbar.OptionSetWriter(output), progressbar.OptionThrottle(200*time.Millisecond),
+		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("slots"), progressbar.OptionClearOnFinish())
 }
 
 const progressLogInterval = 10 * time.Second

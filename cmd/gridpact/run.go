@@ -11,15 +11,14 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/launcher"
-	"github.com/mistral-grid/gridpact/internal/lab/report"
 )
 
 type runFlags struct {
 	scenarioFlags
-	options    launcher.Options
-	hosts      []string
-	startAt    string
-	printSlots bool
+	options launcher.Options
+	hosts   []string
+	startAt string
+	output  scenarioOutput
 }
 
 func newRunCommand() *cobra.Command {
@@ -34,8 +33,8 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	flags.registerFlags(command)
+	flags.output.registerFlags(command)
 	set, options := command.Flags(), &flags.options
-	set.BoolVar(&flags.printSlots, "print-slots", false, "print a line for each measured slot")
 	set.DurationVar(&options.StartTimeout, "start-timeout", launcher.DefaultStartTimeout, "how long the controllers may take to become live")
 	set.IntVar(&options.BasePort, "base-port", 0, "`port` of controller 0 (default: a free range; with --hosts, 12000)")
 	set.StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the controllers' data, kept after the run (default: temporary)")
@@ -76,18 +75,10 @@ func (f *runFlags) runScenario(command *cobra.Command, path string) error {
 	}
 	ctx, stop := prepareLauncher(command.Context())
 	defer stop()
-	progress := newProgressBar(command, int64(source.Slots), "slots")
 	f.options.OutputDirectory, f.options.Messages = f.outputDirectory, command.ErrOrStderr()
-	f.options.OnSlot = func(result report.SlotResult) {
-		// The run continues if its progress cannot be shown.
-		if f.printSlots {
-			_, _ = fmt.Fprintln(command.OutOrStdout(), result.String())
-		} else {
-			_ = progress.Add(1)
-		}
-	}
+	f.options.OnSlot = f.output.startProgress(command, command.OutOrStdout(), source.Slots)
 	result, err := launcher.Run(ctx, source, f.options)
-	_ = progress.Clear()
+	f.output.clearProgress()
 	if err != nil {
 		return classifyLauncherError(err)
 	}
@@ -103,9 +94,5 @@ func (f *runFlags) printResult(command *cobra.Command, result *launcher.Result) 
 		_, _ = fmt.Fprintf(output, "Wrote this host's history to %s. Pass the directories of all hosts to gridpact check.\n", f.outputDirectory)
 		return output.Flush()
 	}
-	err := cmp.Or(result.Summary.WriteText(output), output.Flush())
-	if err == nil && result.Summary.ViolationCount > 0 {
-		return fmt.Errorf("seed=%d: %d violations", result.Summary.Seed, result.Summary.ViolationCount)
-	}
-	return err
+	return cmp.Or(result.Summary.WriteText(output), output.Flush(), getViolationError(result.Summary))
 }

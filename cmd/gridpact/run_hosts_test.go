@@ -13,9 +13,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-// findFreeBasePort starts a cluster only to keep its ports reserved, and returns the first.
+// reserveBasePort starts a cluster only to keep its ports reserved, and returns the first.
 // Its controllers are on the first three; the ports from the fourth to the end of the reserved block are free.
-func findFreeBasePort(t *testing.T) (port int) {
+func reserveBasePort(t *testing.T) (port int) {
 	t.Helper()
 	holder := startLauncher(t, "run", "--out", t.TempDir(), writeRunScenario(t, 3, 1, 10_000, "{at_slot: 0, action: kill, target: {all: true}}"))
 	_, err := fmt.Sscan(holder.waitForOutput(`on ports \d+ to (\d+)`)[1], &port)
@@ -30,7 +30,7 @@ func TestRunOnSeveralHosts(t *testing.T) {
 	getPath := func(name string, index int) string { return filepath.Join(root, fmt.Sprint(name, index)) }
 	startLauncher(t, "init", "--dir", root, "--controllers", "3", "--max-faults", "1").requireExitStatus(0)
 	source := writeRunScenario(t, 7, 3, 32, "{at_slot: 1, action: slow_disk, target: {all: true}, fsync_ms: 1}")
-	basePort, startAt := findFreeBasePort(t), time.Now().Add(6*time.Second).Truncate(time.Second)
+	basePort, startAt := reserveBasePort(t), time.Now().Add(6*time.Second).Truncate(time.Second)
 	startHost := func(index int, extraArguments ...string) *launcherProcess {
 		return startLauncher(t, append([]string{"run", source, "--out", getPath("out", index), "--data-dir", getPath("data", index),
 			"--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--host-sizes", "5", "--host-index", fmt.Sprint(index), "--base-port", fmt.Sprint(basePort),

@@ -10,14 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 )
 
 type simFlags struct {
 	scenarioFlags
 	tracer         sim.TextTracer
-	printSlots     bool
+	output         scenarioOutput
 	cpuProfilePath string
 }
 
@@ -28,10 +27,12 @@ func newSimCommand() *cobra.Command {
 		Short:   "Run a scenario in the deterministic simulator, check it and write the results",
 		Example: "  gridpact sim scenarios/storm.yaml --out results/storm --slots 400",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(command *cobra.Command, arguments []string) error { return runSim(command, arguments[0], &flags) },
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.simulateScenario(command, arguments[0])
+		},
 	}
 	flags.registerFlags(command)
-	command.Flags().BoolVar(&flags.printSlots, "print-slots", false, "print a line for each measured slot")
+	flags.output.registerFlags(command)
 	command.Flags().IntSliceVar(&flags.tracer.SlotIndexes, "trace-slot", nil, "print the datagrams and events of these measured `slots`")
 	command.Flags().BoolVar(&flags.tracer.WarmUp, "trace-warm-up", false, "print the datagrams and events before measured slot 0")
 	command.Flags().IntSliceVar(&flags.tracer.Controllers, "trace-controller", nil, "limit the trace to these controller `ids`")
@@ -39,41 +40,42 @@ func newSimCommand() *cobra.Command {
 	return command
 }
 
-func runSim(command *cobra.Command, path string, flags *simFlags) (err error) {
-	source, err := flags.loadScenario(command, path)
+func (f *simFlags) simulateScenario(command *cobra.Command, path string) (err error) {
+	source, err := f.loadScenario(command, path)
 	if err != nil {
 		return err
 	}
-	if flags.cpuProfilePath != "" {
-		profile, createError := os.Create(flags.cpuProfilePath)
-		if createError = cmp.Or(createError, pprof.StartCPUProfile(profile)); createError != nil {
-			pprof.StopCPUProfile()
-			return newUsageError(fmt.Errorf("--cpu-profile: %w", createError))
+	if f.cpuProfilePath != "" {
+		stopProfile, startError := startCPUProfile(f.cpuProfilePath)
+		if startError != nil {
+			return newUsageError(fmt.Errorf("--cpu-profile: %w", startError))
 		}
-		defer func() {
-			pprof.StopCPUProfile()
-			err = errors.Join(err, profile.Close())
-		}()
+		defer func() { err = errors.Join(err, stopProfile()) }()
 	}
+	// Flush returns any error of a write.
 	output := bufio.NewWriter(command.OutOrStdout())
-	progress := newProgressBar(command, int64(source.Slots), "slots")
-	options := sim.Options{OutputDirectory: flags.outputDirectory, OnSlot: func(result report.SlotResult) {
-		if flags.printSlots {
-			_, _ = fmt.Fprintln(output, result.String()) // Flush returns the error.
-		} else {
-			_ = progress.Add(1)
-		}
-	}}
-	if flags.tracer.Output = output; flags.tracer.WarmUp || len(flags.tracer.SlotIndexes) > 0 {
-		options.OnDatagram, options.OnEvent = flags.tracer.PrintDatagram, flags.tracer.PrintEvent
+	options := sim.Options{OutputDirectory: f.outputDirectory, OnSlot: f.output.startProgress(command, output, source.Slots)}
+	if f.tracer.Output = output; f.tracer.WarmUp || len(f.tracer.SlotIndexes) > 0 {
+		options.OnDatagram, options.OnEvent = f.tracer.PrintDatagram, f.tracer.PrintEvent
 	}
 	summary, err := sim.Run(command.Context(), source, options)
-	_ = progress.Clear()
+	f.output.clearProgress()
 	if summary != nil {
-		err = cmp.Or(err, summary.WriteText(output))
-		if err == nil && summary.ViolationCount > 0 {
-			err = fmt.Errorf("seed=%d: %d violations", source.Seed, summary.ViolationCount)
-		}
+		err = cmp.Or(err, summary.WriteText(output), getViolationError(summary))
 	}
 	return cmp.Or(output.Flush(), err)
+}
+
+func startCPUProfile(path string) (stop func() error, err error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() error {
+		pprof.StopCPUProfile()
+		return file.Close()
+	}, nil
 }

@@ -27,13 +27,14 @@ var slotRecordColumns = []string{
 
 // formatSlotRecord returns one cell for each of slotRecordColumns. The cell of an unknown value is empty.
 func formatSlotRecord(slot client.Slot, escapeName func(string) string) []string {
+	round := ""
+	if slot.State != client.StatePending {
+		round = strconv.Itoa(slot.Round)
+	}
 	cells := []string{
 		fmt.Sprint(slot.Slot), formatOptionalTime(&slot.StartTime), escapeName(string(slot.State)),
 		formatOptionalValue(slot.SetpointKilowatts), formatOptionalValue(slot.Proposer), escapeName(slot.ProposerName),
-		"", strconv.Itoa(slot.KnownDepth), formatIDList(slot.Excluded), formatOptionalTime(slot.AppliedAt),
-	}
-	if slot.State != client.StatePending {
-		cells[6] = strconv.Itoa(slot.Round)
+		round, strconv.Itoa(slot.KnownDepth), formatIDList(slot.Excluded), formatOptionalTime(slot.AppliedAt),
 	}
 	counts := slot.Counts
 	for _, count := range []int64{counts.Datagrams, counts.Bytes, counts.Calls, int64(counts.Rounds), int64(counts.Hops)} {

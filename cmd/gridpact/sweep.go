@@ -19,9 +19,7 @@ func newSweepCommand() *cobra.Command {
 		Use:   "sweep",
 		Short: "Run the simulator over a range of sizes, depths or links",
 		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			return newUsageError(errors.New("expected a subcommand: scaling or frontier"))
-		},
+		RunE:  requireSubcommand,
 	}
 	workerCount := command.PersistentFlags().Int("workers", min(runtime.GOMAXPROCS(0), maxDefaultSweepWorkers), "simulations that run at once")
 	command.AddCommand(newScalingCommand(workerCount), newFrontierCommand(workerCount))
@@ -33,14 +31,15 @@ func runSweep(command *cobra.Command, scenarios []*scenario.Scenario, workerCoun
 	if workerCount < 1 {
 		return newUsageError(fmt.Errorf("--workers=%d, expected at least 1", workerCount))
 	}
-	progress := newProgressBar(command, int64(len(scenarios)*scenarios[0].Slots), "slots")
+	progress := newProgressBar(command, int64(len(scenarios)*scenarios[0].Slots))
 	runs, err := sweep.RunAll(command.Context(), scenarios, sweep.Options{Workers: workerCount, OnSlot: func() { _ = progress.Add(1) }})
 	_ = progress.Clear()
 	if err != nil {
 		return err
 	}
 	text, err := writeResults(runs)
-	err = errors.Join(printReply(command, false, nil, text), err)
+	_, printError := fmt.Fprintln(command.OutOrStdout(), text)
+	err = errors.Join(printError, err)
 	for _, run := range runs {
 		if run.Err == nil && run.Summary.ViolationCount > 0 {
 			cluster := run.Scenario.GetCluster()

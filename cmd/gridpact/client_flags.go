@@ -15,7 +15,6 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/config"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // clientFlags selects a controller and the output format for the commands that call the API.
@@ -89,12 +88,13 @@ func (f *clientFlags) applyClusterFile() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.id < 0 || f.id >= len(clusterConfig.Controllers) {
-		return nil, fmt.Errorf("--id=%d, expected 0 to %d for %s", f.id, len(clusterConfig.Controllers)-1, f.configPath)
+	id, err := parseControllerID(f.id, clusterConfig)
+	if err != nil {
+		return nil, err
 	}
-	address := clusterConfig.GetAPIAddress(model.NodeID(f.id))
+	address := clusterConfig.GetAPIAddress(id)
 	if address.Addr().IsUnspecified() {
-		address = netip.AddrPortFrom(clusterConfig.Controllers[f.id].Address.Addr(), address.Port())
+		address = netip.AddrPortFrom(clusterConfig.Controllers[id].Address.Addr(), address.Port())
 	}
 	f.tokenFile = cmp.Or(f.tokenFile, clusterConfig.API.TokenFile)
 	if clusterConfig.API.TLSCertificateFile == "" {
