@@ -15,6 +15,8 @@ const (
 	// burstDatagrams is how many background requests leave at once, each Hop. A
 	// longer queue would widen the measured round trips, and delay a vote.
 	burstDatagrams = 5
+	// memberTimeoutRoundTrips is the timeout of a probe to a member. It allows for the queues of a mass start.
+	memberTimeoutRoundTrips = 3
 )
 
 // waiter needs replies to probes that were sent after it arrived. All times here are monotonic.
@@ -36,9 +38,23 @@ type sample struct {
 type member struct {
 	sample
 	hasAnswered bool
-	// isSilent is set from a probe until the next datagram from the member.
-	isSilent bool
-	retryAt  time.Duration
+	// unansweredCount counts the probes since the member last replied, or sent a probe itself.
+	unansweredCount int
+	// probedAt is the time of the last probe, or 0 if the member has replied since.
+	probedAt time.Duration
+}
+
+// isSilent reports whether the member is probably down. One that has answered before may have lost one datagram.
+func (m *member) isSilent() bool {
+	return m.unansweredCount > 1 || m.unansweredCount == 1 && !m.hasAnswered
+}
+
+// isProbeDue reports whether the member lacks a sample from since on, and its last probe has timed out.
+func (m *member) isProbeDue(since, monotonic, timeout time.Duration) bool {
+	if m.isSilent() {
+		timeout = max(timeout, model.SlotDuration)
+	}
+	return (!m.hasAnswered || m.sentAt < since) && (m.probedAt == 0 || monotonic >= m.probedAt+timeout)
 }
 
 // committeeRead is an acceptor's rolling poll of the committee. It runs while there are waiters.
@@ -62,18 +78,23 @@ func (e *Engine) handleProbe(from model.NodeID, probe *wire.Probe) {
 	switch {
 	case e.acceptor == nil:
 	case probe.ForCommittee:
-		e.addWaiter(waiter{id: from, token: probe.Token, arrivedAt: e.instant.Monotonic, wantsFloor: probe.WantsFloor})
-		if e.serveWaiters(); len(e.survey.read.waiters) > 0 && e.findTimer(timerSurvey, 0) < 0 {
-			e.setTimer(timerSurvey, 0, e.now)
+		added := waiter{id: from, token: probe.Token, arrivedAt: e.instant.Monotonic, wantsFloor: probe.WantsFloor}
+		e.addWaiter(added)
+		e.continueRead(0)
+		// A reply without a horizon ends the sender's search, and lets it acknowledge before the read is complete.
+		if probe.WantsFloor && e.getSearchProbeLimit() > 1 {
+			e.replyToDependent(added, surveyResult{})
 		}
 	default:
 		if index := slices.Index(e.topology.Committee, from); index >= 0 && e.survey.read.members != nil {
-			e.survey.read.members[index].isSilent = false
+			e.survey.read.members[index].unansweredCount = 0
 		}
 		own := e.takeOwnSample()
 		e.sendReply(from, budget.Reply, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: e.instant.Wall, Horizon: own.horizon, Origin: own.origin})
 	}
 }
+
+func (e *Engine) isOwnWaiter(w waiter) bool { return w.id == e.id }
 
 func (e *Engine) addWaiter(added waiter) {
 	read := &e.survey.read
@@ -81,38 +102,62 @@ func (e *Engine) addWaiter(added waiter) {
 		read.members, read.cursor = make([]member, len(e.topology.Committee)), slices.Index(e.topology.Committee, e.id)
 	}
 	// The controller's own read is never restarted: it can take longer than one slot's budget.
-	isOwn := func(w waiter) bool { return w.id == e.id }
-	if isOwn(added) && !slices.ContainsFunc(read.waiters, isOwn) || !isOwn(added) && len(read.waiters) < maxWaiters {
+	if e.isOwnWaiter(added) && !slices.ContainsFunc(read.waiters, e.isOwnWaiter) || !e.isOwnWaiter(added) && len(read.waiters) < maxWaiters {
 		read.waiters = append(read.waiters, added)
 	}
 }
 
 // probeCommittee sends the next burst of probes to members that have not answered since the oldest waiter arrived.
 func (e *Engine) probeCommittee() {
-	read, monotonic := &e.survey.read, e.instant.Monotonic
-	if e.serveWaiters(); len(read.waiters) == 0 {
+	if e.serveWaiters(); len(e.survey.read.waiters) == 0 {
 		return
 	}
-	// Members that are busy or probably down come last, and share what the budget leaves.
-	sentCount := 0
-	for _, includesSilent := range []bool{false, true} {
-		for range read.members {
-			if sentCount == burstDatagrams || e.transport.governor.GetRemaining(budget.Probe) == 0 {
-				break
-			}
-			read.cursor = (read.cursor + 1) % len(read.members)
-			target, id := &read.members[read.cursor], e.topology.Committee[read.cursor]
-			isNeeded := id != e.id && monotonic >= target.retryAt && (!target.hasAnswered || target.sentAt < read.waiters[0].arrivedAt)
-			if isNeeded && (includesSilent || !target.isSilent && e.rosters.newest.Lists(id) && !e.isBusyRoot(id)) {
-				target.isSilent, target.retryAt = true, monotonic+max(model.SlotDuration, 2*e.timing.RoundTrip)
-				e.sendCall(id, budget.Probe, &wire.Probe{Token: e.createToken()})
-				sentCount++
-			}
+	period := max(e.timing.Hop, 4*burstDatagrams*e.timing.Gap)
+	if e.sendProbes(burstDatagrams, e.isPreferredMember) == 0 && e.needsAllMembers() {
+		// These are spread over the slot, so that budget is left for the next read when the missing member answers.
+		count := int(period * time.Duration(e.topology.Cluster.Link.BudgetPerSlot/4) / model.SlotDuration)
+		e.sendProbes(min(max(count, 1), burstDatagrams), func(int) bool { return true })
+	}
+	if e.transport.governor.GetRemaining(budget.Probe) > 0 {
+		e.setTimer(timerSurvey, 0, e.now+period)
+	}
+}
+
+// isPreferredMember reports whether the member at index is neither busy nor probably down.
+func (e *Engine) isPreferredMember(index int) bool {
+	id := e.topology.Committee[index]
+	return id == e.id || !e.survey.read.members[index].isSilent() && e.rosters.newest.Lists(id) && !e.isBusyRoot(id)
+}
+
+// needsAllMembers reports whether the preferred members are too few, or may not
+// suffice: the own survey needs clocks that agree, and not only answers.
+func (e *Engine) needsAllMembers() bool {
+	read, preferredCount := &e.survey.read, 0
+	for index := range read.members {
+		if e.isPreferredMember(index) {
+			preferredCount++
 		}
 	}
-	if sentCount > 0 {
-		e.setTimer(timerSurvey, 0, e.now+max(e.timing.Hop, 4*burstDatagrams*e.timing.Gap))
+	return preferredCount < e.topology.Quorums.GetHorizonQuorum() || slices.ContainsFunc(read.waiters, e.isOwnWaiter)
+}
+
+// sendProbes sends up to limit probes that are due to the members whose index isEligible, and returns their count.
+func (e *Engine) sendProbes(limit int, isEligible func(index int) bool) (sentCount int) {
+	read, monotonic := &e.survey.read, e.instant.Monotonic
+	for range read.members {
+		if sentCount == limit || e.transport.governor.GetRemaining(budget.Probe) == 0 {
+			break
+		}
+		read.cursor = (read.cursor + 1) % len(read.members)
+		target, id := &read.members[read.cursor], e.topology.Committee[read.cursor]
+		if id != e.id && target.isProbeDue(read.waiters[0].arrivedAt, monotonic, memberTimeoutRoundTrips*e.timing.RoundTrip) && isEligible(read.cursor) {
+			target.unansweredCount++
+			target.probedAt = monotonic
+			e.sendCall(id, budget.Probe, &wire.Probe{Token: e.createToken()})
+			sentCount++
+		}
 	}
+	return sentCount
 }
 
 func (e *Engine) recordSample(from model.NodeID, answer sample) {
@@ -125,8 +170,13 @@ func (e *Engine) recordSample(from model.NodeID, answer sample) {
 	if !answer.hasClock || frame.IsCurrent(e.instant) && (answer.interval.Low > frame.High+bound || answer.interval.High < frame.Low-bound) {
 		e.reportProblem(from, problemClock)
 	}
-	if e.serveWaiters(); len(read.waiters) > 0 && e.findTimer(timerSurvey, 0) < 0 {
-		e.setTimer(timerSurvey, 0, e.now+e.timing.Hop)
+	e.continueRead(e.timing.Hop)
+}
+
+// continueRead serves the waiters that it can, and schedules the next burst for the others after delay.
+func (e *Engine) continueRead(delay time.Duration) {
+	if e.serveWaiters(); len(e.survey.read.waiters) > 0 && e.findTimer(timerSurvey, 0) < 0 {
+		e.setTimer(timerSurvey, 0, e.now+delay)
 	}
 }
 
@@ -161,7 +211,7 @@ func (e *Engine) serveWaiters() {
 		if e.instant.Monotonic-w.arrivedAt >= probeTimeout {
 			return true
 		}
-		if w.id == e.id {
+		if e.isOwnWaiter(w) {
 			return e.serveOwnSurvey(w)
 		}
 		return e.serveDependent(w)
@@ -186,19 +236,24 @@ func (e *Engine) serveOwnSurvey(w waiter) (isDone bool) {
 }
 
 func (e *Engine) serveDependent(w waiter) (isDone bool) {
-	frame, monotonic := &e.survey.frame, e.instant.Monotonic
-	if !frame.IsCurrent(e.instant) {
+	if !e.survey.frame.IsCurrent(e.instant) || e.transport.governor.GetRemaining(budget.Reply) == 0 {
 		return false
 	}
 	result, _, _ := e.summarizeSamples(w.arrivedAt)
 	if w.wantsFloor && !result.hasHorizon {
 		return false
 	}
-	interval := frame.GetInterval(monotonic)
-	e.sendReply(w.id, budget.Reply, &wire.ProbeReply{
-		Token: w.token, Hold: monotonic - w.arrivedAt,
-		HasClock: true, Time: monotonic + interval.Low, Width: interval.GetWidth(), Validity: frame.ExpiresAt - monotonic,
-		HasHorizon: result.hasHorizon, Horizon: result.horizon, Origin: result.origin,
-	})
+	e.replyToDependent(w, result)
 	return true
+}
+
+// replyToDependent sends result, with this acceptor's frame if that is current.
+func (e *Engine) replyToDependent(w waiter, result surveyResult) {
+	frame, monotonic := &e.survey.frame, e.instant.Monotonic
+	reply := &wire.ProbeReply{Token: w.token, Hold: monotonic - w.arrivedAt, HasHorizon: result.hasHorizon, Horizon: result.horizon, Origin: result.origin}
+	if frame.IsCurrent(e.instant) {
+		interval := frame.GetInterval(monotonic)
+		reply.HasClock, reply.Time, reply.Width, reply.Validity = true, monotonic+interval.Low, interval.GetWidth(), frame.ExpiresAt-monotonic
+	}
+	e.sendReply(w.id, budget.Reply, reply)
 }

@@ -24,6 +24,10 @@ func (e *Engine) isClockVerified() bool {
 	return e.survey.frame.Verifies(e.instant, e.timing.ClockError)
 }
 
+// awaitsFloor reports whether a controller outside the committee has not read the horizon yet.
+// It takes no lease meanwhile, so that it can coordinate within a second of becoming live.
+func (e *Engine) awaitsFloor() bool { return e.acceptor == nil && !e.guard.HasFloor() }
+
 // isLiveAt computes liveness from the clocks, so it holds at the first instruction after a pause.
 func (e *Engine) isLiveAt(now model.Instant) bool {
 	return now.Wall < e.lease.end && now.Monotonic < e.lease.monotonicEnd && e.survey.frame.Verifies(now, e.timing.ClockError)
@@ -32,9 +36,9 @@ func (e *Engine) isLiveAt(now model.Instant) bool {
 // renewLease takes the lease from the newest slot that grants one.
 func (e *Engine) renewLease() {
 	lease := &e.lease
-	if e.isClockVerified() {
+	if e.isClockVerified() && !e.awaitsFloor() {
 		if lease.firstSlot == 0 {
-			lease.firstSlot = lease.rules.GetFirstLeaseSlot(e.now)
+			lease.firstSlot = lease.rules.GetFirstLeaseSlot(e.now - e.getMinUptime())
 		}
 		for slot := model.GetSlot(e.now); slot >= lease.firstSlot && slot.GetStart()+lease.rules.Duration > max(e.now, lease.end); slot-- {
 			if end, isGranted := lease.rules.GetLeaseEnd(e.id, slot, e.getDecidedRoster); isGranted {
@@ -75,6 +79,8 @@ func (e *Engine) explainFence(now model.Instant) string {
 	case !frame.Verifies(now, bound):
 		return fmt.Sprintf("the clock is not verified: it differs from the acceptors' by %v, give or take %v, and the limit is %v",
 			(now.Wall - frame.EstimateTime(now)).Round(time.Millisecond), (frame.GetWidth() / 2).Round(time.Millisecond), bound.Round(time.Millisecond))
+	case e.awaitsFloor():
+		return fmt.Sprintf("the controller has started, and fewer than %d acceptors have reported their horizon since", e.topology.Quorums.GetHorizonQuorum())
 	case e.slots.newestDecided == 0:
 		return "no decision has arrived since the start"
 	case e.slots.newestDecided < slot-e.timing.LeaseChain-1:

@@ -6,7 +6,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -20,8 +19,10 @@ const (
 	refreshSpread = 10 * time.Second
 	// dependentSlack is what an acceptor leaves of the clock error bound for a slow round trip to it.
 	dependentSlack = 4 * time.Millisecond
-	// retryProbeCount is how many acceptors a controller without a floor asks when its first probe went unanswered.
-	retryProbeCount = 5
+	// maxSearchProbes bounds the acceptors that a controller without a floor tries in a row.
+	maxSearchProbes = 4
+	// heldProbeTimeout is how long a controller waits for the result after an acceptor has confirmed its probe.
+	heldProbeTimeout = 2 * model.SlotDuration
 	// oddTimestampLimit is how many implausible timestamps in a row start a survey.
 	oddTimestampLimit = 3
 	// maxSurveyBackoff is the longest wait after a result that did not verify the clock.
@@ -31,12 +32,13 @@ const (
 type surveyState struct {
 	frame     clock.Frame
 	tokenSalt uint64
-	// dueAt is the monotonic time of the next survey.
-	dueAt             time.Duration
+	// startedAt is the monotonic time of this run's first call, and dueAt that of the next survey.
+	startedAt, dueAt  time.Duration
 	unverifiedCount   int
 	oddTimestampCount int
-	probeCount        int
-	read              committeeRead
+	// searchProbeCount counts the unanswered probes of the search in progress.
+	searchProbeCount int
+	read             committeeRead
 }
 
 // surveyResult is what a quorum of the committee holds.
@@ -48,6 +50,9 @@ type surveyResult struct {
 
 func (e *Engine) scheduleSurvey() {
 	survey := &e.survey
+	if survey.startedAt == 0 {
+		survey.startedAt = e.instant.Monotonic
+	}
 	if survey.frame.Measured && survey.unverifiedCount == 0 && !e.isClockVerified() {
 		survey.dueAt = min(survey.dueAt, e.instant.Monotonic)
 	}
@@ -101,19 +106,29 @@ func (e *Engine) runSurvey() {
 		}
 		e.probeCommittee()
 	} else if isDue {
-		// Retries are slow enough that all controllers together take a quarter of an acceptor's budget.
-		cluster := &e.topology.Cluster
-		periodSlots := model.Slot(4 * cluster.GetSize() / (len(e.topology.Committee) * cluster.Link.BudgetPerSlot))
-		survey.dueAt = monotonic + periodSlots.GetStart() + e.drawDuration(periodSlots.GetStart()+1)
-		acceptors := []model.NodeID{e.chooseAcceptor()}
-		// Nearly half of the acceptors may be down. Once decisions show that the rest work, more probes are worth it.
-		if survey.probeCount++; survey.probeCount > 1 && !e.guard.HasFloor() && e.slots.newestDecided != 0 {
-			for len(acceptors) < retryProbeCount {
-				acceptors = append(acceptors, e.chooseAcceptor())
-			}
-		}
-		e.sendToAll(roster.NewSet(acceptors), budget.Probe, &wire.Probe{Token: e.createToken(), ForCommittee: true, WantsFloor: !e.guard.HasFloor()})
+		e.probeAcceptor()
 	}
+}
+
+// probeAcceptor asks one acceptor for the committee's result. Nearly half of them
+// may be down, so a controller without a floor tries the next until one confirms the probe.
+func (e *Engine) probeAcceptor() {
+	survey, cluster := &e.survey, &e.topology.Cluster
+	e.sendCall(e.chooseAcceptor(), budget.Probe, &wire.Probe{Token: e.createToken(), ForCommittee: true, WantsFloor: !e.guard.HasFloor()})
+	if survey.searchProbeCount++; !e.guard.HasFloor() && survey.searchProbeCount < e.getSearchProbeLimit() {
+		e.setTimer(timerSurvey, 0, e.now+2*e.timing.RoundTrip)
+		return
+	}
+	// Retries are slow enough that one probe from each controller takes a quarter of an acceptor's budget.
+	period := model.Slot(4 * cluster.GetSize() / (len(e.topology.Committee) * cluster.Link.BudgetPerSlot)).GetStart()
+	survey.searchProbeCount, survey.dueAt = 0, e.instant.Monotonic+period+e.drawDuration(period+1)
+}
+
+// getSearchProbeLimit returns how many acceptors a search may try. If none
+// answers, all searches together take at most half of an acceptor's budget.
+func (e *Engine) getSearchProbeLimit() int {
+	cluster := &e.topology.Cluster
+	return min(maxSearchProbes, len(e.topology.Committee)*cluster.Link.BudgetPerSlot/(2*cluster.GetSize()))
 }
 
 // createToken encodes the send time, so that a reply proves a round trip within this run.
@@ -129,9 +144,18 @@ func (e *Engine) handleProbeReply(from model.NodeID, reply *wire.ProbeReply) {
 	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
 	if e.acceptor != nil {
 		e.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin})
-	} else if reply.HasClock {
+		return
+	}
+	isLasting := false
+	if reply.HasClock {
 		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
-		e.finishSurvey(e.adoptSurvey(surveyResult{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin}))
+		isLasting = e.adoptSurvey(surveyResult{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
+	}
+	if !e.guard.HasFloor() && !reply.HasHorizon {
+		// The acceptor is up, and holds the probe until its read is complete.
+		e.survey.searchProbeCount, e.survey.dueAt = 0, max(e.survey.dueAt, sentAt+heldProbeTimeout)
+	} else if reply.HasClock {
+		e.finishSurvey(isLasting)
 	}
 }
 
@@ -152,9 +176,9 @@ func (e *Engine) adoptSurvey(result surveyResult) bool {
 		e.survey.frame = *frame
 	}
 	if result.hasHorizon && !e.guard.HasFloor() {
-		// Three guards: the quorum's horizon, this disk's horizon, and the clock.
-		presentSlot := model.GetSlot(e.instant.Monotonic + frame.High + 3*bound)
-		e.guard.SetFloor(max(result.horizon, e.disk.horizon, presentSlot))
+		// Three guards: the quorum's horizon, this disk's horizon, and the clock at the start.
+		startSlot := model.GetSlot(e.instant.Monotonic + frame.GetInterval(e.instant.Monotonic).High - e.getMinUptime() + 3*bound)
+		e.guard.SetFloor(max(result.horizon, e.disk.horizon, startSlot))
 		e.trackOpenVotes()
 	}
 	if result.origin != 0 {
@@ -164,6 +188,12 @@ func (e *Engine) adoptSurvey(result surveyResult) bool {
 	e.beginCall(e.instant, e.output)
 	e.renewLease()
 	return isLasting
+}
+
+// getMinUptime returns the least time that has passed on the committee's clocks since this run started.
+func (e *Engine) getMinUptime() time.Duration {
+	uptime := e.instant.Monotonic - e.survey.startedAt
+	return uptime - clock.GetDrift(uptime)
 }
 
 // finishSurvey schedules the next survey.
