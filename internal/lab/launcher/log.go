@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"io"
 	"os"
 	"sync"
 )
@@ -8,7 +9,10 @@ import (
 // logFileName is the file in the output directory that holds the controllers' logs.
 const logFileName = "controllers.log"
 
-const maxLogBytes = 64 << 20
+const (
+	maxLogBytes    = 64 << 20
+	logLimitNotice = "The log has reached its size limit. Later lines are discarded.\n"
+)
 
 // boundedLog is a file that discards what exceeds maxLogBytes. It is safe for concurrent use once it is open.
 type boundedLog struct {
@@ -16,7 +20,7 @@ type boundedLog struct {
 
 	mutex        sync.Mutex
 	file         *os.File
-	writtenBytes int
+	writtenBytes int64
 }
 
 func newBoundedLog(path string) *boundedLog { return &boundedLog{path: path} }
@@ -26,7 +30,10 @@ func (l *boundedLog) open(keepsContent bool) (err error) {
 	if keepsContent {
 		mode = os.O_APPEND
 	}
-	l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|mode, 0o600)
+	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|mode, 0o600); err != nil {
+		return err
+	}
+	l.writtenBytes, err = l.file.Seek(0, io.SeekEnd)
 	return err
 }
 
@@ -36,8 +43,9 @@ func (l *boundedLog) Write(line []byte) (int, error) {
 	if l.writtenBytes >= maxLogBytes {
 		return len(line), nil
 	}
-	if l.writtenBytes += len(line); l.writtenBytes >= maxLogBytes {
-		return l.file.WriteString("The log has reached its size limit. Later lines are discarded.\n")
+	if l.writtenBytes += int64(len(line)); l.writtenBytes >= maxLogBytes {
+		_, err := l.file.WriteString(logLimitNotice)
+		return len(line), err
 	}
 	return l.file.Write(line)
 }

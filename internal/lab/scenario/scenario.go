@@ -22,6 +22,7 @@ type Scenario struct {
 	Slots                  int            `yaml:"slots" required:"true"`
 	Seed                   int64          `yaml:"seed"`
 	FirstRoundCoordinators int            `yaml:"first_round_coordinators"`
+	CopyDecisions          bool           `yaml:"copy_decisions,omitempty"`
 	Link                   Link           `yaml:"link,flow"`
 	LinkOverrides          []LinkOverride `yaml:"link_overrides,omitempty"`
 	Proposals              Proposals      `yaml:"proposals,flow"`
@@ -66,7 +67,7 @@ func New(controllerCount, maxFaults, slotCount int) *Scenario {
 func (s *Scenario) GetCluster() model.Cluster {
 	cluster := model.NewCluster(s.Controllers, s.MaxFaults, s.Zones)
 	cluster.Depth = s.Depth
-	cluster.FirstRoundCoordinators = s.FirstRoundCoordinators
+	cluster.FirstRoundCoordinators, cluster.CopyDecisions = s.FirstRoundCoordinators, s.CopyDecisions
 	cluster.Link = s.getBaseProfile().Link
 	return cluster
 }
