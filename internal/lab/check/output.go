@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// timingError is accepted between the times of two records, even with true clocks.
-	timingError = 5 * time.Millisecond
+	// TimingError is accepted between the times of two records, even with true clocks.
+	TimingError = 5 * time.Millisecond
 	// verificationMargin is the drift and skew that a clock check accepts beyond its round trip.
 	verificationMargin = 20 * time.Millisecond
 	clockPayloadBytes  = 64
@@ -25,7 +25,7 @@ type validSpan struct {
 // the slot. While some clock has a fault, that is the offset that round trips
 // on the configured link cannot reveal.
 func (c *Checker) getClockError(state *slotState) time.Duration {
-	clockError := timingError + c.header.ClockTolerance
+	clockError := TimingError + c.header.ClockTolerance
 	if link := c.header.Cluster.Link; state != nil && state.hasClockFault {
 		clockError += verificationMargin + 2*(link.Delay+link.Jitter+link.GetSerializationTime(clockPayloadBytes))
 	}

@@ -65,6 +65,6 @@ func (c *Checker) expirePendingViolations(controller *controller, limit time.Dur
 
 // mayHaveLostEvent reports whether the controller's last crash can have lost an event from earliest to latest.
 func (c *Checker) mayHaveLostEvent(id model.NodeID, earliest, latest time.Duration) bool {
-	controller, margin := &c.controllers[id], c.header.ClockTolerance+timingError
+	controller, margin := &c.controllers[id], c.header.ClockTolerance+TimingError
 	return controller.gapEnd != 0 && earliest <= controller.gapEnd+margin && latest >= controller.gapStart-margin
 }

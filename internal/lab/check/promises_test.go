@@ -38,7 +38,7 @@ func TestAgreement(t *testing.T) {
 		}, "applied 5 kW"},
 		{"stale output flagged as current", func(r *run) { r.Remove(matchRecords(history.KindApplied, targetIndex, 2)) }, "as current"},
 		{"valid outputs differ", func(r *run) { shiftOutput(r, 30*ms) }, "had the valid output"},
-		{"valid outputs differ within the timing error", func(r *run) { shiftOutput(r, 2*timingError) }, ""},
+		{"valid outputs differ within the timing error", func(r *run) { shiftOutput(r, 2*TimingError) }, ""},
 		{"valid outputs differ by an undetectable clock fault", func(r *run) {
 			r.AddFault(history.FaultClock, 2, getTime(targetIndex, 0), model.Never)
 			shiftOutput(r, 30*ms)

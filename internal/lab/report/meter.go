@@ -152,7 +152,10 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 	case history.KindDecided:
 		slot.addDecision(record)
 	case history.KindApplied:
-		slot.unapplied.Clear(uint(record.Controller))
+		// A certificate can name a later boundary, although it arrived within the slot.
+		if record.At <= (record.Slot+1).GetStart()+check.TimingError+m.header.ClockTolerance {
+			slot.unapplied.Clear(uint(record.Controller))
+		}
 	case history.KindCounts:
 		slot.result.Calls, slot.result.hasCounts = max(slot.result.Calls, int64(record.Counts.Calls)), true
 	case history.KindStealTime:

@@ -147,6 +147,23 @@ func TestLateAndMissingMarks(t *testing.T) {
 	testutil.RequireEqual(t, "known_ms.2.max", summary.KnownMs["2"].Max, never)
 }
 
+func TestAppliedRequiresTheSlotsOwnBoundary(t *testing.T) {
+	for _, test := range []struct {
+		delay, clockTolerance time.Duration
+		expected              float64
+	}{
+		{5 * ms, 0, 1}, {5*ms + history.Resolution, 0, 0.95}, {7 * ms, 2 * ms, 1}, {8 * ms, 2 * ms, 0.95}, {model.SlotDuration, 0, 0.95},
+	} {
+		summary := measureAlteredRun(t, func(r *run) {
+			r.Header.ClockTolerance = test.clockTolerance
+			r.SetTime(matchRecords(history.KindApplied, targetIndex, subjectID), getTime(targetIndex+1, test.delay))
+		})
+		if summary.AppliedFraction != test.expected {
+			t.Errorf("delay=%v clockTolerance=%v: applied_fraction=%v, expected %v", test.delay, test.clockTolerance, summary.AppliedFraction, test.expected)
+		}
+	}
+}
+
 func TestOutputValidityAndMismatch(t *testing.T) {
 	summary := measureAlteredRun(t, func(r *run) {
 		// The subject skips one slot, applies the next 50 ms late, and later is 20 ms late.
