@@ -52,6 +52,9 @@ func RunDemo(ctx context.Context, options DemoOptions) (err error) {
 	if err := source.Validate(); err != nil {
 		return InputError{fmt.Errorf("--%w", err)}
 	}
+	if err := validateStartTimeout(options.StartTimeout); err != nil {
+		return InputError{err}
+	}
 	listener, err := listenForDashboard(options.DashboardPort)
 	if err != nil {
 		return err

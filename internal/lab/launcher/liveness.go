@@ -13,6 +13,13 @@ import (
 // DefaultStartTimeout is how long the controllers may take to become live.
 const DefaultStartTimeout = 60 * time.Second
 
+func validateStartTimeout(timeout time.Duration) error {
+	if timeout <= 0 {
+		return fmt.Errorf("--start-timeout=%v, expected a positive duration", timeout)
+	}
+	return nil
+}
+
 // waitUntilLive returns when all local controllers hold a lease at one instant,
 // or an error with their reasons at the deadline. It requires startCollection.
 func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration) error {

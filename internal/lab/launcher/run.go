@@ -91,9 +91,10 @@ func (o *Options) getFirstSlot() model.Slot {
 }
 
 func (o *Options) validate(source *scenario.Scenario) error {
+	if err := validateStartTimeout(o.StartTimeout); err != nil {
+		return err
+	}
 	switch endSlot := o.getFirstSlot() + model.Slot(source.Slots); {
-	case o.StartTimeout <= 0:
-		return fmt.Errorf("--start-timeout=%v, expected a positive duration", o.StartTimeout)
 	case !o.hasHosts():
 		return nil
 	case o.StartAt.IsZero() || o.KeyFile == "" || o.DataDirectory == "" || o.BasePort == 0:
