@@ -108,7 +108,12 @@ func (e *Engine) sendReport(slot model.Slot, report consensus.Report) {
 	if report.Accepted == 0 && report.Round == 2 {
 		message.Unmatched = state.work.unmatched.highest
 	}
-	e.sendToAll(layout.GetCoordinators(report.Round), e.getClass(slot), message)
+	for _, id := range layout.GetCoordinators(report.Round) {
+		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot fills.
+		if slot >= e.slot-e.timing.HorizonLead || !e.isBusyRoot(id) {
+			e.sendCall(id, e.getClass(slot), message)
+		}
+	}
 }
 
 // retireVotes drops the votes of inactive slots that the history can answer for, or that are past retention.

@@ -120,6 +120,7 @@ func (e *Engine) tryPropose(state *slotState) {
 	}
 	work.proposedRound = consensus.GetRound(ballot)
 	e.cancelTimer(timerPropose, slot)
+	e.repeatDraft(state, value.Roster)
 	e.broadcastToAcceptors(state, &wire.Propose{Slot: slot, Hops: state.getNextHops(), Ballot: ballot, Value: value})
 	e.recordTurn(slot, work.proposedRound)
 }

@@ -42,6 +42,18 @@ func (e *Engine) draftRoster(state *slotState) {
 	e.sendToAll(roster.NewSet(receivers), e.getClass(target), &wire.RosterList{Slot: target, Rank: rank, Roster: *draft})
 }
 
+// repeatDraft sends a proposed draft to the next round's coordinators if it prefers none of them. They
+// were then probably down when it was drafted, and would announce a roster that nobody can get from them.
+func (e *Engine) repeatDraft(state *slotState, proposed model.RosterID) {
+	slot, work := state.getSlot(), state.work.coordinator
+	if work.draft == nil || work.draft.Roster.ID != proposed || proposed == e.getRoundRoster(slot).ID {
+		return
+	}
+	if announcers := e.getRoundLayout(slot).GetCoordinators(work.proposedRound + 1); !slices.ContainsFunc(announcers, work.draft.Roster.IsPreferred) {
+		e.sendToAll(announcers, e.getClass(slot), work.draft)
+	}
+}
+
 // wasAsked reports whether a poll or a working parent has asked a missing controller.
 func (e *Engine) wasAsked(state *slotState, id model.NodeID) bool {
 	wave, position := state.work.certifier, e.getWaveLayout(state).GetPosition(id)

@@ -27,7 +27,7 @@ type LeaseRules struct {
 type RosterSource func(slot model.Slot) *roster.Roster
 
 // GetFirstLeaseSlot returns the first slot that may grant a lease to a
-// controller whose clock first read verifiedTime after a start. By then, every
+// controller that started at verifiedTime, by its verified clock. By then, every
 // certificate that holds an acknowledgement from before the start has expired.
 // An acceptor votes at most ClockError before a slot starts on its own clock.
 func (r LeaseRules) GetFirstLeaseSlot(verifiedTime time.Duration) model.Slot {
