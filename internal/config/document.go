@@ -24,6 +24,7 @@ type document struct {
 	MaxSetpointKilowatts   integer              `yaml:"max_setpoint_kw"`
 	RetentionSlots         integer              `yaml:"retention_slots"`
 	FirstRoundCoordinators integer              `yaml:"first_round_coordinators"`
+	CopyDecisions          bool                 `yaml:"copy_decisions"`
 	KeyFile                string               `yaml:"key_file"`
 	Link                   linkDocument         `yaml:"link"`
 	API                    apiDocument          `yaml:"api"`
@@ -81,6 +82,7 @@ func newDocument(config *Config) document {
 		MaxSetpointKilowatts:   integer(cluster.MaxSetpointKilowatts),
 		RetentionSlots:         integer(cluster.RetentionSlots),
 		FirstRoundCoordinators: integer(cluster.FirstRoundCoordinators),
+		CopyDecisions:          cluster.CopyDecisions,
 		KeyFile:                config.KeyFile,
 		Link: linkDocument{link.RateKbitPerSecond, timeutil.ConvertToMilliseconds(link.Delay), timeutil.ConvertToMilliseconds(link.Jitter),
 			link.LossPercent, integer(link.BudgetPerSlot)},
@@ -130,6 +132,7 @@ func (d *document) buildConfig() (*Config, error) {
 	cluster.MaxSetpointKilowatts = uint32(d.MaxSetpointKilowatts)
 	cluster.RetentionSlots = int64(d.RetentionSlots)
 	cluster.FirstRoundCoordinators = int(d.FirstRoundCoordinators)
+	cluster.CopyDecisions = d.CopyDecisions
 	cluster.Link = model.Link{
 		RateKbitPerSecond: d.Link.RateKbitPerSecond,
 		Delay:             convertToDuration(d.Link.DelayMilliseconds),

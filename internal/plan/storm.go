@@ -90,8 +90,18 @@ func (m pathModel) listStormOutcomes() []outcome {
 	// The acceptors end the round early, and their reports are one more burst to the next coordinators.
 	lostRoundDelay := timing.Hop*3/2 + time.Duration(m.Quorum)*timing.Gap + hop
 
+	copied := outcome{0, undisturbed + hop}
+	if timing.CopiesDecision {
+		// The other repairs remain for a controller that misses both copies. Each takes three hops that can lose it.
+		residualShare := math.Pow(min(1, 3*loss+downShare), 2)
+		// About half of the leaves get a copy no later than the last leaf gets the original.
+		copied.probability = getAnyProbability(failedRelayCount + retryCount/2)
+		retryCount, failedRelayCount, pullerCount = retryCount*residualShare, orphanCount*residualShare, pullerCount*residualShare
+	}
+
 	return []outcome{
 		{1, undisturbed},
+		copied,
 		{getAnyProbability(retryCount), undisturbed + timing.RoundTrip},
 		{getAnyProbability(failedRelayCount + retryCount*loss), timing.Pull + 2*hop},
 		{getAnyProbability(pullerCount * peerFailure * peerFailure), secondRepair},

@@ -55,6 +55,7 @@ func (m pathModel) enumerateSlot(slot model.Slot, sizes payloadSizes, schedule *
 			load.addDatagrams(getOccupants(previous, index, nil), announcers, sizes.offer)
 		}
 		load.addDatagrams(getOccupants(layout, parent, announcers), own, sizes.decide)
+		load.addDatagrams(own, layout.ListCopyReceivers(own[0]), sizes.decide)
 		load.addDatagrams(own, getOccupants(layout, parent, layout.Certifiers), sizes.ack)
 		load.addDatagrams(getOccupants(layout, parent, layout.Certifiers), own, sizes.certificate)
 	}

@@ -44,8 +44,10 @@ func (e *Engine) startWave(state *slotState) {
 		e.sendAck(state)
 	} else {
 		own, stretch := e.buildAck(state), e.getDecideStretch(state)
-		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + position.GetAckTimeout(stretch)}
-		e.setTimer(timerRetry, slot, e.now+e.timing.RoundTrip+time.Duration(len(position.Children))*(e.timing.Gap+stretch))
+		// A child sends its copies of the decision before it acknowledges.
+		copyTime := time.Duration(len(layout.ListCopyReceivers(e.id))) * (e.timing.Gap + stretch)
+		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + copyTime + position.GetAckTimeout(stretch)}
+		e.setTimer(timerRetry, slot, e.now+copyTime+e.timing.RoundTrip+time.Duration(len(position.Children))*(e.timing.Gap+stretch))
 		e.handleAck(e.id, state, own)
 	}
 	for _, early := range work.earlyAcks {

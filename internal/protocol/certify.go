@@ -24,8 +24,8 @@ type certifierWave struct {
 	tally *knowledge.Tally
 	// startedAt estimates when the coordinators announced the decision, plus the delay that a large roster delta adds.
 	startedAt, closeAt time.Duration
-	// topAckCount is how many acknowledgements came from the top level.
-	topAckCount            int
+	// pendingAckCount is how many acknowledgements can still arrive: from the top level, and as replies to polls.
+	pendingAckCount        int
 	pollRounds             int
 	pollCounts             map[int]int
 	isClosed, hasCertified bool
@@ -39,9 +39,14 @@ func (e *Engine) startCertifier(state *slotState, layout *overlay.Layout) {
 		return
 	}
 	slot, root := state.getSlot(), &e.topology.Tree.Root
-	wave := &certifierWave{index: index, tally: knowledge.NewTally(0, root.End), pollCounts: map[int]int{}}
+	wave := &certifierWave{index: index, tally: knowledge.NewTally(0, root.End), pollCounts: map[int]int{}, pendingAckCount: (maxPartialAcks + 1) * len(root.Children)}
 	stretch := e.getDecideStretch(state)
-	announcedAt := e.now - e.topology.Cluster.Link.Delay - time.Duration(len(root.Children)+1)*(e.timing.Gap+stretch)
+	// The coordinators address the top level first, and then the certifiers outside it.
+	sendIndex := slices.Index(root.Children, layout.GetPosition(e.id))
+	if sendIndex < 0 {
+		sendIndex = len(root.Children)
+	}
+	announcedAt := e.now - e.topology.Cluster.Link.Delay - time.Duration(sendIndex+1)*(e.timing.Gap+stretch)
 	wave.startedAt = announcedAt + time.Duration(root.Serializations)*stretch
 	firstPoll := wave.startedAt + root.AckTimeout
 	wave.closeAt = max(slot.GetStart()+e.timing.Close, firstPoll+minPollRounds*e.timing.RoundTrip)
@@ -53,8 +58,10 @@ func (e *Engine) startCertifier(state *slotState, layout *overlay.Layout) {
 // tallyAtRoot adds an acknowledgement for the positions [first, end).
 func (e *Engine) tallyAtRoot(state *slotState, first, end int, ack *wire.Ack) {
 	wave := state.work.certifier
-	if e.topology.Tree.Positions[first].Parent == overlay.RootPosition {
-		wave.topAckCount = min(wave.topAckCount+1, (maxPartialAcks+1)*len(e.topology.Tree.Root.Children))
+	wave.pendingAckCount = max(0, wave.pendingAckCount-1)
+	// Acknowledgements that arrive back to back come from a queue, which can hold the missing ones too.
+	if wave.pollRounds == 0 {
+		e.postponeTimer(timerPoll, state.getSlot(), e.now+2*e.timing.Gap)
 	}
 	if wave.tally.Add(first, end, &ack.Statement) {
 		e.tryCertify(state)

@@ -168,7 +168,7 @@ func (e *Engine) enterSlot(slot model.Slot, enteredAt time.Duration) {
 	e.scheduleCatchUp()
 	e.scheduleClosing()
 	e.scheduleLinkTest()
-	e.reportRosterProblems()
+	e.scheduleProblemReport()
 	e.releaseOldSlots()
 }
 

@@ -12,6 +12,10 @@ type gossipState struct {
 	// newest is the certificate of newestAnchor, the newest that this controller could interpret.
 	newest       *wire.Certificate
 	newestAnchor model.Slot
+	// spreadAnchor is the newest anchor whose certificate a peer has reported as spread.
+	spreadAnchor model.Slot
+	// spreadAt is when newest has had time to reach everyone.
+	spreadAt     time.Duration
 	subscribers  []subscriber
 	queuedTotals []wire.Total
 }
@@ -35,7 +39,7 @@ func (e *Engine) forwardCertificate(state *slotState) {
 	_, position := e.getOwnPosition(layout)
 	e.sendToChildren(layout, position, certificate)
 	if certificate.Anchor >= e.gossip.newestAnchor {
-		e.gossip.newest, e.gossip.newestAnchor = certificate, certificate.Anchor
+		e.gossip.newest, e.gossip.newestAnchor, e.gossip.spreadAt = certificate, certificate.Anchor, e.now+e.timing.Spread
 		for _, id := range e.takeSubscribers(&e.gossip.subscribers) {
 			e.sendNewestCertificate(id)
 		}

@@ -21,10 +21,7 @@ func (e *Engine) choosePeer(isSuitable func(model.NodeID) bool) (peer model.Node
 
 // chooseLeaf returns a peer that has little else to do in this slot.
 func (e *Engine) chooseLeaf() model.NodeID {
-	layout := e.getSpreadLayout(e.slot)
-	return e.choosePeer(func(peer model.NodeID) bool {
-		return e.topology.Tree.IsLeaf(layout.GetPosition(peer)) && !layout.HasRootDuty(peer)
-	})
+	return e.choosePeer(e.getSpreadLayout(e.slot).IsIdle)
 }
 
 // chooseAcceptor returns a random member of the committee, preferably a sound one.

@@ -49,10 +49,11 @@ func (e *Engine) pollMissing(state *slotState) bool {
 	poll.Poll = true
 	// The egress keeps room for the certificate and the drafts, and the ingress for late acknowledgements.
 	governor, topCount := &e.transport.governor, len(tree.Root.Children)
-	room := min(governor.GetRemaining(class)-topCount-layout.GetFirstOrdinal(draftRounds+1), governor.GetIngressRemaining()-(maxPartialAcks+1)*topCount+wave.topAckCount) - leafDatagrams
+	room := min(governor.GetRemaining(class)-topCount-layout.GetFirstOrdinal(draftRounds+1), governor.GetIngressRemaining()-wave.pendingAckCount) - leafDatagrams
 	quota := min(int(e.timing.RoundTrip/e.timing.Gap), room/max(1, minPollRounds+1-wave.pollRounds))
 	for _, position := range missing[:max(0, min(quota, len(missing)))] {
 		wave.pollCounts[position]++
+		wave.pendingAckCount++
 		e.sendCall(layout.GetOccupant(position), class, poll)
 	}
 	return len(missing) > 0

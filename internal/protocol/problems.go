@@ -19,8 +19,8 @@ const (
 )
 
 const (
-	// problemMemory is how long a problem stays in the status, and the least time between two events about a peer.
-	problemMemory = time.Minute
+	// problemRetention is how long a problem stays in the status, and the least time between two events about a peer.
+	problemRetention = time.Minute
 	// absentSlots is how long a controller is unlisted before that is a problem.
 	absentSlots = 4
 )
@@ -40,7 +40,7 @@ type problemState struct {
 func (e *Engine) reportProblem(peer model.NodeID, reason string) {
 	monotonic := e.instant.Monotonic
 	entry := e.problems.observed[peer]
-	if entry.reason == "" || monotonic-entry.reportedAt >= problemMemory {
+	if entry.reason == "" || monotonic-entry.reportedAt >= problemRetention {
 		entry.reportedAt = monotonic
 		e.emit(model.Event{Kind: model.EventPeerProblem, Peer: peer, Reason: reason})
 	}
@@ -50,10 +50,17 @@ func (e *Engine) reportProblem(peer model.NodeID, reason string) {
 	e.problems.observed[peer] = problem{reason, monotonic, entry.reportedAt}
 }
 
+// scheduleProblemReport keeps the log entries, which every controller writes, out of the decision's part of the slot.
+func (e *Engine) scheduleProblemReport() {
+	if e.slot%absentSlots == 0 {
+		e.setTimer(timerProblemReport, 0, e.drawQuietTime())
+	}
+}
+
 // reportRosterProblems emits one event when a controller becomes absent or weak.
 func (e *Engine) reportRosterProblems() {
 	newest, earlier := e.rosters.newest, e.getDecidedRoster(e.rosters.newestSlot-absentSlots)
-	if earlier == nil || e.slot%absentSlots != 0 {
+	if earlier == nil {
 		return
 	}
 	absent := slices.DeleteFunc(slices.Clone(newest.Unlisted), earlier.Lists)
@@ -73,7 +80,7 @@ func (e *Engine) reportRosterProblems() {
 func (e *Engine) listProblems(monotonic time.Duration) []model.PeerProblem {
 	var problems []model.PeerProblem
 	for id, entry := range e.problems.observed {
-		if monotonic-entry.seenAt < problemMemory {
+		if monotonic-entry.seenAt < problemRetention {
 			problems = append(problems, model.PeerProblem{ID: id, Reason: entry.reason})
 		}
 	}

@@ -32,12 +32,12 @@ func (e *Engine) scheduleRepairs(state *slotState) {
 	e.setTimer(timerCertificatePull, 0, slot.GetStart()+e.timing.CertificatePull)
 }
 
-// sendPull asks two leaves below other top-level relays, in different zones. A reply from a relay would delay its subtree.
+// sendPull asks two idle controllers below other top-level relays, in different zones. A reply from a relay would delay its subtree.
 func (e *Engine) sendPull(pull *wire.Pull) {
 	layout, positions, zones := e.getSpreadLayout(pull.Slot), e.topology.Tree.Positions, e.topology.Cluster.Zones
 	getTop := func(id model.NodeID) int { return positions[layout.GetPosition(id)].Top }
 	isSuitable := func(peer model.NodeID) bool {
-		return getTop(peer) != getTop(e.id) && e.topology.Tree.IsLeaf(layout.GetPosition(peer))
+		return getTop(peer) != getTop(e.id) && layout.IsIdle(peer)
 	}
 	first := e.choosePeer(isSuitable)
 	second := e.choosePeer(func(peer model.NodeID) bool {
@@ -57,6 +57,20 @@ func (e *Engine) pullCertificate() {
 	if oldestAnchor := max(e.gossip.newestAnchor+1, e.slot-e.timing.LeaseChain); oldestAnchor <= min(e.slots.newestDecided, e.slot-e.timing.CertificateLag) {
 		e.sendPull(&wire.Pull{Slot: oldestAnchor, WantsCertificate: true})
 	}
+}
+
+// isCertificateSpread reports whether the certificate of anchor is known to have gone down the whole tree.
+func (e *Engine) isCertificateSpread(anchor model.Slot) bool {
+	return e.gossip.spreadAnchor == anchor || e.gossip.newestAnchor == anchor && e.now >= e.gossip.spreadAt
+}
+
+// repairCertificate pulls a spread certificate that was issued after the scheduled pull, and then lost.
+// The next certificate would grant the same marks, but with a later boundary at which to act.
+func (e *Engine) repairCertificate(anchor model.Slot) {
+	if anchor > max(e.gossip.spreadAnchor, e.gossip.newestAnchor) && e.getDecidedRoster(anchor) != nil {
+		e.sendPull(&wire.Pull{Slot: anchor, WantsCertificate: true})
+	}
+	e.gossip.spreadAnchor = max(e.gossip.spreadAnchor, anchor)
 }
 
 func (e *Engine) handlePull(from model.NodeID, state *slotState, pull *wire.Pull) {

@@ -35,6 +35,7 @@ func (e *Engine) buildDecide(state *slotState) *wire.Decide {
 	if base == nil {
 		base = &initialRoster
 	}
+	decide.FollowsCertificate = e.isCertificateSpread(state.getSlot() - 1)
 	if state.roster != nil && state.roster.ID != base.ID {
 		delta := state.roster.GetDelta(base)
 		if len(delta.UnlistedToggles)+len(delta.Suspect)+len(delta.WeakToggles) <= maxDeltaMembers {
@@ -96,6 +97,9 @@ func (e *Engine) handleDecide(from model.NodeID, state *slotState, decide *wire.
 		e.rosters.remember(base.ApplyDelta(decide.Value.Roster, decide.Delta))
 	}
 	state.work.spreading.rosterFollows = decide.RosterFollows
+	if decide.FollowsCertificate {
+		e.repairCertificate(slot - 1)
+	}
 	e.advanceDecision(state)
 	if decide.Retry {
 		e.link.retryScore++
@@ -127,12 +131,16 @@ func (e *Engine) forwardDecision(state *slotState, hasNewRoster bool) {
 	if work.hasForwarded && !hasNewRoster {
 		return
 	}
+	isFirstForward := !work.hasForwarded
 	work.hasForwarded = true
 	layout := e.getSpreadLayout(slot)
 	if _, position := e.getOwnPosition(layout); len(position.Children) > 0 {
 		decide := e.buildDecide(state)
 		decide.RosterFollows = state.roster == nil && work.rosterFollows
 		e.sendToChildren(layout, position, decide)
+	}
+	if receivers := layout.ListCopyReceivers(e.id); isFirstForward && len(receivers) > 0 {
+		e.sendToAll(receivers, e.getClass(slot), e.buildUrgentDecide(state))
 	}
 	for _, id := range e.takeSubscribers(&work.subscribers) {
 		e.sendReply(id, e.getClass(slot), e.buildUrgentDecide(state))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 // GetStatus computes the controller's state at now. It changes no state,
@@ -29,15 +30,16 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		status.ClockOffset = now.Wall - frame.EstimateTime(now)
 	}
 	status.VotingProblem = e.explainAbstention(now, status.Slot)
-	status.Roles = e.listRoles(status.Slot)
+	rounds := e.getRoundLayout(status.Slot)
+	status.Coordinators = slices.Concat(rounds.GetCoordinators(1), rounds.GetCoordinators(2))
+	status.Roles = e.listRoles(status.Coordinators, e.getSpreadLayout(status.Slot))
 	status.Output = e.getActuation(now, status.Live)
 	return status
 }
 
-func (e *Engine) listRoles(slot model.Slot) []model.Role {
+func (e *Engine) listRoles(coordinators []model.NodeID, wave *overlay.Layout) []model.Role {
 	var roles []model.Role
-	rounds, wave := e.getRoundLayout(slot), e.getSpreadLayout(slot)
-	if slices.Contains(rounds.GetCoordinators(1), e.id) || slices.Contains(rounds.GetCoordinators(2), e.id) {
+	if slices.Contains(coordinators, e.id) {
 		roles = append(roles, model.RoleCoordinator)
 	}
 	if e.acceptor != nil {

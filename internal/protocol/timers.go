@@ -33,6 +33,7 @@ const (
 	timerCatchUp
 	timerClosing
 	timerLinkTest
+	timerProblemReport
 )
 
 // timer is due at a protocol time. There is at most one per kind and slot.
@@ -51,6 +52,13 @@ func (e *Engine) setTimer(kind timerKind, slot model.Slot, at time.Duration) {
 		e.timers[index].at = at
 	} else {
 		e.timers = append(e.timers, timer{at, slot, kind})
+	}
+}
+
+// postponeTimer keeps a timer that is set from expiring before earliest.
+func (e *Engine) postponeTimer(kind timerKind, slot model.Slot, earliest time.Duration) {
+	if index := e.findTimer(kind, slot); index >= 0 {
+		e.timers[index].at = max(e.timers[index].at, earliest)
 	}
 }
 
@@ -105,6 +113,8 @@ func (e *Engine) runTimer(due timer) {
 		e.sendClosingRequests()
 	case timerLinkTest:
 		e.runLinkTest()
+	case timerProblemReport:
+		e.reportRosterProblems()
 	default:
 		if e.isActive(due.slot) {
 			e.runSlotTimer(due.kind, e.getSlotState(due.slot))

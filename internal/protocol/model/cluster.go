@@ -56,7 +56,11 @@ type Cluster struct {
 	// off because 3 also meet the deadline then. Turn it on if the link leaves less
 	// than 30 ms to spare. See journal/two-coordinators.md.
 	FirstRoundCoordinators int
-	Link                   Link
+	// CopyDecisions sends every controller two more copies of the decision on any link. On the
+	// reference link that cuts a storm's p99.9 from 129 to 108 ms, for 48% more datagrams. It is
+	// off because links are metered. Turn it on if the margin is worth more. See journal/latency.md.
+	CopyDecisions bool
+	Link          Link
 }
 
 // NewCluster returns a cluster of contiguous, equal zones with default parameters.

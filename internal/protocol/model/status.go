@@ -65,6 +65,8 @@ type Status struct {
 	// Unlisted and Weak are the ascending, immutable sets of the newest roster.
 	// Unlisted controllers get no lease; neither kind gets a heavy role.
 	Unlisted, Weak []NodeID
-	PeerProblems   []PeerProblem
-	Counters       Counters
+	// Coordinators are those of rounds 1 and 2 of Slot. The previous slot's roster chooses them.
+	Coordinators []NodeID
+	PeerProblems []PeerProblem
+	Counters     Counters
 }

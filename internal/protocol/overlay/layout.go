@@ -30,11 +30,14 @@ type Layout struct {
 	// Acceptors is the order in which coordinators address the committee: preferred members first.
 	Acceptors []model.NodeID
 
+	tree           *Tree
 	firstRoundSize int
 	// pool holds the coordinators of all rounds: the listed controllers, preferred ones first.
 	pool      []model.NodeID
 	occupants []model.NodeID
 	positions []uint16
+	// copyRing holds the listed controllers in preorder, if Timing.CopiesDecision is set.
+	copyRing []model.NodeID
 }
 
 // GetLayout returns the layout of slot under members.
@@ -96,6 +99,7 @@ func (t *Topology) buildLayout(slot model.Slot, members *roster.Roster) *Layout 
 		Slot:           slot,
 		Roster:         members,
 		Acceptors:      acceptors,
+		tree:           &t.Tree,
 		firstRoundSize: t.Cluster.FirstRoundCoordinators,
 		pool:           candidates[:max(listedCount, t.Cluster.FirstRoundCoordinators)],
 		occupants:      make([]model.NodeID, size),
@@ -114,6 +118,9 @@ func (t *Topology) buildLayout(slot model.Slot, members *roster.Roster) *Layout 
 	leaves := slices.Concat(candidates[avoidedStart:unlistedStart], candidates[:relayStart], candidates[relayEnd:avoidedStart], candidates[unlistedStart:])
 	layout.assignPositions(t.Tree.relays, candidates[relayStart:relayEnd])
 	layout.assignPositions(t.Tree.leaves, leaves)
+	if t.Timing.CopiesDecision {
+		layout.copyRing = slices.DeleteFunc(slices.Clone(layout.occupants), func(id model.NodeID) bool { return standings[id] == standingUnlisted })
+	}
 	return layout
 }
 
@@ -132,6 +139,21 @@ func (l *Layout) GetPosition(id model.NodeID) int { return int(l.positions[id]) 
 // HasRootDuty reports whether id is a certifier, or a coordinator of a fault-free slot.
 func (l *Layout) HasRootDuty(id model.NodeID) bool {
 	return slices.Contains(l.Certifiers, id) || slices.Contains(l.GetCoordinators(1), id) || slices.Contains(l.GetCoordinators(2), id)
+}
+
+// ListCopyReceivers returns the controllers to which id sends a copy of the decision. Among the listed
+// controllers in preorder they are a third of the tree apart, so each gets two copies from other subtrees.
+func (l *Layout) ListCopyReceivers(id model.NodeID) []model.NodeID {
+	index := slices.Index(l.copyRing, id)
+	if size := len(l.copyRing); index >= 0 && size >= 3 {
+		return []model.NodeID{l.copyRing[(index+size/3)%size], l.copyRing[(index+2*size/3)%size]}
+	}
+	return nil
+}
+
+// IsIdle reports whether id is a leaf without a root duty.
+func (l *Layout) IsIdle(id model.NodeID) bool {
+	return l.tree.IsLeaf(l.GetPosition(id)) && !l.HasRootDuty(id)
 }
 
 // GetFirstOrdinal returns how many coordinators precede those of round.

@@ -42,6 +42,9 @@ type Timing struct {
 	Spread time.Duration
 	// Pull is the offset at which a controller without the decision asks its peers.
 	Pull time.Duration
+	// CopiesDecision makes each controller send the decision to two others unasked, which repairs a
+	// loss in one hop. It is set where only that meets the deadline, or by Cluster.CopyDecisions.
+	CopiesDecision bool
 	// Round is the length of a round's window.
 	Round time.Duration
 	// Close is the offset at which the certifiers stop waiting for acknowledgements.
@@ -88,6 +91,10 @@ func (t *Topology) deriveTiming() {
 	if latest := model.DecisionDeadline - timing.RoundTrip; timing.Pull > latest && timing.Pull-latest <= timing.Hop {
 		timing.Pull = latest
 	}
+	isPullTooLate := timing.Pull+timing.RoundTrip > model.DecisionDeadline
+	// Pull sums worst cases, and exceeds the last arrival without loss by more than a hop.
+	isCopyInTime := timing.Pull <= model.DecisionDeadline+timing.Hop/2
+	timing.CopiesDecision = t.Cluster.CopyDecisions || isPullTooLate && isCopyInTime
 
 	committeeBurst := getBurst(t.ProposeFanOut)
 	timing.Gather = getBurst(t.Quorums.CommitteeSize) + hostAllowance

@@ -7,7 +7,7 @@ import (
 )
 
 // A controller flaps when it is unlisted flapCount times within flapWindowSlots.
-// It then stays unlisted for dampingSlots.
+// It then stays unlisted for dampingSlots, the 20 s that the problem report names.
 const (
 	flapCount       = 5
 	flapWindowSlots = 32

@@ -34,7 +34,7 @@ type Keyring struct {
 func NewKeyring(cluster model.Cluster) *Keyring {
 	link := cluster.Link
 	return &Keyring{context: fmt.Appendln(nil, "gridpact wire", Version, cluster.Zones, cluster.MaxFaults, cluster.Depth,
-		cluster.MaxExcluded, cluster.MaxSetpointKilowatts, cluster.RetentionSlots, cluster.FirstRoundCoordinators,
+		cluster.MaxExcluded, cluster.MaxSetpointKilowatts, cluster.RetentionSlots, cluster.FirstRoundCoordinators, cluster.CopyDecisions,
 		link.RateKbitPerSecond, int64(link.Delay), int64(link.Jitter), link.LossPercent, link.BudgetPerSlot)}
 }
 

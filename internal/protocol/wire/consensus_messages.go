@@ -100,6 +100,8 @@ type Decide struct {
 	Poll, Retry bool
 	// RosterFollows announces a second Decide with a delta that is too large for this one.
 	RosterFollows bool
+	// FollowsCertificate states that the previous slot's certificate has been spread. A receiver without it pulls it.
+	FollowsCertificate bool
 	// If HasDelta, Delta turns the roster BaseID into the roster of Value.
 	HasDelta bool
 	BaseID   model.RosterID
@@ -107,7 +109,7 @@ type Decide struct {
 }
 
 func (m *Decide) code(c *coder) {
-	c.codeFlags(&m.Poll, &m.Retry, &m.HasDelta, &m.RosterFollows)
+	c.codeFlags(&m.Poll, &m.Retry, &m.HasDelta, &m.RosterFollows, &m.FollowsCertificate)
 	c.codeSlot(&m.Slot)
 	c.codeByte(&m.Hops)
 	c.codeValue(&m.Value)

@@ -82,6 +82,8 @@ func TestTagBindsTheReceiverAndEveryClusterParameter(t *testing.T) {
 				continue
 			case field.Kind() == reflect.Slice:
 				field.Index(0).SetInt(1)
+			case field.Kind() == reflect.Bool:
+				field.SetBool(!field.Bool())
 			case field.CanInt():
 				field.SetInt(field.Int() + 1)
 			case field.CanUint():
