@@ -15,19 +15,20 @@ import (
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/modbus"
 	"github.com/mistral-grid/gridpact/internal/node"
-	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 type nodeOptions struct {
-	configPath    *string
-	id            int
-	dataDirectory string
-	listenAddress netip.AddrPort
-	api           api.Options
-	modbus        modbus.Options
-	logLevel      slog.Level
-	logJSON, lab  bool
+	configPath       *string
+	id               int
+	dataDirectory    string
+	backgroundWrites bool
+	listenAddress    netip.AddrPort
+	api              api.Options
+	modbus           modbus.Options
+	logLevel         slog.Level
+	logJSON, lab     bool
 }
 
 func newNodeCommand() *cobra.Command {
@@ -44,6 +45,7 @@ func newNodeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.id, "id", 0, "this controller's id in the cluster file")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for votes and history; created if missing")
+	flags.BoolVar(&options.backgroundWrites, "background-writes", false, "write the history off the event loop even while the disk is fast; for one controller per host")
 	flags.TextVar(&options.listenAddress, "listen", netip.AddrPort{}, "local UDP `IP:PORT`, if it differs from the address in the cluster file")
 	flags.StringVar(&options.api.Address, "api-listen", "", "API `HOST:PORT` (default: api.listen_host and the controller's port)")
 	flags.StringVar(&options.api.TLSCertificateFile, "api-tls-cert", "", "PEM certificate `FILE` (default: api.tls_certificate_file)")
@@ -95,8 +97,9 @@ func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, e
 		return options, errors.New("--data-dir is empty, expected a directory")
 	}
 	options = node.Options{
-		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory, FS: hostio.FS{}, ListenAddress: o.listenAddress,
+		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory, FS: storage.OSFS{}, ListenAddress: o.listenAddress,
 		Hub: api.NewHub(), Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[id].Name), Lab: lab,
+		BackgroundWrites: o.backgroundWrites,
 	}
 	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())
 	o.api.TLSCertificateFile = cmp.Or(o.api.TLSCertificateFile, clusterConfig.API.TLSCertificateFile)

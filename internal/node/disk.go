@@ -34,11 +34,20 @@ func (n *Node) queueVotes(output *protocol.Output) error {
 		return fmt.Errorf("more than %d votes wait for a stalled sync", maxPendingVotes)
 	}
 	*batch = voteBatch{output.SyncSequence, max(batch.horizon, output.Horizon), append(batch.votes, output.Votes...)}
-	select {
-	case n.votesQueued <- struct{}{}:
-	default:
-	}
+	sendSignal(n.votesQueued)
 	return nil
+}
+
+// runSync returns the duration of sync, without the delay that lab mode injects.
+func (n *Node) runSync(ctx context.Context, sync func() error) (duration time.Duration, err error) {
+	err = n.disk.observeOperation(func() error {
+		n.waitForInjectedSyncDelay(ctx)
+		start := time.Now()
+		err := sync()
+		duration = time.Since(start)
+		return err
+	})
+	return duration, err
 }
 
 func (n *Node) runVoteSyncs(ctx context.Context) {
@@ -55,13 +64,11 @@ func (n *Node) runVoteSyncs(ctx context.Context) {
 		if batch.sequence == 0 {
 			continue
 		}
-		n.waitForInjectedSyncDelay(ctx)
-		start := time.Now()
-		err := n.store.AppendVotes(batch.horizon, batch.votes)
+		duration, err := n.runSync(ctx, func() error { return n.store.AppendVotes(batch.horizon, batch.votes) })
 		// The only error of callEngine is errStopped, and ctx then ends.
 		_ = n.callEngine(func(now model.Instant) {
 			if n.lab != nil {
-				n.lab.observeHostDelay(now, time.Since(start))
+				n.lab.observeHostDelay(now, duration)
 			}
 			if err != nil {
 				n.handleDiskFailure(now, err)
@@ -85,8 +92,7 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 func (n *Node) runHistorySyncs(ctx context.Context) {
 	offset := getHistorySyncOffset(n.options.ID)
 	for timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval) {
-		n.waitForInjectedSyncDelay(ctx)
-		err := n.store.SyncHistory()
+		_, err := n.runSync(ctx, n.store.SyncHistory)
 		if err == nil && !n.store.HasCorruption() {
 			continue
 		}

@@ -2,80 +2,188 @@ package node_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/node"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// syncHookFS calls hook, once it is set, instead of each file sync.
-type syncHookFS struct {
-	storage.OSFS
-	hook atomic.Pointer[func() error]
+const memoryDirectory = "/data"
+
+// memoryController is controller 2 of a test cluster. It runs in the test's process, on an in-memory disk.
+type memoryController struct {
+	*node.Node
+	t *testing.T
+	// stopRun returns the result of Run.
+	stopRun func() error
 }
 
-type syncHookFile struct {
-	storage.File
-	fs *syncHookFS
+// newDiskTest starts the two other controllers of a cluster of three.
+func newDiskTest(t *testing.T) (*testCluster, *memfs.FS) {
+	t.Helper()
+	cluster := newTestCluster(t, 3, 1)
+	cluster.startController(0, nil)
+	cluster.startController(1, nil)
+	return cluster, memfs.New()
 }
 
-func (fs *syncHookFS) OpenFile(path string, create bool) (storage.File, error) {
-	file, err := fs.OSFS.OpenFile(path, create)
-	if err != nil {
-		return nil, err
+func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites bool) *memoryController {
+	c.t.Helper()
+	opened, err := node.Open(node.Options{
+		Config: c.config, ID: 2, DataDirectory: memoryDirectory, FS: disk, Hub: api.NewHub(), Logger: slog.New(slog.DiscardHandler),
+		BackgroundWrites: backgroundWrites,
+	})
+	testutil.RequireNoError(c.t, err)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	result := make(chan error)
+	go func() { result <- opened.Run(ctx) }()
+	controller := &memoryController{Node: opened, t: c.t, stopRun: sync.OnceValue(func() error {
+		cancel()
+		defer opened.Close()
+		return <-result
+	})}
+	c.t.Cleanup(func() { _ = controller.stopRun() })
+	controller.waitForStatus("is live and votes", func(status model.Status) bool { return status.Live && status.VotingProblem == "" })
+	return controller
+}
+
+func (c *memoryController) waitForStatus(description string, isExpected func(model.Status) bool) {
+	c.t.Helper()
+	testutil.WaitUntil(c.t, conditionTimeout, "controller 2 "+description, func() bool {
+		status, _ := c.GetStatus(c.t.Context())
+		return isExpected(status)
+	})
+}
+
+func (c *memoryController) waitForRecord(slot model.Slot) (record model.SlotRecord) {
+	c.t.Helper()
+	testutil.WaitUntil(c.t, conditionTimeout, fmt.Sprintf("controller 2 reports slot %d", slot), func() (found bool) {
+		record, found, _ = c.GetRecord(c.t.Context(), slot)
+		return found
+	})
+	return record
+}
+
+// setOperationHook runs hook before each operation of the given kind.
+func setOperationHook(disk *memfs.FS, hookedOperation memfs.Operation, hook func() error) {
+	disk.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == hookedOperation {
+			return hook()
+		}
+		return nil
+	})
+}
+
+// blockWrites makes each write wait until releaseWrites is called, and then return its argument.
+func blockWrites(t *testing.T, disk *memfs.FS) (releaseWrites func(error)) {
+	t.Helper()
+	var result atomic.Pointer[error]
+	result.Store(new(error))
+	ctx, cancel := context.WithCancel(t.Context())
+	setOperationHook(disk, memfs.OperationWrite, func() error {
+		<-ctx.Done()
+		return *result.Load()
+	})
+	return func(err error) {
+		result.Store(&err)
+		cancel()
 	}
-	return syncHookFile{file, fs}, nil
 }
 
-func (f syncHookFile) Sync() error {
-	if hook := f.fs.hook.Load(); hook != nil {
-		return (*hook)()
-	}
-	return f.File.Sync()
+func (c *testCluster) hasStoredDecision(disk *memfs.FS, slot model.Slot) bool {
+	c.t.Helper()
+	store, _, err := storage.Open(disk, memoryDirectory, storage.Identity{ClusterID: c.config.ClusterID, ControllerID: 2}, c.config.Cluster.RetentionSlots)
+	testutil.RequireNoError(c.t, err)
+	defer store.Close()
+	_, found := store.GetDecision(slot)
+	return found
 }
 
-func TestControllerKeepsLearningAfterSyncsFailOrStall(t *testing.T) {
-	for expectedProblem, hook := range map[string]func(context.Context) error{
-		syscall.EIO.Error(): func(context.Context) error { return syscall.EIO },
-		"sync":              func(ctx context.Context) error { <-ctx.Done(); return nil },
+func TestControllerKeepsLearningAfterDiskOperationsFailOrStall(t *testing.T) {
+	failOperation := func(context.Context) error { return syscall.EIO }
+	stallOperation := func(ctx context.Context) error { <-ctx.Done(); return nil }
+	for name, fault := range map[string]struct {
+		operation        memfs.Operation
+		hook             func(context.Context) error
+		backgroundWrites bool
+		expectedProblem  string
+	}{
+		"failed sync":              {memfs.OperationSync, failOperation, false, syscall.EIO.Error()},
+		"stalled sync":             {memfs.OperationSync, stallOperation, false, "sync"},
+		"failed write":             {memfs.OperationWrite, failOperation, false, syscall.EIO.Error()},
+		"failed background write":  {memfs.OperationWrite, failOperation, true, syscall.EIO.Error()},
+		"stalled background write": {memfs.OperationWrite, stallOperation, true, "sync"},
 	} {
-		t.Run(expectedProblem, func(t *testing.T) {
-			cluster := newTestCluster(t, 3, 1)
-			cluster.startController(0, nil)
-			cluster.startController(1, nil)
-			var fs syncHookFS
-			controller, err := node.Open(node.Options{
-				Config: cluster.config, ID: 2, DataDirectory: cluster.getPath("data", 2), FS: &fs, Hub: api.NewHub(), Logger: slog.New(slog.DiscardHandler),
+		t.Run(name, func(t *testing.T) {
+			cluster, disk := newDiskTest(t)
+			controller := cluster.startMemoryController(disk, fault.backgroundWrites)
+			setOperationHook(disk, fault.operation, func() error { return fault.hook(t.Context()) })
+			controller.waitForStatus("names the disk problem", func(status model.Status) bool {
+				return strings.Contains(status.VotingProblem, fault.expectedProblem)
 			})
-			testutil.RequireNoError(t, err)
-			var running sync.WaitGroup
-			running.Go(func() { _ = controller.Run(t.Context()) })
-			t.Cleanup(func() {
-				running.Wait()
-				controller.Close()
-			})
-			testutil.WaitUntil(t, conditionTimeout, "controller 2 is live and votes", func() bool {
-				status, _ := controller.GetStatus(t.Context())
-				return status.Live && status.VotingProblem == ""
-			})
-
-			fs.hook.Store(new(func() error { return hook(t.Context()) }))
-			testutil.WaitUntil(t, conditionTimeout, "the status names the disk problem", func() bool {
-				status, _ := controller.GetStatus(t.Context())
-				return strings.Contains(status.VotingProblem, expectedProblem)
-			})
-			slot := getCurrentSlot() + 2
-			testutil.WaitUntil(t, conditionTimeout, "controller 2 learns a later decision", func() bool {
-				_, found, _ := controller.GetRecord(t.Context(), slot)
-				return found
-			})
+			controller.waitForRecord(getCurrentSlot() + 2)
+			controller.waitForStatus("is live", func(status model.Status) bool { return status.Live })
 		})
 	}
+}
+
+func TestWritesLeaveEventLoopAfterOneSlowOperation(t *testing.T) {
+	cluster, disk := newDiskTest(t)
+	controller := cluster.startMemoryController(disk, false)
+	setOperationHook(disk, memfs.OperationWrite, func() error {
+		time.Sleep(30 * time.Millisecond)
+		return nil
+	})
+	controller.waitForRecord(getCurrentSlot() + 2)
+	blockWrites(t, disk)
+	controller.waitForRecord(getCurrentSlot() + 4)
+}
+
+func TestDecisionReportedOnResponsiveDiskSurvivesKill(t *testing.T) {
+	cluster, disk := newDiskTest(t)
+	controller := cluster.startMemoryController(disk, false)
+	slot := getCurrentSlot() + 2
+	controller.waitForRecord(slot)
+	disk.KillProcess()
+	testutil.RequireEqual(t, "decision is stored", cluster.hasStoredDecision(disk, slot), true)
+}
+
+func TestShutdownWritesDecisionsReportedDuringStall(t *testing.T) {
+	cluster, disk := newDiskTest(t)
+	controller := cluster.startMemoryController(disk, true)
+	releaseWrites := blockWrites(t, disk)
+	slot := getCurrentSlot() + 4
+	controller.waitForRecord(slot)
+	time.AfterFunc(model.SlotDuration, func() { releaseWrites(nil) })
+	testutil.RequireNoError(t, controller.stopRun())
+	disk.LosePower()
+	testutil.RequireEqual(t, "decision is stored", cluster.hasStoredDecision(disk, slot), true)
+}
+
+func TestRestartedControllerFetchesDecisionsLostWithWriteBuffer(t *testing.T) {
+	cluster, disk := newDiskTest(t)
+	controller := cluster.startMemoryController(disk, true)
+	releaseWrites := blockWrites(t, disk)
+	reported := controller.waitForRecord(getCurrentSlot() + 4)
+	releaseWrites(syscall.EIO)
+	if err := controller.stopRun(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Run: err=%v, expected EIO", err)
+	}
+	disk.SetHook(nil)
+	testutil.RequireEqual(t, "decision is stored", cluster.hasStoredDecision(disk, reported.Slot), false)
+
+	controller = cluster.startMemoryController(disk, true)
+	testutil.RequireEqual(t, "proposal", controller.waitForRecord(reported.Slot).Proposal, reported.Proposal)
 }

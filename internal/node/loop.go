@@ -106,7 +106,8 @@ func (n *Node) callEngine(call func(now model.Instant)) error {
 }
 
 // applyOutput performs the effects of the last engine call. Datagrams go first,
-// for latency. Records precede events, so that a reported decision is stored.
+// for latency. Records precede events, so that a reported decision is
+// written unless the disk stalls.
 func (n *Node) applyOutput(now model.Instant) {
 	output := &n.output
 	if n.lab != nil {
@@ -121,7 +122,7 @@ func (n *Node) applyOutput(now model.Instant) {
 		diskError = n.queueVotes(output)
 	}
 	if len(output.Records) > 0 {
-		diskError = errors.Join(diskError, n.store.WriteRecords(output.Records))
+		diskError = errors.Join(diskError, n.storeRecords(now, output))
 	}
 	if len(output.Events) > 0 {
 		if n.lab != nil {

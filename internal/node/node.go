@@ -3,7 +3,8 @@
 //
 // One mutex guards the engine. The event loop, the disk goroutines and API
 // requests each take it and call the engine directly, so no input waits for a
-// hand-over between threads. Nothing syncs or logs synchronously under it.
+// hand-over between threads. Nothing syncs or logs synchronously under it, and
+// nothing writes under it to a disk that is known to be slow.
 package node
 
 import (
@@ -38,6 +39,12 @@ type Options struct {
 	ListenAddress netip.AddrPort
 	Hub           *api.Hub
 	Logger        *slog.Logger
+	// BackgroundWrites keeps history writes off the event loop even while the disk is
+	// fast, so that the first write to a disk that turns slow cannot block the loop. It
+	// is off by default because it costs about 0.25 ms of CPU per slot, which delays
+	// decisions by 10 ms where 50 controllers share a core. Turn it on where a
+	// controller has a host of its own. See journal/write-buffer.md.
+	BackgroundWrites bool
 	// Lab turns on link emulation and fault injection. It is nil in production.
 	Lab *labcontrol.Server
 }
@@ -49,6 +56,9 @@ type Node struct {
 	log     *logQueue
 	// votesQueued wakes the goroutine that syncs pendingVotes.
 	votesQueued chan struct{}
+	flushes     *flushHandoff
+	files       hostio.FS
+	disk        diskMonitor
 
 	// mutex guards all fields below.
 	mutex   sync.Mutex
@@ -67,9 +77,9 @@ type Node struct {
 	lastUserProposalSlot model.Slot
 	diskFailed           bool
 	sentDatagrams        *atomic.Uint64
-	// nextSendWarning is the monotonic time before which send errors are not logged.
-	nextSendWarning time.Duration
-	lab             *labState
+	// nextSendWarning and nextStallWarning are the monotonic times before which that warning is not repeated.
+	nextSendWarning, nextStallWarning time.Duration
+	lab                               *labState
 }
 
 // Open loads the keys, opens the data directory and binds the UDP socket. Each
@@ -84,7 +94,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		options: options, log: newLogQueue(options.Logger), votesQueued: make(chan struct{}, 1),
+		options: options, files: hostio.FS{FS: options.FS}, log: newLogQueue(options.Logger), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
 		timerDeadline: model.Never, keyring: wire.NewKeyring(clusterConfig.Cluster), sentDatagrams: new(atomic.Uint64),
 	}
 	n.setKeys(keys)
@@ -93,7 +103,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID}
-	store, recovered, err := storage.Open(options.FS, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
+	store, recovered, err := storage.Open(&n.files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
 	if err != nil {
 		return nil, errors.Join(err, n.poller.Close(), n.socket.Close())
 	}
@@ -131,7 +141,7 @@ func (n *Node) openSocket() (err error) {
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistorySyncs, n.runKeyReloads, n.log.writeEntries} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runKeyReloads, n.log.writeEntries} {
 		workers.Go(func() { work(ctx) })
 	}
 	if n.lab != nil {

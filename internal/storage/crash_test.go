@@ -36,7 +36,10 @@ func runRandomStep(store *storage.Store, reference *referenceStore, random *rand
 			records[index].AppliedAt = time.Duration(random.Int64())
 		}
 		records[0].Excluded = []model.NodeID{model.NodeID(random.IntN(1000))}
-		return reference.writeRecords(store, records)
+		if err := reference.bufferRecords(store, records); err != nil || random.IntN(3) == 0 {
+			return err
+		}
+		return store.FlushRecords()
 	default:
 		return reference.syncHistory(store)
 	}

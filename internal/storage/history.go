@@ -1,96 +1,62 @@
 package storage
 
 import (
-	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// maxSpanSlots bounds the cells of one read or write.
-	maxSpanSlots = 512
-	// maxReportedSlots bounds the set that suppresses repeated reports of one corrupt record.
-	maxReportedSlots = 4096
-)
+// maxSpanSlots bounds the cells of one read or write.
+const maxSpanSlots = 512
 
 type spanBuffer [maxSpanSlots * cellSizeBytes]byte
 
 // spanBuffers is shared so that an idle Store holds no buffer.
 var spanBuffers = sync.Pool{New: func() any { return new(spanBuffer) }}
 
-var (
-	errCorruptDecision = errors.New("decision fails its checksum")
-	errCorruptDetails  = errors.New("details fail their checksum")
-)
-
-// history stores slot records. It caches no record: the page cache does.
+// history stores slot records in segment files, behind a write buffer. It
+// caches no written record: the page cache does.
 type history struct {
 	retentionSlots model.Slot
 
-	// mutex is never held across a sync or a removal.
+	// writeMutex is held across writes and removals of segments, and guards
+	// flushBatch. Reads never take it. It is locked before mutex.
+	writeMutex sync.Mutex
+	flushBatch []bufferedRecord
+
+	// mutex guards the fields below. It is never held across an open, read, write, sync or removal.
 	mutex    sync.Mutex
 	segments *segmentSet
-	// oldestSlot is the cached result of GetOldestSlot, if oldestKnown.
-	oldestSlot  model.Slot
-	oldestKnown bool
-	// cell and sortedRecords are scratch space.
-	cell          [cellSizeBytes]byte
-	sortedRecords []*model.SlotRecord
+	// buffer holds the records that are not yet written. It overrides their cells.
+	buffer map[model.Slot]bufferedRecord
+	// version increases when a record enters or leaves buffer, and when a segment is removed.
+	version uint64
+	// endSlot is above every slot whose cell was ever written.
+	endSlot model.Slot
+	// oldestSlot is the cached result of findOldestSlot, if isOldestKnown.
+	oldestSlot    model.Slot
+	isOldestKnown bool
 	pending       pendingSync
-	// expiringStart is the segment whose file is being removed, or -1.
-	expiringStart model.Slot
-
-	// reportedSlots holds the last cause for each slot: corrupt details must not hide a later corrupt decision.
-	reportedSlots   map[model.Slot]string
-	corruptionCount int
-	firstCorruption error
+	corruption    corruptionReports
 }
 
-func newHistory(segments *segmentSet, retentionSlots model.Slot) *history {
-	return &history{retentionSlots: retentionSlots, segments: segments, expiringStart: -1, reportedSlots: map[model.Slot]string{}}
-}
-
-// TakeCorruption returns the number of corrupt or unreadable records that
-// reads found since the last call, and a description of the first. It returns
-// 0 and nil if there were none. Reading one record again does not count again.
-func (h *history) TakeCorruption() (recordCount int, first error) {
+func openHistory(fs FS, directory string, names []string, segmentSlots, retentionSlots model.Slot) *history {
+	h := &history{retentionSlots: retentionSlots, buffer: map[model.Slot]bufferedRecord{}}
+	h.segments = newSegmentSet(fs, directory, names, segmentSlots, &h.mutex)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	recordCount, first = h.corruptionCount, h.firstCorruption
-	h.corruptionCount, h.firstCorruption = 0, nil
-	return recordCount, first
+	h.endSlot = h.findEndSlot()
+	return h
 }
 
-// HasCorruption reports whether TakeCorruption would return a record.
-func (h *history) HasCorruption() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.corruptionCount > 0
-}
-
-func (h *history) reportCorruption(slot model.Slot, cause error) {
-	if slot == h.oldestSlot {
-		h.oldestKnown = false
-	}
-	if h.reportedSlots[slot] == cause.Error() {
-		return
-	}
-	if len(h.reportedSlots) == maxReportedSlots {
-		clear(h.reportedSlots)
-	}
-	h.reportedSlots[slot] = cause.Error()
-	h.corruptionCount++
-	if h.firstCorruption == nil {
-		h.firstCorruption = fmt.Errorf("history %s: slot=%d: %w", h.segments.getPath(slot), slot, cause)
-	}
-}
-
+// closeSegments discards the write buffer, and makes the history read as empty.
 func (h *history) closeSegments() error {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.segments.closed = true
-	h.segments.starts, h.oldestKnown = nil, false
-	return h.segments.closeSegmentsFrom(0)
+	clear(h.buffer)
+	h.version++
+	h.segments.isClosed, h.segments.starts, h.isOldestKnown = true, nil, false
+	return h.segments.evictSegments(0)
 }

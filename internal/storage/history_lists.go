@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -15,11 +14,13 @@ type storedList struct {
 	reference listReference
 }
 
-// writeList appends ids after the cells, which end at cellsEnd, unless a
-// recent list is equal. Lists are never overwritten.
-func (s *segment) writeList(ids []model.NodeID, cellsEnd int64) (listReference, error) {
+// writeList appends ids after the cells, unless a recent list is equal. Lists are never overwritten.
+func (s *segment) writeList(ids []model.NodeID) (listReference, error) {
 	if len(ids) == 0 {
 		return listReference{}, nil
+	}
+	if s.hasCorruptList.Swap(false) {
+		clear(s.recentLists[:])
 	}
 	for _, recent := range s.recentLists {
 		if slices.Equal(recent.ids, ids) {
@@ -30,7 +31,7 @@ func (s *segment) writeList(ids []model.NodeID, cellsEnd int64) (listReference, 
 	if err != nil {
 		return listReference{}, err
 	}
-	offset := max(size, cellsEnd)
+	offset := max(size, s.getCellOffset(s.end))
 	if offset > math.MaxUint32 {
 		return listReference{}, fmt.Errorf("segment size=%d bytes, expected at most %d", size, uint32(math.MaxUint32))
 	}
@@ -45,9 +46,6 @@ func (s *segment) writeList(ids []model.NodeID, cellsEnd int64) (listReference, 
 }
 
 func (s *segment) readList(reference listReference) ([]model.NodeID, error) {
-	if reference.size == 0 {
-		return nil, nil
-	}
 	encoded := make([]byte, reference.size)
 	if err := readPadded(s.file, encoded, int64(reference.offset)); err != nil {
 		return nil, err
@@ -55,7 +53,6 @@ func (s *segment) readList(reference listReference) ([]model.NodeID, error) {
 	if ids, valid := decodeList(encoded); valid && crc32.Checksum(encoded, checksumTable) == reference.checksum {
 		return ids, nil
 	}
-	// A rewrite must not reuse the corrupt copy.
-	clear(s.recentLists[:])
-	return nil, errors.New("excluded list fails its checksum")
+	s.hasCorruptList.Store(true)
+	return nil, errCorruptList
 }

@@ -1,13 +1,22 @@
 package storage
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"math"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// noSlot is the oldest slot of an empty history.
+const noSlot = model.Slot(math.MaxInt64)
 
 // GetDecision implements model.History.
 func (h *history) GetDecision(slot model.Slot) (model.Decision, bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	_, decision, found := h.readDecision(slot)
-	return decision, found
+	buffer := spanBuffers.Get().(*spanBuffer)
+	defer spanBuffers.Put(buffer)
+	return h.readDecision(slot, buffer[:cellSizeBytes])
 }
 
 // GetRecord returns false if the slot is not stored or its decision is corrupt.
@@ -16,20 +25,32 @@ func (h *history) GetDecision(slot model.Slot) (model.Decision, bool) {
 func (h *history) GetRecord(slot model.Slot) (model.SlotRecord, bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	source, decision, found := h.readDecision(slot)
+	buffer := spanBuffers.Get().(*spanBuffer)
+	defer spanBuffers.Put(buffer)
+	cell := buffer[:cellSizeBytes]
+	decision, found := h.readDecision(slot, cell)
 	if !found {
 		return model.SlotRecord{}, false
 	}
+	if buffered, isBuffered := h.buffer[slot]; isBuffered {
+		return buffered.SlotRecord, true
+	}
 	record := model.SlotRecord{Slot: slot, Decision: decision}
-	list, valid := decodeDetails(h.cell[:], &record)
+	list, valid := decodeDetails(cell, &record)
 	if !valid {
 		h.reportCorruption(slot, errCorruptDetails)
-		return record, true
-	}
-	var err error
-	if record.Excluded, err = source.readList(list); err != nil {
-		h.reportCorruption(slot, err)
-		record.KnownDepth = 0
+	} else if list.size > 0 {
+		err := h.segments.useSegment(slot, false, func(source *segment) (err error) {
+			record.Excluded, err = source.readList(list)
+			return err
+		})
+		if err != nil {
+			record.KnownDepth = 0
+			// Retention can have removed the segment meanwhile.
+			if h.segments.hasSegment(slot) {
+				h.reportCorruption(slot, err)
+			}
+		}
 	}
 	return record, true
 }
@@ -45,11 +66,9 @@ func (h *history) FindNewestMissing(low, high model.Slot) (model.Slot, bool) {
 			return high, true
 		}
 		first := max(low, high-maxSpanSlots+1, h.segments.getStart(high))
-		if h.readCells(first, buffer[:(high-first+1)*cellSizeBytes]) == nil {
-			return high, true
-		}
+		h.readCells(first, buffer[:(high-first+1)*cellSizeBytes])
 		for ; high >= first; high-- {
-			if _, found := h.verifyDecision(buffer[(high-first)*cellSizeBytes:], high); !found {
+			if _, found := h.resolveDecision(buffer[(high-first)*cellSizeBytes:], high); !found {
 				return high, true
 			}
 		}
@@ -61,60 +80,98 @@ func (h *history) FindNewestMissing(low, high model.Slot) (model.Slot, bool) {
 func (h *history) GetOldestSlot() (model.Slot, bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.oldestKnown {
-		h.oldestSlot, h.oldestKnown = h.findOldestSlot()
+	for !h.isOldestKnown {
+		version := h.version
+		if oldest := h.findOldestSlot(); version == h.version {
+			h.oldestSlot, h.isOldestKnown = oldest, true
+		}
 	}
-	return h.oldestSlot, h.oldestKnown
+	if h.oldestSlot == noSlot {
+		return 0, false
+	}
+	return h.oldestSlot, true
 }
 
-func (h *history) findOldestSlot() (model.Slot, bool) {
+// findOldestSlot returns noSlot if the history is empty. The result is invalid if version changed during the call.
+func (h *history) findOldestSlot() model.Slot {
+	oldest := noSlot
+	for slot := range h.buffer {
+		oldest = min(oldest, slot)
+	}
 	buffer := spanBuffers.Get().(*spanBuffer)
 	defer spanBuffers.Put(buffer)
-	for _, start := range h.segments.starts {
-		for offset := model.Slot(0); offset < h.segments.segmentSlots; offset += maxSpanSlots {
-			slotCount := min(maxSpanSlots, h.segments.segmentSlots-offset)
-			if h.readCells(start+offset, buffer[:slotCount*cellSizeBytes]) == nil {
-				continue
-			}
-			for index := range slotCount {
-				if _, found := h.verifyDecision(buffer[index*cellSizeBytes:], start+offset+index); found {
-					return start + offset + index, true
+	spanSlots := min(maxSpanSlots, h.segments.segmentSlots)
+	for _, start := range slices.Clone(h.segments.starts) {
+		for first := start; first < start+h.segments.segmentSlots; first += spanSlots {
+			h.readCells(first, buffer[:spanSlots*cellSizeBytes])
+			for index := range spanSlots {
+				if _, found := h.resolveDecision(buffer[index*cellSizeBytes:], first+index); found {
+					return min(oldest, first+index)
 				}
 			}
 		}
 	}
-	return 0, false
+	return oldest
 }
 
-// readCells reads consecutive cells of one segment and returns the segment, or
-// nil if it is absent or unreadable.
-func (h *history) readCells(first model.Slot, cells []byte) *segment {
-	if !h.segments.hasSegment(first) {
-		return nil
+// findEndSlot returns a slot above every cell that is written, corrupt or unreadable.
+func (h *history) findEndSlot() model.Slot {
+	starts := h.segments.starts
+	if len(starts) == 0 {
+		return 0
 	}
-	source, err := h.segments.openSegment(first, false)
-	if err == nil {
-		err = readPadded(source.file, cells, source.getCellOffset(first))
+	start := starts[len(starts)-1]
+	end := start + h.segments.segmentSlots
+	buffer := spanBuffers.Get().(*spanBuffer)
+	defer spanBuffers.Put(buffer)
+	spanSlots := min(maxSpanSlots, h.segments.segmentSlots)
+	for end > start {
+		first := end - spanSlots
+		if h.segments.readCells(first, buffer[:spanSlots*cellSizeBytes]) != nil {
+			return end
+		}
+		for ; end > first; end-- {
+			if !isUnwritten(buffer[(end-1-first)*cellSizeBytes:][:cellSizeBytes]) {
+				return end
+			}
+		}
 	}
-	if err != nil {
+	return end
+}
+
+// readDecision leaves the stored cell of slot in cell, unless the slot is buffered.
+func (h *history) readDecision(slot model.Slot, cell []byte) (model.Decision, bool) {
+	if _, isBuffered := h.buffer[slot]; !isBuffered {
+		h.readCells(slot, cell)
+	}
+	return h.resolveDecision(cell, slot)
+}
+
+// readCells reads consecutive cells of one segment; absent and unreadable ones
+// read as unwritten. It unlocks mutex meanwhile. A concurrent write changes only
+// the cells of buffered slots, so the others are current if version is unchanged.
+func (h *history) readCells(first model.Slot, cells []byte) {
+	for first < h.endSlot && h.segments.hasSegment(first) {
+		version := h.version
+		err := h.segments.readCells(first, cells)
+		if version != h.version {
+			continue
+		}
+		if err == nil {
+			return
+		}
 		h.reportCorruption(first, err)
-		return nil
+		break
 	}
-	return source
+	clear(cells)
 }
 
-// readDecision leaves the cell of slot in h.cell.
-func (h *history) readDecision(slot model.Slot) (*segment, model.Decision, bool) {
-	source := h.readCells(slot, h.cell[:])
-	if source == nil {
-		return nil, model.Decision{}, false
+// resolveDecision returns the buffered decision of slot, or else that in its
+// cell. It reports a cell that is neither valid nor unwritten.
+func (h *history) resolveDecision(cell []byte, slot model.Slot) (model.Decision, bool) {
+	if buffered, isBuffered := h.buffer[slot]; isBuffered {
+		return buffered.Decision, true
 	}
-	decision, found := h.verifyDecision(h.cell[:], slot)
-	return source, decision, found
-}
-
-// verifyDecision decodes a cell, and reports it if it is neither valid nor unwritten.
-func (h *history) verifyDecision(cell []byte, slot model.Slot) (model.Decision, bool) {
 	decision, found := decodeDecision(cell, slot)
 	if !found && !isUnwritten(cell[:cellSizeBytes]) {
 		h.reportCorruption(slot, errCorruptDecision)

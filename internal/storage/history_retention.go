@@ -21,6 +21,8 @@ func (h *history) IsPastRetention(slot, currentSlot model.Slot) bool {
 // The first condition means that a jump in slot numbers deletes nothing by
 // itself. It returns the slot after the last removed segment, or 0.
 func (h *history) deleteExpiredSegments(newestSlot model.Slot) (model.Slot, error) {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
 	retentionStart := model.Slot(0)
 	for {
 		start, expired, err := h.detachExpiredSegment(newestSlot)
@@ -34,19 +36,18 @@ func (h *history) deleteExpiredSegments(newestSlot model.Slot) (model.Slot, erro
 	}
 }
 
-// detachExpiredSegment also ends the write exclusion of the segment that it detached last.
 func (h *history) detachExpiredSegment(newestSlot model.Slot) (start model.Slot, expired bool, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.expiringStart = -1
 	segments := h.segments
 	maxSegmentCount := int((h.retentionSlots-1)/segments.segmentSlots) + 1 + spareSegmentCount
 	if len(segments.starts) <= maxSegmentCount || !h.IsPastRetention(segments.starts[0]+segments.segmentSlots-1, newestSlot) {
 		return 0, false, nil
 	}
 	start = segments.starts[0]
-	h.expiringStart, h.oldestKnown = start, false
+	h.version++
+	h.isOldestKnown = false
 	h.pending.segmentStarts = slices.DeleteFunc(h.pending.segmentStarts, func(pendingStart model.Slot) bool { return pendingStart == start })
 	segments.starts = segments.starts[1:]
-	return start, true, segments.closeSegmentsFrom(0)
+	return start, true, segments.evictSegments(0)
 }

@@ -20,16 +20,18 @@ func (p *pendingSync) addSegment(start model.Slot) {
 	}
 }
 
-// scheduleSyncIfDecided reports whether slot has a decision, and if so includes
-// it in the next sync: an earlier process can have written it without syncing.
-func (h *history) scheduleSyncIfDecided(slot model.Slot) bool {
+// scheduleSyncIfWritten reports whether the decision of slot is in its segment, and if
+// so includes that in the next sync: an earlier process can have written it without syncing.
+func (h *history) scheduleSyncIfWritten(slot model.Slot) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	source, _, found := h.readDecision(slot)
-	if found {
-		h.pending.addSegment(source.start)
+	var cell [cellSizeBytes]byte
+	_, found := h.readDecision(slot, cell[:])
+	if _, isBuffered := h.buffer[slot]; isBuffered || !found {
+		return false
 	}
-	return found
+	h.pending.addSegment(h.segments.getStart(slot))
+	return true
 }
 
 // syncSegments returns the newest slot written since the last sync, or 0.

@@ -110,6 +110,8 @@ func TestFullDiskKeepsDecisionWithoutItsList(t *testing.T) {
 	if err := store.WriteRecords([]model.SlotRecord{record}); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("err=%v, expected ENOSPC", err)
 	}
+	disk.KillProcess()
+	store, _ = openStore(t, disk)
 	requireRecords(t, store, []model.SlotRecord{{Slot: record.Slot, Decision: record.Decision}})
 	disk.SetFull(false)
 	writeAndSyncRecords(t, store, []model.SlotRecord{record})

@@ -67,7 +67,12 @@ func (OSFS) OpenFile(path string, create bool) (File, error) {
 	if create {
 		flags |= os.O_CREATE
 	}
-	file, err := os.OpenFile(path, flags, 0o600)
+	// Updating the access time would make a cached read wait for the file system's journal.
+	file, err := os.OpenFile(path, flags|unix.O_NOATIME, 0o600)
+	if errors.Is(err, unix.EPERM) {
+		// Only the file's owner may set the flag.
+		file, err = os.OpenFile(path, flags, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}

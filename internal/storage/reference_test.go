@@ -43,7 +43,7 @@ func (r *referenceStore) appendVotes(store *storage.Store, horizon model.Slot, v
 	return err
 }
 
-func (r *referenceStore) writeRecords(store *storage.Store, records []model.SlotRecord) error {
+func (r *referenceStore) bufferRecords(store *storage.Store, records []model.SlotRecord) error {
 	for _, record := range records {
 		r.records[record.Slot], r.versions[record.Slot] = record, append(r.versions[record.Slot], record)
 		r.written = append(r.written, record.Slot)
@@ -51,7 +51,7 @@ func (r *referenceStore) writeRecords(store *storage.Store, records []model.Slot
 			r.synced[record.Slot] = false
 		}
 	}
-	return store.WriteRecords(records)
+	return store.BufferRecords(records)
 }
 
 func (r *referenceStore) syncHistory(store *storage.Store) error {

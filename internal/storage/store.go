@@ -21,8 +21,13 @@ var (
 	ErrUnsupportedFormat = errors.New("unsupported format")
 )
 
-// ErrConflictingDecision reports a record whose proposal differs from the stored one.
-var ErrConflictingDecision = errors.New("conflicting decision")
+// Errors that a history write wraps.
+var (
+	// ErrConflictingDecision reports a record whose proposal differs from the stored one.
+	ErrConflictingDecision = errors.New("conflicting decision")
+	// ErrBufferFull reports a record beyond MaxBufferedRecords.
+	ErrBufferFull = errors.New("write buffer is full")
+)
 
 // Recovered is the state that Open read from the vote log.
 type Recovered struct {
@@ -42,8 +47,8 @@ type Recovered struct {
 	WriteFailure error
 }
 
-// Store is an open data directory. It is safe for concurrent use, and no
-// history read or write waits for AppendVotes or SyncHistory.
+// Store is an open data directory. It is safe for concurrent use. BufferRecords
+// does no I/O, and a read waits for no I/O but its own.
 type Store struct {
 	*history
 	votes *voteLog
@@ -104,8 +109,8 @@ func openStore(fs FS, directory string, identity Identity, retentionSlots int64)
 			fmt.Errorf("data directory %s: one copy in file %q is corrupt", directory, identityFileName),
 			writeIdentityFile(fs, directory, header))
 	}
-	segments := newSegmentSet(fs, directory, names, model.Slot(header.segmentSlots))
-	return &Store{history: newHistory(segments, model.Slot(retentionSlots)), votes: votes, lock: lock, syncFailure: syncFailure}, recovered, nil
+	records := openHistory(fs, directory, names, model.Slot(header.segmentSlots), model.Slot(retentionSlots))
+	return &Store{history: records, votes: votes, lock: lock, syncFailure: syncFailure}, recovered, nil
 }
 
 // AppendVotes makes horizon and votes durable with one write and one fdatasync.
@@ -116,11 +121,12 @@ func (s *Store) AppendVotes(horizon model.Slot, votes []model.Vote) error {
 	return s.votes.appendVotes(horizon, votes)
 }
 
-// SyncHistory makes the records written before the call durable, releases the
+// SyncHistory makes the records buffered before the call durable, releases the
 // votes of their slots, and deletes segments past retention. The caller runs
 // it periodically; it makes no system call if nothing changed and no vote is
-// open. After one failure every later call fails, and no vote is released.
+// open. After one failed sync every later call fails, and no vote is released.
 func (s *Store) SyncHistory() error {
+	flushErr := s.FlushRecords()
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	if s.syncFailure == nil {
@@ -128,13 +134,13 @@ func (s *Store) SyncHistory() error {
 			s.syncFailure = fmt.Errorf("sync history: %w", err)
 		}
 	}
-	return s.syncFailure
+	return errors.Join(flushErr, s.syncFailure)
 }
 
 func (s *Store) syncAndRelease() error {
 	var decidedSlots []model.Slot
 	for _, vote := range s.votes.listVotes() {
-		if s.scheduleSyncIfDecided(vote.Slot) {
+		if s.scheduleSyncIfWritten(vote.Slot) {
 			decidedSlots = append(decidedSlots, vote.Slot)
 		}
 	}
@@ -144,10 +150,14 @@ func (s *Store) syncAndRelease() error {
 	}
 	retentionStart, err := s.deleteExpiredSegments(newestSlot)
 	s.votes.releaseVotes(decidedSlots, retentionStart)
+	if retentionStart > 0 {
+		// The search reads a cold segment, so it must not be left to the event loop.
+		s.GetOldestSlot()
+	}
 	return err
 }
 
-// Close releases the files and the lock. It does not sync the history.
+// Close releases the files and the lock. It neither flushes nor syncs the history.
 func (s *Store) Close() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()

@@ -84,9 +84,13 @@ func (s *shard) endDiskFaults(host *controller, faultCount *int) {
 	}
 }
 
+// writeRecords leaves the records of a slow disk in the write buffer until the next history sync, so a kill loses them.
 func (s *shard) writeRecords(host *controller) {
-	if len(s.output.Records) > 0 {
-		s.handleDiskError(host, host.process.writer.store.WriteRecords(s.output.Records))
+	if store := host.process.writer.store; len(s.output.Records) > 0 {
+		s.handleDiskError(host, store.BufferRecords(s.output.Records))
+		if host.disk.extraSyncTime == 0 {
+			s.handleDiskError(host, store.FlushRecords())
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package hostio
 import (
 	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -11,33 +12,50 @@ import (
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
-// FS is storage.OSFS with raw system calls for reads and writes, which the page
-// cache serves in microseconds. If one does block, it keeps its P and delays
-// garbage collection; the event loop would wait for such a disk in any case.
-// Syncs stay ordinary system calls.
-type FS struct{ storage.OSFS }
+// FS wraps a file system, so that reads and writes can be raw system calls.
+type FS struct {
+	storage.FS
+	isRaw atomic.Bool
+}
 
 type rawFile struct {
 	storage.File
+	fs         *FS
 	path       string
 	connection syscall.RawConn
 }
 
+// RunRaw makes all reads and writes raw system calls while operation runs. One
+// that blocks keeps its P and delays garbage collection, so only the event loop,
+// which waits for operation anyway, may call it. Calls must not overlap.
+func (fs *FS) RunRaw(operation func() error) error {
+	fs.isRaw.Store(true)
+	defer fs.isRaw.Store(false)
+	return operation()
+}
+
 // OpenFile implements storage.FS.
-func (fs FS) OpenFile(path string, create bool) (storage.File, error) {
-	file, err := fs.OSFS.OpenFile(path, create)
-	if err != nil {
-		return nil, err
+func (fs *FS) OpenFile(path string, create bool) (storage.File, error) {
+	file, err := fs.FS.OpenFile(path, create)
+	osFile, hasDescriptor := file.(syscall.Conn)
+	if err != nil || !hasDescriptor {
+		return file, err
 	}
-	connection, err := file.(syscall.Conn).SyscallConn()
-	return &rawFile{file, path, connection}, err
+	connection, err := osFile.SyscallConn()
+	return &rawFile{file, fs, path, connection}, err
 }
 
 func (f *rawFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if !f.fs.isRaw.Load() {
+		return f.File.ReadAt(buffer, offset)
+	}
 	return f.transferBytes(unix.SYS_PREAD64, "read", buffer, offset, io.EOF)
 }
 
 func (f *rawFile) WriteAt(buffer []byte, offset int64) (int, error) {
+	if !f.fs.isRaw.Load() {
+		return f.File.WriteAt(buffer, offset)
+	}
 	return f.transferBytes(unix.SYS_PWRITE64, "write", buffer, offset, io.ErrShortWrite)
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 func listenOnFreePort(t *testing.T, host string) (*Socket, netip.AddrPort) {
@@ -93,8 +95,10 @@ func TestTimerExpiresRepeatedlyAndNeverEarly(t *testing.T) {
 	})
 }
 
-func TestFileFollowsReaderAtAndWriterAtContracts(t *testing.T) {
-	file, err := FS{}.OpenFile(filepath.Join(t.TempDir(), "file"), true)
+func TestRawFileFollowsReaderAtAndWriterAtContracts(t *testing.T) {
+	fs := FS{FS: storage.OSFS{}}
+	fs.isRaw.Store(true)
+	file, err := fs.OpenFile(filepath.Join(t.TempDir(), "file"), true)
 	if err != nil {
 		t.Fatal(err)
 	}

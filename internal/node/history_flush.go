@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// flushTimeout is how long the report of a decision waits for its history write. A
+// written decision survives SIGKILL on this controller too. Promise 2 does not depend
+// on that, because the votes of a quorum are synced. See journal/write-buffer.md.
+const flushTimeout = 20 * time.Millisecond
+
+// flushHandoff passes flush requests from the holder of the node's mutex to the flushing goroutine.
+type flushHandoff struct {
+	requested, completed           chan struct{}
+	requestedCount, completedCount atomic.Uint64
+	timer                          *time.Timer
+}
+
+func newFlushHandoff() *flushHandoff {
+	return &flushHandoff{requested: make(chan struct{}, 1), completed: make(chan struct{}, 1), timer: time.NewTimer(flushTimeout)}
+}
+
+// requestFlush reports whether the flush completed within flushTimeout.
+// It does not wait while an earlier flush is overdue.
+func (f *flushHandoff) requestFlush() bool {
+	count := f.requestedCount.Add(1)
+	isOverdue := f.completedCount.Load() < count-1
+	sendSignal(f.requested)
+	if isOverdue {
+		return false
+	}
+	f.timer.Reset(flushTimeout)
+	defer f.timer.Stop()
+	for f.completedCount.Load() < count {
+		select {
+		case <-f.completed:
+		case <-f.timer.C:
+			return f.completedCount.Load() == count
+		}
+	}
+	return true
+}
+
+// serveRequests calls flush for the pending requests until ctx ends. It passes only
+// the first error to handleFailure, which can wait for a caller of requestFlush.
+func (f *flushHandoff) serveRequests(ctx context.Context, flush func() error, handleFailure func(error)) {
+	for hasFailed := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.requested:
+		}
+		count := f.requestedCount.Load()
+		err := flush()
+		f.completedCount.Store(count)
+		sendSignal(f.completed)
+		if err != nil && !hasFailed {
+			hasFailed = true
+			handleFailure(err)
+		}
+	}
+}
+
+// sendSignal wakes the receiver of a channel of capacity 1, unless a signal is already pending.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// storeRecords buffers the records of output, and flushes them if they include a new
+// decision. Marks and counts wait for the next decision or sync, which halves the flushes.
+func (n *Node) storeRecords(now model.Instant, output *protocol.Output) error {
+	err := n.store.BufferRecords(output.Records)
+	if !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
+		return err
+	}
+	if !n.options.BackgroundWrites && !n.diskFailed && n.disk.isResponsive() {
+		return errors.Join(err, n.files.RunRaw(n.flushRecords))
+	}
+	if !n.flushes.requestFlush() && now.Monotonic >= n.nextStallWarning {
+		n.nextStallWarning = now.Monotonic + time.Minute
+		n.log.addEntry(slog.LevelWarn, "history write is stalled; buffering records in memory", "data_directory", n.options.DataDirectory, "timeout", flushTimeout)
+	}
+	return err
+}
+
+func (n *Node) flushRecords() error { return n.disk.observeOperation(n.store.FlushRecords) }
+
+func (n *Node) runHistoryFlushes(ctx context.Context) {
+	n.flushes.serveRequests(ctx, n.flushRecords, func(err error) {
+		_ = n.callEngine(func(now model.Instant) { n.handleDiskFailure(now, err) })
+	})
+}
