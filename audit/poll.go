@@ -56,8 +56,7 @@ func (c *cluster) pollNode(target *node) {
 func (c *cluster) sampleRoles(ctx context.Context) {
 	for source := 0; ctx.Err() == nil; {
 		slot := getSlot(getNow()) + 1
-		// After the slot's decision, the reply follows that decision's roster, which can name other coordinators.
-		sleepUntil(slot.getStart() + time.Millisecond)
+		sleepUntil(slot.getStart() + 100*time.Millisecond)
 		for ; getSlot(getNow()+50*time.Millisecond) == slot; time.Sleep(time.Millisecond) {
 			if holders, err := c.getNode(source).getRoleHolders(30 * time.Millisecond); err == nil && getSlot(getNow()) == slot {
 				c.record.Coordinators[slot], c.record.Acceptors = holders["coordinator"], holders["acceptor"]

@@ -71,11 +71,21 @@ func (s *service) getZoneName(zone int) string {
 	return strconv.Itoa(zone)
 }
 
+// listDuties takes the coordinators from status, because the newest roster is not always the one that chose them.
 func (s *service) listDuties(status model.Status) []model.Duty {
 	s.topologyMutex.Lock()
 	defer s.topologyMutex.Unlock()
 	if s.topology == nil {
 		s.topology = overlay.NewTopology(s.options.Cluster)
 	}
-	return slices.Clone(s.topology.ListDuties(status.Slot, status.Unlisted, status.Weak))
+	var duties []model.Duty
+	for _, id := range status.Coordinators {
+		duties = append(duties, model.Duty{ID: id, Role: model.RoleCoordinator})
+	}
+	for _, duty := range s.topology.ListDuties(status.Slot, status.Unlisted, status.Weak) {
+		if duty.Role != model.RoleCoordinator {
+			duties = append(duties, duty)
+		}
+	}
+	return duties
 }

@@ -17,6 +17,7 @@ import (
 func fenceController(state *apitest.State) {
 	state.Status.Live, state.Status.Reason, state.Status.VotingProblem = false, "no lease", "disk full"
 	state.Status.Unlisted, state.Status.Weak = []model.NodeID{3}, []model.NodeID{0}
+	state.Status.Coordinators = []model.NodeID{3}
 	state.Status.PeerProblems = []model.PeerProblem{{ID: 3, Reason: "silent"}, {ID: 900, Reason: "other key"}}
 }
 
@@ -65,8 +66,11 @@ func TestClusterView(t *testing.T) {
 	if last := cluster.Controllers[3]; last.Name != "D" || last.Zone != "south" || last.State != client.ControllerUnlisted || last.Problem != "silent" {
 		t.Errorf("controller 3=%+v, expected D in south, unlisted and silent", last)
 	}
-	if !slices.ContainsFunc(cluster.Controllers, func(controller client.Controller) bool { return slices.Contains(controller.Roles, "coordinator") }) {
-		t.Errorf("controllers=%+v, expected a coordinator", cluster.Controllers)
+	// Controller 3 was unlisted only by the decision that it coordinated.
+	for id, controller := range cluster.Controllers {
+		if slices.Contains(controller.Roles, "coordinator") != (id == 3) {
+			t.Errorf("controller %d has roles=%v, expected only controller 3 to be a coordinator", id, controller.Roles)
+		}
 	}
 }
 
