@@ -111,7 +111,7 @@ func (c *cluster) startNode(controller int, disk Disk, parent int) error {
 	command := exec.Command(c.options.binary, "node", "--config", c.getConfigPath(),
 		"--id", strconv.Itoa(controller), "--data-dir", c.getDataDirectory(controller),
 		"--modbus-listen", modbusAddress, "--modbus-proposal-lifetime", (modbusProposalSlots * slotLength).String())
-	command.Stderr = logFile
+	command.Args, command.Stderr = append(command.Args, c.options.nodeFlags...), logFile
 	// Pdeathsig follows the creating thread. The audit locks no goroutine to a thread, so its threads end only with it.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := command.Start(); err != nil {

@@ -32,7 +32,7 @@ type options struct {
 	controllerCount, maxFaults int
 	seed                       uint64
 	duration                   time.Duration
-	stepNames                  []string
+	stepNames, nodeFlags       []string
 	recheck                    bool
 	dumpSlot                   int64
 }
@@ -48,8 +48,9 @@ func parseOptions() (options, error) {
 	flag.BoolVar(&parsed.recheck, "recheck", false, "check the record in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
+	nodeFlags := flag.String("node-flags", "", "further flags of gridpact node, separated by spaces")
 	flag.Parse()
-	parsed.stepNames = strings.Split(*steps, ",")
+	parsed.stepNames, parsed.nodeFlags = strings.Split(*steps, ","), strings.Fields(*nodeFlags)
 	if parsed.maxFaults == 0 {
 		parsed.maxFaults = min(30, max(1, parsed.controllerCount/5))
 	}
