@@ -59,7 +59,7 @@ func (m pathModel) getGatherTime(position *overlay.Position, readyTimes []time.D
 func (m pathModel) getVoteTime() time.Duration {
 	link, gap := m.Cluster.Link, m.Timing.Gap
 	// A quorum does not wait for the slowest path, so each hop has the mean jitter.
-	return 2*(link.Delay+link.Jitter/2+2*gap) + time.Duration(m.Quorum)*gap + assumedSyncTime
+	return 2*(link.Delay+link.Jitter/2+2*gap) + time.Duration(m.Quorums.Majority)*gap + assumedSyncTime
 }
 
 // calmSchedule holds the offsets from the slot start of a slot without faults or loss, in which every controller proposes.

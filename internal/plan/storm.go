@@ -85,10 +85,10 @@ func (m pathModel) listStormOutcomes() []outcome {
 	// Round 1 fails if two coordinators are down, or if one is and too few acceptors hear both others.
 	oneDownProbability := roleFaultsPerSlot + 3*downShare
 	voterCount := min(m.ProposeFanOut, len(m.Committee)-int(downAcceptorShare*float64(m.Cluster.MaxFaults)))
-	lostRoundProbability := oneDownProbability*(2*downShare+getShortfallProbability(voterCount, m.Quorum, getAnyProbability(3*loss))) +
-		getShortfallProbability(voterCount, m.Quorum, loss)
+	lostRoundProbability := oneDownProbability*(2*downShare+getShortfallProbability(voterCount, m.Quorums.Majority, getAnyProbability(3*loss))) +
+		getShortfallProbability(voterCount, m.Quorums.Majority, loss)
 	// The acceptors end the round early, and their reports are one more burst to the next coordinators.
-	lostRoundDelay := timing.Hop*3/2 + time.Duration(m.Quorum)*timing.Gap + hop
+	lostRoundDelay := timing.Hop*3/2 + time.Duration(m.Quorums.Majority)*timing.Gap + hop
 
 	copied := outcome{0, undisturbed + hop}
 	if timing.CopiesDecision {
@@ -137,5 +137,5 @@ func (m pathModel) getExpectedGaps(loss, downShare float64) (leafCount, relayCou
 // getCrashedKnownTime estimates the offset of depth 1 in a slot in which a controller
 // crashes: the marks wait until it is unlisted and its lease has ended.
 func (m pathModel) getCrashedKnownTime() time.Duration {
-	return time.Duration(m.Timing.LeaseChain+1)*model.SlotDuration + m.Timing.Close + m.Timing.Spread
+	return time.Duration(m.Timing.LeaseChain+1)*model.SlotDuration + m.Timing.WaveEnd + m.Timing.Spread
 }

@@ -9,9 +9,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// retirePeriodSlots is how often an acceptor drops the votes of decided slots.
-const retirePeriodSlots = 16
-
 func (e *Engine) canVote() bool {
 	return e.acceptor != nil && e.guard.HasFloor() && e.disk.isUsable(e.instant.Monotonic)
 }
@@ -20,14 +17,14 @@ func (e *Engine) canVote() bool {
 // round 1's coordinators are not fixed, so the round needs a gather.
 func (e *Engine) startAcceptor(state *slotState) {
 	if slot := state.getSlot(); e.acceptor != nil && e.getDecidedRoster(slot-1) == nil {
-		e.reportTimeout(state)
+		e.openCurrentRound(state)
 	} else if e.acceptor != nil && !state.isDecided {
 		e.setTimer(timerReport, slot, e.timing.GetRoundStart(slot, 2))
 	}
 }
 
-// reportTimeout opens the current round, unless a vote has already done so.
-func (e *Engine) reportTimeout(state *slotState) {
+// openCurrentRound opens the current round, unless a vote has already done so.
+func (e *Engine) openCurrentRound(state *slotState) {
 	if !e.runsRounds(state) {
 		return
 	}
@@ -102,7 +99,7 @@ func (e *Engine) sendReport(slot model.Slot, report consensus.Report) {
 	if !e.isActive(slot) {
 		return
 	}
-	state, layout := e.getSlotState(slot), e.getRoundLayout(slot)
+	state, layout := e.loadSlotState(slot), e.getRoundLayout(slot)
 	report.Roster = layout.Roster.ID
 	message := &wire.Report{Slot: slot, Hops: state.getNextHops(), Report: report}
 	if report.Accepted == 0 && report.Round == 2 {
@@ -112,21 +109,6 @@ func (e *Engine) sendReport(slot model.Slot, report consensus.Report) {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot fills.
 		if slot >= e.slot-e.timing.HorizonLead || !e.isBusyRoot(id) {
 			e.sendCall(id, e.getClass(slot), message)
-		}
-	}
-}
-
-// retireVotes drops the votes of inactive slots that the history can answer for, or that are past retention.
-func (e *Engine) retireVotes() {
-	if e.acceptor == nil || e.slot%retirePeriodSlots != 0 || !e.guard.HasFloor() {
-		return
-	}
-	for _, slot := range e.acceptor.ListSlots() {
-		if slot >= e.slot-e.timing.ActiveSlots {
-			return
-		}
-		if _, isDecided := e.history.GetDecision(slot); isDecided || slot < e.getRetentionStart() {
-			e.acceptor.Retire(slot)
 		}
 	}
 }

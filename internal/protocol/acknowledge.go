@@ -43,11 +43,11 @@ func (e *Engine) startWave(state *slotState) {
 	if index, position := e.getOwnPosition(layout); len(position.Children) == 0 {
 		e.sendAck(state)
 	} else {
-		own, stretch := e.buildAck(state), e.getDecideStretch(state)
+		own, extraTime := e.buildAck(state), e.getExtraSerializationTime(state)
 		// A child sends its copies of the decision before it acknowledges.
-		copyTime := time.Duration(len(layout.ListCopyReceivers(e.id))) * (e.timing.Gap + stretch)
-		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + copyTime + position.GetAckTimeout(stretch)}
-		e.setTimer(timerRetry, slot, e.now+copyTime+e.timing.RoundTrip+time.Duration(len(position.Children))*(e.timing.Gap+stretch))
+		copyTime := time.Duration(len(layout.ListCopyReceivers(e.id))) * (e.timing.Gap + extraTime)
+		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + copyTime + position.GetAckTimeout(extraTime)}
+		e.setTimer(timerRetry, slot, e.now+copyTime+e.timing.RoundTrip+time.Duration(len(position.Children))*(e.timing.Gap+extraTime))
 		e.handleAck(e.id, state, own)
 	}
 	for _, early := range work.earlyAcks {
@@ -77,11 +77,11 @@ func (e *Engine) buildAck(state *slotState) *wire.Ack {
 	}
 	ack := &wire.Ack{Anchor: anchor}
 	for age := range ack.Levels {
-		if held := e.getSlotState(anchor - model.Slot(age)); held.isDecided {
+		if held := e.loadSlotState(anchor - model.Slot(age)); held.isDecided {
 			ack.Levels[age] = min(held.level+1, uint8(e.topology.Cluster.Depth))
 		}
 	}
-	previous := e.getSlotState(anchor - 1)
+	previous := e.loadSlotState(anchor - 1)
 	ack.Counts = previous.sent
 	ack.Counts.Rounds, ack.Counts.Hops = previous.record.Round, previous.hops
 	ack.Counts.Complete = previous.isDecided && anchor > e.transport.exactFrom && anchor <= e.slot

@@ -59,7 +59,7 @@ func (e *Engine) learnPastDecision(slot model.Slot, decision model.Decision) boo
 		return false
 	}
 	if e.isInWindow(slot) {
-		state := e.getSlotState(slot)
+		state := e.loadSlotState(slot)
 		if e.learnDecision(state, decision, roster.UnknownID) {
 			return true
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// minPollRounds is how often a certifier polls before it closes the wave, however late the wave is.
+	// minPollRounds is how often a certifier polls before it ends the wave, however late the wave is.
 	minPollRounds = 2
 	// maxUncertifiedSlots is how long the cluster goes without a certificate before late ones are sent.
 	maxUncertifiedSlots = 3
@@ -23,12 +23,12 @@ type certifierWave struct {
 	index int
 	tally *knowledge.Tally
 	// startedAt estimates when the coordinators announced the decision, plus the delay that a large roster delta adds.
-	startedAt, closeAt time.Duration
+	startedAt, endAt time.Duration
 	// pendingAckCount is how many acknowledgements can still arrive: from the top level, and as replies to polls.
 	pendingAckCount        int
 	pollRounds             int
 	pollCounts             map[int]int
-	isClosed, hasCertified bool
+	hasEnded, hasCertified bool
 	// published is the total that this certifier's certificate carried, or nil.
 	published *model.Counts
 }
@@ -40,19 +40,19 @@ func (e *Engine) startCertifier(state *slotState, layout *overlay.Layout) {
 	}
 	slot, root := state.getSlot(), &e.topology.Tree.Root
 	wave := &certifierWave{index: index, tally: knowledge.NewTally(0, root.End), pollCounts: map[int]int{}, pendingAckCount: (maxPartialAcks + 1) * len(root.Children)}
-	stretch := e.getDecideStretch(state)
+	extraTime := e.getExtraSerializationTime(state)
 	// The coordinators address the top level first, and then the certifiers outside it.
 	sendIndex := slices.Index(root.Children, layout.GetPosition(e.id))
 	if sendIndex < 0 {
 		sendIndex = len(root.Children)
 	}
-	announcedAt := e.now - e.topology.Cluster.Link.Delay - time.Duration(sendIndex+1)*(e.timing.Gap+stretch)
-	wave.startedAt = announcedAt + time.Duration(root.Serializations)*stretch
+	announcedAt := e.now - e.topology.Cluster.Link.Delay - time.Duration(sendIndex+1)*(e.timing.Gap+extraTime)
+	wave.startedAt = announcedAt + time.Duration(root.Serializations)*extraTime
 	firstPoll := wave.startedAt + root.AckTimeout
-	wave.closeAt = max(slot.GetStart()+e.timing.Close, firstPoll+minPollRounds*e.timing.RoundTrip)
+	wave.endAt = max(slot.GetStart()+e.timing.WaveEnd, firstPoll+minPollRounds*e.timing.RoundTrip)
 	state.work.certifier = wave
 	e.setTimer(timerPoll, slot, firstPoll)
-	e.setTimer(timerTotals, slot, wave.closeAt+settleSlots*model.SlotDuration)
+	e.setTimer(timerTotals, slot, wave.endAt+settleSlots*model.SlotDuration)
 }
 
 // tallyAtRoot adds an acknowledgement for the positions [first, end).
@@ -68,7 +68,7 @@ func (e *Engine) tallyAtRoot(state *slotState, first, end int, ack *wire.Ack) {
 	}
 }
 
-// isAwaited reports whether the wave waits for a controller until it closes. It
+// isAwaited reports whether the wave waits for a controller until it ends. It
 // does for one that has only just been unlisted, which may merely be paused.
 func (e *Engine) isAwaited(state *slotState, id model.NodeID) bool {
 	previous := e.getDecidedRoster(state.getSlot() - 1)
@@ -89,12 +89,12 @@ func (e *Engine) tryCertify(state *slotState) {
 	slot, wave, layout := state.getSlot(), state.work.certifier, e.getWaveLayout(state)
 	isRequired := func(position int) bool {
 		id := layout.GetOccupant(position)
-		return state.roster.Lists(id) || !wave.isClosed && e.isAwaited(state, id)
+		return state.roster.Lists(id) || !wave.hasEnded && e.isAwaited(state, id)
 	}
 	// A late certificate would compete with the next slot's decision, and could expire
 	// before it is repaired. The next wave replaces it, unless the waves keep failing.
 	actSlot := max(slot+1, e.timing.GetActSlot(e.now))
-	isLate := e.now > wave.closeAt+e.timing.Hop || actSlot.GetStart() > e.lease.rules.GetExpiry(slot)
+	isLate := e.now > wave.endAt+e.timing.Hop || actSlot.GetStart() > e.lease.rules.GetExpiry(slot)
 	isTooLate := isLate && slot-e.gossip.newestAnchor <= maxUncertifiedSlots+e.timing.CertificateLag
 	if wave.hasCertified || isTooLate || e.now+e.timing.Spread >= e.lease.rules.GetExpiry(slot) || !e.isClockVerified() || wave.tally.IsMissing(isRequired) {
 		return
@@ -106,8 +106,8 @@ func (e *Engine) tryCertify(state *slotState) {
 	statement := wave.tally.Merge()
 	wave.hasCertified = true
 	certificate := &wire.Certificate{Anchor: slot, ActSlot: actSlot, Levels: statement.Levels, Present: state.roster.Unlisted.Toggle(missing)}
-	// Near the close, totals would make the certificate arrive after everyone has asked for it.
-	if e.now < wave.closeAt-e.timing.Hop || e.now > wave.closeAt+e.timing.Hop {
+	// Near the end of the wave, totals would make the certificate arrive after everyone has asked for it.
+	if e.now < wave.endAt-e.timing.Hop || e.now > wave.endAt+e.timing.Hop {
 		total := getTotal(&statement)
 		wave.published = &total
 		certificate.Totals = append(e.takeQueuedTotals(wire.MaxTotals-1), wire.Total{Slot: slot - 1, Counts: total})

@@ -21,10 +21,10 @@ const (
 
 // waiter needs replies to probes that were sent after it arrived. All times here are monotonic.
 type waiter struct {
-	id         model.NodeID
-	token      uint64
-	arrivedAt  time.Duration
-	wantsFloor bool
+	id            model.NodeID
+	token         uint64
+	arrivedAt     time.Duration
+	requestsFloor bool
 }
 
 // sample is one acceptor's answer to a probe.
@@ -78,11 +78,11 @@ func (e *Engine) handleProbe(from model.NodeID, probe *wire.Probe) {
 	switch {
 	case e.acceptor == nil:
 	case probe.ForCommittee:
-		added := waiter{id: from, token: probe.Token, arrivedAt: e.instant.Monotonic, wantsFloor: probe.WantsFloor}
+		added := waiter{id: from, token: probe.Token, arrivedAt: e.instant.Monotonic, requestsFloor: probe.RequestsFloor}
 		e.addWaiter(added)
 		e.continueRead(0)
 		// A reply without a horizon ends the sender's search, and lets it acknowledge before the read is complete.
-		if probe.WantsFloor && e.getSearchProbeLimit() > 1 {
+		if probe.RequestsFloor && e.getSearchProbeLimit() > 1 {
 			e.replyToDependent(added, surveyResult{})
 		}
 	default:
@@ -221,7 +221,7 @@ func (e *Engine) serveWaiters() {
 
 func (e *Engine) serveOwnSurvey(w waiter) (isDone bool) {
 	result, intervals, count := e.summarizeSamples(w.arrivedAt)
-	interval, found := clock.FindMajority(intervals, e.topology.Quorum)
+	interval, found := clock.FindMajority(intervals, e.topology.Quorums.Majority)
 	if !found {
 		return false
 	}
@@ -240,7 +240,7 @@ func (e *Engine) serveDependent(w waiter) (isDone bool) {
 		return false
 	}
 	result, _, _ := e.summarizeSamples(w.arrivedAt)
-	if w.wantsFloor && !result.hasHorizon {
+	if w.requestsFloor && !result.hasHorizon {
 		return false
 	}
 	e.replyToDependent(w, result)

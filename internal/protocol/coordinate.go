@@ -20,9 +20,10 @@ type coordination struct {
 	roundOffers
 }
 
-func (e *Engine) getCoordination(state *slotState, round int) *coordination {
+// enterCoordinatorRound returns the coordinator's state. A higher round discards the offers of the last.
+func (e *Engine) enterCoordinatorRound(state *slotState, round int) *coordination {
 	if state.work.coordinator == nil {
-		state.work.coordinator = &coordination{Coordinator: consensus.NewCoordinator(e.topology.Quorum)}
+		state.work.coordinator = &coordination{Coordinator: consensus.NewCoordinator(e.topology.Quorums.Majority)}
 	}
 	work := state.work.coordinator
 	if round > work.round {
@@ -39,7 +40,7 @@ func (e *Engine) coordinatesPreparedBallot(slot model.Slot) bool {
 
 func (e *Engine) startCoordinator(state *slotState) {
 	if e.coordinatesPreparedBallot(state.getSlot()) {
-		e.getCoordination(state, 1)
+		e.enterCoordinatorRound(state, 1)
 		e.tryPropose(state)
 	}
 }
@@ -54,7 +55,7 @@ func (e *Engine) handleReport(from model.NodeID, state *slotState, report *wire.
 		return
 	}
 	state.observeHops(report.Hops)
-	work := e.getCoordination(state, report.Round)
+	work := e.enterCoordinatorRound(state, report.Round)
 	work.HandleReport(from, report.Report)
 	work.lastReportAt = e.now
 	if report.Round == 1 {
@@ -101,7 +102,7 @@ func (e *Engine) tryPropose(state *slotState) {
 	if state.isDecided || work.proposedRound == work.round || work.round >= consensus.MaxRound {
 		return
 	}
-	freeValue := e.getFreeValue(state)
+	freeValue := e.selectValueOrWait(state)
 	if !e.mayActIn(slot) {
 		return
 	}

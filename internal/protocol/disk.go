@@ -13,6 +13,8 @@ const (
 	weakDiskDuration = 10 * time.Second
 	// stalledSync is the age of an unconfirmed sync at which voting stops. It bounds diskState.held.
 	stalledSync = time.Second
+	// retirePeriodSlots is how often an acceptor drops the votes of decided slots.
+	retirePeriodSlots = 16
 )
 
 // heldAction is work that may be done only once a sync is confirmed.
@@ -86,4 +88,19 @@ func (d *diskState) isStalled(monotonic time.Duration) bool {
 
 func (d *diskState) isUsable(monotonic time.Duration) bool {
 	return d.failure == nil && !d.isStalled(monotonic)
+}
+
+// retireVotes drops the votes of inactive slots that the history can answer for, or that are past retention.
+func (e *Engine) retireVotes() {
+	if e.acceptor == nil || e.slot%retirePeriodSlots != 0 || !e.guard.HasFloor() {
+		return
+	}
+	for _, slot := range e.acceptor.ListSlots() {
+		if slot >= e.slot-e.timing.ActiveSlots {
+			return
+		}
+		if e.hasStoredDecision(slot) || slot < e.getRetentionStart() {
+			e.acceptor.Retire(slot)
+		}
+	}
 }

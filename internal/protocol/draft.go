@@ -17,7 +17,7 @@ const (
 	draftRounds = 3
 )
 
-// draftRoster sends the roster that follows from a closed wave to the next
+// draftRoster sends the roster that follows from a wave that has ended to the next
 // slot's coordinators. They prefer the newest wave, and then the first certifier.
 func (e *Engine) draftRoster(state *slotState) {
 	anchor, wave, target := state.getSlot(), state.work.certifier, e.slot+1
@@ -61,7 +61,7 @@ func (e *Engine) wasAsked(state *slotState, id model.NodeID) bool {
 }
 
 // isSilentEarly reports whether a missing controller, if it is only paused,
-// will answer before the next wave closes. That holds if its acknowledgement
+// will answer before the next wave ends. That holds if its acknowledgement
 // was due early enough, and its parent was there to miss it.
 func (e *Engine) isSilentEarly(state *slotState, id model.NodeID) bool {
 	wave, tree := state.work.certifier, &e.topology.Tree
@@ -72,6 +72,6 @@ func (e *Engine) isSilentEarly(state *slotState, id model.NodeID) bool {
 		// The last chance of a leaf is its parent's retry.
 		dueAt = wave.startedAt + e.timing.Spread + e.timing.RoundTrip
 	}
-	nextClose := (state.getSlot() + 1).GetStart() + e.timing.Close
-	return wave.hasParentReported(tree, index) && dueAt+model.ToleratedPause+e.timing.Hop <= nextClose
+	nextWaveEnd := (state.getSlot() + 1).GetStart() + e.timing.WaveEnd
+	return wave.hasParentReported(tree, index) && dueAt+model.ToleratedPause+e.timing.Hop <= nextWaveEnd
 }

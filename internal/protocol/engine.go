@@ -2,8 +2,16 @@
 // state machine. Time, datagrams and sync completions go in; datagrams, writes
 // and events come out. The real node and the simulator drive the same Engine.
 //
-// One slot passes through these files in order: collect.go, coordinate.go,
-// accept.go, spread.go, acknowledge.go, certify.go, marks.go, actuation.go.
+// Every message and timer enters through dispatch.go. One slot then passes
+// through these files in order:
+//
+//   - collect.go takes the proposals up the tree;
+//   - coordinate.go and selection.go propose the highest in round 1;
+//   - accept.go votes;
+//   - coordinate.go counts the votes in round 2;
+//   - spread.go records the decision, and passes it down the tree;
+//   - acknowledge.go and certify.go prove that everyone has it;
+//   - marks.go marks the slot, and actuation.go changes the output.
 package protocol
 
 import (
@@ -15,7 +23,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -158,7 +165,7 @@ func (e *Engine) enterSlot(slot model.Slot, enteredAt time.Duration) {
 	e.renewLease()
 	e.updateOutput(enteredAt)
 
-	state := e.getSlotState(slot)
+	state := e.loadSlotState(slot)
 	e.startCollection(state)
 	e.startCoordinator(state)
 	e.startAcceptor(state)
@@ -171,9 +178,6 @@ func (e *Engine) enterSlot(slot model.Slot, enteredAt time.Duration) {
 	e.scheduleProblemReport()
 	e.releaseOldSlots()
 }
-
-// initialRoster lists every controller.
-var initialRoster roster.Roster
 
 func (e *Engine) emit(event model.Event) {
 	if event.At == 0 {

@@ -94,3 +94,15 @@ func (e *Engine) explainFence(now model.Instant) string {
 		return "the lease has expired: it needs consecutive recent decisions that list this controller"
 	}
 }
+
+// getVerifiedTime returns the wall clock if it is verified, and else the
+// committee's time. A controller with a wrong clock is fenced but listed, so
+// every deeper mark of the others waits for its marks.
+func (e *Engine) getVerifiedTime() (now time.Duration, isVerified bool) {
+	frame := &e.survey.frame
+	if e.isClockVerified() || !frame.Measured {
+		return e.now, frame.Measured
+	}
+	estimate := model.Instant{Wall: frame.EstimateTime(e.instant), Monotonic: e.instant.Monotonic}
+	return estimate.Wall, frame.Verifies(estimate, e.timing.ClockError)
+}

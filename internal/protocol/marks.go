@@ -29,7 +29,7 @@ func (e *Engine) handleCertificate(from model.NodeID, state *slotState, certific
 	if state.roster != nil {
 		e.forwardCertificate(state)
 	} else {
-		e.sendCall(from, e.getClass(certificate.Anchor), &wire.Pull{Slot: certificate.Anchor, WantsRoster: state.isDecided && state.rosterID != roster.UnknownID})
+		e.sendCall(from, e.getClass(certificate.Anchor), &wire.Pull{Slot: certificate.Anchor, RequestsRoster: state.isDecided && state.rosterID != roster.UnknownID})
 	}
 }
 
@@ -55,18 +55,6 @@ func (e *Engine) sendNewestCertificate(to model.NodeID) {
 	if e.gossip.newest != nil {
 		e.sendReply(to, e.getClass(e.slot), e.gossip.newest)
 	}
-}
-
-// getVerifiedTime returns the wall clock if it is verified, and else the
-// committee's time. A controller with a wrong clock is fenced but listed, so
-// every deeper mark of the others waits for its marks.
-func (e *Engine) getVerifiedTime() (now time.Duration, isVerified bool) {
-	frame := &e.survey.frame
-	if e.isClockVerified() || !frame.Measured {
-		return e.now, frame.Measured
-	}
-	estimate := model.Instant{Wall: frame.EstimateTime(e.instant), Monotonic: e.instant.Monotonic}
-	return estimate.Wall, frame.Verifies(estimate, e.timing.ClockError)
 }
 
 // useCertificate marks the slots that the certificate covers, if every

@@ -7,7 +7,7 @@ import (
 // peerDraws bounds the search for a suitable peer.
 const peerDraws = 16
 
-// choosePeer returns a random peer, preferably a sound one for which isSuitable holds.
+// choosePeer returns a random peer, preferably a healthy one for which isSuitable holds.
 func (e *Engine) choosePeer(isSuitable func(model.NodeID) bool) (peer model.NodeID) {
 	size := e.topology.Cluster.GetSize()
 	for draw := range 2 * peerDraws {
@@ -24,7 +24,7 @@ func (e *Engine) chooseLeaf() model.NodeID {
 	return e.choosePeer(e.getSpreadLayout(e.slot).IsIdle)
 }
 
-// chooseAcceptor returns a random member of the committee, preferably a sound one.
+// chooseAcceptor returns a random member of the committee, preferably a healthy one.
 func (e *Engine) chooseAcceptor() (acceptor model.NodeID) {
 	for range peerDraws {
 		acceptor = e.topology.Committee[e.random.IntN(len(e.topology.Committee))]

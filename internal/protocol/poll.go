@@ -7,10 +7,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
-func (e *Engine) pollOrClose(state *slotState) {
+func (e *Engine) pollOrEndWave(state *slotState) {
 	slot, wave := state.getSlot(), state.work.certifier
-	if e.now >= wave.closeAt && wave.pollRounds >= minPollRounds {
-		wave.isClosed = true
+	if e.now >= wave.endAt && wave.pollRounds >= minPollRounds {
+		wave.hasEnded = true
 		e.tryCertify(state)
 		e.draftRoster(state)
 		return
@@ -20,8 +20,8 @@ func (e *Engine) pollOrClose(state *slotState) {
 		wave.pollRounds = minPollRounds
 	}
 	next := e.now + e.timing.RoundTrip
-	if wave.pollRounds >= minPollRounds && (!hasPolled || next+e.timing.RoundTrip-e.timing.Hop/2 > wave.closeAt) {
-		next = max(wave.closeAt, next-e.timing.Hop/2)
+	if wave.pollRounds >= minPollRounds && (!hasPolled || next+e.timing.RoundTrip-e.timing.Hop/2 > wave.endAt) {
+		next = max(wave.endAt, next-e.timing.Hop/2)
 	}
 	e.setTimer(timerPoll, slot, next)
 }
@@ -47,10 +47,10 @@ func (e *Engine) pollMissing(state *slotState) bool {
 	})
 	class, poll := e.getClass(state.getSlot()), buildBareDecide(state)
 	poll.Poll = true
-	// The egress keeps room for the certificate and the drafts, and the ingress for late acknowledgements.
+	// The egress reserves datagrams for the certificate and the drafts, and the ingress for late acknowledgements.
 	governor, topCount := &e.transport.governor, len(tree.Root.Children)
-	room := min(governor.GetRemaining(class)-topCount-layout.GetFirstOrdinal(draftRounds+1), governor.GetIngressRemaining()-wave.pendingAckCount) - leafDatagrams
-	quota := min(int(e.timing.RoundTrip/e.timing.Gap), room/max(1, minPollRounds+1-wave.pollRounds))
+	remaining := min(governor.GetRemaining(class)-topCount-layout.GetFirstOrdinal(draftRounds+1), governor.GetIngressRemaining()-wave.pendingAckCount) - leafDatagrams
+	quota := min(int(e.timing.RoundTrip/e.timing.Gap), remaining/max(1, minPollRounds+1-wave.pollRounds))
 	for _, position := range missing[:max(0, min(quota, len(missing)))] {
 		wave.pollCounts[position]++
 		wave.pendingAckCount++

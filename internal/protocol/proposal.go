@@ -35,7 +35,7 @@ func (e *Engine) takeProposal() (proposal model.Proposal, needsBackup bool) {
 	}
 	proposal = model.Proposal{Kilowatts: state.kilowatts, Proposer: e.id, Present: true}
 	e.emit(model.Event{Kind: model.EventProposed, Slot: e.slot, Decision: model.Decision{Proposal: proposal}})
-	winner := e.getSlotState(e.slot - 1).record.Proposal
+	winner := e.loadSlotState(e.slot - 1).record.Proposal
 	needsBackup = state.previousSlot != e.slot-1 || state.previous == proposal || winner.Proposer == e.id || !winner.Exceeds(proposal)
 	state.previous, state.previousSlot = proposal, e.slot
 	return proposal, needsBackup

@@ -55,7 +55,7 @@ func (e *Engine) pullDecision(state *slotState) {
 
 func (e *Engine) pullCertificate() {
 	if oldestAnchor := max(e.gossip.newestAnchor+1, e.slot-e.timing.LeaseChain); oldestAnchor <= min(e.slots.newestDecided, e.slot-e.timing.CertificateLag) {
-		e.sendPull(&wire.Pull{Slot: oldestAnchor, WantsCertificate: true})
+		e.sendPull(&wire.Pull{Slot: oldestAnchor, RequestsCertificate: true})
 	}
 }
 
@@ -68,7 +68,7 @@ func (e *Engine) isCertificateSpread(anchor model.Slot) bool {
 // The next certificate would grant the same marks, but with a later boundary at which to act.
 func (e *Engine) repairCertificate(anchor model.Slot) {
 	if anchor > max(e.gossip.spreadAnchor, e.gossip.newestAnchor) && e.getDecidedRoster(anchor) != nil {
-		e.sendPull(&wire.Pull{Slot: anchor, WantsCertificate: true})
+		e.sendPull(&wire.Pull{Slot: anchor, RequestsCertificate: true})
 	}
 	e.gossip.spreadAnchor = max(e.gossip.spreadAnchor, anchor)
 }
@@ -76,13 +76,13 @@ func (e *Engine) repairCertificate(anchor model.Slot) {
 func (e *Engine) handlePull(from model.NodeID, state *slotState, pull *wire.Pull) {
 	class := e.getClass(pull.Slot)
 	switch {
-	case pull.WantsRoster:
+	case pull.RequestsRoster:
 		if state.roster != nil {
 			e.sendReply(from, class, &wire.RosterList{Slot: pull.Slot, Roster: *state.roster})
 		}
-	case pull.WantsCertificate && e.gossip.newestAnchor >= pull.Slot:
+	case pull.RequestsCertificate && e.gossip.newestAnchor >= pull.Slot:
 		e.sendNewestCertificate(from)
-	case pull.WantsCertificate:
+	case pull.RequestsCertificate:
 		e.addSubscriber(&e.gossip.subscribers, from)
 	case state.isDecided:
 		e.sendReply(from, class, e.buildUrgentDecide(state))

@@ -4,16 +4,14 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-const (
-	cachedRosters = 16
-	// leafDatagrams is what any controller may need of its budget in one slot, repairs included.
-	leafDatagrams = 8
-)
+const cachedRosters = 16
+
+// initialRoster lists every controller.
+var initialRoster roster.Roster
 
 type rosterState struct {
 	// cache holds the lists seen lately, most recently used last.
@@ -52,48 +50,6 @@ func (e *Engine) getDecidedRoster(slot model.Slot) *roster.Roster {
 	return nil
 }
 
-// findRoundSource returns the nearest earlier slot whose roster is known, or nil after a stall.
-func (e *Engine) findRoundSource(slot model.Slot) *slotState {
-	for earlier := slot - 1; earlier >= slot-staleSlots-e.timing.LeaseChain; earlier-- {
-		if state := e.findSlotState(earlier); state != nil && state.roster != nil {
-			return state
-		}
-	}
-	return nil
-}
-
-// getRoundRoster returns the roster that chooses the coordinators of slot. After
-// a stall it is the initial roster, so that controllers that hold different
-// rosters still name the same coordinators.
-func (e *Engine) getRoundRoster(slot model.Slot) *roster.Roster {
-	if source := e.findRoundSource(slot); source != nil {
-		return source.roster
-	}
-	return &initialRoster
-}
-
-func (e *Engine) getRoundLayout(slot model.Slot) *overlay.Layout {
-	return e.topology.GetLayout(slot, e.getRoundRoster(slot))
-}
-
-// getWaveLayout returns the layout under the slot's own roster, which must be known.
-func (e *Engine) getWaveLayout(state *slotState) *overlay.Layout {
-	return e.topology.GetLayout(state.getSlot(), state.roster)
-}
-
-// getSpreadLayout returns the wave's layout, or the best substitute while the slot's roster is unknown.
-func (e *Engine) getSpreadLayout(slot model.Slot) *overlay.Layout {
-	if members := e.getDecidedRoster(slot); members != nil {
-		return e.topology.GetLayout(slot, members)
-	}
-	return e.getRoundLayout(slot)
-}
-
-func (e *Engine) getOwnPosition(layout *overlay.Layout) (int, *overlay.Position) {
-	index := layout.GetPosition(e.id)
-	return index, &e.topology.Tree.Positions[index]
-}
-
 // resolveRoster finds the list that a decided slot names, and reports whether it has just become known.
 func (e *Engine) resolveRoster(state *slotState) bool {
 	if !state.isDecided || state.roster != nil {
@@ -122,15 +78,4 @@ func (e *Engine) handleRosterList(_ model.NodeID, state *slotState, list *wire.R
 		e.considerDraft(state, list)
 	}
 	e.advanceDecision(state)
-}
-
-// estimateDutyDatagrams returns how much of the budget the new slot's duties need.
-func (e *Engine) estimateDutyDatagrams() int {
-	layout := e.getRoundLayout(e.slot)
-	_, position := e.getOwnPosition(layout)
-	estimate := leafDatagrams + 2*len(position.Children)
-	if layout.HasRootDuty(e.id) {
-		estimate += e.topology.ProposeFanOut
-	}
-	return estimate
 }

@@ -19,13 +19,13 @@ type roundOffers struct {
 }
 
 func (e *Engine) considerDraft(state *slotState, draft *wire.RosterList) {
-	if work := e.getCoordination(state, 0); work.draft == nil || draft.Rank > work.draft.Rank {
+	if work := e.enterCoordinatorRound(state, 0); work.draft == nil || draft.Rank > work.draft.Rank {
 		work.draft = draft
 	}
 }
 
 func (e *Engine) handleTopOffer(from model.NodeID, state *slotState, offer *wire.Offer) {
-	work := e.getCoordination(state, offer.Round)
+	work := e.enterCoordinatorRound(state, offer.Round)
 	if offer.Round < work.round {
 		return
 	}
@@ -33,8 +33,8 @@ func (e *Engine) handleTopOffer(from model.NodeID, state *slotState, offer *wire
 	e.tryPropose(state)
 }
 
-// getFreeValue returns what to propose if no vote forces a value, or nil while offers can still arrive.
-func (e *Engine) getFreeValue(state *slotState) *model.Value {
+// selectValueOrWait returns what to propose if no vote forces a value, or nil while offers can still arrive.
+func (e *Engine) selectValueOrWait(state *slotState) *model.Value {
 	slot, work := state.getSlot(), state.work.coordinator
 	members, deadline := e.getRoundRoster(slot), slot.GetStart()+e.timing.Collect
 	// In a gathered round 1, the offers queue behind the acceptors' reports.
@@ -62,7 +62,7 @@ func (e *Engine) getFreeValue(state *slotState) *model.Value {
 // getRefusalDelay returns how much longer a coordinator waits for offers while highest is absent.
 // Silence right after a slot with proposals is more likely lateness than their end.
 func (e *Engine) getRefusalDelay(slot model.Slot, highest model.Proposal) time.Duration {
-	if !highest.Present && e.getSlotState(slot-1).record.Present {
+	if !highest.Present && e.loadSlotState(slot-1).record.Present {
 		return e.timing.RoundTrip
 	}
 	return 0

@@ -95,8 +95,8 @@ func (e *Engine) findSlotState(slot model.Slot) *slotState {
 	return nil
 }
 
-// getSlotState returns the state of a slot in the window, and loads it from the history on first use.
-func (e *Engine) getSlotState(slot model.Slot) *slotState {
+// loadSlotState returns the state of a slot in the window, and loads it from the history on first use.
+func (e *Engine) loadSlotState(slot model.Slot) *slotState {
 	state := &e.slots.states[uint64(slot)%windowSlots]
 	if state.getSlot() != slot {
 		e.flushRecord(state)
@@ -110,35 +110,6 @@ func (e *Engine) getSlotState(slot model.Slot) *slotState {
 		state.work = &slotWork{}
 	}
 	return state
-}
-
-// learnDecision records the outcome of a slot in the window, and reports whether it is new.
-func (e *Engine) learnDecision(state *slotState, decision model.Decision, rosterID model.RosterID) bool {
-	slot := state.getSlot()
-	if state.isDecided {
-		if state.rosterID == roster.UnknownID {
-			state.rosterID = rosterID
-		}
-		return false
-	}
-	state.isDecided, state.record.Decision, state.rosterID = true, decision, rosterID
-	e.output.Records = append(e.output.Records, state.record)
-	event := model.Event{Kind: model.EventDecided, Slot: slot, Decision: decision, Hops: state.hops}
-	if members := e.rosters.find(rosterID); members != nil {
-		event.Excluded = members.Unlisted
-	}
-	e.emit(event)
-	e.slots.newestDecided = max(e.slots.newestDecided, slot)
-	if decision.Round > 0 {
-		e.guard.RaiseHorizon(slot + e.timing.HorizonLead)
-	}
-	e.cancelConsensusTimers(slot)
-	e.extendHistory(slot)
-	e.abandonClosing(slot)
-	if slot == e.slot-1 {
-		e.updateOutput(e.now)
-	}
-	return true
 }
 
 func (e *Engine) flushRecord(state *slotState) {

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"time"
-
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -10,12 +8,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-const (
-	// maxDeltaMembers keeps a Decide with a roster delta inside one datagram.
-	maxDeltaMembers = 500
-	// returnFetchSlots covers the slots whose marks can still be outstanding when a controller returns.
-	returnFetchSlots = wire.MaxBatchRuns
-)
+// returnFetchSlots covers the slots whose marks can still be outstanding when a controller returns.
+const returnFetchSlots = wire.MaxBatchRuns
 
 // spreading is the progress of a decision through this controller.
 type spreading struct {
@@ -24,44 +18,33 @@ type spreading struct {
 	subscribers                 []subscriber
 }
 
-// buildBareDecide returns the decision without its roster.
-func buildBareDecide(state *slotState) *wire.Decide {
-	return &wire.Decide{Slot: state.getSlot(), Hops: state.getNextHops(), Value: state.getValue(), Round: state.record.Round}
-}
-
-// buildDecide attaches the roster as a delta from the previous slot's, if it changed.
-func (e *Engine) buildDecide(state *slotState) *wire.Decide {
-	decide, base := buildBareDecide(state), e.getDecidedRoster(state.getSlot()-1)
-	if base == nil {
-		base = &initialRoster
-	}
-	decide.FollowsCertificate = e.isCertificateSpread(state.getSlot() - 1)
-	if state.roster != nil && state.roster.ID != base.ID {
-		delta := state.roster.GetDelta(base)
-		if len(delta.UnlistedToggles)+len(delta.Suspect)+len(delta.WeakToggles) <= maxDeltaMembers {
-			decide.HasDelta, decide.BaseID, decide.Delta = true, base.ID, delta
+// learnDecision records the outcome of a slot in the window, and reports whether it is new.
+func (e *Engine) learnDecision(state *slotState, decision model.Decision, rosterID model.RosterID) bool {
+	slot := state.getSlot()
+	if state.isDecided {
+		if state.rosterID == roster.UnknownID {
+			state.rosterID = rosterID
 		}
+		return false
 	}
-	return decide
-}
-
-// getDecideStretch returns how much longer than a typical datagram the slot's Decide takes to
-// transmit. Timeouts include it: otherwise a large delta makes sound controllers
-// miss their deadlines, which enlarges the next delta.
-func (e *Engine) getDecideStretch(state *slotState) time.Duration {
-	payloadBytes := e.transport.endpoint.MeasurePayload(e.now, e.buildDecide(state))
-	return max(0, e.topology.Cluster.Link.GetSerializationTime(payloadBytes)-e.timing.Gap)
-}
-
-// buildUrgentDecide returns the decision for a receiver that lacks it. It leaves
-// out a delta that would delay the whole tree by more than one hop.
-func (e *Engine) buildUrgentDecide(state *slotState) *wire.Decide {
-	if state.roster != nil && e.getDecideStretch(state)*time.Duration(e.topology.Tree.Root.Serializations) <= e.timing.Hop {
-		return e.buildDecide(state)
+	state.isDecided, state.record.Decision, state.rosterID = true, decision, rosterID
+	e.output.Records = append(e.output.Records, state.record)
+	event := model.Event{Kind: model.EventDecided, Slot: slot, Decision: decision, Hops: state.hops}
+	if members := e.rosters.find(rosterID); members != nil {
+		event.Excluded = members.Unlisted
 	}
-	decide := buildBareDecide(state)
-	decide.RosterFollows = state.roster != nil || state.work.spreading.rosterFollows
-	return decide
+	e.emit(event)
+	e.slots.newestDecided = max(e.slots.newestDecided, slot)
+	if decision.Round > 0 {
+		e.guard.RaiseHorizon(slot + e.timing.HorizonLead)
+	}
+	e.cancelConsensusTimers(slot)
+	e.extendHistory(slot)
+	e.abandonClosing(slot)
+	if slot == e.slot-1 {
+		e.updateOutput(e.now)
+	}
+	return true
 }
 
 // announceDecision is a coordinator's broadcast of a chosen value.
@@ -108,9 +91,9 @@ func (e *Engine) handleDecide(from model.NodeID, state *slotState, decide *wire.
 		e.sendReply(from, e.getClass(slot), e.buildAck(state))
 	}
 	if state.roster == nil && !decide.RosterFollows && decide.Value.Roster != roster.UnknownID {
-		e.sendCall(from, e.getClass(slot), &wire.Pull{Slot: slot, WantsRoster: true})
+		e.sendCall(from, e.getClass(slot), &wire.Pull{Slot: slot, RequestsRoster: true})
 	}
-	if isNew && e.isReturning(state) && !e.getSlotState(slot-1).isDecided {
+	if isNew && e.isReturning(state) && !e.loadSlotState(slot-1).isDecided {
 		// Two peers, because a controller without the roster cannot tell which are down.
 		e.sendToAll(roster.NewSet([]model.NodeID{e.chooseLeaf(), e.chooseLeaf()}), budget.CatchUp, &wire.Fetch{Last: slot - 1, Count: returnFetchSlots})
 	}

@@ -102,7 +102,7 @@ func (e *Engine) runSurvey() {
 	if e.acceptor != nil {
 		if isDue {
 			survey.dueAt = monotonic + probeTimeout
-			e.addWaiter(waiter{id: e.id, arrivedAt: monotonic, wantsFloor: !e.guard.HasFloor()})
+			e.addWaiter(waiter{id: e.id, arrivedAt: monotonic, requestsFloor: !e.guard.HasFloor()})
 		}
 		e.probeCommittee()
 	} else if isDue {
@@ -114,7 +114,7 @@ func (e *Engine) runSurvey() {
 // may be down, so a controller without a floor tries the next until one confirms the probe.
 func (e *Engine) probeAcceptor() {
 	survey, cluster := &e.survey, &e.topology.Cluster
-	e.sendCall(e.chooseAcceptor(), budget.Probe, &wire.Probe{Token: e.createToken(), ForCommittee: true, WantsFloor: !e.guard.HasFloor()})
+	e.sendCall(e.chooseAcceptor(), budget.Probe, &wire.Probe{Token: e.createToken(), ForCommittee: true, RequestsFloor: !e.guard.HasFloor()})
 	if survey.searchProbeCount++; !e.guard.HasFloor() && survey.searchProbeCount < e.getSearchProbeLimit() {
 		e.setTimer(timerSurvey, 0, e.now+2*e.timing.RoundTrip)
 		return

@@ -8,6 +8,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
+// leafDatagrams is what any controller may need of its budget in one slot, repairs included.
+const leafDatagrams = 8
+
 type transportState struct {
 	endpoint *wire.Endpoint
 	governor budget.Governor
@@ -56,7 +59,7 @@ func (e *Engine) send(to model.NodeID, class budget.Class, message wire.Message,
 	byteCount := len(payload) + model.HeaderOverheadBytes
 	transport.counters.SentDatagrams++
 	transport.counters.SentBytes += uint64(byteCount)
-	sent := &e.getSlotState(e.slot).sent
+	sent := &e.loadSlotState(e.slot).sent
 	sent.Datagrams++
 	sent.Bytes += uint32(byteCount)
 	if !isReply {
@@ -94,48 +97,13 @@ func (e *Engine) receive(payload []byte) {
 	}
 }
 
-// handleForSlot calls handle if slot is active, and ignores the message otherwise.
-func handleForSlot[M any](e *Engine, handle func(*Engine, model.NodeID, *slotState, M), from model.NodeID, slot model.Slot, message M) {
-	if e.isActive(slot) {
-		handle(e, from, e.getSlotState(slot), message)
+// estimateDutyDatagrams returns how much of the budget the new slot's duties need.
+func (e *Engine) estimateDutyDatagrams() int {
+	layout := e.getRoundLayout(e.slot)
+	_, position := e.getOwnPosition(layout)
+	estimate := leafDatagrams + 2*len(position.Children)
+	if layout.HasRootDuty(e.id) {
+		estimate += e.topology.ProposeFanOut
 	}
-}
-
-func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
-	switch m := message.(type) {
-	case *wire.Offer:
-		handleForSlot(e, (*Engine).handleOffer, from, m.Slot, m)
-	case *wire.Propose:
-		handleForSlot(e, (*Engine).handlePropose, from, m.Slot, m)
-	case *wire.Report:
-		handleForSlot(e, (*Engine).handleReport, from, m.Slot, m)
-	case *wire.Horizon:
-		e.guard.RaiseHorizon(m.Slot)
-	case *wire.Decide:
-		handleForSlot(e, (*Engine).handleDecide, from, m.Slot, m)
-	case *wire.Pull:
-		handleForSlot(e, (*Engine).handlePull, from, m.Slot, m)
-	case *wire.Ack:
-		handleForSlot(e, (*Engine).handleAck, from, m.Anchor, m)
-	case *wire.Certificate:
-		handleForSlot(e, (*Engine).handleCertificate, from, m.Anchor, m)
-	case *wire.Totals:
-		e.queueTotals(m.Totals...)
-	case *wire.RosterList:
-		handleForSlot(e, (*Engine).handleRosterList, from, m.Slot, m)
-	case *wire.Probe:
-		e.handleProbe(from, m)
-	case *wire.ProbeReply:
-		e.handleProbeReply(from, m)
-	case *wire.LinkTest:
-		e.handleLinkTest(from, m)
-	case *wire.Fetch:
-		e.sendHistory(from, m.Last, m.Count)
-	case *wire.Batch:
-		e.handleBatch(m)
-	case *wire.Close:
-		e.handleClose(from, m)
-	case *wire.CloseReply:
-		e.handleCloseReply(from, m)
-	}
+	return estimate
 }

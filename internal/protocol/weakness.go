@@ -10,13 +10,13 @@ import (
 
 // A controller judges itself, and asks the roster to keep heavy roles away from it.
 const (
-	// slowTestCount is how many link tests in a row, with different peers, must be slow or lost.
-	slowTestCount = 4
-	// Periods of the link test, in slots: on a sound link, on a slow one, and before the first test.
-	soundTestPeriod = 480
-	slowTestPeriod  = 120
-	firstTestPeriod = 32
-	maxPaddingBytes = 1000
+	// maxSlowTests is how many link tests in a row, with different peers, can be slow or lost on a healthy link.
+	maxSlowTests = 4
+	// Periods of the link test, in slots: on a healthy link, on a slow one, and before the first test.
+	healthyTestPeriod = 480
+	slowTestPeriod    = 120
+	firstTestPeriod   = 32
+	maxPaddingBytes   = 1000
 	// retryMemorySlots is the time constant of the score of retries that the controller needed.
 	retryMemorySlots = 1024
 	minLossyScore    = 8
@@ -36,7 +36,7 @@ type linkState struct {
 
 func (e *Engine) isWeak() bool {
 	monotonic := e.instant.Monotonic
-	return e.link.slowCount > slowTestCount || e.link.isLossy || monotonic < e.disk.slowUntil || !e.disk.isUsable(monotonic) ||
+	return e.link.slowCount > maxSlowTests || e.link.isLossy || monotonic < e.disk.slowUntil || !e.disk.isUsable(monotonic) ||
 		e.survey.frame.Refutes(e.instant, e.timing.ClockError)
 }
 
@@ -49,7 +49,7 @@ func (e *Engine) scheduleLinkTest() {
 
 	switch {
 	case e.isStalled():
-	case link.dueSlot == 0 || link.dueSlot > e.slot+2*soundTestPeriod:
+	case link.dueSlot == 0 || link.dueSlot > e.slot+2*healthyTestPeriod:
 		link.dueSlot = e.slot + 1 + model.Slot(e.random.IntN(firstTestPeriod))
 	case e.slot >= link.dueSlot:
 		e.setTimer(timerLinkTest, 0, e.drawQuietTime())
@@ -74,7 +74,7 @@ func (e *Engine) runLinkTest() {
 		return
 	}
 	link.sentAt, link.dueSlot = e.instant.Monotonic, e.slot+1+model.GetSlot(2*e.timing.RoundTrip)
-	if link.slowCount++; link.slowCount > slowTestCount {
+	if link.slowCount++; link.slowCount > maxSlowTests {
 		link.dueSlot = e.slot + slowTestPeriod
 	}
 }
@@ -88,7 +88,7 @@ func (l *linkState) getBestRoundTrip() (best time.Duration) {
 	return best
 }
 
-// handleLinkTest counts a link as sound if it meets the configuration, or is no
+// handleLinkTest counts a link as healthy if it meets the configuration, or is no
 // slower than the peer's. If all links are slow, moving roles would not help.
 func (e *Engine) handleLinkTest(from model.NodeID, test *wire.LinkTest) {
 	link, configured := &e.link, e.topology.Cluster.Link
@@ -105,8 +105,8 @@ func (e *Engine) handleLinkTest(from model.NodeID, test *wire.LinkTest) {
 	limit := e.timing.RoundTrip + 4*(configured.GetSerializationTime(test.PaddingBytes+wire.MinDatagramBytes)-e.timing.Gap)
 	switch {
 	case roundTrip <= max(limit, test.RoundTrip+configured.Jitter+e.timing.Hop/6):
-		link.slowCount, link.dueSlot = 0, e.slot+soundTestPeriod/2+model.Slot(e.random.IntN(soundTestPeriod))
-	case test.RoundTrip == 0 && link.slowCount <= slowTestCount:
+		link.slowCount, link.dueSlot = 0, e.slot+healthyTestPeriod/2+model.Slot(e.random.IntN(healthyTestPeriod))
+	case test.RoundTrip == 0 && link.slowCount <= maxSlowTests:
 		// The peer has nothing to compare with yet.
 		link.slowCount, link.dueSlot = link.slowCount-1, e.slot+firstTestPeriod/4
 	}

@@ -21,22 +21,22 @@ func (t *Topology) ListDuties(slot model.Slot, unlisted, weak []model.NodeID) []
 		}
 	}
 	timing := &t.Timing
-	getBurst := func(count int) time.Duration { return time.Duration(count) * timing.Gap }
+	getSendTime := func(count int) time.Duration { return time.Duration(count) * timing.Gap }
 	for _, id := range layout.GetCoordinators(1) {
-		addDuty(id, model.RoleCoordinator, timing.Collect+getBurst(t.ProposeFanOut))
+		addDuty(id, model.RoleCoordinator, timing.Collect+getSendTime(t.ProposeFanOut))
 	}
 	for _, id := range layout.GetCoordinators(2) {
-		addDuty(id, model.RoleCoordinator, timing.Announce+getBurst(len(t.Tree.Root.Children)))
+		addDuty(id, model.RoleCoordinator, timing.Announce+getSendTime(len(t.Tree.Root.Children)))
 	}
 	for index, id := range layout.Acceptors {
-		addDuty(id, model.RoleAcceptor, timing.Collect+timing.Hop+getBurst(index)+hostAllowance)
+		addDuty(id, model.RoleAcceptor, timing.Collect+timing.Hop+getSendTime(index)+hostAllowance)
 	}
 	for _, index := range t.Tree.relays {
 		position := &t.Tree.Positions[index]
-		addDuty(layout.GetOccupant(index), model.RoleRelay, timing.Announce+position.Arrival+getBurst(len(position.Children)))
+		addDuty(layout.GetOccupant(index), model.RoleRelay, timing.Announce+position.Arrival+getSendTime(len(position.Children)))
 	}
 	for _, id := range layout.Certifiers {
-		addDuty(id, model.RoleRelay, timing.Close)
+		addDuty(id, model.RoleRelay, timing.WaveEnd)
 	}
 	return duties
 }

@@ -54,47 +54,47 @@ func (t *Topology) GetLayout(slot model.Slot, members *roster.Roster) *Layout {
 	return t.layouts[len(t.layouts)-1]
 }
 
-// standing orders the candidates for a role.
-type standing uint8
+// candidateClass orders the candidates for a role.
+type candidateClass uint8
 
 const (
-	standingPreferred standing = iota
-	standingAvoided
-	standingUnlisted
+	classPreferred candidateClass = iota
+	classAvoided
+	classUnlisted
 )
 
-func getStandings(size int, members *roster.Roster) []standing {
-	standings := make([]standing, size)
+func classifyCandidates(size int, members *roster.Roster) []candidateClass {
+	classes := make([]candidateClass, size)
 	for _, id := range members.Weak.Unite(members.Suspect) {
-		standings[id] = standingAvoided
+		classes[id] = classAvoided
 	}
 	for _, id := range members.Unlisted {
-		standings[id] = standingUnlisted
+		classes[id] = classUnlisted
 	}
-	return standings
+	return classes
 }
 
-// rankCandidates rotates each ring for slot, and orders the result by standing.
-func (t *Topology) rankCandidates(slot model.Slot, standings []standing, rings ...[]model.NodeID) (candidates []model.NodeID, preferredCount, listedCount int) {
-	var groups [standingUnlisted + 1][]model.NodeID
-	groups[standingPreferred] = make([]model.NodeID, 0, len(rings[0])+len(t.Committee))
+// rankCandidates rotates each ring for slot, and orders the result by class.
+func (t *Topology) rankCandidates(slot model.Slot, classes []candidateClass, rings ...[]model.NodeID) (candidates []model.NodeID, preferredCount, listedCount int) {
+	var groups [classUnlisted + 1][]model.NodeID
+	groups[classPreferred] = make([]model.NodeID, 0, len(rings[0])+len(t.Committee))
 	for _, ring := range rings {
 		start := int(uint64(slot)%uint64(len(ring))) * t.stride % len(ring)
 		for _, part := range [][]model.NodeID{ring[start:], ring[:start]} {
 			for _, id := range part {
-				groups[standings[id]] = append(groups[standings[id]], id)
+				groups[classes[id]] = append(groups[classes[id]], id)
 			}
 		}
 	}
-	listed := append(groups[standingPreferred], groups[standingAvoided]...)
-	return append(listed, groups[standingUnlisted]...), len(groups[standingPreferred]), len(listed)
+	listed := append(groups[classPreferred], groups[classAvoided]...)
+	return append(listed, groups[classUnlisted]...), len(groups[classPreferred]), len(listed)
 }
 
 func (t *Topology) buildLayout(slot model.Slot, members *roster.Roster) *Layout {
 	size := t.Cluster.GetSize()
-	standings := getStandings(size, members)
-	candidates, preferredCount, listedCount := t.rankCandidates(slot, standings, t.rings...)
-	acceptors, _, _ := t.rankCandidates(slot, standings, t.Committee)
+	classes := classifyCandidates(size, members)
+	candidates, preferredCount, listedCount := t.rankCandidates(slot, classes, t.rings...)
+	acceptors, _, _ := t.rankCandidates(slot, classes, t.Committee)
 	layout := &Layout{
 		Slot:           slot,
 		Roster:         members,
@@ -119,7 +119,7 @@ func (t *Topology) buildLayout(slot model.Slot, members *roster.Roster) *Layout 
 	layout.assignPositions(t.Tree.relays, candidates[relayStart:relayEnd])
 	layout.assignPositions(t.Tree.leaves, leaves)
 	if t.Timing.CopiesDecision {
-		layout.copyRing = slices.DeleteFunc(slices.Clone(layout.occupants), func(id model.NodeID) bool { return standings[id] == standingUnlisted })
+		layout.copyRing = slices.DeleteFunc(slices.Clone(layout.occupants), func(id model.NodeID) bool { return classes[id] == classUnlisted })
 	}
 	return layout
 }

@@ -125,7 +125,7 @@ func TestCommitteeIsSpreadOverZonesAndKeepsAQuorumWithTDown(t *testing.T) {
 		if countDistinct(topology.Committee) != size || slices.Max(counts)-slices.Min(counts) > 1 {
 			return fmt.Errorf("committee=%v has %v members by zone", topology.Committee, memberCounts)
 		}
-		if 2*topology.Quorum <= size || size-topology.Cluster.MaxFaults < topology.Quorum || topology.ProposeFanOut < topology.Quorum {
+		if 2*topology.Quorums.Majority <= size || size-topology.Cluster.MaxFaults < topology.Quorums.Majority || topology.ProposeFanOut < topology.Quorums.Majority {
 			return fmt.Errorf("quorums=%+v proposeFanOut=%d", topology.Quorums, topology.ProposeFanOut)
 		}
 		return nil
@@ -193,7 +193,7 @@ func TestLeasesAndCertificatesOutlastAFaultFreeSlot(t *testing.T) {
 		timing := &topology.Timing
 		expiry := (timing.LeaseChain + 1).GetStart() - 2*timing.ClockError
 		if timing.Collect >= timing.Announce || timing.Announce+timing.Spread-timing.Hop > timing.Pull ||
-			timing.Lease < model.SlotDuration+timing.Pull || expiry < timing.Close+timing.Spread {
+			timing.Lease < model.SlotDuration+timing.Pull || expiry < timing.WaveEnd+timing.Spread {
 			return fmt.Errorf("timing=%+v", *timing)
 		}
 		return nil

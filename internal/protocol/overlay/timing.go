@@ -26,7 +26,7 @@ const (
 // Timing holds the schedule of a slot. Offsets count from the slot start. Every
 // value derives from the configured link and the cluster size.
 type Timing struct {
-	// Gap is the serialization time of a typical datagram.
+	// Gap is the serialization time of a typical datagram: g in the LogP model.
 	Gap time.Duration
 	// Hop is the longest time from a send on an idle link to its handling.
 	Hop, RoundTrip time.Duration
@@ -47,8 +47,8 @@ type Timing struct {
 	CopiesDecision bool
 	// Round is the length of a round's window.
 	Round time.Duration
-	// Close is the offset at which the certifiers stop waiting for acknowledgements.
-	Close time.Duration
+	// WaveEnd is the offset at which the certifiers stop waiting for acknowledgements.
+	WaveEnd time.Duration
 	// Repair is the time before a slot boundary that is set aside for repairing a certificate.
 	Repair time.Duration
 	// CertificatePull is the offset at which a controller without a certificate asks its peers.
@@ -82,7 +82,7 @@ func (t *Topology) deriveTiming() {
 	timing.Collect = root.OfferDeadline + offerSkewAllowance + time.Duration(t.Cluster.FirstRoundCoordinators-1)*timing.Gap
 	timing.Reoffer = getBurst(len(root.Children)) + hostAllowance
 	// Votes leave while the proposals are still being sent, so the two bursts overlap.
-	timing.Announce = timing.Collect + getBurst(t.Quorum+t.Quorums.GetSlack()) + hostAllowance + timing.Hop
+	timing.Announce = timing.Collect + getBurst(t.Quorums.Majority+t.Quorums.GetSlack()) + hostAllowance + timing.Hop
 	for index := range t.Tree.Positions {
 		timing.Spread = max(timing.Spread, t.Tree.Positions[index].Arrival)
 	}
@@ -102,19 +102,19 @@ func (t *Topology) deriveTiming() {
 	timing.Round = max(timing.Round, model.DecisionDeadline-timing.Spread-timing.Hop)
 
 	timing.Repair = timing.RoundTrip + timing.Hop + hostAllowance
-	timing.Close = max(timing.Announce+root.AckTimeout+2*timing.RoundTrip, model.SlotDuration-timing.Repair-timing.Spread)
+	timing.WaveEnd = max(timing.Announce+root.AckTimeout+2*timing.RoundTrip, model.SlotDuration-timing.Repair-timing.Spread)
 	// If certificates arrive just at that time, the pull gives up its spare hop rather than ask for all of them.
 	timing.CertificatePull = model.SlotDuration - timing.Repair%model.SlotDuration
-	if timing.Close+timing.Spread > timing.CertificatePull && timing.Repair < model.SlotDuration {
-		timing.CertificatePull = min(timing.Close+timing.Spread, timing.CertificatePull+timing.Hop)
+	if timing.WaveEnd+timing.Spread > timing.CertificatePull && timing.Repair < model.SlotDuration {
+		timing.CertificatePull = min(timing.WaveEnd+timing.Spread, timing.CertificatePull+timing.Hop)
 	}
 	timing.Lease = model.SlotDuration + max(model.DecisionDeadline, timing.Pull+2*timing.RoundTrip)
 	// A clock is verified through at most one acceptor: two round trips, each uncertain by half its length.
 	timing.ClockError = timing.RoundTrip + clock.MaxDrift + skewAllowance
 
 	timing.CertificateLag = timing.GetActSlot(timing.Announce+root.AckTimeout*3/4) - 1
-	// A certificate from the close of its wave must still be usable when it has matured, and when it has been repaired.
-	lastUse := max(timing.GetActSlot(timing.Close).GetStart(), timing.Lease-model.SlotDuration+2*timing.ClockError+timing.Repair)
+	// A certificate from the end of its wave must still be usable when it has matured, and when it has been repaired.
+	lastUse := max(timing.GetActSlot(timing.WaveEnd).GetStart(), timing.Lease-model.SlotDuration+2*timing.ClockError+timing.Repair)
 	timing.LeaseChain = max(1, countSlots(lastUse+2*timing.ClockError)-1)
 	timing.HorizonLead = countSlots(timing.Pull+timing.Round) + 1
 	timing.ActiveSlots = min(48, countSlots(time.Duration(t.Cluster.MaxFaults/2+6)*timing.Round)+2)

@@ -20,8 +20,6 @@ type Topology struct {
 	// Committee holds the acceptors, spread evenly over the zones.
 	Committee []model.NodeID
 	Quorums   consensus.Quorums
-	// Quorum is Quorums.Majority.
-	Quorum int
 	// ProposeFanOut is how many acceptors a coordinator's budget lets it address.
 	ProposeFanOut int
 	Tree          Tree
@@ -39,8 +37,7 @@ type Topology struct {
 func NewTopology(cluster model.Cluster) *Topology {
 	size, link := cluster.GetSize(), cluster.Link
 	t := &Topology{Cluster: cluster, Quorums: consensus.NewQuorums(size, cluster.MaxFaults), isAcceptor: make([]bool, size)}
-	t.Quorum = t.Quorums.Majority
-	t.ProposeFanOut = min(t.Quorums.CommitteeSize, max(t.Quorum, link.BudgetPerSlot*3/4))
+	t.ProposeFanOut = min(t.Quorums.CommitteeSize, max(t.Quorums.Majority, link.BudgetPerSlot*3/4))
 
 	t.Timing.Gap = link.GetSerializationTime(TypicalPayloadBytes)
 	t.Timing.Hop = max(minHop, link.Delay+link.Jitter+2*t.Timing.Gap+handlingAllowance)

@@ -29,9 +29,9 @@ type Position struct {
 	Serializations int
 }
 
-// GetAckTimeout returns AckTimeout for a decision whose transmission takes stretch longer than a typical datagram's.
-func (p *Position) GetAckTimeout(stretch time.Duration) time.Duration {
-	return p.AckTimeout + time.Duration(p.Serializations)*stretch
+// GetAckTimeout returns AckTimeout for a decision whose transmission takes extraTime longer than a typical datagram's.
+func (p *Position) GetAckTimeout(extraTime time.Duration) time.Duration {
+	return p.AckTimeout + time.Duration(p.Serializations)*extraTime
 }
 
 // Tree is the shape of the relay tree. It is the same in every slot.

@@ -23,7 +23,7 @@ type Observation struct {
 	// WasAsked is false for a missing controller that may only have been cut off by a dead relay.
 	WasAsked func(model.NodeID) bool
 	// IsSilentEarly reports whether a missing controller fell silent so early
-	// that a tolerated pause ends before the next wave closes.
+	// that a tolerated pause ends before the next wave ends.
 	IsSilentEarly func(model.NodeID) bool
 	// WeakToggles asked to enter or leave the weak set.
 	WeakToggles Set

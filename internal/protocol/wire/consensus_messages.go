@@ -125,12 +125,12 @@ func (m *Decide) code(c *coder) {
 // Pull asks a peer for what the tree did not deliver.
 type Pull struct {
 	Slot model.Slot
-	// WantsRoster asks for the roster decided in Slot, and WantsCertificate for a
+	// RequestsRoster asks for the roster decided in Slot, and RequestsCertificate for a
 	// certificate with an anchor from Slot on. Without either it asks for the decision.
-	WantsRoster, WantsCertificate bool
+	RequestsRoster, RequestsCertificate bool
 }
 
 func (m *Pull) code(c *coder) {
-	c.codeFlags(&m.WantsRoster, &m.WantsCertificate)
+	c.codeFlags(&m.RequestsRoster, &m.RequestsCertificate)
 	c.codeSlot(&m.Slot)
 }

@@ -12,12 +12,12 @@ import (
 type Probe struct {
 	// Token is returned in the reply. It is unique to one start of the sender.
 	Token uint64
-	// ForCommittee asks for what a majority holds. WantsFloor also asks for a horizon read that starts after this probe.
-	ForCommittee, WantsFloor bool
+	// ForCommittee asks for what a majority holds. RequestsFloor also asks for a horizon read that starts after this probe.
+	ForCommittee, RequestsFloor bool
 }
 
 func (m *Probe) code(c *coder) {
-	c.codeFlags(&m.ForCommittee, &m.WantsFloor)
+	c.codeFlags(&m.ForCommittee, &m.RequestsFloor)
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 }
 
