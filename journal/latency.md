@@ -61,15 +61,48 @@ a wave carries at most 8 changes.
 ## The frontier
 
 Moving the pull earlier, by up to one hop, where that lets the repair meet the deadline, extended the rate limit from about 700 to 640 kbit/s.
-512 kbit/s is out of reach: p50 is 157 ms against a roofline of 110 ms. The largest part of the gap is the collection deadline, which is sized for a slot
-in which everyone proposes. Next we would size it from the previous slot's traffic, then let the three announcers share the top level.
+At 512 kbit/s, p50 was then 157 ms: 57 to collect, 45 to vote, 40 to spread, and 15 to 28 to repair.
+
+We guessed that the collection deadline was the largest part of the gap, because it is sized for a slot in which everyone proposes. On paper, a deadline
+for sparse slots gains only 10 ms of the 20 needed, since 16 top-level offers then queue at once on each coordinator. Sizing it from the previous slot
+would also fail in the slot that matters most, when everyone starts to propose. Not built.
+
+The repair was the part to cut. A pull costs a timeout and a round trip, and a copy sent unasked costs one hop. Each controller now sends the decision to two others, a third of
+the tree apart. One copy is not enough: by calculation, both paths to some controller would fail in about 0.5% of the slots. Storms of 600 to 1,500 slots:
+
+| Link | Without copies: on time, p99.9, datagrams | With copies |
+|---|---|---|
+| 512 kbit/s | 36%, 171 ms, 4,876 | 100%, 148 ms, 6,653 |
+| 9 ms | 36%, 167 ms, 5,720 | 100%, 141 ms, 7,152 |
+| 10 ms | 36%, 177 ms, 6,258 | 99.9%, 150 ms, 7,959 |
+| Reference | 100%, 129 ms, 3,999 | 100%, 108 ms, 5,924 |
+| Reference, with stalls of up to 55 ms in half of the slots | 99.75%, 153 ms, 4,168 | 99.83%, 150 ms, 6,037 |
+
+Copies are automatic only where they decide whether the deadline is met. On the reference link they buy margin for metered bytes, so they are the switch `copy_decisions`.
+
+The copies broke two timeouts. At 256 kbit/s they delayed the leaves' acknowledgements past the parent's retry, so that lossless links were judged lossy;
+the retry now allows for them. And certifiers polled while 16 acknowledgements were still queued on their own ingress. That had happened before, but now in every
+slot. A certifier now postpones its first poll while acknowledgements arrive back to back: 1,711 → 1,248 datagrams per slot at n = 126, 512 kbit/s and 10 ms.
+
+## Outputs on slower links
+
+The frontier runs showed outputs that differed for 5% of the time at 9 ms, and 0.8% at 512 kbit/s, with or without copies. There, many certificates are issued after
+the scheduled pull and act one boundary later. A controller that lost one got its marks from the next certificate, whose boundary is later again.
+
+| Option | Cost | Result |
+|---|---|---|
+| A second scheduled pull | 2n datagrams after each failed wave | Not built |
+| The parent sees the low level in an acknowledgement, and sends the certificate | None | Not built: fails when the parent lacks it too |
+| A flag in the next Decide says that the certificate was spread | One bit | 9 ms: 12,053 → 58 ms of 250 s. 512 kbit/s: 0.8% → 0.02%. Kept |
+
+On a link where certificates are issued just at the last instant for a boundary, two certifiers can name different boundaries. A controller that loses only the earlier
+certificate does not know it, and acts a slot late: 0 to 3 slots of 400 at n = 126, 512 kbit/s and 10 ms. Open.
 
 ## Separate machines
 
 Two runs over eleven virtual machines, each with one host lost, gave 99.875% (800 slots, an earlier commit) and 99.33% (1,200 slots). The lost host cost
 no slot in either. In the second run most late controllers that we looked at were on two of the hosts, which points to stalls of those machines.
-A disk capped at 20 operations per second blocked the history write, and with it the event loop, for seconds. A write-behind queue would keep such a controller
-relaying, but the engine also reads the history in each slot, so it needs a cache in front of the store. Not built.
+A disk capped at 20 operations per second blocked the history write, and with it the event loop, for seconds. `write-buffer.md` has the fix.
 
 ## The 10,000-slot run on real processes
 
@@ -78,5 +111,19 @@ wraps every 2,048 votes and no history segment ended there, so neither fits. The
 the same for processes under 60 s and over 2,000 s old. Steal time was 3 cores in the next measurement, and 1 core in a fresh storm of 720 slots that had no miss.
 We did not record steal time during the run, and cannot rule out the launcher. The run must be repeated, with steal time recorded.
 
-It also showed a real fault at normal speed: when part of the host stalls for about 30 ms, some link is offered up to 141 datagrams. We suspect a certifier, whose polls and
-late acknowledgements then arrive together. And a controller that restarts re-marks the last 64 slots, so one bad certificate makes up to 64 slots count out a healthy controller.
+It also showed a real fault at normal speed: when part of the host stalled for about 30 ms, some link was offered up to 141 datagrams. The overloaded controllers came in
+threes, so they were the certifiers. A certifier sized its polls by the ingress that was left, but did not count the replies that were still to come, and stalled controllers answer all at once.
+In a simulation that pauses 100 to 900 controllers for 15 to 55 ms in every second slot:
+
+| Change | Slots over budget, of 1,200 | Outputs differ |
+|---|---|---|
+| Before | 150 | 23 s, because a full ingress also drops the certificate |
+| Unanswered polls count against the ingress | 2 | 0.11 s |
+| Pulls avoid controllers with a root duty | 0 | 0.12 s |
+
+We feared that polls to dead controllers, which are never answered, would starve the others. With 30 dead at once, the applied share stayed at 92%.
+
+Eight of the ten slowest slots before the slowdown fell into the first 840, in which the controllers' logs filled their 64 MiB file. All 1,000 controllers logged each absent peer
+2 to 4 ms into a slot. They now do so at a random time after the decision. We did not measure this change by itself.
+
+A controller that restarts re-marks the last 64 slots, so one bad certificate makes up to 64 slots count out a healthy controller.
