@@ -84,17 +84,17 @@ func (n *Node) storeRecords(now model.Instant, output *protocol.Output) error {
 	if !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
 		return err
 	}
-	if !n.options.BackgroundWrites && !n.diskFailed && n.disk.isResponsive() {
+	if !n.options.BackgroundWrites && !n.hasDiskFailed && n.diskMonitor.isResponsive() {
 		return errors.Join(err, n.files.RunRaw(n.flushRecords))
 	}
 	if !n.flushes.requestFlush() && now.Monotonic >= n.nextStallWarning {
-		n.nextStallWarning = now.Monotonic + time.Minute
+		n.nextStallWarning = now.Monotonic + warningInterval
 		n.log.addEntry(slog.LevelWarn, "history write is stalled; buffering records in memory", "data_directory", n.options.DataDirectory, "timeout", flushTimeout)
 	}
 	return err
 }
 
-func (n *Node) flushRecords() error { return n.disk.observeOperation(n.store.FlushRecords) }
+func (n *Node) flushRecords() error { return n.diskMonitor.observeOperation(n.store.FlushRecords) }
 
 func (n *Node) runHistoryFlushes(ctx context.Context) {
 	n.flushes.serveRequests(ctx, n.flushRecords, func(err error) {

@@ -14,8 +14,8 @@ import (
 const (
 	logQueueCapacity = 128
 	// Every controller reports the same absent peers. A mass outage must not turn into a log storm.
-	peerProblemBurst      = 32
-	peerProblemsPerSecond = 1
+	peerProblemBurst    = 32
+	peerProblemInterval = 15 * time.Second
 )
 
 // logQueue keeps a blocked log destination from blocking the event loop. It drops and counts entries when full.
@@ -30,7 +30,7 @@ type logQueue struct {
 func newLogQueue(logger *slog.Logger) *logQueue {
 	return &logQueue{
 		logger: logger, entries: make(chan *slog.Record, logQueueCapacity),
-		peerProblemLimiter: rate.NewLimiter(peerProblemsPerSecond, peerProblemBurst), omissionNotice: rate.Sometimes{Interval: time.Minute},
+		peerProblemLimiter: rate.NewLimiter(rate.Every(peerProblemInterval), peerProblemBurst), omissionNotice: rate.Sometimes{Interval: warningInterval},
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	maxBatchesPerWake = 256
 	// pauseThreshold is the gap between two clock readings after which the socket is read again.
 	pauseThreshold = 2 * time.Millisecond
+	// warningInterval is the shortest time between two warnings of one kind.
+	warningInterval = time.Minute
 	// timerTolerance absorbs the noise with which the engine converts one deadline between the clocks at each call.
 	timerTolerance = 10 * time.Microsecond
 	// maxTimerDelay keeps model.Never from overflowing the kernel's timer.
@@ -37,7 +39,7 @@ func (n *Node) readClock() model.Instant {
 func (n *Node) handleWake(timerExpired bool) (done bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.stopped {
+	if n.isStopped {
 		return true
 	}
 	if timerExpired {
@@ -95,7 +97,7 @@ func (n *Node) deliverDatagram(now model.Instant, payload []byte) {
 func (n *Node) callEngine(call func(now model.Instant)) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.stopped {
+	if n.isStopped {
 		return errStopped
 	}
 	now := n.readClock()
@@ -135,7 +137,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	if n.lab != nil && n.lab.firedChain != nil {
 		n.killByChain(now)
 	}
-	if diskError != nil && !n.diskFailed {
+	if diskError != nil && !n.hasDiskFailed {
 		n.handleDiskFailure(now, diskError)
 		n.applyOutput(now)
 	}
@@ -149,7 +151,7 @@ func (n *Node) sendDatagram(to model.NodeID, payload []byte) {
 	if err := n.socket.Send(peer.Address, payload); err != nil {
 		n.sentDatagrams.Add(^uint64(0))
 		if now := n.readClock().Monotonic; now >= n.nextSendWarning {
-			n.nextSendWarning = now + time.Minute
+			n.nextSendWarning = now + warningInterval
 			n.log.addEntry(slog.LevelWarn, "cannot send datagram", "peer_id", to, "peer", peer.Name, "address", peer.Address, "error", err)
 		}
 	}

@@ -58,14 +58,14 @@ type Node struct {
 	votesQueued chan struct{}
 	flushes     *flushHandoff
 	files       hostio.FS
-	disk        diskMonitor
+	diskMonitor diskMonitor
 
 	// mutex guards all fields below.
-	mutex   sync.Mutex
-	stopped bool
-	clock   hostio.Clock
-	socket  *hostio.Socket
-	poller  *hostio.Poller
+	mutex     sync.Mutex
+	isStopped bool
+	clock     hostio.Clock
+	socket    *hostio.Socket
+	poller    *hostio.Poller
 	// timerDeadline is the monotonic time for which the poller's timer is set.
 	timerDeadline time.Duration
 	engine        *protocol.Engine
@@ -75,7 +75,7 @@ type Node struct {
 	pendingVotes  voteBatch
 	// lastUserProposalSlot is the last slot for which a proposal from the API or Modbus stands.
 	lastUserProposalSlot model.Slot
-	diskFailed           bool
+	hasDiskFailed        bool
 	sentDatagrams        *atomic.Uint64
 	// nextSendWarning and nextStallWarning are the monotonic times before which that warning is not repeated.
 	nextSendWarning, nextStallWarning time.Duration
@@ -162,8 +162,8 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) stopLoop() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if !n.stopped {
-		n.stopped = true
+	if !n.isStopped {
+		n.isStopped = true
 		n.poller.SetTimer(0)
 	}
 }

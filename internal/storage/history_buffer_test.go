@@ -78,19 +78,56 @@ func TestBlockedFlushDelaysNoReadAndLosesNoUpdate(t *testing.T) {
 }
 
 func TestBlockedReadDelaysNoOtherCall(t *testing.T) {
-	disk, store := createStore(t)
+	for _, operation := range []memfs.Operation{memfs.OperationOpen, memfs.OperationRead} {
+		disk, store := createStore(t)
+		// The later segments evict the first, so that reading it needs an open.
+		writeAndSyncRecords(t, store, makeRecords(baseSlot, 5*shortSegmentSlots))
+		resumeRead := startBlockedCall(disk, operation, func() error {
+			store.GetRecord(baseSlot)
+			return nil
+		})
+		// These writes delete the segment of the blocked read.
+		records := makeRecords(baseSlot+5*shortSegmentSlots, 2*shortRetention)
+		writeAndSyncRecords(t, store, records)
+		requireRecords(t, store, records[shortRetention:])
+		testutil.RequireNoError(t, resumeRead())
+		_, corruption := store.TakeCorruption()
+		testutil.RequireNoError(t, corruption)
+	}
+}
+
+// readHookFS calls afterRead, once, when the next read has filled its buffer.
+type readHookFS struct {
+	*memfs.FS
+	afterRead func()
+}
+
+type readHookFile struct {
+	storage.File
+	fs *readHookFS
+}
+
+func (fs *readHookFS) OpenFile(path string, create bool) (storage.File, error) {
+	file, err := fs.FS.OpenFile(path, create)
+	return readHookFile{file, fs}, err
+}
+
+func (f readHookFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if hook := f.fs.afterRead; hook != nil {
+		f.fs.afterRead = nil
+		defer hook()
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestSlotFlushedDuringReadIsNotMissing(t *testing.T) {
+	fs := &readHookFS{FS: memfs.New()}
+	store, _ := openDirectory(t, fs, dataDirectory, shortRetention)
 	writeAndSyncRecords(t, store, makeRecords(baseSlot, 1))
-	resumeRead := startBlockedCall(disk, memfs.OperationRead, func() error {
-		store.GetRecord(baseSlot)
-		return nil
-	})
-	// These writes evict and delete the segment of the blocked read.
-	records := makeRecords(baseSlot+1, 3*shortRetention)
-	writeAndSyncRecords(t, store, records)
-	requireRecords(t, store, records[2*shortRetention:])
-	testutil.RequireNoError(t, resumeRead())
-	_, corruption := store.TakeCorruption()
-	testutil.RequireNoError(t, corruption)
+	testutil.RequireNoError(t, store.BufferRecords(makeRecords(baseSlot+1, 1)))
+	fs.afterRead = func() { testutil.RequireNoError(t, store.FlushRecords()) }
+	_, missing := store.FindNewestMissing(baseSlot, baseSlot+1)
+	testutil.RequireEqual(t, "missing, and hook pending", []bool{missing, fs.afterRead != nil}, []bool{false, false})
 }
 
 func TestVoteIsKeptWhileItsDecisionIsOnlyBuffered(t *testing.T) {

@@ -10,12 +10,6 @@ import (
 // range is not aligned to segments, and one for a slot from a wrong clock.
 const spareSegmentCount = 2
 
-// IsPastRetention reports whether slot is older than the retention at
-// currentSlot. Such a slot can still be stored, so call GetRecord first.
-func (h *history) IsPastRetention(slot, currentSlot model.Slot) bool {
-	return slot <= currentSlot-h.retentionSlots
-}
-
 // deleteExpiredSegments removes the oldest segments while both hold: there are
 // more than the retention needs, and the oldest is past retention at newestSlot.
 // The first condition means that a jump in slot numbers deletes nothing by
@@ -41,7 +35,7 @@ func (h *history) detachExpiredSegment(newestSlot model.Slot) (start model.Slot,
 	defer h.mutex.Unlock()
 	segments := h.segments
 	maxSegmentCount := int((h.retentionSlots-1)/segments.segmentSlots) + 1 + spareSegmentCount
-	if len(segments.starts) <= maxSegmentCount || !h.IsPastRetention(segments.starts[0]+segments.segmentSlots-1, newestSlot) {
+	if len(segments.starts) <= maxSegmentCount || segments.starts[0]+segments.segmentSlots-1 > newestSlot-h.retentionSlots {
 		return 0, false, nil
 	}
 	start = segments.starts[0]

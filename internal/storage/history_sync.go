@@ -9,9 +9,9 @@ import (
 // pendingSync lists the changes since the last sync began.
 type pendingSync struct {
 	// segmentStarts is ascending.
-	segmentStarts    []model.Slot
-	directoryChanged bool
-	newestSlot       model.Slot
+	segmentStarts       []model.Slot
+	hasDirectoryChanged bool
+	newestSlot          model.Slot
 }
 
 func (p *pendingSync) addSegment(start model.Slot) {
@@ -50,7 +50,7 @@ func (h *history) syncSegments() (model.Slot, error) {
 			return 0, err
 		}
 	}
-	if pending.directoryChanged {
+	if pending.hasDirectoryChanged {
 		return pending.newestSlot, h.segments.fs.SyncDirectory(h.segments.directory)
 	}
 	return pending.newestSlot, nil

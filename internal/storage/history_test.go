@@ -135,7 +135,6 @@ func TestRetentionBoundsDiskUseAndReleasesExpiredVotes(t *testing.T) {
 			t.Fatalf("newest=%d oldest=%d usedBytes=%d, expected at most %d slots", newest, oldest, usedBytes, maxStoredSlots)
 		}
 	}
-	testutil.RequireEqual(t, "IsPastRetention", []bool{store.IsPastRetention(end-shortRetention, end), store.IsPastRetention(end-shortRetention+1, end)}, []bool{true, false})
 	forceCompaction(t, store)
 	disk.LosePower()
 	_, recovered := openStore(t, disk)

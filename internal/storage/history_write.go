@@ -36,7 +36,7 @@ func (h *history) flushSpan(sorted []bufferedRecord) error {
 	// This follows the write, so that a concurrent sync cannot take the segment too early.
 	if h.segments.hasSegment(first) {
 		h.pending.addSegment(h.segments.getStart(first))
-		h.pending.directoryChanged = h.pending.directoryChanged || isNewSegment
+		h.pending.hasDirectoryChanged = h.pending.hasDirectoryChanged || isNewSegment
 		h.pending.newestSlot = max(h.pending.newestSlot, last)
 		h.endSlot = max(h.endSlot, last+1)
 	}

@@ -56,7 +56,7 @@ type Store struct {
 
 	syncMutex   sync.Mutex
 	syncFailure error
-	closed      bool
+	isClosed    bool
 }
 
 var _ model.History = (*Store)(nil)
@@ -161,10 +161,10 @@ func (s *Store) syncAndRelease() error {
 func (s *Store) Close() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	if s.closed {
+	if s.isClosed {
 		return nil
 	}
-	s.closed = true
+	s.isClosed = true
 	s.syncFailure = fmt.Errorf("sync history: %w", os.ErrClosed)
 	return errors.Join(s.votes.closeFiles(), s.closeSegments(), s.lock.Close())
 }

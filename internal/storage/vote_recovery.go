@@ -16,8 +16,8 @@ type voteFileScan struct {
 	// corruptCount counts the entries that fail their checksum, or that are
 	// absent although a later append proves that they were synced.
 	corruptCount int
-	// torn reports that the last append lacks entries, whose indexes hold older contents.
-	torn bool
+	// isTorn reports that the last append lacks entries, whose indexes hold older contents.
+	isTorn bool
 }
 
 // scanVoteFile relies on entries being written atomically: an interrupted
@@ -47,7 +47,7 @@ func scanVoteFile(contents []byte) voteFileScan {
 	corruptBeforeStart, _ := slices.BinarySearch(corruptIndexes, last.batchStart)
 	corruptBeforeEnd, _ := slices.BinarySearch(corruptIndexes, last.batchEnd)
 	scan.corruptCount += max(int(last.batchStart)-earlierCount-corruptBeforeStart, 0)
-	scan.torn = len(scan.entries)-earlierCount+corruptBeforeEnd-corruptBeforeStart < int(last.batchEnd-last.batchStart)
+	scan.isTorn = len(scan.entries)-earlierCount+corruptBeforeEnd-corruptBeforeStart < int(last.batchEnd-last.batchStart)
 	return scan
 }
 
@@ -96,9 +96,9 @@ func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
 	if older.generation > newer.generation {
 		older, newer = newer, older
 	}
-	recovered.TornTail = newer.torn
+	recovered.TornTail = newer.isTorn
 	// The previous generation supplies what a torn or corrupt snapshot lacks.
-	if newer.torn || newer.corruptCount > 0 {
+	if newer.isTorn || newer.corruptCount > 0 {
 		l.replayEntries(older.entries)
 	}
 	l.replayEntries(newer.entries)

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"log/slog"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+)
+
+func (n *Node) reportRecovery(recovered storage.Recovered) {
+	if recovered.TornTail {
+		n.log.addEntry(slog.LevelInfo, "discarded an interrupted write at the end of the vote log", "data_directory", n.options.DataDirectory)
+	}
+	if recovered.Corruption != nil {
+		n.handleCorruption(recovered.Corruption)
+	}
+	if recovered.WriteFailure != nil {
+		now := n.readClock()
+		n.handleDiskFailure(now, recovered.WriteFailure)
+		n.applyOutput(now)
+	}
+}
+
+func (n *Node) handleCorruption(cause error) {
+	n.log.addEntry(slog.LevelWarn, "stored data is corrupt; repairing from peers", "data_directory", n.options.DataDirectory, "error", cause)
+	n.engine.HandleCorruption()
+}
+
+// handleDiskFailure passes the first failure to the engine. The caller applies the output.
+func (n *Node) handleDiskFailure(now model.Instant, cause error) {
+	if n.hasDiskFailed {
+		return
+	}
+	n.hasDiskFailed = true
+	n.log.addEntry(slog.LevelError, "disk failed; not voting until restart", "data_directory", n.options.DataDirectory, "error", cause)
+	n.engine.HandleDiskFailure(now, cause, &n.output)
+}

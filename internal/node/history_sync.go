@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
+)
+
+const historySyncInterval = 5 * time.Second
+
+// getHistorySyncOffset returns when a controller syncs within historySyncInterval.
+// A sync can block the next history write and delay vote syncs, so it
+// starts in the part of a slot that has neither. IDs spread the load on a shared disk.
+func getHistorySyncOffset(id model.NodeID) time.Duration {
+	const windowStart, step, stepCount = 125 * time.Millisecond, time.Millisecond, 50
+	const slotCount = historySyncInterval / model.SlotDuration
+	index := time.Duration(id)
+	return index%slotCount*model.SlotDuration + windowStart + index/slotCount%stepCount*step
+}
+
+func (n *Node) runHistorySyncs(ctx context.Context) {
+	offset := getHistorySyncOffset(n.options.ID)
+	for timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval) {
+		_, err := n.runSync(ctx, n.store.SyncHistory)
+		if err == nil && !n.store.HasCorruption() {
+			continue
+		}
+		_ = n.callEngine(func(now model.Instant) {
+			// Inside the engine call, so that the engine never sees the corruption vanish unreported.
+			if corruptCount, corruption := n.store.TakeCorruption(); corruptCount > 0 {
+				n.handleCorruption(fmt.Errorf("%d history records, the first: %w", corruptCount, corruption))
+			}
+			if err != nil {
+				n.handleDiskFailure(now, err)
+			}
+		})
+	}
+}
