@@ -106,8 +106,9 @@ func (e *Engine) sendReport(slot model.Slot, report consensus.Report) {
 		message.Unmatched = state.work.unmatched.highest
 	}
 	for _, id := range layout.GetCoordinators(report.Round) {
-		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot fills.
-		if slot >= e.slot-e.timing.HorizonLead || !e.isBusyRoot(id) {
+		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
+		// needs. If that made it late too, the same collision would repeat in every slot.
+		if slot >= e.slot-1 || !e.isBusyRoot(id) {
 			e.sendCall(id, e.getClass(slot), message)
 		}
 	}

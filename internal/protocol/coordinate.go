@@ -139,7 +139,7 @@ func (e *Engine) announceHorizon(state *slotState) {
 func (e *Engine) broadcastToAcceptors(state *slotState, message wire.Message) {
 	slot, hasReported := state.getSlot(), state.work.coordinator.HasReported
 	acceptors := e.getRoundLayout(slot).Acceptors
-	if e.topology.ProposeFanOut < len(acceptors) {
+	if min(e.topology.ProposeFanOut, e.transport.governor.GetRemaining(e.getClass(slot))) < len(acceptors) {
 		reporters := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !hasReported(id) })
 		acceptors = append(reporters, slices.DeleteFunc(slices.Clone(acceptors), hasReported)...)
 	}
