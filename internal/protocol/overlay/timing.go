@@ -43,7 +43,7 @@ type Timing struct {
 	// Pull is the offset at which a controller without the decision asks its peers.
 	Pull time.Duration
 	// CopiesDecision makes each controller send the decision to two others unasked, which repairs a
-	// loss in one hop. It is set where only that meets the deadline, or by Cluster.CopyDecisions.
+	// loss in one hop. It is set where the spread meets the deadline but a pull does not, or by Cluster.CopyDecisions.
 	CopiesDecision bool
 	// Round is the length of a round's window.
 	Round time.Duration
@@ -92,9 +92,9 @@ func (t *Topology) deriveTiming() {
 		timing.Pull = latest
 	}
 	isPullTooLate := timing.Pull+timing.RoundTrip > model.DecisionDeadline
-	// Pull sums worst cases, and exceeds the last arrival without loss by more than a hop.
-	isCopyInTime := timing.Pull <= model.DecisionDeadline+timing.Hop/2
-	timing.CopiesDecision = t.Cluster.CopyDecisions || isPullTooLate && isCopyInTime
+	// Pull sums worst cases, and is about one hop later than the last arrival without loss.
+	isSpreadInTime := timing.Pull-timing.Hop <= model.DecisionDeadline
+	timing.CopiesDecision = t.Cluster.CopyDecisions || isPullTooLate && isSpreadInTime
 
 	committeeBurst := getBurst(t.ProposeFanOut)
 	timing.Gather = getBurst(t.Quorums.CommitteeSize) + hostAllowance
