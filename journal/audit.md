@@ -73,4 +73,26 @@ of a single controller or of the disk. So it is a hint, and no finding is droppe
 
 Seed 77, 1,000 processes, 4,980 faults, while the hypervisor withheld about 3 cores. Every check without timing passed. `repair-time` and `healthy-included` failed
 in `kill-cluster-partial`: 18 controllers needed up to 2.3 s. A controller without a roster asks a random acceptor for its floor, and 30 of 67 were dead.
-It now asks five once decisions arrive. Four repeats of the step then took up to 2.14 s, with one controller late in one of them. Still open.
+It now asks five once decisions arrive. Four repeats of the step then took up to 2.14 s, with one controller late in one of them.
+
+## Restart with t acceptors down
+
+[Restart safety](restart-safety.md#a-restart-of-everyone-with-t-acceptors-down) has the cause and the fix of finding 2. These are 1,000 processes on one
+busy host, only `kill-cluster-partial`, four repairs per run, new and old alternately. The time is from the last start until the last controller is live and has a mark.
+
+| Seed | Slowest repair before | Failed before | Slowest repair after | Failed after |
+|---|---|---|---|---|
+| 3 | 1.98 s | `healthy-included` | 1.31 s | None |
+| 5 | 1.91 s | None | 1.29 s | None |
+| 6 | 2.14 s | `repair-time`, `healthy-included` | 1.46 s | None |
+
+`scenarios/blackout.yaml` on real processes gains less. Spawning took 1.0 to 1.7 s, at a load average of 40 to 190 on 32 cores. From the last start to the last
+live controller took 1.48, 2.03 and 3.06 s before, and 0.82, 1.01, 1.32 and 1.91 s after. `repair_to_service_ms`, which includes the spawning, was 1.91, 2.17 and 4.16 s before, and
+1.70, 1.91, 1.91 and 2.37 s after. The slowest runs were not traced. Simulated, it went from 1.34 to 1.41 s, and the restart to live from 1.00 to 0.77 s.
+
+## Second review
+
+A second model-written review added 12 checks, and `deadline` now also covers two failed coordinators. Two binaries with 11 deliberate defects in all failed
+`status-events`, `event-resume`, `bad-request`, `counts-flag`, `counts-rounds`, `valid-output`, `slot-fields`, `proposal-reply`, `no-quorum`, `output-on-time` and
+`status-fields`. The binary with the last three defects failed no older check. The engine passed at 25 (seeds 103 and 106), 60 (102) and 1,000 controllers (104, 295 slots).
+At 100 (105), `deadline` failed in 4 slots in which all 16 relays and certifiers were down.

@@ -61,12 +61,36 @@ Seeds 200000 to 224999 failed 7 runs, and after the first fix below, seeds 30000
 | Seed | Symptom | Cause | Outcome |
 |---|---|---|---|
 | 203256, 206918 | A controller still lacked a decision 100 s after the faults | Scattered corrupt slots were refetched at one per slot | Fixed |
-| 210877, 223962, 208561 | 97 to 120 datagrams offered to a link with a budget of 96, just after a start or restart, in clusters of 85 to 195 | Not traced. Probably late rounds or closing on a controller that also coordinates | Open |
-| 220934 | Round 3 with f = 0, three slots after 12 of 16 controllers restarted | Acceptors without the roster gathered while the coordinators did not | Open |
+| 210877, 223962, 208561 | 97 to 120 datagrams offered to a link with a budget of 96, just after a start or restart, in clusters of 85 to 195 | Late rounds of an open slot, 10 or 11 slots old, reported to a controller with a duty in the current slot | Fixed, below |
+| 220934 | Round 3 with f = 0, three slots after 12 of 16 controllers restarted | All three announcers were down when the draft was sent, so nobody could pull the roster from them | Fixed: the proposer repeats a draft that prefers none of them |
 | 210022 | Round 3 with f = 0 | A controller kept the time of a frame from a drift of 0.8% | Open; outside the assumptions |
 | 311261 | 6 rounds at n = 7, f = 3 | The rotation returns to dead controllers, as the exhaustive search predicts | Documented |
 
 Also open: a slot that follows a late one can decide an older roster again (8970). No promise breaks, but 3 of the 6 slots after that crash took 3 or 4 rounds.
+
+## Late rounds in small clusters
+
+Below about 180 controllers, the rotation of an old slot's rounds reaches controllers that coordinate or certify the current slot. The test case has
+85 controllers, t = 29 and a budget of 96, and 40 restart after 0.3 s or 2 s. The counts are seeds of 60 with a link over its budget.
+
+| Option | 0.3 s | 2 s |
+|---|---|---|
+| None | 25 | 30 |
+| Slots that were open during a stall get no late rounds. It passed the three seeds, but most collisions need no stall | 24 | 27 |
+| Acceptors do not report an old slot to a controller with a root duty. **Chosen** | 0 | 3 |
+
+The three are still open, with 97 to 100 datagrams. In the one traced, two old slots chose the same coordinator.
+
+**A permanent outage** (411430, also on the engine before these changes). With 61 controllers, round 6 of a slot has coordinators of the slot two later. Their
+links overflowed, so that slot also ran to round 8, and so on; no decision was recent enough for a lease, and none old enough for a stall. The rule above first applied from an age of
+three slots, and now from two. Of 102 combinations of size and budget, 2 never recovered from a slow disk before, and none after.
+
+**A late proposal missed its quorum.** A sweep of 240 coordinator chains, run to check that the rule costs no rounds, found 5 chains of 28 that only closing decided.
+An old slot may use 60 of 96 datagrams, and with 28 of 65 acceptors dead, 32 of those reached a live one. Reporters now come first whenever the budget cuts a
+broadcast. All 240 are then decided, in at most 13 rounds.
+
+Seeds 410000 to 413999 (1.6 million slots) failed 3 runs: 411430, and 412407 and 412627, in which a controller applied 64 and 84 ms early under drifts of 0.5% and 0.9%.
+Those two resemble 110775, lie outside the assumptions, and were not traced to the end; 412407 passes on the earlier engine. After the last fixes, seeds 420000 to 423999 failed none.
 
 ## Review of earlier test changes
 

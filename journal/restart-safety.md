@@ -41,6 +41,38 @@ What we got wrong:
 - An unverified acceptor restarted its read in every slot. At 30 probes per slot it never reached 36 replies.
 - With 30 acceptors dead, most probes went to them, and a restart of everyone took 2.5 s. Silent members are now probed last.
 
+## A restart of everyone with t acceptors down
+
+Simulated: 970 controllers start over 0.8 s, and 30 acceptors stay down. Times count from the last start, on 12 seeds unless noted.
+At first the acceptors had read the horizon after 0.25 s (median), and the first decision came after 0.7 to 1.0 s. The last other controller
+had its floor after 1.4 to 1.7 s: it asked one random acceptor per slot, 45% of them were dead, and the worst of 933 needs about nine tries.
+Its restart delay began only then, and added 0.55 s.
+
+| Change, each on top of the last | Last live, s | Last mark, s |
+|---|---|---|
+| None | 1.94 to 2.30 | 1.69 to 2.08 |
+| An acceptor confirms a probe at once. An unconfirmed probe moves on after 34 ms, four times per slot | 1.46 to 2.07 | 1.57 to 1.83 |
+| The restart delay and the clock guard count from the start | 1.14 to 2.19 | 1.56 to 1.77 |
+| The confirmation carries the clock, so the controller acknowledges and stays listed. Silent members are probed only if needed | 1.00 to 1.32 | 1.41 to 1.71 |
+| Probes to silent members are spread over the slot. **Chosen** | 0.70 to 1.24 | 1.31 to 1.71 |
+| Rejected: also refresh the samples for the newest waiter while the read waits | 1.04 to 1.33 | 1.33 to 1.65 |
+
+On 30 seeds, the later of the two had a median of 2.05 s and a maximum of 2.32 s before, and 1.43 s and 1.71 s after. With 2% loss the maximum fell
+from 3.19 to 2.07 s. The busiest ingress had 94 datagrams, against 105. [The audit](audit.md#restart-with-t-acceptors-down) has the figures of real processes.
+
+Counting from the start is safe because both rules only have to cover what an earlier run did, and that ended before the start. The start is
+the first verified reading minus the uptime, less 100 ppm. `horizon.pml` already takes the clock guard at the restart, and `leases.pml` allows a reading at that instant.
+
+Not done:
+
+- Serving a floor from samples that are older than the probe but newer than the sender's start. The horizon read would then depend on clock rates.
+- A lease before the floor. The controller would be live for over a second while it cannot coordinate.
+- The first mark still takes three slots after the first decision: that slot is late, the next wave makes the dead suspect, and the third unlists them.
+  Skipping a step would count out a controller that only paused.
+
+The cost: with 34 to 36 acceptors up, a restarted controller is listed although it has no floor, and its turns as a coordinator count as crashes.
+Above about 2,100 controllers the committee has no budget for the search. 4,000 that restart together are live after 2.75 s (3.51 s before; one seed).
+
 ## Closing
 
 Open slots are closed by plain Paxos over a range, with a quorum raised by each restarted replier. After a power cut that needs 64 of 67
