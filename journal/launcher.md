@@ -62,3 +62,31 @@ Launchers share only the scenario, the seed, a key and a start time. One host's 
 winning proposals and acknowledgements come from other hosts. A launcher that dies loses its last records, while its
 controllers may have acted. The completed history therefore makes them unhealthy from the last record and dead up to
 2 s later: the checker already treats the time between a controller's last event and its kill as unverifiable.
+
+## Growth over a long run
+
+In a 10,000-slot storm the host delay rose from 3 ms to 8 to 11 ms at slot 8,996 (`latency.md`). A leak in the launcher or in the
+live checker was one possible cause. A model-written review of both found only the rows of `slots.csv` to grow with a storm's length.
+
+| Experiment, one run each | Result |
+|---|---|
+| That run's history, replayed through the live recorder | 2.0 to 3.0 ms of CPU time per slot in each 1,000 slots, without a trend. Live heap from 58 to 67 MB at slot 8,995, then 79 MB |
+| 10,000 slots of 40 real processes, with 3,331 restarts (the storm had 1,747) | 166 to 172 descriptors and 39 or 40 children throughout. From the 6th minute to the 41st: 53 to 55 threads, and 123 to 146 MB resident. About 0.1 cores, also across slot 8,996 |
+
+The resident size rose from 39 to 123 MB in minutes 1 to 6, which we first took for a leak. It then grew by under 1 MB per minute.
+
+During the second experiment the steal time was about 0.2 cores in most minutes, and 2 to 12 cores in five. 16 of its 20 misses fell in two of
+those five minutes. So this host has steal episodes that last minutes. That makes the hypervisor the likely cause in the storm, but
+does not prove it, and the launcher was not observed for 42 minutes at 1,000 processes.
+
+## Steal time
+
+The launcher reads `/proc/stat` once per slot, which takes 0.3 ms, and stores the difference as a record, so that `check` and a merge
+reproduce the figure. A total in the history's trailer would not show when the steal time occurred. Over 20 s the summary had 1.47 cores, and two
+separate readings of `/proc/stat`, 20 s apart in the same run, gave 1.40.
+
+The first version of the host delay covered all controllers, and its maximum was 300 ms: a scheduled pause. It now covers the healthy ones.
+Steal time does not show load inside the machine: a storm beside other jobs had a mean host delay of 6.7 ms with 0.05 cores of steal time.
+
+The controllers' log reached its 64 MiB limit after 3.5 minutes of the storm, so it has nothing about slot 8,996. Rotation would keep the
+newest lines, but would write 300 kB/s to the disk that the acceptors sync, for the whole run. Not built.
