@@ -78,7 +78,8 @@ the tree apart. One copy is not enough: by calculation, both paths to some contr
 | Reference | 100%, 129 ms, 3,999 | 100%, 108 ms, 5,924 |
 | Reference, with stalls of up to 55 ms in half of the slots | 99.75%, 153 ms, 4,168 | 99.83%, 150 ms, 6,037 |
 
-Copies are automatic only where they decide whether the deadline is met. On the reference link they buy margin for metered bytes, so they are the switch `copy_decisions`.
+Copies are automatic only where the tree meets the deadline and a pull does not. Our first rule also required the copy's hop to fit, by worst cases, and so left out 512 kbit/s
+with a budget of 64, where copies raise the on-time share from 37% to 99.87%. On the reference link they buy margin for metered bytes, so they are the switch `copy_decisions`.
 
 The copies broke two timeouts. At 256 kbit/s they delayed the leaves' acknowledgements past the parent's retry, so that lossless links were judged lossy;
 the retry now allows for them. And certifiers polled while 16 acknowledgements were still queued on their own ingress. That had happened before, but now in every
@@ -95,8 +96,9 @@ the scheduled pull and act one boundary later. A controller that lost one got it
 | The parent sees the low level in an acknowledgement, and sends the certificate | None | Not built: fails when the parent lacks it too |
 | A flag in the next Decide says that the certificate was spread | One bit | 9 ms: 12,053 → 58 ms of 250 s. 512 kbit/s: 0.8% → 0.02%. Kept |
 
-On a link where certificates are issued just at the last instant for a boundary, two certifiers can name different boundaries. A controller that loses only the earlier
-certificate does not know it, and acts a slot late: 0 to 3 slots of 400 at n = 126, 512 kbit/s and 10 ms. Open.
+Where certificates are issued just at the last instant for a boundary, two certifiers can name different boundaries. A controller that lost only the earlier
+certificate saw no reason to pull, and acted a slot late. It now asks for one that acts at the next boundary, and peers answer only with such a one. At 512 kbit/s and a budget
+of 64, outputs then differed for 334 instead of 2,082 ms of 375 s, for 300 more datagrams. Holding the later certificate back instead would have put it into the next slot's collection.
 
 ## Separate machines
 
@@ -127,3 +129,9 @@ Eight of the ten slowest slots before the slowdown fell into the first 840, in w
 2 to 4 ms into a slot. They now do so at a random time after the decision. We did not measure this change by itself.
 
 A controller that restarts re-marks the last 64 slots, so one bad certificate makes up to 64 slots count out a healthy controller.
+
+## A dead top level
+
+The audit killed all relays and certifiers of a slot at n = 100, t = 20, and the decision took up to 672 ms; simulated, up to 1,148 ms. Each later round announces into the same dead tree.
+Acceptors could pull from the announcers, or announcers could also address some second-level relays. Either seeds about a tenth of a large cluster, from which two pulls do not reach everyone by 150 ms.
+Not built; the guarantees state the limit. At n = 1,000 it takes 19 particular controllers at once.

@@ -44,7 +44,7 @@ func (e *Engine) forwardCertificate(state *slotState) {
 			e.sendNewestCertificate(id)
 		}
 	}
-	if certificate.Anchor >= e.slot {
+	if certificate.Anchor >= e.slot && certificate.ActSlot <= e.slot+1 {
 		e.cancelTimer(timerCertificatePull, 0)
 	}
 	e.recordTotals(certificate.Totals)

@@ -53,10 +53,19 @@ func (e *Engine) pullDecision(state *slotState) {
 	}
 }
 
+// pullCertificate asks for a newer certificate. If the one of this slot acts a boundary late,
+// another certifier can have been in time, so it asks for one that acts at the next boundary.
 func (e *Engine) pullCertificate() {
-	if oldestAnchor := max(e.gossip.newestAnchor+1, e.slot-e.timing.LeaseChain); oldestAnchor <= min(e.slots.newestDecided, e.slot-e.timing.CertificateLag) {
+	oldestAnchor := max(e.gossip.newestAnchor+1, e.slot-e.timing.LeaseChain)
+	isDeferred := e.gossip.newestAnchor == e.slot && e.timing.CertificateLag == 0 && e.gossip.newest.ActSlot > e.slot+1
+	if isDeferred || oldestAnchor <= min(e.slots.newestDecided, e.slot-e.timing.CertificateLag) {
 		e.sendPull(&wire.Pull{Slot: oldestAnchor, RequestsCertificate: true})
 	}
+}
+
+// holdsCertificateFor reports whether the newest certificate answers a pull that names slot.
+func (e *Engine) holdsCertificateFor(slot model.Slot) bool {
+	return e.gossip.newestAnchor >= slot || slot > e.slot && e.gossip.newestAnchor == e.slot && e.gossip.newest.ActSlot <= slot
 }
 
 // isCertificateSpread reports whether the certificate of anchor is known to have gone down the whole tree.
@@ -80,7 +89,7 @@ func (e *Engine) handlePull(from model.NodeID, state *slotState, pull *wire.Pull
 		if state.roster != nil {
 			e.sendReply(from, class, &wire.RosterList{Slot: pull.Slot, Roster: *state.roster})
 		}
-	case pull.RequestsCertificate && e.gossip.newestAnchor >= pull.Slot:
+	case pull.RequestsCertificate && e.holdsCertificateFor(pull.Slot):
 		e.sendNewestCertificate(from)
 	case pull.RequestsCertificate:
 		e.addSubscriber(&e.gossip.subscribers, from)

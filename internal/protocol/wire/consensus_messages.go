@@ -126,7 +126,8 @@ func (m *Decide) code(c *coder) {
 type Pull struct {
 	Slot model.Slot
 	// RequestsRoster asks for the roster decided in Slot, and RequestsCertificate for a
-	// certificate with an anchor from Slot on. Without either it asks for the decision.
+	// certificate with an anchor from Slot on or, if Slot has not started, one that acts at its start.
+	// Without either it asks for the decision.
 	RequestsRoster, RequestsCertificate bool
 }
 
