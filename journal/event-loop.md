@@ -52,8 +52,8 @@ Raw `pread` and `pwrite`, three alternating runs of 40 slots, all slots on time:
 | `os.File` | 5.75, 5.86, 5.73 | 100.8, 101.4, 100.5 | 132, 134, 134 |
 | Raw (**chosen**) | 5.20, 5.35, 5.12 | 99.1, 99.4, 98.9 | 105, 116, 111 |
 
-The cost: a write that blocks also blocks garbage collection. A disk that blocks page-cache writes stops the loop either way, and the
-controller then looks paused to its peers. Not built: a write-behind goroutine, which would remove that case for one more wake-up per write.
+The cost: a write that blocks also blocks garbage collection, and a disk that blocked page-cache writes stopped the loop like a pause.
+[The write buffer](write-buffer.md) later took the writes to a slow disk off the loop; only the loop's own writes are still raw.
 
 What remains is flat. Before raw file I/O, the scheduler and epoll took 21% of the samples, HTTP proposals 12% (one per controller and slot
 in this scenario), the engine 13%, sends 6%, clock reads 4% and lab records 4%. The median host delay is still about 3 ms; all processes

@@ -39,6 +39,7 @@ Two hazards were found by reasoning before the tests ran:
 
 Open takes 9 ms at 10 million slots and 11 ms at 100 million; the worst of 3,000 cold reads took 1.4 and 2.9 ms.
 
+A later [write buffer](write-buffer.md) holds records only until they are written.
 A block cache would save the `pread` before each `pwrite`. A whole slot costs 4 to 5 µs of 250 ms without it, and a cache could
 disagree with a corrupt disk, so there is none.
 

@@ -8,7 +8,8 @@ import (
 
 const (
 	// slowOperationThreshold is the duration from which a write or sync shows a slow disk.
-	slowOperationThreshold = 20 * time.Millisecond
+	// It is the time between a typical decision and the deadline.
+	slowOperationThreshold = 50 * time.Millisecond
 	// slowDiskHoldTime is how long a disk then counts as slow. It spans several history syncs, which test it again.
 	slowDiskHoldTime = 3 * historySyncInterval
 )

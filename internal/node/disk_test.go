@@ -143,7 +143,7 @@ func TestWritesLeaveEventLoopAfterOneSlowOperation(t *testing.T) {
 	cluster, disk := newDiskTest(t)
 	controller := cluster.startMemoryController(disk, false)
 	setOperationHook(disk, memfs.OperationWrite, func() error {
-		time.Sleep(30 * time.Millisecond)
+		time.Sleep(60 * time.Millisecond)
 		return nil
 	})
 	controller.waitForRecord(getCurrentSlot() + 2)
