@@ -100,6 +100,17 @@ Where certificates are issued just at the last instant for a boundary, two certi
 certificate saw no reason to pull, and acted a slot late. It now asks for one that acts at the next boundary, and peers answer only with such a one. At 512 kbit/s and a budget
 of 64, outputs then differed for 334 instead of 2,082 ms of 375 s, for 300 more datagrams. Holding the later certificate back instead would have put it into the next slot's collection.
 
+## Needless pulls on slow links
+
+With copies, 4 of 25,000 campaign runs exceeded the checker's mean cost. A scan of 7 sizes and 14 links without faults found 10 such links, and two causes that predate the copies:
+
+- The pull moved up to a whole hop earlier, but the slack in the schedule is about 12 ms whatever the delay. At 16 ms everyone pulled the decision in every slot: 10.7n datagrams.
+  It now gives up only the computed slack: 8.0n, with copies.
+- Where the wave always just misses the first boundary, everyone pulled a certificate that was still on its way: 9n to 12n. A better static estimate separated most links, but took one with
+  90% applied slots for hopeless, and the workload moves the limit by 15 ms. A controller now skips that pull after 32 deferred certificates in a row: 6n to 10n. The scan then had no failure.
+
+Links on which about one certificate in seven is in time still pull in every slot, and cost 8n to 11n (seeds 610046, 615714, 622220). Pulling less would let outputs differ, so the bytes lose. The checker's limit stays.
+
 ## Separate machines
 
 Two runs over eleven virtual machines, each with one host lost, gave 99.875% (800 slots, an earlier commit) and 99.33% (1,200 slots). The lost host cost

@@ -95,6 +95,9 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		lease:   leaseState{rules: knowledge.LeaseRules{Duration: timing.Lease, Chain: timing.LeaseChain, ClockError: timing.ClockError}},
 	}
 	e.survey = surveyState{tokenSalt: e.random.Uint64(), dueAt: now.Monotonic}
+	if timing.CertificateLag > 0 {
+		e.gossip.deferredCount = maxDeferredCertificates
+	}
 	if topology.IsAcceptor(e.id) {
 		e.acceptor = consensus.NewAcceptor(cluster.FirstRoundCoordinators, config.Votes)
 	}

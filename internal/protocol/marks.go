@@ -15,9 +15,11 @@ type gossipState struct {
 	// spreadAnchor is the newest anchor whose certificate a peer has reported as spread.
 	spreadAnchor model.Slot
 	// spreadAt is when newest has had time to reach everyone.
-	spreadAt     time.Duration
-	subscribers  []subscriber
-	queuedTotals []wire.Total
+	spreadAt time.Duration
+	// deferredCount is how many certificates in a row did not act at the end of their own slot.
+	deferredCount int
+	subscribers   []subscriber
+	queuedTotals  []wire.Total
 }
 
 func (e *Engine) handleCertificate(from model.NodeID, state *slotState, certificate *wire.Certificate) {
@@ -39,6 +41,9 @@ func (e *Engine) forwardCertificate(state *slotState) {
 	_, position := e.getOwnPosition(layout)
 	e.sendToChildren(layout, position, certificate)
 	if certificate.Anchor >= e.gossip.newestAnchor {
+		if e.gossip.deferredCount++; certificate.ActSlot <= certificate.Anchor+1 {
+			e.gossip.deferredCount = 0
+		}
 		e.gossip.newest, e.gossip.newestAnchor, e.gossip.spreadAt = certificate, certificate.Anchor, e.now+e.timing.Spread
 		for _, id := range e.takeSubscribers(&e.gossip.subscribers) {
 			e.sendNewestCertificate(id)

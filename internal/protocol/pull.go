@@ -13,6 +13,8 @@ import (
 const (
 	maxDecisionPulls = 2
 	maxSubscribers   = 8
+	// maxDeferredCertificates in a row show that waves do not end within their slot on this link.
+	maxDeferredCertificates = 32
 )
 
 // subscriber asked for something that this controller did not hold yet.
@@ -57,8 +59,12 @@ func (e *Engine) pullDecision(state *slotState) {
 // another certifier can have been in time, so it asks for one that acts at the next boundary.
 func (e *Engine) pullCertificate() {
 	oldestAnchor := max(e.gossip.newestAnchor+1, e.slot-e.timing.LeaseChain)
-	isDeferred := e.gossip.newestAnchor == e.slot && e.timing.CertificateLag == 0 && e.gossip.newest.ActSlot > e.slot+1
-	if isDeferred || oldestAnchor <= min(e.slots.newestDecided, e.slot-e.timing.CertificateLag) {
+	lag := max(1, e.timing.CertificateLag)
+	if e.gossip.deferredCount < maxDeferredCertificates {
+		lag = 0
+	}
+	isDeferred := e.gossip.newestAnchor == e.slot && lag == 0 && e.gossip.newest.ActSlot > e.slot+1
+	if isDeferred || oldestAnchor <= min(e.slots.newestDecided, e.slot-lag) {
 		e.sendPull(&wire.Pull{Slot: oldestAnchor, RequestsCertificate: true})
 	}
 }

@@ -51,3 +51,14 @@ func TestPartialStallKeepsTheCertifiersWithinBudget(t *testing.T) {
 		"faults: [{at_slot: 1, offset_ms: 92, action: pause, target: {random: 300}, duration_ms: 55, every_slots: 4}]")
 	runSimulation(t, source, sim.Options{}).checkWithinBudget()
 }
+
+// On these links a scheduled pull would find nothing missing. The checker fails a run whose mean cost shows it.
+func TestSlowLinksDoNotPullInEverySlot(t *testing.T) {
+	t.Parallel()
+	for _, cluster := range []string{
+		"controllers: 268\nmax_faults: 28\nlink: {rate_kbit_s: 10000, delay_ms: 16}\n",
+		"controllers: 126\nmax_faults: 2\nlink: {delay_ms: 16}\n",
+	} {
+		runSimulation(t, parseScenario(t, "%sslots: 200\nproposals: {pattern: zipf, per_slot: 60}", cluster), sim.Options{})
+	}
+}

@@ -87,14 +87,13 @@ func (t *Topology) deriveTiming() {
 		timing.Spread = max(timing.Spread, t.Tree.Positions[index].Arrival)
 	}
 	timing.Pull = timing.Announce + timing.Spread + hostAllowance
-	// The sum of worst cases is seldom reached. Up to one hop of it is given up, if the repair then meets the deadline.
-	if latest := model.DecisionDeadline - timing.RoundTrip; timing.Pull > latest && timing.Pull-latest <= timing.Hop {
+	// The sum of worst cases is seldom reached. The pull gives up that slack, if the repair then meets the deadline.
+	typicalSpreadEnd := timing.Pull - hostAllowance - t.getSlack(t.Tree.Height)
+	if latest := model.DecisionDeadline - timing.RoundTrip; timing.Pull > latest && latest >= typicalSpreadEnd {
 		timing.Pull = latest
 	}
 	isPullTooLate := timing.Pull+timing.RoundTrip > model.DecisionDeadline
-	// Pull sums worst cases, and is about one hop later than the last arrival without loss.
-	isSpreadInTime := timing.Pull-timing.Hop <= model.DecisionDeadline
-	timing.CopiesDecision = t.Cluster.CopyDecisions || isPullTooLate && isSpreadInTime
+	timing.CopiesDecision = t.Cluster.CopyDecisions || isPullTooLate && typicalSpreadEnd <= model.DecisionDeadline
 
 	committeeBurst := getBurst(t.ProposeFanOut)
 	timing.Gather = getBurst(t.Quorums.CommitteeSize) + hostAllowance
@@ -118,6 +117,13 @@ func (t *Topology) deriveTiming() {
 	timing.LeaseChain = max(1, countSlots(lastUse+2*timing.ClockError)-1)
 	timing.HorizonLead = countSlots(timing.Pull+timing.Round) + 1
 	timing.ActiveSlots = min(48, countSlots(time.Duration(t.Cluster.MaxFaults/2+6)*timing.Round)+2)
+}
+
+// getSlack returns how much earlier than scheduled a message typically arrives, hopCount hops after the announcement.
+func (t *Topology) getSlack(hopCount int) time.Duration {
+	// The proposal and the vote are two more hops. The slowest of many paths uses most of the jitter.
+	perHop := handlingAllowance + t.Cluster.Link.Jitter/5
+	return hostAllowance + time.Duration(t.Quorums.GetSlack())*t.Timing.Gap + time.Duration(2+hopCount)*perHop
 }
 
 // GetRoundStart returns the time at which round starts in slot.

@@ -38,6 +38,8 @@ func (p *Position) GetAckTimeout(extraTime time.Duration) time.Duration {
 type Tree struct {
 	Root      Position
 	Positions []Position
+	// Height is the most hops from the root to a position.
+	Height int
 	// relays and leaves hold position indexes in order of arrival.
 	relays, leaves []int
 }
@@ -81,6 +83,7 @@ func buildTree(size int, shape treeShape) Tree {
 	tree := Tree{Positions: make([]Position, 0, size)}
 	tree.Root = tree.appendChildren(root, Position{}, RootPosition, shape)
 	for index := range tree.Positions {
+		tree.Height = max(tree.Height, tree.countHops(index))
 		if !tree.IsLeaf(index) {
 			tree.relays = append(tree.relays, index)
 		} else {
@@ -120,6 +123,13 @@ func (t *Tree) appendChildren(source *sender, position Position, index int, shap
 	}
 	position.End = len(t.Positions)
 	return position
+}
+
+func (t *Tree) countHops(index int) (hopCount int) {
+	for ; index != RootPosition; index = t.Positions[index].Parent {
+		hopCount++
+	}
+	return hopCount
 }
 
 // IsLeaf reports whether a position has no children.
