@@ -96,3 +96,12 @@ A second model-written review added 12 checks, and `deadline` now also covers tw
 `status-events`, `event-resume`, `bad-request`, `counts-flag`, `counts-rounds`, `valid-output`, `slot-fields`, `proposal-reply`, `no-quorum`, `output-on-time` and
 `status-fields`. The binary with the last three defects failed no older check. The engine passed at 25 (seeds 103 and 106), 60 (102) and 1,000 controllers (104, 295 slots).
 At 100 (105), `deadline` failed in 4 slots in which all 16 relays and certifiers were down.
+
+## The final engine
+
+| Commit | Seed | Steal time | Result |
+|---|---|---|---|
+| fe79e8e | 781 | 7 cores; host lag p50 18 ms | Inconclusive. Every check without timing passed. `deadline` (16 slots), `output-on-time` (9), `highest` (6), `rounds` (4), `counts-linear` (3) and `healthy-included` (1) failed, all during host lag |
+| cbd1ad6 | 782 | 0.1 cores; host lag p50 5 ms | Passed all 36 checks, with 4,216 faults. The slowest repair took 1.13 s |
+
+The commit between them changes only slow links, so the host made the difference. The failure at 100 controllers remains (`latency.md`, "A dead top level").

@@ -104,3 +104,16 @@ Those two resemble 110775, lie outside the assumptions, and were not traced to t
 
 `TestCampaignFailsWhenEveryDiskLosesSyncedData` shows that the campaign can fail: it adds the loss of all disks to
 scenarios that pass, and expects a lost decision, reduced to that one fault.
+
+## The last 20 million
+
+Seeds 600000 to 624999 failed 6 runs at `32c1188`, all on cost (`latency.md`, "Needless pulls on slow links"). 615053 and 618413 offered 101 datagrams against a budget of 96, in clusters of 97 and 92
+after a restart of nearly everyone. After the fix, seeds 700000 to 724999 failed 8. None split a slot, lost a decision or made a false mark. We read their reduced scenarios, and traced none.
+
+| Seed | Symptom | Faults |
+|---|---|---|
+| 709668, 721004 | Two valid outputs differed for 98 and 59 ms | Drift of -1.5% with a pause of 6 s, and of 1% on 20 of 62 controllers. Outside the assumptions |
+| 722746 | An output changed 52 ms early | Drift of 1.2%. Outside the assumptions |
+| 716302, 705527, 703620 | A mean cost 0.1% to 1.6% over the limit | None needed in the first two |
+| 724984 | One slot 21% over the limit | Five restarts of everyone, with datagrams delayed by up to 4.6 s |
+| 707510 | 99 datagrams against a budget of 96 | Five faults, at n = 287 |

@@ -146,3 +146,15 @@ A controller that restarts re-marks the last 64 slots, so one bad certificate ma
 The audit killed all relays and certifiers of a slot at n = 100, t = 20, and the decision took up to 672 ms; simulated, up to 1,148 ms. Each later round announces into the same dead tree.
 Acceptors could pull from the announcers, or announcers could also address some second-level relays. Either seeds about a tenth of a large cluster, from which two pulls do not reach everyone by 150 ms.
 Not built; the guarantees state the limit. At n = 1,000 it takes 19 particular controllers at once.
+
+## The second 10,000-slot run
+
+At `cbd1ad6`, seed 7272, with steal time recorded: 6 misses, 99.94%, and no link over budget. Host delay had no trend over the 42 minutes, which clears the launcher. In five misses the
+hypervisor withheld 6 to 8 cores. A rehearsal of 1,000 slots beside other jobs had 442 misses with up to 14 cores withheld for a minute. Its first 225 slots, without steal time, had none, and
+the cluster recovered by itself each time the host did.
+
+Separate machines show the same dependence: 94.1% in one run, whose misses fell where steal time tripled, and 99.92% in the next. Three more runs between them gave no result:
+we released the machines before their histories were copied. In another the hosts had different start times.
+
+At 4% loss, the applied share fell from 20% to 4%, and at 3% from 63% to 54%. Two changes can be the cause, and we did not separate them: lost polls now use up a certifier's quota,
+and `applied` now counts only a slot's own boundary.

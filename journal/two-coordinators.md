@@ -18,3 +18,6 @@ the slot that is hit: everyone pulls twice, for up to 12,400 datagrams.
 Five coordinators are faster in that slot, but exceed the target of 4,700 datagrams in all others. They remain as `first_round_coordinators: 5`.
 
 On a link with no delay the timeout was 2 ms, and fired on clock skew alone. A hop now counts as at least 6 ms in every timeout.
+
+On real processes the 6 ms of margin are not enough: with emulated links on one host, 17 of 40 attacked slots took 150 to 178 ms, most of them without steal time.
+With five coordinators, 37 of 40 took under 140 ms, in a run with far more steal time. The default stays at three, because five exceed the datagram target in every slot.
