@@ -1,11 +1,10 @@
-package protocol_test
+package acceptance_test
 
 import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
@@ -13,7 +12,7 @@ import (
 // Their late rounds rotate onto controllers that have a duty in the current slot.
 func TestLateRoundsKeepBusyControllersWithinBudget(t *testing.T) {
 	for seed := range 8 {
-		runScenario(t, parseScenario(t, `controllers: 85
+		runSimulation(t, parseScenario(t, `controllers: 85
 max_faults: 29
 zones: 2
 slots: 32
@@ -25,7 +24,7 @@ faults: [{at_slot: 2, offset_ms: random, action: kill, target: {random: 40}, dur
 
 // With 61 controllers, round 6 of a slot has coordinators of rounds 1 and 2 of the slot two later.
 func TestLateRoundsDoNotSustainThemselves(t *testing.T) {
-	runScenario(t, parseScenario(t, `controllers: 61
+	runSimulation(t, parseScenario(t, `controllers: 61
 max_faults: 30
 zones: 10
 depth: 1
@@ -39,7 +38,7 @@ simulator: {recovery_slots: 12}`), sim.Options{})
 func TestLateProposalReachesTheAcceptorsThatAreUp(t *testing.T) {
 	const chainSlot, crashCount = 2, 28
 	for _, size := range []int{67, 73, 151} {
-		runScenario(t, parseScenario(t, `controllers: %d
+		runSimulation(t, parseScenario(t, `controllers: %d
 max_faults: 29
 zones: 10
 slots: 24
@@ -58,10 +57,10 @@ faults: [{at_slot: %d, action: coordinator_chain, count: %d}]`, size, chainSlot,
 func TestRestartedAnnouncersGetTheDraft(t *testing.T) {
 	const header, killSlot = "controllers: 16\nmax_faults: 5\nzones: 8\nslots: 12\nlink: {loss_percent: 0}\n", 4
 	source := parseScenario(t, header)
-	announcedSlot := runScenario(t, source, sim.Options{}).FirstSlot + killSlot + 1
-	announcers := overlay.NewTopology(source.GetCluster()).GetLayout(announcedSlot, &roster.Roster{}).GetCoordinators(2)
+	announcedSlot := runSimulation(t, source, sim.Options{}).FirstSlot + killSlot + 1
+	announcers := getTopology(source).GetLayout(announcedSlot, &roster.Roster{}).GetCoordinators(2)
 	leaseCount := 0
-	runScenario(t, parseScenario(t, header+"faults: [{at_slot: %d, action: kill, target: {ids: %s}, duration_ms: 245}]", killSlot, formatIDs(announcers)),
+	runSimulation(t, parseScenario(t, header+"faults: [{at_slot: %d, action: kill, target: {ids: %s}, duration_ms: 245}]", killSlot, formatIDs(announcers)),
 		sim.Options{OnEvent: func(traced sim.TracedEvent) {
 			if traced.Event.Kind == model.EventLease && traced.Time.Slot == announcedSlot {
 				leaseCount++

@@ -1,4 +1,4 @@
-package protocol_test
+package acceptance_test
 
 import (
 	"fmt"
@@ -7,40 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/lab/report"
-	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-func parseScenario(t *testing.T, format string, arguments ...any) *scenario.Scenario {
-	t.Helper()
-	source, err := scenario.Parse(fmt.Appendf(nil, format, arguments...), t.Name())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return source
-}
-
-func runScenario(t *testing.T, source *scenario.Scenario, options sim.Options) *report.Summary {
-	t.Helper()
-	summary, err := sim.Run(t.Context(), source, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if summary.ViolationCount > 0 {
-		t.Fatalf("seed=%d: violation_count=%d, first: %+v", source.Seed, summary.ViolationCount, summary.Violations[0])
-	}
-	return summary
-}
-
 func formatIDs(ids []model.NodeID) string { return strings.ReplaceAll(fmt.Sprint(ids), " ", ", ") }
-
-// getElapsed returns the time since the start of measured slot 0.
-func getElapsed(at sim.Time) time.Duration { return model.Slot(at.SlotIndex).GetStart() + at.Offset }
 
 func TestStaggeredRestartWithTAcceptorsDownMeetsTheLimits(t *testing.T) {
 	const (
@@ -50,7 +22,7 @@ func TestStaggeredRestartWithTAcceptorsDownMeetsTheLimits(t *testing.T) {
 		lastRestart          = (firstRestartMs + (groupCount-1)*groupGap) * time.Millisecond
 		liveLimit, markLimit = 1500 * time.Millisecond, 2 * time.Second
 	)
-	topology := overlay.NewTopology(parseScenario(t, header).GetCluster())
+	topology := getTopology(parseScenario(t, header))
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -70,7 +42,7 @@ func TestStaggeredRestartWithTAcceptorsDownMeetsTheLimits(t *testing.T) {
 				faults += fmt.Sprintf("  - {at_slot: 0, action: kill, target: {ids: %s}, duration_ms: %d}\n", formatIDs(ids), firstRestartMs+index*groupGap)
 			}
 			live, marked, ingressCounts := map[model.NodeID]bool{}, map[model.NodeID]bool{}, map[[2]int]int{}
-			runScenario(t, parseScenario(t, header+"seed: %d\nfaults:\n%s", seed, faults), sim.Options{
+			runSimulation(t, parseScenario(t, header+"seed: %d\nfaults:\n%s", seed, faults), sim.Options{
 				OnEvent: func(traced sim.TracedEvent) {
 					switch latency := getElapsed(traced.Time) - lastRestart; {
 					case traced.Time.IsWarmUp || latency < 0:
@@ -96,20 +68,17 @@ func TestStaggeredRestartWithTAcceptorsDownMeetsTheLimits(t *testing.T) {
 
 // The restart is so short that the controller stays listed, so only the restart delay holds its lease back.
 func TestFirstLeaseSlotCountsFromTheStart(t *testing.T) {
-	const learnerID, killSlot, downtimeMs = 55, 2, 1
+	const killSlot, downtimeMs = 2, 1
 	for offsetMs := 110; offsetMs < 250; offsetMs += 6 {
-		source := parseScenario(t, `controllers: 100
-max_faults: 6
-zones: 5
-slots: 10
+		source := parseScenario(t, mediumCluster+`slots: 10
 link: {loss_percent: 0}
 simulator: {clock_offset_ms: 0}
 faults: [{at_slot: %d, offset_ms: %d, action: kill, target: {ids: [%d]}, duration_ms: %d}]`, killSlot, offsetMs, learnerID, downtimeMs)
-		timing := overlay.NewTopology(source.GetCluster()).Timing
+		timing := getTopology(source).Timing
 		rules := knowledge.LeaseRules{Chain: timing.LeaseChain, ClockError: timing.ClockError}
 		restartedAt := model.Slot(killSlot).GetStart() + time.Duration(offsetMs+downtimeMs)*time.Millisecond
 		liveSlot := -1
-		runScenario(t, source, sim.Options{OnEvent: func(traced sim.TracedEvent) {
+		runSimulation(t, source, sim.Options{OnEvent: func(traced sim.TracedEvent) {
 			if !traced.Time.IsWarmUp && traced.Controller == learnerID && traced.Event.Kind == model.EventLive && liveSlot < 0 {
 				liveSlot = traced.Time.SlotIndex
 			}
@@ -121,18 +90,14 @@ faults: [{at_slot: %d, offset_ms: %d, action: kill, target: {ids: [%d]}, duratio
 }
 
 func TestControllerWithoutAFloorMarksButIsNotLive(t *testing.T) {
-	const learnerID = 55
-	source := parseScenario(t, `controllers: 100
-max_faults: 6
-zones: 5
-slots: 24
+	source := parseScenario(t, mediumCluster+`slots: 24
 link: {loss_percent: 0}
 faults: [{at_slot: 2, action: kill, target: {ids: [%d]}, duration_ms: 10}]`, learnerID)
 	eventCounts := map[model.EventKind]int{}
-	runScenario(t, source, sim.Options{
+	runSimulation(t, source, sim.Options{
 		DropDatagram: func(datagram sim.TracedDatagram) bool {
 			return !datagram.SentAt.IsWarmUp && datagram.To == learnerID &&
-				strings.Contains(wire.Describe(datagram.Payload, datagram.SentAt.Slot.GetStart()), "HasHorizon:true")
+				strings.Contains(describeDatagram(&datagram), "HasHorizon:true")
 		},
 		OnEvent: func(traced sim.TracedEvent) {
 			if !traced.Time.IsWarmUp && traced.Time.SlotIndex >= 2 && traced.Controller == learnerID {
