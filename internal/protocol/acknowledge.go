@@ -43,7 +43,7 @@ func (e *Engine) startWave(state *slotState) {
 	if index, position := e.getOwnPosition(layout); len(position.Children) == 0 {
 		e.sendAck(state)
 	} else {
-		own, extraTime := e.buildAck(state), e.getExtraSerializationTime(state)
+		own, extraTime := e.buildAck(state), e.getExtraSerializationTime(e.buildDecide(state))
 		// A child sends its copies of the decision before it acknowledges.
 		copyTime := time.Duration(len(layout.ListCopyReceivers(e.id))) * (e.timing.Gap + extraTime)
 		work.relay = &relayWave{tally: knowledge.NewTally(index, position.End), deadline: e.now + copyTime + position.GetAckTimeout(extraTime)}

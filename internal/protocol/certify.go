@@ -40,7 +40,7 @@ func (e *Engine) startCertifier(state *slotState, layout *overlay.Layout) {
 	}
 	slot, root := state.getSlot(), &e.topology.Tree.Root
 	wave := &certifierWave{index: index, tally: knowledge.NewTally(0, root.End), pollCounts: map[int]int{}, pendingAckCount: (maxPartialAcks + 1) * len(root.Children)}
-	extraTime := e.getExtraSerializationTime(state)
+	extraTime := e.getExtraSerializationTime(e.buildDecide(state))
 	// The coordinators address the top level first, and then the certifiers outside it.
 	sendIndex := slices.Index(root.Children, layout.GetPosition(e.id))
 	if sendIndex < 0 {

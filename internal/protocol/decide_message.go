@@ -30,19 +30,22 @@ func (e *Engine) buildDecide(state *slotState) *wire.Decide {
 	return decide
 }
 
-// getExtraSerializationTime returns how much longer than a typical datagram the slot's Decide takes to
+// getExtraSerializationTime returns how much longer than a typical datagram decide takes to
 // transmit. Timeouts include it: otherwise a large delta makes healthy controllers
 // miss their deadlines, which enlarges the next delta.
-func (e *Engine) getExtraSerializationTime(state *slotState) time.Duration {
-	payloadBytes := e.transport.endpoint.MeasurePayload(e.now, e.buildDecide(state))
+func (e *Engine) getExtraSerializationTime(decide *wire.Decide) time.Duration {
+	payloadBytes := e.transport.endpoint.MeasurePayload(e.now, decide)
 	return max(0, e.topology.Cluster.Link.GetSerializationTime(payloadBytes)-e.timing.Gap)
 }
 
 // buildUrgentDecide returns the decision for a receiver that lacks it. It leaves
 // out a delta that would delay the whole tree by more than one hop.
 func (e *Engine) buildUrgentDecide(state *slotState) *wire.Decide {
-	if state.roster != nil && e.getExtraSerializationTime(state)*time.Duration(e.topology.Tree.Root.Serializations) <= e.timing.Hop {
-		return e.buildDecide(state)
+	if state.roster != nil {
+		decide := e.buildDecide(state)
+		if e.getExtraSerializationTime(decide)*time.Duration(e.topology.Tree.Root.Serializations) <= e.timing.Hop {
+			return decide
+		}
 	}
 	decide := buildBareDecide(state)
 	decide.RosterFollows = state.roster != nil || state.work.spreading.rosterFollows

@@ -16,7 +16,7 @@ type gossipState struct {
 	spreadAnchor model.Slot
 	// spreadAt is when newest has had time to reach everyone.
 	spreadAt time.Duration
-	// deferredCount is how many certificates in a row did not act at the end of their own slot.
+	// deferredCount is how many certificates in a row were deferred.
 	deferredCount int
 	subscribers   []subscriber
 	queuedTotals  []wire.Total
@@ -41,7 +41,9 @@ func (e *Engine) forwardCertificate(state *slotState) {
 	_, position := e.getOwnPosition(layout)
 	e.sendToChildren(layout, position, certificate)
 	if certificate.Anchor >= e.gossip.newestAnchor {
-		if e.gossip.deferredCount++; certificate.ActSlot <= certificate.Anchor+1 {
+		if certificate.IsDeferred() {
+			e.gossip.deferredCount++
+		} else {
 			e.gossip.deferredCount = 0
 		}
 		e.gossip.newest, e.gossip.newestAnchor, e.gossip.spreadAt = certificate, certificate.Anchor, e.now+e.timing.Spread
@@ -49,7 +51,7 @@ func (e *Engine) forwardCertificate(state *slotState) {
 			e.sendNewestCertificate(id)
 		}
 	}
-	if certificate.Anchor >= e.slot && certificate.ActSlot <= e.slot+1 {
+	if certificate.Anchor == e.slot && !certificate.IsDeferred() {
 		e.cancelTimer(timerCertificatePull, 0)
 	}
 	e.recordTotals(certificate.Totals)

@@ -63,7 +63,7 @@ func (e *Engine) pullCertificate() {
 	if e.gossip.deferredCount < maxDeferredCertificates {
 		lag = 0
 	}
-	isDeferred := e.gossip.newestAnchor == e.slot && lag == 0 && e.gossip.newest.ActSlot > e.slot+1
+	isDeferred := e.gossip.newestAnchor == e.slot && lag == 0 && e.gossip.newest.IsDeferred()
 	if isDeferred || oldestAnchor <= min(e.slots.newestDecided, e.slot-lag) {
 		e.sendPull(&wire.Pull{Slot: oldestAnchor, RequestsCertificate: true})
 	}
@@ -71,7 +71,7 @@ func (e *Engine) pullCertificate() {
 
 // holdsCertificateFor reports whether the newest certificate answers a pull that names slot.
 func (e *Engine) holdsCertificateFor(slot model.Slot) bool {
-	return e.gossip.newestAnchor >= slot || slot > e.slot && e.gossip.newestAnchor == e.slot && e.gossip.newest.ActSlot <= slot
+	return e.gossip.newestAnchor >= slot || slot > e.slot && e.gossip.newestAnchor == e.slot && !e.gossip.newest.IsDeferred()
 }
 
 // isCertificateSpread reports whether the certificate of anchor is known to have gone down the whole tree.

@@ -88,7 +88,7 @@ func (t *Topology) deriveTiming() {
 	}
 	timing.Pull = timing.Announce + timing.Spread + hostAllowance
 	// The sum of worst cases is seldom reached. The pull gives up that slack, if the repair then meets the deadline.
-	typicalSpreadEnd := timing.Pull - hostAllowance - t.getSlack(t.Tree.Height)
+	typicalSpreadEnd := timing.Pull - hostAllowance - t.getSlack(root.Height)
 	if latest := model.DecisionDeadline - timing.RoundTrip; timing.Pull > latest && latest >= typicalSpreadEnd {
 		timing.Pull = latest
 	}

@@ -27,6 +27,8 @@ type Position struct {
 	AckTimeout time.Duration
 	// Serializations is the longest sequence of transmissions that takes a message through the subtree.
 	Serializations int
+	// Height is the most hops from the position to a leaf of its subtree.
+	Height int
 }
 
 // GetAckTimeout returns AckTimeout for a decision whose transmission takes extraTime longer than a typical datagram's.
@@ -38,8 +40,6 @@ func (p *Position) GetAckTimeout(extraTime time.Duration) time.Duration {
 type Tree struct {
 	Root      Position
 	Positions []Position
-	// Height is the most hops from the root to a position.
-	Height int
 	// relays and leaves hold position indexes in order of arrival.
 	relays, leaves []int
 }
@@ -83,7 +83,6 @@ func buildTree(size int, shape treeShape) Tree {
 	tree := Tree{Positions: make([]Position, 0, size)}
 	tree.Root = tree.appendChildren(root, Position{}, RootPosition, shape)
 	for index := range tree.Positions {
-		tree.Height = max(tree.Height, tree.countHops(index))
 		if !tree.IsLeaf(index) {
 			tree.relays = append(tree.relays, index)
 		} else {
@@ -110,6 +109,7 @@ func (t *Tree) appendChildren(source *sender, position Position, index int, shap
 		position.Children = append(position.Children, childIndex)
 		position.AckTimeout = max(position.AckTimeout, child.arrival-source.arrival+completed.AckTimeout+shape.hop)
 		position.Serializations = max(position.Serializations, len(position.Children)+1+completed.Serializations)
+		position.Height = max(position.Height, completed.Height+1)
 		offerDeadlines = append(offerDeadlines, max(completed.OfferDeadline, handlingAllowance))
 	}
 	// The offers queue on the ingress. Relays also receive backup offers.
@@ -123,13 +123,6 @@ func (t *Tree) appendChildren(source *sender, position Position, index int, shap
 	}
 	position.End = len(t.Positions)
 	return position
-}
-
-func (t *Tree) countHops(index int) (hopCount int) {
-	for ; index != RootPosition; index = t.Positions[index].Parent {
-		hopCount++
-	}
-	return hopCount
 }
 
 // IsLeaf reports whether a position has no children.

@@ -54,6 +54,9 @@ type Certificate struct {
 	Totals  []Total
 }
 
+// IsDeferred reports whether the marks take effect later than at the end of the anchor's slot.
+func (m *Certificate) IsDeferred() bool { return m.ActSlot > m.Anchor+1 }
+
 func (m *Certificate) code(c *coder) {
 	c.codeSlot(&m.Anchor)
 	c.codeSlot(&m.ActSlot)
