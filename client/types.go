@@ -93,13 +93,15 @@ type PeerProblem struct {
 
 // Counters are totals since the controller started.
 type Counters struct {
-	SentDatagrams      uint64 `json:"sent_datagrams"`
-	SentBytes          uint64 `json:"sent_bytes"`
-	ReceivedDatagrams  uint64 `json:"received_datagrams"`
-	MalformedDatagrams uint64 `json:"malformed_datagrams"`
-	ForgedDatagrams    uint64 `json:"forged_datagrams"`
-	ReplayedDatagrams  uint64 `json:"replayed_datagrams"`
-	ThrottledDatagrams uint64 `json:"throttled_datagrams"`
+	SentDatagrams        uint64 `json:"sent_datagrams"`
+	SentBytes            uint64 `json:"sent_bytes"`
+	ReceivedDatagrams    uint64 `json:"received_datagrams"`
+	MalformedDatagrams   uint64 `json:"malformed_datagrams"`
+	ForgedDatagrams      uint64 `json:"forged_datagrams"`
+	ReplayedDatagrams    uint64 `json:"replayed_datagrams"`
+	ThrottledDatagrams   uint64 `json:"throttled_datagrams"`
+	ReceivedBytes        uint64 `json:"received_bytes"`
+	ConflictingDecisions uint64 `json:"conflicting_decisions"`
 }
 
 // Status is a controller's state at one instant.

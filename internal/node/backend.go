@@ -27,7 +27,7 @@ func (n *Node) GetRecord(_ context.Context, slot model.Slot) (record model.SlotR
 // SetProposal implements api.Backend.
 func (n *Node) SetProposal(_ context.Context, kilowatts uint32, slotCount int64) (first, last model.Slot, err error) {
 	err = n.callEngine(func(now model.Instant) {
-		first, last = n.engine.SetProposal(now, kilowatts, slotCount, &n.output)
+		first, last, _ = n.engine.SetProposal(now, model.ProposalRequest{Kilowatts: kilowatts, SlotCount: slotCount}, &n.output)
 		n.lastUserProposalSlot = last
 	})
 	return first, last, err
@@ -36,7 +36,7 @@ func (n *Node) SetProposal(_ context.Context, kilowatts uint32, slotCount int64)
 // WithdrawProposal implements api.Backend.
 func (n *Node) WithdrawProposal(context.Context) (last model.Slot, err error) {
 	err = n.callEngine(func(now model.Instant) {
-		last = n.engine.WithdrawProposal(now, &n.output)
+		last = n.engine.WithdrawProposal(now, model.Source{}, &n.output)
 		n.lastUserProposalSlot = 0
 	})
 	return last, err

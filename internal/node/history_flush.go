@@ -79,7 +79,7 @@ func sendSignal(channel chan<- struct{}) {
 
 // storeRecords buffers the records of output, and flushes them if they include a new
 // decision. Marks and counts wait for the next decision or sync, which halves the flushes.
-func (n *Node) storeRecords(now model.Instant, output *protocol.Output) error {
+func (n *Node) storeRecords(now model.Instant, output *protocol.Effects) error {
 	err := n.store.BufferRecords(output.Records)
 	if !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
 		return err

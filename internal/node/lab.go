@@ -73,7 +73,7 @@ func (n *Node) proposeUnlessUserProposed(kilowatts uint32) {
 	_ = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
 		if n.engine.GetStatus(now).Slot >= n.lastUserProposalSlot {
-			n.engine.SetProposal(now, min(kilowatts, n.options.Config.Cluster.MaxSetpointKilowatts), 1, &n.output)
+			_, _, _ = n.engine.SetProposal(now, model.ProposalRequest{Kilowatts: min(kilowatts, n.options.Config.Cluster.MaxSetpointKilowatts), SlotCount: 1}, &n.output)
 		}
 	})
 }

@@ -16,7 +16,7 @@ import (
 // hosts, and most datagrams cost one timer instead of two.
 
 // holdDatagrams offers the datagrams of output to the emulated egress.
-func (l *labState) holdDatagrams(now model.Instant, output *protocol.Output) {
+func (l *labState) holdDatagrams(now model.Instant, output *protocol.Effects) {
 	datagrams := output.Datagrams
 	if l.firedChain = l.findFiredChain(output.Turns); l.firedChain != nil {
 		datagrams = datagrams[:(len(datagrams)+3)/4]

@@ -41,7 +41,7 @@ func TestSenderSideHoldEqualsLinkModel(t *testing.T) {
 	}
 
 	sender, receiver := newLabState(0), newLabState(1)
-	sender.holdDatagrams(model.Instant{Wall: slot.GetStart()}, &protocol.Output{Datagrams: slices.Repeat([]protocol.Datagram{datagram}, datagramCount)})
+	sender.holdDatagrams(model.Instant{Wall: slot.GetStart()}, &protocol.Effects{Datagrams: slices.Repeat([]protocol.Datagram{datagram}, datagramCount)})
 	for _, held := range sender.egress.datagrams {
 		now := model.Instant{Wall: slot.GetStart() + held.due, Monotonic: clockDifference + held.due}
 		if !receiver.interceptPacket(now, &hostio.Packet{From: senderAddress, Payload: held.payload, ReceivedAt: now.Wall}) {

@@ -69,7 +69,7 @@ type Node struct {
 	// timerDeadline is the monotonic time for which the poller's timer is set.
 	timerDeadline time.Duration
 	engine        *protocol.Engine
-	output        protocol.Output
+	output        protocol.Effects
 	keyring       *wire.Keyring
 	keys          config.Keys
 	pendingVotes  voteBatch

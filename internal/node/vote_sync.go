@@ -18,7 +18,7 @@ type voteBatch struct {
 	votes    []model.Vote
 }
 
-func (n *Node) queueVotes(output *protocol.Output) error {
+func (n *Node) queueVotes(output *protocol.Effects) error {
 	batch := &n.pendingVotes
 	if n.hasDiskFailed {
 		return nil

@@ -31,7 +31,7 @@ func (e *Engine) updateOutput(since time.Duration) {
 			state.record.AppliedAt, state.isDirty = since, true
 		}
 		output.applied = state.record
-		e.emit(model.Event{Kind: model.EventApplied, At: e.convertToMonotonic(since), Slot: slot, Decision: state.record.Decision})
+		e.emit(model.Event{Kind: model.EventApplied, At: e.convertToMonotonic(since), Slot: slot, Decision: model.Decision{Proposal: state.record.Proposal, Round: state.record.Round, HasOutput: true, OutputKilowatts: state.record.Kilowatts}})
 	}
 	last := e.findSlotState(e.slot - 1)
 	if output.currentDuring != e.slot && output.applied.Present && last != nil && last.record.Present && last.record.Kilowatts == output.applied.Kilowatts {
@@ -43,7 +43,7 @@ func (e *Engine) updateOutput(since time.Duration) {
 // getActuation returns the output at now. isLive is the liveness at the same instant.
 func (e *Engine) getActuation(now model.Instant, isLive bool) model.Actuation {
 	applied := &e.actuation.applied
-	actuation := model.Actuation{Slot: applied.Slot, Kilowatts: applied.Kilowatts, KnownDepth: applied.KnownDepth}
+	actuation := model.Actuation{Slot: applied.Slot, Kilowatts: applied.Kilowatts, KnownDepth: applied.KnownDepth, Armed: isLive}
 	if record, found := e.GetRecentRecord(applied.Slot); found {
 		actuation.KnownDepth = record.KnownDepth
 	}

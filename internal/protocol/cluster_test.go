@@ -35,7 +35,7 @@ type cluster struct {
 	keyring *wire.Keyring
 	members [clusterSize]member
 	elapsed time.Duration
-	output  protocol.Output
+	output  protocol.Effects
 }
 
 // startCluster returns a cluster whose controllers are all live.

@@ -53,7 +53,7 @@ func (e *Engine) persist(horizon model.Slot, votes []model.Vote, run func()) {
 }
 
 // HandleSync confirms the writes up to an Output.SyncSequence.
-func (e *Engine) HandleSync(now model.Instant, sequence uint64, output *Output) {
+func (e *Engine) HandleSync(now model.Instant, sequence uint64, output *Effects) {
 	e.beginCall(now, output)
 	disk := &e.disk
 	disk.synced = max(disk.synced, sequence)
@@ -69,11 +69,19 @@ func (e *Engine) HandleSync(now model.Instant, sequence uint64, output *Output) 
 }
 
 // HandleDiskFailure stops voting until the next start.
-func (e *Engine) HandleDiskFailure(now model.Instant, cause error, output *Output) {
+func (e *Engine) HandleDiskFailure(now model.Instant, cause error, output *Effects) {
 	e.beginCall(now, output)
 	if e.disk.failure == nil {
 		e.disk.failure, e.disk.held = cause, nil
 	}
+}
+
+// HandleDiskRecovery resumes voting after HandleDiskFailure, once the vote log can be written again.
+func (e *Engine) HandleDiskRecovery(now model.Instant, output *Effects) {
+	e.beginCall(now, output)
+	e.disk.failure, e.disk.synced = nil, e.disk.requested
+	e.guard.ExcludeThrough(e.slot + 1)
+	e.HandleCorruption()
 }
 
 // HandleCorruption reports that synced history was found corrupt. The engine refills it from peers.

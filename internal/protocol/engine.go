@@ -36,6 +36,8 @@ type Config struct {
 	// Horizon and Votes come from the vote log.
 	Horizon model.Slot
 	Votes   []model.Vote
+	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
+	LastOutput model.Actuation
 	// Seed must be random, and different at each start.
 	Seed uint64
 }
@@ -51,7 +53,7 @@ type Engine struct {
 	// instant, now and output belong to the call in progress. now is the protocol's time.
 	instant model.Instant
 	now     time.Duration
-	output  *Output
+	output  *Effects
 	slot    model.Slot
 	timers  []timer
 
@@ -104,16 +106,17 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	return e
 }
 
-// HandleDatagram processes one UDP payload, and does not retain it.
-func (e *Engine) HandleDatagram(now model.Instant, payload []byte, output *Output) {
+// HandleDatagram processes one UDP payload, and does not retain it. It returns the sender of an authentic, fresh datagram.
+func (e *Engine) HandleDatagram(now model.Instant, payload []byte, output *Effects) (sender model.NodeID, isAuthentic bool) {
 	e.beginCall(now, output)
-	e.receive(payload)
+	sender, isAuthentic = e.receive(payload)
 	e.deliverLoopback()
+	return sender, isAuthentic
 }
 
 // HandleTimer runs the timers that are due. It may be called at any time. After
 // a pause, the caller hands over the queued datagrams first.
-func (e *Engine) HandleTimer(now model.Instant, output *Output) {
+func (e *Engine) HandleTimer(now model.Instant, output *Effects) {
 	e.beginCall(now, output)
 	for due, found := e.popDueTimer(); found; due, found = e.popDueTimer() {
 		e.runTimer(due)
@@ -123,7 +126,7 @@ func (e *Engine) HandleTimer(now model.Instant, output *Output) {
 
 // ObserveClock crosses a slot boundary that has passed, and runs no other timer.
 // It precedes each read, so that the output changes at the boundary itself.
-func (e *Engine) ObserveClock(now model.Instant, output *Output) { e.beginCall(now, output) }
+func (e *Engine) ObserveClock(now model.Instant, output *Effects) { e.beginCall(now, output) }
 
 // getProtocolTime returns the wall clock, or the committee's time if the wall
 // clock is proven wrong. So a controller with a bad clock is fenced, but still
@@ -135,7 +138,7 @@ func (e *Engine) getProtocolTime(now model.Instant) time.Duration {
 	return now.Wall
 }
 
-func (e *Engine) beginCall(now model.Instant, output *Output) {
+func (e *Engine) beginCall(now model.Instant, output *Effects) {
 	previous, elapsed := e.now, now.Monotonic-e.instant.Monotonic
 	e.instant, e.now, e.output = now, e.getProtocolTime(now), output
 	slot, step := model.GetSlot(e.now), (e.now - previous - elapsed).Abs()

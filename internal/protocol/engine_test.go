@@ -11,10 +11,10 @@ import (
 
 func TestProposalStandsFromTheNextCutOffUntilItEnds(t *testing.T) {
 	c := startCluster(t)
-	first, _ := c.members[6].engine.SetProposal(c.getInstant(6), 700, 2, &c.output)
-	c.members[2].engine.SetProposal(c.getInstant(2), 300, 100, &c.output)
+	first, _, _ := c.members[6].engine.SetProposal(c.getInstant(6), model.ProposalRequest{Kilowatts: 700, SlotCount: 2}, &c.output)
+	_, _, _ = c.members[2].engine.SetProposal(c.getInstant(2), model.ProposalRequest{Kilowatts: 300, SlotCount: 100}, &c.output)
 	c.runFor(3 * model.SlotDuration)
-	c.members[2].engine.WithdrawProposal(c.getInstant(2), &c.output)
+	c.members[2].engine.WithdrawProposal(c.getInstant(2), model.Source{}, &c.output)
 	c.runFor(2 * time.Second)
 	high, low := model.Proposal{Kilowatts: 700, Proposer: 6, Present: true}, model.Proposal{Kilowatts: 300, Proposer: 2, Present: true}
 	for id := range c.members {
@@ -28,7 +28,7 @@ func TestProposalStandsFromTheNextCutOffUntilItEnds(t *testing.T) {
 
 func TestWakingControllerDoesNotAnswerFromStaleState(t *testing.T) {
 	c := startCluster(t)
-	c.members[0].engine.SetProposal(c.getInstant(0), 700, 100, &c.output)
+	_, _, _ = c.members[0].engine.SetProposal(c.getInstant(0), model.ProposalRequest{Kilowatts: 700, SlotCount: 100}, &c.output)
 	c.runFor(time.Second)
 	if status := c.getStatus(5); !status.Output.Valid || status.Output.Kilowatts != 700 {
 		t.Fatalf("output=%+v, expected a valid 700 kW", status.Output)

@@ -115,7 +115,7 @@ func (s *script) runAction() {
 	case action == 61:
 		s.members[id].engine.HandleCorruption()
 	case action >= 58:
-		s.members[id].engine.SetProposal(s.getInstant(id), uint32(s.readInt(256)), 8, &s.output)
+		_, _, _ = s.members[id].engine.SetProposal(s.getInstant(id), model.ProposalRequest{Kilowatts: uint32(s.readInt(256)), SlotCount: 8}, &s.output)
 		s.getStatus(id)
 	case action >= 44:
 		s.runFor(readChoice(s, stepDuration, 4*stepDuration, model.SlotDuration/2))

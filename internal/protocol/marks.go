@@ -95,6 +95,6 @@ func (e *Engine) markSlot(state *slotState, depth uint8, excluded roster.Set) {
 		e.emit(model.Event{Kind: model.EventKnown, Slot: state.getSlot(), Depth: state.level, Excluded: excluded})
 	}
 	if record := &state.record; depth > record.KnownDepth {
-		record.KnownDepth, record.Excluded, state.isDirty = depth, roster.Set(record.Excluded).Unite(excluded), true
+		record.KnownDepth, record.Excluded, state.isDirty = depth, roster.Set(record.Excluded).Union(excluded), true
 	}
 }

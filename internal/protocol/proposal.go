@@ -11,17 +11,24 @@ type proposalState struct {
 }
 
 // SetProposal replaces the proposal from the next cut-off. The caller validates the arguments.
-func (e *Engine) SetProposal(now model.Instant, kilowatts uint32, slotCount int64, output *Output) (first, last model.Slot) {
+func (e *Engine) SetProposal(now model.Instant, request model.ProposalRequest, output *Effects) (first, last model.Slot, err error) {
 	e.beginCall(now, output)
+	kilowatts, slotCount := request.Kilowatts, request.SlotCount
 	e.proposal.kilowatts, e.proposal.first, e.proposal.last = kilowatts, e.slot+1, e.slot+model.Slot(slotCount)
-	return e.proposal.first, e.proposal.last
+	return e.proposal.first, e.proposal.last, nil
 }
 
 // WithdrawProposal ends the proposal from the next cut-off, and returns the last slot for which one can stand.
-func (e *Engine) WithdrawProposal(now model.Instant, output *Output) model.Slot {
+func (e *Engine) WithdrawProposal(now model.Instant, _ model.Source, output *Effects) model.Slot {
 	e.beginCall(now, output)
 	e.proposal.last = 0
 	return e.slot
+}
+
+// SubmitCommand starts an operator's command. EventCommandDone reports its end under the returned ID.
+func (e *Engine) SubmitCommand(now model.Instant, _ model.Command, output *Effects) (uint64, error) {
+	e.beginCall(now, output)
+	return 0, model.ErrRefused
 }
 
 // takeProposal returns the proposal for the current slot, and whether it needs

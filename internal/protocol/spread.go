@@ -27,6 +27,7 @@ func (e *Engine) learnDecision(state *slotState, decision model.Decision, roster
 		}
 		return false
 	}
+	decision.HasOutput, decision.OutputKilowatts = decision.Present, decision.Kilowatts
 	state.isDecided, state.record.Decision, state.rosterID = true, decision, rosterID
 	e.output.Records = append(e.output.Records, state.record)
 	event := model.Event{Kind: model.EventDecided, Slot: slot, Decision: decision, Hops: state.hops}

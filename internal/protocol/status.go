@@ -19,7 +19,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		ClockVerified:     frame.Verifies(now, e.timing.ClockError),
 		NewestDecidedSlot: e.slots.newestDecided,
 		Unlisted:          members.Unlisted,
-		Weak:              members.Weak.Unite(members.Suspect),
+		Weak:              members.Weak.Union(members.Suspect),
 		PeerProblems:      e.listProblems(now.Monotonic),
 		Counters:          e.transport.counters,
 	}

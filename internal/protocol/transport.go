@@ -76,7 +76,7 @@ func (e *Engine) deliverLoopback() {
 	e.transport.loopback = e.transport.loopback[:0]
 }
 
-func (e *Engine) receive(payload []byte) {
+func (e *Engine) receive(payload []byte) (model.NodeID, bool) {
 	counters := &e.transport.counters
 	received, err := e.transport.endpoint.Open(model.Instant{Wall: e.now, Monotonic: e.instant.Monotonic}, payload)
 	switch {
@@ -95,6 +95,7 @@ func (e *Engine) receive(payload []byte) {
 	default:
 		counters.MalformedDatagrams++
 	}
+	return received.Sender, err == nil
 }
 
 // estimateDutyDatagrams returns how much of the budget the new slot's duties need.

@@ -79,7 +79,7 @@ func TestStandingProposalSurvivesAnyCrashedRelay(t *testing.T) {
 	for _, slot := range []model.Slot{standingFaultSlot - 1, standingFaultSlot} {
 		for _, duty := range topology.ListDuties(calm.FirstSlot+slot, nil, nil) {
 			if duty.Role != model.RoleAcceptor && duty.ID != learnerID {
-				targets = targets.Unite(roster.Set{duty.ID})
+				targets = targets.Union(roster.Set{duty.ID})
 			}
 		}
 	}

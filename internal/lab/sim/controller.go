@@ -75,7 +75,7 @@ func (s *shard) handleTick(host *controller) {
 	}
 	s.syncHistory(host)
 	if proposal.Present {
-		host.process.engine.SetProposal(host.clock.getInstant(s.now), proposal.Kilowatts, 1, &s.output)
+		_, _, _ = host.process.engine.SetProposal(host.clock.getInstant(s.now), model.ProposalRequest{Kilowatts: proposal.Kilowatts, SlotCount: 1}, &s.output)
 	}
 	s.applyOutput(host)
 }

@@ -27,7 +27,7 @@ type shard struct {
 	// outbox holds the datagrams sent since the start of the window.
 	outbox []arrival
 	// output is shared by all engine calls, and is empty between them.
-	output protocol.Output
+	output protocol.Effects
 
 	votes   voteAudit
 	records []history.Record

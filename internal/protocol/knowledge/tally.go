@@ -84,10 +84,10 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 		return true
 	})
 	t.levels.Intersect(&statement.Levels)
-	t.weakToggles = t.weakToggles.Unite(statement.WeakToggles)
+	t.weakToggles = t.weakToggles.Union(statement.WeakToggles)
 	t.weakToggles = t.weakToggles[:min(len(t.weakToggles), maxWeakToggles)]
 	hasGained = hasGained || !t.returning.Includes(statement.Returning)
-	t.returning = t.returning.Unite(statement.Returning)
+	t.returning = t.returning.Union(statement.Returning)
 
 	index, found := slices.BinarySearchFunc(t.pieces, first, func(p piece, first int) int { return cmp.Compare(p.first, first) })
 	if !found {

@@ -39,7 +39,7 @@ func TestTallyOfOverlappingStatementsMatchesBitMasks(t *testing.T) {
 			if hasGained := tally.Add(first, end, statement); hasGained != (statement.Counts.Datagrams&^covered != 0) {
 				t.Fatalf("seed=%d: hasGained=%t for %b after %b", seed, hasGained, statement.Counts.Datagrams, covered)
 			}
-			covered, lowestLevel, weak = covered|statement.Counts.Datagrams, min(lowestLevel, statement.Levels[5]), weak.Unite(statement.WeakToggles)
+			covered, lowestLevel, weak = covered|statement.Counts.Datagrams, min(lowestLevel, statement.Levels[5]), weak.Union(statement.WeakToggles)
 		}
 		merged, expected := tally.Merge(), newStatement(tallyFirst, tallyEnd, covered)
 		if !slices.Equal(merged.Missing, expected.Missing) || merged.Levels[5] != lowestLevel || !slices.Equal(merged.WeakToggles, weak) {

@@ -10,7 +10,8 @@ const (
 	MinControllers              = 3
 	MaxControllers              = 10_000
 	MaxDepth                    = 8
-	MinBudgetPerSlot            = 32
+	MinBudgetPerSlot            = 16
+	MaxOverheadBytes            = 256
 	MinRetentionSlots           = 1024
 	DefaultMaxSetpointKilowatts = 100_000_000
 	DefaultRetentionSlots       = 30 * 24 * 3600 * 4
@@ -22,13 +23,15 @@ const HeaderOverheadBytes = 28
 // NodeID identifies a controller. IDs run from 0 to the cluster size minus 1.
 type NodeID uint16
 
-// Link describes the access link for which the schedule is derived.
+// Link describes one controller's access link.
 type Link struct {
 	RateKbitPerSecond float64
 	Delay             time.Duration
 	Jitter            time.Duration
 	LossPercent       float64
 	BudgetPerSlot     int
+	// OverheadBytes is the framing and tunnel overhead of each datagram, beyond HeaderOverheadBytes.
+	OverheadBytes int
 }
 
 // GetReferenceLink returns the default link.
@@ -38,7 +41,7 @@ func GetReferenceLink() Link {
 
 // GetSerializationTime returns how long a UDP payload occupies one direction of the link.
 func (l Link) GetSerializationTime(payloadBytes int) time.Duration {
-	return time.Duration(float64(payloadBytes+HeaderOverheadBytes) * 8e6 / l.RateKbitPerSecond)
+	return time.Duration(float64(payloadBytes+HeaderOverheadBytes+l.OverheadBytes) * 8e6 / l.RateKbitPerSecond)
 }
 
 // Cluster holds the parameters on which all controllers must agree. Every MAC binds them.
@@ -60,7 +63,23 @@ type Cluster struct {
 	// reference link that cuts a storm's p99.9 from 129 to 108 ms, for 48% more datagrams. It is
 	// off because links are metered. Turn it on if the margin is worth more. See journal/latency.md.
 	CopyDecisions bool
-	Link          Link
+	// Link is the link of every controller, unless Links is set.
+	Link Link
+	// Links is empty, or holds the declared link of each controller.
+	Links []Link
+	// TrunkKbitPerSecond is the rate of the queues out of and into each zone, or 0 without trunks.
+	TrunkKbitPerSecond float64
+	// Committee holds the acceptors. If it is empty, membership.GetCommittee chooses them.
+	Committee []NodeID
+	Policy    Policy
+}
+
+// GetLink returns the declared link of a controller.
+func (c *Cluster) GetLink(id NodeID) Link {
+	if len(c.Links) == 0 {
+		return c.Link
+	}
+	return c.Links[id]
 }
 
 // NewCluster returns a cluster of contiguous, equal zones with default parameters.

@@ -28,6 +28,19 @@ type RosterID uint64
 type Value struct {
 	Proposal
 	Roster RosterID
+	Output OutputState
+}
+
+// MaxOutputStateBytes bounds OutputState.Encoded.
+const MaxOutputStateBytes = 256
+
+// OutputState is what a slot leaves behind: the load to shed, and the holds and
+// orders behind it. The zero value is "this slot does not change the output".
+type OutputState struct {
+	Present   bool
+	Kilowatts uint32
+	// Encoded is the rest of the state, relative to the value's slot and proposal. Only package shedding interprets it.
+	Encoded string
 }
 
 // Ballot orders the attempts to decide one slot. Zero is "none".
@@ -47,6 +60,15 @@ type Decision struct {
 	// Round is the round in which the outcome was announced, or 0 for a slot
 	// that background recovery closed.
 	Round uint8
+	// HasOutput is false for a slot that is never applied, because recovery or a later slot superseded it.
+	// Controllers can differ in HasOutput and Round, but never in the Proposal, nor in OutputKilowatts if both have it.
+	HasOutput       bool
+	OutputKilowatts uint32
+}
+
+// ConflictsWith reports whether two outcomes of one slot contradict each other.
+func (d Decision) ConflictsWith(other Decision) bool {
+	return d.Proposal != other.Proposal || d.HasOutput && other.HasOutput && d.OutputKilowatts != other.OutputKilowatts
 }
 
 // Counts is the cost of one slot. A datagram belongs to the slot in which it
@@ -57,7 +79,7 @@ type Counts struct {
 	Calls     uint32
 	Rounds    uint8
 	Hops      uint8
-	// Complete is false while the count of any controller is missing.
+	// Complete is false if any controller is uncounted. Datagrams is 0 until a total has arrived.
 	Complete bool
 }
 
@@ -72,8 +94,11 @@ type SlotRecord struct {
 	Excluded []NodeID
 	// AppliedAt is the Unix time at which the slot became the output, or 0.
 	AppliedAt time.Duration
-	// Counts is cluster-wide.
-	Counts Counts
+	// DecidedAt is the Unix time at which this controller learned the decision, or 0 if that is unknown.
+	DecidedAt time.Duration
+	// Counts is the exact total of all controllers but the Uncounted, which are ascending and immutable.
+	Counts    Counts
+	Uncounted []NodeID
 }
 
 // History is the protocol's read access to stored decisions. It must include

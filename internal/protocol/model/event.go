@@ -15,10 +15,10 @@ const (
 	EventDecided
 	// EventKnown: Slot is marked to Depth, counting out Excluded. Each depth has its own event.
 	EventKnown
-	// EventApplied: the output became Decision.Kilowatts, from Slot.
+	// EventApplied: the output became Decision.OutputKilowatts, from Slot.
 	EventApplied
-	// EventOutputCurrent: the output equals the decision of Slot, which ended
-	// last, until Until. The output is valid while it is current and the controller is live.
+	// EventOutputCurrent: the output, that of the applied Slot, is current from At to Until. This replaces
+	// the earlier claim, so Until = At revokes it. The output is valid while it is current and the controller is live.
 	EventOutputCurrent
 	// EventLive: the controller became live.
 	EventLive
@@ -26,10 +26,16 @@ const (
 	EventLease
 	// EventFenced: the controller is fenced, for Reason.
 	EventFenced
-	// EventCounts: the cluster-wide Counts of Slot arrived or improved.
+	// EventCounts: the Counts of Slot arrived or improved. They cover all controllers but the Excluded.
 	EventCounts
 	// EventPeerProblem: Peer has the problem Reason. It is rate-limited per peer.
 	EventPeerProblem
+	// EventOutputChanged: from At on, a read returns another value or other flags, which Output holds.
+	EventOutputChanged
+	// EventConflict: Peer stated Decision for Slot, which contradicts the decision that this controller holds.
+	EventConflict
+	// EventCommandDone: the decision of Slot reflects the command CommandID.
+	EventCommandDone
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
@@ -44,6 +50,8 @@ type Event struct {
 	Decision Decision
 	Counts   Counts
 	// Excluded is ascending and immutable. Events share it.
-	Excluded []NodeID
-	Reason   string
+	Excluded  []NodeID
+	Reason    string
+	Output    Actuation
+	CommandID uint64
 }

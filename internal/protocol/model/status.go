@@ -27,7 +27,10 @@ type Actuation struct {
 	Kilowatts uint32
 	// KnownDepth is the depth to which Slot is marked.
 	KnownDepth uint8
-	Valid      bool
+	// Armed is set while a new setpoint could be applied. Valid implies Armed.
+	Armed, Valid bool
+	// ChangedAt is the Unix time at which Kilowatts last changed here, or 0.
+	ChangedAt time.Duration
 	// ValidUntil is a Unix time, or 0 if the output is invalid.
 	ValidUntil time.Duration
 }
@@ -45,6 +48,22 @@ type Counters struct {
 	MalformedDatagrams, ForgedDatagrams, ReplayedDatagrams uint64
 	// ThrottledDatagrams were withheld by the budget governor.
 	ThrottledDatagrams uint64
+	// ReceivedBytes and SentBytes include HeaderOverheadBytes for each datagram.
+	ReceivedBytes uint64
+	// ConflictingDecisions counts the EventConflict events. Any is a broken promise.
+	ConflictingDecisions uint64
+}
+
+// LinkStatus compares the controller's declared link with what it measures.
+type LinkStatus struct {
+	Declared Link
+	// Scheduled is the link that the agreed schedule assumes. It is slower than Declared once a slowdown was discovered.
+	Scheduled Link
+	// MeasuredRoundTrip is the typical round trip to a well-connected peer, or 0 before the first measurement.
+	MeasuredRoundTrip time.Duration
+	// MeasuredRateKbitPerSecond is 0 before the first measurement.
+	MeasuredRateKbitPerSecond float64
+	MeasuredLossPercent       float64
 }
 
 // Status is the controller's state at one instant.
@@ -52,12 +71,19 @@ type Status struct {
 	ID   NodeID
 	Slot Slot
 	Live bool
-	// Reason says why the controller is fenced. It is empty while Live.
+	// Epoch numbers the configuration in force, from 1.
+	Epoch uint32
+	// Reason says why the controller is fenced or not armed. It is empty while Output.Armed.
 	Reason string
 	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.
 	VotingProblem string
 	Roles         []Role
 	Output        Actuation
+	// Shedding is the state behind the output of the applied slot.
+	Shedding SheddingStatus
+	// ActionDelay is the agreed number of boundaries from a slot's start until it is due.
+	ActionDelay   int
+	Link          LinkStatus
 	ClockVerified bool
 	// ClockOffset is the host clock minus the committee's clock, if measured.
 	ClockOffset       time.Duration

@@ -65,7 +65,7 @@ const (
 
 func classifyCandidates(size int, members *roster.Roster) []candidateClass {
 	classes := make([]candidateClass, size)
-	for _, id := range members.Weak.Unite(members.Suspect) {
+	for _, id := range members.Weak.Union(members.Suspect) {
 		classes[id] = classAvoided
 	}
 	for _, id := range members.Unlisted {

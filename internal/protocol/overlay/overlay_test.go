@@ -158,7 +158,7 @@ func TestEveryControllerHasOnePositionUnderAnyRoster(t *testing.T) {
 func TestHeavyRolesAvoidUnlistedAndWeakControllers(t *testing.T) {
 	checkTopologies(t, func(topology *Topology, random *rand.Rand) error {
 		members := drawRoster(topology, random, topology.Cluster.GetSize()/12)
-		for _, duty := range topology.ListDuties(testSlot, members.Unlisted, members.Weak.Unite(members.Suspect)) {
+		for _, duty := range topology.ListDuties(testSlot, members.Unlisted, members.Weak.Union(members.Suspect)) {
 			if duty.Role != model.RoleAcceptor && !members.IsPreferred(duty.ID) {
 				return fmt.Errorf("duty=%+v under roster=%+v", duty, members)
 			}

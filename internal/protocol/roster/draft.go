@@ -47,7 +47,7 @@ func Draft(base *Roster, id model.RosterID, cluster *model.Cluster, observation 
 		}
 	}
 	damped := slices.DeleteFunc(slices.Clone(observation.Damped), base.Lists)
-	if withDamped := draft.Unlisted.Unite(damped); len(withDamped) <= cluster.MaxFaults {
+	if withDamped := draft.Unlisted.Union(damped); len(withDamped) <= cluster.MaxFaults {
 		draft.Unlisted = withDamped
 	}
 	draft.Weak = draft.Weak[:min(len(draft.Weak), getWeakLimit(cluster.GetSize()))]

@@ -22,9 +22,9 @@ func TestSetOperationsMatchBitMasks(t *testing.T) {
 	for first := range 64 {
 		for second := range 64 {
 			a, b := convertMask(first), convertMask(second)
-			if !slices.Equal(a.Unite(b), convertMask(first|second)) || !slices.Equal(a.Toggle(b), convertMask(first^second)) ||
+			if !slices.Equal(a.Union(b), convertMask(first|second)) || !slices.Equal(a.Toggle(b), convertMask(first^second)) ||
 				a.Includes(b) != (first&second == second) || !slices.Equal(NewSet(slices.Concat(b, a)), convertMask(first|second)) {
-				t.Fatalf("a=%v b=%v: union=%v toggle=%v includes=%t", a, b, a.Unite(b), a.Toggle(b), a.Includes(b))
+				t.Fatalf("a=%v b=%v: union=%v toggle=%v includes=%t", a, b, a.Union(b), a.Toggle(b), a.Includes(b))
 			}
 			if !slices.Equal(a, convertMask(first)) || !slices.Equal(b, convertMask(second)) {
 				t.Fatalf("masks=%b,%b: an operation changed its operand", first, second)

@@ -20,8 +20,8 @@ func (s Set) Includes(other Set) bool {
 	return !slices.ContainsFunc(other, func(id model.NodeID) bool { return !s.Contains(id) })
 }
 
-// Unite returns the union. It returns s itself if other adds nothing.
-func (s Set) Unite(other Set) Set {
+// Union returns the union. It returns s itself if other adds nothing.
+func (s Set) Union(other Set) Set {
 	if len(s) == 0 {
 		return other
 	}

@@ -104,7 +104,7 @@ func TestSetsAndLevelsSurviveARoundTrip(t *testing.T) {
 		certificate := &Certificate{Anchor: testSlot, ActSlot: testSlot}
 		limit := rapid.IntRange(0, testClusterSize-1).Draw(t, "limit")
 		for _, id := range rapid.SliceOf(rapid.IntRange(0, limit)).Draw(t, "ids") {
-			certificate.Present = certificate.Present.Unite(roster.Set{model.NodeID(id)})
+			certificate.Present = certificate.Present.Union(roster.Set{model.NodeID(id)})
 		}
 		for index := 0; index < knowledge.WindowSlots; {
 			run := slices.Repeat([]uint8{rapid.Uint8Max(model.MaxDepth).Draw(t, "depth")}, rapid.IntRange(1, knowledge.WindowSlots).Draw(t, "length"))

@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// Datagram is one authenticated UDP payload. The receiver of an Output owns Payload.
+// Datagram is one authenticated UDP payload. The receiver of an Effects owns Payload.
 type Datagram struct {
 	To model.NodeID
 	// Slot is the slot whose budget and counts include the datagram.
@@ -10,7 +10,7 @@ type Datagram struct {
 	Payload []byte
 }
 
-// Turn reports that the Datagrams of an Output include a coordinator's broadcast.
+// Turn reports that the Datagrams of an Effects include a coordinator's broadcast.
 type Turn struct {
 	Slot  model.Slot
 	Round int
@@ -18,8 +18,8 @@ type Turn struct {
 	Ordinal int
 }
 
-// Output lists the effects of engine calls. Calls append to it.
-type Output struct {
+// Effects lists the effects of engine calls. Calls append to it.
+type Effects struct {
 	// Datagrams can be sent at once, in order: the engine withholds each
 	// message that depends on a vote until HandleSync confirms the vote.
 	Datagrams []Datagram
@@ -37,6 +37,6 @@ type Output struct {
 }
 
 // Reset empties the output and keeps its buffers.
-func (o *Output) Reset() {
-	*o = Output{Datagrams: o.Datagrams[:0], Votes: o.Votes[:0], Records: o.Records[:0], Events: o.Events[:0], Turns: o.Turns[:0]}
+func (o *Effects) Reset() {
+	*o = Effects{Datagrams: o.Datagrams[:0], Votes: o.Votes[:0], Records: o.Records[:0], Events: o.Events[:0], Turns: o.Turns[:0]}
 }

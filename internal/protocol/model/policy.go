@@ -1,0 +1,33 @@
+package model
+
+import "time"
+
+// Policy is the agreed shedding policy. With the zero value, the output follows the highest proposal and the holds.
+type Policy struct {
+	// ConfirmationCount is k: the setpoint is the k-th highest proposal among distinct controllers. 0 means 1.
+	ConfirmationCount int
+	// MinHold is how long the output stays after an increase.
+	MinHold time.Duration
+	// If RestoreStepKilowatts is not 0, the output falls by at most that much in each RestoreInterval.
+	RestoreStepKilowatts uint32
+	RestoreInterval      time.Duration
+	// RestoresOnlyOnRelease keeps the output from falling until an operator releases it.
+	RestoresOnlyOnRelease bool
+	// IsShadow shows 0 kW to equipment, while everything else runs and is recorded.
+	IsShadow bool
+	// SheddableKilowatts is empty, or holds the sheddable load of each controller.
+	SheddableKilowatts []uint32
+	// ProposalCaps is empty, or holds the highest proposal that each controller may make.
+	ProposalCaps []uint32
+}
+
+// MaxConfirmationCount bounds Policy.ConfirmationCount, and so the size of an offer.
+const MaxConfirmationCount = 8
+
+// GetProposalCap returns the highest proposal that a controller may make.
+func (c *Cluster) GetProposalCap(id NodeID) uint32 {
+	if len(c.Policy.ProposalCaps) == 0 {
+		return c.MaxSetpointKilowatts
+	}
+	return min(c.Policy.ProposalCaps[id], c.MaxSetpointKilowatts)
+}
