@@ -46,6 +46,8 @@ type Counts struct {
 	Hops      int   `json:"hops"`
 	// Complete is false while the count of any controller is missing.
 	Complete bool `json:"complete"`
+	// Uncounted lists the controllers whose counts the total lacks. It is never nil.
+	Uncounted []int `json:"uncounted"`
 }
 
 // Slot is one controller's record of a slot.
@@ -58,11 +60,15 @@ type Slot struct {
 	SetpointKilowatts *int64 `json:"setpoint_kw"`
 	Proposer          *int   `json:"proposer"`
 	ProposerName      string `json:"proposer_name,omitempty"`
+	// OutputKilowatts is the output that the slot leaves, also in shadow mode. It is nil for a slot that is never applied.
+	OutputKilowatts *int64 `json:"output_kw,omitzero"`
 	// Round is 0 for a pending slot and for one that background recovery closed.
 	Round      int `json:"round"`
 	KnownDepth int `json:"known_depth"`
 	// Excluded lists the controllers that the marks counted out. It is never nil.
 	Excluded []int `json:"excluded"`
+	// DecidedAt is when this controller learned the outcome, or nil if that is unknown.
+	DecidedAt *time.Time `json:"decided_at"`
 	// AppliedAt is nil if the slot never became this controller's output.
 	AppliedAt *time.Time `json:"applied_at"`
 	Counts    Counts     `json:"counts"`
@@ -71,61 +77,6 @@ type Slot struct {
 // SlotRange is the reply of GET /v1/slots, in ascending order. It omits slots past retention.
 type SlotRange struct {
 	Slots []Slot `json:"slots"`
-}
-
-// Output is the setpoint on which a controller acts.
-type Output struct {
-	// Slot is 0 and SetpointKilowatts is nil until a setpoint was applied.
-	Slot              int64  `json:"slot"`
-	SetpointKilowatts *int64 `json:"setpoint_kw"`
-	KnownDepth        int    `json:"known_depth"`
-	Valid             bool   `json:"valid"`
-	// ValidUntil is nil unless Valid.
-	ValidUntil *time.Time `json:"valid_until"`
-}
-
-// PeerProblem names a peer that misbehaves or is absent.
-type PeerProblem struct {
-	ID     int    `json:"id"`
-	Name   string `json:"name,omitempty"`
-	Reason string `json:"reason"`
-}
-
-// Counters are totals since the controller started.
-type Counters struct {
-	SentDatagrams        uint64 `json:"sent_datagrams"`
-	SentBytes            uint64 `json:"sent_bytes"`
-	ReceivedDatagrams    uint64 `json:"received_datagrams"`
-	MalformedDatagrams   uint64 `json:"malformed_datagrams"`
-	ForgedDatagrams      uint64 `json:"forged_datagrams"`
-	ReplayedDatagrams    uint64 `json:"replayed_datagrams"`
-	ThrottledDatagrams   uint64 `json:"throttled_datagrams"`
-	ReceivedBytes        uint64 `json:"received_bytes"`
-	ConflictingDecisions uint64 `json:"conflicting_decisions"`
-}
-
-// Status is a controller's state at one instant.
-type Status struct {
-	ID   int    `json:"id"`
-	Name string `json:"name,omitempty"`
-	Slot int64  `json:"slot"`
-	Live bool   `json:"live"`
-	// Reason says why the controller is fenced. It is empty while Live.
-	Reason string `json:"reason"`
-	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.
-	VotingProblem string `json:"voting_problem"`
-	// Roles holds any of "coordinator", "acceptor" and "relay".
-	Roles         []string `json:"roles"`
-	Output        Output   `json:"output"`
-	ClockVerified bool     `json:"clock_verified"`
-	// ClockOffsetMilliseconds is the host clock minus the committee's clock.
-	ClockOffsetMilliseconds float64 `json:"clock_offset_ms"`
-	NewestDecidedSlot       int64   `json:"newest_decided_slot"`
-	// Unlisted controllers get no lease. Neither they nor Weak ones get a heavy role.
-	Unlisted     []int         `json:"unlisted"`
-	Weak         []int         `json:"weak"`
-	PeerProblems []PeerProblem `json:"peer_problems"`
-	Counters     Counters      `json:"counters"`
 }
 
 // ControllerState is a controller's standing in the newest roster.

@@ -12,30 +12,34 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // fakeController is a real API server in front of a fake backend.
 type fakeController struct {
-	*apitest.Backend
-	hub     *api.Hub
+	*backendtest.Backend
 	server  *api.Server
 	address string
 }
 
 func startFakeController(t *testing.T, credentials apitest.Credentials) fakeController {
 	t.Helper()
-	backend, hub := apitest.NewBackend(), api.NewHub()
+	controller := backendtest.NewBackend()
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) {
+		configuration.Cluster, configuration.Names = model.NewCluster(3, 1, 1), []string{"A", "B\x1b[2J", "=1+1\n"}
+	})
 	server, err := api.Start(api.Options{
-		Address: "127.0.0.1:0", Cluster: model.NewCluster(3, 1, 1), Names: []string{"A", "B\x1b[2J", "=1+1\n"},
+		Address:            "127.0.0.1:0",
 		TLSCertificateFile: credentials.CertificateFile, TLSKeyFile: credentials.KeyFile, TokenFile: credentials.TokenFile,
-	}, backend, hub)
+	}, controller)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { server.Close() })
-	return fakeController{backend, hub, server, "--address " + server.GetAddress().String()}
+	return fakeController{controller, server, "--address " + server.GetAddress().String()}
 }
 
 func TestProposeCommand(t *testing.T) {
@@ -45,14 +49,14 @@ func TestProposeCommand(t *testing.T) {
 	for arguments, substring := range map[string]string{"": "either", "1 --withdraw": "either", "1,000": "integer", "100000001": "0 to 100000000", "1 --slot-count 0": "slot_count=0"} {
 		runCommand(t, "propose "+arguments+" "+controller.address, exitUsage, substring)
 	}
-	if actual, expected := controller.ListProposals(), []apitest.Proposal{{Kilowatts: 120_000, SlotCount: 40}, {}}; !slices.Equal(actual, expected) {
+	if actual, expected := controller.ListProposals(), []model.ProposalRequest{{Kilowatts: 120_000, SlotCount: 40}, {}}; !slices.Equal(actual, expected) {
 		t.Errorf("proposals=%v, expected %v", actual, expected)
 	}
 }
 
 func TestStatusCommandExplainsFencing(t *testing.T) {
 	controller := startFakeController(t, apitest.Credentials{})
-	controller.UpdateState(func(state *apitest.State) {
+	controller.UpdateState(func(state *backendtest.State) {
 		state.Status.Live, state.Status.Reason, state.Status.VotingProblem = false, "the clock is 1h ahead", "the disk is full"
 		state.Status.Output = model.Actuation{Slot: 5, Kilowatts: 7}
 		state.Status.PeerProblems = []model.PeerProblem{{ID: 0, Reason: "uses another key"}}
@@ -63,10 +67,10 @@ func TestStatusCommandExplainsFencing(t *testing.T) {
 
 func TestWatchCommand(t *testing.T) {
 	controller := startFakeController(t, apitest.Credentials{})
-	at := apitest.CurrentSlot.GetStart() + 90*time.Millisecond
-	controller.hub.Publish(model.Instant{}, []model.Event{
-		{Kind: model.EventDecided, At: at, Slot: apitest.CurrentSlot, Decision: apitest.NewDecision(0)},
-		{Kind: model.EventKnown, At: at, Slot: apitest.CurrentSlot, Depth: 1, Excluded: []model.NodeID{2}},
+	at := backendtest.CurrentSlot.GetStart() + 90*time.Millisecond
+	controller.Publish(model.Instant{}, []model.Event{
+		{Kind: model.EventDecided, At: at, Slot: backendtest.CurrentSlot, Decision: backendtest.NewDecision(0)},
+		{Kind: model.EventKnown, At: at, Slot: backendtest.CurrentSlot, Depth: 1, Excluded: []model.NodeID{2}},
 	})
 	runCommand(t, "watch --replay --count 2 "+controller.address, 0,
 		"2027-01-15T08:00:00.090Z decided slot=7200000000 latency_ms=90.0 setpoint_kw=0 proposer=2 round=2\n", "depth=1 excluded=[2]\n")
@@ -77,10 +81,10 @@ func TestWatchCommand(t *testing.T) {
 func TestSlotsCommand(t *testing.T) {
 	controller := startFakeController(t, apitest.Credentials{})
 	controller.AddRecord(model.SlotRecord{
-		Slot: apitest.CurrentSlot - 3, Decision: apitest.NewDecision(7), KnownDepth: 2, Excluded: []model.NodeID{0, 1}, AppliedAt: (apitest.CurrentSlot - 2).GetStart(),
+		Slot: backendtest.CurrentSlot - 3, Decision: backendtest.NewDecision(7), KnownDepth: 2, Excluded: []model.NodeID{0, 1}, AppliedAt: (backendtest.CurrentSlot - 2).GetStart(),
 		Counts: model.Counts{Datagrams: 20, Bytes: 1400, Calls: 12, Rounds: 2, Hops: 4, Complete: true},
 	})
-	controller.AddRecord(model.SlotRecord{Slot: apitest.CurrentSlot - 2, Decision: model.Decision{Round: 2}})
+	controller.AddRecord(model.SlotRecord{Slot: backendtest.CurrentSlot - 2, Decision: model.Decision{Round: 2}})
 	const expectedCSV = `slot,start_time,state,setpoint_kw,proposer,proposer_name,round,known_depth,excluded,applied_at,datagrams,bytes,calls,rounds,hops,complete
 7199999997,2027-01-15T07:59:59.250Z,decided,7,2,'=1+1\n,2,2,0 1,2027-01-15T07:59:59.500Z,20,1400,12,2,4,true
 7199999998,2027-01-15T07:59:59.500Z,refused,,,,2,0,,,,,,,,false

@@ -98,15 +98,14 @@ func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, e
 	}
 	options = node.Options{
 		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory, FS: storage.OSFS{}, ListenAddress: o.listenAddress,
-		Hub: api.NewHub(), Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[id].Name), Lab: lab,
+		Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[id].Name), Lab: lab,
 		BackgroundWrites: o.backgroundWrites,
 	}
 	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())
 	o.api.TLSCertificateFile = cmp.Or(o.api.TLSCertificateFile, clusterConfig.API.TLSCertificateFile)
 	o.api.TLSKeyFile = cmp.Or(o.api.TLSKeyFile, clusterConfig.API.TLSKeyFile)
 	o.api.TokenFile = cmp.Or(o.api.TokenFile, clusterConfig.API.TokenFile)
-	o.api.Cluster, o.api.Logger = clusterConfig.Cluster, options.Logger
-	o.api.Names, o.api.ZoneNames = clusterConfig.ListNames()
+	o.api.Logger = options.Logger
 	o.modbus.MaxSetpointKilowatts, o.modbus.Logger = clusterConfig.Cluster.MaxSetpointKilowatts, options.Logger
 	return options, nil
 }
@@ -122,7 +121,7 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) er
 		return newUsageError(err)
 	}
 	defer controller.Close()
-	apiServer, err := api.Start(o.api, controller, options.Hub)
+	apiServer, err := api.Start(o.api, controller)
 	if err != nil {
 		return newUsageError(err)
 	}

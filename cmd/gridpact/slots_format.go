@@ -38,7 +38,7 @@ func formatSlotRecord(slot client.Slot, escapeName func(string) string) []string
 	}
 	counts := slot.Counts
 	for _, count := range []int64{counts.Datagrams, counts.Bytes, counts.Calls, int64(counts.Rounds), int64(counts.Hops)} {
-		if counts == (client.Counts{}) {
+		if counts.Datagrams == 0 {
 			cells = append(cells, "")
 		} else {
 			cells = append(cells, strconv.FormatInt(count, 10))

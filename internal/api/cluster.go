@@ -12,7 +12,7 @@ import (
 )
 
 func (s *service) getCluster(request *http.Request) (client.Cluster, error) {
-	cluster := &s.options.Cluster
+	cluster := &s.backend.GetConfiguration().Cluster
 	size := cluster.GetSize()
 	if err := takeTokens(s.limits.reads, size/itemsPerRateToken); err != nil {
 		return client.Cluster{}, err
@@ -40,9 +40,9 @@ func (s *service) getCluster(request *http.Request) (client.Cluster, error) {
 }
 
 func (s *service) listControllers(status model.Status) []client.Controller {
-	controllers := make([]client.Controller, s.options.Cluster.GetSize())
-	for id, zone := range s.options.Cluster.Zones {
-		controllers[id] = client.Controller{ID: id, Name: s.getName(model.NodeID(id)), Zone: s.getZoneName(zone), State: client.ControllerListed, Roles: []string{}}
+	controllers := make([]client.Controller, s.backend.GetConfiguration().Cluster.GetSize())
+	for id, zone := range s.backend.GetConfiguration().Cluster.Zones {
+		controllers[id] = client.Controller{ID: id, Name: s.backend.GetConfiguration().GetName(model.NodeID(id)), Zone: s.getZoneName(zone), State: client.ControllerListed, Roles: []string{}}
 	}
 	for _, id := range status.Weak {
 		controllers[id].State = client.ControllerWeak
@@ -65,8 +65,8 @@ func (s *service) listControllers(status model.Status) []client.Controller {
 }
 
 func (s *service) getZoneName(zone int) string {
-	if zone < len(s.options.ZoneNames) {
-		return s.options.ZoneNames[zone]
+	if names := s.backend.GetConfiguration().ZoneNames; zone < len(names) {
+		return names[zone]
 	}
 	return strconv.Itoa(zone)
 }
@@ -75,8 +75,8 @@ func (s *service) getZoneName(zone int) string {
 func (s *service) listDuties(status model.Status) []model.Duty {
 	s.topologyMutex.Lock()
 	defer s.topologyMutex.Unlock()
-	if s.topology == nil {
-		s.topology = overlay.NewTopology(s.options.Cluster)
+	if configuration := s.backend.GetConfiguration(); configuration != s.topologyConfiguration {
+		s.topology, s.topologyConfiguration = overlay.NewTopology(configuration.Cluster), configuration
 	}
 	var duties []model.Duty
 	for _, id := range status.Coordinators {

@@ -17,53 +17,22 @@ func (s *service) convertRecord(record model.SlotRecord) client.Slot {
 		Round:      int(record.Round),
 		KnownDepth: int(record.KnownDepth),
 		Excluded:   convertIDs(record.Excluded),
+		DecidedAt:  convertOptionalTime(record.DecidedAt),
 		AppliedAt:  convertOptionalTime(record.AppliedAt),
 		Counts: client.Counts{
 			Datagrams: int64(counts.Datagrams), Bytes: int64(counts.Bytes), Calls: int64(counts.Calls),
-			Rounds: int(counts.Rounds), Hops: int(counts.Hops), Complete: counts.Complete,
+			Rounds: int(counts.Rounds), Hops: int(counts.Hops), Complete: counts.Complete, Uncounted: convertIDs(record.Uncounted),
 		},
+	}
+	if record.HasOutput {
+		slot.OutputKilowatts = new(int64(record.OutputKilowatts))
 	}
 	if record.Present {
 		slot.State = client.StateDecided
 		slot.SetpointKilowatts = new(int64(record.Kilowatts))
-		slot.Proposer, slot.ProposerName = new(int(record.Proposer)), s.getName(record.Proposer)
+		slot.Proposer, slot.ProposerName = new(int(record.Proposer)), s.backend.GetConfiguration().GetName(record.Proposer)
 	}
 	return slot
-}
-
-func (s *service) convertStatus(status model.Status) client.Status {
-	reply := client.Status{
-		ID:            int(status.ID),
-		Name:          s.getName(status.ID),
-		Slot:          int64(status.Slot),
-		Live:          status.Live,
-		Reason:        status.Reason,
-		VotingProblem: status.VotingProblem,
-		Roles:         []string{},
-		Output: client.Output{
-			Slot:       int64(status.Output.Slot),
-			KnownDepth: int(status.Output.KnownDepth),
-			Valid:      status.Output.Valid,
-			ValidUntil: convertOptionalTime(status.Output.ValidUntil),
-		},
-		ClockVerified:           status.ClockVerified,
-		ClockOffsetMilliseconds: convertToTruncatedMilliseconds(status.ClockOffset),
-		NewestDecidedSlot:       int64(status.NewestDecidedSlot),
-		Unlisted:                convertIDs(status.Unlisted),
-		Weak:                    convertIDs(status.Weak),
-		PeerProblems:            []client.PeerProblem{},
-		Counters:                client.Counters(status.Counters),
-	}
-	if status.Output.Slot != 0 {
-		reply.Output.SetpointKilowatts = new(int64(status.Output.Kilowatts))
-	}
-	for _, role := range status.Roles {
-		reply.Roles = append(reply.Roles, string(role))
-	}
-	for _, problem := range status.PeerProblems {
-		reply.PeerProblems = append(reply.PeerProblems, client.PeerProblem{ID: int(problem.ID), Name: s.getName(problem.ID), Reason: problem.Reason})
-	}
-	return reply
 }
 
 // getEventType returns "" for an event that the API does not publish.
@@ -104,17 +73,10 @@ func convertEvent(id string, event *model.Event) client.Event {
 	case client.EventKnown:
 		reply.Depth, reply.Excluded = int(event.Depth), convertIDs(event.Excluded)
 	case client.EventApplied:
-		reply.SetpointKilowatts = new(int64(event.Decision.Kilowatts))
+		reply.SetpointKilowatts = new(int64(event.Decision.OutputKilowatts))
 	}
 	reply.Slot, reply.LatencyMilliseconds = int64(event.Slot), convertToTruncatedMilliseconds(event.At-event.Slot.GetStart())
 	return reply
-}
-
-func (s *service) getName(id model.NodeID) string {
-	if int(id) < len(s.options.Names) {
-		return s.options.Names[id]
-	}
-	return ""
 }
 
 // convertIDs never returns nil, which JSON would encode as null.

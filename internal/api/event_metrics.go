@@ -7,7 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// eventMetrics are the metrics that Hub.Publish updates.
+// eventMetrics are the metrics that eventRing.addEvent updates.
 type eventMetrics struct {
 	collectors                       []prometheus.Collector
 	eventCounts                      map[client.EventType]prometheus.Counter

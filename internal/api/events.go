@@ -32,7 +32,7 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 	}
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
-	writer.Header().Set(client.StreamStartHeader, s.hub.formatEventID(cursor))
+	writer.Header().Set(client.StreamStartHeader, s.events.formatEventID(cursor))
 	if isUnknownID {
 		s.writeGap(writer, cursor, "Last-Event-ID was not issued since this controller started; earlier events may be lost")
 	}
@@ -43,7 +43,7 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 	defer heartbeat.Stop()
 	buffer := make([]model.Event, eventBatchSize)
 	for {
-		events, lostCount, published := s.hub.readEvents(cursor, buffer)
+		events, lostCount, published := s.events.readEvents(cursor, buffer)
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if lostCount > 0 {
 			cursor += lostCount
@@ -51,7 +51,7 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 		}
 		for index := range events {
 			cursor++
-			writeEvent(writer, convertEvent(s.hub.formatEventID(cursor), &events[index]))
+			writeEvent(writer, convertEvent(s.events.formatEventID(cursor), &events[index]))
 		}
 		if controller.Flush() != nil {
 			return
@@ -76,9 +76,9 @@ func (s *service) findStartCursor(request *http.Request) (cursor uint64, isUnkno
 	if err != nil {
 		return 0, false, jsonreply.NewError(http.StatusBadRequest, "replay=%.40q, expected true or false", replayText)
 	}
-	oldest, next := s.hub.getCursorRange()
+	oldest, next := s.events.getCursorRange()
 	if id := request.Header.Get("Last-Event-ID"); id != "" {
-		if cursor, issued := s.hub.parseEventID(id); issued {
+		if cursor, issued := s.events.parseEventID(id); issued {
 			return cursor, false, nil
 		}
 		return oldest, true, nil
@@ -91,7 +91,7 @@ func (s *service) findStartCursor(request *http.Request) (cursor uint64, isUnkno
 
 // writeGap gives the gap the ID of the last lost event, so that a resumed stream does not repeat it.
 func (s *service) writeGap(writer io.Writer, cursor uint64, reason string) {
-	writeEvent(writer, client.Event{ID: s.hub.formatEventID(cursor), Type: client.EventGap, Time: time.Now().UTC(), Reason: reason})
+	writeEvent(writer, client.Event{ID: s.events.formatEventID(cursor), Type: client.EventGap, Time: time.Now().UTC(), Reason: reason})
 }
 
 func writeEvent(writer io.Writer, event client.Event) {

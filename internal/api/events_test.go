@@ -12,16 +12,17 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // publishEvents takes events whose At is a Unix time.
-func (f *fixture) publishEvents(events ...model.Event) { f.hub.Publish(model.Instant{}, events) }
+func (f *fixture) publishEvents(events ...model.Event) { f.backend.Publish(model.Instant{}, events) }
 
 func (f *fixture) publishDecisions(first, count model.Slot) {
 	for slot := first; slot < first+count; slot++ {
-		f.publishEvents(model.Event{Kind: model.EventDecided, Slot: slot, Decision: apitest.NewDecision(5)})
+		f.publishEvents(model.Event{Kind: model.EventDecided, Slot: slot, Decision: backendtest.NewDecision(5)})
 	}
 }
 
@@ -64,12 +65,12 @@ func TestEventEncoding(t *testing.T) {
 	stream := f.openStream()
 	now := model.Instant{Wall: currentSlot.GetStart() + 100*time.Millisecond, Monotonic: time.Hour}
 	at := now.Monotonic - 10*time.Millisecond
-	f.hub.Publish(now, []model.Event{
+	f.backend.Publish(now, []model.Event{
 		{Kind: model.EventLease, At: at},
-		{Kind: model.EventDecided, At: at, Slot: currentSlot, Decision: apitest.NewDecision(0)},
+		{Kind: model.EventDecided, At: at, Slot: currentSlot, Decision: backendtest.NewDecision(0)},
 		{Kind: model.EventDecided, At: at, Slot: currentSlot, Decision: model.Decision{Round: 3}},
 		{Kind: model.EventKnown, At: at, Slot: currentSlot, Depth: 2},
-		{Kind: model.EventApplied, At: at, Slot: currentSlot, Decision: apitest.NewDecision(7)},
+		{Kind: model.EventApplied, At: at, Slot: currentSlot, Decision: backendtest.NewDecision(7)},
 		{Kind: model.EventFenced, At: at, Reason: "two\nlines"},
 		{Kind: model.EventLive, At: at},
 	})
@@ -82,7 +83,7 @@ func TestEventEncoding(t *testing.T) {
 		{"live", ""},
 	} {
 		expected := fmt.Sprintf("id: %[1]s\nevent: %[2]s\ndata: {\"event_id\":%[1]q,\"type\":%[2]q,\"time\":\"2027-01-15T08:00:00.09Z\"%[3]s}\n\n",
-			f.hub.formatEventID(uint64(index+2)), event[0], event[1])
+			f.server.events.formatEventID(uint64(index+2)), event[0], event[1])
 		var actual string
 		for range 4 {
 			line, _ := stream.ReadString('\n')
@@ -117,7 +118,7 @@ func TestStreamResumesAndReportsLoss(t *testing.T) {
 func TestForeignEventIDStartsWithGap(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.publishDecisions(1, 3)
-	for _, id := range []string{NewHub().formatEventID(2), f.hub.formatEventID(4), "2", "-"} {
+	for _, id := range []string{newEventRing().formatEventID(2), f.server.events.formatEventID(4), "2", "-"} {
 		if events := f.collectEvents(client.WatchOptions{LastEventID: id}, 2); events[0].Type != client.EventGap || events[1].Slot != 1 {
 			t.Errorf("id=%q: events=%+v, expected a gap and slot 1", id, events)
 		}
@@ -136,7 +137,7 @@ func TestStalledSubscriberLosesEventsWithoutBlockingPublish(t *testing.T) {
 			t.Fatal(err)
 		}
 		hasGap = hasGap || line == "event: gap\n"
-		if line == "id: "+f.hub.formatEventID(eventCount)+"\n" {
+		if line == "id: "+f.server.events.formatEventID(eventCount)+"\n" {
 			break
 		}
 	}
@@ -145,8 +146,14 @@ func TestStalledSubscriberLosesEventsWithoutBlockingPublish(t *testing.T) {
 	}
 }
 
+func newObservedHub() *backend.Hub {
+	hub := &backend.Hub{}
+	hub.ObserveEvents(newEventRing().addEvent)
+	return hub
+}
+
 func TestSubscriberLimitAndAllocations(t *testing.T) {
-	hub, events := NewHub(), []model.Event{{Kind: model.EventDecided, Hops: 1}, {Kind: model.EventKnown, Depth: 1}}
+	hub, events := newObservedHub(), []model.Event{{Kind: model.EventDecided, Hops: 1}, {Kind: model.EventKnown, Depth: 1}}
 	if count := testing.AllocsPerRun(2*ringCapacity, func() { hub.Publish(model.Instant{}, events) }); count != 0 {
 		t.Errorf("allocations per Publish=%v, expected 0", count)
 	}
@@ -159,7 +166,7 @@ func TestSubscriberLimitAndAllocations(t *testing.T) {
 }
 
 func BenchmarkPublish(b *testing.B) {
-	hub, events := NewHub(), []model.Event{{Kind: model.EventDecided, Hops: 1}}
+	hub, events := newObservedHub(), []model.Event{{Kind: model.EventDecided, Hops: 1}}
 	for b.Loop() {
 		hub.Publish(model.Instant{}, events)
 	}

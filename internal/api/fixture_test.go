@@ -9,16 +9,14 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/api/apitest"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 )
 
-const currentSlot = apitest.CurrentSlot
+const currentSlot = backendtest.CurrentSlot
 
 type fixture struct {
 	testing.TB
-	backend    *apitest.Backend
-	hub        *Hub
+	backend    *backendtest.Backend
 	server     *Server
 	baseURL    string
 	httpClient *http.Client
@@ -32,14 +30,14 @@ type reply struct {
 }
 
 func newOptions() Options {
-	return Options{Address: "127.0.0.1:0", Cluster: model.NewCluster(4, 1, 2), Names: []string{"A", "B", "C", "D"}, ZoneNames: []string{"north", "south"}}
+	return Options{Address: "127.0.0.1:0"}
 }
 
 func startFixture(t testing.TB, options Options) *fixture {
 	t.Helper()
-	f := &fixture{TB: t, backend: apitest.NewBackend(), hub: NewHub(), httpClient: &http.Client{Transport: &http.Transport{}}}
+	f := &fixture{TB: t, backend: backendtest.NewBackend(), httpClient: &http.Client{Transport: &http.Transport{}}}
 	var err error
-	if f.server, err = Start(options, f.backend, f.hub); err != nil {
+	if f.server, err = Start(options, f.backend); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = f.server.Close() })

@@ -20,7 +20,7 @@ const costWindowSlots = 16
 func (s *service) newMetricsHandler() http.HandlerFunc {
 	getHandler := sync.OnceValue(func() http.Handler {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(s.hub.metrics.collectors...)
+		registry.MustRegister(s.events.metrics.collectors...)
 		registry.MustRegister(statusCollector{s}, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		// A gzip writer takes about 1 MB, for a reply of 8 kB.
 		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
@@ -45,8 +45,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink := metricSink(metrics)
 	sink.addState(status)
 	sink.addCounters(status.Counters)
-	sink.addGauge("controllers", "Configured controllers.", float64(c.options.Cluster.GetSize()))
-	sink.addGauge("max_faults", "Controllers that may be down at once.", float64(c.options.Cluster.MaxFaults))
+	sink.addGauge("controllers", "Configured controllers.", float64(c.backend.GetConfiguration().Cluster.GetSize()))
+	sink.addGauge("max_faults", "Controllers that may be down at once.", float64(c.backend.GetConfiguration().Cluster.MaxFaults))
 	sink.addGauge("event_subscribers", "Open event streams.", float64(len(c.subscribers)))
 	for slot := status.Slot; slot > status.Slot-costWindowSlots; slot-- {
 		if record, found, err := c.backend.GetRecord(ctx, slot); err == nil && found && record.Counts.Datagrams > 0 {

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 func TestMetrics(t *testing.T) {
 	f := startFixture(t, newOptions())
-	f.backend.UpdateState(func(state *apitest.State) {
+	f.backend.UpdateState(func(state *backendtest.State) {
 		fenceController(state)
 		state.Status.Output, state.Status.Counters.ForgedDatagrams = model.Actuation{Slot: currentSlot - 9, Kilowatts: 7}, 5
 	})

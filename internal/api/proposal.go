@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 func (s *service) setProposal(request *http.Request) (client.ProposalRange, error) {
@@ -17,16 +18,16 @@ func (s *service) setProposal(request *http.Request) (client.ProposalRange, erro
 	if err != nil {
 		return client.ProposalRange{}, jsonreply.NewError(http.StatusBadRequest, "read body: %v", err)
 	}
-	proposal, err := parseProposal(body, int64(s.options.Cluster.MaxSetpointKilowatts))
+	proposal, err := parseProposal(body, int64(s.backend.GetConfiguration().Cluster.MaxSetpointKilowatts))
 	if err != nil {
 		return client.ProposalRange{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
-	first, last, err := s.backend.SetProposal(request.Context(), uint32(proposal.SetpointKilowatts), proposal.SlotCount)
+	first, last, err := s.backend.SetProposal(request.Context(), model.ProposalRequest{Kilowatts: uint32(proposal.SetpointKilowatts), SlotCount: proposal.SlotCount})
 	return client.ProposalRange{FirstSlot: int64(first), LastSlot: int64(last)}, err
 }
 
 func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, error) {
-	last, err := s.backend.WithdrawProposal(request.Context())
+	last, err := s.backend.WithdrawProposal(request.Context(), model.Source{})
 	return client.Withdrawal{LastSlot: int64(last)}, err
 }
 

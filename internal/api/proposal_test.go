@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 var errorsByInvalidBody = map[string]string{
@@ -52,7 +52,7 @@ func TestProposalReachesBackend(t *testing.T) {
 	f.assertJSON(f.sendRequest("PUT", "/v1/proposal", ` {"setpoint_kw" : 0 }`+"\n"), `{"first_slot": 7200000001, "last_slot": 7200000001}`)
 	f.assertJSON(f.sendRequest("PUT", "/v1/proposal", `{"slot_count": 40, "setpoint_kw": 100000000}`), `{"first_slot": 7200000001, "last_slot": 7200000040}`)
 	f.assertJSON(f.sendRequest("DELETE", "/v1/proposal", ""), `{"last_slot": 7200000000}`)
-	expected := []apitest.Proposal{{SlotCount: 1}, {Kilowatts: 100_000_000, SlotCount: 40}, {}}
+	expected := []model.ProposalRequest{{SlotCount: 1}, {Kilowatts: 100_000_000, SlotCount: 40}, {}}
 	if actual := f.backend.ListProposals(); !slices.Equal(actual, expected) {
 		t.Errorf("proposals=%v, expected %v", actual, expected)
 	}

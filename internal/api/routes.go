@@ -11,28 +11,30 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 // service holds the state of the request handlers.
 type service struct {
 	options Options
-	backend Backend
-	hub     *Hub
+	backend backend.Backend
+	events  *eventRing
 	limits  rateLimits
 	// subscribers is a semaphore.
 	subscribers chan struct{}
 
-	// topology is built at the first request for the cluster view. It is not
+	// topology is built at the first request for the cluster view of a configuration. It is not
 	// the engine's, so that such requests never delay the engine.
-	topologyMutex sync.Mutex
-	topology      *overlay.Topology
+	topologyMutex         sync.Mutex
+	topology              *overlay.Topology
+	topologyConfiguration *backend.Configuration
 }
 
 type handlersByMethod map[string]http.HandlerFunc
 
-func newHandler(options Options, token string, backend Backend, hub *Hub) http.Handler {
-	s := &service{options: options, backend: backend, hub: hub, limits: newRateLimits(), subscribers: make(chan struct{}, maxSubscribers)}
+func newHandler(options Options, token string, controller backend.Backend, events *eventRing) http.Handler {
+	s := &service{options: options, backend: controller, events: events, limits: newRateLimits(), subscribers: make(chan struct{}, maxSubscribers)}
 	mux := http.NewServeMux()
 	addGetRoute := func(pattern string, limiter *rate.Limiter, handler http.HandlerFunc) {
 		mux.Handle(pattern, newRoute(limiter, handlersByMethod{http.MethodGet: handler, http.MethodHead: handler}))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 )
 
 func newSecureOptions(credentials apitest.Credentials) Options {
@@ -37,7 +38,7 @@ func TestUnsafeOptionsAreRefused(t *testing.T) {
 		if err := testCase.change(&options); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Start(options, apitest.NewBackend(), NewHub()); err == nil || !strings.Contains(err.Error(), testCase.substring) || strings.Contains(err.Error(), "secret") {
+		if _, err := Start(options, backendtest.NewBackend()); err == nil || !strings.Contains(err.Error(), testCase.substring) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("error=%v, expected one with %q and without the token", err, testCase.substring)
 		}
 	}

@@ -1,3 +1,4 @@
+// Package api serves a controller's HTTP API, event stream, metrics and dashboard.
 package api
 
 import (
@@ -10,7 +11,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/backend"
 )
 
 // Options configures the HTTP server.
@@ -21,10 +22,6 @@ type Options struct {
 	TLSCertificateFile, TLSKeyFile string
 	// TokenFile holds the bearer token and must be private.
 	TokenFile string
-	// Cluster must be validated.
-	Cluster model.Cluster
-	// Names is indexed by controller ID, and ZoneNames by zone index. Either can be nil.
-	Names, ZoneNames []string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -32,13 +29,14 @@ type Options struct {
 // Server is a running HTTP server.
 type Server struct {
 	httpServer *http.Server
+	events     *eventRing
 	address    net.Addr
 	endStreams context.CancelFunc
 }
 
 // Start validates options, binds the address and serves in the background.
 // Each error is one of configuration, and names the address or file.
-func Start(options Options, backend Backend, hub *Hub) (*Server, error) {
+func Start(options Options, controller backend.Backend) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
@@ -58,8 +56,10 @@ func Start(options Options, backend Backend, hub *Hub) (*Server, error) {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{address: listener.Addr(), endStreams: cancel, httpServer: &http.Server{
-		Handler:           newHandler(options, token, backend, hub),
+	events := newEventRing()
+	context.AfterFunc(ctx, controller.ObserveEvents(events.addEvent))
+	server := &Server{events: events, address: listener.Addr(), endStreams: cancel, httpServer: &http.Server{
+		Handler:           newHandler(options, token, controller, events),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: readTimeout,
 		ReadTimeout:       readTimeout,

@@ -63,7 +63,7 @@ func parseSlotRange(query url.Values, currentSlot int64) (first, count int64, er
 
 // readSlots returns those of count slots from first that are not past retention, or a 410 error if there is none.
 func (s *service) readSlots(ctx context.Context, status model.Status, first, count model.Slot) ([]client.Slot, error) {
-	retention := model.Slot(s.options.Cluster.RetentionSlots)
+	retention := model.Slot(s.backend.GetConfiguration().Cluster.RetentionSlots)
 	var slots []client.Slot
 	for offset := range count {
 		slot := first + offset
@@ -78,7 +78,7 @@ func (s *service) readSlots(ctx context.Context, status model.Status, first, cou
 		case found:
 			slots = append(slots, s.convertRecord(record))
 		case slot >= status.Slot-retention:
-			slots = append(slots, client.Slot{Slot: int64(slot), StartTime: getStartTime(slot), State: client.StatePending, Excluded: []int{}})
+			slots = append(slots, client.Slot{Slot: int64(slot), StartTime: getStartTime(slot), State: client.StatePending, Excluded: []int{}, Counts: client.Counts{Uncounted: []int{}}})
 		}
 	}
 	if len(slots) == 0 {

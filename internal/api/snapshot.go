@@ -17,7 +17,7 @@ var dashboardStates = map[client.ControllerState]dashboard.State{
 
 // GetSnapshot implements dashboard.Source from what this controller already knows.
 func (s *service) GetSnapshot(ctx context.Context) (dashboard.Snapshot, error) {
-	if err := takeTokens(s.limits.reads, (dashboard.RecentSlotCount+s.options.Cluster.GetSize())/itemsPerRateToken); err != nil {
+	if err := takeTokens(s.limits.reads, (dashboard.RecentSlotCount+s.backend.GetConfiguration().Cluster.GetSize())/itemsPerRateToken); err != nil {
 		return dashboard.Snapshot{}, err
 	}
 	status, err := s.backend.GetStatus(ctx)
@@ -27,8 +27,8 @@ func (s *service) GetSnapshot(ctx context.Context) (dashboard.Snapshot, error) {
 	slots, err := s.listDashboardSlots(ctx, status)
 	snapshot := dashboard.Snapshot{
 		Title:       fmt.Sprintf("Controller %d", status.ID),
-		Subtitle:    s.getName(status.ID),
-		Depth:       s.options.Cluster.Depth,
+		Subtitle:    s.backend.GetConfiguration().GetName(status.ID),
+		Depth:       s.backend.GetConfiguration().Cluster.Depth,
 		Slots:       slots,
 		Controllers: s.listDashboardControllers(status),
 		Figures:     []dashboard.Figure{{Label: "Output", Value: "invalid", Alarm: true}},
@@ -49,7 +49,7 @@ func (s *service) GetSnapshot(ctx context.Context) (dashboard.Snapshot, error) {
 func (s *service) listDashboardSlots(ctx context.Context, status model.Status) ([]dashboard.Slot, error) {
 	first := status.Slot - dashboard.RecentSlotCount
 	records, err := s.readSlots(ctx, status, first, dashboard.RecentSlotCount)
-	latencies := s.hub.getDecisionLatencies(first)
+	latencies := s.events.getDecisionLatencies(first)
 	slots := make([]dashboard.Slot, 0, len(records))
 	for _, record := range records {
 		// Slots from before the cluster's first start would look like an outage.
@@ -72,7 +72,7 @@ func (s *service) listDashboardSlots(ctx context.Context, status model.Status) (
 }
 
 func (s *service) listDashboardControllers(status model.Status) []dashboard.Controller {
-	cells := make([]dashboard.Controller, s.options.Cluster.GetSize())
+	cells := make([]dashboard.Controller, s.backend.GetConfiguration().Cluster.GetSize())
 	for id, controller := range s.listControllers(status) {
 		cells[id] = dashboard.Controller{ID: model.NodeID(id), Name: controller.Name, Zone: controller.Zone, State: dashboardStates[controller.State], Detail: controller.Problem}
 		for _, role := range controller.Roles {

@@ -9,37 +9,77 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/api/apitest"
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-func fenceController(state *apitest.State) {
+func fenceController(state *backendtest.State) {
 	state.Status.Live, state.Status.Reason, state.Status.VotingProblem = false, "no lease", "disk full"
 	state.Status.Unlisted, state.Status.Weak = []model.NodeID{3}, []model.NodeID{0}
 	state.Status.Coordinators = []model.NodeID{3}
 	state.Status.PeerProblems = []model.PeerProblem{{ID: 3, Reason: "silent"}, {ID: 900, Reason: "other key"}}
 }
 
-func TestStatusAndHealth(t *testing.T) {
-	f := startFixture(t, newOptions())
-	const commonFields = `"id": 1, "name": "B", "slot": 7200000000, "clock_verified": true, "clock_offset_ms": 0, "newest_decided_slot": 7199999999,
-		"counters": {"sent_datagrams": 0, "sent_bytes": 0, "received_datagrams": 0, "malformed_datagrams": 0, "forged_datagrams": 0,
-		"replayed_datagrams": 0, "throttled_datagrams": 0}}`
-	f.backend.UpdateState(func(state *apitest.State) {
-		state.Status.Roles = []model.Role{model.RoleRelay}
-		state.Status.Output = model.Actuation{Slot: currentSlot - 1, Kilowatts: 7, KnownDepth: 1, Valid: true, ValidUntil: (currentSlot + 1).GetStart()}
+// setEmergency gives the backend sheddable loads, every kind of shedding state, and a mark that counts out controllers 0 and 3.
+func (f *fixture) setEmergency(isShadow bool) {
+	f.backend.UpdateConfiguration(func(configuration *backend.Configuration) {
+		configuration.Cluster.Policy = model.Policy{IsShadow: isShadow, SheddableKilowatts: []uint32{1000, 2000, 3000, 4000}}
 	})
-	f.assertJSON(f.sendRequest("GET", "/healthz", ""), `{"live": true}`)
-	f.assertJSON(f.sendRequest("GET", "/v1/status", ""), `{"live": true, "reason": "", "voting_problem": "", "roles": ["relay"], "unlisted": [], "weak": [], "peer_problems": [],
-		"output": {"slot": 7199999999, "setpoint_kw": 7, "known_depth": 1, "valid": true, "valid_until": "2027-01-15T08:00:00.25Z"},`+commonFields)
+	f.backend.UpdateState(func(state *backendtest.State) {
+		status, scheduled := &state.Status, model.GetReferenceLink()
+		scheduled.RateKbitPerSecond = 256
+		status.Roles, status.ActionDelay, status.Counters.ConflictingDecisions = []model.Role{model.RoleRelay}, 2, 3
+		status.Link = model.LinkStatus{Declared: model.GetReferenceLink(), Scheduled: scheduled, MeasuredRoundTrip: 31 * time.Millisecond, MeasuredRateKbitPerSecond: 300, MeasuredLossPercent: 1.5}
+		status.Output = model.Actuation{
+			Slot: currentSlot - 2, Kilowatts: 700, KnownDepth: 1, Armed: true, Valid: true, ValidUntil: (currentSlot + 1).GetStart(), ChangedAt: (currentSlot - 40).GetStart(),
+		}
+		status.Shedding = model.SheddingStatus{
+			Setpoint: model.Proposal{Kilowatts: 100, Proposer: 2, Present: true}, Blocked: []model.NodeID{3}, IsRestoring: true,
+			Holds: []model.Hold{{Kilowatts: 600, Owner: 0, Interface: model.InterfaceModbus, HasOwner: true}, {Kilowatts: 500, LastSlot: currentSlot + 8}},
+			Order: model.Hold{Kilowatts: 700, Owner: 1, HasOwner: true, LastSlot: currentSlot + 4}, HasOrder: true,
+		}
+	})
+	f.publishEvents(model.Event{Kind: model.EventKnown, Slot: currentSlot - 2, Depth: 1, Excluded: []model.NodeID{0, 3}})
+}
 
-	f = startFixture(t, newOptions())
+func TestStatusDuringEmergency(t *testing.T) {
+	for isShadow, equipmentFields := range map[bool]string{false: `"setpoint_kw": 700, "share_kw": 140, "shadow": false`, true: `"setpoint_kw": 0, "share_kw": 0, "shadow": true`} {
+		f := startFixture(t, newOptions())
+		f.setEmergency(isShadow)
+		const linkFields = `"delay_ms": 5, "jitter_ms": 2, "loss_percent": 0.1, "budget_per_slot": 128, "overhead_bytes": 0`
+		f.assertJSON(f.sendRequest("GET", "/v1/status", ""), `{
+			"id": 1, "name": "B", "slot": 7200000000, "epoch": 1, "live": true, "armed": true, "reason": "", "voting_problem": "", "roles": ["relay"],
+			"output": {"slot": 7199999998, `+equipmentFields+`, "intended_kw": 700, "intended_share_kw": 140, "known_depth": 1,
+				"valid": true, "valid_until": "2027-01-15T08:00:00.25Z", "age_ms": 500, "changed_at": "2027-01-15T07:59:50Z"},
+			"setpoint": {"setpoint_kw": 100, "proposer": {"id": 2, "name": "C"}},
+			"holds": [{"setpoint_kw": 600, "owner": {"id": 0, "name": "A"}, "interface": "modbus", "last_slot": null}, {"setpoint_kw": 500, "owner": null, "last_slot": 7200000008}],
+			"order": {"setpoint_kw": 700, "owner": {"id": 1, "name": "B"}, "interface": "http", "last_slot": 7200000004},
+			"blocked": [{"id": 3, "name": "D"}], "restoring": true, "action_delay_slots": 2,
+			"link": {"declared": {"rate_kbit_s": 1000, `+linkFields+`}, "scheduled": {"rate_kbit_s": 256, `+linkFields+`},
+				"measured": {"rate_kbit_s": 300, "round_trip_ms": 31, "loss_percent": 1.5}},
+			"clock_verified": true, "clock_offset_ms": 0, "newest_decided_slot": 7199999999,
+			"unlisted": [], "weak": [], "counted_out": [0, 3], "counted_out_load_kw": 5000, "peer_problems": [],
+			"counters": {"sent_datagrams": 0, "sent_bytes": 0, "received_datagrams": 0, "received_bytes": 0, "malformed_datagrams": 0, "forged_datagrams": 0,
+				"replayed_datagrams": 0, "throttled_datagrams": 0, "conflicting_decisions": 3}}`)
+	}
+}
+
+func TestStatusBeforeFirstOutput(t *testing.T) {
+	f := startFixture(t, newOptions())
 	f.backend.UpdateState(fenceController)
-	f.assertError(f.sendRequest("GET", "/healthz", ""), 503, "no lease")
-	f.assertJSON(f.sendRequest("GET", "/v1/status", ""), `{"live": false, "reason": "no lease", "voting_problem": "disk full", "roles": [], "unlisted": [3], "weak": [0],
-		"peer_problems": [{"id": 3, "name": "D", "reason": "silent"}, {"id": 900, "reason": "other key"}],
-		"output": {"slot": 0, "setpoint_kw": null, "known_depth": 0, "valid": false, "valid_until": null},`+commonFields)
+	body := f.sendRequest("GET", "/v1/status", "").body
+	for _, fields := range []string{
+		`"live":false,"armed":false,"reason":"no lease","voting_problem":"disk full","roles":[]`,
+		`"output":{"slot":0,"setpoint_kw":null,"share_kw":null,"shadow":false,"intended_kw":null,"intended_share_kw":null,"known_depth":0,"valid":false,"valid_until":null,"age_ms":null,"changed_at":null}`,
+		`"setpoint":null,"holds":[],"order":null,"blocked":[]`, `"measured":{"rate_kbit_s":null,"round_trip_ms":null,"loss_percent":null}`,
+		`"unlisted":[3],"weak":[0],"counted_out":[],"counted_out_load_kw":null`, `"peer_problems":[{"id":3,"name":"D","reason":"silent"},{"id":900,"reason":"other key"}]`,
+	} {
+		if !strings.Contains(body, fields) {
+			t.Errorf("body=%s, expected it to contain %s", body, fields)
+		}
+	}
 }
 
 func TestErrorsAreJSON(t *testing.T) {
@@ -49,7 +89,7 @@ func TestErrorsAreJSON(t *testing.T) {
 	}
 	f.assertError(f.sendRequest("POST", "/v1/proposal", `{"setpoint_kw": 1}`), 405, "DELETE, PUT")
 	f.assertError(f.sendRequest("PUT", "/v1/status", ""), 405, "GET")
-	f.backend.UpdateState(func(state *apitest.State) { state.Error = errors.New("stopping") })
+	f.backend.UpdateState(func(state *backendtest.State) { state.Error = errors.New("stopping") })
 	for _, path := range []string{"/v1/status", "/v1/cluster", "/v1/slots/7200000000", "/v1/slots?last=1", "/healthz"} {
 		f.assertError(f.sendRequest("GET", path, ""), 503, "stopping")
 	}
@@ -77,7 +117,7 @@ func TestClusterView(t *testing.T) {
 func TestDashboardShowsOwnView(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.backend.UpdateState(fenceController)
-	f.backend.AddRecord(model.SlotRecord{Slot: currentSlot - 2, Decision: apitest.NewDecision(9)})
+	f.backend.AddRecord(model.SlotRecord{Slot: currentSlot - 2, Decision: backendtest.NewDecision(9)})
 	f.publishEvents(model.Event{Kind: model.EventDecided, Slot: currentSlot - 2, Hops: 3, At: (currentSlot - 2).GetStart() + 90*time.Millisecond})
 	if page := f.sendRequest("GET", "/", ""); page.statusCode != 200 || !strings.HasPrefix(page.header.Get("Content-Type"), "text/html") {
 		t.Errorf("status=%d header=%v, expected an HTML page", page.statusCode, page.header)

@@ -6,7 +6,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -29,7 +29,7 @@ const (
 
 // registerMap answers requests. It is safe for concurrent use.
 type registerMap struct {
-	backend           api.Backend
+	backend           backend.Backend
 	maxKilowatts      uint32
 	proposalSlotCount int64
 
@@ -38,7 +38,7 @@ type registerMap struct {
 	writtenKilowatts uint32
 }
 
-func newRegisterMap(backend api.Backend, maxKilowatts uint32, proposalSlotCount int64) *registerMap {
+func newRegisterMap(backend backend.Backend, maxKilowatts uint32, proposalSlotCount int64) *registerMap {
 	return &registerMap{backend: backend, maxKilowatts: maxKilowatts, proposalSlotCount: proposalSlotCount, writtenKilowatts: noValue}
 }
 
@@ -121,7 +121,7 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte 
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if _, _, err := m.backend.SetProposal(ctx, kilowatts, m.proposalSlotCount); err != nil {
+	if _, _, err := m.backend.SetProposal(ctx, model.ProposalRequest{Kilowatts: kilowatts, SlotCount: m.proposalSlotCount}); err != nil {
 		return encodeException(request[0], exceptionServerFailure)
 	}
 	m.writtenKilowatts = kilowatts

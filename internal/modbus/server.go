@@ -18,6 +18,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -59,7 +60,7 @@ type Server struct {
 }
 
 // Start validates options, binds the address and serves in the background. Each error is one of configuration.
-func Start(options Options, backend api.Backend) (*Server, error) {
+func Start(options Options, controller backend.Backend) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
@@ -83,7 +84,7 @@ func Start(options Options, backend api.Backend) (*Server, error) {
 		return nil, fmt.Errorf("modbus address=%q: %w", options.Address, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{listener: listener, registers: newRegisterMap(backend, options.MaxSetpointKilowatts, slotCount), cancel: cancel}
+	server := &Server{listener: listener, registers: newRegisterMap(controller, options.MaxSetpointKilowatts, slotCount), cancel: cancel}
 	server.goroutines.Go(func() { server.acceptConnections(ctx) })
 	return server, nil
 }

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -28,9 +28,9 @@ func newOptions() Options {
 	return Options{Address: "127.0.0.1:0", ProposalLifetime: 1100 * time.Millisecond, MaxSetpointKilowatts: maxKilowatts, Logger: slog.New(slog.DiscardHandler)}
 }
 
-func startServer(t *testing.T, options Options) (*Server, *apitest.Backend) {
+func startServer(t *testing.T, options Options) (*Server, *backendtest.Backend) {
 	t.Helper()
-	backend := apitest.NewBackend()
+	backend := backendtest.NewBackend()
 	server, err := Start(options, backend)
 	if err != nil {
 		t.Fatal(err)
@@ -39,8 +39,8 @@ func startServer(t *testing.T, options Options) (*Server, *apitest.Backend) {
 	return server, backend
 }
 
-func applyOutput(state *apitest.State) {
-	state.Status.Output = model.Actuation{Slot: apitest.CurrentSlot - 1, Kilowatts: 120_000, KnownDepth: 2, Valid: true}
+func applyOutput(state *backendtest.State) {
+	state.Status.Output = model.Actuation{Slot: backendtest.CurrentSlot - 1, Kilowatts: 120_000, KnownDepth: 2, Valid: true}
 }
 
 func dialServer(t *testing.T, server *Server) net.Conn {
@@ -113,10 +113,10 @@ func TestRegisters(t *testing.T) {
 	} {
 		assertResponse(t, connection, exchange[0], exchange[1])
 	}
-	if actual, expected := backend.ListProposals(), []apitest.Proposal{{Kilowatts: maxKilowatts, SlotCount: 5}}; !slices.Equal(actual, expected) {
+	if actual, expected := backend.ListProposals(), []model.ProposalRequest{{Kilowatts: maxKilowatts, SlotCount: 5}}; !slices.Equal(actual, expected) {
 		t.Errorf("proposals=%v, expected %v", actual, expected)
 	}
-	backend.UpdateState(func(state *apitest.State) { state.Error = errors.New("stopping") })
+	backend.UpdateState(func(state *backendtest.State) { state.Error = errors.New("stopping") })
 	assertResponse(t, connection, readValid, "84 04")
 	assertResponse(t, connection, "10 0000 0002 04 00000001", "90 04")
 }
@@ -137,7 +137,7 @@ func TestAllowedClients(t *testing.T) {
 	options := newOptions()
 	options.Address = ":0"
 	for _, options.AllowedClients = range [][]string{nil, {"plc.example"}, {"127.0.0.1/33"}} {
-		if _, err := Start(options, apitest.NewBackend()); err == nil || !strings.Contains(err.Error(), "--modbus-allow") {
+		if _, err := Start(options, backendtest.NewBackend()); err == nil || !strings.Contains(err.Error(), "--modbus-allow") {
 			t.Errorf("clients=%q: error=%v, expected one that names --modbus-allow", options.AllowedClients, err)
 		}
 	}
@@ -190,7 +190,7 @@ func TestMbpoll(t *testing.T) {
 			t.Errorf("mbpoll %v: output=%s, expected %q", arguments, output, call[1])
 		}
 	}
-	if actual, expected := backend.ListProposals(), []apitest.Proposal{{Kilowatts: 250_000, SlotCount: 5}}; !slices.Equal(actual, expected) {
+	if actual, expected := backend.ListProposals(), []model.ProposalRequest{{Kilowatts: 250_000, SlotCount: 5}}; !slices.Equal(actual, expected) {
 		t.Errorf("proposals=%v, expected %v", actual, expected)
 	}
 }
@@ -204,7 +204,7 @@ func FuzzRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
-		backend := apitest.NewBackend()
+		backend := backendtest.NewBackend()
 		response := newRegisterMap(backend, maxKilowatts, 1).handleRequest(t.Context(), request)
 		if len(response) < 2 || len(response) > maxPDUBytes || response[0]|0x80 != request[0]|0x80 {
 			t.Fatalf("request=%x: response=%x, expected a PDU of the same function", request, response)

@@ -1,12 +1,32 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// GetStatus implements api.Backend.
+var _ backend.Backend = (*Node)(nil)
+
+// setConfiguration publishes the configuration that the servers see.
+func (n *Node) setConfiguration(clusterConfig *config.Config) {
+	names, zoneNames := clusterConfig.ListNames()
+	n.configuration.Store(&backend.Configuration{ID: n.options.ID, Cluster: clusterConfig.Cluster, Names: names, ZoneNames: zoneNames})
+}
+
+// GetConfiguration implements backend.Backend.
+func (n *Node) GetConfiguration() *backend.Configuration { return n.configuration.Load() }
+
+// ObserveEvents implements backend.Backend.
+func (n *Node) ObserveEvents(observe func(*model.Event)) (stop func()) {
+	return n.hub.ObserveEvents(observe)
+}
+
+// GetStatus implements backend.Backend.
 func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 	err = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
@@ -15,7 +35,18 @@ func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 	return status, err
 }
 
-// GetRecord implements api.Backend. It reads the disk without holding the mutex.
+// GetOutput implements backend.Backend.
+func (n *Node) GetOutput(context.Context) (backend.Reading, error) {
+	var status model.Status
+	var readAt time.Duration
+	err := n.callEngine(func(now model.Instant) {
+		n.engine.ObserveClock(now, &n.output)
+		status, readAt = n.engine.GetStatus(now), now.Wall
+	})
+	return backend.Reading{Output: n.GetConfiguration().NewOutput(status.Output, readAt), CurrentSlot: status.Slot, Live: status.Live}, err
+}
+
+// GetRecord implements backend.Backend. It reads the disk without holding the mutex.
 func (n *Node) GetRecord(_ context.Context, slot model.Slot) (record model.SlotRecord, found bool, err error) {
 	err = n.callEngine(func(model.Instant) { record, found = n.engine.GetRecentRecord(slot) })
 	if err == nil && !found {
@@ -24,20 +55,37 @@ func (n *Node) GetRecord(_ context.Context, slot model.Slot) (record model.SlotR
 	return record, found, err
 }
 
-// SetProposal implements api.Backend.
-func (n *Node) SetProposal(_ context.Context, kilowatts uint32, slotCount int64) (first, last model.Slot, err error) {
-	err = n.callEngine(func(now model.Instant) {
-		first, last, _ = n.engine.SetProposal(now, model.ProposalRequest{Kilowatts: kilowatts, SlotCount: slotCount}, &n.output)
-		n.lastUserProposalSlot = last
+// SetProposal implements backend.Backend.
+func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
+	stopError := n.callEngine(func(now model.Instant) {
+		if first, last, err = n.engine.SetProposal(now, request, &n.output); err == nil {
+			n.lastUserProposalSlot = last
+		}
 	})
-	return first, last, err
+	return first, last, cmp.Or(stopError, err)
 }
 
-// WithdrawProposal implements api.Backend.
-func (n *Node) WithdrawProposal(context.Context) (last model.Slot, err error) {
+// WithdrawProposal implements backend.Backend.
+func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, err error) {
 	err = n.callEngine(func(now model.Instant) {
-		last = n.engine.WithdrawProposal(now, model.Source{}, &n.output)
+		last = n.engine.WithdrawProposal(now, source, &n.output)
 		n.lastUserProposalSlot = 0
 	})
 	return last, err
+}
+
+// ExecuteCommand implements backend.Backend.
+func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error) {
+	var pending backend.PendingCommand
+	var submitError error
+	stopError := n.callEngine(func(now model.Instant) {
+		var commandID uint64
+		if commandID, submitError = n.engine.SubmitCommand(now, command, &n.output); submitError == nil {
+			pending = n.hub.TrackCommand(commandID)
+		}
+	})
+	if err := cmp.Or(stopError, submitError); err != nil {
+		return 0, err
+	}
+	return pending.WaitForDecision(ctx)
 }

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -42,7 +41,7 @@ func newDiskTest(t *testing.T) (*testCluster, *memfs.FS) {
 func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites bool) *memoryController {
 	c.t.Helper()
 	opened, err := node.Open(node.Options{
-		Config: c.config, ID: 2, DataDirectory: memoryDirectory, FS: disk, Hub: api.NewHub(), Logger: slog.New(slog.DiscardHandler),
+		Config: c.config, ID: 2, DataDirectory: memoryDirectory, FS: disk, Logger: slog.New(slog.DiscardHandler),
 		BackgroundWrites: backgroundWrites,
 	})
 	testutil.RequireNoError(c.t, err)

@@ -130,7 +130,7 @@ func (n *Node) applyOutput(now model.Instant) {
 		if n.lab != nil {
 			n.lab.writeEvents(now, output.Events)
 		}
-		n.options.Hub.Publish(now, output.Events)
+		n.hub.Publish(now, output.Events)
 		n.logEvents(output.Events)
 	}
 	output.Reset()

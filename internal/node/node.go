@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
@@ -37,7 +37,6 @@ type Options struct {
 	FS            storage.FS
 	// ListenAddress is the local UDP address. The zero value selects the controller's address in Config.
 	ListenAddress netip.AddrPort
-	Hub           *api.Hub
 	Logger        *slog.Logger
 	// BackgroundWrites keeps history writes off the event loop even while the disk is
 	// fast, so that the first write to a disk that turns slow cannot block the loop. It
@@ -55,10 +54,12 @@ type Node struct {
 	store   *storage.Store
 	log     *logQueue
 	// votesQueued wakes the goroutine that syncs pendingVotes.
-	votesQueued chan struct{}
-	flushes     *flushHandoff
-	files       hostio.FS
-	diskMonitor diskMonitor
+	votesQueued   chan struct{}
+	flushes       *flushHandoff
+	files         hostio.FS
+	diskMonitor   diskMonitor
+	hub           backend.Hub
+	configuration atomic.Pointer[backend.Configuration]
 
 	// mutex guards all fields below.
 	mutex     sync.Mutex
@@ -98,6 +99,7 @@ func Open(options Options) (*Node, error) {
 		timerDeadline: model.Never, keyring: wire.NewKeyring(clusterConfig.Cluster), sentDatagrams: new(atomic.Uint64),
 	}
 	n.setKeys(keys)
+	n.setConfiguration(clusterConfig)
 	// The socket comes first, so that a wrong --id that collides with a running controller does not claim a directory.
 	if err := n.openSocket(); err != nil {
 		return nil, err

@@ -1,3 +1,4 @@
+// Package apitest provides credentials for tests of the HTTP server and its clients.
 package apitest
 
 import (

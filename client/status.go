@@ -1,0 +1,134 @@
+package client
+
+import "time"
+
+// Output is the load to shed, on which a controller acts.
+type Output struct {
+	// Slot is 0 and all kilowatt values are nil until a slot was applied.
+	Slot int64 `json:"slot"`
+	// SetpointKilowatts is the output that equipment follows. It is 0 in shadow mode.
+	SetpointKilowatts *int64 `json:"setpoint_kw"`
+	// ShareKilowatts is this site's part of SetpointKilowatts. It is nil if the configuration lists no sheddable load.
+	ShareKilowatts *int64 `json:"share_kw"`
+	Shadow         bool   `json:"shadow"`
+	// IntendedKilowatts and IntendedShareKilowatts are the two values above as they would be without shadow mode.
+	IntendedKilowatts      *int64 `json:"intended_kw"`
+	IntendedShareKilowatts *int64 `json:"intended_share_kw"`
+	KnownDepth             int    `json:"known_depth"`
+	Valid                  bool   `json:"valid"`
+	// ValidUntil is nil unless Valid.
+	ValidUntil *time.Time `json:"valid_until"`
+	// AgeMilliseconds is the time from the start of Slot to the start of the current slot. It is nil if Slot is 0.
+	AgeMilliseconds *int64 `json:"age_ms"`
+	// ChangedAt is when the value last changed on this controller, or nil if that is unknown.
+	ChangedAt *time.Time `json:"changed_at"`
+}
+
+// Site names a controller.
+type Site struct {
+	ID   int    `json:"id"`
+	Name string `json:"name,omitempty"`
+}
+
+// Setpoint is a decided proposal.
+type Setpoint struct {
+	Kilowatts int64 `json:"setpoint_kw"`
+	Proposer  Site  `json:"proposer"`
+}
+
+// Hold is a floor on the output that a decided proposal has left, or an operator's order.
+type Hold struct {
+	Kilowatts int64 `json:"setpoint_kw"`
+	// Owner is the controller that took the proposal or order. It is nil for a hold that was merged from several.
+	Owner *Site `json:"owner"`
+	// Interface is "http", "modbus", "iec104" or "lab". It is empty if Owner is nil.
+	Interface string `json:"interface,omitempty"`
+	// LastSlot is nil for a hold that lasts until it is lowered or released.
+	LastSlot *int64 `json:"last_slot"`
+}
+
+// Link describes one direction of a controller's access link.
+type Link struct {
+	RateKbitPerSecond  float64 `json:"rate_kbit_s"`
+	DelayMilliseconds  float64 `json:"delay_ms"`
+	JitterMilliseconds float64 `json:"jitter_ms"`
+	LossPercent        float64 `json:"loss_percent"`
+	BudgetPerSlot      int     `json:"budget_per_slot"`
+	OverheadBytes      int     `json:"overhead_bytes"`
+}
+
+// MeasuredLink holds what a controller has measured. A value is nil before its first measurement.
+type MeasuredLink struct {
+	RateKbitPerSecond     *float64 `json:"rate_kbit_s"`
+	RoundTripMilliseconds *float64 `json:"round_trip_ms"`
+	LossPercent           *float64 `json:"loss_percent"`
+}
+
+// LinkStatus compares the link in the configuration, the link that the agreed schedule assumes, and the measurements.
+type LinkStatus struct {
+	Declared  Link         `json:"declared"`
+	Scheduled Link         `json:"scheduled"`
+	Measured  MeasuredLink `json:"measured"`
+}
+
+// PeerProblem names a peer that misbehaves or is absent.
+type PeerProblem struct {
+	ID     int    `json:"id"`
+	Name   string `json:"name,omitempty"`
+	Reason string `json:"reason"`
+}
+
+// Counters are totals since the controller started.
+type Counters struct {
+	SentDatagrams        uint64 `json:"sent_datagrams"`
+	SentBytes            uint64 `json:"sent_bytes"`
+	ReceivedDatagrams    uint64 `json:"received_datagrams"`
+	MalformedDatagrams   uint64 `json:"malformed_datagrams"`
+	ForgedDatagrams      uint64 `json:"forged_datagrams"`
+	ReplayedDatagrams    uint64 `json:"replayed_datagrams"`
+	ThrottledDatagrams   uint64 `json:"throttled_datagrams"`
+	ReceivedBytes        uint64 `json:"received_bytes"`
+	ConflictingDecisions uint64 `json:"conflicting_decisions"`
+}
+
+// Status is a controller's state at one instant. No slice in it is nil.
+type Status struct {
+	ID   int    `json:"id"`
+	Name string `json:"name,omitempty"`
+	Slot int64  `json:"slot"`
+	// Epoch numbers the configuration in force, from 1.
+	Epoch int64 `json:"epoch"`
+	Live  bool  `json:"live"`
+	// Armed is true while a new setpoint could be applied.
+	Armed bool `json:"armed"`
+	// Reason says why the controller is fenced or not armed. It is empty while Armed.
+	Reason string `json:"reason"`
+	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.
+	VotingProblem string `json:"voting_problem"`
+	// Roles holds any of "coordinator", "acceptor" and "relay".
+	Roles  []string `json:"roles"`
+	Output Output   `json:"output"`
+	// Setpoint, Holds, Order, Blocked and Restoring are the state behind the output. Setpoint is nil if Output.Slot was refused.
+	Setpoint *Setpoint `json:"setpoint"`
+	Holds    []Hold    `json:"holds"`
+	Order    *Hold     `json:"order"`
+	Blocked  []Site    `json:"blocked"`
+	// Restoring is true while the restoration policy keeps the output above the setpoint and the holds.
+	Restoring bool `json:"restoring"`
+	// ActionDelaySlots is the agreed number of slot boundaries from a slot's start until it is due.
+	ActionDelaySlots int        `json:"action_delay_slots"`
+	Link             LinkStatus `json:"link"`
+	ClockVerified    bool       `json:"clock_verified"`
+	// ClockOffsetMilliseconds is the host clock minus the committee's clock.
+	ClockOffsetMilliseconds float64 `json:"clock_offset_ms"`
+	NewestDecidedSlot       int64   `json:"newest_decided_slot"`
+	// Unlisted controllers get no lease. Neither they nor Weak ones get a heavy role.
+	Unlisted []int `json:"unlisted"`
+	Weak     []int `json:"weak"`
+	// CountedOut lists the controllers that the newest mark counted out. They may not follow the output.
+	CountedOut []int `json:"counted_out"`
+	// CountedOutLoadKilowatts is their sheddable load. It is nil if the configuration lists none.
+	CountedOutLoadKilowatts *int64        `json:"counted_out_load_kw"`
+	PeerProblems            []PeerProblem `json:"peer_problems"`
+	Counters                Counters      `json:"counters"`
+}

@@ -1,0 +1,128 @@
+package api
+
+import (
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+func (s *service) convertStatus(status model.Status) client.Status {
+	configuration, countedOut := s.backend.GetConfiguration(), s.events.getCountedOut()
+	reply := client.Status{
+		ID:                      int(status.ID),
+		Name:                    configuration.GetName(status.ID),
+		Slot:                    int64(status.Slot),
+		Epoch:                   int64(status.Epoch),
+		Live:                    status.Live,
+		Armed:                   status.Output.Armed,
+		Reason:                  status.Reason,
+		VotingProblem:           status.VotingProblem,
+		Roles:                   []string{},
+		Output:                  convertOutput(configuration, status.Output, status.Slot),
+		Holds:                   []client.Hold{},
+		Blocked:                 []client.Site{},
+		Restoring:               status.Shedding.IsRestoring,
+		ActionDelaySlots:        status.ActionDelay,
+		Link:                    convertLinkStatus(status.Link),
+		ClockVerified:           status.ClockVerified,
+		ClockOffsetMilliseconds: convertToTruncatedMilliseconds(status.ClockOffset),
+		NewestDecidedSlot:       int64(status.NewestDecidedSlot),
+		Unlisted:                convertIDs(status.Unlisted),
+		Weak:                    convertIDs(status.Weak),
+		CountedOut:              convertIDs(countedOut),
+		CountedOutLoadKilowatts: sumSheddableLoad(&configuration.Cluster, countedOut),
+		PeerProblems:            []client.PeerProblem{},
+		Counters:                client.Counters(status.Counters),
+	}
+	for _, role := range status.Roles {
+		reply.Roles = append(reply.Roles, string(role))
+	}
+	if setpoint := status.Shedding.Setpoint; setpoint.Present {
+		reply.Setpoint = &client.Setpoint{Kilowatts: int64(setpoint.Kilowatts), Proposer: convertSite(configuration, setpoint.Proposer)}
+	}
+	for _, hold := range status.Shedding.Holds {
+		reply.Holds = append(reply.Holds, convertHold(configuration, hold))
+	}
+	if status.Shedding.HasOrder {
+		reply.Order = new(convertHold(configuration, status.Shedding.Order))
+	}
+	for _, id := range status.Shedding.Blocked {
+		reply.Blocked = append(reply.Blocked, convertSite(configuration, id))
+	}
+	for _, problem := range status.PeerProblems {
+		reply.PeerProblems = append(reply.PeerProblems, client.PeerProblem{ID: int(problem.ID), Name: configuration.GetName(problem.ID), Reason: problem.Reason})
+	}
+	return reply
+}
+
+func convertOutput(configuration *backend.Configuration, actuation model.Actuation, currentSlot model.Slot) client.Output {
+	output := configuration.NewOutput(actuation, 0)
+	reply := client.Output{
+		Slot:       int64(output.Slot),
+		Shadow:     output.IsShadow,
+		KnownDepth: int(output.KnownDepth),
+		Valid:      output.Valid,
+		ValidUntil: convertOptionalTime(output.ValidUntil),
+		ChangedAt:  convertOptionalTime(output.ChangedAt),
+	}
+	if output.Slot == 0 {
+		return reply
+	}
+	reply.SetpointKilowatts, reply.IntendedKilowatts = new(int64(output.EquipmentKilowatts)), new(int64(output.Kilowatts))
+	reply.AgeMilliseconds = new(int64(max(currentSlot-output.Slot, 0)) * model.SlotDuration.Milliseconds())
+	if share, hasShare := shedding.GetShare(&configuration.Cluster, configuration.ID, output.Kilowatts); hasShare {
+		reply.ShareKilowatts, reply.IntendedShareKilowatts = new(int64(output.ShareKilowatts)), new(int64(share))
+	}
+	return reply
+}
+
+// sumSheddableLoad returns nil if cluster lists no sheddable load.
+func sumSheddableLoad(cluster *model.Cluster, ids []model.NodeID) *int64 {
+	loads := cluster.Policy.SheddableKilowatts
+	if len(loads) == 0 {
+		return nil
+	}
+	var sum int64
+	for _, id := range ids {
+		// A mark can be from a configuration with more members.
+		if int(id) < len(loads) {
+			sum += int64(loads[id])
+		}
+	}
+	return &sum
+}
+
+func convertSite(configuration *backend.Configuration, id model.NodeID) client.Site {
+	return client.Site{ID: int(id), Name: configuration.GetName(id)}
+}
+
+func convertHold(configuration *backend.Configuration, hold model.Hold) client.Hold {
+	reply := client.Hold{Kilowatts: int64(hold.Kilowatts)}
+	if hold.HasOwner {
+		reply.Owner, reply.Interface = new(convertSite(configuration, hold.Owner)), hold.Interface.String()
+	}
+	if hold.LastSlot != 0 {
+		reply.LastSlot = new(int64(hold.LastSlot))
+	}
+	return reply
+}
+
+func convertLinkStatus(link model.LinkStatus) client.LinkStatus {
+	reply := client.LinkStatus{Declared: convertLink(link.Declared), Scheduled: convertLink(link.Scheduled)}
+	if link.MeasuredRoundTrip != 0 {
+		reply.Measured.RoundTripMilliseconds = new(convertToTruncatedMilliseconds(link.MeasuredRoundTrip))
+		reply.Measured.LossPercent = new(link.MeasuredLossPercent)
+	}
+	if link.MeasuredRateKbitPerSecond != 0 {
+		reply.Measured.RateKbitPerSecond = new(link.MeasuredRateKbitPerSecond)
+	}
+	return reply
+}
+
+func convertLink(link model.Link) client.Link {
+	return client.Link{
+		RateKbitPerSecond: link.RateKbitPerSecond, LossPercent: link.LossPercent, BudgetPerSlot: link.BudgetPerSlot, OverheadBytes: link.OverheadBytes,
+		DelayMilliseconds: convertToTruncatedMilliseconds(link.Delay), JitterMilliseconds: convertToTruncatedMilliseconds(link.Jitter),
+	}
+}

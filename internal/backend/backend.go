@@ -1,0 +1,52 @@
+// Package backend defines the controller as the HTTP, Modbus and IEC 104 servers see it.
+package backend
+
+import (
+	"context"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Backend is the controller behind the servers. Its methods are called concurrently.
+//
+// An error wraps model.ErrRefused if the policy or a limit forbids a request, and
+// model.ErrUndeliverable if the request cannot reach the coordinators now. Any other
+// error, except ErrOutcomeUnknown, means that the controller is stopping.
+type Backend interface {
+	// GetConfiguration returns the configuration in force. A later call can return another one.
+	GetConfiguration() *Configuration
+	// GetStatus computes the status from the clock at the time of the call.
+	GetStatus(ctx context.Context) (model.Status, error)
+	// GetOutput is GetStatus for a caller that needs only the output.
+	GetOutput(ctx context.Context) (Reading, error)
+	// GetRecord returns false if the outcome of slot is not known here, which includes
+	// future slots and corrupt records. The caller applies the retention limit.
+	GetRecord(ctx context.Context, slot model.Slot) (model.SlotRecord, bool, error)
+	// ObserveEvents is Hub.ObserveEvents. WatchOutput builds a subscription to output changes on it.
+	ObserveEvents(observe func(*model.Event)) (stop func())
+
+	// SetProposal replaces the proposal of request.Source from the next cut-off. The caller
+	// has checked Kilowatts against Cluster.MaxSetpointKilowatts, and that SlotCount is positive.
+	SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, err error)
+	// WithdrawProposal returns the last slot for which a proposal of source can have stood.
+	WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, error)
+	// ExecuteCommand returns the slot whose decision reflects command. If there is none
+	// within CommandTimeout, or ctx ends first, the error wraps ErrOutcomeUnknown.
+	ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error)
+}
+
+// Configuration is one controller's view of a configuration. It is immutable.
+type Configuration struct {
+	ID      model.NodeID
+	Cluster model.Cluster
+	// Names is indexed by controller ID, and ZoneNames by zone index. Either can be nil.
+	Names, ZoneNames []string
+}
+
+// GetName returns "" for a controller that has no name or is not a member.
+func (c *Configuration) GetName(id model.NodeID) string {
+	if int(id) < len(c.Names) {
+		return c.Names[id]
+	}
+	return ""
+}

@@ -1,0 +1,152 @@
+// Package backendtest provides a fake controller for tests of the servers and their clients.
+package backendtest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// CurrentSlot is the slot of a new Backend. It starts at 2027-01-15T08:00:00Z.
+const CurrentSlot model.Slot = 7_200_000_000
+
+// State is what a Backend answers with.
+type State struct {
+	Status  model.Status
+	Records map[model.Slot]model.SlotRecord
+	// Error, unless nil, is returned by every call.
+	Error error
+	// RequestError, unless nil, is returned by SetProposal and ExecuteCommand.
+	RequestError error
+}
+
+// Backend implements backend.Backend. Its clock stands at the start of Status.Slot. It is safe for concurrent use.
+type Backend struct {
+	backend.Hub
+	configuration atomic.Pointer[backend.Configuration]
+
+	mutex     sync.Mutex
+	state     State
+	proposals []model.ProposalRequest
+	commands  []model.Command
+}
+
+var _ backend.Backend = (*Backend)(nil)
+
+// NewBackend returns live controller 1 of the controllers A to D in the zones north and south, without records.
+func NewBackend() *Backend {
+	b := &Backend{state: State{
+		Status:  model.Status{ID: 1, Slot: CurrentSlot, Epoch: 1, Live: true, ClockVerified: true, NewestDecidedSlot: CurrentSlot - 1},
+		Records: map[model.Slot]model.SlotRecord{},
+	}}
+	b.configuration.Store(&backend.Configuration{ID: 1, Cluster: model.NewCluster(4, 1, 2), Names: []string{"A", "B", "C", "D"}, ZoneNames: []string{"north", "south"}})
+	return b
+}
+
+// NewDecision returns a round 2 decision of a proposal of controller 2, with an equal output.
+func NewDecision(kilowatts uint32) model.Decision {
+	return model.Decision{Proposal: model.Proposal{Kilowatts: kilowatts, Proposer: 2, Present: true}, Round: 2, HasOutput: true, OutputKilowatts: kilowatts}
+}
+
+// UpdateState calls update with exclusive access.
+func (b *Backend) UpdateState(update func(*State)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	update(&b.state)
+}
+
+// UpdateConfiguration replaces the configuration with a shallow copy that update has modified.
+func (b *Backend) UpdateConfiguration(update func(*backend.Configuration)) {
+	configuration := *b.configuration.Load()
+	update(&configuration)
+	b.configuration.Store(&configuration)
+}
+
+// SetOutput replaces Status.Output and publishes EventOutputChanged.
+func (b *Backend) SetOutput(output model.Actuation) {
+	b.UpdateState(func(state *State) {
+		state.Status.Output = output
+		b.Publish(model.Instant{}, []model.Event{{Kind: model.EventOutputChanged, At: state.Status.Slot.GetStart(), Slot: output.Slot, Output: output}})
+	})
+}
+
+// AddRecord stores record.
+func (b *Backend) AddRecord(record model.SlotRecord) {
+	b.UpdateState(func(state *State) { state.Records[record.Slot] = record })
+}
+
+// ListProposals returns the accepted proposals and withdrawals. A withdrawal has only its Source.
+func (b *Backend) ListProposals() []model.ProposalRequest {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.proposals)
+}
+
+// ListCommands returns the accepted commands.
+func (b *Backend) ListCommands() []model.Command {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.commands)
+}
+
+// GetConfiguration implements backend.Backend.
+func (b *Backend) GetConfiguration() *backend.Configuration { return b.configuration.Load() }
+
+// GetStatus implements backend.Backend.
+func (b *Backend) GetStatus(context.Context) (model.Status, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.state.Status, b.state.Error
+}
+
+// GetOutput implements backend.Backend.
+func (b *Backend) GetOutput(ctx context.Context) (backend.Reading, error) {
+	status, err := b.GetStatus(ctx)
+	return backend.Reading{Output: b.GetConfiguration().NewOutput(status.Output, status.Slot.GetStart()), CurrentSlot: status.Slot, Live: status.Live}, err
+}
+
+// GetRecord implements backend.Backend.
+func (b *Backend) GetRecord(_ context.Context, slot model.Slot) (model.SlotRecord, bool, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	record, found := b.state.Records[slot]
+	return record, found, b.state.Error
+}
+
+// SetProposal implements backend.Backend.
+func (b *Backend) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
+	slot, err := b.acceptRequest(func() { b.proposals = append(b.proposals, request) })
+	return slot + 1, slot + model.Slot(request.SlotCount), err
+}
+
+// WithdrawProposal implements backend.Backend.
+func (b *Backend) WithdrawProposal(_ context.Context, source model.Source) (model.Slot, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.state.Error == nil {
+		b.proposals = append(b.proposals, model.ProposalRequest{Source: source})
+	}
+	return b.state.Status.Slot, b.state.Error
+}
+
+// ExecuteCommand implements backend.Backend. It returns the next slot at once.
+func (b *Backend) ExecuteCommand(_ context.Context, command model.Command) (model.Slot, error) {
+	slot, err := b.acceptRequest(func() { b.commands = append(b.commands, command) })
+	return slot + 1, err
+}
+
+// acceptRequest calls store unless the state has an error, and returns the current slot.
+func (b *Backend) acceptRequest(store func()) (model.Slot, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	err := cmp.Or(b.state.Error, b.state.RequestError)
+	if err == nil {
+		store()
+	}
+	return b.state.Status.Slot, err
+}

@@ -1,0 +1,65 @@
+package backend
+
+import (
+	"context"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+// OutputQueueCapacity is the number of changes that WatchOutput buffers for a subscriber.
+const OutputQueueCapacity = 64
+
+// Output is the controller's output at one instant.
+type Output struct {
+	// Actuation.Kilowatts is the decided output, also in shadow mode. Equipment must not see it.
+	model.Actuation
+	// At is the Unix time of the read or of the change.
+	At time.Duration
+	// EquipmentKilowatts is the output that equipment sees, and ShareKilowatts this site's part of it. Both are 0 if IsShadow.
+	EquipmentKilowatts, ShareKilowatts uint32
+	// HasShare is false if the configuration lists no sheddable load.
+	HasShare bool
+	IsShadow bool
+}
+
+// Reading is the result of Backend.GetOutput.
+type Reading struct {
+	Output
+	CurrentSlot model.Slot
+	Live        bool
+}
+
+// NewOutput derives the values that equipment sees from actuation. at is a Unix time.
+func (c *Configuration) NewOutput(actuation model.Actuation, at time.Duration) Output {
+	output := Output{Actuation: actuation, At: at, IsShadow: c.Cluster.Policy.IsShadow}
+	output.EquipmentKilowatts = shedding.GetEquipmentKilowatts(&c.Cluster, actuation.Kilowatts)
+	output.ShareKilowatts, output.HasShare = shedding.GetShare(&c.Cluster, c.ID, output.EquipmentKilowatts)
+	return output
+}
+
+// WatchOutput returns the changes of the output or its flags, in order, and closes the channel when
+// ctx ends. A full queue drops its oldest change, so the last one received is always the newest.
+// A caller that needs the current output too calls GetOutput after WatchOutput.
+func WatchOutput(ctx context.Context, controller Backend) <-chan Output {
+	changes := make(chan Output, OutputQueueCapacity)
+	stop := controller.ObserveEvents(func(event *model.Event) {
+		if event.Kind != model.EventOutputChanged {
+			return
+		}
+		if len(changes) == cap(changes) {
+			select {
+			case <-changes:
+			default:
+			}
+		}
+		// The send cannot block: observers run one at a time, so there is no other sender.
+		changes <- controller.GetConfiguration().NewOutput(event.Output, event.At)
+	})
+	context.AfterFunc(ctx, func() {
+		stop()
+		close(changes)
+	})
+	return changes
+}
