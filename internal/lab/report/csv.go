@@ -46,7 +46,7 @@ func listColumns(header *history.Header) []column {
 		{"proposer", func(r *SlotResult) any { return getOptional(r.Decision.Proposer, r.Decision.Present) }},
 		{"highest_proposal_kw", func(r *SlotResult) any { return getOptional(r.HighestProposal.Kilowatts, r.HighestProposal.Present) }},
 		{"first_decision_ms", func(r *SlotResult) any { return formatLatency(r.FirstDecisionMs) }},
-		{"last_controller", func(r *SlotResult) any { return getOptional(r.LastController, r.hasSample[0]) }},
+		{"last_controller", func(r *SlotResult) any { return getOptional(r.LastController, r.hasSample[0] && r.HealthyCount > 0) }},
 		{"on_time", func(r *SlotResult) any { return countFlag(r.OnTime) }},
 		{"applied", func(r *SlotResult) any { return countFlag(r.Applied) }},
 		{"highest", func(r *SlotResult) any { return countFlag(r.Highest) }},

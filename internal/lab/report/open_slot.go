@@ -130,7 +130,7 @@ func (s *openSlot) getResult() SlotResult {
 		result.LastController = model.NodeID(undecidedID)
 	}
 	for level, progress := range s.levels {
-		result.hasSample[level] = progress.hasArrival || progress.waiting.Any()
+		result.hasSample[level] = progress.hasArrival || progress.waiting.Any() || result.HealthyCount == 0
 		if level == 0 {
 			continue
 		}
@@ -141,7 +141,7 @@ func (s *openSlot) getResult() SlotResult {
 	}
 	result.OnTime = result.Decision.Present && !s.isInterrupted && result.DecisionMs <= convertDuration(model.DecisionDeadline)
 	result.Applied = result.HealthyCount > 0 && s.timelyMarkCount == result.HealthyCount && s.unapplied.None()
-	result.Highest = result.Decision.Present && !isBelow(result.Decision, result.HighestProposal)
+	result.Highest = result.HealthyCount > 0 && result.Decision.Present && !isBelow(result.Decision, result.HighestProposal)
 	result.Dip = result.State != StatePending && isBelow(result.Decision, s.standingProposal)
 	return result
 }

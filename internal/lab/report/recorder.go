@@ -146,6 +146,7 @@ func (r *Recorder) Close(resources history.Resources) (*Summary, error) {
 	rows := r.meter.finishRows()
 	summary := r.meter.summarizeRows(rows)
 	summary.Result, summary.Resources = r.checker.Finish(), resources
+	summary.setVerdict()
 	if r.writer == nil {
 		return summary, r.invalidRecord
 	}

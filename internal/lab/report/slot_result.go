@@ -43,11 +43,20 @@ type SlotResult struct {
 
 	host hostSample
 	// hasSample is false for a level (0 is the decision) that no healthy controller reached or still lacks.
+	// A slot without a healthy controller has an infinite sample at each level.
 	hasSample [model.MaxDepth + 1]bool
 	hasCounts bool
 	// repairAt is the time of the first repair during the slot, or 0.
 	repairAt time.Duration
 }
+
+// isCounted is false for a slot that has healthy controllers, none of which proposed.
+func (r *SlotResult) isCounted() bool { return r.HighestProposal.Present || r.HealthyCount == 0 }
+
+func (r *SlotResult) isMiss() bool { return r.isCounted() && !r.OnTime }
+
+// isLate reports whether a healthy controller lacked the outcome at the deadline.
+func (r *SlotResult) isLate() bool { return r.DecisionMs > convertDuration(model.DecisionDeadline) }
 
 // String returns the slot's line for a terminal.
 func (r *SlotResult) String() string {
@@ -59,7 +68,7 @@ func (r *SlotResult) String() string {
 	if r.DecisionMs.IsFinite() {
 		latency = r.DecisionMs.String()
 	}
-	if r.HighestProposal.Present && !r.OnTime {
+	if r.isMiss() {
 		remark = "  MISS"
 	}
 	return fmt.Sprintf("slot %-6d %12s  %9s  rounds %d  depth %d  datagrams %d  healthy %d%s",

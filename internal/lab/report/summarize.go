@@ -12,7 +12,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 	cluster := &m.header.Cluster
 	summary := &Summary{
 		Name: m.header.Name, Seed: m.header.Seed, Simulated: m.header.Simulated, Controllers: cluster.GetSize(),
-		FirstSlot: m.firstSlot, Slots: int64(len(rows)), KnownMs: map[string]Percentiles{},
+		FirstSlot: m.firstSlot, Slots: int64(len(rows)), PlannedSlots: m.header.SlotCount, KnownMs: map[string]Percentiles{},
 		Recovery: m.recovery, UnexpectedExits: m.exitCount, ClockToleranceMs: convertDuration(m.header.ClockTolerance),
 		DecisionMs:       getPercentiles(rows, 0),
 		DatagramsPerSlot: getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Datagrams, true }),
@@ -47,16 +47,18 @@ func countFlag(flag bool) int64 {
 	return 0
 }
 
-// setFractions leaves out the slots without a healthy proposal, which neither extend nor end a run of misses.
+// setFractions leaves out the slots that are not counted, which neither extend nor end a run of misses.
 func (s *Summary) setFractions(rows []SlotResult, depth int) {
 	var knownCount, appliedCount, highestCount, missRun int64
 	var validMs, healthyMs Milliseconds
 	for index := range rows {
 		row := &rows[index]
-		if !row.HighestProposal.Present {
+		if !row.isCounted() {
 			s.SlotsWithoutProposal++
+			s.LateSlotsWithoutProposal += countFlag(row.isLate())
 			continue
 		}
+		s.SlotsWithoutHealthyController += countFlag(row.HealthyCount == 0)
 		if missRun++; row.OnTime {
 			missRun = 0
 		}
@@ -68,12 +70,12 @@ func (s *Summary) setFractions(rows []SlotResult, depth int) {
 		validMs += row.ValidMs
 		healthyMs += Milliseconds(row.HealthyCount) * convertDuration(model.SlotDuration)
 	}
-	if slotCount := float64(s.Slots - s.SlotsWithoutProposal); slotCount > 0 {
+	if slotCount := float64(s.getCountedSlots()); slotCount > 0 {
 		s.OnTimeFraction = (slotCount - float64(s.MissedSlots)) / slotCount
 		s.KnownFraction = float64(knownCount) / slotCount
 		s.AppliedFraction = float64(appliedCount) / slotCount
 		s.HighestFraction = float64(highestCount) / slotCount
-		s.ValidFraction = float64(validMs / healthyMs)
+		s.ValidFraction = float64(validMs / max(healthyMs, 1))
 	}
 }
 

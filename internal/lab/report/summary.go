@@ -41,14 +41,21 @@ type Recovery struct {
 
 // Summary is the content of summary.json. docs/results.md defines each key.
 type Summary struct {
-	Name        string `json:"name"`
-	Seed        int64  `json:"seed"`
-	Simulated   bool   `json:"simulated"`
-	Controllers int    `json:"controllers"`
+	Name        string  `json:"name"`
+	Seed        int64   `json:"seed"`
+	Simulated   bool    `json:"simulated"`
+	Controllers int     `json:"controllers"`
+	Verdict     Verdict `json:"verdict"`
+	// PlannedSlots exceeds Slots if the run was interrupted. It is 0 for a run without a planned end.
+	PlannedSlots int64 `json:"planned_slots"`
+	// RequiredSlots is the run length at which its misses support the target. It is 0 below the target.
+	RequiredSlots int64 `json:"required_slots,omitempty"`
 	// FirstSlot is the absolute number of measured slot 0.
-	FirstSlot            model.Slot `json:"first_slot"`
-	Slots                int64      `json:"slots"`
-	SlotsWithoutProposal int64      `json:"slots_without_proposal"`
+	FirstSlot                     model.Slot `json:"first_slot"`
+	Slots                         int64      `json:"slots"`
+	SlotsWithoutProposal          int64      `json:"slots_without_proposal"`
+	LateSlotsWithoutProposal      int64      `json:"late_slots_without_proposal"`
+	SlotsWithoutHealthyController int64      `json:"slots_without_healthy_controller"`
 	check.Result
 
 	OnTimeFraction       float64                `json:"on_time_fraction"`

@@ -76,6 +76,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 	for _, line := range listViolations(s) {
 		fmt.Fprintf(&text, "    %s\n", line)
 	}
+	headline, evidence := s.describeVerdict()
+	addLine("verdict", "%s: %s", headline, evidence)
 	_, err := io.WriteString(output, text.String())
 	return err
 }

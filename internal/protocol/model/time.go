@@ -10,6 +10,9 @@ const SlotDuration = 250 * time.Millisecond
 // DecisionDeadline is the service limit from slot start to the last decision.
 const DecisionDeadline = 150 * time.Millisecond
 
+// SlotsPerAllowedMiss states the service target: 99.9% of the slots meet DecisionDeadline.
+const SlotsPerAllowedMiss = 1000
+
 // ToleratedPause is the longest absence for which marks wait.
 const ToleratedPause = 300 * time.Millisecond
 
