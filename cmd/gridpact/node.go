@@ -13,10 +13,11 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/lab/labhost"
 	"github.com/mistral-grid/gridpact/internal/modbus"
 	"github.com/mistral-grid/gridpact/internal/node"
-	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
-	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 type nodeOptions struct {
@@ -78,13 +79,7 @@ func (o *nodeOptions) loadConfig(lab *labcontrol.Server) (*config.Config, error)
 	return config.Load(*o.configPath)
 }
 
-func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, err error) {
-	var lab *labcontrol.Server
-	if o.lab {
-		if lab, err = labcontrol.OpenInherited(); err != nil {
-			return options, err
-		}
-	}
+func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) (options node.Options, err error) {
 	clusterConfig, err := o.loadConfig(lab)
 	if err != nil {
 		return options, err
@@ -97,8 +92,8 @@ func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, e
 		return options, errors.New("--data-dir is empty, expected a directory")
 	}
 	options = node.Options{
-		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory, FS: storage.OSFS{}, ListenAddress: o.listenAddress,
-		Logger: o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[id].Name), Lab: lab,
+		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory,
+		Logger:           o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[id].Name),
 		BackgroundWrites: o.backgroundWrites,
 	}
 	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())
@@ -110,17 +105,46 @@ func (o *nodeOptions) buildOptions(logOutput io.Writer) (options node.Options, e
 	return options, nil
 }
 
-func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) error {
+func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (err error) {
 	node.LimitParallelism()
-	options, err := o.buildOptions(logOutput)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var labServer *labcontrol.Server
+	if o.lab {
+		if labServer, err = labcontrol.OpenInherited(); err != nil {
+			return newUsageError(err)
+		}
+	}
+	options, err := o.buildOptions(labServer, logOutput)
 	if err != nil {
 		return newUsageError(err)
+	}
+	// The socket comes first, so that a wrong --id that collides with a running controller does not claim a directory.
+	options.Host, err = node.OpenHost(node.HostOptions{Address: options.Config.Controllers[options.ID].Address, ListenAddress: o.listenAddress})
+	if err != nil {
+		return newUsageError(err)
+	}
+	defer options.Host.Transport.Close()
+	var lab *labhost.Lab
+	if o.lab {
+		if lab, options.Host, err = labhost.WrapHost(ctx, options.Host, labServer, options.Config, options.ID); err != nil {
+			return newUsageError(err)
+		}
 	}
 	controller, err := node.Open(options)
 	if err != nil {
 		return newUsageError(err)
 	}
 	defer controller.Close()
+	if o.lab {
+		go func() {
+			defer cancel()
+			// A refused proposal is absent from the history, which is where the lab reads the result.
+			lab.ServeCommands(func(request model.ProposalRequest) {
+				_, _, _ = controller.SetProposal(ctx, request)
+			})
+		}()
+	}
 	apiServer, err := api.Start(o.api, controller)
 	if err != nil {
 		return newUsageError(err)

@@ -58,9 +58,7 @@ func (n *Node) GetRecord(_ context.Context, slot model.Slot) (record model.SlotR
 // SetProposal implements backend.Backend.
 func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
-		if first, last, err = n.engine.SetProposal(now, request, &n.output); err == nil {
-			n.lastUserProposalSlot = last
-		}
+		first, last, err = n.engine.SetProposal(now, request, &n.output)
 	})
 	return first, last, cmp.Or(stopError, err)
 }
@@ -69,7 +67,6 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, err error) {
 	err = n.callEngine(func(now model.Instant) {
 		last = n.engine.WithdrawProposal(now, source, &n.output)
-		n.lastUserProposalSlot = 0
 	})
 	return last, err
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 )
@@ -42,16 +41,4 @@ func (m *diskMonitor) isResponsive() bool {
 	}
 	lastSlowEnd := m.lastSlowEnd.Load()
 	return lastSlowEnd == nil || time.Since(*lastSlowEnd) >= slowDiskHoldTime
-}
-
-// runSync returns the duration of sync, without the delay that lab mode injects.
-func (n *Node) runSync(ctx context.Context, sync func() error) (duration time.Duration, err error) {
-	err = n.diskMonitor.observeOperation(func() error {
-		n.waitForInjectedSyncDelay(ctx)
-		start := time.Now()
-		err := sync()
-		duration = time.Since(start)
-		return err
-	})
-	return duration, err
 }

@@ -40,8 +40,11 @@ func newDiskTest(t *testing.T) (*testCluster, *memfs.FS) {
 
 func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites bool) *memoryController {
 	c.t.Helper()
+	host, err := node.OpenHost(node.HostOptions{Address: c.config.Controllers[2].Address})
+	testutil.RequireNoError(c.t, err)
+	host.FS = disk
 	opened, err := node.Open(node.Options{
-		Config: c.config, ID: 2, DataDirectory: memoryDirectory, FS: disk, Logger: slog.New(slog.DiscardHandler),
+		Config: c.config, ID: 2, DataDirectory: memoryDirectory, Host: host, Logger: slog.New(slog.DiscardHandler),
 		BackgroundWrites: backgroundWrites,
 	})
 	testutil.RequireNoError(c.t, err)
@@ -50,6 +53,7 @@ func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites boo
 	go func() { result <- opened.Run(ctx) }()
 	controller := &memoryController{Node: opened, t: c.t, stopRun: sync.OnceValue(func() error {
 		cancel()
+		defer host.Transport.Close()
 		defer opened.Close()
 		return <-result
 	})}

@@ -24,7 +24,7 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 func (n *Node) runHistorySyncs(ctx context.Context) {
 	offset := getHistorySyncOffset(n.options.ID)
 	for timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval) {
-		_, err := n.runSync(ctx, n.store.SyncHistory)
+		err := n.diskMonitor.observeOperation(n.store.SyncHistory)
 		if err == nil && !n.store.HasCorruption() {
 			continue
 		}

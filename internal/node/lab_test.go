@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
-	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -92,22 +92,14 @@ func TestChainKillsOneCoordinatorAndKeepsItsRecords(t *testing.T) {
 	}
 }
 
-func TestLabProposalYieldsToUserProposal(t *testing.T) {
+func TestLabProposalIsOffered(t *testing.T) {
 	const labKilowatts = 7
 	cluster := newTestCluster(t, 3, 1)
 	cluster.startAll(cluster.newLabSettings())
-	sendAndCheckProposal := func() bool {
-		testutil.RequireNoError(t, cluster.processes[0].lab.Send(labcontrol.Command{Kind: labcontrol.CommandPropose, Kilowatts: labKilowatts}))
-		return slices.ContainsFunc(cluster.listRecords(0, history.KindProposed), func(record history.Record) bool { return record.Decision.Kilowatts == labKilowatts })
-	}
-	for endSlot := getCurrentSlot() + 3; getCurrentSlot() < endSlot; time.Sleep(50 * time.Millisecond) {
-		if sendAndCheckProposal() {
-			t.Fatal("the lab proposal replaced the standing user proposal")
-		}
-	}
-	_, err := cluster.getClient(0).WithdrawProposal(t.Context())
-	testutil.RequireNoError(t, err)
-	testutil.WaitUntil(t, conditionTimeout, "the lab proposal is used after the withdrawal", sendAndCheckProposal)
+	testutil.WaitUntil(t, conditionTimeout, "controller 1 offers the lab proposal", func() bool {
+		testutil.RequireNoError(t, cluster.processes[1].lab.Send(labcontrol.Command{Kind: labcontrol.CommandPropose, Kilowatts: labKilowatts}))
+		return slices.ContainsFunc(cluster.listRecords(1, history.KindProposed), func(record history.Record) bool { return record.Decision.Kilowatts == labKilowatts })
+	})
 }
 
 func TestControllerStopsWhenItsLauncherDisconnects(t *testing.T) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -45,12 +46,12 @@ func (n *Node) runVoteSyncs(ctx context.Context) {
 		if batch.sequence == 0 {
 			continue
 		}
-		duration, err := n.runSync(ctx, func() error { return n.store.AppendVotes(batch.horizon, batch.votes) })
+		start := time.Now()
+		err := n.diskMonitor.observeOperation(func() error { return n.store.AppendVotes(batch.horizon, batch.votes) })
+		duration := time.Since(start)
 		// The only error of callEngine is errStopped, and ctx then ends.
 		_ = n.callEngine(func(now model.Instant) {
-			if n.lab != nil {
-				n.lab.observeHostDelay(now, duration)
-			}
+			n.options.Host.Observer.ObserveVoteSync(now, duration)
 			if err != nil {
 				n.handleDiskFailure(now, err)
 			} else {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
-	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 

@@ -5,7 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -24,7 +24,7 @@ func estimateDeficit(slot model.Slot) uint32 {
 }
 
 // submitDemoProposals makes some random controllers propose in each slot. It uses the
-// lab control, because a request to the API would replace a user's standing proposal.
+// lab control, whose source is distinct from that of a user's standing proposal.
 func (c *localCluster) submitDemoProposals(ctx context.Context) {
 	repeatEachSlot(ctx, proposalWindowStart, func(slot model.Slot) {
 		for _, index := range rand.Perm(len(c.controllers))[:min(demoProposalsPerSlot, len(c.controllers))] {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
-	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/timeutil"

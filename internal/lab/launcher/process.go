@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 

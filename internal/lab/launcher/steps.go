@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
-	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 )
 
 // applyStep submits a PhaseBegin or PhaseEnd step to each of its local targets.

@@ -5,6 +5,7 @@
 package hostio
 
 import (
+	"sync"
 	"time"
 	"unsafe"
 
@@ -13,13 +14,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Clock reads the host clocks. It is not safe for concurrent use.
+// Clock reads the host clocks. It is safe for concurrent use.
 //
 // The engine detects a wrong wall clock by comparison with the monotonic time,
 // so NTP must not slew the latter, and leases must expire during a suspend. No
 // Linux clock does both: the monotonic time is CLOCK_MONOTONIC_RAW plus the time
 // spent in suspend, which is CLOCK_BOOTTIME minus CLOCK_MONOTONIC.
 type Clock struct {
+	mutex     sync.Mutex
 	suspended time.Duration
 }
 
@@ -27,6 +29,8 @@ type Clock struct {
 // which would look like a clock step.
 func (c *Clock) ReadInstant() (now model.Instant) {
 	const maxReadDuration, maxAttempts = 100 * time.Microsecond, 8
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for range maxAttempts {
 		start := time.Now()
 		raw, boot := readClock(unix.CLOCK_MONOTONIC_RAW), readClock(unix.CLOCK_BOOTTIME)

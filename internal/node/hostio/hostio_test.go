@@ -40,7 +40,7 @@ func runPoller(t *testing.T, socket *Socket, handle func(poller *Poller, timerEx
 	}
 	defer poller.Close()
 	err = errors.Join(poller.epoll.SetReadDeadline(time.Now().Add(10*time.Second)),
-		poller.Run(func(timerExpired bool) bool { return handle(poller, timerExpired) }))
+		poller.Run(func(readiness Readiness) bool { return handle(poller, readiness.HasTimerExpired) }))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -47,10 +47,15 @@ func (p *Poller) SetTimer(delay time.Duration) {
 	}
 }
 
+// Readiness says why a Poller woke.
+type Readiness struct {
+	HasTimerExpired, IsReadable bool
+}
+
 // Run calls handle once, then whenever a datagram arrives or the timer expires,
-// until handle returns true. If timerExpired is true, or if it leaves datagrams
+// until handle returns true. If the timer has expired, or if it leaves datagrams
 // in the socket, handle must set the timer.
-func (p *Poller) Run(handle func(timerExpired bool) (done bool)) error {
+func (p *Poller) Run(handle func(Readiness) (done bool)) error {
 	connection, err := p.epoll.SyscallConn()
 	if err != nil {
 		return err
@@ -58,11 +63,18 @@ func (p *Poller) Run(handle func(timerExpired bool) (done bool)) error {
 	var events [2]unix.EpollEvent
 	return connection.Read(func(epoll uintptr) bool {
 		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&events)), uintptr(len(events)), 0, 0, 0)
-		timerExpired := errno != 0
-		for index := 0; !timerExpired && index < int(count); index++ {
-			timerExpired = int(events[index].Fd) == p.timer
+		if errno != 0 {
+			return handle(Readiness{HasTimerExpired: true, IsReadable: true})
 		}
-		return handle(timerExpired)
+		var readiness Readiness
+		for _, event := range events[:count] {
+			if int(event.Fd) == p.timer {
+				readiness.HasTimerExpired = true
+			} else {
+				readiness.IsReadable = true
+			}
+		}
+		return handle(readiness)
 	})
 }
 

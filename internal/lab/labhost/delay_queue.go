@@ -1,6 +1,7 @@
-package node
+package labhost
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ const maxHeldDatagrams = 1 << 14
 
 type heldDatagram struct {
 	due     time.Duration
-	peer    model.NodeID
+	peer    netip.AddrPort
 	payload []byte
 }
 

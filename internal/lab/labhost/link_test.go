@@ -1,4 +1,4 @@
-package node
+package labhost
 
 import (
 	"net/netip"
@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
-	"github.com/mistral-grid/gridpact/internal/node/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -20,15 +20,12 @@ func TestSenderSideHoldEqualsLinkModel(t *testing.T) {
 	fast, slow := linkmodel.Profile{Link: model.GetReferenceLink()}, linkmodel.Profile{Link: model.GetReferenceLink()}
 	fast.LossPercent, slow.LossPercent, slow.RateKbitPerSecond, slow.BudgetPerSlot = 0, 0, 700, 40
 	profiles, senderAddress := []linkmodel.Profile{fast, slow}, netip.MustParseAddrPort("127.0.0.1:1")
-	newLabState := func(id model.NodeID) *labState {
-		return &labState{
-			id: id, server: &labcontrol.Server{Settings: labcontrol.Settings{Profiles: profiles}},
-			link: linkmodel.NewAccessLink(id, profiles, 1), idsByAddress: map[netip.AddrPort]model.NodeID{senderAddress: 0},
-		}
+	newLink := func(id model.NodeID) *emulatedLink {
+		return newEmulatedLink(id, []netip.AddrPort{senderAddress}, &labcontrol.Settings{Profiles: profiles, Seed: 1}, &recorder{})
 	}
 	datagram := protocol.Datagram{To: 1, Slot: slot, Payload: make([]byte, 40)}
 
-	referenceSender, referenceReceiver := newLabState(0).link, newLabState(1).link
+	referenceSender, referenceReceiver := newLink(0).access, newLink(1).access
 	var arrivals, expected, actual []time.Duration
 	for range datagramCount {
 		arrivals = append(arrivals, referenceSender.Send(0, slot, 1, len(datagram.Payload)).Arrivals[0])
@@ -40,8 +37,10 @@ func TestSenderSideHoldEqualsLinkModel(t *testing.T) {
 		}
 	}
 
-	sender, receiver := newLabState(0), newLabState(1)
-	sender.holdDatagrams(model.Instant{Wall: slot.GetStart()}, &protocol.Effects{Datagrams: slices.Repeat([]protocol.Datagram{datagram}, datagramCount)})
+	sender, receiver := newLink(0), newLink(1)
+	for range datagramCount {
+		sender.holdDatagram(model.Instant{Wall: slot.GetStart()}, netip.AddrPort{}, &datagram)
+	}
 	for _, held := range sender.egress.datagrams {
 		now := model.Instant{Wall: slot.GetStart() + held.due, Monotonic: clockDifference + held.due}
 		if !receiver.interceptPacket(now, &hostio.Packet{From: senderAddress, Payload: held.payload, ReceivedAt: now.Wall}) {
@@ -51,7 +50,7 @@ func TestSenderSideHoldEqualsLinkModel(t *testing.T) {
 	for _, held := range receiver.ingress.datagrams {
 		actual = append(actual, held.due-clockDifference)
 	}
-	if traffic := receiver.getTraffic(slot); !slices.Equal(actual, expected) || traffic.IngressDatagrams != datagramCount || traffic.LostDatagrams != 10 {
+	if traffic := receiver.recorder.getTraffic(slot); !slices.Equal(actual, expected) || traffic.IngressDatagrams != datagramCount || traffic.LostDatagrams != 10 {
 		t.Fatalf("deliveries=%v traffic=%+v, expected %v and 10 of %d over budget", actual, traffic, expected, datagramCount)
 	}
 }

@@ -40,7 +40,7 @@ const (
 	CommandArmChain
 	// CommandEndFault undoes the command with the same ID, if there is one.
 	CommandEndFault
-	// CommandPropose proposes Kilowatts for the next slot, unless a proposal from the API or Modbus stands for it. It has no ID.
+	// CommandPropose proposes Kilowatts for the next slot, as the source model.InterfaceLab. It has no ID.
 	CommandPropose
 )
 

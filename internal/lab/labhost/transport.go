@@ -1,0 +1,122 @@
+package labhost
+
+import (
+	"math"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/node"
+	"github.com/mistral-grid/gridpact/internal/node/hostio"
+	"github.com/mistral-grid/gridpact/internal/protocol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const noSendLimit = math.MaxInt
+
+// emulatedTransport is a node.Transport that passes the datagrams of inner through an emulatedLink.
+type emulatedTransport struct {
+	inner         node.Transport
+	clock         *steppedClock
+	sentDatagrams *atomic.Uint64
+
+	// mutex guards the fields below, and all calls of inner but Run.
+	mutex *sync.Mutex
+	link  *emulatedLink
+	// deadline is the node's.
+	deadline time.Duration
+	// sendLimit is the number of datagrams that Send still accepts, or noSendLimit.
+	sendLimit int
+	packets   []hostio.Packet
+}
+
+// Run does not call handle for a wake-up that only sends held datagrams.
+func (t *emulatedTransport) Run(handle func(isReadable bool) (done bool)) error {
+	return t.inner.Run(func(isReadable bool) bool {
+		t.mutex.Lock()
+		now := t.sendDueDatagrams()
+		t.link.recorder.flushTraffic(now)
+		isReadable = isReadable || now.Monotonic >= t.link.ingress.getNextDue()
+		isNodeDue := isReadable || now.Monotonic >= t.deadline
+		if !isNodeDue {
+			t.updateDeadline()
+		}
+		t.mutex.Unlock()
+		return isNodeDue && handle(isReadable)
+	})
+}
+
+func (t *emulatedTransport) SetDeadline(deadline time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deadline = deadline
+	t.updateDeadline()
+}
+
+func (t *emulatedTransport) updateDeadline() {
+	t.inner.SetDeadline(min(t.deadline, t.link.egress.getNextDue(), t.link.ingress.getNextDue()))
+}
+
+func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	received, hasMore := t.inner.ReceiveBatch()
+	now := t.clock.trueClock.ReadInstant()
+	t.packets = t.packets[:0]
+	for index := range received {
+		if !t.link.interceptPacket(now, &received[index]) {
+			t.packets = append(t.packets, received[index])
+		}
+	}
+	for {
+		datagram, isDue := t.link.removeDue(now, &t.link.ingress)
+		if !isDue {
+			return t.packets, hasMore
+		}
+		t.packets = append(t.packets, hostio.Packet{From: datagram.peer, Payload: datagram.payload, ReceivedAt: now.Wall})
+	}
+}
+
+func (t *emulatedTransport) Send(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.sendLimit == 0 {
+		return
+	}
+	if t.sendLimit != noSendLimit {
+		t.sendLimit--
+	}
+	t.link.holdDatagram(t.clock.removeStep(now), address, datagram)
+}
+
+func (t *emulatedTransport) GetSendFailures() hostio.SendFailures {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.inner.GetSendFailures()
+}
+
+func (t *emulatedTransport) Close() error { return t.inner.Close() }
+
+// sendDueDatagrams returns the true time at which no datagram was due.
+func (t *emulatedTransport) sendDueDatagrams() model.Instant {
+	for {
+		now := t.clock.trueClock.ReadInstant()
+		datagram, isDue := t.link.removeDue(now, &t.link.egress)
+		if !isDue {
+			return now
+		}
+		// Counting first keeps the count exact if SIGKILL arrives during the system call.
+		t.sentDatagrams.Add(1)
+		failureCount := t.inner.GetSendFailures().DatagramCount
+		t.inner.Send(now, datagram.peer, &protocol.Datagram{Payload: datagram.payload})
+		t.sentDatagrams.Add(failureCount - t.inner.GetSendFailures().DatagramCount)
+	}
+}
+
+// drainEgress blocks until every held datagram is sent.
+func (t *emulatedTransport) drainEgress() {
+	for now := t.sendDueDatagrams(); t.link.egress.getNextDue() != model.Never; now = t.sendDueDatagrams() {
+		time.Sleep(t.link.egress.getNextDue() - now.Monotonic)
+	}
+}
