@@ -52,7 +52,6 @@ func TestErrorsNameTheField(t *testing.T) {
 		"depth: 1.5":                  `depth="1.5", expected an integer`,
 		"depth:":                      `depth="", expected an integer`,
 		"zones: 21":                   "zones=21",
-		"first_round_coordinators: 4": "first_round_coordinators=4",
 		"link: 5":                     `link="5", expected a mapping`,
 		"link: {delay_ms: fast}":      `link.delay_ms="fast", expected a number`,
 		"link: {loss_percent: .nan}":  "link.loss_percent=NaN",

@@ -1,5 +1,7 @@
 package consensus
 
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
 // Quorums holds the committee's thresholds.
 type Quorums struct {
 	CommitteeSize int
@@ -11,7 +13,7 @@ type Quorums struct {
 // NewQuorums sizes the committee: 2t+1, plus slack so that a lost datagram
 // does not cost a round while t members are down. The size is odd.
 func NewQuorums(controllerCount, maxFaults int) Quorums {
-	size := min(2*maxFaults+1+2*max(1, (maxFaults+9)/10), controllerCount-1+controllerCount%2)
+	size := model.GetCommitteeSize(controllerCount, maxFaults)
 	return Quorums{CommitteeSize: size, Majority: size/2 + 1, MaxFaults: maxFaults}
 }
 

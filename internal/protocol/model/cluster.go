@@ -1,9 +1,6 @@
 package model
 
-import (
-	"fmt"
-	"time"
-)
+import "time"
 
 // Limits and defaults of the cluster parameters.
 const (
@@ -103,32 +100,7 @@ func NewCluster(controllerCount, maxFaults, zoneCount int) Cluster {
 // GetSize returns the number of controllers.
 func (c *Cluster) GetSize() int { return len(c.Zones) }
 
-// Validate returns an error that names the first impossible parameter by its configuration key.
-func (c *Cluster) Validate() error {
-	size := c.GetSize()
-	milliseconds := func(duration time.Duration) float64 { return float64(duration) / float64(time.Millisecond) }
-	for _, parameter := range []struct {
-		key              string
-		value, low, high float64
-	}{
-		{"controllers", float64(size), MinControllers, MaxControllers},
-		{"max_faults", float64(c.MaxFaults), 0, float64((size - 1) / 2)},
-		{"depth", float64(c.Depth), 1, MaxDepth},
-		{"max_excluded", float64(c.MaxExcluded), 0, float64((size - 1) / 2)},
-		{"max_setpoint_kw", float64(c.MaxSetpointKilowatts), 1, 1<<32 - 2},
-		{"retention_slots", float64(c.RetentionSlots), MinRetentionSlots, 1 << 32},
-		{"link.rate_kbit_s", c.Link.RateKbitPerSecond, 32, 1e8},
-		{"link.delay_ms", milliseconds(c.Link.Delay), 0, 100},
-		{"link.jitter_ms", milliseconds(c.Link.Jitter), 0, 100},
-		{"link.loss_percent", c.Link.LossPercent, 0, 100},
-		{"link.budget_per_slot", float64(c.Link.BudgetPerSlot), MinBudgetPerSlot, 1e6},
-	} {
-		if !(parameter.value >= parameter.low && parameter.value <= parameter.high) {
-			return fmt.Errorf("%s=%.12g, expected %.12g to %.12g", parameter.key, parameter.value, parameter.low, parameter.high)
-		}
-	}
-	if c.FirstRoundCoordinators != 3 && (c.FirstRoundCoordinators != 5 || size < 5) {
-		return fmt.Errorf("first_round_coordinators=%d, expected 3, or 5 with at least 5 controllers", c.FirstRoundCoordinators)
-	}
-	return nil
+// GetCommitteeSize returns the number of acceptors: 2t+1 and some slack, as far as the cluster size allows. It is odd.
+func GetCommitteeSize(controllerCount, maxFaults int) int {
+	return min(2*maxFaults+1+2*max(1, (maxFaults+9)/10), controllerCount-1+controllerCount%2)
 }

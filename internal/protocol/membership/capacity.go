@@ -1,0 +1,53 @@
+package membership
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	minAcceptorBudget            = 24
+	minAcceptorRateKbitPerSecond = 64
+	// coordinatorBudgetMargin is what a coordinator needs per slot beyond one datagram for each acceptor of a majority.
+	coordinatorBudgetMargin = 14
+	// minCoordinatorCount is the smallest set over which the coordinators rotate.
+	minCoordinatorCount = 8
+)
+
+func canCarryAcceptor(link model.Link) bool {
+	return link.BudgetPerSlot >= minAcceptorBudget && link.RateKbitPerSecond >= minAcceptorRateKbitPerSecond
+}
+
+// CheckCapacity returns an error if the declared links of a valid cluster cannot carry its acceptors or its coordinators.
+func CheckCapacity(cluster *model.Cluster) error {
+	size := cluster.GetSize()
+	quorums := consensus.NewQuorums(size, cluster.MaxFaults)
+	coordinatorBudget := quorums.Majority + coordinatorBudgetMargin
+	var acceptorCount, coordinatorCount int
+	for id := range size {
+		link := cluster.GetLink(model.NodeID(id))
+		if canCarryAcceptor(link) {
+			acceptorCount++
+		}
+		if link.BudgetPerSlot >= coordinatorBudget {
+			coordinatorCount++
+		}
+	}
+	if acceptorCount < quorums.CommitteeSize {
+		return fmt.Errorf("max_faults=%d needs %d acceptors with rate_kbit_s of at least %d and budget_per_slot of at least %d, but %d controllers have such a link",
+			cluster.MaxFaults, quorums.CommitteeSize, minAcceptorRateKbitPerSecond, minAcceptorBudget, acceptorCount)
+	}
+	if required := min(size, minCoordinatorCount); coordinatorCount < required {
+		return fmt.Errorf("max_faults=%d needs %d controllers with budget_per_slot of at least %d to coordinate, but %d have such a link",
+			cluster.MaxFaults, required, coordinatorBudget, coordinatorCount)
+	}
+	for _, id := range GetCommittee(cluster) {
+		if link := cluster.GetLink(id); !canCarryAcceptor(link) {
+			return fmt.Errorf("acceptor id=%d has rate_kbit_s=%.12g and budget_per_slot=%d, expected at least %d and %d",
+				id, link.RateKbitPerSecond, link.BudgetPerSlot, minAcceptorRateKbitPerSecond, minAcceptorBudget)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// Limits of the links and the policy.
+const (
+	MinRateKbitPerSecond = 32
+	MaxRateKbitPerSecond = 100_000_000
+	MaxLinkDelay         = 100 * time.Millisecond
+	// MaxKilowatts bounds every configured load. The next value is reserved for NoProposalCap.
+	MaxKilowatts = math.MaxUint32 - 1
+	// NoProposalCap in Policy.ProposalCaps leaves a controller with the cluster's maximum setpoint.
+	NoProposalCap = math.MaxUint32
+	// MaxPolicyDuration bounds Policy.MinHold and Policy.RestoreInterval.
+	MaxPolicyDuration = 24 * time.Hour
+)
+
+// checkRange also refuses NaN.
+func checkRange[Number int | int64 | uint32 | float64](key string, value, low, high Number) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s=%.12g, expected %.12g to %.12g", key, float64(value), float64(low), float64(high))
+}
+
+func checkDuration(key string, value, low, high, unit time.Duration) error {
+	return checkRange(key, float64(value)/float64(unit), float64(low)/float64(unit), float64(high)/float64(unit))
+}
+
+// Validate returns an error that starts with the configuration key of the first impossible parameter.
+func (l Link) Validate() error {
+	return cmp.Or(
+		checkRange("rate_kbit_s", l.RateKbitPerSecond, MinRateKbitPerSecond, MaxRateKbitPerSecond),
+		checkDuration("delay_ms", l.Delay, 0, MaxLinkDelay, time.Millisecond),
+		checkDuration("jitter_ms", l.Jitter, 0, MaxLinkDelay, time.Millisecond),
+		checkRange("loss_percent", l.LossPercent, 0, 100),
+		checkRange("budget_per_slot", l.BudgetPerSlot, MinBudgetPerSlot, 1e6),
+		checkRange("overhead_bytes", l.OverheadBytes, 0, MaxOverheadBytes),
+	)
+}
+
+// Validate returns an error that names the first impossible parameter by its configuration key.
+// Whether the links can carry the committee is a separate question; see membership.CheckCapacity.
+func (c *Cluster) Validate() error {
+	size := c.GetSize()
+	if err := cmp.Or(
+		checkRange("controllers", size, MinControllers, MaxControllers),
+		checkRange("max_faults", c.MaxFaults, 0, (size-1)/2),
+		checkRange("depth", c.Depth, 1, MaxDepth),
+		checkRange("max_excluded", c.MaxExcluded, 0, (size-1)/2),
+		checkRange("max_setpoint_kw", c.MaxSetpointKilowatts, 1, MaxKilowatts),
+		checkRange("retention_slots", c.RetentionSlots, MinRetentionSlots, 1<<32),
+	); err != nil {
+		return err
+	}
+	return cmp.Or(
+		checkRange("lowest zone index", slices.Min(c.Zones), 0, size-1),
+		checkRange("highest zone index", slices.Max(c.Zones), 0, size-1),
+		c.validateLinks(), c.validateCommittee(), c.validatePolicy(),
+	)
+}
+
+// checkPerControllerLength accepts an empty list, or one entry per controller.
+func (c *Cluster) checkPerControllerLength(key string, length int) error {
+	if length != 0 && length != c.GetSize() {
+		return fmt.Errorf("%s is set for %d controllers, expected all %d or none", key, length, c.GetSize())
+	}
+	return nil
+}
+
+func (c *Cluster) validateLinks() error {
+	if err := c.Link.Validate(); err != nil {
+		return fmt.Errorf("link.%w", err)
+	}
+	for id, link := range c.Links {
+		if err := link.Validate(); err != nil {
+			return fmt.Errorf("controllers[%d].link.%w", id, err)
+		}
+	}
+	if c.TrunkKbitPerSecond != 0 {
+		if err := checkRange("trunk_kbit_s", c.TrunkKbitPerSecond, MinRateKbitPerSecond, MaxRateKbitPerSecond); err != nil {
+			return fmt.Errorf("%w, or 0 without trunks", err)
+		}
+	}
+	return c.checkPerControllerLength("link", len(c.Links))
+}
+
+func (c *Cluster) validateCommittee() error {
+	if expected := GetCommitteeSize(c.GetSize(), c.MaxFaults); len(c.Committee) != 0 && len(c.Committee) != expected {
+		return fmt.Errorf("committee has %d acceptors, expected %d for %d controllers and max_faults=%d", len(c.Committee), expected, c.GetSize(), c.MaxFaults)
+	}
+	isMember := make([]bool, c.GetSize())
+	for _, id := range c.Committee {
+		if int(id) >= len(isMember) {
+			return fmt.Errorf("committee has id=%d, expected 0 to %d", id, len(isMember)-1)
+		}
+		if isMember[id] {
+			return fmt.Errorf("committee has id=%d twice", id)
+		}
+		isMember[id] = true
+	}
+	return nil
+}
+
+func (c *Cluster) validatePolicy() error {
+	policy := &c.Policy
+	if err := cmp.Or(
+		checkRange("policy.confirmation_count", policy.ConfirmationCount, 0, MaxConfirmationCount),
+		checkDuration("policy.min_hold_s", policy.MinHold, 0, MaxPolicyDuration, time.Second),
+		checkRange("policy.restore_step_kw", policy.RestoreStepKilowatts, 0, MaxKilowatts),
+		c.checkPerControllerLength("sheddable_kw", len(policy.SheddableKilowatts)),
+		c.checkPerControllerLength("proposal_cap_kw", len(policy.ProposalCaps)),
+		policy.validateRestoreInterval(),
+	); err != nil {
+		return err
+	}
+	if len(policy.SheddableKilowatts) > 0 && slices.Max(policy.SheddableKilowatts) == 0 {
+		return errors.New("sheddable_kw=0 for every controller, expected a positive load for at least one")
+	}
+	proposerCount := 0
+	for id := range c.GetSize() {
+		if c.GetProposalCap(NodeID(id)) > 0 {
+			proposerCount++
+		}
+	}
+	if required := max(policy.ConfirmationCount, 1); proposerCount < required {
+		return fmt.Errorf("%d controllers have a proposal_cap_kw above 0, expected at least policy.confirmation_count=%d: no load could ever be shed", proposerCount, required)
+	}
+	return nil
+}
+
+func (p *Policy) validateRestoreInterval() error {
+	if p.RestoreStepKilowatts == 0 && p.RestoreInterval == 0 {
+		return nil
+	}
+	if p.RestoreStepKilowatts == 0 || p.RestoreInterval == 0 {
+		return fmt.Errorf("policy.restore_step_kw=%d and policy.restore_interval_s=%.12g, expected both or neither", p.RestoreStepKilowatts, p.RestoreInterval.Seconds())
+	}
+	return checkDuration("policy.restore_interval_s", p.RestoreInterval, SlotDuration, MaxPolicyDuration, time.Second)
+}
