@@ -46,7 +46,6 @@ func (f *clusterFlags) buildScenario(command *cobra.Command, base *model.Cluster
 		setUnlessGiven(command, "jitter-ms", &f.jitterMs, timeutil.ConvertToMilliseconds(base.Link.Jitter))
 		setUnlessGiven(command, "loss-percent", &f.lossPercent, base.Link.LossPercent)
 		setUnlessGiven(command, "budget-per-slot", &f.budgetPerSlot, base.Link.BudgetPerSlot)
-		source.FirstRoundCoordinators, source.CopyDecisions = base.FirstRoundCoordinators, base.CopyDecisions
 	}
 	source.Controllers, source.MaxFaults, source.Depth, source.Zones = f.controllerCount, f.maxFaults, f.depth, min(scenario.ReferenceZones, f.controllerCount)
 	source.Link = scenario.Link{

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 // coordinatorOptions selects a variant of the single-coordinator protocol.
@@ -20,15 +19,13 @@ type coordinatorOptions struct {
 // An undecided coordinator broadcasts its estimate and then a commit. A round
 // that ends without a commit means that its coordinator has crashed.
 //
-// Broadcasts use the engine's tree, with relays that never fail, and nothing is collected, synced or acknowledged.
+// Broadcasts use a tree with relays that never fail, and nothing is collected, synced or acknowledged.
 type singleCoordinator struct {
 	*network
 	coordinatorOptions
-	topology *overlay.Topology
-	// idByPosition is indexed by position. The leafCount lowest IDs are the leaves.
-	idByPosition []int
-	leafCount    int
-	roundLength  time.Duration
+	tree        broadcastTree
+	maxFaults   int
+	roundLength time.Duration
 	// states is indexed by slot and controller.
 	states [][]coordinatorState
 	// onRoundStart injects faults.
@@ -41,19 +38,11 @@ type coordinatorState struct {
 }
 
 func newSingleCoordinator(cluster *model.Cluster, options coordinatorOptions, slotCount int, seed uint64) *singleCoordinator {
-	size, topology := cluster.GetSize(), overlay.NewTopology(*cluster)
-	p := &singleCoordinator{network: newNetwork(size, cluster.Link, seed), coordinatorOptions: options, topology: topology, idByPosition: make([]int, size)}
-	var commitDelay time.Duration
-	for position, relayID := 0, size-1; position < size; position++ {
-		if topology.Tree.IsLeaf(position) {
-			p.idByPosition[position], p.leafCount = p.leafCount, p.leafCount+1
-		} else {
-			p.idByPosition[position], relayID = relayID, relayID-1
-		}
-		// The commit follows the estimate by at most one sender's burst.
-		commitDelay = max(commitDelay, time.Duration(len(topology.Tree.Positions[position].Children))*topology.Timing.Gap)
-	}
-	p.roundLength = topology.Timing.Spread + max(commitDelay, time.Duration(len(topology.Tree.Root.Children))*topology.Timing.Gap)
+	size := cluster.GetSize()
+	p := &singleCoordinator{network: newNetwork(size, cluster.Link, seed), coordinatorOptions: options, tree: newBroadcastTree(size), maxFaults: cluster.MaxFaults}
+	// The commit follows the estimate by at most one sender's burst.
+	burst := time.Duration(p.tree.fanOut) * cluster.Link.GetSerializationTime(valuePayloadBytes)
+	p.roundLength = treeDepth*(burst+cluster.Link.Delay+cluster.Link.Jitter+cluster.Link.GetSerializationTime(valuePayloadBytes)) + burst
 	for slot := range model.Slot(slotCount) {
 		states := make([]coordinatorState, size)
 		for id := range states {
@@ -67,10 +56,10 @@ func newSingleCoordinator(cluster *model.Cluster, options coordinatorOptions, sl
 
 func (p *singleCoordinator) startRound(slot model.Slot, round int) {
 	id, roundStart := round-1, p.now
-	if size := len(p.idByPosition); p.advancesEachSlot {
+	if size := p.tree.size; p.advancesEachSlot {
 		id = ((id+int(slot)-faultSlot)%size + size) % size
 	}
-	if round <= p.topology.Cluster.MaxFaults {
+	if round <= p.maxFaults {
 		p.scheduleEvent(roundStart+p.roundLength, func() { p.startRound(slot, round+1) })
 	}
 	p.onRoundStart(slot, round, id)
@@ -80,7 +69,7 @@ func (p *singleCoordinator) startRound(slot model.Slot, round int) {
 			return
 		}
 		value := state.estimate
-		p.broadcastToSubtree(id, &p.topology.Tree.Root, func(to int) {
+		p.broadcastToSubtree(id, rootPosition, func(to int) {
 			if receiver := &p.states[slot][to]; receiver.decidedAt == model.Never && round > receiver.estimateRound {
 				receiver.estimate, receiver.estimateRound = value, round
 			}
@@ -90,17 +79,17 @@ func (p *singleCoordinator) startRound(slot model.Slot, round int) {
 				*receiver = coordinatorState{estimate: value, decidedRound: round, decidedAt: p.now}
 			}
 		}
-		p.broadcastToSubtree(id, &p.topology.Tree.Root, handleCommit)
+		p.broadcastToSubtree(id, rootPosition, handleCommit)
 		handleCommit(id)
 	})
 }
 
-func (p *singleCoordinator) broadcastToSubtree(from int, position *overlay.Position, handle func(to int)) {
-	for _, child := range position.Children {
-		to := p.idByPosition[child]
+func (p *singleCoordinator) broadcastToSubtree(from, position int, handle func(to int)) {
+	for child, end := p.tree.getChildRange(position); child < end; child++ {
+		to := p.tree.getOccupant(child)
 		p.sendDatagram(from, to, valuePayloadBytes, func() {
 			handle(to)
-			p.broadcastToSubtree(to, &p.topology.Tree.Positions[child], handle)
+			p.broadcastToSubtree(to, child, handle)
 		})
 	}
 }

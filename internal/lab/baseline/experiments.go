@@ -106,7 +106,7 @@ func comparePauses(ctx context.Context, source *scenario.Scenario) (*Table, erro
 		protocol, random := newSingleCoordinator(cluster, options, pauseSlots, uint64(source.Seed)), rand.New(rand.NewPCG(uint64(source.Seed), 0))
 		protocol.onRoundStart = func(slot model.Slot, round, coordinator int) {
 			if round == 1 && slot%pausePeriodSlots == faultSlot {
-				for _, id := range append(random.Perm(protocol.leafCount)[:randomCount], coordinator) {
+				for _, id := range append(random.Perm(protocol.tree.getLeafCount())[:randomCount], coordinator) {
 					protocol.resumeTimes[id] = protocol.now + model.ToleratedPause
 				}
 			}

@@ -1,6 +1,5 @@
 // Package baseline simulates three textbook protocols on the lab's link model,
-// and compares them with the engine. The protocols share no code with the engine
-// except the shape of its relay tree.
+// and compares them with the engine. The protocols share no code with the engine.
 package baseline
 
 import (

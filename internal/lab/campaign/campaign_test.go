@@ -10,8 +10,8 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 func TestQuickCampaign(t *testing.T) {
@@ -59,7 +59,7 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 		if err := generated.Validate(); err != nil {
 			t.Fatalf("seed=%d: %v", seed, err)
 		}
-		topology, schedule := overlay.NewTopology(generated.GetCluster()), faults.NewSchedule(generated)
+		committee, schedule := membership.GetCommittee(new(generated.GetCluster())), faults.NewSchedule(generated)
 		damagedDisks, badClocks := map[int]bool{}, map[int]bool{}
 		for _, fault := range generated.Faults {
 			seenActions[fault.Action] = true
@@ -79,8 +79,8 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 				bounded[id] = true
 			}
 		}
-		if len(damagedDisks) > generated.MaxFaults || 2*len(badClocks) >= len(topology.Committee) {
-			t.Errorf("seed=%d: %d damaged disks with t=%d, %d bad clocks with %d acceptors", seed, len(damagedDisks), generated.MaxFaults, len(badClocks), len(topology.Committee))
+		if len(damagedDisks) > generated.MaxFaults || 2*len(badClocks) >= len(committee) {
+			t.Errorf("seed=%d: %d damaged disks with t=%d, %d bad clocks with %d acceptors", seed, len(damagedDisks), generated.MaxFaults, len(badClocks), len(committee))
 		}
 		for at, exists := schedule.GetNextTime(); exists; at, exists = schedule.GetNextTime() {
 			if step := schedule.PopStep(func(int) []model.Duty { return nil }); model.GetSlot(at) >= faultSlots {

@@ -38,9 +38,6 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	}
 	generated.Zones = drawBetween(random, 1, min(size, 20))
 	generated.Depth = drawChoice(random, 2, 2, drawBetween(random, 1, model.MaxDepth))
-	if size >= 5 && random.IntN(8) == 0 {
-		generated.FirstRoundCoordinators = 5
-	}
 	generateLinks(random, generated)
 	generated.Proposals.Pattern = drawChoice(random, scenario.PatternAll, scenario.PatternZipf, scenario.PatternSingle, scenario.PatternStanding)
 	if generated.Proposals.Pattern == scenario.PatternZipf {

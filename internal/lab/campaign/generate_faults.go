@@ -4,11 +4,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	maxDurationMs         = 10_000
 	maxReorderMs          = 5000
 	driftDetectionSeconds = 1.5
+	// minClockError is below the clock error bound of any link.
+	minClockError = 24 * time.Millisecond
 	// lastFaultSlot leaves room for the longest duration and for the restart that follows a disk failure.
 	lastFaultSlot = faultSlots - maxDurationMs/slotMs - 4
 )
@@ -34,9 +37,8 @@ type faultGenerator struct {
 }
 
 func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
-	topology := overlay.NewTopology(generated.GetCluster())
-	committee := topology.Committee
-	generator := &faultGenerator{random: random, scenario: generated, maxDriftPPM: 1e6 * topology.Timing.ClockError.Seconds() / 2 / driftDetectionSeconds}
+	committee := membership.GetCommittee(new(generated.GetCluster()))
+	generator := &faultGenerator{random: random, scenario: generated, maxDriftPPM: 1e6 * minClockError.Seconds() / 2 / driftDetectionSeconds}
 	generator.damagedDiskIDs = generator.drawIDs(committee, generated.MaxFaults)
 	generator.badClockIDs = generator.drawIDs(committee, (len(committee)-1)/2)
 
@@ -136,6 +138,10 @@ func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
 	case scenario.ActionCoordinatorChain:
 		fault.Target, fault.Count = nil, drawBetween(random, 1, min(g.scenario.Controllers, 2*g.scenario.MaxFaults+1))
 		fault.OffsetMs = scenario.Drawable[float64]{}
+	case scenario.ActionRelease:
+		fault.Target, fault.DurationMs = &scenario.Target{Random: new(1)}, nil
+	case scenario.ActionLinkChange:
+		fault.Link = scenario.Link{DelayMs: new(g.drawMagnitude(1, 100))}
 	case scenario.ActionLossBurst:
 		fault.Direction, fault.LossPercent = direction, g.drawMagnitude(5, 100)
 	case scenario.ActionReorder:

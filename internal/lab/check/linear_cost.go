@@ -27,7 +27,7 @@ var (
 
 func (l costLimit) getDatagrams(cluster *model.Cluster) uint64 {
 	// The smallest committee with slack has 2t+3 acceptors.
-	pairCount := cluster.FirstRoundCoordinators * (2*cluster.MaxFaults + 3)
+	pairCount := 3 * (2*cluster.MaxFaults + 3)
 	// Each top-level relay exchanges 8 datagrams with the roots, within one link budget in all.
 	topLevelCost := min(8*cluster.GetSize(), cluster.Link.BudgetPerSlot)
 	return uint64(l.perController*cluster.GetSize() + l.perPair*pairCount + topLevelCost)

@@ -30,10 +30,11 @@ var historyFaults = map[scenario.Action]history.Fault{
 	scenario.ActionFsyncError:       history.FaultDisk,
 	scenario.ActionDiskFull:         history.FaultDisk,
 	scenario.ActionLossBurst:        history.FaultLink,
+	scenario.ActionLinkChange:       history.FaultLink,
 	scenario.ActionReorder:          history.FaultLink,
 }
 
-// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift.
+// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift or a release.
 func (s *Step) GetHistoryFault() history.Fault {
 	fault := s.Fault
 	if ppm := math.Abs(fault.DriftPPM); fault.Action == scenario.ActionClockDrift && fault.DurationMs != nil &&

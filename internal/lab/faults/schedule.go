@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -21,8 +22,9 @@ type DutyLister func(measuredSlot int) []model.Duty
 // one scenario therefore select the same controllers for a target without a
 // role, unless the draw meets one that is down in only one of them.
 type Schedule struct {
-	scenario *scenario.Scenario
-	zones    []int
+	scenario        *scenario.Scenario
+	zones           []int
+	initialProfiles []linkmodel.Profile
 	// ordinals holds, for each fault, the number of earlier ones with the same at_slot.
 	ordinals []int
 	// pending is in descending order, so that the next step is the last element.
@@ -47,7 +49,9 @@ type pendingStep struct {
 
 // NewSchedule requires a validated scenario. No fault begins after the last measured slot.
 func NewSchedule(source *scenario.Scenario) *Schedule {
-	schedule := &Schedule{scenario: source, zones: source.GetCluster().Zones, controllers: make([]controllerState, source.Controllers)}
+	schedule := &Schedule{
+		scenario: source, zones: source.GetCluster().Zones, initialProfiles: source.ListLinkProfiles(), controllers: make([]controllerState, source.Controllers),
+	}
 	countBySlot := map[int]int{}
 	for index, fault := range source.Faults {
 		schedule.ordinals = append(schedule.ordinals, countBySlot[fault.AtSlot])

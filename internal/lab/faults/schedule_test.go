@@ -114,7 +114,7 @@ func TestChainTargetsRestart(t *testing.T) {
 
 func TestEveryActionHasAHistoryFault(t *testing.T) {
 	for _, action := range scenario.ListActions() {
-		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 {
+		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 && action != scenario.ActionRelease {
 			t.Errorf("action=%s has no history fault", action)
 		}
 	}

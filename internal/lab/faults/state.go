@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -30,6 +31,15 @@ func (s *Schedule) ListActiveSteps(id model.NodeID) (steps []Step) {
 		}
 	}
 	return steps
+}
+
+// GetLinkProfile returns the controller's real link, with the active link changes applied in the order of their starts.
+func (s *Schedule) GetLinkProfile(id model.NodeID) linkmodel.Profile {
+	profile := s.initialProfiles[id]
+	for _, step := range s.ListActiveSteps(id) {
+		step.Fault.Link.UpdateProfile(&profile)
+	}
+	return profile
 }
 
 // AddChainTarget records that the coordinator_chain with the given Step.ID killed a
@@ -84,7 +94,7 @@ func (s *Schedule) beginOccurrence(current *occurrence, targets []model.NodeID) 
 			changed = append(changed, id)
 		}
 	}
-	if action != scenario.ActionBitFlip {
+	if action != scenario.ActionBitFlip && action != scenario.ActionRelease {
 		s.active = append(s.active, current)
 	}
 	return changed

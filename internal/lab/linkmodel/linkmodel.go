@@ -21,6 +21,16 @@ import (
 type Profile struct {
 	model.Link
 	DuplicatePercent float64
+	// Burst, if not 0, replaces random loss with outages of that length, for half of LossPercent of the time.
+	Burst time.Duration
+}
+
+// getRandomLossPercent returns the loss that is drawn for each datagram.
+func (p *Profile) getRandomLossPercent() float64 {
+	if p.Burst > 0 {
+		return 0
+	}
+	return p.LossPercent
 }
 
 // Fate is what a link did with a datagram.
@@ -53,7 +63,8 @@ type Transmission struct {
 // AccessLink is both directions of one controller's link. It is not safe for concurrent use.
 type AccessLink struct {
 	egress, ingress queue
-	profile         Profile
+	profile         *Profile
+	outageSeed      uint64
 	profiles        []Profile
 	random          *rand.Rand
 	impairments     []activeImpairment
@@ -62,8 +73,13 @@ type AccessLink struct {
 // NewAccessLink returns the link of controller id. profiles is indexed by
 // controller, and is shared, not copied.
 func NewAccessLink(id model.NodeID, profiles []Profile, seed uint64) *AccessLink {
-	return &AccessLink{profile: profiles[id], profiles: profiles, random: rand.New(rand.NewPCG(seed, uint64(id)))}
+	random := rand.New(rand.NewPCG(seed, uint64(id)))
+	return &AccessLink{profile: &profiles[id], profiles: profiles, random: random, outageSeed: random.Uint64()}
 }
+
+// SetProfile changes the link of any controller, in the slice that NewAccessLink received.
+// Every sender needs the change, because a datagram's delay and loss depend on both ends.
+func (l *AccessLink) SetProfile(id model.NodeID, profile Profile) { l.profiles[id] = profile }
 
 // Send offers a datagram to the egress. It gets the larger delay, jitter, loss and duplication of its two ends.
 func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, payloadBytes int) Transmission {
@@ -71,8 +87,8 @@ func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, p
 	if fate == FateForwarded {
 		fate = l.applyDrops(DirectionOut, to)
 	}
-	own, peer := &l.profile, &l.profiles[to]
-	if fate == FateForwarded && l.drawPercent(max(own.LossPercent, peer.LossPercent)) {
+	own, peer := l.profile, &l.profiles[to]
+	if fate == FateForwarded && (l.isInOutage(departure) || l.drawPercent(max(own.getRandomLossPercent(), peer.getRandomLossPercent()))) {
 		fate = FateLost
 	}
 	transmission := Transmission{Fate: fate, Departure: departure}
@@ -92,7 +108,11 @@ func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, p
 // Receive offers an arriving datagram to the ingress, and returns when the controller gets it.
 // Deliveries are in the order of the calls.
 func (l *AccessLink) Receive(now time.Duration, slot model.Slot, from model.NodeID, payloadBytes int) (time.Duration, Fate) {
-	if fate := l.applyDrops(DirectionIn, from); fate != FateForwarded {
+	fate := l.applyDrops(DirectionIn, from)
+	if fate == FateForwarded && l.isInOutage(now) {
+		fate = FateLost
+	}
+	if fate != FateForwarded {
 		l.ingress.countOffer(slot)
 		return now, fate
 	}

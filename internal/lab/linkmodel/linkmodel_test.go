@@ -119,3 +119,61 @@ func TestReorderingAddsBoundedDelay(t *testing.T) {
 		t.Errorf("longest extra delay=%v, expected just under 1 s", longest)
 	}
 }
+
+func TestOverheadIsChargedByEachLinkSeparately(t *testing.T) {
+	profiles := newProfiles()
+	profiles[1].OverheadBytes = 125
+	departure := NewAccessLink(0, profiles, 1).Send(0, 0, 1, payloadBytes).Departure
+	if delivery, _ := NewAccessLink(1, profiles, 1).Receive(0, 0, 0, payloadBytes); departure != time.Millisecond || delivery != 2*time.Millisecond {
+		t.Errorf("egress=%v ingress=%v, expected 1 ms and 2 ms", departure, delivery)
+	}
+}
+
+func TestBurstReplacesRandomLossWithOutagesInBothDirections(t *testing.T) {
+	const sampleCount, burstMs = 4_000_000, 20
+	for _, lossPercent := range []float64{2, 100} {
+		profiles := newProfiles()
+		profiles[0].LossPercent, profiles[0].Burst = lossPercent, burstMs*time.Millisecond
+		link, peer := NewAccessLink(0, profiles, 1), NewAccessLink(1, profiles, 1)
+		lostCount, runLength, shortestRun := 0, 0, sampleCount
+		for sample := range model.Slot(sampleCount) {
+			now := time.Duration(sample) * time.Millisecond
+			sent := link.Send(now, sample, 1, payloadBytes)
+			if _, fate := link.Receive(sent.Departure, sample, 1, payloadBytes); fate != sent.Fate || peer.Send(now, sample, 0, payloadBytes).Fate != FateForwarded {
+				t.Fatalf("time=%v: out=%v in=%v, expected equal fates, and no loss at the peer's egress", now, sent.Fate, fate)
+			}
+			if sent.Fate == FateLost {
+				lostCount, runLength = lostCount+1, runLength+1
+			} else if runLength > 0 && runLength < int(sample) {
+				shortestRun, runLength = min(shortestRun, runLength), 0
+			} else {
+				runLength = 0
+			}
+		}
+		if percent := 100 * float64(lostCount) / sampleCount; math.Abs(percent/(lossPercent/2)-1) > 0.07 || shortestRun != burstMs {
+			t.Errorf("loss_percent=%g: outages cover %g%%, shortest=%d ms, expected half the loss and %d ms", lossPercent, percent, shortestRun, burstMs)
+		}
+	}
+}
+
+func TestProfileChangeAppliesToBothEnds(t *testing.T) {
+	profiles := newProfiles()
+	sender, receiver := NewAccessLink(0, profiles, 1), NewAccessLink(1, profiles, 1)
+	sender.SetProfile(1, Profile{Link: model.Link{RateKbitPerSecond: 100, Delay: 30 * time.Millisecond, BudgetPerSlot: 3}})
+	arrival := sender.Send(0, 0, 1, payloadBytes).Arrivals[0]
+	if delivery, _ := receiver.Receive(arrival, 0, 0, payloadBytes); delivery != 41*time.Millisecond {
+		t.Errorf("delivery=%v, expected 1 + 30 + 10 ms", delivery)
+	}
+}
+
+func TestTrunkQueueSerializesAndBoundsItsBacklog(t *testing.T) {
+	var trunk TrunkQueue
+	for index := range time.Duration(3) {
+		if end, fate := trunk.Enqueue(1, 0, payloadBytes); fate != FateForwarded || end != (index+1)*time.Second {
+			t.Errorf("datagram %d: end=%v fate=%v, expected %d s", index, end, fate, index+1)
+		}
+	}
+	if _, fate := trunk.Enqueue(1, 0, payloadBytes); fate != FateQueueFull {
+		t.Errorf("fate=%v, expected %v", fate, FateQueueFull)
+	}
+}

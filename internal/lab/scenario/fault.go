@@ -38,6 +38,10 @@ const (
 	// ActionWrongKey and ActionWrongConfig make each target sign and verify with another key or configuration.
 	ActionWrongKey    Action = "wrong_key"
 	ActionWrongConfig Action = "wrong_config"
+	// ActionLinkChange overwrites keys of each target's real link. The configuration stays.
+	ActionLinkChange Action = "link_change"
+	// ActionRelease submits an operator's release to each target.
+	ActionRelease Action = "release"
 )
 
 // Disk is the disk with which a killed controller restarts. The zero value means DiskKeep.
@@ -69,6 +73,7 @@ type Fault struct {
 	LossPercent    float64             `yaml:"loss_percent,omitempty"`
 	ReorderPercent float64             `yaml:"reorder_percent,omitempty"`
 	ReorderMs      float64             `yaml:"reorder_ms,omitempty"`
+	Link           Link                `yaml:"link,flow,omitempty"`
 }
 
 // EndsProcess reports whether the action kills its targets.
@@ -97,6 +102,8 @@ var actionRules = map[Action]struct {
 	ActionReorder:          {[]string{"target", "reorder_percent", "reorder_ms"}, nil, true},
 	ActionWrongKey:         {[]string{"target"}, nil, true},
 	ActionWrongConfig:      {[]string{"target"}, nil, true},
+	ActionLinkChange:       {[]string{"target", "link"}, nil, true},
+	ActionRelease:          {[]string{"target"}, nil, true},
 }
 
 // ListActions returns every action in alphabetical order.
@@ -116,6 +123,8 @@ func (f *Fault) validate(scenario *Scenario) error {
 		return fmt.Errorf("disk=%q, expected keep, empty or old", f.Disk)
 	case !slices.Contains([]linkmodel.Direction{"", linkmodel.DirectionBoth, linkmodel.DirectionIn, linkmodel.DirectionOut}, f.Direction):
 		return fmt.Errorf("direction=%q, expected both, in or out", f.Direction)
+	case f.Action == ActionRelease && f.DurationMs != nil:
+		return fmt.Errorf("duration_ms does not apply to action=%s", f.Action)
 	case f.UntilSlot != nil && f.EverySlots == nil:
 		return fmt.Errorf("until_slot=%d applies only with every_slots", *f.UntilSlot)
 	}
@@ -136,6 +145,7 @@ func (f *Fault) validate(scenario *Scenario) error {
 		checkRange("loss_percent", f.LossPercent, 0, 100),
 		checkRange("reorder_percent", f.ReorderPercent, 0, 100),
 		checkRange("reorder_ms", f.ReorderMs, 0, 60_000),
+		addPrefix("link.", f.Link.validate()),
 	)
 	if err == nil && f.Target != nil {
 		return f.Target.validate(scenario)
@@ -156,7 +166,7 @@ func (f *Fault) validateKeys() error {
 		{"target", f.Target != nil}, {"disk", f.Disk != ""}, {"direction", f.Direction != ""},
 		{"step_ms", f.StepMs != 0}, {"fsync_ms", f.FsyncMs != 0}, {"count", f.Count != 0},
 		{"drift_ppm", f.DriftPPM != 0}, {"loss_percent", f.LossPercent != 0},
-		{"reorder_percent", f.ReorderPercent != 0}, {"reorder_ms", f.ReorderMs != 0},
+		{"reorder_percent", f.ReorderPercent != 0}, {"reorder_ms", f.ReorderMs != 0}, {"link", f.Link != Link{}},
 	} {
 		required := slices.Contains(rule.requiredKeys, key.name)
 		if required && !key.isSet {

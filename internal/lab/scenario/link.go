@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 // Link holds the link keys. A nil field keeps the value of the reference link,
@@ -19,49 +20,94 @@ type Link struct {
 	LossPercent       *float64 `yaml:"loss_percent,omitempty"`
 	DuplicatePercent  *float64 `yaml:"duplicate_percent,omitempty"`
 	BudgetPerSlot     *int     `yaml:"budget_per_slot,omitempty"`
+	OverheadBytes     *int     `yaml:"overhead_bytes,omitempty"`
+	BurstMs           *float64 `yaml:"burst_ms,omitempty"`
 }
 
 // LinkOverride changes the links of some controllers for the whole run.
 type LinkOverride struct {
 	Target Target `yaml:"target,flow" required:"true"`
-	Link   `yaml:",inline"`
+	// IsDeclared makes the override part of the controllers' configuration. Otherwise they have to discover it.
+	IsDeclared bool `yaml:"declared,omitempty"`
+	Link       `yaml:",inline"`
 }
 
-// ListLinkProfiles returns the link of each controller, with the overrides applied in order.
-func (s *Scenario) ListLinkProfiles() []linkmodel.Profile {
-	profiles := make([]linkmodel.Profile, s.Controllers)
-	base := s.getBaseProfile()
-	for id := range profiles {
-		profiles[id] = base
+// DiscoveryTime is the time that the controllers get to discover undeclared overrides.
+const DiscoveryTime = 10 * time.Second
+
+// GetMeasurementDelay returns the extra time from the moment at which every controller is live to measured slot 0.
+func (s *Scenario) GetMeasurementDelay() time.Duration {
+	if slices.ContainsFunc(s.LinkOverrides, func(override LinkOverride) bool { return !override.IsDeclared }) {
+		return DiscoveryTime
 	}
-	cluster := s.GetCluster()
+	return 0
+}
+
+// ListLinkProfiles returns the real link of each controller, with all overrides applied in order.
+func (s *Scenario) ListLinkProfiles() []linkmodel.Profile {
+	cluster, declaredTargets := s.configureCluster()
+	profiles := slices.Repeat([]linkmodel.Profile{s.getBaseProfile()}, s.Controllers)
 	for index, override := range s.LinkOverrides {
-		random := s.NewRandom(streamLinkOverride, index)
-		var acceptors []model.NodeID
-		if override.Target.Role != "" {
-			committee := overlay.NewTopology(cluster).Committee
-			for _, member := range random.Perm(len(committee)) {
-				acceptors = append(acceptors, committee[member])
-			}
+		targets := declaredTargets[index]
+		if !override.IsDeclared {
+			targets = s.selectOverrideTargets(index, &cluster)
 		}
-		for _, id := range override.Target.Select(random, cluster.Zones, acceptors, func(model.NodeID) bool { return false }) {
-			override.updateProfile(&profiles[id])
+		for _, id := range targets {
+			override.UpdateProfile(&profiles[id])
 		}
 	}
 	return profiles
 }
 
+// declareLinks applies the declared overrides to cluster, and returns their targets by override index.
+func (s *Scenario) declareLinks(cluster *model.Cluster) [][]model.NodeID {
+	targets := make([][]model.NodeID, len(s.LinkOverrides))
+	for index, override := range s.LinkOverrides {
+		if !override.IsDeclared {
+			continue
+		}
+		if cluster.Links == nil {
+			cluster.Links = slices.Repeat([]model.Link{cluster.Link}, s.Controllers)
+		}
+		targets[index] = s.selectOverrideTargets(index, cluster)
+		for _, id := range targets[index] {
+			profile := linkmodel.Profile{Link: cluster.Links[id]}
+			override.UpdateProfile(&profile)
+			cluster.Links[id] = profile.Link
+		}
+	}
+	return targets
+}
+
+// selectOverrideTargets resolves the acceptor role with the committee of cluster.
+func (s *Scenario) selectOverrideTargets(index int, cluster *model.Cluster) []model.NodeID {
+	target, random := &s.LinkOverrides[index].Target, s.NewRandom(streamLinkOverride, index)
+	var acceptors []model.NodeID
+	if target.Role != "" {
+		committee := membership.GetCommittee(cluster)
+		for _, member := range random.Perm(len(committee)) {
+			acceptors = append(acceptors, committee[member])
+		}
+	}
+	return target.Select(random, cluster.Zones, acceptors, func(model.NodeID) bool { return false })
+}
+
 func (s *Scenario) getBaseProfile() linkmodel.Profile {
 	profile := linkmodel.Profile{Link: model.GetReferenceLink()}
-	s.Link.updateProfile(&profile)
+	s.Link.UpdateProfile(&profile)
 	return profile
 }
 
-func (l *Link) updateProfile(profile *linkmodel.Profile) {
+// UpdateProfile overwrites the fields of profile whose keys are set.
+func (l *Link) UpdateProfile(profile *linkmodel.Profile) {
 	profile.RateKbitPerSecond = *cmp.Or(l.RateKbitPerSecond, &profile.RateKbitPerSecond)
 	profile.LossPercent = *cmp.Or(l.LossPercent, &profile.LossPercent)
 	profile.DuplicatePercent = *cmp.Or(l.DuplicatePercent, &profile.DuplicatePercent)
 	profile.BudgetPerSlot = *cmp.Or(l.BudgetPerSlot, &profile.BudgetPerSlot)
+	profile.OverheadBytes = *cmp.Or(l.OverheadBytes, &profile.OverheadBytes)
+	if l.BurstMs != nil {
+		profile.Burst = ConvertMilliseconds(*l.BurstMs)
+	}
 	if l.DelayMs != nil {
 		profile.Delay = ConvertMilliseconds(*l.DelayMs)
 	}
@@ -79,6 +125,8 @@ func (l *Link) validate() error {
 		checkOptionalRange("loss_percent", l.LossPercent, 0, 100),
 		checkOptionalRange("duplicate_percent", l.DuplicatePercent, 0, 100),
 		checkOptionalRange("budget_per_slot", l.BudgetPerSlot, 1, 1e6),
+		checkOptionalRange("overhead_bytes", l.OverheadBytes, 0, model.MaxOverheadBytes),
+		checkOptionalRange("burst_ms", l.BurstMs, 0, 60_000),
 	)
 }
 
@@ -89,10 +137,15 @@ func (o *LinkOverride) validate(scenario *Scenario) error {
 	return cmp.Or(o.Target.validate(scenario), o.Link.validate())
 }
 
-// HasSlowLinks reports whether an override gives some link a lower rate, or more delay or jitter, than the configured link.
+// HasSlowLinks reports whether some link starts with a lower rate, or more delay, jitter or overhead, than is declared for it.
 func (s *Scenario) HasSlowLinks() bool {
-	base := s.getBaseProfile()
-	return slices.ContainsFunc(s.ListLinkProfiles(), func(profile linkmodel.Profile) bool {
-		return profile.RateKbitPerSecond < base.RateKbitPerSecond || profile.Delay > base.Delay || profile.Jitter > base.Jitter
-	})
+	cluster := s.GetCluster()
+	for id, profile := range s.ListLinkProfiles() {
+		declared := cluster.GetLink(model.NodeID(id))
+		if profile.RateKbitPerSecond < declared.RateKbitPerSecond || profile.Delay > declared.Delay || profile.Jitter > declared.Jitter ||
+			profile.OverheadBytes > declared.OverheadBytes {
+			return true
+		}
+	}
+	return false
 }

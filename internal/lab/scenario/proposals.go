@@ -23,6 +23,8 @@ const (
 	PatternSingle Pattern = "single"
 	// PatternStanding: one fixed controller proposes MaxKilowatts, and all others fresh lower values.
 	PatternStanding Pattern = "standing"
+	// PatternStages: PerSlot fixed controllers hold standing proposals of one common value, which walks among StageCount values.
+	PatternStages Pattern = "stages"
 	// PatternFile: the rows of a CSV file.
 	PatternFile Pattern = "file"
 )
@@ -30,6 +32,8 @@ const (
 const (
 	defaultMaxKilowatts = 1_000_000
 	defaultZipfExponent = 1.2
+	// maxProposalSlotCount, 24 hours, is the limit of the HTTP API and the default of PatternStages.
+	maxProposalSlotCount = 24 * 3600 * 4
 )
 
 // Proposals describes the workload.
@@ -40,8 +44,17 @@ type Proposals struct {
 	MinKilowatts int      `yaml:"min_kw"`
 	MaxKilowatts int      `yaml:"max_kw"`
 	// Controller holds the standing proposal. If nil, it is drawn from the seed.
-	Controller *int   `yaml:"controller,omitempty"`
-	Path       string `yaml:"path,omitempty"`
+	Controller    *int    `yaml:"controller,omitempty"`
+	Path          string  `yaml:"path,omitempty"`
+	StageCount    int     `yaml:"stage_count,omitempty"`
+	MeanHoldSlots float64 `yaml:"mean_hold_slots,omitempty"`
+	// SlotCount is the number of slots for which each proposal stands, or 0 for the pattern's default.
+	SlotCount int `yaml:"slot_count,omitempty"`
+	// HoldsUntilLowered submits the proposals as a Modbus master does.
+	HoldsUntilLowered bool `yaml:"hold_until_lowered,omitempty"`
+	// If GapSlots is not 0, that many slots without a submission follow each ActiveSlots slots.
+	ActiveSlots int `yaml:"active_slots,omitempty"`
+	GapSlots    int `yaml:"gap_slots,omitempty"`
 
 	// rowsBySlot holds the file of PatternFile.
 	rowsBySlot map[int][]model.Proposal
@@ -49,10 +62,14 @@ type Proposals struct {
 
 func (p *Proposals) validate(controllerCount int) error {
 	switch {
-	case !slices.Contains([]Pattern{PatternAll, PatternZipf, PatternSingle, PatternStanding, PatternFile}, p.Pattern):
-		return fmt.Errorf("pattern=%q, expected all, zipf, single, standing or file", p.Pattern)
+	case !slices.Contains([]Pattern{PatternAll, PatternZipf, PatternSingle, PatternStanding, PatternStages, PatternFile}, p.Pattern):
+		return fmt.Errorf("pattern=%q, expected all, zipf, single, standing, stages or file", p.Pattern)
 	case (p.Path != "") != (p.Pattern == PatternFile):
 		return errors.New("path is required with pattern=file, and applies to no other pattern")
+	case (p.StageCount != 0 || p.MeanHoldSlots != 0) && p.Pattern != PatternStages:
+		return errors.New("stage_count and mean_hold_slots apply only to pattern=stages")
+	case (p.ActiveSlots == 0) != (p.GapSlots == 0):
+		return fmt.Errorf("active_slots=%d and gap_slots=%d, expected both or neither", p.ActiveSlots, p.GapSlots)
 	case p.Controller != nil && p.Pattern != PatternStanding:
 		return errors.New("controller applies only to pattern=standing")
 	case p.Pattern == PatternStanding && p.MinKilowatts == p.MaxKilowatts:
@@ -62,7 +79,16 @@ func (p *Proposals) validate(controllerCount int) error {
 	if p.Pattern == PatternZipf {
 		minPerSlot = 1
 	}
+	var stagesError error
+	if p.Pattern == PatternStages {
+		stagesError = cmp.Or(checkRange("per_slot", p.PerSlot, 1, controllerCount),
+			checkRange("stage_count", p.StageCount, 2, 1000), checkRange("mean_hold_slots", p.MeanHoldSlots, 1, MaxSlots))
+	}
 	return cmp.Or(
+		stagesError,
+		checkRange("slot_count", p.SlotCount, 0, maxProposalSlotCount),
+		checkRange("active_slots", p.ActiveSlots, 0, MaxSlots),
+		checkRange("gap_slots", p.GapSlots, 0, MaxSlots),
 		checkRange("per_slot", p.PerSlot, minPerSlot, 100_000),
 		checkOptionalRange("zipf_exponent", p.ZipfExponent, 0, 100),
 		checkRange("max_kw", p.MaxKilowatts, 0, model.DefaultMaxSetpointKilowatts),
@@ -71,12 +97,25 @@ func (p *Proposals) validate(controllerCount int) error {
 	)
 }
 
-// ProposalSource computes the proposals of any slot. It is immutable and safe for concurrent use.
+// IsStanding reports whether a driver submits a proposal only when it differs from the one that
+// stands at the controller, and withdraws it in a gap. Otherwise it submits each one.
+func (p *Proposals) IsStanding() bool { return p.Pattern == PatternStages }
+
+// GetSlotCount returns the number of slots for which each submitted proposal stands.
+func (p *Proposals) GetSlotCount() int64 {
+	if p.IsStanding() {
+		return int64(cmp.Or(p.SlotCount, maxProposalSlotCount))
+	}
+	return int64(cmp.Or(p.SlotCount, 1))
+}
+
+// ProposalSource computes the proposals of any slot. It is safe for concurrent use.
 type ProposalSource struct {
 	scenario *Scenario
 	// controllerByRank is a seeded permutation, so that frequent proposers are not all in zone 0.
 	controllerByRank  []int
 	cumulativeWeights []float64
+	stages            stageWalk
 }
 
 // NewProposalSource returns the workload for the scenario's current seed.
@@ -94,6 +133,9 @@ func (s *Scenario) NewProposalSource() *ProposalSource {
 // in ascending order of Proposer. It overwrites and returns buffer, which may be nil.
 func (p *ProposalSource) ListProposals(slot int, buffer []model.Proposal) []model.Proposal {
 	settings, controllerCount := &p.scenario.Proposals, p.scenario.Controllers
+	if settings.GapSlots > 0 && slot%(settings.ActiveSlots+settings.GapSlots) >= settings.ActiveSlots {
+		return buffer[:0]
+	}
 	random, proposals := p.scenario.NewRandom(streamProposals, slot), buffer[:0]
 	addProposal := func(id, lowKilowatts, highKilowatts int) {
 		kilowatts := lowKilowatts + random.IntN(highKilowatts-lowKilowatts+1)
@@ -115,6 +157,11 @@ func (p *ProposalSource) ListProposals(slot int, buffer []model.Proposal) []mode
 		for range settings.PerSlot {
 			rank, _ := slices.BinarySearch(p.cumulativeWeights, random.Float64()*p.cumulativeWeights[controllerCount-1])
 			addProposal(p.controllerByRank[rank], settings.MinKilowatts, settings.MaxKilowatts)
+		}
+	case PatternStages:
+		kilowatts := p.stages.getKilowatts(p.scenario, slot)
+		for _, id := range p.controllerByRank[:settings.PerSlot] {
+			addProposal(id, kilowatts, kilowatts)
 		}
 	case PatternFile:
 		proposals = append(proposals, settings.rowsBySlot[slot]...)

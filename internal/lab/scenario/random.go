@@ -16,6 +16,7 @@ const (
 	StreamFaultTargets
 	StreamSimulator
 	StreamCampaign
+	streamStages
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

@@ -19,15 +19,19 @@ type Scenario struct {
 	Zones       int    `yaml:"zones"`
 	Depth       int    `yaml:"depth"`
 	// Slots is the number of measured slots. They are numbered from 0.
-	Slots                  int            `yaml:"slots" required:"true"`
-	Seed                   int64          `yaml:"seed"`
-	FirstRoundCoordinators int            `yaml:"first_round_coordinators"`
-	CopyDecisions          bool           `yaml:"copy_decisions,omitempty"`
-	Link                   Link           `yaml:"link,flow"`
-	LinkOverrides          []LinkOverride `yaml:"link_overrides,omitempty"`
-	Proposals              Proposals      `yaml:"proposals,flow"`
-	Faults                 []Fault        `yaml:"faults,omitempty"`
-	Simulator              Simulator      `yaml:"simulator,flow"`
+	Slots              int            `yaml:"slots" required:"true"`
+	Seed               int64          `yaml:"seed"`
+	Link               Link           `yaml:"link,flow"`
+	LinkOverrides      []LinkOverride `yaml:"link_overrides,omitempty"`
+	TrunkKbitPerSecond float64        `yaml:"trunk_kbit_s,omitempty"`
+	Policy             Policy         `yaml:"policy,flow,omitempty"`
+	Proposals          Proposals      `yaml:"proposals,flow"`
+	Faults             []Fault        `yaml:"faults,omitempty"`
+	Simulator          Simulator      `yaml:"simulator,flow"`
+
+	// The keys of removed switches are accepted without effect, so that older files still open.
+	IgnoredCoordinatorCount int  `yaml:"first_round_coordinators,omitempty"`
+	IgnoredCopySwitch       bool `yaml:"copy_decisions,omitempty"`
 }
 
 // Simulator holds the parameters that only the simulator uses.
@@ -57,19 +61,25 @@ func GetScaledMaxFaults(controllerCount int) int {
 func New(controllerCount, maxFaults, slotCount int) *Scenario {
 	return &Scenario{
 		Name: "unnamed", Controllers: controllerCount, MaxFaults: maxFaults, Slots: slotCount,
-		Zones: 1, Depth: 2, Seed: 1, FirstRoundCoordinators: 3,
+		Zones: 1, Depth: 2, Seed: 1,
 		Proposals: Proposals{Pattern: PatternAll, MaxKilowatts: defaultMaxKilowatts},
 		Simulator: Simulator{ClockOffsetMs: 0.1, FsyncMs: 1},
 	}
 }
 
-// GetCluster returns the parameters with which the controllers are configured. Link overrides are not part of them.
+// GetCluster returns the parameters with which the controllers are configured. Undeclared overrides are not part of them.
 func (s *Scenario) GetCluster() model.Cluster {
-	cluster := model.NewCluster(s.Controllers, s.MaxFaults, s.Zones)
-	cluster.Depth = s.Depth
-	cluster.FirstRoundCoordinators, cluster.CopyDecisions = s.FirstRoundCoordinators, s.CopyDecisions
-	cluster.Link = s.getBaseProfile().Link
+	cluster, _ := s.configureCluster()
 	return cluster
+}
+
+// configureCluster also returns the targets of the declared overrides, by override index.
+func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
+	cluster := model.NewCluster(s.Controllers, s.MaxFaults, s.Zones)
+	cluster.Depth, cluster.Policy = s.Depth, s.Policy.convertToModel()
+	cluster.Link, cluster.TrunkKbitPerSecond = s.getBaseProfile().Link, s.TrunkKbitPerSecond
+	targets := s.declareLinks(&cluster)
+	return cluster, targets
 }
 
 // ConvertMilliseconds converts the value of a key that ends in _ms.

@@ -52,6 +52,9 @@ func TestErrorsNameTheField(t *testing.T) {
 		"depth: 1.5":                  `depth="1.5", expected an integer`,
 		"depth:":                      `depth="", expected an integer`,
 		"zones: 21":                   "zones=21",
+		"trunk_kbit_s: -1":            "trunk_kbit_s=-1",
+		"link: {overhead_bytes: 257}": "link.overhead_bytes=257",
+		"policy: {min_hold_ms: -1}":   "policy.min_hold_ms=-1",
 		"link: 5":                     `link="5", expected a mapping`,
 		"link: {delay_ms: fast}":      `link.delay_ms="fast", expected a number`,
 		"link: {loss_percent: .nan}":  "link.loss_percent=NaN",
@@ -62,6 +65,12 @@ func TestErrorsNameTheField(t *testing.T) {
 		"link_overrides: [{delay_ms: 1}]":                              "link_overrides[0].target is required",
 		"link_overrides: [{target: {all: true}, delay: 1}]":            `unknown key "link_overrides[0].delay"`,
 		"link_overrides: [{target: {role: relay, count: 1}}]":          "link_overrides[0].target.role=relay",
+		"link_overrides: [{target: {every: 4, offset: 4}}]":            "link_overrides[0].target.offset=4",
+		"link_overrides: [{target: {every: 0}, declared: true}]":       "link_overrides[0].target.every=0",
+		"proposals: {pattern: stages, per_slot: 21}":                   "proposals.per_slot=21",
+		"proposals: {pattern: stages, per_slot: 2, stage_count: 2}":    "proposals.mean_hold_slots=0",
+		"proposals: {pattern: all, gap_slots: 2}":                      "proposals.active_slots=0",
+		fault + "action: link_change, target: {all: true}}]":           "faults[0].link is missing",
 		"proposals: {pattern: zipf}":                                   "proposals.per_slot=0",
 		"proposals: {pattern: all, min_kw: 5, max_kw: 4}":              "proposals.min_kw=5",
 		"proposals: {pattern: file, path: absent.csv}":                 "proposals.path: open absent.csv",
@@ -109,6 +118,67 @@ link_overrides: [{target: {zone: 1}, delay_ms: 20, loss_percent: 3}, {target: {i
 	}
 	if !parsed.HasSlowLinks() || parseScenario(t, "").HasSlowLinks() {
 		t.Error("HasSlowLinks, expected true only with the overrides")
+	}
+}
+
+func TestOnlyDeclaredOverridesAreConfigured(t *testing.T) {
+	const declared = "trunk_kbit_s: 9000\nlink_overrides:\n- {target: {every: 10, offset: 3}, declared: true, delay_ms: 30}\n"
+	if parsed := parseScenario(t, declared); parsed.HasSlowLinks() || parsed.GetMeasurementDelay() != 0 {
+		t.Error("declared overrides count as slow links, or delay the measurement")
+	}
+	parsed := parseScenario(t, declared+"- {target: {all: true}, overhead_bytes: 56, burst_ms: 20}")
+	cluster := parsed.GetCluster()
+	for id, profile := range parsed.ListLinkProfiles() {
+		expected := model.GetReferenceLink()
+		if id == 3 || id == 13 {
+			expected.Delay = 30 * time.Millisecond
+		}
+		if actual := cluster.GetLink(model.NodeID(id)); actual != expected {
+			t.Errorf("controller=%d: declared link=%+v, expected %+v", id, actual, expected)
+		}
+		if expected.OverheadBytes = 56; profile.Link != expected || profile.Burst != 20*time.Millisecond {
+			t.Errorf("controller=%d: real link=%+v, expected %+v with bursts", id, profile, expected)
+		}
+	}
+	if !parsed.HasSlowLinks() || parsed.GetMeasurementDelay() != 10*time.Second || cluster.TrunkKbitPerSecond != 9000 {
+		t.Errorf("slow links=%t delay=%v trunk=%g, expected true, 10 s and 9000", parsed.HasSlowLinks(), parsed.GetMeasurementDelay(), cluster.TrunkKbitPerSecond)
+	}
+}
+
+func TestRemovedKeysHaveNoEffect(t *testing.T) {
+	if actual := parseScenario(t, "first_round_coordinators: 5\ncopy_decisions: true").GetCluster(); !reflect.DeepEqual(actual, parseScenario(t, "").GetCluster()) {
+		t.Errorf("cluster=%+v, expected the default", actual)
+	}
+}
+
+func TestStagesMoveTogetherToNeighbouringValues(t *testing.T) {
+	const slotCount = 8000
+	source := parseScenario(t, "proposals: {pattern: stages, per_slot: 5, stage_count: 4, mean_hold_slots: 8, min_kw: 100, max_kw: 400}").NewProposalSource()
+	first := source.ListProposals(0, nil)
+	previous, moveCount, seen := first[0].Kilowatts, 0, map[uint32]bool{}
+	for slot := range slotCount {
+		proposals := source.ListProposals(slot, nil)
+		current := proposals[0].Kilowatts
+		if !slices.EqualFunc(proposals, first, func(a, b model.Proposal) bool { return a.Proposer == b.Proposer && a.Kilowatts == current }) ||
+			current != previous && current != previous+100 && current != previous-100 {
+			t.Fatalf("slot=%d: proposals=%v, expected the proposers of %v at %d kW or a neighbour", slot, proposals, first, previous)
+		}
+		if current != previous {
+			moveCount++
+		}
+		previous, seen[current] = current, true
+	}
+	if len(first) != 5 || len(seen) != 4 || !seen[100] || !seen[400] || moveCount < 900 || moveCount > 1100 || !slices.Equal(source.ListProposals(0, nil), first) {
+		t.Errorf("proposers=%d values=%v moves=%d, expected 5, 100 to 400, about 1000, and a repeatable slot 0", len(first), seen, moveCount)
+	}
+}
+
+func TestGapsHaveNoProposals(t *testing.T) {
+	source := parseScenario(t, "proposals: {pattern: single, active_slots: 2, gap_slots: 1}").NewProposalSource()
+	for slot, expected := range []int{1, 1, 0, 1, 1, 0} {
+		if actual := len(source.ListProposals(slot, nil)); actual != expected {
+			t.Errorf("slot=%d: %d proposals, expected %d", slot, actual, expected)
+		}
 	}
 }
 

@@ -10,13 +10,16 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Target selects controllers. Exactly one of Random, IDs, Zone, Role and All is set.
+// Target selects controllers. Exactly one of Random, IDs, Zone, Role, Every and All is set.
 type Target struct {
 	Random *int           `yaml:"random,omitempty"`
 	IDs    []int          `yaml:"ids,omitempty"`
 	Zone   *Drawable[int] `yaml:"zone,omitempty"`
 	Role   model.Role     `yaml:"role,omitempty"`
 	All    bool           `yaml:"all,omitempty"`
+	// Every selects the IDs whose remainder, divided by it, is Offset.
+	Every  *int `yaml:"every,omitempty"`
+	Offset *int `yaml:"offset,omitempty"`
 	// Count limits Zone, and is required with Role.
 	Count *int `yaml:"count,omitempty"`
 }
@@ -62,7 +65,7 @@ func (t *Target) listCandidates(random *rand.Rand, zones []int) (candidates []mo
 		}
 	}
 	for id, zone := range zones {
-		if t.Zone == nil || zone == selectedZone {
+		if (t.Zone == nil || zone == selectedZone) && (t.Every == nil || id%*t.Every == *cmp.Or(t.Offset, new(0))) {
 			candidates = append(candidates, model.NodeID(id))
 		}
 	}
@@ -71,14 +74,16 @@ func (t *Target) listCandidates(random *rand.Rand, zones []int) (candidates []mo
 
 func (t *Target) validate(scenario *Scenario) error {
 	selectorCount := 0
-	for _, isSet := range []bool{t.Random != nil, len(t.IDs) > 0, t.Zone != nil, t.Role != "", t.All} {
+	for _, isSet := range []bool{t.Random != nil, len(t.IDs) > 0, t.Zone != nil, t.Role != "", t.Every != nil, t.All} {
 		if isSet {
 			selectorCount++
 		}
 	}
 	switch {
 	case selectorCount != 1 || (t.IDs != nil && len(t.IDs) == 0):
-		return errors.New("target: expected exactly one of random, ids (not empty), zone, role and all")
+		return errors.New("target: expected exactly one of random, ids (not empty), zone, role, every and all")
+	case t.Offset != nil && t.Every == nil:
+		return errors.New("target.offset applies only with every")
 	case t.Count != nil && t.Zone == nil && t.Role == "":
 		return errors.New("target.count applies only with zone or role")
 	case t.Role != "" && !slices.Contains([]model.Role{model.RoleCoordinator, model.RoleAcceptor, model.RoleRelay}, t.Role):
@@ -90,6 +95,9 @@ func (t *Target) validate(scenario *Scenario) error {
 	if t.Zone != nil {
 		err = checkRange("target.zone", t.Zone.Value, 0, scenario.Zones-1)
 		maxCount = (scenario.Controllers + scenario.Zones - 1) / scenario.Zones
+	}
+	if t.Every != nil {
+		err = cmp.Or(checkRange("target.every", *t.Every, 1, model.MaxControllers), checkOptionalRange("target.offset", t.Offset, 0, *t.Every-1))
 	}
 	for _, id := range t.IDs {
 		err = cmp.Or(err, checkRange("target.ids", id, 0, scenario.Controllers-1))

@@ -12,24 +12,32 @@ import (
 func (s *Scenario) Validate() error {
 	if err := cmp.Or(
 		checkRange("controllers", s.Controllers, model.MinControllers, model.MaxControllers),
+		checkRange("max_faults", s.MaxFaults, 0, (s.Controllers-1)/2),
 		checkRange("zones", s.Zones, 1, s.Controllers),
 		checkRange("slots", s.Slots, 1, MaxSlots),
 		checkRange("simulator.clock_offset_ms", s.Simulator.ClockOffsetMs, 0, 1000),
 		checkRange("simulator.fsync_ms", s.Simulator.FsyncMs, 0, 1000),
 		checkRange("simulator.recovery_slots", s.Simulator.RecoverySlots, 0, s.Slots),
 		addPrefix("link.", s.Link.validate()),
+		addPrefix("policy.", s.Policy.validate()),
 	); err != nil {
 		return err
 	}
-	cluster := s.GetCluster()
-	err := cmp.Or(cluster.Validate(), addPrefix("proposals.", s.Proposals.validate(s.Controllers)))
+	err := addPrefix("proposals.", s.Proposals.validate(s.Controllers))
+	if s.TrunkKbitPerSecond != 0 {
+		err = cmp.Or(err, checkRange("trunk_kbit_s", s.TrunkKbitPerSecond, 1, 1e8))
+	}
 	for index := range s.LinkOverrides {
 		err = cmp.Or(err, addPrefix(fmt.Sprintf("link_overrides[%d].", index), s.LinkOverrides[index].validate(s)))
 	}
 	for index := range s.Faults {
 		err = cmp.Or(err, addPrefix(fmt.Sprintf("faults[%d].", index), s.Faults[index].validate(s)))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	cluster := s.GetCluster()
+	return cluster.Validate()
 }
 
 // ValidateForRealRun rejects the fault actions that only the simulator has.

@@ -21,8 +21,6 @@ const restartDelay = time.Second
 // controller is one host: all that outlives a process.
 type controller struct {
 	shard *shard
-	// nextProposal is submitted at the next eventTick.
-	nextProposal model.Proposal
 	// process is nil while the controller is dead.
 	process       *process
 	clock         clock
@@ -48,6 +46,7 @@ type process struct {
 	socketQueue       []packet
 	writer            diskWriter
 	impliedStatus     impliedStatus
+	standing          standingProposal
 }
 
 // addController creates a host, whose process starts within the first slot.
@@ -65,8 +64,7 @@ func (s *shard) addController(id model.NodeID, profiles []linkmodel.Profile) {
 
 func (s *shard) handleTick(host *controller) {
 	s.queue.push(event{at: s.now + model.SlotDuration, kind: eventTick, controller: host.id})
-	proposal := host.nextProposal
-	if host.nextProposal = (model.Proposal{}); host.process == nil {
+	if host.process == nil {
 		return
 	}
 	s.advanceTraffic(host)
@@ -74,9 +72,6 @@ func (s *shard) handleTick(host *controller) {
 		return
 	}
 	s.syncHistory(host)
-	if proposal.Present {
-		_, _, _ = host.process.engine.SetProposal(host.clock.getInstant(s.now), model.ProposalRequest{Kilowatts: proposal.Kilowatts, SlotCount: 1}, &s.output)
-	}
 	s.applyOutput(host)
 }
 

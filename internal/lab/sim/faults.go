@@ -74,6 +74,8 @@ func (s *shard) beginFault(host *controller, step *faults.Step) {
 		host.link.AddImpairment(step.ID, impairment)
 	case action == scenario.ActionPause && host.process != nil:
 		host.process.isPaused = true
+	case action == scenario.ActionRelease:
+		s.submitRelease(host)
 	case action == scenario.ActionBitFlip:
 		for range max(1, step.Fault.Count) {
 			host.disk.files.FlipBit(s.random)
@@ -113,7 +115,7 @@ func (s *shard) recordFaultStart(host *controller, step *faults.Step) {
 	}
 }
 
-// applyHostFaults derives the state of the clock, the disk and the key from the faults that are active.
+// applyHostFaults derives the state of the link, the clock, the disk and the key from the faults that are active.
 func (s *shard) applyHostFaults(host *controller) {
 	var clockStep time.Duration
 	var drift float64
@@ -139,6 +141,7 @@ func (s *shard) applyHostFaults(host *controller) {
 		}
 	}
 	host.disk.applyFaults()
+	host.link.SetProfile(host.id, s.schedule.GetLinkProfile(host.id))
 	if clockStep != host.clock.step || drift != host.clock.drift {
 		host.clock.step = clockStep
 		host.clock.setDrift(s.now, drift)

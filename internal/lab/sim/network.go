@@ -17,7 +17,9 @@ type packet struct {
 	// senderExit points to the time at which the sending process ended.
 	senderExit        *time.Duration
 	sentAt, departure time.Duration
-	from, to          model.NodeID
+	// delay is the time between the two trunks.
+	delay    time.Duration
+	from, to model.NodeID
 }
 
 // arrival is a packet on its way to the receiver's shard.
@@ -70,7 +72,7 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 		}
 		transmission := sender.link.Send(s.now, datagram.Slot, datagram.To, len(datagram.Payload))
 		sent := packet{payload: datagram.Payload, senderExit: senderExit, sentAt: s.now, departure: transmission.Departure, from: sender.id, to: datagram.To}
-		if s.options.DropDatagram != nil && s.options.DropDatagram(s.describePacket(&sent, "")) {
+		if s.options.DropDatagram != nil && s.options.DropDatagram(s.describePacket(s.now, &sent, "")) {
 			transmission = linkmodel.Transmission{Fate: linkmodel.FateLost}
 		}
 		if transmission.Fate != linkmodel.FateForwarded {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// tickOffset is the time in each slot at which the next slot's proposals are submitted.
+	// tickOffset is the time in each slot at which the controllers do their periodic work.
 	tickOffset = model.SlotDuration * 3 / 4
 
 	maxWarmUpSlots = 240
@@ -45,7 +45,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		} else {
 			index = int(slot - s.firstSlot)
 		}
-		s.assignProposals(max(index+1, 0))
+		s.scheduleProposals(slot + 2)
 		s.scheduleStatusSamples()
 		s.traceStatuses()
 		for _, shard := range s.shards {
@@ -67,7 +67,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 func (s *simulation) checkWarmUp(slot model.Slot) {
 	fenced := s.describeFenced()
 	if fenced == "" {
-		s.firstSlot = slot + 2
+		s.firstSlot = slot + 2 + model.GetSlot(s.scenario.GetMeasurementDelay())
 		s.mainShard.addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: s.firstSlot})
 	} else if slot-s.launchSlot >= maxWarmUpSlots {
 		s.mainShard.failRun("warm-up exceeded %v: %s", maxWarmUpSlots*model.SlotDuration, fenced)
@@ -94,15 +94,6 @@ func (s *simulation) describeFenced() string {
 		return ""
 	}
 	return fmt.Sprintf("%d of %d controllers are fenced; %s", fencedCount, len(s.controllers), strings.Join(reasons, "; "))
-}
-
-// assignProposals assigns a measured slot's workload for the next cut-off. The
-// warm-up repeats that of slot 0, so that the outputs are valid from the start.
-func (s *simulation) assignProposals(slotIndex int) {
-	s.proposalBuffer = s.proposals.ListProposals(slotIndex, s.proposalBuffer)
-	for _, proposal := range s.proposalBuffer {
-		s.controllers[proposal.Proposer].nextProposal = proposal
-	}
 }
 
 func (s *simulation) isSettled(settleSlots int) bool {

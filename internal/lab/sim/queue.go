@@ -17,7 +17,10 @@ const (
 	eventSyncDone
 	eventLaunch
 	eventStatusSample
-	// eventTick: the controller submits its proposal, and does its periodic work.
+	// eventProposal: the controller's client proposes reference kilowatts.
+	eventProposal
+	eventWithdrawal
+	// eventTick: the controller does its periodic work.
 	eventTick
 )
 

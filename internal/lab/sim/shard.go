@@ -59,6 +59,10 @@ func (s *shard) runEvents(end time.Duration) {
 			}
 		case eventStatusSample:
 			s.auditStatus(target)
+		case eventProposal:
+			s.submitProposal(target, next.reference)
+		case eventWithdrawal:
+			s.withdrawProposal(target)
 		case eventTick:
 			s.handleTick(target)
 		}

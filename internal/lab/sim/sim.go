@@ -11,6 +11,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -55,6 +56,7 @@ type simulation struct {
 	mainShard  *shard
 	lookahead  time.Duration
 	isParallel bool
+	trunks     trunks
 
 	phases
 	proposals      *scenario.ProposalSource
@@ -100,7 +102,8 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	s := &simulation{
 		scenario: source, options: options, cluster: cluster, recorder: recorder,
 		controllers:    make([]controller, source.Controllers),
-		lookahead:      getLookahead(profiles),
+		lookahead:      getLookahead(source, profiles),
+		trunks:         trunks{outbound: make([]linkmodel.TrunkQueue, source.Zones), inbound: make([]linkmodel.TrunkQueue, source.Zones)},
 		proposals:      source.NewProposalSource(),
 		schedule:       faults.NewSchedule(source),
 		flushedRecords: make([][]history.Record, shardCount),

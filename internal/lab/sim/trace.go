@@ -63,9 +63,9 @@ func (s *simulation) getTime(trueTime time.Duration) Time {
 	return result
 }
 
-func (s *shard) describePacket(datagram *packet, fate Fate) TracedDatagram {
+func (s *shard) describePacket(at time.Duration, datagram *packet, fate Fate) TracedDatagram {
 	return TracedDatagram{
-		SentAt: s.getTime(datagram.sentAt), Latency: s.now - datagram.sentAt,
+		SentAt: s.getTime(datagram.sentAt), Latency: at - datagram.sentAt,
 		From: datagram.from, To: datagram.to, Payload: datagram.payload, Fate: fate,
 	}
 }
@@ -76,10 +76,12 @@ type trace struct {
 	callHook func()
 }
 
-func (s *shard) tracePacket(datagram *packet, fate Fate) {
+func (s *shard) tracePacket(datagram *packet, fate Fate) { s.tracePacketAt(s.now, datagram, fate) }
+
+func (s *shard) tracePacketAt(at time.Duration, datagram *packet, fate Fate) {
 	if s.options.OnDatagram != nil {
-		traced := s.describePacket(datagram, fate)
-		s.traces = append(s.traces, trace{s.now, func() { s.options.OnDatagram(traced) }})
+		traced := s.describePacket(at, datagram, fate)
+		s.traces = append(s.traces, trace{at, func() { s.options.OnDatagram(traced) }})
 	}
 }
 

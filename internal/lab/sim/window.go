@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -20,12 +21,20 @@ const (
 
 // getLookahead returns a positive lower bound on the time from a send to its
 // arrival. Nothing that a shard does affects another shard sooner.
-func getLookahead(profiles []linkmodel.Profile) time.Duration {
-	lookahead := model.Never
-	for _, profile := range profiles {
-		lookahead = min(lookahead, profile.Delay+profile.GetSerializationTime(0))
+func getLookahead(source *scenario.Scenario, profiles []linkmodel.Profile) time.Duration {
+	fastest := linkmodel.Profile{Link: model.Link{RateKbitPerSecond: source.TrunkKbitPerSecond, Delay: model.Never}}
+	addProfile := func(profile linkmodel.Profile) {
+		fastest.RateKbitPerSecond, fastest.Delay = max(fastest.RateKbitPerSecond, profile.RateKbitPerSecond), min(fastest.Delay, profile.Delay)
 	}
-	return lookahead
+	for _, profile := range profiles {
+		addProfile(profile)
+	}
+	for index := range source.Faults {
+		changed := fastest
+		source.Faults[index].Link.UpdateProfile(&changed)
+		addProfile(changed)
+	}
+	return fastest.Delay + fastest.GetSerializationTime(0)
 }
 
 // runUntil runs the shards, one window at a time, until all of them have reached end or one has failed.
@@ -34,14 +43,16 @@ func (s *simulation) runUntil(end time.Duration) error {
 		if err := s.finishWindow(); err != nil {
 			return err
 		}
-		start := model.Never
+		start := s.trunks.getNextTime()
 		for _, shard := range s.shards {
 			start = min(start, shard.queue.getNextTime())
 		}
 		if start >= end {
 			break
 		}
-		s.runWindow(min(start+s.lookahead, end))
+		windowEnd := min(start+s.lookahead, end)
+		s.advanceTrunks(start, windowEnd)
+		s.runWindow(windowEnd)
 	}
 	for _, shard := range s.shards {
 		shard.now = end
@@ -70,9 +81,7 @@ func (s *simulation) finishWindow() (failure error) {
 	var traces []trace
 	for _, shard := range s.shards {
 		for index := range shard.outbox {
-			sent := &shard.outbox[index]
-			receiver := s.controllers[sent.packet.to].shard
-			receiver.queue.push(event{at: sent.at, kind: eventArrival, controller: sent.packet.to, reference: receiver.packets.add(sent.packet)})
+			s.routeArrival(&shard.outbox[index])
 		}
 		traces = append(traces, shard.traces...)
 		shard.outbox, shard.traces = shard.outbox[:0], shard.traces[:0]

@@ -1,0 +1,34 @@
+package scenario
+
+import (
+	"cmp"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Policy holds the keys of the shedding policy. See model.Policy.
+type Policy struct {
+	ConfirmationCount     int     `yaml:"confirmation_count,omitempty"`
+	MinHoldMs             float64 `yaml:"min_hold_ms,omitempty"`
+	RestoreStepKilowatts  int     `yaml:"restore_step_kw,omitempty"`
+	RestoreIntervalMs     float64 `yaml:"restore_interval_ms,omitempty"`
+	RestoresOnlyOnRelease bool    `yaml:"restore_only_on_release,omitempty"`
+}
+
+func (p *Policy) convertToModel() model.Policy {
+	return model.Policy{
+		ConfirmationCount: p.ConfirmationCount, MinHold: ConvertMilliseconds(p.MinHoldMs),
+		RestoreStepKilowatts: uint32(p.RestoreStepKilowatts), RestoreInterval: ConvertMilliseconds(p.RestoreIntervalMs),
+		RestoresOnlyOnRelease: p.RestoresOnlyOnRelease,
+	}
+}
+
+// validate checks that the values fit their types. model.Cluster checks their combination.
+func (p *Policy) validate() error {
+	return cmp.Or(
+		checkRange("confirmation_count", p.ConfirmationCount, 0, model.MaxConfirmationCount),
+		checkRange("min_hold_ms", p.MinHoldMs, 0, maxFaultMilliseconds),
+		checkRange("restore_step_kw", p.RestoreStepKilowatts, 0, model.DefaultMaxSetpointKilowatts),
+		checkRange("restore_interval_ms", p.RestoreIntervalMs, 0, maxFaultMilliseconds),
+	)
+}

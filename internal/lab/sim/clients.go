@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"errors"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// submissionOffset is the time in each slot at which the next slot's proposals
+// are submitted. It precedes the early cut-off of a controller on the longest link.
+const submissionOffset = model.SlotDuration * 2 / 5
+
+var labSource = model.Source{Interface: model.InterfaceLab}
+
+// standingProposal is the last proposal that a process accepted. The zero value is "none".
+type standingProposal struct {
+	kilowatts uint32
+	lastSlot  model.Slot
+}
+
+// scheduleProposals queues the submissions for a slot. The warm-up repeats the
+// workload of measured slot 0, so that the outputs are valid from the start.
+func (s *simulation) scheduleProposals(slot model.Slot) {
+	index, at := 0, (slot-1).GetStart()+submissionOffset
+	if s.firstSlot != 0 {
+		index = max(0, int(slot-s.firstSlot))
+	}
+	s.proposalBuffer = s.proposals.ListProposals(index, s.proposalBuffer)
+	for _, proposal := range s.proposalBuffer {
+		s.controllers[proposal.Proposer].shard.queue.push(event{at: at, kind: eventProposal, controller: proposal.Proposer, reference: proposal.Kilowatts})
+	}
+	if len(s.proposalBuffer) > 0 || !s.scenario.Proposals.IsStanding() {
+		return
+	}
+	for id := range s.controllers {
+		if host := &s.controllers[id]; host.process != nil && host.process.standing.lastSlot != 0 {
+			host.shard.queue.push(event{at: at, kind: eventWithdrawal, controller: host.id})
+		}
+	}
+}
+
+// canAnswer reports whether a client's request reaches the engine now.
+func (c *controller) canAnswer() bool { return c.process != nil && !c.process.isPaused }
+
+// submitProposal skips a standing proposal that the process holds already. So one
+// is submitted again after a restart, a refusal or its expiry, but not after a release.
+func (s *shard) submitProposal(host *controller, kilowatts uint32) {
+	if !host.canAnswer() {
+		return
+	}
+	settings, standing := &s.scenario.Proposals, &host.process.standing
+	if settings.IsStanding() && standing.kilowatts == kilowatts && standing.lastSlot > model.GetSlot(s.now) {
+		return
+	}
+	request := model.ProposalRequest{Source: labSource, Kilowatts: kilowatts, SlotCount: settings.GetSlotCount(), HoldsUntilLowered: settings.HoldsUntilLowered}
+	if _, last, err := host.process.engine.SetProposal(host.clock.getInstant(s.now), request, &s.output); err == nil {
+		*standing = standingProposal{kilowatts, last}
+	} else if !errors.Is(err, model.ErrUndeliverable) {
+		s.failRun("controller=%d refused the proposal %+v: %v", host.id, request, err)
+	}
+	s.applyOutput(host)
+}
+
+func (s *shard) withdrawProposal(host *controller) {
+	if host.canAnswer() {
+		host.process.standing = standingProposal{}
+		host.process.engine.WithdrawProposal(host.clock.getInstant(s.now), labSource, &s.output)
+		s.applyOutput(host)
+	}
+}
+
+// submitRelease does not repeat a release that the controller refuses.
+func (s *shard) submitRelease(host *controller) {
+	if host.canAnswer() {
+		_, _ = host.process.engine.SubmitCommand(host.clock.getInstant(s.now), model.Command{Kind: model.CommandRelease, Source: labSource}, &s.output)
+		s.applyOutput(host)
+	}
+}
