@@ -24,7 +24,10 @@ func newPlanCommand() *cobra.Command {
 			if err != nil {
 				return newUsageError(err)
 			}
-			result := plan.New(cluster)
+			result, err := plan.Predict(command.Context(), cluster, plan.Options{})
+			if err != nil {
+				return err
+			}
 			return printReply(command, printsJSON, result, strings.TrimSpace(result.FormatText()))
 		},
 	}

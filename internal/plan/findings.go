@@ -3,7 +3,6 @@ package plan
 import (
 	"fmt"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -17,7 +16,7 @@ const (
 	FindingBeyondProtocol FindingCode = "beyond_protocol"
 	FindingBudgetTooSmall FindingCode = "budget_too_small"
 	FindingLateDepth1     FindingCode = "late_depth_1"
-	FindingOutsideModel   FindingCode = "outside_model"
+	FindingNeverLive      FindingCode = "never_live"
 )
 
 // Finding is one reason, with its figures.
@@ -26,32 +25,33 @@ type Finding struct {
 	Message string      `json:"message"`
 }
 
-func (p *Plan) listFindings() []Finding {
-	findings := []Finding{}
-	addFinding := func(code FindingCode, format string, arguments ...any) {
-		findings = append(findings, Finding{code, fmt.Sprintf(format, arguments...)})
-	}
-	deadlineMs, slotMs := convertToRoundedMilliseconds(model.DecisionDeadline), convertToRoundedMilliseconds(model.SlotDuration)
+var deadlineMs, slotMs = convertToRoundedMilliseconds(model.DecisionDeadline), convertToRoundedMilliseconds(model.SlotDuration)
+
+func (p *Plan) addFinding(code FindingCode, format string, arguments ...any) {
+	p.Findings = append(p.Findings, Finding{code, fmt.Sprintf(format, arguments...)})
+}
+
+// checkRoofline adds a finding and returns false if the links rule out the deadline.
+func (p *Plan) checkRoofline() bool {
 	switch {
 	case p.Roofline.FloorMs > deadlineMs:
-		addFinding(FindingBeyondFloor, "%.0f ms is physically out of reach for any protocol: one broadcast on this link takes %.1f ms.", deadlineMs, p.Roofline.FloorMs)
+		p.addFinding(FindingBeyondFloor, "%.0f ms is physically out of reach for any protocol: one broadcast on these links takes %.1f ms.", deadlineMs, p.Roofline.FloorMs)
 	case p.Roofline.SequentialMs > deadlineMs:
-		addFinding(FindingBeyondRoofline, "%.0f ms is physically out of reach for a protocol that collects, commits and spreads in sequence: the roofline of this link is %.1f ms.",
+		p.addFinding(FindingBeyondRoofline, "%.0f ms is physically out of reach for a protocol that collects, commits and broadcasts in sequence: the roofline of these links is %.1f ms.",
 			deadlineMs, p.Roofline.SequentialMs)
-	case p.Storm.DecisionP999Ms > deadlineMs:
-		addFinding(FindingBeyondProtocol, "%.0f ms is out of this protocol's reach: p99.9 in a storm is %.1f ms, although the roofline is %.1f ms.",
-			deadlineMs, p.Storm.DecisionP999Ms, p.Roofline.SequentialMs)
 	}
-	governor := budget.NewGovernor(p.Input.BudgetPerSlot)
-	if usable := governor.GetRemaining(budget.Current); p.Calm.BusiestLinkDatagrams > usable {
-		addFinding(FindingBudgetTooSmall, "budget_per_slot=%d is too small: the busiest link needs %d datagrams, and %d are available to consensus and gossip. Raise it, or lower max_faults.",
-			p.Input.BudgetPerSlot, p.Calm.BusiestLinkDatagrams, usable)
+	return p.Roofline.SequentialMs <= deadlineMs
+}
+
+func (p *Plan) checkPredictions(isWithinRoofline bool) {
+	if isWithinRoofline && float64(p.Storm.DecisionP999Ms) > deadlineMs {
+		p.addFinding(FindingBeyondProtocol, "%.0f ms is out of this protocol's reach: p99.9 over %d storm slots is %v, although the roofline is %.1f ms.",
+			deadlineMs, p.Storm.SlotCount, p.Storm.DecisionP999Ms, p.Roofline.SequentialMs)
 	}
-	if p.Calm.Depth1Ms > slotMs {
-		addFinding(FindingLateDepth1, "Depth 1 takes %.1f ms, longer than the %.0f ms slot: outputs change late, and are flagged invalid.", p.Calm.Depth1Ms, slotMs)
+	if count := p.Quiet.OverBudgetSlots + p.Calm.OverBudgetSlots + p.Storm.OverBudgetSlots; count > 0 {
+		p.addFinding(FindingBudgetTooSmall, "A link exceeded its budget_per_slot in %d simulated slots. Raise the budget, or lower max_faults.", count)
 	}
-	if p.Storm.DecisionP999Ms > slotMs {
-		addFinding(FindingOutsideModel, "Decisions overlap the next slot, which the model does not cover. Use `gridpact sim` for these parameters.")
+	if float64(p.Calm.Depth1Ms) > slotMs {
+		p.addFinding(FindingLateDepth1, "Depth 1 takes %v, longer than the %.0f ms slot: outputs change more than one slot after the cut-off.", p.Calm.Depth1Ms, slotMs)
 	}
-	return findings
 }

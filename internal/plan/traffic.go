@@ -1,93 +1,164 @@
 package plan
 
 import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
+
+const slotsPerMonth = float64(30 * 24 * time.Hour / model.SlotDuration)
+
+// Role is a group of controllers.
+type Role string
+
+// In each slot, a running controller has the first of these roles that applies.
+const (
+	RoleCoordinator = Role(model.RoleCoordinator)
+	RoleRelay       = Role(model.RoleRelay)
+	RoleAcceptor    = Role(model.RoleAcceptor)
+	RoleLeaf        = Role("leaf")
+)
+
+// These groups do not rotate, so their means are what a carrier's meter sees.
+const (
+	RoleCommitteeMember Role = "committee_member"
+	RoleOtherController Role = "other_controller"
+	RoleAnyController   Role = "any_controller"
+)
+
+var slotRoles = []Role{RoleCoordinator, RoleRelay, RoleAcceptor, RoleLeaf}
+
+// RoleTraffic is the traffic of one holder of a role: both directions, with IP and UDP headers and the link's overhead.
+type RoleTraffic struct {
+	Role Role `json:"role"`
+	// HolderCount is the mean over slots.
+	HolderCount  float64 `json:"holders"`
+	BytesPerSlot float64 `json:"bytes_per_slot"`
+	// BytesPerMonth is for 30 days in this role.
+	BytesPerMonth float64 `json:"bytes_per_month"`
+	// BusiestLinkDatagrams is the maximum over holders, directions and slots.
+	BusiestLinkDatagrams int `json:"busiest_link_datagrams"`
+}
+
+// Traffic lists the roles that had a holder.
+type Traffic struct {
+	Roles       []RoleTraffic `json:"roles"`
+	Controllers []RoleTraffic `json:"controllers"`
+}
 
 // linkLoad is the traffic of one controller in one slot.
 type linkLoad struct {
-	sentDatagrams, receivedDatagrams int
-	// bytes is the sum of both directions, with headers.
-	bytes int
+	sentDatagrams, receivedDatagrams, bytes int
+	// role is empty if the controller was down.
+	role Role
 }
 
-// slotLoad is indexed by controller.
-type slotLoad []linkLoad
+type roleSum struct {
+	sampleCount, bytes, busiestLinkDatagrams int
+}
 
-// addDatagrams counts one datagram for each pair. A message to oneself costs none.
-func (l slotLoad) addDatagrams(senders, receivers []model.NodeID, payloadBytes int) {
-	for _, from := range senders {
-		for _, to := range receivers {
-			if from != to {
-				l[from].sentDatagrams++
-				l[to].receivedDatagrams++
-				l[from].bytes += payloadBytes + model.HeaderOverheadBytes
-				l[to].bytes += payloadBytes + model.HeaderOverheadBytes
+type roleSums map[Role]roleSum
+
+func (s roleSums) addLoad(role Role, load linkLoad) {
+	sum := s[role]
+	s[role] = roleSum{sum.sampleCount + 1, sum.bytes + load.bytes, max(sum.busiestLinkDatagrams, load.sentDatagrams, load.receivedDatagrams)}
+}
+
+func (s roleSums) getTraffic(slotCount int) Traffic {
+	listRoles := func(roles ...Role) (traffic []RoleTraffic) {
+		for _, role := range roles {
+			if sum, found := s[role]; found {
+				bytesPerSlot := float64(sum.bytes) / float64(sum.sampleCount)
+				traffic = append(traffic, RoleTraffic{role, float64(sum.sampleCount) / float64(slotCount), bytesPerSlot, bytesPerSlot * slotsPerMonth, sum.busiestLinkDatagrams})
 			}
 		}
+		return traffic
+	}
+	return Traffic{listRoles(slotRoles...), listRoles(RoleCommitteeMember, RoleOtherController, RoleAnyController)}
+}
+
+// trafficMeter sums the traffic of the measured slots of a simulation by role, in total and for each distinct link.
+type trafficMeter struct {
+	cluster    *model.Cluster
+	isAcceptor []bool
+	slotCount  int
+	// openSlots holds the loads, by controller, of the slots whose datagrams can still be in transit.
+	openSlots map[int][]linkLoad
+	total     roleSums
+	byLink    map[model.Link]roleSums
+}
+
+// openSlotCount is the age at which a slot is summed. A simulation runs at least that long after its last measured slot.
+const openSlotCount = 6
+
+func newTrafficMeter(cluster *model.Cluster, slotCount int) *trafficMeter {
+	meter := &trafficMeter{
+		cluster: cluster, isAcceptor: make([]bool, cluster.GetSize()), slotCount: slotCount,
+		openSlots: map[int][]linkLoad{}, total: roleSums{}, byLink: map[model.Link]roleSums{},
+	}
+	for _, id := range membership.GetCommittee(cluster) {
+		meter.isAcceptor[id] = true
+	}
+	for id := range cluster.GetSize() {
+		meter.byLink[cluster.GetLink(model.NodeID(id))] = roleSums{}
+	}
+	return meter
+}
+
+// getLoads returns nil outside the measured slots.
+func (m *trafficMeter) getLoads(at sim.Time) []linkLoad {
+	if at.IsWarmUp || at.SlotIndex >= m.slotCount {
+		return nil
+	}
+	if m.openSlots[at.SlotIndex] == nil {
+		m.openSlots[at.SlotIndex] = make([]linkLoad, m.cluster.GetSize())
+	}
+	return m.openSlots[at.SlotIndex]
+}
+
+func (m *trafficMeter) addDatagram(datagram sim.TracedDatagram) {
+	// A clock that is slightly ahead sends the first datagrams of a slot before its true start.
+	const clockLead = time.Millisecond
+	if datagram.SentAt.Offset > model.SlotDuration-clockLead {
+		datagram.SentAt.SlotIndex++
+	}
+	loads := m.getLoads(datagram.SentAt)
+	if loads == nil {
+		return
+	}
+	sizeBytes := len(datagram.Payload) + model.HeaderOverheadBytes
+	loads[datagram.From].sentDatagrams++
+	loads[datagram.From].bytes += sizeBytes + m.cluster.GetLink(datagram.From).OverheadBytes
+	if datagram.Fate == sim.FateDelivered {
+		loads[datagram.To].receivedDatagrams++
+		loads[datagram.To].bytes += sizeBytes + m.cluster.GetLink(datagram.To).OverheadBytes
 	}
 }
 
-// getFullLayout returns the layout of slot while every controller is listed.
-func getFullLayout(topology *overlay.Topology, slot model.Slot) *overlay.Layout {
-	return topology.GetLayout(slot, &roster.Roster{})
+func (m *trafficMeter) addStatus(at sim.Time, status model.Status) {
+	if loads := m.getLoads(at); loads != nil {
+		index := slices.IndexFunc(slotRoles, func(role Role) bool { return role == RoleLeaf || slices.Contains(status.Roles, model.Role(role)) })
+		loads[status.ID].role = slotRoles[index]
+	}
+	m.closeSlot(at.SlotIndex - openSlotCount)
 }
 
-// enumerateSlot counts the datagrams of one calm slot.
-func (m pathModel) enumerateSlot(slot model.Slot, sizes payloadSizes, schedule *calmSchedule) slotLoad {
-	load := make(slotLoad, m.Cluster.GetSize())
-	previous, layout := getFullLayout(m.Topology, slot-1), getFullLayout(m.Topology, slot)
-	proposers, announcers, voters := layout.GetCoordinators(1), layout.GetCoordinators(2), layout.Acceptors[:m.ProposeFanOut]
-	getOccupants := func(layout *overlay.Layout, position int, root []model.NodeID) []model.NodeID {
-		if position == overlay.RootPosition {
-			return root
-		}
-		return []model.NodeID{layout.GetOccupant(position)}
-	}
-	for index := range m.Tree.Positions {
-		parent, own := m.Tree.Positions[index].Parent, getOccupants(layout, index, nil)
-		// Proposals go up the previous slot's tree.
-		load.addDatagrams(getOccupants(previous, index, nil), getOccupants(previous, parent, proposers), sizes.offer)
-		// On a slow link, the top level has no decision yet when round 2's offers are due.
-		if parent == overlay.RootPosition && schedule.decisionArrivals[layout.GetPosition(previous.GetOccupant(index))] > m.Timing.Round-m.Timing.Hop {
-			load.addDatagrams(getOccupants(previous, index, nil), announcers, sizes.offer)
-		}
-		load.addDatagrams(getOccupants(layout, parent, announcers), own, sizes.decide)
-		load.addDatagrams(own, layout.ListCopyReceivers(own[0]), sizes.decide)
-		load.addDatagrams(own, getOccupants(layout, parent, layout.Certifiers), sizes.ack)
-		load.addDatagrams(getOccupants(layout, parent, layout.Certifiers), own, sizes.certificate)
-	}
-	load.addDatagrams(proposers, voters, sizes.propose)
-	load.addDatagrams(voters, announcers, sizes.report)
-	for index, id := range layout.Certifiers {
-		if m.Tree.Positions[layout.GetPosition(id)].Parent != overlay.RootPosition {
-			load.addDatagrams(announcers, layout.Certifiers[index:index+1], sizes.decide)
-		}
-	}
-	load.addDatagrams(layout.Certifiers, getFullLayout(m.Topology, slot+1).GetCoordinators(1), sizes.draft)
-	m.addCertificatePulls(load, layout, sizes, schedule)
-	return load
-}
-
-// addCertificatePulls adds the repairs of a slow link: a controller whose certificate is still in transit asks two leaves.
-func (m pathModel) addCertificatePulls(load slotLoad, layout *overlay.Layout, sizes payloadSizes, schedule *calmSchedule) {
-	pullAt, peer := m.Timing.CertificatePull, 0
-	for index, arrival := range schedule.certificateArrivals {
-		if m.Timing.CertificateLag > 0 || arrival < pullAt || schedule.decisionArrivals[index] > pullAt {
+func (m *trafficMeter) closeSlot(slotIndex int) {
+	for id, load := range m.openSlots[slotIndex] {
+		if load.role == "" {
 			continue
 		}
-		for range 2 {
-			for peer = (peer + 1) % len(load); !m.Tree.IsLeaf(peer); {
-				peer = (peer + 1) % len(load)
-			}
-			requester, responder := []model.NodeID{layout.GetOccupant(index)}, []model.NodeID{layout.GetOccupant(peer)}
-			load.addDatagrams(requester, responder, sizes.pull)
-			// The peer holds the request for one round trip.
-			if schedule.certificateArrivals[peer] < pullAt+m.getHop(m.Timing.Gap)+m.Timing.RoundTrip {
-				load.addDatagrams(responder, requester, sizes.certificate)
-			}
+		group, linkSums := RoleOtherController, m.byLink[m.cluster.GetLink(model.NodeID(id))]
+		if m.isAcceptor[id] {
+			group = RoleCommitteeMember
+		}
+		for _, role := range []Role{load.role, group, RoleAnyController} {
+			m.total.addLoad(role, load)
+			linkSums.addLoad(role, load)
 		}
 	}
+	delete(m.openSlots, slotIndex)
 }

@@ -1,6 +1,7 @@
 package bounds
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,5 +42,22 @@ func TestReferenceBounds(t *testing.T) {
 	}
 	if commit := GetRoofline(3, 0, model.GetReferenceLink(), 36).Commit; commit != 0 {
 		t.Errorf("max_faults=0: commit=%v, expected 0", commit)
+	}
+}
+
+func TestOneSlowLinkRaisesOnlyTheBroadcast(t *testing.T) {
+	const payloadBytes = 36
+	cluster := model.NewCluster(1000, 30, 20)
+	expected := GetRoofline(1000, 30, cluster.Link, payloadBytes)
+	cluster.Links = slices.Repeat([]model.Link{cluster.Link}, 1000)
+	if actual := GetClusterRoofline(&cluster, payloadBytes); actual != expected {
+		t.Errorf("equal links: roofline=%+v, expected %+v", actual, expected)
+	}
+	// 64 bytes take 8 ms at 64 kbit/s, and 0.512 ms on the reference link. 32 bytes take half of that.
+	cluster.Links[7] = model.Link{RateKbitPerSecond: 64, Delay: 60 * time.Millisecond, Jitter: 20 * time.Millisecond}
+	expected.Floor, expected.Broadcast = 64_256*time.Microsecond, 78_512*time.Microsecond
+	expected.Sequential = expected.Collect + expected.Commit + expected.Broadcast
+	if actual := GetClusterRoofline(&cluster, payloadBytes); actual != expected {
+		t.Errorf("one slow link: roofline=%+v, expected %+v", actual, expected)
 	}
 }

@@ -33,8 +33,10 @@ func GetBroadcastTime(controllerCount int, gap, hop time.Duration) time.Duration
 type Roofline struct {
 	// Floor binds every protocol: one broadcast of a bare setpoint, without jitter.
 	Floor time.Duration
-	// Broadcast reaches every controller with real datagrams, at the mean delay. Collecting takes as long.
+	// Broadcast reaches every controller with real datagrams, at the mean delay.
 	Broadcast time.Duration
+	// Collect is the mirror image of a broadcast. A slow link does not add to it, because it can have an earlier cut-off.
+	Collect time.Duration
 	// Commit sends a value to t other controllers, and collects their votes.
 	Commit time.Duration
 	// Sequential is collect, commit and spread, one after the other.
@@ -52,6 +54,26 @@ func GetRoofline(controllerCount, maxFaults int, link model.Link, payloadBytes i
 		// Votes return through a tree, or directly while the proposals are still being sent.
 		Commit: min(2*GetBroadcastTime(maxFaults+1, gap, hop), 2*hop+time.Duration(maxFaults-1)*gap),
 	}
-	roofline.Sequential = 2*roofline.Broadcast + roofline.Commit
+	roofline.Collect = roofline.Broadcast
+	roofline.Sequential = roofline.Collect + roofline.Commit + roofline.Broadcast
+	return roofline
+}
+
+// GetClusterRoofline returns limits that hold for unequal links: those of a cluster in which every link has the best
+// value of each parameter, except that a broadcast takes at least one hop from such a link to each real one.
+func GetClusterRoofline(cluster *model.Cluster, payloadBytes int) Roofline {
+	best := cluster.GetLink(0)
+	for _, link := range cluster.Links {
+		best.RateKbitPerSecond, best.OverheadBytes = max(best.RateKbitPerSecond, link.RateKbitPerSecond), min(best.OverheadBytes, link.OverheadBytes)
+		best.Delay, best.Jitter = min(best.Delay, link.Delay), min(best.Jitter, link.Jitter)
+	}
+	roofline := GetRoofline(cluster.GetSize(), cluster.MaxFaults, best, payloadBytes)
+	for _, link := range cluster.Links {
+		getHop := func(sizeBytes int) time.Duration {
+			return link.Delay + best.GetSerializationTime(sizeBytes) + link.GetSerializationTime(sizeBytes)
+		}
+		roofline.Floor, roofline.Broadcast = max(roofline.Floor, getHop(minPayloadBytes)), max(roofline.Broadcast, getHop(payloadBytes)+link.Jitter/2)
+	}
+	roofline.Sequential = roofline.Collect + roofline.Commit + roofline.Broadcast
 	return roofline
 }
