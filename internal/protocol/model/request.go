@@ -40,6 +40,7 @@ const (
 	// CommandRelease ends every hold, standing proposal and order, on all controllers.
 	CommandRelease CommandKind = iota + 1
 	// CommandOrder sets the output to Kilowatts for SlotCount slots, or until a release if SlotCount is 0.
+	// It replaces the previous order. A higher setpoint or hold still raises the output.
 	CommandOrder
 	// CommandBlock ignores the proposals of Target and ends its holds, until CommandUnblock.
 	CommandBlock
