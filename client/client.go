@@ -83,7 +83,7 @@ func New(address string, options Options) (*Client, error) {
 // Close releases the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// SetProposal replaces the controller's proposal for slotCount slots from the next cut-off.
+// SetProposal replaces the proposal of this client's token for slotCount slots from the next cut-off.
 func (c *Client) SetProposal(ctx context.Context, kilowatts, slotCount int64) (ProposalRange, error) {
 	body, err := json.Marshal(Proposal{SetpointKilowatts: kilowatts, SlotCount: slotCount})
 	if err != nil {
@@ -92,7 +92,7 @@ func (c *Client) SetProposal(ctx context.Context, kilowatts, slotCount int64) (P
 	return requestJSON[ProposalRange](ctx, c, http.MethodPut, "/v1/proposal", body)
 }
 
-// WithdrawProposal withdraws the controller's proposal from the next cut-off.
+// WithdrawProposal withdraws the proposal of this client's token from the next cut-off.
 func (c *Client) WithdrawProposal(ctx context.Context) (Withdrawal, error) {
 	return requestJSON[Withdrawal](ctx, c, http.MethodDelete, "/v1/proposal", nil)
 }

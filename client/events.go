@@ -27,6 +27,8 @@ type WatchOptions struct {
 	LastEventID string
 	// Replay starts with the oldest buffered event if LastEventID is empty.
 	Replay bool
+	// IncludeOutput adds the EventOutput events.
+	IncludeOutput bool
 	// OnConnect, if set, is called each time the stream opens.
 	OnConnect func()
 	// OnDisconnect, if set, is called before each reconnection. An error that it returns ends the watch.
@@ -79,7 +81,7 @@ func (c *Client) readStream(ctx context.Context, options *WatchOptions, handleEv
 	if options.LastEventID != "" {
 		header.Set("Last-Event-ID", options.LastEventID)
 	}
-	response, err := c.sendRequest(ctx, http.MethodGet, fmt.Sprintf("/v1/events?replay=%t", options.Replay), nil, header)
+	response, err := c.sendRequest(ctx, http.MethodGet, fmt.Sprintf("/v1/events?replay=%t&output=%t", options.Replay, options.IncludeOutput), nil, header)
 	if err != nil {
 		return err
 	}

@@ -132,19 +132,21 @@ const (
 	EventRefused EventType = "refused"
 	// EventKnown: Slot, Depth, Excluded, LatencyMilliseconds. Each depth has its own event.
 	EventKnown EventType = "known"
-	// EventApplied: Slot, SetpointKilowatts, LatencyMilliseconds.
+	// EventApplied: Slot, SetpointKilowatts (the output that equipment follows), LatencyMilliseconds, and in shadow mode IntendedKilowatts.
 	EventApplied EventType = "applied"
 	// EventFenced: Reason.
 	EventFenced EventType = "fenced"
 	// EventLive has no other fields.
 	EventLive EventType = "live"
+	// EventOutput: Output, Armed. The output or one of its flags changed. It needs WatchOptions.IncludeOutput.
+	EventOutput EventType = "output"
 	// EventGap: Reason. Events before this one were lost; the slots remain readable.
 	EventGap EventType = "gap"
 )
 
 // ListEventTypes returns the types of a controller's own events, which EventGap is not.
 func ListEventTypes() []EventType {
-	return []EventType{EventDecided, EventRefused, EventKnown, EventApplied, EventFenced, EventLive}
+	return []EventType{EventDecided, EventRefused, EventKnown, EventApplied, EventFenced, EventLive, EventOutput}
 }
 
 // Event is one server-sent event.
@@ -156,6 +158,9 @@ type Event struct {
 	Time              time.Time `json:"time"`
 	Slot              int64     `json:"slot,omitzero"`
 	SetpointKilowatts *int64    `json:"setpoint_kw,omitzero"`
+	IntendedKilowatts *int64    `json:"intended_kw,omitzero"`
+	Output            *Output   `json:"output,omitzero"`
+	Armed             *bool     `json:"armed,omitzero"`
 	Proposer          *int      `json:"proposer,omitzero"`
 	Round             *int      `json:"round,omitzero"`
 	Depth             int       `json:"depth,omitzero"`

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/config"
 )
 
@@ -22,6 +22,7 @@ type clientFlags struct {
 	address, configPath string
 	id                  int
 	tokenFile, caFile   string
+	tokenName           string
 	timeout             time.Duration
 	printsJSON          bool
 }
@@ -34,6 +35,7 @@ func configureClientCommand(command *cobra.Command, run func(controller *client.
 	set.StringVar(&flags.configPath, "config", "", "cluster file that gives the address, token and certificate of controller --id")
 	set.IntVar(&flags.id, "id", 0, "controller ID in --config")
 	set.StringVar(&flags.tokenFile, "token-file", "", "private file that holds the API token")
+	set.StringVar(&flags.tokenName, "token-name", "", "name of the token to use, if the token file holds several")
 	set.StringVar(&flags.caFile, "ca-file", "", "PEM certificates to trust instead of the system's")
 	set.DurationVar(&flags.timeout, "timeout", 10*time.Second, "timeout of each request")
 	set.BoolVar(&flags.printsJSON, "json", false, "print JSON")
@@ -50,7 +52,7 @@ func configureClientCommand(command *cobra.Command, run func(controller *client.
 			return newUsageError(err)
 		}
 		if client.HasStatusCode(err, http.StatusUnauthorized) {
-			return fmt.Errorf("the token is missing or wrong (HTTP 401): --token-file=%q, expected a copy of the controller's api.token_file", flags.tokenFile)
+			return fmt.Errorf("the token is missing or wrong (HTTP 401): --token-file=%q, expected a token from the controller's api.token_file", flags.tokenFile)
 		}
 		return err
 	}
@@ -73,12 +75,29 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 			return nil, fmt.Errorf("--ca-file: %w", err)
 		}
 	}
-	if f.tokenFile != "" {
-		if options.Token, err = api.ReadTokenFile(f.tokenFile); err != nil {
-			return nil, err
-		}
+	if options.Token, err = f.readToken(); err != nil {
+		return nil, err
 	}
 	return client.New(f.address, options)
+}
+
+// readToken returns "" without a token file.
+func (f *clientFlags) readToken() (string, error) {
+	if f.tokenFile == "" {
+		if f.tokenName != "" {
+			return "", fmt.Errorf("--token-name=%q needs a token file, from --token-file or --config", f.tokenName)
+		}
+		return "", nil
+	}
+	set, err := tokens.ReadFile(f.tokenFile)
+	if err != nil {
+		return "", err
+	}
+	token, err := set.FindByName(f.tokenName)
+	if err != nil {
+		return "", fmt.Errorf("select a token of %s with --token-name: %w", f.tokenFile, err)
+	}
+	return token.Secret, nil
 }
 
 // applyClusterFile sets the address and the default token file. Without --ca-file,

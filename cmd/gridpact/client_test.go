@@ -18,6 +18,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+var localSource = model.Source{Interface: model.InterfaceHTTP, Name: "local"}
+
 // fakeController is a real API server in front of a fake backend.
 type fakeController struct {
 	*backendtest.Backend
@@ -49,7 +51,7 @@ func TestProposeCommand(t *testing.T) {
 	for arguments, substring := range map[string]string{"": "either", "1 --withdraw": "either", "1,000": "integer", "100000001": "0 to 100000000", "1 --slot-count 0": "slot_count=0"} {
 		runCommand(t, "propose "+arguments+" "+controller.address, exitUsage, substring)
 	}
-	if actual, expected := controller.ListProposals(), []model.ProposalRequest{{Kilowatts: 120_000, SlotCount: 40}, {}}; !slices.Equal(actual, expected) {
+	if actual, expected := controller.ListProposals(), []model.ProposalRequest{{Source: localSource, Kilowatts: 120_000, SlotCount: 40}, {Source: localSource}}; !slices.Equal(actual, expected) {
 		t.Errorf("proposals=%v, expected %v", actual, expected)
 	}
 }

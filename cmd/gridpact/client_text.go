@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/client"
 )
 
 const millisecondTimeLayout = "2006-01-02T15:04:05.000Z07:00"
@@ -41,6 +43,8 @@ func formatControllerLabel(id int, name string) string {
 	}
 	return fmt.Sprintf("%d (%s)", id, escapeForTerminal(name))
 }
+
+func formatSite(site client.Site) string { return formatControllerLabel(site.ID, site.Name) }
 
 func formatIDList(ids []int) string { return strings.Trim(fmt.Sprint(ids), "[]") }
 

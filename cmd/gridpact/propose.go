@@ -14,7 +14,7 @@ func newProposeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "propose {SETPOINT_KW | --withdraw}",
 		Short:   "Replace or withdraw a controller's proposal",
-		Long:    "Replace or withdraw a controller's proposal from the next cut-off. The highest proposal of a slot wins.",
+		Long:    "Replace or withdraw the proposal of this token on a controller, from the next cut-off. The highest proposal of a slot wins.",
 		Example: "  gridpact propose 120000 --slot-count 40\n  gridpact propose --withdraw --config cluster.yaml --id 2",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -30,11 +30,11 @@ func newProposeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printReply(command, printsJSON, reply, fmt.Sprintf("Withdrawn: no proposal stands after slot %d.", reply.LastSlot))
+			return printReply(command, printsJSON, reply, fmt.Sprintf("Withdrawn: the proposal does not stand after slot %d.", reply.LastSlot))
 		}
-		kilowatts, err := strconv.ParseInt(command.Flags().Arg(0), 10, 64)
+		kilowatts, err := parseSetpointArgument(command)
 		if err != nil {
-			return newUsageError(fmt.Errorf("SETPOINT_KW=%q, expected an integer without separators or a unit", command.Flags().Arg(0)))
+			return err
 		}
 		reply, err := controller.SetProposal(command.Context(), kilowatts, *slotCount)
 		if err != nil {
@@ -42,4 +42,12 @@ func newProposeCommand() *cobra.Command {
 		}
 		return printReply(command, printsJSON, reply, fmt.Sprintf("Proposed %d kW for slots %d to %d.", kilowatts, reply.FirstSlot, reply.LastSlot))
 	})
+}
+
+func parseSetpointArgument(command *cobra.Command) (int64, error) {
+	kilowatts, err := strconv.ParseInt(command.Flags().Arg(0), 10, 64)
+	if err != nil {
+		return 0, newUsageError(fmt.Errorf("SETPOINT_KW=%q, expected an integer without separators or a unit", command.Flags().Arg(0)))
+	}
+	return kilowatts, nil
 }

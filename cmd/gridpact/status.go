@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 func newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Print a controller's state and output, and why it is fenced", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "status", Short: "Print a controller's state, its output, and the reasons for both", Args: cobra.NoArgs}
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
 		status, err := controller.GetStatus(command.Context())
 		if err != nil {
@@ -21,59 +23,161 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-func formatStatus(status client.Status) string {
-	var lines []string
-	addLine := func(label, format string, arguments ...any) {
-		lines = append(lines, fmt.Sprintf("%-11s %s", label, escapeForTerminal(fmt.Sprintf(format, arguments...))))
-	}
-	addLine("Controller", "%s", formatControllerLabel(status.ID, status.Name))
-	if status.Live {
-		addLine("State", "live")
-	} else {
-		addLine("State", "fenced: %s", status.Reason)
-	}
-	if status.VotingProblem != "" {
-		addLine("Not voting", "%s", status.VotingProblem)
-	}
-	addLine("Output", "%s", formatOutput(status))
-	addLine("Slot", "%d; roles: %s", status.Slot, cmp.Or(strings.Join(status.Roles, ", "), "none"))
-	if status.NewestDecidedSlot == 0 {
-		addLine("Decided", "no slot yet")
-	} else {
-		addLine("Decided", "slot %d", status.NewestDecidedSlot)
-	}
-	if status.ClockVerified {
-		addLine("Clock", "verified; offset %+.1f ms", status.ClockOffsetMilliseconds)
-	} else {
-		addLine("Clock", "not verified")
-	}
-	counters := status.Counters
-	addLine("Datagrams", "%d sent, %d received, %d throttled; dropped: %d malformed, %d forged, %d replayed", counters.SentDatagrams,
-		counters.ReceivedDatagrams, counters.ThrottledDatagrams, counters.MalformedDatagrams, counters.ForgedDatagrams, counters.ReplayedDatagrams)
-	if len(status.Unlisted) > 0 {
-		addLine("Unlisted", "%s (absent or fenced)", formatIDList(status.Unlisted))
-	}
-	if len(status.Weak) > 0 {
-		addLine("Weak", "%s (slow or recently absent, so given no heavy role)", formatIDList(status.Weak))
-	}
-	for _, problem := range status.PeerProblems {
-		addLine("Peer", "%s: %s", formatControllerLabel(problem.ID, problem.Name), problem.Reason)
-	}
-	return strings.Join(lines, "\n")
+// statusText collects the labelled lines of the status.
+type statusText struct{ lines []string }
+
+func (t *statusText) addLine(label, format string, arguments ...any) {
+	t.lines = append(t.lines, fmt.Sprintf("%-11s %s", label, escapeForTerminal(fmt.Sprintf(format, arguments...))))
 }
 
-func formatOutput(status client.Status) string {
+func formatStatus(status client.Status) string {
+	var text statusText
+	text.addState(status)
+	text.addOutput(status)
+	text.addShedding(status)
+	text.addProgress(status)
+	text.addLink(status.Link)
+	text.addPeers(status)
+	return strings.Join(text.lines, "\n")
+}
+
+func (t *statusText) addState(status client.Status) {
+	t.addLine("Controller", "%s", formatControllerLabel(status.ID, status.Name))
+	switch {
+	case !status.Live:
+		t.addLine("State", "fenced: %s", status.Reason)
+	case !status.Armed:
+		t.addLine("State", "live, but not armed, so no new setpoint can be applied: %s", status.Reason)
+	default:
+		t.addLine("State", "live and armed")
+	}
+	if status.VotingProblem != "" {
+		t.addLine("Not voting", "%s", status.VotingProblem)
+	}
+	if count := status.Counters.ConflictingDecisions; count > 0 {
+		t.addLine("CONFLICT", "%d decisions of peers contradict this controller's; see its log", count)
+	}
+}
+
+func (t *statusText) addOutput(status client.Status) {
 	output := status.Output
+	t.addLine("Output", "%s", formatOutput(output))
+	if output.ShareKilowatts != nil {
+		t.addLine("Share", "%d kW at this site", *output.ShareKilowatts)
+	}
+	if output.Shadow {
+		text := "on: equipment sees 0 kW"
+		if output.IntendedKilowatts != nil {
+			text += fmt.Sprintf("; otherwise the output would be %d kW", *output.IntendedKilowatts)
+		}
+		if output.IntendedShareKilowatts != nil {
+			text += fmt.Sprintf(", %d kW of it at this site", *output.IntendedShareKilowatts)
+		}
+		t.addLine("Shadow mode", "%s", text)
+	}
+	if output.ChangedAt != nil {
+		t.addLine("Changed", "%s", formatOptionalTime(output.ChangedAt))
+	}
+}
+
+func formatOutput(output client.Output) string {
 	if output.SetpointKilowatts == nil {
 		return "none: no setpoint has been applied"
 	}
-	text := fmt.Sprintf("%d kW from slot %d at depth %d", *output.SetpointKilowatts, output.Slot, output.KnownDepth)
-	switch {
-	case output.Valid:
-		return text + ", valid until " + formatOptionalTime(output.ValidUntil)
-	case status.Live:
-		return text + ", held and invalid: the last slot was refused, or is not yet known to depth 1"
-	default:
-		return text + ", held and invalid: the controller is fenced"
+	validity := "held and invalid"
+	if output.Valid {
+		validity = "valid until " + formatOptionalTime(output.ValidUntil)
+	}
+	text := fmt.Sprintf("%d kW, %s; from slot %d at depth %d", *output.SetpointKilowatts, validity, output.Slot, output.KnownDepth)
+	if output.AgeMilliseconds != nil {
+		text += fmt.Sprintf(", %v old", time.Duration(*output.AgeMilliseconds)*time.Millisecond)
+	}
+	return text
+}
+
+func (t *statusText) addShedding(status client.Status) {
+	if setpoint := status.Setpoint; setpoint != nil {
+		t.addLine("Setpoint", "%d kW, proposed by %s", setpoint.Kilowatts, formatSite(setpoint.Proposer))
+	}
+	if status.Order != nil {
+		t.addLine("Order", "%s", formatHold(*status.Order, status.Slot, "until a release"))
+	}
+	for _, hold := range status.Holds {
+		t.addLine("Hold", "%s", formatHold(hold, status.Slot, "until it is lowered or released"))
+	}
+	if status.Restoring {
+		t.addLine("Restoring", "the restoration policy keeps the output above the setpoint and the holds")
+	}
+	for _, site := range status.Blocked {
+		t.addLine("Blocked", "%s", formatSite(site))
+	}
+}
+
+// formatHold uses openEnd as the duration of a hold without a last slot.
+func formatHold(hold client.Hold, currentSlot int64, openEnd string) string {
+	owner, duration := "several controllers", openEnd
+	if hold.Owner != nil {
+		owner = fmt.Sprintf("%s over %s", formatSite(*hold.Owner), hold.Interface)
+	}
+	if hold.LastSlot != nil {
+		duration = fmt.Sprintf("through slot %d (%v left)", *hold.LastSlot, time.Duration(max(*hold.LastSlot-currentSlot, 0))*model.SlotDuration)
+	}
+	return fmt.Sprintf("%d kW from %s, %s", hold.Kilowatts, owner, duration)
+}
+
+func (t *statusText) addProgress(status client.Status) {
+	t.addLine("Slot", "%d in epoch %d; action delay %v; roles: %s", status.Slot, status.Epoch,
+		time.Duration(status.ActionDelaySlots)*model.SlotDuration, cmp.Or(strings.Join(status.Roles, ", "), "none"))
+	if status.NewestDecidedSlot == 0 {
+		t.addLine("Decided", "no slot yet")
+	} else {
+		t.addLine("Decided", "slot %d", status.NewestDecidedSlot)
+	}
+	if status.ClockVerified {
+		t.addLine("Clock", "verified; offset %+.1f ms", status.ClockOffsetMilliseconds)
+	} else {
+		t.addLine("Clock", "not verified")
+	}
+	counters := status.Counters
+	t.addLine("Datagrams", "%d sent, %d received, %d throttled; dropped: %d malformed, %d forged, %d replayed", counters.SentDatagrams,
+		counters.ReceivedDatagrams, counters.ThrottledDatagrams, counters.MalformedDatagrams, counters.ForgedDatagrams, counters.ReplayedDatagrams)
+}
+
+func (t *statusText) addLink(link client.LinkStatus) {
+	formatLink := func(link client.Link) string {
+		return fmt.Sprintf("%.7g kbit/s, delay %.7g ms + jitter %.7g ms, %.3g%% loss", link.RateKbitPerSecond, link.DelayMilliseconds, link.JitterMilliseconds, link.LossPercent)
+	}
+	t.addLine("Link", "declared: %s", formatLink(link.Declared))
+	if link.Scheduled != link.Declared {
+		t.addLine("", "scheduled as slower: %s", formatLink(link.Scheduled))
+	}
+	var measurements []string
+	addMeasurement := func(format string, value *float64) {
+		if value != nil {
+			measurements = append(measurements, fmt.Sprintf(format, *value))
+		}
+	}
+	addMeasurement("%.0f kbit/s", link.Measured.RateKbitPerSecond)
+	addMeasurement("round trip %.1f ms", link.Measured.RoundTripMilliseconds)
+	addMeasurement("%.3g%% loss", link.Measured.LossPercent)
+	t.addLine("", "measured: %s", cmp.Or(strings.Join(measurements, ", "), "nothing yet"))
+}
+
+func (t *statusText) addPeers(status client.Status) {
+	if len(status.CountedOut) > 0 {
+		load := ""
+		if status.CountedOutLoadKilowatts != nil {
+			load = fmt.Sprintf(", with %d kW of sheddable load", *status.CountedOutLoadKilowatts)
+		}
+		t.addLine("Counted out", "%s (may not follow the output%s)", formatIDList(status.CountedOut), load)
+	}
+	if len(status.Unlisted) > 0 {
+		t.addLine("Unlisted", "%s (absent or fenced)", formatIDList(status.Unlisted))
+	}
+	if len(status.Weak) > 0 {
+		t.addLine("Weak", "%s (slow or recently absent, so given no heavy role)", formatIDList(status.Weak))
+	}
+	for _, problem := range status.PeerProblems {
+		t.addLine("Peer", "%s: %s", formatControllerLabel(problem.ID, problem.Name), problem.Reason)
 	}
 }

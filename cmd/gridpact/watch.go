@@ -22,13 +22,14 @@ func newWatchCommand() *cobra.Command {
 	command.Flags().StringVar(&options.LastEventID, "after", "", "resume after this event_id")
 	command.Flags().BoolVar(&options.Replay, "replay", false, "start with the oldest buffered event")
 	maxCount := command.Flags().Uint("count", 0, "exit after this many events (default: no limit)")
-	eventTypes := command.Flags().StringSlice("type", nil, "print only these event types, and gaps")
+	eventTypes := command.Flags().StringSlice("type", nil, "print only these event types, and gaps (default: all but output)")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
 		for _, eventType := range *eventTypes {
 			if !slices.Contains(client.ListEventTypes(), client.EventType(eventType)) {
 				return newUsageError(fmt.Errorf("--type=%q, expected one of %v", eventType, client.ListEventTypes()))
 			}
 		}
+		options.IncludeOutput = slices.Contains(*eventTypes, string(client.EventOutput))
 		reportReconnections(command, &options)
 		var printedCount uint
 		err := controller.WatchEvents(command.Context(), options, func(event client.Event) error {
@@ -76,6 +77,8 @@ func formatEvent(event client.Event) string {
 	}
 	for _, field := range [][2]string{
 		{" setpoint_kw=", formatOptionalValue(event.SetpointKilowatts)},
+		{" intended_kw=", formatOptionalValue(event.IntendedKilowatts)},
+		{" armed=", formatOptionalValue(event.Armed)},
 		{" proposer=", formatOptionalValue(event.Proposer)},
 		{" round=", formatOptionalValue(event.Round)},
 		{" ", event.Reason},
@@ -83,6 +86,9 @@ func formatEvent(event client.Event) string {
 		if field[1] != "" {
 			text += field[0] + field[1]
 		}
+	}
+	if event.Output != nil {
+		text += " " + formatOutput(*event.Output)
 	}
 	if event.Type == client.EventKnown {
 		text += fmt.Sprintf(" depth=%d excluded=%v", event.Depth, event.Excluded)

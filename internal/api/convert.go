@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -51,16 +53,21 @@ func getEventType(event *model.Event) client.EventType {
 		return client.EventFenced
 	case model.EventLive:
 		return client.EventLive
+	case model.EventOutputChanged:
+		return client.EventOutput
 	default:
 		return ""
 	}
 }
 
 // convertEvent requires event.At to be a Unix time.
-func convertEvent(id string, event *model.Event) client.Event {
+func convertEvent(configuration *backend.Configuration, id string, event *model.Event) client.Event {
 	reply := client.Event{ID: id, Type: getEventType(event), Time: convertTime(event.At)}
 	switch reply.Type {
 	case client.EventLive:
+		return reply
+	case client.EventOutput:
+		reply.Output, reply.Armed = new(convertOutput(configuration, event.Output, model.GetSlot(event.At))), new(event.Output.Armed)
 		return reply
 	case client.EventFenced:
 		reply.Reason = event.Reason
@@ -73,7 +80,10 @@ func convertEvent(id string, event *model.Event) client.Event {
 	case client.EventKnown:
 		reply.Depth, reply.Excluded = int(event.Depth), convertIDs(event.Excluded)
 	case client.EventApplied:
-		reply.SetpointKilowatts = new(int64(event.Decision.OutputKilowatts))
+		reply.SetpointKilowatts = new(int64(shedding.GetEquipmentKilowatts(&configuration.Cluster, event.Decision.OutputKilowatts)))
+		if configuration.Cluster.Policy.IsShadow {
+			reply.IntendedKilowatts = new(int64(event.Decision.OutputKilowatts))
+		}
 	}
 	reply.Slot, reply.LatencyMilliseconds = int64(event.Slot), convertToTruncatedMilliseconds(event.At-event.Slot.GetStart())
 	return reply

@@ -1,90 +1,127 @@
 package api
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
+	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
-	"net/http"
 	"os"
-	"regexp"
-	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-// tokenPattern is compiled on use: that takes 1 ms, which a start without a token need not spend.
-const tokenPattern = `^[!-~]{16,512}$`
+const (
+	// expiryWarningPeriod is how long before the certificate's expiry the warnings begin.
+	expiryWarningPeriod = 30 * 24 * time.Hour
+	expiryCheckInterval = 24 * time.Hour
+)
 
-// ReadTokenFile returns the token in a private file. An error never quotes the content.
-func ReadTokenFile(path string) (string, error) {
-	content, err := config.ReadPrivateFile(path)
-	if err != nil {
-		return "", fmt.Errorf("token file: %w", err)
-	}
-	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
-	if !regexp.MustCompile(tokenPattern).MatchString(token) {
-		return "", fmt.Errorf("token file %s: expected one line of 16 to 512 printable ASCII characters without spaces, such as the output of: openssl rand -hex 32", path)
-	}
-	return token, nil
+// credentials is the immutable content of the files that Options names.
+type credentials struct {
+	// certificate is nil without TLS, and tokens without a token file.
+	certificate *tls.Certificate
+	tokens      tokens.Set
+	// notBefore and notAfter bound the time in which every certificate of the chain is valid.
+	notBefore, notAfter time.Time
 }
 
-// loadCredentials returns nil and "" for the credentials that options does not name.
-func loadCredentials(options Options, isLoopback bool) (tlsConfig *tls.Config, token string, err error) {
-	if !isLoopback && (options.TLSCertificateFile == "" || options.TLSKeyFile == "" || options.TokenFile == "") {
-		return nil, "", fmt.Errorf("API address=%q is not loopback, which requires TLS and a token: set api.tls_certificate_file, api.tls_key_file and api.token_file", options.Address)
+// credentialStore holds the credentials in use. It is safe for concurrent use.
+type credentialStore struct {
+	options Options
+	// loadMutex keeps an older reading of the files from replacing a newer one.
+	loadMutex       sync.Mutex
+	current         atomic.Pointer[credentials]
+	hasReloadFailed atomic.Bool
+}
+
+// loadFiles replaces all credentials, or none if a file is unusable.
+func (s *credentialStore) loadFiles() error {
+	s.loadMutex.Lock()
+	defer s.loadMutex.Unlock()
+	loaded, err := readCredentials(s.options)
+	s.hasReloadFailed.Store(err != nil)
+	if err == nil {
+		s.current.Store(loaded)
+		s.logCertificateProblem()
 	}
+	return err
+}
+
+func readCredentials(options Options) (loaded *credentials, err error) {
+	loaded = &credentials{}
 	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
-		certificate, err := loadCertificate(options.TLSCertificateFile, options.TLSKeyFile)
-		if err != nil {
-			return nil, "", fmt.Errorf("TLS certificate file=%q and key file=%q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+		if err := loaded.readCertificate(options.TLSCertificateFile, options.TLSKeyFile); err != nil {
+			return nil, fmt.Errorf("TLS certificate file=%q and key file=%q: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
 		}
-		// Only HTTP/1.1 is offered, so that the connection limit also bounds concurrent requests.
-		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
 	}
 	if options.TokenFile != "" {
-		token, err = ReadTokenFile(options.TokenFile)
+		loaded.tokens, err = tokens.ReadFile(options.TokenFile)
 	}
-	return tlsConfig, token, err
+	return loaded, err
 }
 
-func loadCertificate(certificateFile, keyFile string) (tls.Certificate, error) {
-	certificate, err := os.ReadFile(certificateFile)
+func (c *credentials) readCertificate(certificateFile, keyFile string) error {
+	chain, err := os.ReadFile(certificateFile)
 	if err != nil {
-		return tls.Certificate{}, err
+		return err
 	}
 	key, err := config.ReadPrivateFile(keyFile)
 	if err != nil {
-		return tls.Certificate{}, err
+		return err
 	}
-	return tls.X509KeyPair(certificate, key)
+	certificate, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return err
+	}
+	c.certificate = &certificate
+	for index, encoded := range certificate.Certificate {
+		parsed, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return fmt.Errorf("certificate %d of the chain: %w", index+1, err)
+		}
+		if index == 0 || parsed.NotAfter.Before(c.notAfter) {
+			c.notAfter = parsed.NotAfter
+		}
+		if parsed.NotBefore.After(c.notBefore) {
+			c.notBefore = parsed.NotBefore
+		}
+	}
+	return nil
 }
 
-// requireToken accepts token as a bearer token or as the password of Basic authentication. A browser
-// prompts for the latter and then adds it to the dashboard's requests, so no session state is needed.
-func requireToken(token string, failures *rate.Limiter, next http.Handler) http.Handler {
-	// Comparing digests hides the length of the token too.
-	expected := sha256.Sum256([]byte(token))
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, presented, _ := request.BasicAuth()
-		if scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-			presented = value
-		}
-		actual := sha256.Sum256([]byte(presented))
-		if subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 {
-			next.ServeHTTP(writer, request)
-			return
-		}
-		// An unauthorized client must not keep one of the limited connections.
-		writer.Header().Set("Connection", "close")
-		writer.Header()["Www-Authenticate"] = []string{`Bearer realm="gridpact"`, `Basic realm="gridpact"`}
-		err := takeTokens(failures, 1)
-		if err == nil {
-			err = jsonreply.NewError(http.StatusUnauthorized, "the token is missing or wrong: send it as Authorization: Bearer TOKEN, or as the password in a browser")
-		}
-		jsonreply.WriteError(writer, err)
-	})
+// newTLSConfig offers only HTTP/1.1, so that the connection limit also bounds concurrent requests.
+func (s *credentialStore) newTLSConfig() *tls.Config {
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.current.Load().certificate, nil },
+		MinVersion:     tls.VersionTLS12, NextProtos: []string{"http/1.1"},
+	}
+}
+
+// runExpiryChecks repeats logCertificateProblem until ctx ends.
+func (s *credentialStore) runExpiryChecks(ctx context.Context) {
+	for timeutil.SleepUnlessDone(ctx, expiryCheckInterval) {
+		s.logCertificateProblem()
+	}
+}
+
+// logCertificateProblem only logs: an invalid certificate must not keep the controller from starting.
+func (s *credentialStore) logCertificateProblem() {
+	current, now := s.current.Load(), time.Now()
+	if current.certificate == nil {
+		return
+	}
+	logger := s.options.Logger.With("file", s.options.TLSCertificateFile, "not_before", current.notBefore, "not_after", current.notAfter)
+	switch {
+	case now.After(current.notAfter):
+		logger.Error("the TLS certificate has expired, so clients reject it; replace it and send SIGHUP")
+	case now.Before(current.notBefore):
+		logger.Error("the TLS certificate is not valid yet; check it and the host clock")
+	case current.notAfter.Sub(now) < expiryWarningPeriod:
+		logger.Warn("the TLS certificate expires within 30 days; replace it and send SIGHUP")
+	}
 }

@@ -16,13 +16,15 @@ import (
 
 const eventBatchSize = 32
 
-// serveEvents streams until the client disconnects or a write exceeds writeTimeout.
+// serveEvents streams until the client disconnects, its token is removed, or a write exceeds writeTimeout.
 func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request) {
-	cursor, isUnknownID, err := s.findStartCursor(request)
-	if err != nil {
+	replays, replayError := parseQueryFlag(request, "replay")
+	includesOutput, outputError := parseQueryFlag(request, "output")
+	if err := cmp.Or(replayError, outputError); err != nil {
 		jsonreply.WriteError(writer, err)
 		return
 	}
+	cursor, isUnknownID := s.findStartCursor(request.Header.Get("Last-Event-ID"), replays)
 	select {
 	case s.subscribers <- struct{}{}:
 		defer func() { <-s.subscribers }()
@@ -32,6 +34,8 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 	}
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
+	// By default nginx holds a reply back until its buffer is full.
+	writer.Header().Set("X-Accel-Buffering", "no")
 	writer.Header().Set(client.StreamStartHeader, s.events.formatEventID(cursor))
 	if isUnknownID {
 		s.writeGap(writer, cursor, "Last-Event-ID was not issued since this controller started; earlier events may be lost")
@@ -43,6 +47,9 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 	defer heartbeat.Stop()
 	buffer := make([]model.Event, eventBatchSize)
 	for {
+		if _, isAuthorized := s.findToken(request); !isAuthorized {
+			return
+		}
 		events, lostCount, published := s.events.readEvents(cursor, buffer)
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if lostCount > 0 {
@@ -51,7 +58,9 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 		}
 		for index := range events {
 			cursor++
-			writeEvent(writer, convertEvent(s.events.formatEventID(cursor), &events[index]))
+			if includesOutput || events[index].Kind != model.EventOutputChanged {
+				writeEvent(writer, convertEvent(s.backend.GetConfiguration(), s.events.formatEventID(cursor), &events[index]))
+			}
 		}
 		if controller.Flush() != nil {
 			return
@@ -70,23 +79,28 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 	}
 }
 
-func (s *service) findStartCursor(request *http.Request) (cursor uint64, isUnknownID bool, err error) {
-	replayText := cmp.Or(request.URL.Query().Get("replay"), "false")
-	replay, err := strconv.ParseBool(replayText)
+// parseQueryFlag returns false if the query lacks key.
+func parseQueryFlag(request *http.Request, key string) (bool, error) {
+	text := cmp.Or(request.URL.Query().Get(key), "false")
+	value, err := strconv.ParseBool(text)
 	if err != nil {
-		return 0, false, jsonreply.NewError(http.StatusBadRequest, "replay=%.40q, expected true or false", replayText)
+		return false, jsonreply.NewError(http.StatusBadRequest, "%s=%.40q, expected true or false", key, text)
 	}
+	return value, nil
+}
+
+func (s *service) findStartCursor(lastEventID string, replays bool) (cursor uint64, isUnknownID bool) {
 	oldest, next := s.events.getCursorRange()
-	if id := request.Header.Get("Last-Event-ID"); id != "" {
-		if cursor, issued := s.events.parseEventID(id); issued {
-			return cursor, false, nil
+	if lastEventID != "" {
+		if cursor, issued := s.events.parseEventID(lastEventID); issued {
+			return cursor, false
 		}
-		return oldest, true, nil
+		return oldest, true
 	}
-	if replay {
-		return oldest, false, nil
+	if replays {
+		return oldest, false
 	}
-	return next, false, nil
+	return next, false
 }
 
 // writeGap gives the gap the ID of the last lost event, so that a resumed stream does not repeat it.

@@ -162,7 +162,7 @@ func TestSubscriberLimitAndAllocations(t *testing.T) {
 		f.openStream()
 	}
 	f.assertError(f.sendRequest("GET", "/v1/events", ""), 429, "64 event subscribers")
-	f.assertJSON(f.sendRequest("GET", "/healthz", ""), `{"live": true}`)
+	f.assertJSON(f.sendRequest("GET", "/healthz", ""), `{"live": true, "armed": false}`)
 }
 
 func BenchmarkPublish(b *testing.B) {

@@ -10,9 +10,12 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const currentSlot = backendtest.CurrentSlot
+
+var localSource = model.Source{Interface: model.InterfaceHTTP, Name: localTokenName}
 
 type fixture struct {
 	testing.TB

@@ -29,16 +29,15 @@ const (
 // rateLimits has one token bucket for each class of request, so that a flood
 // of one class cannot displace another.
 type rateLimits struct {
-	reads, proposals, status, metrics, unauthorized *rate.Limiter
+	reads, proposals, status, metrics *rate.Limiter
 }
 
 func newRateLimits() rateLimits {
 	return rateLimits{
-		reads:        rate.NewLimiter(2000, 20_000),
-		proposals:    rate.NewLimiter(500, 1000),
-		status:       rate.NewLimiter(2000, 20_000),
-		metrics:      rate.NewLimiter(500, 1000),
-		unauthorized: rate.NewLimiter(10, 100),
+		reads:     rate.NewLimiter(2000, 20_000),
+		proposals: rate.NewLimiter(500, 1000),
+		status:    rate.NewLimiter(2000, 20_000),
+		metrics:   rate.NewLimiter(500, 1000),
 	}
 }
 

@@ -52,7 +52,7 @@ func TestProposalReachesBackend(t *testing.T) {
 	f.assertJSON(f.sendRequest("PUT", "/v1/proposal", ` {"setpoint_kw" : 0 }`+"\n"), `{"first_slot": 7200000001, "last_slot": 7200000001}`)
 	f.assertJSON(f.sendRequest("PUT", "/v1/proposal", `{"slot_count": 40, "setpoint_kw": 100000000}`), `{"first_slot": 7200000001, "last_slot": 7200000040}`)
 	f.assertJSON(f.sendRequest("DELETE", "/v1/proposal", ""), `{"last_slot": 7200000000}`)
-	expected := []model.ProposalRequest{{SlotCount: 1}, {Kilowatts: 100_000_000, SlotCount: 40}, {}}
+	expected := []model.ProposalRequest{{Source: localSource, SlotCount: 1}, {Source: localSource, Kilowatts: 100_000_000, SlotCount: 40}, {Source: localSource}}
 	if actual := f.backend.ListProposals(); !slices.Equal(actual, expected) {
 		t.Errorf("proposals=%v, expected %v", actual, expected)
 	}
@@ -65,8 +65,8 @@ func FuzzParseProposal(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		const maxKilowatts = 1000
-		actual, err := parseProposal(body, maxKilowatts)
-		if err != nil {
+		actual := client.Proposal{SlotCount: 1}
+		if parseBody(body, listProposalFields(&actual, maxKilowatts)) != nil {
 			return
 		}
 		expected := client.Proposal{SetpointKilowatts: -1, SlotCount: 1}

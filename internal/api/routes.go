@@ -6,23 +6,29 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 // service holds the state of the request handlers.
 type service struct {
-	options Options
-	backend backend.Backend
-	events  *eventRing
-	limits  rateLimits
+	credentials *credentialStore
+	backend     backend.Backend
+	events      *eventRing
+	limits      rateLimits
 	// subscribers is a semaphore.
 	subscribers chan struct{}
+
+	// These count the replies with status 401, and those with status 403 for a role.
+	unauthenticatedCount, forbiddenCount atomic.Uint64
 
 	// topology is built at the first request for the cluster view of a configuration. It is not
 	// the engine's, so that such requests never delay the engine.
@@ -33,16 +39,23 @@ type service struct {
 
 type handlersByMethod map[string]http.HandlerFunc
 
-func newHandler(options Options, token string, controller backend.Backend, events *eventRing) http.Handler {
-	s := &service{options: options, backend: controller, events: events, limits: newRateLimits(), subscribers: make(chan struct{}, maxSubscribers)}
+func newHandler(credentials *credentialStore, controller backend.Backend, events *eventRing) http.Handler {
+	s := &service{credentials: credentials, backend: controller, events: events, limits: newRateLimits(), subscribers: make(chan struct{}, maxSubscribers)}
 	mux := http.NewServeMux()
 	addGetRoute := func(pattern string, limiter *rate.Limiter, handler http.HandlerFunc) {
 		mux.Handle(pattern, newRoute(limiter, handlersByMethod{http.MethodGet: handler, http.MethodHead: handler}))
 	}
 	mux.Handle("/v1/proposal", newRoute(s.limits.proposals, handlersByMethod{
-		http.MethodPut:    jsonreply.NewHandler(s.setProposal),
-		http.MethodDelete: jsonreply.NewHandler(s.withdrawProposal),
+		http.MethodPut:    s.requireRole(tokens.RolePropose, jsonreply.NewHandler(s.setProposal)),
+		http.MethodDelete: s.requireRole(tokens.RolePropose, jsonreply.NewHandler(s.withdrawProposal)),
 	}))
+	mux.Handle("/v1/release", newRoute(s.limits.status, handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.releaseHolds))}))
+	mux.Handle("/v1/order", newRoute(s.limits.status, handlersByMethod{http.MethodPut: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.orderSetpoint))}))
+	mux.Handle("/v1/blocked/{controller}", newRoute(s.limits.status, handlersByMethod{
+		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandBlock)),
+		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandUnblock)),
+	}))
+	addGetRoute("/readyz", s.limits.status, jsonreply.NewHandler(s.getReadiness))
 	mux.Handle("/v1/events", newRoute(s.limits.status, handlersByMethod{http.MethodGet: s.serveEvents}))
 	addGetRoute("/v1/status", s.limits.status, jsonreply.NewHandler(s.getStatus))
 	addGetRoute("/healthz", s.limits.status, jsonreply.NewHandler(s.getHealth))
@@ -57,10 +70,7 @@ func newHandler(options Options, token string, controller backend.Backend, event
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusNotFound, "path=%q does not exist", request.URL.Path))
 	})
-	if token == "" {
-		return NewBrowserGuard(mux)
-	}
-	return NewBrowserGuard(requireToken(token, s.limits.unauthorized, mux))
+	return NewBrowserGuard(s.requireToken(mux))
 }
 
 // newRoute dispatches by method itself, because the 405 reply of http.ServeMux is not JSON.

@@ -57,7 +57,7 @@ func TestTokenIsRequiredOnEveryPath(t *testing.T) {
 	}
 	basic := "Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte("operator:"+apitest.Token))
 	for _, header := range []string{"Authorization: Bearer " + apitest.Token, basic} {
-		f.assertJSON(f.sendRequest("GET", "/healthz", "", header, "Host: substation.example"), `{"live": true}`)
+		f.assertJSON(f.sendRequest("GET", "/healthz", "", header, "Host: substation.example"), `{"live": true, "armed": false}`)
 	}
 	// A browser adds cached Basic credentials to the requests of any page.
 	f.assertError(f.sendRequest("PUT", "/v1/proposal", `{"setpoint_kw": 1}`, basic, "Sec-Fetch-Site: cross-site"), 403, "cross-origin")
@@ -80,6 +80,6 @@ func TestBrowserGuard(t *testing.T) {
 		t.Errorf("proposals=%v, expected none", proposals)
 	}
 	for _, headers := range [][]string{{"Origin: " + f.baseURL}, {"Host: LOCALHOST:1"}, {"Host: [::1]:1"}, {"Sec-Fetch-Site: cross-site", "Sec-Fetch-Dest: document"}} {
-		f.assertJSON(f.sendRequest("GET", "/healthz", "", headers...), `{"live": true}`)
+		f.assertJSON(f.sendRequest("GET", "/healthz", "", headers...), `{"live": true, "armed": false}`)
 	}
 }

@@ -20,7 +20,7 @@ type Options struct {
 	Address string
 	// TLSCertificateFile and TLSKeyFile are PEM files, given together. The key file must be private.
 	TLSCertificateFile, TLSKeyFile string
-	// TokenFile holds the bearer token and must be private.
+	// TokenFile has the format of package tokens and must be private.
 	TokenFile string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -28,10 +28,11 @@ type Options struct {
 
 // Server is a running HTTP server.
 type Server struct {
-	httpServer *http.Server
-	events     *eventRing
-	address    net.Addr
-	endStreams context.CancelFunc
+	httpServer  *http.Server
+	events      *eventRing
+	credentials *credentialStore
+	address     net.Addr
+	endStreams  context.CancelFunc
 }
 
 // Start validates options, binds the address and serves in the background.
@@ -44,22 +45,26 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("API address=%q: %w", options.Address, err)
 	}
-	tlsConfig, token, err := loadCredentials(options, address.IP.IsLoopback())
-	if err != nil {
+	if !address.IP.IsLoopback() && (options.TLSCertificateFile == "" || options.TLSKeyFile == "" || options.TokenFile == "") {
+		return nil, fmt.Errorf("API address=%q is not loopback, which requires TLS and a token: set api.tls_certificate_file, api.tls_key_file and api.token_file", options.Address)
+	}
+	credentials := &credentialStore{options: options}
+	if err := credentials.loadFiles(); err != nil {
 		return nil, err
 	}
 	listener, err := Listen(address, ConnectionLimits{Total: maxConnections, PerRemoteHost: maxConnectionsPerHost})
 	if err != nil {
 		return nil, fmt.Errorf("API address=%q: %w", options.Address, err)
 	}
-	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
-	}
 	ctx, cancel := context.WithCancel(context.Background())
+	if options.TLSCertificateFile != "" {
+		listener = tls.NewListener(listener, credentials.newTLSConfig())
+		go credentials.runExpiryChecks(ctx)
+	}
 	events := newEventRing()
 	context.AfterFunc(ctx, controller.ObserveEvents(events.addEvent))
-	server := &Server{events: events, address: listener.Addr(), endStreams: cancel, httpServer: &http.Server{
-		Handler:           newHandler(options, token, controller, events),
+	server := &Server{events: events, credentials: credentials, address: listener.Addr(), endStreams: cancel, httpServer: &http.Server{
+		Handler:           newHandler(credentials, controller, events),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: readTimeout,
 		ReadTimeout:       readTimeout,
@@ -76,6 +81,10 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 	}()
 	return server, nil
 }
+
+// Reload reads the certificate, key and token files again. If one is unusable, it returns an error that
+// names it and keeps all earlier credentials. A removed token stops working at once, also on open connections.
+func (s *Server) Reload() error { return s.credentials.loadFiles() }
 
 // GetAddress returns the bound address.
 func (s *Server) GetAddress() net.Addr { return s.address }

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/client"
+)
+
+func newReleaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "release",
+		Short: "End every hold, standing proposal and order",
+		Long: "End every hold, standing proposal and order, also those of controllers that are down. " +
+			"Blocks stay, and a source that proposes again sheds load again. Needs the role admin.",
+		Args: cobra.NoArgs,
+	}
+	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		result, err := controller.ReleaseHolds(command.Context())
+		if err != nil {
+			return err
+		}
+		return printReply(command, printsJSON, result, fmt.Sprintf("Released every hold, standing proposal and order in slot %d.", result.Slot))
+	})
+}
+
+func newOrderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "order SETPOINT_KW",
+		Short:   "Order a setpoint for the whole cluster",
+		Long:    "Order a setpoint for the whole cluster, until a release or for --slot-count slots. Needs the role admin.",
+		Example: "  gridpact order 60000 --slot-count 2400",
+		Args:    cobra.ExactArgs(1),
+	}
+	slotCount := command.Flags().Int64("slot-count", 0, "number of 250 ms slots for which the order stands (default: until a release)")
+	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		kilowatts, err := parseSetpointArgument(command)
+		if err != nil {
+			return err
+		}
+		duration := "until a release"
+		if command.Flags().Changed("slot-count") {
+			if *slotCount == 0 {
+				return newUsageError(errors.New("--slot-count=0, expected at least 1; omit it for an order that stands until a release"))
+			}
+			duration = fmt.Sprintf("for %d slots", *slotCount)
+		}
+		result, err := controller.OrderSetpoint(command.Context(), kilowatts, *slotCount)
+		if err != nil {
+			return err
+		}
+		return printReply(command, printsJSON, result, fmt.Sprintf("Ordered %d kW in slot %d, %s.", kilowatts, result.Slot, duration))
+	})
+}
+
+func newBlockCommand() *cobra.Command {
+	return newProposerCommand("block", "Ignore a controller's proposals, and end its holds", "Blocked", (*client.Client).BlockProposer)
+}
+
+func newUnblockCommand() *cobra.Command {
+	return newProposerCommand("unblock", "Accept a blocked controller's proposals again", "Unblocked", (*client.Client).UnblockProposer)
+}
+
+func newProposerCommand(name, summary, resultVerb string, execute func(*client.Client, context.Context, string) (client.CommandResult, error)) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name + " CONTROLLER",
+		Short: summary,
+		Long:  summary + ". CONTROLLER is an ID or a name; write id:ID or name:NAME if it could be either. Needs the role admin.",
+		Args:  cobra.ExactArgs(1),
+	}
+	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		if command.Flags().Arg(0) == "" {
+			return newUsageError(errors.New("CONTROLLER is empty, expected an ID or a name"))
+		}
+		result, err := execute(controller, command.Context(), command.Flags().Arg(0))
+		if err != nil {
+			return err
+		}
+		return printReply(command, printsJSON, result, fmt.Sprintf("%s controller %s in slot %d.", resultVerb, formatSite(*result.Controller), result.Slot))
+	})
+}

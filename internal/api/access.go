@@ -1,0 +1,65 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/api/tokens"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// localTokenName is the source name of every client of a server without a token file, which is on loopback.
+const localTokenName = "local"
+
+type tokenContextKey struct{}
+
+// findToken accepts a bearer token or the password of Basic authentication. A browser prompts
+// for the latter and then adds it to the dashboard's requests, so no session state is needed.
+func (s *service) findToken(request *http.Request) (tokens.Token, bool) {
+	set := s.credentials.current.Load().tokens
+	if set == nil {
+		return tokens.Token{Name: localTokenName, Role: tokens.RoleAdmin}, true
+	}
+	_, secret, _ := request.BasicAuth()
+	if scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		secret = value
+	}
+	return set.FindBySecret(secret)
+}
+
+// requireToken makes the request's token available to getToken.
+func (s *service) requireToken(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if token, found := s.findToken(request); found {
+			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), tokenContextKey{}, token)))
+			return
+		}
+		s.unauthenticatedCount.Add(1)
+		writer.Header().Set("Connection", "close")
+		writer.Header()["Www-Authenticate"] = []string{`Bearer realm="gridpact"`, `Basic realm="gridpact"`}
+		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusUnauthorized, "the token is missing or wrong: send it as Authorization: Bearer TOKEN, or as the password in a browser"))
+	}
+}
+
+// requireRole must run inside requireToken.
+func (s *service) requireRole(role tokens.Role, next http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		token := getToken(request)
+		if token.Role >= role {
+			next(writer, request)
+			return
+		}
+		s.forbiddenCount.Add(1)
+		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "token %q has the role %v, and this request needs the role %v in the controller's token file", token.Name, token.Role, role))
+	}
+}
+
+func getToken(request *http.Request) tokens.Token {
+	return request.Context().Value(tokenContextKey{}).(tokens.Token)
+}
+
+func getSource(request *http.Request) model.Source {
+	return model.Source{Interface: model.InterfaceHTTP, Name: getToken(request).Name}
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+)
+
+// integerField is one key of a request body. Its value stays as it is if the key is absent.
+type integerField struct {
+	key        string
+	value      *int64
+	low, high  int64
+	isRequired bool
+}
+
+// readBody parses the request's body into fields. Its errors have status 400.
+func readBody(request *http.Request, fields ...integerField) error {
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxBodyBytes+1))
+	if err != nil {
+		return jsonreply.NewError(http.StatusBadRequest, "read body: %v", err)
+	}
+	if err := parseBody(body, fields); err != nil {
+		return jsonreply.NewError(http.StatusBadRequest, "%v", err)
+	}
+	return nil
+}
+
+// parseBody walks the tokens, because json.Unmarshal accepts null, repeated keys
+// and keys in another letter case. Without fields, the body can be empty.
+func parseBody(body []byte, fields []integerField) error {
+	if len(body) > maxBodyBytes {
+		return fmt.Errorf("the body exceeds the limit of %d bytes", maxBodyBytes)
+	}
+	if len(body) == 0 && len(fields) == 0 {
+		return nil
+	}
+	var keys []string
+	for _, field := range fields {
+		keys = append(keys, field.key)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	if token, _ := decoder.Token(); token != json.Delim('{') || !json.Valid(body) {
+		return fmt.Errorf("the body is not one JSON object, expected one with the keys %v", keys)
+	}
+	isSeen := make([]bool, len(fields))
+	for decoder.More() {
+		// Neither call can fail on valid JSON.
+		var value json.RawMessage
+		key, _ := decoder.Token()
+		_ = decoder.Decode(&value)
+		index := slices.Index(keys, key.(string))
+		if index < 0 {
+			return fmt.Errorf("key %q is unknown, expected the keys %v", key, keys)
+		}
+		if isSeen[index] {
+			return fmt.Errorf("key %q is repeated", key)
+		}
+		field := fields[index]
+		number, err := parseInteger(field.key, string(value), field.low, field.high)
+		if err != nil {
+			return err
+		}
+		*field.value, isSeen[index] = number, true
+	}
+	for index, field := range fields {
+		if field.isRequired && !isSeen[index] {
+			return fmt.Errorf("%s is missing, expected an integer from %d to %d", field.key, field.low, field.high)
+		}
+	}
+	return nil
+}
+
+// parseInteger accepts decimal digits only.
+func parseInteger(name, text string, low, high int64) (int64, error) {
+	value, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || int64(value) < low || int64(value) > high {
+		return 0, fmt.Errorf("%s=%.40s, expected an integer from %d to %d", name, text, low, high)
+	}
+	return int64(value), nil
+}

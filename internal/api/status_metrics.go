@@ -1,0 +1,113 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func (s metricSink) addState(status model.Status) {
+	s.addFlag("live", "1 while the controller is live, 0 while it is fenced.", status.Live, nil)
+	s.addFlag("armed", "1 while a new setpoint could be applied.", status.Output.Armed, nil)
+	s.addFlag("voting_problem", "1 while an acceptor does not vote or the disk is unusable.", status.VotingProblem != "", nil)
+	s.addFlag("clock_verified", "1 while the clock agrees with the committee.", status.ClockVerified, nil)
+	for _, role := range []model.Role{model.RoleCoordinator, model.RoleAcceptor, model.RoleRelay} {
+		s.addFlag("role", "1 if the controller has the role in the current slot.", slices.Contains(status.Roles, role), prometheus.Labels{"role": string(role)})
+	}
+	s.addGauge("clock_offset_seconds", "Host clock minus the committee's clock.", status.ClockOffset.Seconds())
+	s.addGauge("epoch", "Number of the configuration in force.", float64(status.Epoch))
+	s.addGauge("action_delay_slots", "Slot boundaries from the start of a slot until it is due.", float64(status.ActionDelay))
+	s.addGauge("slot", "Current slot.", float64(status.Slot))
+	s.addGauge("newest_decided_slot", "Newest slot whose outcome is known here, or 0.", float64(status.NewestDecidedSlot))
+	s.addGauge("unlisted_controllers", "Controllers that the newest roster does not list.", float64(len(status.Unlisted)))
+	s.addGauge("weak_controllers", "Listed controllers that get no heavy role.", float64(len(status.Weak)))
+	s.addGauge("problem_peers", "Peers that the status names as having a problem.", float64(len(status.PeerProblems)))
+}
+
+func (s metricSink) addOutput(configuration *backend.Configuration, status model.Status) {
+	output := convertOutput(configuration, status.Output, status.Slot)
+	s.addFlag("output_valid", "1 while the output is valid.", output.Valid, nil)
+	s.addFlag("shadow_mode", "1 while equipment sees 0 kW in place of the output.", output.Shadow, nil)
+	if output.Slot == 0 {
+		return
+	}
+	s.addPower("output_watts", "Output that equipment sees.", output.SetpointKilowatts)
+	s.addPower("output_share_watts", "This site's share of the output that equipment sees.", output.ShareKilowatts)
+	s.addPower("output_intended_watts", "Output without the effect of shadow mode.", output.IntendedKilowatts)
+	s.addPower("output_intended_share_watts", "This site's share without the effect of shadow mode.", output.IntendedShareKilowatts)
+	s.addGauge("output_slot", "Applied slot.", float64(output.Slot))
+	s.addGauge("output_age_seconds", "Time from the start of the applied slot to the start of the current slot.", float64(*output.AgeMilliseconds)/1000)
+	s.addGauge("output_known_depth", "Depth to which the applied slot is marked.", float64(output.KnownDepth))
+}
+
+// addPower adds nothing if kilowatts is nil.
+func (s metricSink) addPower(name, help string, kilowatts *int64) {
+	if kilowatts != nil {
+		s.addGauge(name, help, float64(*kilowatts)*1000)
+	}
+}
+
+func (s metricSink) addShedding(shedding model.SheddingStatus) {
+	s.addGauge("holds", "Holds behind the output.", float64(len(shedding.Holds)))
+	s.addGauge("blocked_controllers", "Controllers whose proposals an operator has blocked.", float64(len(shedding.Blocked)))
+	s.addFlag("order_active", "1 while an operator's order stands.", shedding.HasOrder, nil)
+	s.addFlag("restoring", "1 while the restoration policy keeps the output above the setpoint and the holds.", shedding.IsRestoring, nil)
+}
+
+func (s metricSink) addCountedOut(cluster *model.Cluster, countedOut []model.NodeID) {
+	s.addGauge("counted_out_controllers", "Controllers that the newest mark counted out.", float64(len(countedOut)))
+	s.addPower("counted_out_load_watts", "Sheddable load of the controllers that the newest mark counted out.", sumSheddableLoad(cluster, countedOut))
+}
+
+func (s metricSink) addLink(link model.LinkStatus) {
+	addValues := func(view string, rateKbitPerSecond float64, roundTrip time.Duration, lossPercent float64) {
+		labels := prometheus.Labels{"view": view}
+		if rateKbitPerSecond != 0 {
+			s.addMetric("link_rate_bytes_per_second", "Rate of the link.", prometheus.GaugeValue, rateKbitPerSecond*1000/8, labels)
+		}
+		if roundTrip != 0 {
+			s.addMetric("link_round_trip_seconds", "Round-trip time of the link.", prometheus.GaugeValue, roundTrip.Seconds(), labels)
+			s.addMetric("link_loss_ratio", "Fraction of datagrams that the link loses.", prometheus.GaugeValue, lossPercent/100, labels)
+		}
+	}
+	// The jitter is uniform, so its mean in each of the two directions is half of it.
+	addValues("declared", link.Declared.RateKbitPerSecond, 2*link.Declared.Delay+link.Declared.Jitter, link.Declared.LossPercent)
+	addValues("scheduled", link.Scheduled.RateKbitPerSecond, 2*link.Scheduled.Delay+link.Scheduled.Jitter, link.Scheduled.LossPercent)
+	addValues("measured", link.MeasuredRateKbitPerSecond, link.MeasuredRoundTrip, link.MeasuredLossPercent)
+	s.addFlag("link_downgraded", "1 while the schedule assumes a slower link than the declared one.", link.Scheduled != link.Declared, nil)
+}
+
+func (s metricSink) addAccess(server *service) {
+	for reason, count := range map[string]uint64{"token": server.unauthenticatedCount.Load(), "role": server.forbiddenCount.Load()} {
+		s.addCounter("api_denied_requests_total", "Requests with a missing or wrong token, or with too low a role.", count, prometheus.Labels{"reason": reason})
+	}
+	s.addFlag("api_reload_failed", "1 if the last reload found an unusable certificate or token file.", server.credentials.hasReloadFailed.Load(), nil)
+	if current := server.credentials.current.Load(); current.certificate != nil {
+		s.addGauge("tls_certificate_expiry_timestamp_seconds", "Earliest expiry in the API's certificate chain, as Unix time.", float64(current.notAfter.Unix()))
+	}
+}
+
+func (s metricSink) addCounters(counters model.Counters) {
+	s.addCounter("sent_datagrams_total", "Datagrams sent.", counters.SentDatagrams, nil)
+	s.addCounter("sent_bytes_total", "Bytes sent.", counters.SentBytes, nil)
+	s.addCounter("received_datagrams_total", "Datagrams received.", counters.ReceivedDatagrams, nil)
+	s.addCounter("received_bytes_total", "Bytes received.", counters.ReceivedBytes, nil)
+	s.addCounter("conflicting_decisions_total", "Decisions of a peer that contradict this controller's. Each is a broken promise.", counters.ConflictingDecisions, nil)
+	s.addCounter("throttled_datagrams_total", "Datagrams that the budget governor withheld.", counters.ThrottledDatagrams, nil)
+	for reason, count := range map[string]uint64{"malformed": counters.MalformedDatagrams, "forged": counters.ForgedDatagrams, "replayed": counters.ReplayedDatagrams} {
+		s.addCounter("dropped_datagrams_total", "Datagrams dropped on receipt.", count, prometheus.Labels{"reason": reason})
+	}
+}
+
+func (s metricSink) addCost(counts model.Counts) {
+	s.addGauge("slot_datagrams", "Cluster-wide datagrams of the newest counted slot.", float64(counts.Datagrams))
+	s.addGauge("slot_bytes", "Cluster-wide bytes of the newest counted slot.", float64(counts.Bytes))
+	s.addGauge("slot_calls", "Cluster-wide calls of the newest counted slot.", float64(counts.Calls))
+	s.addGauge("slot_rounds", "Rounds of the newest counted slot.", float64(counts.Rounds))
+	s.addGauge("slot_hops", "Hops of the newest counted slot.", float64(counts.Hops))
+	s.addFlag("slot_counts_complete", "1 if the newest counted slot includes every controller's counts.", counts.Complete, nil)
+}
