@@ -26,6 +26,9 @@ func runRandomStep(store *storage.Store, reference *referenceStore, random *rand
 		votes := make([]model.Vote, []int{0, 1, 3, 700, storage.MaxVotesPerAppend}[random.IntN(5)])
 		for index := range votes {
 			votes[index] = makeVotes(drawSlot(random), 1)[0]
+			if slot := votes[index].Slot; slot%3 == 0 {
+				votes[index] = makeOutputVotes(slot, 1)[0]
+			}
 			votes[index].Promised = model.Ballot(random.Uint64())
 		}
 		return reference.appendVotes(store, drawSlot(random), votes)
@@ -49,16 +52,7 @@ func runRandomStep(store *storage.Store, reference *referenceStore, random *rand
 // modifying operation from crashIndex on fails. It reports whether one did.
 func runProcess(t *testing.T, disk *memfs.FS, reference *referenceStore, random *rand.Rand, crashIndex int, atomicSectors bool) bool {
 	const stepCount = 16
-	operationCount := 0
-	disk.SetHook(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.OperationRead || operation == memfs.OperationGetSize || operation == memfs.OperationOpen {
-			return nil
-		}
-		if operationCount++; operationCount > crashIndex {
-			return errCrash
-		}
-		return nil
-	})
+	failWritesFrom(disk, crashIndex)
 	store, recovered, err := storage.Open(disk, dataDirectory, testIdentity, model.DefaultRetentionSlots)
 	if atomicSectors {
 		testutil.RequireNoError(t, recovered.Corruption)

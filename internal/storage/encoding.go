@@ -8,8 +8,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// formatVersion covers every file of a data directory.
-const formatVersion = 1
+const (
+	// formatVersion covers every file of a data directory.
+	formatVersion = 2
+	// legacyFormatVersion is read, and migrated by Open.
+	legacyFormatVersion = 1
+)
 
 const checksumSizeBytes = 4
 

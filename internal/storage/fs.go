@@ -2,10 +2,14 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 )
+
+// maxFileSizeBytes bounds a file that is read whole. It fits a 32-bit int.
+const maxFileSizeBytes = 1 << 30
 
 // FS is the file system of a Store. It must be safe for concurrent use.
 type FS interface {
@@ -50,12 +54,20 @@ func readFile(fs FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	contents, err := readContents(file)
+	return contents, errors.Join(err, file.Close())
+}
+
+func readContents(file File) ([]byte, error) {
 	size, err := file.GetSize()
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, err
+	}
+	if size > maxFileSizeBytes {
+		return nil, fmt.Errorf("file size=%d bytes, expected at most %d", size, maxFileSizeBytes)
 	}
 	contents := make([]byte, size)
-	return contents, errors.Join(readPadded(file, contents, 0), file.Close())
+	return contents, readPadded(file, contents, 0)
 }
 
 // syncFile uses its own handle, so that no other handle is busy while it stalls.
@@ -78,7 +90,8 @@ func replaceFile(fs FS, path string, contents []byte) error {
 		return err
 	}
 	if err := errors.Join(writeAndSync(file, contents, 0), file.Close()); err != nil {
-		return err
+		// On a full disk, the partial file would keep the last free space.
+		return errors.Join(err, removeIfPresent(fs, temporaryPath))
 	}
 	if err := fs.RenameFile(temporaryPath, path); err != nil {
 		return err

@@ -55,13 +55,32 @@ func makeVotes(first model.Slot, count int) []model.Vote {
 	return votes
 }
 
+// makeOutputVotes gives the votes output states of every length from 0 to the maximum.
+func makeOutputVotes(first model.Slot, count int) []model.Vote {
+	votes := makeVotes(first, count)
+	for index := range votes {
+		encoded := make([]byte, votes[index].Slot%(model.MaxOutputStateBytes+1))
+		for offset := range encoded {
+			encoded[offset] = byte(offset + index)
+		}
+		votes[index].Value.Output = model.OutputState{Present: true, Kilowatts: uint32(votes[index].Slot), Encoded: string(encoded)}
+	}
+	return votes
+}
+
 // makeRecord refuses every tenth slot, and changes the excluded list every 16 slots.
 func makeRecord(slot model.Slot) model.SlotRecord {
 	record := model.SlotRecord{Slot: slot, KnownDepth: 2, AppliedAt: slot.GetStart() + 170*time.Millisecond,
-		Decision: model.Decision{Round: 3},
-		Counts:   model.Counts{Datagrams: 4700, Bytes: 320_000, Calls: 3300, Rounds: 4, Hops: 9, Complete: true}}
+		Decision: model.Decision{Round: 3, HasOutput: slot%7 != 0}, DecidedAt: slot.GetStart() + 91*time.Millisecond + 1,
+		Counts: model.Counts{Datagrams: 4700, Bytes: 320_000, Calls: 3300, Rounds: 4, Hops: 9, Complete: true}}
 	if slot%10 != 0 {
 		record.Proposal = model.Proposal{Kilowatts: uint32(slot), Proposer: model.NodeID(slot % 1000), Present: true}
+	}
+	if record.HasOutput {
+		record.OutputKilowatts = uint32(slot) + 500
+	}
+	if slot%32 == 31 {
+		record.Counts.Complete, record.Uncounted = false, []model.NodeID{2, 700}
 	}
 	for index := range slot / 16 % 61 {
 		record.Excluded = append(record.Excluded, model.NodeID(index*16+slot/16%16))
@@ -118,4 +137,18 @@ func countOperations(disk *memfs.FS, action func()) map[memfs.Operation]int {
 	defer disk.SetHook(nil)
 	action()
 	return counts
+}
+
+// failWritesFrom fails every modifying operation after the first crashIndex.
+func failWritesFrom(disk *memfs.FS, crashIndex int) {
+	operationCount := 0
+	disk.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationRead || operation == memfs.OperationGetSize || operation == memfs.OperationOpen {
+			return nil
+		}
+		if operationCount++; operationCount > crashIndex {
+			return errCrash
+		}
+		return nil
+	})
 }

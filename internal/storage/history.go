@@ -27,7 +27,7 @@ type history struct {
 	// mutex guards the fields below. It is never held across an open, read, write, sync or removal.
 	mutex    sync.Mutex
 	segments *segmentSet
-	// buffer holds the records that are not yet written. It overrides their cells.
+	// buffer holds the records that are not yet written. Reads merge them with their cells.
 	buffer map[model.Slot]bufferedRecord
 	// version increases when a record enters or leaves buffer, and when a segment is removed.
 	version uint64
@@ -38,11 +38,12 @@ type history struct {
 	isOldestKnown bool
 	pending       pendingSync
 	corruption    corruptionReports
+	conflicts     conflictReports
 }
 
-func openHistory(fs FS, directory string, names []string, segmentSlots, retentionSlots model.Slot) *history {
+func openHistory(directory *dataDirectory, retentionSlots model.Slot) *history {
 	h := &history{retentionSlots: retentionSlots, buffer: map[model.Slot]bufferedRecord{}}
-	h.segments = newSegmentSet(fs, directory, names, segmentSlots, &h.mutex)
+	h.segments = newSegmentSet(directory.fs, directory.path, directory.names, model.Slot(directory.header.segmentSlots), &h.mutex)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.endSlot = h.findEndSlot()

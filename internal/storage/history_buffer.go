@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -24,10 +23,10 @@ type bufferedRecord struct {
 
 // BufferRecords adds records, in any slot order, to the write buffer without
 // I/O. Reads return them at once, but they survive the process only after
-// FlushRecords. The caller must not modify their excluded lists afterwards.
+// FlushRecords. The caller must not modify their lists afterwards.
 //
-// The last record of a slot wins, except that a decision is never replaced: one
-// with another proposal gives ErrConflictingDecision, here or in FlushRecords.
+// mergeRecords combines the records of one slot. A record whose decision conflicts with
+// the stored one is dropped, here or in FlushRecords, and TakeConflicts reports it.
 // A full buffer rejects further slots with ErrBufferFull. It never drops a
 // record, because an acceptor retires its vote once it can read the decision.
 // After an error the other records are still added.
@@ -48,14 +47,15 @@ func (h *history) bufferRecord(record model.SlotRecord) error {
 	switch {
 	case h.segments.isClosed:
 		return os.ErrClosed
-	case record.Slot < 0 || len(record.Excluded) > model.MaxControllers:
-		return fmt.Errorf("slot=%d with %d excluded, expected a slot of at least 0 and at most %d excluded",
-			record.Slot, len(record.Excluded), model.MaxControllers)
+	case record.Slot < 0 || max(len(record.Excluded), len(record.Uncounted)) > model.MaxControllers:
+		return fmt.Errorf("slot=%d with %d excluded and %d uncounted, expected a slot of at least 0 and at most %d in each list",
+			record.Slot, len(record.Excluded), len(record.Uncounted), model.MaxControllers)
 	case isBuffered:
-		if err := checkSameProposal(previous.Decision, &record); err != nil {
-			return err
+		var conflict error
+		if record, conflict = mergeRecords(&previous.SlotRecord, record); conflict != nil {
+			h.conflicts.addConflict(conflict)
+			return nil
 		}
-		record.Decision = previous.Decision
 	case len(h.buffer) >= MaxBufferedRecords:
 		return fmt.Errorf("%w: %d records wait for the disk", ErrBufferFull, len(h.buffer))
 	}
@@ -65,17 +65,8 @@ func (h *history) bufferRecord(record model.SlotRecord) error {
 	return nil
 }
 
-func checkSameProposal(stored model.Decision, record *model.SlotRecord) error {
-	if stored.Proposal != record.Proposal {
-		return fmt.Errorf("%w: slot=%d has %+v, got %+v", ErrConflictingDecision, record.Slot, stored.Proposal, record.Proposal)
-	}
-	return nil
-}
-
-// FlushRecords writes the records buffered before the call, without syncing.
-// No read and no BufferRecords waits for it. The records of a failed write
-// stay in the buffer, and the next call writes them again.
-func (h *history) FlushRecords() error {
+// flushRecords leaves the records of a failed write in the buffer.
+func (h *history) flushRecords() error {
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
 	batch := h.flushBatch[:0]
@@ -112,9 +103,4 @@ func (h *history) recycleBatch(batch []bufferedRecord) {
 		maps.Copy(remaining, h.buffer)
 		h.buffer = remaining
 	}
-}
-
-// WriteRecords is BufferRecords followed by FlushRecords, for a caller that may wait for the disk.
-func (h *history) WriteRecords(records []model.SlotRecord) error {
-	return errors.Join(h.BufferRecords(records), h.FlushRecords())
 }

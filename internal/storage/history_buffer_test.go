@@ -176,18 +176,6 @@ func TestFullBufferRejectsNewSlotsAndDropsNone(t *testing.T) {
 	requireRecords(t, store, records)
 }
 
-func TestBufferedDecisionIsNeverReplaced(t *testing.T) {
-	_, store := createStore(t)
-	record := makeRecord(baseSlot + 1)
-	laterRound, conflicting := record, record
-	laterRound.Round++
-	conflicting.Kilowatts++
-	if err := store.BufferRecords([]model.SlotRecord{record, laterRound, conflicting}); !errors.Is(err, storage.ErrConflictingDecision) {
-		t.Fatalf("err=%v, expected a conflict", err)
-	}
-	requireRecords(t, store, []model.SlotRecord{record})
-}
-
 func TestConcurrentReadsFindEveryBufferedSlot(t *testing.T) {
 	const slotCount = 20_000
 	store, _ := openDirectory(t, storage.OSFS{}, t.TempDir(), model.DefaultRetentionSlots)

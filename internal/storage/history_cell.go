@@ -9,63 +9,104 @@ import (
 )
 
 // A cell holds one slot. Its two parts have separate checksums, seeded with
-// the low 32 bits of the slot. A rewrite leaves the bytes of the decision as
-// they are, so no mixture of old and new bytes can invalidate it.
+// the low 32 bits of the slot, inverted for the details. A rewrite leaves the bytes of the
+// decision as they are, so no mixture of old and new bytes can invalidate it.
+// An output that is learned after the decision is therefore only in the details.
 //
-//	decision: 0 proposal (7) | 7 round (1) | 8 version (1) | 12 checksum (4)
-//	details: 16 applied at (8) | 24 datagrams (4) | 28 bytes (4) | 32 calls (4)
-//	36 rounds (1) | 37 hops (1) | 38 complete (1) | 39 known depth (1)
-//	40 list offset (4) | 44 list size (4) | 48 list checksum (4) | 60 checksum (4)
+//	decision: 0 setpoint (4) | 4 output (4) | 8 has output << 5, present << 4, version (1)
+//	9 round (1) | 10 proposer (2) | 12 checksum (4)
+//	details: 16 applied at (8) | 24 datagrams (4) | 28 bytes (4) | 32 calls (4) | 36 rounds (1) | 37 hops (1)
+//	38 list size (2) | 40 list offset (4) | 44 list checksum (4) | 48 output (4)
+//	52 known depth << 4, has decided at << 2, has output << 1, complete (1)
+//	53 decided at minus the slot's start, signed (7) | 60 checksum (4)
 const (
 	cellSizeBytes     = 64
 	decisionSizeBytes = 16
-	// maxListSizeBytes allows the longest varint for each controller.
-	maxListSizeBytes = model.MaxControllers * binary.MaxVarintLen16
 )
 
-// listReference locates an encoded excluded list in the cell's segment. The zero value is the empty list.
-type listReference struct{ offset, size, checksum uint32 }
+// listReference locates the encoded lists of a cell in its segment. The zero value means that both are empty.
+type listReference struct {
+	offset, size, checksum uint32
+	// isLegacy is set if the bytes are only the excluded list.
+	isLegacy bool
+}
 
 func encodeDecision(cell []byte, slot model.Slot, decision model.Decision) {
-	clear(cell[:decisionSizeBytes])
-	encodeProposal(cell, decision.Proposal)
-	cell[7], cell[8] = decision.Round, formatVersion
+	byteOrder.PutUint32(cell, decision.Kilowatts)
+	byteOrder.PutUint32(cell[4:], decision.OutputKilowatts)
+	cell[8], cell[9] = encodeBool(decision.HasOutput)<<5|encodeBool(decision.Present)<<4|formatVersion, decision.Round
+	byteOrder.PutUint16(cell[10:], uint16(decision.Proposer))
 	putChecksum(cell[:decisionSizeBytes], uint32(slot))
 }
 
 func decodeDecision(cell []byte, slot model.Slot) (model.Decision, bool) {
-	if cell[8] != formatVersion || !verifyChecksum(cell[:decisionSizeBytes], uint32(slot)) {
+	if !verifyChecksum(cell[:decisionSizeBytes], uint32(slot)) {
 		return model.Decision{}, false
 	}
-	return model.Decision{Proposal: decodeProposal(cell), Round: cell[7]}, true
+	if cell[8]&0x0f != formatVersion {
+		return decodeLegacyDecision(cell)
+	}
+	return model.Decision{
+		Proposal: model.Proposal{Kilowatts: byteOrder.Uint32(cell), Proposer: model.NodeID(byteOrder.Uint16(cell[10:])), Present: cell[8]&0x10 != 0},
+		Round:    cell[9], HasOutput: cell[8]&0x20 != 0, OutputKilowatts: byteOrder.Uint32(cell[4:]),
+	}, true
 }
 
+// encodeDetails stores a DecidedAt that is more than 417 days from the slot as unknown.
 func encodeDetails(cell []byte, record *model.SlotRecord, list listReference) {
-	clear(cell[decisionSizeBytes:cellSizeBytes])
 	byteOrder.PutUint64(cell[16:], uint64(record.AppliedAt))
 	byteOrder.PutUint32(cell[24:], record.Counts.Datagrams)
 	byteOrder.PutUint32(cell[28:], record.Counts.Bytes)
 	byteOrder.PutUint32(cell[32:], record.Counts.Calls)
-	cell[36], cell[37], cell[38], cell[39] = record.Counts.Rounds, record.Counts.Hops, encodeBool(record.Counts.Complete), record.KnownDepth
+	cell[36], cell[37] = record.Counts.Rounds, record.Counts.Hops
+	byteOrder.PutUint16(cell[38:], uint16(list.size))
 	byteOrder.PutUint32(cell[40:], list.offset)
-	byteOrder.PutUint32(cell[44:], list.size)
-	byteOrder.PutUint32(cell[48:], list.checksum)
-	putChecksum(cell[decisionSizeBytes:cellSizeBytes], uint32(record.Slot))
+	byteOrder.PutUint32(cell[44:], list.checksum)
+	byteOrder.PutUint32(cell[48:], record.OutputKilowatts)
+	latency := record.DecidedAt - record.Slot.GetStart()
+	byteOrder.PutUint64(cell[52:], uint64(latency<<8))
+	hasDecidedAt := record.DecidedAt != 0 && latency<<8>>8 == latency
+	cell[52] = record.KnownDepth<<4 | encodeBool(hasDecidedAt)<<2 | encodeBool(record.HasOutput)<<1 | encodeBool(record.Counts.Complete)
+	putChecksum(cell[decisionSizeBytes:cellSizeBytes], ^uint32(record.Slot))
 }
 
-// decodeDetails sets the details of record.Slot except Excluded, or returns false and sets nothing.
+// decodeDetails sets the details of record.Slot except its lists, or returns false and sets nothing.
 func decodeDetails(cell []byte, record *model.SlotRecord) (listReference, bool) {
-	list := listReference{offset: byteOrder.Uint32(cell[40:]), size: byteOrder.Uint32(cell[44:]), checksum: byteOrder.Uint32(cell[48:])}
-	if !verifyChecksum(cell[decisionSizeBytes:cellSizeBytes], uint32(record.Slot)) || list.size > maxListSizeBytes {
-		return listReference{}, false
+	if !verifyChecksum(cell[decisionSizeBytes:cellSizeBytes], ^uint32(record.Slot)) {
+		return decodeLegacyDetails(cell, record)
 	}
+	decodeCommonDetails(cell, record)
+	record.Counts.Complete, record.KnownDepth = cell[52]&1 != 0, cell[52]>>4
+	if cell[52]&2 != 0 && !record.HasOutput {
+		record.HasOutput, record.OutputKilowatts = true, byteOrder.Uint32(cell[48:])
+	}
+	if cell[52]&4 != 0 {
+		record.DecidedAt = record.Slot.GetStart() + time.Duration(byteOrder.Uint64(cell[52:]))>>8
+	}
+	return listReference{size: uint32(byteOrder.Uint16(cell[38:])), offset: byteOrder.Uint32(cell[40:]), checksum: byteOrder.Uint32(cell[44:])}, true
+}
+
+// decodeCommonDetails decodes bytes 16 to 37, which both format versions share.
+func decodeCommonDetails(cell []byte, record *model.SlotRecord) {
 	record.AppliedAt = time.Duration(byteOrder.Uint64(cell[16:]))
 	record.Counts = model.Counts{
-		Datagrams: byteOrder.Uint32(cell[24:]), Bytes: byteOrder.Uint32(cell[28:]), Calls: byteOrder.Uint32(cell[32:]),
-		Rounds: cell[36], Hops: cell[37], Complete: cell[38] != 0,
+		Datagrams: byteOrder.Uint32(cell[24:]), Bytes: byteOrder.Uint32(cell[28:]), Calls: byteOrder.Uint32(cell[32:]), Rounds: cell[36], Hops: cell[37],
 	}
-	record.KnownDepth = cell[39]
-	return list, true
+}
+
+// storedCell is a decoded cell. Its record has no lists.
+type storedCell struct {
+	model.SlotRecord
+	list                    listReference
+	hasDecision, hasDetails bool
+}
+
+func decodeCell(cell []byte, slot model.Slot) storedCell {
+	stored := storedCell{SlotRecord: model.SlotRecord{Slot: slot}}
+	if stored.Decision, stored.hasDecision = decodeDecision(cell, slot); stored.hasDecision {
+		stored.list, stored.hasDetails = decodeDetails(cell, &stored.SlotRecord)
+	}
+	return stored
 }
 
 // encodeList writes each ID as the varint of its difference from the previous one, modulo 65,536.

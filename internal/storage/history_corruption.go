@@ -13,7 +13,7 @@ const maxReportedSlots = 4096
 var (
 	errCorruptDecision = errors.New("decision fails its checksum")
 	errCorruptDetails  = errors.New("details fail their checksum")
-	errCorruptList     = errors.New("excluded list fails its checksum")
+	errCorruptList     = errors.New("lists fail their checksum")
 )
 
 // corruptionReports collects what reads found since the last TakeCorruption.

@@ -9,21 +9,50 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-type storedList struct {
-	ids       []model.NodeID
+// slotLists holds the lists of one record.
+type slotLists struct{ excluded, uncounted []model.NodeID }
+
+type storedLists struct {
+	slotLists
 	reference listReference
 }
 
-// writeList appends ids after the cells, unless a recent list is equal. Lists are never overwritten.
-func (s *segment) writeList(ids []model.NodeID) (listReference, error) {
-	if len(ids) == 0 {
+// encodeSlotLists returns one list of the number of excluded IDs, those IDs, and the uncounted IDs.
+// With model.MaxControllers in each, it has fewer than 65,536 bytes.
+func encodeSlotLists(lists slotLists) []byte {
+	return encodeList(slices.Concat([]model.NodeID{model.NodeID(len(lists.excluded))}, lists.excluded, lists.uncounted))
+}
+
+func decodeSlotLists(encoded []byte, isLegacy bool) (slotLists, bool) {
+	ids, isValid := decodeList(encoded)
+	if isLegacy {
+		return slotLists{excluded: ids}, isValid
+	}
+	if len(ids) == 0 || int(ids[0]) >= len(ids) {
+		return slotLists{}, false
+	}
+	end := 1 + int(ids[0])
+	// Appending to nil keeps an empty list nil.
+	return slotLists{append([]model.NodeID(nil), ids[1:end]...), append([]model.NodeID(nil), ids[end:]...)}, true
+}
+
+// clearListDependentFields removes what has no meaning without the lists: the mark, and an incomplete total.
+func clearListDependentFields(record *model.SlotRecord) {
+	if record.KnownDepth = 0; !record.Counts.Complete {
+		record.Counts = model.Counts{}
+	}
+}
+
+// writeLists appends lists after the cells, unless recent ones are equal. Lists are never overwritten.
+func (s *segment) writeLists(lists slotLists) (listReference, error) {
+	if len(lists.excluded)+len(lists.uncounted) == 0 {
 		return listReference{}, nil
 	}
 	if s.hasCorruptList.Swap(false) {
 		clear(s.recentLists[:])
 	}
 	for _, recent := range s.recentLists {
-		if slices.Equal(recent.ids, ids) {
+		if slices.Equal(recent.excluded, lists.excluded) && slices.Equal(recent.uncounted, lists.uncounted) {
 			return recent.reference, nil
 		}
 	}
@@ -35,24 +64,24 @@ func (s *segment) writeList(ids []model.NodeID) (listReference, error) {
 	if offset > math.MaxUint32 {
 		return listReference{}, fmt.Errorf("segment size=%d bytes, expected at most %d", size, uint32(math.MaxUint32))
 	}
-	encoded := encodeList(ids)
+	encoded := encodeSlotLists(lists)
 	if _, err := s.file.WriteAt(encoded, offset); err != nil {
 		return listReference{}, err
 	}
 	reference := listReference{offset: uint32(offset), size: uint32(len(encoded)), checksum: crc32.Checksum(encoded, checksumTable)}
 	copy(s.recentLists[1:], s.recentLists[:])
-	s.recentLists[0] = storedList{ids: ids, reference: reference}
+	s.recentLists[0] = storedLists{lists, reference}
 	return reference, nil
 }
 
-func (s *segment) readList(reference listReference) ([]model.NodeID, error) {
+func (s *segment) readLists(reference listReference) (slotLists, error) {
 	encoded := make([]byte, reference.size)
 	if err := readPadded(s.file, encoded, int64(reference.offset)); err != nil {
-		return nil, err
+		return slotLists{}, err
 	}
-	if ids, valid := decodeList(encoded); valid && crc32.Checksum(encoded, checksumTable) == reference.checksum {
-		return ids, nil
+	if lists, isValid := decodeSlotLists(encoded, reference.isLegacy); isValid && crc32.Checksum(encoded, checksumTable) == reference.checksum {
+		return lists, nil
 	}
 	s.hasCorruptList.Store(true)
-	return nil, errCorruptList
+	return slotLists{}, errCorruptList
 }

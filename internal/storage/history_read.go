@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -14,45 +15,87 @@ const noSlot = model.Slot(math.MaxInt64)
 func (h *history) GetDecision(slot model.Slot) (model.Decision, bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	buffer := spanBuffers.Get().(*spanBuffer)
-	defer spanBuffers.Put(buffer)
-	return h.readDecision(slot, buffer[:cellSizeBytes])
+	stored := h.readCell(slot)
+	return stored.Decision, stored.hasDecision
 }
 
-// GetRecord returns false if the slot is not stored or its decision is corrupt.
-// If only the details or the excluded list are corrupt, it returns the rest
-// with KnownDepth 0, because a mark has no meaning without its list.
+// GetRecord returns false if the slot is not stored or its decision is corrupt. If only the details
+// or the lists are corrupt, it returns the rest, without the fields that depend on them.
 func (h *history) GetRecord(slot model.Slot) (model.SlotRecord, bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	stored := h.readCell(slot)
+	if !stored.hasDecision {
+		return model.SlotRecord{}, false
+	}
+	return h.completeRecord(&stored, &storedLists{}), true
+}
+
+// ListRecords yields what GetRecord returns for each stored slot in [first, last], in ascending
+// order. It reads many cells at a time. Records can share their lists.
+func (h *history) ListRecords(first, last model.Slot) iter.Seq[model.SlotRecord] {
+	return func(yield func(model.SlotRecord) bool) {
+		var records []model.SlotRecord
+		for next := max(first, 0); next <= last; {
+			records, next = h.appendSpanRecords(records[:0], next, last)
+			for index := range records {
+				if !yield(records[index]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// appendSpanRecords appends the records of one read from first, and returns the next slot to read.
+func (h *history) appendSpanRecords(records []model.SlotRecord, first, last model.Slot) ([]model.SlotRecord, model.Slot) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	buffer := spanBuffers.Get().(*spanBuffer)
 	defer spanBuffers.Put(buffer)
-	cell := buffer[:cellSizeBytes]
-	decision, found := h.readDecision(slot, cell)
-	if !found {
-		return model.SlotRecord{}, false
+	end := min(last, first+maxSpanSlots-1, h.segments.getStart(first)+h.segments.segmentSlots-1) + 1
+	h.readCells(first, buffer[:(end-first)*cellSizeBytes])
+	// Reading a list unlocks mutex, which outdates the cells, so all are resolved first.
+	var cells []storedCell
+	for slot := first; slot < end; slot++ {
+		if stored := h.resolveCell(buffer[(slot-first)*cellSizeBytes:], slot); stored.hasDecision {
+			cells = append(cells, stored)
+		}
 	}
-	if buffered, isBuffered := h.buffer[slot]; isBuffered {
-		return buffered.SlotRecord, true
+	var cache storedLists
+	for index := range cells {
+		records = append(records, h.completeRecord(&cells[index], &cache))
 	}
-	record := model.SlotRecord{Slot: slot, Decision: decision}
-	list, valid := decodeDetails(cell, &record)
-	if !valid {
-		h.reportCorruption(slot, errCorruptDetails)
-	} else if list.size > 0 {
-		err := h.segments.useSegment(slot, false, func(source *segment) (err error) {
-			record.Excluded, err = source.readList(list)
+	return records, end
+}
+
+// completeRecord adds the lists. cache holds those that were read last from the same segment.
+func (h *history) completeRecord(stored *storedCell, cache *storedLists) model.SlotRecord {
+	record := stored.SlotRecord
+	if !stored.hasDetails {
+		h.reportCorruption(record.Slot, errCorruptDetails)
+	}
+	if stored.list.size == 0 {
+		return record
+	}
+	if cache.reference != stored.list {
+		var lists slotLists
+		err := h.segments.useSegment(record.Slot, false, func(source *segment) (err error) {
+			lists, err = source.readLists(stored.list)
 			return err
 		})
 		if err != nil {
-			record.KnownDepth = 0
+			clearListDependentFields(&record)
 			// Retention can have removed the segment meanwhile.
-			if h.segments.hasSegment(slot) {
-				h.reportCorruption(slot, err)
+			if h.segments.hasSegment(record.Slot) {
+				h.reportCorruption(record.Slot, err)
 			}
+			return record
 		}
+		*cache = storedLists{lists, stored.list}
 	}
-	return record, true
+	record.Excluded, record.Uncounted = cache.excluded, cache.uncounted
+	return record
 }
 
 // FindNewestMissing implements model.History.
@@ -68,7 +111,7 @@ func (h *history) FindNewestMissing(low, high model.Slot) (model.Slot, bool) {
 		first := max(low, high-maxSpanSlots+1, h.segments.getStart(high))
 		h.readCells(first, buffer[:(high-first+1)*cellSizeBytes])
 		for ; high >= first; high-- {
-			if _, found := h.resolveDecision(buffer[(high-first)*cellSizeBytes:], high); !found {
+			if !h.resolveCell(buffer[(high-first)*cellSizeBytes:], high).hasDecision {
 				return high, true
 			}
 		}
@@ -105,7 +148,7 @@ func (h *history) findOldestSlot() model.Slot {
 		for first := start; first < start+h.segments.segmentSlots; first += spanSlots {
 			h.readCells(first, buffer[:spanSlots*cellSizeBytes])
 			for index := range spanSlots {
-				if _, found := h.resolveDecision(buffer[index*cellSizeBytes:], first+index); found {
+				if h.resolveCell(buffer[index*cellSizeBytes:], first+index).hasDecision {
 					return min(oldest, first+index)
 				}
 			}
@@ -139,12 +182,11 @@ func (h *history) findEndSlot() model.Slot {
 	return end
 }
 
-// readDecision leaves the stored cell of slot in cell, unless the slot is buffered.
-func (h *history) readDecision(slot model.Slot, cell []byte) (model.Decision, bool) {
-	if _, isBuffered := h.buffer[slot]; !isBuffered {
-		h.readCells(slot, cell)
-	}
-	return h.resolveDecision(cell, slot)
+func (h *history) readCell(slot model.Slot) storedCell {
+	buffer := spanBuffers.Get().(*spanBuffer)
+	defer spanBuffers.Put(buffer)
+	h.readCells(slot, buffer[:cellSizeBytes])
+	return h.resolveCell(buffer[:], slot)
 }
 
 // readCells reads consecutive cells of one segment; absent and unreadable ones
@@ -166,15 +208,23 @@ func (h *history) readCells(first model.Slot, cells []byte) {
 	clear(cells)
 }
 
-// resolveDecision returns the buffered decision of slot, or else that in its
-// cell. It reports a cell that is neither valid nor unwritten.
-func (h *history) resolveDecision(cell []byte, slot model.Slot) (model.Decision, bool) {
-	if buffered, isBuffered := h.buffer[slot]; isBuffered {
-		return buffered.Decision, true
+// resolveCell returns what the cell of slot will hold after the next flush. A buffered record
+// has its lists already. It reports a cell that is neither valid, unwritten nor about to be written.
+func (h *history) resolveCell(cell []byte, slot model.Slot) storedCell {
+	stored := decodeCell(cell, slot)
+	buffered, isBuffered := h.buffer[slot]
+	if !isBuffered {
+		if !stored.hasDecision && !isUnwritten(cell[:cellSizeBytes]) {
+			h.reportCorruption(slot, errCorruptDecision)
+		}
+		return stored
 	}
-	decision, found := decodeDecision(cell, slot)
-	if !found && !isUnwritten(cell[:cellSizeBytes]) {
-		h.reportCorruption(slot, errCorruptDecision)
+	record := buffered.SlotRecord
+	if stored.hasDecision {
+		var conflict error
+		if record, conflict = mergeRecords(&stored.SlotRecord, record); conflict != nil {
+			return stored
+		}
 	}
-	return decision, found
+	return storedCell{SlotRecord: record, hasDecision: true, hasDetails: true}
 }

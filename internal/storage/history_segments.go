@@ -19,7 +19,7 @@ const (
 )
 
 // segment is an open file of consecutive slots: one cell per slot at a
-// computed offset, followed by the excluded lists. Unwritten cells are holes.
+// computed offset, followed by the lists. Unwritten cells are holes.
 type segment struct {
 	start, end model.Slot
 	file       File
@@ -27,7 +27,7 @@ type segment struct {
 	referenceCount int
 	// recentLists holds the lists written last, newest first, for reuse by
 	// neighbouring slots. Only the holder of writeMutex uses it.
-	recentLists [4]storedList
+	recentLists [4]storedLists
 	// hasCorruptList is set by a read, so that a rewrite does not reuse the corrupt copy.
 	hasCorruptList atomic.Bool
 }

@@ -25,8 +25,7 @@ func (p *pendingSync) addSegment(start model.Slot) {
 func (h *history) scheduleSyncIfWritten(slot model.Slot) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	var cell [cellSizeBytes]byte
-	_, found := h.readDecision(slot, cell[:])
+	found := h.readCell(slot).hasDecision
 	if _, isBuffered := h.buffer[slot]; isBuffered || !found {
 		return false
 	}
@@ -45,13 +44,53 @@ func (h *history) syncSegments() (model.Slot, error) {
 	}
 	h.pending = pendingSync{}
 	h.mutex.Unlock()
+	err := h.syncPending(pending)
+	if err != nil {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		for _, start := range pending.segmentStarts {
+			h.pending.addSegment(start)
+		}
+		h.pending.hasDirectoryChanged = true
+	}
+	return pending.newestSlot, err
+}
+
+func (h *history) syncPending(pending pendingSync) error {
 	for _, start := range pending.segmentStarts {
 		if err := syncFile(h.segments.fs, h.segments.getPath(start)); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	if pending.hasDirectoryChanged {
-		return pending.newestSlot, h.segments.fs.SyncDirectory(h.segments.directory)
+		return h.segments.fs.SyncDirectory(h.segments.directory)
 	}
-	return pending.newestSlot, nil
+	return nil
+}
+
+// rewriteUnsyncedSegments follows a failed sync. Linux then marks the pages as clean, so a second sync
+// would succeed without writing them. Writing back what a read returns makes the next sync cover it.
+func (h *history) rewriteUnsyncedSegments() error {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.version++
+	h.isOldestKnown = false
+	for _, start := range slices.Clone(h.pending.segmentStarts) {
+		if err := h.segments.useSegment(start, false, (*segment).rewriteContents); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segment) rewriteContents() error {
+	// The failed sync can have discarded these lists.
+	clear(s.recentLists[:])
+	contents, err := readContents(s.file)
+	if err == nil {
+		_, err = s.file.WriteAt(contents, 0)
+	}
+	return err
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -25,11 +24,12 @@ func TestNearbyRecordsShareOneReadAndOneWrite(t *testing.T) {
 	requireRecords(t, store, makeRecords(baseSlot, 5))
 }
 
-func TestLongestExcludedListIsStored(t *testing.T) {
+func TestLongestListsAreStored(t *testing.T) {
 	_, store := createStore(t)
 	record := model.SlotRecord{Slot: baseSlot, KnownDepth: 1}
-	for id := range 4999 {
-		record.Excluded = append(record.Excluded, model.NodeID(5001+id))
+	for id := range model.MaxControllers {
+		// Descending IDs have the longest encoding.
+		record.Excluded, record.Uncounted = append(record.Excluded, model.NodeID(20_000-id)), append(record.Uncounted, model.NodeID(9999-id))
 	}
 	writeAndSyncRecords(t, store, []model.SlotRecord{record})
 	requireRecords(t, store, []model.SlotRecord{record})
@@ -38,15 +38,10 @@ func TestLongestExcludedListIsStored(t *testing.T) {
 func TestInvalidRecordIsRefusedAndOthersAreWritten(t *testing.T) {
 	_, store := createStore(t)
 	writeAndSyncRecords(t, store, makeRecords(baseSlot, 1))
-	conflicting := makeRecord(baseSlot)
-	conflicting.Kilowatts++
-	if err := store.WriteRecords([]model.SlotRecord{conflicting, makeRecord(baseSlot + 1)}); !errors.Is(err, storage.ErrConflictingDecision) {
-		t.Fatalf("err=%v, expected a conflict", err)
-	}
-	if err := store.WriteRecords([]model.SlotRecord{{Slot: -1}, makeRecord(baseSlot + 2)}); err == nil {
+	if err := store.WriteRecords([]model.SlotRecord{{Slot: -1}, makeRecord(baseSlot + 1)}); err == nil {
 		t.Fatal("slot=-1 was accepted")
 	}
-	requireRecords(t, store, makeRecords(baseSlot, 3))
+	requireRecords(t, store, makeRecords(baseSlot, 2))
 }
 
 func TestCorruptRecordIsReportedOnceAndCanBeRewritten(t *testing.T) {
@@ -60,7 +55,7 @@ func TestCorruptRecordIsReportedOnceAndCanBeRewritten(t *testing.T) {
 	}{
 		{0, 16, model.SlotRecord{}},
 		{16, cellSizeBytes - 16, model.SlotRecord{Slot: baseSlot, Decision: record.Decision}},
-		{shortSegmentSlots * cellSizeBytes, 3, withoutList},
+		{shortSegmentSlots * cellSizeBytes, 4, withoutList},
 	} {
 		for offset := part.start; offset < part.start+part.size; offset++ {
 			disk, store := createStore(t)

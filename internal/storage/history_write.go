@@ -28,9 +28,9 @@ func (h *history) flushSpan(sorted []bufferedRecord) error {
 	defer h.mutex.Unlock()
 	first, last := sorted[0].Slot, sorted[len(sorted)-1].Slot
 	isNewSegment := !h.segments.hasSegment(first)
-	var conflict error
+	var conflicts []error
 	err := h.segments.useSegment(first, true, func(target *segment) (err error) {
-		conflict, err = target.writeSpan(sorted)
+		conflicts, err = target.writeSpan(sorted)
 		return err
 	})
 	// This follows the write, so that a concurrent sync cannot take the segment too early.
@@ -43,6 +43,9 @@ func (h *history) flushSpan(sorted []bufferedRecord) error {
 	if err != nil {
 		return err
 	}
+	for _, conflict := range conflicts {
+		h.conflicts.addConflict(conflict)
+	}
 	h.version++
 	for index := range sorted {
 		if record := &sorted[index]; h.buffer[record.Slot].version == record.version {
@@ -50,13 +53,13 @@ func (h *history) flushSpan(sorted []bufferedRecord) error {
 			delete(h.corruption.causes, record.Slot)
 		}
 	}
-	return conflict
+	return nil
 }
 
 // writeSpan reads, modifies and writes the cells from the first to the last
-// record; a new excluded list costs one more write. It skips each record that
-// conflicts with its stored decision, and returns the first such conflict.
-func (s *segment) writeSpan(sorted []bufferedRecord) (conflict, err error) {
+// record; new lists cost one more write. It skips each record that
+// conflicts with its stored decision, and returns those conflicts.
+func (s *segment) writeSpan(sorted []bufferedRecord) (conflicts []error, err error) {
 	first, last := sorted[0].Slot, sorted[len(sorted)-1].Slot
 	buffer := spanBuffers.Get().(*spanBuffer)
 	defer spanBuffers.Put(buffer)
@@ -66,25 +69,25 @@ func (s *segment) writeSpan(sorted []bufferedRecord) (conflict, err error) {
 	}
 	var listErr error
 	for index := range sorted {
-		record := &sorted[index].SlotRecord
+		record := sorted[index].SlotRecord
 		cell := cells[(record.Slot-first)*cellSizeBytes:]
-		if stored, found := decodeDecision(cell, record.Slot); !found {
+		if stored := decodeCell(cell, record.Slot); !stored.hasDecision {
 			encodeDecision(cell, record.Slot, record.Decision)
-		} else if err := checkSameProposal(stored, record); err != nil {
-			conflict = cmp.Or(conflict, err)
+		} else if record, err = mergeRecords(&stored.SlotRecord, record); err != nil {
+			conflicts = append(conflicts, err)
 			continue
 		}
-		listErr = cmp.Or(listErr, s.updateDetails(cell, *record))
+		listErr = cmp.Or(listErr, s.updateDetails(cell, record))
 	}
 	_, err = s.file.WriteAt(cells, s.getCellOffset(first))
-	return conflict, cmp.Or(listErr, err)
+	return conflicts, cmp.Or(listErr, err)
 }
 
 func (s *segment) updateDetails(cell []byte, record model.SlotRecord) error {
-	list, err := s.writeList(record.Excluded)
+	list, err := s.writeLists(slotLists{record.Excluded, record.Uncounted})
 	if err != nil {
-		// Keep the decision even if there is no space for its list.
-		record.KnownDepth = 0
+		// Keep the decision even if there is no space for its lists.
+		clearListDependentFields(&record)
 	}
 	encodeDetails(cell, &record, list)
 	return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/bits"
-	"path/filepath"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -28,11 +27,15 @@ type Identity struct {
 	// keys, addresses or link parameters, which an operator can change.
 	ClusterID    string
 	ControllerID model.NodeID
+	// Committee binds the directory at its first Open, and must match at each later one. With the zero value
+	// Open does neither: a caller whose committee comes from Recovered.Configuration checks Recovered.Committee.
+	Committee Committee
 }
 
 // directoryHeader is the contents of the identity file.
 type directoryHeader struct {
-	Identity
+	clusterID    string
+	controllerID model.NodeID
 	version      uint32
 	segmentSlots uint32
 }
@@ -47,9 +50,9 @@ func encodeIdentityFile(header directoryHeader) []byte {
 	copy(block, identityMagic)
 	byteOrder.PutUint32(block[8:], header.version)
 	byteOrder.PutUint32(block[12:], header.segmentSlots)
-	byteOrder.PutUint16(block[16:], uint16(header.ControllerID))
-	block[18] = byte(len(header.ClusterID))
-	copy(block[19:], header.ClusterID)
+	byteOrder.PutUint16(block[16:], uint16(header.controllerID))
+	block[18] = byte(len(header.clusterID))
+	copy(block[19:], header.clusterID)
 	putChecksum(block, 0)
 	return bytes.Repeat(block, identityCopyCount)
 }
@@ -61,51 +64,19 @@ func decodeIdentityFile(contents []byte) (directoryHeader, error) {
 			continue
 		}
 		header := directoryHeader{
-			Identity:     Identity{ClusterID: string(block[19 : 19+int(block[18])]), ControllerID: model.NodeID(byteOrder.Uint16(block[16:]))},
+			clusterID:    string(block[19 : 19+int(block[18])]),
+			controllerID: model.NodeID(byteOrder.Uint16(block[16:])),
 			version:      byteOrder.Uint32(block[8:]),
 			segmentSlots: byteOrder.Uint32(block[12:]),
 		}
-		if header.version != formatVersion {
-			return header, fmt.Errorf("%w: version=%d, expected %d; run the gridpact release that wrote it", ErrUnsupportedFormat, header.version, formatVersion)
+		if header.version != formatVersion && header.version != legacyFormatVersion {
+			return header, fmt.Errorf("%w: version=%d, expected %d or %d; run the gridpact release that wrote it", ErrUnsupportedFormat, header.version, legacyFormatVersion, formatVersion)
 		}
 		if header.segmentSlots >= minSegmentSlots && header.segmentSlots <= maxSegmentSlots {
 			return header, nil
 		}
 	}
-	return directoryHeader{}, fmt.Errorf("%w: file %q has no intact copy; move the directory away to start with an empty disk", ErrUnknownOwner, identityFileName)
-}
-
-// loadIdentityFile verifies the owner of the directory whose entries are
-// names, or claims it if it has no data. needsRepair reports a corrupt copy.
-func loadIdentityFile(fs FS, directory string, names []string, expected Identity, retentionSlots int64) (header directoryHeader, needsRepair bool, err error) {
-	if !slices.Contains(names, identityFileName) {
-		if index := slices.IndexFunc(names, isDataFile); index >= 0 {
-			return header, false, fmt.Errorf("%w: file %q exists but %q does not; move the directory away to start with an empty disk", ErrUnknownOwner, names[index], identityFileName)
-		}
-		header = directoryHeader{Identity: expected, version: formatVersion, segmentSlots: chooseSegmentSlots(retentionSlots)}
-		return header, false, writeIdentityFile(fs, directory, header)
-	}
-	contents, err := readFile(fs, filepath.Join(directory, identityFileName))
-	if err != nil {
-		return header, false, err
-	}
-	if header, err = decodeIdentityFile(contents); err != nil {
-		return header, false, err
-	}
-	if header.Identity != expected {
-		return header, false, fmt.Errorf("%w: controller %d of cluster %q, expected controller %d of cluster %q",
-			ErrWrongOwner, header.ControllerID, header.ClusterID, expected.ControllerID, expected.ClusterID)
-	}
-	return header, !bytes.Equal(contents, encodeIdentityFile(header)), nil
-}
-
-func writeIdentityFile(fs FS, directory string, header directoryHeader) error {
-	return replaceFile(fs, filepath.Join(directory, identityFileName), encodeIdentityFile(header))
-}
-
-func isDataFile(name string) bool {
-	_, isSegment := parseSegmentName(name)
-	return isSegment || slices.Contains(voteFileNames[:], name)
+	return directoryHeader{}, newUnreadableFileError(identityFileName)
 }
 
 // chooseSegmentSlots returns a power of two of about an eighth of the retention.

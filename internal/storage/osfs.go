@@ -10,7 +10,10 @@ import (
 )
 
 // OSFS is the operating system's file system. It creates files private to their owner.
-type OSFS struct{}
+type OSFS struct {
+	// IsReadOnly opens files without write access, for OpenReader on a read-only mount or copy.
+	IsReadOnly bool
+}
 
 // MakeDirectory implements FS.
 func (fs OSFS) MakeDirectory(path string) error {
@@ -62,9 +65,11 @@ func (OSFS) SyncDirectory(path string) error {
 }
 
 // OpenFile implements FS.
-func (OSFS) OpenFile(path string, create bool) (File, error) {
+func (fs OSFS) OpenFile(path string, create bool) (File, error) {
 	flags := os.O_RDWR
-	if create {
+	if fs.IsReadOnly {
+		flags = os.O_RDONLY
+	} else if create {
 		flags |= os.O_CREATE
 	}
 	// Updating the access time would make a cached read wait for the file system's journal.

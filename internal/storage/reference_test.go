@@ -84,6 +84,15 @@ func (r *referenceStore) verifyRecovery(t *testing.T, store *storage.Store, reco
 		}
 	}
 	maps.Copy(r.votes, votes)
+	newestOutputSlot := model.Slot(0)
+	for slot, vote := range r.votes {
+		if vote.Value.Output.Present {
+			newestOutputSlot = max(newestOutputSlot, slot)
+		}
+	}
+	if votes[newestOutputSlot] != r.votes[newestOutputSlot] {
+		t.Fatalf("slot=%d lost the newest vote with an output state", newestOutputSlot)
+	}
 	r.horizon, r.attemptedHorizon, r.attemptedVotes, r.written = recovered.Horizon, recovered.Horizon, nil, nil
 
 	for slot, versions := range r.versions {
@@ -108,6 +117,9 @@ func (r *referenceStore) verifyRecovery(t *testing.T, store *storage.Store, reco
 func isVersionOrRemainder(record, version model.SlotRecord) bool {
 	withoutList := version
 	withoutList.Excluded, withoutList.KnownDepth = nil, 0
+	if !version.Counts.Complete {
+		withoutList.Counts, withoutList.Uncounted = model.Counts{}, nil
+	}
 	return reflect.DeepEqual(record, version) || reflect.DeepEqual(record, withoutList) ||
 		reflect.DeepEqual(record, model.SlotRecord{Slot: version.Slot, Decision: version.Decision})
 }

@@ -1,5 +1,5 @@
-// Package storage keeps a controller's vote log and decision history in one
-// data directory. It starts no goroutines and reads no clock.
+// Package storage keeps a controller's vote log, decision history and output
+// journal in one data directory. It starts no goroutines and reads no clock.
 // docs/storage.md describes the formats and the failure model.
 package storage
 
@@ -9,155 +9,189 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
+
+// MaxConfigurationBytes is the largest argument of SaveConfiguration.
+const MaxConfigurationBytes = 16 << 20
+
+const configurationFileName = "configuration"
 
 // Errors that Open wraps.
 var (
 	ErrLocked            = errors.New("locked by another process")
 	ErrWrongOwner        = errors.New("belongs to another controller")
+	ErrWrongCommittee    = errors.New("belongs to another committee")
 	ErrUnknownOwner      = errors.New("owner unknown")
 	ErrUnsupportedFormat = errors.New("unsupported format")
 )
 
-// Errors that a history write wraps.
 var (
-	// ErrConflictingDecision reports a record whose proposal differs from the stored one.
+	// ErrConflictingDecision is wrapped by the error of TakeConflicts, and by no other.
 	ErrConflictingDecision = errors.New("conflicting decision")
 	// ErrBufferFull reports a record beyond MaxBufferedRecords.
 	ErrBufferFull = errors.New("write buffer is full")
 )
 
-// Recovered is the state that Open read from the vote log.
+// Recovered is the state that Open read.
 type Recovered struct {
 	// Horizon is the highest horizon appended, or 0.
 	Horizon model.Slot
-	// Votes holds the last vote of each slot, in ascending slot order. It can
-	// include slots that are decided.
+	// Votes holds the last vote of each slot, in ascending slot order. It can include slots that are
+	// decided or past retention, and always includes the newest accepted vote that has an output state.
 	Votes []model.Vote
+	// LastOutput is the output before the start, neither armed nor valid, or zero.
+	LastOutput model.Actuation
+	// Committee is the committee to which the directory is bound, or zero.
+	Committee Committee
+	// Configuration is the last argument of SaveConfiguration, or nil.
+	Configuration []byte
 	// TornTail reports an append that was interrupted before its sync completed.
 	// No synced vote was lost to it.
 	TornTail bool
 	// Corruption describes damage to synced data, or is nil. Votes may then be
 	// incomplete or outdated, as on an old disk.
 	Corruption error
-	// WriteFailure is set if the vote log could not be rewritten, for example
-	// on a full disk. The controller must not vote; AppendVotes returns this error.
+	// WriteFailure is set if the directory could not be written, for example on a
+	// full disk. The controller must not vote; AppendVotes fails until Recover succeeds.
 	WriteFailure error
 }
 
-// Store is an open data directory. It is safe for concurrent use. BufferRecords
-// does no I/O, and a read waits for no I/O but its own.
+// Store is an open data directory. It is safe for concurrent use. The Buffer
+// methods do no I/O, and a read waits for no I/O but its own.
 type Store struct {
 	*history
+	*outputJournal
 	votes *voteLog
 	lock  io.Closer
 
+	// isWritable is set once directory.prepareWrites has succeeded. Until then, writes return prepareFailure.
+	isWritable     atomic.Bool
+	prepareFailure error
+
+	// syncMutex is held across syncs, and guards the fields below.
 	syncMutex   sync.Mutex
+	directory   *dataDirectory
 	syncFailure error
 	isClosed    bool
 }
 
 var _ model.History = (*Store)(nil)
 
-// Open locks and recovers directory, and creates it if needed. It refuses a
-// directory that is locked, has another owner or has another format version.
+// Open locks and recovers directory, and creates or migrates it if needed. It refuses a
+// directory that is locked, has another owner or committee, or has a newer format version.
 func Open(fs FS, directory string, identity Identity, retentionSlots int64) (*Store, Recovered, error) {
-	store, recovered, err := openStore(fs, directory, identity, retentionSlots)
+	store, recovered, err := lockAndOpenStore(fs, directory, identity, retentionSlots)
 	if err != nil {
 		return nil, Recovered{}, fmt.Errorf("data directory %s: %w", directory, err)
 	}
 	return store, recovered, nil
 }
 
-func openStore(fs FS, directory string, identity Identity, retentionSlots int64) (_ *Store, recovered Recovered, err error) {
+func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int64) (*Store, Recovered, error) {
 	if retentionSlots < 1 {
-		return nil, recovered, fmt.Errorf("retention_slots=%d, expected at least 1", retentionSlots)
+		return nil, Recovered{}, fmt.Errorf("retention_slots=%d, expected at least 1", retentionSlots)
 	}
 	if len(identity.ClusterID) > MaxClusterIDBytes {
-		return nil, recovered, fmt.Errorf("cluster ID length=%d, expected at most %d", len(identity.ClusterID), MaxClusterIDBytes)
+		return nil, Recovered{}, fmt.Errorf("cluster ID length=%d, expected at most %d", len(identity.ClusterID), MaxClusterIDBytes)
 	}
-	if err := fs.MakeDirectory(directory); err != nil {
-		return nil, recovered, err
+	if err := fs.MakeDirectory(path); err != nil {
+		return nil, Recovered{}, err
 	}
-	lock, err := fs.LockDirectory(directory)
+	lock, err := fs.LockDirectory(path)
 	if err != nil {
-		return nil, recovered, err
+		return nil, Recovered{}, err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, lock.Close())
-		}
-	}()
-	names, err := fs.ListDirectory(directory)
+	store := &Store{lock: lock}
+	recovered, err := store.loadFiles(fs, path, identity, retentionSlots)
 	if err != nil {
-		return nil, recovered, err
+		return nil, Recovered{}, errors.Join(err, lock.Close())
 	}
-	header, needsRepair, err := loadIdentityFile(fs, directory, names, identity, retentionSlots)
-	if err != nil {
-		return nil, recovered, err
+	if err := store.prepareWrites(); err != nil {
+		store.prepareFailure = fmt.Errorf("write data directory %s: %w", path, err)
+		recovered.WriteFailure = store.votes.recordFailure(err)
+	} else {
+		recovered.WriteFailure = store.votes.rewriteLog()
 	}
-	// A killed process can have left directory entries unsynced. Later writes depend on them.
-	syncFailure := fs.SyncDirectory(directory)
-	votes, recovered, err := openVoteLog(fs, directory, syncFailure)
-	if err != nil {
-		return nil, recovered, err
+	return store, recovered, nil
+}
+
+// loadFiles writes nothing to a directory that has data, so a refused one stays as it was.
+func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots int64) (recovered Recovered, err error) {
+	if s.directory, err = readDirectory(fs, path); err != nil {
+		return recovered, err
 	}
-	if needsRepair {
-		recovered.Corruption = errors.Join(recovered.Corruption,
-			fmt.Errorf("data directory %s: one copy in file %q is corrupt", directory, identityFileName),
-			writeIdentityFile(fs, directory, header))
+	if err = s.directory.claimOwnership(identity, retentionSlots); err != nil {
+		return recovered, err
 	}
-	records := openHistory(fs, directory, names, model.Slot(header.segmentSlots), model.Slot(retentionSlots))
-	return &Store{history: records, votes: votes, lock: lock, syncFailure: syncFailure}, recovered, nil
+	if s.votes, recovered, err = readVoteLog(fs, path); err != nil {
+		return recovered, err
+	}
+	if recovered.Committee, err = s.directory.loadCommittee(identity); err != nil {
+		return recovered, err
+	}
+	if recovered.Configuration, err = s.directory.readCheckedFile(configurationFileName); err != nil {
+		return recovered, err
+	}
+	s.directory.scheduleMigration()
+	s.history = openHistory(s.directory, model.Slot(retentionSlots))
+	var journalErr error
+	s.outputJournal, journalErr = openOutputJournal(s.directory, s.history)
+	recovered.LastOutput = s.newest.output
+	recovered.LastOutput.Armed, recovered.LastOutput.Valid = false, false
+	recovered.Corruption = errors.Join(recovered.Corruption, s.directory.corruption, journalErr)
+	return recovered, nil
+}
+
+// prepareWrites requires syncMutex, or exclusive access.
+func (s *Store) prepareWrites() error {
+	if s.isClosed {
+		return os.ErrClosed
+	}
+	if s.isWritable.Load() {
+		return nil
+	}
+	err := s.directory.prepareWrites()
+	s.isWritable.Store(err == nil)
+	return err
 }
 
 // AppendVotes makes horizon and votes durable with one write and one fdatasync.
 // The first append of a directory also creates the log. The stored horizon
-// never decreases. After one failure every later call fails. A merged batch
-// may exceed MaxVotesPerAppend, at the cost of extending the file.
+// never decreases. After one failure every call fails until Recover succeeds. A
+// merged batch may exceed MaxVotesPerAppend, at the cost of extending the file.
 func (s *Store) AppendVotes(horizon model.Slot, votes []model.Vote) error {
 	return s.votes.appendVotes(horizon, votes)
 }
 
-// SyncHistory makes the records buffered before the call durable, releases the
-// votes of their slots, and deletes segments past retention. The caller runs
-// it periodically; it makes no system call if nothing changed and no vote is
-// open. After one failed sync every later call fails, and no vote is released.
-func (s *Store) SyncHistory() error {
-	flushErr := s.FlushRecords()
+// SetCommittee durably and atomically binds the directory to another committee.
+func (s *Store) SetCommittee(committee Committee) error {
+	if len(committee.Members) == 0 {
+		return errors.New("committee has 0 members, expected at least 1")
+	}
+	return s.replaceCheckedFile(committeeFileName, encodeCommittee(committee))
+}
+
+// SaveConfiguration durably and atomically replaces what Open returns as Recovered.Configuration.
+func (s *Store) SaveConfiguration(configuration []byte) error {
+	if len(configuration) > MaxConfigurationBytes {
+		return fmt.Errorf("configuration size=%d bytes, expected at most %d", len(configuration), MaxConfigurationBytes)
+	}
+	return s.replaceCheckedFile(configurationFileName, configuration)
+}
+
+func (s *Store) replaceCheckedFile(name string, payload []byte) error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	if s.syncFailure == nil {
-		if err := s.syncAndRelease(); err != nil {
-			s.syncFailure = fmt.Errorf("sync history: %w", err)
-		}
-	}
-	return errors.Join(flushErr, s.syncFailure)
-}
-
-func (s *Store) syncAndRelease() error {
-	var decidedSlots []model.Slot
-	for _, vote := range s.votes.listVotes() {
-		if s.scheduleSyncIfWritten(vote.Slot) {
-			decidedSlots = append(decidedSlots, vote.Slot)
-		}
-	}
-	newestSlot, err := s.syncSegments()
-	if err != nil {
+	if err := s.prepareWrites(); err != nil {
 		return err
 	}
-	retentionStart, err := s.deleteExpiredSegments(newestSlot)
-	s.votes.releaseVotes(decidedSlots, retentionStart)
-	if retentionStart > 0 {
-		// The search reads a cold segment, so it must not be left to the event loop.
-		s.GetOldestSlot()
-	}
-	return err
+	return s.directory.writeCheckedFile(name, payload)
 }
 
-// Close releases the files and the lock. It neither flushes nor syncs the history.
+// Close releases the files and the lock. It neither flushes nor syncs.
 func (s *Store) Close() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
@@ -166,5 +200,5 @@ func (s *Store) Close() error {
 	}
 	s.isClosed = true
 	s.syncFailure = fmt.Errorf("sync history: %w", os.ErrClosed)
-	return errors.Join(s.votes.closeFiles(), s.closeSegments(), s.lock.Close())
+	return errors.Join(s.votes.closeLog(), s.closeSegments(), s.closeJournal(), s.lock.Close())
 }

@@ -1,55 +1,130 @@
 package storage
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"slices"
 
-// entrySizeBytes divides the sector size, so a torn write never splits an entry.
-const entrySizeBytes = 64
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
-// voteEntry is one record of the vote log. It is readable without its neighbours.
+const (
+	// entrySizeBytes divides the sector size, so a torn write never splits an entry.
+	entrySizeBytes   = 64
+	payloadSizeBytes = 47
+	// outputHeaderSizeBytes precedes OutputState.Encoded in the output entries of a vote.
+	outputHeaderSizeBytes = 7
+)
+
+type entryKind uint8
+
+// Format version 1 has only the first two kinds, with the same layout.
+const (
+	kindHorizon entryKind = iota + 2
+	kindVote
+	// kindVoteWithOutput is followed by the kindOutput entries that hold its output state.
+	kindVoteWithOutput
+	kindOutput
+)
+
+// voteEntry is one record of the vote log. Its checksum is valid without its neighbours.
 type voteEntry struct {
+	index      uint32
 	generation uint32
 	// The append that wrote this entry covers the indexes [batchStart, batchEnd).
 	batchStart, batchEnd uint32
-	horizon              model.Slot
-	hasVote              bool
-	vote                 model.Vote
+	kind                 entryKind
+	payload              [payloadSizeBytes]byte
 }
 
 // encodeVoteEntry seeds the checksum with the entry's index in its file.
 //
-//	0 generation (4) | 4 batch start (4) | 8 batch end (4) | 12 horizon (8)
-//	20 slot (8) | 28 promised (8) | 36 accepted (8) | 44 roster (8) | 52 proposal (7)
-//	59 version << 1, plus 1 if there is a vote (1) | 60 checksum (4)
-func encodeVoteEntry(block []byte, index uint32, entry voteEntry) {
+//	0 generation (4) | 4 batch start (4) | 8 batch end (4) | 12 payload (47) | 59 kind (1) | 60 checksum (4)
+func encodeVoteEntry(block []byte, entry *voteEntry) {
 	byteOrder.PutUint32(block, entry.generation)
 	byteOrder.PutUint32(block[4:], entry.batchStart)
 	byteOrder.PutUint32(block[8:], entry.batchEnd)
-	byteOrder.PutUint64(block[12:], uint64(entry.horizon))
-	byteOrder.PutUint64(block[20:], uint64(entry.vote.Slot))
-	byteOrder.PutUint64(block[28:], uint64(entry.vote.Promised))
-	byteOrder.PutUint64(block[36:], uint64(entry.vote.Accepted))
-	byteOrder.PutUint64(block[44:], uint64(entry.vote.Value.Roster))
-	encodeProposal(block[52:], entry.vote.Value.Proposal)
-	block[59] = formatVersion<<1 | encodeBool(entry.hasVote)
-	putChecksum(block[:entrySizeBytes], index)
+	copy(block[12:], entry.payload[:])
+	block[59] = byte(entry.kind)
+	putChecksum(block[:entrySizeBytes], entry.index)
 }
 
 func decodeVoteEntry(block []byte, index uint32) (voteEntry, bool) {
-	if len(block) != entrySizeBytes || block[59]>>1 != formatVersion || !verifyChecksum(block, index) {
+	if len(block) != entrySizeBytes || !verifyChecksum(block, index) {
 		return voteEntry{}, false
 	}
 	entry := voteEntry{
-		generation: byteOrder.Uint32(block),
-		batchStart: byteOrder.Uint32(block[4:]),
-		batchEnd:   byteOrder.Uint32(block[8:]),
-		horizon:    model.Slot(byteOrder.Uint64(block[12:])),
-		hasVote:    block[59]&1 != 0,
-		vote: model.Vote{
-			Slot:     model.Slot(byteOrder.Uint64(block[20:])),
-			Promised: model.Ballot(byteOrder.Uint64(block[28:])),
-			Accepted: model.Ballot(byteOrder.Uint64(block[36:])),
-			Value:    model.Value{Roster: model.RosterID(byteOrder.Uint64(block[44:])), Proposal: decodeProposal(block[52:])},
-		},
+		index: index, generation: byteOrder.Uint32(block), batchStart: byteOrder.Uint32(block[4:]), batchEnd: byteOrder.Uint32(block[8:]),
+		kind: entryKind(block[59]), payload: [payloadSizeBytes]byte(block[12:]),
 	}
-	return entry, entry.batchStart <= index && index < entry.batchEnd
+	return entry, entry.kind >= kindHorizon && entry.kind <= kindOutput && entry.batchStart <= index && index < entry.batchEnd
+}
+
+// appendVoteEntries appends the kinds and payloads of one batch. A batch without votes has one entry, for the horizon.
+//
+//	vote: 0 horizon (8) | 8 slot (8) | 16 promised (8) | 24 accepted (8) | 32 roster (8) | 40 proposal (7)
+//	output, split over entries: 0 length of encoded (2) | 2 present (1) | 3 kilowatts (4) | 7 encoded
+func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vote) []voteEntry {
+	entry := voteEntry{kind: kindHorizon}
+	byteOrder.PutUint64(entry.payload[:], uint64(horizon))
+	if len(votes) == 0 {
+		return append(entries, entry)
+	}
+	for _, vote := range votes {
+		byteOrder.PutUint64(entry.payload[8:], uint64(vote.Slot))
+		byteOrder.PutUint64(entry.payload[16:], uint64(vote.Promised))
+		byteOrder.PutUint64(entry.payload[24:], uint64(vote.Accepted))
+		byteOrder.PutUint64(entry.payload[32:], uint64(vote.Value.Roster))
+		encodeProposal(entry.payload[40:], vote.Value.Proposal)
+		if vote.Value.Output == (model.OutputState{}) {
+			entry.kind = kindVote
+			entries = append(entries, entry)
+		} else {
+			entry.kind = kindVoteWithOutput
+			entries = appendOutputEntries(append(entries, entry), vote.Value.Output)
+		}
+	}
+	return entries
+}
+
+func appendOutputEntries(entries []voteEntry, output model.OutputState) []voteEntry {
+	var buffer [outputHeaderSizeBytes + model.MaxOutputStateBytes]byte
+	byteOrder.PutUint16(buffer[:], uint16(len(output.Encoded)))
+	buffer[2] = encodeBool(output.Present)
+	byteOrder.PutUint32(buffer[3:], output.Kilowatts)
+	for chunk := range slices.Chunk(append(buffer[:outputHeaderSizeBytes], output.Encoded...), payloadSizeBytes) {
+		entry := voteEntry{kind: kindOutput}
+		copy(entry.payload[:], chunk)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// getHorizon returns 0 for an entry that has none.
+func (e *voteEntry) getHorizon() model.Slot {
+	if e.kind == kindOutput {
+		return 0
+	}
+	return model.Slot(byteOrder.Uint64(e.payload[:]))
+}
+
+// decodeVote returns the vote that starts at entries[0], or false if none does or it lacks an output entry.
+func decodeVote(entries []voteEntry) (vote model.Vote, isComplete bool) {
+	payload := entries[0].payload[:]
+	vote = model.Vote{
+		Slot:     model.Slot(byteOrder.Uint64(payload[8:])),
+		Promised: model.Ballot(byteOrder.Uint64(payload[16:])),
+		Accepted: model.Ballot(byteOrder.Uint64(payload[24:])),
+		Value:    model.Value{Roster: model.RosterID(byteOrder.Uint64(payload[32:])), Proposal: decodeProposal(payload[40:])},
+	}
+	if entries[0].kind != kindVoteWithOutput {
+		return vote, entries[0].kind == kindVote
+	}
+	var output []byte
+	for offset := 1; offset < len(entries) && entries[offset].kind == kindOutput && entries[offset].index == entries[0].index+uint32(offset); offset++ {
+		output = append(output, entries[offset].payload[:]...)
+		if length := int(byteOrder.Uint16(output)); length <= model.MaxOutputStateBytes && outputHeaderSizeBytes+length <= len(output) {
+			vote.Value.Output = model.OutputState{Present: output[2] != 0, Kilowatts: byteOrder.Uint32(output[3:]), Encoded: string(output[outputHeaderSizeBytes:][:length])}
+			return vote, true
+		}
+	}
+	return model.Vote{}, false
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// MaxVotesPerAppend is the largest append for which space is always preallocated.
+// MaxVotesPerAppend is the largest append for which space is always preallocated. A vote
+// with an output state counts as 2 votes, and as 1 more for each 47 encoded bytes beyond 40.
 const MaxVotesPerAppend = 1024
 
 const minVoteFileEntries = 2 * MaxVotesPerAppend
@@ -36,12 +37,17 @@ type voteLog struct {
 	generation  uint32
 	nextIndex   int
 	horizon     model.Slot
+	entries     []voteEntry
 	buffer      []byte
-	failure     error
+	// hasFiles is set once the log exists, or was to be created.
+	hasFiles bool
+	failure  error
 
 	// votesMutex is never held across I/O.
 	votesMutex sync.Mutex
 	votes      map[model.Slot]model.Vote
+	// retainedSlot is the slot whose vote is kept only for its output state, or 0.
+	retainedSlot model.Slot
 }
 
 func (l *voteLog) getPath(generation uint32) string {
@@ -49,28 +55,34 @@ func (l *voteLog) getPath(generation uint32) string {
 }
 
 func (l *voteLog) appendVotes(horizon model.Slot, votes []model.Vote) error {
+	for _, vote := range votes {
+		if length := len(vote.Value.Output.Encoded); length > model.MaxOutputStateBytes {
+			return fmt.Errorf("vote for slot=%d has an output state of %d bytes, expected at most %d", vote.Slot, length, model.MaxOutputStateBytes)
+		}
+	}
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
-	if l.failure != nil {
-		return l.failure
-	}
-	l.horizon = max(l.horizon, horizon)
+	// The state of a failed log is kept too, for recoverLog.
+	l.horizon, l.hasFiles = max(l.horizon, horizon), true
 	l.votesMutex.Lock()
 	for _, vote := range votes {
 		l.votes[vote.Slot] = vote
 	}
 	l.votesMutex.Unlock()
+	l.entries = appendVoteEntries(l.entries[:0], l.horizon, votes)
 	switch {
+	case l.failure != nil:
+		return l.failure
 	case l.files[0] == nil:
 		return l.recordFailure(l.replaceFiles())
-	case l.nextIndex+countEntries(votes) > l.capacities[l.generation%2]:
+	case l.nextIndex+len(l.entries) > l.capacities[l.generation%2]:
 		return l.recordFailure(l.compactLog())
 	default:
-		return l.recordFailure(l.writeBatch(votes, 0))
+		return l.recordFailure(l.writeBatch(l.entries, 0))
 	}
 }
 
-// recordFailure makes err permanent: after a failed sync the contents of the file are unknown.
+// recordFailure keeps err until recoverLog: after a failed sync the contents of the file are unknown.
 func (l *voteLog) recordFailure(err error) error {
 	if err != nil {
 		l.failure = fmt.Errorf("write vote log in %s: %w", l.directory, err)
@@ -78,45 +90,58 @@ func (l *voteLog) recordFailure(err error) error {
 	return l.failure
 }
 
-// countEntries returns the size of a batch. A batch without votes has one entry, for the horizon.
-func countEntries(votes []model.Vote) int { return max(len(votes), 1) }
+// recoverLog ends a failure by writing the state in memory to new files.
+func (l *voteLog) recoverLog() error {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	if l.failure == nil {
+		return nil
+	}
+	return l.rewriteLog()
+}
+
+// rewriteLog makes the state in memory durable, and removes torn and corrupt entries. It requires appendMutex, or exclusive access.
+func (l *voteLog) rewriteLog() error {
+	if l.failure = nil; !l.hasFiles {
+		return nil
+	}
+	return l.recordFailure(l.replaceFiles())
+}
 
 // computeCapacity leaves at least as many entries free as the snapshot takes,
 // which keeps the amortized cost of compaction constant.
-func computeCapacity(snapshot []model.Vote) int { return max(minVoteFileEntries, 2*len(snapshot)) }
+func computeCapacity(snapshot []voteEntry) int { return max(minVoteFileEntries, 2*len(snapshot)) }
 
-// encodeBatch encodes votes at nextIndex and advances it. The result is
+// encodeBatch encodes entries at nextIndex and advances it. The result is
 // zero-padded to at least paddedEntries, and is valid until the next call.
-func (l *voteLog) encodeBatch(votes []model.Vote, paddedEntries int) []byte {
-	entryCount := countEntries(votes)
+func (l *voteLog) encodeBatch(entries []voteEntry, paddedEntries int) []byte {
 	var batch []byte
 	if paddedEntries > 0 {
 		batch = make([]byte, paddedEntries*entrySizeBytes)
 	} else {
-		l.buffer = slices.Grow(l.buffer[:0], entryCount*entrySizeBytes)
-		batch = l.buffer[:entryCount*entrySizeBytes]
+		l.buffer = slices.Grow(l.buffer[:0], len(entries)*entrySizeBytes)
+		batch = l.buffer[:len(entries)*entrySizeBytes]
 	}
-	entry := voteEntry{generation: l.generation, batchStart: uint32(l.nextIndex), batchEnd: uint32(l.nextIndex + entryCount), horizon: l.horizon, hasVote: len(votes) > 0}
-	for index := range entryCount {
-		if entry.hasVote {
-			entry.vote = votes[index]
-		}
-		encodeVoteEntry(batch[index*entrySizeBytes:], uint32(l.nextIndex+index), entry)
+	for offset := range entries {
+		entry := &entries[offset]
+		entry.index, entry.generation = uint32(l.nextIndex+offset), l.generation
+		entry.batchStart, entry.batchEnd = uint32(l.nextIndex), uint32(l.nextIndex+len(entries))
+		encodeVoteEntry(batch[offset*entrySizeBytes:], entry)
 	}
-	l.nextIndex += entryCount
+	l.nextIndex += len(entries)
 	return batch
 }
 
-func (l *voteLog) writeBatch(votes []model.Vote, paddedEntries int) error {
+func (l *voteLog) writeBatch(entries []voteEntry, paddedEntries int) error {
 	offset := int64(l.nextIndex) * entrySizeBytes
-	return writeAndSync(l.files[l.generation%2], l.encodeBatch(votes, paddedEntries), offset)
+	return writeAndSync(l.files[l.generation%2], l.encodeBatch(entries, paddedEntries), offset)
 }
 
 // startGeneration returns the snapshot with which the new generation must begin.
-func (l *voteLog) startGeneration() []model.Vote {
+func (l *voteLog) startGeneration() []voteEntry {
 	l.generation++
 	l.nextIndex = 0
-	return l.listVotes()
+	return appendVoteEntries(nil, l.horizon, l.listVotes())
 }
 
 func (l *voteLog) compactLog() error {
@@ -130,8 +155,16 @@ func (l *voteLog) compactLog() error {
 
 // replaceFiles starts a generation in new files. Unlike compactLog it is safe
 // while the current generation is torn or unsynced, because it overwrites nothing in place.
-func (l *voteLog) replaceFiles() error {
+func (l *voteLog) replaceFiles() (err error) {
+	// The old files are replaced, so an error in closing them loses nothing.
+	_ = l.closeFiles()
 	snapshot := l.startGeneration()
+	defer func() {
+		if err != nil {
+			// The next attempt repeats this generation, so that a log always begins with generation 1.
+			l.generation--
+		}
+	}()
 	capacity := computeCapacity(snapshot)
 	for offset, contents := range [][]byte{l.encodeBatch(snapshot, capacity), make([]byte, capacity*entrySizeBytes)} {
 		generation := l.generation + uint32(offset)
@@ -157,27 +190,53 @@ func (l *voteLog) listVotes() []model.Vote {
 	return slices.SortedFunc(maps.Values(l.votes), func(a, b model.Vote) int { return cmp.Compare(a.Slot, b.Slot) })
 }
 
-// releaseVotes omits decidedSlots and the slots below retentionStart from later generations.
+// listOpenSlots returns, in ascending order, the slots whose votes wait for a synced decision.
+func (l *voteLog) listOpenSlots() []model.Slot {
+	l.votesMutex.Lock()
+	defer l.votesMutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.votes)), func(slot model.Slot) bool { return slot == l.retainedSlot })
+}
+
+func hasOutputState(vote model.Vote) bool { return vote.Accepted != 0 && vote.Value.Output.Present }
+
+// releaseVotes omits decidedSlots and the slots below retentionStart from later generations, except the
+// newest of them that has an output state. That vote carries the holds through a restart of the whole
+// cluster. A newer open vote is no substitute, because one without an output state can replace it.
 func (l *voteLog) releaseVotes(decidedSlots []model.Slot, retentionStart model.Slot) {
 	l.votesMutex.Lock()
 	defer l.votesMutex.Unlock()
-	for _, slot := range decidedSlots {
+	released := append(slices.Clip(decidedSlots), l.retainedSlot)
+	for slot := range l.votes {
+		if slot < retentionStart {
+			released = append(released, slot)
+		}
+	}
+	var retained model.Vote
+	for _, slot := range released {
+		if vote := l.votes[slot]; hasOutputState(vote) && slot > retained.Slot {
+			retained = vote
+		}
 		delete(l.votes, slot)
 	}
-	if retentionStart > 0 {
-		maps.DeleteFunc(l.votes, func(slot model.Slot, _ model.Vote) bool { return slot < retentionStart })
+	if l.retainedSlot = retained.Slot; retained.Slot != 0 {
+		l.votes[retained.Slot] = retained
 	}
 }
 
-func (l *voteLog) closeFiles() error {
+func (l *voteLog) closeLog() error {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	l.failure = fmt.Errorf("write vote log in %s: %w", l.directory, os.ErrClosed)
+	return l.closeFiles()
+}
+
+func (l *voteLog) closeFiles() error {
 	var err error
 	for _, file := range l.files {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
 	}
+	clear(l.files[:])
 	return err
 }

@@ -164,3 +164,34 @@ func TestZeroedSectorOrMissingFileIsCorruption(t *testing.T) {
 	_, recovered = openStore(t, disk)
 	testutil.RequireEqual(t, "missing file reported", recovered.Corruption != nil, true)
 }
+
+func TestOutputStatesOfEveryLengthAreStored(t *testing.T) {
+	disk, store := createStore(t)
+	votes := makeOutputVotes(baseSlot, model.MaxOutputStateBytes+1)
+	for batch := range slices.Chunk(votes, 7) {
+		testutil.RequireNoError(t, store.AppendVotes(baseSlot, batch))
+	}
+	oversized := model.Vote{Slot: baseSlot, Value: model.Value{Output: model.OutputState{Encoded: string(make([]byte, model.MaxOutputStateBytes+1))}}}
+	testutil.RequireEqual(t, "oversized state is refused", store.AppendVotes(baseSlot, []model.Vote{oversized}) != nil, true)
+	disk.LosePower()
+	_, recovered := openStore(t, disk)
+	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot, Votes: votes})
+}
+
+func TestNewestAcceptedOutputStateOutlivesItsDecisionAndRetention(t *testing.T) {
+	disk, store := createStore(t)
+	votes := makeOutputVotes(baseSlot, 5)
+	votes[2].Accepted, votes[3].Value.Output = 0, model.OutputState{}
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes))
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 4))
+	// The open vote loses its output state to a later ballot, after the older votes were released.
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, makeVotes(baseSlot+4, 1)))
+	for restart := range model.Slot(3) {
+		writeAndSyncRecords(t, store, makeRecords(baseSlot+4+restart*3*shortRetention, 3*shortRetention))
+		forceCompaction(t, store)
+		disk.LosePower()
+		var recovered storage.Recovered
+		store, recovered = openStore(t, disk)
+		testutil.RequireEqual(t, "votes", recovered.Votes, votes[1:2])
+	}
+}

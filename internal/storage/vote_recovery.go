@@ -51,30 +51,22 @@ func scanVoteFile(contents []byte) voteFileScan {
 	return scan
 }
 
-// openVoteLog recovers the log and rewrites it, which makes everything that it
-// returns durable and removes torn and corrupt entries. If diskFailure is set, the
-// log is only read.
-func openVoteLog(fs FS, directory string, diskFailure error) (*voteLog, Recovered, error) {
+// readVoteLog writes nothing. What it returns is durable only after rewriteLog.
+func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
 	log := &voteLog{fs: fs, directory: directory, votes: map[model.Slot]model.Vote{}}
 	var contents [2][]byte
-	existingCount := 0
 	for parity := range contents {
 		var err error
 		if contents[parity], err = readFile(fs, log.getPath(uint32(parity))); err == nil {
-			existingCount++
+			log.hasFiles = true
 		} else if !errors.Is(err, os.ErrNotExist) {
 			return nil, Recovered{}, err
 		}
 	}
-	var recovered Recovered
-	if existingCount > 0 {
-		recovered = log.replayFiles(contents)
-		if diskFailure == nil {
-			diskFailure = log.replaceFiles()
-		}
+	if !log.hasFiles {
+		return log, Recovered{}, nil
 	}
-	recovered.WriteFailure = log.recordFailure(diskFailure)
-	return log, recovered, nil
+	return log, log.replayFiles(contents), nil
 }
 
 func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
@@ -107,10 +99,10 @@ func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
 }
 
 func (l *voteLog) replayEntries(entries []voteEntry) {
-	for _, entry := range entries {
-		l.horizon = max(l.horizon, entry.horizon)
-		if entry.hasVote {
-			l.votes[entry.vote.Slot] = entry.vote
+	for index := range entries {
+		l.horizon = max(l.horizon, entries[index].getHorizon())
+		if vote, isComplete := decodeVote(entries[index:]); isComplete {
+			l.votes[vote.Slot] = vote
 		}
 	}
 }

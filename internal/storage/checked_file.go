@@ -1,0 +1,55 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+)
+
+// encodeCheckedFile returns two copies of this block. The checksum is seeded with that of the file's name.
+//
+//	0 version (1) | 1 payload | checksum (4)
+func encodeCheckedFile(name string, payload []byte) []byte {
+	block := make([]byte, 1+len(payload)+checksumSizeBytes)
+	block[0] = formatVersion
+	copy(block[1:], payload)
+	putChecksum(block, crc32.Checksum([]byte(name), checksumTable))
+	return bytes.Repeat(block, 2)
+}
+
+// decodeCheckedFile returns the payload of the first intact copy.
+func decodeCheckedFile(name string, contents []byte) ([]byte, bool) {
+	for _, block := range [][]byte{contents[:len(contents)/2], contents[len(contents)/2:]} {
+		if len(block) > checksumSizeBytes && block[0] == formatVersion && verifyChecksum(block, crc32.Checksum([]byte(name), checksumTable)) {
+			return block[1 : len(block)-checksumSizeBytes], true
+		}
+	}
+	return nil, false
+}
+
+func (d *dataDirectory) writeCheckedFile(name string, payload []byte) error {
+	return replaceFile(d.fs, filepath.Join(d.path, name), encodeCheckedFile(name, payload))
+}
+
+// readCheckedFile returns nil if the file does not exist. It schedules the repair of a corrupt copy.
+func (d *dataDirectory) readCheckedFile(name string) ([]byte, error) {
+	contents, err := readFile(d.fs, filepath.Join(d.path, name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	payload, isIntact := decodeCheckedFile(name, contents)
+	if !isIntact {
+		return nil, newUnreadableFileError(name)
+	}
+	d.scheduleRepair(name, contents, encodeCheckedFile(name, payload))
+	return payload, nil
+}
+
+func newUnreadableFileError(name string) error {
+	return fmt.Errorf("%w: file %q has no intact copy; move the directory away to start with an empty disk", ErrUnknownOwner, name)
+}

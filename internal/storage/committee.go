@@ -1,0 +1,103 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	committeeFileName = "committee"
+	committeeRemedy   = "another committee could decide a slot a second time. Restore the cluster file with which this directory last ran " +
+		"(controllers, their order and zones, max_faults, committee). To start a different cluster, run `gridpact init` again and use new data directories"
+)
+
+// Committee holds the parameters that define the quorums. Votes and decisions mean nothing under others.
+type Committee struct {
+	// Members is ascending.
+	Members     []model.NodeID
+	MaxFaults   int
+	ClusterSize int
+}
+
+// NewCommittee returns the committee of cluster.
+func NewCommittee(cluster *model.Cluster) Committee {
+	return Committee{Members: slices.Sorted(slices.Values(membership.GetCommittee(cluster))), MaxFaults: cluster.MaxFaults, ClusterSize: cluster.GetSize()}
+}
+
+// CheckMatch returns an error that wraps ErrWrongCommittee and names each difference between the stored committee c and configured.
+func (c Committee) CheckMatch(configured Committee) error {
+	var differences []string
+	if c.ClusterSize != configured.ClusterSize {
+		differences = append(differences, fmt.Sprintf("%d controllers, but the configuration has %d", c.ClusterSize, configured.ClusterSize))
+	}
+	if c.MaxFaults != configured.MaxFaults {
+		differences = append(differences, fmt.Sprintf("max_faults=%d, but the configuration has %d", c.MaxFaults, configured.MaxFaults))
+	}
+	if !slices.Equal(c.Members, configured.Members) {
+		differences = append(differences, fmt.Sprintf("a committee to which the configuration adds %v and from which it removes %v",
+			subtractIDs(configured.Members, c.Members), subtractIDs(c.Members, configured.Members)))
+	}
+	if len(differences) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: it was written with %s; %s", ErrWrongCommittee, strings.Join(differences, ", and with "), committeeRemedy)
+}
+
+func subtractIDs(ids, removed []model.NodeID) []model.NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return slices.Contains(removed, id) })
+}
+
+// encodeCommittee returns the list of the cluster size, max_faults and the members.
+func encodeCommittee(committee Committee) []byte {
+	return encodeList(append([]model.NodeID{model.NodeID(committee.ClusterSize), model.NodeID(committee.MaxFaults)}, committee.Members...))
+}
+
+func decodeCommittee(payload []byte) (Committee, error) {
+	values, isValid := decodeList(payload)
+	if !isValid || len(values) < 3 {
+		return Committee{}, newUnreadableFileError(committeeFileName)
+	}
+	return Committee{ClusterSize: int(values[0]), MaxFaults: int(values[1]), Members: values[2:]}, nil
+}
+
+// loadCommittee returns the stored committee after comparing it with that of identity. If none is stored, it schedules the binding.
+func (d *dataDirectory) loadCommittee(identity Identity) (Committee, error) {
+	payload, err := d.readCheckedFile(committeeFileName)
+	if err != nil {
+		return Committee{}, err
+	}
+	isConfigured := len(identity.Committee.Members) > 0
+	if payload != nil {
+		stored, err := decodeCommittee(payload)
+		if err == nil && isConfigured {
+			err = stored.CheckMatch(identity.Committee)
+		}
+		return stored, err
+	}
+	if isConfigured {
+		d.scheduleWrite(committeeFileName, encodeCheckedFile(committeeFileName, encodeCommittee(identity.Committee)))
+		err = d.checkUnboundRole(identity)
+	}
+	return identity.Committee, err
+}
+
+// checkUnboundRole detects a changed committee in a directory of format version 1, in which exactly the acceptors have a vote log.
+func (d *dataDirectory) checkUnboundRole(identity Identity) error {
+	if d.header.version != legacyFormatVersion {
+		return nil
+	}
+	isMember := slices.Contains(identity.Committee.Members, identity.ControllerID)
+	hasVotes := slices.ContainsFunc(d.names, isVoteFile)
+	switch {
+	case hasVotes && !isMember:
+		return fmt.Errorf("%w: it has a vote log, but controller %d is not in the configured committee; %s", ErrWrongCommittee, identity.ControllerID, committeeRemedy)
+	case !hasVotes && isMember && slices.ContainsFunc(d.names, isSegmentFile):
+		return fmt.Errorf("%w: it has a history and no vote log, but controller %d is in the configured committee; %s. "+
+			"If the cluster file is unchanged, run the previous release until this controller has voted", ErrWrongCommittee, identity.ControllerID, committeeRemedy)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+)
+
+// dataDirectory holds the small files of a data directory, each of which is replaced atomically.
+type dataDirectory struct {
+	fs   FS
+	path string
+	// names lists the entries that existed when the directory was opened.
+	names  []string
+	header directoryHeader
+	// scheduledWrites must be durable, in this order, before any other file is written.
+	scheduledWrites []scheduledWrite
+	corruption      error
+}
+
+type scheduledWrite struct {
+	name     string
+	contents []byte
+}
+
+// readDirectory lists path and reads its identity file. The header is zero for a directory without data.
+func readDirectory(fs FS, path string) (*dataDirectory, error) {
+	names, err := fs.ListDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	d := &dataDirectory{fs: fs, path: path, names: names}
+	if !slices.Contains(names, identityFileName) {
+		if index := slices.IndexFunc(names, isDataFile); index >= 0 {
+			return nil, fmt.Errorf("%w: file %q exists but %q does not; move the directory away to start with an empty disk", ErrUnknownOwner, names[index], identityFileName)
+		}
+		return d, nil
+	}
+	contents, err := readFile(fs, filepath.Join(path, identityFileName))
+	if err != nil {
+		return nil, err
+	}
+	if d.header, err = decodeIdentityFile(contents); err != nil {
+		return nil, err
+	}
+	d.scheduleRepair(identityFileName, contents, encodeIdentityFile(d.header))
+	return d, nil
+}
+
+// claimOwnership verifies the owner, or writes the identity file if the directory has no data.
+func (d *dataDirectory) claimOwnership(expected Identity, retentionSlots int64) error {
+	if d.header.version == 0 {
+		d.header = directoryHeader{clusterID: expected.ClusterID, controllerID: expected.ControllerID, version: formatVersion, segmentSlots: chooseSegmentSlots(retentionSlots)}
+		return replaceFile(d.fs, filepath.Join(d.path, identityFileName), encodeIdentityFile(d.header))
+	}
+	if d.header.clusterID != expected.ClusterID || d.header.controllerID != expected.ControllerID {
+		return fmt.Errorf("%w: controller %d of cluster %q, expected controller %d of cluster %q",
+			ErrWrongOwner, d.header.controllerID, d.header.clusterID, expected.ControllerID, expected.ClusterID)
+	}
+	return nil
+}
+
+// scheduleMigration raises the format version, which makes earlier releases refuse the
+// directory. No other file is converted, because vote entries and cells identify their own layout.
+func (d *dataDirectory) scheduleMigration() {
+	if d.header.version != formatVersion {
+		d.header.version = formatVersion
+		d.scheduleWrite(identityFileName, encodeIdentityFile(d.header))
+	}
+}
+
+func (d *dataDirectory) scheduleWrite(name string, contents []byte) {
+	d.scheduledWrites = append(d.scheduledWrites, scheduledWrite{name, contents})
+}
+
+func (d *dataDirectory) scheduleRepair(name string, actual, expected []byte) {
+	if !bytes.Equal(actual, expected) {
+		d.corruption = errors.Join(d.corruption, fmt.Errorf("data directory %s: one copy in file %q is corrupt", d.path, name))
+		d.scheduleWrite(name, expected)
+	}
+}
+
+// prepareWrites syncs the directory and performs the scheduled writes. It can be repeated after a failure.
+func (d *dataDirectory) prepareWrites() error {
+	// A killed process can have left directory entries unsynced. Later writes depend on them.
+	if err := d.fs.SyncDirectory(d.path); err != nil {
+		return err
+	}
+	for ; len(d.scheduledWrites) > 0; d.scheduledWrites = d.scheduledWrites[1:] {
+		if err := replaceFile(d.fs, filepath.Join(d.path, d.scheduledWrites[0].name), d.scheduledWrites[0].contents); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isVoteFile(name string) bool { return slices.Contains(voteFileNames[:], name) }
+
+func isSegmentFile(name string) bool {
+	_, isSegment := parseSegmentName(name)
+	return isSegment
+}
+
+func isDataFile(name string) bool {
+	_, isJournal := parseJournalFileName(name)
+	return isJournal || isSegmentFile(name) || isVoteFile(name) || name == configurationFileName
+}

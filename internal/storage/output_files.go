@@ -1,0 +1,168 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const journalFileNameFormat = "outputs-%d-%d"
+
+// journalFile holds consecutive entries whose times are in the history segment that begins
+// at start. The clock can step, so only sequence orders the files.
+type journalFile struct {
+	sequence int64
+	start    model.Slot
+}
+
+func (f journalFile) getName() string { return fmt.Sprintf(journalFileNameFormat, f.sequence, f.start) }
+
+func parseJournalFileName(name string) (file journalFile, isJournal bool) {
+	_, err := fmt.Sscanf(name, journalFileNameFormat, &file.sequence, &file.start)
+	return file, err == nil && file.start >= 0 && name == file.getName()
+}
+
+func (j *outputJournal) getFilePath(file journalFile) string {
+	return filepath.Join(j.path, file.getName())
+}
+
+// readEntries returns the entries of file by index, the unsynced ones included.
+func (j *outputJournal) readEntries(file journalFile, unsynced []locatedEntry) ([]outputEntry, error) {
+	contents, err := readFile(j.fs, j.getFilePath(file))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	entries := make([]outputEntry, 0, len(contents)/outputEntrySizeBytes+1)
+	for block := range slices.Chunk(contents, outputEntrySizeBytes) {
+		entries = append(entries, decodeOutputEntry(block, len(entries)))
+	}
+	for _, entry := range unsynced {
+		if entry.file == file {
+			entries = append(entries, make([]outputEntry, max(entry.index+1-len(entries), 0))...)
+			entries[entry.index] = entry.outputEntry
+		}
+	}
+	return entries, nil
+}
+
+// flushJournal makes one write for each run of consecutive entries.
+func (j *outputJournal) flushJournal() error {
+	j.journalWriteMutex.Lock()
+	defer j.journalWriteMutex.Unlock()
+	j.journalMutex.Lock()
+	remaining := j.unsynced[j.writtenCount:]
+	j.journalMutex.Unlock()
+	for len(remaining) > 0 {
+		first, count := remaining[0], 1
+		for count < len(remaining) && remaining[count].file == first.file && remaining[count].index == first.index+count {
+			count++
+		}
+		if err := j.writeEntries(remaining[:count]); err != nil {
+			return fmt.Errorf("write output journal: %w", err)
+		}
+		remaining = remaining[count:]
+		j.journalMutex.Lock()
+		j.writtenCount += count
+		j.journalMutex.Unlock()
+	}
+	return nil
+}
+
+func (j *outputJournal) writeEntries(entries []locatedEntry) error {
+	if j.isJournalClosed {
+		return os.ErrClosed
+	}
+	if file := entries[0].file; j.handle == nil || j.handleFile != file {
+		if err := j.closeHandle(); err != nil {
+			return err
+		}
+		handle, err := j.fs.OpenFile(j.getFilePath(file), true)
+		if err != nil {
+			return err
+		}
+		j.handle, j.handleFile = handle, file
+	}
+	contents := make([]byte, len(entries)*outputEntrySizeBytes)
+	for offset := range entries {
+		encodeOutputEntry(contents[offset*outputEntrySizeBytes:], entries[offset].index, &entries[offset].outputEntry)
+	}
+	_, err := j.handle.WriteAt(contents, int64(entries[0].index)*outputEntrySizeBytes)
+	return err
+}
+
+// syncJournal syncs the written entries. After a failure the next flush writes them again. Calls must not overlap.
+func (j *outputJournal) syncJournal() error {
+	j.journalMutex.Lock()
+	written := j.unsynced[:j.writtenCount]
+	j.journalMutex.Unlock()
+	if len(written) == 0 {
+		return nil
+	}
+	err := j.syncEntries(written)
+	j.journalWriteMutex.Lock()
+	defer j.journalWriteMutex.Unlock()
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	if err != nil {
+		j.writtenCount = 0
+		return err
+	}
+	j.unsynced, j.writtenCount = slices.Clone(j.unsynced[len(written):]), j.writtenCount-len(written)
+	return nil
+}
+
+func (j *outputJournal) syncEntries(entries []locatedEntry) error {
+	hasNewFile := false
+	for offset, entry := range entries {
+		hasNewFile = hasNewFile || entry.index == 0
+		if offset == 0 || entry.file != entries[offset-1].file {
+			if err := syncFile(j.fs, j.getFilePath(entry.file)); err != nil {
+				return err
+			}
+		}
+	}
+	if hasNewFile {
+		return j.fs.SyncDirectory(j.path)
+	}
+	return nil
+}
+
+// deleteExpiredJournalFiles removes each synced file whose spans end before retentionStart. Calls must not overlap syncJournal.
+func (j *outputJournal) deleteExpiredJournalFiles(retentionStart model.Slot) error {
+	j.journalMutex.Lock()
+	var kept, expired []journalFile
+	for position, file := range j.files {
+		isSynced := len(j.unsynced) == 0 || file.sequence < j.unsynced[0].file.sequence
+		if isSynced && position < len(j.files)-1 && max(file.start, j.files[position+1].start) < retentionStart {
+			expired = append(expired, file)
+		} else {
+			kept = append(kept, file)
+		}
+	}
+	j.files = kept
+	j.journalMutex.Unlock()
+	var err error
+	for _, file := range expired {
+		err = errors.Join(err, removeIfPresent(j.fs, j.getFilePath(file)))
+	}
+	return err
+}
+
+func (j *outputJournal) closeHandle() error {
+	handle := j.handle
+	if j.handle = nil; handle == nil {
+		return nil
+	}
+	return handle.Close()
+}
+
+func (j *outputJournal) closeJournal() error {
+	j.journalWriteMutex.Lock()
+	defer j.journalWriteMutex.Unlock()
+	j.isJournalClosed = true
+	return j.closeHandle()
+}

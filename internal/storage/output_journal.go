@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"sync"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// HeartbeatInterval is the longest time without a journal entry while the controller runs.
+	HeartbeatInterval = 30 * time.Second
+	// maxEntryGap is the time without an entry beyond which the output counts as unknown.
+	maxEntryGap = 2 * HeartbeatInterval
+	// maxUnsyncedEntries bounds the journal's buffer. Further entries are dropped.
+	maxUnsyncedEntries = 1 << 16
+)
+
+// outputJournal records what the controller output, and when it ran. Nobody else holds this
+// information, so an entry stays in memory until it is synced.
+type outputJournal struct {
+	fs           FS
+	path         string
+	segmentSlots model.Slot
+
+	// journalWriteMutex is held across writes, and guards the fields down to isJournalClosed. It is locked before journalMutex.
+	journalWriteMutex sync.Mutex
+	handle            File
+	handleFile        journalFile
+	isJournalClosed   bool
+
+	// journalMutex guards the fields below. It is never held across I/O.
+	journalMutex sync.Mutex
+	// files is in order of creation. It includes those that only unsynced entries refer to.
+	files []journalFile
+	// nextIndex is the index of the next entry in the last file.
+	nextIndex int
+	// unsynced is in order of recording. Its first writtenCount entries are in their files.
+	unsynced     []locatedEntry
+	writtenCount int
+	// hasOverflowed is set while entries are dropped.
+	hasOverflowed bool
+	newest        outputEntry
+}
+
+type locatedEntry struct {
+	outputEntry
+	file  journalFile
+	index int
+}
+
+// BufferStart records that the process started at the Unix time now, with the last output, neither armed nor valid.
+func (j *outputJournal) BufferStart(now time.Duration) {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	j.bufferRunState(now, RunStateRunning)
+}
+
+// BufferStop records a clean stop at the Unix time now.
+func (j *outputJournal) BufferStop(now time.Duration) {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	j.bufferRunState(now, RunStateStopped)
+}
+
+func (j *outputJournal) bufferRunState(now time.Duration, state RunState) {
+	entry := outputEntry{at: now, state: state, isStart: state == RunStateRunning, output: j.newest.output}
+	entry.output.Armed, entry.output.Valid = false, false
+	j.bufferEntry(entry)
+}
+
+// BufferOutputs records each EventOutputChanged of an engine call at now, and reports whether there was one.
+func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (hasChanged bool) {
+	for index := range events {
+		if event := &events[index]; event.Kind == model.EventOutputChanged {
+			entry := outputEntry{at: now.Wall + event.At - now.Monotonic, state: RunStateRunning, output: event.Output}
+			entry.output.ValidUntil = 0
+			j.journalMutex.Lock()
+			j.bufferEntry(entry)
+			j.journalMutex.Unlock()
+			hasChanged = true
+		}
+	}
+	return hasChanged
+}
+
+// BufferHeartbeat records that the output is unchanged at the Unix time now, unless the newest entry is within
+// HeartbeatInterval. It reports whether the journal has unsynced entries, which is when SyncHistory is due.
+func (j *outputJournal) BufferHeartbeat(now time.Duration) (isSyncDue bool) {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	if j.newest.state == RunStateRunning && (now-j.newest.at).Abs() >= HeartbeatInterval {
+		j.bufferEntry(outputEntry{at: now, state: RunStateRunning, output: j.newest.output})
+	}
+	return len(j.unsynced) > 0
+}
+
+func (j *outputJournal) bufferEntry(entry outputEntry) {
+	j.newest = entry
+	if len(j.unsynced) >= maxUnsyncedEntries {
+		j.hasOverflowed = true
+		return
+	}
+	if j.hasOverflowed {
+		// An unwritten index makes the interval of the dropped entries read as unknown.
+		j.hasOverflowed = false
+		j.nextIndex++
+	}
+	slot := model.GetSlot(max(entry.at, 0))
+	file := journalFile{start: slot - slot%j.segmentSlots}
+	if len(j.files) > 0 {
+		file.sequence = j.files[len(j.files)-1].sequence
+	}
+	if len(j.files) == 0 || file != j.files[len(j.files)-1] {
+		file.sequence++
+		j.files, j.nextIndex = append(j.files, file), 0
+	}
+	j.unsynced = append(j.unsynced, locatedEntry{entry, file, j.nextIndex})
+	j.nextIndex++
+}

@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// OutputSpan is an interval [From, Until) of Unix time, by the controller's clock, in which its output did not change.
+type OutputSpan struct {
+	From, Until time.Duration
+	State       RunState
+	// Slot is the applied slot at From, or 0. Unless State is RunStateRunning, Slot and Kilowatts are those of the last output.
+	Slot         model.Slot
+	Kilowatts    uint32
+	Armed, Valid bool
+}
+
+// ListOutputSpans returns the spans in [from, until), cut to that range, in order of recording. until must not be in the
+// future. The output is unknown at a time that no span covers. Spans overlap if the clock stepped back.
+func (j *outputJournal) ListOutputSpans(from, until time.Duration) ([]OutputSpan, error) {
+	j.journalMutex.Lock()
+	files, unsynced := j.files, j.unsynced
+	builder := spanBuilder{from: from, until: until}
+	end := outputEntry{at: max(until, j.newest.at), state: RunStateRunning}
+	if j.hasOverflowed {
+		end.state = 0
+	}
+	j.journalMutex.Unlock()
+	wasRelevant := false
+	for position, file := range files {
+		// The last span of a file ends in the next file.
+		isRelevant := file.start.GetStart() < until &&
+			(position == len(files)-1 || from < (max(file.start, files[position+1].start)+j.segmentSlots).GetStart())
+		if isRelevant || wasRelevant {
+			entries, err := j.readEntries(file, unsynced)
+			if err != nil {
+				return nil, fmt.Errorf("read output journal: %w", err)
+			}
+			if position > 0 && files[position-1].sequence != file.sequence-1 || !wasRelevant {
+				builder.addEntry(outputEntry{})
+			}
+			for _, entry := range entries {
+				builder.addEntry(entry)
+			}
+		}
+		wasRelevant = isRelevant
+	}
+	if wasRelevant {
+		builder.addEntry(end)
+	}
+	return slices.Clip(builder.spans), nil
+}
+
+// spanBuilder turns each pair of consecutive entries into a span.
+type spanBuilder struct {
+	from, until time.Duration
+	previous    outputEntry
+	spans       []OutputSpan
+}
+
+func (b *spanBuilder) addEntry(next outputEntry) {
+	entry := b.previous
+	b.previous = next
+	// A start that follows no stop or crash entry, and a long gap, mean lost entries, a pause or a clock step.
+	if entry.state == 0 || next.state == 0 || entry.state == RunStateRunning && (next.isStart || next.at-entry.at > maxEntryGap) {
+		return
+	}
+	output := entry.output
+	span := OutputSpan{max(entry.at, b.from), min(next.at, b.until), entry.state, output.Slot, output.Kilowatts, output.Armed, output.Valid}
+	if span.From >= span.Until {
+		return
+	}
+	if count := len(b.spans); count > 0 {
+		last, continued := &b.spans[count-1], span
+		continued.From, continued.Until = last.From, span.From
+		if *last == continued {
+			last.Until = span.Until
+			return
+		}
+	}
+	b.spans = append(b.spans, span)
+}

@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Reader reads the data directory of a stopped controller, of any supported format version. It modifies nothing.
+type Reader struct {
+	ClusterID    string
+	ControllerID model.NodeID
+	records      *history
+	journal      *outputJournal
+}
+
+// OpenReader refuses a directory that a controller has locked. It keeps no lock, so the controller can start.
+func OpenReader(fs FS, directory string) (*Reader, error) {
+	reader, err := openReader(fs, directory)
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", directory, err)
+	}
+	return reader, nil
+}
+
+func openReader(fs FS, path string) (*Reader, error) {
+	lock, err := fs.LockDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := lock.Close(); err != nil {
+		return nil, err
+	}
+	directory, err := readExistingDirectory(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	reader := &Reader{ClusterID: directory.header.clusterID, ControllerID: directory.header.controllerID, records: openHistory(directory, 0)}
+	if reader.journal, err = openOutputJournal(directory, reader.records); err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	return reader, nil
+}
+
+func readExistingDirectory(fs FS, path string) (*dataDirectory, error) {
+	directory, err := readDirectory(fs, path)
+	if err == nil && directory.header.version == 0 {
+		return nil, fmt.Errorf("%w: file %q does not exist", ErrUnknownOwner, identityFileName)
+	}
+	return directory, err
+}
+
+// GetSlotRange returns the oldest stored slot and the last written one, or false if the history is empty.
+func (r *Reader) GetSlotRange() (oldest, newest model.Slot, found bool) {
+	oldest, found = r.records.GetOldestSlot()
+	return oldest, r.records.endSlot - 1, found
+}
+
+// ListRecords is Store.ListRecords.
+func (r *Reader) ListRecords(first, last model.Slot) iter.Seq[model.SlotRecord] {
+	return r.records.ListRecords(first, last)
+}
+
+// ListOutputSpans is Store.ListOutputSpans.
+func (r *Reader) ListOutputSpans(from, until time.Duration) ([]OutputSpan, error) {
+	return r.journal.ListOutputSpans(from, until)
+}
+
+// TakeCorruption is Store.TakeCorruption.
+func (r *Reader) TakeCorruption() (recordCount int, first error) { return r.records.TakeCorruption() }
+
+// Close releases the files.
+func (r *Reader) Close() error { return r.records.closeSegments() }

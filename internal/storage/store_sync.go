@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// FlushRecords writes the records and journal entries buffered before the call, without
+// syncing. No read and no Buffer method waits for it. What a failed write
+// contained stays in the buffer, and the next call writes it again.
+func (s *Store) FlushRecords() error {
+	if !s.isWritable.Load() {
+		return s.prepareFailure
+	}
+	return errors.Join(s.flushJournal(), s.flushRecords())
+}
+
+// WriteRecords is BufferRecords followed by FlushRecords, for a caller that may wait for the disk.
+func (s *Store) WriteRecords(records []model.SlotRecord) error {
+	return errors.Join(s.BufferRecords(records), s.FlushRecords())
+}
+
+// SyncHistory makes the records and journal entries buffered before the call durable,
+// releases the votes of their slots, and deletes files past retention. The caller runs
+// it periodically; it makes no system call if nothing changed and no vote is open.
+// After one failed sync every call fails, and no vote is released, until Recover succeeds.
+func (s *Store) SyncHistory() error {
+	flushErr := s.FlushRecords()
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if s.syncFailure == nil && s.isWritable.Load() {
+		if err := s.syncAndRelease(); err != nil {
+			s.syncFailure = fmt.Errorf("sync history: %w", err)
+		}
+	}
+	return errors.Join(flushErr, s.syncFailure)
+}
+
+func (s *Store) syncAndRelease() error {
+	if err := s.syncJournal(); err != nil {
+		return err
+	}
+	var decidedSlots []model.Slot
+	for _, slot := range s.votes.listOpenSlots() {
+		if s.scheduleSyncIfWritten(slot) {
+			decidedSlots = append(decidedSlots, slot)
+		}
+	}
+	newestSlot, err := s.syncSegments()
+	if err != nil {
+		return err
+	}
+	retentionStart, err := s.deleteExpiredSegments(newestSlot)
+	s.votes.releaseVotes(decidedSlots, retentionStart)
+	if retentionStart > 0 {
+		// The search reads a cold segment, so it must not be left to the event loop.
+		s.GetOldestSlot()
+		err = errors.Join(err, s.deleteExpiredJournalFiles(retentionStart))
+	}
+	return err
+}
+
+// Recover tries to end a failure of any write or sync, and can be repeated until it succeeds. It
+// never trusts data whose sync has failed, but writes it again. After it returns nil, every vote
+// ever passed to AppendVotes and every buffered record is durable. Records that were
+// written but not synced before a failed sync can be missing, as after a power loss.
+func (s *Store) Recover() error {
+	if err := s.rewriteFailedFiles(); err != nil {
+		return err
+	}
+	return s.SyncHistory()
+}
+
+func (s *Store) rewriteFailedFiles() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if err := s.prepareWrites(); err != nil {
+		return fmt.Errorf("write data directory %s: %w", s.directory.path, err)
+	}
+	if s.syncFailure != nil {
+		if err := s.rewriteUnsyncedSegments(); err != nil {
+			return fmt.Errorf("rewrite history: %w", err)
+		}
+		s.syncFailure = nil
+	}
+	return s.votes.recoverLog()
+}
