@@ -31,6 +31,7 @@ func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 	err = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
 		status = n.engine.GetStatus(now)
+		status.Counters.ConflictingDecisions += n.storedConflictCount.Load()
 	})
 	return status, err
 }

@@ -35,3 +35,11 @@ func (n *Node) handleDiskFailure(now model.Instant, cause error) {
 	n.log.addEntry(slog.LevelError, "disk failed; not voting until restart", "data_directory", n.options.DataDirectory, "error", cause)
 	n.engine.HandleDiskFailure(now, cause, &n.output)
 }
+
+// reportStoredConflicts counts and logs the decisions that contradicted the history.
+func (n *Node) reportStoredConflicts() {
+	if conflictCount, conflict := n.store.TakeConflicts(); conflictCount > 0 {
+		n.storedConflictCount.Add(uint64(conflictCount))
+		n.log.addEntry(slog.LevelError, "conflicting decision; keeping the stored one", "count", conflictCount, "error", conflict)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
+// historySyncInterval is the period of syncs while the output changes. Otherwise it is storage.HeartbeatInterval.
 const historySyncInterval = 5 * time.Second
 
 // getHistorySyncOffset returns when a controller syncs within historySyncInterval.
@@ -24,7 +25,11 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 func (n *Node) runHistorySyncs(ctx context.Context) {
 	offset := getHistorySyncOffset(n.options.ID)
 	for timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval) {
-		err := n.diskMonitor.observeOperation(n.store.SyncHistory)
+		var err error
+		if n.journalHeartbeat() {
+			err = n.diskMonitor.observeOperation(n.store.SyncHistory)
+		}
+		n.reportStoredConflicts()
 		if err == nil && !n.store.HasCorruption() {
 			continue
 		}

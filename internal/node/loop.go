@@ -98,6 +98,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	}
 	host.Observer.EndEffects(now, output)
 	if len(output.Events) > 0 {
+		n.journalOutputs(now, output.Events)
 		n.hub.Publish(now, output.Events)
 		n.logEvents(output.Events)
 	}

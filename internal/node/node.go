@@ -47,12 +47,14 @@ type Node struct {
 	store   *storage.Store
 	log     *logQueue
 	// votesQueued wakes the goroutine that syncs pendingVotes.
-	votesQueued   chan struct{}
-	flushes       *flushHandoff
-	files         hostio.FS
-	diskMonitor   diskMonitor
-	hub           backend.Hub
-	configuration atomic.Pointer[backend.Configuration]
+	votesQueued chan struct{}
+	flushes     *flushHandoff
+	files       hostio.FS
+	diskMonitor diskMonitor
+	// storedConflictCount counts the conflicts that the history found, and the engine did not.
+	storedConflictCount atomic.Uint64
+	hub                 backend.Hub
+	configuration       atomic.Pointer[backend.Configuration]
 
 	// mutex guards all fields below.
 	mutex         sync.Mutex
@@ -81,15 +83,16 @@ func Open(options Options) (*Node, error) {
 	}
 	n.setKeys(keys)
 	n.setConfiguration(clusterConfig)
-	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID}
+	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster)}
 	store, recovered, err := storage.Open(&n.files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
 	if err != nil {
 		return nil, err
 	}
 	n.store = store
+	store.BufferStart(n.readClock().Wall)
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: options.ID, Topology: overlay.NewTopology(clusterConfig.Cluster), Authenticator: n.keyring,
-		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, Seed: rand.Uint64(),
+		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
 	}, n.readClock())
 	n.reportRecovery(recovered)
 	return n, nil
@@ -116,6 +119,7 @@ func (n *Node) stopLoop() {
 	defer n.mutex.Unlock()
 	if !n.isStopped {
 		n.isStopped = true
+		n.store.BufferStop(n.readClock().Wall)
 		n.options.Host.Transport.SetDeadline(0)
 	}
 }

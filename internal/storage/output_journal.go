@@ -69,8 +69,8 @@ func (j *outputJournal) bufferRunState(now time.Duration, state RunState) {
 	j.bufferEntry(entry)
 }
 
-// BufferOutputs records each EventOutputChanged of an engine call at now, and reports whether there was one.
-func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (hasChanged bool) {
+// BufferOutputs records each EventOutputChanged of an engine call at now, and returns the last, if there is one.
+func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (output model.Actuation, hasChanged bool) {
 	for index := range events {
 		if event := &events[index]; event.Kind == model.EventOutputChanged {
 			entry := outputEntry{at: now.Wall + event.At - now.Monotonic, state: RunStateRunning, output: event.Output}
@@ -78,10 +78,10 @@ func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (
 			j.journalMutex.Lock()
 			j.bufferEntry(entry)
 			j.journalMutex.Unlock()
-			hasChanged = true
+			output, hasChanged = event.Output, true
 		}
 	}
-	return hasChanged
+	return output, hasChanged
 }
 
 // BufferHeartbeat records that the output is unchanged at the Unix time now, unless the newest entry is within

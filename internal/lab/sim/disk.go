@@ -66,13 +66,14 @@ func (d *disk) replaceFiles(choice scenario.Disk) {
 
 // openStore returns the writer of a new process, and fills in the recovered part of config.
 func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter, error) {
-	identity := storage.Identity{ClusterID: "simulation", ControllerID: host.id}
+	identity := storage.Identity{ClusterID: "simulation", ControllerID: host.id, Committee: storage.NewCommittee(&s.cluster)}
 	store, recovered, err := storage.Open(host.disk.files, dataDirectory, identity, s.cluster.RetentionSlots)
 	if err != nil {
 		host.disk.files.KillProcess()
 		return diskWriter{}, err
 	}
-	config.History, config.Horizon, config.Votes = store, recovered.Horizon, recovered.Votes
+	config.History, config.Horizon, config.Votes, config.LastOutput = store, recovered.Horizon, recovered.Votes, recovered.LastOutput
+	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
 }
@@ -86,7 +87,11 @@ func (s *shard) endDiskFaults(host *controller, faultCount *int) {
 
 // writeRecords leaves the records of a slow disk in the write buffer until the next history sync, so a kill loses them.
 func (s *shard) writeRecords(host *controller) {
-	if store := host.process.writer.store; len(s.output.Records) > 0 {
+	store := host.process.writer.store
+	if len(s.output.Events) > 0 {
+		store.BufferOutputs(host.clock.getInstant(s.now), s.output.Events)
+	}
+	if len(s.output.Records) > 0 {
 		s.handleDiskError(host, store.BufferRecords(s.output.Records))
 		if host.disk.extraSyncTime == 0 {
 			s.handleDiskError(host, store.FlushRecords())
@@ -105,8 +110,8 @@ func (s *shard) syncHistory(host *controller) {
 }
 
 func (s *shard) handleDiskError(host *controller, err error) {
-	if errors.Is(err, storage.ErrConflictingDecision) {
-		s.failRun("controller=%d: %v", host.id, err)
+	if conflictCount, conflict := host.process.writer.store.TakeConflicts(); conflictCount > 0 {
+		s.failRun("controller=%d: %v", host.id, conflict)
 	}
 	if writer := &host.process.writer; err != nil && !writer.hasFailed {
 		writer.unreportedFailure = err

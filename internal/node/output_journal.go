@@ -1,0 +1,24 @@
+package node
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// journalOutputs buffers the output changes among events. The next decision flushes
+// them; a controller that is not armed may see none, so it flushes at once.
+func (n *Node) journalOutputs(now model.Instant, events []model.Event) {
+	if output, hasChanged := n.store.BufferOutputs(now, events); hasChanged && !output.Armed {
+		sendSignal(n.flushes.requested)
+	}
+}
+
+// journalHeartbeat records that the controller still runs, and reports whether the history is due for a sync.
+func (n *Node) journalHeartbeat() (isSyncDue bool) {
+	// Changes that took effect during a pause must precede the heartbeat.
+	_ = n.callEngine(func(now model.Instant) {
+		n.engine.ObserveClock(now, &n.output)
+		n.applyOutput(now)
+		isSyncDue = n.store.BufferHeartbeat(now.Wall)
+	})
+	return isSyncDue
+}
