@@ -15,7 +15,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/labhost"
-	"github.com/mistral-grid/gridpact/internal/modbus"
 	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -27,7 +26,7 @@ type nodeOptions struct {
 	backgroundWrites bool
 	listenAddress    netip.AddrPort
 	api              api.Options
-	modbus           modbus.Options
+	fieldbus         fieldbusOptions
 	logLevel         slog.Level
 	logJSON, lab     bool
 }
@@ -52,9 +51,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.api.TLSCertificateFile, "api-tls-cert", "", "PEM certificate `FILE` (default: api.tls_certificate_file)")
 	flags.StringVar(&options.api.TLSKeyFile, "api-tls-key", "", "PEM private key `FILE` (default: api.tls_key_file)")
 	flags.StringVar(&options.api.TokenFile, "api-token-file", "", "`FILE` with the API token (default: api.token_file)")
-	flags.StringVar(&options.modbus.Address, "modbus-listen", "", "serve Modbus TCP on `HOST:PORT` (default: off)")
-	flags.StringSliceVar(&options.modbus.AllowedClients, "modbus-allow", nil, "IP addresses or prefixes of Modbus clients; required unless loopback")
-	flags.DurationVar(&options.modbus.ProposalLifetime, "modbus-proposal-lifetime", modbus.DefaultProposalLifetime, "how long a Modbus proposal stands after each write")
+	options.fieldbus.addFlags(flags)
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: info, warn or error")
 	flags.BoolVar(&options.logJSON, "log-json", false, "log JSON instead of key=value text")
 	flags.BoolVar(&options.lab, "lab", false, "emulate the link and accept injected faults; set by run and up")
@@ -101,7 +98,6 @@ func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) 
 	o.api.TLSKeyFile = cmp.Or(o.api.TLSKeyFile, clusterConfig.API.TLSKeyFile)
 	o.api.TokenFile = cmp.Or(o.api.TokenFile, clusterConfig.API.TokenFile)
 	o.api.Logger = options.Logger
-	o.modbus.MaxSetpointKilowatts, o.modbus.Logger = clusterConfig.Cluster.MaxSetpointKilowatts, options.Logger
 	return options, nil
 }
 
@@ -150,16 +146,12 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 		return newUsageError(err)
 	}
 	defer apiServer.Close()
-	attributes := []any{"version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory}
-	if o.modbus.Address != "" {
-		modbusServer, err := modbus.Start(o.modbus, controller)
-		if err != nil {
-			return newUsageError(err)
-		}
-		defer modbusServer.Close()
-		attributes = append(attributes, "modbus", modbusServer.GetAddress().String())
+	fieldbusServers, err := o.fieldbus.startServers(controller, options.Logger)
+	if err != nil {
+		return newUsageError(err)
 	}
-	options.Logger.Info("started", attributes...)
+	defer fieldbusServers.closeServers()
+	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
 	start := time.Now()
 	if err := controller.Run(ctx); err != nil {
 		return err

@@ -79,18 +79,10 @@ func convertOutput(configuration *backend.Configuration, actuation model.Actuati
 
 // sumSheddableLoad returns nil if cluster lists no sheddable load.
 func sumSheddableLoad(cluster *model.Cluster, ids []model.NodeID) *int64 {
-	loads := cluster.Policy.SheddableKilowatts
-	if len(loads) == 0 {
+	if len(cluster.Policy.SheddableKilowatts) == 0 {
 		return nil
 	}
-	var sum int64
-	for _, id := range ids {
-		// A mark can be from a configuration with more members.
-		if int(id) < len(loads) {
-			sum += int64(loads[id])
-		}
-	}
-	return &sum
+	return new(backend.SumSheddableLoad(cluster, ids...))
 }
 
 func convertSite(configuration *backend.Configuration, id model.NodeID) client.Site {

@@ -3,10 +3,12 @@ package modbus
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
+	"net"
 	"sync"
 
-	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -29,62 +31,72 @@ const (
 
 // registerMap answers requests. It is safe for concurrent use.
 type registerMap struct {
-	backend           backend.Backend
-	maxKilowatts      uint32
-	proposalSlotCount int64
+	station *fieldbus.Station
 
-	// mutex keeps writtenKilowatts in the order in which the backend saw the writes.
+	// mutex keeps writtenKilowatts in the order in which the controller saw the writes.
 	mutex            sync.Mutex
 	writtenKilowatts uint32
 }
 
-func newRegisterMap(backend backend.Backend, maxKilowatts uint32, proposalSlotCount int64) *registerMap {
-	return &registerMap{backend: backend, maxKilowatts: maxKilowatts, proposalSlotCount: proposalSlotCount, writtenKilowatts: noValue}
+func newRegisterMap(station *fieldbus.Station) *registerMap {
+	return &registerMap{station: station, writtenKilowatts: noValue}
 }
 
 // handleRequest returns the response PDU for a request PDU that is not empty.
-func (m *registerMap) handleRequest(ctx context.Context, request []byte) []byte {
+func (m *registerMap) handleRequest(ctx context.Context, masterAddress net.Addr, request []byte) []byte {
 	switch function := request[0]; function {
 	case functionReadHolding:
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		return readRegisters(request, binary.BigEndian.AppendUint32(nil, m.writtenKilowatts))
 	case functionReadInput:
-		status, err := m.backend.GetStatus(ctx)
+		state, err := m.station.ReadState(ctx)
 		if err != nil {
 			return encodeException(function, exceptionServerFailure)
 		}
-		return readRegisters(request, encodeInputRegisters(status))
+		return readRegisters(request, encodeInputRegisters(state))
 	case functionWriteSingle:
 		return encodeException(function, exceptionIllegalAddress) // Each holding register is half of a value.
 	case functionWriteMultiple:
-		return m.writeProposal(ctx, request)
+		return m.writeProposal(ctx, masterAddress, request)
 	default:
 		return encodeException(function, exceptionIllegalFunction)
 	}
 }
 
-// encodeInputRegisters returns the input registers, high word first:
+// encodeInputRegisters returns the input registers, high word first. Loads are in kW.
 //
-//	0-1 output in kW | 2 valid | 3 known depth | 4-7 slot | 8-9 age in slots | 10 live
-func encodeInputRegisters(status model.Status) []byte {
+//	0-1 output | 2 valid | 3 known depth | 4-7 slot | 8-9 age in slots | 10 live | 11 armed | 12-13 share
+//	14 has output | 15 has share | 16 shadow mode | 17 hold | 18 order | 19 restoring | 20 blocked | 21 reserved
+//	22-23 intended output | 24-25 intended share | 26-27 sheddable load | 28-29 proposal cap | 30-31 counted-out load
+func encodeInputRegisters(state fieldbus.State) []byte {
 	ageSlots := uint32(noValue)
-	if status.Output.Slot != 0 {
-		ageSlots = uint32(min(max(status.Slot-status.Output.Slot, 0), noValue))
+	if state.HasOutput {
+		ageSlots = uint32(min(max(state.CurrentSlot-state.Slot, 0), noValue))
 	}
-	registers := binary.BigEndian.AppendUint32(nil, status.Output.Kilowatts)
-	registers = appendFlag(registers, status.Output.Valid)
-	registers = binary.BigEndian.AppendUint16(registers, uint16(status.Output.KnownDepth))
-	registers = binary.BigEndian.AppendUint64(registers, uint64(status.Output.Slot))
+	registers := binary.BigEndian.AppendUint32(nil, state.EquipmentKilowatts)
+	registers = appendFlags(registers, state.Valid)
+	registers = binary.BigEndian.AppendUint16(registers, uint16(state.KnownDepth))
+	registers = binary.BigEndian.AppendUint64(registers, uint64(state.Slot))
 	registers = binary.BigEndian.AppendUint32(registers, ageSlots)
-	return appendFlag(registers, status.Live)
+	registers = appendFlags(registers, state.Live, state.Armed)
+	registers = binary.BigEndian.AppendUint32(registers, state.ShareKilowatts)
+	registers = appendFlags(registers, state.HasOutput, state.HasShare, state.IsShadow, state.HasHold, state.HasOrder, state.IsRestoring, state.IsBlocked, false)
+	for _, kilowatts := range []uint32{state.Kilowatts, state.IntendedShareKilowatts, state.SheddableKilowatts, state.ProposalCapKilowatts, state.CountedOutKilowatts} {
+		registers = binary.BigEndian.AppendUint32(registers, kilowatts)
+	}
+	return registers
 }
 
-func appendFlag(registers []byte, flag bool) []byte {
-	if flag {
-		return append(registers, 0, 1)
+func appendFlags(registers []byte, flags ...bool) []byte {
+	for _, flag := range flags {
+		if flag {
+			registers = append(registers, 0, 1)
+		} else {
+			registers = append(registers, 0, 0)
+		}
 	}
-	return append(registers, 0, 0)
+	return registers
 }
 
 // readRegisters answers the request: 0 function | 1-2 address | 3-4 register count.
@@ -103,7 +115,7 @@ func readRegisters(request, registers []byte) []byte {
 }
 
 // writeProposal answers the request: 0 function | 1-2 address | 3-4 register count | 5 byte count | values.
-func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte {
+func (m *registerMap) writeProposal(ctx context.Context, masterAddress net.Addr, request []byte) []byte {
 	if len(request) < 6 {
 		return encodeException(request[0], exceptionIllegalValue)
 	}
@@ -116,16 +128,26 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte 
 		return encodeException(request[0], exceptionIllegalAddress)
 	}
 	kilowatts := binary.BigEndian.Uint32(values)
-	if kilowatts > m.maxKilowatts {
-		return encodeException(request[0], exceptionIllegalValue)
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if _, _, err := m.backend.SetProposal(ctx, model.ProposalRequest{Kilowatts: kilowatts, SlotCount: m.proposalSlotCount}); err != nil {
-		return encodeException(request[0], exceptionServerFailure)
+	if err := m.station.SetProposal(ctx, masterAddress, kilowatts); err != nil {
+		m.station.LogRefusal(masterAddress, err)
+		return encodeException(request[0], getExceptionCode(err))
 	}
 	m.writtenKilowatts = kilowatts
 	return request[:5]
+}
+
+// getExceptionCode tells the master whether repeating a refused proposal can succeed.
+func getExceptionCode(err error) byte {
+	switch {
+	case errors.Is(err, model.ErrRefused):
+		return exceptionIllegalValue
+	case errors.Is(err, model.ErrUndeliverable):
+		return exceptionServerBusy
+	default:
+		return exceptionServerFailure
+	}
 }
 
 func decodeRegisterRange(request []byte) (address, count int) {

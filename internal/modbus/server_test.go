@@ -2,68 +2,43 @@ package modbus
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
-	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
+	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/fieldbus/fieldbustest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-const (
-	maxKilowatts = 1_000_000
-	readValid    = "04 0002 0001"
-)
+const readValid = "04 0002 0001"
 
-func newOptions() Options {
-	return Options{Address: "127.0.0.1:0", ProposalLifetime: 1100 * time.Millisecond, MaxSetpointKilowatts: maxKilowatts, Logger: slog.New(slog.DiscardHandler)}
-}
-
-func startServer(t *testing.T, options Options) (*Server, *backendtest.Backend) {
+func startServer(t *testing.T) (*Server, *backendtest.Backend) {
 	t.Helper()
-	backend := backendtest.NewBackend()
-	server, err := Start(options, backend)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { server.Close() })
-	return server, backend
-}
-
-func applyOutput(state *backendtest.State) {
-	state.Status.Output = model.Actuation{Slot: backendtest.CurrentSlot - 1, Kilowatts: 120_000, KnownDepth: 2, Valid: true}
+	controller := fieldbustest.NewBackend()
+	server, err := Start(fieldbustest.NewOptions(), controller)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(server.Close)
+	return server, controller
 }
 
 func dialServer(t *testing.T, server *Server) net.Conn {
-	t.Helper()
-	connection, err := net.Dial("tcp", server.GetAddress().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { connection.Close() })
-	_ = connection.SetDeadline(time.Now().Add(4 * requestTimeout))
-	return connection
+	return fieldbustest.DialFrom(t, "127.0.0.1", server.GetAddress())
 }
 
-func decodeHex(text string) []byte {
-	content, err := hex.DecodeString(strings.ReplaceAll(text, " ", ""))
-	if err != nil {
-		panic(err)
-	}
-	return content
+func newProposal(host string, kilowatts uint32) model.ProposalRequest {
+	return fieldbustest.NewProposal(model.InterfaceModbus, host, kilowatts)
 }
 
 func encodeTestFrame(pdu string) []byte {
-	return decodeHex(fmt.Sprintf("abcd 0000 %04x 09 %s", len(decodeHex(pdu))+1, pdu))
+	return fieldbustest.DecodeHex(fmt.Sprintf("abcd 0000 %04x 09 %s", len(fieldbustest.DecodeHex(pdu))+1, pdu))
 }
 
 func assertResponse(t *testing.T, connection net.Conn, request, response string) {
@@ -76,23 +51,49 @@ func assertResponse(t *testing.T, connection net.Conn, request, response string)
 	}
 }
 
-func assertDisconnected(t *testing.T, connection net.Conn, request []byte) {
-	t.Helper()
-	_, _ = connection.Write(request)
-	if response, err := io.ReadAll(connection); len(response) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("request=%x: response=%x error=%v, expected a closed connection", request, response, err)
+func TestInputRegisters(t *testing.T) {
+	server, controller := startServer(t)
+	connection := dialServer(t, server)
+	assertResponse(t, connection, "04 0000 0020", "04 40 0001d4c0 0001 0002 00000001ad2747ff 00000001 0001 0001 00005dc0"+
+		"0001 0001 0000 0000 0000 0000 0000 0000 0001d4c0 00005dc0 00030d40 000f4240 00000000")
+
+	for index, shedding := range []model.SheddingStatus{{Holds: []model.Hold{{Kilowatts: 1}}, Blocked: []model.NodeID{2}}, {HasOrder: true}, {IsRestoring: true}, {Blocked: []model.NodeID{1}}} {
+		controller.UpdateState(func(state *backendtest.State) { state.Status.Shedding = shedding })
+		assertResponse(t, connection, "04 0011 0004", "04 08"+strings.Repeat("0000", index)+"0001"+strings.Repeat("0000", 3-index))
 	}
+	controller.Publish(model.Instant{}, []model.Event{{Kind: model.EventKnown, Depth: 1, Excluded: []model.NodeID{0, 3}}})
+	assertResponse(t, connection, "04 001e 0002", "04 04 0007a120")
 }
 
-func TestRegisters(t *testing.T) {
-	server, backend := startServer(t, newOptions())
+func TestInvalidOutputKeepsItsValue(t *testing.T) {
+	server, controller := startServer(t)
+	controller.SetOutput(model.Actuation{Slot: backendtest.CurrentSlot - 16, Kilowatts: 120_000})
+	controller.UpdateState(func(state *backendtest.State) { state.Status.Live = false })
+	assertResponse(t, dialServer(t, server), "04 0000 000f", "04 1e 0001d4c0 0000 0000 00000001ad2747f0 00000010 0000 0000 00005dc0 0001")
+}
+
+func TestRegistersWithoutOutputOrSheddableLoad(t *testing.T) {
+	server, controller := startServer(t)
+	controller.SetOutput(model.Actuation{})
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) { configuration.Cluster.Policy = model.Policy{} })
+	assertResponse(t, dialServer(t, server), "04 0000 0010", "04 20 00000000 0000 0000 0000000000000000 ffffffff 0001 0000 00000000 0000 0000")
+}
+
+func TestShadowModeShowsNoShedding(t *testing.T) {
+	server, controller := startServer(t)
 	connection := dialServer(t, server)
-	assertResponse(t, connection, "04 0000 000b", "04 16 00000000 0000 0000 0000000000000000 ffffffff 0001")
-	backend.UpdateState(applyOutput)
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) { configuration.Cluster.Policy.IsShadow = true })
+	assertResponse(t, connection, "04 0000 0003", "04 06 00000000 0001")
+	assertResponse(t, connection, "04 000c 0005", "04 0a 00000000 0001 0001 0001")
+	assertResponse(t, connection, "04 0016 0004", "04 08 0001d4c0 00005dc0")
+}
+
+func TestRequestValidation(t *testing.T) {
+	server, controller := startServer(t)
+	connection := dialServer(t, server)
 	for _, exchange := range [][2]string{
-		{"04 0000 000b", "04 16 0001d4c0 0001 0002 00000001ad2747ff 00000001 0001"},
 		{readValid, "04 02 0001"},
-		{"04 000a 0002", "84 02"},
+		{"04 001f 0002", "84 02"},
 		{"04 ffff 0002", "84 02"},
 		{"04 0000 0000", "84 03"},
 		{"04 0000", "84 03"},
@@ -113,73 +114,57 @@ func TestRegisters(t *testing.T) {
 	} {
 		assertResponse(t, connection, exchange[0], exchange[1])
 	}
-	if actual, expected := backend.ListProposals(), []model.ProposalRequest{{Kilowatts: maxKilowatts, SlotCount: 5}}; !slices.Equal(actual, expected) {
-		t.Errorf("proposals=%v, expected %v", actual, expected)
+	testutil.RequireEqual(t, "proposals", controller.ListProposals(), []model.ProposalRequest{newProposal("127.0.0.1", fieldbustest.MaxKilowatts)})
+}
+
+func TestRefusalSelectsException(t *testing.T) {
+	const writeOneKilowatt = "10 0000 0002 04 00000001"
+	server, controller := startServer(t)
+	connection := dialServer(t, server)
+	for response, cause := range map[string]error{"90 03": model.ErrRefused, "90 06": model.ErrUndeliverable, "90 04": errors.New("stopping")} {
+		controller.UpdateState(func(state *backendtest.State) { state.RequestError = fmt.Errorf("test: %w", cause) })
+		assertResponse(t, connection, writeOneKilowatt, response)
 	}
-	backend.UpdateState(func(state *backendtest.State) { state.Error = errors.New("stopping") })
+	controller.UpdateState(func(state *backendtest.State) { state.RequestError = nil })
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) {
+		configuration.Cluster.Policy.ProposalCaps = []uint32{9, 0, 9, 9}
+	})
+	assertResponse(t, connection, writeOneKilowatt, "90 03")
+	assertResponse(t, connection, "03 0000 0002", "03 04 ffffffff")
+	controller.UpdateState(func(state *backendtest.State) { state.Error = errors.New("stopping") })
 	assertResponse(t, connection, readValid, "84 04")
-	assertResponse(t, connection, "10 0000 0002 04 00000001", "90 04")
+}
+
+func TestEachMasterIsOneSourceAcrossConnections(t *testing.T) {
+	server, controller := startServer(t)
+	var expected []model.ProposalRequest
+	for index, host := range []string{"127.0.0.2", "127.0.0.3", "127.0.0.2"} {
+		assertResponse(t, fieldbustest.DialFrom(t, host, server.GetAddress()), fmt.Sprintf("10 0000 0002 04 %08x", index), "10 0000 0002")
+		expected = append(expected, newProposal(host, uint32(index)))
+	}
+	testutil.RequireEqual(t, "proposals", controller.ListProposals(), expected)
 }
 
 func TestBrokenFrameClosesConnection(t *testing.T) {
 	t.Parallel()
-	server, backend := startServer(t, newOptions())
+	server, controller := startServer(t)
 	truncatedWrite := encodeTestFrame("10 0000 0002 04 0000 0001")[:15]
-	for _, request := range [][]byte{decodeHex("0001 0000 0001 01"), decodeHex("0001 0000 00ff 01"), []byte("POST / HTTP/1.1\r\n"), truncatedWrite} {
-		assertDisconnected(t, dialServer(t, server), request)
+	for _, request := range [][]byte{fieldbustest.DecodeHex("0001 0000 0001 01"), fieldbustest.DecodeHex("0001 0000 00ff 01"), []byte("POST / HTTP/1.1\r\n"), truncatedWrite} {
+		connection := dialServer(t, server)
+		_, _ = connection.Write(request)
+		fieldbustest.RequireDisconnected(t, connection)
 	}
-	if proposals := backend.ListProposals(); len(proposals) != 0 {
-		t.Errorf("proposals=%v, expected none", proposals)
-	}
-}
-
-func TestAllowedClients(t *testing.T) {
-	options := newOptions()
-	options.Address = ":0"
-	for _, options.AllowedClients = range [][]string{nil, {"plc.example"}, {"127.0.0.1/33"}} {
-		if _, err := Start(options, backendtest.NewBackend()); err == nil || !strings.Contains(err.Error(), "--modbus-allow") {
-			t.Errorf("clients=%q: error=%v, expected one that names --modbus-allow", options.AllowedClients, err)
-		}
-	}
-	options.Address, options.AllowedClients = "127.0.0.1:0", []string{"127.0.0.2"}
-	server, _ := startServer(t, options)
-	assertDisconnected(t, dialServer(t, server), encodeTestFrame(readValid))
-	options.AllowedClients = append(options.AllowedClients, "127.0.0.0/31")
-	server, _ = startServer(t, options)
-	assertResponse(t, dialServer(t, server), readValid, "04 02 0000")
-}
-
-func TestConnectionAndRateLimits(t *testing.T) {
-	server, _ := startServer(t, newOptions())
-	var connection net.Conn
-	for range maxConnections {
-		connection = dialServer(t, server)
-		assertResponse(t, connection, readValid, "04 02 0000")
-	}
-	assertDisconnected(t, dialServer(t, server), encodeTestFrame(readValid))
-
-	go func() { _, _ = connection.Write(bytes.Repeat(encodeTestFrame(readValid), 100*requestBurst)) }()
-	for answeredCount := 0; ; answeredCount++ {
-		_, response, err := readFrame(connection)
-		if err != nil {
-			t.Fatalf("no busy exception in %d responses: %v", answeredCount, err)
-		}
-		if bytes.Equal(response, decodeHex("84 06")) && answeredCount >= requestBurst {
-			return
-		}
-	}
+	testutil.RequireEqual(t, "proposals", controller.ListProposals(), nil)
 }
 
 func TestMbpoll(t *testing.T) {
-	if _, err := exec.LookPath("mbpoll"); err != nil {
-		t.Skip("mbpoll is not installed")
-	}
-	server, backend := startServer(t, newOptions())
-	backend.UpdateState(applyOutput)
+	testutil.RequireProbeSuccess(t, "mbpoll", "-V")
+	server, controller := startServer(t)
 	for _, call := range [][2]string{
 		{"-t 4:int -B -r 0 127.0.0.1 250000", "Written 1 references"},
 		{"-t 4:int -B -r 0 127.0.0.1", "[0]: 250000"},
 		{"-t 3:int -B -r 0 127.0.0.1", "[0]: 120000"},
+		{"-t 3:int -B -r 12 127.0.0.1", "[12]: 24000"},
 		{"-t 3 -r 2 -c 2 127.0.0.1", "[2]: 1 [3]: 2"},
 		{"-t 4 -r 1 127.0.0.1 5", "Illegal data address"},
 		{"-t 4:int -B -r 0 127.0.0.1 1000001", "Illegal data value"},
@@ -190,9 +175,7 @@ func TestMbpoll(t *testing.T) {
 			t.Errorf("mbpoll %v: output=%s, expected %q", arguments, output, call[1])
 		}
 	}
-	if actual, expected := backend.ListProposals(), []model.ProposalRequest{{Kilowatts: 250_000, SlotCount: 5}}; !slices.Equal(actual, expected) {
-		t.Errorf("proposals=%v, expected %v", actual, expected)
-	}
+	testutil.RequireEqual(t, "proposals", controller.ListProposals(), []model.ProposalRequest{newProposal("127.0.0.1", 250_000)})
 }
 
 func FuzzRequest(f *testing.F) {
@@ -204,13 +187,16 @@ func FuzzRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
-		backend := backendtest.NewBackend()
-		response := newRegisterMap(backend, maxKilowatts, 1).handleRequest(t.Context(), request)
+		controller := fieldbustest.NewBackend()
+		station, err := fieldbus.OpenStation(model.InterfaceModbus, fieldbustest.NewOptions(), controller)
+		testutil.RequireNoError(t, err)
+		defer station.Close()
+		response := newRegisterMap(station).handleRequest(t.Context(), station.Listener.Addr(), request)
 		if len(response) < 2 || len(response) > maxPDUBytes || response[0]|0x80 != request[0]|0x80 {
 			t.Fatalf("request=%x: response=%x, expected a PDU of the same function", request, response)
 		}
-		for _, proposal := range backend.ListProposals() {
-			if proposal.Kilowatts > maxKilowatts || !bytes.Equal(request, decodeHex(fmt.Sprintf("10 0000 0002 04 %08x", proposal.Kilowatts))) {
+		for _, proposal := range controller.ListProposals() {
+			if proposal.Kilowatts > fieldbustest.MaxKilowatts || !bytes.Equal(request, fieldbustest.DecodeHex(fmt.Sprintf("10 0000 0002 04 %08x", proposal.Kilowatts))) {
 				t.Fatalf("request=%x proposed %d kW, expected only a whole value within the limit", request, proposal.Kilowatts)
 			}
 		}

@@ -1,0 +1,116 @@
+"""A minimal IEC 60870-5-104 controlling station on scapy's codec. It shares no code with the controller."""
+
+import socket
+from dataclasses import dataclass
+from datetime import datetime, timedelta, timezone
+
+from scapy.contrib.scada import iec104
+from scapy.packet import Packet
+
+OUTPUT_ADDRESS = 1000
+SHARE_ADDRESS = 1001
+VALID_ADDRESS = 1100
+ARMED_ADDRESS = 1101
+PROPOSAL_ADDRESS = 2000
+STATION_INTERROGATION = 20
+SEQUENCE_MODULUS = 1 << 15
+FIRST_COMMAND_TYPE = iec104.IEC104_IO_ID_C_SC_NA_1
+
+
+@dataclass(frozen=True)
+class Point:
+    """A monitored information object. quality holds the names of its set quality bits."""
+
+    value: float
+    quality: tuple[str, ...]
+    time_tag: datetime | None
+
+
+def decode_point(element: Packet) -> Point:
+    fields = element.fields
+    time_tag = None
+    if "sec_milli" in fields:
+        time_tag = datetime(
+            2000 + element.year, element.month, element.day_of_month, element.hours, element.minutes, tzinfo=timezone.utc
+        ) + timedelta(milliseconds=element.sec_milli)
+    quality = tuple(name.upper() for name in ("iv", "nt", "sb", "bl", "ov") if fields.get(name))
+    return Point(fields.get("scaled_value", fields.get("spi_value")), quality, time_tag)
+
+
+class Master:
+    """One connection with data transfer started. Methods raise OSError if it fails. Not thread-safe."""
+
+    def __init__(self, port: int, timeout_seconds: float, common_address: int = 1) -> None:
+        self.points: dict[int, Point] = {}
+        self.common_address = common_address
+        self._send_sequence = 0
+        self._receive_sequence = 0
+        self._socket = socket.create_connection(("127.0.0.1", port), timeout_seconds)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._socket.sendall(bytes(iec104.IEC104_U_Message(startdt_act=1)))
+        while not self.receive_frame().fields.get("startdt_con"):
+            pass
+
+    def fileno(self) -> int:
+        """Lets select() wait for a frame."""
+        return self._socket.fileno()
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def _receive_bytes(self, byte_count: int) -> bytes:
+        content = b""
+        while len(content) < byte_count:
+            chunk = self._socket.recv(byte_count - len(content))
+            if not chunk:
+                raise ConnectionError("the station closed the connection")
+            content += chunk
+        return content
+
+    def receive_frame(self) -> Packet:
+        """Returns the next frame, after acknowledging it and storing its points."""
+        header = self._receive_bytes(2)
+        frame = iec104.iec104_decode(header + self._receive_bytes(header[1]))
+        if frame.fields.get("testfr_act"):
+            self._socket.sendall(bytes(iec104.IEC104_U_Message(testfr_con=1)))
+        if not isinstance(frame, iec104.IEC104_I_Message):
+            return frame
+        if frame.tx_seq_num != self._receive_sequence:
+            raise ConnectionError(f"send sequence number={frame.tx_seq_num}, expected {self._receive_sequence}")
+        self._receive_sequence = (self._receive_sequence + 1) % SEQUENCE_MODULUS
+        self._socket.sendall(bytes(iec104.IEC104_S_Message(rx_seq_num=self._receive_sequence)))
+        if frame.type_id < FIRST_COMMAND_TYPE:
+            self.points.update({element.information_object_address: decode_point(element) for element in frame.io})
+        return frame
+
+    def send_request(self, element: Packet) -> list[Packet]:
+        """Activates element, and returns the I frames up to the last reply of the procedure."""
+        request = iec104.IEC104_I_Message_SingleIOA(
+            tx_seq_num=self._send_sequence,
+            rx_seq_num=self._receive_sequence,
+            cot=iec104.IEC104_COT_ACT,
+            common_asdu_address=self.common_address,
+            io=[element],
+        )
+        self._socket.sendall(bytes(request))
+        self._send_sequence = (self._send_sequence + 1) % SEQUENCE_MODULUS
+        last_cause = iec104.IEC104_COT_ACTCON if element.fields.get("action") else iec104.IEC104_COT_ACTTERM
+        replies = []
+        while True:
+            frame = self.receive_frame()
+            if isinstance(frame, iec104.IEC104_I_Message):
+                replies.append(frame)
+                if frame.type_id == request.type_id and (frame.ack or frame.cot == last_cause):
+                    return replies
+
+    def interrogate_station(self) -> list[Packet]:
+        return self.send_request(iec104.IEC104_IO_C_IC_NA_1_IOA(information_object_address=0, qoi=STATION_INTERROGATION))
+
+    def send_setpoint(self, kilowatts: float, is_select: bool) -> list[Packet]:
+        return self.send_request(
+            iec104.IEC104_IO_C_SE_NC_1_IOA(information_object_address=PROPOSAL_ADDRESS, scaled_value=kilowatts, action=int(is_select))
+        )
+
+    def set_proposal(self, kilowatts: float) -> bool:
+        """Selects and executes a proposal, and returns whether the station confirmed both."""
+        return all(not self.send_setpoint(kilowatts, is_select)[-1].ack for is_select in (True, False))
