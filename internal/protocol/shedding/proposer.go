@@ -21,6 +21,8 @@ type version struct {
 	first, last model.Slot
 	// hold is what the request leaves if it is decided. It is zero for a withdrawal, whose last is below first.
 	hold extent
+	// isLowered means that hold does not cover that of the previous version.
+	isLowered bool
 }
 
 // sourceRecord holds the requests of one source since this process started.
@@ -119,6 +121,9 @@ func (p *Proposer) addVersion(source model.Source, next version) {
 		p.sources = slices.Delete(p.sources, index, index+1)
 	}
 	record.versions = slices.DeleteFunc(record.versions, func(v version) bool { return v.first >= next.first })
+	if count := len(record.versions); count > 0 {
+		next.isLowered = !next.hold.covers(record.versions[count-1].hold)
+	}
 	if len(record.versions) == maxVersions {
 		record.versions = slices.Delete(record.versions, 0, 1)
 	}
@@ -152,7 +157,7 @@ func (p *Proposer) BuildOffer(slot model.Slot) (offer Offer) {
 		if h.controller != p.id || h.last < slot {
 			continue
 		}
-		if ceiling, isKnown := p.getCeiling(h.tag, slot); isKnown && p.needsNotice(h, ceiling) {
+		if ceiling, isKnown := p.getCeiling(h, slot); isKnown && p.needsNotice(h, ceiling) {
 			mergeSorted(&offer.notices, []notice{{h.owner, ceiling}}, compareNotices, maxNoticesPerOffer)
 		}
 	}
@@ -187,13 +192,17 @@ func (p *Proposer) buildCandidate(record *sourceRecord, slot model.Slot) candida
 	return result
 }
 
-// getCeiling returns the most that the sources with a tag ask for in slot. isKnown is false if none has made a request.
-func (p *Proposer) getCeiling(tag sourceTag, slot model.Slot) (ceiling extent, isKnown bool) {
+// getCeiling returns the most that the sources with the tag of h ask for in slot. isKnown is false if none has made a request.
+//
+// An inexact hold cannot be compared with a request. But in the first slot of a lowered request it must stem from an
+// earlier one, so it can be ended. Without that, relays with noisy values would fill the table. See journal/holds.md.
+func (p *Proposer) getCeiling(h hold, slot model.Slot) (ceiling extent, isKnown bool) {
 	for index := range p.sources {
 		record := &p.sources[index]
-		if v, isPresent := record.findVersion(slot); isPresent && tag.matches(record.tag) {
+		if v, isPresent := record.findVersion(slot); isPresent && h.tag.matches(record.tag) {
 			isKnown = true
-			if v.hold.kilowatts > 0 && v.hold.last >= slot {
+			isReplaced := !h.isExact() && v.isLowered && v.first == slot
+			if !isReplaced && v.hold.kilowatts > 0 && v.hold.last >= slot {
 				ceiling = ceiling.unite(v.hold)
 			}
 		}
