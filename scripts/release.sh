@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds static Linux archives for amd64 and arm64, and their SHA256SUMS.
+# Builds static Linux archives for amd64, arm64 and armv7, and their SHA256SUMS.
 # Usage: scripts/release.sh [VERSION [OUTPUT_DIRECTORY]]
 # One commit and one Go version give identical archives.
 set -euo pipefail
@@ -19,10 +19,10 @@ trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p "$output_directory"
 
 archives=()
-for architecture in amd64 arm64; do
+for architecture in amd64 arm64 armv7; do
 	name=gridpact-$version-linux-$architecture
 	mkdir "$staging_directory/$name"
-	CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -ldflags "-s -w -X main.version=$version" \
+	CGO_ENABLED=0 GOOS=linux GOARCH=${architecture%v7} GOARM=7 go build -trimpath -ldflags "-s -w -X main.version=$version" \
 		-o "$staging_directory/$name/gridpact" ./cmd/gridpact
 	git ls-files -z LICENSE README.md deploy docs scenarios | xargs -0 cp --parents -t "$staging_directory/$name"
 	tar -C "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX --mtime="@$commit_time" -c "$name" |

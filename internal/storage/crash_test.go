@@ -73,7 +73,11 @@ func runProcess(t *testing.T, disk *memfs.FS, reference *referenceStore, random 
 // TestCrashAtEveryOperation enumerates the crash points of a first process,
 // and follows each with further crashes at random points, recovery included.
 func TestCrashAtEveryOperation(t *testing.T) {
-	for seed := range uint64(6) {
+	seedCount := uint64(6)
+	if testing.Short() {
+		seedCount = 1
+	}
+	for seed := range seedCount {
 		crashed := true
 		for crashIndex := 0; crashed; crashIndex++ {
 			crashed = false

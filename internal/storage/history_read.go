@@ -111,7 +111,7 @@ func (h *history) FindNewestMissing(low, high model.Slot) (model.Slot, bool) {
 		first := max(low, high-maxSpanSlots+1, h.segments.getStart(high))
 		h.readCells(first, buffer[:(high-first+1)*cellSizeBytes])
 		for ; high >= first; high-- {
-			if !h.resolveCell(buffer[(high-first)*cellSizeBytes:], high).hasDecision {
+			if !h.hasDecision(buffer[(high-first)*cellSizeBytes:], high) {
 				return high, true
 			}
 		}
@@ -148,7 +148,7 @@ func (h *history) findOldestSlot() model.Slot {
 		for first := start; first < start+h.segments.segmentSlots; first += spanSlots {
 			h.readCells(first, buffer[:spanSlots*cellSizeBytes])
 			for index := range spanSlots {
-				if h.resolveCell(buffer[index*cellSizeBytes:], first+index).hasDecision {
+				if h.hasDecision(buffer[index*cellSizeBytes:], first+index) {
 					return min(oldest, first+index)
 				}
 			}
@@ -206,6 +206,12 @@ func (h *history) readCells(first model.Slot, cells []byte) {
 		break
 	}
 	clear(cells)
+}
+
+// hasDecision is resolveCell(cell, slot).hasDecision, without decoding the details of a stored slot.
+func (h *history) hasDecision(cell []byte, slot model.Slot) bool {
+	_, found := decodeDecision(cell, slot)
+	return found || h.resolveCell(cell, slot).hasDecision
 }
 
 // resolveCell returns what the cell of slot will hold after the next flush. A buffered record

@@ -47,7 +47,7 @@ func scanVoteFile(contents []byte) voteFileScan {
 	corruptBeforeStart, _ := slices.BinarySearch(corruptIndexes, last.batchStart)
 	corruptBeforeEnd, _ := slices.BinarySearch(corruptIndexes, last.batchEnd)
 	scan.corruptCount += max(int(last.batchStart)-earlierCount-corruptBeforeStart, 0)
-	scan.isTorn = len(scan.entries)-earlierCount+corruptBeforeEnd-corruptBeforeStart < int(last.batchEnd-last.batchStart)
+	scan.isTorn = uint32(len(scan.entries)-earlierCount+corruptBeforeEnd-corruptBeforeStart) < last.batchEnd-last.batchStart
 	return scan
 }
 

@@ -148,7 +148,7 @@ func (c *Checker) checkDecisions(state *slotState, down *bitset.BitSet, crashes 
 		}
 	}
 	bound, end := c.getRoundBound(crashCount), endSlot.GetStart()
-	if lastAt >= end && int(endSlot-state.slot) < slotsPerRound*(bound+1) {
+	if lastAt >= end && endSlot-state.slot < model.Slot(slotsPerRound*(bound+1)) {
 		return false
 	}
 	c.result.Coverage.RoundBoundSlots++

@@ -60,12 +60,12 @@ func readFrame(input io.Reader) (frameType byte, payload []byte, err error) {
 	if err := readBytes(input, frame[1:]); err != nil {
 		return 0, nil, err
 	}
-	length := int(binary.LittleEndian.Uint32(frame[1:]))
+	length := int64(binary.LittleEndian.Uint32(frame[1:]))
 	if length > maxBlockBytes {
 		return 0, nil, fmt.Errorf("%w: frame length=%d, expected at most %d", ErrCorrupt, length, maxBlockBytes)
 	}
 	end := framePrefixBytes + length
-	frame = slices.Grow(frame, length+crc32.Size)[:end+crc32.Size]
+	frame = slices.Grow(frame, int(length)+crc32.Size)[:end+crc32.Size]
 	if err := readBytes(input, frame[framePrefixBytes:]); err != nil {
 		return 0, nil, err
 	}

@@ -78,7 +78,7 @@ func (m *meter) findOpenSlot(slot model.Slot) *openSlot {
 	if len(m.open) == 0 {
 		return nil
 	}
-	if index := slot - m.open[0].result.Slot; index >= 0 && int(index) < len(m.open) {
+	if index := slot - m.open[0].result.Slot; index >= 0 && index < model.Slot(len(m.open)) {
 		return m.open[index]
 	}
 	return nil

@@ -53,7 +53,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		}
 		s.auditRecoveryLiveness(index)
 		// A long run reads each slot back before the retention deletes it.
-		s.readBackSlots(index - int(s.cluster.RetentionSlots/2))
+		s.readBackSlots(int(int64(index) - s.cluster.RetentionSlots/2))
 		s.flushRecords(s.mainShard.now)
 		if settleSlots := index + 1 - s.scenario.Slots; settleSlots >= minSettleSlots && s.isSettled(settleSlots) {
 			if s.readBackSlots(s.scenario.Slots); s.readBackCount == s.scenario.Slots {

@@ -29,7 +29,7 @@ func (s *simulation) getFirstRecoveryIndex() int {
 
 // getOldestAuditedIndex returns the first measured slot that is certain to be retained until the end.
 func (s *simulation) getOldestAuditedIndex() int {
-	return max(0, s.scenario.Slots+2*maxRecoverySettleSlots-int(s.cluster.RetentionSlots))
+	return int(max(0, int64(s.scenario.Slots+2*maxRecoverySettleSlots)-s.cluster.RetentionSlots))
 }
 
 func (s *simulation) auditRecoveryRecords(records []history.Record) {

@@ -49,21 +49,25 @@ func (f *rawFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if !f.fs.isRaw.Load() {
 		return f.File.ReadAt(buffer, offset)
 	}
-	return f.transferBytes(unix.SYS_PREAD64, "read", buffer, offset, io.EOF)
+	return f.transferBytes(unix.SYS_PREADV, "read", buffer, offset, io.EOF)
 }
 
 func (f *rawFile) WriteAt(buffer []byte, offset int64) (int, error) {
 	if !f.fs.isRaw.Load() {
 		return f.File.WriteAt(buffer, offset)
 	}
-	return f.transferBytes(unix.SYS_PWRITE64, "write", buffer, offset, io.ErrShortWrite)
+	return f.transferBytes(unix.SYS_PWRITEV, "write", buffer, offset, io.ErrShortWrite)
 }
 
-// transferBytes repeats a pread64 or pwrite64 until buffer is done. It returns noProgress if a call moves no bytes.
+// transferBytes repeats a preadv or pwritev until buffer is done. It returns noProgress if a call moves no bytes.
+// Unlike pread64 and pwrite64, these take the offset in the same two arguments on every architecture:
+// its low and high word. A 64-bit kernel ignores the second.
 func (f *rawFile) transferBytes(trap uintptr, operation string, buffer []byte, offset int64, noProgress error) (total int, err error) {
 	if closedError := f.connection.Control(func(descriptor uintptr) {
 		for total < len(buffer) && err == nil {
-			count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&buffer[total])), uintptr(len(buffer)-total), uintptr(offset)+uintptr(total), 0, 0)
+			vector, position := unix.Iovec{Base: &buffer[total]}, offset+int64(total)
+			vector.SetLen(len(buffer) - total)
+			count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(position), uintptr(position>>32), 0)
 			switch {
 			case errno == unix.EINTR:
 			case errno != 0:
