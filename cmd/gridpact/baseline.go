@@ -19,7 +19,7 @@ func newBaselineCommand() *cobra.Command {
 		Example: "  gridpact baseline\n  gridpact baseline chain pause --controllers 200 --max-faults 12",
 		Args:    cobra.OnlyValidArgs,
 		RunE: func(command *cobra.Command, names []string) error {
-			source, err := flags.buildScenario(command, nil)
+			source, err := flags.buildScenario(command)
 			if err = cmp.Or(err, baseline.Validate(source)); err != nil {
 				return newUsageError(err)
 			}

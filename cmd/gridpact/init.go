@@ -5,16 +5,24 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/csvtable"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 type initOptions struct {
 	directory, inventoryPath                               string
+	inventoryFormat                                        csvtable.Format
 	controllerCount, maxFaults, zoneCount, depth, basePort int
+	link                                                   linkFlags
+	trunkKbitPerSecond                                     float64
+	maxSetpointKilowatts, sheddableKilowatts, proposalCap  uint32
+	policy                                                 model.Policy
 }
 
 func newInitCommand() *cobra.Command {
@@ -22,63 +30,138 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --dir DIR (--controllers N | --inventory FILE) --max-faults T",
 		Short: "Write a cluster file and a fresh key",
+		Long:  "Write a cluster file and a fresh key.\nThe flags for a link, a sheddable load and a proposal cap apply to each site for which the inventory has no value.",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return options.writeDirectory(command) },
 	}
 	flags := command.Flags()
+	flags.SortFlags = false
 	flags.StringVar(&options.directory, "dir", "", "directory for cluster.yaml and cluster.key")
 	flags.IntVar(&options.controllerCount, "controllers", 0, "number of controllers, all on 127.0.0.1")
-	flags.StringVar(&options.inventoryPath, "inventory", "", "CSV file with the columns name, address and zone")
+	flags.StringVar(&options.inventoryPath, "inventory", "", "CSV file with the columns name, address and zone, and optional ones for links and loads")
+	flags.StringVar(&options.inventoryFormat.Encoding, "encoding", "utf-8", "character encoding of the inventory, such as windows-1252")
+	flags.StringVar((*string)(&options.inventoryFormat.DecimalMark), "decimal-mark", "", `"." or ",": resolves numbers such as 1.500 in the inventory`)
 	flags.IntVar(&options.maxFaults, "max-faults", 0, "most controllers that may be down at once (t)")
 	flags.IntVar(&options.zoneCount, "zones", 1, "number of zones, as contiguous id ranges")
 	flags.IntVar(&options.depth, "depth", 2, "knowledge depth, 1 to 8")
 	flags.IntVar(&options.basePort, "base-port", config.DefaultBasePort, "port of controller 0; with --inventory, the port of addresses without one")
+	options.link.registerFlags(command)
+	addTrunkFlag(command, &options.trunkKbitPerSecond)
+	options.registerPolicyFlags(command)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagRequired("max-faults")))
 	command.MarkFlagsOneRequired("controllers", "inventory")
 	command.MarkFlagsMutuallyExclusive("zones", "inventory")
 	return command
 }
 
-func (o *initOptions) buildConfig() (*config.Config, error) {
-	if o.inventoryPath != "" {
-		controllers, err := config.LoadInventory(o.inventoryPath, o.basePort)
-		if err != nil {
-			return nil, err
-		}
-		if o.controllerCount != 0 && o.controllerCount != len(controllers) {
-			return nil, fmt.Errorf("--controllers=%d, but %s lists %d", o.controllerCount, o.inventoryPath, len(controllers))
-		}
-		return config.New(controllers, o.maxFaults), nil
+func (o *initOptions) registerPolicyFlags(command *cobra.Command) {
+	flags, policy := command.Flags(), &o.policy
+	flags.Uint32Var(&o.maxSetpointKilowatts, "max-setpoint-kw", 0, "highest setpoint (default: the sum of the sheddable loads, or 100,000,000 without any)")
+	flags.Uint32Var(&o.sheddableKilowatts, "sheddable-kw", 0, "sheddable load of a site")
+	flags.Uint32Var(&o.proposalCap, "proposal-cap-kw", 0, "highest proposal of a site; 0 forbids it to shed (default: the highest setpoint)")
+	flags.IntVar(&policy.ConfirmationCount, "confirmation-count", 1, "k: the setpoint is the k-th highest proposal among distinct sites")
+	flags.DurationVar(&policy.MinHold, "min-hold", 0, "how long the output stays after an increase, such as 30s")
+	flags.Uint32Var(&policy.RestoreStepKilowatts, "restore-step-kw", 0, "most load restored in each --restore-interval (default: all at once)")
+	flags.DurationVar(&policy.RestoreInterval, "restore-interval", 0, "time between two restoration steps")
+	flags.BoolVar(&policy.RestoresOnlyOnRelease, "restore-only-on-release", false, "keep the output from falling until an operator releases it")
+	flags.BoolVar(&policy.IsShadow, "shadow", false, "run and record everything, but show 0 kW to equipment")
+}
+
+// buildSites returns a configuration with the controllers, their links and their loads.
+func (o *initOptions) buildSites(command *cobra.Command) (sites *config.Config, warnings []string, err error) {
+	defaults := config.SiteDefaults{Link: o.link.overrideLink(command, model.GetReferenceLink())}
+	setIfGiven(command, "sheddable-kw", &defaults.SheddableKilowatts, &o.sheddableKilowatts)
+	setIfGiven(command, "proposal-cap-kw", &defaults.ProposalCap, &o.proposalCap)
+	if err := defaults.Link.Validate(); err != nil {
+		return nil, nil, err
 	}
+	if !command.Flags().Changed("inventory") {
+		sites, err = o.buildLoopbackSites(defaults)
+		return sites, nil, err
+	}
+	sites, warnings, err = config.LoadInventory(o.inventoryPath, config.InventoryOptions{
+		Format: o.inventoryFormat, MaxFaults: o.maxFaults, DefaultPort: o.basePort, SiteDefaults: defaults,
+	})
+	if err == nil && o.controllerCount != 0 && o.controllerCount != len(sites.Controllers) {
+		err = fmt.Errorf("--controllers=%d, but %s lists %d", o.controllerCount, o.inventoryPath, len(sites.Controllers))
+	}
+	return sites, warnings, err
+}
+
+func (o *initOptions) buildLoopbackSites(defaults config.SiteDefaults) (*config.Config, error) {
 	if o.controllerCount < model.MinControllers || o.controllerCount > model.MaxControllers {
 		return nil, fmt.Errorf("--controllers=%d, expected %d to %d", o.controllerCount, model.MinControllers, model.MaxControllers)
 	}
 	if o.zoneCount < 1 || o.zoneCount > o.controllerCount {
 		return nil, fmt.Errorf("--zones=%d, expected 1 to %d", o.zoneCount, o.controllerCount)
 	}
-	return config.NewLoopback(model.NewCluster(o.controllerCount, o.maxFaults, o.zoneCount), o.basePort)
+	repeatValue := func(value *uint32) []uint32 {
+		if value == nil {
+			return nil
+		}
+		return slices.Repeat([]uint32{*value}, o.controllerCount)
+	}
+	cluster := model.NewCluster(o.controllerCount, o.maxFaults, o.zoneCount)
+	cluster.Link, cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = defaults.Link, repeatValue(defaults.SheddableKilowatts), repeatValue(defaults.ProposalCap)
+	return config.NewLoopback(cluster, o.basePort)
+}
+
+func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config.Config, warnings []string, err error) {
+	if clusterConfig, warnings, err = o.buildSites(command); err != nil {
+		return nil, nil, err
+	}
+	cluster := &clusterConfig.Cluster
+	o.policy.SheddableKilowatts, o.policy.ProposalCaps = cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps
+	cluster.Depth, cluster.TrunkKbitPerSecond, cluster.Policy = o.depth, o.trunkKbitPerSecond, o.policy
+	if cluster.MaxSetpointKilowatts, err = config.GetDefaultMaxSetpoint(&cluster.Policy); err != nil {
+		return nil, nil, err
+	}
+	setIfGiven(command, "max-setpoint-kw", &cluster.MaxSetpointKilowatts, o.maxSetpointKilowatts)
+	if err := clusterConfig.Validate(); err != nil {
+		return nil, nil, err
+	}
+	if err := membership.CheckCapacity(cluster); err != nil {
+		return nil, nil, fmt.Errorf("the links cannot carry a committee: %w", err)
+	}
+	// A local cluster without --zones has no zones to warn about.
+	if o.inventoryPath != "" || o.zoneCount > 1 {
+		warnings = append(warnings, clusterConfig.ListZoneWarnings()...)
+	}
+	return clusterConfig.Normalize(), append(warnings, clusterConfig.ListAddressWarnings()...), nil
+}
+
+func printWarnings(command *cobra.Command, warnings []string) {
+	const maxWarningCount = 20
+	for _, warning := range warnings[:min(len(warnings), maxWarningCount)] {
+		command.PrintErrln("warning:", warning)
+	}
+	if len(warnings) > maxWarningCount {
+		command.PrintErrf("warning: %d more\n", len(warnings)-maxWarningCount)
+	}
 }
 
 func (o *initOptions) writeDirectory(command *cobra.Command) error {
 	if o.directory == "" {
 		return newUsageError(errors.New("--dir is empty, expected a directory"))
 	}
-	clusterConfig, err := o.buildConfig()
+	clusterConfig, warnings, err := o.buildConfig(command)
 	if err != nil {
-		return newUsageError(err)
-	}
-	clusterConfig.Cluster.Depth = o.depth
-	if err := clusterConfig.Validate(); err != nil {
 		return newUsageError(err)
 	}
 	path, err := config.WriteDirectory(o.directory, clusterConfig)
-	if errors.Is(err, fs.ErrExist) {
+	switch {
+	case errors.Is(err, fs.ErrExist):
 		return newUsageError(fmt.Errorf("%w; init never overwrites a cluster file or key: choose another --dir", err))
-	}
-	if err != nil {
+	case errors.Is(err, config.ErrUnloadable):
+		return newUsageError(fmt.Errorf("%w; shorten the names in the inventory", err))
+	case err != nil:
 		return err
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%d controllers) and %s.\nStart controller 0 with: gridpact node --config %[1]s --id 0 --data-dir %[4]s\n",
-		path, len(clusterConfig.Controllers), filepath.Join(o.directory, config.KeyFileName), filepath.Join(o.directory, "data", "0"))
+	printWarnings(command, warnings)
+	cluster := &clusterConfig.Cluster
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%d controllers) and %s.\nAcceptors: %d. Zones: %d. Highest setpoint: %d kW.\n"+
+		"Start controller 0 with: gridpact node --config %[1]s --id 0 --data-dir %[7]s\n",
+		path, cluster.GetSize(), filepath.Join(o.directory, config.KeyFileName),
+		len(cluster.Committee), slices.Max(cluster.Zones)+1, cluster.MaxSetpointKilowatts, filepath.Join(o.directory, "data", "0"))
 	return err
 }

@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(listCommands()...)
+	wrapNumberFlags(root)
 	return root
 }
 

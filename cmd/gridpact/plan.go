@@ -1,54 +1,111 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/plan"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+type planFlags struct {
+	clusterFlags
+	configPath         string
+	trunkKbitPerSecond float64
+	options            plan.Options
+	printsJSON         bool
+}
+
 func newPlanCommand() *cobra.Command {
-	var flags clusterFlags
-	var configPath string
-	var printsJSON bool
+	var flags planFlags
 	command := &cobra.Command{
 		Use:     "plan",
-		Short:   "Print the lower bounds, and the predicted latency, link load and monthly bytes, for a cluster size and link",
+		Short:   "Print the lower bounds, and the predicted latency, link load and monthly bytes, for a cluster size and link or a cluster file",
 		Example: "  gridpact plan --controllers 400 --max-faults 12 --rate-kbit-s 512 --delay-ms 8\n  gridpact plan --config cluster/cluster.yaml --json",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := loadPlannedCluster(command, &flags, configPath)
-			if err != nil {
-				return newUsageError(err)
-			}
-			result, err := plan.Predict(command.Context(), cluster, plan.Options{})
-			if err != nil {
-				return err
-			}
-			return printReply(command, printsJSON, result, strings.TrimSpace(result.FormatText()))
-		},
+		RunE:    func(command *cobra.Command, _ []string) error { return flags.printPlan(command) },
 	}
 	flags.registerFlags(command)
-	command.Flags().StringVar(&configPath, "config", "", "take the parameters from this cluster `file`; other flags override them")
-	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
+	addTrunkFlag(command, &flags.trunkKbitPerSecond)
+	command.Flags().StringVar(&flags.configPath, "config", "", "take the parameters from this cluster `file`; other flags override them, and link flags its default link")
+	command.Flags().IntVar(&flags.options.SlotCount, "slots", 0, "simulated storm slots; the runs without faults have a quarter (default: by cluster size)")
+	command.Flags().Int64Var(&flags.options.Seed, "seed", 0, "seed of the simulations")
+	command.Flags().BoolVar(&flags.printsJSON, "json", false, "print JSON")
 	return command
 }
 
-func loadPlannedCluster(command *cobra.Command, flags *clusterFlags, configPath string) (model.Cluster, error) {
-	var base *model.Cluster
-	if command.Flags().Changed("config") {
-		loaded, err := config.Load(configPath)
+func (f *planFlags) printPlan(command *cobra.Command) error {
+	if slotCount := f.options.SlotCount; command.Flags().Changed("slots") && (slotCount < plan.MinSlotCount || slotCount > scenario.MaxSlots) {
+		return newUsageError(fmt.Errorf("--slots=%d, expected %d to %d", slotCount, plan.MinSlotCount, scenario.MaxSlots))
+	}
+	cluster, err := f.buildCluster(command)
+	if err == nil {
+		setIfGiven(command, "trunk-kbit-s", &cluster.TrunkKbitPerSecond, f.trunkKbitPerSecond)
+		err = cluster.Validate()
+	}
+	if err != nil {
+		return newUsageError(err)
+	}
+	result, err := plan.Predict(command.Context(), cluster, f.options)
+	if err != nil {
+		return err
+	}
+	return printReply(command, f.printsJSON, result, strings.TrimSpace(result.FormatText()))
+}
+
+func (f *planFlags) buildCluster(command *cobra.Command) (model.Cluster, error) {
+	if !command.Flags().Changed("config") {
+		source, err := f.buildScenario(command)
 		if err != nil {
 			return model.Cluster{}, err
 		}
-		base = &loaded.Cluster
+		return source.GetCluster(), nil
 	}
-	source, err := flags.buildScenario(command, base)
+	loaded, err := config.Load(f.configPath)
 	if err != nil {
 		return model.Cluster{}, err
 	}
-	return source.GetCluster(), nil
+	if slices.Max(loaded.Cluster.Zones) > 0 {
+		printWarnings(command, loaded.ListZoneWarnings())
+	}
+	f.options.LinkNames = map[model.Link]string{}
+	for _, class := range loaded.LinkClasses {
+		f.options.LinkNames[class.Link] = class.Name
+	}
+	return f.overrideCluster(command, loaded.Cluster)
+}
+
+// overrideCluster applies the flags that were given to the cluster of a file.
+func (f *planFlags) overrideCluster(command *cobra.Command, cluster model.Cluster) (model.Cluster, error) {
+	size, maxFaults := cluster.GetSize(), cluster.MaxFaults
+	setIfGiven(command, "controllers", &size, f.controllerCount)
+	setIfGiven(command, "max-faults", &maxFaults, f.maxFaults)
+	setIfGiven(command, "depth", &cluster.Depth, f.depth)
+	switch {
+	case size < model.MinControllers || size > model.MaxControllers:
+		return cluster, fmt.Errorf("--controllers=%d, expected %d to %d", size, model.MinControllers, model.MaxControllers)
+	case size != cluster.GetSize() && len(cluster.Links)+len(cluster.Policy.SheddableKilowatts)+len(cluster.Policy.ProposalCaps) > 0:
+		return cluster, errors.New("--controllers cannot resize a cluster file that has links or loads of single controllers: edit a copy of the file")
+	}
+	resized := model.NewCluster(size, maxFaults, min(size, slices.Max(cluster.Zones)+1))
+	if size != cluster.GetSize() || maxFaults != cluster.MaxFaults {
+		cluster.MaxFaults, cluster.MaxExcluded, cluster.Committee = maxFaults, resized.MaxExcluded, nil
+	}
+	if size != cluster.GetSize() {
+		cluster.Zones = resized.Zones
+	}
+	defaultLink := f.link.overrideLink(command, cluster.Link)
+	for id, link := range cluster.Links {
+		if link == cluster.Link {
+			cluster.Links[id] = defaultLink
+		}
+	}
+	cluster.Link = defaultLink
+	return cluster, nil
 }

@@ -8,13 +8,13 @@ import (
 )
 
 func TestPlanPrintsBoundsAndVerdict(t *testing.T) {
-	runCommand(t, "plan --controllers 100 --max-faults 10", 0, "294 calls", "worst case 11, or 12", "within reach", "committee member")
-	runCommand(t, "plan --controllers 10", 0, "max_faults 4")
+	runCommand(t, "plan --slots 48 --controllers 100 --max-faults 10", 0, "294 calls", "worst case 11, or 12", "within reach", "committee member")
+	runCommand(t, "plan --slots 48 --controllers 10", 0, "max_faults 4")
 	runCommand(t, "plan --delay-ms 80 --budget-per-slot 16", 0, "physically out of reach")
 	runCommand(t, "plan --controllers 2", exitUsage, "controllers=2")
 	runCommand(t, "plan --controllers 2000000000", exitUsage, "controllers=2000000000")
 	runCommand(t, "plan --controllers 10 --max-faults 5", exitUsage, "max_faults=5")
-	runCommand(t, "plan --delay-ms NaN", exitUsage, "delay_ms=NaN")
+	runCommand(t, "plan --delay-ms NaN", exitUsage, "--delay-ms", "expected a number")
 	runCommand(t, "plan --config "+t.TempDir()+"/missing.yaml", exitUsage, "missing.yaml")
 }
 
@@ -22,7 +22,7 @@ func TestPlanFlagsOverrideClusterFile(t *testing.T) {
 	directory := t.TempDir()
 	runCommand(t, "init --controllers 20 --max-faults 3 --depth 4 --dir "+directory, 0)
 	var result plan.Plan
-	err := json.Unmarshal([]byte(runCommand(t, "plan --json --rate-kbit-s 512 --config "+directory+"/cluster.yaml", 0)), &result)
+	err := json.Unmarshal([]byte(runCommand(t, "plan --slots 48 --json --rate-kbit-s 512 --config "+directory+"/cluster.yaml", 0)), &result)
 	expected := plan.Input{Controllers: 20, MaxFaults: 3, Depth: 4, Link: plan.Link{RateKbitPerSecond: 512, DelayMs: 5, JitterMs: 2, LossPercent: 0.1, BudgetPerSlot: 128}}
 	if err != nil || result.Input != expected || result.Bounds.GossipCalls != 90 {
 		t.Errorf("plan=%+v error=%v, expected input %+v and a bound of 90 calls", result, err, expected)

@@ -4,22 +4,24 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/mistral-grid/gridpact/internal/inputfile"
 	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/strictyaml"
 )
 
-const maxClusterFileBytes = 4 << 20
+const maxClusterFileBytes = 8 << 20
+
+// ErrUnloadable is the error for a configuration whose cluster file Load would refuse.
+var ErrUnloadable = errors.New("a controller could not load the cluster file")
 
 // Load reads and validates a cluster file.
 func Load(path string) (*Config, error) {
-	content, _, err := readBoundedFile(path, maxClusterFileBytes)
+	content, err := inputfile.Read(path, maxClusterFileBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -36,42 +38,49 @@ func Load(path string) (*Config, error) {
 }
 
 func parseClusterFile(content []byte) (*Config, error) {
-	parsed := newDocument(New(nil, 0))
-	parsed.Version, parsed.ClusterID, parsed.MaxFaults, parsed.MaxExcluded = 0, "", nil, nil
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	var typeError *yaml.TypeError
-	switch err := decoder.Decode(&parsed); {
-	case errors.Is(err, io.EOF):
-		return nil, errors.New("the file is empty; gridpact init writes a cluster file")
-	case parsed.Version > clusterFileVersion:
-		// Keys of a later version are not reported as unknown: buildConfig reports the version.
-	case errors.As(err, &typeError):
-		unknownField := regexp.MustCompile(`field (.*) not found in type .*`)
-		return nil, errors.New(unknownField.ReplaceAllString(typeError.Errors[0], `unknown key "$1"`))
+	parsed := newDefaultDocument()
+	err := strictyaml.Decode(content, &parsed)
+	switch {
+	case errors.Is(err, strictyaml.ErrEmpty):
+		return nil, fmt.Errorf("%w; gridpact init writes a cluster file", err)
+	case parsed.Version > clusterFileVersion || err == nil && parsed.Version < 1:
+		// The keys of a later version are not reported as unknown.
+		return nil, fmt.Errorf("version=%d, expected 1 to %d", parsed.Version, clusterFileVersion)
 	case err != nil:
 		return nil, err
-	case !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF):
-		return nil, errors.New("the file has a second YAML document, expected one")
 	}
 	return parsed.buildConfig()
 }
 
-func formatClusterFile(config *Config) ([]byte, error) {
+// FormatClusterFile returns a valid configuration as a cluster file of the newest version. Paths are written as they are.
+func FormatClusterFile(config *Config) ([]byte, error) {
 	var root yaml.Node
 	if err := root.Encode(newDocument(config)); err != nil {
 		return nil, err
 	}
 	root.HeadComment = "gridpact cluster file. Every controller needs the same copy."
-	// The last value is the controller list: one line per controller.
-	for _, entry := range root.Content[len(root.Content)-1].Content {
-		entry.Style = yaml.FlowStyle
+	// Each link class and each controller takes one line.
+	for _, value := range root.Content {
+		for _, entry := range value.Content {
+			if entry.Kind == yaml.MappingNode {
+				entry.Style = yaml.FlowStyle
+			}
+		}
 	}
-	var content strings.Builder
+	var content bytes.Buffer
 	encoder := yaml.NewEncoder(&content)
 	encoder.SetIndent(2)
-	err := errors.Join(encoder.Encode(&root), encoder.Close())
-	return []byte(content.String()), err
+	if err := errors.Join(encoder.Encode(&root), encoder.Close()); err != nil {
+		return nil, err
+	}
+	// Long names can take a valid configuration beyond the limits of a file.
+	if content.Len() > maxClusterFileBytes {
+		return nil, fmt.Errorf("%w: size=%d bytes, expected at most %d", ErrUnloadable, content.Len(), maxClusterFileBytes)
+	}
+	if _, err := parseClusterFile(content.Bytes()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnloadable, err)
+	}
+	return content.Bytes(), nil
 }
 
 // WriteDirectory creates directory if needed, writes the cluster file and a
@@ -81,7 +90,7 @@ func WriteDirectory(directory string, config *Config) (string, error) {
 	if err := config.Validate(); err != nil {
 		return "", err
 	}
-	content, err := formatClusterFile(config)
+	content, err := FormatClusterFile(config)
 	if err != nil {
 		return "", err
 	}

@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"math"
@@ -44,21 +45,17 @@ type Config struct {
 	ClusterID   string
 	Cluster     model.Cluster
 	Controllers []Controller
-	KeyFile     string
-	API         API
+	// LinkClasses names links other than Cluster.Link. A link without a name gets one when it is written.
+	LinkClasses []LinkClass
+	// KeyFile and API are settings of one host. All other fields must be equal on all controllers.
+	KeyFile string
+	API     API
 }
 
 // New returns a configuration with a fresh cluster ID and default parameters.
 func New(controllers []Controller, maxFaults int) *Config {
 	cluster := model.NewCluster(len(controllers), maxFaults, 1)
-	// Zone indices follow the order of first appearance.
-	zoneIndices := map[string]int{}
-	for id, controller := range controllers {
-		if _, found := zoneIndices[controller.Zone]; !found {
-			zoneIndices[controller.Zone] = len(zoneIndices)
-		}
-		cluster.Zones[id] = zoneIndices[controller.Zone]
-	}
+	_, cluster.Zones = indexZones(controllers)
 	return &Config{
 		ClusterID:   rand.Text(),
 		Cluster:     cluster,
@@ -66,6 +63,30 @@ func New(controllers []Controller, maxFaults int) *Config {
 		KeyFile:     KeyFileName,
 		API:         API{ListenHost: LoopbackHost},
 	}
+}
+
+// indexZones numbers the zones in the order of their first appearance.
+func indexZones(controllers []Controller) (names []string, indexes []int) {
+	indexes, indexesByName := make([]int, len(controllers)), map[string]int{}
+	for id, controller := range controllers {
+		if _, found := indexesByName[controller.Zone]; !found {
+			indexesByName[controller.Zone], names = len(names), append(names, controller.Zone)
+		}
+		indexes[id] = indexesByName[controller.Zone]
+	}
+	return names, indexes
+}
+
+// GetDefaultMaxSetpoint returns the sum of the sheddable loads or, without any, model.DefaultMaxSetpointKilowatts.
+func GetDefaultMaxSetpoint(policy *model.Policy) (uint32, error) {
+	var sum uint64
+	for _, kilowatts := range policy.SheddableKilowatts {
+		sum += uint64(kilowatts)
+	}
+	if sum > model.MaxKilowatts {
+		return 0, fmt.Errorf("sheddable_kw sums to %d, expected at most %d", sum, uint32(model.MaxKilowatts))
+	}
+	return cmp.Or(uint32(sum), model.DefaultMaxSetpointKilowatts), nil
 }
 
 // NewLoopback returns a configuration in which controller I uses UDP and TCP
@@ -99,6 +120,12 @@ func (c *Config) Validate() error {
 	}
 	if err := validateLabel("cluster_id", c.ClusterID); err != nil {
 		return err
+	}
+	if err := validateLinkClasses(c.LinkClasses); err != nil {
+		return err
+	}
+	if len(c.Controllers) != c.Cluster.GetSize() {
+		return fmt.Errorf("controllers has %d entries, expected %d", len(c.Controllers), c.Cluster.GetSize())
 	}
 	if c.KeyFile == "" {
 		return fmt.Errorf("key_file is empty, expected a path such as %s", KeyFileName)

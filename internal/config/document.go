@@ -1,42 +1,41 @@
 package config
 
 import (
+	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"net/netip"
-	"time"
+	"slices"
 
-	"go.yaml.in/yaml/v3"
-
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-const clusterFileVersion = 1
+// Version 2 added the link classes, overhead_bytes, trunk_kbit_s, the committee, the policy and the keys of a controller after its zone.
+const clusterFileVersion = 2
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
 type document struct {
-	Version                integer              `yaml:"version"`
-	ClusterID              string               `yaml:"cluster_id"`
-	MaxFaults              *integer             `yaml:"max_faults"`
-	Depth                  integer              `yaml:"depth"`
-	MaxExcluded            *integer             `yaml:"max_excluded"`
-	MaxSetpointKilowatts   integer              `yaml:"max_setpoint_kw"`
-	RetentionSlots         integer              `yaml:"retention_slots"`
-	FirstRoundCoordinators integer              `yaml:"first_round_coordinators"`
-	CopyDecisions          bool                 `yaml:"copy_decisions"`
-	KeyFile                string               `yaml:"key_file"`
-	Link                   linkDocument         `yaml:"link"`
-	API                    apiDocument          `yaml:"api"`
-	Controllers            []controllerDocument `yaml:"controllers"`
-}
+	Version              int                     `yaml:"version" required:"true"`
+	ClusterID            string                  `yaml:"cluster_id" required:"true"`
+	MaxFaults            int                     `yaml:"max_faults" required:"true"`
+	Depth                int                     `yaml:"depth"`
+	MaxExcluded          *int                    `yaml:"max_excluded"`
+	MaxSetpointKilowatts *uint32                 `yaml:"max_setpoint_kw"`
+	RetentionSlots       int64                   `yaml:"retention_slots"`
+	KeyFile              string                  `yaml:"key_file"`
+	API                  apiDocument             `yaml:"api"`
+	Policy               policyDocument          `yaml:"policy"`
+	Link                 linkDocument            `yaml:"link"`
+	LinkClasses          map[string]linkDocument `yaml:"link_classes,omitempty"`
+	TrunkKbitPerSecond   float64                 `yaml:"trunk_kbit_s"`
+	Committee            []model.NodeID          `yaml:"committee,flow"`
+	Controllers          []controllerDocument    `yaml:"controllers" required:"true"`
 
-type linkDocument struct {
-	RateKbitPerSecond  float64 `yaml:"rate_kbit_s"`
-	DelayMilliseconds  float64 `yaml:"delay_ms"`
-	JitterMilliseconds float64 `yaml:"jitter_ms"`
-	LossPercent        float64 `yaml:"loss_percent"`
-	BudgetPerSlot      integer `yaml:"budget_per_slot"`
+	// The keys of removed switches are accepted without effect.
+	IgnoredCoordinatorCount int  `yaml:"first_round_coordinators,omitempty"`
+	IgnoredCopySwitch       bool `yaml:"copy_decisions,omitempty"`
 }
 
 type apiDocument struct {
@@ -46,58 +45,91 @@ type apiDocument struct {
 	TokenFile          string `yaml:"token_file"`
 }
 
+type policyDocument struct {
+	ConfirmationCount           int     `yaml:"confirmation_count"`
+	MinHoldMilliseconds         float64 `yaml:"min_hold_ms"`
+	RestoreStepKilowatts        uint32  `yaml:"restore_step_kw"`
+	RestoreIntervalMilliseconds float64 `yaml:"restore_interval_ms"`
+	RestoresOnlyOnRelease       bool    `yaml:"restore_only_on_release"`
+	IsShadow                    bool    `yaml:"shadow"`
+}
+
 type controllerDocument struct {
-	ID      integer `yaml:"id"`
-	Name    string  `yaml:"name"`
-	Address string  `yaml:"address"`
-	Zone    string  `yaml:"zone"`
+	ID                 int     `yaml:"id"`
+	Name               string  `yaml:"name" required:"true"`
+	Address            string  `yaml:"address" required:"true"`
+	Zone               string  `yaml:"zone" required:"true"`
+	LinkClass          string  `yaml:"link,omitempty"`
+	SheddableKilowatts *uint32 `yaml:"sheddable_kw,omitempty"`
+	ProposalCap        *uint32 `yaml:"proposal_cap_kw,omitempty"`
 }
 
-// integer refuses fractions, which the YAML library truncates for built-in integer types.
-type integer int64
-
-func (i *integer) UnmarshalYAML(node *yaml.Node) error {
-	if node.ShortTag() != "!!int" {
-		return fmt.Errorf("line %d: value=%.32q, expected an integer", node.Line, node.Value)
+func newDefaultDocument() document {
+	defaults := New(nil, 0)
+	return document{
+		Depth: defaults.Cluster.Depth, RetentionSlots: defaults.Cluster.RetentionSlots,
+		KeyFile: defaults.KeyFile, API: apiDocument{ListenHost: defaults.API.ListenHost.String()},
 	}
-	return node.Decode((*int64)(i))
-}
-
-// convertToDuration maps NaN and values that would overflow to a duration that validation refuses.
-func convertToDuration(milliseconds float64) time.Duration {
-	if !(math.Abs(milliseconds) < 1e12) {
-		return model.Never
-	}
-	return time.Duration(math.Round(milliseconds * float64(time.Millisecond)))
 }
 
 func newDocument(config *Config) document {
-	cluster, link := config.Cluster, config.Cluster.Link
+	cluster, policy := &config.Cluster, &config.Cluster.Policy
 	result := document{
-		Version:                clusterFileVersion,
-		ClusterID:              config.ClusterID,
-		MaxFaults:              new(integer(cluster.MaxFaults)),
-		Depth:                  integer(cluster.Depth),
-		MaxExcluded:            new(integer(cluster.MaxExcluded)),
-		MaxSetpointKilowatts:   integer(cluster.MaxSetpointKilowatts),
-		RetentionSlots:         integer(cluster.RetentionSlots),
-		FirstRoundCoordinators: integer(cluster.FirstRoundCoordinators),
-		CopyDecisions:          cluster.CopyDecisions,
-		KeyFile:                config.KeyFile,
-		Link: linkDocument{link.RateKbitPerSecond, timeutil.ConvertToMilliseconds(link.Delay), timeutil.ConvertToMilliseconds(link.Jitter),
-			link.LossPercent, integer(link.BudgetPerSlot)},
-		API: apiDocument{config.API.ListenHost.String(), config.API.TLSCertificateFile, config.API.TLSKeyFile, config.API.TokenFile},
+		Version:              clusterFileVersion,
+		ClusterID:            config.ClusterID,
+		MaxFaults:            cluster.MaxFaults,
+		Depth:                cluster.Depth,
+		MaxExcluded:          &cluster.MaxExcluded,
+		MaxSetpointKilowatts: &cluster.MaxSetpointKilowatts,
+		RetentionSlots:       cluster.RetentionSlots,
+		KeyFile:              config.KeyFile,
+		API:                  apiDocument{config.API.ListenHost.String(), config.API.TLSCertificateFile, config.API.TLSKeyFile, config.API.TokenFile},
+		Policy: policyDocument{
+			max(policy.ConfirmationCount, 1), timeutil.ConvertToMilliseconds(policy.MinHold), policy.RestoreStepKilowatts,
+			timeutil.ConvertToMilliseconds(policy.RestoreInterval), policy.RestoresOnlyOnRelease, policy.IsShadow,
+		},
+		Link:               newLinkDocument(cluster.Link),
+		LinkClasses:        map[string]linkDocument{},
+		TrunkKbitPerSecond: cluster.TrunkKbitPerSecond,
+		Committee:          membership.GetCommittee(cluster),
+	}
+	classes, classNumbers := config.indexLinks()
+	for _, class := range classes {
+		result.LinkClasses[class.Name] = newLinkDocument(class.Link)
 	}
 	for id, controller := range config.Controllers {
-		result.Controllers = append(result.Controllers, controllerDocument{integer(id), controller.Name, controller.Address.String(), controller.Zone})
+		entry := controllerDocument{ID: id, Name: controller.Name, Address: controller.Address.String(), Zone: controller.Zone}
+		if classNumbers[id] > 0 {
+			entry.LinkClass = classes[classNumbers[id]-1].Name
+		}
+		if len(policy.SheddableKilowatts) > 0 {
+			entry.SheddableKilowatts = &policy.SheddableKilowatts[id]
+		}
+		if len(policy.ProposalCaps) > 0 && policy.ProposalCaps[id] != model.NoProposalCap {
+			entry.ProposalCap = &policy.ProposalCaps[id]
+		}
+		result.Controllers = append(result.Controllers, entry)
 	}
 	return result
+}
+
+// collectValues returns one value per entry, with fallback for an entry without one, or nil if no entry has one.
+func collectValues[Entry any](entries []Entry, fallback uint32, getValue func(Entry) *uint32) (values []uint32) {
+	for id, entry := range entries {
+		if value := getValue(entry); value != nil {
+			if values == nil {
+				values = slices.Repeat([]uint32{fallback}, len(entries))
+			}
+			values[id] = *value
+		}
+	}
+	return values
 }
 
 func (d *document) buildControllers() ([]Controller, error) {
 	controllers := make([]Controller, len(d.Controllers))
 	for index, entry := range d.Controllers {
-		if int64(entry.ID) != int64(index) {
+		if entry.ID != index {
 			return nil, fmt.Errorf("controllers[%d]: id=%d, expected %d: ids ascend from 0", index, entry.ID, index)
 		}
 		address, err := parseAddress(entry.Address)
@@ -109,41 +141,89 @@ func (d *document) buildControllers() ([]Controller, error) {
 	return controllers, nil
 }
 
+func (d *document) buildPolicy() model.Policy {
+	return model.Policy{
+		ConfirmationCount:     d.Policy.ConfirmationCount,
+		MinHold:               ConvertToDuration(d.Policy.MinHoldMilliseconds),
+		RestoreStepKilowatts:  d.Policy.RestoreStepKilowatts,
+		RestoreInterval:       ConvertToDuration(d.Policy.RestoreIntervalMilliseconds),
+		RestoresOnlyOnRelease: d.Policy.RestoresOnlyOnRelease,
+		IsShadow:              d.Policy.IsShadow,
+		SheddableKilowatts:    collectValues(d.Controllers, 0, func(entry controllerDocument) *uint32 { return entry.SheddableKilowatts }),
+		ProposalCaps:          collectValues(d.Controllers, model.NoProposalCap, func(entry controllerDocument) *uint32 { return entry.ProposalCap }),
+	}
+}
+
+func (d *document) setLinks(config *Config) error {
+	cluster := &config.Cluster
+	cluster.Link, cluster.TrunkKbitPerSecond = d.Link.applyTo(cluster.Link), d.TrunkKbitPerSecond
+	if err := cluster.Link.Validate(); err != nil {
+		return fmt.Errorf("link.%w", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.LinkClasses)) {
+		config.LinkClasses = append(config.LinkClasses, LinkClass{name, d.LinkClasses[name].applyTo(cluster.Link)})
+	}
+	for id, entry := range d.Controllers {
+		if entry.LinkClass == "" {
+			continue
+		}
+		class, found := d.LinkClasses[entry.LinkClass]
+		if !found {
+			return fmt.Errorf("controllers[%d]: link=%.64q, expected a name in link_classes", id, entry.LinkClass)
+		}
+		if cluster.Links == nil {
+			cluster.Links = slices.Repeat([]model.Link{cluster.Link}, len(d.Controllers))
+		}
+		cluster.Links[id] = class.applyTo(cluster.Link)
+	}
+	return validateLinkClasses(config.LinkClasses)
+}
+
+// checkVersion keeps an edit of the links from moving the committee, which holds the votes: version 1 has
+// equal links and derives the committee from them, and version 2 states it.
+func (d *document) checkVersion(cluster model.Cluster) error {
+	if d.Version > 1 && len(d.Committee) > 0 {
+		return nil
+	}
+	hasNewKeys := len(d.Committee) > 0 || len(d.LinkClasses) > 0 || d.TrunkKbitPerSecond != 0 || d.Link.OverheadBytes != nil || d.Policy != policyDocument{} ||
+		cluster.Policy.SheddableKilowatts != nil || cluster.Policy.ProposalCaps != nil
+	if d.Version == 1 && !hasNewKeys {
+		return nil
+	}
+	cluster.Links, cluster.Committee = nil, nil
+	remedy := `; a cluster that was created with version 1 has "committee: ` + formatIDs(membership.GetCommittee(&cluster)) + `"`
+	if d.Version == 1 {
+		return errors.New("version=1, but the file has keys of version 2: set version to 2 and state the committee" + remedy)
+	}
+	return errors.New("committee is required" + remedy)
+}
+
 func (d *document) buildConfig() (*Config, error) {
-	if d.Version != clusterFileVersion {
-		return nil, fmt.Errorf("version=%d, expected %d", d.Version, clusterFileVersion)
-	}
-	if d.MaxFaults == nil {
-		return nil, fmt.Errorf("max_faults is missing, expected 0 to %d", (len(d.Controllers)-1)/2)
-	}
-	if d.MaxSetpointKilowatts < 1 || d.MaxSetpointKilowatts >= math.MaxUint32 {
-		return nil, fmt.Errorf("max_setpoint_kw=%d, expected 1 to %d", d.MaxSetpointKilowatts, int64(math.MaxUint32-1))
-	}
 	controllers, err := d.buildControllers()
 	if err != nil {
 		return nil, err
 	}
-	config := New(controllers, int(*d.MaxFaults))
+	config := New(controllers, d.MaxFaults)
 	cluster := &config.Cluster
-	if d.MaxExcluded != nil {
-		cluster.MaxExcluded = int(*d.MaxExcluded)
+	cluster.Depth, cluster.RetentionSlots, cluster.Committee, cluster.Policy = d.Depth, d.RetentionSlots, d.Committee, d.buildPolicy()
+	defaultMaxSetpoint, err := GetDefaultMaxSetpoint(&cluster.Policy)
+	if err != nil {
+		return nil, err
 	}
-	cluster.Depth = int(d.Depth)
-	cluster.MaxSetpointKilowatts = uint32(d.MaxSetpointKilowatts)
-	cluster.RetentionSlots = int64(d.RetentionSlots)
-	cluster.FirstRoundCoordinators = int(d.FirstRoundCoordinators)
-	cluster.CopyDecisions = d.CopyDecisions
-	cluster.Link = model.Link{
-		RateKbitPerSecond: d.Link.RateKbitPerSecond,
-		Delay:             convertToDuration(d.Link.DelayMilliseconds),
-		Jitter:            convertToDuration(d.Link.JitterMilliseconds),
-		LossPercent:       d.Link.LossPercent,
-		BudgetPerSlot:     int(d.Link.BudgetPerSlot),
-	}
+	cluster.MaxExcluded, cluster.MaxSetpointKilowatts = getValueOr(d.MaxExcluded, cluster.MaxExcluded), getValueOr(d.MaxSetpointKilowatts, defaultMaxSetpoint)
 	config.ClusterID, config.KeyFile = d.ClusterID, d.KeyFile
 	config.API = API{TLSCertificateFile: d.API.TLSCertificateFile, TLSKeyFile: d.API.TLSKeyFile, TokenFile: d.API.TokenFile}
 	if config.API.ListenHost, err = netip.ParseAddr(d.API.ListenHost); err != nil {
 		return nil, fmt.Errorf("api.listen_host=%.64q, expected an IP address without a port", d.API.ListenHost)
 	}
-	return config, config.Validate()
+	if err := d.setLinks(config); err != nil {
+		return nil, err
+	}
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	if err := d.checkVersion(*cluster); err != nil {
+		return nil, err
+	}
+	return config.Normalize(), nil
 }

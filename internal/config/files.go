@@ -3,36 +3,28 @@ package config
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
 
+	"github.com/mistral-grid/gridpact/internal/inputfile"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
-
-func readBoundedFile(path string, maxBytes int64) ([]byte, fs.FileInfo, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, nil, err
-	}
-	content, err := io.ReadAll(io.LimitReader(file, maxBytes+1))
-	if err == nil && int64(len(content)) > maxBytes {
-		err = fmt.Errorf("%s: size exceeds the limit of %d bytes", path, maxBytes)
-	}
-	return content, info, err
-}
 
 // ReadPrivateFile reads a file of secrets. It refuses one to which other users have access.
 func ReadPrivateFile(path string) ([]byte, error) {
 	const maxPrivateFileBytes = 64 << 10
-	content, info, err := readBoundedFile(path, maxPrivateFileBytes)
+	file, err := inputfile.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := inputfile.ReadOpened(file, maxPrivateFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}

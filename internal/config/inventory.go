@@ -2,65 +2,191 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"net"
-	"net/netip"
-	"strconv"
+	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/mistral-grid/gridpact/internal/csvtable"
+	"github.com/mistral-grid/gridpact/internal/numeral"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// LoadInventory reads a CSV file with the columns name, address and zone, and
-// optionally port. Rows become controllers 0, 1, and so on. An address
-// without a port gets defaultPort.
-func LoadInventory(path string, defaultPort int) ([]Controller, error) {
-	columns := []csvtable.Column{
-		{Name: "name"},
-		{Name: "address", Aliases: []string{"ip", "ip address"}},
-		{Name: "zone"},
-		{Name: "port", Optional: true},
-	}
-	var controllers []Controller
-	var lines []int
-	zoneSpellings := map[string]string{}
-	err := csvtable.ReadFile(path, columns, func(row csvtable.Row) error {
-		if len(controllers) == model.MaxControllers {
-			return fmt.Errorf("expected at most %d controllers", model.MaxControllers)
-		}
-		name, zone := row.Fields[0], row.Fields[2]
-		if strings.ContainsRune(name+zone, utf8.RuneError) {
-			return fmt.Errorf("name=%.64q or zone=%.64q is not UTF-8: save the file as CSV UTF-8", name, zone)
-		}
-		address, err := parseInventoryAddress(row.Fields[1], row.Fields[3], defaultPort)
-		// Zones that differ only in letter case are one zone, spelled as in its first row.
-		zoneKey := strings.ToLower(zone)
-		zoneSpellings[zoneKey] = cmp.Or(zoneSpellings[zoneKey], zone)
-		controllers = append(controllers, Controller{Name: name, Address: address, Zone: zoneSpellings[zoneKey]})
-		lines = append(lines, row.Line)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if len(controllers) < model.MinControllers {
-		return nil, fmt.Errorf("%s: %d controllers, expected at least %d", path, len(controllers), model.MinControllers)
-	}
-	if err := validateControllers(controllers, func(id int) string { return fmt.Sprint("line ", lines[id]) }); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return controllers, nil
+// SiteDefaults holds the values of a controller that has none of its own. A nil field stands for none.
+type SiteDefaults struct {
+	Link                            model.Link
+	SheddableKilowatts, ProposalCap *uint32
 }
 
-func parseInventoryAddress(text, port string, defaultPort int) (netip.AddrPort, error) {
-	if _, err := netip.ParseAddr(text); err == nil {
-		text = net.JoinHostPort(text, cmp.Or(port, strconv.Itoa(defaultPort)))
+// InventoryOptions holds what an inventory does not state.
+type InventoryOptions struct {
+	Format    csvtable.Format
+	MaxFaults int
+	// DefaultPort is for addresses without a port.
+	DefaultPort int
+	SiteDefaults
+}
+
+// inventory is the state of one LoadInventory call.
+type inventory struct {
+	InventoryOptions
+	rows     []inventoryRow
+	warnings []string
+}
+
+// LoadInventory reads a CSV file with a row for each controller; see docs/configuration.md. It returns a configuration that the
+// caller completes and validates, and a warning for each part of the file that it skipped or reinterpreted.
+func LoadInventory(path string, options InventoryOptions) (config *Config, warnings []string, err error) {
+	source := &inventory{InventoryOptions: options}
+	skipped, err := csvtable.ReadFile(path, options.Format, inventoryColumns, source.addRow)
+	if errors.Is(err, numeral.ErrAmbiguous) {
+		return nil, nil, fmt.Errorf(`%w: remove it, or set --decimal-mark to "." or ","`, err)
+	} else if err != nil {
+		return nil, nil, err
 	}
-	address, err := parseAddress(text)
-	if err == nil && port != "" && port != strconv.Itoa(int(address.Port())) {
-		err = fmt.Errorf("port=%.16q contradicts address=%s", port, address)
+	if len(skipped.Columns) > 0 {
+		source.addWarning("ignored the columns %.40q", skipped.Columns)
 	}
-	return address, err
+	if len(skipped.TotalLines) > 0 {
+		source.addWarning("ignored the totals in lines %.200s", fmt.Sprint(skipped.TotalLines))
+	}
+	if config, err = source.buildConfig(); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, source.warnings, nil
+}
+
+func (i *inventory) addWarning(format string, arguments ...any) {
+	i.warnings = append(i.warnings, fmt.Sprintf(format, arguments...))
+}
+
+func (i *inventory) addRow(row csvtable.Row) error {
+	parsed, err := parseInventoryRow(row, i.DefaultPort)
+	if err != nil {
+		return err
+	}
+	if len(i.rows) == model.MaxControllers {
+		return fmt.Errorf("expected at most %d controllers", model.MaxControllers)
+	}
+	i.rows = append(i.rows, parsed)
+	return nil
+}
+
+func (i *inventory) buildConfig() (*Config, error) {
+	if len(i.rows) < model.MinControllers {
+		return nil, fmt.Errorf("%d controllers, expected at least %d", len(i.rows), model.MinControllers)
+	}
+	i.mergeZones()
+	classes, err := i.listLinkClasses()
+	if err := cmp.Or(err, i.sortByID()); err != nil {
+		return nil, err
+	}
+	var controllers []Controller
+	for _, row := range i.rows {
+		controllers = append(controllers, row.Controller)
+	}
+	if err := validateControllers(controllers, func(id int) string { return fmt.Sprint("line ", i.rows[id].line) }); err != nil {
+		return nil, err
+	}
+	config := New(controllers, i.MaxFaults)
+	config.LinkClasses, config.Cluster.Link = classes, i.Link
+	i.setLoads(&config.Cluster.Policy)
+	return config, cmp.Or(i.setLinks(&config.Cluster, classes), i.setCommittee(&config.Cluster))
+}
+
+// mergeZones gives zones with nearly equal names the spelling of the first row.
+func (i *inventory) mergeZones() {
+	spellings, isReported := map[string]string{}, map[string]bool{}
+	for index := range i.rows {
+		row, key := &i.rows[index], foldLabel(i.rows[index].Zone)
+		spellings[key] = cmp.Or(spellings[key], row.Zone)
+		if row.Zone == "" {
+			continue
+		}
+		if !strings.EqualFold(row.Zone, spellings[key]) && !isReported[row.Zone] {
+			i.addWarning("line %d: read zone %.64q as %.64q", row.line, row.Zone, spellings[key])
+		}
+		row.Zone, isReported[row.Zone] = spellings[key], true
+	}
+}
+
+// listLinkClasses defines each class by its first row, and gives the later rows of the class its spelling.
+func (i *inventory) listLinkClasses() (classes []LinkClass, err error) {
+	names := map[string]string{}
+	for index := range i.rows {
+		row, key := &i.rows[index], foldLabel(i.rows[index].linkClass)
+		if row.linkClass != "" && names[key] == "" {
+			class := LinkClass{row.linkClass, row.link.applyTo(i.Link)}
+			if err := cmp.Or(validateLabel("link", class.Name), class.Link.Validate()); err != nil {
+				return nil, fmt.Errorf("line %d: %w", row.line, err)
+			}
+			if row.link == (linkDocument{}) {
+				i.addWarning("line %d: link %q has no rate_kbit_s, delay_ms or other figure in its first row, so it is the default link", row.line, class.Name)
+			}
+			classes, names[key] = append(classes, class), class.Name
+		}
+		if row.linkClass != "" {
+			row.linkClass = names[key]
+		}
+	}
+	return classes, nil
+}
+
+// sortByID applies the id column, unless it is absent or empty.
+func (i *inventory) sortByID() error {
+	if !slices.ContainsFunc(i.rows, func(row inventoryRow) bool { return row.id != nil }) {
+		return nil
+	}
+	sorted := make([]inventoryRow, len(i.rows))
+	for _, row := range i.rows {
+		switch {
+		case row.id == nil:
+			return fmt.Errorf("line %d: id is empty, expected one in every row or in none", row.line)
+		case *row.id >= len(sorted):
+			return fmt.Errorf("line %d: id=%d, expected 0 to %d: %s", row.line, *row.id, len(sorted)-1, idRemedy)
+		case sorted[*row.id].id != nil:
+			return fmt.Errorf("line %d: id=%d duplicates line %d", row.line, *row.id, sorted[*row.id].line)
+		}
+		sorted[*row.id] = row
+	}
+	i.rows = sorted
+	return nil
+}
+
+func (i *inventory) setLinks(cluster *model.Cluster, classes []LinkClass) error {
+	baseLinks := map[string]model.Link{"": i.Link}
+	for _, class := range classes {
+		baseLinks[class.Name] = class.Link
+	}
+	for _, row := range i.rows {
+		link := row.link.applyTo(baseLinks[row.linkClass])
+		if err := link.Validate(); err != nil {
+			return fmt.Errorf("line %d: %w", row.line, err)
+		}
+		cluster.Links = append(cluster.Links, link)
+	}
+	return nil
+}
+
+func (i *inventory) setLoads(policy *model.Policy) {
+	policy.SheddableKilowatts = collectValues(i.rows, 0, func(row inventoryRow) *uint32 { return cmp.Or(row.sheddableKilowatts, i.SheddableKilowatts) })
+	policy.ProposalCaps = collectValues(i.rows, model.NoProposalCap, func(row inventoryRow) *uint32 { return cmp.Or(row.proposalCap, i.ProposalCap) })
+	index := slices.IndexFunc(i.rows, func(row inventoryRow) bool { return row.sheddableKilowatts == nil })
+	if index >= 0 && policy.SheddableKilowatts != nil && i.SheddableKilowatts == nil {
+		i.addWarning("line %d: sheddable_kw is empty; this and any other such site sheds nothing", i.rows[index].line)
+	}
+}
+
+// setCommittee applies the acceptor column, unless it is absent or empty.
+func (i *inventory) setCommittee(cluster *model.Cluster) error {
+	hasColumn := false
+	for id, row := range i.rows {
+		if hasColumn = hasColumn || row.isAcceptor != nil; getValueOr(row.isAcceptor, false) {
+			cluster.Committee = append(cluster.Committee, model.NodeID(id))
+		}
+	}
+	if expected := model.GetCommitteeSize(len(i.rows), i.MaxFaults); hasColumn && len(cluster.Committee) != expected {
+		return fmt.Errorf("the acceptor column marks %d controllers, expected %d for max_faults=%d, or an empty column", len(cluster.Committee), expected, i.MaxFaults)
+	}
+	return nil
 }

@@ -1,41 +1,121 @@
 package config
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/csvtable"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
+
+func newInventoryOptions() InventoryOptions {
+	return InventoryOptions{MaxFaults: 1, DefaultPort: DefaultBasePort, SiteDefaults: SiteDefaults{Link: model.GetReferenceLink()}}
+}
 
 func TestInventoryFormsReadAlike(t *testing.T) {
 	expected := []Controller{
-		{"Sud, Ünter", netip.MustParseAddrPort("10.0.0.1:12000"), "North"},
+		{"Sud, Ünter", netip.MustParseAddrPort("10.0.0.1:12000"), "Rhône"},
 		{"b", netip.MustParseAddrPort("10.0.0.2:13000"), "South"},
-		{"c", netip.MustParseAddrPort("10.0.0.3:12000"), "North"},
+		{"c", netip.MustParseAddrPort("10.0.0.3:12000"), "Rhône"},
 	}
-	for name, content := range map[string]string{
-		"clean":       "name,address,zone\n\"Sud, Ünter\",10.0.0.1:12000,North\nb,10.0.0.2:13000,South\nc,10.0.0.3,North\n",
-		"spreadsheet": "\ufeffSubstations;;;\r\n;;;\r\nZone;Name;IP Address;Notes\r\nNorth;Sud, Ünter; 10.0.0.1 ;x\r\n;;;\r\nSouth;b;10.0.0.2:13000;\r\nNORTH;c;10.0.0.3;\r\n",
-		"port column": "name\taddress\tport\tzone\nSud, Ünter\t10.0.0.1\t\tNorth\nb\t10.0.0.2\t13000\tSouth\nc\t10.0.0.3:12000\t12000\tNorth",
+	for _, test := range []struct{ content, encoding, expectedWarnings string }{
+		{"name,address,zone\n\"Sud, Ünter\",10.0.0.1:12000,Rhône\nb,10.0.0.2:13000,South\nc,10.0.0.3,Rho\u0302ne\n", "", "[]"},
+		{
+			"\ufeffSubstations;;;\r\n;;;\r\nRegion;Substation Name;IP Address;Notes\r\n-;(text);(IPv4);\r\nRhône;Sud, Ünter; 10.0.0.1 ;x\r\n;;;\r\n" +
+				"South;b;10.0.0.2:13000;\r\nRHÔNE;c;10.0.0.3;\r\nTotal;3;;\r\n",
+			"", `[ignored the columns ["Notes"] ignored the totals in lines [9]]`,
+		},
+		{"name\taddress\tport\tzone\nSud, \xdcnter\t10.0.0.1\t\tRh\xf4ne\nb\t10.0.0.2\t13 000\tSouth\nc\t10.0.0.3:12000\t012000\tRhone", "windows-1252", `[line 4: read zone "Rhone" as "Rhône"]`},
+		{"ID|name|address|zone|region\n2|c|10.0.0.3|Rhône|x\n00|Sud, Ünter|10.0.0.1|Rhône|y\n1|b|10.0.0.2:13000|South|z\n", "", `[ignored the columns ["region"]]`},
 	} {
-		if actual, err := LoadInventory(writeTemporaryFile(t, content), DefaultBasePort); err != nil || !slices.Equal(actual, expected) {
-			t.Errorf("%s: controllers=%v error=%v, expected %v", name, actual, err, expected)
+		options := newInventoryOptions()
+		options.Format.Encoding = test.encoding
+		config, warnings, err := LoadInventory(writeTemporaryFile(t, test.content), options)
+		testutil.RequireNoError(t, err)
+		if !slices.Equal(config.Controllers, expected) || fmt.Sprint(warnings) != test.expectedWarnings {
+			t.Errorf("content=%q: controllers=%v warnings=%v, expected %v and %s", test.content, config.Controllers, warnings, expected, test.expectedWarnings)
 		}
+	}
+}
+
+func TestInventorySetsLinksLoadsAndCommittee(t *testing.T) {
+	const content = `Site;IP;Area;Acceptor;Link type;Bandwidth;Delay (ms);Jitter (ms);Loss %;budget_per_slot;Sheddable load;Proposal cap (kW)
+;;;;;Mbit/s;;;;;MW;
+Aston;10.1.0.2;North;yes;;;;;;;12;
+Aston Cross;10.1.1.2;North;x;;2,048;;;;;8,5;
+Bexley;10.2.0.2;South;TRUE;;;;;;;30;40.000
+Corby;10.3.0.2;East;1;;;;;;;;
+Derby;10.4.0.2;West;;channel;64 kbit/s;9;;;16;1,5;0
+Epsom;10.5.0.2:13000;South;Y;lte;;30;25;1,5%;;4;
+`
+	expected, options := loadExample(t), newInventoryOptions()
+	options.Link, options.Format = expected.Cluster.Link, csvtable.Format{DecimalMark: ","}
+	actual, warnings, err := LoadInventory(writeTemporaryFile(t, content), options)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "warnings", fmt.Sprint(warnings), "[line 6: sheddable_kw is empty; this and any other such site sheds nothing]")
+	slices.Sort(expected.Cluster.Committee)
+	for _, change := range Diff(expected, actual) {
+		if !slices.Contains([]string{"cluster_id", "max_setpoint_kw", "trunk_kbit_s"}, change.Key) && !strings.HasPrefix(change.Key, "policy.") {
+			t.Errorf("unexpected difference from %s: %v", examplePath, change)
+		}
+	}
+}
+
+func TestLaterRowsInheritTheirLinkClass(t *testing.T) {
+	const content = "name,address,zone,link,delay_ms,jitter_ms\na,10.0.0.1,z,LTE,30,25\nb,10.0.0.2,z,lte,,\nc,10.0.0.3,z,lte,40,\nd,10.0.0.4,z,fibre,,\n"
+	config, warnings, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
+	testutil.RequireNoError(t, err)
+	var links []string
+	for id, entry := range newDocument(config).Controllers {
+		links = append(links, fmt.Sprint(entry.LinkClass, "/", config.Cluster.Links[id].Delay, "/", config.Cluster.Links[id].Jitter))
+	}
+	testutil.RequireEqual(t, "links", fmt.Sprint(links), "[LTE/30ms/25ms LTE/30ms/25ms 1000k_40ms/40ms/25ms /5ms/2ms]")
+	if len(warnings) != 1 || !strings.Contains(warnings[0], `line 5: link "fibre" has no`) {
+		t.Errorf("warnings=%q, expected one about line 5", warnings)
 	}
 }
 
 func TestBadInventoryRowIsNamed(t *testing.T) {
 	for row, expected := range map[string]string{
-		"A,10.0.0.3,z":        `line 6: name="A" duplicates line 3`,
-		"c,10.0.0.2:12000,z":  "line 6: address=10.0.0.2:12000 duplicates line 5",
-		"c,10.0.0.300,z":      `line 6: address="10.0.0.300"`,
-		"c,10.0.0.3:0,z":      "line 6: address=10.0.0.3:0",
-		"c,10.0.0.3:1,z,2":    `line 6: port="2" contradicts`,
-		"c,10.0.0.3,":         `line 6: zone=""`,
-		"caf\xe9,10.0.0.3,z":  "save the file as CSV UTF-8",
-		"\"c\nd\",10.0.0.3,z": "without control characters",
-		"":                    "2 controllers, expected at least 3",
+		"A;10.0.0.3;z":           `line 6: name="A" duplicates line 3`,
+		"c;10.0.0.2:12000;z":     "line 6: address=10.0.0.2:12000 duplicates line 5",
+		"c;10.0.0.300;z":         `line 6: address="10.0.0.300"`,
+		"c;10.0.0.3:0;z":         "line 6: address=10.0.0.3:0",
+		"c;fe80::1;z":            "line 6: address=[fe80::1]:12000 is link-local",
+		"c;10.0.0.3:1;z;2":       "line 6: port=2 contradicts",
+		"c;10.0.0.3;":            `line 6: zone=""`,
+		"caf\xe9;10.0.0.3;z":     "--encoding windows-1252",
+		"\"c\nd\";10.0.0.3;z":    "without control characters",
+		"":                       "2 controllers, expected at least 3",
+		"c;10.0.0.3;z;;2":        "line 3: id is empty",
+		"c;10.0.0.3;z;;SS-7":     `line 6: id="SS-7", expected an integer: ids run from 0`,
+		"c;10.0.0.3;z;;;yes":     "marks 1 controllers, expected 3 for max_faults=1",
+		"c;10.0.0.3;z;;;maybe":   `line 6: acceptor="maybe"`,
+		"c;10.0.0.3;z;;;;101":    "line 6: delay_ms=101, expected 0 to 100",
+		"c;10.0.0.3;z;;;;;-1":    `line 6: sheddable_kw="-1", expected 0 to`,
+		"c;10.0.0.3;z;;;;;1.500": "--decimal-mark",
 	} {
-		_, err := LoadInventory(writeTemporaryFile(t, "Title\nname,address,zone,port\na,10.0.0.1,z\n\nb,10.0.0.2,z\n"+row), DefaultBasePort)
+		content := "Title\nname;address;zone;port;id;acceptor;delay_ms;sheddable_kw\na;10.0.0.1;z\n\nb;10.0.0.2;z\n" + row
+		_, _, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
 		requireErrorText(t, err, expected)
 	}
+	for ids, expected := range map[[3]int]string{{1, 2, 3}: "line 4: id=3, expected 0 to 2", {1, 0, 1}: "line 4: id=1 duplicates line 2"} {
+		content := fmt.Sprintf("id,name,address,zone\n%d,a,10.0.0.1,z\n%d,b,10.0.0.2,z\n%d,c,10.0.0.3,z\n", ids[0], ids[1], ids[2])
+		_, _, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
+		requireErrorText(t, err, expected)
+	}
+}
+
+func FuzzInventory(f *testing.F) {
+	f.Add("id;name;address;zone;link;rate;sheddable_kw;acceptor\n;;;;;kbit/s\n1;a;10.0.0.1;z;l;64;1,5;x\n0;b;10.0.0.2;Z;L;;;x\n2;c;10.0.0.3;y;;;;x\nTotal;;\n")
+	f.Fuzz(func(t *testing.T, content string) {
+		config, _, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())
+		if err == nil && config.Validate() == nil {
+			requireRoundTrip(t, config)
+		}
+	})
 }

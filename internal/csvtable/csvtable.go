@@ -1,104 +1,140 @@
-// Package csvtable reads named columns from a CSV file as spreadsheets save
-// it: with any common separator, title lines, empty rows, extra columns, and
-// column names in any letter case and order.
+// Package csvtable reads named columns from a CSV file as spreadsheets save it:
+// with any common separator, title lines, a row of units, empty rows, totals,
+// extra columns, and column names in any letter case and order.
 package csvtable
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
+	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/mistral-grid/gridpact/internal/inputfile"
+	"github.com/mistral-grid/gridpact/internal/numeral"
 )
 
-// MaxFileSizeBytes is the size above which a file is refused.
-const MaxFileSizeBytes = 64 << 20
+const (
+	// MaxFileSizeBytes is the size above which a file is refused.
+	MaxFileSizeBytes = 64 << 20
+	maxRowSizeBytes  = 64 << 10
+)
 
 // Column describes one column to read.
 type Column struct {
+	// Name takes precedence over Aliases.
 	Name    string
 	Aliases []string
 	// Optional columns may be absent from the header; their fields are then empty.
 	Optional bool
+	// Units is nil for a column without a unit. Otherwise Name implies the factor 1, and an
+	// alias needs a unit: after it in the header, in a row of units, or after each value.
+	Units Units
 }
 
-// Row is one non-empty data row.
-type Row struct {
-	// Line is the line number in the file, from 1.
-	Line int
-	// Fields holds the trimmed text of each requested column, in the requested
-	// order. The slice is reused for the next row.
-	Fields []string
+// Format holds what cannot be told from the content of a file.
+type Format struct {
+	// Encoding is a WHATWG label, or empty for UTF-8. A byte order mark overrides it.
+	Encoding string
+	// DecimalMark defaults to a point in a file that commas separate.
+	DecimalMark numeral.DecimalMark
 }
 
-// ReadFile calls visit for each data row. Errors name the file and the line.
-func ReadFile(path string, columns []Column, visit func(Row) error) error {
-	file, err := os.Open(path)
+// Skipped lists what a file holds besides the requested data.
+type Skipped struct {
+	Columns    []string
+	TotalLines []int
+}
+
+// ReadFile is Read for a file. Errors name the path.
+func ReadFile(path string, format Format, columns []Column, visit func(Row) error) (Skipped, error) {
+	content, err := inputfile.Read(path, MaxFileSizeBytes)
 	if err != nil {
-		return err
+		return Skipped{}, err
 	}
-	defer func() { _ = file.Close() }()
-	if err := Read(file, columns, visit); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	skipped, err := Read(content, format, columns, visit)
+	if err != nil {
+		return skipped, fmt.Errorf("%s: %w", path, err)
 	}
-	return nil
+	return skipped, nil
 }
 
-// Read calls visit for each data row. Errors name the line.
-func Read(reader io.Reader, columns []Column, visit func(Row) error) error {
-	limited := &io.LimitedReader{R: reader, N: MaxFileSizeBytes + 1}
-	content, err := io.ReadAll(transform.NewReader(limited, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
+// Read calls visit for each data row. Errors name the line. A row that is labelled as a
+// total is skipped if visit refuses it, so visit must have no effect when it returns an error.
+func Read(content []byte, format Format, columns []Column, visit func(Row) error) (Skipped, error) {
+	encoding, err := htmlindex.Get(cmp.Or(format.Encoding, "utf-8"))
 	if err != nil {
-		return err
+		return Skipped{}, fmt.Errorf("encoding=%.40q, expected a name such as utf-8, windows-1252 or utf-16le", format.Encoding)
 	}
-	if limited.N == 0 {
-		return fmt.Errorf("file exceeds the limit of %d bytes", MaxFileSizeBytes)
+	if !slices.Contains([]numeral.DecimalMark{numeral.MarkUnknown, numeral.MarkPoint, numeral.MarkComma}, format.DecimalMark) {
+		return Skipped{}, fmt.Errorf(`decimal mark=%.8q, expected "." or ","`, format.DecimalMark)
+	}
+	if content, _, err = transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), content); err != nil {
+		return Skipped{}, err
 	}
 	header, body, err := findHeader(lineEndings.Replace(string(content)), columns)
 	if err != nil {
-		return err
+		return Skipped{}, err
 	}
-	records := newRecordReader(body, header.separator)
-	row := Row{Fields: make([]string, len(columns))}
-	for {
+	if header.decimalMark = format.DecimalMark; header.separator == ',' {
+		header.decimalMark = cmp.Or(format.DecimalMark, numeral.MarkPoint)
+	}
+	totalLines, err := header.readRows(body, visit)
+	return Skipped{header.listOtherColumns(), totalLines}, err
+}
+
+func (h *header) readRows(body string, visit func(Row) error) (totalLines []int, err error) {
+	// The limit is renewed for each row. It keeps a row of millions of empty fields from being allocated.
+	limited := &io.LimitedReader{R: strings.NewReader(body)}
+	records, row := newRecordReader(limited, h.separator), Row{header: h, Fields: make([]string, len(h.columns))}
+	for rowCount := 0; ; {
+		limited.N = maxRowSizeBytes
 		record, err := records.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-			return fmt.Errorf("line %d: %w", header.line+parseError.StartLine, parseError.Err)
+		parseError, isParseError := errors.AsType[*csv.ParseError](err)
+		switch {
+		case errors.Is(err, io.EOF) && limited.N > 0:
+			return totalLines, nil
+		case limited.N == 0:
+			return nil, fmt.Errorf("after line %d: the next row exceeds the limit of %d bytes, or a quote is not closed", max(row.Line, h.line), maxRowSizeBytes)
+		case isParseError:
+			return nil, fmt.Errorf("line %d: %w", h.line+parseError.StartLine, parseError.Err)
 		}
 		line, _ := records.FieldPos(0)
-		row.Line = header.line + line
-		record = trimRecord(record)
-		if len(record) == 0 || slices.Equal(record, header.names) {
+		row.Line = h.line + line
+		if record = trimRecord(record); len(record) == 0 || slices.Equal(record, h.names) {
 			continue
 		}
-		if len(record) > header.fieldCount {
-			return fmt.Errorf("line %d: %d fields, expected at most %d as in the header; quote a value that contains %q",
-				row.Line, len(record), header.fieldCount, header.separator)
-		}
-		for column, index := range header.indexes {
-			row.Fields[column] = ""
-			if index >= 0 && index < len(record) {
-				row.Fields[column] = record[index]
+		rowCount++
+		switch err = row.setFields(record); {
+		case err != nil:
+		case rowCount == 1 && row.holdsUnits():
+			err = h.setUnits(row.Fields)
+		default:
+			if err = visit(row); err != nil && isTotal(record) {
+				totalLines, err = append(totalLines, row.Line), nil
 			}
 		}
-		if err := visit(row); err != nil {
-			return fmt.Errorf("line %d: %w", row.Line, err)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}
+}
+
+// isTotal examines the first field that is not empty.
+func isTotal(record []string) bool {
+	return slices.Contains([]string{"total", "totals", "grandtotal", "subtotal", "sum"}, normalizeName(cmp.Or(record...)))
 }
 
 var lineEndings = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 
-func newRecordReader(text string, separator rune) *csv.Reader {
-	reader := csv.NewReader(strings.NewReader(text))
+func newRecordReader(input io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(input)
 	reader.Comma = separator
 	reader.FieldsPerRecord = -1
 	reader.ReuseRecord = true

@@ -5,37 +5,42 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/mistral-grid/gridpact/internal/numeral"
 )
 
 const (
-	maxHeaderLine        = 50
-	maxHeaderLengthBytes = 64 << 10
-	separators           = ",;\t|"
+	maxHeaderLine = 50
+	separators    = ",;\t|"
 )
 
 type header struct {
-	line       int
-	separator  rune
-	fieldCount int
-	names      []string
-	// indexes holds the field index of each requested column, or -1.
+	line        int
+	separator   rune
+	decimalMark numeral.DecimalMark
+	fieldCount  int
+	names       []string
+	columns     []Column
+	// indexes holds the field index of each column, or -1.
 	indexes []int
+	// factors holds the factor of each column's unit, or 0 while the unit is unknown.
+	factors []float64
 }
 
 // findHeader returns the first line that names every required column, and the text after it.
-func findHeader(text string, columns []Column) (header, string, error) {
+func findHeader(text string, columns []Column) (*header, string, error) {
 	var fewestMissing []string
 	for line := 1; line <= maxHeaderLine; line++ {
 		var candidate string
 		candidate, text, _ = strings.Cut(text, "\n")
-		if len(candidate) > maxHeaderLengthBytes {
-			return header{}, "", fmt.Errorf("line %d: length=%d bytes, expected at most %d", line, len(candidate), maxHeaderLengthBytes)
+		if len(candidate) > maxRowSizeBytes {
+			return nil, "", fmt.Errorf("line %d: length=%d bytes, expected at most %d", line, len(candidate), maxRowSizeBytes)
 		}
 		for _, separator := range separators {
 			// A title line need not be valid CSV; it then names no column.
-			record, _ := newRecordReader(candidate, separator).Read()
-			result := header{line: line, separator: separator, fieldCount: len(record), names: trimRecord(record)}
-			missing, err := result.matchColumns(columns)
+			record, _ := newRecordReader(strings.NewReader(candidate), separator).Read()
+			result := &header{line: line, separator: separator, fieldCount: len(record), names: trimRecord(record), columns: columns}
+			missing, err := result.matchColumns()
 			if len(missing) == 0 {
 				return result, text, err
 			}
@@ -44,34 +49,63 @@ func findHeader(text string, columns []Column) (header, string, error) {
 			}
 		}
 	}
-	return header{}, "", fmt.Errorf("no header row in the first %d lines: missing columns %s", maxHeaderLine, strings.Join(fewestMissing, ", "))
+	return nil, "", fmt.Errorf("no header row in the first %d lines: missing columns %s; expected CSV text", maxHeaderLine, strings.Join(fewestMissing, ", "))
 }
 
-// matchColumns sets indexes. It returns the missing required columns, and an error for a repeated column.
-func (h *header) matchColumns(columns []Column) (missing []string, err error) {
-	for _, column := range columns {
-		matches := func(name string) bool {
-			equals := func(other string) bool { return normalizeName(name) == normalizeName(other) }
-			return equals(column.Name) || slices.ContainsFunc(column.Aliases, equals)
+// listSpellings returns the normalized names of the column with the factors of their units, in order of precedence.
+func (c *Column) listSpellings() []map[string]float64 {
+	aliases := map[string]float64{}
+	for _, alias := range c.Aliases {
+		aliases[normalizeName(alias)] = 0
+		for unit, factor := range c.Units {
+			aliases[normalizeName(alias)+unit] = factor
 		}
-		index := slices.IndexFunc(h.names, matches)
-		h.indexes = append(h.indexes, index)
+	}
+	return []map[string]float64{{normalizeName(c.Name): 1}, aliases}
+}
+
+// matchColumns sets indexes and factors. It returns the missing required columns, and an error for a repeated column.
+func (h *header) matchColumns() (missing []string, err error) {
+	names := make([]string, len(h.names))
+	for index, name := range h.names {
+		names[index] = normalizeName(name)
+	}
+	for _, column := range h.columns {
+		index, factor := -1, 0.0
+		for _, spellings := range column.listSpellings() {
+			matches := func(name string) bool { _, found := spellings[name]; return found }
+			if index = slices.IndexFunc(names, matches); index < 0 {
+				continue
+			}
+			if other := slices.IndexFunc(names[index+1:], matches); other >= 0 {
+				err = fmt.Errorf("line %d: more than one column matches %q: %.40q and %.40q; rename or remove one", h.line, column.Name, h.names[index], h.names[index+1+other])
+			}
+			factor = spellings[names[index]]
+			break
+		}
+		h.indexes, h.factors = append(h.indexes, index), append(h.factors, factor)
 		if index < 0 && !column.Optional {
 			missing = append(missing, column.Name)
-		}
-		if slices.ContainsFunc(h.names[index+1:], matches) {
-			err = fmt.Errorf("line %d: more than one column matches %q; rename or remove all but one", h.line, column.Name)
 		}
 	}
 	return missing, err
 }
 
-// normalizeName makes "Setpoint (kW)" equal to "setpoint_kw".
+func (h *header) listOtherColumns() (names []string) {
+	for index, name := range h.names {
+		if name != "" && !slices.Contains(h.indexes, index) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// normalizeName makes "Setpoint (kW)" equal to "setpoint_kw", and "Loss %" to "loss_percent".
 func normalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
 		if unicode.IsLetter(character) || unicode.IsDigit(character) {
 			return unicode.ToLower(character)
 		}
 		return -1
-	}, name)
+	}, strings.ReplaceAll(name, "%", "percent"))
 }

@@ -63,6 +63,8 @@ type Options struct {
 	// SlotCount is the number of measured slots of each run, or 0 for a count that falls with the cluster size.
 	SlotCount int
 	Seed      int64
+	// LinkNames labels the link classes. It can be nil.
+	LinkNames map[model.Link]string
 }
 
 // Predict returns the plan of a cluster. It is deterministic. A cluster that is valid

@@ -1,7 +1,5 @@
 package scenario
 
-import "go.yaml.in/yaml/v3"
-
 const randomKeyword = "random"
 
 // Drawable is a number, or the keyword "random" for one that is drawn anew at each use.
@@ -10,12 +8,12 @@ type Drawable[T int | float64] struct {
 	Random bool
 }
 
-// UnmarshalYAML implements yaml.Unmarshaler.
-func (d *Drawable[T]) UnmarshalYAML(node *yaml.Node) error {
-	if d.Random = node.Value == randomKeyword; d.Random {
+// UnmarshalKeyword implements strictyaml.Unmarshaler.
+func (d *Drawable[T]) UnmarshalKeyword(text string) any {
+	if d.Random = text == randomKeyword; d.Random {
 		return nil
 	}
-	return node.Decode(&d.Value)
+	return &d.Value
 }
 
 // MarshalYAML implements yaml.Marshaler.

@@ -1,16 +1,15 @@
 package scenario
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
-	"reflect"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/mistral-grid/gridpact/internal/inputfile"
+	"github.com/mistral-grid/gridpact/internal/strictyaml"
 )
 
 // MaxFileSizeBytes is the size above which a scenario file is refused.
@@ -18,12 +17,7 @@ const MaxFileSizeBytes = 1 << 20
 
 // Load reads and validates a scenario file, and the proposal file that it names.
 func Load(path string) (*Scenario, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("read scenario: %w", err)
-	}
-	defer func() { _ = file.Close() }()
-	content, err := io.ReadAll(io.LimitReader(file, MaxFileSizeBytes+1))
+	content, err := inputfile.Read(path, MaxFileSizeBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
@@ -36,7 +30,9 @@ func Load(path string) (*Scenario, error) {
 func Parse(content []byte, path string) (*Scenario, error) {
 	scenario := New(0, 0, 0)
 	scenario.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
-	if err := decodeDocument(content, scenario); err != nil {
+	if err := strictyaml.Decode(content, scenario); errors.Is(err, strictyaml.ErrEmpty) {
+		return nil, fmt.Errorf("%w, expected at least controllers, max_faults and slots", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := scenario.Validate(); err != nil {
@@ -47,8 +43,7 @@ func Parse(content []byte, path string) (*Scenario, error) {
 		if !filepath.IsAbs(proposalPath) {
 			proposalPath = filepath.Join(filepath.Dir(path), proposalPath)
 		}
-		var err error
-		if proposals.rowsBySlot, err = readProposalFile(proposalPath, scenario.Controllers); err != nil {
+		if err := proposals.readFile(proposalPath, scenario.Controllers); err != nil {
 			return nil, fmt.Errorf("proposals.path: %w", err)
 		}
 	}
@@ -69,29 +64,4 @@ func (s *Scenario) Encode() ([]byte, error) {
 		}
 	}
 	return yaml.Marshal(&document)
-}
-
-func decodeDocument(content []byte, scenario *Scenario) error {
-	if len(content) > MaxFileSizeBytes {
-		return fmt.Errorf("file exceeds the limit of %d bytes", MaxFileSizeBytes)
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	var document, second yaml.Node
-	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-		return errors.New("file is empty, expected at least controllers, max_faults and slots")
-	} else if err != nil {
-		return err
-	}
-	if err := decoder.Decode(&second); !errors.Is(err, io.EOF) && (err != nil || second.Content[0].Tag != nullTag) {
-		return errors.New("file has more than one YAML document, expected one")
-	}
-	// Decode runs first because it bounds alias expansion. Its type errors do not name the key.
-	err := document.Decode(scenario)
-	if _, isTypeError := errors.AsType[*yaml.TypeError](err); err != nil && !isTypeError {
-		return err
-	}
-	if schemaError := checkSchema(document.Content[0], reflect.TypeFor[Scenario](), ""); schemaError != nil {
-		return schemaError
-	}
-	return err
 }

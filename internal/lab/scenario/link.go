@@ -47,6 +47,9 @@ func (s *Scenario) GetMeasurementDelay() time.Duration {
 func (s *Scenario) ListLinkProfiles() []linkmodel.Profile {
 	cluster, declaredTargets := s.configureCluster()
 	profiles := slices.Repeat([]linkmodel.Profile{s.getBaseProfile()}, s.Controllers)
+	for id := 0; s.cluster != nil && id < len(profiles); id++ {
+		profiles[id].Link = s.cluster.GetLink(model.NodeID(id))
+	}
 	for index, override := range s.LinkOverrides {
 		targets := declaredTargets[index]
 		if !override.IsDeclared {

@@ -2,44 +2,58 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"regexp"
-	"strconv"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/csvtable"
+	"github.com/mistral-grid/gridpact/internal/numeral"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-var proposalColumns = []csvtable.Column{{Name: "slot"}, {Name: "controller"}, {Name: "setpoint_kw"}}
+var proposalColumns = []csvtable.Column{
+	{Name: "slot", Aliases: []string{"slot index", "slot number"}},
+	{Name: "controller", Aliases: []string{"controller id", "proposer"}},
+	{Name: "setpoint_kw", Aliases: []string{"setpoint", "proposal"}, Units: csvtable.PowerUnits},
+}
 
-// integerPattern accepts one or two zero decimals. Three would be ambiguous: 1.000 is 1 or 1000.
-var integerPattern = regexp.MustCompile(`^([+-]?[0-9]{1,15})(?:[.,]00?)?$`)
+// proposalRow is compact, because a file can have millions.
+type proposalRow struct {
+	slot, line int32
+	proposal   model.Proposal
+}
 
-func readProposalFile(path string, controllerCount int) (map[int][]model.Proposal, error) {
-	rowsBySlot := map[int][]model.Proposal{}
-	firstLines := map[[2]int]int{}
-	err := csvtable.ReadFile(path, proposalColumns, func(row csvtable.Row) error {
-		slot, slotError := parseInteger(row, 0, MaxSlots)
-		id, idError := parseInteger(row, 1, controllerCount-1)
-		kilowatts, kilowattsError := parseInteger(row, 2, model.DefaultMaxSetpointKilowatts)
+func (p *Proposals) readFile(path string, controllerCount int) error {
+	_, err := csvtable.ReadFile(path, csvtable.Format{DecimalMark: p.DecimalMark}, proposalColumns, func(row csvtable.Row) error {
+		slot, slotError := row.ParseInteger(0, 0, MaxSlots)
+		id, idError := row.ParseInteger(1, 0, controllerCount-1)
+		kilowatts, kilowattsError := row.ParseInteger(2, 0, model.DefaultMaxSetpointKilowatts)
 		if err := cmp.Or(slotError, idError, kilowattsError); err != nil {
 			return err
 		}
-		if line, repeated := firstLines[[2]int{slot, id}]; repeated {
-			return fmt.Errorf("slot=%d controller=%d already has a proposal in line %d", slot, id, line)
-		}
-		firstLines[[2]int{slot, id}] = row.Line
-		rowsBySlot[slot] = append(rowsBySlot[slot], model.Proposal{Kilowatts: uint32(kilowatts), Proposer: model.NodeID(id), Present: true})
+		p.rows = append(p.rows, proposalRow{int32(slot), int32(row.Line), model.Proposal{Kilowatts: uint32(kilowatts), Proposer: model.NodeID(id), Present: true}})
 		return nil
 	})
-	return rowsBySlot, err
+	if errors.Is(err, numeral.ErrAmbiguous) {
+		return fmt.Errorf(`%w: remove it, or set proposals.decimal_mark to "." or ","`, err)
+	} else if err != nil {
+		return err
+	}
+	slices.SortFunc(p.rows, func(a, b proposalRow) int {
+		return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.proposal.Proposer, b.proposal.Proposer), cmp.Compare(a.line, b.line))
+	})
+	for index := 1; index < len(p.rows); index++ {
+		if first, row := p.rows[index-1], p.rows[index]; row.slot == first.slot && row.proposal.Proposer == first.proposal.Proposer {
+			return fmt.Errorf("%s: line %d: slot=%d controller=%d already has a proposal in line %d", path, row.line, row.slot, row.proposal.Proposer, first.line)
+		}
+	}
+	return nil
 }
 
-func parseInteger(row csvtable.Row, column, high int) (int, error) {
-	name, match := proposalColumns[column].Name, integerPattern.FindStringSubmatch(row.Fields[column])
-	if match == nil {
-		return 0, fmt.Errorf("%s=%.40q, expected an integer without thousands separators, exponent or unit", name, row.Fields[column])
+func (p *Proposals) appendFileProposals(proposals []model.Proposal, slot int) []model.Proposal {
+	index, _ := slices.BinarySearchFunc(p.rows, slot, func(row proposalRow, slot int) int { return cmp.Compare(int(row.slot), slot) })
+	for ; index < len(p.rows) && int(p.rows[index].slot) == slot; index++ {
+		proposals = append(proposals, p.rows[index].proposal)
 	}
-	value, err := strconv.Atoi(match[1])
-	return value, cmp.Or(err, checkRange(name, value, 0, high))
+	return proposals
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/numeral"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -56,8 +57,11 @@ type Proposals struct {
 	ActiveSlots int `yaml:"active_slots,omitempty"`
 	GapSlots    int `yaml:"gap_slots,omitempty"`
 
-	// rowsBySlot holds the file of PatternFile.
-	rowsBySlot map[int][]model.Proposal
+	// DecimalMark resolves numbers such as 1.500 in the file of PatternFile.
+	DecimalMark numeral.DecimalMark `yaml:"decimal_mark,omitempty"`
+
+	// rows holds the file of PatternFile, by slot and proposer.
+	rows []proposalRow
 }
 
 func (p *Proposals) validate(controllerCount int) error {
@@ -164,7 +168,7 @@ func (p *ProposalSource) ListProposals(slot int, buffer []model.Proposal) []mode
 			addProposal(id, kilowatts, kilowatts)
 		}
 	case PatternFile:
-		proposals = append(proposals, settings.rowsBySlot[slot]...)
+		proposals = settings.appendFileProposals(proposals, slot)
 	}
 	slices.SortStableFunc(proposals, func(a, b model.Proposal) int { return cmp.Compare(a.Proposer, b.Proposer) })
 	return slices.CompactFunc(proposals, func(a, b model.Proposal) bool { return a.Proposer == b.Proposer })

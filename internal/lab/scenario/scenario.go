@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -32,6 +33,9 @@ type Scenario struct {
 	// The keys of removed switches are accepted without effect, so that older files still open.
 	IgnoredCoordinatorCount int  `yaml:"first_round_coordinators,omitempty"`
 	IgnoredCopySwitch       bool `yaml:"copy_decisions,omitempty"`
+
+	// cluster, if not nil, replaces the keys that describe the cluster, its links and its policy.
+	cluster *model.Cluster
 }
 
 // Simulator holds the parameters that only the simulator uses.
@@ -67,6 +71,13 @@ func New(controllerCount, maxFaults, slotCount int) *Scenario {
 	}
 }
 
+// NewForCluster is New for a valid cluster that no scenario file can describe, such as that of a cluster file. Its real links are the declared ones.
+func NewForCluster(cluster model.Cluster, slotCount int) *Scenario {
+	source := New(cluster.GetSize(), cluster.MaxFaults, slotCount)
+	source.Zones, source.Depth, source.TrunkKbitPerSecond, source.cluster = slices.Max(cluster.Zones)+1, cluster.Depth, cluster.TrunkKbitPerSecond, &cluster
+	return source
+}
+
 // GetCluster returns the parameters with which the controllers are configured. Undeclared overrides are not part of them.
 func (s *Scenario) GetCluster() model.Cluster {
 	cluster, _ := s.configureCluster()
@@ -75,6 +86,9 @@ func (s *Scenario) GetCluster() model.Cluster {
 
 // configureCluster also returns the targets of the declared overrides, by override index.
 func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
+	if s.cluster != nil {
+		return *s.cluster, make([][]model.NodeID, len(s.LinkOverrides))
+	}
 	cluster := model.NewCluster(s.Controllers, s.MaxFaults, s.Zones)
 	cluster.Depth, cluster.Policy = s.Depth, s.Policy.convertToModel()
 	cluster.Link, cluster.TrunkKbitPerSecond = s.getBaseProfile().Link, s.TrunkKbitPerSecond

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/strictyaml"
 )
 
 const minimalScenario = "controllers: 20\nmax_faults: 3\nslots: 10\n"
@@ -57,10 +58,10 @@ func TestErrorsNameTheField(t *testing.T) {
 		"policy: {min_hold_ms: -1}":   "policy.min_hold_ms=-1",
 		"link: 5":                     `link="5", expected a mapping`,
 		"link: {delay_ms: fast}":      `link.delay_ms="fast", expected a number`,
-		"link: {loss_percent: .nan}":  "link.loss_percent=NaN",
+		"link: {loss_percent: .nan}":  `link.loss_percent=".nan", expected a number`,
 		"link: {budget_per_slot: 8}":  "link.budget_per_slot=8",
 		"---\nslots: 2":               "more than one YAML document",
-		strings.Repeat("#", 1<<20):    "exceeds the limit",
+		"link: {" + strings.Repeat("a,", 8000) + "}": `unknown key "link.a"`,
 
 		"link_overrides: [{delay_ms: 1}]":                              "link_overrides[0].target is required",
 		"link_overrides: [{target: {all: true}, delay: 1}]":            `unknown key "link_overrides[0].delay"`,
@@ -229,7 +230,7 @@ func TestProposalFile(t *testing.T) {
 	}
 	for rows, expected := range map[string]string{
 		"0,1,1.500":    `p.csv: line 2: setpoint_kw="1.500"`,
-		"0,20,5":       "line 2: controller=20, expected 0 to 19",
+		"0,20,5":       `line 2: controller="20", expected 0 to 19`,
 		"0,1,5\n0,1,6": "line 3: slot=0 controller=1 already has a proposal in line 2",
 	} {
 		if _, err := loadFile("slot,controller,setpoint_kw\n" + rows); err == nil || !strings.Contains(err.Error(), expected) {
@@ -243,7 +244,7 @@ func FuzzParse(f *testing.F) {
 		"faults: [{at_slot: 1, offset_ms: random, action: kill, target: *a, duration_ms: 5, disk: old}]\nproposals: {pattern: zipf, per_slot: 3}")
 	f.Fuzz(func(t *testing.T, text string) {
 		parsed := New(0, 0, 0)
-		if decodeDocument([]byte(text), parsed) != nil || parsed.Validate() != nil {
+		if strictyaml.Decode([]byte(text), parsed) != nil || parsed.Validate() != nil {
 			return
 		}
 		parsed.NewProposalSource().ListProposals(0, nil)

@@ -22,7 +22,7 @@ import (
 type Options struct {
 	// OutputDirectory receives the history and the results, unless it is empty.
 	OutputDirectory string
-	// IsSequential keeps the run on one goroutine, as OnDatagram, OnEvent and DropDatagram do. The results are the same.
+	// IsSequential keeps the run on one goroutine, as DropDatagram does. The results are the same.
 	IsSequential bool
 	// OnSlot receives the result of each measured slot, in order. In a parallel run, other goroutines call it, one at a time.
 	OnSlot func(report.SlotResult)
@@ -109,7 +109,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 		flushedRecords: make([][]history.Record, shardCount),
 	}
 	s.isParallel = shardCount > 1 && s.lookahead >= minParallelLookahead &&
-		!options.IsSequential && options.OnDatagram == nil && options.OnEvent == nil && options.DropDatagram == nil
+		!options.IsSequential && options.DropDatagram == nil
 	s.launchSlot = baseSlot + model.Slot(source.NewRandom(scenario.StreamSimulator).Int64N(1<<24))
 	for index := range shardCount {
 		s.shards = append(s.shards, &shard{

@@ -30,7 +30,9 @@ func checkRange[Number int | int64 | uint32 | float64](key string, value, low, h
 	return fmt.Errorf("%s=%.12g, expected %.12g to %.12g", key, float64(value), float64(low), float64(high))
 }
 
-func checkDuration(key string, value, low, high, unit time.Duration) error {
+// checkDuration is for a key in milliseconds.
+func checkDuration(key string, value, low, high time.Duration) error {
+	const unit = time.Millisecond
 	return checkRange(key, float64(value)/float64(unit), float64(low)/float64(unit), float64(high)/float64(unit))
 }
 
@@ -38,8 +40,8 @@ func checkDuration(key string, value, low, high, unit time.Duration) error {
 func (l Link) Validate() error {
 	return cmp.Or(
 		checkRange("rate_kbit_s", l.RateKbitPerSecond, MinRateKbitPerSecond, MaxRateKbitPerSecond),
-		checkDuration("delay_ms", l.Delay, 0, MaxLinkDelay, time.Millisecond),
-		checkDuration("jitter_ms", l.Jitter, 0, MaxLinkDelay, time.Millisecond),
+		checkDuration("delay_ms", l.Delay, 0, MaxLinkDelay),
+		checkDuration("jitter_ms", l.Jitter, 0, MaxLinkDelay),
 		checkRange("loss_percent", l.LossPercent, 0, 100),
 		checkRange("budget_per_slot", l.BudgetPerSlot, MinBudgetPerSlot, 1e6),
 		checkRange("overhead_bytes", l.OverheadBytes, 0, MaxOverheadBytes),
@@ -113,7 +115,7 @@ func (c *Cluster) validatePolicy() error {
 	policy := &c.Policy
 	if err := cmp.Or(
 		checkRange("policy.confirmation_count", policy.ConfirmationCount, 0, MaxConfirmationCount),
-		checkDuration("policy.min_hold_s", policy.MinHold, 0, MaxPolicyDuration, time.Second),
+		checkDuration("policy.min_hold_ms", policy.MinHold, 0, MaxPolicyDuration),
 		checkRange("policy.restore_step_kw", policy.RestoreStepKilowatts, 0, MaxKilowatts),
 		c.checkPerControllerLength("sheddable_kw", len(policy.SheddableKilowatts)),
 		c.checkPerControllerLength("proposal_cap_kw", len(policy.ProposalCaps)),
@@ -141,7 +143,7 @@ func (p *Policy) validateRestoreInterval() error {
 		return nil
 	}
 	if p.RestoreStepKilowatts == 0 || p.RestoreInterval == 0 {
-		return fmt.Errorf("policy.restore_step_kw=%d and policy.restore_interval_s=%.12g, expected both or neither", p.RestoreStepKilowatts, p.RestoreInterval.Seconds())
+		return fmt.Errorf("policy.restore_step_kw=%d and policy.restore_interval_ms=%d, expected both or neither", p.RestoreStepKilowatts, p.RestoreInterval.Milliseconds())
 	}
-	return checkDuration("policy.restore_interval_s", p.RestoreInterval, SlotDuration, MaxPolicyDuration, time.Second)
+	return checkDuration("policy.restore_interval_ms", p.RestoreInterval, SlotDuration, MaxPolicyDuration)
 }

@@ -1,0 +1,124 @@
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func requireRoundTrip(t *testing.T, config *Config) {
+	t.Helper()
+	testutil.RequireNoError(t, config.Validate())
+	decoded, err := Decode(Encode(config))
+	testutil.RequireNoError(t, err)
+	expected := config.Normalize()
+	if expected.KeyFile = KeyFileName; !reflect.DeepEqual(decoded, expected) {
+		t.Errorf("decoded %+v, expected %+v", decoded, expected)
+	}
+}
+
+// A changed digest means a changed format, which needs a new encodingVersion.
+func TestEncodingIsStable(t *testing.T) {
+	testutil.RequireEqual(t, "digest", fmt.Sprintf("%x", loadExample(t).GetDigest()), "4f1edeb352a4916ca6f3726f7e11967ad7ab43d6d9b5ac534727f3561f3d3d51")
+}
+
+func TestEachChangeIsEncodedAndListed(t *testing.T) {
+	for expected, change := range map[string]func(*Config){
+		"cluster_id: example -> other":                  func(c *Config) { c.ClusterID = "other" },
+		"max_faults: 1 -> 2":                            func(c *Config) { c.Cluster.MaxFaults++ },
+		"depth: 2 -> 3":                                 func(c *Config) { c.Cluster.Depth++ },
+		"max_excluded: 2 -> 1":                          func(c *Config) { c.Cluster.MaxExcluded-- },
+		"max_setpoint_kw: 56000 -> 56001":               func(c *Config) { c.Cluster.MaxSetpointKilowatts++ },
+		"retention_slots: 10368000 -> 10368001":         func(c *Config) { c.Cluster.RetentionSlots++ },
+		"trunk_kbit_s: 10000 -> 0":                      func(c *Config) { c.Cluster.TrunkKbitPerSecond = 0 },
+		"policy.confirmation_count: 2 -> 1":             func(c *Config) { c.Cluster.Policy.ConfirmationCount = 0 },
+		"policy.min_hold_ms: 30000 -> 30000.000001":     func(c *Config) { c.Cluster.Policy.MinHold++ },
+		"policy.restore_step_kw: 5000 -> 5001":          func(c *Config) { c.Cluster.Policy.RestoreStepKilowatts++ },
+		"policy.restore_interval_ms: 10000 -> 20000":    func(c *Config) { c.Cluster.Policy.RestoreInterval *= 2 },
+		"policy.restore_only_on_release: false -> true": func(c *Config) { c.Cluster.Policy.RestoresOnlyOnRelease = true },
+		"policy.shadow: true -> false":                  func(c *Config) { c.Cluster.Policy.IsShadow = false },
+		"committee: removed [5]; committee: added [4]":  func(c *Config) { c.Cluster.Committee[4] = 4 },
+		"committee: [0, 2, 1, 3, 5] -> [0, 1, 2, 3, 5]": func(c *Config) { slices.Sort(c.Cluster.Committee) },
+		"controllers[1].name: Aston Cross -> Ast":       func(c *Config) { c.Controllers[1].Name = "Ast" },
+		"controllers[0].zone: North -> West":            func(c *Config) { c.Controllers[0].Zone = "West" },
+		"controllers[0].link: added lte":                func(c *Config) { c.Cluster.Links[0] = c.Cluster.Links[5] },
+		"controllers[3].sheddable_kw: 0 -> 7":           func(c *Config) { c.Cluster.Policy.SheddableKilowatts[3] = 7 },
+		"controllers[4].proposal_cap_kw: removed 0":     func(c *Config) { c.Cluster.Policy.ProposalCaps[4] = model.NoProposalCap },
+		"controllers[0].address: 10.1.0.2:12000 -> 10.9.0.2:1": func(c *Config) {
+			c.Controllers[0].Address = netip.MustParseAddrPort("10.9.0.2:1")
+		},
+		"link_classes.lte.overhead_bytes: 56 -> 57": func(c *Config) {
+			c.Cluster.Links[5].OverheadBytes++
+			c.LinkClasses[1].Link.OverheadBytes++
+		},
+		"controllers[6]: added {id: 6, name: Frome, address: 10.6.0.2:1, zone: West, sheddable_kw: 1, proposal_cap_kw: 2}": func(c *Config) {
+			cluster, policy := &c.Cluster, &c.Cluster.Policy
+			c.Controllers = append(c.Controllers, Controller{"Frome", netip.MustParseAddrPort("10.6.0.2:1"), "West"})
+			cluster.Zones, cluster.Links = append(cluster.Zones, 3), append(cluster.Links, cluster.Link)
+			policy.SheddableKilowatts, policy.ProposalCaps = append(policy.SheddableKilowatts, 1), append(policy.ProposalCaps, 2)
+		},
+	} {
+		original, changed := loadExample(t), loadExample(t)
+		change(changed)
+		requireRoundTrip(t, changed)
+		var lines []string
+		for _, difference := range Diff(original, changed) {
+			lines = append(lines, difference.String())
+		}
+		if actual := strings.Join(lines, "; "); actual != expected || original.GetDigest() == changed.GetDigest() {
+			t.Errorf("diff=%q, expected %q and another digest", actual, expected)
+		}
+	}
+}
+
+func TestEquivalentConfigurationsEncodeAlike(t *testing.T) {
+	implicit := newLoopbackConfig(t, 9)
+	explicit := implicit.Normalize()
+	explicit.KeyFile, explicit.API = "/etc/other.key", API{ListenHost: netip.IPv4Unspecified(), TokenFile: "tokens"}
+	explicit.LinkClasses = []LinkClass{{"default", implicit.Cluster.Link}}
+	explicit.Cluster.Links = slices.Repeat([]model.Link{implicit.Cluster.Link}, 9)
+	explicit.Cluster.Policy = model.Policy{ConfirmationCount: 1, ProposalCaps: slices.Repeat([]uint32{model.NoProposalCap}, 9)}
+	if changes := Diff(implicit, explicit); len(changes) > 0 || !bytes.Equal(Encode(implicit), Encode(explicit)) {
+		t.Errorf("diff=%v, expected none and equal bytes", changes)
+	}
+	requireRoundTrip(t, implicit)
+	requireRoundTrip(t, newMixedConfig(t, 1000))
+}
+
+func TestDecodeRefusesDamagedContent(t *testing.T) {
+	content := Encode(loadExample(t))
+	for length := range content {
+		if _, err := Decode(content[:length]); err == nil {
+			t.Fatalf("length=%d of %d: no error, expected one", length, len(content))
+		}
+	}
+	_, err := Decode(append(content, 0))
+	requireErrorText(t, err, "not in canonical form")
+	_, err = Decode([]byte(encodingMagic + "\x02"))
+	requireErrorText(t, err, "version=2, expected 1")
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(Encode(loadExample(f)))
+	f.Add(Encode(newLoopbackConfig(f, 5)))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		config, err := Decode(content)
+		if err != nil {
+			return
+		}
+		formatted, err := FormatClusterFile(config)
+		testutil.RequireNoError(t, err)
+		reparsed, err := parseClusterFile(formatted)
+		testutil.RequireNoError(t, err)
+		if !bytes.Equal(Encode(reparsed), content) {
+			t.Fatalf("the cluster file changes the configuration: %v", Diff(config, reparsed))
+		}
+	})
+}

@@ -1,0 +1,95 @@
+package csvtable
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/internal/numeral"
+)
+
+// Row is one non-empty data row.
+type Row struct {
+	// Line is the line number in the file, from 1.
+	Line int
+	// Fields holds the trimmed text of each requested column, in the requested
+	// order. The slice is reused for the next row.
+	Fields []string
+	header *header
+}
+
+func (r Row) setFields(record []string) error {
+	if len(record) > r.header.fieldCount {
+		return fmt.Errorf("%d fields, expected at most %d as in the header; quote a value that contains %q", len(record), r.header.fieldCount, r.header.separator)
+	}
+	for column, index := range r.header.indexes {
+		r.Fields[column] = ""
+		if index >= 0 && index < len(record) {
+			r.Fields[column] = record[index]
+		}
+	}
+	return nil
+}
+
+// WrapError puts the name and the text of a field before err.
+func (r Row) WrapError(column int, err error) error {
+	return fmt.Errorf("%s=%.64q, %w", r.header.columns[column].Name, r.Fields[column], err)
+}
+
+// splitUnit returns the number in a field, and the factor of the unit that follows it or else of the column's.
+func (r Row) splitUnit(column int) (text string, factor float64, err error) {
+	text, units := r.Fields[column], r.header.columns[column].Units
+	if units == nil {
+		return text, 1, nil
+	}
+	end := strings.LastIndexAny(text, "0123456789") + 1
+	if end > 0 && end < len(text) {
+		if factor := units[normalizeName(text[end:])]; factor != 0 {
+			return text[:end], factor, nil
+		}
+	}
+	if r.header.factors[column] == 0 {
+		return "", 0, fmt.Errorf("expected a unit (%v) in the header %.40q, in a row below it, or after the value", units, r.header.names[r.header.indexes[column]])
+	}
+	return text, r.header.factors[column], nil
+}
+
+// ParseNumber returns the value of a field in the unit of its column. It must be from low to high.
+func (r Row) ParseNumber(column int, low, high float64) (float64, error) {
+	return r.parseField(column, low, high, func(text string, factor float64) (float64, error) {
+		value, err := numeral.ParseFloat(text, r.header.decimalMark)
+		// Rounding removes the binary error of the product, as in 2.048 * 1000.
+		return math.Round(value*factor*1e9) / 1e9, err
+	})
+}
+
+// ParseInteger is ParseNumber for an integer.
+func (r Row) ParseInteger(column, low, high int) (int, error) {
+	value, err := r.parseField(column, float64(low), float64(high), func(text string, factor float64) (float64, error) {
+		if factor == 1 {
+			value, err := numeral.ParseInt(text, r.header.decimalMark)
+			return float64(value), err
+		}
+		value, err := numeral.ParseFloat(text, r.header.decimalMark)
+		if value *= factor; math.Abs(value-math.Round(value)) > 1e-6 {
+			err = errors.New("expected an integer after the conversion of its unit")
+		}
+		return math.Round(value), err
+	})
+	return int(value), err
+}
+
+func (r Row) parseField(column int, low, high float64, parse func(text string, factor float64) (float64, error)) (value float64, err error) {
+	text, factor, err := r.splitUnit(column)
+	if err == nil {
+		value, err = parse(text, factor)
+	}
+	if err == nil && (value < low || value > high) {
+		err = fmt.Errorf("expected %.12g to %.12g", low, high)
+	}
+	if err != nil {
+		return 0, r.WrapError(column, err)
+	}
+	return value, nil
+}
