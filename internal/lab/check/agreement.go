@@ -31,10 +31,28 @@ func (c *Checker) checkAgreement(record *history.Record) {
 			"controller %d decided %s, but controller %d %s %s",
 			entry.reporter, formatProposal(entry.decision), record.Controller, verb, formatProposal(outcome)))
 	}
+	c.checkOutputAgreement(record, entry)
 	if isReadBack && !entry.isReadBack && c.isMeasured(record.Slot) {
 		c.result.Coverage.ReadBackSlots++
 	}
 	entry.isReadBack, entry.isReported = entry.isReadBack || isReadBack, entry.isReported || !isReadBack
+}
+
+// checkOutputAgreement compares the output of a decision, if it has one, with the slot's first.
+func (c *Checker) checkOutputAgreement(record *history.Record, entry *outcomeEntry) {
+	switch decision := &record.Decision; {
+	case !decision.HasOutput:
+	case !entry.hasOutput:
+		entry.hasOutput, entry.outputKilowatts, entry.outputReporter = true, decision.OutputKilowatts, record.Controller
+	case decision.OutputKilowatts != entry.outputKilowatts:
+		c.addViolation(newViolation(PromiseAgreement, record.Slot, listIDs(entry.outputReporter, record.Controller),
+			"controller %d decided the output %d kW, but controller %d has %d kW", entry.outputReporter, entry.outputKilowatts, record.Controller, decision.OutputKilowatts))
+	}
+}
+
+func (c *Checker) reportConflict(record *history.Record) {
+	c.addViolation(newViolation(PromiseAgreement, record.Slot, listIDs(record.Controller, record.Peer),
+		"controller %d stated %s, which conflicts with the decision of controller %d", record.Peer, formatProposal(record.Decision.Proposal), record.Controller))
 }
 
 // checkValidity requires that the slot's first outcome was proposed for it, by its proposer.

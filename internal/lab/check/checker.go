@@ -27,6 +27,7 @@ type Checker struct {
 	leased   *bitset.BitSet
 	window   [2 * windowSlots]*slotState
 	outcomes outcomeTable
+	holds    holdAudit
 	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.
 	faultFreeDatagrams uint64
 
@@ -37,10 +38,12 @@ type Checker struct {
 // NewChecker requires a valid header.
 func NewChecker(header *history.Header) *Checker {
 	size := uint(header.Cluster.GetSize())
-	return &Checker{
+	checker := &Checker{
 		header: *header, size: size, controllers: make([]controller, size),
-		leased: bitset.New(size), outcomes: newOutcomeTable(),
+		leased: bitset.New(size), outcomes: newOutcomeTable(), holds: holdAudit{requests: make([][]request, size)},
 	}
+	checker.setRoundTrips()
+	return checker
 }
 
 // CheckRecord takes the next record. One that is older than its predecessor is checked as far as is still possible.
@@ -64,7 +67,13 @@ func (c *Checker) CheckRecord(record *history.Record) {
 	case history.KindApplied:
 		c.checkApplied(record)
 	case history.KindOutputCurrent:
-		c.checkOutputValue(record.Controller)
+		c.checkCurrentClaim(record)
+	case history.KindOutputChanged, history.KindOutputRead:
+		c.checkOutputRead(record)
+	case history.KindConflict:
+		c.reportConflict(record)
+	case history.KindRequested, history.KindReleaseRequested, history.KindCommandDone:
+		c.holds.addRecord(record)
 	case history.KindCounts:
 		c.addCounts(record)
 	case history.KindTraffic:
@@ -82,7 +91,7 @@ func (c *Checker) CheckRecord(record *history.Record) {
 // Finish completes the checks that wait for later records. No record may follow.
 func (c *Checker) Finish() Result {
 	for id := range c.controllers {
-		c.accumulateValidTime(model.NodeID(id), c.now)
+		c.flushValidTime(model.NodeID(id), c.now)
 		c.expirePendingViolations(&c.controllers[id], model.Never, !c.header.Simulated)
 	}
 	c.closeSlots(c.presentSlot + windowSlots)

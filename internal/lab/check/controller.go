@@ -23,8 +23,12 @@ type controller struct {
 	disturbedUntil, clockFaultUntil time.Duration
 
 	output Output
-	// currentSlot is the slot whose decision the output claims to equal.
-	currentSlot model.Slot
+	// appliedSlot is the newest slot that the present process has applied, or 0.
+	appliedSlot model.Slot
+	// validSpan is the newest unbroken time with one valid value, if it has not been compared yet.
+	validSpan validSpan
+	// roundTrip is the longest that the controller's clock checks can have taken on idle links.
+	roundTrip time.Duration
 
 	lastEventAt time.Duration
 	// The events from gapStart to gapEnd may have been lost in the last crash.
@@ -36,10 +40,14 @@ type controller struct {
 	sentDatagrams uint32
 }
 
+// isPresentProcess is false for an event that trails the record of the kill, or arrives after that of the restart.
+func (c *controller) isPresentProcess(record *history.Record) bool {
+	return c.isRunning && record.At >= c.startedAt
+}
+
 func (c *Checker) updateController(record *history.Record) {
 	controller := &c.controllers[record.Controller]
-	// An event can trail the record of the kill, or arrive after that of the restart.
-	isPresentProcess := controller.isRunning && record.At >= controller.startedAt
+	isPresentProcess := controller.isPresentProcess(record)
 	if record.Kind.IsEngineEvent() && isPresentProcess {
 		controller.lastEventAt = max(controller.lastEventAt, record.At)
 	}
@@ -51,8 +59,8 @@ func (c *Checker) updateController(record *history.Record) {
 	case record.Kind == history.KindLease && isPresentProcess:
 		c.leased.Set(uint(record.Controller))
 		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
-	case record.Kind == history.KindOutputCurrent && isPresentProcess:
-		controller.currentSlot = record.Slot
+	case record.Kind == history.KindLinkChanged:
+		controller.roundTrip = max(controller.roundTrip, record.Link.RoundTrip)
 	case record.Kind == history.KindStarted:
 		c.startProcess(record)
 	case IsCrash(record):
@@ -66,7 +74,7 @@ func (c *Checker) startProcess(record *history.Record) {
 	controller := &c.controllers[record.Controller]
 	controller.faults.ApplyRecord(record)
 	controller.isRunning, controller.startedAt, controller.lastEventAt = true, record.At, record.At
-	controller.recoveredAt, controller.sentDatagrams = model.Never, 0
+	controller.recoveredAt, controller.sentDatagrams, controller.appliedSlot = model.Never, 0, 0
 	c.getOrCreateSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
 	c.clearLevels(record.Controller)
 }
@@ -78,6 +86,7 @@ func (c *Checker) stopProcess(record *history.Record) {
 		return
 	}
 	controller.isRunning = false
+	c.holds.endReleases(record.Controller, record.At)
 	present := c.getOrCreateSlot(c.presentSlot)
 	present.crashes = append(present.crashes, crash{record.Controller, record.At})
 	if !c.header.Simulated {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -11,32 +12,41 @@ import (
 
 type costState struct {
 	// These are sums and maximums of the link records.
-	datagrams, bytes, lostDatagrams, excessDatagrams uint64
-	hostDelay                                        time.Duration
-	busiestIngress                                   uint32
-	busiestReceiver                                  model.NodeID
+	sent                           SentTraffic
+	lostDatagrams, excessDatagrams uint64
+	hostDelay                      time.Duration
+	// overloadedReceiver is the last controller that was sent more than its budget: overloadedIngress datagrams.
+	overloadedIngress  uint32
+	overloadedReceiver model.NodeID
 	// missing holds the controllers that ran in the slot and have no link record of it.
 	missing *bitset.BitSet
 
-	// reported is the first in-band count that was flagged complete.
-	reported model.Counts
-	reporter model.NodeID
+	// totals holds the first in-band total for each set of uncounted controllers.
+	totals []reportedTotal
 }
+
+type reportedTotal struct {
+	model.Counts
+	uncounted []model.NodeID
+	reporter  model.NodeID
+}
+
+func (t *reportedTotal) includes(id model.NodeID) bool { return !slices.Contains(t.uncounted, id) }
 
 func (c *Checker) addTraffic(record *history.Record) {
 	state := c.getOrCreateSlot(record.Slot)
 	if state == nil {
 		return
 	}
-	cost, traffic, budget := &state.cost, &record.Traffic, uint32(c.header.Cluster.Link.BudgetPerSlot)
+	// A controller is held to its declared budget, because it cannot know another.
+	cost, traffic, budget := &state.cost, &record.Traffic, uint32(c.header.Cluster.GetLink(record.Controller).BudgetPerSlot)
 	cost.missing.Clear(uint(record.Controller))
-	cost.datagrams += uint64(traffic.SentDatagrams)
-	cost.bytes += uint64(traffic.SentBytes)
+	cost.sent.AddRecord(record)
 	cost.lostDatagrams += uint64(traffic.LostDatagrams)
 	cost.excessDatagrams += uint64(max(traffic.IngressDatagrams, budget) - budget)
 	cost.hostDelay = max(cost.hostDelay, traffic.HostDelay)
-	if traffic.IngressDatagrams > cost.busiestIngress {
-		cost.busiestIngress, cost.busiestReceiver = traffic.IngressDatagrams, record.Controller
+	if traffic.IngressDatagrams > budget {
+		cost.overloadedIngress, cost.overloadedReceiver = traffic.IngressDatagrams, record.Controller
 	}
 
 	sender := &c.controllers[record.Controller]
@@ -53,40 +63,69 @@ func (c *Checker) addTraffic(record *history.Record) {
 
 func (c *Checker) addCounts(record *history.Record) {
 	state := c.getOrCreateSlot(record.Slot)
-	if state == nil || !record.Counts.Complete {
+	if state == nil || !NamesCountedSet(record) {
 		return
 	}
-	cost := &state.cost
-	if !cost.reported.Complete {
-		cost.reported, cost.reporter = record.Counts, record.Controller
+	cost, counts := &state.cost, &record.Counts
+	if counts.Complete && len(record.Excluded) > 0 {
+		c.addViolation(newViolation(PromiseCost, record.Slot, listIDs(record.Controller),
+			"controller %d reported counts as complete, with %d uncounted controllers", record.Controller, len(record.Excluded)))
+	}
+	index := slices.IndexFunc(cost.totals, func(total reportedTotal) bool { return slices.Equal(total.uncounted, record.Excluded) })
+	if index < 0 {
+		cost.totals = append(cost.totals, reportedTotal{*counts, record.Excluded, record.Controller})
+		return
 	}
 	// Rounds and hops can grow while stragglers decide.
-	first, counts := &cost.reported, &record.Counts
-	if !state.hasClockFault && (counts.Datagrams != first.Datagrams || counts.Bytes != first.Bytes || counts.Calls != first.Calls) {
-		c.addViolation(newViolation(PromiseCost, record.Slot, listIDs(cost.reporter, record.Controller),
-			"controller %d reported the counts %+v, but controller %d reported %+v", cost.reporter, *first, record.Controller, *counts))
+	if first := &cost.totals[index]; !state.hasClockFault && (counts.Datagrams != first.Datagrams || counts.Bytes != first.Bytes || counts.Calls != first.Calls) {
+		c.addViolation(newViolation(PromiseCost, record.Slot, listIDs(first.reporter, record.Controller),
+			"controller %d reported the counts %+v, but controller %d reported %+v for the same controllers", first.reporter, first.Counts, record.Controller, *counts))
 	}
 }
 
-// checkCounts compares the complete in-band counts with what the links carried and the controllers decided.
+// checkCounts compares each in-band total with what the counted controllers sent and decided.
 func (c *Checker) checkCounts(state *slotState) {
-	cost, rounds := &state.cost, &state.rounds
-	if !cost.reported.Complete || state.hasClockFault {
+	if state.hasClockFault {
 		return
 	}
-	// With lost records, the sums are lower bounds.
-	isExact := c.header.Simulated || cost.missing.None() && len(state.crashes) == 0
-	if isExact {
+	hasExactTotal := false
+	for index := range state.cost.totals {
+		total := &state.cost.totals[index]
+		// With lost records, the sums are lower bounds.
+		isExact := c.header.Simulated || !state.mayLackLinkRecords(total)
+		hasExactTotal = hasExactTotal || isExact
+		reportedDatagrams, reportedBytes := uint64(total.Datagrams), uint64(total.Bytes)
+		datagrams, bytes := state.cost.sent.GetTotal(total.uncounted)
+		if reportedDatagrams < datagrams || reportedBytes < bytes || isExact && (reportedDatagrams != datagrams || reportedBytes != bytes) {
+			c.addViolation(newViolation(PromiseCost, state.slot, listIDs(total.reporter),
+				"controller %d reported %d datagrams and %d bytes with %d controllers uncounted, but the others' links carried %d datagrams and %d bytes",
+				total.reporter, reportedDatagrams, reportedBytes, len(total.uncounted), datagrams, bytes))
+		}
+		if total.Rounds < state.getHighestCountedRound(total) || isExact && total.Rounds > state.rounds.maxRound {
+			c.addViolation(newViolation(PromiseCost, state.slot, listIDs(total.reporter),
+				"controller %d reported %d rounds, but the highest round of a decision was %d", total.reporter, total.Rounds, state.rounds.maxRound))
+		}
+	}
+	if hasExactTotal {
 		c.result.Coverage.ExactCountSlots++
 	}
-	datagrams, bytes := uint64(cost.reported.Datagrams), uint64(cost.reported.Bytes)
-	if datagrams < cost.datagrams || bytes < cost.bytes || isExact && (datagrams != cost.datagrams || bytes != cost.bytes) {
-		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.reporter),
-			"controller %d reported %d datagrams and %d bytes as complete, but the links carried %d datagrams and %d bytes",
-			cost.reporter, datagrams, bytes, cost.datagrams, cost.bytes))
+}
+
+func (s *slotState) mayLackLinkRecords(total *reportedTotal) bool {
+	for id := range s.cost.missing.EachSet() {
+		if total.includes(model.NodeID(id)) {
+			return true
+		}
 	}
-	if cost.reported.Rounds < rounds.maxRoundInSlot || isExact && cost.reported.Rounds > rounds.maxRound {
-		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.reporter),
-			"controller %d reported %d rounds as complete, but the highest round of a decision was %d", cost.reporter, cost.reported.Rounds, rounds.maxRound))
+	return slices.ContainsFunc(s.crashes, func(crashed crash) bool { return total.includes(crashed.controller) })
+}
+
+// getHighestCountedRound covers the decisions before the slot's end.
+func (s *slotState) getHighestCountedRound(total *reportedTotal) (highest uint8) {
+	for id, decision := range s.rounds.decisions {
+		if decision.round > highest && decision.at < (s.slot+1).GetStart() && total.includes(model.NodeID(id)) {
+			highest = decision.round
+		}
 	}
+	return highest
 }

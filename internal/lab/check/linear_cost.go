@@ -11,7 +11,8 @@ const (
 	maxFaultFreeLossPercent = 2
 	maxFaultFreeHostDelay   = 25 * time.Millisecond
 	// minMeanSlots is the fewest fault-free slots whose mean one repair cannot dominate.
-	minMeanSlots = 20
+	minMeanSlots         = 20
+	coordinatorsPerRound = 3
 )
 
 // costLimit allows datagrams per controller, and per pair of a coordinator and an acceptor.
@@ -27,9 +28,13 @@ var (
 
 func (l costLimit) getDatagrams(cluster *model.Cluster) uint64 {
 	// The smallest committee with slack has 2t+3 acceptors.
-	pairCount := 3 * (2*cluster.MaxFaults + 3)
+	pairCount := coordinatorsPerRound * (2*cluster.MaxFaults + 3)
 	// Each top-level relay exchanges 8 datagrams with the roots, within one link budget in all.
-	topLevelCost := min(8*cluster.GetSize(), cluster.Link.BudgetPerSlot)
+	largestBudget := cluster.GetLink(0).BudgetPerSlot
+	for _, link := range cluster.Links {
+		largestBudget = max(largestBudget, link.BudgetPerSlot)
+	}
+	topLevelCost := min(8*cluster.GetSize(), largestBudget)
 	return uint64(l.perController*cluster.GetSize() + l.perPair*pairCount + topLevelCost)
 }
 
@@ -39,25 +44,25 @@ func (c *Checker) checkFaultFreeCost(state *slotState) {
 	cost, cluster := &state.cost, &c.header.Cluster
 	// Drops by the budget are caused by the product, so they do not count as loss.
 	lostCount := cost.lostDatagrams - min(cost.lostDatagrams, cost.excessDatagrams)
-	if !c.isMeasured(state.slot) || cost.datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxFaultFreeLossPercent*cost.datagrams ||
+	if !c.isMeasured(state.slot) || cost.sent.Datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxFaultFreeLossPercent*cost.sent.Datagrams ||
 		cost.hostDelay > maxFaultFreeHostDelay || state.hasDisturbance || state.downAtStart.Any() || len(state.crashes) > 0 {
 		return
 	}
 	c.result.Coverage.LinearCostSlots++
-	c.faultFreeDatagrams += cost.datagrams
+	c.faultFreeDatagrams += cost.sent.Datagrams
 	isTimely := lostCount == 0 && cost.hostDelay <= maxHostDelay && !state.rounds.followsLateDatagram
 	limit := slotCostLimit.getDatagrams(cluster)
 	if isTimely {
 		limit = timelySlotCostLimit.getDatagrams(cluster)
 	}
-	if cost.datagrams > limit {
+	if cost.sent.Datagrams > limit {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(),
-			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.GetSize(), cost.datagrams, limit))
+			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.GetSize(), cost.sent.Datagrams, limit))
 	}
 	if cost.excessDatagrams > 0 && isTimely {
-		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.busiestReceiver),
+		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.overloadedReceiver),
 			"controller %d was sent %d datagrams without any fault, loss or delay, expected at most the budget of %d",
-			cost.busiestReceiver, cost.busiestIngress, cluster.Link.BudgetPerSlot))
+			cost.overloadedReceiver, cost.overloadedIngress, cluster.GetLink(cost.overloadedReceiver).BudgetPerSlot))
 	}
 }
 

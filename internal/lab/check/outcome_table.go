@@ -4,7 +4,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 const (
 	chunkSlots = 1024
-	// maxChunks bounds the outcome table to 12 days of slots, in 64 MB.
+	// maxChunks bounds the outcome table to 12 days of slots, in 100 MB.
 	maxChunks = 4096
 	// maxOpenProposals bounds the proposals of undecided slots to 64 MB.
 	maxOpenProposals = 1 << 23
@@ -13,7 +13,10 @@ const (
 // outcomeEntry is the first recorded outcome of a slot.
 type outcomeEntry struct {
 	decision model.Proposal
-	reporter model.NodeID
+	// outputKilowatts is the first recorded output, if hasOutput.
+	outputKilowatts          uint32
+	reporter, outputReporter model.NodeID
+	hasOutput                bool
 	// isReported is false for an outcome that only a read-back has shown.
 	isDecided, isReported, isReadBack bool
 	// hasDroppedProposals is set if the slot's proposals were discarded before it was decided.

@@ -1,105 +1,96 @@
 package check
 
 import (
-	"time"
+	"fmt"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// TimingError is accepted between the times of two records, even with true clocks.
-	TimingError = 5 * time.Millisecond
-	// verificationMargin is the drift and skew that a clock check accepts beyond its round trip.
-	verificationMargin = 20 * time.Millisecond
-	clockPayloadBytes  = 64
-)
-
-// validSpan bounds the time in which any valid output came from one slot.
-type validSpan struct {
-	start, end                      time.Duration
-	firstController, lastController model.NodeID
-}
-
-// getClockError returns how far from true time a live controller may act in
-// the slot. While some clock has a fault, that is the offset that round trips
-// on the configured link cannot reveal.
-func (c *Checker) getClockError(state *slotState) time.Duration {
-	clockError := TimingError + c.header.ClockTolerance
-	if link := c.header.Cluster.Link; state != nil && state.hasClockFault {
-		clockError += verificationMargin + 2*(link.Delay+link.Jitter+link.GetSerializationTime(clockPayloadBytes))
-	}
-	return clockError
-}
+// maxCurrentAgeSlots exceeds the longest action delay plus the age of a certificate that still arms a controller.
+const maxCurrentAgeSlots = 32
 
 func (c *Checker) checkApplied(record *history.Record) {
-	slot, id := record.Slot, record.Controller
+	slot, id, controller := record.Slot, record.Controller, &c.controllers[record.Controller]
 	reject := func(promise Promise, problem string) {
 		c.addViolation(newViolation(promise, slot, listIDs(id), "controller %d applied %d kW at %s, %s",
-			id, record.Decision.Kilowatts, formatOffset(record.At, slot), problem))
+			id, record.Decision.OutputKilowatts, formatOffset(record.At, slot), problem))
 	}
-	if entry := c.outcomes.getEntry(slot); !entry.decision.Present || entry.decision.Kilowatts != record.Decision.Kilowatts {
-		reject(PromiseAgreement, "but the slot is "+formatEntry(entry))
+	if problem := c.describeOutputMismatch(slot, record.Decision.OutputKilowatts); problem != "" {
+		reject(PromiseAgreement, problem)
+	}
+	if controller.isPresentProcess(record) {
+		if slot < controller.appliedSlot {
+			reject(PromiseAgreement, fmt.Sprintf("after a slot that is newer by %d", controller.appliedSlot-slot))
+		}
+		controller.appliedSlot = slot
+	}
+	if record.At < (slot+1).GetStart()-c.getClockError(id, record.At) && record.At >= controller.clockFaultUntil {
+		reject(PromiseKnowledge, "before the slot's end")
 	}
 	state := c.getOrCreateSlot(slot)
 	if state == nil {
 		c.result.Coverage.Unverifiable++
-	} else if !state.levels[1].allHolders.Test(uint(id)) && !c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
-		reject(PromiseKnowledge, "without depth 1")
-	}
-	if record.At < (slot+1).GetStart()-c.getClockError(state) && record.At >= c.controllers[id].clockFaultUntil {
-		reject(PromiseKnowledge, "before the slot's end")
-	}
-}
-
-func formatEntry(entry *outcomeEntry) string {
-	if !entry.isDecided {
-		return "undecided"
-	}
-	return formatProposal(entry.decision)
-}
-
-// checkOutputValue requires that an output that claims to be current equals its slot's decision.
-func (c *Checker) checkOutputValue(id model.NodeID) {
-	controller := &c.controllers[id]
-	entry := c.outcomes.getEntry(controller.currentSlot)
-	if controller.isRunning && (!entry.decision.Present || entry.decision.Kilowatts != controller.output.Kilowatts) {
-		c.addViolation(newViolation(PromiseAgreement, controller.currentSlot, listIDs(id),
-			"controller %d flagged its output of %d kW as current, but the slot is %s", id, controller.output.Kilowatts, formatEntry(entry)))
-	}
-}
-
-// accumulateValidTime accounts for a controller's valid output until now.
-func (c *Checker) accumulateValidTime(id model.NodeID, now time.Duration) {
-	controller := &c.controllers[id]
-	start, end := controller.output.TakeValidInterval(now)
-	state := c.findSlot(controller.currentSlot)
-	if start == end || state == nil {
 		return
 	}
-	span := &state.valid
-	if span.end == 0 || start < span.start {
-		span.start, span.firstController = start, id
+	state.isApplied = true
+	if c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
+		return
 	}
-	if end > span.end {
-		span.end, span.lastController = end, id
+	if !state.levels[1].allHolders.Test(uint(id)) {
+		reject(PromiseKnowledge, "without depth 1")
+	}
+	if state.rounds.decisions[id].lacksOutput {
+		reject(PromiseAgreement, "although its own decision has no output")
 	}
 }
 
-// checkValidSpan requires that a slot's setpoint is valid nowhere once a later, different one is valid anywhere.
-func (c *Checker) checkValidSpan(state *slotState) {
-	kilowatts := c.outcomes.getEntry(state.slot).decision.Kilowatts
-	for slot := state.slot + 1; slot < state.slot+windowSlots; slot++ {
-		later := c.findSlot(slot)
-		if later == nil || later.valid.end == 0 || state.valid.end-later.valid.start <= 2*max(c.getClockError(state), c.getClockError(later)) {
-			continue
-		}
-		if laterKilowatts := c.outcomes.getEntry(slot).decision.Kilowatts; laterKilowatts != kilowatts {
-			c.addViolation(newViolation(PromiseAgreement, state.slot, listIDs(state.valid.lastController, later.valid.firstController),
-				"controller %d had the valid output %d kW until %s, but controller %d had the valid output %d kW from %s",
-				state.valid.lastController, kilowatts, formatOffset(state.valid.end, state.slot),
-				later.valid.firstController, laterKilowatts, formatOffset(later.valid.start, state.slot)))
-			return
-		}
+// describeOutputMismatch returns "" if the slot's output is kilowatts.
+func (c *Checker) describeOutputMismatch(slot model.Slot, kilowatts uint32) string {
+	switch entry := c.outcomes.getEntry(slot); {
+	case !entry.isDecided:
+		return "but the slot is undecided"
+	case !entry.hasOutput:
+		return "but no decision of the slot has an output"
+	case entry.outputKilowatts != kilowatts:
+		return fmt.Sprintf("but the slot's output is %d kW", entry.outputKilowatts)
+	}
+	return ""
+}
+
+// checkCurrentClaim requires that an output that is flagged as current was applied by this process, from a recent slot with that output.
+func (c *Checker) checkCurrentClaim(record *history.Record) {
+	id, controller := record.Controller, &c.controllers[record.Controller]
+	if record.Until <= record.At || !controller.isPresentProcess(record) {
+		return
+	}
+	problem := c.describeOutputMismatch(record.Slot, controller.output.Kilowatts)
+	if controller.appliedSlot == 0 {
+		problem = "but has applied no slot since its start"
+	} else if age := model.GetSlot(record.At) - record.Slot; age > maxCurrentAgeSlots {
+		problem = fmt.Sprintf("but the slot is %d slots old, expected at most %d", age, maxCurrentAgeSlots)
+	}
+	if problem != "" {
+		c.addViolation(newViolation(PromiseAgreement, record.Slot, listIDs(id), "controller %d flagged its output of %d kW as current, %s", id, controller.output.Kilowatts, problem))
+	}
+}
+
+// checkOutputRead requires that a read, valid or not, returns the output of the slot that it names.
+func (c *Checker) checkOutputRead(record *history.Record) {
+	id, kilowatts, problem := record.Controller, record.Decision.OutputKilowatts, ""
+	switch {
+	case record.Valid && !record.Armed:
+		problem = "flagged valid but not armed"
+	case record.Slot != 0:
+		problem = c.describeOutputMismatch(record.Slot, kilowatts)
+	case kilowatts != 0 || record.Valid:
+		problem = "but names no slot"
+	}
+	if problem != "" {
+		c.addViolation(newViolation(PromiseAgreement, record.Slot, listIDs(id), "controller %d showed the output %d kW, %s", id, kilowatts, problem))
+	}
+	if record.Valid && record.Kind == history.KindOutputRead {
+		c.result.Coverage.ValidReads++
+		c.compareValidSpan(validSpan{start: record.At, end: record.At + history.Resolution, kilowatts: kilowatts, controller: id})
 	}
 }

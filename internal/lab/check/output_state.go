@@ -8,7 +8,7 @@ import (
 
 // Output follows one controller's lease and output.
 type Output struct {
-	// Kilowatts is 0 until the process has applied a setpoint.
+	// Kilowatts is what a read returns, valid or not.
 	Kilowatts uint32
 	// LeaseStart and LeaseEnd bound the newest unbroken lease.
 	LeaseStart, LeaseEnd time.Duration
@@ -18,7 +18,8 @@ type Output struct {
 
 // AffectsOutput reports whether Output.ApplyRecord uses the record.
 func AffectsOutput(record *history.Record) bool {
-	return record.Kind >= history.KindApplied && record.Kind <= history.KindFenced || record.Kind == history.KindStarted || IsCrash(record)
+	return record.Kind >= history.KindApplied && record.Kind <= history.KindFenced ||
+		record.Kind == history.KindOutputChanged || record.Kind == history.KindStarted || IsCrash(record)
 }
 
 // TakeValidInterval returns the interval in which the output was valid, from the previous
@@ -31,8 +32,8 @@ func (o *Output) TakeValidInterval(now time.Duration) (start, end time.Duration)
 // ApplyRecord takes a record of the controller for which AffectsOutput is true.
 func (o *Output) ApplyRecord(record *history.Record) {
 	switch record.Kind {
-	case history.KindApplied:
-		o.Kilowatts = record.Decision.Kilowatts
+	case history.KindApplied, history.KindOutputChanged:
+		o.Kilowatts = record.Decision.OutputKilowatts
 	case history.KindOutputCurrent:
 		o.currentUntil = record.Until
 	case history.KindLease:

@@ -24,14 +24,15 @@ const (
 type decisionTime struct {
 	at    time.Duration
 	round uint8
+	// lacksOutput refers to the newest decision, which differs from the first only after the loss of a disk.
+	lacksOutput bool
 }
 
 type roundState struct {
 	decisions []decisionTime
 	// unlisted holds the controllers that the roster decided in this slot does not list.
 	unlisted *bitset.BitSet
-	// maxRound covers all decisions, and maxRoundInSlot those before the slot's end.
-	maxRound, maxRoundInSlot uint8
+	maxRound uint8
 	// followsLateDatagram is set if a datagram of the previous slot was lost or
 	// late. Round 1 depends on that slot's decision and reports.
 	followsLateDatagram bool
@@ -47,12 +48,11 @@ func (c *Checker) addDecisionRound(record *history.Record) {
 		rounds.unlisted.Set(uint(id))
 	}
 	rounds.maxRound = max(rounds.maxRound, record.Decision.Round)
-	if record.At < (record.Slot + 1).GetStart() {
-		rounds.maxRoundInSlot = max(rounds.maxRoundInSlot, record.Decision.Round)
+	decision := &rounds.decisions[record.Controller]
+	if decision.at == 0 {
+		decision.at, decision.round = record.At, record.Decision.Round
 	}
-	if decision := &rounds.decisions[record.Controller]; decision.at == 0 {
-		*decision = decisionTime{record.At, record.Decision.Round}
-	}
+	decision.lacksOutput = !record.Decision.HasOutput
 }
 
 // findListedAtStart runs at the slot's start. Each controller takes the

@@ -45,11 +45,15 @@ type Coverage struct {
 	Marks     int64 `json:"marks"`
 	// RoundBoundSlots met the conditions of the round bound.
 	RoundBoundSlots int64 `json:"round_bound_slots"`
-	// ExactCountSlots had complete in-band counts and complete link records to compare.
+	// ExactCountSlots had an in-band total, and the link records of all its counted controllers.
 	ExactCountSlots int64 `json:"exact_count_slots"`
 	// LinearCostSlots had no fault, and were held to the near-linear limit.
 	LinearCostSlots int64 `json:"linear_cost_slots"`
 	ReadBackSlots   int64 `json:"read_back_slots"`
+	// ValidReads are sampled reads of a valid output.
+	ValidReads int64 `json:"valid_reads"`
+	// HeldSlots were applied, and compared with the hold of an earlier slot.
+	HeldSlots int64 `json:"held_slots"`
 	// Unverifiable counts the claims whose evidence a kill may have lost, or that outlived the checker's window.
 	Unverifiable int64 `json:"unverifiable"`
 	// LateRecords arrived after newer records had been checked.

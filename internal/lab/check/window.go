@@ -20,7 +20,9 @@ type slotState struct {
 	levels []levelHolders
 	rounds roundState
 	cost   costState
-	valid  validSpan
+	// validSpans holds the valid outputs during the slot. None lies within another of the same value.
+	validSpans                   []validSpan
+	hasOutputMismatch, isApplied bool
 
 	// downAtStart holds the controllers that were dead or recovering at the slot's start.
 	downAtStart *bitset.BitSet
@@ -51,7 +53,7 @@ func (c *Checker) getOrCreateSlot(slot model.Slot) *slotState {
 	}
 	state := &slotState{
 		slot: slot, levels: newLevelHolders(c.header.Cluster.Depth, c.size),
-		rounds: roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size)}, cost: costState{missing: bitset.New(c.size)},
+		rounds: roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size)}, cost: costState{missing: bitset.New(c.size), sent: NewSentTraffic(int(c.size))},
 		downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
 	}
 	c.window[uint64(slot)%uint64(len(c.window))] = state
@@ -76,7 +78,7 @@ func (c *Checker) startSlot(state *slotState) {
 	start := state.slot.GetStart()
 	for id := range c.controllers {
 		controller := &c.controllers[id]
-		c.accumulateValidTime(model.NodeID(id), start)
+		c.flushValidTime(model.NodeID(id), start)
 		c.expirePendingViolations(controller, start-pendingViolationTimeout, controller.faults[history.FaultPause] > 0 && !c.header.Simulated)
 		state.downAtStart.SetTo(uint(id), !controller.isRunning || start < controller.recoveredAt)
 		state.cost.missing.SetTo(uint(id), controller.isRunning)
@@ -96,7 +98,7 @@ func (c *Checker) closeSlots(last model.Slot) {
 		c.checkRoundBound(state)
 		c.checkCounts(state)
 		c.checkFaultFreeCost(state)
-		c.checkValidSpan(state)
+		c.checkHolds(state)
 		c.window[uint64(slot)%uint64(len(c.window))] = nil
 	}
 }

@@ -28,7 +28,7 @@ const (
 	columnFirstField
 	columnCount = columnFirstField + fieldCount
 
-	fieldCount   = 20
+	fieldCount   = 28
 	excludedBit  = 1 << fieldCount
 	contextCount = int(kindCount) + model.MaxDepth + 1
 
@@ -37,6 +37,19 @@ const (
 	maxBlockExcludedBytes = 4 << 20
 	maxBlockBytes         = 64 << 20
 )
+
+// blockLayout holds the numbers that differ between format versions.
+type blockLayout struct {
+	fieldCount int
+	kindCount  Kind
+	// lacksOutputs is set for a format in which the output of each slot was its setpoint.
+	lacksOutputs bool
+}
+
+var layoutsByVersion = map[byte]blockLayout{
+	2:             {fieldCount: 20, kindCount: KindStealTime + 1, lacksOutputs: true},
+	formatVersion: {fieldCount: fieldCount, kindCount: kindCount},
+}
 
 type fields [fieldCount]int64
 
@@ -47,7 +60,7 @@ func convertFlag(flag bool) int64 {
 	return 0
 }
 
-// getFields puts the fields that change most often first, which keeps masks short.
+// getFields lists the fields in the order of their columns. A new format version appends to them.
 func getFields(r *Record) fields {
 	return fields{
 		int64(r.Hops), int64(r.Decision.Kilowatts), int64(r.Decision.Proposer),
@@ -56,6 +69,8 @@ func getFields(r *Record) fields {
 		convertFlag(r.Decision.Present), int64(r.Decision.Round), int64(r.Fault),
 		int64(r.Counts.Datagrams), int64(r.Counts.Bytes), int64(r.Counts.Calls), int64(r.Counts.Rounds), int64(r.Counts.Hops), convertFlag(r.Counts.Complete),
 		int64(r.StealTime / Resolution),
+		int64(r.Traffic.IngressBytes), convertFlag(r.Decision.HasOutput), int64(r.Decision.OutputKilowatts), convertFlag(r.Armed), convertFlag(r.Valid),
+		int64(r.Peer), int64(r.Link.BudgetPerSlot), int64(r.Link.RoundTrip / Resolution),
 	}
 }
 
@@ -73,6 +88,9 @@ func setFields(r *Record, f *fields) {
 		Datagrams: uint32(f[13]), Bytes: uint32(f[14]), Calls: uint32(f[15]), Rounds: uint8(f[16]), Hops: uint8(f[17]), Complete: f[18] != 0,
 	}
 	r.StealTime = time.Duration(f[19]) * Resolution
+	r.Traffic.IngressBytes, r.Decision.HasOutput, r.Decision.OutputKilowatts = uint32(f[20]), f[21] != 0, uint32(f[22])
+	r.Armed, r.Valid, r.Peer = f[23] != 0, f[24] != 0, model.NodeID(f[25])
+	r.Link = LinkLimits{BudgetPerSlot: uint32(f[26]), RoundTrip: time.Duration(f[27]) * Resolution}
 }
 
 // predictor holds the values from which a record's differences count.

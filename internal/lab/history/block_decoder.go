@@ -13,6 +13,7 @@ import (
 var errMalformedBlock = errors.New("malformed block")
 
 type blockDecoder struct {
+	layout         blockLayout
 	previous       predictor
 	columns        [columnCount][]byte
 	remainingCount int64
@@ -31,10 +32,10 @@ func (d *blockDecoder) readValue(data *[]byte) int64 {
 
 // loadBlock retains block until its last record is decoded.
 func (d *blockDecoder) loadBlock(block []byte) error {
-	*d = blockDecoder{}
+	*d = blockDecoder{layout: d.layout}
 	recordCount := d.readValue(&block)
 	var lengths [columnCount]int64
-	for index := range lengths {
+	for index := range columnFirstField + d.layout.fieldCount {
 		lengths[index] = d.readValue(&block)
 	}
 	for index, length := range lengths {
@@ -54,26 +55,30 @@ func (d *blockDecoder) loadBlock(block []byte) error {
 func (d *blockDecoder) decodeRecord(record *Record) error {
 	d.remainingCount--
 	context, mask := d.readValue(&d.columns[columnContext]), uint64(d.readValue(&d.columns[columnMask]))
-	if context < 0 || context >= int64(contextCount) || mask >= 2*excludedBit {
+	firstMarkContext, listBit := int64(d.layout.kindCount), uint64(1)<<d.layout.fieldCount
+	if context < 0 || context > firstMarkContext+model.MaxDepth || mask >= 2*listBit {
 		return fmt.Errorf("%w: context=%d, mask=%#x", errMalformedBlock, context, mask)
 	}
 	d.previous.time += d.readValue(&d.columns[columnTime])
 	d.previous.controller += d.readValue(&d.columns[columnController])
 	values := &d.previous.fields[context]
-	for changed := mask &^ excludedBit; changed != 0; changed &= changed - 1 {
+	for changed := mask &^ listBit; changed != 0; changed &= changed - 1 {
 		index := bits.TrailingZeros64(changed)
 		values[index] += d.readValue(&d.columns[columnFirstField+index])
 	}
-	if mask&excludedBit != 0 {
+	if mask&listBit != 0 {
 		d.previous.excluded[context] = d.readExcluded()
 	}
 	record.Kind, record.Depth = Kind(context), 0
-	if context >= int64(kindCount) {
-		record.Kind, record.Depth = KindKnown, uint8(context-int64(kindCount))
+	if context >= firstMarkContext {
+		record.Kind, record.Depth = KindKnown, uint8(context-firstMarkContext)
 	}
 	record.At, record.Controller = time.Duration(d.previous.time)*Resolution, model.NodeID(d.previous.controller)
 	record.Excluded = d.previous.excluded[context]
 	setFields(record, values)
+	if decision := &record.Decision; d.layout.lacksOutputs && decision.Present && record.Kind != KindProposed {
+		decision.HasOutput, decision.OutputKilowatts = true, decision.Kilowatts
+	}
 	if d.isMalformed {
 		return fmt.Errorf("%w: a column ends early", errMalformedBlock)
 	}

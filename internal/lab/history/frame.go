@@ -17,7 +17,7 @@ import (
 // The header and the trailer are JSON. A block is compressed with Zstandard.
 const (
 	magic         = "GPHISTORY"
-	formatVersion = 2
+	formatVersion = 3
 
 	frameHeader  = 'H'
 	frameBlock   = 'B'

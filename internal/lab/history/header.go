@@ -19,8 +19,11 @@ type Header struct {
 	SlotCount int64 `json:"slot_count"`
 	// Simulated is false for real processes, whose last records a SIGKILL can lose.
 	Simulated bool `json:"simulated"`
-	// HasSlowLinks is true if some link has a lower rate, or more delay or
-	// jitter, than Cluster.Link. Its datagrams are late for the schedule.
+	// Links is nil if the real links are the declared ones.
+	Links *LinkClasses `json:"links,omitempty"`
+	// ClockOffset bounds the difference between two simulated clocks without a fault.
+	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
+	// HasSlowLinks is true if some link is slower than declared. Its datagrams are late for the schedule.
 	HasSlowLinks bool `json:"has_slow_links"`
 	// ClockTolerance bounds the error between the times of two controllers'
 	// records. It is 0 on one host.
@@ -34,6 +37,11 @@ func (h *Header) Validate() error {
 	}
 	if h.ClockTolerance < 0 || h.ClockTolerance > time.Second {
 		return fmt.Errorf("clock tolerance=%v, expected 0 to 1s", h.ClockTolerance)
+	}
+	if h.Links != nil {
+		if err := h.Links.validate(h.Cluster.GetSize()); err != nil {
+			return err
+		}
 	}
 	return h.Cluster.Validate()
 }

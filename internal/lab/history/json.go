@@ -13,7 +13,8 @@ var kindNames = [kindCount]string{
 	KindTraffic: "traffic", KindStarted: "started", KindExited: "exited",
 	KindFaultStarted: "fault_started", KindFaultEnded: "fault_ended",
 	KindMeasurementStarted: "measurement_started", KindReadBack: "read_back", KindReadBackDone: "read_back_done",
-	KindStealTime: "steal_time",
+	KindStealTime: "steal_time", KindOutputChanged: "output_changed", KindConflict: "conflict", KindCommandDone: "command_done",
+	KindOutputRead: "output_read", KindRequested: "requested", KindReleaseRequested: "release_requested", KindLinkChanged: "link_changed",
 }
 
 var faultNames = [FaultLimit]string{
@@ -50,6 +51,11 @@ type recordJSON struct {
 	Fault      string         `json:"fault,omitzero"`
 	Kilowatts  *uint32        `json:"setpoint_kw,omitzero"`
 	Proposer   *model.NodeID  `json:"proposer,omitzero"`
+	Output     *uint32        `json:"output_kw,omitzero"`
+	Armed      bool           `json:"armed,omitzero"`
+	Valid      bool           `json:"valid,omitzero"`
+	Peer       *model.NodeID  `json:"peer,omitzero"`
+	Link       LinkLimits     `json:"link,omitzero"`
 	Round      uint8          `json:"round,omitzero"`
 	Hops       uint8          `json:"hops,omitzero"`
 	Depth      uint8          `json:"depth,omitzero"`
@@ -64,13 +70,19 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 	encoded := recordJSON{
 		Kind: r.Kind.String(), At: r.At.Microseconds(), Controller: r.Controller, Slot: r.Slot, Fault: r.Fault.String(),
 		Round: r.Decision.Round, Hops: r.Hops, Depth: r.Depth, Excluded: r.Excluded, Counts: countsJSON(r.Counts), Traffic: r.Traffic,
-		StealTime: r.StealTime.Microseconds(),
+		StealTime: r.StealTime.Microseconds(), Armed: r.Armed, Valid: r.Valid, Link: r.Link,
 	}
 	if r.Until != model.Never {
 		encoded.Until = r.Until.Microseconds()
 	}
 	if r.Decision.Present {
 		encoded.Kilowatts, encoded.Proposer = &r.Decision.Kilowatts, &r.Decision.Proposer
+	}
+	if r.Decision.HasOutput || r.Kind == KindOutputChanged || r.Kind == KindOutputRead {
+		encoded.Output = &r.Decision.OutputKilowatts
+	}
+	if r.Kind == KindConflict {
+		encoded.Peer = &r.Peer
 	}
 	return json.Marshal(encoded)
 }

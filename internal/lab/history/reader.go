@@ -44,9 +44,11 @@ func (r *Reader) readHeader() error {
 	if string(start[:len(magic)]) != magic {
 		return errors.New("not a gridpact history")
 	}
-	if version := start[len(magic)]; version != formatVersion {
-		return fmt.Errorf("history format version=%d, expected %d", version, formatVersion)
+	layout, isKnown := layoutsByVersion[start[len(magic)]]
+	if !isKnown {
+		return fmt.Errorf("history format version=%d, expected 2 to %d", start[len(magic)], formatVersion)
 	}
+	r.decoder.layout = layout
 	frameType, payload, err := r.readRequiredFrame()
 	if err != nil {
 		return err

@@ -50,13 +50,29 @@ const (
 	// KindStealTime: StealTime is the CPU time, summed over all cores, that the
 	// hypervisor withheld from the controller's host in Slot. Each launcher emits one per slot.
 	KindStealTime
+	// KindOutputChanged is the engine event: from At on, a read returns Decision.OutputKilowatts, from Slot, with Armed and Valid.
+	KindOutputChanged
+	// KindConflict is the engine event: Peer stated Decision for Slot.
+	KindConflict
+	// KindCommandDone is the engine event: the decision of Slot reflects a command that this controller took.
+	KindCommandDone
+	// KindOutputRead: a client's read returned the fields of KindOutputChanged.
+	KindOutputRead
+	// KindRequested: the controller accepted a request; see NewProposalRecord and NewWithdrawalRecord.
+	KindRequested
+	// KindReleaseRequested: the controller accepted a release. It precedes the KindCommandDone record.
+	KindReleaseRequested
+	// KindLinkChanged: the controller's real link has the limits Link from At on.
+	KindLinkChanged
 
 	kindCount
 )
 
 // IsEngineEvent reports whether the kind comes from the engine. One
 // controller's engine events must reach a recorder in the order of emission.
-func (k Kind) IsEngineEvent() bool { return k >= KindProposed && k <= KindCounts }
+func (k Kind) IsEngineEvent() bool {
+	return k >= KindProposed && k <= KindCounts || k >= KindOutputChanged && k <= KindCommandDone
+}
 
 // Fault classifies an executed fault. The values are part of the file format.
 type Fault uint8
@@ -89,8 +105,9 @@ type Traffic struct {
 	// included. SentBytes includes model.HeaderOverheadBytes per datagram.
 	SentDatagrams uint32 `json:"sent_datagrams"`
 	SentBytes     uint32 `json:"sent_bytes"`
-	// IngressDatagrams were offered to the ingress, dropped ones included.
+	// IngressDatagrams and IngressBytes are the same for the ingress. Format 2 has no IngressBytes.
 	IngressDatagrams uint32 `json:"ingress_datagrams"`
+	IngressBytes     uint32 `json:"ingress_bytes"`
 	// LostDatagrams were dropped in either direction by loss, a cut, a full
 	// queue or the budget. Datagrams to a dead controller do not count.
 	LostDatagrams uint32 `json:"lost_datagrams"`
@@ -102,18 +119,20 @@ type Traffic struct {
 // Record is one fact about a run. At and Until are true host times since the
 // Unix epoch, free of any clock fault that the lab injected.
 type Record struct {
-	Kind       Kind
-	Fault      Fault
-	Depth      uint8
-	Hops       uint8
-	Controller model.NodeID
-	At         time.Duration
-	Until      time.Duration
-	Slot       model.Slot
-	Decision   model.Decision
-	Counts     model.Counts
-	Traffic    Traffic
-	StealTime  time.Duration
+	Kind             Kind
+	Fault            Fault
+	Depth            uint8
+	Hops             uint8
+	Armed, Valid     bool
+	Controller, Peer model.NodeID
+	At               time.Duration
+	Until            time.Duration
+	Slot             model.Slot
+	Decision         model.Decision
+	Counts           model.Counts
+	Traffic          Traffic
+	StealTime        time.Duration
+	Link             LinkLimits
 	// Excluded is ascending and immutable. Records share it.
 	Excluded []model.NodeID
 }
@@ -127,6 +146,9 @@ var kindsByEvent = [...]Kind{
 	model.EventLease:         KindLease,
 	model.EventFenced:        KindFenced,
 	model.EventCounts:        KindCounts,
+	model.EventOutputChanged: KindOutputChanged,
+	model.EventConflict:      KindConflict,
+	model.EventCommandDone:   KindCommandDone,
 }
 
 // ConvertEvent returns the record of an engine event, or false for an event
@@ -141,8 +163,35 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 		Kind: kindsByEvent[event.Kind], Controller: controller, At: event.At + offset, Slot: event.Slot,
 		Depth: event.Depth, Hops: event.Hops, Decision: event.Decision, Counts: event.Counts, Excluded: event.Excluded,
 	}
-	if record.Kind == KindLease || record.Kind == KindOutputCurrent {
+	switch record.Kind {
+	case KindLease, KindOutputCurrent:
 		record.Until = event.Until + offset
+	case KindOutputChanged:
+		record.SetOutput(&event.Output)
+	case KindConflict:
+		record.Peer = event.Peer
+	default:
 	}
 	return record, true
+}
+
+// SetOutput sets the fields of KindOutputChanged and KindOutputRead.
+func (r *Record) SetOutput(output *model.Actuation) {
+	r.Slot, r.Decision.OutputKilowatts, r.Armed, r.Valid = output.Slot, output.Kilowatts, output.Armed, output.Valid
+}
+
+// NewProposalRecord returns the KindRequested record of a proposal that stands from firstSlot, without At and
+// Controller. Until is the end of its hold. A run whose holds all last one slot need not record its proposals.
+func NewProposalRecord(request *model.ProposalRequest, firstSlot, lastSlot model.Slot) Record {
+	record := Record{Kind: KindRequested, Slot: firstSlot, Until: (lastSlot + 1).GetStart()}
+	record.Decision.Proposal = model.Proposal{Kilowatts: request.Kilowatts, Present: true}
+	if request.HoldsUntilLowered {
+		record.Until = model.Never
+	}
+	return record
+}
+
+// NewWithdrawalRecord returns the KindRequested record that ends a controller's proposal after lastSlot.
+func NewWithdrawalRecord(lastSlot model.Slot) Record {
+	return Record{Kind: KindRequested, Slot: lastSlot + 1}
 }

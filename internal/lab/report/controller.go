@@ -27,6 +27,10 @@ type controller struct {
 	restartedAt                 time.Duration
 	awaitsDecision, awaitsLease bool
 
+	// appliedSlot is the newest slot that any of its processes has applied.
+	appliedSlot   model.Slot
+	budgetPerSlot uint32
+
 	proposalSlot      model.Slot
 	proposalKilowatts uint32
 }
@@ -44,6 +48,8 @@ func (m *meter) updateController(record *history.Record) {
 		}
 	case history.KindLease:
 		controller.endWait(&controller.awaitsLease, &m.recovery.RestartToLive, record.At)
+	case history.KindLinkChanged:
+		controller.budgetPerSlot = record.Link.BudgetPerSlot
 	case history.KindExited:
 		m.exitCount++
 	case history.KindFaultStarted:

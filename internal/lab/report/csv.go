@@ -53,6 +53,10 @@ func listColumns(header *history.Header) []column {
 		{"dip", func(r *SlotResult) any { return countFlag(r.Dip) }},
 		{"healthy_excluded", func(r *SlotResult) any { return countFlag(r.HealthyExcluded) }},
 		{"output_mismatch_ms", func(r *SlotResult) any { return formatLatency(r.MismatchMs) }},
+		{"output_kw", func(r *SlotResult) any { return getOptional(r.OutputKilowatts, r.HasOutput) }},
+		{"action_ms", func(r *SlotResult) any { return getOptional(formatLatency(r.ActionMs), r.ChangesOutput) }},
+		{"counted", func(r *SlotResult) any { return countFlag(r.Counted) }},
+		{"over_budget", func(r *SlotResult) any { return countFlag(r.OverBudget) }},
 	}
 	for index := range header.Cluster.Depth {
 		columns = append(columns, column{fmt.Sprintf("known_%d_ms", index+1), func(r *SlotResult) any { return formatLatency(r.KnownMs[index]) }})

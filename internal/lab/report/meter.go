@@ -27,6 +27,7 @@ const (
 // a slot is known only at the slot's end, so the slot's records wait until then.
 type meter struct {
 	header      *history.Header
+	links       *history.LinkClasses
 	onSlot      func(SlotResult)
 	now         time.Duration
 	presentSlot model.Slot
@@ -37,6 +38,8 @@ type meter struct {
 	outputs     outputMeter
 	recovery    Recovery
 	exitCount   int64
+	// initialOutput is the newest decision with an output before the measured slots.
+	initialOutput history.Record
 	// repairAt is the time of the present slot's first repair, or 0.
 	repairAt time.Duration
 
@@ -51,7 +54,11 @@ type meter struct {
 
 func newMeter(header *history.Header, onSlot func(SlotResult)) *meter {
 	size := header.Cluster.GetSize()
-	return &meter{header: header, onSlot: onSlot, controllers: make([]controller, size), outputs: newOutputMeter(size)}
+	created := &meter{header: header, links: header.GetLinkClasses(), onSlot: onSlot, controllers: make([]controller, size), outputs: newOutputMeter(size)}
+	for id := range model.NodeID(size) {
+		created.controllers[id].budgetPerSlot = uint32(created.links.GetProfile(id).BudgetPerSlot)
+	}
+	return created
 }
 
 func (m *meter) addRecord(record *history.Record) {
@@ -59,6 +66,12 @@ func (m *meter) addRecord(record *history.Record) {
 	m.updateController(record)
 	if check.AffectsOutput(record) {
 		m.outputs.addRecord(record)
+	}
+	if record.Kind == history.KindDecided && record.Decision.HasOutput && record.Slot > m.initialOutput.Slot && (m.firstSlot == 0 || record.Slot < m.firstSlot) {
+		m.initialOutput = *record
+	}
+	if record.Kind == history.KindApplied {
+		m.addAction(record)
 	}
 	switch record.Kind {
 	case history.KindMeasurementStarted:
@@ -72,6 +85,17 @@ func (m *meter) addRecord(record *history.Record) {
 		}
 	default:
 	}
+}
+
+// addAction credits an applied slot to the earlier ones that the controller skipped.
+func (m *meter) addAction(record *history.Record) {
+	controller := &m.controllers[record.Controller]
+	for index := len(m.open) - 1; index >= 0 && m.open[index].result.Slot > controller.appliedSlot; index-- {
+		if slot := m.open[index]; slot.result.Slot < record.Slot {
+			slot.addArrival(record, &slot.action)
+		}
+	}
+	controller.appliedSlot = max(controller.appliedSlot, record.Slot)
 }
 
 func (m *meter) findOpenSlot(slot model.Slot) *openSlot {
@@ -98,6 +122,9 @@ func (m *meter) advanceTime(now time.Duration) {
 		if slot := m.findOpenSlot(m.presentSlot - publicationDelay); slot != nil && m.onSlot != nil {
 			m.onSlot(slot.getResult())
 		}
+		if slot := m.findOpenSlot(m.presentSlot - minOpenSlots); slot != nil {
+			slot.closeCounts()
+		}
 		m.closeSlots(maxOpenSlots)
 	}
 }
@@ -109,10 +136,15 @@ func (m *meter) endSlot() {
 	for id := range m.controllers {
 		healthy.SetTo(uint(id), isMeasured && m.controllers[id].unhealthyUntil <= m.presentSlot.GetStart())
 	}
-	validTime, mismatchTime := m.outputs.endSlot(m.presentSlot, healthy)
+	mismatchTime := m.outputs.endSlot(m.presentSlot, healthy)
 	if isMeasured {
-		slot := newOpenSlot(m.presentSlot, m.header.Cluster.Depth, healthy)
+		slot := newOpenSlot(m.presentSlot, m.header.Cluster.Depth, healthy, m.links)
 		slot.result.Index, slot.result.repairAt = int64(m.presentSlot-m.firstSlot), m.repairAt
+		var validTime time.Duration
+		for id := range healthy.EachSet() {
+			validTime += m.outputs.validTimes[id]
+			slot.getClass(model.NodeID(id)).validTime += m.outputs.validTimes[id]
+		}
 		slot.result.ValidMs, slot.result.MismatchMs = convertDuration(validTime), convertDuration(mismatchTime)
 		m.open = append(m.open, slot)
 		for index := range *waiting {
@@ -122,6 +154,7 @@ func (m *meter) endSlot() {
 			m.finalControllers = m.listControllers()
 		}
 	}
+	clear(m.outputs.validTimes)
 	*waiting, m.repairAt = (*waiting)[:0], 0
 }
 
@@ -152,16 +185,17 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 	case history.KindDecided:
 		slot.addDecision(record)
 	case history.KindApplied:
+		slot.addArrival(record, &slot.action)
 		// A certificate can name a later boundary, although it arrived within the slot.
 		if record.At <= (record.Slot+1).GetStart()+check.TimingError+m.header.ClockTolerance {
 			slot.unapplied.Clear(uint(record.Controller))
 		}
 	case history.KindCounts:
-		slot.result.Calls, slot.result.hasCounts = max(slot.result.Calls, int64(record.Counts.Calls)), true
+		slot.addCounts(record)
 	case history.KindStealTime:
 		slot.result.host.addStealTime(record.StealTime)
 	default:
-		slot.addTraffic(record)
+		slot.addTraffic(record, m.controllers[record.Controller].budgetPerSlot)
 	}
 }
 
@@ -175,6 +209,12 @@ func (m *meter) finishRows() []SlotResult {
 	m.closeSlots(0)
 	for id := range m.controllers {
 		m.endRecovery(&m.controllers[id], m.now)
+	}
+	previous := m.initialOutput.Decision.OutputKilowatts
+	for index := range m.rows {
+		if row := &m.rows[index]; row.HasOutput {
+			row.ChangesOutput, previous = row.OutputKilowatts != previous, row.OutputKilowatts
+		}
 	}
 	return m.rows
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -22,7 +23,14 @@ type levelProgress struct {
 type openSlot struct {
 	result             SlotResult
 	healthy, unapplied *bitset.BitSet
-	levels             []levelProgress
+	// survivors holds the healthy controllers that no fault has hit since.
+	survivors *bitset.BitSet
+	levels    []levelProgress
+	// action follows the healthy controllers until they have applied this slot or a later one.
+	action levelProgress
+	links  *history.LinkClasses
+	// counts is nil once no total can arrive any more.
+	counts *countMeter
 	// timelyMarkCount counts the healthy controllers that held depth 1 by the slot's end.
 	timelyMarkCount int
 	// isInterrupted is set if a fault hit a healthy controller before it had decided.
@@ -31,14 +39,39 @@ type openSlot struct {
 	standingProposal model.Proposal
 }
 
-func newOpenSlot(slot model.Slot, depth int, healthy *bitset.BitSet) *openSlot {
+func newOpenSlot(slot model.Slot, depth int, healthy *bitset.BitSet, links *history.LinkClasses) *openSlot {
 	levels := make([]levelProgress, depth+1)
 	for index := range levels {
 		levels[index].waiting = healthy.Clone()
 	}
+	classes := make([]classProgress, len(links.Profiles))
+	for id := range healthy.EachSet() {
+		classes[links.Indexes[id]].healthyCount++
+		classes[links.Indexes[id]].waitingCount++
+	}
 	return &openSlot{
-		result:  SlotResult{Slot: slot, State: StatePending, HealthyCount: int(healthy.Count()), FirstDecisionMs: never},
-		healthy: healthy, unapplied: healthy.Clone(), levels: levels,
+		result:  SlotResult{Slot: slot, State: StatePending, HealthyCount: int(healthy.Count()), FirstDecisionMs: never, classes: classes},
+		healthy: healthy, unapplied: healthy.Clone(), survivors: healthy.Clone(), levels: levels, action: levelProgress{waiting: healthy.Clone()},
+		links: links, counts: &countMeter{sent: check.NewSentTraffic(len(links.Indexes))},
+	}
+}
+
+func (s *openSlot) getClass(id model.NodeID) *classProgress {
+	return &s.result.classes[s.links.Indexes[id]]
+}
+
+// closeCounts frees the sums of each controller.
+func (s *openSlot) closeCounts() {
+	if s.counts != nil {
+		s.counts.setResult(&s.result)
+		s.counts = nil
+	}
+}
+
+func (s *openSlot) addCounts(record *history.Record) {
+	s.result.Calls, s.result.hasCounts = max(s.result.Calls, int64(record.Counts.Calls)), true
+	if s.counts != nil {
+		s.counts.addTotal(record, s.healthy, s.survivors)
 	}
 }
 
@@ -56,13 +89,12 @@ func (s *openSlot) addProposal(record *history.Record, isStanding bool) {
 }
 
 // addArrival returns false unless the controller is healthy and lacked the level.
-func (s *openSlot) addArrival(record *history.Record, level int) bool {
-	progress := &s.levels[level]
+func (s *openSlot) addArrival(record *history.Record, progress *levelProgress) bool {
 	if !progress.waiting.Test(uint(record.Controller)) {
 		return false
 	}
 	progress.waiting.Clear(uint(record.Controller))
-	if latency := record.At - record.Slot.GetStart(); !progress.hasArrival || latency >= progress.latency {
+	if latency := record.At - s.result.Slot.GetStart(); !progress.hasArrival || latency >= progress.latency {
 		progress.latency, progress.lastController, progress.hasArrival = latency, record.Controller, true
 	}
 	return true
@@ -76,29 +108,40 @@ func (s *openSlot) addDecision(record *history.Record) {
 			result.State, result.Decision = StateDecided, record.Decision.Proposal
 		}
 	}
-	if s.addArrival(record, 0) {
+	if record.Decision.HasOutput {
+		result.HasOutput, result.OutputKilowatts = true, record.Decision.OutputKilowatts
+	}
+	if s.addArrival(record, &s.levels[0]) {
+		class := s.getClass(record.Controller)
+		class.latency, class.decidedCount, class.waitingCount = max(class.latency, record.At-record.Slot.GetStart()), class.decidedCount+1, class.waitingCount-1
 		result.Rounds, result.Hops = max(result.Rounds, int(record.Decision.Round)), max(result.Hops, int(record.Hops))
 	}
 }
 
 func (s *openSlot) addMark(record *history.Record) {
 	for level := 1; level <= int(record.Depth) && level < len(s.levels); level++ {
-		if s.addArrival(record, level) && level == 1 && record.At <= (record.Slot+1).GetStart() {
+		if s.addArrival(record, &s.levels[level]) && level == 1 && record.At <= (record.Slot+1).GetStart() {
 			s.timelyMarkCount++
 		}
 	}
 }
 
-func (s *openSlot) addTraffic(record *history.Record) {
+func (s *openSlot) addTraffic(record *history.Record, budgetPerSlot uint32) {
 	result, traffic := &s.result, &record.Traffic
 	result.Datagrams += int64(traffic.SentDatagrams)
 	result.Bytes += int64(traffic.SentBytes)
 	result.LostDatagrams += int64(traffic.LostDatagrams)
+	overheadBytes := int64(s.links.GetProfile(record.Controller).OverheadBytes) * int64(traffic.SentDatagrams+traffic.IngressDatagrams)
+	s.getClass(record.Controller).bytes += int64(traffic.SentBytes) + int64(traffic.IngressBytes) + overheadBytes
+	if s.counts != nil {
+		s.counts.sent.AddRecord(record)
+	}
 	// A controller that resumes reports its scheduled pause as a delay.
 	if s.healthy.Test(uint(record.Controller)) {
 		result.host.addDelay(traffic.HostDelay)
 	}
 	load := int64(max(traffic.SentDatagrams, traffic.IngressDatagrams))
+	result.OverBudget = result.OverBudget || load > int64(budgetPerSlot)
 	if load > result.BusiestLinkDatagrams || load == result.BusiestLinkDatagrams && record.Controller < result.BusiestController {
 		result.BusiestLinkDatagrams, result.BusiestController = load, record.Controller
 	}
@@ -106,11 +149,18 @@ func (s *openSlot) addTraffic(record *history.Record) {
 
 // stopWaitingForController stops waiting for a controller that a fault hits after the slot's end.
 func (s *openSlot) stopWaitingForController(id model.NodeID) {
-	s.isInterrupted = s.isInterrupted || s.levels[0].waiting.Test(uint(id))
+	if s.levels[0].waiting.Test(uint(id)) {
+		s.isInterrupted = true
+		s.getClass(id).waitingCount--
+	}
+	s.survivors.Clear(uint(id))
+	s.action.waiting.Clear(uint(id))
 	for _, level := range s.levels {
 		level.waiting.Clear(uint(id))
 	}
 }
+
+func (p *levelProgress) hasSample() bool { return p.hasArrival || p.waiting.Any() }
 
 func (p *levelProgress) getLatency() Milliseconds {
 	if !p.hasArrival || p.waiting.Any() {
@@ -125,12 +175,16 @@ func isBelow(decision, proposal model.Proposal) bool {
 
 func (s *openSlot) getResult() SlotResult {
 	result := s.result
+	if s.counts != nil {
+		s.counts.setResult(&result)
+	}
+	result.ActionMs, result.hasActionSample = s.action.getLatency(), s.action.hasSample() || result.HealthyCount == 0
 	result.DecisionMs, result.LastController = s.levels[0].getLatency(), s.levels[0].lastController
 	if undecidedID, exists := s.levels[0].waiting.NextSet(0); exists {
 		result.LastController = model.NodeID(undecidedID)
 	}
 	for level, progress := range s.levels {
-		result.hasSample[level] = progress.hasArrival || progress.waiting.Any() || result.HealthyCount == 0
+		result.hasSample[level] = progress.hasSample() || result.HealthyCount == 0
 		if level == 0 {
 			continue
 		}

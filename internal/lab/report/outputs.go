@@ -45,14 +45,13 @@ func (m *outputMeter) addRecord(record *history.Record) {
 	}
 }
 
-// endSlot returns the healthy controllers' total valid time, and the time in which their outputs differed.
-func (m *outputMeter) endSlot(slot model.Slot, healthy *bitset.BitSet) (validTime, mismatchTime time.Duration) {
+// endSlot completes validTimes, which the caller then clears, and returns the time in which the healthy controllers' outputs differed.
+func (m *outputMeter) endSlot(slot model.Slot, healthy *bitset.BitSet) (mismatchTime time.Duration) {
 	cursor, end := slot.GetStart(), (slot + 1).GetStart()
 	countsByOutput := map[uint32]int{}
 	for id := range m.outputs {
 		m.accumulateValidTime(model.NodeID(id), end)
 		if healthy.Test(uint(id)) {
-			validTime += m.validTimes[id]
 			countsByOutput[m.kilowatts[id]]++
 		}
 	}
@@ -80,7 +79,6 @@ func (m *outputMeter) endSlot(slot model.Slot, healthy *bitset.BitSet) (validTim
 		m.kilowatts[change.controller] = change.kilowatts
 	}
 	advanceCursor(end)
-	clear(m.validTimes)
 	m.changes = m.changes[:0]
-	return validTime, mismatchTime
+	return mismatchTime
 }

@@ -22,6 +22,9 @@ type SlotResult struct {
 	Slot     model.Slot
 	State    string
 	Decision model.Proposal
+	// OutputKilowatts is the output that the slot leaves, if HasOutput. ChangesOutput is set only in the final rows.
+	OutputKilowatts          uint32
+	HasOutput, ChangesOutput bool
 
 	HealthyCount int
 	// HighestProposal is the highest of the healthy controllers' proposals.
@@ -32,10 +35,13 @@ type SlotResult struct {
 	// KnownMs holds the latency of the last healthy mark of depth 1, 2 and so on.
 	KnownMs                  []Milliseconds
 	KnownDepth, Rounds, Hops int
+	// ActionMs is the time until every healthy controller had applied this slot or a later one.
+	ActionMs Milliseconds
 	// ValidMs is summed over the healthy controllers.
 	ValidMs, MismatchMs Milliseconds
 
 	OnTime, Applied, Highest, Dip, HealthyExcluded bool
+	Counted, CountedSurvivors, OverBudget          bool
 
 	Datagrams, Bytes, Calls, LostDatagrams int64
 	BusiestLinkDatagrams                   int64
@@ -44,8 +50,9 @@ type SlotResult struct {
 	host hostSample
 	// hasSample is false for a level (0 is the decision) that no healthy controller reached or still lacks.
 	// A slot without a healthy controller has an infinite sample at each level.
-	hasSample [model.MaxDepth + 1]bool
-	hasCounts bool
+	hasSample                  [model.MaxDepth + 1]bool
+	hasCounts, hasActionSample bool
+	classes                    []classProgress
 	// repairAt is the time of the first repair during the slot, or 0.
 	repairAt time.Duration
 }

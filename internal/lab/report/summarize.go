@@ -14,13 +14,17 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		Name: m.header.Name, Seed: m.header.Seed, Simulated: m.header.Simulated, Controllers: cluster.GetSize(),
 		FirstSlot: m.firstSlot, Slots: int64(len(rows)), PlannedSlots: m.header.SlotCount, KnownMs: map[string]Percentiles{},
 		Recovery: m.recovery, UnexpectedExits: m.exitCount, ClockToleranceMs: convertDuration(m.header.ClockTolerance),
-		DecisionMs:       getPercentiles(rows, 0),
+		DecisionMs: getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.DecisionMs, row.hasSample[0] }),
+		ActionMs: getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) {
+			return row.ActionMs, row.ChangesOutput && row.hasActionSample
+		}),
+		LinkClasses:      summarizeLinkClasses(rows, m.links),
 		DatagramsPerSlot: getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Datagrams, true }),
 		BytesPerSlot:     getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Bytes, true }),
 		CallsPerSlot:     getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Calls, row.hasCounts }),
 	}
 	for depth := 1; depth <= cluster.Depth; depth++ {
-		summary.KnownMs[strconv.Itoa(depth)] = getPercentiles(rows, depth)
+		summary.KnownMs[strconv.Itoa(depth)] = getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.KnownMs[depth-1], row.hasSample[depth] })
 	}
 	summary.OutputMismatchMs.Longest = convertDuration(m.outputs.longestMismatch)
 	summary.Recovery.RepairToService = getLongestRepair(rows)
@@ -29,7 +33,8 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		summary.OutputMismatchMs.Total += row.MismatchMs
 		summary.SetpointDips += countFlag(row.Dip)
 		summary.HealthyExcludedSlots += countFlag(row.HealthyExcluded)
-		summary.OverBudgetSlots += countFlag(row.BusiestLinkDatagrams > int64(cluster.Link.BudgetPerSlot))
+		summary.OverBudgetSlots += countFlag(row.OverBudget)
+		summary.OutputChanges += countFlag(row.ChangesOutput)
 		summary.RoundsMax, summary.HopsMax = max(summary.RoundsMax, row.Rounds), max(summary.HopsMax, row.Hops)
 		summary.BusiestLinkDatagrams = max(summary.BusiestLinkDatagrams, row.BusiestLinkDatagrams)
 	}
@@ -49,7 +54,7 @@ func countFlag(flag bool) int64 {
 
 // setFractions leaves out the slots that are not counted, which neither extend nor end a run of misses.
 func (s *Summary) setFractions(rows []SlotResult, depth int) {
-	var knownCount, appliedCount, highestCount, missRun int64
+	var knownCount, appliedCount, highestCount, countedCount, survivorsCount, missRun int64
 	var validMs, healthyMs Milliseconds
 	for index := range rows {
 		row := &rows[index]
@@ -67,6 +72,8 @@ func (s *Summary) setFractions(rows []SlotResult, depth int) {
 		knownCount += countFlag(row.KnownDepth == depth || !row.hasSample[depth])
 		appliedCount += countFlag(row.Applied)
 		highestCount += countFlag(row.Highest)
+		countedCount += countFlag(row.Counted)
+		survivorsCount += countFlag(row.CountedSurvivors)
 		validMs += row.ValidMs
 		healthyMs += Milliseconds(row.HealthyCount) * convertDuration(model.SlotDuration)
 	}
@@ -75,20 +82,17 @@ func (s *Summary) setFractions(rows []SlotResult, depth int) {
 		s.KnownFraction = float64(knownCount) / slotCount
 		s.AppliedFraction = float64(appliedCount) / slotCount
 		s.HighestFraction = float64(highestCount) / slotCount
+		s.CountedFraction, s.CountedSurvivorsFraction = float64(countedCount)/slotCount, float64(survivorsCount)/slotCount
 		s.ValidFraction = float64(validMs / max(healthyMs, 1))
 	}
 }
 
 // getPercentiles summarizes the latency of one level. Level 0 is the decision.
-func getPercentiles(rows []SlotResult, level int) Percentiles {
-	latencies := make([]Milliseconds, 0, len(rows))
+func getPercentiles(rows []SlotResult, getLatency func(*SlotResult) (latency Milliseconds, exists bool)) Percentiles {
+	var latencies []Milliseconds
 	for index := range rows {
-		switch row := &rows[index]; {
-		case !row.hasSample[level]:
-		case level == 0:
-			latencies = append(latencies, row.DecisionMs)
-		default:
-			latencies = append(latencies, row.KnownMs[level-1])
+		if latency, exists := getLatency(&rows[index]); exists {
+			latencies = append(latencies, latency)
 		}
 	}
 	if len(latencies) == 0 {

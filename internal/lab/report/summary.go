@@ -58,28 +58,33 @@ type Summary struct {
 	SlotsWithoutHealthyController int64      `json:"slots_without_healthy_controller"`
 	check.Result
 
-	OnTimeFraction       float64                `json:"on_time_fraction"`
-	MissedSlots          int64                  `json:"missed_slots"`
-	LongestMissRun       int64                  `json:"longest_miss_run"`
-	DecisionMs           Percentiles            `json:"decision_ms"`
-	KnownMs              map[string]Percentiles `json:"known_ms"`
-	KnownFraction        float64                `json:"known_fraction"`
-	AppliedFraction      float64                `json:"applied_fraction"`
-	ValidFraction        float64                `json:"valid_fraction"`
-	OutputMismatchMs     Mismatch               `json:"output_mismatch_ms"`
-	HighestFraction      float64                `json:"highest_fraction"`
-	SetpointDips         int64                  `json:"setpoint_dips"`
-	HealthyExcludedSlots int64                  `json:"healthy_excluded_slots"`
-	RoundsMax            int                    `json:"rounds_max"`
-	HopsMax              int                    `json:"hops_max"`
-	DatagramsPerSlot     MeanAndMax             `json:"datagrams_per_slot"`
-	BytesPerSlot         MeanAndMax             `json:"bytes_per_slot"`
-	CallsPerSlot         MeanAndMax             `json:"calls_per_slot"`
-	BusiestLinkDatagrams int64                  `json:"busiest_link_datagrams"`
-	OverBudgetSlots      int64                  `json:"over_budget_slots"`
-	Recovery             Recovery               `json:"recovery"`
-	UnexpectedExits      int64                  `json:"unexpected_exits"`
-	ClockToleranceMs     Milliseconds           `json:"clock_tolerance_ms"`
+	OnTimeFraction           float64                `json:"on_time_fraction"`
+	MissedSlots              int64                  `json:"missed_slots"`
+	LongestMissRun           int64                  `json:"longest_miss_run"`
+	DecisionMs               Percentiles            `json:"decision_ms"`
+	KnownMs                  map[string]Percentiles `json:"known_ms"`
+	ActionMs                 Percentiles            `json:"action_ms"`
+	OutputChanges            int64                  `json:"output_changes"`
+	KnownFraction            float64                `json:"known_fraction"`
+	AppliedFraction          float64                `json:"applied_fraction"`
+	CountedFraction          float64                `json:"counted_fraction"`
+	CountedSurvivorsFraction float64                `json:"counted_survivors_fraction"`
+	ValidFraction            float64                `json:"valid_fraction"`
+	OutputMismatchMs         Mismatch               `json:"output_mismatch_ms"`
+	HighestFraction          float64                `json:"highest_fraction"`
+	SetpointDips             int64                  `json:"setpoint_dips"`
+	HealthyExcludedSlots     int64                  `json:"healthy_excluded_slots"`
+	RoundsMax                int                    `json:"rounds_max"`
+	HopsMax                  int                    `json:"hops_max"`
+	DatagramsPerSlot         MeanAndMax             `json:"datagrams_per_slot"`
+	BytesPerSlot             MeanAndMax             `json:"bytes_per_slot"`
+	CallsPerSlot             MeanAndMax             `json:"calls_per_slot"`
+	BusiestLinkDatagrams     int64                  `json:"busiest_link_datagrams"`
+	OverBudgetSlots          int64                  `json:"over_budget_slots"`
+	LinkClasses              []LinkClass            `json:"link_classes"`
+	Recovery                 Recovery               `json:"recovery"`
+	UnexpectedExits          int64                  `json:"unexpected_exits"`
+	ClockToleranceMs         Milliseconds           `json:"clock_tolerance_ms"`
 	history.Resources
 	// HostDelayMs and StealCores are nil for a simulation. StealCores is also nil if no launcher could read it.
 	HostDelayMs *HostDelay  `json:"host_delay_ms,omitempty"`

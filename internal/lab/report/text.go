@@ -52,9 +52,17 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	addLine("slots", "%s known, %s applied, %s highest; %d dips, %d with a healthy controller counted out",
 		formatFraction(s.KnownFraction), formatFraction(s.AppliedFraction), formatFraction(s.HighestFraction), s.SetpointDips, s.HealthyExcludedSlots)
+	addLine("action", "%v; %d changes", s.ActionMs, s.OutputChanges)
 	addLine("outputs", "%s valid; differed for %v, longest %v", formatFraction(s.ValidFraction), s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest)
 	addLine("per slot", "%.0f datagrams (max %d), %.1f kB, %.0f calls; busiest link %d datagrams, %d slots over budget",
 		s.DatagramsPerSlot.Mean, s.DatagramsPerSlot.Max, s.BytesPerSlot.Mean/1000, s.CallsPerSlot.Mean, s.BusiestLinkDatagrams, s.OverBudgetSlots)
+	addLine("counts", "%s exact over all healthy controllers, %s over the survivors", formatFraction(s.CountedFraction), formatFraction(s.CountedSurvivorsFraction))
+	if len(s.LinkClasses) > 1 {
+		for _, class := range s.LinkClasses {
+			addLine("link", "%d at %g kbit/s, %g+%g ms, budget %d: %s on time, p99.9 %v, %s valid, %.0f B per slot", class.Controllers, class.RateKbitPerSecond,
+				class.DelayMs, class.JitterMs, class.BudgetPerSlot, formatFraction(class.OnTimeFraction), class.DecisionMs.P999, formatFraction(class.ValidFraction), class.BytesPerSlot)
+		}
+	}
 	if recovery := s.Recovery; recovery != (Recovery{}) {
 		addLine("recovery", "%d restarts; longest to a decision %v, to live %v; repair to service %v",
 			recovery.Restarts, recovery.RestartToDecision, recovery.RestartToLive, recovery.RepairToService)

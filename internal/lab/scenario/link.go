@@ -140,13 +140,13 @@ func (o *LinkOverride) validate(scenario *Scenario) error {
 	return cmp.Or(o.Target.validate(scenario), o.Link.validate())
 }
 
-// HasSlowLinks reports whether some link starts with a lower rate, or more delay, jitter or overhead, than is declared for it.
+// HasSlowLinks reports whether some link starts with a lower rate or budget, or more delay, jitter or overhead, than is declared for it.
 func (s *Scenario) HasSlowLinks() bool {
 	cluster := s.GetCluster()
 	for id, profile := range s.ListLinkProfiles() {
 		declared := cluster.GetLink(model.NodeID(id))
 		if profile.RateKbitPerSecond < declared.RateKbitPerSecond || profile.Delay > declared.Delay || profile.Jitter > declared.Jitter ||
-			profile.OverheadBytes > declared.OverheadBytes {
+			profile.OverheadBytes > declared.OverheadBytes || profile.BudgetPerSlot < declared.BudgetPerSlot {
 			return true
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -53,8 +54,11 @@ func (s *shard) submitProposal(host *controller, kilowatts uint32) {
 		return
 	}
 	request := model.ProposalRequest{Source: labSource, Kilowatts: kilowatts, SlotCount: settings.GetSlotCount(), HoldsUntilLowered: settings.HoldsUntilLowered}
-	if _, last, err := host.process.engine.SetProposal(host.clock.getInstant(s.now), request, &s.output); err == nil {
+	if first, last, err := host.process.engine.SetProposal(host.clock.getInstant(s.now), request, &s.output); err == nil {
 		*standing = standingProposal{kilowatts, last}
+		if request.SlotCount > 1 || request.HoldsUntilLowered {
+			s.recordRequest(host, history.NewProposalRecord(&request, first, last))
+		}
 	} else if !errors.Is(err, model.ErrUndeliverable) {
 		s.failRun("controller=%d refused the proposal %+v: %v", host.id, request, err)
 	}
@@ -64,7 +68,7 @@ func (s *shard) submitProposal(host *controller, kilowatts uint32) {
 func (s *shard) withdrawProposal(host *controller) {
 	if host.canAnswer() {
 		host.process.standing = standingProposal{}
-		host.process.engine.WithdrawProposal(host.clock.getInstant(s.now), labSource, &s.output)
+		s.recordRequest(host, history.NewWithdrawalRecord(host.process.engine.WithdrawProposal(host.clock.getInstant(s.now), labSource, &s.output)))
 		s.applyOutput(host)
 	}
 }
@@ -72,7 +76,14 @@ func (s *shard) withdrawProposal(host *controller) {
 // submitRelease does not repeat a release that the controller refuses.
 func (s *shard) submitRelease(host *controller) {
 	if host.canAnswer() {
-		_, _ = host.process.engine.SubmitCommand(host.clock.getInstant(s.now), model.Command{Kind: model.CommandRelease, Source: labSource}, &s.output)
+		if _, err := host.process.engine.SubmitCommand(host.clock.getInstant(s.now), model.Command{Kind: model.CommandRelease, Source: labSource}, &s.output); err == nil {
+			s.recordRequest(host, history.Record{Kind: history.KindReleaseRequested})
+		}
 		s.applyOutput(host)
 	}
+}
+
+func (s *shard) recordRequest(host *controller, record history.Record) {
+	record.Controller = host.id
+	s.addRecord(record)
 }

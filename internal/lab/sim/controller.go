@@ -50,12 +50,12 @@ type process struct {
 }
 
 // addController creates a host, whose process starts within the first slot.
-func (s *shard) addController(id model.NodeID, profiles []linkmodel.Profile) {
+func (s *shard) addController(id model.NodeID) {
 	offsetRange := scenario.ConvertMilliseconds(s.scenario.Simulator.ClockOffsetMs)
 	s.controllers[id] = controller{
 		id: id, shard: s, isStartPending: true,
 		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(offsetRange)-offsetRange/2),
-		link:  linkmodel.NewAccessLink(id, profiles, s.random.Uint64()),
+		link:  linkmodel.NewAccessLink(id, s.profiles, s.random.Uint64()),
 		disk:  disk{files: memfs.New()},
 	}
 	s.queue.push(event{at: s.now + s.drawDuration(model.SlotDuration), kind: eventLaunch, controller: id})

@@ -141,7 +141,10 @@ func (s *shard) applyHostFaults(host *controller) {
 		}
 	}
 	host.disk.applyFaults()
-	host.link.SetProfile(host.id, s.schedule.GetLinkProfile(host.id))
+	if profile := s.schedule.GetLinkProfile(host.id); profile != s.profiles[host.id] {
+		host.link.SetProfile(host.id, profile)
+		s.addRecord(history.Record{Kind: history.KindLinkChanged, Controller: host.id, Link: history.GetLinkLimits(profile.Link)})
+	}
 	if clockStep != host.clock.step || drift != host.clock.drift {
 		host.clock.step = clockStep
 		host.clock.setDrift(s.now, drift)

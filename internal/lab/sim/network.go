@@ -96,6 +96,7 @@ func (s *shard) handleArrival(receiver *controller, index uint32) {
 	default:
 		slot := s.advanceTraffic(receiver)
 		receiver.traffic.IngressDatagrams++
+		receiver.traffic.IngressBytes += uint32(len(arrived.payload) + model.HeaderOverheadBytes)
 		delivery, linkFate := receiver.link.Receive(s.now, slot, arrived.from, len(arrived.payload))
 		if linkFate == linkmodel.FateForwarded {
 			s.queue.push(event{at: delivery, kind: eventDelivery, controller: receiver.id, reference: index})

@@ -51,7 +51,9 @@ type simulation struct {
 	options     Options
 	cluster     model.Cluster
 	controllers []controller
-	shards      []*shard
+	// profiles holds the present real links. They change only between windows.
+	profiles []linkmodel.Profile
+	shards   []*shard
 	// mainShard is the first shard. Between windows it supplies the time, the random numbers and the failure of the whole run.
 	mainShard  *shard
 	lookahead  time.Duration
@@ -93,6 +95,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	cluster.RetentionSlots = max(model.MinRetentionSlots, int64(storedRecordLimit/source.Controllers))
 	header := history.Header{
 		Name: source.Name, Seed: source.Seed, Cluster: cluster, SlotCount: int64(source.Slots), Simulated: true, HasSlowLinks: source.HasSlowLinks(),
+		Links: history.NewLinkClasses(profiles), ClockOffset: scenario.ConvertMilliseconds(source.Simulator.ClockOffsetMs),
 	}
 	recorder, err := report.NewRecorder(report.Options{Header: header, OutputDirectory: options.OutputDirectory, OnSlot: options.OnSlot})
 	if err != nil {
@@ -100,7 +103,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	}
 	shardCount := min(max(source.Controllers/minShardSize, 1), maxShardCount)
 	s := &simulation{
-		scenario: source, options: options, cluster: cluster, recorder: recorder,
+		scenario: source, options: options, cluster: cluster, profiles: profiles, recorder: recorder,
 		controllers:    make([]controller, source.Controllers),
 		lookahead:      getLookahead(source, profiles),
 		trunks:         trunks{outbound: make([]linkmodel.TrunkQueue, source.Zones), inbound: make([]linkmodel.TrunkQueue, source.Zones)},
@@ -118,7 +121,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	}
 	s.mainShard = s.shards[0]
 	for id := range s.controllers {
-		s.shards[id%shardCount].addController(model.NodeID(id), profiles)
+		s.shards[id%shardCount].addController(model.NodeID(id))
 	}
 	return s, nil
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -34,7 +35,9 @@ func (c *impliedStatus) addEvent(event *model.Event) {
 	case model.EventOutputCurrent:
 		c.currentUntil = event.Until
 	case model.EventApplied:
-		c.outputKilowatts = event.Decision.Kilowatts
+		c.outputKilowatts = event.Decision.OutputKilowatts
+	case model.EventOutputChanged:
+		c.outputKilowatts = event.Output.Kilowatts
 	default:
 	}
 }
@@ -44,7 +47,7 @@ func (c *impliedStatus) matchesStatus(status *model.Status, monotonic time.Durat
 	isExact := monotonic >= c.upperBoundUntil
 	isLive := monotonic < c.liveUntil && (isExact || status.Live)
 	isValid := isLive && monotonic < c.currentUntil && (isExact || status.Output.Valid)
-	return status.Live == isLive && status.Output.Valid == isValid && (!isValid || status.Output.Kilowatts == c.outputKilowatts)
+	return status.Live == isLive && status.Output.Valid == isValid && status.Output.Kilowatts == c.outputKilowatts
 }
 
 func (s *simulation) scheduleStatusSamples() {
@@ -69,7 +72,10 @@ func (s *shard) auditStatus(host *controller) {
 		return
 	}
 	now, implied := host.clock.getInstant(s.now), &host.process.impliedStatus
-	if status := host.process.engine.GetStatus(now); !implied.matchesStatus(&status, now.Monotonic) {
+	status, read := host.process.engine.GetStatus(now), history.Record{Kind: history.KindOutputRead, Controller: host.id}
+	read.SetOutput(&status.Output)
+	s.addRecord(read)
+	if !implied.matchesStatus(&status, now.Monotonic) {
 		s.failRun("controller=%d (paused=%t): status has live=%t (%s) output=%+v, but at monotonic=%v its events imply live until %v and output=%d kW current until %v",
 			host.id, host.process.isPaused, status.Live, status.Reason, status.Output, now.Monotonic, implied.liveUntil, implied.outputKilowatts, implied.currentUntil)
 	}

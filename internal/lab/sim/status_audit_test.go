@@ -10,7 +10,7 @@ import (
 func TestStatusAuditRejectsDisagreement(t *testing.T) {
 	var implied impliedStatus
 	implied.addEvent(&model.Event{Kind: model.EventLease, Until: 400})
-	implied.addEvent(&model.Event{Kind: model.EventApplied, Decision: model.Decision{Proposal: model.Proposal{Kilowatts: 7}}})
+	implied.addEvent(&model.Event{Kind: model.EventApplied, Decision: model.Decision{HasOutput: true, OutputKilowatts: 7}})
 	implied.addEvent(&model.Event{Kind: model.EventOutputCurrent, Until: 250})
 	for _, test := range []struct {
 		at                   time.Duration
@@ -18,7 +18,7 @@ func TestStatusAuditRejectsDisagreement(t *testing.T) {
 		kilowatts            uint32
 	}{
 		{100, true, true, true, 7}, {100, true, true, false, 8}, {100, true, false, false, 7}, {100, false, false, false, 7},
-		{250, true, false, true, 7}, {250, true, true, false, 7}, {400, false, false, true, 7}, {400, true, false, false, 7},
+		{250, true, false, true, 7}, {250, true, false, false, 8}, {250, true, true, false, 7}, {400, false, false, true, 7}, {400, true, false, false, 7},
 	} {
 		status := model.Status{Live: test.live, Output: model.Actuation{Valid: test.valid, Kilowatts: test.kilowatts}}
 		if implied.matchesStatus(&status, test.at) != test.matches {

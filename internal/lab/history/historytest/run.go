@@ -64,9 +64,10 @@ func NewRun(controllerCount, maxFaults, slotCount int) *Run {
 
 func (r *Run) addSlot(index int, id model.NodeID) {
 	size := uint32(r.Header.Cluster.GetSize())
-	decision := model.Decision{Proposal: GetProposal(index, model.NodeID(size-1)), Round: 2}
+	decision := model.Decision{Proposal: GetProposal(index, model.NodeID(size-1)), Round: 2, HasOutput: true}
+	decision.OutputKilowatts = decision.Kilowatts
 	counts := model.Counts{Datagrams: size * SentDatagrams, Bytes: size * SentDatagrams * datagramBytes, Calls: size * 3, Rounds: 2, Hops: 5, Complete: true}
-	traffic := history.Traffic{SentDatagrams: SentDatagrams, SentBytes: SentDatagrams * datagramBytes, IngressDatagrams: SentDatagrams}
+	traffic := history.Traffic{SentDatagrams: SentDatagrams, SentBytes: SentDatagrams * datagramBytes, IngressDatagrams: SentDatagrams, IngressBytes: SentDatagrams * datagramBytes}
 	delay := time.Duration(id) * Stagger
 	for _, record := range []history.Record{
 		{Kind: history.KindProposed, Decision: model.Decision{Proposal: GetProposal(index, id)}},
@@ -149,14 +150,19 @@ func (r *Run) AddFault(fault history.Fault, id model.NodeID, start, end time.Dur
 	}
 }
 
-// Kill ends a controller permanently. Later marks and the rosters of later slots count it out, and later counts are incomplete.
+// Kill ends a controller permanently. Later marks and the rosters of later slots count it out, and later counts leave it out.
 // The winning proposer must stay up.
 func (r *Run) Kill(id model.NodeID, at time.Duration) {
 	r.Remove(MatchPeriod(id, at, model.Never))
 	r.AddFault(history.FaultKill, id, at, model.Never)
 	r.Edit(func(record *history.Record) bool { return record.At > at }, func(record *history.Record) {
-		record.Counts.Complete = false
-		if record.Kind == history.KindKnown || record.Kind == history.KindDecided && record.Slot > model.GetSlot(at) {
+		isUncounted := record.Kind == history.KindCounts
+		if isUncounted {
+			record.Counts.Complete = false
+			record.Counts.Datagrams -= SentDatagrams
+			record.Counts.Bytes -= SentDatagrams * datagramBytes
+		}
+		if isUncounted || record.Kind == history.KindKnown || record.Kind == history.KindDecided && record.Slot > model.GetSlot(at) {
 			record.Excluded = slices.Sorted(slices.Values(append([]model.NodeID{id}, record.Excluded...)))
 		}
 	})
