@@ -189,6 +189,9 @@ func (e *Engine) emit(event model.Event) {
 	if event.At == 0 {
 		event.At = e.instant.Monotonic
 	}
+	if decision := &event.Decision; event.Kind == model.EventDecided && decision.Present {
+		decision.HasOutput, decision.OutputKilowatts = true, decision.Kilowatts
+	}
 	e.output.Events = append(e.output.Events, event)
 }
 

@@ -46,7 +46,7 @@ type holdAudit struct {
 	// lastSetpoint is the floor of a refused slot.
 	lastSetpoint hold
 	hasRequests  bool
-	// hasUnknownCommand is set after a command that the history does not describe. An order can lower the output at any later time.
+	// hasUnknownCommand is set after a command that the history does not describe. A block can end holds at any later time.
 	hasUnknownCommand bool
 }
 
@@ -104,12 +104,11 @@ func (a *holdAudit) endHolds(slot model.Slot) {
 	if a.hasRequests {
 		a.discardOldRequests(slot)
 	}
-	isEnded := func(held hold) bool {
+	a.holds = slices.DeleteFunc(a.holds, func(held hold) bool {
 		newest := a.findRequest(held.Proposer, slot)
-		return held.origin <= a.releasedThrough || newest != nil && newest.replacesFrom > held.origin
-	}
-	a.holds = slices.DeleteFunc(a.holds, func(held hold) bool { return held.end <= slot.GetStart() || isEnded(held) })
-	if isEnded(a.lastSetpoint) {
+		return held.end <= slot.GetStart() || held.origin <= a.releasedThrough || newest != nil && newest.replacesFrom > held.origin
+	})
+	if a.lastSetpoint.origin <= a.releasedThrough {
 		a.lastSetpoint = hold{}
 	}
 }
@@ -117,14 +116,13 @@ func (a *holdAudit) endHolds(slot model.Slot) {
 // addHold takes the setpoint of an applied slot.
 func (a *holdAudit) addHold(slot model.Slot, setpoint model.Proposal, isConfirmedByOthers bool) {
 	added, source := hold{setpoint, slot, (slot + 1).GetStart()}, a.findRequest(setpoint.Proposer, slot)
-	if slot <= a.releasedThrough || source != nil && source.replacesFrom <= a.releasedThrough+1 {
+	if slot <= a.releasedThrough {
 		return
 	}
+	a.lastSetpoint = added
 	// A setpoint that needs confirmation also ends with the proposals that confirm it, which a decision does not name.
-	if !isConfirmedByOthers || !a.hasRequests {
-		a.lastSetpoint = added
-	}
-	if !isConfirmedByOthers && source != nil && source.proposal.Present && source.proposal.Kilowatts == setpoint.Kilowatts && source.firstSlot <= slot {
+	if !isConfirmedByOthers && source != nil && source.proposal.Present && source.proposal.Kilowatts == setpoint.Kilowatts &&
+		source.firstSlot <= slot && source.replacesFrom > a.releasedThrough {
 		added.end = max(added.end, source.holdEnd)
 	}
 	a.holds = append(slices.DeleteFunc(a.holds, func(held hold) bool { return held.Proposer == setpoint.Proposer }), added)

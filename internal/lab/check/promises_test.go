@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,13 +13,6 @@ import (
 
 func getDecision(proposer model.NodeID) model.Decision {
 	return model.Decision{Proposal: historytest.GetProposal(targetIndex, proposer)}
-}
-
-// shiftOutput makes controller 2 apply the slot after the target late, while the target's setpoint stays valid.
-func shiftOutput(r *run, delay time.Duration) {
-	r.Edit(matchRecords(history.KindOutputCurrent, targetIndex, 2), func(record *record) { record.Until += delay })
-	r.SetTime(matchRecords(history.KindApplied, targetIndex+1, 2), getTime(targetIndex+2, delay))
-	r.SetTime(matchRecords(history.KindOutputCurrent, targetIndex+1, 2), getTime(targetIndex+2, delay))
 }
 
 func TestAgreement(t *testing.T) {
@@ -33,24 +27,12 @@ func TestAgreement(t *testing.T) {
 			r.AddFault(history.FaultKill, 4, getTime(60, 0), getTime(0, 2*time.Hour))
 			r.Add(record{Kind: history.KindDecided, Controller: 4, At: getTime(1, 2*time.Hour), Slot: targetSlot, Decision: getDecision(4)})
 		}, "but controller 4 decided"},
-		{"output differs from the decision", func(r *run) {
-			r.Edit(matchRecords(history.KindApplied, targetIndex, 2), func(record *record) { record.Decision.Kilowatts = 5 })
-		}, "applied 5 kW"},
-		{"stale output flagged as current", func(r *run) { r.Remove(matchRecords(history.KindApplied, targetIndex, 2)) }, "as current"},
-		{"valid outputs differ", func(r *run) { shiftOutput(r, 30*ms) }, "had the valid output"},
-		{"valid outputs differ within the timing error", func(r *run) { shiftOutput(r, 2*TimingError) }, ""},
-		{"valid outputs differ by an undetectable clock fault", func(r *run) {
-			r.AddFault(history.FaultClock, 2, getTime(targetIndex, 0), model.Never)
-			shiftOutput(r, 30*ms)
-		}, ""},
-		{"valid outputs differ by a detectable clock fault", func(r *run) {
-			r.AddFault(history.FaultClock, 2, getTime(targetIndex, 0), model.Never)
-			shiftOutput(r, 100*ms)
-		}, "had the valid output"},
-		{"a fenced output may differ", func(r *run) {
-			shiftOutput(r, 30*ms)
-			r.Add(record{Kind: history.KindFenced, Controller: 2, At: getTime(targetIndex+2, 0)})
-		}, ""},
+		{"different output", func(r *run) {
+			r.Edit(matchRecords(history.KindDecided, targetIndex, 4), func(record *record) { record.Decision.OutputKilowatts = 5 })
+		}, "but controller 4 has 5 kW"},
+		{"conflict that a controller reports", func(r *run) {
+			r.Add(record{Kind: history.KindConflict, Controller: 2, Peer: 6, At: getTime(30, 0), Slot: targetSlot})
+		}, "controller 6 stated refused, which conflicts"},
 	})
 }
 
@@ -252,10 +234,42 @@ func TestCost(t *testing.T) {
 			r.Edit(matchRecords(history.KindCounts, targetIndex, ids...), func(record *record) { edit(&record.Counts) })
 		}
 	}
+	killWithCounts := func(edit func(*record)) func(*run) {
+		return func(r *run) {
+			crashAndSetRound(1, getTime(targetIndex-5, 10*ms), 2)(r)
+			r.Edit(matchRecords(history.KindCounts, targetIndex), edit)
+		}
+	}
+	// improveTotal lets controller 6 first report a total without controller 5, less by datagramCount.
+	improveTotal := func(datagramCount uint32) func(*run) {
+		return func(r *run) {
+			counts := model.Counts{Datagrams: 36 - datagramCount, Bytes: 32 * 60, Rounds: 2}
+			r.Add(record{Kind: history.KindCounts, Controller: 6, At: getTime(targetIndex, 400*ms), Slot: targetSlot, Counts: counts, Excluded: []model.NodeID{5}})
+		}
+	}
+	setBudget := func(sentCount, ingressCount uint32) func(*run) {
+		return func(r *run) {
+			r.Header.Cluster.Links = slices.Repeat([]model.Link{model.GetReferenceLink()}, controllerCount)
+			r.Header.Cluster.Links[5].BudgetPerSlot = 16
+			r.Remove(matchRecords(history.KindCounts, targetIndex))
+			editTraffic(targetIndex, func(traffic *history.Traffic) {
+				traffic.SentDatagrams, traffic.IngressDatagrams = sentCount, ingressCount
+			})(r)
+		}
+	}
 	runTestCases(t, PromiseCost, []testCase{
+		{"exact total without a dead controller", killWithCounts(func(*record) {}), ""},
+		{"wrong total without a dead controller", killWithCounts(func(record *record) { record.Counts.Datagrams++ }), "33 datagrams and 1920 bytes with 1 controllers uncounted"},
+		{"total that includes an uncounted controller", killWithCounts(func(record *record) { record.Excluded = []model.NodeID{0, 1} }), "links carried 28 datagrams"},
+		{"complete with an uncounted controller", killWithCounts(func(record *record) { record.Counts.Complete = true }), "as complete, with 1 uncounted"},
+		{"total that is improved later", improveTotal(4), ""},
+		{"wrong total that is improved later", improveTotal(3), "reported 33 datagrams"},
+		{"at the budget of a narrow link", setBudget(16, 16), ""},
+		{"egress over the budget of a narrow link", setBudget(17, 16), "controller 5 sent 17"},
+		{"ingress over the budget of a narrow link", setBudget(16, 17), "controller 5 was sent 17"},
 		{"one datagram too few", editCounts(func(counts *model.Counts) { counts.Datagrams-- }), "reported 35 datagrams"},
 		{"one byte too many", editCounts(func(counts *model.Counts) { counts.Bytes++ }), "2161 bytes"},
-		{"wrong but flagged incomplete", editCounts(func(counts *model.Counts) { *counts = model.Counts{Datagrams: 1} }), ""},
+		{"incomplete total of format 2", editCounts(func(counts *model.Counts) { *counts = model.Counts{Datagrams: 1} }), ""},
 		{"controllers disagree", editCounts(func(counts *model.Counts) { counts.Calls++ }, 6), "but controller 6 reported"},
 		{"too few rounds", editCounts(func(counts *model.Counts) { counts.Rounds = 1 }), "reported 1 rounds"},
 		{"too many rounds", editCounts(func(counts *model.Counts) { counts.Rounds = 3 }), "reported 3 rounds"},

@@ -13,6 +13,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -77,6 +78,8 @@ func drawRecord(t *rapid.T) Record {
 		Traffic: rapid.Make[Traffic]().Draw(t, "traffic"), Excluded: append([]model.NodeID(nil), rapid.SliceOf(ids).Draw(t, "excluded")...),
 	}
 	record.Traffic.HostDelay, record.StealTime = times.Draw(t, "delay"), times.Draw(t, "steal time")
+	record.Armed, record.Valid, record.Peer = rapid.Bool().Draw(t, "armed"), rapid.Bool().Draw(t, "valid"), ids.Draw(t, "peer")
+	record.Link = LinkLimits{BudgetPerSlot: rapid.Uint32().Draw(t, "budget"), RoundTrip: times.Draw(t, "round trip")}
 	if record.Kind == KindKnown {
 		record.Depth = rapid.Uint8Range(1, model.MaxDepth).Draw(t, "depth")
 	}
@@ -131,11 +134,12 @@ func TestUnusableFilesAreExplained(t *testing.T) {
 	newer := slices.Clone(file)
 	newer[len(magic)]++
 	for expected, content := range map[string][]byte{
-		"not a gridpact history":    []byte("slot,state,setpoint_kw\n"),
-		"version=3, expected 2":     newer,
-		"data follows the trailer":  append(slices.Clone(file), 0),
-		"controller=5, expected":    encodeHistory(t, newTestHeader(), listDecisions(1, testSize, 0), Resources{}),
-		"controllers=0, expected 3": encodeHistory(t, &Header{}, nil, Resources{}),
+		"not a gridpact history":       []byte("slot,state,setpoint_kw\n"),
+		"version=4, expected 2 to 3":   newer,
+		"data follows the trailer":     append(slices.Clone(file), 0),
+		"controller=5, expected":       encodeHistory(t, newTestHeader(), listDecisions(1, testSize, 0), Resources{}),
+		"links.indexes[4]=1, expected": encodeHistory(t, &Header{Cluster: newTestHeader().Cluster, Links: &LinkClasses{Profiles: make([]linkmodel.Profile, 1), Indexes: []int{0, 0, 0, 0, 1}}}, nil, Resources{}),
+		"controllers=0, expected 3":    encodeHistory(t, &Header{}, nil, Resources{}),
 	} {
 		if _, _, err := decodeHistories(content); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("err=%v, expected %q", err, expected)
@@ -222,7 +226,7 @@ func FuzzBlock(f *testing.F) {
 	seed.addRecord(&Record{Kind: KindTraffic, Controller: 4, Traffic: Traffic{SentDatagrams: 3}})
 	f.Add(seed.appendBlock(nil))
 	f.Fuzz(func(t *testing.T, block []byte) {
-		reader := Reader{Header: *newTestHeader()}
+		reader := Reader{Header: *newTestHeader(), decoder: blockDecoder{layout: layoutsByVersion[formatVersion]}}
 		err := wrapCorruption(reader.decoder.loadBlock(block))
 		for err == nil && reader.decoder.remainingCount > 0 {
 			err = reader.ReadRecord(new(Record))

@@ -69,6 +69,7 @@ func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet)
 	delivery, fate := l.access.Receive(arrival, slot, from, size)
 	traffic := l.recorder.getTraffic(slot)
 	traffic.IngressDatagrams++
+	traffic.IngressBytes += uint32(size + model.HeaderOverheadBytes)
 	if fate == linkmodel.FateForwarded && delivery <= now.Monotonic && l.ingress.getNextDue() == model.Never {
 		return false
 	}

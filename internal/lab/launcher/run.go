@@ -121,7 +121,7 @@ func (o *Options) openRecorder(source *scenario.Scenario, cluster *localCluster)
 	// A real network can delay or drop a datagram without a record, as a slow link does.
 	header := history.Header{
 		Name: source.Name, Seed: source.Seed, Cluster: cluster.cluster, SlotCount: int64(source.Slots),
-		HasSlowLinks: source.HasSlowLinks() || o.hasHosts(),
+		Links: history.NewLinkClasses(source.ListLinkProfiles()), HasSlowLinks: source.HasSlowLinks() || o.hasHosts(),
 	}
 	if o.hasHosts() {
 		return openHostRecorder(o, &header, cluster.listIDs())

@@ -60,6 +60,11 @@ func TestRunWithoutFaults(t *testing.T) {
 		OnTimeFraction: 1, KnownFraction: 1, AppliedFraction: 1, ValidFraction: 1, HighestFraction: 1, RoundsMax: 2, HopsMax: 5,
 		DecisionMs: getUniform(80.04), KnownMs: map[string]Percentiles{"1": getUniform(170.04), "2": getUniform(420.04)},
 		DatagramsPerSlot: MeanAndMax{20, 20}, BytesPerSlot: MeanAndMax{1200, 1200}, CallsPerSlot: MeanAndMax{15, 15}, BusiestLinkDatagrams: 4,
+		ActionMs: getUniform(250), OutputChanges: slotCount, CountedFraction: 1, CountedSurvivorsFraction: 1,
+		LinkClasses: []LinkClass{{
+			RateKbitPerSecond: 1000, DelayMs: 5, JitterMs: 2, LossPercent: 0.1, BudgetPerSlot: 128,
+			Controllers: controllerCount, OnTimeFraction: 1, DecisionMs: getUniform(80.04), ValidFraction: 1, BytesPerSlot: 480,
+		}},
 	})
 }
 

@@ -87,7 +87,7 @@ func (s *Summary) setFractions(rows []SlotResult, depth int) {
 	}
 }
 
-// getPercentiles summarizes the latency of one level. Level 0 is the decision.
+// getPercentiles summarizes the latencies that exist.
 func getPercentiles(rows []SlotResult, getLatency func(*SlotResult) (latency Milliseconds, exists bool)) Percentiles {
 	var latencies []Milliseconds
 	for index := range rows {

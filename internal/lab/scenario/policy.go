@@ -8,17 +8,17 @@ import (
 
 // Policy holds the keys of the shedding policy. See model.Policy.
 type Policy struct {
-	ConfirmationCount     int     `yaml:"confirmation_count,omitempty"`
-	MinHoldMs             float64 `yaml:"min_hold_ms,omitempty"`
-	RestoreStepKilowatts  int     `yaml:"restore_step_kw,omitempty"`
-	RestoreIntervalMs     float64 `yaml:"restore_interval_ms,omitempty"`
-	RestoresOnlyOnRelease bool    `yaml:"restore_only_on_release,omitempty"`
+	ConfirmationCount      int     `yaml:"confirmation_count,omitempty"`
+	MinHoldSeconds         float64 `yaml:"min_hold_s,omitempty"`
+	RestoreStepKilowatts   int     `yaml:"restore_step_kw,omitempty"`
+	RestoreIntervalSeconds float64 `yaml:"restore_interval_s,omitempty"`
+	RestoresOnlyOnRelease  bool    `yaml:"restore_only_on_release,omitempty"`
 }
 
 func (p *Policy) convertToModel() model.Policy {
 	return model.Policy{
-		ConfirmationCount: p.ConfirmationCount, MinHold: ConvertMilliseconds(p.MinHoldMs),
-		RestoreStepKilowatts: uint32(p.RestoreStepKilowatts), RestoreInterval: ConvertMilliseconds(p.RestoreIntervalMs),
+		ConfirmationCount: p.ConfirmationCount, MinHold: ConvertMilliseconds(1000 * p.MinHoldSeconds),
+		RestoreStepKilowatts: uint32(p.RestoreStepKilowatts), RestoreInterval: ConvertMilliseconds(1000 * p.RestoreIntervalSeconds),
 		RestoresOnlyOnRelease: p.RestoresOnlyOnRelease,
 	}
 }
@@ -27,8 +27,8 @@ func (p *Policy) convertToModel() model.Policy {
 func (p *Policy) validate() error {
 	return cmp.Or(
 		checkRange("confirmation_count", p.ConfirmationCount, 0, model.MaxConfirmationCount),
-		checkRange("min_hold_ms", p.MinHoldMs, 0, maxFaultMilliseconds),
+		checkRange("min_hold_s", p.MinHoldSeconds, 0, model.MaxPolicyDuration.Seconds()),
 		checkRange("restore_step_kw", p.RestoreStepKilowatts, 0, model.DefaultMaxSetpointKilowatts),
-		checkRange("restore_interval_ms", p.RestoreIntervalMs, 0, maxFaultMilliseconds),
+		checkRange("restore_interval_s", p.RestoreIntervalSeconds, 0, model.MaxPolicyDuration.Seconds()),
 	)
 }

@@ -55,7 +55,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		"zones: 21":                   "zones=21",
 		"trunk_kbit_s: -1":            "trunk_kbit_s=-1",
 		"link: {overhead_bytes: 257}": "link.overhead_bytes=257",
-		"policy: {min_hold_ms: -1}":   "policy.min_hold_ms=-1",
+		"policy: {min_hold_s: -1}":    "policy.min_hold_s=-1",
 		"link: 5":                     `link="5", expected a mapping`,
 		"link: {delay_ms: fast}":      `link.delay_ms="fast", expected a number`,
 		"link: {loss_percent: .nan}":  `link.loss_percent=".nan", expected a number`,

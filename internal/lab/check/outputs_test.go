@@ -1,0 +1,191 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/history/historytest"
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// shiftOutput makes controller 2 apply the slot before the target late, while its previous output stays valid.
+func shiftOutput(r *run, delay time.Duration) {
+	r.Edit(matchRecords(history.KindOutputCurrent, targetIndex-2, 2), func(record *record) { record.Until += delay })
+	r.SetTime(matchRecords(history.KindApplied, targetIndex-1, 2), getTime(targetIndex, delay))
+	r.SetTime(matchRecords(history.KindOutputCurrent, targetIndex-1, 2), getTime(targetIndex, delay))
+}
+
+// editDecisions changes the decision in every record of a slot that holds it.
+func editDecisions(r *run, slotIndex int, edit func(*model.Decision)) {
+	for _, kind := range []history.Kind{history.KindDecided, history.KindApplied} {
+		r.Edit(matchRecords(kind, slotIndex), func(record *record) { edit(&record.Decision) })
+	}
+}
+
+// setSetpoint makes a slot decide and apply one proposal.
+func setSetpoint(r *run, slotIndex int, proposer model.NodeID, setpointKilowatts, outputKilowatts uint32) {
+	r.Edit(matchRecords(history.KindProposed, slotIndex, proposer), func(record *record) { record.Decision.Kilowatts = setpointKilowatts })
+	editDecisions(r, slotIndex, func(decision *model.Decision) {
+		decision.Kilowatts, decision.Proposer, decision.OutputKilowatts = setpointKilowatts, proposer, outputKilowatts
+	})
+}
+
+func getOutput(slotIndex int) uint32 { return historytest.GetProposal(slotIndex, winnerID).Kilowatts }
+
+func addRead(r *run, kind history.Kind, at time.Duration, output model.Actuation) {
+	read := record{Kind: kind, Controller: 2, At: at}
+	read.SetOutput(&output)
+	r.Add(read)
+}
+
+func TestAppliedOutput(t *testing.T) {
+	runTestCases(t, PromiseAgreement, []testCase{
+		{"output differs from the decision", func(r *run) {
+			r.Edit(matchRecords(history.KindApplied, targetIndex, 2), func(record *record) { record.Decision.OutputKilowatts = 5 })
+		}, "applied 5 kW"},
+		{"own decision has no output", func(r *run) {
+			r.Edit(matchRecords(history.KindDecided, targetIndex, 2), func(record *record) { record.Decision.HasOutput = false })
+		}, "its own decision has no output"},
+		{"decision without an output that is not applied", func(r *run) {
+			r.Edit(matchRecords(history.KindDecided, targetIndex, 2), func(record *record) { record.Decision.HasOutput = false })
+			r.Remove(matchRecords(history.KindApplied, targetIndex, 2), matchRecords(history.KindOutputCurrent, targetIndex, 2))
+		}, ""},
+		{"older slot after a newer one", func(r *run) {
+			r.SetTime(matchRecords(history.KindApplied, targetIndex, 2), getTime(targetIndex+2, ms))
+		}, "after a slot that is newer by 1"},
+		{"stale output flagged as current", func(r *run) { r.Remove(matchRecords(history.KindApplied, targetIndex, 2)) }, "as current"},
+		{"restored output flagged as current", func(r *run) {
+			at := getTime(targetIndex+1, 10*ms)
+			r.AddFault(history.FaultKill, 2, at, at)
+			addRead(r, history.KindOutputChanged, at, model.Actuation{Slot: targetSlot, Kilowatts: getOutput(targetIndex)})
+			r.Add(record{Kind: history.KindOutputCurrent, Controller: 2, At: at, Until: at + ms, Slot: targetSlot})
+		}, "has applied no slot since its start"},
+		{"claim of an old slot", func(r *run) {
+			r.Add(record{Kind: history.KindOutputCurrent, Controller: 2, At: getTime(targetIndex+maxCurrentAgeSlots+1, 0), Until: model.Never, Slot: targetSlot})
+		}, "33 slots old"},
+		{"invalid read of another value", func(r *run) {
+			addRead(r, history.KindOutputChanged, getTime(slotCount+20, 0), model.Actuation{Slot: targetSlot, Kilowatts: 5})
+		}, "showed the output 5 kW, but the slot's output is 19008 kW"},
+		{"valid read that is not armed", func(r *run) {
+			addRead(r, history.KindOutputRead, getTime(targetIndex+1, 9*ms), model.Actuation{Slot: targetSlot, Kilowatts: getOutput(targetIndex), Valid: true})
+		}, "valid but not armed"},
+	})
+}
+
+func TestValidOutputsAreEqual(t *testing.T) {
+	const mismatch = "had the valid output"
+	slowLink := model.Link{RateKbitPerSecond: 2000, Delay: 30 * ms, BudgetPerSlot: 32}
+	stepClock := func(id model.NodeID, delay time.Duration, alter func(*run)) func(*run) {
+		return func(r *run) {
+			r.AddFault(history.FaultClock, id, getTime(targetIndex-1, 0), model.Never)
+			shiftOutput(r, delay)
+			alter(r)
+		}
+	}
+	setSlowLink := func(id model.NodeID) func(*run) {
+		return func(r *run) {
+			profiles := slices.Repeat([]linkmodel.Profile{{Link: model.GetReferenceLink()}}, controllerCount)
+			profiles[id].Link = slowLink
+			r.Header.Links = history.NewLinkClasses(profiles)
+		}
+	}
+	readOldOutput := func(offset time.Duration, isValid bool) func(*run) {
+		return func(r *run) {
+			addRead(r, history.KindOutputRead, getTime(targetIndex, offset), model.Actuation{Slot: targetSlot - 2, Kilowatts: getOutput(targetIndex - 2), Armed: true, Valid: isValid})
+		}
+	}
+	runTestCases(t, PromiseAgreement, []testCase{
+		{"late change", func(r *run) { shiftOutput(r, TimingError+ms) }, mismatch},
+		{"change within the timing error", func(r *run) { shiftOutput(r, TimingError) }, ""},
+		{"undetectable clock fault", stepClock(2, 30*ms, func(*run) {}), ""},
+		{"detectable clock fault", stepClock(2, 80*ms, func(*run) {}), mismatch},
+		{"clock fault of another controller", stepClock(3, 30*ms, func(*run) {}), mismatch},
+		{"clock fault on a long link", stepClock(2, 80*ms, setSlowLink(2)), ""},
+		{"clock fault beside a long link", stepClock(2, 80*ms, setSlowLink(3)), mismatch},
+		{"clock fault after a link change", stepClock(2, 80*ms, func(r *run) {
+			r.Add(record{Kind: history.KindLinkChanged, Controller: 2, At: getTime(0, 0), Link: history.GetLinkLimits(slowLink)})
+		}), ""},
+		{"fenced output", func(r *run) {
+			shiftOutput(r, 30*ms)
+			r.Add(record{Kind: history.KindFenced, Controller: 2, At: getTime(targetIndex, 0)})
+		}, ""},
+		{"revoked claim", func(r *run) {
+			shiftOutput(r, 30*ms)
+			r.Add(record{Kind: history.KindOutputCurrent, Controller: 2, At: getTime(targetIndex, 0), Until: getTime(targetIndex, 0)})
+		}, ""},
+		{"skipped slot while the setpoint returns to an earlier value", func(r *run) {
+			// Controller 2 is valid on the held value, then applies the skipped slot under the same claim.
+			setSetpoint(r, targetIndex-1, winnerID, getOutput(targetIndex-3), getOutput(targetIndex-3))
+			r.Remove(matchRecords(history.KindOutputCurrent, targetIndex-2, 2), matchRecords(history.KindApplied, targetIndex-1, 2))
+			r.SetTime(matchRecords(history.KindApplied, targetIndex-2, 2), getTime(targetIndex, 100*ms))
+		}, "from +100.000 ms to +245.000 ms"},
+		{"valid read of an old output", readOldOutput(100*ms, true), mismatch},
+		{"valid read of an old output at the boundary", readOldOutput(ms, true), ""},
+		{"invalid read of an old output", readOldOutput(100*ms, false), ""},
+	})
+}
+
+func TestSilenceNeverRestoresLoad(t *testing.T) {
+	const heldKilowatts, holderID, firstIndex, violation = 60_000, model.NodeID(1), targetIndex - 3, "60000 kW from controller 1 was applied"
+	// holdUntilTarget applies a proposal in firstIndex, and lets the output fall in the target slot.
+	holdUntilTarget := func(request model.ProposalRequest, alter func(*run)) func(*run) {
+		return func(r *run) {
+			request.Kilowatts = heldKilowatts
+			requested := history.NewProposalRecord(&request, targetSlot-3, targetSlot-4+model.Slot(request.SlotCount))
+			requested.Controller, requested.At = holderID, getTime(firstIndex, -100*ms)
+			r.Add(requested)
+			setSetpoint(r, firstIndex, holderID, heldKilowatts, heldKilowatts)
+			for index := firstIndex + 1; index < targetIndex; index++ {
+				editDecisions(r, index, func(decision *model.Decision) { decision.OutputKilowatts = heldKilowatts })
+			}
+			alter(r)
+		}
+	}
+	withdraw := func(id model.NodeID, firstSlotIndex int) func(*run) {
+		return func(r *run) {
+			withdrawal := history.NewWithdrawalRecord(historytest.FirstSlot + model.Slot(firstSlotIndex) - 1)
+			withdrawal.Controller, withdrawal.At = id, getTime(firstSlotIndex, -100*ms)
+			r.Add(withdrawal)
+		}
+	}
+	release := func(slotIndex int) func(*run) {
+		return func(r *run) {
+			r.Add(record{Kind: history.KindReleaseRequested, Controller: 4, At: getTime(slotIndex, -100*ms)},
+				record{Kind: history.KindCommandDone, Controller: 4, At: getTime(slotIndex, 90*ms), Slot: historytest.FirstSlot + model.Slot(slotIndex)})
+		}
+	}
+	refuse := func(outputKilowatts uint32) func(*run) {
+		return func(r *run) {
+			editDecisions(r, targetIndex, func(decision *model.Decision) {
+				decision.Proposal, decision.OutputKilowatts = model.Proposal{}, outputKilowatts
+			})
+		}
+	}
+	long, keep := model.ProposalRequest{SlotCount: 1000}, func(*run) {}
+	runTestCases(t, PromiseValidity, []testCase{
+		{"hold lost", holdUntilTarget(long, keep), violation},
+		{"hold lost in its last slot", holdUntilTarget(model.ProposalRequest{SlotCount: 4}, keep), violation},
+		{"hold expired", holdUntilTarget(model.ProposalRequest{SlotCount: 3}, keep), ""},
+		{"hold that outlasts its proposal", holdUntilTarget(model.ProposalRequest{SlotCount: 1, HoldsUntilLowered: true}, keep), violation},
+		{"withdrawn", holdUntilTarget(long, withdraw(holderID, targetIndex)), ""},
+		{"withdrawn a slot later", holdUntilTarget(long, withdraw(holderID, targetIndex+1)), violation},
+		{"withdrawal by another controller", holdUntilTarget(long, withdraw(3, targetIndex)), violation},
+		{"released", holdUntilTarget(long, release(targetIndex)), ""},
+		{"released before the proposal", holdUntilTarget(long, release(firstIndex-3)), violation},
+		{"released later", holdUntilTarget(long, release(targetIndex+2)), violation},
+		{"unknown command", holdUntilTarget(long, func(r *run) {
+			r.Add(record{Kind: history.KindCommandDone, Controller: 4, At: getTime(targetIndex, 90*ms), Slot: targetSlot})
+		}), ""},
+		{"refused slot keeps the output", refuse(getOutput(targetIndex - 1)), ""},
+		{"refused slot restores load", refuse(0), "the output fell to 0 kW"},
+		{"output below its own setpoint", func(r *run) { setSetpoint(r, targetIndex, winnerID, 500, 499) }, "the output fell to 499 kW"},
+		{"output above the setpoint without a cause", func(r *run) { setSetpoint(r, targetIndex, winnerID, 500, 501) }, "without a hold or a restoration policy"},
+		{"output above the setpoint by policy", func(r *run) {
+			r.Header.Cluster.Policy.MinHold = time.Second
+			setSetpoint(r, targetIndex, winnerID, 500, 501)
+		}, ""},
+	})
+}
