@@ -60,21 +60,35 @@ func TestWatchResumesAfterLastCompleteEvent(t *testing.T) {
 }
 
 func TestIterateSlotsSkipsExpiredPageAndRetriesAfterRateLimit(t *testing.T) {
-	controller := startScriptedServer(t,
-		newErrorHandler(http.StatusGone),
-		newErrorHandler(http.StatusTooManyRequests),
-		func(writer http.ResponseWriter, request *http.Request) {
-			fmt.Fprintf(writer, `{"slots": [{"slot": %s}, {"slot": %s}]}`, request.FormValue("from"), request.FormValue("to"))
-		},
-		newErrorHandler(http.StatusServiceUnavailable),
-	)
+	var wasLimited atomic.Bool
+	controller := startScriptedServer(t, slices.Repeat([]http.HandlerFunc{func(writer http.ResponseWriter, request *http.Request) {
+		switch from := request.FormValue("from"); {
+		case from == "0":
+			newErrorHandler(http.StatusGone)(writer, request)
+		case from != "4096":
+			newErrorHandler(http.StatusServiceUnavailable)(writer, request)
+		case !wasLimited.Swap(true):
+			newErrorHandler(http.StatusTooManyRequests)(writer, request)
+		default:
+			fmt.Fprint(writer, `{"first_slot": 8190, "last_slot": 8191}`)
+		}
+	}}, 4)...)
 	var slots []int64
 	var lastError error
-	for slot, err := range controller.IterateSlots(t.Context(), 1, 9000) {
+	for slot, err := range controller.IterateSlots(t.Context(), 0, 9000) {
 		slots, lastError = append(slots, slot.Slot), err
 	}
-	if reply, ok := errors.AsType[*Error](lastError); !slices.Equal(slots, []int64{1001, 2000, 0}) || !ok || *reply != (Error{503, "cause"}) {
-		t.Errorf("slots=%v error=%v, expected 1001, 2000 and then status 503", slots, lastError)
+	if reply, ok := errors.AsType[*Error](lastError); !slices.Equal(slots, []int64{8190, 8191, 0}) || !ok || *reply != (Error{503, "cause"}) {
+		t.Errorf("slots=%v error=%v, expected 8190, 8191 and then status 503", slots, lastError)
+	}
+}
+
+func TestInconsistentHistoryIsRefused(t *testing.T) {
+	for _, body := range []string{`{"first_slot": 0, "last_slot": 9}`, `{"first_slot": 5, "last_slot": 99999999999}`, `{"first_slot": 5, "last_slot": 9, "rows": [[5]]}`} {
+		controller := startScriptedServer(t, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) })
+		if _, err := controller.GetHistory(t.Context(), 5, 9); err == nil {
+			t.Errorf("body=%s was accepted", body)
+		}
 	}
 }
 

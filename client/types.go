@@ -72,6 +72,8 @@ type Slot struct {
 	// AppliedAt is nil if the slot never became this controller's output.
 	AppliedAt *time.Time `json:"applied_at"`
 	Counts    Counts     `json:"counts"`
+	// SiteOutput is what this controller output at the slot's midpoint. Only a History sets it, if it is known.
+	SiteOutput *SiteOutput `json:"site_output,omitzero"`
 }
 
 // SlotRange is the reply of GET /v1/slots, in ascending order. It omits slots past retention.

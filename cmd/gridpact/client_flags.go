@@ -25,6 +25,8 @@ type clientFlags struct {
 	tokenName           string
 	timeout             time.Duration
 	printsJSON          bool
+	// clusterConfig caches the file configPath.
+	clusterConfig *config.Config
 }
 
 // configureClientCommand adds the flags to command, and makes it call run with a client.
@@ -34,11 +36,7 @@ func configureClientCommand(command *cobra.Command, run func(controller *client.
 	set.StringVar(&flags.address, "address", fmt.Sprint("127.0.0.1:", config.DefaultBasePort), "controller's API as host:port or URL; HTTPS by default with --token-file or --ca-file")
 	set.StringVar(&flags.configPath, "config", "", "cluster file that gives the address, token and certificate of controller --id")
 	set.IntVar(&flags.id, "id", 0, "controller ID in --config")
-	set.StringVar(&flags.tokenFile, "token-file", "", "private file that holds the API token")
-	set.StringVar(&flags.tokenName, "token-name", "", "name of the token to use, if the token file holds several")
-	set.StringVar(&flags.caFile, "ca-file", "", "PEM certificates to trust instead of the system's")
-	set.DurationVar(&flags.timeout, "timeout", 10*time.Second, "timeout of each request")
-	set.BoolVar(&flags.printsJSON, "json", false, "print JSON")
+	flags.addRequestFlags(command)
 	command.MarkFlagsMutuallyExclusive("address", "config")
 	command.MarkFlagsRequiredTogether("config", "id")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -57,6 +55,16 @@ func configureClientCommand(command *cobra.Command, run func(controller *client.
 		return err
 	}
 	return command
+}
+
+// addRequestFlags adds the flags that do not select a controller.
+func (f *clientFlags) addRequestFlags(command *cobra.Command) {
+	set := command.Flags()
+	set.StringVar(&f.tokenFile, "token-file", "", "private file that holds the API token")
+	set.StringVar(&f.tokenName, "token-name", "", "name of the token to use, if the token file holds several")
+	set.StringVar(&f.caFile, "ca-file", "", "PEM certificates to trust instead of the system's")
+	set.DurationVar(&f.timeout, "timeout", 10*time.Second, "timeout of each request")
+	set.BoolVar(&f.printsJSON, "json", false, "print JSON")
 }
 
 func (f *clientFlags) newClient() (*client.Client, error) {
@@ -102,11 +110,13 @@ func (f *clientFlags) readToken() (string, error) {
 
 // applyClusterFile sets the address and the default token file. Without --ca-file,
 // it trusts the configured certificate, which may be self-signed, besides the system's.
-func (f *clientFlags) applyClusterFile() (*tls.Config, error) {
-	clusterConfig, err := config.Load(f.configPath)
-	if err != nil {
-		return nil, err
+func (f *clientFlags) applyClusterFile() (_ *tls.Config, err error) {
+	if f.clusterConfig == nil {
+		if f.clusterConfig, err = config.Load(f.configPath); err != nil {
+			return nil, err
+		}
 	}
+	clusterConfig := f.clusterConfig
 	id, err := parseControllerID(f.id, clusterConfig)
 	if err != nil {
 		return nil, err

@@ -39,6 +39,7 @@ func listCommands() []*cobra.Command {
 		newStatusCommand(),
 		newWatchCommand(),
 		newSlotsCommand(),
+		newRecordCommand(),
 		newSimCommand(),
 		newCampaignCommand(),
 		newPlanCommand(),

@@ -1,14 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/record"
 )
 
 // slotRangeFlags holds the text of --from and --to, and the value of --last.
@@ -17,18 +17,22 @@ type slotRangeFlags struct {
 	lastCount int64
 }
 
+// slotBounds holds the slots that a controller can hold, and the default of --to.
+type slotBounds struct{ oldest, defaultLast, newest int64 }
+
 func newSlotsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "slots",
-		Short:   "Export a controller's record of slots as a table, CSV or JSON",
-		Example: "  gridpact slots --last 40\n  gridpact slots --from 2027-01-06T07:00:00Z --to 2027-01-06T08:00:00Z --format csv > record.csv",
+		Short:   "Export the record of a running or stopped controller as a table, CSV or JSON",
+		Example: "  gridpact slots --last 40\n  gridpact slots --from 2027-01-06T07:00:00Z --to 2027-01-06T08:00:00Z --format csv > record.csv\n  gridpact slots --data-dir /var/lib/gridpact --from 07:00:00",
 		Args:    cobra.NoArgs,
 	}
 	var rangeFlags slotRangeFlags
-	command.Flags().StringVar(&rangeFlags.from, "from", "", "first slot, as a number or an RFC 3339 time")
-	command.Flags().StringVar(&rangeFlags.to, "to", "", "last slot, likewise (default: the slot that ended last)")
+	command.Flags().StringVar(&rangeFlags.from, "from", "", "first slot, as a number, an RFC 3339 time or the last local time such as 07:00:00")
+	command.Flags().StringVar(&rangeFlags.to, "to", "", "last slot, likewise (default: the slot that ended last, or the last one stored in --data-dir)")
 	command.Flags().Int64Var(&rangeFlags.lastCount, "last", 20, "number of slots that end with --to")
 	format := command.Flags().String("format", "table", "table, csv or json")
+	dataDirectory := command.Flags().String("data-dir", "", "read the data directory of a stopped controller instead of an API")
 	configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
 		if printsJSON {
 			*format = "json"
@@ -37,19 +41,49 @@ func newSlotsCommand() *cobra.Command {
 		if !found {
 			return newUsageError(fmt.Errorf("--format=%q, expected table, csv or json", *format))
 		}
-		first, last, err := rangeFlags.resolveRange(command, controller)
+		first, last, err := rangeFlags.parseRange()
 		if err != nil {
 			return err
 		}
-		return writeSlots(command.OutOrStdout(), controller.IterateSlots(command.Context(), first, last))
+		exportSlots := func(source client.HistorySource, bounds slotBounds) error {
+			first, last, err := rangeFlags.resolveRange(command, first, last, bounds)
+			if err != nil {
+				return err
+			}
+			return writeSlots(command.OutOrStdout(), client.IterateSlots(command.Context(), source, first, last))
+		}
+		if *dataDirectory != "" {
+			return exportDirectory(*dataDirectory, exportSlots)
+		}
+		cluster, err := controller.GetCluster(command.Context())
+		if err != nil {
+			return err
+		}
+		return exportSlots(controller, slotBounds{oldest: cluster.Slot - cluster.RetentionSlots, defaultLast: cluster.Slot - 1, newest: cluster.Slot})
 	})
+	command.MarkFlagsMutuallyExclusive("data-dir", "address", "config")
 	command.MarkFlagsMutuallyExclusive("from", "last")
 	command.MarkFlagsMutuallyExclusive("format", "json")
 	return command
 }
 
-// resolveRange limits the requested range to the slots that the controller can hold, and says so.
-func (f slotRangeFlags) resolveRange(command *cobra.Command, controller *client.Client) (first, last int64, err error) {
+func exportDirectory(path string, exportSlots func(client.HistorySource, slotBounds) error) error {
+	directory, err := record.OpenDirectory(path, nil)
+	if err != nil {
+		return newUsageError(err)
+	}
+	defer directory.Close()
+	oldest, newest, found := directory.GetSlotRange()
+	if !found {
+		return errors.Join(fmt.Errorf("data directory %s holds no slot", path), directory.CheckCorruption())
+	}
+	// The journal can continue past the last decision.
+	bounds := slotBounds{oldest: int64(oldest), defaultLast: int64(newest), newest: max(int64(newest), getSlotNumber(time.Now()))}
+	return errors.Join(exportSlots(directory, bounds), directory.CheckCorruption())
+}
+
+// parseRange returns 0 for a flag that is not set.
+func (f slotRangeFlags) parseRange() (first, last int64, err error) {
 	if first, err = parseSlotFlag("--from", f.from); err != nil {
 		return 0, 0, err
 	}
@@ -62,35 +96,23 @@ func (f slotRangeFlags) resolveRange(command *cobra.Command, controller *client.
 	if f.to != "" && first > last {
 		return 0, 0, newUsageError(fmt.Errorf("--from=%s is after --to=%s", f.from, f.to))
 	}
-	cluster, err := controller.GetCluster(command.Context())
-	if err != nil {
-		return 0, 0, err
-	}
+	return first, last, nil
+}
+
+// resolveRange applies the defaults, and limits the range to bounds, and says so.
+func (f slotRangeFlags) resolveRange(command *cobra.Command, first, last int64, bounds slotBounds) (int64, int64, error) {
 	if f.to == "" {
-		last = max(first, cluster.Slot-1)
+		last = max(first, bounds.defaultLast)
 	}
 	if f.from == "" {
 		first = last - f.lastCount + 1
 	}
-	oldest := cluster.Slot - cluster.RetentionSlots
-	if last < oldest || first > cluster.Slot {
-		return 0, 0, fmt.Errorf("slots %d to %d are past retention or in the future: the controller holds slots %d to %d", first, last, oldest, cluster.Slot)
+	if last < bounds.oldest || first > bounds.newest {
+		return 0, 0, fmt.Errorf("slots %d to %d are past retention or in the future: the controller holds slots %d to %d", first, last, bounds.oldest, bounds.newest)
 	}
-	if first < oldest || last > cluster.Slot {
-		first, last = max(first, oldest), min(last, cluster.Slot)
+	if first < bounds.oldest || last > bounds.newest {
+		first, last = max(first, bounds.oldest), min(last, bounds.newest)
 		command.PrintErrf("gridpact: exporting slots %d to %d; the others are past retention or in the future\n", first, last)
 	}
 	return first, last, nil
-}
-
-// parseSlotFlag returns 0 for empty text.
-func parseSlotFlag(flag, text string) (int64, error) {
-	if instant, err := time.Parse(time.RFC3339, text); err == nil {
-		return max(instant.UnixMilli(), 0) / model.SlotDuration.Milliseconds(), nil
-	}
-	slot, err := strconv.ParseUint(text, 10, 63)
-	if err != nil && text != "" {
-		return 0, newUsageError(fmt.Errorf("%s=%q, expected a slot number or a time such as 2027-01-06T07:00:00Z", flag, text))
-	}
-	return int64(slot), nil
 }

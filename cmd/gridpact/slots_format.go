@@ -8,51 +8,114 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
+
+const outputBufferBytes = 64 << 10
 
 type slotSequence = iter.Seq2[client.Slot, error]
 
 // The writers stream, so an export of any length takes constant memory.
 var slotWritersByFormat = map[string]func(io.Writer, slotSequence) error{"table": writeSlotTable, "csv": writeSlotCSV, "json": writeSlotJSON}
 
-var slotRecordColumns = []string{
-	"slot", "start_time", "state", "setpoint_kw", "proposer", "proposer_name", "round", "known_depth", "excluded",
-	"applied_at", "datagrams", "bytes", "calls", "rounds", "hops", "complete",
+var (
+	siteOutputColumns = []string{"site_state", "site_output_kw", "site_armed", "site_valid", "site_shadow"}
+	// New columns go last, because scripts select columns by index.
+	slotRecordColumns = append([]string{
+		"slot", "start_time", "state", "setpoint_kw", "proposer", "proposer_name", "round", "known_depth", "excluded",
+		"applied_at", "datagrams", "bytes", "calls", "rounds", "hops", "complete", "uncounted", "output_kw", "decided_at",
+	}, siteOutputColumns...)
+)
+
+func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
+
+// formatOptionalInteger returns "" for nil.
+func formatOptionalInteger[Integer int | int64](value *Integer) string {
+	if value == nil {
+		return ""
+	}
+	return formatInteger(int64(*value))
 }
 
-// formatSlotRecord returns one cell for each of slotRecordColumns. The cell of an unknown value is empty.
-func formatSlotRecord(slot client.Slot, escapeName func(string) string) []string {
+// slotFormatter caches the cells that repeat from slot to slot, which would take most of the time of an export.
+type slotFormatter struct {
+	escapeText          func(string) string
+	escapedTexts        map[string]string
+	excluded, uncounted listCell
+	cells               []string
+}
+
+type listCell struct {
+	ids  []int
+	text string
+}
+
+func (c *listCell) formatList(ids []int) string {
+	if !slices.Equal(ids, c.ids) {
+		c.ids, c.text = ids, formatIDList(ids)
+	}
+	return c.text
+}
+
+func (f *slotFormatter) formatText(text string) string {
+	escaped, found := f.escapedTexts[text]
+	if !found {
+		if f.escapedTexts == nil || len(f.escapedTexts) > model.MaxControllers {
+			f.escapedTexts = map[string]string{}
+		}
+		escaped = f.escapeText(text)
+		f.escapedTexts[text] = escaped
+	}
+	return escaped
+}
+
+// formatSlot returns one cell for each of slotRecordColumns, valid until the next call. The cell of an unknown value is empty.
+func (f *slotFormatter) formatSlot(slot *client.Slot) []string {
 	round := ""
 	if slot.State != client.StatePending {
 		round = strconv.Itoa(slot.Round)
 	}
-	cells := []string{
-		fmt.Sprint(slot.Slot), formatOptionalTime(&slot.StartTime), escapeName(string(slot.State)),
-		formatOptionalValue(slot.SetpointKilowatts), formatOptionalValue(slot.Proposer), escapeName(slot.ProposerName),
-		round, strconv.Itoa(slot.KnownDepth), formatIDList(slot.Excluded), formatOptionalTime(slot.AppliedAt),
-	}
-	counts := slot.Counts
+	cells := append(f.cells[:0],
+		formatInteger(slot.Slot), formatOptionalTime(&slot.StartTime), string(slot.State),
+		formatOptionalInteger(slot.SetpointKilowatts), formatOptionalInteger(slot.Proposer), f.formatText(slot.ProposerName),
+		round, strconv.Itoa(slot.KnownDepth), f.excluded.formatList(slot.Excluded), formatOptionalTime(slot.AppliedAt))
+	counts := &slot.Counts
 	for _, count := range []int64{counts.Datagrams, counts.Bytes, counts.Calls, int64(counts.Rounds), int64(counts.Hops)} {
 		if counts.Datagrams == 0 {
 			cells = append(cells, "")
 		} else {
-			cells = append(cells, strconv.FormatInt(count, 10))
+			cells = append(cells, formatInteger(count))
 		}
 	}
-	return append(cells, strconv.FormatBool(counts.Complete))
+	cells = append(cells, strconv.FormatBool(counts.Complete), f.uncounted.formatList(counts.Uncounted), formatOptionalInteger(slot.OutputKilowatts), formatOptionalTime(slot.DecidedAt))
+	f.cells = f.appendSiteOutput(cells, slot.SiteOutput)
+	return f.cells
+}
+
+// appendSiteOutput appends one cell for each of siteOutputColumns.
+func (f *slotFormatter) appendSiteOutput(cells []string, output *client.SiteOutput) []string {
+	switch {
+	case output == nil:
+		return append(cells, "", "", "", "", "")
+	case output.State != client.RunStateRunning:
+		return append(cells, f.formatText(string(output.State)), "", "", "", "")
+	default:
+		return append(cells, string(output.State), formatInteger(output.Kilowatts), strconv.FormatBool(output.Armed), strconv.FormatBool(output.Valid), strconv.FormatBool(output.IsShadow))
+	}
 }
 
 func writeSlotCSV(output io.Writer, slots slotSequence) error {
-	writer := csv.NewWriter(output)
+	writer, formatter := csv.NewWriter(bufio.NewWriterSize(output, outputBufferBytes)), slotFormatter{escapeText: escapeForSpreadsheet}
 	_ = writer.Write(slotRecordColumns) // A write error persists, so a later call reports it.
 	for slot, err := range slots {
 		if err == nil {
-			err = writer.Write(formatSlotRecord(slot, escapeForSpreadsheet))
+			err = writer.Write(formatter.formatSlot(&slot))
 		}
 		if err != nil {
 			return err
@@ -64,9 +127,9 @@ func writeSlotCSV(output io.Writer, slots slotSequence) error {
 
 // writeSlotTable aligns each page of rows by itself.
 func writeSlotTable(output io.Writer, slots slotSequence) error {
-	buffered := bufio.NewWriter(output)
+	buffered := bufio.NewWriterSize(output, outputBufferBytes)
 	writer := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
-	rowCount := 0
+	rowCount, formatter := 0, slotFormatter{escapeText: escapeForTerminal}
 	for slot, err := range slots {
 		if err != nil {
 			return err
@@ -77,7 +140,7 @@ func writeSlotTable(output io.Writer, slots slotSequence) error {
 			}
 			fmt.Fprintln(writer, strings.ToUpper(strings.Join(slotRecordColumns, "\t")))
 		}
-		cells := formatSlotRecord(slot, escapeForTerminal)
+		cells := formatter.formatSlot(&slot)
 		for index := range cells {
 			cells[index] = cmp.Or(cells[index], "-")
 		}
@@ -89,7 +152,7 @@ func writeSlotTable(output io.Writer, slots slotSequence) error {
 
 // writeSlotJSON writes one array, with one slot per line.
 func writeSlotJSON(output io.Writer, slots slotSequence) error {
-	writer := bufio.NewWriter(output)
+	writer := bufio.NewWriterSize(output, outputBufferBytes)
 	_ = writer.WriteByte('[') // A write error persists, so a later call reports it.
 	separator := ""
 	for slot, err := range slots {

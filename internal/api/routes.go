@@ -64,6 +64,7 @@ func newHandler(credentials *credentialStore, controller backend.Backend, events
 	addGetRoute("/v1/slots/{slot}", s.limits.reads, jsonreply.NewHandler(s.getSlot))
 	lists, page := make(chan struct{}, maxConcurrentLists), dashboard.NewHandler(s, nil).ServeHTTP
 	addGetRoute("/v1/slots", s.limits.reads, limitConcurrency(lists, jsonreply.NewHandler(s.listSlots)))
+	addGetRoute("/v1/history", s.limits.reads, limitConcurrency(lists, jsonreply.NewHandler(s.getHistory)))
 	addGetRoute("/v1/cluster", s.limits.reads, limitConcurrency(lists, jsonreply.NewHandler(s.getCluster)))
 	addGetRoute("/dashboard/snapshot", s.limits.reads, limitConcurrency(lists, page))
 	addGetRoute("/{$}", s.limits.reads, page)

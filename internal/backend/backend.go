@@ -22,6 +22,8 @@ type Backend interface {
 	// GetRecord returns false if the outcome of slot is not known here, which includes
 	// future slots and corrupt records. The caller applies the retention limit.
 	GetRecord(ctx context.Context, slot model.Slot) (model.SlotRecord, bool, error)
+	// ListHistory returns, for the slots from first to last, what GetRecord finds, and what the controller output meanwhile.
+	ListHistory(ctx context.Context, first, last model.Slot) ([]model.SlotRecord, []model.OutputSpan, error)
 	// ObserveEvents is Hub.ObserveEvents. WatchOutput builds a subscription to output changes on it.
 	ObserveEvents(observe func(*model.Event)) (stop func())
 

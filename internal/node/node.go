@@ -89,7 +89,9 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.store = store
-	store.BufferStart(n.readClock().Wall)
+	startedAt := n.readClock().Wall
+	store.BufferStart(startedAt)
+	store.BufferShadowMode(startedAt, clusterConfig.Cluster.Policy.IsShadow)
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: options.ID, Topology: overlay.NewTopology(clusterConfig.Cluster), Authenticator: n.keyring,
 		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),

@@ -9,52 +9,39 @@ import (
 // outputEntrySizeBytes divides the sector size.
 const outputEntrySizeBytes = 32
 
-// RunState says whether the controller's process ran. The values are part of the disk format.
-type RunState uint8
-
-// Run states.
-const (
-	RunStateRunning RunState = iota + 1
-	// RunStateStopped follows a clean stop.
-	RunStateStopped
-	// RunStateCrashed follows the last evidence that a process ran which did not stop cleanly.
-	RunStateCrashed
-)
-
-func (s RunState) String() string { return [...]string{"unknown", "running", "stopped", "crashed"}[s] }
-
 // outputEntry is one record of the output journal. It holds the whole state, so it is readable without its neighbours.
 type outputEntry struct {
 	// at is a Unix time.
 	at time.Duration
 	// state is 0 for an entry that is torn or corrupt.
-	state RunState
+	state model.RunState
 	// isStart marks the first entry of a process.
-	isStart bool
-	output  model.Actuation
+	isStart  bool
+	isShadow bool
+	output   model.Actuation
 }
 
 // encodeOutputEntry seeds the checksum with the entry's index in its file.
 //
 //	0 time (8) | 8 changed at (8) | 16 slot (6) | 22 state (1)
-//	23 known depth << 4, start << 2, armed << 1, valid (1) | 24 kilowatts (4) | 28 checksum (4)
+//	23 known depth << 4, shadow << 3, start << 2, armed << 1, valid (1) | 24 kilowatts (4) | 28 checksum (4)
 func encodeOutputEntry(block []byte, index int, entry *outputEntry) {
 	output := &entry.output
 	byteOrder.PutUint64(block, uint64(entry.at))
 	byteOrder.PutUint64(block[8:], uint64(output.ChangedAt))
 	byteOrder.PutUint64(block[16:], uint64(output.Slot))
-	block[22], block[23] = byte(entry.state), output.KnownDepth<<4|encodeBool(entry.isStart)<<2|encodeBool(output.Armed)<<1|encodeBool(output.Valid)
+	block[22], block[23] = byte(entry.state), output.KnownDepth<<4|encodeBool(entry.isShadow)<<3|encodeBool(entry.isStart)<<2|encodeBool(output.Armed)<<1|encodeBool(output.Valid)
 	byteOrder.PutUint32(block[24:], output.Kilowatts)
 	putChecksum(block[:outputEntrySizeBytes], uint32(index))
 }
 
 // decodeOutputEntry returns the zero entry if block is not intact.
 func decodeOutputEntry(block []byte, index int) outputEntry {
-	if len(block) != outputEntrySizeBytes || !verifyChecksum(block, uint32(index)) || block[22] == 0 || RunState(block[22]) > RunStateCrashed {
+	if len(block) != outputEntrySizeBytes || !verifyChecksum(block, uint32(index)) || block[22] == 0 || model.RunState(block[22]) > model.RunStateCrashed {
 		return outputEntry{}
 	}
 	return outputEntry{
-		at: time.Duration(byteOrder.Uint64(block)), state: RunState(block[22]), isStart: block[23]&4 != 0,
+		at: time.Duration(byteOrder.Uint64(block)), state: model.RunState(block[22]), isStart: block[23]&4 != 0, isShadow: block[23]&8 != 0,
 		output: model.Actuation{
 			ChangedAt: time.Duration(byteOrder.Uint64(block[8:])), Slot: model.Slot(byteOrder.Uint64(block[16:]) & (1<<48 - 1)),
 			KnownDepth: block[23] >> 4, Armed: block[23]&2 != 0, Valid: block[23]&1 != 0, Kilowatts: byteOrder.Uint32(block[24:]),

@@ -41,6 +41,7 @@ type outputJournal struct {
 	// hasOverflowed is set while entries are dropped.
 	hasOverflowed bool
 	newest        outputEntry
+	isShadow      bool
 }
 
 type locatedEntry struct {
@@ -53,27 +54,37 @@ type locatedEntry struct {
 func (j *outputJournal) BufferStart(now time.Duration) {
 	j.journalMutex.Lock()
 	defer j.journalMutex.Unlock()
-	j.bufferRunState(now, RunStateRunning)
+	j.bufferRunState(now, model.RunStateRunning)
 }
 
 // BufferStop records a clean stop at the Unix time now.
 func (j *outputJournal) BufferStop(now time.Duration) {
 	j.journalMutex.Lock()
 	defer j.journalMutex.Unlock()
-	j.bufferRunState(now, RunStateStopped)
+	j.bufferRunState(now, model.RunStateStopped)
 }
 
-func (j *outputJournal) bufferRunState(now time.Duration, state RunState) {
-	entry := outputEntry{at: now, state: state, isStart: state == RunStateRunning, output: j.newest.output}
+func (j *outputJournal) bufferRunState(now time.Duration, state model.RunState) {
+	entry := outputEntry{at: now, state: state, isStart: state == model.RunStateRunning, output: j.newest.output}
 	entry.output.Armed, entry.output.Valid = false, false
 	j.bufferEntry(entry)
+}
+
+// BufferShadowMode records whether equipment sees 0 kW from the Unix time now on. After Open it does not.
+func (j *outputJournal) BufferShadowMode(now time.Duration, isShadow bool) {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	if j.isShadow != isShadow {
+		j.isShadow = isShadow
+		j.bufferEntry(outputEntry{at: now, state: model.RunStateRunning, output: j.newest.output})
+	}
 }
 
 // BufferOutputs records each EventOutputChanged of an engine call at now, and returns the last, if there is one.
 func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (output model.Actuation, hasChanged bool) {
 	for index := range events {
 		if event := &events[index]; event.Kind == model.EventOutputChanged {
-			entry := outputEntry{at: now.Wall + event.At - now.Monotonic, state: RunStateRunning, output: event.Output}
+			entry := outputEntry{at: now.Wall + event.At - now.Monotonic, state: model.RunStateRunning, output: event.Output}
 			entry.output.ValidUntil = 0
 			j.journalMutex.Lock()
 			j.bufferEntry(entry)
@@ -89,13 +100,14 @@ func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (
 func (j *outputJournal) BufferHeartbeat(now time.Duration) (isSyncDue bool) {
 	j.journalMutex.Lock()
 	defer j.journalMutex.Unlock()
-	if j.newest.state == RunStateRunning && (now-j.newest.at).Abs() >= HeartbeatInterval {
-		j.bufferEntry(outputEntry{at: now, state: RunStateRunning, output: j.newest.output})
+	if j.newest.state == model.RunStateRunning && (now-j.newest.at).Abs() >= HeartbeatInterval {
+		j.bufferEntry(outputEntry{at: now, state: model.RunStateRunning, output: j.newest.output})
 	}
 	return len(j.unsynced) > 0
 }
 
 func (j *outputJournal) bufferEntry(entry outputEntry) {
+	entry.isShadow = j.isShadow
 	j.newest = entry
 	if len(j.unsynced) >= maxUnsyncedEntries {
 		j.hasOverflowed = true

@@ -35,17 +35,17 @@ func bufferHeartbeats(store *storage.Store, fromSeconds, untilSeconds int64) {
 }
 
 type spanLister interface {
-	ListOutputSpans(from, until time.Duration) ([]storage.OutputSpan, error)
+	ListOutputSpans(from, until, now time.Duration) ([]model.OutputSpan, error)
 }
 
 func requireSpans(t *testing.T, source spanLister, fromSeconds, untilSeconds int64, expected ...string) {
 	t.Helper()
-	spans, err := source.ListOutputSpans(getTime(fromSeconds), getTime(untilSeconds))
+	spans, err := source.ListOutputSpans(getTime(fromSeconds), getTime(untilSeconds), getTime(untilSeconds))
 	testutil.RequireNoError(t, err)
 	var actual []string
 	for _, span := range spans {
-		actual = append(actual, fmt.Sprintf("%.0f..%.0f %s %d kW%s%s", (span.From-getTime(0)).Seconds(), (span.Until-getTime(0)).Seconds(),
-			span.State, span.Kilowatts, map[bool]string{true: " armed"}[span.Armed], map[bool]string{true: " valid"}[span.Valid]))
+		actual = append(actual, fmt.Sprintf("%.0f..%.0f %s %d kW%s%s%s", (span.From-getTime(0)).Seconds(), (span.Until-getTime(0)).Seconds(),
+			span.State, span.Kilowatts, map[bool]string{true: " armed"}[span.Armed], map[bool]string{true: " valid"}[span.Valid], map[bool]string{true: " shadow"}[span.IsShadow]))
 	}
 	testutil.RequireEqual(t, "spans", actual, expected)
 }
@@ -131,7 +131,7 @@ func TestJournalHasTheRetentionOfTheHistory(t *testing.T) {
 		bufferOutput(store, second, uint32(second), false)
 		writeAndSyncRecords(t, store, makeRecords(model.GetSlot(getTime(second)), 4))
 	}
-	spans, err := store.ListOutputSpans(getTime(0), getTime(seconds))
+	spans, err := store.ListOutputSpans(getTime(0), getTime(seconds), getTime(seconds))
 	testutil.RequireNoError(t, err)
 	oldest, _ := store.GetOldestSlot()
 	if expectedCount := int((getTime(seconds) - oldest.GetStart()) / time.Second); len(spans) < expectedCount || len(spans) > 2*retentionSeconds {
@@ -166,4 +166,17 @@ func TestSyncedOutputsSurviveTornWrites(t *testing.T) {
 			requireSpans(t, store, second, second+1, fmt.Sprintf("%d..%d running %d kW armed valid", second, second+1, second))
 		}
 	}
+}
+
+func TestShadowModeIsJournaled(t *testing.T) {
+	disk, store := createStore(t)
+	store.BufferStart(getTime(0))
+	store.BufferShadowMode(getTime(0), true)
+	bufferOutput(store, 1, 500, true)
+	store.BufferShadowMode(getTime(2), false)
+	store.BufferStop(getTime(3))
+	testutil.RequireNoError(t, store.SyncHistory())
+	disk.LosePower()
+	store, _ = openStore(t, disk)
+	requireSpans(t, store, 0, 3, "0..1 running 0 kW shadow", "1..2 running 500 kW armed valid shadow", "2..3 running 500 kW armed valid")
 }

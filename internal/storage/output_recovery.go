@@ -24,9 +24,9 @@ func openOutputJournal(directory *dataDirectory, records *history) (*outputJourn
 	switch j.newest.state {
 	case 0:
 		j.newest.output = records.findNewestAppliedOutput()
-	case RunStateRunning:
-		j.bufferRunState(records.findLastActivity(j.newest.at), RunStateCrashed)
-	case RunStateStopped, RunStateCrashed:
+	case model.RunStateRunning:
+		j.bufferRunState(records.findLastActivity(j.newest.at), model.RunStateCrashed)
+	case model.RunStateStopped, model.RunStateCrashed:
 	}
 	return j, err
 }

@@ -8,23 +8,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// OutputSpan is an interval [From, Until) of Unix time, by the controller's clock, in which its output did not change.
-type OutputSpan struct {
-	From, Until time.Duration
-	State       RunState
-	// Slot is the applied slot at From, or 0. Unless State is RunStateRunning, Slot and Kilowatts are those of the last output.
-	Slot         model.Slot
-	Kilowatts    uint32
-	Armed, Valid bool
-}
-
-// ListOutputSpans returns the spans in [from, until), cut to that range, in order of recording. until must not be in the
-// future. The output is unknown at a time that no span covers. Spans overlap if the clock stepped back.
-func (j *outputJournal) ListOutputSpans(from, until time.Duration) ([]OutputSpan, error) {
+// ListOutputSpans returns the spans in [from, until), cut to that range, in order of recording. The last span ends at the
+// Unix time now. The output is unknown at a time that no span covers. Spans overlap if the clock stepped back.
+func (j *outputJournal) ListOutputSpans(from, until, now time.Duration) ([]model.OutputSpan, error) {
 	j.journalMutex.Lock()
 	files, unsynced := j.files, j.unsynced
 	builder := spanBuilder{from: from, until: until}
-	end := outputEntry{at: max(until, j.newest.at), state: RunStateRunning}
+	end := outputEntry{at: now, state: model.RunStateRunning}
 	if j.hasOverflowed {
 		end.state = 0
 	}
@@ -58,18 +48,21 @@ func (j *outputJournal) ListOutputSpans(from, until time.Duration) ([]OutputSpan
 type spanBuilder struct {
 	from, until time.Duration
 	previous    outputEntry
-	spans       []OutputSpan
+	spans       []model.OutputSpan
 }
 
 func (b *spanBuilder) addEntry(next outputEntry) {
 	entry := b.previous
 	b.previous = next
 	// A start that follows no stop or crash entry, and a long gap, mean lost entries, a pause or a clock step.
-	if entry.state == 0 || next.state == 0 || entry.state == RunStateRunning && (next.isStart || next.at-entry.at > maxEntryGap) {
+	if entry.state == 0 || next.state == 0 || entry.state == model.RunStateRunning && (next.isStart || next.at-entry.at > maxEntryGap) {
 		return
 	}
 	output := entry.output
-	span := OutputSpan{max(entry.at, b.from), min(next.at, b.until), entry.state, output.Slot, output.Kilowatts, output.Armed, output.Valid}
+	span := model.OutputSpan{
+		From: max(entry.at, b.from), Until: min(next.at, b.until), State: entry.state,
+		Slot: output.Slot, Kilowatts: output.Kilowatts, Armed: output.Armed, Valid: output.Valid, IsShadow: entry.isShadow,
+	}
 	if span.From >= span.Until {
 		return
 	}

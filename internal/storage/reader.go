@@ -65,8 +65,8 @@ func (r *Reader) ListRecords(first, last model.Slot) iter.Seq[model.SlotRecord] 
 }
 
 // ListOutputSpans is Store.ListOutputSpans.
-func (r *Reader) ListOutputSpans(from, until time.Duration) ([]OutputSpan, error) {
-	return r.journal.ListOutputSpans(from, until)
+func (r *Reader) ListOutputSpans(from, until, now time.Duration) ([]model.OutputSpan, error) {
+	return r.journal.ListOutputSpans(from, until, now)
 }
 
 // TakeCorruption is Store.TakeCorruption.

@@ -19,6 +19,8 @@ const CurrentSlot model.Slot = 7_200_000_000
 type State struct {
 	Status  model.Status
 	Records map[model.Slot]model.SlotRecord
+	// OutputSpans is returned whole for every range.
+	OutputSpans []model.OutputSpan
 	// Error, unless nil, is returned by every call.
 	Error error
 	// RequestError, unless nil, is returned by SetProposal and ExecuteCommand.
@@ -116,6 +118,18 @@ func (b *Backend) GetRecord(_ context.Context, slot model.Slot) (model.SlotRecor
 	defer b.mutex.Unlock()
 	record, found := b.state.Records[slot]
 	return record, found, b.state.Error
+}
+
+// ListHistory implements backend.Backend.
+func (b *Backend) ListHistory(_ context.Context, first, last model.Slot) (records []model.SlotRecord, _ []model.OutputSpan, _ error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for slot := first; slot <= last; slot++ {
+		if record, found := b.state.Records[slot]; found {
+			records = append(records, record)
+		}
+	}
+	return records, b.state.OutputSpans, b.state.Error
 }
 
 // SetProposal implements backend.Backend.

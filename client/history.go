@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"net/http"
+	"time"
+)
+
+// MaxHistorySlots is the most slots in one reply of GET /v1/history.
+const MaxHistorySlots = 4096
+
+const slotDuration = 250 * time.Millisecond
+
+// RunState says whether a controller's process ran.
+type RunState string
+
+// Run states.
+const (
+	RunStateRunning RunState = "running"
+	// RunStateStopped follows a clean stop.
+	RunStateStopped RunState = "stopped"
+	// RunStateCrashed follows the last evidence that a process ran which did not stop cleanly.
+	RunStateCrashed RunState = "crashed"
+)
+
+// OutputSpan is an interval [From, Until), by the controller's clock, in which its output did not change.
+type OutputSpan struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
+	SiteOutput
+}
+
+// SiteOutput is what a controller showed to its equipment. Only State is set unless it is RunStateRunning.
+type SiteOutput struct {
+	State RunState `json:"state"`
+	// AppliedSlot is the slot that was applied when the output or a flag last changed, or 0.
+	AppliedSlot int64 `json:"applied_slot,omitzero"`
+	// Kilowatts is the decided output. Equipment saw 0 instead if IsShadow.
+	Kilowatts int64 `json:"output_kw"`
+	Armed     bool  `json:"armed"`
+	Valid     bool  `json:"valid"`
+	IsShadow  bool  `json:"shadow,omitzero"`
+}
+
+// Indexes of a HistoryRow. Times are Unix microseconds, and an absent value is -1.
+const (
+	ColumnSlot = iota
+	ColumnSetpointKilowatts
+	ColumnProposer
+	ColumnOutputKilowatts
+	ColumnRound
+	ColumnKnownDepth
+	// ColumnExcluded and ColumnUncounted are indexes of History.Lists.
+	ColumnExcluded
+	ColumnDecidedAt
+	ColumnAppliedAt
+	ColumnDatagrams
+	ColumnBytes
+	ColumnCalls
+	ColumnRounds
+	ColumnHops
+	ColumnComplete
+	ColumnUncounted
+	columnCount
+)
+
+// HistoryRow is a decided or refused slot. It takes a quarter of the bytes of a Slot's JSON.
+type HistoryRow [columnCount]int64
+
+// History is one controller's record of consecutive slots: the outcomes, and what it output meanwhile.
+type History struct {
+	Controller Site  `json:"controller"`
+	FirstSlot  int64 `json:"first_slot"`
+	LastSlot   int64 `json:"last_slot"`
+	// Rows is ascending by slot. A slot without a row is pending.
+	Rows          []HistoryRow   `json:"rows"`
+	Lists         [][]int        `json:"lists"`
+	ProposerNames map[int]string `json:"proposer_names"`
+	// Outputs is in order of recording. The output is unknown at a time that no span covers.
+	// Spans overlap if the controller's clock stepped back; the later one then counts.
+	Outputs []OutputSpan `json:"outputs"`
+}
+
+// GetHistory returns the slots from first to last, inclusive and at most MaxHistorySlots,
+// without those past retention. If all are past retention, it fails as GetSlot does.
+func (c *Client) GetHistory(ctx context.Context, first, last int64) (*History, error) {
+	history, err := requestJSON[History](ctx, c, http.MethodGet, fmt.Sprintf("/v1/history?from=%d&to=%d", first, last), nil)
+	if err != nil {
+		return nil, err
+	}
+	if history.FirstSlot < first || history.FirstSlot > last || history.LastSlot != last {
+		return nil, fmt.Errorf("history of slots %d to %d, expected slots %d to %d", history.FirstSlot, history.LastSlot, first, last)
+	}
+	for index := range history.Rows {
+		row := &history.Rows[index]
+		if min(row[ColumnExcluded], row[ColumnUncounted]) < 0 || max(row[ColumnExcluded], row[ColumnUncounted]) >= int64(len(history.Lists)) {
+			return nil, fmt.Errorf("history row of slot=%d refers to a list that is not among the %d sent", row[ColumnSlot], len(history.Lists))
+		}
+	}
+	return &history, nil
+}
+
+// FindOutput returns the output at instant, or nil if it is unknown.
+func (h *History) FindOutput(instant time.Time) *SiteOutput {
+	for index := len(h.Outputs) - 1; index >= 0; index-- {
+		if span := &h.Outputs[index]; !instant.Before(span.From) && instant.Before(span.Until) {
+			return &span.SiteOutput
+		}
+	}
+	return nil
+}
+
+// listMidpointOutputs returns FindOutput of the midpoint of each slot. The output changes at boundaries, so the start would be ambiguous.
+func (h *History) listMidpointOutputs() []*SiteOutput {
+	outputs := make([]*SiteOutput, h.LastSlot-h.FirstSlot+1)
+	origin := getSlotStart(h.FirstSlot).Add(slotDuration / 2)
+	countEarlierMidpoints := func(instant time.Time) int {
+		elapsed := min(max(instant.Sub(origin), 0), time.Duration(len(outputs))*slotDuration)
+		return int((elapsed + slotDuration - 1) / slotDuration)
+	}
+	for index := range h.Outputs {
+		span := &h.Outputs[index]
+		for offset, end := countEarlierMidpoints(span.From), countEarlierMidpoints(span.Until); offset < end; offset++ {
+			outputs[offset] = &span.SiteOutput
+		}
+	}
+	return outputs
+}
+
+func getSlotStart(slot int64) time.Time {
+	return time.UnixMilli(slot * slotDuration.Milliseconds()).UTC()
+}
+
+// IterateSlots yields every slot from FirstSlot to LastSlot, with its SiteOutput. The slots share their lists.
+func (h *History) IterateSlots() iter.Seq[Slot] {
+	return func(yield func(Slot) bool) {
+		rows, emptyList := h.Rows, []int{}
+		for offset, output := range h.listMidpointOutputs() {
+			number := h.FirstSlot + int64(offset)
+			slot := Slot{Slot: number, StartTime: getSlotStart(number), State: StatePending, Excluded: emptyList, Counts: Counts{Uncounted: emptyList}, SiteOutput: output}
+			if len(rows) > 0 && rows[0][ColumnSlot] == number {
+				h.expandRow(&rows[0], &slot)
+				rows = rows[1:]
+			}
+			if !yield(slot) {
+				return
+			}
+		}
+	}
+}
+
+func (h *History) expandRow(row *HistoryRow, slot *Slot) {
+	slot.State, slot.Round, slot.KnownDepth, slot.Excluded = StateRefused, int(row[ColumnRound]), int(row[ColumnKnownDepth]), h.Lists[row[ColumnExcluded]]
+	slot.DecidedAt, slot.AppliedAt = convertOptionalTime(row[ColumnDecidedAt]), convertOptionalTime(row[ColumnAppliedAt])
+	slot.Counts = Counts{
+		Datagrams: row[ColumnDatagrams], Bytes: row[ColumnBytes], Calls: row[ColumnCalls], Rounds: int(row[ColumnRounds]), Hops: int(row[ColumnHops]),
+		Complete: row[ColumnComplete] != 0, Uncounted: h.Lists[row[ColumnUncounted]],
+	}
+	if row[ColumnOutputKilowatts] >= 0 {
+		slot.OutputKilowatts = &row[ColumnOutputKilowatts]
+	}
+	if row[ColumnSetpointKilowatts] >= 0 {
+		proposer := int(row[ColumnProposer])
+		slot.State, slot.SetpointKilowatts, slot.Proposer, slot.ProposerName = StateDecided, &row[ColumnSetpointKilowatts], &proposer, h.ProposerNames[proposer]
+	}
+}
+
+func convertOptionalTime(unixMicroseconds int64) *time.Time {
+	if unixMicroseconds < 0 {
+		return nil
+	}
+	return new(time.UnixMicro(unixMicroseconds).UTC())
+}

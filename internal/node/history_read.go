@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// recentSlotCount exceeds the number of slots for which the engine can know more than it has stored.
+const recentSlotCount = 64
+
+// ListHistory implements backend.Backend. It reads the disk without holding the mutex.
+func (n *Node) ListHistory(ctx context.Context, first, last model.Slot) ([]model.SlotRecord, []model.OutputSpan, error) {
+	var readAt time.Duration
+	// Crossing a boundary first puts the present output into the journal.
+	if err := n.callEngine(func(now model.Instant) {
+		n.engine.ObserveClock(now, &n.output)
+		readAt = now.Wall
+	}); err != nil {
+		return nil, nil, err
+	}
+	records := slices.AppendSeq(make([]model.SlotRecord, 0, last-first+1), n.store.ListRecords(first, last))
+	for index := len(records) - 1; index >= 0 && records[index].Slot > model.GetSlot(readAt)-recentSlotCount && index >= len(records)-recentSlotCount; index-- {
+		if record, found, _ := n.GetRecord(ctx, records[index].Slot); found {
+			records[index] = record
+		}
+	}
+	spans, err := n.store.ListOutputSpans(first.GetStart(), (last + 1).GetStart(), readAt)
+	return records, spans, err
+}

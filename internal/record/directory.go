@@ -1,0 +1,45 @@
+package record
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
+)
+
+// Directory is a client.HistorySource that reads the data directory of a stopped controller.
+type Directory struct {
+	*storage.Reader
+	configuration backend.Configuration
+}
+
+// OpenDirectory opens path without write access. names holds the controllers' names by ID, or is nil.
+func OpenDirectory(path string, names []string) (*Directory, error) {
+	reader, err := storage.OpenReader(storage.OSFS{IsReadOnly: true}, path)
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{reader, backend.Configuration{ID: reader.ControllerID, Names: names}}, nil
+}
+
+// GetHistory implements client.HistorySource. A corrupt record reads as pending; CheckCorruption reports it.
+func (d *Directory) GetHistory(_ context.Context, first, last int64) (*client.History, error) {
+	firstSlot, lastSlot := model.Slot(first), model.Slot(last)
+	spans, err := d.ListOutputSpans(firstSlot.GetStart(), (lastSlot + 1).GetStart(), timeutil.GetUnixTime())
+	if err != nil {
+		return nil, err
+	}
+	return NewHistory(&d.configuration, firstSlot, lastSlot, d.ListRecords(firstSlot, lastSlot), spans), nil
+}
+
+// CheckCorruption returns an error if the reads so far found a corrupt record.
+func (d *Directory) CheckCorruption() error {
+	if recordCount, first := d.TakeCorruption(); recordCount > 0 {
+		return fmt.Errorf("%d records are corrupt, and read as pending or without details; the first: %w", recordCount, first)
+	}
+	return nil
+}

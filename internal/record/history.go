@@ -1,0 +1,94 @@
+// Package record turns what controllers have stored into exports, and into the answers to
+// "what did each site output?" and "why was this slot late?".
+package record
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const absent = -1
+
+// NewHistory converts the ascending records and the output spans of the slots from first to last.
+func NewHistory(configuration *backend.Configuration, first, last model.Slot, records iter.Seq[model.SlotRecord], spans []model.OutputSpan) *client.History {
+	history := &client.History{
+		Controller: client.Site{ID: int(configuration.ID), Name: configuration.GetName(configuration.ID)}, FirstSlot: int64(first), LastSlot: int64(last),
+		Rows: make([]client.HistoryRow, 0, last-first+1), Lists: [][]int{{}}, ProposerNames: map[int]string{}, Outputs: make([]client.OutputSpan, len(spans)),
+	}
+	var excluded, uncounted listColumn
+	for record := range records {
+		row := convertRecord(&record)
+		row[client.ColumnExcluded], row[client.ColumnUncounted] = excluded.addList(history, record.Excluded), uncounted.addList(history, record.Uncounted)
+		if name := configuration.GetName(record.Proposer); record.Present && name != "" {
+			history.ProposerNames[int(record.Proposer)] = name
+		}
+		history.Rows = append(history.Rows, row)
+	}
+	for index, span := range spans {
+		history.Outputs[index] = convertSpan(span)
+	}
+	return history
+}
+
+func convertRecord(record *model.SlotRecord) client.HistoryRow {
+	counts := record.Counts
+	row := client.HistoryRow{
+		client.ColumnSlot: int64(record.Slot), client.ColumnSetpointKilowatts: absent, client.ColumnProposer: absent, client.ColumnOutputKilowatts: absent,
+		client.ColumnRound: int64(record.Round), client.ColumnKnownDepth: int64(record.KnownDepth),
+		client.ColumnDecidedAt: convertOptionalTime(record.DecidedAt), client.ColumnAppliedAt: convertOptionalTime(record.AppliedAt),
+		client.ColumnDatagrams: int64(counts.Datagrams), client.ColumnBytes: int64(counts.Bytes), client.ColumnCalls: int64(counts.Calls),
+		client.ColumnRounds: int64(counts.Rounds), client.ColumnHops: int64(counts.Hops),
+	}
+	if record.Present {
+		row[client.ColumnSetpointKilowatts], row[client.ColumnProposer] = int64(record.Kilowatts), int64(record.Proposer)
+	}
+	if record.HasOutput {
+		row[client.ColumnOutputKilowatts] = int64(record.OutputKilowatts)
+	}
+	if counts.Complete {
+		row[client.ColumnComplete] = 1
+	}
+	return row
+}
+
+func convertOptionalTime(unixTime time.Duration) int64 {
+	if unixTime == 0 {
+		return absent
+	}
+	return unixTime.Microseconds()
+}
+
+func convertSpan(span model.OutputSpan) client.OutputSpan {
+	converted := client.OutputSpan{From: time.UnixMicro(span.From.Microseconds()).UTC(), Until: time.UnixMicro(span.Until.Microseconds()).UTC()}
+	if span.State == model.RunStateRunning {
+		converted.SiteOutput = client.SiteOutput{AppliedSlot: int64(span.Slot), Kilowatts: int64(span.Kilowatts), Armed: span.Armed, Valid: span.Valid, IsShadow: span.IsShadow}
+	}
+	converted.State = client.RunState(span.State.String())
+	return converted
+}
+
+// listColumn lets consecutive rows share a list.
+type listColumn struct {
+	ids   []model.NodeID
+	index int64
+}
+
+// addList returns the index of ids in history.Lists, whose first list is empty.
+func (c *listColumn) addList(history *client.History, ids []model.NodeID) int64 {
+	if len(ids) == 0 {
+		return 0
+	}
+	if !slices.Equal(ids, c.ids) {
+		list := make([]int, len(ids))
+		for index, id := range ids {
+			list[index] = int(id)
+		}
+		c.ids, c.index, history.Lists = ids, int64(len(history.Lists)), append(history.Lists, list)
+	}
+	return c.index
+}
