@@ -22,10 +22,7 @@ type integerField struct {
 
 // readBody parses the request's body into fields. Its errors have status 400.
 func readBody(request *http.Request, fields ...integerField) error {
-	body, err := io.ReadAll(io.LimitReader(request.Body, maxBodyBytes+1))
-	if err != nil {
-		return jsonreply.NewError(http.StatusBadRequest, "read body: %v", err)
-	}
+	body, _ := io.ReadAll(request.Body) // It is in memory.
 	if err := parseBody(body, fields); err != nil {
 		return jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
@@ -35,9 +32,6 @@ func readBody(request *http.Request, fields ...integerField) error {
 // parseBody walks the tokens, because json.Unmarshal accepts null, repeated keys
 // and keys in another letter case. Without fields, the body can be empty.
 func parseBody(body []byte, fields []integerField) error {
-	if len(body) > maxBodyBytes {
-		return fmt.Errorf("the body exceeds the limit of %d bytes", maxBodyBytes)
-	}
 	if len(body) == 0 && len(fields) == 0 {
 		return nil
 	}

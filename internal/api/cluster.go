@@ -14,9 +14,6 @@ import (
 func (s *service) getCluster(request *http.Request) (client.Cluster, error) {
 	cluster := &s.backend.GetConfiguration().Cluster
 	size := cluster.GetSize()
-	if err := takeTokens(s.limits.reads, size/itemsPerRateToken); err != nil {
-		return client.Cluster{}, err
-	}
 	status, err := s.backend.GetStatus(request.Context())
 	if err != nil {
 		return client.Cluster{}, err

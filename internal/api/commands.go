@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -45,6 +46,8 @@ func (s *service) newBlockHandler(kind model.CommandKind) http.HandlerFunc {
 
 func (s *service) executeCommand(request *http.Request, command model.Command) (client.CommandResult, error) {
 	command.Source = getSource(request)
+	admission.LeaveLane(request)
+	admission.PinConnection(request)
 	slot, err := s.backend.ExecuteCommand(request.Context(), command)
 	return client.CommandResult{Slot: int64(slot)}, convertRequestError(err)
 }

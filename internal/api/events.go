@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const eventBatchSize = 32
 
-// serveEvents streams until the client disconnects, its token is removed, or a write exceeds writeTimeout.
+// serveEvents streams until the client disconnects, its token is removed, it is evicted, or a write exceeds writeTimeout.
 func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request) {
 	replays, replayError := parseQueryFlag(request, "replay")
 	includesOutput, outputError := parseQueryFlag(request, "output")
@@ -25,13 +26,8 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	cursor, isUnknownID := s.findStartCursor(request.Header.Get("Last-Event-ID"), replays)
-	select {
-	case s.subscribers <- struct{}{}:
-		defer func() { <-s.subscribers }()
-	default:
-		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusTooManyRequests, "the controller has its limit of %d event subscribers", maxSubscribers))
-		return
-	}
+	defer s.subscribers.AddRequest(request, getToken(request).Name)()
+	admission.PinConnection(request)
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
 	// By default nginx holds a reply back until its buffer is full.
@@ -47,6 +43,7 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 	defer heartbeat.Stop()
 	buffer := make([]model.Event, eventBatchSize)
 	for {
+		admission.EnterDefaultLane(request)
 		if _, isAuthorized := s.findToken(request); !isAuthorized {
 			return
 		}
@@ -62,6 +59,7 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 				writeEvent(writer, convertEvent(s.backend.GetConfiguration(), s.events.formatEventID(cursor), &events[index]))
 			}
 		}
+		admission.LeaveLane(request)
 		if controller.Flush() != nil {
 			return
 		}

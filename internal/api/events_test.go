@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -43,26 +41,15 @@ func (f *fixture) collectEvents(options client.WatchOptions, count int) (events 
 }
 
 // openStream returns the raw stream after its response header.
-func (f *fixture) openStream() *bufio.Reader {
+func (f *fixture) openStream(hostNumber byte) *bufio.Reader {
 	f.Helper()
-	connection, err := net.Dial("tcp", f.server.GetAddress().String())
-	if err != nil {
-		f.Fatal(err)
-	}
-	f.Cleanup(func() { connection.Close() })
-	_ = connection.SetDeadline(time.Now().Add(20 * time.Second))
-	fmt.Fprint(connection, "GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n")
-	response, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // Closing the body would read the endless stream.
-	if err != nil || response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "text/event-stream" {
-		f.Fatalf("response=%v error=%v, expected an event stream", response, err)
-	}
-	return bufio.NewReader(response.Body)
+	return f.readReplyHeader(f.openConnection(hostNumber, "GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n"))
 }
 
 func TestEventEncoding(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.publishDecisions(1, 1) // It precedes the subscription.
-	stream := f.openStream()
+	stream := f.openStream(1)
 	now := model.Instant{Wall: currentSlot.GetStart() + 100*time.Millisecond, Monotonic: time.Hour}
 	at := now.Monotonic - 10*time.Millisecond
 	f.backend.Publish(now, []model.Event{
@@ -83,7 +70,7 @@ func TestEventEncoding(t *testing.T) {
 		{"live", ""},
 	} {
 		expected := fmt.Sprintf("id: %[1]s\nevent: %[2]s\ndata: {\"event_id\":%[1]q,\"type\":%[2]q,\"time\":\"2027-01-15T08:00:00.09Z\"%[3]s}\n\n",
-			f.server.events.formatEventID(uint64(index+2)), event[0], event[1])
+			f.server.service.events.formatEventID(uint64(index+2)), event[0], event[1])
 		var actual string
 		for range 4 {
 			line, _ := stream.ReadString('\n')
@@ -118,7 +105,7 @@ func TestStreamResumesAndReportsLoss(t *testing.T) {
 func TestForeignEventIDStartsWithGap(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.publishDecisions(1, 3)
-	for _, id := range []string{newEventRing().formatEventID(2), f.server.events.formatEventID(4), "2", "-"} {
+	for _, id := range []string{newEventRing().formatEventID(2), f.server.service.events.formatEventID(4), "2", "-"} {
 		if events := f.collectEvents(client.WatchOptions{LastEventID: id}, 2); events[0].Type != client.EventGap || events[1].Slot != 1 {
 			t.Errorf("id=%q: events=%+v, expected a gap and slot 1", id, events)
 		}
@@ -127,7 +114,7 @@ func TestForeignEventIDStartsWithGap(t *testing.T) {
 
 func TestStalledSubscriberLosesEventsWithoutBlockingPublish(t *testing.T) {
 	f := startFixture(t, newOptions())
-	stream := f.openStream()
+	stream := f.openStream(1)
 	const eventCount = 200_000 // 40 MB of text, far more than the socket buffers hold.
 	f.publishDecisions(1, eventCount)
 	hasGap := false
@@ -137,7 +124,7 @@ func TestStalledSubscriberLosesEventsWithoutBlockingPublish(t *testing.T) {
 			t.Fatal(err)
 		}
 		hasGap = hasGap || line == "event: gap\n"
-		if line == "id: "+f.server.events.formatEventID(eventCount)+"\n" {
+		if line == "id: "+f.server.service.events.formatEventID(eventCount)+"\n" {
 			break
 		}
 	}
@@ -152,17 +139,11 @@ func newObservedHub() *backend.Hub {
 	return hub
 }
 
-func TestSubscriberLimitAndAllocations(t *testing.T) {
+func TestPublishDoesNotAllocate(t *testing.T) {
 	hub, events := newObservedHub(), []model.Event{{Kind: model.EventDecided, Hops: 1}, {Kind: model.EventKnown, Depth: 1}}
 	if count := testing.AllocsPerRun(2*ringCapacity, func() { hub.Publish(model.Instant{}, events) }); count != 0 {
 		t.Errorf("allocations per Publish=%v, expected 0", count)
 	}
-	f := startFixture(t, newOptions())
-	for range maxSubscribers {
-		f.openStream()
-	}
-	f.assertError(f.sendRequest("GET", "/v1/events", ""), 429, "64 event subscribers")
-	f.assertJSON(f.sendRequest("GET", "/healthz", ""), `{"live": true, "armed": false}`)
 }
 
 func BenchmarkPublish(b *testing.B) {

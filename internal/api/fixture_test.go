@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -38,9 +39,16 @@ func newOptions() Options {
 
 func startFixture(t testing.TB, options Options) *fixture {
 	t.Helper()
-	f := &fixture{TB: t, backend: backendtest.NewBackend(), httpClient: &http.Client{Transport: &http.Transport{}}}
+	fake := backendtest.NewBackend()
+	return startFixtureWithBackend(t, options, fake, fake)
+}
+
+// startFixtureWithBackend serves controller, which is fake or wraps it.
+func startFixtureWithBackend(t testing.TB, options Options, fake *backendtest.Backend, controller backend.Backend) *fixture {
+	t.Helper()
+	f := &fixture{TB: t, backend: fake, httpClient: &http.Client{Timeout: ioTimeout, Transport: &http.Transport{}}}
 	var err error
-	if f.server, err = Start(options, f.backend); err != nil {
+	if f.server, err = Start(options, controller); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = f.server.Close() })

@@ -21,8 +21,8 @@ func NewBrowserGuard(next http.Handler) http.Handler {
 			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "Host=%q, expected an IP address or localhost on a connection without TLS", request.Host))
 			return
 		}
-		// Check permits every GET, but a foreign page could use up the subscriber and rate
-		// limits with those. Only following a link to the dashboard is exempt here.
+		// Check permits every GET, but a foreign page could evict subscribers and load
+		// the controller with those. Only following a link to the dashboard is exempt here.
 		checked := *request
 		if request.Header.Get("Sec-Fetch-Dest") != "document" {
 			checked.Method = http.MethodPost

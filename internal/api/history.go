@@ -12,16 +12,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/record"
 )
 
-// historySlotsPerRateToken is how many slots of a history cost as much as one request.
-const historySlotsPerRateToken = 100
-
 func (s *service) getHistory(request *http.Request) (*client.History, error) {
 	first, last, err := parseHistoryRange(request.URL.Query())
 	if err != nil {
 		return nil, jsonreply.NewError(http.StatusBadRequest, "%v", err)
-	}
-	if err := takeTokens(s.limits.reads, int(last-first+1)/historySlotsPerRateToken); err != nil {
-		return nil, err
 	}
 	status, err := s.backend.GetStatus(request.Context())
 	if err != nil {

@@ -50,7 +50,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addCounters(status.Counters)
 	sink.addGauge("controllers", "Configured controllers.", float64(configuration.Cluster.GetSize()))
 	sink.addGauge("max_faults", "Controllers that may be down at once.", float64(configuration.Cluster.MaxFaults))
-	sink.addGauge("event_subscribers", "Open event streams.", float64(len(c.subscribers)))
+	sink.addGauge("event_subscribers", "Open event streams.", float64(c.subscribers.GetSize()))
 	for slot := status.Slot; slot > status.Slot-costWindowSlots; slot-- {
 		if record, found, err := c.backend.GetRecord(ctx, slot); err == nil && found && record.Counts.Datagrams > 0 {
 			sink.addCost(record.Counts)

@@ -8,8 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
+	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
@@ -20,12 +19,11 @@ import (
 
 // service holds the state of the request handlers.
 type service struct {
-	credentials *credentialStore
-	backend     backend.Backend
-	events      *eventRing
-	limits      rateLimits
-	// subscribers is a semaphore.
-	subscribers chan struct{}
+	credentials               *credentialStore
+	backend                   backend.Backend
+	events                    *eventRing
+	listener                  *admission.Listener
+	subscribers, largeReplies *admission.Group
 
 	// These count the replies with status 401, and those with status 403 for a role.
 	unauthenticatedCount, forbiddenCount atomic.Uint64
@@ -37,55 +35,66 @@ type service struct {
 	topologyConfiguration *backend.Configuration
 }
 
+// handlersByMethod dispatches by method itself, because the 405 reply of http.ServeMux is not JSON.
 type handlersByMethod map[string]http.HandlerFunc
 
-func newHandler(credentials *credentialStore, controller backend.Backend, events *eventRing) http.Handler {
-	s := &service{credentials: credentials, backend: controller, events: events, limits: newRateLimits(), subscribers: make(chan struct{}, maxSubscribers)}
-	mux := http.NewServeMux()
-	addGetRoute := func(pattern string, limiter *rate.Limiter, handler http.HandlerFunc) {
-		mux.Handle(pattern, newRoute(limiter, handlersByMethod{http.MethodGet: handler, http.MethodHead: handler}))
+func newService(credentials *credentialStore, controller backend.Backend, listener *admission.Listener) *service {
+	return &service{
+		credentials: credentials, backend: controller, events: newEventRing(), listener: listener,
+		subscribers: admission.NewGroup(maxSubscribers), largeReplies: admission.NewGroup(maxLargeReplies),
 	}
-	mux.Handle("/v1/proposal", newRoute(s.limits.proposals, handlersByMethod{
+}
+
+func (s *service) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/v1/proposal", handlersByMethod{
 		http.MethodPut:    s.requireRole(tokens.RolePropose, jsonreply.NewHandler(s.setProposal)),
 		http.MethodDelete: s.requireRole(tokens.RolePropose, jsonreply.NewHandler(s.withdrawProposal)),
-	}))
-	mux.Handle("/v1/release", newRoute(s.limits.status, handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.releaseHolds))}))
-	mux.Handle("/v1/order", newRoute(s.limits.status, handlersByMethod{http.MethodPut: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.orderSetpoint))}))
-	mux.Handle("/v1/blocked/{controller}", newRoute(s.limits.status, handlersByMethod{
+	})
+	mux.Handle("/v1/release", handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.releaseHolds))})
+	mux.Handle("/v1/order", handlersByMethod{http.MethodPut: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.orderSetpoint))})
+	mux.Handle("/v1/blocked/{controller}", handlersByMethod{
 		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandBlock)),
 		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandUnblock)),
-	}))
-	addGetRoute("/readyz", s.limits.status, jsonreply.NewHandler(s.getReadiness))
-	mux.Handle("/v1/events", newRoute(s.limits.status, handlersByMethod{http.MethodGet: s.serveEvents}))
-	addGetRoute("/v1/status", s.limits.status, jsonreply.NewHandler(s.getStatus))
-	addGetRoute("/healthz", s.limits.status, jsonreply.NewHandler(s.getHealth))
-	// One scrape at a time leaves the other processor to the engine.
-	addGetRoute("/metrics", s.limits.metrics, limitConcurrency(make(chan struct{}, 1), s.newMetricsHandler()))
-	addGetRoute("/v1/slots/{slot}", s.limits.reads, jsonreply.NewHandler(s.getSlot))
-	lists, page := make(chan struct{}, maxConcurrentLists), dashboard.NewHandler(s, nil).ServeHTTP
-	addGetRoute("/v1/slots", s.limits.reads, limitConcurrency(lists, jsonreply.NewHandler(s.listSlots)))
-	addGetRoute("/v1/history", s.limits.reads, limitConcurrency(lists, jsonreply.NewHandler(s.getHistory)))
-	addGetRoute("/v1/cluster", s.limits.reads, limitConcurrency(lists, jsonreply.NewHandler(s.getCluster)))
-	addGetRoute("/dashboard/snapshot", s.limits.reads, limitConcurrency(lists, page))
-	addGetRoute("/{$}", s.limits.reads, page)
+	})
+	mux.Handle("/v1/events", handlersByMethod{http.MethodGet: s.serveEvents})
+	mux.Handle("/v1/status", newGetRoute(jsonreply.NewHandler(s.getStatus)))
+	mux.Handle("/healthz", newGetRoute(jsonreply.NewHandler(s.getHealth)))
+	mux.Handle("/readyz", newGetRoute(jsonreply.NewHandler(s.getReadiness)))
+	mux.Handle("/metrics", s.newLaneRoute(admission.NewLane(metricsLanePercent), s.newMetricsHandler()))
+	// A handler that can read the disk, or whose reply grows with the cluster, belongs in readLane.
+	readLane, page := admission.NewLane(readLanePercent), dashboard.NewHandler(s, nil).ServeHTTP
+	mux.Handle("/v1/slots/{slot}", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getSlot)))
+	mux.Handle("/v1/slots", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listSlots)))
+	mux.Handle("/v1/history", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getHistory)))
+	mux.Handle("/v1/cluster", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getCluster)))
+	mux.Handle("/dashboard/snapshot", s.newLaneRoute(readLane, page))
+	mux.Handle("/{$}", s.newLaneRoute(readLane, page))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusNotFound, "path=%q does not exist", request.URL.Path))
 	})
 	return NewBrowserGuard(s.requireToken(mux))
 }
 
-// newRoute dispatches by method itself, because the 405 reply of http.ServeMux is not JSON.
-func newRoute(limiter *rate.Limiter, handlers handlersByMethod) http.HandlerFunc {
-	allowed := strings.Join(slices.Sorted(maps.Keys(handlers)), ", ")
-	return func(writer http.ResponseWriter, request *http.Request) {
-		handler, found := handlers[request.Method]
-		if !found {
-			writer.Header().Set("Allow", allowed)
-			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusMethodNotAllowed, "method=%s, expected one of %s", request.Method, allowed))
-		} else if err := takeTokens(limiter, 1); err != nil {
-			jsonreply.WriteError(writer, err)
-		} else {
-			handler(writer, request)
-		}
+func newGetRoute(handler http.HandlerFunc) handlersByMethod {
+	return handlersByMethod{http.MethodGet: handler, http.MethodHead: handler}
+}
+
+// newLaneRoute runs handler in lane, and counts its reply as a large one.
+func (s *service) newLaneRoute(lane *admission.Lane, handler http.HandlerFunc) handlersByMethod {
+	return newGetRoute(func(writer http.ResponseWriter, request *http.Request) {
+		admission.EnterLane(request, lane)
+		defer s.largeReplies.AddRequest(request, getToken(request).Name)()
+		handler(writer, request)
+	})
+}
+
+func (h handlersByMethod) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if handler, found := h[request.Method]; found {
+		handler(writer, request)
+		return
 	}
+	allowed := strings.Join(slices.Sorted(maps.Keys(h)), ", ")
+	writer.Header().Set("Allow", allowed)
+	jsonreply.WriteError(writer, jsonreply.NewError(http.StatusMethodNotAllowed, "method=%s, expected one of %s", request.Method, allowed))
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/backend"
 )
 
@@ -28,11 +29,10 @@ type Options struct {
 
 // Server is a running HTTP server.
 type Server struct {
-	httpServer  *http.Server
-	events      *eventRing
-	credentials *credentialStore
-	address     net.Addr
-	endStreams  context.CancelFunc
+	httpServer *http.Server
+	service    *service
+	address    net.Addr
+	endStreams context.CancelFunc
 }
 
 // Start validates options, binds the address and serves in the background.
@@ -52,19 +52,20 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 	if err := credentials.loadFiles(); err != nil {
 		return nil, err
 	}
-	listener, err := Listen(address, ConnectionLimits{Total: maxConnections, PerRemoteHost: maxConnectionsPerHost})
+	tcpListener, err := admission.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("API address=%q: %w", options.Address, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	var listener net.Listener = tcpListener
 	if options.TLSCertificateFile != "" {
 		listener = tls.NewListener(listener, credentials.newTLSConfig())
 		go credentials.runExpiryChecks(ctx)
 	}
-	events := newEventRing()
-	context.AfterFunc(ctx, controller.ObserveEvents(events.addEvent))
-	server := &Server{events: events, credentials: credentials, address: listener.Addr(), endStreams: cancel, httpServer: &http.Server{
-		Handler:           newHandler(credentials, controller, events),
+	handlers := newService(credentials, controller, tcpListener)
+	context.AfterFunc(ctx, controller.ObserveEvents(handlers.events.addEvent))
+	server := &Server{service: handlers, address: listener.Addr(), endStreams: cancel, httpServer: &http.Server{
+		Handler:           handlers.newHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: readTimeout,
 		ReadTimeout:       readTimeout,
@@ -74,6 +75,7 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 		// Any remote host can cause a handshake error, so these must not fill the log.
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}}
+	admission.ConfigureServer(server.httpServer, maxBodyBytes)
 	go func() {
 		if err := server.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			options.Logger.Error("API server stopped", "address", options.Address, "error", err)
@@ -84,7 +86,7 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 
 // Reload reads the certificate, key and token files again. If one is unusable, it returns an error that
 // names it and keeps all earlier credentials. A removed token stops working at once, also on open connections.
-func (s *Server) Reload() error { return s.credentials.loadFiles() }
+func (s *Server) Reload() error { return s.service.credentials.loadFiles() }
 
 // GetAddress returns the bound address.
 func (s *Server) GetAddress() net.Addr { return s.address }

@@ -37,9 +37,6 @@ func (s *service) listSlots(request *http.Request) (client.SlotRange, error) {
 	if err != nil {
 		return client.SlotRange{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
-	if err := takeTokens(s.limits.reads, int(count)/itemsPerRateToken); err != nil {
-		return client.SlotRange{}, err
-	}
 	slots, err := s.readSlots(request.Context(), status, model.Slot(first), model.Slot(count))
 	return client.SlotRange{Slots: slots}, err
 }

@@ -68,12 +68,3 @@ func TestErrorTextHasNoHTMLEscapes(t *testing.T) {
 		t.Errorf("body=%s, expected from=SLOT&to=SLOT", body)
 	}
 }
-
-func TestReadingTenThousandSlotsIsWithinRateLimit(t *testing.T) {
-	f := startFixture(t, newOptions())
-	for slot := currentSlot - 10_000; slot < currentSlot; slot++ {
-		if _, err := f.client.GetSlot(t.Context(), int64(slot)); err != nil {
-			t.Fatalf("slot=%d: %v", slot, err)
-		}
-	}
-}

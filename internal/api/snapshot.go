@@ -17,9 +17,6 @@ var dashboardStates = map[client.ControllerState]dashboard.State{
 
 // GetSnapshot implements dashboard.Source from what this controller already knows.
 func (s *service) GetSnapshot(ctx context.Context) (dashboard.Snapshot, error) {
-	if err := takeTokens(s.limits.reads, (dashboard.RecentSlotCount+s.backend.GetConfiguration().Cluster.GetSize())/itemsPerRateToken); err != nil {
-		return dashboard.Snapshot{}, err
-	}
 	status, err := s.backend.GetStatus(ctx)
 	if err != nil {
 		return dashboard.Snapshot{}, err

@@ -85,6 +85,7 @@ func (s metricSink) addAccess(server *service) {
 	for reason, count := range map[string]uint64{"token": server.unauthenticatedCount.Load(), "role": server.forbiddenCount.Load()} {
 		s.addCounter("api_denied_requests_total", "Requests with a missing or wrong token, or with too low a role.", count, prometheus.Labels{"reason": reason})
 	}
+	s.addCounter("api_evicted_connections_total", "Connections that were closed at a limit to admit another client.", server.listener.GetEvictionCount(), nil)
 	s.addFlag("api_reload_failed", "1 if the last reload found an unusable certificate or token file.", server.credentials.hasReloadFailed.Load(), nil)
 	if current := server.credentials.current.Load(); current.certificate != nil {
 		s.addGauge("tls_certificate_expiry_timestamp_seconds", "Earliest expiry in the API's certificate chain, as Unix time.", float64(current.notAfter.Unix()))

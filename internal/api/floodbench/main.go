@@ -33,11 +33,12 @@ const (
 )
 
 var (
-	binary   = flag.String("binary", "gridpact", "gridpact binary")
-	cpuList  = flag.String("cpus", "0,1", "CPUs of the flooded controller, in the syntax of taskset")
-	basePort = flag.Int("base-port", 23400, "port of controller 0")
-	duration = flag.Duration("duration", 10*time.Second, "duration of each workload")
-	filter   = flag.String("workload", "", "run only the workloads whose name contains this text")
+	binary        = flag.String("binary", "gridpact", "gridpact binary")
+	cpuList       = flag.String("cpus", "0,1", "CPUs of the flooded controller, in the syntax of taskset")
+	basePort      = flag.Int("base-port", 23400, "port of controller 0")
+	duration      = flag.Duration("duration", 10*time.Second, "duration of each workload")
+	usesOtherHost = flag.Bool("other-host", false, "flood from 127.0.0.2, so that the controller can tell the flood from the probes")
+	filter        = flag.String("workload", "", "run only the workloads whose name contains this text")
 )
 
 func main() {

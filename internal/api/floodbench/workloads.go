@@ -48,8 +48,12 @@ func listWorkloads() []workload {
 }
 
 func (w workload) runConnection(ctx context.Context, address string) {
+	dialer := net.Dialer{}
+	if *usesOtherHost {
+		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
+	}
 	for timeutil.SleepUnlessDone(ctx, reconnectDelay) {
-		if connection, err := new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
+		if connection, err := dialer.DialContext(ctx, "tcp", address); err == nil {
 			stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 			w.sendRequests(connection)
 			stop()
