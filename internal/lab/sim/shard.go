@@ -20,6 +20,8 @@ type shard struct {
 	topology *overlay.Topology
 	random   *rand.Rand
 
+	windowEnds chan time.Duration
+
 	// now is the true Unix time.
 	now     time.Duration
 	queue   eventQueue

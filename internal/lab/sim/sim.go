@@ -58,6 +58,7 @@ type simulation struct {
 	mainShard  *shard
 	lookahead  time.Duration
 	isParallel bool
+	busyShards sync.WaitGroup
 	trunks     trunks
 
 	phases
@@ -83,6 +84,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (*repo
 	if err != nil {
 		return nil, err
 	}
+	defer s.startWorkers()()
 	failure := cmp.Or(s.runPhases(ctx), s.finishWindow())
 	s.flushRecords(s.mainShard.now)
 	s.recording.Wait()

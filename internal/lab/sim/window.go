@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
@@ -63,17 +62,36 @@ func (s *simulation) runUntil(end time.Duration) error {
 func (s *simulation) runWindow(end time.Duration) {
 	// A coordinator chain changes the fault schedule from inside a shard.
 	isParallel := s.isParallel && len(s.chains) == 0
-	var workers sync.WaitGroup
 	for _, shard := range s.shards {
 		switch {
 		case shard.queue.getNextTime() >= end:
 		case isParallel:
-			workers.Go(func() { shard.runEvents(end) })
+			s.busyShards.Add(1)
+			shard.windowEnds <- end
 		default:
 			shard.runEvents(end)
 		}
 	}
-	workers.Wait()
+	s.busyShards.Wait()
+}
+
+// startWorkers gives each shard one goroutine for the whole run. A goroutine
+// per window would grow a new stack to the engine's depth about 50 times per slot.
+func (s *simulation) startWorkers() (stopWorkers func()) {
+	for _, shard := range s.shards {
+		shard.windowEnds = make(chan time.Duration, 1)
+		go func() {
+			for end := range shard.windowEnds {
+				shard.runEvents(end)
+				s.busyShards.Done()
+			}
+		}()
+	}
+	return func() {
+		for _, shard := range s.shards {
+			close(shard.windowEnds)
+		}
+	}
 }
 
 // finishWindow passes on the datagrams and traces of all shards, and returns the first failure.
