@@ -47,3 +47,28 @@ resident memory stopped growing at 1.36 GB after about 7,000 slots.
   campaign applies faster drift to a minority, up to the rate that the engine can detect in time.
 - 150 runs (60,000 slots) took 72 s of CPU time, shrinking included. That extrapolates to about 6 minutes for
   10 million slots on 32 cores.
+
+## Trunks, bursts and changing links
+
+A trunk is shared by controllers in different shards. Shards by zone would keep it local, but a scenario with one large zone
+would lose its parallelism. The trunks therefore advance on the main goroutine between windows, in two event queues. A
+datagram can wait in its egress for longer than a window, so the order of the sends is not the order at the trunk: the
+outbound queue takes only departures up to the window's start, and the inbound queue arrivals up to its end.
+
+An outage is a pure function of the seed and the time, because the egress asks at the departure and the ingress at the
+arrival, out of order. Outages on a fixed grid would meet a 250 ms slot at the same few offsets, so each starts at a random
+offset of its interval.
+
+## What the time outside the engine is worth
+
+`storm` on 1,000 controllers with the engine of 9b27cf8, on a shared host. Of 67 s of CPU for 600 slots, the stores took 13%,
+the recorder with the checker 7%, the scheduler and stack growth 10%, and the links and event queues about 6%.
+
+| Change, 300 slots, three alternating runs | CPU, s | Wall, s | Kept |
+|---|---|---|---|
+| Before | 35.4 to 37.5 | 8.0 to 8.6 | |
+| One goroutine per shard for the whole run | 34.3 to 35.4 | 7.2 to 8.1 | Yes. The history is identical |
+| And `GOGC=400` | 33.9 to 36.1 | 7.7 to 10.0 | No: no gain for twice the memory |
+| And records written only at the history sync | 31.0 to 31.4 | 6.9 to 7.9 | No: a kill then loses records that a real controller keeps |
+
+One run keeps only 4 to 5 cores busy, because each window of 5 ms waits for its slowest shard. Several seeds side by side use a host better.

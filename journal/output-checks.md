@@ -1,0 +1,41 @@
+# Checking outputs
+
+## Problem
+
+The checker compared the slots from which valid outputs came: a slot's setpoint had to be valid nowhere once a later,
+different one was valid anywhere. With setpoints of 100, 200 and 100 kW, a controller became valid on its held 100, applied
+200 late and stayed valid. Its claim named the third slot, so nothing was reported. No generated workload returned to an
+earlier value either. Since then the output has also stopped being the setpoint, and the applied slot can lag by several slots.
+
+## Valid outputs
+
+| Option | Result |
+|---|---|
+| Recompute which slot is due, and compare each valid output with it | Needs the agreed action delay and the engine's rule. A mistake in the rule would be in both. Not built |
+| Sweep over all controllers' changes in time order | Exact, but the tolerance differs by controller, so each change needs a search. Not built |
+| Trim each controller's valid intervals by its own clock error at both boundaries, and report any overlap of two values | Chosen. It needs no slot numbers. An interval inside another of the same value is dropped, so a slot keeps a handful |
+
+The new rule is stricter. The old one allowed an overlap of twice the error anywhere in a slot, and gave every controller
+the wide error while any clock had a fault. One existing test then failed: a drift of 100,000 ppm left a controller valid
+45.5 ms before a boundary, against a bound of 40.5 ms. The guarantees exclude a drift that fast, and the test only wanted the
+controller fenced. It now drifts by 8,000 ppm for 7 s, which is within the campaign's range. The bound was not changed.
+
+## Holds
+
+Reading the holds from the decided state would share the engine's decoder and its mistakes. The checker instead records
+what the clients asked for, and keeps a lower bound: a hold exists once its proposal was the setpoint of an applied slot, and
+ends in the first slot in which any later request at that controller, or a release, can act. It checks a slot 128 slots
+later, in slot order, when it is known whether anyone applied it.
+
+A first version let a withdrawal lower the output in a refused slot. The policy never does, so the floor of a refused slot now
+ends only with a release.
+
+Not covered: a hold that stays too long (the table merges upward by design), long holds with `confirmation_count` above 1,
+and the steps of a restoration policy. The policy's own tests cover those.
+
+## Counts
+
+A total names its uncounted controllers, so the checker keeps each sender's datagrams and bytes: 8 bytes per controller and
+slot in the window. A controller that is healthy in slot s and dies early in s+1 has not sent its count of s, and no protocol
+can recover it. `counted_fraction` follows the definition and misses that slot. `counted_survivors_fraction` excuses it,
+as marks do.
