@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/inputfile"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 )
@@ -87,7 +88,7 @@ func openHistories(ctx context.Context, directories []string, options checkOptio
 	}
 	var readers []*history.Reader
 	for _, directory := range directories {
-		file, err := os.Open(filepath.Join(directory, history.FileName))
+		file, err := inputfile.Open(filepath.Join(directory, history.FileName))
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/inputfile"
 )
 
 // clientFlags selects a controller and the output format for the commands that call the API.
@@ -142,7 +142,7 @@ func (f *clientFlags) applyClusterFile() (_ *tls.Config, err error) {
 }
 
 func newTLSConfig(roots *x509.CertPool, certificateFile string) (*tls.Config, error) {
-	certificates, err := os.ReadFile(certificateFile)
+	certificates, err := inputfile.Read(certificateFile, inputfile.MaxCertificateBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -5,13 +5,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/inputfile"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -66,7 +66,7 @@ func readCredentials(options Options) (loaded *credentials, err error) {
 }
 
 func (c *credentials) readCertificate(certificateFile, keyFile string) error {
-	chain, err := os.ReadFile(certificateFile)
+	chain, err := inputfile.Read(certificateFile, inputfile.MaxCertificateBytes)
 	if err != nil {
 		return err
 	}

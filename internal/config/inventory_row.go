@@ -99,8 +99,8 @@ func (p *cellParser) parseInteger(column, low, high int) *int {
 // parseKilowatts rounds to a whole kW.
 func (p *cellParser) parseKilowatts(column int) *uint32 {
 	return parseCell(p, column, func() (uint32, error) {
-		kilowatts, err := p.row.ParseNumber(column, 0, model.MaxKilowatts)
-		return uint32(math.Round(kilowatts)), err
+		kilowatts, err := p.row.ParseRounded(column, 0, model.MaxKilowatts)
+		return uint32(kilowatts), err
 	})
 }
 

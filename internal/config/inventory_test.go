@@ -65,6 +65,17 @@ Epsom;10.5.0.2:13000;South;Y;lte;;30;25;1,5%;;4;
 	}
 }
 
+func TestLoadsInACommaSeparatedFile(t *testing.T) {
+	for cell, expected := range map[string]string{`"12,000"`: "[12000 1 1]", "1234.56": "[1235 1 1]", "1.250 MW": "[1250 1 1]", "12.000": "--decimal-mark"} {
+		config, _, err := LoadInventory(writeTemporaryFile(t, "name,address,zone,sheddable_kw\na,::1,z,"+cell+"\nb,[::1]:1,z,1\nc,[::1]:2,z,1\n"), newInventoryOptions())
+		if err != nil {
+			requireErrorText(t, err, expected)
+		} else {
+			testutil.RequireEqual(t, cell, fmt.Sprint(config.Cluster.Policy.SheddableKilowatts), expected)
+		}
+	}
+}
+
 func TestLaterRowsInheritTheirLinkClass(t *testing.T) {
 	const content = "name,address,zone,link,delay_ms,jitter_ms\na,10.0.0.1,z,LTE,30,25\nb,10.0.0.2,z,lte,,\nc,10.0.0.3,z,lte,40,\nd,10.0.0.4,z,fibre,,\n"
 	config, warnings, err := LoadInventory(writeTemporaryFile(t, content), newInventoryOptions())

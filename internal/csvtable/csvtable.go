@@ -82,9 +82,7 @@ func Read(content []byte, format Format, columns []Column, visit func(Row) error
 	if err != nil {
 		return Skipped{}, err
 	}
-	if header.decimalMark = format.DecimalMark; header.separator == ',' {
-		header.decimalMark = cmp.Or(format.DecimalMark, numeral.MarkPoint)
-	}
+	header.statedMark = format.DecimalMark
 	totalLines, err := header.readRows(body, visit)
 	return Skipped{header.listOtherColumns(), totalLines}, err
 }

@@ -15,12 +15,12 @@ const (
 )
 
 type header struct {
-	line        int
-	separator   rune
-	decimalMark numeral.DecimalMark
-	fieldCount  int
-	names       []string
-	columns     []Column
+	line       int
+	separator  rune
+	statedMark numeral.DecimalMark
+	fieldCount int
+	names      []string
+	columns    []Column
 	// indexes holds the field index of each column, or -1.
 	indexes []int
 	// factors holds the factor of each column's unit, or 0 while the unit is unknown.
@@ -89,6 +89,13 @@ func (h *header) matchColumns() (missing []string, err error) {
 		}
 	}
 	return missing, err
+}
+
+func (h *header) getDecimalMark() numeral.DecimalMark {
+	if h.statedMark == numeral.MarkUnknown && h.separator == ',' {
+		return numeral.MarkPoint
+	}
+	return h.statedMark
 }
 
 func (h *header) listOtherColumns() (names []string) {

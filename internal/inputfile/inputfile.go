@@ -8,6 +8,9 @@ import (
 	"syscall"
 )
 
+// MaxCertificateBytes bounds a PEM file. A bundle of all public roots has about 250 kB.
+const MaxCertificateBytes = 4 << 20
+
 // Open opens a file for reading. Unlike os.Open, it does not block on a named pipe without a writer, which reads as empty.
 func Open(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)

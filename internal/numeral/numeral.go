@@ -4,6 +4,7 @@ package numeral
 
 import (
 	"errors"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -90,11 +91,17 @@ func ParseFloat(text string, mark DecimalMark) (float64, error) {
 }
 
 // ParseInt accepts a fraction of zeros, but not 605.000: whoever writes that for an integer probably means thousands.
-// It refuses an exponent, with which a spreadsheet rounds a value to the width of its column.
 func ParseInt(text string, mark DecimalMark) (int64, error) {
 	literal, err := Normalize(text, mark)
 	if errors.Is(err, ErrAmbiguous) || len(literal) > 4 && literal[len(literal)-4] == '.' && getPatterns().ambiguous.MatchString(literal) {
 		return 0, ErrAmbiguous
+	}
+	// Up to this magnitude, a float64 holds each integer and tells it from a fraction.
+	const maxExponentValue = 1e15
+	if strings.ContainsAny(literal, "eE") {
+		if value, err := strconv.ParseFloat(literal, 64); err == nil && math.Abs(value) < maxExponentValue {
+			literal = strconv.FormatFloat(value, 'f', -1, 64)
+		}
 	}
 	digits, fraction, _ := strings.Cut(literal, ".")
 	value, err := strconv.ParseInt(digits, 10, 64)

@@ -45,7 +45,9 @@ func TestParseInt(t *testing.T) {
 		{"9,223,372,036,854,775,807", MarkUnknown, math.MaxInt64, nil},
 		{"9223372036854775808", MarkPoint, 0, ErrNotInteger},
 		{"1.5", MarkPoint, 0, ErrNotInteger},
-		{"1.0E+06", MarkPoint, 0, ErrNotInteger},
+		{"1.2E+06", MarkPoint, 1_200_000, nil},
+		{"1.25e1", MarkPoint, 0, ErrNotInteger},
+		{"1.0e30", MarkPoint, 0, ErrNotInteger},
 		{"x", MarkPoint, 0, ErrNotInteger},
 	} {
 		if actual, err := ParseInt(test.text, test.mark); actual != test.expected || !errors.Is(err, test.expectedError) {

@@ -62,6 +62,8 @@ func parseDocument(content []byte) (*yaml.Node, error) {
 	var document, second yaml.Node
 	if err := parser.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, ErrEmpty
+	} else if err != nil && bytes.Contains(content, []byte("\n\t")) {
+		return nil, fmt.Errorf("%.300s; a line starts with a tab, expected spaces", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%.300s", err)
 	}

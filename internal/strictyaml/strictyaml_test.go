@@ -74,7 +74,7 @@ func TestErrorsNameTheLineAndTheKey(t *testing.T) {
 		"offsets: [[1, never]]":       `offsets[0][1]="never", expected an integer`,
 		"links: [&a {<<: *a}]":        "links[0].<<, expected a mapping, at most 16 merges deep",
 		"links: [{<<: 1}]":            "links[0].<<, expected a mapping",
-		"count: 1\n\tname: 'a'\nb: [": "line 2",
+		"count: 1\n\tname: 'a'\nb: [": "starts with a tab",
 	} {
 		if err := Decode([]byte(content), new(testDocument)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("content=%q: error=%v, expected %q", content, err, expected)

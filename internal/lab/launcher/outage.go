@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/inputfile"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -27,7 +28,7 @@ type Outage struct {
 // It subtracts clockOffset, by which the host's clock was ahead, from every
 // recorded time. It returns the number of controllers.
 func DeclareOutages(inputDirectory, outputDirectory string, outages []Outage, clockOffset time.Duration) (int, error) {
-	input, err := os.Open(filepath.Join(inputDirectory, history.FileName))
+	input, err := inputfile.Open(filepath.Join(inputDirectory, history.FileName))
 	if err != nil {
 		return 0, InputError{err}
 	}
