@@ -12,6 +12,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+const maxInventoryBytes = 16 << 20
+
 // SiteDefaults holds the values of a controller that has none of its own. A nil field stands for none.
 type SiteDefaults struct {
 	Link                            model.Link
@@ -38,7 +40,7 @@ type inventory struct {
 // caller completes and validates, and a warning for each part of the file that it skipped or reinterpreted.
 func LoadInventory(path string, options InventoryOptions) (config *Config, warnings []string, err error) {
 	source := &inventory{InventoryOptions: options}
-	skipped, err := csvtable.ReadFile(path, options.Format, inventoryColumns, source.addRow)
+	skipped, err := csvtable.ReadFile(path, maxInventoryBytes, options.Format, inventoryColumns, source.addRow)
 	if errors.Is(err, numeral.ErrAmbiguous) {
 		return nil, nil, fmt.Errorf(`%w: remove it, or set --decimal-mark to "." or ","`, err)
 	} else if err != nil {

@@ -4,6 +4,7 @@
 package csvtable
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -21,9 +22,9 @@ import (
 )
 
 const (
-	// MaxFileSizeBytes is the size above which a file is refused.
-	MaxFileSizeBytes = 64 << 20
-	maxRowSizeBytes  = 64 << 10
+	maxRowSizeBytes = 64 << 10
+	// maxTotalCount allows a subtotal for each controller of the largest cluster.
+	maxTotalCount = 10_000
 )
 
 // Column describes one column to read.
@@ -53,8 +54,8 @@ type Skipped struct {
 }
 
 // ReadFile is Read for a file. Errors name the path.
-func ReadFile(path string, format Format, columns []Column, visit func(Row) error) (Skipped, error) {
-	content, err := inputfile.Read(path, MaxFileSizeBytes)
+func ReadFile(path string, maxSizeBytes int64, format Format, columns []Column, visit func(Row) error) (Skipped, error) {
+	content, err := inputfile.Read(path, maxSizeBytes)
 	if err != nil {
 		return Skipped{}, err
 	}
@@ -75,10 +76,12 @@ func Read(content []byte, format Format, columns []Column, visit func(Row) error
 	if !slices.Contains([]numeral.DecimalMark{numeral.MarkUnknown, numeral.MarkPoint, numeral.MarkComma}, format.DecimalMark) {
 		return Skipped{}, fmt.Errorf(`decimal mark=%.8q, expected "." or ","`, format.DecimalMark)
 	}
-	if content, _, err = transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), content); err != nil {
+	var text strings.Builder
+	text.Grow(len(content))
+	if _, err := io.Copy(&text, transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(encoding.NewDecoder()))); err != nil {
 		return Skipped{}, err
 	}
-	header, body, err := findHeader(lineEndings.Replace(string(content)), columns)
+	header, body, err := findHeader(unifyLineEndings(text.String()), columns)
 	if err != nil {
 		return Skipped{}, err
 	}
@@ -114,7 +117,7 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 		case rowCount == 1 && row.holdsUnits():
 			err = h.setUnits(row.Fields)
 		default:
-			if err = visit(row); err != nil && isTotal(record) {
+			if err = visit(row); err != nil && isTotal(record) && len(totalLines) < maxTotalCount {
 				totalLines, err = append(totalLines, row.Line), nil
 			}
 		}
@@ -129,7 +132,13 @@ func isTotal(record []string) bool {
 	return slices.Contains([]string{"total", "totals", "grandtotal", "subtotal", "sum"}, normalizeName(cmp.Or(record...)))
 }
 
-var lineEndings = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
+// unifyLineEndings copies text only if it has a carriage return.
+func unifyLineEndings(text string) string {
+	for _, ending := range []string{"\r\r\n", "\r\n", "\r"} {
+		text = strings.ReplaceAll(text, ending, "\n")
+	}
+	return text
+}
 
 func newRecordReader(input io.Reader, separator rune) *csv.Reader {
 	reader := csv.NewReader(input)

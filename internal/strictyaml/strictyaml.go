@@ -15,16 +15,20 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
-	// indicators are the characters of which each entry of a mapping or a list needs at least one.
-	indicators = ",:-?[{"
-	// maxIndicatorCount bounds the parsed tree to about 200 MB. A file of 10,000 controllers with 10,000 distinct links has about 350,000.
+	// indicators are the characters of which each entry of a mapping or a list, and each comment, needs at least one.
+	indicators = ",:-?[{#"
+	// maxIndicatorCount bounds the parsed tree to about 300 MB. A file of 10,000 controllers with 10,000 distinct links has about 350,000.
 	maxIndicatorCount = 500_000
 	// maxValueCount bounds the expansion of aliases.
 	maxValueCount = 2 * maxIndicatorCount
 	maxMergeDepth = 16
+	// The parser compares each %TAG directive with all earlier ones.
+	maxTagDirectiveCount = 16
 
 	nullTag  = "!!null"
 	mergeTag = "!!merge"
@@ -51,6 +55,13 @@ func Decode(content []byte, target any) error {
 }
 
 func parseDocument(content []byte) (*yaml.Node, error) {
+	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
+		return nil, err
+	}
+	if count := bytes.Count(content, []byte("%TAG")); count > maxTagDirectiveCount {
+		return nil, fmt.Errorf("the file has %d %%TAG directives and exceeds the limit of %d", count, maxTagDirectiveCount)
+	}
 	indicatorCount := 0
 	for _, indicator := range []byte(indicators) {
 		indicatorCount += bytes.Count(content, []byte{indicator})
@@ -68,7 +79,7 @@ func parseDocument(content []byte) (*yaml.Node, error) {
 		return nil, fmt.Errorf("%.300s", err)
 	}
 	// A file may end with a document separator.
-	err := parser.Decode(&second)
+	err = parser.Decode(&second)
 	if err == nil && second.Content[0].Tag == nullTag {
 		err = parser.Decode(&second)
 	}

@@ -89,6 +89,7 @@ func TestLargeInputIsRefusedWithBoundedAllocation(t *testing.T) {
 		"classes.a is repeated":       "classes: {" + strings.Repeat("a,", 8000) + "}",
 		"exceeds the limit of 500000": "links: {" + strings.Repeat("a,", 2<<20) + "}",
 		"aliases expand":              "offsets: [&a [" + strings.Repeat("1,", 10_000) + "]" + strings.Repeat(",*a", 10_000) + "]",
+		"%TAG directives":             strings.Repeat("%TAG !a! b\n", 100_000),
 		"depth":                       strings.Repeat("[", 100_000),
 		"unknown anchor":              "count: *" + strings.Repeat("a", 1<<20),
 	} {

@@ -24,6 +24,8 @@ const (
 	frameTrailer = 'T'
 
 	framePrefixBytes = 5
+	// maxJSONFrameBytes holds the header of 10,000 controllers with distinct links. Decoding can take 100 times as much memory.
+	maxJSONFrameBytes = 4 << 20
 )
 
 // Errors of a damaged history.
@@ -61,8 +63,12 @@ func readFrame(input io.Reader) (frameType byte, payload []byte, err error) {
 		return 0, nil, err
 	}
 	length := int64(binary.LittleEndian.Uint32(frame[1:]))
-	if length > maxBlockBytes {
-		return 0, nil, fmt.Errorf("%w: frame length=%d, expected at most %d", ErrCorrupt, length, maxBlockBytes)
+	maxLength := int64(maxJSONFrameBytes)
+	if frame[0] == frameBlock {
+		maxLength = maxBlockBytes
+	}
+	if length > maxLength {
+		return 0, nil, fmt.Errorf("%w: frame length=%d, expected at most %d", ErrCorrupt, length, maxLength)
 	}
 	end := framePrefixBytes + length
 	frame = slices.Grow(frame, int(length)+crc32.Size)[:end+crc32.Size]

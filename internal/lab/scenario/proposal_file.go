@@ -11,6 +11,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+const maxProposalFileBytes = 64 << 20
+
 var proposalColumns = []csvtable.Column{
 	{Name: "slot", Aliases: []string{"slot index", "slot number"}},
 	{Name: "controller", Aliases: []string{"controller id", "proposer"}},
@@ -24,7 +26,7 @@ type proposalRow struct {
 }
 
 func (p *Proposals) readFile(path string, controllerCount int) error {
-	_, err := csvtable.ReadFile(path, csvtable.Format{DecimalMark: p.DecimalMark}, proposalColumns, func(row csvtable.Row) error {
+	_, err := csvtable.ReadFile(path, maxProposalFileBytes, csvtable.Format{DecimalMark: p.DecimalMark}, proposalColumns, func(row csvtable.Row) error {
 		slot, slotError := row.ParseInteger(0, 0, MaxSlots)
 		id, idError := row.ParseInteger(1, 0, controllerCount-1)
 		kilowatts, kilowattsError := row.ParseInteger(2, 0, model.DefaultMaxSetpointKilowatts)

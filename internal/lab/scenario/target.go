@@ -41,7 +41,7 @@ func (t *Target) Select(random *rand.Rand, zones []int, roleHolders []model.Node
 				other := index + random.IntN(len(candidates)-index)
 				candidates[index], candidates[other] = candidates[other], candidates[index]
 			}
-			if id := candidates[index]; !isDown(id) && !slices.Contains(selected, id) {
+			if id := candidates[index]; !isDown(id) && (t.Role == "" || !slices.Contains(selected, id)) {
 				selected = append(selected, id)
 			}
 		}
