@@ -6,6 +6,7 @@ require (
 	github.com/bits-and-blooms/bitset v1.30.3
 	github.com/chromedp/cdproto v0.162.7
 	github.com/chromedp/chromedp v0.25.0
+	github.com/coreos/go-systemd/v22 v22.8.0
 	github.com/klauspost/compress v1.21.0
 	github.com/otfabric/go-iec104 v0.3.0
 	github.com/prometheus/client_golang v1.25.0

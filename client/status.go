@@ -131,4 +131,6 @@ type Status struct {
 	CountedOutLoadKilowatts *int64        `json:"counted_out_load_kw"`
 	PeerProblems            []PeerProblem `json:"peer_problems"`
 	Counters                Counters      `json:"counters"`
+	Host                    Host          `json:"host"`
+	Usage                   Usage         `json:"usage"`
 }

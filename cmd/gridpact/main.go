@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/internal/node/logqueue"
 )
 
 const (
@@ -103,6 +105,9 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 	var started bool
 	observeRunStart(root, &started)
 	command, err := root.ExecuteContextC(ctx)
+	if queue, isQueued := root.ErrOrStderr().(*logqueue.Writer); isQueued {
+		defer queue.Flush()
+	}
 	if err == nil {
 		return 0
 	}

@@ -7,6 +7,9 @@ import (
 	"io"
 	"log/slog"
 	"net/netip"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +27,7 @@ type nodeOptions struct {
 	id               int
 	dataDirectory    string
 	backgroundWrites bool
+	dscp             uint8
 	listenAddress    netip.AddrPort
 	api              api.Options
 	fieldbus         fieldbusOptions
@@ -38,14 +42,15 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run one controller in the foreground",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runController(command.Context(), command.ErrOrStderr())
+			return options.runController(command.Context(), options.queueErrorOutput(command))
 		},
 	}
 	options.configPath = addClusterFileFlag(command)
 	flags := command.Flags()
 	flags.IntVar(&options.id, "id", 0, "this controller's id in the cluster file")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for votes and history; created if missing")
-	flags.BoolVar(&options.backgroundWrites, "background-writes", false, "write the history off the event loop even while the disk is fast; for one controller per host")
+	flags.BoolVar(&options.backgroundWrites, "background-writes", true, "write the history off the event loop; =false saves CPU time where many controllers share a host")
+	flags.Uint8Var(&options.dscp, "dscp", 0, "differentiated services code point of the protocol's datagrams, 0 to 63")
 	flags.TextVar(&options.listenAddress, "listen", netip.AddrPort{}, "local UDP `IP:PORT`, if it differs from the address in the cluster file")
 	flags.StringVar(&options.api.Address, "api-listen", "", "API `HOST:PORT` (default: api.listen_host and the controller's port)")
 	flags.StringVar(&options.api.TLSCertificateFile, "api-tls-cert", "", "PEM certificate `FILE` (default: api.tls_certificate_file)")
@@ -57,14 +62,6 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&options.lab, "lab", false, "emulate the link and accept injected faults; set by run and up")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("id"), command.MarkFlagRequired("data-dir"), flags.MarkHidden("lab")))
 	return command
-}
-
-func (o *nodeOptions) newLogger(output io.Writer) *slog.Logger {
-	handlerOptions := &slog.HandlerOptions{Level: o.logLevel}
-	if o.logJSON {
-		return slog.New(slog.NewJSONHandler(output, handlerOptions))
-	}
-	return slog.New(slog.NewTextHandler(output, handlerOptions))
 }
 
 // loadConfig reads the cluster file, unless the launcher has passed its content. lab can be nil.
@@ -90,8 +87,8 @@ func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) 
 	}
 	options = node.Options{
 		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory,
-		Logger:           o.newLogger(logOutput).With("id", o.id, "name", clusterConfig.Controllers[id].Name),
-		BackgroundWrites: o.backgroundWrites,
+		Logger:       o.newLogger(logOutput).With("name", clusterConfig.Controllers[id].Name),
+		InlineWrites: !o.backgroundWrites,
 	}
 	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())
 	o.api.TLSCertificateFile = cmp.Or(o.api.TLSCertificateFile, clusterConfig.API.TLSCertificateFile)
@@ -102,6 +99,10 @@ func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) 
 }
 
 func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (err error) {
+	// By default, SIGHUP and a write to a closed standard error end the process.
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
+	signal.Ignore(syscall.SIGPIPE)
 	node.LimitParallelism()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -116,7 +117,7 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 		return newUsageError(err)
 	}
 	// The socket comes first, so that a wrong --id that collides with a running controller does not claim a directory.
-	options.Host, err = node.OpenHost(node.HostOptions{Address: options.Config.Controllers[options.ID].Address, ListenAddress: o.listenAddress})
+	options.Host, err = node.OpenHost(node.HostOptions{Address: options.Config.Controllers[options.ID].Address, ListenAddress: o.listenAddress, DSCP: o.dscp})
 	if err != nil {
 		return newUsageError(err)
 	}
@@ -152,6 +153,8 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 	}
 	defer fieldbusServers.closeServers()
 	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
+	go serveReloads(ctx, reloadSignals, controller, apiServer, options.Logger)
+	go notifyServiceManager(ctx, controller, options.Logger)
 	start := time.Now()
 	if err := controller.Run(ctx); err != nil {
 		return err

@@ -37,6 +37,7 @@ func formatStatus(status client.Status) string {
 	text.addShedding(status)
 	text.addProgress(status)
 	text.addLink(status.Link)
+	text.addUsage(status.Usage)
 	text.addPeers(status)
 	return strings.Join(text.lines, "\n")
 }
@@ -57,6 +58,16 @@ func (t *statusText) addState(status client.Status) {
 	if count := status.Counters.ConflictingDecisions; count > 0 {
 		t.addLine("CONFLICT", "%d decisions of peers contradict this controller's; see its log", count)
 	}
+	for _, problem := range status.Host.Problems {
+		t.addLine("Host", "%s", problem.Reason)
+	}
+}
+
+func (t *statusText) addUsage(usage client.Usage) {
+	formatCounts := func(counts client.ByteCounts) string {
+		return fmt.Sprintf("%.1f MB sent, %.1f MB received", float64(counts.Sent)/1e6, float64(counts.Received)/1e6)
+	}
+	t.addLine("Usage", "today: %s; this month: %s", formatCounts(usage.Today), formatCounts(usage.ThisMonth))
 }
 
 func (t *statusText) addOutput(status client.Status) {

@@ -34,6 +34,8 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		CountedOutLoadKilowatts: sumSheddableLoad(&configuration.Cluster, countedOut),
 		PeerProblems:            []client.PeerProblem{},
 		Counters:                client.Counters(status.Counters),
+		Host:                    convertHost(status.Host),
+		Usage:                   convertUsage(status.Host.Usage),
 	}
 	for _, role := range status.Roles {
 		reply.Roles = append(reply.Roles, string(role))

@@ -48,6 +48,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addLink(status.Link)
 	sink.addAccess(c.service)
 	sink.addCounters(status.Counters)
+	sink.addHost(status.Host)
 	sink.addGauge("controllers", "Configured controllers.", float64(configuration.Cluster.GetSize()))
 	sink.addGauge("max_faults", "Controllers that may be down at once.", float64(configuration.Cluster.MaxFaults))
 	sink.addGauge("event_subscribers", "Open event streams.", float64(c.subscribers.GetSize()))

@@ -32,6 +32,7 @@ func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 		n.engine.ObserveClock(now, &n.output)
 		status = n.engine.GetStatus(now)
 		status.Counters.ConflictingDecisions += n.storedConflictCount.Load()
+		n.addHostStatus(now, &status)
 	})
 	return status, err
 }

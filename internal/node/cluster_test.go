@@ -121,26 +121,36 @@ func (c *testCluster) newNodeCommand(id int) *exec.Cmd {
 }
 
 // startController starts a process, in lab mode unless settings is nil.
-func (c *testCluster) startController(id int, settings *labcontrol.Settings) {
+func (c *testCluster) startController(id int, settings *labcontrol.Settings, arguments ...string) {
 	c.t.Helper()
-	process := &testProcess{command: c.newNodeCommand(id), exited: make(chan struct{})}
+	command := c.newNodeCommand(id)
 	log, err := os.OpenFile(c.getPath("log", id), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	testutil.RequireNoError(c.t, err)
 	defer log.Close()
-	process.command.Stderr, process.command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Args, command.Stderr = append(command.Args, arguments...), log
+	var lab *labcontrol.Client
 	if settings != nil {
-		process.lab, err = labcontrol.Attach(process.command, *settings)
+		lab, err = labcontrol.Attach(command, *settings)
 		testutil.RequireNoError(c.t, err)
-		defer process.lab.CloseChildFiles()
-		c.t.Cleanup(func() { process.lab.Close() })
+		defer lab.CloseChildFiles()
+		c.t.Cleanup(func() { lab.Close() })
 	}
-	testutil.RequireNoError(c.t, process.command.Start())
+	c.processes[id] = c.startProcess(command)
+	c.processes[id].lab = lab
+}
+
+// startProcess starts a process that ends with the test.
+func (c *testCluster) startProcess(command *exec.Cmd) *testProcess {
+	c.t.Helper()
+	process := &testProcess{command: command, exited: make(chan struct{})}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	testutil.RequireNoError(c.t, command.Start())
 	go func() {
-		_ = process.command.Wait()
+		_ = command.Wait()
 		close(process.exited)
 	}()
 	c.t.Cleanup(func() { process.stop(syscall.SIGKILL) })
-	c.processes[id] = process
+	return process
 }
 
 func (p *testProcess) stop(signal syscall.Signal) {
@@ -191,10 +201,23 @@ func (c *testCluster) waitForLiveness(id int, expected bool) {
 	})
 }
 
+func (c *testCluster) getStatus(id int) client.Status {
+	c.t.Helper()
+	apiClient := c.getClient(id)
+	defer apiClient.Close()
+	status, err := apiClient.GetStatus(c.t.Context())
+	testutil.RequireNoError(c.t, err)
+	return status
+}
+
+// propose repeats the request while the controller cannot deliver it.
 func (c *testCluster) propose(id int) {
 	c.t.Helper()
-	_, err := c.getClient(id).SetProposal(c.t.Context(), 120_000, 1000)
-	testutil.RequireNoError(c.t, err)
+	apiClient := c.getClient(id)
+	testutil.WaitUntil(c.t, conditionTimeout, fmt.Sprintf("controller %d accepts a proposal", id), func() bool {
+		_, err := apiClient.SetProposal(c.t.Context(), 120_000, 1000)
+		return err == nil
+	})
 }
 
 // waitForOutcome returns the slot as soon as the controller has decided or refused it.

@@ -1,15 +1,13 @@
 package node
 
 import (
-	"log/slog"
-
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 func (n *Node) reportRecovery(recovered storage.Recovered) {
 	if recovered.TornTail {
-		n.log.addEntry(slog.LevelInfo, "discarded an interrupted write at the end of the vote log", "data_directory", n.options.DataDirectory)
+		n.logger.Info("discarded an interrupted write at the end of the vote log", "data_directory", n.options.DataDirectory)
 	}
 	if recovered.Corruption != nil {
 		n.handleCorruption(recovered.Corruption)
@@ -22,17 +20,17 @@ func (n *Node) reportRecovery(recovered storage.Recovered) {
 }
 
 func (n *Node) handleCorruption(cause error) {
-	n.log.addEntry(slog.LevelWarn, "stored data is corrupt; repairing from peers", "data_directory", n.options.DataDirectory, "error", cause)
+	n.logger.Warn("stored data is corrupt; repairing from peers", "data_directory", n.options.DataDirectory, "error", cause)
 	n.engine.HandleCorruption()
 }
 
-// handleDiskFailure passes the first failure to the engine. The caller applies the output.
+// handleDiskFailure passes the first error of a failure to the engine, and starts the attempts to recover. The caller applies the output.
 func (n *Node) handleDiskFailure(now model.Instant, cause error) {
-	if n.hasDiskFailed {
+	if n.hasDiskFailed.Swap(true) {
 		return
 	}
-	n.hasDiskFailed = true
-	n.log.addEntry(slog.LevelError, "disk failed; not voting until restart", "data_directory", n.options.DataDirectory, "error", cause)
+	sendSignal(n.votesQueued)
+	n.logger.Error("disk failed; not voting until it can be written again", "data_directory", n.options.DataDirectory, "error", cause)
 	n.engine.HandleDiskFailure(now, cause, &n.output)
 }
 
@@ -40,6 +38,6 @@ func (n *Node) handleDiskFailure(now model.Instant, cause error) {
 func (n *Node) reportStoredConflicts() {
 	if conflictCount, conflict := n.store.TakeConflicts(); conflictCount > 0 {
 		n.storedConflictCount.Add(uint64(conflictCount))
-		n.log.addEntry(slog.LevelError, "conflicting decision; keeping the stored one", "count", conflictCount, "error", conflict)
+		n.logConflict("count", conflictCount, "error", conflict)
 	}
 }

@@ -24,9 +24,22 @@ const memoryDirectory = "/data"
 // memoryController is controller 2 of a test cluster. It runs in the test's process, on an in-memory disk.
 type memoryController struct {
 	*node.Node
-	t *testing.T
+	t     *testing.T
+	clock *blockingClock
 	// stopRun returns the result of Run.
 	stopRun func() error
+}
+
+// blockingClock blocks its readers while it is locked.
+type blockingClock struct {
+	sync.Mutex
+	node.Clock
+}
+
+func (c *blockingClock) ReadInstant() model.Instant {
+	c.Lock()
+	defer c.Unlock()
+	return c.Clock.ReadInstant()
 }
 
 // newDiskTest starts the two other controllers of a cluster of three.
@@ -42,16 +55,17 @@ func (c *testCluster) startMemoryController(disk *memfs.FS, backgroundWrites boo
 	c.t.Helper()
 	host, err := node.OpenHost(node.HostOptions{Address: c.config.Controllers[2].Address})
 	testutil.RequireNoError(c.t, err)
-	host.FS = disk
+	clock := &blockingClock{Clock: host.Clock}
+	host.FS, host.Clock = disk, clock
 	opened, err := node.Open(node.Options{
 		Config: c.config, ID: 2, DataDirectory: memoryDirectory, Host: host, Logger: slog.New(slog.DiscardHandler),
-		BackgroundWrites: backgroundWrites,
+		InlineWrites: !backgroundWrites,
 	})
 	testutil.RequireNoError(c.t, err)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	result := make(chan error)
 	go func() { result <- opened.Run(ctx) }()
-	controller := &memoryController{Node: opened, t: c.t, stopRun: sync.OnceValue(func() error {
+	controller := &memoryController{Node: opened, t: c.t, clock: clock, stopRun: sync.OnceValue(func() error {
 		cancel()
 		defer host.Transport.Close()
 		defer opened.Close()
@@ -138,6 +152,30 @@ func TestControllerKeepsLearningAfterDiskOperationsFailOrStall(t *testing.T) {
 			})
 			controller.waitForRecord(getCurrentSlot() + 2)
 			controller.waitForStatus("is live", func(status model.Status) bool { return status.Live })
+		})
+	}
+}
+
+func TestControllerVotesAgainAfterDiskFaultEnds(t *testing.T) {
+	for name, setFault := range map[string]func(*memfs.FS, bool){"full disk": (*memfs.FS).SetFull, "failing syncs": (*memfs.FS).SetSyncFailure} {
+		t.Run(name, func(t *testing.T) {
+			cluster, disk := newDiskTest(t)
+			controller := cluster.startMemoryController(disk, true)
+			var reported model.SlotRecord
+			for range 2 {
+				setFault(disk, true)
+				controller.waitForStatus("names the disk", func(status model.Status) bool { return strings.Contains(status.VotingProblem, "disk") })
+				reported = controller.waitForRecord(getCurrentSlot() + 2)
+				setFault(disk, false)
+				controller.waitForStatus("votes", func(status model.Status) bool { return status.VotingProblem == "" })
+			}
+			cluster.propose(0)
+			// From here on, each quorum needs the vote of controller 2.
+			cluster.processes[1].stop(syscall.SIGKILL)
+			controller.waitForRecord(getCurrentSlot() + 4)
+			testutil.RequireNoError(t, controller.stopRun())
+			disk.LosePower()
+			testutil.RequireEqual(t, "decision is stored", cluster.hasStoredDecision(disk, reported.Slot), true)
 		})
 	}
 }

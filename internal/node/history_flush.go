@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -49,10 +48,10 @@ func (f *flushHandoff) requestFlush() bool {
 	return true
 }
 
-// serveRequests calls flush for the pending requests until ctx ends. It passes only
-// the first error to handleFailure, which can wait for a caller of requestFlush.
+// serveRequests calls flush for the pending requests until ctx ends. It calls handleFailure
+// after it has completed the request, because that can wait for a caller of requestFlush.
 func (f *flushHandoff) serveRequests(ctx context.Context, flush func() error, handleFailure func(error)) {
-	for hasFailed := false; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -62,8 +61,7 @@ func (f *flushHandoff) serveRequests(ctx context.Context, flush func() error, ha
 		err := flush()
 		f.completedCount.Store(count)
 		sendSignal(f.completed)
-		if err != nil && !hasFailed {
-			hasFailed = true
+		if err != nil {
 			handleFailure(err)
 		}
 	}
@@ -79,17 +77,18 @@ func sendSignal(channel chan<- struct{}) {
 
 // storeRecords buffers the records of output, and flushes them if they include a new
 // decision. Marks and counts wait for the next decision or sync, which halves the flushes.
-func (n *Node) storeRecords(now model.Instant, output *protocol.Effects) error {
+func (n *Node) storeRecords(output *protocol.Effects) error {
 	err := n.store.BufferRecords(output.Records)
 	if !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
 		return err
 	}
-	if !n.options.BackgroundWrites && !n.hasDiskFailed && n.diskMonitor.isResponsive() {
+	if n.options.InlineWrites && !n.hasDiskFailed.Load() && n.diskMonitor.isResponsive() {
 		return errors.Join(err, n.files.RunRaw(n.flushRecords))
 	}
-	if !n.flushes.requestFlush() && now.Monotonic >= n.nextStallWarning {
-		n.nextStallWarning = now.Monotonic + warningInterval
-		n.log.addEntry(slog.LevelWarn, "history write is stalled; buffering records in memory", "data_directory", n.options.DataDirectory, "timeout", flushTimeout)
+	if !n.flushes.requestFlush() {
+		n.log.stalledWrite.Do(func() {
+			n.logger.Warn("history write is stalled; buffering records in memory", "data_directory", n.options.DataDirectory, "timeout", flushTimeout)
+		})
 	}
 	return err
 }
@@ -98,6 +97,8 @@ func (n *Node) flushRecords() error { return n.diskMonitor.observeOperation(n.st
 
 func (n *Node) runHistoryFlushes(ctx context.Context) {
 	n.flushes.serveRequests(ctx, n.flushRecords, func(err error) {
-		_ = n.callEngine(func(now model.Instant) { n.handleDiskFailure(now, err) })
+		if !n.hasDiskFailed.Load() {
+			_ = n.callEngine(func(now model.Instant) { n.handleDiskFailure(now, err) })
+		}
 	})
 }

@@ -23,13 +23,17 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 }
 
 func (n *Node) runHistorySyncs(ctx context.Context) {
-	offset := getHistorySyncOffset(n.options.ID)
+	offset, usageSavedAt := getHistorySyncOffset(n.options.ID), time.Now()
 	for timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval) {
 		var err error
 		if n.journalHeartbeat() {
 			err = n.diskMonitor.observeOperation(n.store.SyncHistory)
 		}
 		n.reportStoredConflicts()
+		if time.Since(usageSavedAt) >= usageSaveInterval && !n.hasDiskFailed.Load() {
+			usageSavedAt = time.Now()
+			n.saveUsage()
+		}
 		if err == nil && !n.store.HasCorruption() {
 			continue
 		}

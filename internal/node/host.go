@@ -16,6 +16,7 @@ type Host struct {
 	Clock     Clock
 	Transport Transport
 	FS        storage.FS
+	Kernel    Kernel
 	Observer  Observer
 }
 
@@ -33,10 +34,16 @@ type Transport interface {
 	SetDeadline(deadline time.Duration)
 	// ReceiveBatch returns queued datagrams, which are valid until the next call. hasMore is false if it left none.
 	ReceiveBatch() (packets []hostio.Packet, hasMore bool)
-	// Send never blocks. A datagram that it cannot send is lost, and counted in GetSendFailures.
-	Send(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram)
-	GetSendFailures() hostio.SendFailures
+	// Send never blocks. A datagram that the kernel does not send is lost, and counted in GetDrops.
+	Send(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) (isAccepted bool)
+	GetDrops() hostio.Drops
 	Close() error
+}
+
+// Kernel reads the kernel's settings. It must be safe for concurrent use.
+type Kernel interface {
+	IsLeapSecondPending() (bool, error)
+	ReadNeighborTable(peers []netip.Addr) (hostio.NeighborTable, error)
 }
 
 // Observer sees what the event loop does. The node serializes all calls.
@@ -62,6 +69,8 @@ type HostOptions struct {
 	Address netip.AddrPort
 	// ListenAddress is the local UDP address. The zero value selects Address.
 	ListenAddress netip.AddrPort
+	// DSCP is the differentiated services code point of all datagrams.
+	DSCP uint8
 }
 
 // OpenHost returns the operating system's clocks and files, and a bound UDP socket. The caller must close the Transport.
@@ -73,10 +82,13 @@ func OpenHost(options HostOptions) (Host, error) {
 	if address.Addr().Is4() != options.Address.Addr().Is4() {
 		return Host{}, fmt.Errorf("listen address=%s, expected the IP version of the cluster address %s", address, options.Address)
 	}
+	if options.DSCP > hostio.MaxDSCP {
+		return Host{}, fmt.Errorf("dscp=%d, expected 0 to %d", options.DSCP, hostio.MaxDSCP)
+	}
 	clock := new(hostio.Clock)
-	transport, err := hostio.OpenTransport(address, clock)
+	transport, err := hostio.OpenTransport(address, options.DSCP, clock)
 	if err != nil {
 		return Host{}, err
 	}
-	return Host{Clock: clock, Transport: transport, FS: storage.OSFS{}, Observer: nullObserver{}}, nil
+	return Host{Clock: clock, Transport: transport, FS: storage.OSFS{}, Kernel: hostio.Kernel{}, Observer: nullObserver{}}, nil
 }

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -13,8 +15,6 @@ const (
 	maxBatchesPerWake = 256
 	// pauseThreshold is the gap between two clock readings after which the socket is read again.
 	pauseThreshold = 2 * time.Millisecond
-	// warningInterval is the shortest time between two warnings of one kind.
-	warningInterval = time.Minute
 )
 
 var errStopped = errors.New("the controller is stopping")
@@ -35,6 +35,11 @@ func (n *Node) handleWake(bool) (done bool) {
 		n.engine.HandleTimer(now, &n.output)
 		n.applyOutput(now)
 	}
+	n.checkHost(now)
+	if n.loopReached != nil {
+		close(n.loopReached)
+		n.loopReached = nil
+	}
 	if drained {
 		n.updateTimer()
 	} else {
@@ -51,7 +56,7 @@ func (n *Node) receiveDatagrams() (now model.Instant, drained bool) {
 		readStart := now.Monotonic
 		packets, hasMore := n.options.Host.Transport.ReceiveBatch()
 		for index := range packets {
-			n.deliverDatagram(n.readClock(), packets[index].Payload)
+			n.deliverDatagram(n.readClock(), &packets[index])
 		}
 		if now = n.readClock(); !hasMore && now.Monotonic-readStart < pauseThreshold {
 			return now, true
@@ -60,9 +65,38 @@ func (n *Node) receiveDatagrams() (now model.Instant, drained bool) {
 	return now, false
 }
 
-func (n *Node) deliverDatagram(now model.Instant, payload []byte) {
-	n.engine.HandleDatagram(now, payload, &n.output)
+func (n *Node) deliverDatagram(now model.Instant, packet *hostio.Packet) {
+	n.usage.received.addDatagram(packet.Payload)
+	if n.sources.BlockDatagram(now.Monotonic, packet.From) {
+		n.host.duplicateIDCount++
+		return
+	}
+	if sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, &n.output); isAuthentic {
+		n.sources.ObserveDatagram(now.Monotonic, sender, n.options.Config.Controllers[sender].Address, packet.From)
+	}
 	n.applyOutput(now)
+}
+
+// WaitForLoop wakes the event loop, and returns when it has completed an iteration.
+// It ignores ctx while the loop is blocked inside one.
+func (n *Node) WaitForLoop(ctx context.Context) error {
+	n.mutex.Lock()
+	if n.isStopped {
+		n.mutex.Unlock()
+		return errStopped
+	}
+	if n.loopReached == nil {
+		n.loopReached = make(chan struct{})
+	}
+	reached := n.loopReached
+	n.options.Host.Transport.SetDeadline(0)
+	n.mutex.Unlock()
+	select {
+	case <-reached:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // callEngine runs call under the mutex, from outside the event loop, and applies its output.
@@ -87,14 +121,16 @@ func (n *Node) applyOutput(now model.Instant) {
 	host.Observer.BeginEffects(now, output)
 	for index := range output.Datagrams {
 		datagram := &output.Datagrams[index]
-		host.Transport.Send(now, n.options.Config.Controllers[datagram.To].Address, datagram)
+		if host.Transport.Send(now, n.options.Config.Controllers[datagram.To].Address, datagram) {
+			n.usage.sent.addDatagram(datagram.Payload)
+		}
 	}
 	var diskError error
 	if output.SyncSequence != 0 {
 		diskError = n.queueVotes(output)
 	}
 	if len(output.Records) > 0 {
-		diskError = errors.Join(diskError, n.storeRecords(now, output))
+		diskError = errors.Join(diskError, n.storeRecords(output))
 	}
 	host.Observer.EndEffects(now, output)
 	if len(output.Events) > 0 {
@@ -103,7 +139,7 @@ func (n *Node) applyOutput(now model.Instant) {
 		n.logEvents(output.Events)
 	}
 	output.Reset()
-	if diskError != nil && !n.hasDiskFailed {
+	if diskError != nil && !n.hasDiskFailed.Load() {
 		n.handleDiskFailure(now, diskError)
 		n.applyOutput(now)
 	}

@@ -3,7 +3,7 @@
 //
 // One mutex guards the engine. The event loop, the disk goroutines and API
 // requests each take it and call the engine directly, so no input waits for a
-// hand-over between threads. Nothing syncs or logs synchronously under it, and
+// hand-over between threads. Nothing syncs under it, and
 // nothing writes under it to a disk that is known to be slow.
 package node
 
@@ -14,11 +14,11 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
+	"github.com/mistral-grid/gridpact/internal/node/sources"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -32,41 +32,47 @@ type Options struct {
 	ID            model.NodeID
 	DataDirectory string
 	Host          Host
-	Logger        *slog.Logger
-	// BackgroundWrites keeps history writes off the event loop even while the disk is
-	// fast, so that the first write to a disk that turns slow cannot block the loop. It
-	// is off by default because it costs about 0.25 ms of CPU per slot, which delays
-	// decisions by 10 ms where 50 controllers share a core. Turn it on where a
-	// controller has a host of its own. See journal/write-buffer.md.
-	BackgroundWrites bool
+	// Logger must not block, because the event loop calls it.
+	Logger *slog.Logger
+	// InlineWrites lets the event loop write the history while the disk is fast. That saves
+	// about 0.25 ms of CPU per slot, and 10 ms of decision time where 50 controllers share a
+	// core. It is off because the first write to a disk that turns slow then blocks the loop.
+	// Turn it on where many controllers share a host. See journal/write-buffer.md.
+	InlineWrites bool
 }
 
 // Node is one controller.
 type Node struct {
-	options Options
-	store   *storage.Store
-	log     *logQueue
+	options         Options
+	store           *storage.Store
+	logger          *slog.Logger
+	log             *logLimits
+	reloadRequested chan struct{}
 	// votesQueued wakes the goroutine that syncs pendingVotes.
 	votesQueued chan struct{}
 	flushes     *flushHandoff
 	files       hostio.FS
 	diskMonitor diskMonitor
+	// hasDiskFailed changes only under the mutex.
+	hasDiskFailed atomic.Bool
 	// storedConflictCount counts the conflicts that the history found, and the engine did not.
 	storedConflictCount atomic.Uint64
 	hub                 backend.Hub
 	configuration       atomic.Pointer[backend.Configuration]
 
 	// mutex guards all fields below.
-	mutex         sync.Mutex
-	isStopped     bool
-	engine        *protocol.Engine
-	output        protocol.Effects
-	keyring       *wire.Keyring
-	keys          config.Keys
-	pendingVotes  voteBatch
-	hasDiskFailed bool
-	// nextStallWarning is the monotonic time before which that warning is not repeated.
-	nextStallWarning time.Duration
+	mutex        sync.Mutex
+	isStopped    bool
+	engine       *protocol.Engine
+	output       protocol.Effects
+	keyring      *wire.Keyring
+	keys         config.Keys
+	pendingVotes voteBatch
+	sources      sources.Tracker
+	host         hostState
+	usage        usageState
+	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
+	loopReached chan struct{}
 }
 
 // Open loads the keys and opens the data directory. Each
@@ -78,8 +84,8 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		options: options, files: hostio.FS{FS: options.Host.FS}, log: newLogQueue(options.Logger), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
-		keyring: wire.NewKeyring(clusterConfig.Cluster),
+		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
+		reloadRequested: make(chan struct{}, 1), keyring: wire.NewKeyring(clusterConfig.Cluster),
 	}
 	n.setKeys(keys)
 	n.setConfiguration(clusterConfig)
@@ -92,6 +98,7 @@ func Open(options Options) (*Node, error) {
 	startedAt := n.readClock().Wall
 	store.BufferStart(startedAt)
 	store.BufferShadowMode(startedAt, clusterConfig.Cluster.Policy.IsShadow)
+	n.loadUsage()
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: options.ID, Topology: overlay.NewTopology(clusterConfig.Cluster), Authenticator: n.keyring,
 		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
@@ -104,7 +111,7 @@ func Open(options Options) (*Node, error) {
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runKeyReloads, n.log.writeEntries} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runReloads} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)
@@ -112,6 +119,7 @@ func (n *Node) Run(ctx context.Context) error {
 	cancel()
 	n.stopLoop()
 	workers.Wait()
+	n.saveUsage()
 	return errors.Join(err, n.store.SyncHistory())
 }
 

@@ -41,6 +41,7 @@ func TestStartErrorsNameTheirCause(t *testing.T) {
 	requireStartError(1, "belongs to another controller", "--data-dir", cluster.getPath("data", 0))
 	requireStartError(3, "--id=3, expected 0 to 2")
 	requireStartError(1, "--lab needs", "--lab")
+	requireStartError(1, "dscp=64, expected 0 to 63", "--dscp", "64")
 	requireStartError(1, "unknown flag", "--unknown")
 
 	listener, err := net.Listen("tcp", cluster.config.GetAPIAddress(1).String())

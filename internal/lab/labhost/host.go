@@ -73,7 +73,7 @@ func WrapHost(ctx context.Context, host node.Host, server *labcontrol.Server, cl
 	for _, command := range server.Settings.Commands {
 		lab.applyCommand(command)
 	}
-	return lab, node.Host{Clock: lab.clock, Transport: lab.transport, FS: lab.disk, Observer: lab}, nil
+	return lab, node.Host{Clock: lab.clock, Transport: lab.transport, FS: lab.disk, Kernel: host.Kernel, Observer: lab}, nil
 }
 
 // ServeCommands executes the launcher's commands until it disconnects.

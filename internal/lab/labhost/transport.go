@@ -78,22 +78,23 @@ func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
 	}
 }
 
-func (t *emulatedTransport) Send(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) {
+func (t *emulatedTransport) Send(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) (isAccepted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.sendLimit == 0 {
-		return
+		return false
 	}
 	if t.sendLimit != noSendLimit {
 		t.sendLimit--
 	}
 	t.link.holdDatagram(t.clock.removeStep(now), address, datagram)
+	return true
 }
 
-func (t *emulatedTransport) GetSendFailures() hostio.SendFailures {
+func (t *emulatedTransport) GetDrops() hostio.Drops {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.inner.GetSendFailures()
+	return t.inner.GetDrops()
 }
 
 func (t *emulatedTransport) Close() error { return t.inner.Close() }
@@ -108,9 +109,10 @@ func (t *emulatedTransport) sendDueDatagrams() model.Instant {
 		}
 		// Counting first keeps the count exact if SIGKILL arrives during the system call.
 		t.sentDatagrams.Add(1)
-		failureCount := t.inner.GetSendFailures().DatagramCount
-		t.inner.Send(now, datagram.peer, &protocol.Datagram{Payload: datagram.payload})
-		t.sentDatagrams.Add(failureCount - t.inner.GetSendFailures().DatagramCount)
+		if !t.inner.Send(now, datagram.peer, &protocol.Datagram{Payload: datagram.payload}) {
+			t.sentDatagrams.Add(^uint64(0))
+			t.link.recorder.getTraffic(model.GetSlot(now.Wall)).LostDatagrams++
+		}
 	}
 }
 

@@ -23,26 +23,44 @@ import (
 type Clock struct {
 	mutex     sync.Mutex
 	suspended time.Duration
+	// anchor is the last reading from the kernel, which ended at anchorTime. latest is the last result.
+	anchor, latest model.Instant
+	anchorTime     time.Time
 }
 
-// ReadInstant reads both clocks. It repeats a reading that was preempted,
-// which would look like a clock step.
-func (c *Clock) ReadInstant() (now model.Instant) {
-	const maxReadDuration, maxAttempts = 100 * time.Microsecond, 8
+// ReadInstant reads both clocks. Within maxAnchorAge of a reading from the kernel, it
+// extrapolates with the runtime's clock, which needs no system call. A slew of 100 ppm
+// then adds an error of 0.1 µs. A step or a suspend separates the runtime's two clocks.
+func (c *Clock) ReadInstant() model.Instant {
+	const maxAnchorAge, maxDivergence = time.Millisecond, 2 * time.Microsecond
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for range maxAttempts {
-		start := time.Now()
-		raw, boot := readClock(unix.CLOCK_MONOTONIC_RAW), readClock(unix.CLOCK_BOOTTIME)
+	current := time.Now()
+	age := current.Sub(c.anchorTime)
+	now := model.Instant{Wall: time.Duration(current.UnixNano()), Monotonic: c.anchor.Monotonic + age}
+	if age > maxAnchorAge || (now.Wall-c.anchor.Wall-age).Abs() > maxDivergence {
+		c.readAnchor(current)
+		now = c.anchor
+	}
+	c.latest = model.Instant{Wall: now.Wall, Monotonic: max(now.Monotonic, c.latest.Monotonic)}
+	return c.latest
+}
+
+// readAnchor repeats a reading that was preempted, which would look like a clock step.
+func (c *Clock) readAnchor(start time.Time) {
+	const maxReadDuration, maxReadCount = 100 * time.Microsecond, 8
+	for range maxReadCount {
+		boot := readClock(unix.CLOCK_BOOTTIME)
 		// CLOCK_MONOTONIC is read later, so each difference is a lower bound.
 		c.suspended = max(c.suspended, boot-readClock(unix.CLOCK_MONOTONIC))
-		end := time.Now()
-		now = model.Instant{Wall: time.Duration(end.UnixNano()), Monotonic: raw + c.suspended}
-		if end.Sub(start) <= maxReadDuration {
-			break
+		raw := readClock(unix.CLOCK_MONOTONIC_RAW)
+		c.anchorTime = time.Now()
+		c.anchor = model.Instant{Wall: time.Duration(c.anchorTime.UnixNano()), Monotonic: raw + c.suspended}
+		if c.anchorTime.Sub(start) <= maxReadDuration {
+			return
 		}
+		start = c.anchorTime
 	}
-	return now
 }
 
 func readClock(clockID uintptr) time.Duration {

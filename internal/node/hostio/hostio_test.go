@@ -15,7 +15,7 @@ import (
 
 func listenOnFreePort(t *testing.T, host string) (*Socket, netip.AddrPort) {
 	t.Helper()
-	socket, err := Listen(netip.AddrPortFrom(netip.MustParseAddr(host), 0))
+	socket, err := Listen(netip.AddrPortFrom(netip.MustParseAddr(host), 0), 0)
 	if errors.Is(err, unix.EAFNOSUPPORT) || errors.Is(err, unix.EADDRNOTAVAIL) {
 		t.Skipf("%s is not available: %v", host, err)
 	}
@@ -67,7 +67,7 @@ func TestEachDatagramWakesThePoller(t *testing.T) {
 				}
 				return receivedCount >= 1000
 			})
-			if _, err := Listen(address); !errors.Is(err, unix.EADDRINUSE) {
+			if _, err := Listen(address, 0); !errors.Is(err, unix.EADDRINUSE) {
 				t.Fatalf("second Listen: error=%v, expected EADDRINUSE", err)
 			}
 			if allocations := testing.AllocsPerRun(100, func() { sendNext(); socket.ReceiveBatch() }); allocations != 0 {

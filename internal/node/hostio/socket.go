@@ -16,6 +16,9 @@ const BatchSize = 8
 // maxPayloadBytes exceeds the largest protocol datagram. A longer one is truncated and fails authentication.
 const maxPayloadBytes = 2048
 
+// maxAttempts bounds the repeats of a system call that fails with the ICMP error of an earlier datagram.
+const maxAttempts = 8
+
 // Packet is a received datagram.
 type Packet struct {
 	From    netip.AddrPort
@@ -48,15 +51,25 @@ type Socket struct {
 	buffers    [BatchSize]receiveBuffer
 }
 
-// Listen binds a socket to address.
-func Listen(address netip.AddrPort) (*Socket, error) {
+// MaxDSCP is the highest differentiated services code point.
+const MaxDSCP = 63
+
+// Listen binds a socket to address. Its datagrams carry dscp.
+func Listen(address netip.AddrPort, dscp uint8) (*Socket, error) {
 	descriptor, err := unix.Socket(getFamily(address), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("create UDP socket: %w", err)
 	}
 	// The buffers hold a few slots of datagrams, for a pause. The kernel caps them at net.core.[rw]mem_max.
 	const bufferBytes = 512 << 10
+	level, errorOption, classOption := unix.IPPROTO_IP, unix.IP_RECVERR, unix.IP_TOS
+	if address.Addr().Is6() {
+		level, errorOption, classOption = unix.IPPROTO_IPV6, unix.IPV6_RECVERR, unix.IPV6_TCLASS
+	}
 	err = errors.Join(
+		// Without this option, sendto reports success for a datagram that the interface's queue drops.
+		unix.SetsockoptInt(descriptor, level, errorOption, 1),
+		unix.SetsockoptInt(descriptor, level, classOption, int(dscp)<<2),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
 		// Microseconds suffice, and QEMU's user mode lacks SO_TIMESTAMPNS.
@@ -88,9 +101,11 @@ func (s *Socket) resetHeader(index int) {
 // ReceiveBatch returns queued datagrams, which are valid until the next call.
 // It returns fewer than BatchSize if the queue is then empty.
 func (s *Socket) ReceiveBatch() []Packet {
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&s.headers)), BatchSize, 0, 0, 0)
+	count, errno := s.repeatCall(func() (uintptr, unix.Errno) {
+		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&s.headers)), BatchSize, 0, 0, 0)
+		return count, errno
+	})
 	if errno != 0 {
-		// An unconnected socket without IP_RECVERR reports only an empty queue.
 		return nil
 	}
 	for index := range int(count) {
@@ -104,12 +119,53 @@ func (s *Socket) ReceiveBatch() []Packet {
 // Send gives one datagram to the kernel. It fails instead of waiting for buffer space.
 func (s *Socket) Send(to netip.AddrPort, payload []byte) error {
 	encoded := encodeAddress(to)
-	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(payload))), uintptr(len(payload)),
-		0, uintptr(unsafe.Pointer(&encoded)), uintptr(len(encoded)))
+	_, errno := s.repeatCall(func() (uintptr, unix.Errno) {
+		count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(payload))), uintptr(len(payload)),
+			0, uintptr(unsafe.Pointer(&encoded)), uintptr(len(encoded)))
+		return count, errno
+	})
 	if errno != 0 {
 		return errno
 	}
 	return nil
+}
+
+// repeatCall returns the result of call itself. With IP_RECVERR, an ICMP error from a
+// peer that is down fails the socket's next call, whichever peer that one is for.
+func (s *Socket) repeatCall(call func() (uintptr, unix.Errno)) (result uintptr, errno unix.Errno) {
+	for attempt := range maxAttempts {
+		if result, errno = call(); errno == 0 || errno == unix.EAGAIN || errno == unix.ENOBUFS {
+			break
+		}
+		// With a full receive buffer, an ICMP error fails one call without an entry in the queue.
+		if !s.discardErrors() && attempt > 0 {
+			break
+		}
+	}
+	return result, errno
+}
+
+// discardErrors empties the error queue, which takes space from the receive buffer. It returns false if the queue was empty.
+func (s *Socket) discardErrors() (hasDiscarded bool) {
+	const maxBatchCount = 128
+	var headers [BatchSize]messageHeader
+	for range maxBatchCount {
+		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&headers)), BatchSize, unix.MSG_ERRQUEUE, 0, 0)
+		hasDiscarded = hasDiscarded || errno == 0
+		if errno != 0 || count < BatchSize {
+			break
+		}
+	}
+	return hasDiscarded
+}
+
+// GetUnreadCount returns the number of datagrams that the kernel has dropped on receipt.
+func (s *Socket) GetUnreadCount() uint64 {
+	var values [unix.SK_MEMINFO_VARS]uint32
+	length := uint32(unsafe.Sizeof(values))
+	// A kernel without SO_MEMINFO leaves the count at 0.
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&length)), 0)
+	return uint64(values[unix.SK_MEMINFO_DROPS])
 }
 
 // Close releases the socket.

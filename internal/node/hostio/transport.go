@@ -17,11 +17,14 @@ const (
 	maxTimerDelay = time.Hour
 )
 
-// SendFailures counts the datagrams that the kernel did not accept.
-type SendFailures struct {
-	DatagramCount, PayloadBytes uint64
-	LastAddress                 netip.AddrPort
-	LastError                   error
+// Drops counts the datagrams that the kernel has dropped.
+type Drops struct {
+	// UnsentCount is the number of datagrams that the kernel refused, or that the interface's queue dropped on arrival.
+	UnsentCount, UnsentPayloadBytes uint64
+	LastUnsentAddress               netip.AddrPort
+	LastSendError                   error
+	// UnreadCount is the number of datagrams that did not fit the receive buffer.
+	UnreadCount uint64
 }
 
 // Transport is a UDP socket with a deadline. It implements node.Transport.
@@ -29,15 +32,15 @@ type Transport struct {
 	socket   *Socket
 	poller   *Poller
 	clock    *Clock
-	failures SendFailures
+	drops    Drops
 	deadline time.Duration
 	// hasTimerExpired forces the next SetDeadline to set the timer, which clears its readiness.
 	hasTimerExpired atomic.Bool
 }
 
 // OpenTransport binds a socket to address. Deadlines refer to clock.
-func OpenTransport(address netip.AddrPort, clock *Clock) (*Transport, error) {
-	socket, err := Listen(address)
+func OpenTransport(address netip.AddrPort, dscp uint8, clock *Clock) (*Transport, error) {
+	socket, err := Listen(address, dscp)
 	if err != nil {
 		return nil, err
 	}
@@ -73,14 +76,21 @@ func (t *Transport) ReceiveBatch() (packets []Packet, hasMore bool) {
 }
 
 // Send implements node.Transport.
-func (t *Transport) Send(_ model.Instant, address netip.AddrPort, datagram *protocol.Datagram) {
-	if err := t.socket.Send(address, datagram.Payload); err != nil {
-		t.failures = SendFailures{t.failures.DatagramCount + 1, t.failures.PayloadBytes + uint64(len(datagram.Payload)), address, err}
+func (t *Transport) Send(_ model.Instant, address netip.AddrPort, datagram *protocol.Datagram) (isAccepted bool) {
+	err := t.socket.Send(address, datagram.Payload)
+	if err != nil {
+		t.drops.UnsentCount++
+		t.drops.UnsentPayloadBytes += uint64(len(datagram.Payload))
+		t.drops.LastUnsentAddress, t.drops.LastSendError = address, err
 	}
+	return err == nil
 }
 
-// GetSendFailures returns the totals since OpenTransport.
-func (t *Transport) GetSendFailures() SendFailures { return t.failures }
+// GetDrops returns the totals since OpenTransport.
+func (t *Transport) GetDrops() Drops {
+	t.drops.UnreadCount = t.socket.GetUnreadCount()
+	return t.drops
+}
 
 // Close releases the socket. Run must have returned.
 func (t *Transport) Close() error { return errors.Join(t.poller.Close(), t.socket.Close()) }

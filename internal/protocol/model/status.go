@@ -95,4 +95,6 @@ type Status struct {
 	Coordinators []NodeID
 	PeerProblems []PeerProblem
 	Counters     Counters
+	// Host is zero in the engine's status. The driver sets it.
+	Host HostStatus
 }

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/node/hostcheck"
+	"github.com/mistral-grid/gridpact/internal/node/hostio"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const hostCheckInterval = 2 * time.Second
+
+// hostState is what the node knows about its host. Node.mutex guards it.
+type hostState struct {
+	checker  hostcheck.Checker
+	problems []model.HostProblem
+	// nextCheck is a monotonic time.
+	nextCheck time.Duration
+	// neighbors and isLeapSecondPending are read outside the event loop.
+	neighbors           hostio.NeighborTable
+	isLeapSecondPending bool
+	duplicateIDCount    uint64
+}
+
+func (n *Node) isIPv6() bool { return n.options.Config.Controllers[n.options.ID].Address.Addr().Is6() }
+
+// checkHost runs on a wake-up that the event loop has anyway. It logs each problem when it begins and ends.
+func (n *Node) checkHost(now model.Instant) {
+	host := &n.host
+	if now.Monotonic < host.nextCheck {
+		return
+	}
+	host.nextCheck = now.Monotonic + hostCheckInterval
+	drops := n.options.Host.Transport.GetDrops()
+	n.updateUsage(now)
+	previous := host.problems
+	host.problems = host.checker.ListProblems(hostcheck.Reading{
+		Now: now, Drops: drops, Duplicates: n.sources.ListDuplicates(now.Monotonic),
+		IsLeapSecondPending: host.isLeapSecondPending, Neighbors: host.neighbors, IsIPv6: n.isIPv6(),
+	})
+	for _, problem := range listMissingProblems(host.problems, previous) {
+		log := (*slog.Logger).Warn
+		if problem.Kind == model.HostProblemDuplicateID {
+			log = (*slog.Logger).Error
+		}
+		log(n.logger, "host problem", "kind", problem.Kind, "reason", problem.Reason)
+	}
+	for _, problem := range listMissingProblems(previous, host.problems) {
+		n.logger.Info("host problem ended", "kind", problem.Kind)
+	}
+}
+
+// listMissingProblems returns the problems whose kind is not among others.
+func listMissingProblems(problems, others []model.HostProblem) []model.HostProblem {
+	return slices.DeleteFunc(slices.Clone(problems), func(problem model.HostProblem) bool {
+		return slices.ContainsFunc(others, func(other model.HostProblem) bool { return other.Kind == problem.Kind })
+	})
+}
+
+// readNeighborTable must be called without the mutex.
+func (n *Node) readNeighborTable() {
+	peers := make([]netip.Addr, len(n.options.Config.Controllers))
+	for id, controller := range n.options.Config.Controllers {
+		peers[id] = controller.Address.Addr()
+	}
+	table, err := n.options.Host.Kernel.ReadNeighborTable(peers)
+	if err != nil {
+		n.logger.Warn("cannot check the kernel's neighbor limits", "error", err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.host.neighbors = table
+}
+
+// readLeapSecond must be called without the mutex.
+func (n *Node) readLeapSecond() {
+	isPending, err := n.options.Host.Kernel.IsLeapSecondPending()
+	if err != nil {
+		n.log.leapSecondError.Do(func() { n.logger.Warn("cannot check for leap seconds", "error", err) })
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.host.isLeapSecondPending = isPending
+}
+
+// addHostStatus completes the engine's status, and takes the datagrams that the kernel did not send out of its counters.
+func (n *Node) addHostStatus(now model.Instant, status *model.Status) {
+	drops := n.options.Host.Transport.GetDrops()
+	n.updateUsage(now)
+	status.Host = model.HostStatus{
+		Problems: n.host.problems, UnsentDatagrams: drops.UnsentCount, UnreadDatagrams: drops.UnreadCount,
+		DuplicateIDDatagrams: n.host.duplicateIDCount, ClockRatePPM: n.host.checker.GetClockRatePPM(), Usage: n.usage.meter.GetUsage(now.Wall),
+	}
+	counters := &status.Counters
+	counters.SentDatagrams -= min(counters.SentDatagrams, drops.UnsentCount)
+	counters.SentBytes -= min(counters.SentBytes, drops.UnsentPayloadBytes+drops.UnsentCount*model.HeaderOverheadBytes)
+}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/config"
+)
+
+func (n *Node) setKeys(keys config.Keys) {
+	n.keys = keys
+	n.keyring.SetKeys(keys.Signing[:], keys.ListOtherKeys()...)
+}
+
+// Reload asks the running controller to read its key file and the kernel's settings now, and to log the result. It does not wait.
+func (n *Node) Reload() { sendSignal(n.reloadRequested) }
+
+// runReloads applies changes of the key file. An unusable file leaves the keys as they are, and is logged once.
+func (n *Node) runReloads(ctx context.Context) {
+	ticker := time.NewTicker(config.KeyReloadInterval)
+	defer ticker.Stop()
+	n.readNeighborTable()
+	var loggedError string
+	for {
+		isRequested := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-n.reloadRequested:
+			isRequested, loggedError = true, ""
+			n.readNeighborTable()
+		}
+		n.readLeapSecond()
+		keys, err := config.LoadKeys(n.options.Config.KeyFile)
+		if err != nil {
+			if err.Error() != loggedError {
+				loggedError = err.Error()
+				n.logger.Error("cannot reload the key file; keeping the loaded keys", "error", err)
+			}
+			continue
+		}
+		n.mutex.Lock()
+		if keys != n.keys || loggedError != "" || isRequested {
+			n.setKeys(keys)
+			n.logger.Info("loaded keys", "fingerprints", keys.String())
+		}
+		n.mutex.Unlock()
+		loggedError = ""
+	}
+}

@@ -1,0 +1,135 @@
+// Package sources detects two processes that send with one controller ID, from
+// the source addresses of authentic datagrams.
+//
+// A source other than the configured address is no evidence, because NAT and
+// multihomed hosts cause that. Nor is a change of source, which a new NAT mapping
+// or a failover causes. The evidence is two sources that keep alternating.
+package sources
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// aliveTimeout is how long a datagram from the primary source keeps the secondary one blocked.
+	aliveTimeout = time.Second
+	// blockTimeout is the silence after which a blocked address must authenticate again.
+	// It is below the lifetime of a NAT mapping, after which another controller can get the address.
+	blockTimeout = 10 * time.Second
+	// A duplicate needs minReturnCount returns from the secondary source to the primary one, over
+	// at least minReturnSpan. Reordering during a failover causes returns only for a shorter time.
+	minReturnCount = 3
+	minReturnSpan  = time.Second
+	// evidenceTimeout is how long returns count. It spans two clock checks, which can be all that a peer sends here.
+	evidenceTimeout = 2 * time.Minute
+)
+
+// Duplicate is a controller ID with two sources. Primary is the configured address if that is one of them, and otherwise the earlier one.
+type Duplicate struct {
+	ID                 model.NodeID
+	Primary, Secondary netip.AddrPort
+}
+
+// peer is a controller that has used a source other than its configured address. Times are monotonic.
+type peer struct {
+	Duplicate
+	primaryHeardAt, secondaryHeardAt time.Duration
+	isLastFromPrimary                bool
+	returnCount                      int
+	firstReturnAt, lastReturnAt      time.Duration
+}
+
+// Tracker follows the sources of all peers. The zero value is ready. It is not safe for concurrent use.
+type Tracker struct {
+	peers map[model.NodeID]*peer
+	// peersBySecondary holds each peer under its secondary source.
+	peersBySecondary map[netip.AddrPort]*peer
+}
+
+// BlockDatagram reports whether a datagram from source is to be dropped unread, and observes it if so.
+func (t *Tracker) BlockDatagram(now time.Duration, source netip.AddrPort) bool {
+	sender := t.peersBySecondary[source]
+	if sender == nil || sender.returnCount == 0 || now-sender.primaryHeardAt >= aliveTimeout || now-sender.secondaryHeardAt >= blockTimeout {
+		return false
+	}
+	sender.secondaryHeardAt, sender.isLastFromPrimary = now, false
+	return true
+}
+
+// ObserveDatagram records the source of an authentic, fresh datagram from controller id.
+func (t *Tracker) ObserveDatagram(now time.Duration, id model.NodeID, configured, source netip.AddrPort) {
+	if previous := t.peersBySecondary[source]; previous != nil && previous.ID != id {
+		t.removePeer(previous)
+	}
+	sender := t.peers[id]
+	switch {
+	case sender == nil && source == configured:
+		return
+	case sender == nil:
+		sender = t.addPeer(Duplicate{id, configured, source})
+	case source != sender.Primary && source != sender.Secondary:
+		t.removePeer(sender)
+		sender = t.addPeer(sender.chooseSources(now, configured, source))
+	}
+	if source == sender.Secondary {
+		sender.secondaryHeardAt, sender.isLastFromPrimary = now, false
+	} else {
+		sender.observePrimary(now)
+	}
+}
+
+// chooseSources pairs a third source with the one of the two others that is in use.
+func (p *peer) chooseSources(now time.Duration, configured, source netip.AddrPort) Duplicate {
+	kept := p.Secondary
+	if p.primaryHeardAt != 0 && now-p.primaryHeardAt < evidenceTimeout {
+		kept = p.Primary
+	}
+	if source == configured {
+		return Duplicate{p.ID, source, kept}
+	}
+	return Duplicate{p.ID, kept, source}
+}
+
+func (p *peer) observePrimary(now time.Duration) {
+	if now-p.lastReturnAt >= evidenceTimeout {
+		p.returnCount = 0
+	}
+	if !p.isLastFromPrimary {
+		if p.returnCount == 0 {
+			p.firstReturnAt = now
+		}
+		p.returnCount, p.lastReturnAt = p.returnCount+1, now
+	}
+	p.primaryHeardAt, p.isLastFromPrimary = now, true
+}
+
+func (t *Tracker) addPeer(addresses Duplicate) *peer {
+	if t.peers == nil {
+		t.peers, t.peersBySecondary = map[model.NodeID]*peer{}, map[netip.AddrPort]*peer{}
+	}
+	added := &peer{Duplicate: addresses}
+	t.peers[added.ID], t.peersBySecondary[added.Secondary] = added, added
+	return added
+}
+
+func (t *Tracker) removePeer(removed *peer) {
+	delete(t.peers, removed.ID)
+	delete(t.peersBySecondary, removed.Secondary)
+}
+
+// ListDuplicates returns the IDs with two sources at now, in ascending order.
+func (t *Tracker) ListDuplicates(now time.Duration) (duplicates []Duplicate) {
+	for candidate := range maps.Values(t.peers) {
+		if candidate.returnCount >= minReturnCount && candidate.lastReturnAt-candidate.firstReturnAt >= minReturnSpan && now-candidate.lastReturnAt < evidenceTimeout {
+			duplicates = append(duplicates, candidate.Duplicate)
+		}
+	}
+	slices.SortFunc(duplicates, func(a, b Duplicate) int { return cmp.Compare(a.ID, b.ID) })
+	return duplicates
+}

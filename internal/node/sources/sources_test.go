@@ -1,0 +1,73 @@
+package sources
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// getAddress maps a letter of a trace to an address. A is the configured one.
+func getAddress(letter rune) netip.AddrPort {
+	return netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(letter))
+}
+
+// replayTrace sends one datagram of controller 1 per interval, except at a dot. It returns the trace with each blocked datagram in lower case.
+func replayTrace(tracker *Tracker, trace string, interval time.Duration) (result string, end time.Duration) {
+	now := time.Hour
+	for _, letter := range trace {
+		now += interval
+		if letter != '.' && tracker.BlockDatagram(now, getAddress(letter)) {
+			letter += 'a' - 'A'
+		} else if letter != '.' {
+			tracker.ObserveDatagram(now, 1, getAddress('A'), getAddress(letter))
+		}
+		result += string(letter)
+	}
+	return result, now
+}
+
+func TestOnlyAlternatingSourcesAreDuplicates(t *testing.T) {
+	const slot = 250 * time.Millisecond
+	for name, test := range map[string]struct {
+		interval time.Duration
+		// expectedSources is the primary and the secondary source of the duplicate, if there is one.
+		expectedTrace, expectedSources string
+	}{
+		"configured address":          {slot, "AAAAAAAA", ""},
+		"NAT":                         {slot, "BBBBBBBB", ""},
+		"changing NAT mappings":       {slot, "BBCCDDEEFFGG", ""},
+		"failover and return":         {slot, "AABBBBBBAAAAAAAABBBBAA", ""},
+		"reordering in a failover":    {time.Millisecond, "AABAbAbAbA", ""},
+		"duplicate":                   {slot, "ABAbAbAbA", "AB"},
+		"duplicate that came first":   {slot, "BBBBAbAbAbA", "AB"},
+		"duplicate behind NAT":        {slot, "BBCBcBcBcB", "BC"},
+		"restarted duplicate":         {slot, "ABAbACAcAcAcA", "AC"},
+		"primary stops":               {slot, "ABAbAbAbAbbbBBB", "AB"},
+		"only clock checks":           {20 * time.Second, "ABABABA", "AB"},
+		"evidence expires":            {20 * time.Second, "ABABABAAAAAAA", ""},
+		"returns minutes apart":       {time.Minute, "AB.AB.AB.AB.A", ""},
+		"silent source is read again": {slot, "ABAb" + strings.Repeat("A", 40) + "B", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var tracker Tracker
+			actual, end := replayTrace(&tracker, strings.ToUpper(test.expectedTrace), test.interval)
+			testutil.RequireEqual(t, "trace", actual, test.expectedTrace)
+			var expected []Duplicate
+			if letters := []rune(test.expectedSources); len(letters) > 0 {
+				expected = []Duplicate{{1, getAddress(letters[0]), getAddress(letters[1])}}
+			}
+			testutil.RequireEqual(t, "duplicates", tracker.ListDuplicates(end), expected)
+		})
+	}
+}
+
+func TestAddressThatPassesToAnotherControllerIsNotBlocked(t *testing.T) {
+	var tracker Tracker
+	_, now := replayTrace(&tracker, "BAAAAAAAAAAAAAAA", time.Second)
+	tracker.ObserveDatagram(now, 2, getAddress('Z'), getAddress('B'))
+	tracker.ObserveDatagram(now, 1, getAddress('A'), getAddress('A'))
+	testutil.RequireEqual(t, "blocked", tracker.BlockDatagram(now, getAddress('B')), false)
+}
