@@ -3,6 +3,28 @@
 groups:
   - name: gridpact-cluster
     rules:
+      - alert: GridpactAllControllersDown
+        expr: max by (job) (up{job="gridpact"}) == 0 or absent(up{job="gridpact"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller answers scrapes, so no other alert can fire."
+      - alert: GridpactClusterDisarmed
+        expr: avg by (job) (gridpact_armed) <= 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Half or more of the controllers cannot apply a new setpoint. gridpact status gives the reason."
+      - alert: GridpactConflictingDecision
+        expr: max by (job) (max_over_time(gridpact_conflicting_decisions_total[1d])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "One slot has two outcomes. Keep the data directories and the logs as evidence."
+      - alert: GridpactDuplicateID
+        expr: max by (job) (gridpact_host_problem{kind="duplicate_id"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Two processes send with one controller id. gridpact status gives their addresses."
       - alert: GridpactNoDecisions
         expr: min by (job) (gridpact_slot - gridpact_newest_decided_slot) > 8
         for: 15s
@@ -22,7 +44,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Every slot is refused because no proposal stands. Outputs are held and invalid.
+          summary: Every slot is refused because no proposal stands. The outputs keep their value.
       - alert: GridpactLateDecisions
         expr: >
           sum by (job) (rate(gridpact_decision_latency_seconds_bucket{le="0.15"}[10m]))
@@ -52,14 +74,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not vote or cannot use its disk. gridpact status gives the reason."
       - alert: GridpactOutputInvalid
-        expr: >
-          avg_over_time(gridpact_output_valid[5m]) < 0.5
-          and gridpact_live == 1
-          and ignoring (type) increase(gridpact_events_total{type="refused"}[5m]) == 0
+        expr: avg_over_time(gridpact_output_valid[5m]) < 0.5 and gridpact_live == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is live and no slot is refused, but its output is mostly invalid."
+          summary: "{{ $labels.instance }} is live, but its output is mostly invalid."
+      - alert: GridpactCertificateExpiring
+        expr: gridpact_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The API certificate of {{ $labels.instance }} expires within 14 days. Clients then cannot propose."
+      - alert: GridpactReloadFailed
+        expr: gridpact_api_reload_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has an unusable certificate or token file, and would not start again."
+      - alert: GridpactHostProblem
+        expr: gridpact_host_problem{kind!="duplicate_id"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has the host problem {{ $labels.kind }}. gridpact status gives the remedy."
       - alert: GridpactForgedDatagrams
         expr: rate(gridpact_dropped_datagrams_total{reason="forged"}[5m]) > 0
         for: 10m

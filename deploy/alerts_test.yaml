@@ -35,7 +35,7 @@ tests:
         eval_time: 50m
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact}
-            exp_annotations: {summary: "Every slot is refused because no proposal stands. Outputs are held and invalid."}
+            exp_annotations: {summary: "Every slot is refused because no proposal stands. The outputs keep their value."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_decision_latency_seconds_bucket{job="gridpact",instance="a",le="0.15"}', values: 0+240x20 5039+239x29}
@@ -81,14 +81,13 @@ tests:
     input_series:
       - {series: 'gridpact_output_valid{job="gridpact",instance="a"}', values: 1x20 0x29}
       - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x50}
-      - {series: 'gridpact_events_total{job="gridpact",instance="a",type="refused"}', values: 3x50}
     alert_rule_test:
       - {alertname: GridpactOutputInvalid, eval_time: 20m}
       - alertname: GridpactOutputInvalid
         eval_time: 50m
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact, instance: a}
-            exp_annotations: {summary: "a is live and no slot is refused, but its output is mostly invalid."}
+            exp_annotations: {summary: "a is live, but its output is mostly invalid."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_dropped_datagrams_total{job="gridpact",instance="a",reason="forged"}', values: 1x20 5+4x29}
@@ -109,3 +108,85 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact, instance: a}
             exp_annotations: {summary: "a withholds datagrams to stay within link.budget_per_slot."}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="gridpact",instance="a"}', values: 0x50}
+      - {series: 'up{job="gridpact",instance="b"}', values: 1x20 0x29}
+    alert_rule_test:
+      - {alertname: GridpactAllControllersDown, eval_time: 20m}
+      - alertname: GridpactAllControllersDown
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "No controller answers scrapes, so no other alert can fire."}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="gridpact",instance="a"}', values: 1x20}
+    alert_rule_test:
+      - alertname: GridpactAllControllersDown
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "No controller answers scrapes, so no other alert can fire."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_armed{job="gridpact",instance="a"}', values: 0x50}
+      - {series: 'gridpact_armed{job="gridpact",instance="b"}', values: 1x20 0x29}
+      - {series: 'gridpact_armed{job="gridpact",instance="c"}', values: 1x50}
+    alert_rule_test:
+      - {alertname: GridpactClusterDisarmed, eval_time: 20m}
+      - alertname: GridpactClusterDisarmed
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "Half or more of the controllers cannot apply a new setpoint. gridpact status gives the reason."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_conflicting_decisions_total{job="gridpact",instance="a"}', values: 0x20 1x2 0x26}
+    alert_rule_test:
+      - {alertname: GridpactConflictingDecision, eval_time: 20m}
+      - alertname: GridpactConflictingDecision
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "One slot has two outcomes. Keep the data directories and the logs as evidence."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_host_problem{job="gridpact",instance="a",kind="duplicate_id"}', values: 0x20 1x29}
+    alert_rule_test:
+      - {alertname: GridpactDuplicateID, eval_time: 20m}
+      - alertname: GridpactDuplicateID
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "Two processes send with one controller id. gridpact status gives their addresses."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_tls_certificate_expiry_timestamp_seconds{job="gridpact",instance="a"}', values: 1211400x50}
+    alert_rule_test:
+      - {alertname: GridpactCertificateExpiring, eval_time: 20m}
+      - alertname: GridpactCertificateExpiring
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact, instance: a}
+            exp_annotations: {summary: "The API certificate of a expires within 14 days. Clients then cannot propose."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_api_reload_failed{job="gridpact",instance="a"}', values: 0x20 1x29}
+    alert_rule_test:
+      - {alertname: GridpactReloadFailed, eval_time: 20m}
+      - alertname: GridpactReloadFailed
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a}
+            exp_annotations: {summary: "a has an unusable certificate or token file, and would not start again."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_host_problem{job="gridpact",instance="a",kind="clock_rate"}', values: 0x20 1x29}
+    alert_rule_test:
+      - {alertname: GridpactHostProblem, eval_time: 20m}
+      - alertname: GridpactHostProblem
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact, instance: a, kind: clock_rate}
+            exp_annotations: {summary: "a has the host problem clock_rate. gridpact status gives the remedy."}

@@ -14,6 +14,7 @@ func TestMetrics(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.backend.UpdateState(func(state *backendtest.State) {
 		fenceController(state)
+		state.Status.Host.Problems, state.Status.Host.Usage.ThisMonth.Received = []model.HostProblem{{Kind: model.HostProblemDuplicateID}}, 9
 		state.Status.Output, state.Status.Counters.ForgedDatagrams = model.Actuation{Slot: currentSlot - 9, Kilowatts: 7}, 5
 	})
 	f.backend.AddRecord(model.SlotRecord{Slot: currentSlot - 3, Counts: model.Counts{Datagrams: 20}})
@@ -24,6 +25,7 @@ func TestMetrics(t *testing.T) {
 	metrics := f.sendRequest("GET", "/metrics", "").body
 	for _, line := range []string{
 		"live 0", "voting_problem 1", "output_watts 7000", "slot_datagrams 20", "unlisted_controllers 1", `dropped_datagrams_total{reason="forged"} 5`,
+		`host_problem{kind="duplicate_id"} 1`, `host_problem{kind="clock_rate"} 0`, `link_usage_bytes{direction="received",period="this_month"} 9`,
 		`events_total{type="refused"} 2`, `decision_latency_seconds_bucket{le="0.15"} 0`, `decision_latency_seconds_bucket{le="0.2"} 1`, "decision_latency_seconds_count 1",
 	} {
 		if !strings.Contains(metrics, "\ngridpact_"+line+"\n") {

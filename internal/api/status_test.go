@@ -31,6 +31,13 @@ func (f *fixture) setEmergency(isShadow bool) {
 		status, scheduled := &state.Status, model.GetReferenceLink()
 		scheduled.RateKbitPerSecond = 256
 		status.Roles, status.ActionDelay, status.Counters.ConflictingDecisions = []model.Role{model.RoleRelay}, 2, 3
+		status.Host = model.HostStatus{
+			Problems: []model.HostProblem{{Kind: model.HostProblemClockRate, Reason: "fast"}}, UnsentDatagrams: 1, UnreadDatagrams: 2, DuplicateIDDatagrams: 3, ClockRatePPM: 500,
+			Usage: model.Usage{
+				Today: model.ByteCounts{Sent: 1, Received: 2}, Yesterday: model.ByteCounts{Sent: 3, Received: 4},
+				ThisMonth: model.ByteCounts{Sent: 5, Received: 6}, LastMonth: model.ByteCounts{Sent: 7, Received: 8},
+			},
+		}
 		status.Link = model.LinkStatus{Declared: model.GetReferenceLink(), Scheduled: scheduled, MeasuredRoundTrip: 31 * time.Millisecond, MeasuredRateKbitPerSecond: 300, MeasuredLossPercent: 1.5}
 		status.Output = model.Actuation{
 			Slot: currentSlot - 2, Kilowatts: 700, KnownDepth: 1, Armed: true, Valid: true, ValidUntil: (currentSlot + 1).GetStart(), ChangedAt: (currentSlot - 40).GetStart(),
@@ -62,7 +69,10 @@ func TestStatusDuringEmergency(t *testing.T) {
 			"clock_verified": true, "clock_offset_ms": 0, "newest_decided_slot": 7199999999,
 			"unlisted": [], "weak": [], "counted_out": [0, 3], "counted_out_load_kw": 5000, "peer_problems": [],
 			"counters": {"sent_datagrams": 0, "sent_bytes": 0, "received_datagrams": 0, "received_bytes": 0, "malformed_datagrams": 0, "forged_datagrams": 0,
-				"replayed_datagrams": 0, "throttled_datagrams": 0, "conflicting_decisions": 3}}`)
+				"replayed_datagrams": 0, "throttled_datagrams": 0, "conflicting_decisions": 3},
+			"host": {"problems": [{"kind": "clock_rate", "reason": "fast"}], "unsent_datagrams": 1, "unread_datagrams": 2, "duplicate_id_datagrams": 3, "clock_rate_ppm": 500},
+			"usage": {"today": {"sent_bytes": 1, "received_bytes": 2}, "yesterday": {"sent_bytes": 3, "received_bytes": 4},
+				"this_month": {"sent_bytes": 5, "received_bytes": 6}, "last_month": {"sent_bytes": 7, "received_bytes": 8}}}`)
 	}
 }
 

@@ -8,7 +8,6 @@ package sources
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -55,7 +54,11 @@ type Tracker struct {
 // BlockDatagram reports whether a datagram from source is to be dropped unread, and observes it if so.
 func (t *Tracker) BlockDatagram(now time.Duration, source netip.AddrPort) bool {
 	sender := t.peersBySecondary[source]
-	if sender == nil || sender.returnCount == 0 || now-sender.primaryHeardAt >= aliveTimeout || now-sender.secondaryHeardAt >= blockTimeout {
+	if sender == nil || sender.returnCount == 0 || now-sender.primaryHeardAt >= aliveTimeout {
+		return false
+	}
+	// Without the full evidence, a source that resumes after a silence can be a second failover.
+	if silence := now - sender.secondaryHeardAt; silence >= blockTimeout || silence >= aliveTimeout && !sender.isDuplicate(now) {
 		return false
 	}
 	sender.secondaryHeardAt, sender.isLastFromPrimary = now, false
@@ -96,6 +99,10 @@ func (p *peer) chooseSources(now time.Duration, configured, source netip.AddrPor
 	return Duplicate{p.ID, kept, source}
 }
 
+func (p *peer) isDuplicate(now time.Duration) bool {
+	return p.returnCount >= minReturnCount && p.lastReturnAt-p.firstReturnAt >= minReturnSpan && now-p.lastReturnAt < evidenceTimeout
+}
+
 func (p *peer) observePrimary(now time.Duration) {
 	if now-p.lastReturnAt >= evidenceTimeout {
 		p.returnCount = 0
@@ -125,8 +132,8 @@ func (t *Tracker) removePeer(removed *peer) {
 
 // ListDuplicates returns the IDs with two sources at now, in ascending order.
 func (t *Tracker) ListDuplicates(now time.Duration) (duplicates []Duplicate) {
-	for candidate := range maps.Values(t.peers) {
-		if candidate.returnCount >= minReturnCount && candidate.lastReturnAt-candidate.firstReturnAt >= minReturnSpan && now-candidate.lastReturnAt < evidenceTimeout {
+	for _, candidate := range t.peers {
+		if candidate.isDuplicate(now) {
 			duplicates = append(duplicates, candidate.Duplicate)
 		}
 	}

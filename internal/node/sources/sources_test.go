@@ -49,7 +49,7 @@ func TestOnlyAlternatingSourcesAreDuplicates(t *testing.T) {
 		"only clock checks":           {20 * time.Second, "ABABABA", "AB"},
 		"evidence expires":            {20 * time.Second, "ABABABAAAAAAA", ""},
 		"returns minutes apart":       {time.Minute, "AB.AB.AB.AB.A", ""},
-		"silent source is read again": {slot, "ABAb" + strings.Repeat("A", 40) + "B", ""},
+		"silent source is read again": {slot, "ABAbAbAbAAAAAAAAb" + strings.Repeat("A", 40) + "B", "AB"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var tracker Tracker
