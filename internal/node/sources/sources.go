@@ -54,11 +54,7 @@ type Tracker struct {
 // BlockDatagram reports whether a datagram from source is to be dropped unread, and observes it if so.
 func (t *Tracker) BlockDatagram(now time.Duration, source netip.AddrPort) bool {
 	sender := t.peersBySecondary[source]
-	if sender == nil || sender.returnCount == 0 || now-sender.primaryHeardAt >= aliveTimeout {
-		return false
-	}
-	// Without the full evidence, a source that resumes after a silence can be a second failover.
-	if silence := now - sender.secondaryHeardAt; silence >= blockTimeout || silence >= aliveTimeout && !sender.isDuplicate(now) {
+	if sender == nil || !sender.isDuplicate(now) || now-sender.primaryHeardAt >= aliveTimeout || now-sender.secondaryHeardAt >= blockTimeout {
 		return false
 	}
 	sender.secondaryHeardAt, sender.isLastFromPrimary = now, false

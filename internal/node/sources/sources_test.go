@@ -40,16 +40,16 @@ func TestOnlyAlternatingSourcesAreDuplicates(t *testing.T) {
 		"NAT":                         {slot, "BBBBBBBB", ""},
 		"changing NAT mappings":       {slot, "BBCCDDEEFFGG", ""},
 		"failover and return":         {slot, "AABBBBBBAAAAAAAABBBBAA", ""},
-		"reordering in a failover":    {time.Millisecond, "AABAbAbAbA", ""},
-		"duplicate":                   {slot, "ABAbAbAbA", "AB"},
-		"duplicate that came first":   {slot, "BBBBAbAbAbA", "AB"},
-		"duplicate behind NAT":        {slot, "BBCBcBcBcB", "BC"},
-		"restarted duplicate":         {slot, "ABAbACAcAcAcA", "AC"},
-		"primary stops":               {slot, "ABAbAbAbAbbbBBB", "AB"},
+		"reordering in a failover":    {time.Millisecond, "AABABABABA", ""},
+		"duplicate":                   {slot, "ABABABAbAbA", "AB"},
+		"duplicate that came first":   {slot, "BBBBABABAbA", "AB"},
+		"duplicate behind NAT":        {slot, "BBCBCBCBcB", "BC"},
+		"restarted duplicate":         {slot, "ABABACACACAcA", "AC"},
+		"primary stops":               {slot, "ABABABAbAbbbBBB", "AB"},
 		"only clock checks":           {20 * time.Second, "ABABABA", "AB"},
 		"evidence expires":            {20 * time.Second, "ABABABAAAAAAA", ""},
 		"returns minutes apart":       {time.Minute, "AB.AB.AB.AB.A", ""},
-		"silent source is read again": {slot, "ABAbAbAbAAAAAAAAb" + strings.Repeat("A", 40) + "B", "AB"},
+		"silent source is read again": {slot, "ABABABAbAAAAAAAAb" + strings.Repeat("A", 40) + "B", "AB"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var tracker Tracker
@@ -66,7 +66,7 @@ func TestOnlyAlternatingSourcesAreDuplicates(t *testing.T) {
 
 func TestAddressThatPassesToAnotherControllerIsNotBlocked(t *testing.T) {
 	var tracker Tracker
-	_, now := replayTrace(&tracker, "BAAAAAAAAAAAAAAA", time.Second)
+	_, now := replayTrace(&tracker, "BABABAAAAAAAAAAAAAAA", time.Second)
 	tracker.ObserveDatagram(now, 2, getAddress('Z'), getAddress('B'))
 	tracker.ObserveDatagram(now, 1, getAddress('A'), getAddress('A'))
 	testutil.RequireEqual(t, "blocked", tracker.BlockDatagram(now, getAddress('B')), false)
