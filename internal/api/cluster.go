@@ -12,12 +12,16 @@ import (
 )
 
 func (s *service) getCluster(request *http.Request) (client.Cluster, error) {
-	cluster := &s.backend.GetConfiguration().Cluster
-	size := cluster.GetSize()
 	status, err := s.backend.GetStatus(request.Context())
 	if err != nil {
 		return client.Cluster{}, err
 	}
+	return s.convertCluster(status), nil
+}
+
+func (s *service) convertCluster(status model.Status) client.Cluster {
+	cluster := &s.backend.GetConfiguration().Cluster
+	size := cluster.GetSize()
 	return client.Cluster{
 		ID:                   int(status.ID),
 		Slot:                 int64(status.Slot),
@@ -33,7 +37,7 @@ func (s *service) getCluster(request *http.Request) (client.Cluster, error) {
 			GossipDatagrams:      bounds.GetGossipDatagrams(size, cluster.Depth),
 		},
 		Controllers: s.listControllers(status),
-	}, nil
+	}
 }
 
 func (s *service) listControllers(status model.Status) []client.Controller {

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -84,23 +83,6 @@ func (r *eventRing) readEvents(cursor uint64, buffer []model.Event) (events []mo
 		r.published = make(chan struct{})
 	}
 	return events, lostCount, r.published
-}
-
-// getDecisionLatencies returns the time from slot start to decision for the buffered slots from first on.
-func (r *eventRing) getDecisionLatencies(first model.Slot) map[model.Slot]time.Duration {
-	latencies := map[model.Slot]time.Duration{}
-	cursor, end := r.getCursorRange()
-	// Reading in batches keeps the lock, which addEvent needs, for one batch at a time.
-	for buffer := make([]model.Event, eventBatchSize); cursor < end; {
-		events, lostCount, _ := r.readEvents(cursor, buffer)
-		cursor += lostCount + uint64(len(events))
-		for _, event := range events {
-			if isTimedDecision(&event) && event.Slot >= first {
-				latencies[event.Slot] = event.At - event.Slot.GetStart()
-			}
-		}
-	}
-	return latencies
 }
 
 // isTimedDecision is false for a decision that was copied from a stored history.

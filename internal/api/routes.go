@@ -24,6 +24,7 @@ type service struct {
 	events                    *eventRing
 	listener                  *admission.Listener
 	subscribers, largeReplies *admission.Group
+	dashboardView             dashboard.ControllerView
 
 	// These count the replies with status 401, and those with status 403 for a role.
 	unauthenticatedCount, forbiddenCount atomic.Uint64

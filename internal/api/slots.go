@@ -75,11 +75,15 @@ func (s *service) readSlots(ctx context.Context, status model.Status, first, cou
 		case found:
 			slots = append(slots, s.convertRecord(record))
 		case slot >= status.Slot-retention:
-			slots = append(slots, client.Slot{Slot: int64(slot), StartTime: getStartTime(slot), State: client.StatePending, Excluded: []int{}, Counts: client.Counts{Uncounted: []int{}}})
+			slots = append(slots, newPendingSlot(slot))
 		}
 	}
 	if len(slots) == 0 {
 		return nil, jsonreply.NewError(http.StatusGone, "slot=%d is past the retention of %d slots; the current slot is %d", first+count-1, retention, status.Slot)
 	}
 	return slots, nil
+}
+
+func newPendingSlot(slot model.Slot) client.Slot {
+	return client.Slot{Slot: int64(slot), StartTime: getStartTime(slot), State: client.StatePending, Excluded: []int{}, Counts: client.Counts{Uncounted: []int{}}}
 }

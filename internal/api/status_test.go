@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -121,21 +119,5 @@ func TestClusterView(t *testing.T) {
 		if slices.Contains(controller.Roles, "coordinator") != (id == 3) {
 			t.Errorf("controller %d has roles=%v, expected only controller 3 to be a coordinator", id, controller.Roles)
 		}
-	}
-}
-
-func TestDashboardShowsOwnView(t *testing.T) {
-	f := startFixture(t, newOptions())
-	f.backend.UpdateState(fenceController)
-	f.backend.AddRecord(model.SlotRecord{Slot: currentSlot - 2, Decision: backendtest.NewDecision(9)})
-	f.publishEvents(model.Event{Kind: model.EventDecided, Slot: currentSlot - 2, Hops: 3, At: (currentSlot - 2).GetStart() + 90*time.Millisecond})
-	if page := f.sendRequest("GET", "/", ""); page.statusCode != 200 || !strings.HasPrefix(page.header.Get("Content-Type"), "text/html") {
-		t.Errorf("status=%d header=%v, expected an HTML page", page.statusCode, page.header)
-	}
-	var snapshot dashboard.Snapshot
-	body := f.sendRequest("GET", "/dashboard/snapshot", "").body
-	if err := json.Unmarshal([]byte(body), &snapshot); err != nil || len(snapshot.Slots) != 2 || *snapshot.Slots[0].DecisionMs != 90 ||
-		snapshot.Slots[1].State != "pending" || len(snapshot.Alerts) != 2 || snapshot.Controllers[0].State != dashboard.StateWeak || snapshot.Controllers[1].State != dashboard.StateFenced {
-		t.Errorf("snapshot=%s, expected a slot decided at 90 ms, a pending slot, 2 alerts, and controllers 0 weak and 1 fenced", body)
 	}
 }

@@ -11,29 +11,36 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+	"github.com/mistral-grid/gridpact/internal/webpage/browsertest"
 )
 
-// markup must reach the page as text.
-const markup = `</script><img id="injected" src="x">{{script}}&amp;`
+const (
+	testFirstSlot model.Slot = 7_200_000_000
+	testSlotCount            = 40
+)
 
-func newTestSnapshot(controllerCount, slotCount int) Snapshot {
+// newTestSnapshot has markup in every text, a miss at index 3, coordinator 1, and a weak last controller.
+func newTestSnapshot(controllerCount int) Snapshot {
+	const markup = browsertest.Markup
 	snapshot := Snapshot{
-		Title: markup, Subtitle: markup, ClusterWide: true, Depth: 2,
-		Alerts: []string{markup}, Figures: []Figure{{Label: markup, Value: markup}},
+		Output: Output{Flags: []Flag{{"valid", webpage.LevelGood}}, Lines: []string{markup}},
+		Content: webpage.Content{
+			Title: markup, Subtitle: markup, Notices: []webpage.Notice{{Title: markup, Text: markup}}, Figures: []webpage.Figure{{Label: markup, Value: markup}},
+			Timeline: webpage.Timeline{FirstSlot: testFirstSlot, ClusterWide: true, Depth: 2, CallBound: bounds.GetGossipCalls(controllerCount, 2)},
+		},
 	}
 	for id := range controllerCount {
 		snapshot.Controllers = append(snapshot.Controllers, Controller{ID: model.NodeID(id), Name: markup, Zone: fmt.Sprint(markup, id/50), State: StateLive})
 	}
-	snapshot.Controllers[1].Roles = []model.Role{model.RoleCoordinator}
-	for index := range slotCount {
-		slot := Slot{Slot: int64(index), State: "pending"}
-		if index != 3 {
-			slot.State, slot.SetpointKilowatts, slot.DecisionMs = "decided", new(uint32(1000*index)), new(float64(80+index%90))
-			slot.KnownDepth, slot.Rounds, slot.Datagrams = 2, 2, 4*controllerCount
-		}
-		snapshot.Slots = append(snapshot.Slots, slot)
+	snapshot.Controllers[1].Roles, snapshot.Controllers[controllerCount-1].State = []model.Role{model.RoleCoordinator}, StateWeak
+	snapshot.Tables = []webpage.Table{NewProblemTable(snapshot.Controllers)}
+	for index := range int64(testSlotCount) {
+		snapshot.Timeline.Slots = append(snapshot.Timeline.Slots, webpage.Slot{Outcome: webpage.OutcomeOnTime, SetpointKilowatts: new(1000 * index), DecisionMs: new(80.0)})
 	}
+	snapshot.Timeline.Slots[3] = webpage.Slot{Outcome: webpage.OutcomeMiss, Cause: webpage.Cause{Summary: "No decision"}}
 	return snapshot
 }
 
@@ -53,17 +60,22 @@ func (c *fakeCluster) GetSnapshot(context.Context) (Snapshot, error) {
 	return snapshot, c.err
 }
 
-func (c *fakeCluster) InjectFault(_ context.Context, request FaultRequest) error {
+func (c *fakeCluster) InjectFault(_ context.Context, request FaultRequest) (injected []model.NodeID) {
+	c.updateState(func() {
+		c.faults = append(c.faults, request)
+		for _, id := range request.Controllers {
+			if controller := &c.snapshot.Controllers[id]; controller.State == StateLive {
+				controller.State, injected = StateDown, append(injected, id)
+			}
+		}
+	})
+	return injected
+}
+
+func (c *fakeCluster) updateState(update func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if request.Action != ActionKill {
-		return fmt.Errorf("action=%s is unavailable", request.Action)
-	}
-	c.faults = append(c.faults, request)
-	for _, id := range request.Controllers {
-		c.snapshot.Controllers[id].State = StateDown
-	}
-	return nil
+	update()
 }
 
 func TestFaultRequestsAreValidated(t *testing.T) {
@@ -77,7 +89,7 @@ func TestFaultRequestsAreValidated(t *testing.T) {
 		{"cross-site fetch", valid, "Sec-Fetch-Site", "cross-site", http.StatusForbidden},
 		{"other host name", valid, "Host", "other.test:8000", http.StatusForbidden},
 		{"form post", valid, "Content-Type", "text/plain", http.StatusUnsupportedMediaType},
-		{"refused by the cluster", strings.Replace(valid, "kill", "pause", 1), "", "", http.StatusConflict},
+		{"controller with a fault", strings.Replace(valid, "2,2", "4", 1), "", "", http.StatusConflict},
 		{"unknown action", strings.Replace(valid, "kill", "erase", 1), "", "", http.StatusBadRequest},
 		{"unknown field", strings.Replace(valid, "action", "verb", 1), "", "", http.StatusBadRequest},
 		{"unknown controller", strings.Replace(valid, "2,2", "5", 1), "", "", http.StatusBadRequest},
@@ -85,7 +97,7 @@ func TestFaultRequestsAreValidated(t *testing.T) {
 		{"no duration", strings.Replace(valid, "300", "0", 1), "", "", http.StatusBadRequest},
 		{"too large", strings.Repeat(" ", maxRequestBytes) + valid, "", "", http.StatusBadRequest},
 	} {
-		cluster, response := &fakeCluster{snapshot: newTestSnapshot(5, 0)}, httptest.NewRecorder()
+		cluster, response := &fakeCluster{snapshot: newTestSnapshot(5)}, httptest.NewRecorder()
 		request := httptest.NewRequest(http.MethodPost, "http://127.0.0.1:8000/dashboard/faults", strings.NewReader(test.body))
 		request.Header.Set("Content-Type", "application/json")
 		request.Header.Set(test.header, test.value)
@@ -93,7 +105,7 @@ func TestFaultRequestsAreValidated(t *testing.T) {
 			request.Host = test.value
 		}
 		NewHandler(cluster, cluster).ServeHTTP(response, request)
-		if isInjected := len(cluster.faults) > 0; response.Code != test.status || isInjected != (test.status == http.StatusOK) {
+		if isInjected := cluster.snapshot.Controllers[2].State == StateDown; response.Code != test.status || isInjected != (test.status == http.StatusOK) {
 			t.Errorf("%s: status=%d isInjected=%v body=%s, expected status %d", test.name, response.Code, isInjected, response.Body, test.status)
 		}
 	}

@@ -1,14 +1,4 @@
-// The JSON forms of the types in snapshot.go and page.go, which document the fields.
-
-interface Slot {
-  slot: number;
-  state: "decided" | "refused" | "pending";
-  setpoint_kw: number | null;
-  decision_ms: number | null;
-  known_depth: number;
-  rounds: number;
-  datagrams: number;
-}
+// The JSON forms of the types in snapshot.go, output.go and faults.go, which document the fields.
 
 interface Controller {
   id: number;
@@ -17,31 +7,8 @@ interface Controller {
   state: "live" | "weak" | "unlisted" | "fenced" | "down" | "paused" | "cut_off";
   roles?: string[];
   detail?: string;
-  fault_count?: number;
 }
 
-interface Figure {
-  label: string;
-  value: string;
-  alarm?: boolean;
-}
-
-interface ReceivedSnapshot {
-  title: string;
-  subtitle?: string;
-  cluster_wide: boolean;
-  depth: number;
-  slots: Slot[] | null;
-  controllers: Controller[];
-  figures?: Figure[];
-  alerts?: string[];
-  gossip_call_bound: number;
-}
-
-/** A ReceivedSnapshot with an empty list for each absent one. */
-type Snapshot = ReceivedSnapshot & { slots: Slot[]; figures: Figure[]; alerts: string[] };
-
-interface PageData {
-  has_controls: boolean;
-  report: ReceivedSnapshot | null;
-}
+interface Output { label: string; value: string; flags: { text: string; level: Level }[]; lines: string[] }
+interface Snapshot extends Content { output: Output; controllers: Controller[] }
+interface FaultResult { message: string }

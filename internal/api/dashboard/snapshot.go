@@ -1,30 +1,18 @@
-// Package dashboard shows a cluster in a browser: live, through an HTTP
-// handler, or as a self-contained report of a finished run.
+// Package dashboard shows a running cluster in a browser: one controller's view, or that of the local lab cluster.
 package dashboard
 
 import (
 	"context"
-	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
 
-	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
-// RecentSlotCount is the number of slots that a live Snapshot should hold.
+// RecentSlotCount is the number of slots that a Snapshot's timeline should hold.
 const RecentSlotCount = 240
-
-// Slot is one slot's result. A nil field is unknown.
-type Slot struct {
-	Slot int64 `json:"slot"`
-	// State is "decided", "refused" or "pending".
-	State             string   `json:"state"`
-	SetpointKilowatts *uint32  `json:"setpoint_kw"`
-	DecisionMs        *float64 `json:"decision_ms"`
-	KnownDepth        int      `json:"known_depth"`
-	// Rounds and Datagrams are 0 if unknown. Datagrams is cluster-wide.
-	Rounds    int `json:"rounds"`
-	Datagrams int `json:"datagrams"`
-}
 
 // State is the condition of a controller, as far as the source knows it.
 type State string
@@ -49,71 +37,74 @@ type Controller struct {
 	Zone  string       `json:"zone"`
 	State State        `json:"state"`
 	Roles []model.Role `json:"roles,omitempty"`
-	// Detail is optional text, such as the reason for the state.
+	// Detail is the reason for the state, or a problem of a live controller.
 	Detail string `json:"detail,omitempty"`
-	// FaultCount is the number of faults that the lab has injected into the controller.
-	FaultCount int `json:"fault_count,omitempty"`
-}
-
-// Figure is one labelled value above the charts.
-type Figure struct {
-	Label string `json:"label"`
-	Value string `json:"value"`
-	// Alarm highlights the value.
-	Alarm bool `json:"alarm,omitempty"`
 }
 
 // Snapshot is all that the page shows. Every string is displayed as text.
 type Snapshot struct {
-	Title    string `json:"title"`
-	Subtitle string `json:"subtitle,omitempty"`
-	// ClusterWide is true if latency and depth are those of the last healthy
-	// controller, and false if they are the serving controller's own.
-	ClusterWide bool `json:"cluster_wide"`
-	// Depth is the configured knowledge depth.
-	Depth int `json:"depth"`
-	// Slots is ascending. Controllers has every controller, ascending by ID.
-	Slots       []Slot       `json:"slots"`
+	webpage.Content
+	Output Output `json:"output"`
+	// Controllers has every controller, ascending by ID.
 	Controllers []Controller `json:"controllers"`
-	// Figures follow those that the page derives from Slots.
-	Figures []Figure `json:"figures,omitempty"`
-	// Alerts are shown prominently: violations, or why the controller is fenced.
-	Alerts []string `json:"alerts,omitempty"`
 }
 
-// MarshalJSON adds the lower bound with which the page compares the datagrams.
-func (s Snapshot) MarshalJSON() ([]byte, error) {
-	type fields Snapshot
-	return json.Marshal(struct {
-		fields
-		GossipCallBound int `json:"gossip_call_bound"`
-	}{fields(s), bounds.GetGossipCalls(len(s.Controllers), s.Depth)})
-}
-
-// Source provides the live state. Each open page calls it about twice a second.
+// Source provides the live state. Each open page calls it every 400 ms.
 type Source interface {
 	GetSnapshot(ctx context.Context) (Snapshot, error)
 }
 
-// Action is a fault that the page can request.
-type Action string
-
-// Actions.
-const (
-	ActionKill   Action = "kill"
-	ActionPause  Action = "pause"
-	ActionCutOff Action = "cut_off"
-)
-
-// FaultRequest asks for one fault, which is undone after DurationMs.
-type FaultRequest struct {
-	Action      Action         `json:"action"`
-	Controllers []model.NodeID `json:"controllers"`
-	DurationMs  int64          `json:"duration_ms"`
+// NewLiveCountFigure counts the controllers that are live or weak.
+func NewLiveCountFigure(label string, controllers []Controller, maxFaults int) webpage.Figure {
+	absentCount := 0
+	for _, controller := range controllers {
+		if controller.State != StateLive && controller.State != StateWeak {
+			absentCount++
+		}
+	}
+	return webpage.Figure{
+		Label: label, Value: webpage.FormatNumber(len(controllers)-absentCount) + " of " + webpage.FormatNumber(len(controllers)),
+		Note: fmt.Sprintf("%d absent, %d tolerated", absentCount, maxFaults), Level: webpage.GetLevelIf(absentCount > maxFaults, webpage.LevelAlarm),
+	}
 }
 
-// Controls injects faults. The handler has validated the request's action,
-// IDs and duration. The page displays the text of an error.
-type Controls interface {
-	InjectFault(ctx context.Context, request FaultRequest) error
+// NewProblemTable lists the controllers that are not live or have a problem. Those with the same state and reason share a row.
+func NewProblemTable(controllers []Controller) webpage.Table {
+	type problem struct {
+		state  State
+		detail string
+	}
+	var problems []problem
+	controllersByProblem := map[problem][]Controller{}
+	for _, controller := range controllers {
+		if key := (problem{controller.State, controller.Detail}); key != (problem{state: StateLive}) {
+			if controllersByProblem[key] == nil {
+				problems = append(problems, key)
+			}
+			controllersByProblem[key] = append(controllersByProblem[key], controller)
+		}
+	}
+	table := webpage.Table{ID: "problems", Title: "Controllers with a problem", Columns: []string{"Controllers", "State", "Reason"}}
+	if len(problems) == 0 {
+		table.Note = "None."
+	}
+	for _, key := range problems {
+		table.Rows = append(table.Rows, webpage.Row{Cells: []string{
+			formatControllers(controllersByProblem[key]), strings.ReplaceAll(string(key.state), "_", " "), key.detail,
+		}})
+	}
+	return table
+}
+
+// formatControllers names every controller, or gives ranges of IDs if none has a name.
+func formatControllers(controllers []Controller) string {
+	var ids []model.NodeID
+	var labels []string
+	for _, controller := range controllers {
+		ids, labels = append(ids, controller.ID), append(labels, strings.TrimSpace(fmt.Sprint(controller.ID, " ", controller.Name)))
+	}
+	if slices.ContainsFunc(controllers, func(controller Controller) bool { return controller.Name != "" }) {
+		return strings.Join(labels, ", ")
+	}
+	return webpage.FormatIDs(ids, len(ids))
 }

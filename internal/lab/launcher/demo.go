@@ -85,8 +85,8 @@ func RunDemo(ctx context.Context, options DemoOptions) (err error) {
 	if ctx.Err() != nil || errors.Is(err, errOutputClosed) {
 		err = nil
 	}
-	if violationCount := recorder.GetViolationCount(); violationCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%d violations: %q", violationCount, recorder.GetSnapshot().Alerts))
+	if recorder.GetViolationCount() > 0 {
+		err = errors.Join(err, errors.New(recorder.GetSnapshot().Notices[0].Text))
 	}
 	return err
 }
@@ -112,7 +112,7 @@ func serveDemo(ctx context.Context, backend *demoBackend, listener net.Listener,
 	if err := cluster.waitUntilLive(ctx, timeutil.GetUnixTime()+startTimeout); err != nil {
 		return err
 	}
-	defer startTasks(ctx, cluster.submitDemoProposals, backend.roster.followRoster)()
+	defer startTasks(ctx, cluster.submitDemoProposals, backend.roster.followRoster, backend.observer.observeControllers)()
 	// A few slots of proposals make the outputs valid before the first printed slot.
 	cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: model.GetSlot(timeutil.GetUnixTime()) + 4})
 

@@ -12,7 +12,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // externalKillDuration is how long a controller stays down after a SIGKILL from another program.
@@ -30,6 +29,7 @@ type demoBackend struct {
 	recorder *report.Recorder
 	terminal *demoTerminal
 	roster   *rosterTracker
+	observer *statusObserver
 
 	mutex sync.Mutex
 	// faultIDs holds the active fault of each controller that has one.
@@ -38,33 +38,24 @@ type demoBackend struct {
 }
 
 func newDemoBackend(cluster *localCluster, recorder *report.Recorder, terminal *demoTerminal) *demoBackend {
-	backend := &demoBackend{cluster: cluster, recorder: recorder, terminal: terminal, roster: newRosterTracker(cluster), faultIDs: map[model.NodeID]int{}}
+	backend := &demoBackend{
+		cluster: cluster, recorder: recorder, terminal: terminal, roster: newRosterTracker(cluster), observer: newStatusObserver(cluster), faultIDs: map[model.NodeID]int{},
+	}
 	cluster.handleExit = backend.handleExternalKill
 	return backend
 }
 
-// GetSnapshot implements dashboard.Source.
-func (b *demoBackend) GetSnapshot(context.Context) (dashboard.Snapshot, error) {
-	snapshot := b.recorder.GetSnapshot()
-	for _, duty := range b.roster.listDuties(model.GetSlot(timeutil.GetUnixTime())) {
-		if roles := &snapshot.Controllers[duty.ID].Roles; !slices.Contains(*roles, duty.Role) {
-			*roles = append(*roles, duty.Role)
-		}
-	}
-	return snapshot, nil
-}
-
-// InjectFault implements dashboard.Controls. It skips the controllers that have a fault already.
-func (b *demoBackend) InjectFault(_ context.Context, request dashboard.FaultRequest) error {
+// InjectFault implements dashboard.Controls.
+func (b *demoBackend) InjectFault(_ context.Context, request dashboard.FaultRequest) []model.NodeID {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	targets := slices.DeleteFunc(slices.Clone(request.Controllers), func(id model.NodeID) bool { return b.faultIDs[id] != 0 })
 	if len(targets) == 0 {
-		return fmt.Errorf("all %d selected controllers have a fault already", len(request.Controllers))
+		return nil
 	}
 	b.beginFault(actionsByRequest[request.Action], targets, time.Duration(request.DurationMs)*time.Millisecond)
 	b.terminal.printLine(fmt.Sprintf("fault: %s, %d controllers, %d ms", request.Action, len(targets), request.DurationMs))
-	return nil
+	return targets
 }
 
 // beginFault requires the mutex.

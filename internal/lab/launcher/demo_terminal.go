@@ -64,6 +64,8 @@ func (t *demoTerminal) printSlot(result report.SlotResult) {
 	if result.Index > 0 && result.Index%slotsPerReminder == 0 {
 		t.printLine("Dashboard: " + t.dashboardURL)
 	}
+	// The client commands and the dashboard use absolute slot numbers.
+	result.Index = int64(result.Slot)
 	t.printLine(result.String())
 }
 

@@ -18,7 +18,6 @@ const (
 type controller struct {
 	faults                check.ActiveFaults
 	hasStarted, isRunning bool
-	faultCount            int
 	// The controller is healthy in slots that start at or after unhealthyUntil,
 	// and may be counted out of those that start before excludableUntil.
 	unhealthyUntil, excludableUntil time.Duration
@@ -73,7 +72,6 @@ func (m *meter) updateController(record *history.Record) {
 
 func (m *meter) startFault(controller *controller, record *history.Record) {
 	controller.faults.ApplyRecord(record)
-	controller.faultCount++
 	if !record.Fault.AffectsHealth() {
 		return
 	}

@@ -3,10 +3,13 @@ package report
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
 func (m *meter) getControllerState(id int) dashboard.State {
@@ -23,55 +26,82 @@ func (m *meter) getControllerState(id int) dashboard.State {
 	return dashboard.StateLive
 }
 
+// describeActiveFaults returns "" for a controller without a fault.
+func (m *meter) describeActiveFaults(id int) string {
+	var parts []string
+	for _, episode := range m.faults.targets[id].active {
+		start := webpage.FormatTimeOfDay(episode.start)
+		if m.header.SlotCount > 0 {
+			start = formatSeconds(episode.start - m.firstSlot.GetStart())
+		}
+		text := fmt.Sprintf("%s at %s", faultNames[episode.fault], start)
+		if episode.duration != model.Never {
+			text += ", for " + webpage.FormatDuration(episode.duration)
+		}
+		parts = append(parts, text)
+	}
+	return strings.Join(parts, "; ")
+}
+
 func (m *meter) listControllers() []dashboard.Controller {
 	controllers := make([]dashboard.Controller, len(m.controllers))
 	for id := range controllers {
-		controllers[id] = dashboard.Controller{
-			ID: model.NodeID(id), Zone: strconv.Itoa(m.header.Cluster.Zones[id]), State: m.getControllerState(id), FaultCount: m.controllers[id].faultCount,
+		controller := dashboard.Controller{
+			ID: model.NodeID(id), Zone: strconv.Itoa(m.header.Cluster.Zones[id]), State: m.getControllerState(id), Detail: m.describeActiveFaults(id),
 		}
+		if controller.State == dashboard.StateFenced && controller.Detail == "" {
+			controller.Detail = "no lease"
+		}
+		controllers[id] = controller
 	}
 	return controllers
 }
 
-func (m *meter) newSnapshot(summary *Summary) dashboard.Snapshot {
-	return dashboard.Snapshot{
-		Title: m.header.Name, ClusterWide: true, Depth: m.header.Cluster.Depth, Slots: []dashboard.Slot{}, Alerts: listViolations(summary),
-		Figures: []dashboard.Figure{{Label: "Broken promises", Value: fmt.Sprint(summary.ViolationCount), Alarm: summary.ViolationCount > 0}},
-	}
-}
-
-// listRecentSlots returns the newest published slots, as they stand now.
-func (m *meter) listRecentSlots() []dashboard.Slot {
-	slots := []dashboard.Slot{}
+// listRecentRows returns the newest published slots, as they stand now.
+func (m *meter) listRecentRows() []SlotResult {
 	rowCount := max(dashboard.RecentSlotCount-len(m.open), 0)
-	for index := max(len(m.rows)-rowCount, 0); index < len(m.rows); index++ {
-		slots = append(slots, m.rows[index].GetDashboardSlot())
-	}
+	rows := append([]SlotResult{}, m.rows[max(len(m.rows)-rowCount, 0):]...)
 	for _, slot := range m.open[max(len(m.open)-dashboard.RecentSlotCount, 0):] {
 		if result := slot.getResult(); result.Slot <= m.presentSlot-publicationDelay {
-			slots = append(slots, result.GetDashboardSlot())
+			rows = append(rows, result)
 		}
 	}
-	return slots
+	return rows
 }
 
-func (m *meter) getReportSnapshot(summary *Summary, rows []SlotResult) *dashboard.Snapshot {
-	snapshot := m.newSnapshot(summary)
-	snapshot.Subtitle, snapshot.Controllers = summary.describeRun(), m.finalControllers
-	if snapshot.Controllers == nil {
-		snapshot.Controllers = m.listControllers()
+// listViolationNotices names each slot by its absolute number, which the client commands accept.
+func listViolationNotices(result *check.Result) []webpage.Notice {
+	const maxListedCount = 3
+	if result.ViolationCount == 0 {
+		return nil
 	}
-	for index := range rows {
-		snapshot.Slots = append(snapshot.Slots, rows[index].GetDashboardSlot())
+	text := webpage.FormatCount(result.ViolationCount, "violation") + "."
+	for _, violation := range result.Violations[:min(len(result.Violations), maxListedCount)] {
+		text += fmt.Sprintf(" Promise %d, slot %d: %s.", violation.Promise, violation.AbsoluteSlot, violation.Evidence)
 	}
-	snapshot.Figures = append([]dashboard.Figure{
-		{Label: "Within 150 ms", Value: formatFraction(summary.OnTimeFraction), Alarm: summary.OnTimeFraction < 0.999},
-		{Label: "Decision, median", Value: summary.DecisionMs.P50.String()},
-		{Label: "Decision, p99.9", Value: summary.DecisionMs.P999.String(), Alarm: summary.DecisionMs.P999 > convertDuration(model.DecisionDeadline)},
-		{Label: fmt.Sprint("Known to depth ", snapshot.Depth), Value: formatFraction(summary.KnownFraction)},
-		{Label: "Applied on time", Value: formatFraction(summary.AppliedFraction)},
-		{Label: "Outputs valid", Value: formatFraction(summary.ValidFraction)},
-		{Label: "Datagrams per slot", Value: fmt.Sprintf("%.0f", summary.DatagramsPerSlot.Mean)},
-	}, snapshot.Figures...)
-	return &snapshot
+	return []webpage.Notice{{Level: webpage.LevelAlarm, Title: "Promise broken.", Text: text}}
+}
+
+// GetSnapshot returns what the records say for a live dashboard: the recent slots, the
+// misses, the violations, and the controllers' states without their roles. With a violation, the first notice describes it.
+func (r *Recorder) GetSnapshot() dashboard.Snapshot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	result := r.checker.GetResult()
+	return dashboard.Snapshot{Controllers: r.meter.listControllers(), Content: webpage.Content{
+		Notices:  append(listViolationNotices(&result), r.missLog.GetTargetNotice()),
+		Timeline: newTimeline(r.meter.header, r.meter.listRecentRows()), Tables: []webpage.Table{r.missLog.GetTable()},
+		Figures: []webpage.Figure{{
+			Label: "Broken promises", Value: webpage.FormatNumber(result.ViolationCount), Level: webpage.GetLevelIf(result.ViolationCount > 0, webpage.LevelAlarm),
+			Note: webpage.FormatCount(result.Coverage.Decisions, "decision") + " checked",
+		}},
+	}}
+}
+
+// publishSlot is the meter's callback.
+func (r *Recorder) publishSlot(result SlotResult) {
+	r.missLog.AddSlot(result.Slot, new(result.convertToPageSlot()))
+	if r.options.OnSlot != nil {
+		r.options.OnSlot(result)
+	}
 }

@@ -34,10 +34,12 @@ type meter struct {
 	// firstSlot is measured slot 0, or 0 until the measurement starts.
 	firstSlot model.Slot
 
-	controllers []controller
-	outputs     outputMeter
-	recovery    Recovery
-	exitCount   int64
+	controllers  []controller
+	outputs      outputMeter
+	outputSample outputSample
+	faults       faultLog
+	recovery     Recovery
+	exitCount    int64
 	// initialOutput is the newest decision with an output before the measured slots.
 	initialOutput history.Record
 	// repairAt is the time of the present slot's first repair, or 0.
@@ -55,6 +57,7 @@ type meter struct {
 func newMeter(header *history.Header, onSlot func(SlotResult)) *meter {
 	size := header.Cluster.GetSize()
 	created := &meter{header: header, links: header.GetLinkClasses(), onSlot: onSlot, controllers: make([]controller, size), outputs: newOutputMeter(size)}
+	created.faults.targets = make([]faultTarget, size)
 	for id := range model.NodeID(size) {
 		created.controllers[id].budgetPerSlot = uint32(created.links.GetProfile(id).BudgetPerSlot)
 	}
@@ -63,7 +66,11 @@ func newMeter(header *history.Header, onSlot func(SlotResult)) *meter {
 
 func (m *meter) addRecord(record *history.Record) {
 	m.advanceTime(record.At)
+	if m.now >= m.presentSlot.GetStart()+model.SlotDuration/2 {
+		m.sampleOutput()
+	}
 	m.updateController(record)
+	m.faults.addRecord(record)
 	if check.AffectsOutput(record) {
 		m.outputs.addRecord(record)
 	}
@@ -119,7 +126,7 @@ func (m *meter) advanceTime(now time.Duration) {
 	for m.presentSlot < target {
 		m.endSlot()
 		m.presentSlot++
-		if slot := m.findOpenSlot(m.presentSlot - publicationDelay); slot != nil && m.onSlot != nil {
+		if slot := m.findOpenSlot(m.presentSlot - publicationDelay); slot != nil {
 			m.onSlot(slot.getResult())
 		}
 		if slot := m.findOpenSlot(m.presentSlot - minOpenSlots); slot != nil {
@@ -137,6 +144,8 @@ func (m *meter) endSlot() {
 		healthy.SetTo(uint(id), isMeasured && m.controllers[id].unhealthyUntil <= m.presentSlot.GetStart())
 	}
 	mismatchTime := m.outputs.endSlot(m.presentSlot, healthy)
+	m.sampleOutput()
+	peakCounts := m.faults.takePeakCounts()
 	if isMeasured {
 		slot := newOpenSlot(m.presentSlot, m.header.Cluster.Depth, healthy, m.links)
 		slot.result.Index, slot.result.repairAt = int64(m.presentSlot-m.firstSlot), m.repairAt
@@ -146,6 +155,7 @@ func (m *meter) endSlot() {
 			slot.getClass(model.NodeID(id)).validTime += m.outputs.validTimes[id]
 		}
 		slot.result.ValidMs, slot.result.MismatchMs = convertDuration(validTime), convertDuration(mismatchTime)
+		slot.result.sampledKilowatts, slot.result.faultCounts = m.outputSample.kilowatts, peakCounts
 		m.open = append(m.open, slot)
 		for index := range *waiting {
 			m.addSlotRecord(slot, &(*waiting)[index])
@@ -202,7 +212,7 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 // finishRows returns the rows of all measured slots that have ended.
 func (m *meter) finishRows() []SlotResult {
 	for _, slot := range m.open {
-		if m.onSlot != nil && slot.result.Slot > m.presentSlot-publicationDelay {
+		if slot.result.Slot > m.presentSlot-publicationDelay {
 			m.onSlot(slot.getResult())
 		}
 	}

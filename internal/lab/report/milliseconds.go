@@ -6,13 +6,17 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Milliseconds is a latency. It is +Inf, and null in JSON, for an event that never happened.
 type Milliseconds float64
 
-var never = Milliseconds(math.Inf(1))
+var (
+	never      = Milliseconds(math.Inf(1))
+	deadlineMs = convertDuration(model.DecisionDeadline)
+)
 
 func convertDuration(duration time.Duration) Milliseconds {
 	return Milliseconds(timeutil.ConvertToMilliseconds(duration))

@@ -33,8 +33,6 @@ type openSlot struct {
 	counts *countMeter
 	// timelyMarkCount counts the healthy controllers that held depth 1 by the slot's end.
 	timelyMarkCount int
-	// isInterrupted is set if a fault hit a healthy controller before it had decided.
-	isInterrupted bool
 	// standingProposal is the highest that a healthy controller also made for the previous slot.
 	standingProposal model.Proposal
 }
@@ -104,6 +102,7 @@ func (s *openSlot) addDecision(record *history.Record) {
 	result := &s.result
 	if result.State == StatePending {
 		result.State, result.FirstDecisionMs = StateRefused, convertDuration(record.At-record.Slot.GetStart())
+		result.isRecovered = record.Decision.Round == 0
 		if record.Decision.Present {
 			result.State, result.Decision = StateDecided, record.Decision.Proposal
 		}
@@ -142,6 +141,7 @@ func (s *openSlot) addTraffic(record *history.Record, budgetPerSlot uint32) {
 	}
 	load := int64(max(traffic.SentDatagrams, traffic.IngressDatagrams))
 	result.OverBudget = result.OverBudget || load > int64(budgetPerSlot)
+	result.fullestLink.keepFuller(linkLoad{record.Controller, load, int64(budgetPerSlot)})
 	if load > result.BusiestLinkDatagrams || load == result.BusiestLinkDatagrams && record.Controller < result.BusiestController {
 		result.BusiestLinkDatagrams, result.BusiestController = load, record.Controller
 	}
@@ -150,7 +150,7 @@ func (s *openSlot) addTraffic(record *history.Record, budgetPerSlot uint32) {
 // stopWaitingForController stops waiting for a controller that a fault hits after the slot's end.
 func (s *openSlot) stopWaitingForController(id model.NodeID) {
 	if s.levels[0].waiting.Test(uint(id)) {
-		s.isInterrupted = true
+		s.result.isInterrupted = true
 		s.getClass(id).waitingCount--
 	}
 	s.survivors.Clear(uint(id))
@@ -193,7 +193,7 @@ func (s *openSlot) getResult() SlotResult {
 			result.KnownDepth = level
 		}
 	}
-	result.OnTime = result.Decision.Present && !s.isInterrupted && result.DecisionMs <= convertDuration(model.DecisionDeadline)
+	result.OnTime = result.Decision.Present && !result.isInterrupted && !result.isLate()
 	result.Applied = result.HealthyCount > 0 && s.timelyMarkCount == result.HealthyCount && s.unapplied.None()
 	result.Highest = result.HealthyCount > 0 && result.Decision.Present && !isBelow(result.Decision, result.HighestProposal)
 	result.Dip = result.State != StatePending && isBelow(result.Decision, s.standingProposal)

@@ -3,7 +3,6 @@ package report
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -45,6 +44,7 @@ type Recorder struct {
 	reorderer *history.Reorderer
 	checker   *check.Checker
 	meter     *meter
+	missLog   dashboard.MissLog
 	// file and writer are nil without an output directory.
 	file   *os.File
 	writer *history.Writer
@@ -59,7 +59,8 @@ func NewRecorder(options Options) (*Recorder, error) {
 	if err := options.Header.Validate(); err != nil {
 		return nil, err
 	}
-	recorder := &Recorder{options: options, checker: check.NewChecker(&options.Header), meter: newMeter(&options.Header, options.OnSlot)}
+	recorder := &Recorder{options: options, checker: check.NewChecker(&options.Header)}
+	recorder.meter = newMeter(&options.Header, recorder.publishSlot)
 	recorder.reorderer = history.NewReorderer(cmp.Or(options.ReorderWindow, defaultReorderWindow), recorder.processRecord)
 	if options.OutputDirectory == "" {
 		return recorder, nil
@@ -125,16 +126,6 @@ func (r *Recorder) GetViolationCount() int64 {
 	return r.checker.GetResult().ViolationCount
 }
 
-// GetSnapshot returns the recent slots, the controllers' states (without roles) and the violations, for a live dashboard.
-func (r *Recorder) GetSnapshot() dashboard.Snapshot {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	snapshot := r.meter.newSnapshot(&Summary{Result: r.checker.GetResult()})
-	snapshot.Title, snapshot.Subtitle = "Local cluster", fmt.Sprintf("%d controller processes on one host, with emulated links", len(r.meter.controllers))
-	snapshot.Slots, snapshot.Controllers = r.meter.listRecentSlots(), r.meter.listControllers()
-	return snapshot
-}
-
 // Close writes the results, and must be called once. A violation is no error:
 // see Summary.ViolationCount. The run should continue for about 2 s after the
 // last measured slot, so that its marks and counts are recorded.
@@ -153,9 +144,7 @@ func (r *Recorder) Close(resources history.Resources) (*Summary, error) {
 	return summary, errors.Join(r.invalidRecord, r.writer.Close(resources), r.file.Close(),
 		r.writeFile(SummaryFileName, summary.WriteJSON),
 		r.writeFile(SlotsFileName, func(output io.Writer) error { return writeCSV(output, rows, &r.options.Header) }),
-		r.writeFile(ReportFileName, func(output io.Writer) error {
-			return dashboard.WriteReport(output, r.meter.getReportSnapshot(summary, rows))
-		}))
+		r.writeFile(ReportFileName, r.meter.newPage(summary, rows).WriteDocument))
 }
 
 func (r *Recorder) writeFile(name string, writeContent func(io.Writer) error) error {

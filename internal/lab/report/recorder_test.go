@@ -110,7 +110,7 @@ func TestLiveResultsFollowWithLowLag(t *testing.T) {
 	testutil.RequireEqual(t, "published count", len(published), targetIndex+1)
 	testutil.RequireEqual(t, "line", strings.Fields(published[targetIndex].String()), strings.Fields("slot 10 19004 kW 80.0 ms rounds 2 depth 2 datagrams 20 healthy 4"))
 	snapshot := recorder.GetSnapshot()
-	testutil.RequireEqual(t, "snapshot slot count", len(snapshot.Slots), targetIndex+1)
+	testutil.RequireEqual(t, "snapshot slot count", len(snapshot.Timeline.Slots), targetIndex+1)
 	testutil.RequireEqual(t, "states", []dashboard.State{snapshot.Controllers[0].State, snapshot.Controllers[subjectID].State}, []dashboard.State{dashboard.StateLive, dashboard.StatePaused})
 
 	recorder.Advance(now + time.Second)

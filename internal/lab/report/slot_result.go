@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -48,6 +47,13 @@ type SlotResult struct {
 	BusiestController                      model.NodeID
 
 	host hostSample
+	// sampledKilowatts is that of the slot's outputSample, and faultCounts holds the peaks during the slot.
+	sampledKilowatts *int64
+	faultCounts      faultCounts
+	fullestLink      linkLoad
+	// isInterrupted is set if a fault hit a healthy controller before it had decided.
+	// isRecovered is set if the first decision came from background recovery.
+	isInterrupted, isRecovered bool
 	// hasSample is false for a level (0 is the decision) that no healthy controller reached or still lacks.
 	// A slot without a healthy controller has an infinite sample at each level.
 	hasSample                  [model.MaxDepth + 1]bool
@@ -63,7 +69,7 @@ func (r *SlotResult) isCounted() bool { return r.HighestProposal.Present || r.He
 func (r *SlotResult) isMiss() bool { return r.isCounted() && !r.OnTime }
 
 // isLate reports whether a healthy controller lacked the outcome at the deadline.
-func (r *SlotResult) isLate() bool { return r.DecisionMs > convertDuration(model.DecisionDeadline) }
+func (r *SlotResult) isLate() bool { return r.DecisionMs > deadlineMs }
 
 // String returns the slot's line for a terminal.
 func (r *SlotResult) String() string {
@@ -80,16 +86,4 @@ func (r *SlotResult) String() string {
 	}
 	return fmt.Sprintf("slot %-6d %12s  %9s  rounds %d  depth %d  datagrams %d  healthy %d%s",
 		r.Index, setpoint, latency, r.Rounds, r.KnownDepth, r.Datagrams, r.HealthyCount, remark)
-}
-
-// GetDashboardSlot returns the result as the dashboard shows it.
-func (r *SlotResult) GetDashboardSlot() dashboard.Slot {
-	slot := dashboard.Slot{Slot: r.Index, State: r.State, KnownDepth: r.KnownDepth, Rounds: r.Rounds, Datagrams: int(r.Datagrams)}
-	if r.Decision.Present {
-		slot.SetpointKilowatts = new(r.Decision.Kilowatts)
-	}
-	if r.DecisionMs.IsFinite() {
-		slot.DecisionMs = new(float64(r.DecisionMs))
-	}
-	return slot
 }

@@ -3,15 +3,11 @@ package report
 import (
 	"fmt"
 	"io"
-	"math"
 	"strconv"
 	"strings"
-)
 
-// formatFraction rounds down, so that a fraction below a target never displays as the target.
-func formatFraction(fraction float64) string {
-	return strconv.FormatFloat(math.Floor(fraction*1e5+1e-6)/1e3, 'f', -1, 64) + "%"
-}
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
 
 func (p Percentiles) String() string {
 	return fmt.Sprintf("p50 %v, p99 %v, p99.9 %v, max %v", p.P50, p.P99, p.P999, p.Max)
@@ -45,22 +41,22 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintf(&text, "%q: %s\n", s.Name, s.describeRun())
 	addLine("on time", "%s within 150 ms; %d missed, at most %d in a row; %d without a proposal",
-		formatFraction(s.OnTimeFraction), s.MissedSlots, s.LongestMissRun, s.SlotsWithoutProposal)
+		webpage.FormatFraction(s.OnTimeFraction), s.MissedSlots, s.LongestMissRun, s.SlotsWithoutProposal)
 	addLine("decision", "%v; at most %d rounds, %d hops", s.DecisionMs, s.RoundsMax, s.HopsMax)
 	for depth := 1; depth <= len(s.KnownMs); depth++ {
 		addLine(fmt.Sprint("depth ", depth), "%v", s.KnownMs[strconv.Itoa(depth)])
 	}
 	addLine("slots", "%s known, %s applied, %s highest; %d dips, %d with a healthy controller counted out",
-		formatFraction(s.KnownFraction), formatFraction(s.AppliedFraction), formatFraction(s.HighestFraction), s.SetpointDips, s.HealthyExcludedSlots)
+		webpage.FormatFraction(s.KnownFraction), webpage.FormatFraction(s.AppliedFraction), webpage.FormatFraction(s.HighestFraction), s.SetpointDips, s.HealthyExcludedSlots)
 	addLine("action", "%v; %d changes", s.ActionMs, s.OutputChanges)
-	addLine("outputs", "%s valid; differed for %v, longest %v", formatFraction(s.ValidFraction), s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest)
+	addLine("outputs", "%s valid; differed for %v, longest %v", webpage.FormatFraction(s.ValidFraction), s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest)
 	addLine("per slot", "%.0f datagrams (max %d), %.1f kB, %.0f calls; busiest link %d datagrams, %d slots over budget",
 		s.DatagramsPerSlot.Mean, s.DatagramsPerSlot.Max, s.BytesPerSlot.Mean/1000, s.CallsPerSlot.Mean, s.BusiestLinkDatagrams, s.OverBudgetSlots)
-	addLine("counts", "%s exact over all healthy controllers, %s over the survivors", formatFraction(s.CountedFraction), formatFraction(s.CountedSurvivorsFraction))
+	addLine("counts", "%s exact over all healthy controllers, %s over the survivors", webpage.FormatFraction(s.CountedFraction), webpage.FormatFraction(s.CountedSurvivorsFraction))
 	if len(s.LinkClasses) > 1 {
 		for _, class := range s.LinkClasses {
 			addLine("link", "%d at %g kbit/s, %g+%g ms, budget %d: %s on time, p99.9 %v, %s valid, %.0f B per slot", class.Controllers, class.RateKbitPerSecond,
-				class.DelayMs, class.JitterMs, class.BudgetPerSlot, formatFraction(class.OnTimeFraction), class.DecisionMs.P999, formatFraction(class.ValidFraction), class.BytesPerSlot)
+				class.DelayMs, class.JitterMs, class.BudgetPerSlot, webpage.FormatFraction(class.OnTimeFraction), class.DecisionMs.P999, webpage.FormatFraction(class.ValidFraction), class.BytesPerSlot)
 		}
 	}
 	if recovery := s.Recovery; recovery != (Recovery{}) {

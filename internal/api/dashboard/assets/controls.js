@@ -7,10 +7,6 @@ class Controls {
     /** @type {NodeListOf<HTMLButtonElement>} */
     this.actionButtons = document.querySelectorAll("button[data-action]");
     getElement("controls").hidden = false;
-    getElement("zones").classList.add("selectable");
-    for (const name of getElement("zones").querySelectorAll("button")) {
-      name.disabled = false;
-    }
     grid.onSelect = (ids) => this.toggleControllers(ids);
     getElement("select-none").onclick = () => this.setSelection([]);
     getElement("select-coordinators").onclick = () => this.setSelection(this.listLiveIDs((controller) => controller.roles?.includes("coordinator")));
@@ -19,7 +15,7 @@ class Controls {
       this.toggleControllers(candidates.splice(Math.floor(Math.random() * candidates.length), 1));
     };
     for (const button of this.actionButtons) {
-      button.onclick = () => this.sendFault(button.dataset.action, button.textContent);
+      button.onclick = () => this.sendFault(button.dataset.action);
     }
     this.setSelection([]);
   }
@@ -38,31 +34,36 @@ class Controls {
   /** @param {number[]} ids */
   setSelection(ids) {
     this.grid.selection = new Set(ids);
-    this.grid.render();
+    this.grid.renderStates();
     const count = this.grid.selection.size;
     for (const button of this.actionButtons) {
-      button.disabled = count === 0;
+      // The disabled attribute would take the keyboard focus away.
+      button.ariaDisabled = String(count === 0);
     }
-    getElement("control-status").textContent = count === 0 ? "Click controllers or a zone's name to select them." : `${count} selected.`;
+    getElement("selection-status").textContent = count === 0 ? "Select controllers or a zone's name first." : `${count} selected`;
   }
 
   /**
+   * The selection is cleared before the request, so the second click of a double click sends nothing.
    * @param {string | undefined} action
-   * @param {string} label
    */
-  async sendFault(action, label) {
-    const duration = /** @type {HTMLSelectElement} */ (getElement("duration")).selectedOptions[0];
+  async sendFault(action) {
     const controllers = [...this.grid.selection];
-    let status = `${label}: ${controllers.length} selected, for ${duration.textContent}.`;
-    try {
-      await requestJSON("dashboard/faults", {
-        method: "POST", headers: { "Content-Type": "application/json" },
-        body: JSON.stringify({ action, controllers, duration_ms: Number(duration.value) }),
-      });
-      this.setSelection([]);
-    } catch (error) {
-      status = `${label} failed: ${/** @type {Error} */ (error).message}`;
+    if (controllers.length === 0) {
+      return;
     }
-    getElement("control-status").textContent = status;
+    this.setSelection([]);
+    const result = Object.assign(getElement("fault-result"), { className: "note", textContent: "Sending the request." });
+    const durationMs = Number(/** @type {HTMLSelectElement} */ (getElement("duration")).value);
+    try {
+      /** @type {FaultResult} */
+      const reply = await requestJSON("dashboard/faults", {
+        method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ action, controllers, duration_ms: durationMs }),
+      });
+      result.textContent = reply.message;
+    } catch (error) {
+      const text = error instanceof ReplyError ? `Nothing was injected: ${error.message}.` : "No answer from the server. The fault may have been injected.";
+      Object.assign(result, { className: "note alarm", textContent: text });
+    }
   }
 }

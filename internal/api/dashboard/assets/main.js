@@ -1,12 +1,12 @@
-// Renders a report once, or polls the server for snapshots.
+// Polls the server for snapshots.
 
-const pollIntervalMs = 500;
+const pollIntervalMs = 400;
+/** Data counts as stale this long after the start of the request that returned it. */
+const staleTimeoutMs = 950;
 const requestTimeoutMs = 5000;
-/** @type {PageData} */
-const pageData = JSON.parse(getElement("page-data").textContent);
-const isReport = pageData.report !== null;
-/** @type {ReturnType<typeof createView> | null} */
-let view = null;
+
+/** An error that the server reported. After any other error, the request's effect is unknown. */
+class ReplyError extends Error {}
 
 /**
  * @param {string} path
@@ -18,100 +18,82 @@ async function requestJSON(path, options = {}) {
   const response = await fetch(url, { ...options, signal: AbortSignal.timeout(requestTimeoutMs) });
   const body = await response.json();
   if (!response.ok) {
-    throw new Error(body.error);
+    throw new ReplyError(body.error);
   }
   return body;
 }
 
-/**
- * @param {Snapshot} snapshot
- * @returns {Figure[]}
- */
-function listLiveFigures({ slots, controllers, cluster_wide: isClusterWide }) {
-  const newest = slots.findLast((slot) => slot.state !== "pending");
-  const counted = slots.findLast((slot) => slot.datagrams > 0);
-  const liveCount = controllers.filter((controller) => ["live", "weak"].includes(controller.state)).length;
-  const onTimeCount = slots.filter((slot) => slot.decision_ms !== null && slot.decision_ms <= deadlineMs).length;
-  const scope = isClusterWide ? "" : " here";
-  return [
-    { label: "Setpoint", value: newest ? formatSetpoint(newest) : "none", alarm: slots.at(-1)?.state === "pending" },
-    { label: `Decision latency${scope}`, value: newest ? formatLatency(newest) : "unknown", alarm: (newest?.decision_ms ?? Infinity) > deadlineMs },
-    { label: `Slots within ${deadlineMs} ms${scope}`, value: `${onTimeCount} of ${slots.length}` },
-    { label: "Datagrams per slot", value: formatCount(counted?.datagrams ?? 0) },
-    { label: isClusterWide ? "Live controllers" : "Controllers in the roster", value: `${formatNumber(liveCount)} of ${formatNumber(controllers.length)}` },
-  ];
+/** @param {Output["flags"]} flags */
+function renderOutputFlags(flags) {
+  renderList(getElement("output-flags"), flags, (flag) => flag.text + flag.level, (flag) => createElement("li", flag.level, flag.text));
 }
 
-/** @param {Figure} figure */
-function createFigure({ label, value, alarm }) {
-  const figure = createElement("div", alarm ? "card alarm" : "card");
-  figure.append(createElement("dt", "note", label), createElement("dd", "", value));
-  return figure;
-}
-
-/** @param {Snapshot} snapshot */
-function createView(snapshot) {
-  const grid = new Grid(snapshot.controllers, isReport);
-  let gridNote = snapshot.cluster_wide ? "Present state. Roles change every slot." : "As this controller knows them from the roster.";
-  if (isReport) {
-    gridNote = "State at the end of the run.";
+class Dashboard {
+  /** @param {boolean} hasControls */
+  constructor(hasControls) {
+    this.grid = new Grid();
+    this.controls = hasControls ? new Controls(this.grid) : null;
+    /** @type {TimelineView | null} */
+    this.timelineView = null;
+    this.chartParameters = "";
+    this.updatedAtMs = 0;
+    this.staleTimer = 0;
   }
-  getElement("grid-note").textContent = gridNote;
-  return {
-    grid, controls: pageData.has_controls ? new Controls(grid) : null,
-    charts: listChartDefinitions(snapshot).map((definition) => new Chart(definition, snapshot.cluster_wide, isReport)),
-  };
-}
 
-/** @param {ReceivedSnapshot} received */
-function renderSnapshot(received) {
-  const snapshot = { alerts: [], figures: [], ...received, slots: received.slots ?? [] };
-  // The server can come back with another cluster.
-  if (view && view.grid.controllers.length !== snapshot.controllers.length) {
-    location.reload();
-    return;
-  }
-  view ??= createView(snapshot);
-  document.title = `${snapshot.title} · gridpact`;
-  getElement("title").textContent = snapshot.title;
-  getElement("subtitle").textContent = snapshot.subtitle ?? "";
-  const alerts = getElement("alerts");
-  alerts.hidden = snapshot.alerts.length === 0;
-  // Replacing unchanged alerts would make a screen reader repeat them.
-  if (alerts.textContent !== snapshot.alerts.join("")) {
-    alerts.replaceChildren(...snapshot.alerts.map((text) => createElement("li", "", text)));
-  }
-  getElement("figures").replaceChildren(...[...(isReport ? [] : listLiveFigures(snapshot)), ...snapshot.figures].map(createFigure));
-  view.grid.render(snapshot.controllers);
-  for (const chart of view.charts) {
-    chart.setSlots(snapshot.slots);
-  }
-}
-
-/**
- * @param {string} className
- * @param {string} text
- */
-function setConnection(className, text) {
-  Object.assign(getElement("connection"), { className, textContent: text });
-  document.body.classList.toggle("stale", className === "disconnected");
-}
-
-async function pollSnapshot() {
-  try {
-    if (!document.hidden || !view) {
-      renderSnapshot(await requestJSON("dashboard/snapshot"));
-      setConnection("connected", "Connected");
+  /** @param {Snapshot} snapshot */
+  renderSnapshot(snapshot) {
+    const { output, timeline } = snapshot;
+    renderSummary(snapshot);
+    setText(getElement("output-label"), output.label);
+    setText(getElement("output-value"), output.value);
+    renderOutputFlags(output.flags);
+    renderTexts(getElement("output-lines"), output.lines, "li");
+    setText(getElement("grid-note"), timeline.cluster_wide ? "Roles change every slot." : "As this controller last knew them from the roster.");
+    this.grid.setControllers(snapshot.controllers);
+    renderTables(getElement("tables"), snapshot.tables ?? []);
+    // The charts' limits change with the cluster's configuration.
+    const chartParameters = JSON.stringify({ ...timeline, first_slot: 0, slots: [] });
+    if (!this.timelineView || chartParameters !== this.chartParameters) {
+      this.timelineView?.charts.forEach((chart) => chart.plot.destroy());
+      this.timelineView = new TimelineView(timeline, false);
+      this.chartParameters = chartParameters;
     }
-  } catch (error) {
-    setConnection("disconnected", `Not updating: ${/** @type {Error} */ (error).message}`);
+    this.timelineView.setTimeline(timeline);
   }
-  setTimeout(pollSnapshot, pollIntervalMs);
+
+  /** @param {string} reason Why the data is stale, or "" if it is current. */
+  setStaleReason(reason) {
+    const isStale = reason !== "";
+    document.body.classList.toggle("stale", isStale);
+    getElement("stale-notice").hidden = !isStale;
+    Object.assign(getElement("connection"), { className: isStale ? "alarm" : "good", textContent: isStale ? "Not updating" : "Live" });
+    if (isStale) {
+      const age = this.updatedAtMs === 0 ? "" : `This page shows the state of ${formatTimeOfDay(this.updatedAtMs)} UTC. `;
+      setText(getElement("stale-reason"), `${age}Cause: ${reason}.`);
+      renderOutputFlags([{ text: "present state unknown", level: "" }]);
+    }
+  }
+
+  async pollSnapshot() {
+    const startMs = performance.now();
+    /** @param {number} durationMs */
+    const getRemainingMs = (durationMs) => startMs + durationMs - performance.now();
+    try {
+      if (!document.hidden || !this.timelineView) {
+        const snapshot = await requestJSON("dashboard/snapshot");
+        this.updatedAtMs = Date.now() + getRemainingMs(0);
+        this.renderSnapshot(snapshot);
+        this.setStaleReason(getRemainingMs(staleTimeoutMs) > 0 ? "" : "the server answers slowly");
+        clearTimeout(this.staleTimer);
+        this.staleTimer = setTimeout(() => this.setStaleReason("no timely answer from the server"), getRemainingMs(staleTimeoutMs));
+      }
+    } catch (error) {
+      clearTimeout(this.staleTimer);
+      this.setStaleReason(error instanceof ReplyError ? error.message : `no answer from the server (${/** @type {Error} */ (error).message})`);
+    }
+    setTimeout(() => this.pollSnapshot(), getRemainingMs(pollIntervalMs));
+  }
 }
 
-if (pageData.report !== null) {
-  renderSnapshot(pageData.report);
-  setConnection("", "Recorded run. Drag on a chart to zoom; double-click to reset.");
-} else {
-  pollSnapshot();
-}
+const dashboard = new Dashboard(readPageData().has_controls);
+dashboard.pollSnapshot();

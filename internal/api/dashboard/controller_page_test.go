@@ -1,0 +1,117 @@
+package dashboard_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+	"github.com/mistral-grid/gridpact/internal/webpage/browsertest"
+)
+
+const (
+	presentSlot = backendtest.CurrentSlot
+	// shedKilowatts is the output of every slot that newController records.
+	shedKilowatts = 38_799
+)
+
+// newController returns a controller that has decided and applied the last minute's slots on time.
+func newController() *backendtest.Backend {
+	controller := backendtest.NewBackend()
+	controller.UpdateState(func(state *backendtest.State) {
+		decision := backendtest.NewDecision(shedKilowatts)
+		for slot := presentSlot - 240; slot < presentSlot; slot++ {
+			state.Records[slot] = model.SlotRecord{Slot: slot, Decision: decision, DecidedAt: slot.GetStart() + 90*time.Millisecond, AppliedAt: (slot + 1).GetStart()}
+		}
+		state.Status.Output = model.Actuation{Slot: presentSlot - 1, Kilowatts: shedKilowatts, Armed: true, Valid: true, ChangedAt: (presentSlot - 239).GetStart()}
+		state.Status.Shedding.Setpoint = decision.Proposal
+	})
+	return controller
+}
+
+func editRecord(controller *backendtest.Backend, slot model.Slot, edit func(*model.SlotRecord)) {
+	controller.UpdateState(func(state *backendtest.State) {
+		record := state.Records[slot]
+		edit(&record)
+		state.Records[slot] = record
+	})
+}
+
+func openControllerPage(t *testing.T, controller *backendtest.Backend) *browsertest.Browser {
+	server, err := api.Start(api.Options{Address: "127.0.0.1:0"}, controller)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = server.Close() })
+	return browsertest.OpenPage(t, fmt.Sprintf("http://%s/", server.GetAddress()))
+}
+
+func TestPageShowsOutputThroughOutage(t *testing.T) {
+	controller := newController()
+	page := openControllerPage(t, controller)
+	page.WaitForText("#output", "38,799 kW", "valid", "Proposed by C (controller 2).", "Unchanged for 59 s.")
+	page.WaitForText("#notices", "Target met.")
+	page.WaitUntil(`document.getElementById("controls").hidden`)
+
+	// The controller decides a lower setpoint, and is cut off before it can apply it.
+	editRecord(controller, presentSlot, func(record *model.SlotRecord) {
+		*record = model.SlotRecord{Slot: presentSlot, Decision: backendtest.NewDecision(38_093), DecidedAt: presentSlot.GetStart() + 90*time.Millisecond}
+	})
+	controller.UpdateState(func(state *backendtest.State) {
+		status := &state.Status
+		status.Slot, status.NewestDecidedSlot, status.Reason = presentSlot+400, presentSlot, "no datagram for 100 s"
+		status.Live, status.Output.Armed, status.Output.Valid = false, false, false
+	})
+	page.WaitForText("#notices", "Nothing is being decided. The newest known decision is that of slot 7200000000, 100 s ago.", "fenced. no datagram for 100 s", "Target not met.")
+	page.WaitForText("#output", "38,799 kW", "invalid", "not armed", "Slot 7199999999, 100 s old.")
+	page.WaitForText("#misses", "7200000001\t08:00:00 UTC\t398\tNo decision reached this controller: no datagram for 100 s")
+	page.WaitUntil(fmt.Sprintf("dashboard.timelineView.slots.every((slot) => slot.outputKilowatts === %d && slot.setpointKilowatts === null)", shedKilowatts))
+}
+
+func TestOnlyMissesAreDrawnAsLate(t *testing.T) {
+	controller := newController()
+	editRecord(controller, presentSlot-200, func(record *model.SlotRecord) { record.DecidedAt = 0 })
+	editRecord(controller, presentSlot-160, func(record *model.SlotRecord) { record.Proposal = model.Proposal{} })
+	editRecord(controller, presentSlot-80, func(record *model.SlotRecord) { *record = model.SlotRecord{Slot: record.Slot} })
+	editRecord(controller, presentSlot-40, func(record *model.SlotRecord) {
+		record.Round, record.DecidedAt = 4, record.Slot.GetStart()+180*time.Millisecond
+	})
+	page := openControllerPage(t, controller)
+	// The idle slot and the unknown latency do not count, and the newest slot is not in the log yet.
+	page.WaitForText("#notices", "235 of 237 counted slots")
+	testutil.RequireEqual(t, "red pixels of the unknown latency and the idle slot", page.CountPixels("chart-latency", "alarm", 0, 0.6), 0)
+	if page.CountPixels("chart-latency", "alarm", 0.6, 0.75) == 0 || page.CountPixels("chart-latency", "alarm", 0.75, 1) == 0 {
+		t.Error("a miss has no red dot")
+	}
+	const lateRow, lostRow = "7199999960\t07:59:50 UTC\t1\tCoordinators failed or were unreachable: round 4, known here after 180 ms", "7199999920\t07:59:40 UTC\t1\tLost in an outage"
+	page.WaitForText("#misses", lateRow, lostRow)
+
+	// The rows keep their elements after their slots have left the charts.
+	page.WaitUntil(`(window.lateRow = document.querySelector("#misses tbody tr")) !== null`)
+	controller.UpdateState(func(state *backendtest.State) { state.Status.Slot += 2000 })
+	page.WaitForText("#misses", "7200000000\t", lateRow, lostRow)
+	page.WaitUntil("window.lateRow.isConnected")
+}
+
+func TestPageExplainsOutputAndPeers(t *testing.T) {
+	controller := newController()
+	controller.UpdateState(func(state *backendtest.State) {
+		status := &state.Status
+		status.Shedding.Setpoint.Kilowatts = 0
+		status.Shedding.Holds = []model.Hold{{Kilowatts: shedKilowatts, Owner: 3, HasOwner: true, Interface: model.InterfaceModbus}}
+		status.Unlisted, status.Weak = []model.NodeID{3}, []model.NodeID{0}
+		status.PeerProblems = []model.PeerProblem{{ID: 0, Reason: "slow disk"}, {ID: 3, Reason: "silent"}}
+		status.VotingProblem, status.Counters.ConflictingDecisions = "disk full", 1
+	})
+	page := openControllerPage(t, controller)
+	page.WaitForText("#output", "38,799 kW", "Held for D (controller 3) over modbus, until it is lowered or released.")
+	page.WaitForText("#holds", "38,799 kW\tD (controller 3) over modbus")
+	page.WaitForText("#problems", "0 A\tweak\tslow disk", "1 B\tlive\tdisk full", "3 D\tunlisted\tsilent")
+	page.WaitForText("#notices", "Conflicting decisions.", "does not vote. disk full")
+
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) { configuration.Cluster.Policy.IsShadow = true })
+	page.WaitForText("#output", "shadow mode", "Without shadow mode the output would be 38,799 kW.")
+	page.WaitUntil(`document.getElementById("output-value").innerText === "0 kW"`)
+}

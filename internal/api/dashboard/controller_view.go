@@ -1,0 +1,107 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+// missLogDelaySlots is the time that a late decision has to arrive before its slot is logged as undecided.
+const missLogDelaySlots = 2
+
+var statesByRosterState = map[client.ControllerState]State{
+	client.ControllerListed:   StateLive,
+	client.ControllerWeak:     StateWeak,
+	client.ControllerUnlisted: StateUnlisted,
+}
+
+// SlotReader returns a controller's records of slotCount consecutive slots.
+type SlotReader func(first, slotCount model.Slot) ([]client.Slot, error)
+
+// ControllerView builds snapshots from what one controller already knows.
+// It is safe for concurrent use, and its zero value is ready.
+type ControllerView struct {
+	mutex   sync.Mutex
+	missLog MissLog
+	// oldestDecidedSlot is the oldest decision that a snapshot has seen, or 0.
+	oldestDecidedSlot int64
+}
+
+// GetSnapshot reads RecentSlotCount records, or those since the previous call if they are more, up to 10 minutes of them.
+func (v *ControllerView) GetSnapshot(status *client.Status, cluster *client.Cluster, readSlots SlotReader) (Snapshot, error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	presentSlot := model.Slot(status.Slot)
+	first := min(presentSlot-RecentSlotCount, v.missLog.nextSlot)
+	if first < presentSlot-targetWindowSlots || v.missLog.nextSlot > presentSlot {
+		// The log has a gap, or the clock has stepped back.
+		v.missLog, first = MissLog{}, presentSlot-targetWindowSlots
+	}
+	records, err := readSlots(first, presentSlot-first)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	timeline := v.updateTimeline(status, records)
+	timeline.Depth, timeline.MaxFaults, timeline.CallBound = cluster.Depth, cluster.MaxFaults, cluster.Bounds.GossipCalls
+	controllers := convertControllers(status, cluster.Controllers)
+	return Snapshot{Output: NewOutput(status, presentSlot), Controllers: controllers, Content: webpage.Content{
+		Title: fmt.Sprint("Controller ", status.ID), Subtitle: status.Name, Timeline: timeline,
+		Notices: slices.Concat(ListClusterNotices(status, presentSlot), listControllerNotices(status), []webpage.Notice{v.missLog.GetTargetNotice()}),
+		Figures: append(ListSlotFigures(&timeline), NewLiveCountFigure("In the roster", controllers, cluster.MaxFaults), newLinkFigure(&status.Link)),
+		Tables:  []webpage.Table{NewProblemTable(controllers), v.missLog.GetTable(), NewHoldTable(status)},
+	}}, nil
+}
+
+// updateTimeline adds the new ones of records to the miss log, and returns the recent ones.
+func (v *ControllerView) updateTimeline(status *client.Status, records []client.Slot) webpage.Timeline {
+	if newest := status.NewestDecidedSlot; newest != 0 && (v.oldestDecidedSlot == 0 || newest < v.oldestDecidedSlot) {
+		v.oldestDecidedSlot = newest
+	}
+	if index := slices.IndexFunc(records, func(record client.Slot) bool { return record.State != client.StatePending }); index >= 0 {
+		v.oldestDecidedSlot = min(v.oldestDecidedSlot, records[index].Slot)
+	}
+	slots := convertSlots(records, v.oldestDecidedSlot != 0 && v.oldestDecidedSlot < records[0].Slot)
+	setOutputs(slots, records, &status.Output)
+	for index := range slots {
+		slot, number := &slots[index], model.Slot(records[index].Slot)
+		if slot.Outcome == webpage.OutcomeMiss && records[index].State == client.StatePending && int64(number) > status.NewestDecidedSlot {
+			slot.Cause.Detail = status.Reason
+		}
+		if number >= v.missLog.nextSlot && number <= model.Slot(status.Slot)-missLogDelaySlots {
+			v.missLog.AddSlot(number, slot)
+		}
+	}
+	firstIndex := max(len(slots)-RecentSlotCount, 0)
+	return webpage.Timeline{FirstSlot: model.Slot(records[firstIndex].Slot), Slots: slots[firstIndex:]}
+}
+
+func convertControllers(status *client.Status, members []client.Controller) []Controller {
+	controllers := make([]Controller, len(members))
+	for index, member := range members {
+		controller := Controller{ID: model.NodeID(member.ID), Name: member.Name, Zone: member.Zone, State: statesByRosterState[member.State], Detail: member.Problem}
+		for _, role := range member.Roles {
+			controller.Roles = append(controller.Roles, model.Role(role))
+		}
+		if member.ID == status.ID {
+			controller.applyOwnStatus(status)
+		}
+		if controller.State != StateLive {
+			controller.Detail = cmp.Or(controller.Detail, "this controller does not know the reason")
+		}
+		controllers[index] = controller
+	}
+	return controllers
+}
+
+// applyOwnStatus adds what the controller reports about itself.
+func (c *Controller) applyOwnStatus(status *client.Status) {
+	if !status.Live {
+		c.State = StateFenced
+	}
+	c.Detail = cmp.Or(status.Reason, status.VotingProblem, c.Detail)
+}

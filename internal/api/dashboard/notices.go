@@ -1,0 +1,58 @@
+package dashboard
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+// maxDecisionAgeSlots is the age of the newest decision beyond which the page reports an outage.
+const maxDecisionAgeSlots = 4
+
+// ListClusterNotices returns what status says about the whole cluster, most severe first.
+func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage.Notice {
+	var notices []webpage.Notice
+	addNotice := func(level webpage.Level, title, format string, arguments ...any) {
+		notices = append(notices, webpage.Notice{Level: level, Title: title, Text: fmt.Sprintf(format, arguments...)})
+	}
+	if count := status.Counters.ConflictingDecisions; count > 0 {
+		addNotice(webpage.LevelAlarm, "Conflicting decisions.", "Controller %d has seen %d since its start. Its log names the slots and peers.", status.ID, count)
+	}
+	switch newest := model.Slot(status.NewestDecidedSlot); {
+	case newest == 0:
+		addNotice(webpage.LevelAlarm, "Nothing is being decided.", "No decision is known yet.")
+	case presentSlot-newest > maxDecisionAgeSlots:
+		addNotice(webpage.LevelAlarm, "Nothing is being decided.", "The newest known decision is that of slot %d, %s ago. The output stays as it is.",
+			newest, formatAge(newest.GetStart(), presentSlot))
+	}
+	if load := status.CountedOutLoadKilowatts; load != nil && len(status.CountedOut) > 0 {
+		addNotice(webpage.LevelWarning, "Counted out.", "%s with %s of sheddable load may not follow the output.",
+			webpage.FormatCount(len(status.CountedOut), "controller"), formatKilowatts(*load))
+	}
+	if len(status.Blocked) > 0 {
+		var sites []string
+		for _, site := range status.Blocked {
+			sites = append(sites, formatSite(site))
+		}
+		addNotice(webpage.LevelWarning, "Blocked.", "The proposals of %s are ignored.", strings.Join(sites, ", "))
+	}
+	return notices
+}
+
+// listControllerNotices returns the problems of the controller that gave status.
+func listControllerNotices(status *client.Status) []webpage.Notice {
+	var notices []webpage.Notice
+	switch {
+	case !status.Live:
+		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "This controller is fenced.", Text: status.Reason})
+	case !status.Armed:
+		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "This controller is not armed.", Text: status.Reason})
+	}
+	if status.VotingProblem != "" {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "This controller does not vote.", Text: status.VotingProblem})
+	}
+	return notices
+}

@@ -1,0 +1,124 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+// Flag is a short statement about the output.
+type Flag struct {
+	Text  string        `json:"text"`
+	Level webpage.Level `json:"level"`
+}
+
+// Output describes the load that a controller sheds.
+type Output struct {
+	Label string   `json:"label"`
+	Value string   `json:"value"`
+	Flags []Flag   `json:"flags"`
+	Lines []string `json:"lines"`
+}
+
+func formatKilowatts(kilowatts int64) string { return webpage.FormatNumber(kilowatts) + " kW" }
+
+func formatSite(site client.Site) string {
+	if site.Name == "" {
+		return fmt.Sprint("controller ", site.ID)
+	}
+	return fmt.Sprintf("%s (controller %d)", site.Name, site.ID)
+}
+
+// formatAge returns the time from instant, a Unix time, to the start of presentSlot.
+func formatAge(instant time.Duration, presentSlot model.Slot) string {
+	if age := presentSlot.GetStart() - instant; age >= time.Second {
+		return webpage.FormatDuration(age.Truncate(time.Second))
+	}
+	return "under 1 s"
+}
+
+// NewOutput describes the output in status, with ages up to presentSlot.
+func NewOutput(status *client.Status, presentSlot model.Slot) Output {
+	source := &status.Output
+	output := Output{Label: "Output", Value: "none yet", Flags: listOutputFlags(status), Lines: []string{"No slot has been applied."}}
+	if source.SetpointKilowatts == nil {
+		return output
+	}
+	age := fmt.Sprintf("Slot %d, %s old.", source.Slot, formatAge(model.Slot(source.Slot).GetStart(), presentSlot))
+	if source.ChangedAt != nil {
+		age += fmt.Sprintf(" Unchanged for %s.", formatAge(time.Duration(source.ChangedAt.UnixNano()), presentSlot))
+	}
+	output.Value, output.Lines = formatKilowatts(*source.SetpointKilowatts), []string{describeOrigin(status), age}
+	if source.ShareKilowatts != nil {
+		output.Lines = append(output.Lines, fmt.Sprintf("This site's share is %s.", formatKilowatts(*source.ShareKilowatts)))
+	}
+	if source.Shadow {
+		output.Lines = append(output.Lines, fmt.Sprintf("Without shadow mode the output would be %s.", formatKilowatts(*source.IntendedKilowatts)))
+	}
+	return output
+}
+
+func listOutputFlags(status *client.Status) []Flag {
+	getFlag := func(isSet bool, text, negatedText string) Flag {
+		if isSet {
+			return Flag{text, webpage.LevelGood}
+		}
+		return Flag{negatedText, webpage.LevelAlarm}
+	}
+	flags := []Flag{getFlag(status.Output.Valid, "valid", "invalid"), getFlag(status.Armed, "armed", "not armed"), getFlag(status.Live, "live", "fenced")}
+	if status.Output.Shadow {
+		flags = append(flags, Flag{"shadow mode", webpage.LevelWarning})
+	}
+	return flags
+}
+
+// describeOrigin names what determines the output, which need not be the applied slot's setpoint.
+func describeOrigin(status *client.Status) string {
+	kilowatts := *status.Output.IntendedKilowatts
+	holdIndex := slices.IndexFunc(status.Holds, func(hold client.Hold) bool { return hold.Kilowatts == kilowatts })
+	switch {
+	case status.Order != nil && status.Order.Kilowatts == kilowatts:
+		return fmt.Sprintf("An operator's order from %s, until %s.", describeOwner(*status.Order), describeEnd(*status.Order, "a release"))
+	case status.Setpoint != nil && status.Setpoint.Kilowatts == kilowatts:
+		return fmt.Sprintf("Proposed by %s.", formatSite(status.Setpoint.Proposer))
+	case holdIndex >= 0:
+		return fmt.Sprintf("Held for %s, until %s.", describeOwner(status.Holds[holdIndex]), describeEnd(status.Holds[holdIndex], holdEndCondition))
+	case status.Restoring:
+		return "Kept above the proposals by the restoration policy."
+	}
+	return "Kept from an earlier slot."
+}
+
+const holdEndCondition = "it is lowered or released"
+
+func describeOwner(hold client.Hold) string {
+	if hold.Owner == nil {
+		return "several proposers"
+	}
+	return fmt.Sprintf("%s over %s", formatSite(*hold.Owner), hold.Interface)
+}
+
+func describeEnd(hold client.Hold, condition string) string {
+	if hold.LastSlot == nil {
+		return condition
+	}
+	return time.Unix(0, int64(model.Slot(*hold.LastSlot+1).GetStart())).UTC().Format("2006-01-02 15:04:05 UTC")
+}
+
+// NewHoldTable lists the floors on the output that outlast the present slot, highest first.
+func NewHoldTable(status *client.Status) webpage.Table {
+	table := webpage.Table{ID: "holds", Title: "Holds", Note: "None.", Columns: []string{"At least", "For", "Until"}}
+	for _, hold := range slices.SortedStableFunc(slices.Values(status.Holds), func(a, b client.Hold) int { return cmp.Compare(b.Kilowatts, a.Kilowatts) }) {
+		if hold.LastSlot != nil && *hold.LastSlot <= status.Slot {
+			continue
+		}
+		table.Note = "They outlast their proposer. gridpact release ends them all."
+		table.Rows = append(table.Rows, webpage.Row{Cells: []string{formatKilowatts(hold.Kilowatts), describeOwner(hold), describeEnd(hold, holdEndCondition)}})
+	}
+	return table
+}

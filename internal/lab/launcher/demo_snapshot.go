@@ -1,0 +1,64 @@
+package launcher
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+// maxStatusAgeSlots is the age beyond which the flags in a status say nothing about the present.
+const maxStatusAgeSlots = 2
+
+// GetSnapshot implements dashboard.Source. It completes the recorder's snapshot with the controllers' statuses.
+func (b *demoBackend) GetSnapshot(context.Context) (dashboard.Snapshot, error) {
+	snapshot, reference, presentSlot := b.recorder.GetSnapshot(), b.observer.getReference(), model.GetSlot(timeutil.GetUnixTime())
+	snapshot.Title, snapshot.Subtitle = "Local cluster", fmt.Sprintf("%d controller processes on one host, with emulated links", len(snapshot.Controllers))
+	snapshot.Output = newDemoOutput(&reference, presentSlot)
+	for _, duty := range b.roster.listDuties(presentSlot) {
+		if roles := &snapshot.Controllers[duty.ID].Roles; !slices.Contains(*roles, duty.Role) {
+			*roles = append(*roles, duty.Role)
+		}
+	}
+	b.addReasons(snapshot.Controllers, &reference)
+	snapshot.Notices = append(dashboard.ListClusterNotices(&reference, presentSlot), snapshot.Notices...)
+	liveCount := dashboard.NewLiveCountFigure("Live controllers", snapshot.Controllers, b.cluster.cluster.MaxFaults)
+	snapshot.Figures = slices.Concat(dashboard.ListSlotFigures(&snapshot.Timeline), []webpage.Figure{liveCount}, snapshot.Figures)
+	snapshot.Tables = slices.Concat([]webpage.Table{dashboard.NewProblemTable(snapshot.Controllers)}, snapshot.Tables, []webpage.Table{dashboard.NewHoldTable(&reference)})
+	return snapshot, nil
+}
+
+func newDemoOutput(reference *client.Status, presentSlot model.Slot) dashboard.Output {
+	output := dashboard.NewOutput(reference, presentSlot)
+	output.Label = fmt.Sprint("Output of controller ", reference.ID)
+	if presentSlot-model.Slot(reference.Slot) > maxStatusAgeSlots {
+		output.Label = fmt.Sprint("Last known output of controller ", reference.ID)
+		output.Flags = []dashboard.Flag{{Text: "no controller answers", Level: webpage.LevelAlarm}}
+	}
+	return output
+}
+
+// addReasons adds what a fenced controller reports about itself, and what the reference controller knows about the live ones.
+func (b *demoBackend) addReasons(controllers []dashboard.Controller, reference *client.Status) {
+	for index := range controllers {
+		if controller := &controllers[index]; controller.State == dashboard.StateFenced {
+			controller.Detail = cmp.Or(b.observer.getStatus(controller.ID).Reason, controller.Detail)
+		}
+	}
+	for _, id := range reference.Weak {
+		if controller := &controllers[id]; controller.State == dashboard.StateLive {
+			controller.State, controller.Detail = dashboard.StateWeak, "the roster gives it no heavy role"
+		}
+	}
+	for _, problem := range reference.PeerProblems {
+		if problem.ID < len(controllers) && slices.Contains([]dashboard.State{dashboard.StateLive, dashboard.StateWeak}, controllers[problem.ID].State) {
+			controllers[problem.ID].Detail = problem.Reason
+		}
+	}
+}

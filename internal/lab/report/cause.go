@@ -1,0 +1,72 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+const (
+	// roundsWithoutCrash is the round of the decision if the first coordinators succeed.
+	roundsWithoutCrash = 2
+	// notableHostDelay is the host delay from which a slot's cause mentions it.
+	notableHostDelay = 20 * time.Millisecond
+)
+
+// getCause names the step at which the slot failed or was slowest, and the conditions that the history shows during it.
+func (r *SlotResult) getCause() webpage.Cause {
+	cause := r.findSlowStep()
+	var details []string
+	if cause.Detail != "" {
+		details = append(details, cause.Detail)
+	}
+	if faults := r.faultCounts.String(); faults != "" {
+		details = append(details, faults)
+	}
+	if link := r.fullestLink; r.OverBudget {
+		details = append(details, fmt.Sprintf("link of controller %d over its budget (%d of %d datagrams)", link.controller, link.datagrams, link.budget))
+	}
+	if r.LostDatagrams > 0 {
+		details = append(details, webpage.FormatCount(r.LostDatagrams, "datagram")+" lost")
+	}
+	if r.host.maxDelay >= notableHostDelay {
+		details = append(details, "the host ran up to "+webpage.FormatDuration(r.host.maxDelay)+" late")
+	}
+	cause.Detail = strings.Join(details, "; ")
+	return cause
+}
+
+func (r *SlotResult) findSlowStep() webpage.Cause {
+	arrivals := fmt.Sprintf("first decision at %v, controller %d at %v", r.FirstDecisionMs, r.LastController, r.DecisionMs)
+	switch {
+	case r.HealthyCount == 0:
+		return webpage.Cause{Summary: "No controller was healthy", Detail: "each had a fault in this slot or the second before"}
+	case r.State == StatePending:
+		return webpage.Cause{Summary: "No controller decided"}
+	case r.isRecovered:
+		return webpage.Cause{Summary: "Lost in an outage, and closed later by recovery"}
+	case r.State == StateRefused && r.HighestProposal.Present:
+		return webpage.Cause{Summary: "Refused, because no proposal reached the coordinators", Detail: fmt.Sprintf("controller %d had proposed", r.HighestProposal.Proposer)}
+	case r.isInterrupted:
+		return webpage.Cause{Summary: "A fault hit a controller that still lacked the decision"}
+	case !r.DecisionMs.IsFinite():
+		return webpage.Cause{Summary: "The decision did not reach a healthy controller", Detail: fmt.Sprint("controller ", r.LastController)}
+	case r.Rounds > roundsWithoutCrash:
+		return webpage.Cause{Summary: "Coordinators failed or were unreachable", Detail: fmt.Sprintf("%d rounds, %s", r.Rounds, arrivals)}
+	case r.FirstDecisionMs > deadlineMs:
+		return webpage.Cause{Summary: "The vote was late", Detail: arrivals}
+	}
+	return webpage.Cause{Summary: "Delivery to the last controller", Detail: arrivals}
+}
+
+func (c faultCounts) String() string {
+	var parts []string
+	for fault, count := range c {
+		if count > 0 {
+			parts = append(parts, webpage.FormatNumber(count)+" "+faultNames[fault])
+		}
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,104 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/lab/report/htmlreport"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+var levelsByVerdict = map[Verdict]webpage.Level{
+	VerdictViolated: webpage.LevelAlarm, VerdictIncomplete: webpage.LevelAlarm, VerdictMissed: webpage.LevelAlarm,
+	VerdictInconclusive: webpage.LevelWarning, VerdictMet: webpage.LevelGood,
+}
+
+// formatSeconds formats a time from the start of measured slot 0.
+func formatSeconds(offset time.Duration) string { return fmt.Sprintf("%.2f s", offset.Seconds()) }
+
+// newPage returns the content of report.html.
+func (m *meter) newPage(summary *Summary, rows []SlotResult) *htmlreport.Report {
+	timeline := newTimeline(m.header, rows)
+	headline, evidence := summary.describeVerdict()
+	controllers := m.finalControllers
+	if controllers == nil {
+		controllers = m.listControllers()
+	}
+	problems := dashboard.NewProblemTable(controllers)
+	problems.Title += " at the end"
+	return &htmlreport.Report{
+		VerdictTables: listPromiseTables(summary),
+		Content: webpage.Content{
+			Title: summary.Name, Subtitle: summary.describeRun(), Timeline: timeline, Figures: listPageFigures(summary, rows, &timeline),
+			Notices: []webpage.Notice{{Level: levelsByVerdict[summary.Verdict], Title: headline + ".", Text: strings.ToUpper(evidence[:1]) + evidence[1:] + "."}},
+			Tables: []webpage.Table{
+				newMissTable(&timeline), newSlowSlotTable(rows), newRecoveryTable(summary), newFaultTable(m.faults.episodes, m.firstSlot, rows),
+				problems, newLinkTable(summary.LinkClasses),
+			},
+		},
+	}
+}
+
+func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Timeline) []webpage.Figure {
+	onTime := webpage.Figure{
+		Label: "Within 150 ms", Value: webpage.FormatFraction(summary.OnTimeFraction), Level: levelsByVerdict[summary.Verdict],
+		Note: fmt.Sprintf("of %s; target 99.9%%", webpage.FormatCount(summary.getCountedSlots(), "slot")),
+	}
+	if summary.getCountedSlots() == 0 {
+		onTime.Value = "not measured"
+	}
+	if summary.Slots < summary.PlannedSlots {
+		onTime.Note = fmt.Sprintf("of only %s slots; %s were planned", webpage.FormatNumber(summary.getCountedSlots()), webpage.FormatNumber(summary.PlannedSlots))
+	}
+	return []webpage.Figure{
+		onTime,
+		{
+			Label: "Decision, p99.9", Value: summary.DecisionMs.P999.String(), Level: webpage.GetLevelIf(summary.DecisionMs.P999 > deadlineMs, webpage.LevelAlarm),
+			Note: fmt.Sprintf("median %v, max %v", summary.DecisionMs.P50, summary.DecisionMs.Max),
+		},
+		{
+			Label: "Longest run of misses", Value: webpage.FormatCount(summary.LongestMissRun, "slot"),
+			Note: webpage.FormatDuration(time.Duration(summary.LongestMissRun)*model.SlotDuration) + "; " + webpage.FormatNumber(summary.MissedSlots) + " missed in all",
+		},
+		{
+			Label: fmt.Sprint("Known to depth ", timeline.Depth), Value: webpage.FormatFraction(summary.KnownFraction),
+			Note: webpage.FormatFraction(summary.AppliedFraction) + " applied at the slot's end",
+		},
+		newActionFigure(summary),
+		{
+			Label: "Outputs valid", Value: webpage.FormatFraction(summary.ValidFraction),
+			Note: fmt.Sprintf("of healthy time; they differed for %v", summary.OutputMismatchMs.Total),
+		},
+		{
+			Label: "Calls per slot", Value: webpage.FormatNumber(int64(summary.CallsPerSlot.Mean + 0.5)),
+			Note: fmt.Sprintf("(d+1)(n-2) = %s; in %s", webpage.FormatNumber(timeline.CallBound), webpage.FormatCount(int64(summary.DatagramsPerSlot.Mean+0.5), "datagram")),
+		},
+		newBusiestLinkFigure(summary, rows),
+	}
+}
+
+// newBusiestLinkFigure shows the link that used the highest share of its budget.
+func newBusiestLinkFigure(summary *Summary, rows []SlotResult) webpage.Figure {
+	figure := webpage.Figure{Label: "Busiest link and its budget", Value: "not measured", Level: webpage.GetLevelIf(summary.OverBudgetSlots > 0, webpage.LevelWarning)}
+	var fullest linkLoad
+	for index := range rows {
+		if fullest.keepFuller(rows[index].fullestLink) {
+			figure.Value = fmt.Sprintf("%s of %s", webpage.FormatNumber(fullest.datagrams), webpage.FormatNumber(fullest.budget))
+			figure.Note = fmt.Sprintf("datagrams, controller %d in slot %d; %s over budget", fullest.controller, index, webpage.FormatCount(summary.OverBudgetSlots, "slot"))
+		}
+	}
+	return figure
+}
+
+func newActionFigure(summary *Summary) webpage.Figure {
+	if summary.OutputChanges == 0 {
+		return webpage.Figure{Label: "Outputs changed, p99.9", Value: "no change"}
+	}
+	return webpage.Figure{
+		Label: "Outputs changed, p99.9", Value: summary.ActionMs.P999.String(),
+		Note: fmt.Sprintf("median %v, over %s", summary.ActionMs.P50, webpage.FormatCount(summary.OutputChanges, "change")),
+	}
+}

@@ -1,0 +1,166 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+const (
+	maxTableRows  = 25
+	slowSlotCount = 10
+)
+
+// listHighest returns the count items with the highest keys, in their original order.
+func listHighest[Item any, Key cmp.Ordered](items []Item, count int, getKey func(*Item) Key) []Item {
+	indexes := make([]int, len(items))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(getKey(&items[b]), getKey(&items[a])), a-b) })
+	var highest []Item
+	for _, index := range slices.Sorted(slices.Values(indexes[:min(count, len(indexes))])) {
+		highest = append(highest, items[index])
+	}
+	return highest
+}
+
+func newSlotRow(index int64, cells ...string) webpage.Row {
+	return webpage.Row{Cells: append([]string{fmt.Sprint(index), formatSeconds(model.Slot(index).GetStart())}, cells...), SlotIndex: &index}
+}
+
+func newMissTable(timeline *webpage.Timeline) webpage.Table {
+	var runs []webpage.MissRun
+	for index := range timeline.Slots {
+		if slot := &timeline.Slots[index]; slot.Outcome.IsLate() {
+			runs = webpage.AppendMiss(runs, model.Slot(index), slot.Cause)
+		}
+	}
+	table := webpage.Table{ID: "misses", Title: "Missed slots", Note: "Consecutive misses with one cause share a row.", Columns: []string{"First slot", "Time", "Slots", "Cause"}}
+	if len(runs) == 0 {
+		table.Note = "None."
+	} else if len(runs) > maxTableRows {
+		table.Note += fmt.Sprintf(" These are the %d longest of %s rows; slots.csv has every slot.", maxTableRows, webpage.FormatNumber(len(runs)))
+	}
+	for _, run := range listHighest(runs, maxTableRows, (*webpage.MissRun).GetLength) {
+		table.Rows = append(table.Rows, newSlotRow(int64(run.FirstSlot), webpage.FormatNumber(run.GetLength()), run.Cause.String()))
+	}
+	return table
+}
+
+// newSlowSlotTable omits the slots without a finite latency, of which one outage would fill the table.
+func newSlowSlotTable(rows []SlotResult) webpage.Table {
+	table := webpage.Table{
+		ID: "slowest", Title: "Slowest slots", Columns: []string{"Slot", "Time", "Latency", "Cause"},
+		Note: "Of those that every healthy controller decided. gridpact sim --trace-slot takes these numbers.",
+	}
+	getLatency := func(row *SlotResult) Milliseconds {
+		if !row.DecisionMs.IsFinite() {
+			return -never
+		}
+		return row.DecisionMs
+	}
+	slowest := listHighest(rows, slowSlotCount, getLatency)
+	slices.SortStableFunc(slowest, func(a, b SlotResult) int { return cmp.Compare(b.DecisionMs, a.DecisionMs) })
+	for _, row := range slowest {
+		if row.DecisionMs.IsFinite() {
+			pageRow := newSlotRow(row.Index, row.DecisionMs.String(), row.getCause().String())
+			pageRow.Level = webpage.GetLevelIf(row.isMiss(), webpage.LevelAlarm)
+			table.Rows = append(table.Rows, pageRow)
+		}
+	}
+	return table
+}
+
+func newLinkTable(classes []LinkClass) webpage.Table {
+	table := webpage.Table{
+		ID: "links", Title: "Links", Note: "Each row covers the controllers that start the run on that link.",
+		Columns: []string{"Link", "Controllers", "Within 150 ms", "Decision, p99.9", "Outputs valid", "Bytes per slot"},
+	}
+	for _, class := range classes {
+		table.Rows = append(table.Rows, webpage.Row{Cells: []string{
+			fmt.Sprintf("%g kbit/s, %g+%g ms, %g%% loss, budget %d", class.RateKbitPerSecond, class.DelayMs, class.JitterMs, class.LossPercent, class.BudgetPerSlot),
+			webpage.FormatNumber(class.Controllers), webpage.FormatFraction(class.OnTimeFraction), class.DecisionMs.P999.String(),
+			webpage.FormatFraction(class.ValidFraction), webpage.FormatNumber(int64(class.BytesPerSlot + 0.5)),
+		}})
+	}
+	return table
+}
+
+func newRecoveryTable(summary *Summary) webpage.Table {
+	recovery := &summary.Recovery
+	table := webpage.Table{ID: "recovery", Title: "Recovery times", Note: "No fault was repaired during the run.", Columns: []string{"From", "Until", "Longest"}}
+	addRow := func(cells ...string) {
+		table.Note, table.Rows = "A wait that a new fault or the run's end cut short counts up to there.", append(table.Rows, webpage.Row{Cells: cells})
+	}
+	if recovery.RepairToService > 0 {
+		addRow("A repair", "every healthy controller has depth 1 of a later slot", recovery.RepairToService.String())
+	}
+	if recovery.Restarts > 0 {
+		restarts := fmt.Sprintf("A restart (%s in all)", webpage.FormatNumber(recovery.Restarts))
+		addRow(restarts, "the controller has a current decision", recovery.RestartToDecision.String())
+		addRow(restarts, "the controller is live", recovery.RestartToLive.String())
+	}
+	return table
+}
+
+func (e *faultEpisode) describeRecovery() string {
+	switch pendingCount := len(e.controllers) - e.recoveredCount; {
+	case !e.fault.AffectsHealth() || e.activeCount == len(e.controllers):
+		return "–"
+	case pendingCount == 0:
+		return webpage.FormatDuration(e.longestRecovery)
+	case e.recoveredCount == 0:
+		return "not before another fault or the run's end"
+	default:
+		return fmt.Sprintf("%s; %d not before another fault or the run's end", webpage.FormatDuration(e.longestRecovery), pendingCount)
+	}
+}
+
+func newFaultTable(episodes []*faultEpisode, firstSlot model.Slot, rows []SlotResult) webpage.Table {
+	const maxIDRanges = 6
+	// missTotals[i] counts the misses before rows[i].
+	missTotals := make([]int64, len(rows)+1)
+	for index := range rows {
+		missTotals[index+1] = missTotals[index] + countFlag(rows[index].isMiss())
+	}
+	countMissesBefore := func(slot model.Slot) int64 { return missTotals[min(max(slot-firstSlot, 0), model.Slot(len(rows)))] }
+	countMisses := func(episode *faultEpisode) int64 {
+		end := episode.end + healthDelay
+		if episode.activeCount > 0 {
+			end = model.Never
+		}
+		return countMissesBefore(model.GetSlot(end)+1) - countMissesBefore(model.GetSlot(episode.start))
+	}
+	table := webpage.Table{
+		ID: "faults", Title: "Faults", Columns: []string{"Time", "Fault", "Controllers", "Lasted", "Lease after the repair", "Misses"},
+		Note: "Misses are those from the fault's start until 1 s after its end, whatever their cause.",
+	}
+	if len(episodes) == 0 {
+		table.Note = "None."
+	} else if len(episodes) > maxTableRows {
+		table.Note += fmt.Sprintf(" These are the %d of %s faults with the most misses, then the slowest recovery. The chart has all.", maxTableRows, webpage.FormatNumber(len(episodes)))
+	}
+	getSeverity := func(episode **faultEpisode) time.Duration {
+		return time.Duration(countMisses(*episode))*time.Minute + min((*episode).longestRecovery, time.Minute)
+	}
+	for _, episode := range listHighest(episodes, maxTableRows, getSeverity) {
+		duration := "to the end"
+		if episode.activeCount == 0 {
+			duration = webpage.FormatDuration(episode.end - episode.start)
+		}
+		row := webpage.Row{Cells: []string{
+			formatSeconds(episode.start - firstSlot.GetStart()), webpage.FormatNumber(len(episode.controllers)) + " " + faultNames[episode.fault],
+			webpage.FormatIDs(slices.Sorted(slices.Values(episode.controllers)), maxIDRanges), duration, episode.describeRecovery(), webpage.FormatNumber(countMisses(episode)),
+		}}
+		if index := int64(model.GetSlot(episode.start) - firstSlot); index >= 0 && index < int64(len(rows)) {
+			row.SlotIndex = &index
+		}
+		table.Rows = append(table.Rows, row)
+	}
+	return table
+}

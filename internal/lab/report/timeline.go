@@ -1,0 +1,76 @@
+package report
+
+import (
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/plan/bounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+// outputSample is the output of most running controllers in the middle of a slot, away from the boundaries at which it changes.
+type outputSample struct {
+	slot model.Slot
+	// kilowatts is nil if no controller ran.
+	kilowatts *int64
+}
+
+// sampleOutput must be called before each record from the middle of the present slot on, and at the slot's end.
+func (m *meter) sampleOutput() {
+	if m.outputSample.slot == m.presentSlot {
+		return
+	}
+	m.outputSample = outputSample{slot: m.presentSlot}
+	countsByOutput, mostCommon := map[uint32]int{}, uint32(0)
+	for id := range m.controllers {
+		if kilowatts := m.outputs.outputs[id].Kilowatts; m.controllers[id].isRunning {
+			if countsByOutput[kilowatts]++; countsByOutput[kilowatts] > countsByOutput[mostCommon] {
+				mostCommon = kilowatts
+			}
+		}
+	}
+	if len(countsByOutput) > 0 {
+		m.outputSample.kilowatts = new(int64(mostCommon))
+	}
+}
+
+func (r *SlotResult) convertToPageSlot() webpage.Slot {
+	slot := webpage.Slot{
+		Outcome: webpage.OutcomeOnTime, OutputKilowatts: r.sampledKilowatts, KnownDepth: r.KnownDepth, Rounds: r.Rounds,
+		Calls: r.Calls, Datagrams: r.Datagrams, LinkDatagrams: r.fullestLink.datagrams, LinkBudget: r.fullestLink.budget,
+	}
+	switch {
+	case r.isMiss():
+		slot.Outcome, slot.Cause = webpage.OutcomeMiss, r.getCause()
+	case r.isLate():
+		slot.Outcome, slot.Cause = webpage.OutcomeLateWithoutProposal, r.getCause()
+		slot.Cause.Summary += " (slot without a proposal)"
+	case !r.isCounted():
+		slot.Outcome, slot.Cause = webpage.OutcomeNoProposal, webpage.Cause{Summary: "No healthy controller proposed"}
+	}
+	if r.Decision.Present {
+		slot.SetpointKilowatts = new(int64(r.Decision.Kilowatts))
+	}
+	if r.DecisionMs.IsFinite() {
+		slot.DecisionMs = new(float64(r.DecisionMs))
+	}
+	if r.faultCounts != (faultCounts{}) {
+		slot.FaultCounts = new(r.faultCounts)[:]
+	}
+	return slot
+}
+
+// newTimeline requires consecutive rows.
+func newTimeline(header *history.Header, rows []SlotResult) webpage.Timeline {
+	cluster := &header.Cluster
+	timeline := webpage.Timeline{
+		Slots: make([]webpage.Slot, len(rows)), ClusterWide: true, Depth: cluster.Depth, MaxFaults: cluster.MaxFaults,
+		CallBound: bounds.GetGossipCalls(cluster.GetSize(), cluster.Depth), FaultNames: faultNames[:],
+	}
+	for index := range rows {
+		timeline.Slots[index] = rows[index].convertToPageSlot()
+	}
+	if len(rows) > 0 {
+		timeline.FirstSlot = rows[0].Slot
+	}
+	return timeline
+}

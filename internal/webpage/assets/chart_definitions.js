@@ -1,0 +1,117 @@
+// What each chart shows.
+
+/** The values of Outcome in timeline.go. */
+const outcomes = { unknown: 0, onTime: 1, miss: 2, noProposal: 3, lateWithoutProposal: 4 };
+
+/** @param {EncodedSlot} encoded */
+function decodeSlot([outcome, setpointKilowatts, outputKilowatts, decisionMs, knownDepth, rounds, calls, datagrams, linkDatagrams, linkBudget, cause, faultCounts]) {
+  return { outcome, setpointKilowatts, outputKilowatts, decisionMs, knownDepth, rounds, calls, datagrams, linkDatagrams, linkBudget, cause, faultCounts };
+}
+
+/** @typedef {ReturnType<typeof decodeSlot>} Slot */
+
+/**
+ * @typedef {object} SeriesDefinition
+ * @property {string} [label] The text in the legend.
+ * @property {keyof typeof pathBuilders} shape
+ * @property {string} color The name of a CSS variable.
+ * @property {(slot: Slot) => number | null} getValue
+ */
+
+/**
+ * @typedef {object} ChartDefinition
+ * @property {string} id
+ * @property {string} title
+ * @property {string} note
+ * @property {SeriesDefinition[]} series
+ * @property {(slot: Slot) => string} formatValue
+ * @property {boolean} [isWide]
+ * @property {boolean} [hasIntegerTicks]
+ * @property {{ value: number, label: string }} [limit] A horizontal line, which the y axis always includes.
+ * @property {number} [minimumTop] The least upper end of the y axis.
+ */
+
+/** @param {number | null} kilowatts */
+function convertToMegawatts(kilowatts) {
+  return kilowatts === null ? null : kilowatts / 1000;
+}
+
+/**
+ * @param {Timeline} timeline
+ * @returns {ChartDefinition[]}
+ */
+function listServiceCharts({ cluster_wide: isClusterWide }) {
+  // One outage would otherwise flatten every other slot against the axis.
+  const latencyCapMs = 2 * deadlineMs;
+  /** @param {Slot} slot */
+  const getCappedLatency = (slot) => Math.min(slot.decisionMs ?? Infinity, latencyCapMs);
+  return [
+    {
+      id: "output", title: "Load to shed, MW", isWide: true,
+      note: `${isClusterWide ? "The output of most running controllers" : "This controller's output"}. A slot without a setpoint keeps the output.`,
+      series: [
+        { label: "setpoint", shape: "segments", color: "setpoint", getValue: (slot) => convertToMegawatts(slot.setpointKilowatts) },
+        { label: "output", shape: "line", color: "series", getValue: (slot) => convertToMegawatts(slot.outputKilowatts) },
+      ],
+      formatValue: (slot) => `output ${formatQuantity(slot.outputKilowatts, "kW", "unknown")}, setpoint ${formatQuantity(slot.setpointKilowatts, "kW", "none")}`,
+    },
+    {
+      id: "latency", title: "Decision latency, ms", isWide: true,
+      note: `Until ${isClusterWide ? "the last healthy controller" : "this controller"} has the decision; clipped at ${latencyCapMs}.`,
+      series: [
+        { shape: "line", color: "series", getValue: (slot) => (slot.decisionMs === null ? null : getCappedLatency(slot)) },
+        { label: "late, without a proposal", shape: "dots", color: "muted", getValue: (slot) => (slot.outcome === outcomes.lateWithoutProposal ? getCappedLatency(slot) : null) },
+        { label: "miss", shape: "dots", color: "alarm", getValue: (slot) => (slot.outcome === outcomes.miss ? getCappedLatency(slot) : null) },
+      ],
+      limit: { value: deadlineMs, label: `limit ${deadlineMs} ms` },
+      formatValue: (slot) => formatQuantity(slot.decisionMs, "ms", slot.outcome === outcomes.miss ? "miss" : "unknown"),
+    },
+  ];
+}
+
+/**
+ * @param {Timeline} timeline
+ * @returns {ChartDefinition}
+ */
+function getFaultChart({ fault_names: names = [], max_faults: maxFaults }) {
+  return {
+    id: "faults", title: "Controllers with a fault", note: "", isWide: true, hasIntegerTicks: true,
+    series: names.map((label, index) => ({ label, shape: "bars", color: `fault-${index}`, getValue: (slot) => slot.faultCounts?.[index] || null })),
+    limit: { value: maxFaults, label: `tolerated: ${maxFaults}` },
+    formatValue: ({ faultCounts = [] }) => faultCounts.flatMap((count, index) => (count > 0 ? [`${formatNumber(count)} ${names[index]}`] : [])).join(", ") || "none",
+  };
+}
+
+/**
+ * @param {(slot: Slot) => number} getCount 0 is unknown.
+ * @returns {Pick<ChartDefinition, "series" | "formatValue" | "hasIntegerTicks">}
+ */
+function defineCountSeries(getCount) {
+  return { series: [{ shape: "line", color: "series", getValue: (slot) => getCount(slot) || null }], formatValue: (slot) => formatCount(getCount(slot)), hasIntegerTicks: true };
+}
+
+/**
+ * @param {Timeline} timeline
+ * @returns {ChartDefinition[]}
+ */
+function listChartDefinitions(timeline) {
+  const { cluster_wide: isClusterWide, call_bound: callBound } = timeline;
+  return [
+    ...listServiceCharts(timeline),
+    ...(isClusterWide ? [getFaultChart(timeline)] : []),
+    { id: "rounds", title: "Rounds", note: "2 without a crash.", minimumTop: 3, ...defineCountSeries((slot) => slot.rounds) },
+    {
+      id: "depth", title: "Knowledge depth", note: "1: all have it. 2: all know that.", minimumTop: timeline.depth, hasIntegerTicks: true,
+      series: [{ shape: "line", color: "good", getValue: (slot) => slot.knownDepth }], formatValue: (slot) => String(slot.knownDepth),
+    },
+    {
+      id: "calls", title: "Calls", note: "Whole cluster, per slot.", limit: { value: callBound, label: `(d+1)(n-2) = ${formatNumber(callBound)}` },
+      ...defineCountSeries((slot) => slot.calls), formatValue: (slot) => `${formatCount(slot.calls)}; datagrams ${formatCount(slot.datagrams)}`,
+    },
+    ...(isClusterWide ? [{
+      id: "link", title: "Busiest link, %", note: "Datagrams in one direction.", limit: { value: 100, label: "its budget" },
+      ...defineCountSeries((slot) => 100 * slot.linkDatagrams / slot.linkBudget),
+      formatValue: (/** @type {Slot} */ slot) => (slot.linkBudget > 0 ? `${formatNumber(slot.linkDatagrams)} of ${formatNumber(slot.linkBudget)}` : "unknown"),
+    }] : []),
+  ];
+}
