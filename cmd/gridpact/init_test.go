@@ -24,11 +24,11 @@ func initializeCluster(t *testing.T, flags string, substrings ...string) *config
 	return loaded
 }
 
-// writeTieredInventory lists 40 sites in 4 zones. Every second one has a 64 kbit/s channel.
+// writeTieredInventory lists 40 sites in 4 zones. Every second one has a link that cannot carry an acceptor.
 func writeTieredInventory(t *testing.T) string {
 	content := "name,address,zone,link,rate_kbit_s,budget_per_slot,sheddable_kw\n"
 	for id := range 40 {
-		content += fmt.Sprintf("site %d,10.0.0.%d,zone %d,%s,100\n", id, id+1, id/10, []string{"channel,64,16", ",,"}[id%2])
+		content += fmt.Sprintf("site %d,10.0.0.%d,zone %d,%s,100\n", id, id+1, id/10, []string{"channel,768,20", ",,"}[id%2])
 	}
 	path := filepath.Join(t.TempDir(), "inventory.csv")
 	testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))

@@ -16,6 +16,7 @@ const (
 	FindingBeyondProtocol FindingCode = "beyond_protocol"
 	FindingBudgetTooSmall FindingCode = "budget_too_small"
 	FindingLateDepth1     FindingCode = "late_depth_1"
+	FindingBrokenPromise  FindingCode = "broken_promise"
 	FindingNeverLive      FindingCode = "never_live"
 )
 
@@ -50,6 +51,9 @@ func (p *Plan) checkPredictions(isWithinRoofline bool) {
 	}
 	if count := p.Quiet.OverBudgetSlots + p.Calm.OverBudgetSlots + p.Storm.OverBudgetSlots; count > 0 {
 		p.addFinding(FindingBudgetTooSmall, "A link exceeded its budget_per_slot in %d simulated slots. Raise the budget, or lower max_faults.", count)
+	}
+	if count := p.Quiet.ViolationCount + p.Calm.ViolationCount + p.Storm.ViolationCount; count > 0 {
+		p.addFinding(FindingBrokenPromise, "The checker found %d violations in the simulations. Use `gridpact sim` with these links to see them.", count)
 	}
 	if float64(p.Calm.Depth1Ms) > slotMs {
 		p.addFinding(FindingLateDepth1, "Depth 1 takes %v, longer than the %.0f ms slot: outputs change more than one slot after the cut-off.", p.Calm.Depth1Ms, slotMs)

@@ -60,7 +60,7 @@ type Plan struct {
 
 // Options configures the simulations. The zero value takes a few seconds for 1,000 controllers.
 type Options struct {
-	// SlotCount is the number of measured slots of each run, or 0 for a count that falls with the cluster size.
+	// SlotCount is the number of measured slots of the storm, or 0 for a count that falls with the cluster size.
 	SlotCount int
 	Seed      int64
 	// LinkNames labels the link classes. It can be nil.
@@ -84,7 +84,7 @@ func Predict(ctx context.Context, cluster model.Cluster, options Options) (*Plan
 		plan.addFinding(FindingBudgetTooSmall, "The links cannot carry the committee: %v.", err)
 		return plan, nil
 	}
-	predictions, err := predictWorkloads(ctx, &cluster, options, newQuietScenario, newCalmScenario, newStormScenario)
+	predictions, err := predictWorkloads(ctx, &cluster, options, newStormScenario, newQuietScenario, newCalmScenario)
 	if errors.Is(err, errNeverLive) {
 		plan.addFinding(FindingNeverLive, "No prediction: %v.", err)
 		return plan, nil
@@ -92,7 +92,7 @@ func Predict(ctx context.Context, cluster model.Cluster, options Options) (*Plan
 	if err != nil {
 		return nil, err
 	}
-	plan.Quiet, plan.Calm, plan.Storm = predictions[0], predictions[1], predictions[2]
+	plan.Storm, plan.Quiet, plan.Calm = predictions[0], predictions[1], predictions[2]
 	plan.Traffic = plan.Calm.Traffic
 	plan.checkPredictions(isWithinRoofline)
 	return plan, nil
@@ -105,7 +105,7 @@ func predictWorkloads(ctx context.Context, cluster *model.Cluster, options Optio
 	for index, newScenario := range workloads {
 		permits <- struct{}{}
 		runs.Go(func() {
-			predictions[index], failures[index] = predictScenario(ctx, newScenario(cluster, options))
+			predictions[index], failures[index] = predictScenario(ctx, newScenario(cluster, options), options.LinkNames)
 			<-permits
 		})
 	}

@@ -8,25 +8,29 @@ import (
 )
 
 const (
-	// defaultControllerSlots is the product of cluster size and slot count, to which the time of a run is proportional.
+	// defaultControllerSlots is the product of the cluster size and the storm's slot count, to which the time of a plan is proportional.
 	defaultControllerSlots = 120_000
+	maxDefaultSlotCount    = 2000
 	// MinSlotCount includes each fault of the storm once.
-	MinSlotCount        = 48
-	maxDefaultSlotCount = 2000
+	MinSlotCount = 48
+	// faultFreeSlotDivisor shortens the runs without faults, whose slots differ less.
+	faultFreeSlotDivisor = 4
 )
 
 // workload returns one of the scenarios that a plan simulates.
 type workload func(*model.Cluster, Options) *scenario.Scenario
 
+func getStormSlotCount(cluster *model.Cluster, options Options) int {
+	return cmp.Or(options.SlotCount, min(max(defaultControllerSlots/cluster.GetSize(), MinSlotCount), maxDefaultSlotCount))
+}
+
 // newCalmScenario has no faults, and a fresh proposal from every controller in each slot.
 func newCalmScenario(cluster *model.Cluster, options Options) *scenario.Scenario {
-	slotCount := cmp.Or(options.SlotCount, min(max(defaultControllerSlots/cluster.GetSize(), MinSlotCount), maxDefaultSlotCount))
-	source := scenario.New(cluster.GetSize(), cluster.MaxFaults, slotCount)
-	source.Seed, source.Depth, source.Zones = options.Seed, cluster.Depth, min(scenario.ReferenceZones, cluster.GetSize())
-	link := convertLink(cluster.Link)
-	source.Link = scenario.Link{
-		RateKbitPerSecond: &link.RateKbitPerSecond, DelayMs: &link.DelayMs, JitterMs: &link.JitterMs, LossPercent: &link.LossPercent, BudgetPerSlot: &link.BudgetPerSlot,
-	}
+	// Caps and restoration rules would hide changes of the output, on which the action latency is measured.
+	unlimited := *cluster
+	unlimited.MaxSetpointKilowatts, unlimited.Policy = model.DefaultMaxSetpointKilowatts, model.Policy{ConfirmationCount: cluster.Policy.ConfirmationCount}
+	source := scenario.NewForCluster(unlimited, max(getStormSlotCount(cluster, options)/faultFreeSlotDivisor, MinSlotCount))
+	source.Seed = options.Seed
 	return source
 }
 
@@ -35,17 +39,20 @@ func getProposerCount(cluster *model.Cluster) int {
 	return min(cluster.GetSize(), max(model.MaxConfirmationCount, cluster.GetSize()/10))
 }
 
-// newQuietScenario has no faults, and standing proposals that seldom change.
+// newQuietScenario has no faults, and standing proposals that change about once a minute.
 func newQuietScenario(cluster *model.Cluster, options Options) *scenario.Scenario {
 	source := newCalmScenario(cluster, options)
-	source.Proposals.Pattern = scenario.PatternStanding
+	proposals := &source.Proposals
+	proposals.Pattern, proposals.PerSlot, proposals.StageCount, proposals.MeanHoldSlots = scenario.PatternStages, getProposerCount(cluster), 4, 240
 	return source
 }
 
 // newStormScenario scales the faults of scenarios/storm.yaml to max_faults, and starts them at slot 0.
 func newStormScenario(cluster *model.Cluster, options Options) *scenario.Scenario {
 	source := newCalmScenario(cluster, options)
-	source.Proposals.Pattern, source.Proposals.PerSlot = scenario.PatternZipf, getProposerCount(cluster)
+	source.Slots = getStormSlotCount(cluster, options)
+	// Draws repeat, so confirmation needs more of them for a setpoint in nearly every slot.
+	source.Proposals.Pattern, source.Proposals.PerSlot = scenario.PatternZipf, getProposerCount(cluster)*max(cluster.Policy.ConfirmationCount, 1)
 	newRecurringFault := func(action scenario.Action, target scenario.Target, atSlot, everySlots int, durationMs float64) scenario.Fault {
 		return scenario.Fault{
 			AtSlot: atSlot, OffsetMs: scenario.Drawable[float64]{Random: true}, Action: action, Target: &target, EverySlots: &everySlots, DurationMs: &durationMs,
