@@ -3,6 +3,8 @@
 `gridpact plan` must be within 15% of the simulator, answer at once for 10,000 controllers, and stay right while the
 engine's timeouts are tuned. All figures here are simulated.
 
+The sections up to "The roofline" describe the analytic model, last present at 9b27cf8. "Simulating instead" says why it was replaced.
+
 ## Options
 
 | Option | Outcome |
@@ -56,3 +58,14 @@ proposal and took a third round. Without those slots p99.9 was 171, 105 and 176 
 Collect + propose + vote + spread with 64-byte datagrams is 88 ms. The engine's calm p50 is 86 ms, so that sum was no
 limit: real datagrams have 55 bytes, and votes return while proposals are still being sent. With both it is 79 ms. Even
 that assumes three phases, so "impossible for any protocol" is claimed only from the floor, one bare broadcast.
+
+## Simulating instead
+
+Links per controller, trunks and a new broadcast would each have needed their own terms in the model. It already missed p99.9 by up to 55% on
+slow links, and could not foresee a cluster that never becomes live. The plan now runs the engine: a quiet day, a day on which all
+propose, and a storm. That removed about 350 lines of model, and gave up the instant answer and a real p99.9 for large clusters.
+
+- With the datagram hook, the simulator ran on one goroutine: 10.6 s for three runs of 120 slots at 1,000 controllers. The hook is called between
+  windows, so the shards can run in parallel. With that, and 48 slots for the runs without faults, it took 5.4 s.
+- Removing the loss from `calm`, as the model did, would merge link classes that differ only in loss. It now has the declared loss.
+- A restoration policy hides output changes, so the runs drop it.

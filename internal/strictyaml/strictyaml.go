@@ -74,9 +74,9 @@ func parseDocument(content []byte) (*yaml.Node, error) {
 	if err := parser.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, ErrEmpty
 	} else if err != nil && bytes.Contains(content, []byte("\n\t")) {
-		return nil, fmt.Errorf("%.300s; a line starts with a tab, expected spaces", err)
+		return nil, fmt.Errorf("%.300s; a line starts with a tab, expected spaces", err.Error())
 	} else if err != nil {
-		return nil, fmt.Errorf("%.300s", err)
+		return nil, fmt.Errorf("%.300s", err.Error())
 	}
 	// A file may end with a document separator.
 	err = parser.Decode(&second)
