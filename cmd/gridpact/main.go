@@ -40,6 +40,7 @@ func listCommands() []*cobra.Command {
 		newUnblockCommand(),
 		newStatusCommand(),
 		newWatchCommand(),
+		newAuditCommand(),
 		newSlotsCommand(),
 		newRecordCommand(),
 		newSimCommand(),

@@ -45,6 +45,10 @@ func (s *service) newBlockHandler(kind model.CommandKind) http.HandlerFunc {
 }
 
 func (s *service) executeCommand(request *http.Request, command model.Command) (client.CommandResult, error) {
+	// A parameter that limits the command must not be ignored.
+	if query := request.URL.RawQuery; query != "" {
+		return client.CommandResult{}, jsonreply.NewError(http.StatusBadRequest, "query=%.80q, expected none", query)
+	}
 	command.Source = getSource(request)
 	admission.LeaveLane(request)
 	admission.PinConnection(request)

@@ -82,6 +82,20 @@ func TestEventEncoding(t *testing.T) {
 	}
 }
 
+func TestOutputEventsAreOptionalAndHideShadowedLoad(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.UpdateConfiguration(func(configuration *backend.Configuration) { configuration.Cluster.Policy.IsShadow = true })
+	f.backend.SetOutput(model.Actuation{Slot: currentSlot - 1, Kilowatts: 9, Armed: true})
+	f.publishEvents(model.Event{Kind: model.EventApplied, Slot: currentSlot, Decision: model.Decision{HasOutput: true, OutputKilowatts: 7}})
+	if event := f.collectEvents(client.WatchOptions{Replay: true}, 1)[0]; event.Type != client.EventApplied || *event.SetpointKilowatts != 0 || *event.IntendedKilowatts != 7 {
+		t.Errorf("event=%+v, expected applied with 0 kW for equipment and 7 kW intended", event)
+	}
+	event := f.collectEvents(client.WatchOptions{Replay: true, IncludeOutput: true}, 1)[0]
+	if event.Type != client.EventOutput || !*event.Armed || event.Output.Valid || *event.Output.SetpointKilowatts != 0 || *event.Output.IntendedKilowatts != 9 {
+		t.Errorf("event=%+v, expected an armed, invalid output with 0 kW for equipment and 9 kW intended", event)
+	}
+}
+
 func TestStreamResumesAndReportsLoss(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.publishDecisions(1, 3)

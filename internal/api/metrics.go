@@ -47,6 +47,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addCountedOut(&configuration.Cluster, c.events.getCountedOut())
 	sink.addLink(status.Link)
 	sink.addAccess(c.service)
+	sink.addAuditHealth(c.backend.GetAuditLog().GetHealth())
 	sink.addCounters(status.Counters)
 	sink.addHost(status.Host)
 	sink.addGauge("controllers", "Configured controllers.", float64(configuration.Cluster.GetSize()))

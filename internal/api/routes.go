@@ -68,6 +68,7 @@ func (s *service) newHandler() http.Handler {
 	mux.Handle("/v1/slots/{slot}", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getSlot)))
 	mux.Handle("/v1/slots", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listSlots)))
 	mux.Handle("/v1/history", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getHistory)))
+	mux.Handle("/v1/audit", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listAuditEntries)))
 	mux.Handle("/v1/cluster", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getCluster)))
 	mux.Handle("/dashboard/snapshot", s.newLaneRoute(readLane, page))
 	mux.Handle("/{$}", s.newLaneRoute(readLane, page))

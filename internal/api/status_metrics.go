@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -90,6 +91,11 @@ func (s metricSink) addAccess(server *service) {
 	if current := server.credentials.current.Load(); current.certificate != nil {
 		s.addGauge("tls_certificate_expiry_timestamp_seconds", "Earliest expiry in the API's certificate chain, as Unix time.", float64(current.notAfter.Unix()))
 	}
+}
+
+func (s metricSink) addAuditHealth(health auditlog.Health) {
+	s.addFlag("audit_write_failed", "1 while the audit log cannot be written.", health.WriteError != nil, nil)
+	s.addCounter("audit_dropped_entries_total", "Audit entries that were lost because the disk did not take them in time.", health.DroppedCount, nil)
 }
 
 func (s metricSink) addCounters(counters model.Counters) {

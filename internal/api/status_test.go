@@ -5,10 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -20,39 +18,10 @@ func fenceController(state *backendtest.State) {
 	state.Status.PeerProblems = []model.PeerProblem{{ID: 3, Reason: "silent"}, {ID: 900, Reason: "other key"}}
 }
 
-// setEmergency gives the backend sheddable loads, every kind of shedding state, and a mark that counts out controllers 0 and 3.
-func (f *fixture) setEmergency(isShadow bool) {
-	f.backend.UpdateConfiguration(func(configuration *backend.Configuration) {
-		configuration.Cluster.Policy = model.Policy{IsShadow: isShadow, SheddableKilowatts: []uint32{1000, 2000, 3000, 4000}}
-	})
-	f.backend.UpdateState(func(state *backendtest.State) {
-		status, scheduled := &state.Status, model.GetReferenceLink()
-		scheduled.RateKbitPerSecond = 256
-		status.Roles, status.ActionDelay, status.Counters.ConflictingDecisions = []model.Role{model.RoleRelay}, 2, 3
-		status.Host = model.HostStatus{
-			Problems: []model.HostProblem{{Kind: model.HostProblemClockRate, Reason: "fast"}}, UnsentDatagrams: 1, UnreadDatagrams: 2, DuplicateIDDatagrams: 3, ClockRatePPM: 500,
-			Usage: model.Usage{
-				Today: model.ByteCounts{Sent: 1, Received: 2}, Yesterday: model.ByteCounts{Sent: 3, Received: 4},
-				ThisMonth: model.ByteCounts{Sent: 5, Received: 6}, LastMonth: model.ByteCounts{Sent: 7, Received: 8},
-			},
-		}
-		status.Link = model.LinkStatus{Declared: model.GetReferenceLink(), Scheduled: scheduled, MeasuredRoundTrip: 31 * time.Millisecond, MeasuredRateKbitPerSecond: 300, MeasuredLossPercent: 1.5}
-		status.Output = model.Actuation{
-			Slot: currentSlot - 2, Kilowatts: 700, KnownDepth: 1, Armed: true, Valid: true, ValidUntil: (currentSlot + 1).GetStart(), ChangedAt: (currentSlot - 40).GetStart(),
-		}
-		status.Shedding = model.SheddingStatus{
-			Setpoint: model.Proposal{Kilowatts: 100, Proposer: 2, Present: true}, Blocked: []model.NodeID{3}, IsRestoring: true,
-			Holds: []model.Hold{{Kilowatts: 600, Owner: 0, Interface: model.InterfaceModbus, HasOwner: true}, {Kilowatts: 500, LastSlot: currentSlot + 8}},
-			Order: model.Hold{Kilowatts: 700, Owner: 1, HasOwner: true, LastSlot: currentSlot + 4}, HasOrder: true,
-		}
-	})
-	f.publishEvents(model.Event{Kind: model.EventKnown, Slot: currentSlot - 2, Depth: 1, Excluded: []model.NodeID{0, 3}})
-}
-
 func TestStatusDuringEmergency(t *testing.T) {
 	for isShadow, equipmentFields := range map[bool]string{false: `"setpoint_kw": 700, "share_kw": 140, "shadow": false`, true: `"setpoint_kw": 0, "share_kw": 0, "shadow": true`} {
 		f := startFixture(t, newOptions())
-		f.setEmergency(isShadow)
+		f.backend.SetEmergency(isShadow)
 		const linkFields = `"delay_ms": 5, "jitter_ms": 2, "loss_percent": 0.1, "budget_per_slot": 128, "overhead_bytes": 0`
 		f.assertJSON(f.sendRequest("GET", "/v1/status", ""), `{
 			"id": 1, "name": "B", "slot": 7200000000, "epoch": 1, "live": true, "armed": true, "reason": "", "voting_problem": "", "roles": ["relay"],
@@ -87,6 +56,21 @@ func TestStatusBeforeFirstOutput(t *testing.T) {
 		if !strings.Contains(body, fields) {
 			t.Errorf("body=%s, expected it to contain %s", body, fields)
 		}
+	}
+}
+
+func TestHealthFollowsLiveAndReadinessFollowsArmed(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.UpdateState(func(state *backendtest.State) { state.Status.Reason = "no certificate" })
+	f.assertJSON(f.sendRequest("GET", "/healthz", ""), `{"live": true, "armed": false, "reason": "no certificate"}`)
+	f.assertError(f.sendRequest("GET", "/readyz", ""), 503, "not armed: no certificate")
+	f.backend.UpdateState(func(state *backendtest.State) { state.Status.Reason, state.Status.Output.Armed = "", true })
+	for _, path := range []string{"/healthz", "/readyz"} {
+		f.assertJSON(f.sendRequest("GET", path, ""), `{"live": true, "armed": true}`)
+	}
+	f.backend.UpdateState(fenceController)
+	for _, path := range []string{"/healthz", "/readyz"} {
+		f.assertError(f.sendRequest("GET", path, ""), 503, "fenced: no lease")
 	}
 }
 

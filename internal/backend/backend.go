@@ -4,6 +4,7 @@ package backend
 import (
 	"context"
 
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -24,6 +25,8 @@ type Backend interface {
 	GetRecord(ctx context.Context, slot model.Slot) (model.SlotRecord, bool, error)
 	// ListHistory returns, for the slots from first to last, what GetRecord finds, and what the controller output meanwhile.
 	ListHistory(ctx context.Context, first, last model.Slot) ([]model.SlotRecord, []model.OutputSpan, error)
+	// GetAuditLog returns the log in which the backend records each proposal, withdrawal and command.
+	GetAuditLog() *auditlog.Log
 	// ObserveEvents is Hub.ObserveEvents. WatchOutput builds a subscription to output changes on it.
 	ObserveEvents(observe func(*model.Event)) (stop func())
 
@@ -33,7 +36,7 @@ type Backend interface {
 	// WithdrawProposal returns the last slot for which a proposal of source can have stood.
 	WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, error)
 	// ExecuteCommand returns the slot whose decision reflects command. If there is none
-	// within CommandTimeout, or ctx ends first, the error wraps ErrOutcomeUnknown.
+	// within CommandTimeout, the error wraps ErrOutcomeUnknown.
 	ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error)
 }
 

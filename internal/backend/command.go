@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -32,14 +31,12 @@ func (h *Hub) TrackCommand(commandID uint64) PendingCommand {
 }
 
 // WaitForDecision returns the result of Backend.ExecuteCommand.
-func (p PendingCommand) WaitForDecision(ctx context.Context) (model.Slot, error) {
+func (p PendingCommand) WaitForDecision() (model.Slot, error) {
 	defer p.stop()
-	ctx, cancel := context.WithTimeoutCause(ctx, CommandTimeout, fmt.Errorf("timeout after %v", CommandTimeout))
-	defer cancel()
 	select {
 	case slot := <-p.done:
 		return slot, nil
-	case <-ctx.Done():
-		return 0, fmt.Errorf("%w: no decision reflects the command yet (%w), but it can still take effect; check the status", ErrOutcomeUnknown, context.Cause(ctx))
+	case <-time.After(CommandTimeout):
+		return 0, fmt.Errorf("%w: no decision reflects the command after %v; check the status", ErrOutcomeUnknown, CommandTimeout)
 	}
 }

@@ -6,9 +6,13 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
+
+// auditSyncTimeout is how long the reply to a command waits for a slow disk. The command itself never waits.
+const auditSyncTimeout = time.Second
 
 var _ backend.Backend = (*Node)(nil)
 
@@ -20,6 +24,9 @@ func (n *Node) setConfiguration(clusterConfig *config.Config) {
 
 // GetConfiguration implements backend.Backend.
 func (n *Node) GetConfiguration() *backend.Configuration { return n.configuration.Load() }
+
+// GetAuditLog implements backend.Backend.
+func (n *Node) GetAuditLog() *auditlog.Log { return n.auditLog }
 
 // ObserveEvents implements backend.Backend.
 func (n *Node) ObserveEvents(observe func(*model.Event)) (stop func()) {
@@ -61,6 +68,7 @@ func (n *Node) GetRecord(_ context.Context, slot model.Slot) (record model.SlotR
 func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
 		first, last, err = n.engine.SetProposal(now, request, &n.output)
+		n.auditLog.RecordProposal(now.Wall, request, first, err)
 	})
 	return first, last, cmp.Or(stopError, err)
 }
@@ -69,22 +77,41 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, err error) {
 	err = n.callEngine(func(now model.Instant) {
 		last = n.engine.WithdrawProposal(now, source, &n.output)
+		n.auditLog.RecordWithdrawal(now.Wall, source, last)
 	})
 	return last, err
 }
 
-// ExecuteCommand implements backend.Backend.
-func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error) {
+// ExecuteCommand implements backend.Backend. It waits for the decision even after ctx has ended, to record the outcome.
+func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot model.Slot, err error) {
+	audited := auditlog.Command{Command: command, TargetName: n.GetConfiguration().GetName(command.Target)}
 	var pending backend.PendingCommand
-	var submitError error
 	stopError := n.callEngine(func(now model.Instant) {
 		var commandID uint64
-		if commandID, submitError = n.engine.SubmitCommand(now, command, &n.output); submitError == nil {
+		if commandID, err = n.engine.SubmitCommand(now, command, &n.output); err == nil {
 			pending = n.hub.TrackCommand(commandID)
 		}
+		n.auditLog.RecordSubmission(now.Wall, audited, err)
 	})
-	if err := cmp.Or(stopError, submitError); err != nil {
+	if err := cmp.Or(stopError, err); err != nil {
 		return 0, err
 	}
-	return pending.WaitForDecision(ctx)
+	slot, err = pending.WaitForDecision()
+	// A stopped controller writes no more entries.
+	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, slot, err) })
+	ctx, cancel := context.WithTimeout(ctx, auditSyncTimeout)
+	defer cancel()
+	n.auditLog.WaitForCommandSync(ctx)
+	return slot, err
+}
+
+// runAuditLog syncs when the history does, which is in the part of a slot without votes.
+func (n *Node) runAuditLog(ctx context.Context) {
+	// The last sync must follow the last engine call.
+	stopped, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		n.stopLoop()
+		cancel()
+	})
+	n.auditLog.Run(stopped, getHistorySyncOffset(n.options.ID), n.options.Logger)
 }

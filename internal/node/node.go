@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/sources"
@@ -58,6 +59,7 @@ type Node struct {
 	// storedConflictCount counts the conflicts that the history found, and the engine did not.
 	storedConflictCount atomic.Uint64
 	hub                 backend.Hub
+	auditLog            *auditlog.Log
 	configuration       atomic.Pointer[backend.Configuration]
 
 	// mutex guards all fields below.
@@ -95,6 +97,9 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.store = store
+	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	startedAt := n.readClock().Wall
 	store.BufferStart(startedAt)
 	store.BufferShadowMode(startedAt, clusterConfig.Cluster.Policy.IsShadow)
@@ -111,7 +116,7 @@ func Open(options Options) (*Node, error) {
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runReloads} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runReloads, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)

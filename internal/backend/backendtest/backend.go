@@ -9,7 +9,9 @@ import (
 	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 )
 
 // CurrentSlot is the slot of a new Backend. It starts at 2027-01-15T08:00:00Z.
@@ -30,6 +32,7 @@ type State struct {
 // Backend implements backend.Backend. Its clock stands at the start of Status.Slot. It is safe for concurrent use.
 type Backend struct {
 	backend.Hub
+	auditLog      *auditlog.Log
 	configuration atomic.Pointer[backend.Configuration]
 
 	mutex     sync.Mutex
@@ -46,6 +49,7 @@ func NewBackend() *Backend {
 		Status:  model.Status{ID: 1, Slot: CurrentSlot, Epoch: 1, Live: true, ClockVerified: true, NewestDecidedSlot: CurrentSlot - 1},
 		Records: map[model.Slot]model.SlotRecord{},
 	}}
+	b.auditLog, _ = auditlog.Open(memfs.New(), "/") // An empty disk without faults causes no error.
 	b.configuration.Store(&backend.Configuration{ID: 1, Cluster: model.NewCluster(4, 1, 2), Names: []string{"A", "B", "C", "D"}, ZoneNames: []string{"north", "south"}})
 	return b
 }
@@ -98,6 +102,9 @@ func (b *Backend) ListCommands() []model.Command {
 
 // GetConfiguration implements backend.Backend.
 func (b *Backend) GetConfiguration() *backend.Configuration { return b.configuration.Load() }
+
+// GetAuditLog implements backend.Backend. The log has only the entries that a test adds.
+func (b *Backend) GetAuditLog() *auditlog.Log { return b.auditLog }
 
 // GetStatus implements backend.Backend.
 func (b *Backend) GetStatus(context.Context) (model.Status, error) {

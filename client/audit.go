@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// MaxAuditEntries is the most entries in one reply of GET /v1/audit.
+const MaxAuditEntries = 1000
+
+// AuditAction is what a source requested.
+type AuditAction string
+
+// Audit actions.
+const (
+	AuditPropose  AuditAction = "propose"
+	AuditWithdraw AuditAction = "withdraw"
+	AuditRelease  AuditAction = "release"
+	AuditOrder    AuditAction = "order"
+	AuditBlock    AuditAction = "block"
+	AuditUnblock  AuditAction = "unblock"
+)
+
+// AuditOutcome is what became of a request.
+type AuditOutcome string
+
+// Audit outcomes. An accepted command has a second entry, with AuditDecided or AuditUnknown.
+const (
+	AuditAccepted AuditOutcome = "accepted"
+	AuditRefused  AuditOutcome = "refused"
+	AuditDecided  AuditOutcome = "decided"
+	AuditUnknown  AuditOutcome = "unknown"
+)
+
+// AuditEntry is one request that a controller received.
+type AuditEntry struct {
+	// Sequence ascends from 1. A gap means that entries were dropped or have expired.
+	Sequence int64     `json:"sequence"`
+	Time     time.Time `json:"time"`
+	// Interface is "http", "modbus" or "iec104". Source is the token's name or the master's address.
+	Interface string       `json:"interface"`
+	Source    string       `json:"source"`
+	Action    AuditAction  `json:"action"`
+	Outcome   AuditOutcome `json:"outcome"`
+	// SetpointKilowatts and SlotCount are those of a proposal or an order.
+	SetpointKilowatts *int64 `json:"setpoint_kw,omitzero"`
+	SlotCount         int64  `json:"slot_count,omitzero"`
+	HoldsUntilLowered bool   `json:"holds_until_lowered,omitzero"`
+	// Controller is the target of a block or unblock.
+	Controller *Site `json:"controller,omitzero"`
+	// Slot is the first slot that a proposal or withdrawal affects, or the slot whose decision reflects a command.
+	Slot  int64  `json:"slot,omitzero"`
+	Error string `json:"error,omitzero"`
+	// SupersededCount is the number of earlier requests of the source that this one replaced before the same cut-off.
+	SupersededCount int `json:"superseded_count,omitzero"`
+}
+
+// AuditQuery selects the newest Count entries that match.
+type AuditQuery struct {
+	Count int
+	// Before, unless 0, is the lowest sequence number that does not match.
+	Before int64
+	// CommandsOnly omits proposals and withdrawals.
+	CommandsOnly bool
+}
+
+// AuditPage is the reply of GET /v1/audit.
+type AuditPage struct {
+	// Entries is in ascending order. It has fewer than the requested count only if there are no older ones.
+	Entries []AuditEntry `json:"entries"`
+	// DamagedLineCount is the number of unreadable lines in the files that the query read. A read error counts as one.
+	DamagedLineCount int `json:"damaged_line_count"`
+}
+
+// ListAuditEntries returns at most MaxAuditEntries entries of the controller's audit log.
+func (c *Client) ListAuditEntries(ctx context.Context, query AuditQuery) (AuditPage, error) {
+	path := fmt.Sprintf("/v1/audit?last=%d&before=%d&commands=%t", query.Count, query.Before, query.CommandsOnly)
+	return requestJSON[AuditPage](ctx, c, http.MethodGet, path, nil)
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Print the proposals and commands that a controller received, with their sources",
+		Args:  cobra.NoArgs,
+	}
+	count := command.Flags().Int("last", 100, "number of entries")
+	commandsOnly := command.Flags().Bool("commands", false, "omit proposals and withdrawals")
+	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		if *count < 1 {
+			return newUsageError(fmt.Errorf("--last=%d, expected at least 1", *count))
+		}
+		entries, err := readAuditEntries(command, controller, client.AuditQuery{Count: *count, CommandsOnly: *commandsOnly})
+		if err != nil {
+			return err
+		}
+		var lines []string
+		for _, entry := range entries {
+			lines = append(lines, formatAuditEntry(entry))
+		}
+		return printReply(command, printsJSON, entries, cmp.Or(strings.Join(lines, "\n"), "The audit log has no such entries."))
+	})
+}
+
+// readAuditEntries takes a query with any count, and reads pages from the newest to the oldest.
+func readAuditEntries(command *cobra.Command, controller *client.Client, query client.AuditQuery) ([]client.AuditEntry, error) {
+	entries, isDamaged := []client.AuditEntry{}, false
+	for remainingCount := query.Count; remainingCount > 0; remainingCount -= query.Count {
+		query.Count = min(remainingCount, client.MaxAuditEntries)
+		page, err := controller.ListAuditEntries(command.Context(), query)
+		if err != nil {
+			return nil, err
+		}
+		slices.Reverse(page.Entries)
+		entries, isDamaged = append(entries, page.Entries...), isDamaged || page.DamagedLineCount > 0
+		if len(page.Entries) < query.Count {
+			break
+		}
+		query.Before = entries[len(entries)-1].Sequence
+	}
+	if isDamaged {
+		command.PrintErrln("gridpact: warning: the audit log has damaged lines, so entries can be missing")
+	}
+	slices.Reverse(entries)
+	return entries, nil
+}
+
+func formatAuditEntry(entry client.AuditEntry) string {
+	text := fmt.Sprintf("%d %s %s:%s %s", entry.Sequence, entry.Time.Format(millisecondTimeLayout), entry.Interface, entry.Source, entry.Action)
+	if entry.Controller != nil {
+		text += " " + formatSite(*entry.Controller)
+	}
+	if entry.SetpointKilowatts != nil {
+		text += fmt.Sprintf(" %d kW", *entry.SetpointKilowatts)
+	}
+	if entry.HoldsUntilLowered {
+		text += " until lowered"
+	} else if entry.SlotCount != 0 {
+		text += fmt.Sprintf(" for %v", time.Duration(entry.SlotCount)*model.SlotDuration)
+	}
+	text += ": " + string(entry.Outcome)
+	if entry.Slot != 0 {
+		text += fmt.Sprintf(", slot %d", entry.Slot)
+	}
+	if entry.SupersededCount != 0 {
+		text += fmt.Sprintf(", replacing %d earlier requests for that slot", entry.SupersededCount)
+	}
+	if entry.Error != "" {
+		text += ": " + entry.Error
+	}
+	return escapeForTerminal(text)
+}

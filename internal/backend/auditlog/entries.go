@@ -1,0 +1,145 @@
+package auditlog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// refreshInterval is how often an unchanged proposal above 0 kW is recorded again. That
+	// shows for how long it stood, and that it was renewed after a release on another controller.
+	refreshInterval = time.Minute
+	// maxTrackedSources bounds the refreshFilter. Beyond it, refreshes are recorded.
+	maxTrackedSources = 1024
+	maxErrorLength    = 300
+)
+
+var actionsByCommandKind = map[model.CommandKind]client.AuditAction{
+	model.CommandRelease: client.AuditRelease, model.CommandOrder: client.AuditOrder,
+	model.CommandBlock: client.AuditBlock, model.CommandUnblock: client.AuditUnblock,
+}
+
+// newEntry has the outcome AuditAccepted, or AuditRefused if err is not nil. at is a Unix time.
+func newEntry(at time.Duration, source model.Source, action client.AuditAction, err error) client.AuditEntry {
+	entry := client.AuditEntry{
+		Time: time.UnixMicro(at.Microseconds()).UTC(), Interface: source.Interface.String(), Source: source.Name, Action: action, Outcome: client.AuditAccepted,
+	}
+	if err != nil {
+		entry.Outcome, entry.Error = client.AuditRefused, fmt.Sprintf("%.*s", maxErrorLength, err)
+	}
+	return entry
+}
+
+// RecordProposal takes the arguments and results of a SetProposal call at the Unix time at. The lab's own workload is not recorded.
+func (l *Log) RecordProposal(at time.Duration, request model.ProposalRequest, first model.Slot, err error) {
+	if request.Source.Interface == model.InterfaceLab {
+		return
+	}
+	entry := newEntry(at, request.Source, client.AuditPropose, err)
+	entry.SetpointKilowatts, entry.SlotCount, entry.HoldsUntilLowered = new(int64(request.Kilowatts)), request.SlotCount, request.HoldsUntilLowered
+	if err == nil {
+		entry.Slot = int64(first)
+	}
+	l.addProposalEntry(request, entry)
+}
+
+// RecordWithdrawal takes the argument and result of a WithdrawProposal call at the Unix time at.
+func (l *Log) RecordWithdrawal(at time.Duration, source model.Source, last model.Slot) {
+	entry := newEntry(at, source, client.AuditWithdraw, nil)
+	entry.Slot = int64(last) + 1
+	l.addProposalEntry(model.ProposalRequest{Source: source}, entry)
+}
+
+func (l *Log) addProposalEntry(request model.ProposalRequest, entry client.AuditEntry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.refreshes.observeRequest(request, entry) {
+		return
+	}
+	// Only a source's last request before a cut-off has an effect, so it replaces the entries of the others.
+	mutable, slot := l.proposals.queue[l.proposals.frozenCount:], getSlot(entry)
+	for index := len(mutable) - 1; index >= 0 && getSlot(mutable[index]) == slot; index-- {
+		if earlier := &mutable[index]; earlier.Interface == entry.Interface && earlier.Source == entry.Source && earlier.Slot == entry.Slot {
+			entry.Sequence, entry.SupersededCount = earlier.Sequence, earlier.SupersededCount+1
+			*earlier = entry
+			return
+		}
+	}
+	l.enqueueEntry(&l.proposals, entry)
+}
+
+// getSlot returns the slot in which the request arrived.
+func getSlot(entry client.AuditEntry) model.Slot {
+	return model.GetSlot(time.Duration(entry.Time.UnixNano()))
+}
+
+// Command is an operator's command with the name of its target.
+type Command struct {
+	model.Command
+	TargetName string
+}
+
+// RecordSubmission records that the controller accepted command at the Unix time at, or refused it with err.
+func (l *Log) RecordSubmission(at time.Duration, command Command, err error) {
+	l.addCommandEntry(command.newEntry(at, err))
+}
+
+// RecordCompletion records that the decision of slot reflects an accepted command or, with err, that its outcome is unknown.
+func (l *Log) RecordCompletion(at time.Duration, command Command, slot model.Slot, err error) {
+	entry := command.newEntry(at, err)
+	entry.Outcome, entry.Slot = client.AuditDecided, int64(slot)
+	if err != nil {
+		entry.Outcome = client.AuditUnknown
+	}
+	l.addCommandEntry(entry)
+}
+
+func (c Command) newEntry(at time.Duration, err error) client.AuditEntry {
+	entry := newEntry(at, c.Source, actionsByCommandKind[c.Kind], err)
+	switch c.Kind {
+	case model.CommandOrder:
+		entry.SetpointKilowatts, entry.SlotCount = new(int64(c.Kilowatts)), c.SlotCount
+	case model.CommandBlock, model.CommandUnblock:
+		entry.Controller = &client.Site{ID: int(c.Target), Name: c.TargetName}
+	}
+	return entry
+}
+
+func (l *Log) addCommandEntry(entry client.AuditEntry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A command can end proposals. The same request is then a change, and must not replace an entry before the command's.
+	clear(l.refreshes)
+	l.proposals.frozenCount = len(l.proposals.queue)
+	l.enqueueEntry(&l.commands, entry)
+}
+
+// refreshFilter holds the last request of each source.
+type refreshFilter map[model.Source]lastRequest
+
+type lastRequest struct {
+	request    model.ProposalRequest
+	outcome    client.AuditOutcome
+	firstSlot  int64
+	recordedAt time.Time
+}
+
+// observeRequest reports whether entry only repeats the source's last request, and so needs no record.
+func (f refreshFilter) observeRequest(request model.ProposalRequest, entry client.AuditEntry) (isRefresh bool) {
+	last, found := f[request.Source]
+	hasLapsed := !request.HoldsUntilLowered && entry.Slot > last.firstSlot+request.SlotCount
+	isRecent := entry.Time.Sub(last.recordedAt).Abs() < refreshInterval
+	isRefresh = found && last.request == request && last.outcome == entry.Outcome && (request.Kilowatts == 0 || isRecent && !hasLapsed)
+	if !isRefresh {
+		last = lastRequest{request: request, outcome: entry.Outcome, recordedAt: entry.Time}
+	}
+	if !found && len(f) == maxTrackedSources {
+		clear(f)
+	}
+	last.firstSlot = entry.Slot
+	f[request.Source] = last
+	return isRefresh
+}

@@ -1,0 +1,136 @@
+// Package auditlog records the proposals and commands that a controller receives, with their time and source.
+//
+// Adding an entry does no I/O, so the event loop never waits for the log. Proposals and commands have
+// separate queues and files, so that no number of proposals can displace the record of a command.
+package auditlog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/storage"
+)
+
+const (
+	// SyncInterval bounds the time for which a proposal's entry is not durable. A command's entry is synced at once.
+	SyncInterval = 5 * time.Second
+	// maxQueuedEntries bounds the entries of one stream that are not synced. Further ones are dropped and counted.
+	maxQueuedEntries = 4096
+	// earlyWriteBurst entries in a row are written before the next sync, so that they survive a crash of the
+	// process. A source that changes its value in every slot then costs only a write for each SyncInterval.
+	earlyWriteBurst = 8
+)
+
+// Log is a controller's audit log. It is safe for concurrent use.
+type Log struct {
+	// entryAdded wakes Run.
+	entryAdded chan struct{}
+
+	// mutex guards the fields below and the queues. It is never held during I/O.
+	mutex               sync.Mutex
+	proposals, commands stream
+	lastSequence        int64
+	refreshes           refreshFilter
+	health              Health
+	// commandsSynced is closed and replaced each time the queue of commands becomes empty.
+	commandsSynced chan struct{}
+}
+
+// stream is the entries of one kind.
+type stream struct {
+	files segmentFiles
+	// queue holds the entries that are not synced. The first frozenCount of them can be on the disk, and must not change.
+	queue       []client.AuditEntry
+	frozenCount int
+}
+
+// Health says whether the log is complete.
+type Health struct {
+	// DroppedCount is the number of entries that a full queue has lost since the start.
+	DroppedCount uint64
+	// WriteError is the error of the last write or sync. The entries stay queued, and Run retries.
+	WriteError error
+}
+
+// Open continues the log in directory, which must exist. It writes nothing.
+func Open(fs storage.FS, directory string) (*Log, error) {
+	l := &Log{entryAdded: make(chan struct{}, 1), commandsSynced: make(chan struct{}), refreshes: refreshFilter{}}
+	l.proposals.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-proposals-"}
+	l.commands.files = segmentFiles{fs: fs, directory: directory, prefix: "audit-v1-commands-"}
+	for _, files := range []*segmentFiles{&l.proposals.files, &l.commands.files} {
+		lastSequence, err := files.findEnd()
+		if err != nil {
+			return nil, fmt.Errorf("open the audit log in %s: %w", directory, err)
+		}
+		l.lastSequence = max(l.lastSequence, lastSequence)
+	}
+	return l, nil
+}
+
+// enqueueEntry requires the mutex. A dropped entry leaves a gap in the sequence.
+func (l *Log) enqueueEntry(target *stream, entry client.AuditEntry) {
+	l.lastSequence++
+	if len(target.queue) == maxQueuedEntries {
+		l.health.DroppedCount++
+		clear(l.refreshes) // The next refresh then records what the dropped entry would have.
+		return
+	}
+	entry.Sequence = l.lastSequence
+	target.queue = append(target.queue, entry)
+	select {
+	case l.entryAdded <- struct{}{}:
+	default:
+	}
+}
+
+// GetHealth returns the current state.
+func (l *Log) GetHealth() Health {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.health
+}
+
+// WaitForCommandSync returns when all entries of commands are durable, or when ctx ends.
+func (l *Log) WaitForCommandSync(ctx context.Context) {
+	l.mutex.Lock()
+	isSynced, synced := len(l.commands.queue) == 0, l.commandsSynced
+	l.mutex.Unlock()
+	if !isSynced {
+		select {
+		case <-synced:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// ListEntries answers query from the files and the queues.
+func (l *Log) ListEntries(query client.AuditQuery) (client.AuditPage, error) {
+	page := client.AuditPage{Entries: []client.AuditEntry{}}
+	before, streams := cmp.Or(query.Before, math.MaxInt64), []*stream{&l.commands, &l.proposals}
+	if query.CommandsOnly {
+		streams = streams[:1]
+	}
+	// The queues come first, because an entry leaves its queue only after it is in a file.
+	l.mutex.Lock()
+	before = min(before, l.lastSequence+1)
+	for _, source := range streams {
+		page.Entries = append(page.Entries, source.queue...)
+	}
+	l.mutex.Unlock()
+	for _, source := range streams {
+		if err := source.files.readEntries(before, query.Count, &page); err != nil {
+			return page, fmt.Errorf("read the audit log: %w", err)
+		}
+	}
+	entries := slices.DeleteFunc(page.Entries, func(entry client.AuditEntry) bool { return entry.Sequence >= before })
+	slices.SortFunc(entries, func(a, b client.AuditEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	entries = slices.CompactFunc(entries, func(a, b client.AuditEntry) bool { return a.Sequence == b.Sequence })
+	page.Entries = entries[max(len(entries)-query.Count, 0):]
+	return page, nil
+}
