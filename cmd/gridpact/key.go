@@ -30,18 +30,26 @@ func newKeyCommand() *cobra.Command {
 	return command
 }
 
+func loadClusterKeys(configPath string) (*config.Config, config.Keys, error) {
+	clusterConfig, err := config.Load(configPath)
+	if err != nil {
+		return nil, config.Keys{}, newUsageError(err)
+	}
+	keys, err := config.LoadKeys(clusterConfig.KeyFile)
+	if err != nil {
+		return nil, config.Keys{}, newUsageError(err)
+	}
+	return clusterConfig, keys, nil
+}
+
 // newKeyStepCommand returns a command that applies step, unless it is nil, and prints the fingerprints.
 func newKeyStepCommand(name, description string, step func(config.Keys) (config.Keys, error)) *cobra.Command {
 	command := &cobra.Command{Use: name + " --config FILE", Short: description, Args: cobra.NoArgs}
 	configPath := addClusterFileFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		clusterConfig, err := config.Load(*configPath)
+		clusterConfig, keys, err := loadClusterKeys(*configPath)
 		if err != nil {
-			return newUsageError(err)
-		}
-		keys, err := config.LoadKeys(clusterConfig.KeyFile)
-		if err != nil {
-			return newUsageError(err)
+			return err
 		}
 		if step != nil {
 			if keys, err = step(keys); err != nil {

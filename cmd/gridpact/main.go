@@ -33,6 +33,7 @@ func listCommands() []*cobra.Command {
 		newCheckCommand(),
 		newNodeCommand(),
 		newKeyCommand(),
+		newRewindCommand(),
 		newProposeCommand(),
 		newReleaseCommand(),
 		newOrderCommand(),

@@ -14,7 +14,7 @@ import (
 const KeyReloadInterval = 2 * time.Second
 
 // A key file is text: the header line, then "signing HEX", then at most one of
-// "next HEX" and "previous HEX". It is not YAML, because YAML errors quote the input.
+// "next HEX" and "previous HEX", then "rewind SLOT" for each rewind. It is not YAML, because YAML errors quote the input.
 const keyFileHeader = "gridpact-keys 1"
 
 // Key is a 256-bit secret. The zero value is "no key".
@@ -37,6 +37,7 @@ func (k Key) String() string {
 // Keys is the content of a key file. A controller signs with Signing and accepts all keys.
 type Keys struct {
 	Signing, Next, Previous Key
+	rewinds                 rewindList
 }
 
 // String lists the fingerprints.
@@ -59,7 +60,7 @@ func (k Keys) AddNext() (Keys, error) {
 	if len(k.ListOtherKeys()) > 0 {
 		return k, fmt.Errorf("a rotation is in progress (%s): finish it with key activate and key retire", k)
 	}
-	return Keys{Signing: k.Signing, Next: generateKey()}, nil
+	return Keys{Signing: k.Signing, Next: generateKey(), rewinds: k.rewinds}, nil
 }
 
 // ActivateNext is rotation step 2: controllers sign with the fresh key and still accept the old one.
@@ -67,7 +68,7 @@ func (k Keys) ActivateNext() (Keys, error) {
 	if k.Next == (Key{}) {
 		return k, errors.New("there is no next key: run key add first")
 	}
-	return Keys{Signing: k.Next, Previous: k.Signing}, nil
+	return Keys{Signing: k.Next, Previous: k.Signing, rewinds: k.rewinds}, nil
 }
 
 // RetirePrevious is rotation step 3: controllers refuse the old key.
@@ -75,7 +76,7 @@ func (k Keys) RetirePrevious() (Keys, error) {
 	if k.Previous == (Key{}) {
 		return k, errors.New("there is no previous key: run key add and key activate first")
 	}
-	return Keys{Signing: k.Signing}, nil
+	return Keys{Signing: k.Signing, rewinds: k.rewinds}, nil
 }
 
 func (k Keys) formatFile() []byte {
@@ -85,6 +86,9 @@ func (k Keys) formatFile() []byte {
 	}
 	if k.Previous != (Key{}) {
 		content = fmt.Appendf(content, "previous %x\n", k.Previous[:])
+	}
+	for _, slot := range k.ListRewindSlots() {
+		content = fmt.Appendf(content, "rewind %d\n", slot)
 	}
 	return content
 }
@@ -100,6 +104,12 @@ func parseKeys(content []byte) (Keys, error) {
 	for index, line := range lines[1:] {
 		role, digits, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if role == "" {
+			continue
+		}
+		if role == "rewind" {
+			if err := keys.rewinds.parseSlot(digits); err != nil {
+				return Keys{}, fmt.Errorf("line %d: %w", index+2, err)
+			}
 			continue
 		}
 		key := keysByRole[role]

@@ -91,7 +91,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.setKeys(keys)
 	n.setConfiguration(clusterConfig)
-	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster)}
+	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
 	store, recovered, err := storage.Open(&n.files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
 	if err != nil {
 		return nil, err

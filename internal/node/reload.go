@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/config"
@@ -33,6 +34,9 @@ func (n *Node) runReloads(ctx context.Context) {
 		}
 		n.readLeapSecond()
 		keys, err := config.LoadKeys(n.options.Config.KeyFile)
+		if err == nil {
+			err = n.checkSameRewind(keys)
+		}
 		if err != nil {
 			if err.Error() != loggedError {
 				loggedError = err.Error()
@@ -48,4 +52,14 @@ func (n *Node) runReloads(ctx context.Context) {
 		n.mutex.Unlock()
 		loggedError = ""
 	}
+}
+
+// checkSameRewind refuses the key of a rewound cluster, with which this process would send its future horizon and slots.
+func (n *Node) checkSameRewind(keys config.Keys) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if slot := keys.GetRewindSlot(); slot != n.keys.GetRewindSlot() {
+		return fmt.Errorf("it names the rewind from slot %d, expected %d; stop this controller and run `gridpact rewind apply`", slot, n.keys.GetRewindSlot())
+	}
+	return nil
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// faultFreeRound is the round in which the outcome of round 1's proposal is announced.
+const faultFreeRound = 2
+
 // SlotSummary combines the records that the sites have of one slot. The zero value has no site.
 type SlotSummary struct {
 	// State is empty until a site has an outcome.
@@ -121,10 +124,10 @@ func (s *SlotSummary) DescribeProblem() string {
 		findings = append(findings, "no site that ran during the slot has an arrival time")
 	case s.First.Round == 0:
 		addFinding(true, "no round reached a quorum of the committee; recovery closed the slot after %d ms", first)
-	case s.First.Round > 1:
+	case s.First.Round > faultFreeRound:
 		addFinding(true, "agreement took %d rounds and %d ms: earlier coordinators were down, or their messages late or lost", s.First.Round, first)
 	case s.First.Latency > model.DecisionDeadline:
-		addFinding(true, "round 1 took %d ms: the committee's links, disks or hosts were slow", first)
+		addFinding(true, "agreement needed no extra round, but took %d ms: the committee's links, disks or hosts were slow", first)
 	default:
 		addFinding(true, "agreement was on time (%d ms), but delivery was not", first)
 	}

@@ -23,7 +23,7 @@ func makeDecidedSlot(round int, milliseconds time.Duration, output *client.SiteO
 }
 
 func TestProblemNamesTheCauseInAnyOrderOfSites(t *testing.T) {
-	timely := makeDecidedSlot(1, 90, armed)
+	timely := makeDecidedSlot(2, 90, armed)
 	otherSetpoint, withOutput, otherOutput, legacy := timely, timely, timely, timely
 	otherSetpoint.SetpointKilowatts, withOutput.OutputKilowatts, otherOutput.OutputKilowatts = new(int64(6)), new(int64(5)), new(int64(6))
 	legacy.DecidedAt, legacy.SiteOutput = nil, nil
@@ -32,13 +32,13 @@ func TestProblemNamesTheCauseInAnyOrderOfSites(t *testing.T) {
 		slots    []client.Slot
 		expected string
 	}{
-		{[]client.Slot{timely, makeDecidedSlot(1, 150, armed), withOutput}, ""},
-		{[]client.Slot{timely, makeDecidedSlot(1, 9000, crashed), {State: client.StatePending}, legacy}, ""},
-		{[]client.Slot{timely, makeDecidedSlot(1, 151, armed)},
+		{[]client.Slot{timely, makeDecidedSlot(2, 150, armed), withOutput}, ""},
+		{[]client.Slot{timely, makeDecidedSlot(2, 9000, crashed), {State: client.StatePending}, legacy}, ""},
+		{[]client.Slot{timely, makeDecidedSlot(2, 151, armed)},
 			"agreement was on time (90 ms), but delivery was not; other late sites (slow or lossy link, failed relay, or pause): 1; site 1 was last, at 151 ms"},
 		{[]client.Slot{timely, {State: client.StatePending, SiteOutput: unarmed}},
 			"agreement was on time (90 ms), but delivery was not; late sites that were not armed (cut off, fenced or starting): 1; sites that ran and still lack the outcome: 1"},
-		{[]client.Slot{makeDecidedSlot(1, 200, armed)}, "round 1 took 200 ms: the committee's links, disks or hosts were slow; site 0 was last, at 200 ms"},
+		{[]client.Slot{makeDecidedSlot(2, 200, armed)}, "agreement needed no extra round, but took 200 ms: the committee's links, disks or hosts were slow; site 0 was last, at 200 ms"},
 		{[]client.Slot{makeDecidedSlot(3, 210, armed), makeDecidedSlot(3, 200, armed), {State: client.StatePending, SiteOutput: crashed}},
 			"agreement took 3 rounds and 200 ms: earlier coordinators were down, or their messages late or lost; site 0 was last, at 210 ms; sites that did not run: 1"},
 		{[]client.Slot{makeDecidedSlot(0, 7000, armed)}, "no round reached a quorum of the committee; recovery closed the slot after 7000 ms; site 0 was last, at 7000 ms"},

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -52,9 +53,31 @@ func readDirectory(fs FS, path string) (*dataDirectory, error) {
 // claimOwnership verifies the owner, or writes the identity file if the directory has no data.
 func (d *dataDirectory) claimOwnership(expected Identity, retentionSlots int64) error {
 	if d.header.version == 0 {
-		d.header = directoryHeader{clusterID: expected.ClusterID, controllerID: expected.ControllerID, version: formatVersion, segmentSlots: chooseSegmentSlots(retentionSlots)}
-		return replaceFile(d.fs, filepath.Join(d.path, identityFileName), encodeIdentityFile(d.header))
+		d.header = directoryHeader{
+			clusterID: expected.ClusterID, controllerID: expected.ControllerID, rewindSlot: expected.RewindSlot,
+			version: formatVersion, segmentSlots: chooseSegmentSlots(retentionSlots),
+		}
+		return d.writeHeader()
 	}
+	return cmp.Or(d.checkOwner(expected), d.checkRewind(expected))
+}
+
+func (d *dataDirectory) writeHeader() error {
+	return replaceFile(d.fs, filepath.Join(d.path, identityFileName), encodeIdentityFile(d.header))
+}
+
+func (d *dataDirectory) checkRewind(expected Identity) error {
+	if d.header.isRewinding {
+		return fmt.Errorf("%w: a rewind was interrupted; run `gridpact rewind apply` again", ErrWrongRewind)
+	}
+	if d.header.rewindSlot != expected.RewindSlot {
+		return fmt.Errorf("%w: its last rewind is slot %d, and the key file's is slot %d (0 is none); use the one key file that "+
+			"`gridpact rewind prepare` last wrote for all controllers, and run `gridpact rewind apply`", ErrWrongRewind, d.header.rewindSlot, expected.RewindSlot)
+	}
+	return nil
+}
+
+func (d *dataDirectory) checkOwner(expected Identity) error {
 	if d.header.clusterID != expected.ClusterID || d.header.controllerID != expected.ControllerID {
 		return fmt.Errorf("%w: controller %d of cluster %q, expected controller %d of cluster %q",
 			ErrWrongOwner, d.header.controllerID, d.header.clusterID, expected.ControllerID, expected.ClusterID)

@@ -30,6 +30,8 @@ type Identity struct {
 	// Committee binds the directory at its first Open, and must match at each later one. With the zero value
 	// Open does neither: a caller whose committee comes from Recovered.Configuration checks Recovered.Committee.
 	Committee Committee
+	// RewindSlot names the cluster's last rewind, or is 0. Open refuses a directory with data that has had another.
+	RewindSlot model.Slot
 }
 
 // directoryHeader is the contents of the identity file.
@@ -38,13 +40,17 @@ type directoryHeader struct {
 	controllerID model.NodeID
 	version      uint32
 	segmentSlots uint32
+	rewindSlot   model.Slot
+	// isRewinding is set while Rewind has changed only some files.
+	isRewinding bool
 }
 
 // encodeIdentityFile returns two copies of this block. Every format version
 // keeps the magic, the version and the checksum at these offsets.
 //
 //	0 magic (8) | 8 version (4) | 12 slots per segment (4) | 16 controller ID (2)
-//	18 cluster ID length (1) | 19 cluster ID, zero padding | 508 checksum (4)
+//	18 cluster ID length (1) | 19 cluster ID, zero padding
+//	499 is rewinding (1) | 500 rewind slot (8) | 508 checksum (4)
 func encodeIdentityFile(header directoryHeader) []byte {
 	block := make([]byte, identitySizeBytes)
 	copy(block, identityMagic)
@@ -53,6 +59,8 @@ func encodeIdentityFile(header directoryHeader) []byte {
 	byteOrder.PutUint16(block[16:], uint16(header.controllerID))
 	block[18] = byte(len(header.clusterID))
 	copy(block[19:], header.clusterID)
+	block[499] = encodeBool(header.isRewinding)
+	byteOrder.PutUint64(block[500:], uint64(header.rewindSlot))
 	putChecksum(block, 0)
 	return bytes.Repeat(block, identityCopyCount)
 }
@@ -68,6 +76,8 @@ func decodeIdentityFile(contents []byte) (directoryHeader, error) {
 			controllerID: model.NodeID(byteOrder.Uint16(block[16:])),
 			version:      byteOrder.Uint32(block[8:]),
 			segmentSlots: byteOrder.Uint32(block[12:]),
+			isRewinding:  block[499] != 0,
+			rewindSlot:   model.Slot(byteOrder.Uint64(block[500:])),
 		}
 		if header.version != formatVersion && header.version != legacyFormatVersion {
 			return header, fmt.Errorf("%w: version=%d, expected %d or %d; run the gridpact release that wrote it", ErrUnsupportedFormat, header.version, legacyFormatVersion, formatVersion)

@@ -24,6 +24,7 @@ var (
 	ErrLocked            = errors.New("locked by another process")
 	ErrWrongOwner        = errors.New("belongs to another controller")
 	ErrWrongCommittee    = errors.New("belongs to another committee")
+	ErrWrongRewind       = errors.New("does not match the key file")
 	ErrUnknownOwner      = errors.New("owner unknown")
 	ErrUnsupportedFormat = errors.New("unsupported format")
 )

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -94,7 +95,7 @@ func TestRecordsAfterReorderWindow(t *testing.T) {
 			return record.At
 		}
 		records := altered.GetSorted()
-		slices.SortStableFunc(records, func(a, b record) int { return int(getDelivery(a) - getDelivery(b)) })
+		slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(getDelivery(a), getDelivery(b)) })
 		if result := checkRecords(&altered.Header, records); result.ViolationCount != test.violationCount || result.Coverage.LateRecords == 0 {
 			t.Errorf("%s: violations=%v late=%d, expected %d and some", test.name, result.Violations, result.Coverage.LateRecords, test.violationCount)
 		}

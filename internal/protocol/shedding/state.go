@@ -79,3 +79,11 @@ func Describe(slot model.Slot, value model.Value) model.SheddingStatus {
 	}
 	return status
 }
+
+// DetachState returns the output state of value, the value of slot, for use in a refused slot. Every
+// lifetime and age is relative, so the holds last as long after that slot as they did after this one.
+func DetachState(slot model.Slot, value model.Value) model.OutputState {
+	s := decodeState(slot, &value, nil)
+	s.holds.normalize()
+	return s.encode(slot, model.Proposal{})
+}

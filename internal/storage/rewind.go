@@ -1,0 +1,188 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+// RewindReport says what Rewind did.
+type RewindReport struct {
+	// WasRewound is set if the directory had been rewound before the call, which then did nothing.
+	WasRewound bool
+	// FirstSlot is the first slot that was set aside.
+	FirstSlot model.Slot
+	// ArchivePath is a data directory with the original of each file that was changed or removed.
+	ArchivePath     string
+	PreviousHorizon model.Slot
+	// RecordCount and VoteCount count what was set aside.
+	RecordCount, VoteCount int
+	// Output is the output state that was carried over from a vote that was set aside, or zero.
+	Output model.OutputState
+}
+
+// Rewind sets aside the horizon, votes and history from a slot on, so that the slots can be decided anew. That is safe only
+// if every controller does the same before it communicates again, which Identity.RewindSlot and a new key enforce.
+//
+// rewindSlots lists the rewinds of the cluster in order of preparation, and ends with identity.RewindSlot. The directory
+// is rewound to the lowest one that it has not had, unless that is after currentSlot. An interrupted call leaves a directory that
+// Open refuses, and can be repeated.
+func Rewind(fs FS, directory string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot) (RewindReport, error) {
+	lock, err := fs.LockDirectory(directory)
+	var report RewindReport
+	if err == nil {
+		report, err = rewindDirectory(fs, directory, identity, rewindSlots, currentSlot)
+		err = errors.Join(err, lock.Close())
+	}
+	if err != nil {
+		return RewindReport{}, fmt.Errorf("data directory %s: %w", directory, err)
+	}
+	return report, nil
+}
+
+func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot) (report RewindReport, err error) {
+	d, err := readExistingDirectory(fs, path)
+	if err != nil {
+		return report, err
+	}
+	if err := d.checkOwner(identity); err != nil {
+		return report, err
+	}
+	if d.header.rewindSlot == identity.RewindSlot {
+		return RewindReport{WasRewound: true}, nil
+	}
+	position := slices.Index(rewindSlots, d.header.rewindSlot)
+	if position < 0 && d.header.rewindSlot != 0 {
+		return report, d.checkRewind(identity)
+	}
+	report.FirstSlot = slices.Min(rewindSlots[position+1:])
+	if report.FirstSlot > currentSlot {
+		return report, fmt.Errorf("the rewind starts at slot %d, but this host's clock is in slot %d; correct the clocks of this host "+
+			"and of the one that prepared the rewind, and prepare it again if that one was ahead", report.FirstSlot, currentSlot)
+	}
+	report.ArchivePath = filepath.Join(path, fmt.Sprint("rewound-", report.FirstSlot))
+	if _, err := d.loadCommittee(identity); err != nil {
+		return report, err
+	}
+	d.scheduleMigration()
+	if err := d.prepareWrites(); err != nil {
+		return report, err
+	}
+	if !d.header.isRewinding {
+		if err := d.archiveFiles(report.ArchivePath, report.FirstSlot); err != nil {
+			return report, err
+		}
+		d.header.isRewinding = true
+		if err := d.writeHeader(); err != nil {
+			return report, err
+		}
+	}
+	// These steps read the archive, so that a repeated call has the same result.
+	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindHistory} {
+		if err := step(&report); err != nil {
+			return report, err
+		}
+	}
+	d.header.isRewinding, d.header.rewindSlot = false, identity.RewindSlot
+	return report, d.writeHeader()
+}
+
+// reachesSlot reports whether name is a segment with slots from first on.
+func (d *dataDirectory) reachesSlot(name string, first model.Slot) bool {
+	start, isSegment := parseSegmentName(name)
+	return isSegment && start+model.Slot(d.header.segmentSlots) > first
+}
+
+// archiveFiles copies the identity last, so an archive that has one is complete.
+func (d *dataDirectory) archiveFiles(archivePath string, first model.Slot) error {
+	if err := d.fs.MakeDirectory(archivePath); err != nil {
+		return err
+	}
+	names := slices.DeleteFunc(slices.Clone(d.names), func(name string) bool { return !isVoteFile(name) && !d.reachesSlot(name, first) })
+	for _, name := range append(names, identityFileName) {
+		contents, err := readFile(d.fs, filepath.Join(d.path, name))
+		if err == nil {
+			err = replaceFile(d.fs, filepath.Join(archivePath, name), contents)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewindJournal keeps every entry, because the outputs did occur. It makes the last output belong to the first slot.
+func (d *dataDirectory) rewindJournal(report *RewindReport) error {
+	records := openHistory(d, 0)
+	journal, err := openOutputJournal(d, records)
+	if entry := journal.newest; entry.output.Slot > report.FirstSlot {
+		if entry.state == 0 {
+			entry.at, entry.state = entry.output.Slot.GetStart(), model.RunStateStopped
+		}
+		entry.output.Slot, entry.output.ChangedAt = report.FirstSlot, 0
+		journal.bufferEntry(entry)
+	}
+	return errors.Join(err, journal.flushJournal(), journal.syncJournal(), journal.closeJournal(), records.closeSegments())
+}
+
+// rewindVotes moves the newest output state to a vote that refuses the first slot.
+func (d *dataDirectory) rewindVotes(report *RewindReport) error {
+	log, original, err := readVoteLog(d.fs, report.ArchivePath)
+	if err != nil || !log.hasFiles {
+		return err
+	}
+	current, _, err := readVoteLog(d.fs, d.path)
+	if err != nil {
+		return err
+	}
+	first := report.FirstSlot
+	log.directory, log.generation, log.horizon = d.path, current.generation, min(log.horizon, first)
+	maps.DeleteFunc(log.votes, func(slot model.Slot, _ model.Vote) bool { return slot >= first })
+	report.PreviousHorizon, report.VoteCount = original.Horizon, len(original.Votes)-len(log.votes)
+	for _, vote := range original.Votes {
+		if vote.Slot >= first && hasOutputState(vote) {
+			// Acceptors can have stopped at different slots. The ballot keeps the order of their votes.
+			ballot := model.Ballot(vote.Slot)<<8 | min(vote.Accepted, 255)
+			report.Output = shedding.DetachState(vote.Slot, vote.Value)
+			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output}}
+		}
+	}
+	return errors.Join(log.rewriteLog(), log.closeLog())
+}
+
+// rewindHistory stores the first slot as refused on every controller, so that recovery has no reason to decide it.
+func (d *dataDirectory) rewindHistory(report *RewindReport) error {
+	archive, err := readExistingDirectory(d.fs, report.ArchivePath)
+	if err != nil {
+		return err
+	}
+	records, first := openHistory(archive, 0), report.FirstSlot
+	defer func() { _ = records.closeSegments() }() // Nothing is written to them.
+	for _, start := range records.segments.starts {
+		for range records.ListRecords(max(start, first), start+records.segments.segmentSlots-1) {
+			report.RecordCount++
+		}
+		if start > first {
+			if err := removeIfPresent(d.fs, filepath.Join(d.path, formatSegmentName(start))); err != nil {
+				return err
+			}
+		}
+	}
+	contents, err := readFile(d.fs, records.segments.getPath(first))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	start, cellsEnd := records.segments.getStart(first), int(records.segments.segmentSlots)*cellSizeBytes
+	contents = append(contents, make([]byte, max(cellsEnd-len(contents), 0))...)
+	cells := contents[(first-start)*cellSizeBytes : cellsEnd]
+	clear(cells)
+	encodeDecision(cells, first, model.Decision{})
+	encodeDetails(cells, &model.SlotRecord{Slot: first}, listReference{})
+	return replaceFile(d.fs, filepath.Join(d.path, formatSegmentName(start)), contents)
+}

@@ -1,0 +1,138 @@
+package storage_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+const (
+	rewindSlot = baseSlot + 100
+	futureSlot = baseSlot + 8*3600*4
+)
+
+// heldValue has a hold of 60,000 kW by its own proposer for 100 slots, in the short form that depends on the proposal.
+var heldValue = model.Value{
+	Proposal: model.Proposal{Kilowatts: 60_000, Proposer: 3, Present: true}, Roster: 9,
+	Output: model.OutputState{Present: true, Kilowatts: 60_000, Encoded: "\x01\x00\x01\x64"},
+}
+
+func getRewoundIdentity(slot model.Slot) storage.Identity {
+	identity := getBoundIdentity(testCommittee)
+	identity.RewindSlot = slot
+	return identity
+}
+
+// createFutureDisk returns the disk of an acceptor whose clock jumped 8 hours ahead, and whose last vote is for lastSlot.
+func createFutureDisk(t *testing.T, lastSlot model.Slot) *memfs.FS {
+	t.Helper()
+	disk := memfs.New()
+	store, _ := openBoundStore(t, disk, testCommittee)
+	votes := append(makeVotes(rewindSlot-2, 4), model.Vote{Slot: lastSlot, Promised: 3, Accepted: 1, Value: heldValue})
+	testutil.RequireNoError(t, store.AppendVotes(lastSlot+8, votes))
+	bufferOutput(store, 8*3600, 60_000, true)
+	writeAndSyncRecords(t, store, slices.Concat(makeRecords(baseSlot, 98), makeRecords(rewindSlot, 200), makeRecords(futureSlot, 10)))
+	return disk.Clone()
+}
+
+func rewindDisk(disk *memfs.FS, slots ...model.Slot) (storage.RewindReport, error) {
+	return storage.Rewind(disk, dataDirectory, getRewoundIdentity(slots[len(slots)-1]), slots, baseSlot+1000)
+}
+
+func requireRewoundContents(t *testing.T, disk *memfs.FS, lastRewindSlot model.Slot) model.Vote {
+	t.Helper()
+	disk.LosePower()
+	store, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(lastRewindSlot), shortRetention)
+	testutil.RequireNoError(t, errors.Join(err, recovered.Corruption))
+	testutil.RequireEqual(t, "horizon", recovered.Horizon, rewindSlot)
+	testutil.RequireEqual(t, "last output", recovered.LastOutput, model.Actuation{Slot: rewindSlot, Kilowatts: 60_000, KnownDepth: 1})
+	testutil.RequireEqual(t, "earlier votes", recovered.Votes[:len(recovered.Votes)-1], makeVotes(rewindSlot-2, 2))
+	carried := recovered.Votes[2]
+	testutil.RequireEqual(t, "carried state", shedding.Describe(carried.Slot, carried.Value),
+		model.SheddingStatus{Holds: []model.Hold{{Kilowatts: 60_000, Owner: 3, HasOwner: true, LastSlot: rewindSlot + 99}}})
+	testutil.RequireEqual(t, "records", slices.Collect(store.ListRecords(baseSlot, futureSlot+100)), append(makeRecords(baseSlot, 98), model.SlotRecord{Slot: rewindSlot}))
+
+	archive, err := storage.OpenReader(disk, fmt.Sprint(dataDirectory, "/rewound-", rewindSlot))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "archived records", slices.Collect(archive.ListRecords(rewindSlot, futureSlot+100)), append(makeRecords(rewindSlot, 200), makeRecords(futureSlot, 10)...))
+	return carried
+}
+
+func TestRewindSetsTheFutureAsideAndKeepsTheHolds(t *testing.T) {
+	var ballots []model.Ballot
+	for _, lastSlot := range []model.Slot{futureSlot + 5, futureSlot + 9} {
+		disk := createFutureDisk(t, lastSlot)
+		report, err := rewindDisk(disk, rewindSlot)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "counts", []int{report.RecordCount, report.VoteCount}, []int{210, 3})
+		report, err = rewindDisk(disk, rewindSlot)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "second report", report, storage.RewindReport{WasRewound: true})
+		ballots = append(ballots, requireRewoundContents(t, disk, rewindSlot).Accepted)
+	}
+	testutil.RequireEqual(t, "the newer vote has the higher ballot", ballots[0] < ballots[1], true)
+}
+
+func TestInterruptedRewindIsRefusedByOpenAndCanBeRepeated(t *testing.T) {
+	original := createFutureDisk(t, futureSlot+9)
+	reference := original.Clone()
+	_, err := rewindDisk(reference, rewindSlot)
+	testutil.RequireNoError(t, err)
+	expected := requireRewoundContents(t, reference, rewindSlot)
+	for crashIndex := 0; ; crashIndex++ {
+		disk := original.Clone()
+		failWritesFrom(disk, crashIndex)
+		if _, err := rewindDisk(disk, rewindSlot); err == nil {
+			return
+		}
+		disk.SetHook(nil)
+		disk.TearWrites(rand.New(rand.NewPCG(2, uint64(crashIndex))), memfs.SectorSizeBytes)
+		// With the old key file, the directory opens only while it is whole.
+		if store, recovered, err := storage.Open(disk.Clone(), dataDirectory, getRewoundIdentity(0), shortRetention); err == nil {
+			testutil.RequireEqual(t, "horizon", recovered.Horizon, futureSlot+17)
+			requireRecords(t, store, makeRecords(futureSlot, 10))
+		}
+		_, err := rewindDisk(disk, rewindSlot)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "carried vote", requireRewoundContents(t, disk, rewindSlot), expected)
+	}
+}
+
+func TestDirectoryThatMissedRewindsIsRefusedUntilItHasHadThemAll(t *testing.T) {
+	disk := createFutureDisk(t, futureSlot)
+	requireOpenError(t, disk, dataDirectory, getRewoundIdentity(rewindSlot), storage.ErrWrongRewind)
+	if _, err := rewindDisk(disk, futureSlot); err == nil || !strings.Contains(err.Error(), "correct the clocks") {
+		t.Fatalf("err=%v, expected the refusal of a rewind from the future", err)
+	}
+	_, err := rewindDisk(disk, futureSlot, rewindSlot, rewindSlot+500)
+	testutil.RequireNoError(t, err)
+	requireRewoundContents(t, disk, rewindSlot+500)
+	disk.LosePower()
+	requireOpenError(t, disk, dataDirectory, getRewoundIdentity(0), storage.ErrWrongRewind)
+	_, err = rewindDisk(disk, rewindSlot+7)
+	testutil.RequireEqual(t, "a separately prepared rewind is refused", errors.Is(err, storage.ErrWrongRewind), true)
+
+	_, _, err = storage.Open(memfs.New(), dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
+	testutil.RequireNoError(t, err)
+}
+
+func TestVersion1DirectoryCanBeRewound(t *testing.T) {
+	disk := loadGoldenDisk(t, "v1")
+	_, err := rewindDisk(disk, baseSlot+10)
+	testutil.RequireNoError(t, err)
+	store, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(baseSlot+10), shortRetention)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
+		Horizon: baseSlot + 10, Committee: testCommittee, LastOutput: model.Actuation{Slot: baseSlot + 10, Kilowatts: makeRecord(baseSlot + 39).Kilowatts, KnownDepth: 2},
+	})
+	testutil.RequireEqual(t, "records", slices.Collect(store.ListRecords(baseSlot-99, baseSlot+99)), append(makeVersion1Records()[:30], model.SlotRecord{Slot: baseSlot + 10}))
+}
