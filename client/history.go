@@ -25,10 +25,10 @@ const (
 	RunStateCrashed RunState = "crashed"
 )
 
-// OutputSpan is an interval [From, Until), by the controller's clock, in which its output did not change.
+// OutputSpan is an interval [From, Until) of Unix microseconds, by the controller's clock, in which its output did not change.
 type OutputSpan struct {
-	From  time.Time `json:"from"`
-	Until time.Time `json:"until"`
+	From  int64 `json:"from_us"`
+	Until int64 `json:"until_us"`
 	SiteOutput
 }
 
@@ -105,7 +105,7 @@ func (c *Client) GetHistory(ctx context.Context, first, last int64) (*History, e
 // FindOutput returns the output at instant, or nil if it is unknown.
 func (h *History) FindOutput(instant time.Time) *SiteOutput {
 	for index := len(h.Outputs) - 1; index >= 0; index-- {
-		if span := &h.Outputs[index]; !instant.Before(span.From) && instant.Before(span.Until) {
+		if span := &h.Outputs[index]; span.From <= instant.UnixMicro() && instant.UnixMicro() < span.Until {
 			return &span.SiteOutput
 		}
 	}
@@ -116,8 +116,8 @@ func (h *History) FindOutput(instant time.Time) *SiteOutput {
 func (h *History) listMidpointOutputs() []*SiteOutput {
 	outputs := make([]*SiteOutput, h.LastSlot-h.FirstSlot+1)
 	origin := getSlotStart(h.FirstSlot).Add(slotDuration / 2)
-	countEarlierMidpoints := func(instant time.Time) int {
-		elapsed := min(max(instant.Sub(origin), 0), time.Duration(len(outputs))*slotDuration)
+	countEarlierMidpoints := func(unixMicroseconds int64) int {
+		elapsed := min(max(time.UnixMicro(unixMicroseconds).Sub(origin), 0), time.Duration(len(outputs))*slotDuration)
 		return int((elapsed + slotDuration - 1) / slotDuration)
 	}
 	for index := range h.Outputs {

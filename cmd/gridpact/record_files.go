@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/record"
@@ -69,7 +70,7 @@ func (f *siteFiles) writeHistory(history *client.History) {
 		f.slots.writeRow(f.formatter.formatSlot(&slot))
 	}
 	for _, span := range history.Outputs {
-		if span.SiteOutput == f.lastSpan.SiteOutput && span.From.Equal(f.lastSpan.Until) {
+		if span.SiteOutput == f.lastSpan.SiteOutput && span.From == f.lastSpan.Until {
 			f.lastSpan.Until = span.Until
 		} else {
 			f.writeLastSpan()
@@ -80,7 +81,8 @@ func (f *siteFiles) writeHistory(history *client.History) {
 
 func (f *siteFiles) writeLastSpan() {
 	if span := &f.lastSpan; span.State != "" {
-		f.outputs.writeRow(f.formatter.appendSiteOutput([]string{formatOptionalTime(&span.From), formatOptionalTime(&span.Until)}, &span.SiteOutput))
+		from, until := time.UnixMicro(span.From).UTC(), time.UnixMicro(span.Until).UTC()
+		f.outputs.writeRow(f.formatter.appendSiteOutput([]string{formatOptionalTime(&from), formatOptionalTime(&until)}, &span.SiteOutput))
 	}
 }
 

@@ -47,7 +47,7 @@ func TestHistoryReply(t *testing.T) {
 	f.assertJSON(f.sendRequest(http.MethodGet, "/v1/history?from=7199999999&to=7200000000", ""), `{
 		"controller": {"id": 1, "name": "B"}, "first_slot": 7199999999, "last_slot": 7200000000,
 		"rows": [[7199999999, 7, 2, 7, 2, 0, 1, 1799999999840000, -1, 0, 0, 0, 0, 0, 0, 0]], "lists": [[], [3]], "proposer_names": {"2": "C"},
-		"outputs": [{"from": "2027-01-15T07:59:59.75Z", "until": "2027-01-15T07:59:59.85Z", "state": "running", "applied_slot": 9, "output_kw": 6, "armed": true, "valid": false}]}`)
+		"outputs": [{"from_us": 1799999999750000, "until_us": 1799999999850000, "state": "running", "applied_slot": 9, "output_kw": 6, "armed": true, "valid": false}]}`)
 
 	oldest := int64(currentSlot) - model.DefaultRetentionSlots
 	history, err := f.client.GetHistory(t.Context(), oldest-5, oldest+5)

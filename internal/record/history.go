@@ -64,7 +64,7 @@ func convertOptionalTime(unixTime time.Duration) int64 {
 }
 
 func convertSpan(span model.OutputSpan) client.OutputSpan {
-	converted := client.OutputSpan{From: time.UnixMicro(span.From.Microseconds()).UTC(), Until: time.UnixMicro(span.Until.Microseconds()).UTC()}
+	converted := client.OutputSpan{From: span.From.Microseconds(), Until: span.Until.Microseconds()}
 	if span.State == model.RunStateRunning {
 		converted.SiteOutput = client.SiteOutput{AppliedSlot: int64(span.Slot), Kilowatts: int64(span.Kilowatts), Armed: span.Armed, Valid: span.Valid, IsShadow: span.IsShadow}
 	}

@@ -30,23 +30,30 @@ func (j *outputJournal) getFilePath(file journalFile) string {
 	return filepath.Join(j.path, file.getName())
 }
 
-// readEntries returns the entries of file by index, the unsynced ones included.
-func (j *outputJournal) readEntries(file journalFile, unsynced []locatedEntry) ([]outputEntry, error) {
+// entryTable holds the encoded entries of one file.
+type entryTable []byte
+
+func (t entryTable) countEntries() int {
+	return (len(t) + outputEntrySizeBytes - 1) / outputEntrySizeBytes
+}
+
+func (t entryTable) getEntry(index int) outputEntry {
+	return decodeOutputEntry(t[index*outputEntrySizeBytes:min((index+1)*outputEntrySizeBytes, len(t))], index)
+}
+
+// readEntries returns the entries of file, the unsynced ones included.
+func (j *outputJournal) readEntries(file journalFile, unsynced []locatedEntry) (entryTable, error) {
 	contents, err := readFile(j.fs, j.getFilePath(file))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	entries := make([]outputEntry, 0, len(contents)/outputEntrySizeBytes+1)
-	for block := range slices.Chunk(contents, outputEntrySizeBytes) {
-		entries = append(entries, decodeOutputEntry(block, len(entries)))
-	}
 	for _, entry := range unsynced {
-		if entry.file == file {
-			entries = append(entries, make([]outputEntry, max(entry.index+1-len(entries), 0))...)
-			entries[entry.index] = entry.outputEntry
+		if offset := entry.index * outputEntrySizeBytes; entry.file == file {
+			contents = append(contents, make([]byte, max(offset+outputEntrySizeBytes-len(contents), 0))...)
+			encodeOutputEntry(contents[offset:], entry.index, &entry.outputEntry)
 		}
 	}
-	return entries, nil
+	return contents, nil
 }
 
 // flushJournal makes one write for each run of consecutive entries.

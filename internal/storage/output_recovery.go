@@ -35,7 +35,7 @@ func (j *outputJournal) loadNewestEntry() (err error) {
 	for position, file := range slices.Backward(j.files) {
 		entries, readErr := j.readEntries(file, nil)
 		if position == len(j.files)-1 {
-			if j.nextIndex = len(entries); readErr != nil {
+			if j.nextIndex = entries.countEntries(); readErr != nil {
 				// The size is unknown, so later entries go to a new file.
 				j.files = append(j.files, journalFile{file.sequence + 1, file.start})
 			}
@@ -43,8 +43,8 @@ func (j *outputJournal) loadNewestEntry() (err error) {
 		if readErr != nil {
 			err = errors.Join(err, fmt.Errorf("read output journal: %w", readErr))
 		}
-		for _, entry := range slices.Backward(entries) {
-			if entry.state != 0 {
+		for index := entries.countEntries() - 1; index >= 0; index-- {
+			if entry := entries.getEntry(index); entry.state != 0 {
 				j.newest = entry
 				return err
 			}

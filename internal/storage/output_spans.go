@@ -32,8 +32,15 @@ func (j *outputJournal) ListOutputSpans(from, until, now time.Duration) ([]model
 			if position > 0 && files[position-1].sequence != file.sequence-1 || !wasRelevant {
 				builder.addEntry(outputEntry{})
 			}
-			for _, entry := range entries {
-				builder.addEntry(entry)
+			// Of a file outside the range, only the entry next to a neighbour can matter.
+			first, end := 0, entries.countEntries()
+			if !isRelevant {
+				end = min(end, 1)
+			} else if (file.start+j.segmentSlots).GetStart() <= from && !wasRelevant {
+				first = max(end-1, 0)
+			}
+			for index := first; index < end; index++ {
+				builder.addEntry(entries.getEntry(index))
 			}
 		}
 		wasRelevant = isRelevant
