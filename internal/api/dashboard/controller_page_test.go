@@ -64,7 +64,7 @@ func TestPageShowsOutputThroughOutage(t *testing.T) {
 		status.Slot, status.NewestDecidedSlot, status.Reason = presentSlot+400, presentSlot, "no datagram for 100 s"
 		status.Live, status.Output.Armed, status.Output.Valid = false, false, false
 	})
-	page.WaitForText("#notices", "Nothing is being decided. The newest known decision is that of slot 7200000000, 100 s ago.", "fenced. no datagram for 100 s", "Target not met.")
+	page.WaitForText("#notices", "No new decisions. The newest known decision is that of slot 7200000000, 100 s ago.", "fenced. no datagram for 100 s", "Target not met.")
 	page.WaitForText("#output", "38,799 kW", "invalid", "not armed", "Slot 7199999999, 100 s old.")
 	page.WaitForText("#misses", "7200000001\t08:00:00 UTC\t398\tNo decision reached this controller: no datagram for 100 s")
 	page.WaitUntil(fmt.Sprintf("dashboard.timelineView.slots.every((slot) => slot.outputKilowatts === %d && slot.setpointKilowatts === null)", shedKilowatts))
@@ -108,7 +108,7 @@ func TestPageExplainsOutputAndPeers(t *testing.T) {
 	page := openControllerPage(t, controller)
 	page.WaitForText("#output", "38,799 kW", "Held for D (controller 3) over modbus, until it is lowered or released.")
 	page.WaitForText("#holds", "38,799 kW\tD (controller 3) over modbus")
-	page.WaitForText("#problems", "0 A\tweak\tslow disk", "1 B\tlive\tdisk full", "3 D\tunlisted\tsilent")
+	page.WaitForText("#problems", "A (0)\tweak\tslow disk", "B (1)\tlive\tdisk full", "D (3)\tunlisted\tsilent")
 	page.WaitForText("#notices", "Conflicting decisions.", "does not vote. disk full")
 
 	controller.UpdateConfiguration(func(configuration *backend.Configuration) { configuration.Cluster.Policy.IsShadow = true })

@@ -23,9 +23,9 @@ func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage
 	}
 	switch newest := model.Slot(status.NewestDecidedSlot); {
 	case newest == 0:
-		addNotice(webpage.LevelAlarm, "Nothing is being decided.", "No decision is known yet.")
+		addNotice(webpage.LevelAlarm, "No new decisions.", "No decision is known yet.")
 	case presentSlot-newest > maxDecisionAgeSlots:
-		addNotice(webpage.LevelAlarm, "Nothing is being decided.", "The newest known decision is that of slot %d, %s ago. The output stays as it is.",
+		addNotice(webpage.LevelAlarm, "No new decisions.", "The newest known decision is that of slot %d, %s ago. The output stays as it is.",
 			newest, formatAge(newest.GetStart(), presentSlot))
 	}
 	if load := status.CountedOutLoadKilowatts; load != nil && len(status.CountedOut) > 0 {

@@ -101,7 +101,7 @@ func formatControllers(controllers []Controller) string {
 	var ids []model.NodeID
 	var labels []string
 	for _, controller := range controllers {
-		ids, labels = append(ids, controller.ID), append(labels, strings.TrimSpace(fmt.Sprint(controller.ID, " ", controller.Name)))
+		ids, labels = append(ids, controller.ID), append(labels, strings.TrimSpace(fmt.Sprintf("%s (%d)", controller.Name, controller.ID)))
 	}
 	if slices.ContainsFunc(controllers, func(controller Controller) bool { return controller.Name != "" }) {
 		return strings.Join(labels, ", ")

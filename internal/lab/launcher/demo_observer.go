@@ -20,7 +20,8 @@ type statusObserver struct {
 	nextIndex int
 
 	mutex sync.Mutex
-	// reference is the newest status of the controller whose output the page shows. Its Slot is 0 before the first reply.
+	// reference is the newest status of the controller whose output the page shows. Its Slot is 0 before the first reply,
+	// and its NewestDecidedSlot is the highest that any controller has reported.
 	reference    client.Status
 	statusesByID map[model.NodeID]client.Status
 }
@@ -72,7 +73,9 @@ func (o *statusObserver) listTargets(slot model.Slot) []*controller {
 func (o *statusObserver) addReplies(replies []*client.Status) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	newestDecidedSlot := o.reference.NewestDecidedSlot
 	for _, status := range replies {
+		newestDecidedSlot = max(newestDecidedSlot, status.NewestDecidedSlot)
 		o.statusesByID[model.NodeID(status.ID)] = *status
 	}
 	if index := slices.IndexFunc(replies, func(status *client.Status) bool { return status.Output.Valid }); index >= 0 {
@@ -80,6 +83,7 @@ func (o *statusObserver) addReplies(replies []*client.Status) {
 	} else if len(replies) > 0 {
 		o.reference = *slices.MaxFunc(replies, func(a, b *client.Status) int { return cmp.Compare(a.Output.Slot, b.Output.Slot) })
 	}
+	o.reference.NewestDecidedSlot = newestDecidedSlot
 }
 
 func (o *statusObserver) getReference() client.Status {

@@ -40,6 +40,10 @@ func (r *SlotResult) getCause() webpage.Cause {
 
 func (r *SlotResult) findSlowStep() webpage.Cause {
 	arrivals := fmt.Sprintf("first decision at %v, controller %d at %v", r.FirstDecisionMs, r.LastController, r.DecisionMs)
+	if r.Rounds > roundsWithoutCrash {
+		arrivals = fmt.Sprintf("%d rounds, %s", r.Rounds, arrivals)
+	}
+	isVoteSlower := r.FirstDecisionMs >= r.DecisionMs-r.FirstDecisionMs
 	switch {
 	case r.HealthyCount == 0:
 		return webpage.Cause{Summary: "No controller was healthy", Detail: "each had a fault in this slot or the second before"}
@@ -53,9 +57,9 @@ func (r *SlotResult) findSlowStep() webpage.Cause {
 		return webpage.Cause{Summary: "A fault hit a controller that still lacked the decision"}
 	case !r.DecisionMs.IsFinite():
 		return webpage.Cause{Summary: "The decision did not reach a healthy controller", Detail: fmt.Sprint("controller ", r.LastController)}
-	case r.Rounds > roundsWithoutCrash:
-		return webpage.Cause{Summary: "Coordinators failed or were unreachable", Detail: fmt.Sprintf("%d rounds, %s", r.Rounds, arrivals)}
-	case r.FirstDecisionMs > deadlineMs:
+	case isVoteSlower && r.Rounds > roundsWithoutCrash:
+		return webpage.Cause{Summary: "Coordinators failed or were unreachable", Detail: arrivals}
+	case isVoteSlower && r.FirstDecisionMs > deadlineMs:
 		return webpage.Cause{Summary: "The vote was late", Detail: arrivals}
 	}
 	return webpage.Cause{Summary: "Delivery to the last controller", Detail: arrivals}

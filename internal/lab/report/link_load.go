@@ -14,7 +14,7 @@ type linkLoad struct {
 
 // keepFuller replaces l if other uses more of its budget, or as much with a lower controller ID. It reports whether it did.
 func (l *linkLoad) keepFuller(other linkLoad) bool {
-	isFuller := cmp.Or(cmp.Compare(other.datagrams*max(l.budget, 1), l.datagrams*other.budget), cmp.Compare(l.controller, other.controller)) > 0
+	isFuller := cmp.Or(cmp.Compare(other.datagrams*max(l.budget, 1), l.datagrams*max(other.budget, 1)), cmp.Compare(l.controller, other.controller)) > 0
 	if isFuller {
 		*l = other
 	}

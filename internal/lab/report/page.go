@@ -74,7 +74,7 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 		},
 		{
 			Label: "Calls per slot", Value: webpage.FormatNumber(int64(summary.CallsPerSlot.Mean + 0.5)),
-			Note: fmt.Sprintf("(d+1)(n-2) = %s; in %s", webpage.FormatNumber(timeline.CallBound), webpage.FormatCount(int64(summary.DatagramsPerSlot.Mean+0.5), "datagram")),
+			Note: fmt.Sprintf("bound for a slot alone %s; in %s", webpage.FormatNumber(timeline.CallBound), webpage.FormatCount(int64(summary.DatagramsPerSlot.Mean+0.5), "datagram")),
 		},
 		newBusiestLinkFigure(summary, rows),
 	}
@@ -82,7 +82,7 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 
 // newBusiestLinkFigure shows the link that used the highest share of its budget.
 func newBusiestLinkFigure(summary *Summary, rows []SlotResult) webpage.Figure {
-	figure := webpage.Figure{Label: "Busiest link and its budget", Value: "not measured", Level: webpage.GetLevelIf(summary.OverBudgetSlots > 0, webpage.LevelWarning)}
+	figure := webpage.Figure{Label: "Busiest link, of its budget", Value: "not measured", Level: webpage.GetLevelIf(summary.OverBudgetSlots > 0, webpage.LevelWarning)}
 	var fullest linkLoad
 	for index := range rows {
 		if fullest.keepFuller(rows[index].fullestLink) {

@@ -44,6 +44,7 @@ func TestReportOfDeadClusterIsNoSuccess(t *testing.T) {
 	page := browsertest.OpenPage(t, writeReport(t, slotCount, killAllControllers))
 	page.WaitForText("#notices .alarm", "Target of 99.9% missed. 10 of 20 slots missed")
 	page.WaitForText("#figures .alarm", "Within 150 ms\n50%")
+	page.WaitForText("#figures", "4 of 128")
 	page.WaitForText("#misses", "10\t2.50 s\t10\tNo controller was healthy")
 	page.WaitForText("#faults", "2.50 s\t5 killed\t0–4\tto the end\t–\t10")
 	page.WaitForText("#problems", "0–4\tdown\tkilled at 2.50 s")
@@ -77,7 +78,7 @@ func TestRedDotsAreTheCountedMisses(t *testing.T) {
 		}
 	}
 	testutil.RequireEqual(t, "slots with a red dot", dotIndexes, []int{3, 6})
-	page.WaitForText("#figures", "2 missed in all", "Calls per slot\n15\n(d+1)(n-2) = 9", "4 of 128")
+	page.WaitForText("#figures", "2 missed in all", "Calls per slot\n15\nbound for a slot alone 9", "4 of 128")
 	page.WaitForText("#title", browsertest.Markup)
 	page.WaitForText("#misses", "3\t0.75 s\t1\tCoordinators failed or were unreachable: 3 rounds, first decision at 80.0 ms, controller 2 at 160.0 ms; 2 paused",
 		"6\t1.50 s\t1\tRefused, because no proposal reached the coordinators")

@@ -76,7 +76,11 @@ function listServiceCharts({ cluster_wide: isClusterWide }) {
 function getFaultChart({ fault_names: names = [], max_faults: maxFaults }) {
   return {
     id: "faults", title: "Controllers with a fault", note: "", isWide: true, hasIntegerTicks: true,
-    series: names.map((label, index) => ({ label, shape: "bars", color: `fault-${index}`, getValue: (slot) => slot.faultCounts?.[index] || null })),
+    // The bars are stacked: each includes the later kinds, which are drawn over it.
+    series: names.map((label, index) => ({
+      label, shape: "bars", color: `fault-${index}`,
+      getValue: ({ faultCounts }) => (faultCounts?.[index] ? faultCounts.slice(index).reduce((sum, count) => sum + count) : null),
+    })),
     limit: { value: maxFaults, label: `tolerated: ${maxFaults}` },
     formatValue: ({ faultCounts = [] }) => faultCounts.flatMap((count, index) => (count > 0 ? [`${formatNumber(count)} ${names[index]}`] : [])).join(", ") || "none",
   };
@@ -102,10 +106,10 @@ function listChartDefinitions(timeline) {
     { id: "rounds", title: "Rounds", note: "2 without a crash.", minimumTop: 3, ...defineCountSeries((slot) => slot.rounds) },
     {
       id: "depth", title: "Knowledge depth", note: "1: all have it. 2: all know that.", minimumTop: timeline.depth, hasIntegerTicks: true,
-      series: [{ shape: "line", color: "good", getValue: (slot) => slot.knownDepth }], formatValue: (slot) => String(slot.knownDepth),
+      series: [{ shape: "line", color: "good", getValue: (slot) => slot.knownDepth || (slot.outcome === outcomes.unknown ? null : 0) }], formatValue: (slot) => String(slot.knownDepth),
     },
     {
-      id: "calls", title: "Calls", note: "Whole cluster, per slot.", limit: { value: callBound, label: `(d+1)(n-2) = ${formatNumber(callBound)}` },
+      id: "calls", title: "Calls", note: "Whole cluster.", limit: { value: callBound, label: `bound for a slot alone: ${formatNumber(callBound)}` },
       ...defineCountSeries((slot) => slot.calls), formatValue: (slot) => `${formatCount(slot.calls)}; datagrams ${formatCount(slot.datagrams)}`,
     },
     ...(isClusterWide ? [{

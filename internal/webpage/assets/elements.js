@@ -1,6 +1,9 @@
 // Notices, figures and tables. Data reaches the document only through textContent.
 // An update keeps the elements that have not changed, and with them the user's focus and text selection.
 
+/** A table cell up to this length, such as a number with its unit, stays on one line. */
+const maxUnwrappedLength = 13;
+
 /** @param {string} id */
 function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
@@ -128,7 +131,10 @@ function renderTables(parent, tables, showSlot = () => {}) {
     };
     renderList(card.getElementsByTagName("tbody")[0], rows, (row) => row.cells[0], createRow, (element, row) => {
       element.className = row.level;
-      row.cells.forEach((text, index) => setText(element.children[index], text));
+      row.cells.forEach((text, index) => {
+        setText(element.children[index], text);
+        element.children[index].className = text.length <= maxUnwrappedLength ? "unwrapped" : "";
+      });
     });
   });
 }

@@ -66,7 +66,7 @@ class Dashboard {
     const isStale = reason !== "";
     document.body.classList.toggle("stale", isStale);
     getElement("stale-notice").hidden = !isStale;
-    Object.assign(getElement("connection"), { className: isStale ? "alarm" : "good", textContent: isStale ? "Not updating" : "Live" });
+    Object.assign(getElement("connection"), { className: isStale ? "alarm" : "good", textContent: isStale ? "Not updating" : "Connected" });
     if (isStale) {
       const age = this.updatedAtMs === 0 ? "" : `This page shows the state of ${formatTimeOfDay(this.updatedAtMs)} UTC. `;
       setText(getElement("stale-reason"), `${age}Cause: ${reason}.`);

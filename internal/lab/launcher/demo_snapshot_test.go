@@ -1,0 +1,41 @@
+package launcher
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func newObservedStatus(id int, outputSlot int64, isValid bool) *client.Status {
+	kilowatts := new(1000 * outputSlot)
+	return &client.Status{ID: id, Slot: 100, NewestDecidedSlot: outputSlot, Output: client.Output{Slot: outputSlot, SetpointKilowatts: kilowatts, IntendedKilowatts: kilowatts, Valid: isValid}}
+}
+
+func TestDemoShowsValidOutputOrElseTheNewest(t *testing.T) {
+	observer := newStatusObserver(nil)
+	requireOutput := func(presentSlot model.Slot, expected ...string) {
+		t.Helper()
+		output := newDemoOutput(new(observer.getReference()), presentSlot)
+		testutil.RequireEqual(t, "output", []string{output.Label, output.Value, output.Flags[0].Text}, expected)
+	}
+	observer.addReplies([]*client.Status{newObservedStatus(0, 99, false), newObservedStatus(1, 98, true)})
+	requireOutput(100, "Output of controller 1", "98,000 kW", "valid")
+	observer.addReplies(nil)
+	requireOutput(100+maxStatusAgeSlots+1, "Last known output of controller 1", "98,000 kW", "no controller answers")
+	observer.addReplies([]*client.Status{newObservedStatus(2, 50, false), newObservedStatus(3, 60, false)})
+	requireOutput(100, "Output of controller 3", "60,000 kW", "invalid")
+	testutil.RequireEqual(t, "newest decided slot", observer.getReference().NewestDecidedSlot, int64(99))
+}
+
+func TestDemoGivesEachControllerItsReason(t *testing.T) {
+	backend := demoBackend{observer: newStatusObserver(nil)}
+	backend.observer.addReplies([]*client.Status{{ID: 0, Reason: "wrong clock"}})
+	controllers := []dashboard.Controller{{ID: 0, State: dashboard.StateFenced, Detail: "no lease"}, {ID: 1, State: dashboard.StateLive}, {ID: 2, State: dashboard.StateDown, Detail: "killed"}}
+	backend.addReasons(controllers, &client.Status{Weak: []int{1, 2}, PeerProblems: []client.PeerProblem{{ID: 1, Reason: "slow disk"}, {ID: 2, Reason: "silent"}, {ID: 900}}})
+	testutil.RequireEqual(t, "controllers", controllers, []dashboard.Controller{
+		{ID: 0, State: dashboard.StateFenced, Detail: "wrong clock"}, {ID: 1, State: dashboard.StateWeak, Detail: "slow disk"}, {ID: 2, State: dashboard.StateDown, Detail: "killed"},
+	})
+}

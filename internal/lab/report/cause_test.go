@@ -1,0 +1,40 @@
+package report
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestCauseNamesTheSlowStep(t *testing.T) {
+	const arrivals = "first decision at 60.0 ms, controller 7 at 200.0 ms"
+	for expected, alter := range map[string]func(*SlotResult){
+		"Delivery to the last controller: " + arrivals:           func(*SlotResult) {},
+		"Delivery to the last controller: 3 rounds, " + arrivals: func(r *SlotResult) { r.Rounds = 3 },
+		"Coordinators failed or were unreachable: 4 rounds, first decision at 140.0 ms, controller 7 at 200.0 ms": func(r *SlotResult) {
+			r.Rounds, r.FirstDecisionMs = 4, 140
+		},
+		"The vote was late: first decision at 170.0 ms, controller 7 at 200.0 ms; the host ran up to 120 ms late": func(r *SlotResult) {
+			r.FirstDecisionMs, r.host.maxDelay = 170, 120*ms
+		},
+		"The decision did not reach a healthy controller: controller 7; link of controller 3 over its budget (20 of 16 datagrams); 4 datagrams lost": func(r *SlotResult) {
+			r.DecisionMs, r.OverBudget, r.fullestLink, r.LostDatagrams = never, true, linkLoad{3, 20, 16}, 4
+		},
+		"No controller decided":                                   func(r *SlotResult) { r.State = StatePending },
+		"Lost in an outage, and closed later by recovery":         func(r *SlotResult) { r.State, r.isRecovered = StateRefused, true },
+		"A fault hit a controller that still lacked the decision": func(r *SlotResult) { r.isInterrupted = true },
+	} {
+		result := SlotResult{State: StateDecided, HealthyCount: 9, HighestProposal: model.Proposal{Present: true}, Rounds: 2, FirstDecisionMs: 60, DecisionMs: 200, LastController: 7}
+		alter(&result)
+		testutil.RequireEqual(t, "cause", result.getCause().String(), expected)
+	}
+}
+
+func TestFullestLinkIsRelativeToItsBudget(t *testing.T) {
+	var fullest linkLoad
+	for _, load := range []linkLoad{{5, 100, 128}, {9, 15, 16}, {2, 110, 128}, {8, 15, 16}, {}} {
+		fullest.keepFuller(load)
+	}
+	testutil.RequireEqual(t, "fullest link", fullest, linkLoad{8, 15, 16})
+}
