@@ -1,7 +1,10 @@
 package dashboard_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -41,16 +44,17 @@ func editRecord(controller *backendtest.Backend, slot model.Slot, edit func(*mod
 	})
 }
 
-func openControllerPage(t *testing.T, controller *backendtest.Backend) *browsertest.Browser {
+// startServer returns the URL of the page.
+func startServer(t testing.TB, controller *backendtest.Backend) string {
 	server, err := api.Start(api.Options{Address: "127.0.0.1:0"}, controller)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = server.Close() })
-	return browsertest.OpenPage(t, fmt.Sprintf("http://%s/", server.GetAddress()))
+	return fmt.Sprintf("http://%s/", server.GetAddress())
 }
 
 func TestPageShowsOutputThroughOutage(t *testing.T) {
 	controller := newController()
-	page := openControllerPage(t, controller)
+	page := browsertest.OpenPage(t, startServer(t, controller))
 	page.WaitForText("#output", "38,799 kW", "valid", "Proposed by C (controller 2).", "Unchanged for 59 s.")
 	page.WaitForText("#notices", "Target met.")
 	page.WaitUntil(`document.getElementById("controls").hidden`)
@@ -78,7 +82,7 @@ func TestOnlyMissesAreDrawnAsLate(t *testing.T) {
 	editRecord(controller, presentSlot-40, func(record *model.SlotRecord) {
 		record.Round, record.DecidedAt = 4, record.Slot.GetStart()+180*time.Millisecond
 	})
-	page := openControllerPage(t, controller)
+	page := browsertest.OpenPage(t, startServer(t, controller))
 	// The idle slot and the unknown latency do not count, and the newest slot is not in the log yet.
 	page.WaitForText("#notices", "235 of 237 counted slots")
 	testutil.RequireEqual(t, "red pixels of the unknown latency and the idle slot", page.CountPixels("chart-latency", "alarm", 0, 0.6), 0)
@@ -105,7 +109,7 @@ func TestPageExplainsOutputAndPeers(t *testing.T) {
 		status.PeerProblems = []model.PeerProblem{{ID: 0, Reason: "slow disk"}, {ID: 3, Reason: "silent"}}
 		status.VotingProblem, status.Counters.ConflictingDecisions = "disk full", 1
 	})
-	page := openControllerPage(t, controller)
+	page := browsertest.OpenPage(t, startServer(t, controller))
 	page.WaitForText("#output", "38,799 kW", "Held for D (controller 3) over modbus, until it is lowered or released.")
 	page.WaitForText("#holds", "38,799 kW\tD (controller 3) over modbus")
 	page.WaitForText("#problems", "A (0)\tweak\tslow disk", "B (1)\tlive\tdisk full", "D (3)\tunlisted\tsilent")
@@ -114,4 +118,17 @@ func TestPageExplainsOutputAndPeers(t *testing.T) {
 	controller.UpdateConfiguration(func(configuration *backend.Configuration) { configuration.Cluster.Policy.IsShadow = true })
 	page.WaitForText("#output", "shadow mode", "Without shadow mode the output would be 38,799 kW.")
 	page.WaitUntil(`document.getElementById("output-value").innerText === "0 kW"`)
+}
+
+func BenchmarkSnapshotOfThousandControllers(b *testing.B) {
+	controller := newController()
+	controller.UpdateConfiguration(func(configuration *backend.Configuration) { configuration.Cluster = model.NewCluster(1000, 30, 20) })
+	url := startServer(b, controller) + "dashboard/snapshot"
+	for b.Loop() {
+		response, err := http.Get(url)
+		testutil.RequireNoError(b, err)
+		byteCount, err := io.Copy(io.Discard, response.Body)
+		testutil.RequireNoError(b, errors.Join(err, response.Body.Close()))
+		b.ReportMetric(float64(byteCount), "B/reply")
+	}
 }

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	testFirstSlot model.Slot = 7_200_000_000
-	testSlotCount            = 40
+	testFirstSlot = model.Slot(7_200_000_000)
+	testSlotCount = 40
 )
 
 // newTestSnapshot has markup in every text, a miss at index 3, coordinator 1, and a weak last controller.
