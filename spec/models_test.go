@@ -25,8 +25,13 @@ func formatHorizon(acceptors, maxFaults, restarts, lostDisks int) string {
 	return fmt.Sprintf("ACCEPTORS=%d MAX_FAULTS=%d RESTARTS=%d LOST_DISKS=%d", acceptors, maxFaults, restarts, lostDisks)
 }
 
+func formatChain(slots, gatheredBallots, closedSlotMask, lostDisks int) string {
+	return fmt.Sprintf("SLOTS=%d GATHERED_BALLOTS=%d CLOSED_SLOTS=%d LOST_DISKS=%d", slots, gatheredBallots, closedSlotMask, lostDisks)
+}
+
 func listModelSizes() []modelSize {
 	const consensus, horizon, leases = "consensus.pml", "horizon.pml", "leases.pml"
+	const chain, holds, validity = "chain.pml", "holds.pml", "validity.pml"
 	return []modelSize{
 		{name: "rounds_3_acceptors_2_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 2, 0), variants: []string{
 			"BROKEN_ONE_OF_THREE", "BROKEN_RIVAL_FIRST_SETS", "BROKEN_IGNORED_PROMISE", "BROKEN_IGNORED_VOTES",
@@ -59,6 +64,34 @@ func listModelSizes() []modelSize {
 		}},
 		{name: "leases_slow_link", file: leases, parameters: "SLOTS=7 CHAIN=2 SLOT_TICKS=5 LEASE_TICKS=13 CLOCK_ERROR=2"},
 		{name: "leases_8_slots_double_error", file: leases, parameters: "SLOTS=8 CHAIN=1 SLOT_TICKS=10 LEASE_TICKS=16 CLOCK_ERROR=2", large: true},
+
+		{name: "chain_3_slots", file: chain, parameters: formatChain(3, 1, 0, 0), variants: []string{
+			"BROKEN_UNFLAGGED_LATE_VOTES", "BROKEN_ONE_TIMELY_VOTE", "BROKEN_ONLY_DECISIONS_REPORTED", "BROKEN_ONLY_NEWEST_VOTE_KEPT",
+			"BROKEN_BASE_IGNORES_BALLOT", "BROKEN_BASE_FROM_LATER_SLOT", "BROKEN_PREPARED_ACROSS_GAP", "BROKEN_PREPARED_FROM_VOTE",
+		}},
+		{name: "chain_2_slots_2_gathers", file: chain, parameters: formatChain(2, 2, 0, 0)},
+		{name: "chain_2_slots_first_closed", file: chain, parameters: formatChain(2, 1, 0b1, 0), variants: []string{"BROKEN_CLOSING_DROPS_STATE"}},
+		{name: "chain_2_slots_1_lost_disk", file: chain, parameters: formatChain(2, 1, 0, 1), variants: []string{
+			"BROKEN_NO_VOTE_READ_AFTER_RESTART", "BROKEN_VOTE_READ_MAKES_NO_VOTE_LATE",
+		}},
+		{name: "chain_3_slots_1_lost_disk", file: chain, parameters: formatChain(3, 1, 0, 1), large: true},
+		{name: "chain_3_slots_first_closed", file: chain, parameters: formatChain(3, 1, 0b01, 0), large: true},
+		{name: "chain_3_slots_second_closed", file: chain, parameters: formatChain(3, 1, 0b10, 0), large: true, variants: []string{"BROKEN_STATELESS_VOTE_HIDES_EARLIER"}},
+
+		{name: "holds_2_loads", file: holds, parameters: "MAX_LOAD=2", variants: []string{
+			"BROKEN_SINGLE_HOLD", "BROKEN_RESTART_ENDS_HOLDS", "BROKEN_HOLD_OWNED_BY_CONTROLLER", "BROKEN_PERSISTED_PROPOSAL",
+			"BROKEN_NOTICE_BEHIND_MAXIMUM", "BROKEN_NOTICE_SENT_ONCE", "BROKEN_NOTICE_WITHOUT_CEILING", "BROKEN_MERGED_HOLD_ENDED",
+			"BROKEN_HIGHER_HOLD_AS_SUBSTITUTE", "BROKEN_STALE_OFFER_ACCEPTED", "BROKEN_RELEASED_PROPOSAL_OFFERED", "BROKEN_NO_RECEIPT",
+			"BROKEN_BASE_OLDER_THAN_OUTPUT", "BROKEN_UNAPPLIED_SLOT_OBSERVED",
+		}},
+
+		{name: "validity_3_slots", file: validity, parameters: "SLOTS=3 MAX_DELAY=3 LEASE_SLOTS=4", variants: []string{
+			"BROKEN_ONLY_NEWEST_DUE_SLOT", "BROKEN_CACHED_VALIDITY", "BROKEN_UNKNOWN_SLOT_SKIPPED", "BROKEN_SLOT_WITHOUT_OUTPUT_SKIPPED",
+			"BROKEN_ASSUMED_DELAY_IN_GAP", "BROKEN_ASSUMED_DELAY_OF_RECOVERED_SLOT", "BROKEN_VALID_WITHOUT_LEASE", "BROKEN_OLD_LEASE_AFTER_RESTART",
+			"BROKEN_APPLIED_BEFORE_DUE", "BROKEN_APPLIED_WITHOUT_CERTIFICATE", "BROKEN_NAMED_BOUNDARY_IGNORED",
+		}},
+		{name: "validity_4_slots", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=3", large: true},
+		{name: "validity_4_slots_short_lease", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=2", large: true},
 	}
 }
 

@@ -1,0 +1,240 @@
+/*
+ * Inheritance of the output state across slots, which are independent consensus instances.
+ * Property: if a slot has an output at any controller, its decided value is an ancestor of
+ * every state that is ever proposed for a later slot.
+ *
+ * Ballot 0 is prepared: it needs the previous slot's decision, and takes that as its base.
+ * The next GATHERED_BALLOTS take the newest earlier vote or decision that a quorum of promises
+ * reports. In CLOSED_SLOTS, a last ballot is background recovery, which proposes no new state.
+ * A ballot has one value and a slot one decision, which consensus.pml establishes.
+ *
+ * Only a promise for a later slot makes a vote late here. The engine flags more votes, which
+ * only removes outputs. A promise whose reply is lost does the same, so it has no step.
+ *
+ * Parameters: SLOTS, GATHERED_BALLOTS, CLOSED_SLOTS (a mask), LOST_DISKS (0 or 1; not with CLOSED_SLOTS).
+ * Each BROKEN_ macro removes one rule.
+ */
+#define ACCEPTORS 3
+#if CLOSED_SLOTS
+#define BALLOTS (GATHERED_BALLOTS + 2)
+#else
+#define BALLOTS (GATHERED_BALLOTS + 1)
+#endif
+#define IS_CLOSING (ballot > GATHERED_BALLOTS)
+
+/* A round is a (slot, ballot) pair, ordered by slot, then ballot. A slot's decision follows its ballots. Round 0 is "none". */
+#define ROUND(slot, ballot) (1 + (slot) * (BALLOTS + 1) + (ballot))
+#define DECISION(slot) ROUND(slot, BALLOTS)
+#define ROUNDS ROUND(SLOTS, 0)
+#define SLOT_OF(round) (((round) - 1) / (BALLOTS + 1))
+
+/* A value is named by the round that computed its state. 0 is "none", and the base of the first state. */
+#define STATELESS 255
+#define HAS_STATE(round) (value_of[round] != 0 && value_of[round] != STATELESS)
+
+/* Fields of an acceptor. */
+#define FIRST_TIMELY_SLOT 0 /* votes for earlier slots are late */
+#define FIRST_USABLE_SLOT 1 /* the restart floor */
+#define RECOVERED_ROUND 2   /* what the read after a restart returned */
+#define PROMISED(slot) (3 + 2 * (slot))
+#define VOTED_ROUND(slot) (4 + 2 * (slot))
+#define FIELDS (3 + 2 * SLOTS)
+
+#include "committee.h"
+
+byte value_of[ROUNDS];
+int ancestors[ROUNDS]; /* by value: mask of values */
+byte promise_count[ROUNDS], highest_vote[ROUNDS], newest_earlier[ROUNDS]; /* 0 once the round has a value */
+byte vote_count[ROUNDS], timely_vote_count[ROUNDS];
+byte slots_with_output; /* mask */
+byte lost_disk_count;
+
+/* Step arguments and temporaries. They are 0 between steps. */
+byte acceptor, slot, ballot, round, report;
+hidden byte slot_index, other;
+
+#ifdef BROKEN_UNFLAGGED_LATE_VOTES
+#define IS_TIMELY true
+#else
+#define IS_TIMELY (slot >= FIELD(acceptor, FIRST_TIMELY_SLOT))
+#endif
+
+#ifdef BROKEN_ONE_TIMELY_VOTE
+#define TIMELY_QUORUM 1
+#else
+#define TIMELY_QUORUM QUORUM
+#endif
+
+#ifdef BROKEN_BASE_IGNORES_BALLOT
+#define IS_NEWER(left, right) ((left) != 0 && ((right) == 0 || SLOT_OF(left) > SLOT_OF(right)))
+#else
+#define IS_NEWER(left, right) ((left) > (right))
+#endif
+
+#ifdef BROKEN_STATELESS_VOTE_HIDES_EARLIER
+#define IS_REPORTABLE(round) ((round) != 0)
+#else
+#define IS_REPORTABLE(round) HAS_STATE(round)
+#endif
+
+/* Raises result to the newest vote with a state that reporter has for a slot below limit. */
+inline find_newest_vote(result, reporter, limit) {
+	for (slot_index : 0 .. limit - 1) {
+		result = MAX(result, (IS_REPORTABLE(FIELD(reporter, VOTED_ROUND(slot_index))) -> FIELD(reporter, VOTED_ROUND(slot_index)) : 0))
+	}
+	skip
+}
+
+inline propose_new_state(base_round) {
+	value_of[round] = round;
+	ancestors[round] = (HAS_STATE(base_round) -> ancestors[value_of[base_round]] | BIT(value_of[base_round]) : 0)
+}
+
+inline propose_after_gather() {
+	if
+#ifdef BROKEN_CLOSING_DROPS_STATE
+	:: IS_CLOSING -> value_of[round] = STATELESS
+	:: !IS_CLOSING && highest_vote[round] != 0 -> value_of[round] = value_of[highest_vote[round]]
+#else
+	:: IS_CLOSING && highest_vote[round] == 0 -> value_of[round] = STATELESS
+	:: highest_vote[round] != 0 -> value_of[round] = value_of[highest_vote[round]]
+#endif
+	:: else -> propose_new_state(newest_earlier[round])
+	fi;
+	promise_count[round] = 0; highest_vote[round] = 0; newest_earlier[round] = 0
+}
+
+/* report holds an earlier decision that the acceptor has learned, or 0. */
+inline send_promise() {
+	FIELD(acceptor, PROMISED(slot)) = ballot;
+	highest_vote[round] = MAX(highest_vote[round], FIELD(acceptor, VOTED_ROUND(slot)));
+	if
+	:: !IS_CLOSING ->
+		FIELD(acceptor, FIRST_TIMELY_SLOT) = MAX(FIELD(acceptor, FIRST_TIMELY_SLOT), slot);
+		report = MAX(report, FIELD(acceptor, RECOVERED_ROUND));
+#if defined(BROKEN_ONLY_NEWEST_VOTE_KEPT)
+		find_newest_vote(report, acceptor, SLOTS);
+		report = (report < ROUND(slot, 0) -> report : 0);
+#elif defined(BROKEN_BASE_FROM_LATER_SLOT)
+		find_newest_vote(report, acceptor, SLOTS);
+#elif !defined(BROKEN_ONLY_DECISIONS_REPORTED)
+		find_newest_vote(report, acceptor, slot);
+#endif
+		newest_earlier[round] = (IS_NEWER(report, newest_earlier[round]) -> report : newest_earlier[round])
+	:: else
+	fi;
+	newest_earlier[round] = (highest_vote[round] == 0 -> newest_earlier[round] : 0);
+	promise_count[round]++;
+	if
+	:: promise_count[round] == QUORUM -> propose_after_gather()
+	:: else
+	fi
+}
+
+/* Merges states that differ only in the vote counts of a slot that has an output. */
+inline discard_unused_counts() {
+	for (other : ROUND(slot, 0) .. DECISION(slot) - 1) {
+		vote_count[other] = (HAS(slots_with_output, slot) -> 0 : vote_count[other]);
+		timely_vote_count[other] = (HAS(slots_with_output, slot) -> 0 : timely_vote_count[other])
+	}
+	skip
+}
+
+inline send_vote() {
+	FIELD(acceptor, PROMISED(slot)) = ballot;
+	FIELD(acceptor, VOTED_ROUND(slot)) = round;
+	vote_count[round] = MIN(vote_count[round] + 1, QUORUM);
+	timely_vote_count[round] = MIN(timely_vote_count[round] + (IS_TIMELY && !IS_CLOSING), QUORUM);
+	if
+	:: vote_count[round] == QUORUM && value_of[DECISION(slot)] == 0 -> value_of[DECISION(slot)] = value_of[round]
+	:: else
+	fi;
+	if
+	:: vote_count[round] == QUORUM && timely_vote_count[round] >= TIMELY_QUORUM -> SET_BIT(slots_with_output, slot)
+	:: else
+	fi;
+	discard_unused_counts()
+}
+
+/*
+ * The acceptor restarts with an empty disk. Its floor covers every slot in which it has acted, which horizon.pml
+ * establishes. It then reads the others' newest votes up to the floor, and their later votes for those slots are late.
+ */
+inline restart_with_empty_disk() {
+	lost_disk_count++;
+	for (slot_index : 0 .. SLOTS - 1) {
+		report = (FIELD(acceptor, PROMISED(slot_index)) + FIELD(acceptor, VOTED_ROUND(slot_index)) > 0 -> slot_index + 1 : report);
+		FIELD(acceptor, PROMISED(slot_index)) = 0;
+		FIELD(acceptor, VOTED_ROUND(slot_index)) = 0
+	}
+	FIELD(acceptor, FIRST_USABLE_SLOT) = report;
+	for (other : 0 .. ACCEPTORS - 1) {
+#ifndef BROKEN_NO_VOTE_READ_AFTER_RESTART
+		find_newest_vote(FIELD(acceptor, RECOVERED_ROUND), other, report);
+#endif
+#ifndef BROKEN_VOTE_READ_MAKES_NO_VOTE_LATE
+		FIELD(other, FIRST_TIMELY_SLOT) = MAX(FIELD(other, FIRST_TIMELY_SLOT), report);
+#endif
+	}
+	skip
+}
+
+inline check_inheritance() {
+	for (other : 1 .. ROUNDS - 1) {
+		if
+		:: value_of[other] == other ->
+			assert((ancestors[other] >> ROUND(SLOT_OF(other), 0)) == 0);
+			for (slot_index : 0 .. SLOT_OF(other) - 1) {
+				assert(!HAS(slots_with_output, slot_index) || HAS(ancestors[other], value_of[DECISION(slot_index)]))
+			}
+		:: else
+		fi
+	}
+	skip
+}
+
+/* Votes in the last slot cannot affect any base, unless a promise reveals them to an earlier slot. */
+#if defined(BROKEN_ONLY_NEWEST_VOTE_KEPT) || defined(BROKEN_BASE_FROM_LATER_SLOT)
+#define HAS_VOTES true
+#else
+#define HAS_VOTES (slot < SLOTS - 1)
+#endif
+
+#define MAY_REPLY (slot >= FIELD(acceptor, FIRST_USABLE_SLOT) && ballot >= FIELD(acceptor, PROMISED(slot)))
+#define MAY_PROMISE (MAY_REPLY && ballot > FIELD(acceptor, PROMISED(slot)) && value_of[round] == 0 && (!IS_CLOSING || HAS(CLOSED_SLOTS, slot)))
+#define MAY_VOTE (MAY_REPLY && HAS_VOTES && value_of[round] != 0 && FIELD(acceptor, VOTED_ROUND(slot)) < round)
+#define MAY_PREPARE (ballot == 0 && value_of[round] == 0)
+
+active proctype run_slots() {
+	do
+	:: atomic {
+		select(slot : 0 .. SLOTS - 1);
+		select(ballot : 0 .. BALLOTS - 1);
+		select(acceptor : 0 .. ACCEPTORS - 1);
+		round = ROUND(slot, ballot);
+		if
+		:: MAY_PREPARE && slot == 0 -> d_step { propose_new_state(0) }
+		:: MAY_PREPARE && slot >= 1 && HAS_STATE(DECISION(slot - 1)) -> d_step { propose_new_state(DECISION(slot - 1)) }
+#ifdef BROKEN_PREPARED_ACROSS_GAP
+		:: MAY_PREPARE && slot >= 2 && HAS_STATE(DECISION(slot - 2)) -> d_step { propose_new_state(DECISION(slot - 2)) }
+#endif
+#ifdef BROKEN_PREPARED_FROM_VOTE
+		:: MAY_PREPARE && slot >= 1 && HAS_STATE(FIELD(acceptor, VOTED_ROUND(slot - 1))) ->
+			d_step { propose_new_state(FIELD(acceptor, VOTED_ROUND(slot - 1))) }
+#endif
+		:: MAY_PROMISE ->
+			select(report : 0 .. slot);
+			report = (report > 0 && HAS_STATE(DECISION(report - 1)) -> DECISION(report - 1) : 0);
+			d_step { send_promise() }
+		:: MAY_VOTE -> d_step { send_vote() }
+		:: round == 1 && lost_disk_count < LOST_DISKS -> d_step { restart_with_empty_disk() }
+		:: else
+		fi;
+		d_step {
+			check_inheritance();
+			acceptor = 0; slot = 0; ballot = 0; round = 0; report = 0;
+			sort_acceptors()
+		}
+	}
+	od
+}
