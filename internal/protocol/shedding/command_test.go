@@ -170,3 +170,32 @@ func TestOrderIsAFloorThatOutlastsItsController(t *testing.T) {
 	g.requireOutput(1, 0)
 	testutil.RequireEqual(t, "HasOrder", g.getStatus().HasOrder, false)
 }
+
+func TestReceiptFromBeforeARestartDoesNotCoverANewCommand(t *testing.T) {
+	g := newTestGrid(t, 3, model.Policy{})
+	g.submitCommand(2, releaseCommand)
+	value := g.runSlot()
+	g.restartController(2)
+	g.proposers[2].Observe(g.base.Slot, value)
+	_, err := g.proposers[2].Submit(model.Command{Kind: model.CommandOrder, Kilowatts: 5}, g.base.Slot)
+	g.requireNoError(err)
+	g.requireOutput(1, 5)
+}
+
+func TestDecideIgnoresACommandPastItsTimeout(t *testing.T) {
+	g := newTestGrid(t, 3, model.Policy{})
+	g.submitCommand(2, model.Command{Kind: model.CommandOrder, Kilowatts: 5})
+	offer := g.proposers[2].BuildOffer(g.slot)
+	_, output := Decide(g.cluster, g.slot+CommandTimeoutSlots, Base{}, &offer)
+	testutil.RequireEqual(t, "state", output, model.OutputState{Present: true})
+}
+
+func TestLoweredMaximumLimitsHoldsAndOrders(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.writeRegister(1, 500)
+	g.requireOutput(10, 500)
+	g.submitCommand(2, model.Command{Kind: model.CommandOrder, Kilowatts: 400})
+	g.cluster.MaxSetpointKilowatts = 300
+	g.requireOutput(2, 300)
+	testutil.RequireEqual(t, "HasOrder", g.getStatus().HasOrder, false)
+}

@@ -3,6 +3,7 @@ package shedding
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -229,4 +230,24 @@ func TestUnreadableStateDoesNotRestoreLoad(t *testing.T) {
 	g.requireOutput(3, 700)
 	g.submitCommand(0, model.Command{Kind: model.CommandRelease})
 	g.requireOutput(1, 0)
+}
+
+func TestMergedHoldOfALoweredRequestIsCorrectedButNotEnded(t *testing.T) {
+	g := newTestGrid(t, 10, model.Policy{})
+	g.writeRegister(0, 1000)
+	g.runSlot()
+	loads := []uint32{10, 11, 100, 200, 300, 400, 500}
+	for id, kilowatts := range loads {
+		g.writeRegister(model.NodeID(id), kilowatts)
+		g.requireOutput(1, kilowatts)
+	}
+	getHoldOfFirstRelay := func() uint32 {
+		holds := g.getStatus().Holds
+		return holds[slices.IndexFunc(holds, func(h model.Hold) bool { return h.Owner == 0 })].Kilowatts
+	}
+	g.requireOutput(20, 500)
+	testutil.RequireEqual(t, "hold in a full table", getHoldOfFirstRelay(), 11)
+	g.writeRegister(6, 0)
+	g.requireOutput(2, 400)
+	testutil.RequireEqual(t, "hold with a free level", getHoldOfFirstRelay(), 10)
 }

@@ -89,3 +89,13 @@ func TestSourceDoesNotEndTheHoldOfAnotherWithTheSameTag(t *testing.T) {
 	g.requireNoError(g.setRequest(1, model.ProposalRequest{Source: second, Kilowatts: 50, SlotCount: 5}))
 	g.requireOutput(10, 100)
 }
+
+func TestObserveIgnoresOlderAndStatelessSlots(t *testing.T) {
+	g := newTestGrid(t, 3, model.Policy{})
+	older := g.runSlot()
+	g.submitCommand(2, model.Command{Kind: model.CommandBlock, Target: 1})
+	g.runSlot()
+	g.proposers[1].Observe(firstTestSlot, older)
+	g.proposers[1].Observe(g.slot, model.Value{})
+	requireRefusal(t, g.setRequest(1, model.ProposalRequest{SlotCount: 1}), "blocked")
+}
