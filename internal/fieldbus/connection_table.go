@@ -4,8 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -13,27 +11,18 @@ const (
 	MaxConnections = 32
 	// maxConnectionsPerHost does not apply to loopback, where all masters share one address.
 	maxConnectionsPerHost = 8
-	// The eviction rate bounds the CPU time that a master in a reconnect loop can cost.
-	evictionsPerSecond = 100
-	evictionBurst      = 200
 )
 
 // connectionTable selects the connection to evict at a limit. It is safe for concurrent use.
 type connectionTable struct {
-	evictionLimiter *rate.Limiter
-
 	mutex sync.Mutex
 	// connections is ordered by the time of the last received byte, oldest first.
 	connections []*connection
 }
 
-func newConnectionTable() *connectionTable {
-	return &connectionTable{evictionLimiter: rate.NewLimiter(evictionsPerSecond, evictionBurst)}
-}
-
 // addConnection returns the connection that the caller must close to stay within the limits, or nil.
 // That is the longest idle connection of the host with the most connections, so that a host which
-// leaks connections evicts only its own. Above the eviction rate, that host loses added instead.
+// leaks connections evicts only its own.
 func (t *connectionTable) addConnection(added *connection) (evicted *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -51,9 +40,6 @@ func (t *connectionTable) addConnection(added *connection) (evicted *connection)
 		index = slices.IndexFunc(t.connections, func(entry *connection) bool { return countByHost[entry.host] == highestCount })
 	default:
 		return nil
-	}
-	if t.connections[index].host == added.host && !t.evictionLimiter.Allow() {
-		index = len(t.connections) - 1
 	}
 	evicted = t.connections[index]
 	t.connections = slices.Delete(t.connections, index, index+1)

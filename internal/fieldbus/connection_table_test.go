@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"net/netip"
 	"testing"
-
-	"golang.org/x/time/rate"
 )
 
 // addConnections adds connectionCount connections of host, none of which may cause an eviction.
@@ -27,7 +25,7 @@ func requireEviction(t *testing.T, table *connectionTable, host string, expected
 }
 
 func TestHostLimitEvictsLongestIdleConnectionOfThatHost(t *testing.T) {
-	table := newConnectionTable()
+	table := new(connectionTable)
 	addConnections(t, table, "192.0.2.1", 1)
 	leaked := addConnections(t, table, "192.0.2.2", maxConnectionsPerHost)
 	table.markActive(leaked[0])
@@ -37,22 +35,11 @@ func TestHostLimitEvictsLongestIdleConnectionOfThatHost(t *testing.T) {
 }
 
 func TestTotalLimitEvictsFromHostWithMostConnections(t *testing.T) {
-	table := newConnectionTable()
+	table := new(connectionTable)
 	for index := range MaxConnections - 3 {
 		addConnections(t, table, fmt.Sprintf("192.0.2.%d", index), 1)
 	}
 	leaked := addConnections(t, table, "198.51.100.1", 3)
 	requireEviction(t, table, "198.51.100.2", leaked[0])
 	requireEviction(t, table, "198.51.100.1", leaked[1])
-}
-
-func TestEvictionRateLimitRefusesOnlyTheLeakingHost(t *testing.T) {
-	table := newConnectionTable()
-	table.evictionLimiter = rate.NewLimiter(0, 0)
-	leaked := addConnections(t, table, "127.0.0.1", MaxConnections)
-	refused := &connection{host: leaked[0].host}
-	if evicted := table.addConnection(refused); evicted != refused {
-		t.Fatalf("evicted=%p, expected the new connection %p", evicted, refused)
-	}
-	requireEviction(t, table, "192.0.2.1", leaked[0])
 }

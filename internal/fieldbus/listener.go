@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -13,15 +16,21 @@ const (
 	// bindTimeout bounds the resolution of a host name.
 	bindTimeout         = time.Second
 	acceptRetryInterval = 100 * time.Millisecond
+	// The accept rate bounds the CPU time that a master in a reconnect loop costs.
+	acceptsPerSecond = 500
+	acceptBurst      = 100
+	// backlogLength bounds the wait of a new connection behind those of such a master, at 256 ms.
+	backlogLength = 128
 )
 
 // Listener is a net.Listener that binds its address as soon as that is possible, and enforces
 // the allow list, the connection limits and the input rate. Only one goroutine may call Accept.
 type Listener struct {
-	address   string
-	allowList allowList
-	table     *connectionTable
-	logger    *slog.Logger
+	address       string
+	allowList     allowList
+	table         *connectionTable
+	acceptLimiter *rate.Limiter
+	logger        *slog.Logger
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -48,7 +57,8 @@ func listen(flagPrefix string, options Options) (*Listener, error) {
 	}
 	logger := options.Logger
 	l := &Listener{
-		address: options.Address, allowList: allowList, table: newConnectionTable(), logger: logger, bindDone: make(chan struct{}),
+		address: options.Address, allowList: allowList, table: new(connectionTable), logger: logger, bindDone: make(chan struct{}),
+		acceptLimiter:   rate.NewLimiter(acceptsPerSecond, acceptBurst),
 		bindWarning:     NewWarning(logger, "cannot listen for masters; retrying every second"),
 		acceptWarning:   NewWarning(logger, "cannot accept a master's connection"),
 		refusalWarning:  NewWarning(logger, "refused a master that is not in "+flagPrefix+"-allow"),
@@ -75,6 +85,9 @@ func (l *Listener) bindAddress() (isBound bool) {
 		l.bindWarning.Log("address", l.address, "error", err)
 		return false
 	}
+	// Package net takes the backlog from net.core.somaxconn. A second listen call replaces it.
+	rawSocket, _ := socket.(*net.TCPListener).SyscallConn()
+	_ = rawSocket.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), backlogLength) })
 	l.socket = socket
 	l.logger.Info("listening for masters", "address", socket.Addr().String())
 	return true
@@ -93,7 +106,7 @@ func (l *Listener) waitInterval(interval time.Duration) (isOpen bool) {
 // Accept returns the next admitted connection. Its only error is net.ErrClosed, after Close.
 func (l *Listener) Accept() (net.Conn, error) {
 	<-l.bindDone
-	for l.ctx.Err() == nil {
+	for l.acceptLimiter.Wait(l.ctx) == nil {
 		socket, err := l.socket.Accept()
 		if err == nil {
 			if connection := l.admitSocket(socket.(*net.TCPConn)); connection != nil {
@@ -106,7 +119,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-// admitSocket returns nil if it has closed socket.
+// admitSocket closes socket and returns nil if its host is not allowed.
 func (l *Listener) admitSocket(socket *net.TCPConn) *connection {
 	if host := getHost(socket.RemoteAddr()); !l.allowList.containsHost(host) {
 		l.refusalWarning.Log("master", host)
@@ -114,13 +127,9 @@ func (l *Listener) admitSocket(socket *net.TCPConn) *connection {
 		return nil
 	}
 	added := newConnection(socket, l.table)
-	evicted := l.table.addConnection(added)
-	if evicted != nil {
+	if evicted := l.table.addConnection(added); evicted != nil {
 		l.evictionWarning.Log("connection", evicted.RemoteAddr().String())
 		_ = evicted.Close()
-	}
-	if evicted == added {
-		return nil
 	}
 	_ = socket.SetWriteBuffer(sendBufferBytes)
 	return added

@@ -160,3 +160,20 @@ func TestConnectionsShareInputRate(t *testing.T) {
 		t.Fatalf("%d bytes took %v, expected at least %v", byteCount, elapsed, minimum)
 	}
 }
+
+func TestAcceptRateIsLimited(t *testing.T) {
+	t.Parallel()
+	const connectionCount, acceptBurst, acceptInterval = 300, 100, 2 * time.Millisecond
+	options := fieldbustest.NewOptions()
+	options.AllowedMasters = []string{"127.0.0.2"}
+	start := time.Now()
+	server := startEchoServer(t, options)
+	for range connectionCount {
+		connection := server.dialFrom(t, "127.0.0.1")
+		fieldbustest.RequireDisconnected(t, connection)
+		connection.Close()
+	}
+	if elapsed, minimum := time.Since(start), (connectionCount-acceptBurst)*acceptInterval; elapsed < minimum {
+		t.Fatalf("%d connections took %v, expected at least %v", connectionCount, elapsed, minimum)
+	}
+}
