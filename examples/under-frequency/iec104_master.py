@@ -9,8 +9,6 @@ from scapy.packet import Packet
 
 OUTPUT_ADDRESS = 1000
 SHARE_ADDRESS = 1001
-VALID_ADDRESS = 1100
-ARMED_ADDRESS = 1101
 PROPOSAL_ADDRESS = 2000
 STATION_INTERROGATION = 20
 SEQUENCE_MODULUS = 1 << 15
@@ -40,12 +38,12 @@ def decode_point(element: Packet) -> Point:
 class Master:
     """One connection with data transfer started. Methods raise OSError if it fails. Not thread-safe."""
 
-    def __init__(self, port: int, timeout_seconds: float, common_address: int = 1) -> None:
+    def __init__(self, host: str, port: int, timeout_seconds: float, common_address: int = 1) -> None:
         self.points: dict[int, Point] = {}
         self.common_address = common_address
         self._send_sequence = 0
         self._receive_sequence = 0
-        self._socket = socket.create_connection(("127.0.0.1", port), timeout_seconds)
+        self._socket = socket.create_connection((host, port), timeout_seconds)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.sendall(bytes(iec104.IEC104_U_Message(startdt_act=1)))
         while not self.receive_frame().fields.get("startdt_con"):

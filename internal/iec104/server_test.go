@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -80,17 +79,13 @@ func encodeReadReply(sendSequence, receiveSequence int) string {
 
 func TestScapyMaster(t *testing.T) {
 	t.Parallel()
-	testutil.RequireProbeSuccess(t, fieldbustest.Python, "-c", "import scapy.contrib.scada.iec104")
 	options := newTestOptions()
 	options.Link.K, options.Link.W = 1, 1
 	server, controller := startServer(t, options)
-	command := exec.CommandContext(t.Context(), fieldbustest.Python, "-B", "testdata/print_transcript.py", fmt.Sprint(server.GetAddress().(*net.TCPAddr).Port))
-	command.Env, command.Stderr = append(os.Environ(), "PYTHONPATH=../../examples/under-frequency"), t.Output()
-	actual, err := command.Output()
-	testutil.RequireNoError(t, err)
+	actual := fieldbustest.RunPython(t, "testdata/print_transcript.py", fmt.Sprint(server.GetAddress().(*net.TCPAddr).Port))
 	expected, err := os.ReadFile("testdata/transcript.txt")
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "transcript", string(actual), string(expected))
+	testutil.RequireEqual(t, "transcript", actual, string(expected))
 	testutil.RequireEqual(t, "proposals", controller.ListProposals(), []model.ProposalRequest{fieldbustest.NewProposal(model.InterfaceIEC104, "127.0.0.1", 60_000)})
 }
 

@@ -24,8 +24,6 @@ const (
 	MaxKilowatts = 1_000_000
 	// Timeout bounds each wait for a server.
 	Timeout = 30 * time.Second
-	// Python is the interpreter for which Debian installs python3-scapy and python3-pymodbus.
-	Python = "/usr/bin/python3"
 )
 
 // NewOptions returns options for a free loopback port, with a proposal lifetime of 5 slots.

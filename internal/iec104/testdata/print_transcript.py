@@ -18,7 +18,7 @@ def print_frames(title: str, frames: list[Packet]) -> None:
             print("   ", element.information_object_address, point.value, *point.quality, *time_tag)
 
 
-master = Master(int(sys.argv[1]), timeout_seconds=30)
+master = Master("127.0.0.1", int(sys.argv[1]), timeout_seconds=30)
 print_frames("interrogation", master.interrogate_station())
 for kilowatts in (math.nan, math.inf, -1, 1_000_001):
     print_frames(f"execute {kilowatts}", master.send_setpoint(kilowatts, is_select=False))

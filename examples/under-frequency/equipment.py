@@ -1,0 +1,63 @@
+"""A site's equipment, wired as docs/wiring.md describes: a frequency relay that proposes, and load that follows the share."""
+
+import threading
+import time
+from dataclasses import dataclass
+
+from cluster import Cluster, Site
+from gateways import Gateway, Reading
+
+# The relay asks for the load of the first stage whose threshold the frequency is below. It has no hysteresis.
+STAGES = ((48.9, 90_000), (49.1, 60_000), (49.3, 30_000))
+RECONNECT_INTERVAL_SECONDS = 0.1
+
+
+def compute_proposal(frequency_hertz: float) -> int:
+    return next((kilowatts for threshold_hertz, kilowatts in STAGES if frequency_hertz < threshold_hertz), 0)
+
+
+@dataclass(frozen=True)
+class Observation:
+    """A change at one site. reading is None if the connection was lost."""
+
+    monotonic_seconds: float
+    site: Site
+    reading: Reading | None
+
+
+class Equipment(threading.Thread):
+    """Runs until is_stopping is set. Another thread sets frequency_hertz, and reads reading and observations."""
+
+    def __init__(self, cluster: Cluster, site: Site) -> None:
+        super().__init__(name=site.name)
+        self.site = site
+        self.frequency_hertz = 50.0
+        self.is_stopping = False
+        self.reading: Reading | None = None
+        self.observations: list[Observation] = []
+        self._cluster = cluster
+
+    def run(self) -> None:
+        while not self.is_stopping:
+            try:
+                with self._cluster.open_gateway(self.site) as gateway:
+                    self._follow_output(gateway)
+            except OSError:
+                self._record_reading(None)  # The load stays as it is.
+                time.sleep(RECONNECT_INTERVAL_SECONDS)
+
+    def _follow_output(self, gateway: Gateway) -> None:
+        """Proposes again on each connection, because a controller forgets its proposals when it restarts."""
+        accepted_kilowatts, repeat_time = None, 0.0
+        while not self.is_stopping:
+            kilowatts = compute_proposal(self.frequency_hertz)
+            is_due = kilowatts != accepted_kilowatts or time.monotonic() >= repeat_time
+            if self.site.has_relay and is_due and gateway.set_proposal(kilowatts):
+                accepted_kilowatts, repeat_time = kilowatts, time.monotonic() + gateway.repeat_interval_seconds
+            if reading := gateway.read_output():
+                self._record_reading(reading)
+
+    def _record_reading(self, reading: Reading | None) -> None:
+        if reading != self.reading:
+            self.reading = reading
+            self.observations.append(Observation(time.monotonic(), self.site, reading))

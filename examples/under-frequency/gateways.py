@@ -1,0 +1,82 @@
+"""The two ways in which a site's equipment reaches its controller. Both raise OSError if the connection fails."""
+
+import select
+import time
+from dataclasses import dataclass
+
+import iec104_master
+from pymodbus.client import ModbusTcpClient
+from pymodbus.exceptions import ModbusException
+
+TIMEOUT_SECONDS = 2
+POLL_INTERVAL_SECONDS = 0.02
+
+
+@dataclass(frozen=True)
+class Reading:
+    output_kilowatts: int
+    share_kilowatts: int
+    is_valid: bool
+    is_armed: bool
+
+
+class ModbusGateway:
+    """Polls input registers 0-14 in one request, which reads one snapshot."""
+
+    # A Modbus proposal stands for 5 s after each write.
+    repeat_interval_seconds = 1.0
+
+    def __init__(self, host: str, port: int, source_host: str = "127.0.0.1") -> None:
+        self._client = ModbusTcpClient(host, port, timeout=TIMEOUT_SECONDS, source_address=(source_host, 0))
+
+    def close(self) -> None:
+        self._client.close()
+
+    def set_proposal(self, kilowatts: int) -> bool:
+        try:
+            return not self._client.write_registers(0, list(divmod(kilowatts, 1 << 16)), slave=1).isError()
+        except ModbusException as error:
+            raise ConnectionError(error) from error
+
+    def read_output(self) -> Reading | None:
+        """Returns None if the controller has no output."""
+        time.sleep(POLL_INTERVAL_SECONDS)
+        try:
+            response = self._client.read_input_registers(0, 15, slave=1)
+        except ModbusException as error:
+            raise ConnectionError(error) from error
+        if response.isError():
+            raise ConnectionError(response)
+        registers = response.registers
+        if not registers[14]:
+            return None
+        return Reading(registers[0] << 16 | registers[1], registers[12] << 16 | registers[13], bool(registers[2]), bool(registers[11]))
+
+
+class IEC104Gateway:
+    """Interrogates the station once, and then follows its spontaneous reports."""
+
+    # An IEC 104 proposal stands for 24 hours.
+    repeat_interval_seconds = 3600.0
+
+    def __init__(self, host: str, port: int) -> None:
+        self._master = iec104_master.Master(host, port, TIMEOUT_SECONDS)
+        self._master.interrogate_station()
+
+    def close(self) -> None:
+        self._master.close()
+
+    def set_proposal(self, kilowatts: int) -> bool:
+        return self._master.set_proposal(kilowatts)
+
+    def read_output(self) -> Reading | None:
+        """Returns None if the controller has no output."""
+        if select.select([self._master], [], [], POLL_INTERVAL_SECONDS)[0]:
+            self._master.receive_frame()
+        output, share = self._master.points[iec104_master.OUTPUT_ADDRESS], self._master.points[iec104_master.SHARE_ADDRESS]
+        if "SB" in output.quality:
+            return None
+        return Reading(int(output.value), int(share.value), "IV" not in output.quality, "NT" not in output.quality)
+
+
+Gateway = ModbusGateway | IEC104Gateway
