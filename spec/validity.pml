@@ -54,12 +54,13 @@ bool is_valid, is_peer_valid, is_certified;
 #endif
 #define SEEMS_DUE (index + (knowledge[index] >= LATE -> delay[index] : (knowledge[index] == RECOVERED -> RECOVERED_DELAY : UNKNOWN_DELAY)) <= now)
 
+/* A late slot is compared by its value. A rule that makes it invalidate the output is a subset of this one. */
 #if defined(BROKEN_SLOT_WITHOUT_OUTPUT_SKIPPED)
 #define LEAVES_OUTPUT (knowledge[index] != UNKNOWN && (knowledge[index] != WITH_OUTPUT || output[index] == output[applied_slot]))
 #elif defined(BROKEN_UNKNOWN_SLOT_SKIPPED)
-#define LEAVES_OUTPUT (knowledge[index] == UNKNOWN || (knowledge[index] == WITH_OUTPUT && output[index] == output[applied_slot]))
+#define LEAVES_OUTPUT (knowledge[index] == UNKNOWN || (knowledge[index] >= LATE && output[index] == output[applied_slot]))
 #else
-#define LEAVES_OUTPUT (knowledge[index] == WITH_OUTPUT && output[index] == output[applied_slot])
+#define LEAVES_OUTPUT (knowledge[index] >= LATE && output[index] == output[applied_slot])
 #endif
 
 #ifdef BROKEN_ONLY_NEWEST_DUE_SLOT
