@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,21 +38,38 @@ func newAuditCommand() *cobra.Command {
 	})
 }
 
-// readAuditEntries takes a query with any count, and reads pages from the newest to the oldest.
+// auditSource is a client.Client or a record.Directory.
+type auditSource interface {
+	ListAuditEntries(ctx context.Context, query client.AuditQuery) (client.AuditPage, error)
+}
+
+// visitAuditEntries passes entries to visit from the newest to the oldest, in pages of query.Count, until it returns false.
+func visitAuditEntries(ctx context.Context, source auditSource, query client.AuditQuery, visit func(client.AuditEntry) bool) (isDamaged bool, err error) {
+	for {
+		page, err := source.ListAuditEntries(ctx, query)
+		isDamaged = isDamaged || page.DamagedLineCount > 0
+		for _, entry := range slices.Backward(page.Entries) {
+			if !visit(entry) {
+				return isDamaged, err
+			}
+		}
+		if err != nil || len(page.Entries) < query.Count {
+			return isDamaged, err
+		}
+		query.Before = page.Entries[0].Sequence
+	}
+}
+
+// readAuditEntries takes a query with any count.
 func readAuditEntries(command *cobra.Command, controller *client.Client, query client.AuditQuery) ([]client.AuditEntry, error) {
-	entries, isDamaged := []client.AuditEntry{}, false
-	for remainingCount := query.Count; remainingCount > 0; remainingCount -= query.Count {
-		query.Count = min(remainingCount, client.MaxAuditEntries)
-		page, err := controller.ListAuditEntries(command.Context(), query)
-		if err != nil {
-			return nil, err
-		}
-		slices.Reverse(page.Entries)
-		entries, isDamaged = append(entries, page.Entries...), isDamaged || page.DamagedLineCount > 0
-		if len(page.Entries) < query.Count {
-			break
-		}
-		query.Before = entries[len(entries)-1].Sequence
+	entries, entryCount := []client.AuditEntry{}, query.Count
+	query.Count = min(entryCount, client.MaxAuditEntries)
+	isDamaged, err := visitAuditEntries(command.Context(), controller, query, func(entry client.AuditEntry) bool {
+		entries = append(entries, entry)
+		return len(entries) < entryCount
+	})
+	if err != nil {
+		return nil, err
 	}
 	if isDamaged {
 		command.PrintErrln("gridpact: warning: the audit log has damaged lines, so entries can be missing")

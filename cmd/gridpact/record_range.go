@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -23,8 +24,10 @@ type rangeReport struct {
 	LastSlot  int64      `json:"last_slot"`
 	SiteCount int        `json:"site_count"`
 	LateSlots []lateSlot `json:"late_slots"`
+	// Commands is ascending by time.
+	Commands []siteCommand `json:"commands"`
 
-	// mutex guards summaries and SiteCount while the sources are read.
+	// mutex guards summaries, SiteCount and Commands while the sources are read.
 	mutex     sync.Mutex
 	summaries []record.SlotSummary
 }
@@ -44,13 +47,14 @@ func reportRange(command *cobra.Command, sources *recordSources, first, last int
 			return newUsageError(err)
 		}
 	}
-	report := &rangeReport{FirstSlot: first, LastSlot: last, LateSlots: []lateSlot{}, summaries: make([]record.SlotSummary, last-first+1)}
+	report := &rangeReport{FirstSlot: first, LastSlot: last, LateSlots: []lateSlot{}, Commands: []siteCommand{}, summaries: make([]record.SlotSummary, last-first+1)}
 	sources.readSources(func(source *recordSource) error {
 		return report.gatherSite(command.Context(), sources, source, outputDirectory)
 	})
 	if report.SiteCount == 0 {
 		return nil
 	}
+	slices.SortStableFunc(report.Commands, func(a, b siteCommand) int { return a.Time.Compare(b.Time) })
 	for offset := range report.summaries {
 		if problem := report.summaries[offset].DescribeProblem(); problem != "" {
 			report.LateSlots = append(report.LateSlots, lateSlot{first + int64(offset), problem})
@@ -66,6 +70,7 @@ func reportRange(command *cobra.Command, sources *recordSources, first, last int
 
 func (r *rangeReport) gatherSite(ctx context.Context, sources *recordSources, source *recordSource, outputDirectory string) (err error) {
 	var files *siteFiles
+	var site client.Site
 	hasPage := false
 	for history, pageErr := range client.IterateHistory(ctx, source, r.FirstSlot, r.LastSlot) {
 		if pageErr == nil && !hasPage {
@@ -77,17 +82,20 @@ func (r *rangeReport) gatherSite(ctx context.Context, sources *recordSources, so
 			break
 		}
 		r.addHistory(history, !hasPage)
-		if hasPage = true; files != nil {
+		if site, hasPage = history.Controller, true; files != nil {
 			files.writeHistory(history)
 		}
 	}
 	if files != nil {
 		err = errors.Join(err, files.closeFiles())
 	}
-	if err == nil && !hasPage {
+	if err != nil {
+		return err
+	}
+	if !hasPage {
 		return fmt.Errorf("slots %d to %d are past retention", r.FirstSlot, r.LastSlot)
 	}
-	return err
+	return r.gatherAudit(ctx, source, site, outputDirectory)
 }
 
 func (r *rangeReport) addHistory(history *client.History, isNewSite bool) {
@@ -108,6 +116,9 @@ func (r *rangeReport) formatText() string {
 	}
 	if omittedCount := len(r.LateSlots) - maxPrintedLateSlots; omittedCount > 0 {
 		fmt.Fprintf(&text, "%d more; --out or --json lists all.\n", omittedCount)
+	}
+	for _, command := range r.Commands {
+		fmt.Fprintf(&text, "Command at site %s: %s\n", formatSite(command.Site), formatAuditEntry(command.AuditEntry))
 	}
 	fmt.Fprintf(&text, "%d of the %d slots from %s were late at one or more of %d sites. --at SLOT shows each site.",
 		len(r.LateSlots), len(r.summaries), formatSlotStart(r.FirstSlot), r.SiteCount)

@@ -25,6 +25,7 @@ type recordSourceFlags struct {
 // recordSource is a running controller or a data directory.
 type recordSource struct {
 	client.HistorySource
+	auditSource
 	label string
 	// controller is nil for a directory, and directory for a running controller.
 	controller *client.Client
@@ -69,7 +70,7 @@ func (f *recordSourceFlags) openSources(directories []string) (_ *recordSources,
 		if err != nil {
 			return nil, err
 		}
-		opened.sources = append(opened.sources, &recordSource{HistorySource: directory, label: path, directory: directory})
+		opened.sources = append(opened.sources, &recordSource{HistorySource: directory, auditSource: directory, label: path, directory: directory})
 		if f.clusterConfig != nil && directory.ClusterID != f.clusterConfig.ClusterID {
 			return nil, fmt.Errorf("data directory %s belongs to cluster %q, expected %q", path, directory.ClusterID, f.clusterConfig.ClusterID)
 		}
@@ -104,7 +105,7 @@ func (f *recordSourceFlags) listConfiguredIDs() []int {
 func (s *recordSources) addController(flags clientFlags, label string) error {
 	controller, err := flags.newClient()
 	if err == nil {
-		s.sources = append(s.sources, &recordSource{HistorySource: controller, label: label, controller: controller})
+		s.sources = append(s.sources, &recordSource{HistorySource: controller, auditSource: controller, label: label, controller: controller})
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/apitest"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -110,5 +111,25 @@ func TestTimeOfDayIsTheLastOneThatHasPassed(t *testing.T) {
 		timeOfDay, err := time.Parse(time.TimeOnly, text)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, text, formatOptionalTime(new(findLastTimeOfDay(timeOfDay, now))), expected)
+	}
+}
+
+func TestRecordIncludesTheRequestsOfItsRange(t *testing.T) {
+	controller, outputDirectory := startFakeController(t, apitest.Credentials{}), t.TempDir()
+	log, first := controller.GetAuditLog(), backendtest.CurrentSlot-3000
+	for slot := first - 5; slot < backendtest.CurrentSlot; slot++ {
+		log.RecordProposal(slot.GetStart(), model.ProposalRequest{Source: model.Source{Name: "=relay"}, Kilowatts: uint32(slot - first + 5), SlotCount: 1}, slot+1, nil)
+		if slot == first+1 {
+			log.RecordSubmission(slot.GetStart(), auditlog.Command{Command: model.Command{Kind: model.CommandRelease, Source: localSource}}, nil)
+		}
+	}
+	arguments := fmt.Sprintf("record --from %d --to %d %s", first, first+1, controller.address)
+	for _, flags := range []string{"", " --out " + outputDirectory} {
+		runCommand(t, arguments+flags, 0, `Command at site 1 (B\x1b[2J): 8 2027-01-15T07:47:30.250Z http:local release: accepted`)
+	}
+	contents, err := os.ReadFile(filepath.Join(outputDirectory, "site-1-audit.csv"))
+	testutil.RequireNoError(t, err)
+	if lines := strings.Split(string(contents), "\n"); len(lines) != 5 || !strings.HasPrefix(lines[1], "2027-01-15T07:47:30.000Z,6,http,'=relay,propose,accepted,5,7199997001,") {
+		t.Errorf("lines=%q, expected a header, 2 proposals and a release", lines)
 	}
 }

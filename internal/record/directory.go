@@ -2,10 +2,12 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
@@ -15,15 +17,26 @@ import (
 type Directory struct {
 	*storage.Reader
 	configuration backend.Configuration
+	auditLog      *auditlog.Log
 }
 
 // OpenDirectory opens path without write access. names holds the controllers' names by ID, or is nil.
 func OpenDirectory(path string, names []string) (*Directory, error) {
-	reader, err := storage.OpenReader(storage.OSFS{IsReadOnly: true}, path)
+	fs := storage.OSFS{IsReadOnly: true}
+	reader, err := storage.OpenReader(fs, path)
 	if err != nil {
 		return nil, err
 	}
-	return &Directory{reader, backend.Configuration{ID: reader.ControllerID, Names: names}}, nil
+	auditLog, err := auditlog.Open(fs, path)
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	return &Directory{reader, backend.Configuration{ID: reader.ControllerID, Names: names}, auditLog}, nil
+}
+
+// ListAuditEntries is client.Client.ListAuditEntries.
+func (d *Directory) ListAuditEntries(_ context.Context, query client.AuditQuery) (client.AuditPage, error) {
+	return d.auditLog.ListEntries(query)
 }
 
 // GetHistory implements client.HistorySource. A corrupt record reads as pending; CheckCorruption reports it.

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/client"
+)
+
+var auditColumns = []string{"time", "sequence", "interface", "source", "action", "outcome", "setpoint_kw", "slot", "description"}
+
+// siteCommand is an operator's command that a site received.
+type siteCommand struct {
+	Site client.Site `json:"site"`
+	client.AuditEntry
+}
+
+// gatherAudit adds the site's commands to the report and, unless outputDirectory is empty, writes all its requests in the range.
+func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site client.Site, outputDirectory string) error {
+	var entries []client.AuditEntry
+	query := client.AuditQuery{Count: client.MaxAuditEntries, CommandsOnly: outputDirectory == ""}
+	isDamaged, err := visitAuditEntries(ctx, source, query, func(entry client.AuditEntry) bool {
+		slot := getSlotNumber(entry.Time)
+		if slot >= r.FirstSlot && slot <= r.LastSlot {
+			entries = append(entries, entry)
+		}
+		return slot >= r.FirstSlot
+	})
+	if isDamaged {
+		err = errors.Join(err, errors.New("the audit log has damaged lines, so entries can be missing"))
+	}
+	slices.Reverse(entries)
+	r.mutex.Lock()
+	for _, entry := range entries {
+		if entry.Action != client.AuditPropose && entry.Action != client.AuditWithdraw {
+			r.Commands = append(r.Commands, siteCommand{site, entry})
+		}
+	}
+	r.mutex.Unlock()
+	if outputDirectory != "" && len(entries) > 0 {
+		err = errors.Join(err, writeAuditFile(outputDirectory, site.ID, entries))
+	}
+	return err
+}
+
+func writeAuditFile(directory string, id int, entries []client.AuditEntry) error {
+	file, err := createCSVFile(directory, fmt.Sprintf("site-%d-audit.csv", id), auditColumns)
+	if err != nil {
+		return err
+	}
+	formatter := slotFormatter{escapeText: escapeForSpreadsheet}
+	for _, entry := range entries {
+		slot := ""
+		if entry.Slot != 0 {
+			slot = formatInteger(entry.Slot)
+		}
+		file.writeRow([]string{
+			formatOptionalTime(&entry.Time), formatInteger(entry.Sequence), formatter.formatText(entry.Interface), formatter.formatText(entry.Source),
+			formatter.formatText(string(entry.Action)), formatter.formatText(string(entry.Outcome)), formatOptionalInteger(entry.SetpointKilowatts), slot,
+			escapeForSpreadsheet(formatAuditEntry(entry)),
+		})
+	}
+	return file.closeFile()
+}
