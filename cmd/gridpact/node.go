@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/internal/api"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/labhost"
@@ -124,16 +125,16 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 	defer options.Host.Transport.Close()
 	var lab *labhost.Lab
 	if o.lab {
-		if lab, options.Host, err = labhost.WrapHost(ctx, options.Host, labServer, options.Config, options.ID); err != nil {
-			return newUsageError(err)
-		}
+		lab, options.Host = labhost.WrapHost(ctx, options.Host, labServer, options.Config, options.ID)
 	}
 	controller, err := node.Open(options)
 	if err != nil {
 		return newUsageError(err)
 	}
 	defer controller.Close()
+	var served backend.Backend = controller
 	if o.lab {
+		served = lab.WrapBackend(controller)
 		go func() {
 			defer cancel()
 			// A refused proposal is absent from the history, which is where the lab reads the result.
@@ -142,12 +143,12 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 			})
 		}()
 	}
-	apiServer, err := api.Start(o.api, controller)
+	apiServer, err := api.Start(o.api, served)
 	if err != nil {
 		return newUsageError(err)
 	}
 	defer apiServer.Close()
-	fieldbusServers, err := o.fieldbus.startServers(controller, options.Logger)
+	fieldbusServers, err := o.fieldbus.startServers(served, options.Logger)
 	if err != nil {
 		return newUsageError(err)
 	}

@@ -88,8 +88,8 @@ func (f *runFlags) runScenario(command *cobra.Command, path string) error {
 func (f *runFlags) printResult(command *cobra.Command, result *launcher.Result) error {
 	// Flush returns any error of a write.
 	output := bufio.NewWriter(command.OutOrStdout())
-	_, _ = fmt.Fprintf(output, "Launcher: %d of %d proposals confirmed before their cut-off; faults at most %v late.\n",
-		result.ConfirmedProposals, result.SubmittedProposals, result.LongestFaultDelay.Round(10*time.Microsecond))
+	_, _ = fmt.Fprintf(output, "Launcher: %d of %d proposals confirmed before their cut-off, %d refused as undeliverable; faults at most %v late.\n",
+		result.ConfirmedProposals, result.SubmittedProposals, result.RefusedProposals, result.LongestFaultDelay.Round(10*time.Microsecond))
 	if result.Summary == nil {
 		_, _ = fmt.Fprintf(output, "Wrote this host's history to %s. Pass the directories of all hosts to gridpact check.\n", f.outputDirectory)
 		return output.Flush()

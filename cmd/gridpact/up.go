@@ -21,7 +21,7 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&options.ControllerCount, "controllers", 0, "number of controllers, from 3 (default: 1000, or as many as the machine can carry)")
 	flags.IntVar(&options.BasePort, "base-port", 0, "`port` of controller 0 (default: 12000 if free)")
 	flags.IntVar(&options.DashboardPort, "dashboard-port", 0, "`port` of the dashboard on 127.0.0.1 (default: 11999 if free)")
-	flags.DurationVar(&options.StartTimeout, "start-timeout", launcher.DefaultStartTimeout, "how long the controllers may take to become live")
+	flags.DurationVar(&options.StartTimeout, "start-timeout", launcher.DefaultStartTimeout, "how long the controllers may take to become live (20s for each size without --controllers)")
 	return command
 }
 
@@ -35,7 +35,6 @@ func runUp(command *cobra.Command, options launcher.DemoOptions) error {
 	count, limit := launcher.ChooseControllerCount()
 	notice := ""
 	if !command.Flags().Changed("controllers") {
-		options.ControllerCount = count
 		notice = fmt.Sprintf("With %s, this machine carries %d controllers instead of %d. --controllers overrides this.\n", limit, count, launcher.DefaultControllerCount)
 	} else if options.ControllerCount > count {
 		notice = fmt.Sprintf("With %s, this machine carries about %d controllers. More can miss deadlines.\n", limit, count)
@@ -45,5 +44,14 @@ func runUp(command *cobra.Command, options launcher.DemoOptions) error {
 			return err
 		}
 	}
-	return classifyLauncherError(launcher.RunDemo(ctx, options))
+	if command.Flags().Changed("controllers") {
+		return classifyLauncherError(launcher.RunDemo(ctx, options))
+	}
+	if !command.Flags().Changed("start-timeout") {
+		options.StartTimeout = launcher.StepDownTimeout
+	}
+	return classifyLauncherError(launcher.RunSteppingDown(count, options.Output, func(controllerCount int) error {
+		options.ControllerCount = controllerCount
+		return launcher.RunDemo(ctx, options)
+	}))
 }

@@ -171,7 +171,10 @@ func (p *testProcess) hasExited() bool {
 func (c *testCluster) newLabSettings() *labcontrol.Settings {
 	profile := linkmodel.Profile{Link: c.config.Cluster.Link}
 	profile.LossPercent = 0
-	return &labcontrol.Settings{Seed: 1, Profiles: slices.Repeat([]linkmodel.Profile{profile}, len(c.processes))}
+	network, err := labcontrol.NewNetwork(slices.Repeat([]linkmodel.Profile{profile}, len(c.processes)), 0)
+	testutil.RequireNoError(c.t, err)
+	c.t.Cleanup(func() { network.Close() })
+	return &labcontrol.Settings{Seed: 1, Network: network}
 }
 
 // startAll starts every controller, waits until all are live, and makes controller 0 propose.

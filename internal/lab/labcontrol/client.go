@@ -29,40 +29,27 @@ type Client struct {
 	decoder *gob.Decoder
 }
 
-// Attach adds --lab and the two descriptors to a gridpact node command, whose
+// Attach adds --lab and the three descriptors to a gridpact node command, whose
 // ExtraFiles must be empty. Start the command, then call CloseChildFiles.
 func Attach(command *exec.Cmd, settings Settings) (*Client, error) {
-	memoryFile, err := createMemoryFile(settings)
+	memoryFile, memory, err := createMemory[sharedMemory]("gridpact-lab")
 	if err != nil {
 		return nil, err
 	}
-	memory, err := mapMemory(memoryFile)
-	if err != nil {
-		return nil, errors.Join(err, memoryFile.Close())
+	if err := json.NewEncoder(io.NewOffsetWriter(memoryFile, settingsOffset)).Encode(settings); err != nil {
+		return nil, errors.Join(err, unmapMemory(memory), memoryFile.Close())
 	}
 	memory.version = memoryVersion
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("create lab socket: %w", err), memory.unmap(), memoryFile.Close())
+		return nil, errors.Join(fmt.Errorf("create lab socket: %w", err), unmapMemory(memory), memoryFile.Close())
 	}
 	command.Args = append(command.Args, "--lab")
-	command.ExtraFiles = []*os.File{os.NewFile(uintptr(sockets[1]), "lab socket"), memoryFile}
+	command.ExtraFiles = []*os.File{os.NewFile(uintptr(sockets[1]), "lab socket"), memoryFile, settings.Network.file}
 	return &Client{
-		socket: os.NewFile(uintptr(sockets[0]), "lab socket"), childFiles: command.ExtraFiles,
+		socket: os.NewFile(uintptr(sockets[0]), "lab socket"), childFiles: command.ExtraFiles[:2],
 		memory: memory, decoder: gob.NewDecoder(memory),
 	}, nil
-}
-
-func createMemoryFile(settings Settings) (*os.File, error) {
-	descriptor, err := unix.MemfdCreate("gridpact-lab", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("create lab memory: %w", err)
-	}
-	file := os.NewFile(uintptr(descriptor), "lab memory")
-	if err := json.NewEncoder(io.NewOffsetWriter(file, settingsOffset)).Encode(newSettingsDocument(settings)); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // CloseChildFiles closes the launcher's copies of the descriptors that the process inherited.
@@ -86,7 +73,7 @@ func (c *Client) Send(command Command) error {
 }
 
 // ReadRecords appends the records written since the last call, in order, and
-// never blocks. The controller emits its engine events, KindTraffic, and the
+// never blocks. The controller emits its engine events, its clients' requests, KindTraffic, and the
 // KindFaultStarted of a chain kill; the launcher emits all other kinds. The ring
 // holds about a minute of records, after which ReadRecords returns ErrOverflow.
 func (c *Client) ReadRecords(records []history.Record) ([]history.Record, error) {
@@ -135,5 +122,5 @@ func (c *Client) Close() error {
 	c.memory, c.closed = new(sharedMemory), true
 	c.memory.sentDatagrams.Store(mapped.sentDatagrams.Load())
 	c.memory.firedChainID.Store(mapped.firedChainID.Load())
-	return errors.Join(c.socket.Close(), mapped.unmap())
+	return errors.Join(c.socket.Close(), unmapMemory(mapped))
 }

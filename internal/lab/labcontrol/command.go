@@ -1,12 +1,13 @@
 // Package labcontrol connects a launcher to one controller process in lab mode.
 //
-// The process inherits two descriptors, so lab control has no address that
+// The process inherits three descriptors, so lab control has no address that
 // another process or a web page could reach:
 //
 //   - a Unix socket, on which the launcher sends commands as JSON lines. The
 //     controller stops when the launcher's end closes.
 //   - a shared memory file with the settings, the datagram count and a ring of
 //     history records. Writing costs no system call, and all of it survives SIGKILL.
+//   - the shared memory of the Network, which all controllers of the launcher map.
 package labcontrol
 
 import (
@@ -21,6 +22,7 @@ import (
 const (
 	commandDescriptor = 3
 	memoryDescriptor  = 4
+	networkDescriptor = 5
 )
 
 // CommandKind selects the fields of a Command.
@@ -62,38 +64,10 @@ type Settings struct {
 	// of a start, which delays a restart of 1,000 controllers that share one host.
 	Config *config.Config
 	// Seed seeds the link's loss and jitter, together with the controller's ID.
-	Seed uint64
-	// Profiles holds the link of each controller.
-	Profiles []linkmodel.Profile `json:"-"`
+	Seed    uint64
+	Network *Network `json:"-"`
+	// HoldsUntilLowered gives every proposal the hold of a Modbus master, which HTTP cannot request.
+	HoldsUntilLowered bool
 	// Commands are applied before the engine starts: the faults that outlast a restart.
 	Commands []Command
-}
-
-// settingsDocument stores each distinct profile once, because every process parses it.
-type settingsDocument struct {
-	Settings
-	DistinctProfiles []linkmodel.Profile
-	ProfileIndices   []int
-}
-
-func newSettingsDocument(settings Settings) settingsDocument {
-	document := settingsDocument{Settings: settings}
-	indices := map[linkmodel.Profile]int{}
-	for _, profile := range settings.Profiles {
-		if _, found := indices[profile]; !found {
-			indices[profile] = len(indices)
-			document.DistinctProfiles = append(document.DistinctProfiles, profile)
-		}
-		document.ProfileIndices = append(document.ProfileIndices, indices[profile])
-	}
-	return document
-}
-
-func (d *settingsDocument) buildSettings() Settings {
-	settings := d.Settings
-	settings.Profiles = make([]linkmodel.Profile, len(d.ProfileIndices))
-	for id, index := range d.ProfileIndices {
-		settings.Profiles[id] = d.DistinctProfiles[index]
-	}
-	return settings
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	memoryVersion = 1
+	memoryVersion = 2
 	ringSizeBytes = 128 << 10
 	// The memory file holds a sharedMemory, then the settings as JSON.
 	settingsOffset = int64(unsafe.Sizeof(sharedMemory{}))
@@ -34,16 +34,34 @@ type sharedMemory struct {
 	ring          [ringSizeBytes]byte
 }
 
-func mapMemory(file *os.File) (*sharedMemory, error) {
-	pointer, err := unix.MmapPtr(int(file.Fd()), 0, nil, uintptr(settingsOffset), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+// createMemory returns a new memory file of the size of Memory, and its mapping.
+func createMemory[Memory any](name string) (*os.File, *Memory, error) {
+	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, nil, fmt.Errorf("create lab memory: %w", err)
+	}
+	file := os.NewFile(uintptr(descriptor), name)
+	memory, err := mapMemory[Memory](file)
+	if err == nil {
+		err = file.Truncate(int64(unsafe.Sizeof(*memory)))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return file, memory, nil
+}
+
+// mapMemory requires that Memory has no pointers.
+func mapMemory[Memory any](file *os.File) (memory *Memory, err error) {
+	pointer, err := unix.MmapPtr(int(file.Fd()), 0, nil, unsafe.Sizeof(*memory), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map lab memory: %w", err)
 	}
-	return (*sharedMemory)(pointer), nil
+	return (*Memory)(pointer), nil
 }
 
-func (m *sharedMemory) unmap() error {
-	return unix.MunmapPtr(unsafe.Pointer(m), uintptr(settingsOffset))
+func unmapMemory[Memory any](memory *Memory) error {
+	return unix.MunmapPtr(unsafe.Pointer(memory), unsafe.Sizeof(*memory))
 }
 
 // Write appends all of batch or nothing. After an overflow it appends nothing, so the stream has no gap.

@@ -34,16 +34,22 @@ func OpenInherited() (*Server, error) {
 	}
 	memoryFile := os.NewFile(memoryDescriptor, "lab memory")
 	defer memoryFile.Close()
-	var document settingsDocument
-	if err := json.NewDecoder(io.NewSectionReader(memoryFile, settingsOffset, math.MaxInt32)).Decode(&document); err != nil {
+	var settings Settings
+	if err := json.NewDecoder(io.NewSectionReader(memoryFile, settingsOffset, math.MaxInt32)).Decode(&settings); err != nil {
 		return nil, fmt.Errorf("read lab settings: %w", err)
 	}
-	memory, err := mapMemory(memoryFile)
+	memory, err := mapMemory[sharedMemory](memoryFile)
 	if err != nil {
 		return nil, err
 	}
 	if memory.version != memoryVersion {
 		return nil, fmt.Errorf("lab memory version=%d, expected %d", memory.version, memoryVersion)
+	}
+	networkFile := os.NewFile(networkDescriptor, "lab network")
+	defer networkFile.Close()
+	settings.Network = new(Network)
+	if settings.Network.memory, err = mapMemory[networkMemory](networkFile); err != nil {
+		return nil, err
 	}
 	// A non-blocking descriptor waits in the runtime's poller instead of occupying a thread.
 	if err := unix.SetNonblock(commandDescriptor, true); err != nil {
@@ -51,7 +57,7 @@ func OpenInherited() (*Server, error) {
 	}
 	batch := new(bytes.Buffer)
 	return &Server{
-		Settings: document.buildSettings(),
+		Settings: settings,
 		memory:   memory,
 		commands: json.NewDecoder(os.NewFile(commandDescriptor, "lab socket")),
 		encoder:  gob.NewEncoder(batch),

@@ -12,7 +12,11 @@ import (
 const maxHeldDatagrams = 1 << 14
 
 type heldDatagram struct {
-	due     time.Duration
+	due time.Duration
+	// delay is the time from the sender's trunk to the receiver's.
+	delay time.Duration
+	// slot is the slot whose traffic record counts a loss of the datagram.
+	slot    model.Slot
 	peer    netip.AddrPort
 	payload []byte
 }

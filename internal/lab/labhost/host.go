@@ -54,10 +54,7 @@ func (c *steppedClock) removeStep(now model.Instant) model.Instant {
 }
 
 // WrapHost returns the host on which controller id runs in the lab. Injected disk delays end with ctx.
-func WrapHost(ctx context.Context, host node.Host, server *labcontrol.Server, clusterConfig *config.Config, id model.NodeID) (*Lab, node.Host, error) {
-	if len(server.Settings.Profiles) != len(clusterConfig.Controllers) {
-		return nil, host, fmt.Errorf("lab settings have %d link profiles, expected %d", len(server.Settings.Profiles), len(clusterConfig.Controllers))
-	}
+func WrapHost(ctx context.Context, host node.Host, server *labcontrol.Server, clusterConfig *config.Config, id model.NodeID) (*Lab, node.Host) {
 	addresses := make([]netip.AddrPort, len(clusterConfig.Controllers))
 	for peer, controller := range clusterConfig.Controllers {
 		addresses[peer] = controller.Address
@@ -68,12 +65,12 @@ func WrapHost(ctx context.Context, host node.Host, server *labcontrol.Server, cl
 	}
 	lab.transport = &emulatedTransport{
 		inner: host.Transport, clock: lab.clock, mutex: &lab.mutex, sentDatagrams: server.GetDatagramCounter(),
-		link: newEmulatedLink(id, addresses, &server.Settings, lab.recorder), deadline: model.Never, sendLimit: noSendLimit,
+		link: newEmulatedLink(id, addresses, clusterConfig.Cluster.Zones, &server.Settings, lab.recorder), deadline: model.Never, sendLimit: noSendLimit,
 	}
 	for _, command := range server.Settings.Commands {
 		lab.applyCommand(command)
 	}
-	return lab, node.Host{Clock: lab.clock, Transport: lab.transport, FS: lab.disk, Kernel: host.Kernel, Observer: lab}, nil
+	return lab, node.Host{Clock: lab.clock, Transport: lab.transport, FS: lab.disk, Kernel: host.Kernel, Observer: lab}
 }
 
 // ServeCommands executes the launcher's commands until it disconnects.

@@ -3,6 +3,7 @@ package labhost
 import (
 	"bytes"
 	"net/netip"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
@@ -11,34 +12,86 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// maxTrunkLag bounds how far in the past a late or paused process offers a datagram
+// to a trunk. The other processes have moved that queue on, and it would look full.
+const maxTrunkLag = 10 * time.Millisecond
+
 // emulatedLink applies the link model to real datagrams. It does no I/O, and its times have no injected step.
 //
 // The sender holds a datagram until an idle receiver would have finished
 // serializing it, and then sends it. The receiver holds it further only if its
 // ingress is busy. The result equals linkmodel's, no timestamp crosses hosts,
 // and most datagrams cost one timer instead of two.
+//
+// A trunk is shared, so it must be offered each datagram when that reaches it. A datagram between
+// zones therefore also waits in departures, is sent when it reaches the receiver's trunk, and waits in trunkExits.
 type emulatedLink struct {
-	id              model.NodeID
-	access          *linkmodel.AccessLink
-	profiles        []linkmodel.Profile
-	idsByAddress    map[netip.AddrPort]model.NodeID
-	egress, ingress delayQueue
-	recorder        *recorder
+	id           model.NodeID
+	zones        []int
+	idsByAddress map[netip.AddrPort]model.NodeID
+	network      *labcontrol.Network
+	// profiles is the copy of the network's links at changeCount. access shares it.
+	profiles    []linkmodel.Profile
+	changeCount uint64
+	access      *linkmodel.AccessLink
+	recorder    *recorder
+
+	departures, egress, trunkExits, ingress delayQueue
 }
 
-func newEmulatedLink(id model.NodeID, addresses []netip.AddrPort, settings *labcontrol.Settings, recorder *recorder) *emulatedLink {
+// newEmulatedLink takes the address and the zone of each controller.
+func newEmulatedLink(id model.NodeID, addresses []netip.AddrPort, zones []int, settings *labcontrol.Settings, recorder *recorder) *emulatedLink {
 	link := &emulatedLink{
-		id: id, access: linkmodel.NewAccessLink(id, settings.Profiles, settings.Seed), profiles: settings.Profiles,
-		idsByAddress: make(map[netip.AddrPort]model.NodeID, len(addresses)), recorder: recorder,
+		id: id, zones: zones, idsByAddress: make(map[netip.AddrPort]model.NodeID, len(addresses)),
+		network: settings.Network, profiles: make([]linkmodel.Profile, len(addresses)), recorder: recorder,
 	}
+	link.access = linkmodel.NewAccessLink(id, link.profiles, settings.Seed)
 	for peer, address := range addresses {
 		link.idsByAddress[address] = model.NodeID(peer)
 	}
 	return link
 }
 
+func (l *emulatedLink) refreshProfiles() {
+	if changeCount := l.network.GetChangeCount(); changeCount != l.changeCount {
+		l.changeCount = changeCount
+		for id := range model.NodeID(len(l.profiles)) {
+			l.access.SetProfile(id, l.network.GetProfile(id))
+		}
+	}
+}
+
+func (l *emulatedLink) usesTrunks(peer model.NodeID) bool {
+	return l.network.GetTrunkRate() > 0 && l.zones[peer] != l.zones[l.id]
+}
+
+// getNextSendTime returns when takeOutgoing is due next, or model.Never.
+func (l *emulatedLink) getNextSendTime() time.Duration {
+	return min(l.departures.getNextDue(), l.egress.getNextDue())
+}
+
+// getNextDeliveryTime returns when takeIncoming is due next, or model.Never.
+func (l *emulatedLink) getNextDeliveryTime() time.Duration {
+	return min(l.trunkExits.getNextDue(), l.ingress.getNextDue())
+}
+
+// hold counts the datagram as lost in its slot if fate or a full queue says so.
+func (l *emulatedLink) hold(queue *delayQueue, datagram heldDatagram, fate linkmodel.Fate) {
+	if fate != linkmodel.FateForwarded || !queue.insertDatagram(datagram) {
+		l.recorder.getTraffic(datagram.slot).LostDatagrams++
+	}
+}
+
+// passTrunk returns how long after reachedAt the datagram leaves the trunk.
+func (l *emulatedLink) passTrunk(now model.Instant, trunk *linkmodel.TrunkQueue, reachedAt time.Duration, payloadBytes int) (time.Duration, linkmodel.Fate) {
+	reachedAt = max(reachedAt, now.Monotonic-maxTrunkLag)
+	exit, fate := trunk.Enqueue(l.network.GetTrunkRate(), reachedAt, payloadBytes)
+	return exit - reachedAt, fate
+}
+
 // holdDatagram offers a datagram to the egress.
 func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) {
+	l.refreshProfiles()
 	size := len(datagram.Payload)
 	traffic := l.recorder.getTraffic(datagram.Slot)
 	traffic.SentDatagrams++
@@ -47,39 +100,84 @@ func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, d
 	if transmission.Fate != linkmodel.FateForwarded {
 		traffic.LostDatagrams++
 	}
-	serialization := l.profiles[datagram.To].GetSerializationTime(size)
 	for _, arrival := range transmission.Arrivals[:transmission.CopyCount] {
-		if !l.egress.insertDatagram(heldDatagram{arrival + serialization, address, datagram.Payload}) {
-			traffic.LostDatagrams++
+		held := heldDatagram{slot: datagram.Slot, peer: address, payload: datagram.Payload}
+		if l.usesTrunks(datagram.To) {
+			held.due, held.delay = transmission.Departure, arrival-transmission.Departure
+			l.hold(&l.departures, held, linkmodel.FateForwarded)
+		} else {
+			held.due = arrival + l.profiles[datagram.To].GetSerializationTime(size)
+			l.hold(&l.egress, held, linkmodel.FateForwarded)
 		}
 	}
 }
 
-// interceptPacket offers packet to the ingress, and returns false if the engine is to get it now.
+// takeOutgoing returns a datagram that is to be given to the socket now.
+func (l *emulatedLink) takeOutgoing(now model.Instant) (datagram heldDatagram, isDue bool) {
+	for l.departures.getNextDue() <= now.Monotonic {
+		held := l.departures.removeFirst()
+		outbound, _ := l.network.GetTrunks(l.zones[l.id])
+		wait, fate := l.passTrunk(now, outbound, held.due, len(held.payload))
+		held.due += wait + held.delay
+		l.hold(&l.egress, held, fate)
+	}
+	return l.removeDue(now, &l.egress)
+}
+
+// interceptPacket takes a packet from the socket, and returns false if the engine is to get it now.
 // It uses the kernel's receive time, so that a paused or late process does not change what its link did.
 func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet) bool {
 	from, isController := l.idsByAddress[packet.From]
 	if !isController {
 		return false
 	}
+	l.refreshProfiles()
 	age := max(0, now.Wall-packet.ReceivedAt)
 	l.recorder.observeHostDelay(now, age)
-	slot, size := model.GetSlot(packet.ReceivedAt), len(packet.Payload)
-	arrival := now.Monotonic - age - l.profiles[l.id].GetSerializationTime(size)
-	delivery, fate := l.access.Receive(arrival, slot, from, size)
-	traffic := l.recorder.getTraffic(slot)
-	traffic.IngressDatagrams++
-	traffic.IngressBytes += uint32(size + model.HeaderOverheadBytes)
-	if fate == linkmodel.FateForwarded && delivery <= now.Monotonic && l.ingress.getNextDue() == model.Never {
-		return false
+	held := heldDatagram{due: now.Monotonic - age, slot: model.GetSlot(packet.ReceivedAt), peer: packet.From, payload: packet.Payload}
+	queue, fate := &l.ingress, linkmodel.FateForwarded
+	if l.usesTrunks(from) {
+		_, inbound := l.network.GetTrunks(l.zones[l.id])
+		var wait time.Duration
+		wait, fate = l.passTrunk(now, inbound, held.due, len(held.payload))
+		queue, held.due = &l.trunkExits, held.due+wait+l.profiles[l.id].GetSerializationTime(len(held.payload))
+	} else {
+		l.advanceTrunkExits(now, held.due)
+		if fate = l.passIngress(now, &held); fate == linkmodel.FateForwarded && held.due <= now.Monotonic && l.ingress.getNextDue() == model.Never {
+			return false
+		}
 	}
-	if fate != linkmodel.FateForwarded || !l.ingress.insertDatagram(heldDatagram{delivery, packet.From, bytes.Clone(packet.Payload)}) {
-		traffic.LostDatagrams++
-	}
+	held.payload = bytes.Clone(held.payload)
+	l.hold(queue, held, fate)
 	return true
 }
 
-// removeDue removes the first datagram of queue, which is the egress or the ingress, if it is due.
+// passIngress takes a datagram that an idle ingress would deliver at its due time, and sets that to its real delivery time.
+func (l *emulatedLink) passIngress(now model.Instant, held *heldDatagram) (fate linkmodel.Fate) {
+	size := len(held.payload)
+	held.slot = model.GetSlot(now.Wall - now.Monotonic + held.due)
+	traffic := l.recorder.getTraffic(held.slot)
+	traffic.IngressDatagrams++
+	traffic.IngressBytes += uint32(size + model.HeaderOverheadBytes)
+	held.due, fate = l.access.Receive(held.due-l.profiles[l.id].GetSerializationTime(size), held.slot, l.idsByAddress[held.peer], size)
+	return fate
+}
+
+// advanceTrunkExits offers the ingress what is due from the trunk by the monotonic time until.
+func (l *emulatedLink) advanceTrunkExits(now model.Instant, until time.Duration) {
+	for l.trunkExits.getNextDue() <= until {
+		held := l.trunkExits.removeFirst()
+		fate := l.passIngress(now, &held)
+		l.hold(&l.ingress, held, fate)
+	}
+}
+
+// takeIncoming returns a held datagram that the engine is to get now.
+func (l *emulatedLink) takeIncoming(now model.Instant) (datagram heldDatagram, isDue bool) {
+	l.advanceTrunkExits(now, now.Monotonic)
+	return l.removeDue(now, &l.ingress)
+}
+
 func (l *emulatedLink) removeDue(now model.Instant, queue *delayQueue) (datagram heldDatagram, isDue bool) {
 	if now.Monotonic < queue.getNextDue() {
 		return datagram, false

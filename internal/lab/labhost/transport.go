@@ -37,7 +37,7 @@ func (t *emulatedTransport) Run(handle func(isReadable bool) (done bool)) error 
 		t.mutex.Lock()
 		now := t.sendDueDatagrams()
 		t.link.recorder.flushTraffic(now)
-		isReadable = isReadable || now.Monotonic >= t.link.ingress.getNextDue()
+		isReadable = isReadable || now.Monotonic >= t.link.getNextDeliveryTime()
 		isNodeDue := isReadable || now.Monotonic >= t.deadline
 		if !isNodeDue {
 			t.updateDeadline()
@@ -55,7 +55,7 @@ func (t *emulatedTransport) SetDeadline(deadline time.Duration) {
 }
 
 func (t *emulatedTransport) updateDeadline() {
-	t.inner.SetDeadline(min(t.deadline, t.link.egress.getNextDue(), t.link.ingress.getNextDue()))
+	t.inner.SetDeadline(min(t.deadline, t.link.getNextSendTime(), t.link.getNextDeliveryTime()))
 }
 
 func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
@@ -70,7 +70,7 @@ func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
 		}
 	}
 	for {
-		datagram, isDue := t.link.removeDue(now, &t.link.ingress)
+		datagram, isDue := t.link.takeIncoming(now)
 		if !isDue {
 			return t.packets, hasMore
 		}
@@ -103,7 +103,7 @@ func (t *emulatedTransport) Close() error { return t.inner.Close() }
 func (t *emulatedTransport) sendDueDatagrams() model.Instant {
 	for {
 		now := t.clock.trueClock.ReadInstant()
-		datagram, isDue := t.link.removeDue(now, &t.link.egress)
+		datagram, isDue := t.link.takeOutgoing(now)
 		if !isDue {
 			return now
 		}
@@ -111,14 +111,14 @@ func (t *emulatedTransport) sendDueDatagrams() model.Instant {
 		t.sentDatagrams.Add(1)
 		if !t.inner.Send(now, datagram.peer, &protocol.Datagram{Payload: datagram.payload}) {
 			t.sentDatagrams.Add(^uint64(0))
-			t.link.recorder.getTraffic(model.GetSlot(now.Wall)).LostDatagrams++
+			t.link.recorder.getTraffic(datagram.slot).LostDatagrams++
 		}
 	}
 }
 
 // drainEgress blocks until every held datagram is sent.
 func (t *emulatedTransport) drainEgress() {
-	for now := t.sendDueDatagrams(); t.link.egress.getNextDue() != model.Never; now = t.sendDueDatagrams() {
-		time.Sleep(t.link.egress.getNextDue() - now.Monotonic)
+	for now := t.sendDueDatagrams(); t.link.getNextSendTime() != model.Never; now = t.sendDueDatagrams() {
+		time.Sleep(t.link.getNextSendTime() - now.Monotonic)
 	}
 }

@@ -74,10 +74,14 @@ func applyMachineLimits(limits []machineLimit) (count int, limitDescription stri
 			count, limitDescription = int(limit.controllerCount), limit.description
 		}
 	}
+	return roundControllerCount(count), limitDescription
+}
+
+func roundControllerCount(count int) int {
 	if count > 20 {
 		count -= count % 10
 	}
-	return max(count, model.MinControllers), limitDescription
+	return max(count, model.MinControllers)
 }
 
 func getResourceLimit(resource int) (result struct{ current, maximum float64 }) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -26,9 +27,11 @@ type InputError struct{ error }
 func (e InputError) Unwrap() error { return e.error }
 
 type clusterOptions struct {
-	cluster  model.Cluster
-	profiles []linkmodel.Profile
-	seed     int64
+	cluster model.Cluster
+	// profiles holds the real links at the start. It is nil to disable link emulation.
+	profiles          []linkmodel.Profile
+	holdsUntilLowered bool
+	seed              int64
 	// clusterID, which ties the data directories to the cluster, is random if empty.
 	clusterID string
 	Placement
@@ -45,6 +48,7 @@ type localCluster struct {
 	workspace *workspace
 	ports     io.Closer
 	spawner   *spawner
+	network   *labcontrol.Network
 	// controllers is ascending, and has consecutive IDs.
 	controllers []*controller
 	// fail cancels the context that openCluster returned.
@@ -64,6 +68,9 @@ type localCluster struct {
 // context ends with the first failure as its cause. The caller must call close.
 func openCluster(ctx context.Context, options clusterOptions) (context.Context, *localCluster, error) {
 	ranges, err := options.splitControllers(options.cluster.GetSize())
+	if err == nil {
+		err = options.validateTrunkPlacement(ranges)
+	}
 	if err != nil {
 		return nil, nil, InputError{err}
 	}
@@ -81,6 +88,9 @@ func openCluster(ctx context.Context, options clusterOptions) (context.Context, 
 	cluster.config.ClusterID = cmp.Or(options.clusterID, cluster.config.ClusterID)
 	if cluster.workspace, err = openWorkspace(cluster.config, &options.Placement); err != nil {
 		return nil, nil, errors.Join(err, cluster.ports.Close())
+	}
+	if cluster.network, err = options.openNetwork(); err != nil {
+		return nil, nil, errors.Join(err, cluster.workspace.close(), cluster.ports.Close())
 	}
 	cluster.spawner = newSpawner()
 	ctx, cluster.fail = context.WithCancelCause(ctx)
@@ -123,7 +133,7 @@ func (c *localCluster) close() error {
 	c.fail(nil)
 	c.stopProcesses()
 	c.spawner.close()
-	return errors.Join(c.workspace.close(), c.ports.Close())
+	return errors.Join(c.network.Close(), c.workspace.close(), c.ports.Close())
 }
 
 func (c *localCluster) listIDs() (ids []model.NodeID) {

@@ -33,8 +33,7 @@ type controller struct {
 	// process is the newest start, or nil before the first. Only tasks replace it.
 	process             atomic.Pointer[process]
 	isRunning, isPaused atomic.Bool
-	// isProposing is true while a proposal awaits its reply.
-	isProposing atomic.Bool
+	proposals           proposalState
 	// diskMutex keeps a copy of the data directory apart from its replacement.
 	diskMutex sync.Mutex
 
@@ -98,10 +97,11 @@ func (c *controller) canAnswer() bool { return c.isRunning.Load() && !c.isPaused
 func (c *controller) startProcess() {
 	c.startCount++
 	settings := labcontrol.Settings{
-		Config:   c.cluster.workspace.loadedConfig,
-		Seed:     uint64(c.cluster.seed) + c.startCount<<32,
-		Profiles: c.cluster.profiles,
-		Commands: slices.Collect(maps.Values(c.commands)),
+		Config:            c.cluster.workspace.loadedConfig,
+		Seed:              uint64(c.cluster.seed) + c.startCount<<32,
+		Network:           c.cluster.network,
+		HoldsUntilLowered: c.cluster.holdsUntilLowered,
+		Commands:          slices.Collect(maps.Values(c.commands)),
 	}
 	var started *process
 	err := c.cluster.spawner.runOnThread(func() (err error) {

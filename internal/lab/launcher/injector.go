@@ -12,8 +12,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -94,12 +94,21 @@ func (i *injector) executeStep(ctx context.Context, step faults.Step, due time.D
 		i.broadcastCommand(command)
 	case step.Phase == faults.PhasePrepare:
 		i.cluster.background.Go(func() { i.copyDisks(ctx, step.Fault.Target) })
+	case step.Fault.Action == scenario.ActionRelease:
+		for _, id := range step.Targets {
+			if member := i.cluster.findController(id); member != nil {
+				i.cluster.background.Go(func() { member.requestRelease(ctx) })
+			}
+		}
 	case step.Phase == faults.PhaseEnd && step.Fault.Action.EndsProcess():
 		if isChain {
 			i.broadcastCommand(labcontrol.Command{Kind: labcontrol.CommandEndFault, ID: step.ID})
 		}
 		i.cluster.applyStep(step, nil)
 	default:
+		if step.Fault.Action == scenario.ActionLinkChange {
+			i.updateLinks(step.Targets)
+		}
 		i.cluster.applyStep(step, func() {
 			delay := timeutil.GetUnixTime() - due
 			i.mutex.Lock()
@@ -134,7 +143,7 @@ func (i *injector) handleChainKill(member *controller, ended *process) bool {
 
 // copyDisks copies the disk of each local controller that target can select.
 func (i *injector) copyDisks(ctx context.Context, target *scenario.Target) {
-	committee := overlay.NewTopology(i.cluster.cluster).Committee
+	committee := membership.GetCommittee(&i.cluster.cluster)
 	for _, member := range i.cluster.controllers {
 		switch {
 		case ctx.Err() != nil:

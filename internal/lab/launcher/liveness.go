@@ -20,6 +20,16 @@ func validateStartTimeout(timeout time.Duration) error {
 	return nil
 }
 
+// notLiveError reports that the start timeout has passed.
+type notLiveError struct {
+	fencedCount, totalCount int
+	reasons                 string
+}
+
+func (e *notLiveError) Error() string {
+	return fmt.Sprintf("%d of %d controllers did not become live in time (too many for this machine, or links too slow or lossy?):%s", e.fencedCount, e.totalCount, e.reasons)
+}
+
 // waitUntilLive returns when all local controllers hold a lease at one instant,
 // or an error with their reasons at the deadline. It requires startCollection.
 func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration) error {
@@ -38,8 +48,7 @@ func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration
 			return nil
 		}
 		if checkTime >= deadline {
-			return fmt.Errorf("%d of %d controllers did not become live in time (too many for this machine, or links too slow or lossy?):%s",
-				len(fenced), len(c.controllers), describeFencing(ctx, fenced))
+			return &notLiveError{len(fenced), len(c.controllers), describeFencing(ctx, fenced)}
 		}
 	}
 }

@@ -33,13 +33,15 @@ type scenarioRun struct {
 	// The measured slots are from firstSlot up to, but not including, endSlot.
 	firstSlot, endSlot model.Slot
 	resources          history.Resources
+	// discoveryTime lengthens the lead-in if some links are not declared.
+	discoveryTime time.Duration
 }
 
 func newScenarioRun(source *scenario.Scenario, options *Options, cluster *localCluster, sink recordSink) *scenarioRun {
 	return &scenarioRun{
 		options: options, cluster: cluster, sink: sink, injector: newInjector(cluster, source),
-		proposer: &proposer{cluster: cluster, source: source.NewProposalSource(), slotCount: source.Slots},
-		memory:   memorySampler{controllers: cluster.controllers},
+		proposer: &proposer{cluster: cluster, settings: &source.Proposals, source: source.NewProposalSource(), slotCount: source.Slots},
+		memory:   memorySampler{controllers: cluster.controllers}, discoveryTime: source.GetMeasurementDelay(),
 	}
 }
 
@@ -84,8 +86,11 @@ func (r *scenarioRun) startCluster(ctx context.Context) error {
 	if err := r.cluster.waitUntilLive(ctx, launchTime+r.options.StartTimeout); err != nil {
 		return fmt.Errorf("--start-timeout=%v: %w", r.options.StartTimeout, err)
 	}
-	r.setFirstSlot(model.GetSlot(timeutil.GetUnixTime()) + leadInSlots)
+	r.setFirstSlot(model.GetSlot(timeutil.GetUnixTime()+r.discoveryTime) + leadInSlots)
 	r.cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: r.firstSlot})
+	if r.discoveryTime > 0 {
+		r.printMessage("The controllers get %v to discover the undeclared links.", r.discoveryTime)
+	}
 	r.printMessage("All live after %.1f s. Measuring %d slots.", (timeutil.GetUnixTime() - launchTime).Seconds(), r.proposer.slotCount)
 	return nil
 }
@@ -100,7 +105,7 @@ func (r *scenarioRun) joinHosts(ctx context.Context, launchTime time.Duration) {
 		return
 	}
 	r.cluster.startProcesses()
-	leadInStart := (r.firstSlot - leadInSlots).GetStart()
+	leadInStart := (r.firstSlot - leadInSlots).GetStart() - r.discoveryTime
 	waitContext, cancel := context.WithTimeout(ctx, leadInStart-launchTime+model.SlotDuration)
 	defer cancel()
 	if err := r.cluster.waitUntilLive(waitContext, leadInStart); err != nil {

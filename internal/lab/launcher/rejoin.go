@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // joinRun skips the steps before elapsed, the offset from the first measured slot,
@@ -13,6 +14,9 @@ import (
 func (i *injector) joinRun(elapsed time.Duration) {
 	for i.getNextTime() < elapsed {
 		i.popStep()
+	}
+	for id := range model.NodeID(i.cluster.cluster.GetSize()) {
+		i.updateLinks([]model.NodeID{id})
 	}
 	for _, member := range i.cluster.controllers {
 		i.mutex.Lock()

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
-	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -26,7 +25,7 @@ type Options struct {
 	// required with Hosts. Otherwise the measurement starts once every controller is live.
 	StartAt      time.Time
 	StartTimeout time.Duration
-	// DisableLinkEmulation removes the rate, delay, loss and budget of the emulated links. Cuts still work.
+	// DisableLinkEmulation removes the rate, delay, loss, budget and trunks of the emulated links. Cuts still work.
 	DisableLinkEmulation bool
 	// Messages receives a line for each phase of the run.
 	Messages io.Writer
@@ -38,8 +37,9 @@ type Options struct {
 type Result struct {
 	// Summary is nil with Hosts, because one host's history cannot be checked alone.
 	Summary *report.Summary
-	// SubmittedProposals were due at running controllers. The API confirmed ConfirmedProposals before their cut-off.
-	SubmittedProposals, ConfirmedProposals int64
+	// SubmittedProposals were due at running controllers. The API confirmed ConfirmedProposals before
+	// their cut-off, and answered RefusedProposals with 503, because the controller could not deliver them.
+	SubmittedProposals, ConfirmedProposals, RefusedProposals int64
 	// LongestFaultDelay is the most by which a fault began, or a pause or cut ended, after its scheduled time.
 	LongestFaultDelay time.Duration
 }
@@ -58,7 +58,10 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 	}
 	log := newBoundedLog(filepath.Join(options.OutputDirectory, logFileName))
 	defer func() { err = errors.Join(err, log.Close()) }()
-	setup := clusterOptions{cluster: source.GetCluster(), profiles: options.listProfiles(source), seed: source.Seed, Placement: options.Placement, log: log}
+	setup := clusterOptions{cluster: source.GetCluster(), holdsUntilLowered: source.Proposals.HoldsUntilLowered, seed: source.Seed, Placement: options.Placement, log: log}
+	if !options.DisableLinkEmulation {
+		setup.profiles = source.ListLinkProfiles()
+	}
 	if options.hasHosts() {
 		setup.clusterID = fmt.Sprint("run-", options.getFirstSlot())
 	}
@@ -78,7 +81,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 	runError := run.executePhases(ctx)
 	result = Result{
 		SubmittedProposals: run.proposer.submittedCount.Load(), ConfirmedProposals: run.proposer.confirmedCount.Load(),
-		LongestFaultDelay: run.injector.longestDelay,
+		RefusedProposals: run.proposer.refusedCount.Load(), LongestFaultDelay: run.injector.longestDelay,
 	}
 	result.Summary, err = sink.Close(run.resources)
 	return result, errors.Join(runError, err)
@@ -105,16 +108,6 @@ func (o *Options) validate(source *scenario.Scenario) error {
 		return fmt.Errorf("--start-at=%s: the run of %d slots has already ended", o.StartAt.Format(time.RFC3339), source.Slots)
 	}
 	return nil
-}
-
-func (o *Options) listProfiles(source *scenario.Scenario) []linkmodel.Profile {
-	profiles := source.ListLinkProfiles()
-	if o.DisableLinkEmulation {
-		for id := range profiles {
-			profiles[id] = linkmodel.Profile{Link: model.Link{RateKbitPerSecond: 1e8, BudgetPerSlot: 1e6}}
-		}
-	}
-	return profiles
 }
 
 func (o *Options) openRecorder(source *scenario.Scenario, cluster *localCluster) (recorder, error) {

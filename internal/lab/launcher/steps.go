@@ -47,6 +47,8 @@ func (c *controller) beginFault(step *faults.Step, duration time.Duration) {
 		c.suspendForKill(duration)
 	case action == scenario.ActionPause:
 		c.pauseProcess(duration)
+	case action == scenario.ActionLinkChange:
+		c.recordFaultStart(step.GetHistoryFault(), duration)
 	default:
 		c.recordFaultStart(step.GetHistoryFault(), duration)
 		c.applyCommand(convertLabCommand(step))

@@ -102,8 +102,8 @@ var actionRules = map[Action]struct {
 	ActionReorder:          {[]string{"target", "reorder_percent", "reorder_ms"}, nil, true},
 	ActionWrongKey:         {[]string{"target"}, nil, true},
 	ActionWrongConfig:      {[]string{"target"}, nil, true},
-	ActionLinkChange:       {[]string{"target", "link"}, nil, true},
-	ActionRelease:          {[]string{"target"}, nil, true},
+	ActionLinkChange:       {[]string{"target", "link"}, nil, false},
+	ActionRelease:          {[]string{"target"}, nil, false},
 }
 
 // ListActions returns every action in alphabetical order.

@@ -1,0 +1,58 @@
+package labhost
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// recordingBackend records the requests that start or end a hold. The launcher
+// cannot, because a kill or a pause can come between a request and its reply.
+type recordingBackend struct {
+	backend.Backend
+	lab *Lab
+	// hasRecordedHold is set once a proposal has outlasted one slot. Any later one can end its hold.
+	hasRecordedHold atomic.Bool
+}
+
+// WrapBackend returns the backend that the servers use in the lab.
+func (l *Lab) WrapBackend(controller backend.Backend) backend.Backend {
+	return &recordingBackend{Backend: controller, lab: l}
+}
+
+func (b *recordingBackend) SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
+	request.HoldsUntilLowered = request.HoldsUntilLowered || b.lab.server.Settings.HoldsUntilLowered
+	first, last, err = b.Backend.SetProposal(ctx, request)
+	if err == nil && (request.SlotCount > 1 || request.HoldsUntilLowered || b.hasRecordedHold.Load()) {
+		b.hasRecordedHold.Store(true)
+		b.lab.writeRecord(history.NewProposalRecord(&request, first, last))
+	}
+	return first, last, err
+}
+
+func (b *recordingBackend) WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, error) {
+	last, err := b.Backend.WithdrawProposal(ctx, source)
+	if err == nil {
+		b.lab.writeRecord(history.NewWithdrawalRecord(last))
+	}
+	return last, err
+}
+
+// ExecuteCommand records a release before the call, which returns only after its effect.
+// If the controller refuses it, the checker allows a release that does not happen.
+func (b *recordingBackend) ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error) {
+	if command.Kind == model.CommandRelease {
+		b.lab.writeRecord(history.Record{Kind: history.KindReleaseRequested})
+	}
+	return b.Backend.ExecuteCommand(ctx, command)
+}
+
+func (l *Lab) writeRecord(record history.Record) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	record.Controller, record.At = l.recorder.id, l.clock.trueClock.ReadInstant().Wall
+	l.server.WriteRecords([]history.Record{record})
+}
