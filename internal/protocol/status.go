@@ -1,69 +1,75 @@
 package protocol
 
 import (
-	"fmt"
 	"slices"
+	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
-// GetStatus computes the controller's state at now. It changes no state,
-// so the caller first calls ObserveClock.
-func (e *Engine) GetStatus(now model.Instant) model.Status {
-	frame, members := &e.survey.frame, e.rosters.newest
-	status := model.Status{
-		ID:                e.id,
-		Slot:              model.GetSlot(e.getProtocolTime(now)),
-		Live:              e.lease.wasLive && e.isLiveAt(now),
-		ClockVerified:     frame.Verifies(now, e.timing.ClockError),
-		NewestDecidedSlot: e.slots.newestDecided,
-		Unlisted:          members.Unlisted,
-		Weak:              members.Weak.Union(members.Suspect),
-		PeerProblems:      e.listProblems(now.Monotonic),
-		Counters:          e.transport.counters,
+func (e *Engine) getStanding(now model.Instant) actuation.Standing {
+	return actuation.Standing{IsLive: e.lease.IsLiveAt(now), LeaseEnd: e.lease.GetEnd(), NewestAnchor: e.marker.NewestAnchor}
+}
+
+// GetOutput computes the output and its flags at now. It changes no state, so the caller first calls ObserveClock.
+func (e *Engine) GetOutput(now model.Instant) model.Actuation {
+	// A small step back across a boundary leaves the slot as it is.
+	output := e.actuation.Read(max(e.ctx.Slot, model.GetSlot(e.clock.GetProtocolTime(now))), e.getStanding(now))
+	// No step of the wall clock extends the monotonic time.
+	if until := min(e.actuation.GetCurrentUntil(), e.lease.GetEnd()); output.Valid && now.Monotonic < until {
+		output.ValidUntil = (now.Wall + until - now.Monotonic).Round(time.Microsecond)
+	} else {
+		output.Valid = false
 	}
+	return output
+}
+
+// GetStatus computes the controller's state at now. It changes no state, so the caller first calls ObserveClock.
+func (e *Engine) GetStatus(now model.Instant) model.Status {
+	members, _ := e.ledger.GetNewestRoster()
+	status := model.Status{
+		ID: e.ctx.ID, Epoch: 1, Slot: model.GetSlot(e.clock.GetProtocolTime(now)),
+		Live: e.lease.IsLiveAt(now), ClockVerified: e.clock.IsVerifiedAt(now),
+		Output: e.GetOutput(now), Shedding: e.actuation.Describe(), ActionDelay: int(e.ledger.GetActionDelay()), Link: e.linkMeter.GetStatus(),
+		NewestDecidedSlot: e.ledger.NewestDecided, Unlisted: members.Unlisted, Weak: members.ListWeak(),
+		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
+	}
+	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
+	status.Counters.ConflictingDecisions = e.ledger.ConflictCount
 	if !status.Live {
 		status.Reason = e.explainFence(now)
+	} else if !status.Output.Armed {
+		status.Reason = e.explainDisarming()
 	}
-	if frame.Measured {
+	if frame := e.clock.GetFrame(); frame.Measured {
 		status.ClockOffset = now.Wall - frame.EstimateTime(now)
 	}
 	status.VotingProblem = e.explainAbstention(now, status.Slot)
-	rounds := e.getRoundLayout(status.Slot)
-	status.Coordinators = slices.Concat(rounds.GetCoordinators(1), rounds.GetCoordinators(2))
-	status.Roles = e.listRoles(status.Coordinators, e.getSpreadLayout(status.Slot))
-	status.Output = e.getActuation(now, status.Live)
+	roles := e.ledger.GetRoles(status.Slot)
+	status.Coordinators = slices.Concat(roles.Coordinators, roles.GetCoordinators(2))
+	if slices.Contains(status.Coordinators, e.ctx.ID) {
+		status.Roles = append(status.Roles, model.RoleCoordinator)
+	}
+	if e.log.Acceptor != nil {
+		status.Roles = append(status.Roles, model.RoleAcceptor)
+	}
+	if !e.ledger.GetLayout(status.Slot).GetPosition(e.ctx.ID).IsLeaf() || slices.Contains(roles.Heads, e.ctx.ID) ||
+		slices.Contains(e.ledger.GetRoles(status.Slot+1).GetCertifiers(), e.ctx.ID) {
+		status.Roles = append(status.Roles, model.RoleRelay)
+	}
 	return status
 }
 
-func (e *Engine) listRoles(coordinators []model.NodeID, wave *overlay.Layout) []model.Role {
-	var roles []model.Role
-	if slices.Contains(coordinators, e.id) {
-		roles = append(roles, model.RoleCoordinator)
-	}
-	if e.acceptor != nil {
-		roles = append(roles, model.RoleAcceptor)
-	}
-	if !e.topology.Tree.IsLeaf(wave.GetPosition(e.id)) || slices.Contains(wave.Certifiers, e.id) {
-		roles = append(roles, model.RoleRelay)
-	}
-	return roles
+// ListDuties returns the duties of a current or coming slot, by what this controller knows.
+func (e *Engine) ListDuties(slot model.Slot) []model.Duty {
+	return e.ledger.GetRoles(slot).ListDuties(e.ledger.GetLayout(slot), e.ledger.GetRoles(slot+1))
 }
 
-func (e *Engine) explainAbstention(now model.Instant, slot model.Slot) string {
-	switch {
-	case e.disk.failure != nil:
-		return fmt.Sprintf("the disk failed, and this controller does not vote until it is restarted: %v", e.disk.failure)
-	case e.disk.isStalled(now.Monotonic):
-		return fmt.Sprintf("the disk has not confirmed a sync for over %v", stalledSync)
-	case e.acceptor == nil:
-		return ""
-	case !e.guard.HasFloor():
-		return fmt.Sprintf("after a start, %d of the %d acceptors must answer before this one votes", e.topology.Quorums.GetHorizonQuorum(), len(e.topology.Committee))
-	case !e.guard.IsAboveFloor(slot):
-		return "this controller may have voted in the current slot before its start, and waits for a later one"
-	default:
-		return ""
+// GetRecentRecord returns a decided slot of about the last 30 s. It can be newer than the history's record, so the caller asks it first.
+func (e *Engine) GetRecentRecord(slot model.Slot) (model.SlotRecord, bool) {
+	if entry := e.ledger.FindDecided(slot); entry != nil {
+		return entry.Record, true
 	}
+	return model.SlotRecord{}, false
 }

@@ -31,13 +31,18 @@ func (s *simulation) runFaultsUntil(end time.Duration) error {
 
 // listDuties uses the roster of the first live controller or, if there is none, of the last that runs.
 func (s *simulation) listDuties(slotIndex int) []model.Duty {
-	var status model.Status
-	for id := 0; id < len(s.controllers) && !status.Live; id++ {
+	var source *controller
+	for id := range s.controllers {
 		if host := &s.controllers[id]; host.process != nil && !s.schedule.IsDown(host.id) {
-			status = host.process.engine.GetStatus(host.clock.getInstant(s.mainShard.now))
+			if source = host; host.process.engine.GetStatus(host.clock.getInstant(s.mainShard.now)).Live {
+				break
+			}
 		}
 	}
-	return s.mainShard.topology.ListDuties(s.firstSlot+model.Slot(slotIndex), status.Unlisted, status.Weak)
+	if source == nil {
+		return s.mainShard.topology.ListDuties(s.firstSlot+model.Slot(slotIndex), nil, nil)
+	}
+	return source.process.engine.ListDuties(s.firstSlot + model.Slot(slotIndex))
 }
 
 func (s *simulation) executeStep(step faults.Step) {

@@ -13,16 +13,16 @@ const (
 	Probe
 	// CatchUp is requests for history, and link tests.
 	CatchUp
-	// Closing is requests that decide abandoned slots.
-	Closing
-	// Reply is answers to Probe, CatchUp and Closing requests.
+	// Recovery is requests that decide abandoned slots.
+	Recovery
+	// Reply is answers to Probe, CatchUp and Recovery requests.
 	Reply
 	classCount
 )
 
 // capSixteenths is each class's largest share of the budget. The caps on
 // requests also bound the replies, which arrive on the sender's ingress.
-var capSixteenths = [classCount]int{Current: 16, Old: 10, Probe: 5, CatchUp: 1, Closing: 4, Reply: 8}
+var capSixteenths = [classCount]int{Current: 16, Old: 10, Probe: 5, CatchUp: 1, Recovery: 4, Reply: 8}
 
 // Governor admits or refuses each datagram of a slot.
 type Governor struct {
@@ -31,6 +31,8 @@ type Governor struct {
 	total    int
 	sent     [classCount]int
 	received int
+	// refusedCount counts the datagrams that Admit has refused in all slots.
+	refusedCount uint64
 }
 
 // NewGovernor returns a governor for budgetPerSlot datagrams.
@@ -38,7 +40,7 @@ func NewGovernor(budgetPerSlot int) Governor { return Governor{budget: budgetPer
 
 // StartSlot resets the counts, and holds expectedCurrent datagrams for the Current class.
 func (g *Governor) StartSlot(expectedCurrent int) {
-	*g = Governor{budget: g.budget, expected: min(expectedCurrent, g.budget-g.getReserve())}
+	*g = Governor{budget: g.budget, refusedCount: g.refusedCount, expected: min(expectedCurrent, g.budget-g.getReserve())}
 }
 
 // getReserve returns the part that consensus and gossip leave to the other classes.
@@ -65,9 +67,13 @@ func (g *Governor) GetIngressRemaining() int { return max(0, g.budget-g.received
 // Admit counts one datagram, or reports false if class has no budget left.
 func (g *Governor) Admit(class Class) bool {
 	if g.GetRemaining(class) == 0 {
+		g.refusedCount++
 		return false
 	}
 	g.sent[class]++
 	g.total++
 	return true
 }
+
+// GetRefusedCount returns how many datagrams Admit has refused since the start.
+func (g *Governor) GetRefusedCount() uint64 { return g.refusedCount }

@@ -57,7 +57,7 @@ func TestConsensusCannotStarveRecovery(t *testing.T) {
 func TestRequestsLeaveIngressForTheCurrentSlot(t *testing.T) {
 	governor := NewGovernor(128)
 	governor.StartSlot(0)
-	if count := exhaustClass(&governor, Probe) + exhaustClass(&governor, CatchUp) + exhaustClass(&governor, Closing); count > 96 {
+	if count := exhaustClass(&governor, Probe) + exhaustClass(&governor, CatchUp) + exhaustClass(&governor, Recovery); count > 96 {
 		t.Errorf("%d requests are admitted, expected at most 96", count)
 	}
 	for receivedCount := range 200 {

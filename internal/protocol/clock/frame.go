@@ -19,6 +19,8 @@ const (
 	driftDivisor = 10_000
 	// MaxDrift is how far a frame widens on each side during its validity.
 	MaxDrift = Validity / driftDivisor
+	// MaxVoteLead is how long before a slot starts, on the committee's clocks, a controller may act in it.
+	MaxVoteLead = 125 * time.Millisecond
 )
 
 // GetDrift returns how far two clocks can drift apart during elapsed.
@@ -109,4 +111,21 @@ func (f *Frame) Refutes(now model.Instant, bound time.Duration) bool {
 // EstimateTime returns the committee's time, at the middle of the frame.
 func (f *Frame) EstimateTime(now model.Instant) time.Duration {
 	return now.Monotonic + f.GetMiddle()
+}
+
+// GetBounds returns Unix times between which the clocks of a majority lie at a monotonic time.
+// Two majorities share a member, so one controller's Low is never above another's High.
+func (f *Frame) GetBounds(monotonic time.Duration) Interval {
+	interval := f.GetInterval(monotonic)
+	return Interval{monotonic + interval.Low, monotonic + interval.High}
+}
+
+// GetEarliestAt returns the monotonic time until which High stays below unixTime.
+func (f *Frame) GetEarliestAt(unixTime time.Duration) time.Duration {
+	return unixTime - f.GetInterval(unixTime-f.High).High
+}
+
+// GetLatestAt returns a monotonic time from which Low has passed unixTime.
+func (f *Frame) GetLatestAt(unixTime time.Duration) time.Duration {
+	return unixTime - f.GetInterval(unixTime-f.Low).Low + 10*time.Microsecond
 }

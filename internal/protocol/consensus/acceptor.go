@@ -11,10 +11,14 @@ import (
 // Guard.Permits before Promise and HandleProposal, and syncs an accepted vote
 // before it sends any report that contains it.
 type Acceptor struct {
-	firstRoundCoordinators int
-	instances              map[model.Slot]*instance
+	preparedSetSize int
+	instances       map[model.Slot]*instance
 	// retired is the highest slot whose vote was dropped. Rounds at or below it are refused.
 	retired model.Slot
+	// newestRetired is the newest dropped vote that has an output state.
+	newestRetired Predecessor
+	// newestBound is the highest slot for which the acceptor has promised or accepted a round.
+	newestBound model.Slot
 }
 
 type instance struct {
@@ -23,14 +27,15 @@ type instance struct {
 }
 
 type proposal struct {
-	coordinator model.NodeID
-	ballot      model.Ballot
-	value       model.Value
+	index  int
+	ballot model.Ballot
+	value  model.Value
 }
 
 // NewAcceptor returns an acceptor that holds the votes recovered from its log.
-func NewAcceptor(firstRoundCoordinators int, votes []model.Vote) *Acceptor {
-	a := &Acceptor{firstRoundCoordinators: firstRoundCoordinators, instances: map[model.Slot]*instance{}}
+// preparedSetSize is the number of coordinators of PreparedBallot.
+func NewAcceptor(preparedSetSize int, votes []model.Vote) *Acceptor {
+	a := &Acceptor{preparedSetSize: preparedSetSize, instances: map[model.Slot]*instance{}}
 	for _, vote := range votes {
 		a.getInstance(vote.Slot).vote = vote
 	}
@@ -47,7 +52,7 @@ func (a *Acceptor) getInstance(slot model.Slot) *instance {
 }
 
 // Promise refuses all earlier rounds from now on. It succeeds at most once per
-// round, so the report that follows names the round's only coordinator set.
+// round, so the reports that follow name one coordinator for each index.
 // The promise needs no sync: after a restart, the floor excludes the slot.
 func (a *Acceptor) Promise(slot model.Slot, round int) (model.Vote, bool) {
 	if slot <= a.retired {
@@ -57,39 +62,60 @@ func (a *Acceptor) Promise(slot model.Slot, round int) (model.Vote, bool) {
 	if vote.Promised >= GetGatheredBallot(round) {
 		return model.Vote{}, false
 	}
-	vote.Promised = GetGatheredBallot(round)
+	vote.Promised, a.newestBound = GetGatheredBallot(round), max(a.newestBound, slot)
 	return *vote, true
 }
 
-// HandleProposal accepts value once a majority of the round's coordinators have
-// proposed it in ballot. Accepting also promises the next round.
-func (a *Acceptor) HandleProposal(slot model.Slot, coordinator model.NodeID, ballot model.Ballot, value model.Value) (model.Vote, bool) {
-	if slot <= a.retired {
+// HandleProposal accepts value once a majority of the ballot's coordinator
+// indexes have proposed it. Accepting also promises the next round.
+func (a *Acceptor) HandleProposal(slot model.Slot, index int, ballot model.Ballot, value model.Value) (model.Vote, bool) {
+	setSize := CoordinatorsPerRound
+	if ballot == PreparedBallot {
+		setSize = a.preparedSetSize
+	}
+	if slot <= a.retired || index >= setSize {
 		return model.Vote{}, false
 	}
-	state := a.getInstance(slot)
-	if ballot < state.vote.Promised {
-		return model.Vote{}, false
-	}
-	matchCount := 1
+	state, matchCount := a.getInstance(slot), 1
 	for _, other := range state.proposals {
-		if other.ballot == ballot && other.coordinator == coordinator {
+		if other.ballot == ballot && other.index == index {
 			return model.Vote{}, false
 		}
 		if other.ballot == ballot && other.value == value {
 			matchCount++
 		}
 	}
-	state.proposals = append(state.proposals, proposal{coordinator, ballot, value})
-	round, setSize := GetRound(ballot), CoordinatorsPerRound
-	if round == 1 {
-		setSize = a.firstRoundCoordinators
-	}
+	state.proposals = append(state.proposals, proposal{index, ballot, value})
 	if 2*matchCount <= setSize {
 		return model.Vote{}, false
 	}
-	state.vote = model.Vote{Slot: slot, Promised: GetGatheredBallot(round + 1), Accepted: ballot, Value: value}
-	return state.vote, true
+	return a.Accept(slot, ballot, value)
+}
+
+// Accept votes for the one value of ballot: a majority of its coordinators has proposed it, or another acceptor has accepted it.
+func (a *Acceptor) Accept(slot model.Slot, ballot model.Ballot, value model.Value) (model.Vote, bool) {
+	if slot <= a.retired || ballot < a.getInstance(slot).vote.Promised {
+		return model.Vote{}, false
+	}
+	vote := model.Vote{Slot: slot, Promised: GetGatheredBallot(GetRound(ballot) + 1), Accepted: ballot, Value: value}
+	a.instances[slot].vote, a.newestBound = vote, max(a.newestBound, slot)
+	return vote, true
+}
+
+// IsLate reports whether a later slot may have been built without a vote that the acceptor casts in slot now.
+func (a *Acceptor) IsLate(slot model.Slot) bool { return a.newestBound > slot }
+
+// GetPredecessor returns the acceptor's newest vote before slot that has an output state.
+func (a *Acceptor) GetPredecessor(slot model.Slot) (newest Predecessor) {
+	if a.newestRetired.Slot < slot {
+		newest = a.newestRetired
+	}
+	for earlier, state := range a.instances {
+		if earlier < slot {
+			newest.Merge(newPredecessor(state.vote))
+		}
+	}
+	return newest
 }
 
 // ListSlots returns the slots that have a vote, in ascending order.
@@ -98,6 +124,7 @@ func (a *Acceptor) ListSlots() []model.Slot { return slices.Sorted(maps.Keys(a.i
 // Retire drops the vote of a slot whose decision is in the caller's history,
 // or that is past retention.
 func (a *Acceptor) Retire(slot model.Slot) {
+	a.newestRetired.Merge(newPredecessor(a.getInstance(slot).vote))
 	delete(a.instances, slot)
 	a.retired = max(a.retired, slot)
 }

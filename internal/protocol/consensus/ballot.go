@@ -9,12 +9,12 @@ const (
 	// PreparedBallot is round 1 without a gather. It is the lowest ballot, and
 	// the previous slot's decision fixes its coordinators, so it needs no promises.
 	PreparedBallot model.Ballot = 1
-	// MaxRound bounds the rounds of a slot. Later attempts use closing ballots.
+	// MaxRound bounds the rounds of a slot. Later attempts use recovery ballots.
 	MaxRound = 254
 	// CoordinatorsPerRound is the size of the coordinator set after round 1.
 	CoordinatorsPerRound = 3
 
-	firstClosingBallot model.Ballot = 1 << 60
+	firstRecoveryBallot model.Ballot = 1 << 60
 )
 
 // GetGatheredBallot returns the ballot that a round uses after a quorum of promises.
@@ -23,11 +23,11 @@ func GetGatheredBallot(round int) model.Ballot { return model.Ballot(round) + 1 
 // GetRound returns the round of a prepared or gathered ballot.
 func GetRound(ballot model.Ballot) int { return max(1, int(ballot)-1) }
 
-// GetClosingBallot returns a ballot above every round. It is unique if the
+// GetRecoveryBallot returns a ballot above every round. It is unique if the
 // leader makes one attempt per slot, and only in slots above its floor.
-func GetClosingBallot(attemptSlot model.Slot, leader model.NodeID) model.Ballot {
-	return firstClosingBallot | model.Ballot(attemptSlot)<<16 | model.Ballot(leader)
+func GetRecoveryBallot(attemptSlot model.Slot, leader model.NodeID) model.Ballot {
+	return firstRecoveryBallot | model.Ballot(attemptSlot)<<16 | model.Ballot(leader)
 }
 
-// IsClosingBallot reports whether GetClosingBallot can have returned ballot.
-func IsClosingBallot(ballot model.Ballot) bool { return ballot >= firstClosingBallot }
+// IsRecoveryBallot reports whether GetRecoveryBallot can have returned ballot.
+func IsRecoveryBallot(ballot model.Ballot) bool { return ballot >= firstRecoveryBallot }

@@ -6,40 +6,46 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Report is an acceptor's message to the coordinators of Round.
+// Report is an acceptor's message to a coordinator or an announcer of Round.
 type Report struct {
 	Round int
+	// Index is the receiver's index among them. A coordinator needs a quorum that gives it one
+	// index, so a ballot has one coordinator per index even if the acceptors' schedules differ.
+	Index int
 	// Binding makes the report a promise for Round. Any report states that the
 	// sender has synced a horizon that includes the slot.
-	Binding bool
-	// Roster names the coordinator set, which is a function of slot, round and roster.
-	Roster   model.RosterID
+	Binding  bool
 	Accepted model.Ballot
 	Value    model.Value
+	// IsLate is Acceptor.IsLate at the time of the vote.
+	IsLate bool
+	// Predecessor is set in a promise without a vote.
+	Predecessor Predecessor
 }
 
 // Coordinator collects the reports of one slot and chooses what to broadcast.
 // The caller checks Guard.Permits before ProposePrepared and Propose.
 type Coordinator struct {
-	quorum    int
-	reporters []model.NodeID
-	promises  []promiseGroup
-	votes     []voteGroup
-	proposed  []model.Ballot
+	quorum      int
+	reporters   []model.NodeID
+	promises    []promiseGroup
+	votes       []voteGroup
+	proposed    []model.Ballot
+	predecessor Predecessor
 }
 
 type promiseGroup struct {
-	round     int
-	roster    model.RosterID
-	acceptors []model.NodeID
-	accepted  model.Ballot
-	value     model.Value
+	round, index int
+	acceptors    []model.NodeID
+	accepted     model.Ballot
+	value        model.Value
 }
 
 type voteGroup struct {
-	ballot    model.Ballot
-	value     model.Value
-	acceptors []model.NodeID
+	ballot model.Ballot
+	value  model.Value
+	// timely are the acceptors whose votes are not late.
+	acceptors, timely []model.NodeID
 }
 
 // NewCoordinator returns a coordinator without reports.
@@ -56,20 +62,24 @@ func appendUnique[T comparable](list []T, item T) []T {
 func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 	c.reporters = appendUnique(c.reporters, acceptor)
 	if report.Accepted != 0 {
-		index := slices.IndexFunc(c.votes, func(group voteGroup) bool { return group.ballot == report.Accepted })
+		index := slices.IndexFunc(c.votes, func(group voteGroup) bool { return group.ballot == report.Accepted && group.value == report.Value })
 		if index < 0 {
 			index, c.votes = len(c.votes), append(c.votes, voteGroup{ballot: report.Accepted, value: report.Value})
 		}
-		c.votes[index].acceptors = appendUnique(c.votes[index].acceptors, acceptor)
+		group := &c.votes[index]
+		if group.acceptors = appendUnique(group.acceptors, acceptor); !report.IsLate {
+			group.timely = appendUnique(group.timely, acceptor)
+		}
 	}
-	if !report.Binding {
+	if !report.Binding || report.Index >= CoordinatorsPerRound {
 		return
 	}
+	c.predecessor.Merge(report.Predecessor)
 	index := slices.IndexFunc(c.promises, func(group promiseGroup) bool {
-		return group.round == report.Round && group.roster == report.Roster
+		return group.round == report.Round && group.index == report.Index
 	})
 	if index < 0 {
-		index, c.promises = len(c.promises), append(c.promises, promiseGroup{round: report.Round, roster: report.Roster})
+		index, c.promises = len(c.promises), append(c.promises, promiseGroup{round: report.Round, index: report.Index})
 	}
 	group := &c.promises[index]
 	group.acceptors = appendUnique(group.acceptors, acceptor)
@@ -86,15 +96,29 @@ func (c *Coordinator) HasReported(acceptor model.NodeID) bool {
 // HasHorizon reports whether a quorum has stored a horizon that includes the slot.
 func (c *Coordinator) HasHorizon() bool { return len(c.reporters) >= c.quorum }
 
-// GetChosen returns the value that a quorum accepted in one ballot.
-func (c *Coordinator) GetChosen() (model.Value, bool) {
+// GetChosen returns the value that a quorum accepted in one ballot. It is
+// timely if every later slot's output state derives from it, so that it may be applied.
+func (c *Coordinator) GetChosen() (value model.Value, isTimely, isChosen bool) {
 	for _, group := range c.votes {
 		if len(group.acceptors) >= c.quorum {
+			return group.value, len(group.timely) >= c.quorum, true
+		}
+	}
+	return model.Value{}, false, false
+}
+
+// FindAccepted returns the value that an acceptor has accepted in ballot. It is the ballot's only one.
+func (c *Coordinator) FindAccepted(ballot model.Ballot) (model.Value, bool) {
+	for _, group := range c.votes {
+		if group.ballot == ballot {
 			return group.value, true
 		}
 	}
 	return model.Value{}, false
 }
+
+// GetPredecessor returns the newest predecessor of all promises.
+func (c *Coordinator) GetPredecessor() Predecessor { return c.predecessor }
 
 // IsVoteLeading reports whether most reporters have accepted in one ballot, so
 // that a few more reports are likely to show a chosen value.
@@ -107,22 +131,20 @@ func (c *Coordinator) IsVoteLeading() bool {
 // decided in the previous slot.
 func (c *Coordinator) ProposePrepared() bool { return c.claimBallot(PreparedBallot) }
 
-// Propose returns the round's one proposal once a quorum has promised the round
-// to the same coordinator set: the value of the highest reported ballot, or else
-// freeValue. With a nil freeValue it waits unless the reports force a value.
-func (c *Coordinator) Propose(round int, freeValue *model.Value) (model.Value, bool) {
+// Propose returns the round's one proposal once a quorum has promised the round to
+// this coordinator under one index: the value of the highest reported ballot, or else that of
+// chooseValue. If chooseValue returns false, it waits unless the reports force a value.
+func (c *Coordinator) Propose(round int, chooseValue func() (model.Value, bool)) (value model.Value, index int, isReady bool) {
 	for _, group := range c.promises {
 		if group.round != round || len(group.acceptors) < c.quorum {
 			continue
 		}
-		if group.accepted != 0 {
-			return group.value, c.claimBallot(GetGatheredBallot(round))
+		if value, isReady = group.value, group.accepted != 0; !isReady {
+			value, isReady = chooseValue()
 		}
-		if freeValue != nil {
-			return *freeValue, c.claimBallot(GetGatheredBallot(round))
-		}
+		return value, group.index, isReady && c.claimBallot(GetGatheredBallot(round))
 	}
-	return model.Value{}, false
+	return model.Value{}, 0, false
 }
 
 func (c *Coordinator) claimBallot(ballot model.Ballot) bool {

@@ -27,6 +27,9 @@ func (g *Guard) ExcludeThrough(slot model.Slot) { g.floor = max(g.floor, min(slo
 // HasFloor reports whether a horizon read has completed since the start.
 func (g *Guard) HasFloor() bool { return g.hasFloor }
 
+// GetFloor returns the last slot in which the controller may not act.
+func (g *Guard) GetFloor() model.Slot { return g.floor }
+
 // IsAboveFloor reports whether no earlier run of this controller can have acted in slot.
 func (g *Guard) IsAboveFloor(slot model.Slot) bool { return g.hasFloor && slot > g.floor }
 

@@ -25,9 +25,9 @@ func (q Quorums) GetSlack() int { return q.CommitteeSize - q.Majority - q.MaxFau
 // majority, so it tolerates GetSlack() old or empty disks.
 func (q Quorums) GetHorizonQuorum() int { return q.CommitteeSize - q.MaxFaults }
 
-// GetClosingQuorum returns the replies that each phase of closing needs when
+// GetRecoveryQuorum returns the replies that each phase of recovery needs when
 // restartedCount of the repliers have restarted since the slot. It intersects
 // every majority in an intact disk if at most MaxFaults disks are old or empty.
-func (q Quorums) GetClosingQuorum(restartedCount int) int {
+func (q Quorums) GetRecoveryQuorum(restartedCount int) int {
 	return q.Majority + min(restartedCount, q.MaxFaults)
 }

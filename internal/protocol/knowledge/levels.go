@@ -1,6 +1,5 @@
 // Package knowledge holds the rules of epistemic gossip: what an
-// acknowledgement states, how acknowledgements merge, and when a certificate or
-// a lease may be used.
+// acknowledgement states, and how acknowledgements merge.
 package knowledge
 
 // WindowSlots is how many slots one acknowledgement or certificate covers.

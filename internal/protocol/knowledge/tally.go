@@ -15,30 +15,61 @@ type Statement struct {
 	// Missing holds the ascending offsets, from the start of the range, of the positions that it does not cover.
 	Missing []uint16
 	Levels  Levels
-	// Counts sums the cost of the slot before the anchor over the covered positions.
-	Counts model.Counts
-	// WeakToggles are the covered controllers that ask to enter or leave the roster's weak set.
-	WeakToggles roster.Set
+	Sums
+	// Uncounted holds the ascending offsets of the covered positions that Sums leaves out.
+	Uncounted []uint16
+	// Requests are the conditions that controllers ask the roster to record.
+	Requests roster.Entries
 	// Returning are missing controllers that ask to be listed again, and state nothing else.
 	Returning roster.Set
 }
 
-// maxWeakToggles bounds the changes of the weak set in one wave, and so the size of acknowledgements and deltas.
-const maxWeakToggles = 8
+// Sums is the part of a statement that must include each controller exactly once.
+type Sums struct {
+	// Counts is the cost of the slot before the anchor. Complete is not used.
+	Counts         model.Counts
+	Slower, Faster roster.Votes
+}
 
-// NewReturningStatement returns the statement of a controller that covers nothing, and so lowers no level.
-func NewReturningStatement(id model.NodeID) Statement {
-	statement := Statement{Missing: []uint16{0}, Counts: model.Counts{Complete: true}, Returning: roster.Set{id}}
+func (s *Sums) add(other *Sums) {
+	s.Counts.Datagrams += other.Counts.Datagrams
+	s.Counts.Bytes += other.Counts.Bytes
+	s.Counts.Calls += other.Counts.Calls
+	s.Counts.Rounds, s.Counts.Hops = max(s.Counts.Rounds, other.Counts.Rounds), max(s.Counts.Hops, other.Counts.Hops)
+	s.Slower.Add(other.Slower)
+	s.Faster.Add(other.Faster)
+}
+
+// MaxRequests bounds the changes of conditions in one round, and so the size of acknowledgements and deltas.
+const MaxRequests = 12
+
+// NewNeutralStatement returns the statement of a position without an occupant. It lowers no level.
+func NewNeutralStatement() (statement Statement) {
 	for index := range statement.Levels {
 		statement.Levels[index] = model.MaxDepth
 	}
 	return statement
 }
 
+// NewReturningStatement returns the statement of a controller that covers nothing, and so lowers no level.
+func NewReturningStatement(id model.NodeID) Statement {
+	statement := NewNeutralStatement()
+	statement.Missing, statement.Returning = []uint16{0}, roster.Set{id}
+	return statement
+}
+
 type piece struct {
-	first, end int
-	missing    []uint16
-	counts     model.Counts
+	first, end         int
+	missing, uncounted []uint16
+	sums               Sums
+}
+
+func (p *piece) getCountedSize() int { return p.end - p.first - len(p.missing) - len(p.uncounted) }
+
+func (p *piece) visitCounted(visit func(position int) bool) bool {
+	return p.visitCovered(func(position int) bool {
+		return slices.Contains(p.uncounted, uint16(position-p.first)) || visit(position)
+	})
 }
 
 func (p *piece) visitCovered(visit func(position int) bool) bool {
@@ -56,11 +87,12 @@ func (p *piece) visitCovered(visit func(position int) bool) bool {
 // Tally merges the statements for the positions [first, end). Statements may
 // overlap and repeat, because certifiers poll below a silent relay.
 type Tally struct {
-	first, end             int
-	covered                *bitset.BitSet
-	pieces                 []piece
-	levels                 Levels
-	weakToggles, returning roster.Set
+	first, end int
+	covered    *bitset.BitSet
+	pieces     []piece
+	levels     Levels
+	requests   roster.Entries
+	returning  roster.Set
 }
 
 // NewTally returns an empty tally.
@@ -77,22 +109,22 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	if len(t.pieces) == 0 {
 		t.levels = statement.Levels
 	}
-	added := piece{first, end, statement.Missing, statement.Counts}
+	added := piece{first, end, statement.Missing, statement.Uncounted, statement.Sums}
 	added.visitCovered(func(position int) bool {
 		hasGained = hasGained || !t.Covers(position)
 		t.covered.Set(uint(position - t.first))
 		return true
 	})
 	t.levels.Intersect(&statement.Levels)
-	t.weakToggles = t.weakToggles.Union(statement.WeakToggles)
-	t.weakToggles = t.weakToggles[:min(len(t.weakToggles), maxWeakToggles)]
+	t.requests = t.requests.Override(statement.Requests)
+	t.requests = t.requests[:min(len(t.requests), MaxRequests)]
 	hasGained = hasGained || !t.returning.Includes(statement.Returning)
 	t.returning = t.returning.Union(statement.Returning)
 
 	index, found := slices.BinarySearchFunc(t.pieces, first, func(p piece, first int) int { return cmp.Compare(p.first, first) })
 	if !found {
 		t.pieces = slices.Insert(t.pieces, index, added)
-	} else if old := t.pieces[index]; end-len(added.missing) > old.end-len(old.missing) {
+	} else if old := t.pieces[index]; added.getCountedSize() > old.getCountedSize() {
 		t.pieces[index] = added
 	}
 	return hasGained
@@ -120,29 +152,27 @@ func (t *Tally) ListMissing() (positions []int) {
 	return positions
 }
 
-// Merge returns one statement for the whole range. Its counts sum disjoint
-// statements only, and are complete if those cover every acknowledged position.
+// Merge returns one statement for the whole range. Its sums come from disjoint statements only.
 func (t *Tally) Merge() Statement {
-	merged := Statement{Levels: t.levels, WeakToggles: t.weakToggles, Returning: t.returning, Counts: model.Counts{Complete: true}}
-	for _, position := range t.ListMissing() {
-		merged.Missing = append(merged.Missing, uint16(position-t.first))
-	}
+	merged := Statement{Levels: t.levels, Requests: t.requests, Returning: t.returning}
 	counted := bitset.New(t.covered.Len())
 	for index := range t.pieces {
-		part, sum := &t.pieces[index], &merged.Counts
-		if !part.visitCovered(func(position int) bool { return !counted.Test(uint(position - t.first)) }) {
+		part := &t.pieces[index]
+		if !part.visitCounted(func(position int) bool { return !counted.Test(uint(position - t.first)) }) {
 			continue
 		}
-		part.visitCovered(func(position int) bool {
+		part.visitCounted(func(position int) bool {
 			counted.Set(uint(position - t.first))
 			return true
 		})
-		sum.Datagrams += part.counts.Datagrams
-		sum.Bytes += part.counts.Bytes
-		sum.Calls += part.counts.Calls
-		sum.Rounds, sum.Hops = max(sum.Rounds, part.counts.Rounds), max(sum.Hops, part.counts.Hops)
-		sum.Complete = sum.Complete && part.counts.Complete
+		merged.add(&part.sums)
 	}
-	merged.Counts.Complete = merged.Counts.Complete && counted.Equal(t.covered)
+	for offset, found := counted.NextClear(0); found; offset, found = counted.NextClear(offset + 1) {
+		if t.covered.Test(offset) {
+			merged.Uncounted = append(merged.Uncounted, uint16(offset))
+		} else {
+			merged.Missing = append(merged.Missing, uint16(offset))
+		}
+	}
 	return merged
 }

@@ -51,15 +51,6 @@ type Cluster struct {
 	MaxExcluded          int
 	MaxSetpointKilowatts uint32
 	RetentionSlots       int64
-	// FirstRoundCoordinators is 3 or 5; later rounds have 3. With 5, the loss of
-	// two costs no time instead of 30 ms, for 4% more datagrams in every slot. It is
-	// off because 3 also meet the deadline then. Turn it on if the link leaves less
-	// than 30 ms to spare. See journal/two-coordinators.md.
-	FirstRoundCoordinators int
-	// CopyDecisions sends every controller two more copies of the decision on any link. On the
-	// reference link that cuts a storm's p99.9 from 129 to 108 ms, for 48% more datagrams. It is
-	// off because links are metered. Turn it on if the margin is worth more. See journal/latency.md.
-	CopyDecisions bool
 	// Link is the link of every controller, unless Links is set.
 	Link Link
 	// Links is empty, or holds the declared link of each controller.
@@ -86,14 +77,13 @@ func NewCluster(controllerCount, maxFaults, zoneCount int) Cluster {
 		zones[id] = id * zoneCount / controllerCount
 	}
 	return Cluster{
-		Zones:                  zones,
-		MaxFaults:              maxFaults,
-		Depth:                  2,
-		MaxExcluded:            min(2*maxFaults, (controllerCount-1)/2),
-		MaxSetpointKilowatts:   DefaultMaxSetpointKilowatts,
-		RetentionSlots:         DefaultRetentionSlots,
-		FirstRoundCoordinators: 3,
-		Link:                   GetReferenceLink(),
+		Zones:                zones,
+		MaxFaults:            maxFaults,
+		Depth:                2,
+		MaxExcluded:          min(2*maxFaults, (controllerCount-1)/2),
+		MaxSetpointKilowatts: DefaultMaxSetpointKilowatts,
+		RetentionSlots:       DefaultRetentionSlots,
+		Link:                 GetReferenceLink(),
 	}
 }
 

@@ -1,143 +1,230 @@
 package overlay
 
 import (
+	"math"
+	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// Allowances for what the link does not describe.
 const (
-	// TypicalPayloadBytes is the UDP payload of the datagrams on the critical path.
-	TypicalPayloadBytes = 27
-	// handlingAllowance is the time from a datagram's arrival to the first send that it causes.
-	handlingAllowance = time.Millisecond
-	// minHop keeps the timeouts of a very fast link above the hosts' own jitter.
-	minHop = 6 * time.Millisecond
-	// hostAllowance covers timer lateness and clock skew at a scheduled instant, and one fsync.
-	hostAllowance = 2 * time.Millisecond
-	// offerSkewAllowance, with handlingAllowance, is the clock skew at which offers still meet the coordinators' deadline.
-	offerSkewAllowance = 3 * time.Millisecond
-	// skewAllowance is the clock skew that never fences a controller on the configured link.
-	skewAllowance = 12 * time.Millisecond
+	// maxLeadFreeCollect is how long the collection may take to spare slow leaves a cut-off of their own.
+	maxLeadFreeCollect = 38 * time.Millisecond
+	// maxRepairAttempts bounds Timing.RepairAttempts.
+	maxRepairAttempts = 4
+	// maxRepairFailure is the tolerated probability that a slot's repairs leave some controller out.
+	maxRepairFailure = 1e-3
 )
 
-// Timing holds the schedule of a slot. Offsets count from the slot start. Every
-// value derives from the configured link and the cluster size.
+// Timing holds the schedule of a slot. Offsets count from the slot start.
 type Timing struct {
-	// Gap is the serialization time of a typical datagram: g in the LogP model.
-	Gap time.Duration
-	// Hop is the longest time from a send on an idle link to its handling.
+	// Core is the path of the controllers with rotating roles, and Hop the longest time from a send among them to its handling.
+	Core           Path
 	Hop, RoundTrip time.Duration
-	// Collect is the offset at which round 1's coordinators propose at the latest.
+	// ProposeFanOut is how many acceptors the prepared ballot addresses at first, and GatherFanOut how many a budget allows.
+	ProposeFanOut, GatherFanOut int
+	// Collect is the offset at which round 1's coordinators stop waiting for a silent head.
 	Collect time.Duration
-	// Reoffer is the time from the start of a later round until its offers have arrived.
-	Reoffer time.Duration
-	// Gather is the time from the start of a round until every report has arrived.
-	Gather time.Duration
-	// Announce is the offset by which round 2's coordinators decide, without faults.
+	// Reoffer and Gather are the times from the start of a later round until its offers and its reports have arrived.
+	Reoffer, Gather time.Duration
+	// Announce is the offset by which the first head decides, without faults.
 	Announce time.Duration
-	// Spread is the time that a message takes down the whole tree.
+	// Spread is the time that a decision takes from there to every leaf that is not slow.
 	Spread time.Duration
-	// Pull is the offset at which a controller without the decision asks its peers.
-	Pull time.Duration
-	// CopiesDecision makes each controller send the decision to two others unasked, which repairs a
-	// loss in one hop. It is set where the spread meets the deadline but a pull does not, or by Cluster.CopyDecisions.
-	CopiesDecision bool
-	// Round is the length of a round's window.
-	Round time.Duration
-	// WaveEnd is the offset at which the certifiers stop waiting for acknowledgements.
-	WaveEnd time.Duration
-	// Repair is the time before a slot boundary that is set aside for repairing a certificate.
-	Repair time.Duration
-	// CertificatePull is the offset at which a controller without a certificate asks its peers.
-	CertificatePull time.Duration
-	// Lease is the offset at which the lease from a slot's decision ends.
-	Lease time.Duration
-	// ClockError bounds the distance of a verified clock from a majority of the committee.
-	ClockError time.Duration
-	// LeaseChain is how many preceding decisions must also list a lease holder.
-	// A certificate expires LeaseChain+1 slots after the start of its anchor.
-	LeaseChain model.Slot
-	// CertificateLag is how many slots after its anchor a typical certificate arrives.
-	CertificateLag model.Slot
-	// HorizonLead is how far beyond a vote's slot the acceptor stores its horizon.
-	HorizonLead model.Slot
-	// ActiveSlots is the age at which rounds stop, and closing takes over.
+	// HasSlack is set if a slot that takes one more hop still meets the deadline after a repair.
+	HasSlack bool
+	// FeedsCoordinators makes the heads send the decision to the next slot's coordinators, for which the tree is too slow.
+	FeedsCoordinators bool
+	// AlwaysGathers is set if even that is too slow for the prepared ballot.
+	AlwaysGathers bool
+	// SecondRound is the offset at which round 2 starts, and Round the length of each later window.
+	SecondRound, Round time.Duration
+	// AckTime is how long after the announcement the certifiers have all acknowledgements, without loss. AckTimeout allows for the parents' polls.
+	AckTime, AckTimeout time.Duration
+	// RepairAttempts is how many round trips the schedule sets aside for each repair.
+	RepairAttempts int
+	// VerdictSpread is the time from a head's verdict until it has reached everyone, and VerdictTail the time from a
+	// certifier's last send until it is repaired too.
+	VerdictSpread, VerdictTail time.Duration
+	// Uncertainty bounds the distance of any controller's clock frame from the committee's time.
+	Uncertainty time.Duration
+	// ActionDelay is L: the boundaries that decision, acknowledgement, certificate and its repair need on the slowest link.
+	ActionDelay model.Slot
+	// ActiveSlots is the age at which rounds stop, and recovery takes over.
 	ActiveSlots model.Slot
+
+	// serializations is the longest sequence of transmissions that takes a message down the tree.
+	serializations int
 }
 
 func countSlots(duration time.Duration) model.Slot {
 	return model.GetSlot(duration + model.SlotDuration - 1)
 }
 
-// deriveTiming completes t.Timing from Gap, Hop and the tree.
-func (t *Topology) deriveTiming() {
-	timing, root := &t.Timing, &t.Tree.Root
-	getBurst := func(count int) time.Duration { return timing.Hop + time.Duration(count)*timing.Gap }
-
+func (b *builder) deriveTiming() {
+	timing := &b.Timing
+	timing.Core, timing.Hop = b.core, b.core.GetHop(b.core)
 	timing.RoundTrip = 2 * timing.Hop
-	// A top-level relay addresses the coordinators one after another.
-	timing.Collect = root.OfferDeadline + offerSkewAllowance + time.Duration(t.Cluster.FirstRoundCoordinators-1)*timing.Gap
-	timing.Reoffer = getBurst(len(root.Children)) + hostAllowance
-	// Votes leave while the proposals are still being sent, so the two bursts overlap.
-	timing.Announce = timing.Collect + getBurst(t.Quorums.Majority+t.Quorums.GetSlack()) + hostAllowance + timing.Hop
-	for index := range t.Tree.Positions {
-		timing.Spread = max(timing.Spread, t.Tree.Positions[index].Arrival)
+	for index := range b.Positions {
+		b.Positions[index].Receivers = slices.Clone(b.Positions[index].Children)
 	}
-	timing.Pull = timing.Announce + timing.Spread + hostAllowance
-	// The sum of worst cases is seldom reached. The pull gives up that slack, if the repair then meets the deadline.
-	typicalSpreadEnd := timing.Pull - hostAllowance - t.getSlack(root.Height)
-	if latest := model.DecisionDeadline - timing.RoundTrip; timing.Pull > latest && latest >= typicalSpreadEnd {
-		timing.Pull = latest
-	}
-	isPullTooLate := timing.Pull+timing.RoundTrip > model.DecisionDeadline
-	timing.CopiesDecision = t.Cluster.CopyDecisions || isPullTooLate && typicalSpreadEnd <= model.DecisionDeadline
-
-	committeeBurst := getBurst(t.ProposeFanOut)
-	timing.Gather = getBurst(t.Quorums.CommitteeSize) + hostAllowance
-	timing.Round = (max(timing.Collect, timing.Gather) + committeeBurst + hostAllowance) * 7 / 5
-	timing.Round = max(timing.Round, model.DecisionDeadline-timing.Spread-timing.Hop)
-
-	timing.Repair = timing.RoundTrip + timing.Hop + hostAllowance
-	timing.WaveEnd = max(timing.Announce+root.AckTimeout+2*timing.RoundTrip, model.SlotDuration-timing.Repair-timing.Spread)
-	// If certificates arrive just at that time, the pull gives up its spare hop rather than ask for all of them.
-	timing.CertificatePull = model.SlotDuration - timing.Repair%model.SlotDuration
-	if timing.WaveEnd+timing.Spread > timing.CertificatePull && timing.Repair < model.SlotDuration {
-		timing.CertificatePull = min(timing.WaveEnd+timing.Spread, timing.CertificatePull+timing.Hop)
-	}
-	timing.Lease = model.SlotDuration + max(model.DecisionDeadline, timing.Pull+2*timing.RoundTrip)
-	// A clock is verified through at most one acceptor: two round trips, each uncertain by half its length.
-	timing.ClockError = timing.RoundTrip + clock.MaxDrift + skewAllowance
-
-	timing.CertificateLag = timing.GetActSlot(timing.Announce+root.AckTimeout*3/4) - 1
-	// A certificate from the end of its wave must still be usable when it has matured, and when it has been repaired.
-	lastUse := max(timing.GetActSlot(timing.WaveEnd).GetStart(), timing.Lease-model.SlotDuration+2*timing.ClockError+timing.Repair)
-	timing.LeaseChain = max(1, countSlots(lastUse+2*timing.ClockError)-1)
-	timing.HorizonLead = countSlots(timing.Pull+timing.Round) + 1
-	timing.ActiveSlots = min(48, countSlots(time.Duration(t.Cluster.MaxFaults/2+6)*timing.Round)+2)
+	b.deriveArrivals()
+	b.deriveCollection()
+	b.addCopies()
+	b.deriveArrivals()
+	b.deriveRounds()
+	b.deriveAcknowledgement()
+	b.deriveActionDelay()
+	timing.ActiveSlots = min(48, countSlots(time.Duration(b.Cluster.MaxFaults/2+6)*timing.Round)+timing.ActionDelay+2)
 }
 
-// getSlack returns how much earlier than scheduled a message typically arrives, hopCount hops after the announcement.
-func (t *Topology) getSlack(hopCount int) time.Duration {
-	// The proposal and the vote are two more hops. The slowest of many paths uses most of the jitter.
-	perHop := handlingAllowance + t.Cluster.Link.Jitter/5
-	return hostAllowance + time.Duration(t.Quorums.GetSlack())*t.Timing.Gap + time.Duration(2+hopCount)*perHop
+// deriveCollection sets the offers' deadlines, and Announce.
+func (b *builder) deriveCollection() {
+	timing := &b.Timing
+	// A head addresses the coordinators one after another, and they receive from all heads at once.
+	lastHop := b.core.GetLatency(b.core) + b.core.getBurst(b.PreparedSetSize/2+len(b.Heads)) - b.core.Jitter/2
+	typicalCollect := b.deriveOfferDeadlines(timing.Hop) + lastHop
+	if spare := maxLeadFreeCollect - typicalCollect; spare > 0 {
+		typicalCollect = b.deriveOfferDeadlines(timing.Hop+spare) + lastHop
+	}
+	timing.Collect = max(typicalCollect+SkewAllowance+b.core.Jitter/2, timing.RoundTrip)
+	// Votes leave while the proposals are still being sent, so the two bursts overlap.
+	timing.Announce = typicalCollect + 2*b.core.GetLatency(b.voter) - b.voter.Jitter + b.core.getBurst(b.Quorums.Majority) + hostAllowance
+}
+
+// deriveOfferDeadlines gives a leaf whose hop exceeds hopLimit a lead. It returns when the heads typically offer.
+func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Duration) {
+	for index := len(b.Positions) - 1; index >= 0; index-- {
+		position, path := &b.Positions[index], b.getPathAt(index)
+		position.OfferDeadline, position.Lead = 0, 0
+		if position.IsSlow && position.Hop > hopLimit {
+			position.Lead = min(position.Hop-b.Timing.Hop, model.SlotDuration/2)
+		}
+		for _, childIndex := range position.Children {
+			child := &b.Positions[childIndex]
+			position.OfferDeadline = max(position.OfferDeadline, child.OfferDeadline-child.Lead+path.GetLatency(b.getPathAt(childIndex)))
+		}
+		if position.IsHead() {
+			position.OfferDeadline += SkewAllowance
+			latest = max(latest, position.OfferDeadline+path.getBurst(len(position.Children))/4)
+		}
+	}
+	return latest
+}
+
+func (b *builder) deriveRounds() {
+	timing, voteHop := &b.Timing, b.core.GetHop(b.voter)
+	pull := timing.Announce + timing.Spread
+	timing.HasSlack = pull+timing.Hop+2*timing.RoundTrip <= model.DecisionDeadline
+	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
+	timing.AlwaysGathers = timing.Announce-timing.Collect+timing.Hop+b.core.getBurst(2*b.PreparedSetSize) > model.SlotDuration*9/10
+	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + hostAllowance + SkewAllowance
+	// A promise carries the acceptor's previous vote.
+	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + hostAllowance + SkewAllowance
+	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + hostAllowance
+	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
+	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.Round)
+}
+
+// getQueueEnd returns when an ingress has received datagrams that arrive at the given times.
+func getQueueEnd(arrivals []time.Duration, gap time.Duration) (end time.Duration) {
+	slices.Sort(arrivals)
+	for _, arrival := range arrivals {
+		end = max(end+gap, arrival)
+	}
+	return end
+}
+
+func (b *builder) deriveAcknowledgement() {
+	derive := func(children []int, arrival time.Duration, path Path) (ackTime, ackTimeout time.Duration) {
+		arrivals := make([]time.Duration, 0, len(children))
+		for _, index := range children {
+			child := &b.Positions[index]
+			// A relay sends its acknowledgement after the decisions.
+			offset := child.Arrival - arrival + child.Hop
+			arrivals = append(arrivals, offset+child.AckTime)
+			if ackTimeout = max(ackTimeout, offset+child.AckTimeout); child.IsLeaf() && child.AckCopies == 0 {
+				ackTimeout = max(ackTimeout, offset+2*child.Hop)
+			}
+		}
+		ackTime = getQueueEnd(arrivals, path.SerializationDelay*9/8)
+		return ackTime, max(ackTime, ackTimeout)
+	}
+	for index := len(b.Positions) - 1; index >= 0; index-- {
+		position, path := &b.Positions[index], b.getPathAt(index)
+		position.AckTime, position.AckTimeout = derive(position.Children, position.Arrival, path)
+		position.AckTime = max(position.AckTime, path.getBurst(len(position.Receivers)))
+		position.AckTimeout = max(position.AckTimeout, position.AckTime)
+	}
+	b.Timing.AckTime, b.Timing.AckTimeout = derive(b.Heads, 0, b.core)
+}
+
+func (b *builder) deriveActionDelay() {
+	timing := &b.Timing
+	// A controller needs a repair if its path loses a datagram. An attempt fails if both peers lack the item or a datagram is lost.
+	loss := b.core.LossPercent / 100
+	failure, attemptFailure := 3*loss*float64(len(b.paths)), math.Pow(min(1, 5*loss), 2)
+	for timing.RepairAttempts = 1; failure*attemptFailure > maxRepairFailure && timing.RepairAttempts < maxRepairAttempts; timing.RepairAttempts++ {
+		failure *= attemptFailure
+	}
+	var leaseTime time.Duration
+	for index := range b.Positions {
+		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.voter)
+		// A verdict is larger than a decision.
+		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
+		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.GetVerdictRepair(position))
+		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
+		leaseTime = max(leaseTime, timing.GetPullOffset(position)+2*position.Hop+uncertainty)
+	}
+	timing.VerdictTail += timing.Hop + SkewAllowance
+	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
+	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
+	needed := max(timing.Announce+timing.AckTimeout+polls+timing.VerdictTail, leaseTime+timing.GetLeaseMargin())
+	timing.ActionDelay = min(countSlots(needed), roster.MaxActionDelay)
+}
+
+// GetPullOffset returns the offset at which the occupant of position asks its peers for the decision.
+func (t *Timing) GetPullOffset(position *Position) time.Duration {
+	return t.Announce + max(position.Arrival, t.Spread)
+}
+
+// GetVerdictRepair returns how long before a slot is due the occupant of position asks its peers for the verdict.
+func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
+	return time.Duration(t.RepairAttempts)*2*position.Hop + position.Hop/4 + hostAllowance
+}
+
+// GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
+func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + 2*SkewAllowance }
+
+// GetClockBound returns how far from the committee's time the clock of a controller on path may be.
+func (t *Timing) GetClockBound(path Path) time.Duration {
+	return path.getUncertainty(t.Core) + verificationAllowance
 }
 
 // GetRoundStart returns the time at which round starts in slot.
 func (t *Timing) GetRoundStart(slot model.Slot, round int) time.Duration {
-	return slot.GetStart() + time.Duration(round-1)*t.Round
+	if round <= 1 {
+		return slot.GetStart()
+	}
+	return slot.GetStart() + t.SecondRound + time.Duration(round-2)*t.Round
 }
 
 // GetRound returns the round of slot whose window contains unixTime.
 func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
-	return max(1, int((unixTime-slot.GetStart())/t.Round)+1)
+	if elapsed := unixTime - slot.GetStart() - t.SecondRound; elapsed >= 0 {
+		return 2 + int(elapsed/t.Round)
+	}
+	return 1
 }
 
-// GetActSlot returns the slot at whose start a certificate issued at issuedAt
-// changes the outputs: the first before which it can be both spread and repaired.
-func (t *Timing) GetActSlot(issuedAt time.Duration) model.Slot {
-	return model.GetSlot(issuedAt+t.Spread+t.Repair-t.Hop) + 1
+// GetSpreadDelay returns how much later a broadcast ends if each of its datagrams has extraBytes more.
+func (t *Timing) GetSpreadDelay(extraBytes int) time.Duration {
+	return t.Core.getBurst(t.serializations) * time.Duration(extraBytes) / (TypicalPayloadBytes + model.HeaderOverheadBytes)
+}
+
+// GetVerdictEnd returns the last time at which a certifier can contribute to the verdict of a slot that is due at dueSlot.
+func (t *Timing) GetVerdictEnd(dueSlot model.Slot) time.Duration {
+	return dueSlot.GetStart() - t.VerdictTail
 }

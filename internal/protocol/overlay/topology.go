@@ -1,85 +1,132 @@
-// Package overlay derives the schedule that every controller computes alike:
-// the committee, the relay tree, the timeouts, and each slot's roles.
+// Package overlay derives the schedule that every controller computes alike from the
+// configuration and the agreed roster: the relay tree, the timeouts, and each slot's roles.
 package overlay
 
 import (
-	"cmp"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// maxRootFanOut bounds the top level, where every datagram is sent three times.
-const maxRootFanOut = 16
+const (
+	// RotationSlots is how long the relays stay the same. Rotation evens out the metered
+	// bytes; a slow one keeps the set of a controller's peers small.
+	RotationSlots = 1024
+	// defaultStride is how far the coordinators advance in each slot: beyond those of a slot's first nine rounds.
+	defaultStride = 37
+	// wideSetCommitteeSize is the committee size from which round 1 has five coordinators. In
+	// a smaller committee, a second round is short enough to replace two that die.
+	wideSetCommitteeSize = 17
 
-// Topology is the schedule derived from a cluster. It caches layouts, so it is
-// not safe for concurrent use.
+	cachedTrees, cachedLayouts, cachedRoles = 6, 8, 16
+)
+
+// Topology holds a cluster and caches its schedules. It is not safe for concurrent use.
 type Topology struct {
-	Cluster model.Cluster
-	// Committee holds the acceptors, spread evenly over the zones.
+	Cluster   model.Cluster
 	Committee []model.NodeID
 	Quorums   consensus.Quorums
-	// ProposeFanOut is how many acceptors a coordinator's budget lets it address.
-	ProposeFanOut int
-	Tree          Tree
-	Timing        Timing
+	// PreparedSetSize is the number of coordinators of consensus.PreparedBallot.
+	PreparedSetSize int
+	// Initial lists every controller. Its Digest identifies this build's assignment of roles.
+	Initial *roster.Roster
 
 	isAcceptor []bool
-	// rings hold the candidates for heavy roles. Neighbors are in different
-	// zones. If the cluster is large enough, the acceptors form a second ring.
-	rings   [][]model.NodeID
-	stride  int
-	layouts []*Layout
+	stride     int
+	trees      []*Tree
+	layouts    []*Layout
+	roles      []*Roles
 }
 
 // NewTopology requires a validated cluster.
 func NewTopology(cluster model.Cluster) *Topology {
-	size, link := cluster.GetSize(), cluster.Link
-	t := &Topology{Cluster: cluster, Quorums: consensus.NewQuorums(size, cluster.MaxFaults), isAcceptor: make([]bool, size)}
-	t.ProposeFanOut = min(t.Quorums.CommitteeSize, max(t.Quorums.Majority, link.BudgetPerSlot*3/4))
+	return NewTopologyWithStride(cluster, defaultStride)
+}
 
-	t.Timing.Gap = link.GetSerializationTime(TypicalPayloadBytes)
-	t.Timing.Hop = max(minHop, link.Delay+link.Jitter+2*t.Timing.Gap+handlingAllowance)
-	// A relay receives up to two offers and one acknowledgement per child, besides repairs.
-	t.Tree = buildTree(size, treeShape{gap: t.Timing.Gap, hop: t.Timing.Hop, rootFanOut: min(link.BudgetPerSlot/8, maxRootFanOut), fanOutLimit: link.BudgetPerSlot / 5})
-	t.deriveTiming()
-
-	order := interleaveZones(cluster.Zones)
-	t.Committee = order[:t.Quorums.CommitteeSize]
+// NewTopologyWithStride returns the topology of a build with another schedule. Agreement must hold among such builds.
+func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
+	t := &Topology{
+		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.GetSize(), cluster.MaxFaults),
+		PreparedSetSize: consensus.CoordinatorsPerRound, isAcceptor: make([]bool, cluster.GetSize()), stride: stride,
+	}
+	if len(t.Committee) >= wideSetCommitteeSize {
+		t.PreparedSetSize = 5
+	}
 	for _, id := range t.Committee {
 		t.isAcceptor[id] = true
 	}
-	t.rings = [][]model.NodeID{order}
-	if others := order[len(t.Committee):]; len(others) >= len(t.Tree.relays)+relayOffset {
-		t.rings = [][]model.NodeID{others, t.Committee}
-	}
-	t.stride = minStride
-	for computeGCD(t.stride, len(t.rings[0])) != 1 {
-		t.stride++
-	}
+	sample := t.buildLayout(1, &roster.Roster{})
+	delay := sample.Timing.ActionDelay
+	t.Initial = roster.NewInitial(t.computeDigest(sample), delay, delay)
 	return t
+}
+
+// computeDigest hashes what the safety of the prepared ballot and of acknowledgements rests on: the coordinators and the tree.
+func (t *Topology) computeDigest(layout *Layout) uint32 {
+	ids := slices.Clone(layout.occupants)
+	for index := range layout.Positions {
+		ids = append(ids, model.NodeID(layout.Positions[index].End))
+	}
+	for slot := range model.Slot(8) {
+		ids = append(ids, t.buildRoles(RotationSlots+slot, layout).Coordinators...)
+	}
+	encoded, _ := binary.Append(nil, binary.BigEndian, append(ids, RotationSlots)) // A slice of integers always encodes.
+	return crc32.ChecksumIEEE(encoded)
 }
 
 // IsAcceptor reports whether id is in the committee.
 func (t *Topology) IsAcceptor(id model.NodeID) bool { return t.isAcceptor[id] }
 
-// interleaveZones returns the first controller of each zone, then the second of each, and so on.
-func interleaveZones(zones []int) []model.NodeID {
-	order, ranks, memberCounts := make([]model.NodeID, len(zones)), make([]int, len(zones)), map[int]int{}
-	for id, zone := range zones {
-		order[id], ranks[id] = model.NodeID(id), memberCounts[zone]
-		memberCounts[zone]++
+// getCached returns the item of cache that matches, or builds it and drops the least recently built one.
+func getCached[T any](cache *[]*T, capacity int, matches func(*T) bool, build func() *T) *T {
+	for _, item := range slices.Backward(*cache) {
+		if matches(item) {
+			return item
+		}
 	}
-	slices.SortStableFunc(order, func(a, b model.NodeID) int {
-		return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(zones[a], zones[b]))
-	})
-	return order
+	item := build()
+	if len(*cache) == capacity {
+		*cache = slices.Delete(*cache, 0, 1)
+	}
+	*cache = append(*cache, item)
+	return item
 }
 
-func computeGCD(a, b int) int {
-	for b != 0 {
-		a, b = b, a%b
+// GetTree returns the tree that the links of members call for in slot.
+func (t *Topology) GetTree(slot model.Slot, members *roster.Roster) *Tree {
+	return t.getTree(int(slot/RotationSlots), members)
+}
+
+func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
+	var slow roster.Entries
+	for _, entry := range members.Conditions {
+		if entry.Slowdown != (roster.Slowdown{}) {
+			slow = append(slow, roster.Entry{ID: entry.ID, Condition: roster.Condition{Slowdown: entry.Slowdown}})
+		}
 	}
-	return a
+	return getCached(&t.trees, cachedTrees,
+		func(tree *Tree) bool {
+			return tree.rotation == rotation && tree.links.Network == members.Network && slices.Equal(tree.links.Conditions, slow)
+		},
+		func() *Tree { return t.buildTree(rotation, roster.Roster{Network: members.Network, Conditions: slow}) })
+}
+
+// GetLayout returns the layout of slot under members.
+func (t *Topology) GetLayout(slot model.Slot, members *roster.Roster) *Layout {
+	rotation := int(slot / RotationSlots)
+	return getCached(&t.layouts, cachedLayouts,
+		func(layout *Layout) bool { return layout.Roster.ID == members.ID && layout.rotation == rotation },
+		func() *Layout { return t.buildLayout(rotation, members) })
+}
+
+// GetRoles returns the rotating roles of slot, given the roster of the slot before it.
+func (t *Topology) GetRoles(slot model.Slot, previous *roster.Roster) *Roles {
+	return getCached(&t.roles, cachedRoles,
+		func(roles *Roles) bool { return roles.Slot == slot && roles.Source.Roster.ID == previous.ID },
+		func() *Roles { return t.buildRoles(slot, t.GetLayout(slot-1, previous)) })
 }

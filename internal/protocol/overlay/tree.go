@@ -1,147 +1,133 @@
 package overlay
 
 import (
-	"cmp"
-	"slices"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// RootPosition is the parent of the top level. No controller has it: the
-// coordinators and the certifiers act as the root.
-const RootPosition = -1
+// NoParent is the parent of a head.
+const NoParent = -1
 
-// Position is one node of the relay tree. Positions are numbered in preorder,
-// so the subtree of index p is the range [p, End).
+// Position is one node of the relay tree. Positions are numbered in preorder, so the subtree of
+// index p is the range [p, End). The top positions are the heads. Their occupants rotate in
+// every slot, and have a position below a head too, like every controller.
 type Position struct {
-	Parent int
-	End    int
-	// Top is the top-level ancestor, or the position itself.
-	Top int
-	// Children are in send order.
+	Parent, End int
+	// Group is the index of the head above the position.
+	Group    int
 	Children []int
-	// Arrival is the latest time after the root's first send at which a message arrives without loss.
+	// Receivers are the children, and the positions that get a copy of the decision from here, in send order.
+	Receivers []int
+	// Hop is the longest time between the position and its parent.
+	Hop time.Duration
+	// Arrival is the latest time after the announcement at which the decision arrives without loss.
 	Arrival time.Duration
-	// OfferDeadline is the offset from the slot start at which the position forwards its highest proposal.
+	// AckTime is how long after that the position has all acknowledgements of its subtree. AckTimeout also allows for a poll.
+	AckTime, AckTimeout time.Duration
+	// OfferDeadline is the offset at which the position forwards its offer, if few have arrived.
 	OfferDeadline time.Duration
-	// AckTimeout is how long after a decision's arrival the position waits for its subtree.
-	AckTimeout time.Duration
-	// Serializations is the longest sequence of transmissions that takes a message through the subtree.
-	Serializations int
-	// Height is the most hops from the position to a leaf of its subtree.
-	Height int
+	// Lead is how long before the slot's start the occupant's cut-off is.
+	Lead time.Duration
+	// IsSlow is set for a leaf whose link is far slower than its parent's.
+	IsSlow bool
+	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.
+	AckCopies int
 }
 
-// GetAckTimeout returns AckTimeout for a decision whose transmission takes extraTime longer than a typical datagram's.
-func (p *Position) GetAckTimeout(extraTime time.Duration) time.Duration {
-	return p.AckTimeout + time.Duration(p.Serializations)*extraTime
-}
+// IsHead reports whether the position is at the top.
+func (p *Position) IsHead() bool { return p.Parent == NoParent }
 
-// Tree is the shape of the relay tree. It is the same in every slot.
+// IsLeaf reports whether the position belongs to a controller that relays nothing.
+func (p *Position) IsLeaf() bool { return len(p.Children) == 0 && !p.IsHead() }
+
+// Tree is the relay tree and the schedule for one set of links. It is immutable.
 type Tree struct {
-	Root      Position
 	Positions []Position
-	// relays and leaves hold position indexes in order of arrival.
-	relays, leaves []int
+	// Heads holds the position of each head.
+	Heads  []int
+	Timing Timing
+
+	rotation int
+	// links holds the slowdowns for which the tree was built.
+	links     roster.Roster
+	occupants []model.NodeID
+	// relays holds the positions with children, other than the heads, in order of arrival.
+	relays []int
+	// ring holds the candidates for the rotating roles, and reserve those that follow once it is used up.
+	ring, reserve []model.NodeID
+	// isRingIdle is set if the ring is large enough to do without relays.
+	isRingIdle bool
+	// spares holds the leaves that can replace a relay, best first. The first idleSpareCount are equally fit.
+	spares         []model.NodeID
+	idleSpareCount int
+	// acceptors is the committee, fastest first. The first fastAcceptorCount are equally fit.
+	acceptors         []model.NodeID
+	fastAcceptorCount int
 }
 
-type treeShape struct {
-	// gap is the time between two sends of one controller, and hop the time from a send to its handling.
-	gap, hop                time.Duration
-	rootFanOut, fanOutLimit int
+// builder holds the state of one call of buildTree.
+type builder struct {
+	*Topology
+	*Tree
+	// paths is indexed by controller. core is the worst path of the ring, and voter the worst that a quorum needs.
+	paths       []Path
+	core, voter Path
 }
 
-type sender struct {
-	arrival  time.Duration
-	children []*sender
-}
-
-// buildTree returns the fastest broadcast tree in the postal model (Bar-Noy and
-// Kipnis), within the fan-out limits: each position goes to the informed
-// controller whose next send arrives first.
-func buildTree(size int, shape treeShape) Tree {
-	root := &sender{}
-	getNextArrival := func(s *sender) time.Duration {
-		return s.arrival + shape.hop + time.Duration(len(s.children))*shape.gap
+func (t *Topology) buildTree(rotation int, links roster.Roster) *Tree {
+	b := &builder{Topology: t, Tree: &Tree{rotation: rotation, links: links}, paths: make([]Path, t.Cluster.GetSize())}
+	for id := range b.paths {
+		b.paths[id] = t.GetPath(model.NodeID(id), links.Network)
 	}
-	queue := []*sender{root}
-	enqueue := func(s *sender) {
-		index, _ := slices.BinarySearchFunc(queue, getNextArrival(s)+1, func(other *sender, arrival time.Duration) int {
-			return cmp.Compare(getNextArrival(other), arrival)
-		})
-		queue = slices.Insert(queue, index, s)
+	// Individual slowdowns move only the controllers that have them, so the other roles stay where they are.
+	order := b.rankControllers()
+	capable := b.findCore(order)
+	b.growTree(order)
+	b.chooseRing(order, capable)
+	for _, entry := range links.Conditions {
+		b.paths[entry.ID] = t.GetPath(entry.ID, links.GetSlowdown(entry.ID))
 	}
-	for range size {
-		parent := queue[0]
-		queue = queue[1:]
-		child := &sender{arrival: getNextArrival(parent)}
-		parent.children = append(parent.children, child)
-		if count := len(parent.children); count < shape.fanOutLimit && (parent != root || count < shape.rootFanOut) {
-			enqueue(parent)
+	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), links.IsPreferred)
+	b.placeLeaves()
+	b.rankAcceptors()
+	b.deriveTiming()
+	return b.Tree
+}
+
+// getPathAt returns the path of a position's occupant.
+func (b *builder) getPathAt(index int) Path {
+	if b.Positions[index].IsHead() {
+		return b.core
+	}
+	return b.paths[b.occupants[index]]
+}
+
+// indexPositions returns the position of each controller.
+func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
+	positions := make([]uint16, len(occupants)-len(t.Heads))
+	for index, id := range occupants {
+		if !t.Positions[index].IsHead() {
+			positions[id] = uint16(index)
 		}
-		enqueue(child)
 	}
-	tree := Tree{Positions: make([]Position, 0, size)}
-	tree.Root = tree.appendChildren(root, Position{}, RootPosition, shape)
-	for index := range tree.Positions {
-		if !tree.IsLeaf(index) {
-			tree.relays = append(tree.relays, index)
-		} else {
-			tree.leaves = append(tree.leaves, index)
-		}
-	}
-	compareArrival := func(a, b int) int { return cmp.Compare(tree.Positions[a].Arrival, tree.Positions[b].Arrival) }
-	slices.SortStableFunc(tree.relays, compareArrival)
-	slices.SortStableFunc(tree.leaves, compareArrival)
-	return tree
+	return positions
 }
 
-// appendChildren numbers the subtrees of source, and completes its position.
-func (t *Tree) appendChildren(source *sender, position Position, index int, shape treeShape) Position {
-	var offerDeadlines []time.Duration
-	for _, child := range source.children {
-		childIndex, top := len(t.Positions), position.Top
-		if index == RootPosition {
-			top = childIndex
+// replaceRelays swaps each relay that is not available with a spare. Each relay has its own
+// sequence of spares, so rosters that differ in one controller give nearly the same tree.
+func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, isAvailable func(model.NodeID) bool) {
+	for rank, index := range t.relays {
+		relay := occupants[index]
+		for step := 0; step < len(t.spares) && !isAvailable(occupants[index]); step++ {
+			spare := t.spares[step]
+			if step < t.idleSpareCount {
+				spare = t.spares[(rank*3+step)%t.idleSpareCount]
+			}
+			if leaf := positions[spare]; t.Positions[leaf].IsLeaf() && isAvailable(spare) {
+				occupants[index], occupants[leaf], positions[spare], positions[relay] = spare, relay, uint16(index), leaf
+			}
 		}
-		t.Positions = append(t.Positions, Position{})
-		completed := t.appendChildren(child, Position{Parent: index, Top: top, Arrival: child.arrival}, childIndex, shape)
-		t.Positions[childIndex] = completed
-		position.Children = append(position.Children, childIndex)
-		position.AckTimeout = max(position.AckTimeout, child.arrival-source.arrival+completed.AckTimeout+shape.hop)
-		position.Serializations = max(position.Serializations, len(position.Children)+1+completed.Serializations)
-		position.Height = max(position.Height, completed.Height+1)
-		offerDeadlines = append(offerDeadlines, max(completed.OfferDeadline, handlingAllowance))
 	}
-	// The offers queue on the ingress. Relays also receive backup offers.
-	offerGap := shape.gap
-	if index != RootPosition {
-		offerGap += shape.gap / 2
-	}
-	slices.Sort(offerDeadlines)
-	for _, deadline := range offerDeadlines {
-		position.OfferDeadline = max(position.OfferDeadline+offerGap, deadline+shape.hop)
-	}
-	position.End = len(t.Positions)
-	return position
-}
-
-// IsLeaf reports whether a position has no children.
-func (t *Tree) IsLeaf(index int) bool { return len(t.Positions[index].Children) == 0 }
-
-// GetBackupParent returns a position under another top-level relay, so that a
-// second copy of an offer shares no relay with the first. It returns false for
-// a top-level position, which sends to every coordinator.
-func (t *Tree) GetBackupParent(index int) (int, bool) {
-	own, size := &t.Positions[index], len(t.Positions)
-	if own.Parent == RootPosition {
-		return 0, false
-	}
-	other := (index + size/2) % size
-	if t.Positions[other].Top == own.Top {
-		other = t.Positions[own.Top].End % size
-	}
-	if parent := t.Positions[other].Parent; parent != RootPosition {
-		return parent, true
-	}
-	return other, true
 }

@@ -6,53 +6,82 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maxWeakCount keeps a full roster of the largest cluster inside one datagram.
-const maxWeakCount = 400
+// MaxEntries keeps a full roster inside one datagram.
+const MaxEntries = 160
 
-func getWeakLimit(clusterSize int) int { return min(clusterSize/3, maxWeakCount) }
+// getEntryLimit returns how many controllers can have a condition of their own. If more are slow, the network is.
+func getEntryLimit(clusterSize int) int { return min(max(clusterSize/3, 1), MaxEntries) }
 
-// NeedsWeakToggle reports whether the weak set disagrees with isWeak about id, and has room to change.
-func (r *Roster) NeedsWeakToggle(id model.NodeID, isWeak bool, clusterSize int) bool {
-	return r.Weak.Contains(id) != isWeak && (!isWeak || len(r.Weak) < getWeakLimit(clusterSize))
+// GetRequest returns the condition that id must ask for, and false if the roster needs no change or has no room for it.
+func (r *Roster) GetRequest(id model.NodeID, measured Condition, clusterSize int) (Condition, bool) {
+	current := r.Conditions.Find(id)
+	if !measured.Slowdown.Exceeds(r.Network) {
+		measured.Slowdown = Slowdown{}
+	} else if current.Slowdown != (Slowdown{}) && !measured.Slowdown.Exceeds(current.Slowdown) && !current.Slowdown.Exceeds(measured.Slowdown) {
+		measured.Slowdown = current.Slowdown
+	}
+	return measured, measured != current && (current != Condition{} || len(r.Conditions) < getEntryLimit(clusterSize))
 }
 
-// Observation is what a certifier learned in one wave.
+// Evidence is what a certifier knows about a controller that has not acknowledged.
+type Evidence uint8
+
+const (
+	// EvidenceNone means that its answer is not due yet, or that a dead relay may have cut it off.
+	EvidenceNone Evidence = iota
+	// EvidenceSilent means that it was asked, and its answer is overdue.
+	EvidenceSilent
+	// EvidenceSilentEarly means that it fell silent so early that a tolerated pause ends before it can be counted out.
+	EvidenceSilentEarly
+)
+
+// Observation is what a certifier learned in one acknowledgement round.
 type Observation struct {
-	// Missing controllers did not acknowledge.
-	Missing Set
-	// WasAsked is false for a missing controller that may only have been cut off by a dead relay.
-	WasAsked func(model.NodeID) bool
-	// IsSilentEarly reports whether a missing controller fell silent so early
-	// that a tolerated pause ends before the next wave ends.
-	IsSilentEarly func(model.NodeID) bool
-	// WeakToggles asked to enter or leave the weak set.
-	WeakToggles Set
+	Missing     Set
+	GetEvidence func(model.NodeID) Evidence
+	Requests    Entries
+	// Slower and Faster are the votes for a change of the network's slowdown.
+	Slower, Faster Votes
 	// Damped controllers flap, and stay unlisted although they acknowledged.
 	Damped Set
 }
 
-// Draft returns the successor of base, or base itself if nothing changes.
-func Draft(base *Roster, id model.RosterID, cluster *model.Cluster, observation Observation) *Roster {
-	// A certifier that hears from less than half of the cluster is itself cut off.
-	if 2*len(observation.Missing) >= cluster.GetSize() {
-		return base
+// GetNetworkSlowdown returns the slowdown of all links that the votes call for.
+func (o *Observation) GetNetworkSlowdown(current Slowdown, clusterSize int) Slowdown {
+	switch limit := getEntryLimit(clusterSize); {
+	case int(o.Slower.Count) > limit:
+		return current.Max(o.Slower.getMean())
+	case int(o.Faster.Count) >= clusterSize-len(o.Missing)-limit/2 && 2*int(o.Faster.Count) > clusterSize:
+		return o.Faster.getMean()
+	default:
+		return current
 	}
-	draft := &Roster{ID: id, Weak: base.Weak.Toggle(observation.WeakToggles)}
-	for _, missing := range observation.Missing {
-		switch {
-		case !base.Lists(missing) || base.Suspect.Contains(missing) || observation.IsSilentEarly(missing):
-			draft.Unlisted = append(draft.Unlisted, missing)
-		case observation.WasAsked(missing):
-			draft.Suspect = append(draft.Suspect, missing)
+}
+
+// Draft returns the successor of base, without an ID.
+func Draft(base *Roster, cluster *model.Cluster, observation *Observation) *Roster {
+	size := cluster.GetSize()
+	draft := &Roster{Digest: base.Digest, Network: observation.GetNetworkSlowdown(base.Network, size)}
+	draft.Conditions = base.Conditions.Override(observation.Requests).normalize(draft.Network)
+	if len(draft.Conditions) > getEntryLimit(size) {
+		draft.Conditions = draft.Conditions[:getEntryLimit(size)]
+	}
+	// Silence proves nothing if the timeouts were too short for the network, or if the certifier is itself cut off.
+	if draft.Network.Exceeds(base.Network) || 2*len(observation.Missing) >= size {
+		draft.Unlisted, draft.Suspect = base.Unlisted, base.Suspect
+		return draft
+	}
+	for _, id := range observation.Missing {
+		switch evidence := observation.GetEvidence(id); {
+		case !base.Lists(id) || evidence == EvidenceSilentEarly || evidence == EvidenceSilent && base.Suspect.Contains(id):
+			draft.Unlisted = append(draft.Unlisted, id)
+		case evidence == EvidenceSilent || base.Suspect.Contains(id):
+			draft.Suspect = append(draft.Suspect, id)
 		}
 	}
 	damped := slices.DeleteFunc(slices.Clone(observation.Damped), base.Lists)
 	if withDamped := draft.Unlisted.Union(damped); len(withDamped) <= cluster.MaxFaults {
 		draft.Unlisted = withDamped
-	}
-	draft.Weak = draft.Weak[:min(len(draft.Weak), getWeakLimit(cluster.GetSize()))]
-	if draft.HasSameSets(base) {
-		return base
 	}
 	return draft
 }

@@ -1,5 +1,5 @@
-// Package roster defines the agreed member list, and how an acknowledgement
-// wave changes it.
+// Package roster defines the agreed view of the members: who is listed, and how
+// slow each link is. It also holds the rule by which an acknowledgement round changes that view.
 package roster
 
 import (
@@ -8,56 +8,79 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// InitialID names the roster that lists every controller.
-	InitialID model.RosterID = 0
-	// UnknownID marks a decision that was read from a history, which stores no rosters.
-	UnknownID model.RosterID = 1
-	// AuthorBits is the number of low bits of an ID that hold the author's index.
-	AuthorBits = 2
-)
-
-// GetID returns the ID of the roster that a certifier drafts in the wave of
-// anchor. The decision of anchor fixes the certifiers, and each drafts once, so
-// an ID never names two rosters.
-func GetID(anchor model.Slot, certifierIndex int) model.RosterID {
-	return model.RosterID(anchor)<<AuthorBits | model.RosterID(certifierIndex)
-}
-
-// Roster is immutable. The zero value is the initial roster.
+// Roster is immutable.
 type Roster struct {
 	ID model.RosterID
+	// Digest identifies the schedule by which the author assigns roles. A controller
+	// with another schedule takes no role whose safety rests on that assignment.
+	Digest uint32
 	// Unlisted controllers get no lease from the slot that decides this roster.
 	Unlisted Set
-	// Suspect controllers missed the last wave, but may have been silent only briefly.
-	Suspect Set
-	// Weak controllers report a slow or lossy link, a bad disk or a bad clock.
-	Weak Set
+	// Suspect controllers missed the last acknowledgement round, but may have been silent only briefly.
+	Suspect    Set
+	Conditions Entries
+	// Network is the slowdown of all links.
+	Network Slowdown
 }
+
+// GetName returns the parts of the roster's ID.
+func (r *Roster) GetName() Name { return ParseID(r.ID) }
 
 // Lists reports whether id is a member.
 func (r *Roster) Lists(id model.NodeID) bool { return !r.Unlisted.Contains(id) }
 
-// IsPreferred reports whether id should get heavy roles.
+// IsPreferred reports whether id should get roles.
 func (r *Roster) IsPreferred(id model.NodeID) bool {
-	return r.Lists(id) && !r.Suspect.Contains(id) && !r.Weak.Contains(id)
+	return r.Lists(id) && !r.Suspect.Contains(id) && r.Conditions.Find(id) == Condition{}
 }
 
-// HasSameSets reports whether the rosters differ at most in their IDs.
-func (r *Roster) HasSameSets(other *Roster) bool {
-	return slices.Equal(r.Unlisted, other.Unlisted) && slices.Equal(r.Suspect, other.Suspect) && slices.Equal(r.Weak, other.Weak)
+// GetSlowdown returns the slowdown that the schedule assumes for id.
+func (r *Roster) GetSlowdown(id model.NodeID) Slowdown {
+	return r.Network.Max(r.Conditions.Find(id).Slowdown)
 }
 
-// Delta is the difference between two rosters. It predicts that the base's
-// suspects become unlisted, so that a mass failure is spelled out only once.
-type Delta struct{ UnlistedToggles, Suspect, WeakToggles Set }
+// ListWeak returns the listed or unlisted controllers that are suspect or report a condition.
+func (r *Roster) ListWeak() Set {
+	ids := slices.Clone(r.Suspect)
+	for _, entry := range r.Conditions {
+		ids = append(ids, entry.ID)
+	}
+	return NewSet(ids)
+}
+
+// HasSameContent reports whether the rosters differ at most in their IDs.
+func (r *Roster) HasSameContent(other *Roster) bool {
+	return r.Network == other.Network && slices.Equal(r.Unlisted, other.Unlisted) && slices.Equal(r.Suspect, other.Suspect) && slices.Equal(r.Conditions, other.Conditions)
+}
+
+// Delta is the difference between two rosters of one digest. It predicts that the
+// base's suspects become unlisted, so that a mass failure is spelled out only once.
+type Delta struct {
+	UnlistedToggles, Suspect Set
+	// Changes holds the new conditions. A zero condition removes the entry.
+	Changes Entries
+	Network Slowdown
+}
 
 // GetDelta returns the delta that turns base into r.
 func (r *Roster) GetDelta(base *Roster) Delta {
-	return Delta{UnlistedToggles: base.Unlisted.Toggle(base.Suspect).Toggle(r.Unlisted), Suspect: r.Suspect, WeakToggles: base.Weak.Toggle(r.Weak)}
+	delta := Delta{UnlistedToggles: base.Unlisted.Toggle(base.Suspect).Toggle(r.Unlisted), Suspect: r.Suspect, Network: r.Network}
+	predicted := base.Conditions.normalize(r.Network)
+	for _, entry := range predicted.Override(r.Conditions) {
+		if condition := r.Conditions.Find(entry.ID); condition != predicted.Find(entry.ID) {
+			delta.Changes = append(delta.Changes, Entry{entry.ID, condition})
+		}
+	}
+	return delta
 }
 
 // ApplyDelta returns the roster, named id, that delta turns r into.
 func (r *Roster) ApplyDelta(id model.RosterID, delta Delta) *Roster {
-	return &Roster{ID: id, Unlisted: r.Unlisted.Toggle(r.Suspect).Toggle(delta.UnlistedToggles), Suspect: delta.Suspect, Weak: r.Weak.Toggle(delta.WeakToggles)}
+	return &Roster{
+		ID: id, Digest: r.Digest, Unlisted: r.Unlisted.Toggle(r.Suspect).Toggle(delta.UnlistedToggles), Suspect: delta.Suspect,
+		Conditions: r.Conditions.Override(delta.Changes).normalize(delta.Network), Network: delta.Network,
+	}
 }
+
+// CountMissing returns the number of controllers that are unlisted or suspect.
+func (r *Roster) CountMissing() int { return len(r.Unlisted) + len(r.Suspect) }

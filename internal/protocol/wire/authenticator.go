@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -32,10 +33,9 @@ type Keyring struct {
 // NewKeyring returns a keyring whose tags bind the wire version and the
 // cluster parameters. Call SetKeys before use.
 func NewKeyring(cluster model.Cluster) *Keyring {
-	link := cluster.Link
-	return &Keyring{context: fmt.Appendln(nil, "gridpact wire", Version, cluster.Zones, cluster.MaxFaults, cluster.Depth,
-		cluster.MaxExcluded, cluster.MaxSetpointKilowatts, cluster.RetentionSlots, cluster.FirstRoundCoordinators, cluster.CopyDecisions,
-		link.RateKbitPerSecond, int64(link.Delay), int64(link.Jitter), link.LossPercent, link.BudgetPerSlot)}
+	cluster.Committee = membership.GetCommittee(&cluster)
+	digest := sha256.Sum256(fmt.Append(nil, "gridpact wire", Version, cluster))
+	return &Keyring{context: digest[:]}
 }
 
 // SetKeys makes the keyring sign with signingKey, and accept it and otherKeys.

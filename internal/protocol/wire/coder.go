@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // coder encodes or decodes the fields of one message, so that each message
@@ -71,19 +72,42 @@ func (c *coder) codeDuration(duration *time.Duration) {
 
 // codeFlags packs up to seven flags into one byte, the first in bit 0.
 func (c *coder) codeFlags(flags ...*bool) {
-	var packed uint8
-	for index, flag := range flags {
+	var index int
+	c.codeIndexAndFlags(&index, flags...)
+	c.require(index == 0)
+}
+
+// codeIndexAndFlags packs an index up to MaxIndex above the flags. With up to three flags it takes one byte.
+func (c *coder) codeIndexAndFlags(index *int, flags ...*bool) {
+	packed := *index << len(flags)
+	for bit, flag := range flags {
 		if *flag {
-			packed |= 1 << index
+			packed |= 1 << bit
 		}
 	}
-	codeUnsigned(c, &packed, 1<<len(flags)-1)
-	for index, flag := range flags {
-		if c.isDecoding {
-			*flag = packed>>index&1 == 1
-		}
+	if codeUnsigned(c, &packed, (MaxIndex+1)<<len(flags)-1); !c.isDecoding {
+		return
+	}
+	*index = packed >> len(flags)
+	for bit, flag := range flags {
+		*flag = packed>>bit&1 == 1
 	}
 }
+
+// codeString codes a length, then the bytes.
+func (c *coder) codeString(text *string, limit int) {
+	length := len(*text)
+	if codeUnsigned(c, &length, uint64(limit)); !c.isDecoding {
+		c.buffer = append(c.buffer, *text...)
+	} else if c.require(length <= len(c.buffer)); !c.hasFailed {
+		*text, c.buffer = string(c.buffer[:length]), c.buffer[length:]
+	}
+}
+
+func (c *coder) codeMembers(set *roster.Set) { codeSet(c, set, c.clusterSize) }
+
+// codeOffsets codes tree positions. The tree has one for each controller and each head.
+func (c *coder) codeOffsets(set *[]uint16) { codeSet(c, set, c.clusterSize+MaxIndex+1) }
 
 func (c *coder) codeByte(value *uint8) { codeUnsigned(c, value, math.MaxUint8) }
 
@@ -101,11 +125,11 @@ func codeList[T any](c *coder, list *[]T, limit int, codeItem func(*T)) {
 	}
 }
 
-// codeSet codes an ascending set of integers below the cluster size. A sparse
+// codeSet codes an ascending set of integers below limit. A sparse
 // set is count*2, then the gaps. A dense one is byteCount*2+1, then a bitmap.
-func codeSet[S ~[]T, T ~uint16](c *coder, set *S) {
+func codeSet[S ~[]T, T ~uint16](c *coder, set *S, limit int) {
 	if c.isDecoding {
-		*set = decodeSet[S](c)
+		*set = decodeSet[S](c, limit)
 		return
 	}
 	start, next := len(c.buffer), 0
@@ -123,7 +147,7 @@ func codeSet[S ~[]T, T ~uint16](c *coder, set *S) {
 	}
 }
 
-func decodeSet[S ~[]T, T ~uint16](c *coder) (set S) {
+func decodeSet[S ~[]T, T ~uint16](c *coder, limit int) (set S) {
 	var header int
 	codeUnsigned(c, &header, uint64(2*len(c.buffer)))
 	count, next := header/2, 0
@@ -141,11 +165,11 @@ func decodeSet[S ~[]T, T ~uint16](c *coder) (set S) {
 	} else {
 		for range count {
 			var gap int
-			codeUnsigned(c, &gap, model.MaxControllers)
+			codeUnsigned(c, &gap, uint64(limit))
 			next += gap + 1
 			set = append(set, T(next-1))
 		}
 	}
-	c.require(next <= c.clusterSize)
+	c.require(next <= limit)
 	return set
 }

@@ -3,51 +3,78 @@ package wire
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // In these messages, Hops is the length of the longest causal chain of the
 // slot's datagrams that ends with this one.
 
-// Offer carries the highest proposal of a subtree toward the coordinators.
+// MaxIndex bounds the index of a coordinator or a head.
+const MaxIndex = 15
+
+// OfferTarget is the role in which the receiver gets an offer.
+type OfferTarget uint8
+
+// Offer targets.
+const (
+	ToRelay OfferTarget = iota
+	ToHead
+	ToCoordinator
+)
+
+// Offer carries the highest proposals of a subtree toward the coordinators.
 type Offer struct {
-	Slot     model.Slot
-	Hops     uint8
-	Proposal model.Proposal
-	// ToCoordinator is set by a top-level relay. Round is then the round that the receiver coordinates.
-	ToCoordinator bool
-	Round         int
+	Slot    model.Slot
+	Hops    uint8
+	Content shedding.Offer
+	Target  OfferTarget
+	// Group is the sender's index as a head, and Round the round that the receiver coordinates. They are set with ToCoordinator.
+	Group, Round int
 	// Complete states that every controller of the subtree has offered.
 	Complete bool
-	// Backup marks the second copy of a proposal, sent outside the sender's subtree.
-	Backup bool
-	// HoldsCertificate acknowledges the previous slot's certificate.
-	HoldsCertificate bool
 }
 
 func (m *Offer) code(c *coder) {
-	c.codeFlags(&m.ToCoordinator, &m.Complete, &m.Backup, &m.HoldsCertificate)
-	c.codeSlot(&m.Slot)
-	c.codeByte(&m.Hops)
-	c.codeProposal(&m.Proposal)
-	if m.ToCoordinator {
-		c.codeRound(&m.Round)
+	isForHead, isForCoordinator, isFirstRound := m.Target == ToHead, m.Target == ToCoordinator, m.Round <= 1
+	c.codeFlags(&isForHead, &isForCoordinator, &isFirstRound, &m.Complete)
+	c.codeSlotAndHops(&m.Slot, &m.Hops)
+	if isForCoordinator {
+		codeUnsigned(c, &m.Group, MaxIndex)
+		codeDefault(c, isFirstRound, &m.Round, 1, c.codeRound)
 	}
+	if !c.isDecoding {
+		c.buffer = m.Content.Append(c.buffer, m.Slot)
+		return
+	}
+	if isForCoordinator {
+		m.Target = ToCoordinator
+	} else if isForHead {
+		m.Target = ToHead
+	}
+	var ok bool
+	m.Content, c.buffer, ok = shedding.ParseOffer(c.buffer, m.Slot, c.clusterSize)
+	c.require(ok)
 }
 
 // Propose is a coordinator's broadcast to the acceptors.
 type Propose struct {
 	Slot   model.Slot
 	Hops   uint8
+	Index  int
 	Ballot model.Ballot
 	Value  model.Value
+	// IsEndorsed states that an acceptor has accepted Value in Ballot, so that one such message suffices.
+	IsEndorsed bool
+	// IsSteady states that the output has long been what Value makes it, so that nobody waits for the slot's certificate.
+	IsSteady bool
 }
 
 func (m *Propose) code(c *coder) {
-	c.codeSlot(&m.Slot)
-	c.codeByte(&m.Hops)
-	codeUnsigned(c, &m.Ballot, uint64(consensus.GetGatheredBallot(consensus.MaxRound-1)))
-	c.require(m.Ballot != 0)
+	isPrepared := m.Ballot == consensus.PreparedBallot
+	c.codeIndexAndFlags(&m.Index, &isPrepared, &m.IsEndorsed, &m.IsSteady)
+	c.codeSlotAndHops(&m.Slot, &m.Hops)
+	codeDefault(c, isPrepared, &m.Ballot, consensus.PreparedBallot, c.codeBallot)
+	c.require(m.Ballot != 0 && m.Ballot < consensus.GetGatheredBallot(consensus.MaxRound))
 	c.codeValue(&m.Value)
 }
 
@@ -56,33 +83,31 @@ type Report struct {
 	Slot model.Slot
 	Hops uint8
 	consensus.Report
-	// Unmatched is the highest proposal of round 1, from an acceptor that has accepted nothing.
-	Unmatched model.Proposal
+	// IsSteady repeats that of the proposal.
+	IsSteady bool
 }
 
 func (m *Report) code(c *coder) {
 	// The vote of a fault-free slot needs no round or ballot.
-	isFirstVote := m.Round == 2 && m.Accepted == consensus.PreparedBallot
-	hasSameRoster := m.Accepted != 0 && m.Roster == m.Value.Roster
-	c.codeFlags(&m.Binding, &isFirstVote, &hasSameRoster)
-	c.codeSlot(&m.Slot)
-	c.codeByte(&m.Hops)
+	isFirstVote := m.Round == 2 && m.Accepted == consensus.PreparedBallot && m.Binding && !m.IsLate
+	c.codeIndexAndFlags(&m.Index, &isFirstVote, &m.IsSteady)
+	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	if !isFirstVote {
+		hasPredecessor := m.Predecessor.Slot != 0
+		isDecided := m.Predecessor.Ballot == consensus.DecidedBallot
+		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided)
 		c.codeRound(&m.Round)
 		c.codeBallot(&m.Accepted)
+		if hasPredecessor {
+			c.codeSlot(&m.Predecessor.Slot)
+			c.require(m.Predecessor.Slot <= m.Slot)
+			codeDefault(c, isDecided, &m.Predecessor.Ballot, consensus.DecidedBallot, c.codeBallot)
+			c.codeValue(&m.Predecessor.Value)
+		}
 	} else if c.isDecoding {
-		m.Round, m.Accepted = 2, consensus.PreparedBallot
+		m.Round, m.Accepted, m.Binding = 2, consensus.PreparedBallot, true
 	}
-	if m.Accepted != 0 {
-		c.codeValue(&m.Value)
-	} else {
-		c.codeProposal(&m.Unmatched)
-	}
-	if !hasSameRoster {
-		c.codeRosterID(&m.Roster)
-	} else if c.isDecoding {
-		m.Roster = m.Value.Roster
-	}
+	codeOptional(m.Accepted != 0, &m.Value, c.codeValue)
 }
 
 // Horizon tells the acceptors that a quorum has stored a horizon that includes Slot.
@@ -96,42 +121,47 @@ type Decide struct {
 	Hops  uint8
 	Value model.Value
 	Round uint8
-	// Poll asks for an Ack to the sender. Retry marks a parent's second attempt.
-	Poll, Retry bool
-	// RosterFollows announces a second Decide with a delta that is too large for this one.
-	RosterFollows bool
-	// FollowsCertificate states that the previous slot's certificate has been spread. A receiver without it pulls it.
-	FollowsCertificate bool
-	// If HasDelta, Delta turns the roster BaseID into the roster of Value.
-	HasDelta bool
-	BaseID   model.RosterID
-	Delta    roster.Delta
+	// IsTimely states that a quorum accepted Value before any later slot passed it over.
+	IsTimely bool
+	IsSteady bool
+	// IsPoll asks for an Ack to the sender.
+	IsPoll bool
 }
 
 func (m *Decide) code(c *coder) {
-	c.codeFlags(&m.Poll, &m.Retry, &m.HasDelta, &m.RosterFollows, &m.FollowsCertificate)
-	c.codeSlot(&m.Slot)
-	c.codeByte(&m.Hops)
+	isSecondRound := m.Round == 2
+	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound)
+	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	c.codeValue(&m.Value)
-	c.codeByte(&m.Round)
-	if m.HasDelta {
-		c.codeRosterID(&m.BaseID)
-		codeSet(c, &m.Delta.UnlistedToggles)
-		codeSet(c, &m.Delta.Suspect)
-		codeSet(c, &m.Delta.WeakToggles)
-	}
+	codeDefault(c, isSecondRound, &m.Round, 2, c.codeByte)
 }
+
+// Item is one of the things that are broadcast for a slot.
+type Item uint8
+
+// Items.
+const (
+	ItemDecision Item = iota
+	ItemVerdict
+	ItemRoster
+	ItemCount
+)
 
 // Pull asks a peer for what the tree did not deliver.
 type Pull struct {
 	Slot model.Slot
-	// RequestsRoster asks for the roster decided in Slot, and RequestsCertificate for a
-	// certificate with an anchor from Slot on or, if Slot has not started, one that acts at its start.
-	// Without either it asks for the decision.
-	RequestsRoster, RequestsCertificate bool
+	Item Item
+	// Roster names the list that ItemRoster asks for.
+	Roster model.RosterID
+	// Subscribes asks a peer that lacks the item too to send it once it arrives.
+	Subscribes bool
 }
 
 func (m *Pull) code(c *coder) {
-	c.codeFlags(&m.RequestsRoster, &m.RequestsCertificate)
+	c.codeFlags(&m.Subscribes)
 	c.codeSlot(&m.Slot)
+	codeUnsigned(c, &m.Item, uint64(ItemCount-1))
+	if m.Item == ItemRoster {
+		c.codeRosterID(&m.Roster, true)
+	}
 }

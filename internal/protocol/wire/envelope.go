@@ -1,9 +1,12 @@
 // Package wire encodes, authenticates and decodes datagrams.
 //
-//	+--------------------+--------+-----------+------+-----+
-//	| version:3 | kind:5 | sender | timestamp | body | tag |
-//	| 1 byte             | 2      | 2 or 6    | ...  | 10  |
-//	+--------------------+--------+-----------+------+-----+
+//	+--------------------+--------+-----------+------+----------------+-----+
+//	| version:3 | kind:5 | sender | timestamp | body | (kind, body)*  | tag |
+//	| 1 byte             | 2      | 2 or 6    | ...  | 1 + ...        | 10  |
+//	+--------------------+--------+-----------+------+----------------+-----+
+//
+// A datagram holds one message or more. A receiver ignores all from the first
+// further message of a kind that it does not know, so later versions can append messages.
 //
 // Fixed-width fields are big-endian. The timestamp is in Unix milliseconds.
 // Only probes carry all 48 bits; otherwise the receiver takes the high bits from
@@ -15,6 +18,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -22,7 +26,7 @@ import (
 
 const (
 	// Version is the wire format's version.
-	Version = 1
+	Version = 2
 	// MaxDatagramBytes is the largest UDP payload. It fits an MTU of 1,500 bytes.
 	MaxDatagramBytes = 1400
 	// MinDatagramBytes is the size of a datagram without its body.
@@ -51,6 +55,7 @@ type Endpoint struct {
 	replays       replayFilter
 	coder         coder
 	scratch       []byte
+	messages      []Message
 }
 
 // NewEndpoint returns an endpoint that starts at a monotonic time. It refuses
@@ -67,27 +72,33 @@ func getTimestampSlot(timestamp int64) model.Slot {
 	return model.Slot(timestamp / model.SlotDuration.Milliseconds())
 }
 
-// Seal returns a new datagram that holds message.
-func (e *Endpoint) Seal(receiver model.NodeID, unixTime time.Duration, message Message) []byte {
-	messageKind, timestamp := getKind(message), unixTime.Milliseconds()
-	buffer := append(appendPrefix(e.scratch[:0], receiver, timestamp), Version<<kindBits|byte(messageKind))
+// Seal returns a new datagram that holds at least one message. Several must all satisfy CanBundle.
+func (e *Endpoint) Seal(receiver model.NodeID, unixTime time.Duration, messages ...Message) []byte {
+	firstKind, timestamp := getKind(messages[0]), unixTime.Milliseconds()
+	buffer := append(appendPrefix(e.scratch[:0], receiver, timestamp), Version<<kindBits|byte(firstKind))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(e.id))
-	if messageKind.hasFullTimestamp() {
+	if firstKind.hasFullTimestamp() {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(timestamp>>16))
 	}
-	e.coder = coder{buffer: binary.BigEndian.AppendUint16(buffer, uint16(timestamp)), baseSlot: getTimestampSlot(timestamp), clusterSize: e.clusterSize}
-	message.code(&e.coder)
-	e.scratch = e.coder.buffer
+	e.scratch = binary.BigEndian.AppendUint16(buffer, uint16(timestamp))
+	for index, message := range messages {
+		if index > 0 {
+			e.scratch = append(e.scratch, byte(getKind(message)))
+		}
+		e.coder = coder{buffer: e.scratch, baseSlot: getTimestampSlot(timestamp), clusterSize: e.clusterSize}
+		message.code(&e.coder)
+		e.scratch = e.coder.buffer
+	}
 	tag := e.authenticator.Sign(e.scratch)
 	datagram := make([]byte, 0, len(e.scratch)-prefixBytes+TagSizeBytes)
 	return append(append(datagram, e.scratch[prefixBytes:]...), tag[:]...)
 }
 
-// MeasurePayload returns the size of the datagram that Seal would return for a message without a full timestamp.
-func (e *Endpoint) MeasurePayload(unixTime time.Duration, message Message) int {
-	e.coder = coder{buffer: e.scratch[:0], baseSlot: model.GetSlot(unixTime), clusterSize: e.clusterSize}
-	message.code(&e.coder)
-	return MinDatagramBytes + len(e.coder.buffer)
+// MeasureBody returns the bytes that message adds to a datagram that is sent in slot.
+func MeasureBody(slot model.Slot, message Message) int {
+	measuring := coder{baseSlot: slot, clusterSize: model.MaxControllers}
+	message.code(&measuring)
+	return len(measuring.buffer)
 }
 
 type envelope struct {
@@ -125,21 +136,30 @@ func parseEnvelope(datagram []byte, nowMilliseconds int64, clusterSize int) (env
 	return parsed, nil
 }
 
-func (c *coder) decodeBody(parsed *envelope, clusterSize int) (Message, error) {
-	*c = coder{buffer: parsed.body, isDecoding: true, baseSlot: getTimestampSlot(parsed.timestamp), clusterSize: clusterSize}
-	message := messageTypes[parsed.kind].create()
-	if message.code(c); c.hasFailed || len(c.buffer) > 0 {
-		return nil, ErrMalformed
+// decodeBody appends the datagram's messages to messages.
+func (c *coder) decodeBody(messages []Message, parsed *envelope, clusterSize int) ([]Message, error) {
+	for next, body := parsed.kind, parsed.body; next > 0 && next < kindCount; next, body = kind(c.buffer[0]), c.buffer[1:] {
+		*c = coder{buffer: body, isDecoding: true, baseSlot: getTimestampSlot(parsed.timestamp), clusterSize: clusterSize}
+		message := messageTypes[next].create()
+		if message.code(c); c.hasFailed {
+			return nil, ErrMalformed
+		}
+		if messages = append(messages, message); len(c.buffer) == 0 {
+			break
+		}
 	}
-	return message, nil
+	return messages, nil
 }
 
-// Received is an authentic message.
+// Received is an authentic datagram.
 type Received struct {
 	Sender model.NodeID
 	// SentAt is the sender's Unix time, rounded down to a millisecond.
-	SentAt  time.Duration
-	Message Message
+	SentAt time.Duration
+	// HasFullTimestamp is set if the tag does not depend on the receiver's clock.
+	HasFullTimestamp bool
+	// Messages is valid until the next call of Open.
+	Messages []Message
 }
 
 // Open authenticates and decodes a datagram. now.Wall is the protocol's time.
@@ -149,27 +169,37 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 	if err != nil {
 		return Received{}, err
 	}
-	received := Received{Sender: parsed.sender, SentAt: time.Duration(parsed.timestamp) * time.Millisecond}
+	received := Received{Sender: parsed.sender, SentAt: time.Duration(parsed.timestamp) * time.Millisecond, HasFullTimestamp: parsed.kind.hasFullTimestamp()}
 	e.scratch = append(appendPrefix(e.scratch[:0], e.id, parsed.timestamp), datagram[:len(datagram)-TagSizeBytes]...)
 	if !e.authenticator.Verify(e.scratch, parsed.tag) {
 		return received, ErrForged
 	}
-	if !parsed.kind.hasFullTimestamp() && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {
+	if !received.HasFullTimestamp && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {
 		return received, ErrReplayed
 	}
-	received.Message, err = e.coder.decodeBody(&parsed, e.clusterSize)
+	e.messages, err = e.coder.decodeBody(e.messages[:0], &parsed, e.clusterSize)
+	received.Messages = e.messages
 	return received, err
 }
 
-// Describe formats a datagram that was sent near unixTime, without verifying it.
-func Describe(datagram []byte, unixTime time.Duration) string {
+// Decode returns the messages of a datagram that was sent near unixTime, without verifying it.
+func Decode(datagram []byte, unixTime time.Duration) ([]Message, error) {
 	parsed, err := parseEnvelope(datagram, unixTime.Milliseconds(), model.MaxControllers)
 	if err != nil {
-		return err.Error()
+		return nil, err
 	}
-	message, err := new(coder).decodeBody(&parsed, model.MaxControllers)
+	return new(coder).decodeBody(nil, &parsed, model.MaxControllers)
+}
+
+// Describe formats the result of Decode.
+func Describe(datagram []byte, unixTime time.Duration) string {
+	messages, err := Decode(datagram, unixTime)
 	if err != nil {
 		return err.Error()
 	}
-	return fmt.Sprintf("%T%+v", message, message)[len("*wire."):]
+	var texts []string
+	for _, message := range messages {
+		texts = append(texts, fmt.Sprintf("%T%+v", message, message)[len("*wire."):])
+	}
+	return strings.Join(texts, " + ")
 }

@@ -9,46 +9,105 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// codeProposal codes 0 for no proposal, or else kilowatts+1 and the proposer.
-func (c *coder) codeProposal(proposal *model.Proposal) {
-	var encoded uint64
-	if proposal.Present {
-		encoded = uint64(proposal.Kilowatts) + 1
-	}
-	codeUnsigned(c, &encoded, math.MaxUint32)
-	if encoded > 0 {
-		if c.isDecoding {
-			proposal.Present, proposal.Kilowatts = true, uint32(encoded-1)
-		}
-		c.codeNode(&proposal.Proposer)
+// codeOptional codes a value only if isPresent. The message holds isPresent among its flags.
+func codeOptional[T any](isPresent bool, value *T, code func(*T)) {
+	if isPresent {
+		code(value)
 	}
 }
 
-// codeRosterID codes the two reserved IDs as themselves, and any other as its distance from the base slot, plus 2.
-func (c *coder) codeRosterID(id *model.RosterID) {
-	const reservedCount = uint64(roster.UnknownID) + 1
-	base, encoded := roster.GetID(c.baseSlot, 0), uint64(*id)
-	if encoded >= reservedCount {
-		encoded = encodeZigzag(int64(base-*id)) + reservedCount
+// codeDefault codes a value unless isDefault, in which case decoding yields defaultValue.
+func codeDefault[T any](c *coder, isDefault bool, value *T, defaultValue T, code func(*T)) {
+	if !isDefault {
+		code(value)
+	} else if c.isDecoding {
+		*value = defaultValue
 	}
-	codeMapped(c, id, encoded, maxSlotDistance<<roster.AuthorBits, func(encoded uint64) model.RosterID {
-		if encoded < reservedCount {
-			return model.RosterID(encoded)
-		}
-		return base - model.RosterID(decodeZigzag(encoded-reservedCount))
-	})
+}
+
+func (c *coder) codeUint32(value *uint32) { codeUnsigned(c, value, math.MaxUint32) }
+
+// codeSlotAndHops codes both in one integer: the slot's zigzag distance times 16, plus the hops. From 15 on, the hops follow.
+func (c *coder) codeSlotAndHops(slot *model.Slot, hops *uint8) {
+	const escape = 15
+	packed := encodeZigzag(int64(*slot-c.baseSlot))*16 + uint64(min(*hops, escape))
+	codeUnsigned(c, &packed, maxSlotDistance)
+	if c.isDecoding {
+		*slot, *hops = c.baseSlot+model.Slot(decodeZigzag(packed/16)), uint8(packed%16)
+	}
+	c.require(*slot >= 0)
+	codeOptional(packed%16 == escape, hops, c.codeByte)
+}
+
+// codeSetpoint codes a proposal that is present.
+func (c *coder) codeSetpoint(proposal *model.Proposal) {
+	c.codeUint32(&proposal.Kilowatts)
+	c.codeNode(&proposal.Proposer)
+}
+
+// codeRosterID codes a recent draft as its age times 4 plus its author, followed by
+// its timing if hasTiming. Any other ID is roster.InitialAuthor, followed by the whole ID.
+func (c *coder) codeRosterID(id *model.RosterID, hasTiming bool) {
+	name, packed := roster.ParseID(*id), uint64(roster.InitialAuthor)
+	if age := c.baseSlot - name.Anchor; !name.IsInitial() && age >= 0 && age < 1<<26 {
+		packed = uint64(age)*4 + uint64(name.Author)
+	}
+	if codeUnsigned(c, &packed, 1<<28); packed%4 == roster.InitialAuthor {
+		codeUnsigned(c, id, math.MaxUint64)
+		return
+	}
+	timing := uint8(name.ActionDelay<<4 | name.Lookback)
+	codeDefault(c, !hasTiming, &timing, 1<<4|1, c.codeByte)
+	if c.isDecoding {
+		*id = roster.Name{Anchor: c.baseSlot - model.Slot(packed/4), Author: int(packed % 4), ActionDelay: model.Slot(timing >> 4), Lookback: model.Slot(timing & 15)}.GetID()
+	}
+}
+
+func hasRosterTiming(id model.RosterID) bool {
+	name := roster.ParseID(id)
+	return name.ActionDelay != 1 || name.Lookback != 1
 }
 
 func (c *coder) codeValue(value *model.Value) {
-	c.codeProposal(&value.Proposal)
-	c.codeRosterID(&value.Roster)
+	output := &value.Output
+	followsSetpoint, hasEncoded, hasTiming := output.Kilowatts == value.Kilowatts, output.Encoded != "", hasRosterTiming(value.Roster)
+	c.codeFlags(&value.Present, &output.Present, &followsSetpoint, &hasEncoded, &hasTiming)
+	codeOptional(value.Present, &value.Proposal, c.codeSetpoint)
+	c.codeRosterID(&value.Roster, hasTiming)
+	codeDefault(c, followsSetpoint, &output.Kilowatts, value.Kilowatts, c.codeUint32)
+	if hasEncoded {
+		c.codeString(&output.Encoded, model.MaxOutputStateBytes)
+	}
 }
 
-func (c *coder) codeRoster(members *roster.Roster) {
-	c.codeRosterID(&members.ID)
-	codeSet(c, &members.Unlisted)
-	codeSet(c, &members.Suspect)
-	codeSet(c, &members.Weak)
+func (c *coder) codeDecision(decision *model.Decision) {
+	followsSetpoint := decision.OutputKilowatts == decision.Kilowatts
+	c.codeFlags(&decision.Present, &decision.HasOutput, &followsSetpoint)
+	codeOptional(decision.Present, &decision.Proposal, c.codeSetpoint)
+	c.codeByte(&decision.Round)
+	codeDefault(c, followsSetpoint, &decision.OutputKilowatts, decision.Kilowatts, c.codeUint32)
+}
+
+func (c *coder) codeSlowdown(slowdown *roster.Slowdown) {
+	c.codeByte(&slowdown.Delay)
+	c.codeByte(&slowdown.Serialization)
+}
+
+func (c *coder) codeEntries(entries *roster.Entries, limit int) {
+	previous := -1
+	codeList(c, (*[]roster.Entry)(entries), limit, func(entry *roster.Entry) {
+		c.codeNode(&entry.ID)
+		c.require(int(entry.ID) > previous)
+		previous = int(entry.ID)
+		c.codeSlowdown(&entry.Slowdown)
+		codeUnsigned(c, &entry.Defects, math.MaxInt8)
+	})
+}
+
+func (c *coder) codeVotes(votes *roster.Votes) {
+	codeUnsigned(c, &votes.Count, model.MaxControllers)
+	codeOptional(votes.Count > 0, &votes.Delay, c.codeUint32)
+	codeOptional(votes.Count > 0, &votes.Serialization, c.codeUint32)
 }
 
 func (c *coder) codeBallot(ballot *model.Ballot) { codeUnsigned(c, ballot, math.MaxUint64) }
@@ -82,22 +141,26 @@ func (c *coder) codeLevels(levels *knowledge.Levels) {
 	}
 }
 
-// codeCounts codes all fields but Complete, which the message holds among its flags.
+// codeCounts codes all fields but Complete. The bytes are those beyond the fixed size of the datagrams.
 func (c *coder) codeCounts(counts *model.Counts) {
-	codeUnsigned(c, &counts.Datagrams, math.MaxUint32)
-	codeUnsigned(c, &counts.Bytes, math.MaxUint32)
-	codeUnsigned(c, &counts.Calls, math.MaxUint32)
-	c.codeByte(&counts.Rounds)
-	c.codeByte(&counts.Hops)
+	c.codeUint32(&counts.Datagrams)
+	fixedBytes := counts.Datagrams * (model.HeaderOverheadBytes + MinDatagramBytes)
+	codeMapped(c, &counts.Bytes, uint64(counts.Bytes-fixedBytes), math.MaxUint32, func(encoded uint64) uint32 { return uint32(encoded) + fixedBytes })
+	c.codeUint32(&counts.Calls)
+	// Up to 3 rounds and 31 hops take one byte.
+	packed := uint32(counts.Hops&31) | uint32(counts.Rounds)<<5 | uint32(counts.Hops>>5)<<13
+	if codeUnsigned(c, &packed, math.MaxUint16); c.isDecoding {
+		counts.Rounds, counts.Hops = uint8(packed>>5), uint8(packed&31|packed>>13<<5)
+	}
 }
 
 func (c *coder) codeRuns(runs *[]consensus.Run) {
 	slotCount := 0
 	codeList(c, runs, consensus.MaxRuns, func(run *consensus.Run) {
-		codeUnsigned(c, &run.Count, consensus.MaxClosingSlots)
+		codeUnsigned(c, &run.Count, consensus.MaxRecoverySlots)
 		c.codeBallot(&run.Accepted)
 		c.codeValue(&run.Value)
 		slotCount += run.Count
 	})
-	c.require(slotCount <= consensus.MaxClosingSlots)
+	c.require(slotCount <= consensus.MaxRecoverySlots)
 }

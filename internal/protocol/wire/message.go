@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
 // Message is one of the message types of this package.
 type Message interface {
 	// code states the byte layout: the fields in order.
@@ -17,16 +19,16 @@ const (
 	kindDecide
 	kindPull
 	kindAck
-	kindCertificate
-	kindTotals
-	kindRosterList
+	kindVerdict
+	kindRoster
+	kindDraft
 	kindProbe
 	kindProbeReply
 	kindLinkTest
 	kindFetch
 	kindBatch
-	kindClose
-	kindCloseReply
+	kindRecover
+	kindRecoverReply
 	kindCount
 )
 
@@ -46,23 +48,23 @@ func describeType[T any, P interface {
 }
 
 var messageTypes = [kindCount]messageType{
-	kindOffer:       describeType[Offer](),
-	kindPropose:     describeType[Propose](),
-	kindReport:      describeType[Report](),
-	kindHorizon:     describeType[Horizon](),
-	kindDecide:      describeType[Decide](),
-	kindPull:        describeType[Pull](),
-	kindAck:         describeType[Ack](),
-	kindCertificate: describeType[Certificate](),
-	kindTotals:      describeType[Totals](),
-	kindRosterList:  describeType[RosterList](),
-	kindProbe:       describeType[Probe](),
-	kindProbeReply:  describeType[ProbeReply](),
-	kindLinkTest:    describeType[LinkTest](),
-	kindFetch:       describeType[Fetch](),
-	kindBatch:       describeType[Batch](),
-	kindClose:       describeType[Close](),
-	kindCloseReply:  describeType[CloseReply](),
+	kindOffer:        describeType[Offer](),
+	kindPropose:      describeType[Propose](),
+	kindReport:       describeType[Report](),
+	kindHorizon:      describeType[Horizon](),
+	kindDecide:       describeType[Decide](),
+	kindPull:         describeType[Pull](),
+	kindAck:          describeType[Ack](),
+	kindVerdict:      describeType[Verdict](),
+	kindRoster:       describeType[Roster](),
+	kindDraft:        describeType[Draft](),
+	kindProbe:        describeType[Probe](),
+	kindProbeReply:   describeType[ProbeReply](),
+	kindLinkTest:     describeType[LinkTest](),
+	kindFetch:        describeType[Fetch](),
+	kindBatch:        describeType[Batch](),
+	kindRecover:      describeType[Recover](),
+	kindRecoverReply: describeType[RecoverReply](),
 }
 
 func getKind(message Message) kind {
@@ -75,3 +77,37 @@ func getKind(message Message) kind {
 
 // hasFullTimestamp reports whether the kind must be readable at any clock offset.
 func (k kind) hasFullTimestamp() bool { return k == kindProbe || k == kindProbeReply }
+
+// CanBundle reports whether message may share a datagram with others. Messages that measure time travel alone.
+func CanBundle(message Message) bool {
+	switch message.(type) {
+	case *Probe, *ProbeReply, *LinkTest:
+		return false
+	default:
+		return true
+	}
+}
+
+// GetSlot returns the slot to whose rounds a message belongs, if there is one.
+func GetSlot(message Message) (model.Slot, bool) {
+	switch m := message.(type) {
+	case *Offer:
+		return m.Slot, true
+	case *Propose:
+		return m.Slot, true
+	case *Report:
+		return m.Slot, true
+	case *Decide:
+		return m.Slot, true
+	case *Ack:
+		return m.Anchor, true
+	case *Verdict:
+		return m.Slot, true
+	case *Draft:
+		return m.Slot, true
+	case *Pull:
+		return m.Slot, true
+	default:
+		return 0, false
+	}
+}

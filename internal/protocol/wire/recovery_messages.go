@@ -32,10 +32,13 @@ type ProbeReply struct {
 	Horizon               model.Slot
 	// Origin is the oldest stored decision, or 0 if there is none.
 	Origin model.Slot
+	// SyncDuration is that of the sender's last vote if it was slow, and else 0.
+	SyncDuration  time.Duration
+	HasDiskFailed bool
 }
 
 func (m *ProbeReply) code(c *coder) {
-	c.codeFlags(&m.HasClock, &m.HasHorizon)
+	c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed)
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	c.codeDuration(&m.Hold)
 	c.codeDuration(&m.Time)
@@ -43,26 +46,27 @@ func (m *ProbeReply) code(c *coder) {
 	c.codeDuration(&m.Validity)
 	c.codeSlot(&m.Horizon)
 	c.codeSlot(&m.Origin)
+	c.codeDuration(&m.SyncDuration)
 }
 
-// LinkTest is a padded echo. Its round trip reveals both the delay and the rate of a link.
+// MaxTrainLength bounds the replies to one LinkTest.
+const MaxTrainLength = 4
+
+// LinkTest asks for ReplyCount replies, back to back. Their round trip shows the
+// delay of the sender's link, and their spacing its rate. A reply has ReplyCount 0.
 type LinkTest struct {
-	IsReply  bool
-	Sequence uint8
-	// RoundTrip is, in a reply, the best of the replier's own recent tests, or 0.
-	RoundTrip    time.Duration
-	PaddingBytes int
+	Sequence   uint8
+	ReplyCount int
+	// Index makes the replies differ. Padding gives them the size of a typical datagram.
+	Index   int
+	Padding string
 }
 
 func (m *LinkTest) code(c *coder) {
-	c.codeFlags(&m.IsReply)
 	c.codeByte(&m.Sequence)
-	c.codeDuration(&m.RoundTrip)
-	if c.isDecoding {
-		m.PaddingBytes, c.buffer = len(c.buffer), nil
-	} else {
-		c.buffer = append(c.buffer, make([]byte, m.PaddingBytes)...)
-	}
+	codeUnsigned(c, &m.ReplyCount, MaxTrainLength)
+	codeUnsigned(c, &m.Index, MaxTrainLength)
+	c.codeString(&m.Padding, math.MaxInt8)
 }
 
 // Fetch asks a peer for its decisions of Count slots, from Last downward.
@@ -73,7 +77,7 @@ type Fetch struct {
 
 func (m *Fetch) code(c *coder) {
 	c.codeSlot(&m.Last)
-	codeUnsigned(c, &m.Count, consensus.MaxClosingSlots)
+	codeUnsigned(c, &m.Count, consensus.MaxRecoverySlots)
 }
 
 // MaxBatchRuns keeps a Batch near 200 bytes, so that it delays a current datagram only briefly.
@@ -94,40 +98,40 @@ func (m *Batch) code(c *coder) {
 	codeList(c, &m.Runs, MaxBatchRuns, func(run *DecisionRun) {
 		c.codeSlot(&run.Last)
 		c.baseSlot = run.Last
-		codeUnsigned(c, &run.Count, min(uint64(run.Last), consensus.MaxClosingSlots))
-		c.codeProposal(&run.Decision.Proposal)
-		c.codeByte(&run.Decision.Round)
+		codeUnsigned(c, &run.Count, min(uint64(run.Last), consensus.MaxRecoverySlots))
+		c.codeDecision(&run.Decision)
 		slotCount += run.Count
 	})
-	c.require(slotCount <= consensus.MaxClosingSlots)
+	c.require(slotCount <= consensus.MaxRecoverySlots)
 }
 
-// Close is a request of a closing attempt: to promise Ballot for Count slots
+// Recover is a request of a recovery attempt: to promise Ballot for Count slots
 // from First, or, if it has Runs, to accept them.
-type Close struct {
+type Recover struct {
 	Ballot model.Ballot
 	First  model.Slot
 	Count  int
 	Runs   []consensus.Run
 }
 
-func (m *Close) code(c *coder) {
+func (m *Recover) code(c *coder) {
 	c.codeBallot(&m.Ballot)
-	c.require(consensus.IsClosingBallot(m.Ballot))
+	c.require(consensus.IsRecoveryBallot(m.Ballot))
 	c.codeSlot(&m.First)
-	codeUnsigned(c, &m.Count, consensus.MaxClosingSlots)
+	codeUnsigned(c, &m.Count, consensus.MaxRecoverySlots)
 	c.codeRuns(&m.Runs)
 }
 
-// CloseReply is a promise, with the sender's votes in Runs, or without Runs an acceptance.
-type CloseReply struct {
+// RecoverReply is a promise, with the sender's votes in Runs, or without Runs an acceptance.
+// From a controller outside the committee, it states that its history lacks the range.
+type RecoverReply struct {
 	Ballot model.Ballot
 	// Restarted states that the sender may have lost its votes for the range.
 	Restarted bool
 	Runs      []consensus.Run
 }
 
-func (m *CloseReply) code(c *coder) {
+func (m *RecoverReply) code(c *coder) {
 	c.codeFlags(&m.Restarted)
 	c.codeBallot(&m.Ballot)
 	c.codeRuns(&m.Runs)

@@ -1,0 +1,138 @@
+// Package actuation turns marked decisions into the output, and says how good that is.
+package actuation
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+)
+
+// armedSlots is for how many slots after its anchor is due a certificate keeps the controller armed.
+const armedSlots = 4
+
+// Standing is what the flags depend on besides the ledger.
+type Standing struct {
+	IsLive bool
+	// LeaseEnd is a monotonic time.
+	LeaseEnd time.Duration
+	// NewestAnchor is that of the newest certificate used.
+	NewestAnchor model.Slot
+}
+
+// Actuation belongs to one controller.
+type Actuation struct {
+	ctx    *step.Context
+	ledger *ledger.Ledger
+	// output has no flags. value is that of its slot, or zero for the output from before the start.
+	output model.Actuation
+	value  model.Value
+	// reported and currentUntil, a monotonic time, are what the last events said.
+	reported     model.Actuation
+	hasReported  bool
+	currentSlot  model.Slot
+	currentUntil time.Duration
+}
+
+// New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied.
+func New(ctx *step.Context, slots *ledger.Ledger, lastOutput model.Actuation) *Actuation {
+	return &Actuation{ctx: ctx, ledger: slots, output: model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}}
+}
+
+func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
+
+// applyNewest applies the newest slot that is due, is known to depth 1, and whose verdict's boundary has come.
+func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
+	oldest := a.ctx.Slot - 2 - knowledge.WindowSlots
+	if a.hasApplied() && a.output.Slot < a.ctx.Slot {
+		oldest = max(oldest, a.output.Slot)
+	}
+	for slot := a.ctx.Slot - 1; slot > oldest; slot-- {
+		entry := a.ledger.FindDecided(slot)
+		if entry == nil || entry.Level == 0 || !entry.Record.HasOutput || !entry.HasValue() || max(entry.ActSlot, entry.GetDueSlot()) > a.ctx.Slot {
+			continue
+		}
+		if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 {
+			a.output.ChangedAt = since
+		}
+		a.output.Slot, a.output.Kilowatts, a.value = slot, entry.Record.OutputKilowatts, entry.Value
+		a.ledger.RecordApplied(entry, since)
+		a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: slot, Decision: entry.Record.Decision})
+		return true
+	}
+	return false
+}
+
+// isCurrent reports whether, during slot, the controller has every decision from the applied slot to the
+// newest due one and to the newest that it holds, and each due one leaves the output as it is. A slot
+// that any controller has applied is held by every live one, so two such outputs are equal.
+func (a *Actuation) isCurrent(slot model.Slot) bool {
+	if !a.hasApplied() || a.output.Slot >= slot {
+		return false
+	}
+	for later := max(a.ledger.NewestDecided, slot-a.ledger.GetActionDelay()); later > a.output.Slot; later-- {
+		entry := a.ledger.FindDecided(later)
+		if entry == nil {
+			return false
+		}
+		isKnown, kilowatts := entry.Record.HasOutput, entry.Record.OutputKilowatts
+		if entry.Value.Output.Present {
+			isKnown, kilowatts = true, entry.Value.Output.Kilowatts
+		}
+		if entry.GetDueSlot() <= slot && (!isKnown || kilowatts != a.output.Kilowatts) {
+			return false
+		}
+	}
+	return true
+}
+
+// Read returns the output during slot. It changes no state. ValidUntil is not set.
+func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
+	output := a.output
+	if entry := a.ledger.FindDecided(output.Slot); entry != nil {
+		output.KnownDepth = entry.Record.KnownDepth
+	}
+	output.Armed = standing.IsLive && slot <= standing.NewestAnchor+a.ledger.GetActionDelay()+armedSlots
+	output.Valid = output.Armed && a.isCurrent(slot)
+	return output
+}
+
+// Describe returns the state behind the output.
+func (a *Actuation) Describe() model.SheddingStatus { return shedding.Describe(a.output.Slot, a.value) }
+
+// Update applies what has become due, and reports changes as of the protocol time since. Every read
+// calls it first, so a change at a slot boundary is visible from the boundary on, however late the process wakes.
+func (a *Actuation) Update(since time.Duration, standing Standing) {
+	ctx, at := a.ctx, a.ctx.ConvertToMonotonic(since)
+	// A process that was paused reports when its flags really fell.
+	if end := min(a.currentUntil, standing.LeaseEnd); a.reported.Valid && end < at-time.Millisecond {
+		lapsed := a.reported
+		lapsed.Valid, lapsed.Armed = false, standing.LeaseEnd > at
+		a.report(end, lapsed)
+	}
+	hasApplied := a.applyNewest(since)
+	output := a.Read(ctx.Slot, standing)
+	if output.Valid && (hasApplied || a.currentSlot != ctx.Slot) {
+		a.currentSlot, a.currentUntil = ctx.Slot, ctx.ConvertToMonotonic((ctx.Slot + 1).GetStart())
+		ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: a.currentUntil})
+	} else if !output.Valid && a.currentSlot != 0 {
+		if a.currentSlot = 0; a.currentUntil > at {
+			a.currentUntil = at
+			ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: at})
+		}
+	}
+	a.report(at, output)
+}
+
+func (a *Actuation) report(at time.Duration, output model.Actuation) {
+	if last := &a.reported; !a.hasReported || last.Kilowatts != output.Kilowatts || last.Armed != output.Armed || last.Valid != output.Valid {
+		a.hasReported, a.reported = true, output
+		a.ctx.Emit(model.Event{Kind: model.EventOutputChanged, At: at, Slot: output.Slot, Output: output})
+	}
+}
+
+// GetCurrentUntil returns the monotonic time until which the output was last found valid.
+func (a *Actuation) GetCurrentUntil() time.Duration { return a.currentUntil }

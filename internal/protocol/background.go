@@ -1,0 +1,114 @@
+package protocol
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/health"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// This file routes what is not on a slot's critical path.
+
+// poll is a request for the controller's acknowledgement.
+type poll struct {
+	from  model.NodeID
+	entry *ledger.Entry
+}
+
+func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Horizon:
+		e.log.Guard.RaiseHorizon(m.Slot)
+	case *wire.Probe:
+		e.clock.HandleProbe(from, m)
+	case *wire.ProbeReply:
+		e.clock.HandleProbeReply(from, m)
+	case *wire.LinkTest:
+		e.linkMeter.HandleTest(from, m)
+	case *wire.Fetch:
+		e.catchUp.SendHistory(from, m.Last, m.Count)
+	case *wire.Batch:
+		for _, slot := range e.catchUp.HandleBatch(from, m) {
+			e.recovery.FinishSlot(slot)
+			if e.ledger.IsInWindow(slot) {
+				e.finishSlot(slot)
+			}
+		}
+	case *wire.Recover:
+		e.recovery.HandleRequest(from, m)
+	case *wire.RecoverReply:
+		e.recovery.HandleReply(from, m)
+	}
+}
+
+// adoptClockReading does what a new frame or floor allows.
+func (e *Engine) adoptClockReading() {
+	e.clock.HasNews = false
+	if e.clock.Origin != 0 {
+		e.catchUp.ExtendHistory(e.clock.Origin)
+	}
+	// The history must cover the votes of an earlier run, so that their slots get recovered.
+	if e.log.Acceptor != nil && e.log.Guard.HasFloor() {
+		if slots := e.log.Acceptor.ListSlots(); len(slots) > 0 {
+			e.catchUp.ExtendHistory(slots[0])
+		}
+	}
+	// A frame can change the protocol's time.
+	e.observeTime(e.ctx.Instant)
+	e.lease.Renew()
+	e.hasOutputNews = true
+}
+
+// resolveRoster reports whether the roster of a decided slot has just become known.
+func (e *Engine) resolveRoster(entry *ledger.Entry) bool {
+	previous, previousSlot := e.ledger.GetNewestRoster()
+	if !e.ledger.ResolveRoster(entry) {
+		return false
+	}
+	if entry.GetSlot() > previousSlot {
+		for _, id := range e.certifier.Flaps.Observe(entry.GetSlot(), previous, entry.Roster) {
+			e.peers.Report(id, health.ProblemFlapping)
+		}
+		if previous.Lists(e.ctx.ID) && !entry.Roster.Lists(e.ctx.ID) && previousSlot == entry.GetSlot()-1 && e.clock.HasBeenUpFor(model.SlotDuration*8) {
+			e.linkMeter.RequestMeasurement(true)
+		}
+	}
+	return true
+}
+
+// observeArrival compares a new decision's arrival with the schedule, and fetches what a returning controller has missed.
+func (e *Engine) observeArrival(entry *ledger.Entry) {
+	slot, layout := entry.GetSlot(), e.ledger.GetLayout(entry.GetSlot())
+	if entry.Record.Round == 2 {
+		lateness := e.ctx.Now - slot.GetStart() - layout.Timing.Announce - layout.GetPosition(e.ctx.ID).Arrival
+		if entry.IsSteady && layout.Timing.HasSlack {
+			lateness -= layout.Timing.Hop + layout.Timing.Hop/2
+		}
+		e.linkMeter.ObserveDecision(slot, lateness)
+	}
+	if e.acknowledger.IsReturning(entry) && !e.ledger.Load(slot-1).IsDecided {
+		e.catchUp.FetchRecent(slot)
+	}
+}
+
+func (e *Engine) answerPoll(request poll) {
+	slot, layout := request.entry.GetSlot(), e.ledger.GetLayout(request.entry.GetSlot())
+	if request.from == e.ledger.GetOccupant(slot, layout, layout.GetPosition(e.ctx.ID).Parent) {
+		e.linkMeter.ObservePoll(slot)
+	}
+	e.acknowledger.AnswerPoll(request.from, request.entry)
+}
+
+// getCondition returns the reasons for which the roster should keep roles away from this controller.
+func (e *Engine) getCondition() roster.Condition {
+	condition := roster.Condition{Slowdown: e.linkMeter.GetSlowdown()}
+	for index, isPresent := range []bool{
+		e.linkMeter.IsLossy(), e.log.GetSlowSync(e.ctx.Instant.Monotonic) > 0, e.log.Failure != nil, e.clock.GetFrame().Refutes(e.ctx.Instant, e.clock.GetBound()),
+	} {
+		if isPresent {
+			condition.Defects |= 1 << index
+		}
+	}
+	return condition
+}

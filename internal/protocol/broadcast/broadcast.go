@@ -1,0 +1,200 @@
+// Package broadcast passes each slot's decision and verdict down the relay tree.
+// One rule repairs both: a controller that lacks one when it is overdue asks two peers.
+package broadcast
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// The timers of the repairs have the kinds of their items.
+const timerVerdictDeadline = step.TimerKind(wire.ItemCount)
+
+type slotState struct {
+	// isHead is set once the controller has sent the decision to group.
+	isHead bool
+	group  int
+	// forwardedTo is the layout along which the decision was last forwarded.
+	forwardedTo *overlay.Layout
+	// sender is where the decision came from.
+	sender model.NodeID
+	// verdict is the best one received. candidate merges what the certifiers offered to this head, and issued is what it has sent.
+	verdict, issued *wire.Verdict
+	candidate       wire.Verdict
+	repairs         [wire.ItemCount]repair
+}
+
+// Broadcast belongs to one controller.
+type Broadcast struct {
+	step.Timers
+	ctx      *step.Context
+	ledger   *ledger.Ledger
+	slots    step.SlotStates[slotState]
+	backoffs [wire.ItemCount]backoff
+}
+
+// New returns a broadcast that has forwarded nothing.
+func New(ctx *step.Context, slots *ledger.Ledger) *Broadcast {
+	return &Broadcast{ctx: ctx, ledger: slots}
+}
+
+// StartSlot schedules the repair of the new slot's decision.
+func (b *Broadcast) StartSlot() {
+	slot := b.ctx.Slot
+	if b.slots.Retain(b.ledger.IsActive); b.ledger.IsStalled() || b.ledger.Load(slot).HasValue() {
+		return
+	}
+	layout := b.ledger.GetLayout(slot)
+	dueAt := slot.GetStart() + layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
+	if previous := b.ledger.GetPredecessor(slot); layout.Timing.HasSlack && b.ledger.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
+		dueAt += layout.Timing.Hop + 2*overlay.SkewAllowance
+	}
+	b.scheduleRepair(slot, wire.ItemDecision, dueAt)
+}
+
+// HandleTimer runs a timer that is due.
+func (b *Broadcast) HandleTimer(timer step.Timer) {
+	switch {
+	case !b.ledger.IsActive(timer.Slot):
+	case timer.Kind == timerVerdictDeadline:
+		b.issueVerdict(timer.Slot, b.slots.Get(timer.Slot))
+	default:
+		b.pull(timer.Slot, wire.Item(timer.Kind))
+	}
+}
+
+// GetGroup returns the group of which the controller is the head in slot, or -1.
+func (b *Broadcast) GetGroup(slot model.Slot) int {
+	if state := b.slots.Get(slot); state.isHead {
+		return state.group
+	}
+	return -1
+}
+
+// BuildDecide returns the decision of entry, whose value must be known.
+func BuildDecide(entry *ledger.Entry) *wire.Decide {
+	return &wire.Decide{Slot: entry.GetSlot(), Hops: entry.GetNextHops(), Value: entry.Value, Round: entry.Record.Round, IsTimely: entry.IsTimely, IsSteady: entry.IsSteady}
+}
+
+// describeRoster returns the slot's roster as a change of the previous slot's, or nil if a holder of that needs none.
+func (b *Broadcast) describeRoster(entry *ledger.Entry) *wire.Roster {
+	source := b.ledger.FindRoundSource(entry.GetSlot())
+	switch {
+	case entry.Roster == nil || entry.Roster.GetName().IsInitial():
+		return nil
+	case source == nil:
+		return ledger.DescribeRoster(entry.Roster, nil)
+	case source.Roster.ID == entry.Roster.ID:
+		return nil
+	default:
+		return ledger.DescribeRoster(entry.Roster, source.Roster)
+	}
+}
+
+// sendDecision sends the decision with its roster. A roster that would delay the tree by more than half a hop follows separately.
+func (b *Broadcast) sendDecision(entry *ledger.Entry, layout *overlay.Layout, receivers []model.NodeID) {
+	if len(receivers) == 0 {
+		return
+	}
+	class, members, decide := b.ledger.GetClass(entry.GetSlot()), b.describeRoster(entry), BuildDecide(entry)
+	if members != nil && layout.Timing.GetSpreadDelay(wire.MeasureBody(b.ctx.Slot, members)) <= layout.Timing.Hop/2 {
+		for _, id := range receivers {
+			b.ctx.Send(id, class, members)
+			b.ctx.Send(id, class, decide)
+		}
+		return
+	}
+	if b.ctx.SendToAll(receivers, class, decide); members != nil {
+		b.ctx.CloseBundles()
+		b.ctx.SendToAll(receivers, class, members)
+	}
+}
+
+// listReceivers returns the occupants of positions that a decision is sent to. A steady slot has time for repairs, and needs no copies.
+func listReceivers(entry *ledger.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
+	for _, index := range layout.Positions[sender].Receivers {
+		id, position := layout.GetOccupant(index), &layout.Positions[index]
+		if position.Parent == sender || layout.Roster.Lists(id) && (position.IsSlow || !entry.IsSteady || !layout.Timing.HasSlack) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Announce starts the broadcast of a decision that this controller has found, as the receiver with index in its round.
+func (b *Broadcast) Announce(entry *ledger.Entry, index int) {
+	slot, layout, state := entry.GetSlot(), b.ledger.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
+	heads := b.ledger.GetRoles(slot).Heads
+	var receivers []model.NodeID
+	switch {
+	case entry.Record.Round > 2:
+		// The heads may be dead, so each announcer also takes a share of the level below them.
+		receivers = slices.Clone(heads)
+		for _, head := range layout.Heads {
+			for rank, child := range layout.Positions[head].Children {
+				if (head+rank)%consensus.CoordinatorsPerRound == index {
+					receivers = append(receivers, layout.GetOccupant(child))
+				}
+			}
+		}
+	case entry.IsSteady && layout.Timing.HasSlack:
+		// Only the coordinators of round 2 got votes. Each other head hears from two of them.
+		for group := consensus.CoordinatorsPerRound; group < len(heads); group++ {
+			if group%consensus.CoordinatorsPerRound != index {
+				receivers = append(receivers, heads[group])
+			}
+		}
+	}
+	if entry.Record.Round <= 2 && index < len(layout.Heads) {
+		state.isHead, state.group = true, index
+	}
+	b.sendDecision(entry, layout, receivers)
+}
+
+// Forward passes on a decision that is new, that has turned out to be timely, or whose roster has just arrived. A decision
+// does not wait for its roster: it first takes the previous roster's tree, which is nearly the same.
+func (b *Broadcast) Forward(from model.NodeID, entry *ledger.Entry) {
+	slot, layout, state := entry.GetSlot(), b.ledger.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
+	if state.forwardedTo == nil {
+		state.sender = from
+		b.finishRepair(slot, wire.ItemDecision)
+		if group := slices.Index(b.ledger.GetRoles(slot).Heads, b.ctx.ID); group >= 0 && !state.isHead {
+			state.isHead, state.group = true, group
+		}
+	}
+	state.forwardedTo = layout
+	var receivers []model.NodeID
+	if state.isHead {
+		state.group %= len(layout.Heads)
+		if layout.Timing.FeedsCoordinators {
+			coordinators := b.ledger.GetRoles(slot + 1).Coordinators
+			receivers = append(receivers, coordinators[2*state.group%len(coordinators)], coordinators[(2*state.group+1)%len(coordinators)])
+		}
+		receivers = append(receivers, listReceivers(entry, layout, layout.Heads[state.group])...)
+	}
+	b.sendDecision(entry, layout, append(receivers, listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...))
+	b.serveSubscribers(slot, wire.ItemDecision)
+	b.scheduleRosterRepair(entry, layout)
+	b.awaitVerdict(entry, layout, state)
+}
+
+// scheduleRosterRepair asks for a missing roster: at once if no change of a known one can define it, and else once it is overdue.
+func (b *Broadcast) scheduleRosterRepair(entry *ledger.Entry, layout *overlay.Layout) {
+	slot, delay := entry.GetSlot(), time.Duration(0)
+	if entry.Roster != nil {
+		b.finishRepair(slot, wire.ItemRoster)
+		b.serveSubscribers(slot, wire.ItemRoster)
+		return
+	}
+	if b.ledger.GetDecidedRoster(slot-1) != nil && b.slots.Get(slot).sender != b.ctx.ID {
+		delay = layout.Timing.Spread + layout.Timing.Hop
+	}
+	b.scheduleRepair(slot, wire.ItemRoster, b.ctx.Now+delay)
+}

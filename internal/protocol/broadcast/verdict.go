@@ -1,0 +1,84 @@
+package broadcast
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// Each decided slot has one verdict: the newest certificate, or that there is none. So a
+// controller that lacks it has lost a datagram, and need not guess whether a certificate exists.
+
+// awaitVerdict schedules the head's verdict, and the repair of the controller's own.
+func (b *Broadcast) awaitVerdict(entry *ledger.Entry, layout *overlay.Layout, state *slotState) {
+	slot, timing := entry.GetSlot(), &layout.Timing
+	if state.isHead && state.issued == nil {
+		deadline := timing.GetVerdictEnd(entry.GetDueSlot()) + timing.Hop + overlay.SkewAllowance
+		// The verdict of a steady slot holds the previous slot's certificate, and shares the decision's datagram.
+		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady || deadline <= b.ctx.Now || state.candidate.Certificate.Anchor == slot {
+			b.issueVerdict(slot, state)
+		}
+	}
+	if state.verdict == nil && b.ctx.Slot < entry.GetDueSlot() {
+		b.scheduleRepair(slot, wire.ItemVerdict, max(entry.GetDueSlot().GetStart()-timing.GetVerdictRepair(layout.GetPosition(b.ctx.ID)), b.ctx.Now+timing.Spread))
+	}
+}
+
+// HandleCandidate takes what a certifier offers to this controller as a head of an active slot.
+func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
+	slot, state := offered.Slot, b.slots.Get(offered.Slot)
+	candidate := &state.candidate
+	for _, total := range offered.Totals {
+		index := slices.IndexFunc(candidate.Totals, func(other wire.Total) bool { return other.Slot == total.Slot })
+		if index < 0 && len(candidate.Totals) < wire.MaxTotals {
+			candidate.Totals = append(candidate.Totals, total)
+		} else if index >= 0 && total.Counts.Datagrams > candidate.Totals[index].Counts.Datagrams {
+			candidate.Totals[index] = total
+		}
+	}
+	if offered.Certificate.Anchor <= candidate.Certificate.Anchor {
+		return
+	}
+	candidate.Certificate = offered.Certificate
+	entry := b.ledger.FindDecided(slot)
+	if !state.isHead || entry == nil {
+		return
+	}
+	// A certificate that just missed this head's deadline can have met that of another.
+	isInTime := b.ctx.Now+b.ledger.GetLayout(slot).Timing.VerdictSpread < entry.GetDueSlot().GetStart()
+	if state.issued == nil && candidate.Certificate.Anchor == slot || state.issued != nil && isInTime && !entry.IsSteady {
+		b.issueVerdict(slot, state)
+	}
+}
+
+func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
+	b.CancelTimer(timerVerdictDeadline, slot)
+	layout := b.ledger.GetLayout(slot)
+	state.issued = &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
+	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], state.issued)
+}
+
+func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict) {
+	for _, child := range layout.Positions[sender].Receivers {
+		if layout.Positions[child].Parent == sender {
+			b.ctx.Send(layout.GetOccupant(child), b.ledger.GetClass(verdict.Slot), verdict)
+		}
+	}
+}
+
+// HandleVerdict forwards the verdict of an active slot, and reports whether it says more than the one held.
+func (b *Broadcast) HandleVerdict(verdict *wire.Verdict) (isNew bool) {
+	slot, state := verdict.Slot, b.slots.Get(verdict.Slot)
+	if state.verdict != nil && verdict.Certificate.Anchor <= state.verdict.Certificate.Anchor {
+		return false
+	}
+	state.verdict = verdict
+	b.finishRepair(slot, wire.ItemVerdict)
+	layout := b.ledger.GetLayout(slot)
+	b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict)
+	b.serveSubscribers(slot, wire.ItemVerdict)
+	return true
+}

@@ -1,0 +1,194 @@
+package protocol
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/health"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// Each call appends its results to effects.
+
+// undeliveredSlots is for how many slots in a row a controller is unlisted before it refuses proposals.
+const undeliveredSlots = 4
+
+// HandleDatagram processes one UDP payload, and does not retain it. It returns the sender of an authentic, fresh datagram.
+func (e *Engine) HandleDatagram(now model.Instant, payload []byte, effects *Effects) (sender model.NodeID, isAuthentic bool) {
+	defer e.beginCall(now, effects).endCall()
+	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
+	for _, message := range received.Messages {
+		if _, isDecide := message.(*wire.Decide); isDecide {
+			e.clock.ObserveTimestamp(received.SentAt)
+		}
+		e.dispatch(received.Sender, message)
+	}
+	return received.Sender, isAuthentic
+}
+
+// HandleTimer runs the timers that are due. It may be called at any time. After a pause, the caller hands over the queued datagrams first.
+func (e *Engine) HandleTimer(now model.Instant, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	for due, at := e.findEarliestTimer(); at <= e.ctx.Now; due, at = e.findEarliestTimer() {
+		due.handle(due.PopTimer())
+		e.hasOutputNews = e.hasOutputNews || due.Timers == &e.marker.Timers || due.Timers == &e.lease.Timers
+		e.settle()
+	}
+}
+
+// ObserveClock crosses a slot boundary that has passed, and runs no other timer.
+// It precedes each read, so that the output changes at the boundary itself.
+func (e *Engine) ObserveClock(now model.Instant, effects *Effects) {
+	e.beginCall(now, effects).endCall()
+}
+
+// HandleSync confirms the writes up to an Effects.SyncSequence.
+func (e *Engine) HandleSync(now model.Instant, sequence uint64, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	e.log.HandleSync(sequence)
+}
+
+// HandleDiskFailure stops voting until HandleDiskRecovery.
+func (e *Engine) HandleDiskFailure(now model.Instant, cause error, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	e.log.HandleFailure(cause)
+}
+
+// HandleDiskRecovery resumes voting, once the vote log can be written again.
+func (e *Engine) HandleDiskRecovery(now model.Instant, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	e.log.HandleRecovery()
+	e.catchUp.Rescan()
+}
+
+// HandleCorruption reports that synced history was found corrupt. The engine refills it from peers.
+func (e *Engine) HandleCorruption() {
+	e.log.CorruptThrough = max(e.log.CorruptThrough, e.ctx.Slot)
+	e.catchUp.Rescan()
+}
+
+// checkDeliverable returns an error that wraps model.ErrUndeliverable unless the controller knows the time and reaches the others.
+func (e *Engine) checkDeliverable() error {
+	if !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.ledger.IsStalled() && !e.clock.HasRecentReply() {
+		return fmt.Errorf("%w: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
+	}
+	_, newestSlot := e.ledger.GetNewestRoster()
+	for slot := newestSlot; slot > newestSlot-undeliveredSlots-e.ledger.GetActionDelay(); slot-- {
+		if members := e.ledger.GetDecidedRoster(slot); members == nil || members.Lists(e.ctx.ID) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: %s", model.ErrUndeliverable, reasonUnlisted)
+}
+
+// SetProposal replaces a source's proposal from the next cut-off.
+func (e *Engine) SetProposal(now model.Instant, request model.ProposalRequest, effects *Effects) (first, last model.Slot, err error) {
+	defer e.beginCall(now, effects).endCall()
+	if err := e.checkDeliverable(); err != nil {
+		return 0, 0, err
+	}
+	return e.collection.SetProposal(request)
+}
+
+// WithdrawProposal ends a source's proposal and holds from the next cut-off, and returns the last slot for which one can stand.
+func (e *Engine) WithdrawProposal(now model.Instant, source model.Source, effects *Effects) model.Slot {
+	defer e.beginCall(now, effects).endCall()
+	return e.collection.WithdrawProposal(source)
+}
+
+// SubmitCommand starts an operator's command. EventCommandDone reports its end under the returned ID.
+func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects *Effects) (uint64, error) {
+	defer e.beginCall(now, effects).endCall()
+	if err := e.checkDeliverable(); err != nil {
+		return 0, err
+	}
+	return e.collection.SubmitCommand(command)
+}
+
+// GetNextWake returns the monotonic time of the next HandleTimer call. Any call can change it.
+func (e *Engine) GetNextWake() time.Duration {
+	if e.ctx.Slot == 0 {
+		return e.ctx.Instant.Monotonic
+	}
+	return e.ctx.ConvertToMonotonic(max(min(e.nextDue, (e.ctx.Slot+1).GetStart()), e.ctx.Now))
+}
+
+func (e *Engine) findEarliestTimer() (earliest *timed, at time.Duration) {
+	at = model.Never
+	for index := range e.timed {
+		if due := e.timed[index].GetNextDue(); due < at {
+			earliest, at = &e.timed[index], due
+		}
+	}
+	return earliest, at
+}
+
+func (e *Engine) beginCall(now model.Instant, effects *Effects) *Engine {
+	e.ctx.Effects = effects
+	e.observeTime(now)
+	return e
+}
+
+// observeTime advances the protocol's time, and starts the slot that it has entered.
+func (e *Engine) observeTime(now model.Instant) {
+	ctx := &e.ctx
+	previous, elapsed, wasLive := ctx.Now, now.Monotonic-ctx.Instant.Monotonic, e.lease.IsLiveAt(ctx.Instant)
+	ctx.Instant, ctx.Now = now, e.clock.GetProtocolTime(now)
+	slot, step := model.GetSlot(ctx.Now), (ctx.Now - previous - elapsed).Abs()
+	// A small step back across a boundary leaves the slot as it is.
+	hasGoneBack := slot < ctx.Slot-1
+	if hasGoneBack {
+		e.log.Guard.ExcludeThrough(ctx.Slot + 1)
+	}
+	if ctx.Slot == 0 || hasGoneBack || step > model.SlotDuration {
+		for _, component := range e.timed {
+			component.ClearTimers()
+		}
+		e.transport.InvalidateCounts(ctx.Slot, slot)
+	}
+	e.lease.Update()
+	e.hasOutputNews = e.hasOutputNews || wasLive != e.lease.IsLiveAt(now)
+	if slot > ctx.Slot || hasGoneBack {
+		// After a step, the instant at which the clock passed the boundary is unknown.
+		enteredAt := ctx.Now
+		if step < time.Millisecond {
+			enteredAt = max(slot.GetStart(), ctx.Now-elapsed)
+		}
+		e.startSlot(slot, enteredAt)
+		e.settle()
+	}
+}
+
+// settle does the work that the last input has left: messages to the controller itself, and what waits for the end of a datagram.
+func (e *Engine) settle() {
+	for {
+		switch {
+		case len(e.coordinator.Announcements) > 0:
+			e.announceDecisions()
+		case len(e.ctx.Loopback) > 0:
+			message := e.ctx.Loopback[0]
+			e.ctx.Loopback = e.ctx.Loopback[1:]
+			e.dispatch(e.ctx.ID, message)
+		case len(e.unacknowledged)+len(e.polls) > 0:
+			e.acknowledgeDecisions()
+		case e.clock.HasNews:
+			e.adoptClockReading()
+		default:
+			return
+		}
+	}
+}
+
+func (e *Engine) endCall() {
+	e.settle()
+	for _, id := range e.clock.WrongClocks {
+		e.peers.Report(id, health.ProblemClock)
+	}
+	if e.clock.WrongClocks = nil; e.hasOutputNews {
+		e.hasOutputNews = false
+		e.actuation.Update(e.ctx.Now, e.getStanding(e.ctx.Instant))
+	}
+	e.transport.Flush(&e.ctx)
+	_, e.nextDue = e.findEarliestTimer()
+}

@@ -1,0 +1,61 @@
+package catchup
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// SendHistory sends the stored decisions among count slots from last downward, and reports whether there are any.
+func (c *CatchUp) SendHistory(to model.NodeID, last model.Slot, count int) bool {
+	var runs []wire.DecisionRun
+	for slot := last; slot > max(0, last-model.Slot(count)); slot-- {
+		decision, found := c.ledger.History.GetDecision(slot)
+		if !found {
+			continue
+		}
+		if newest := len(runs) - 1; newest >= 0 && runs[newest].Decision == decision && runs[newest].Last-model.Slot(runs[newest].Count) == slot {
+			runs[newest].Count++
+		} else if len(runs) < wire.MaxBatchRuns {
+			runs = append(runs, wire.DecisionRun{Last: slot, Count: 1, Decision: decision})
+		} else {
+			break
+		}
+	}
+	if len(runs) > 0 {
+		c.ctx.Reply(to, budget.Reply, &wire.Batch{Runs: runs})
+	}
+	return len(runs) > 0
+}
+
+// HandleBatch stores past decisions, and returns the slots that are new.
+func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []model.Slot) {
+	for _, run := range batch.Runs {
+		knownCount := len(learned)
+		for slot := run.Last; slot > run.Last-model.Slot(run.Count); slot-- {
+			if c.ledger.LearnOutcome(from, slot, run.Decision) {
+				learned = append(learned, slot)
+			}
+		}
+		if len(learned) == knownCount {
+			continue
+		}
+		for index := range c.gaps {
+			if g := &c.gaps[index]; g.First <= run.Last && run.Last-model.Slot(run.Count) < g.Last {
+				g.attempts, g.retryAt = 0, 0
+			}
+		}
+		// The next fetch needs these records in the history, so it waits for the next call.
+		c.SetTimer(timerFetch, 0, c.ctx.Now+c.ledger.GetTiming().Core.SerializationDelay)
+	}
+	return learned
+}
+
+// FetchRecent asks for the slots before slot whose marks can still be outstanding when a controller returns.
+func (c *CatchUp) FetchRecent(slot model.Slot) {
+	// Two peers, because a controller without the roster cannot tell which are down.
+	peers := slices.Compact([]model.NodeID{c.ledger.ChooseAnyPeer(), c.ledger.ChooseAnyPeer()})
+	c.ctx.SendToAll(peers, budget.CatchUp, &wire.Fetch{Last: slot - 1, Count: wire.MaxBatchRuns})
+}

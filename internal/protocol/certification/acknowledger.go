@@ -1,0 +1,290 @@
+// Package certification proves that every live controller holds a slot's decision: acknowledgements
+// go up the tree, the certifiers turn them into a certificate and the next roster, and each controller marks the slots.
+package certification
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	// maxPartialAcks bounds a collector's acknowledgements in one round, besides the complete one.
+	maxPartialAcks = 2
+	maxEarlyAcks   = 64
+	// maxLostLeaves is how many silent leaves of one parent loss explains. More are probably late.
+	maxLostLeaves = 2
+	// absentSlots is how long a controller has been without marks when it counts as returning.
+	absentSlots = 3
+)
+
+// A controller can collect as a relay and as a head. The timers' kinds are 2*role and 2*role+1.
+const (
+	roleRelay = iota
+	roleHead
+	roleCount
+)
+
+func getAckTimer(role int) step.TimerKind  { return step.TimerKind(2 * role) }
+func getPollTimer(role int) step.TimerKind { return step.TimerKind(2*role + 1) }
+
+// Reporter supplies what an acknowledgement states besides the levels.
+type Reporter struct {
+	// GetSent returns what the controller sent in slot, and false unless that is exact and final.
+	GetSent      func(slot model.Slot) (model.Counts, bool)
+	GetCondition func() roster.Condition
+}
+
+// collector merges the acknowledgements below one position.
+type collector struct {
+	position int
+	tally    *knowledge.Tally
+	// startedAt is when the decision arrived, plus the delay that a large roster adds.
+	startedAt               time.Duration
+	polled                  []int
+	ackCount                int
+	isComplete, isBackedOff bool
+}
+
+// receivedAck is an acknowledgement with its sender.
+type receivedAck struct {
+	from model.NodeID
+	ack  *wire.Ack
+}
+
+type acknowledgerSlot struct {
+	hasStarted bool
+	collectors [roleCount]*collector
+	// early arrived before the slot's layout was known.
+	early []receivedAck
+}
+
+// Acknowledger is a controller's part in the acknowledgement rounds, as a leaf, a relay or a head.
+type Acknowledger struct {
+	step.Timers
+	ctx      *step.Context
+	ledger   *ledger.Ledger
+	marker   *Marker
+	reporter Reporter
+	slots    step.SlotStates[acknowledgerSlot]
+}
+
+// NewAcknowledger returns an acknowledger that states the levels that marker has marked.
+func NewAcknowledger(ctx *step.Context, slots *ledger.Ledger, marker *Marker, reporter Reporter) *Acknowledger {
+	return &Acknowledger{ctx: ctx, ledger: slots, marker: marker, reporter: reporter}
+}
+
+// StartSlot drops old state. A controller whose acknowledgements are too slow to get it listed tells the certifiers of its link directly.
+func (a *Acknowledger) StartSlot() {
+	a.slots.Retain(a.ledger.IsActive)
+	members, _ := a.ledger.GetNewestRoster()
+	if members.Lists(a.ctx.ID) || a.ledger.IsStalled() || (a.ctx.Slot+model.Slot(a.ctx.ID))%2 == 0 {
+		return
+	}
+	ack := &wire.Ack{Anchor: a.ctx.Slot, Statement: knowledge.NewReturningStatement(a.ctx.ID)}
+	if a.addCondition(&ack.Statement, members); len(ack.Requests) > 0 && ack.Requests[0].Slowdown.Exceeds(members.GetSlowdown(a.ctx.ID)) {
+		a.ctx.SendToAll(a.ledger.GetRoles(a.ctx.Slot+1).GetCertifiers(), a.ledger.GetClass(a.ctx.Slot), ack)
+	}
+}
+
+// HandleTimer runs a timer that is due.
+func (a *Acknowledger) HandleTimer(timer step.Timer) {
+	state, entry, role := a.slots.Find(timer.Slot), a.ledger.FindDecided(timer.Slot), int(timer.Kind/2)
+	switch {
+	case state == nil || entry == nil:
+	case timer.Kind == getAckTimer(role):
+		a.sendMerged(entry, state.collectors[role])
+	default:
+		a.pollLeaves(entry, role, state.collectors[role])
+	}
+}
+
+// isCurrent reports whether the round of anchor can still yield a certificate or timely counts.
+func isCurrent(ctx *step.Context, anchor *ledger.Entry) bool {
+	return ctx.Slot <= anchor.GetDueSlot()+1
+}
+
+// StartRound begins the round of a slot whose decision and roster the controller holds. group is its index as a head, or -1.
+func (a *Acknowledger) StartRound(entry *ledger.Entry, group int) {
+	slot, layout, state := entry.GetSlot(), a.ledger.GetLayout(entry.GetSlot()), a.slots.Get(entry.GetSlot())
+	// A controller that cannot use certificates would hold up everyone's deeper marks, so it lets itself be unlisted.
+	if state.hasStarted || !isCurrent(a.ctx, entry) || !a.marker.CanMark() {
+		return
+	}
+	state.hasStarted = true
+	own, index := &wire.Ack{Anchor: slot, Statement: a.buildOwnStatement(entry)}, layout.GetIndex(a.ctx.ID)
+	// Under another schedule, the positions of a merged statement would name the wrong controllers.
+	isNative := a.ledger.IsNative(entry.Roster)
+	if isNative && group >= 0 {
+		neutral := knowledge.NewNeutralStatement()
+		a.startCollector(entry, roleHead, layout.Heads[group], &neutral)
+	}
+	if position := &layout.Positions[index]; position.IsLeaf() || !isNative {
+		parent, class := a.ledger.GetOccupant(slot, layout, position.Parent), a.ledger.GetClass(slot)
+		a.ctx.Reply(parent, class, own)
+		a.ctx.SendCopies(parent, class, own, position.AckCopies)
+	} else {
+		a.startCollector(entry, roleRelay, index, &own.Statement)
+	}
+	for _, early := range state.early {
+		a.HandleAck(early.from, early.ack)
+	}
+	state.early = nil
+}
+
+// getRosterDelay returns how much the roster that came with a decision delays its round.
+func getRosterDelay(slots *ledger.Ledger, entry *ledger.Entry) time.Duration {
+	previous := slots.GetDecidedRoster(entry.GetSlot() - 1)
+	if previous == nil || previous == entry.Roster {
+		return 0
+	}
+	return slots.GetLayout(entry.GetSlot()).Timing.GetSpreadDelay(wire.MeasureBody(entry.GetSlot(), ledger.DescribeRoster(entry.Roster, previous)))
+}
+
+func (a *Acknowledger) startCollector(entry *ledger.Entry, role, index int, own *knowledge.Statement) {
+	layout := a.ledger.GetLayout(entry.GetSlot())
+	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + getRosterDelay(a.ledger, entry)}
+	a.slots.Get(entry.GetSlot()).collectors[role] = started
+	started.tally.Add(index, index+1, own)
+	a.schedulePoll(entry, role, started)
+	a.advance(entry, role, started)
+}
+
+// IsReturning reports whether the controller is back after an absence for which no round waits.
+func (a *Acknowledger) IsReturning(entry *ledger.Entry) bool {
+	slot := entry.GetSlot()
+	return a.ledger.GetDecidedRoster(slot-1) == nil && slot-a.marker.NewestAnchor > absentSlots && (entry.Roster == nil || !entry.Roster.Lists(a.ctx.ID))
+}
+
+func (a *Acknowledger) buildOwnStatement(entry *ledger.Entry) (statement knowledge.Statement) {
+	anchor := entry.GetSlot()
+	// The levels of a controller that has just returned would hold up everyone's marks.
+	if a.IsReturning(entry) {
+		statement = knowledge.NewReturningStatement(a.ctx.ID)
+		a.addCondition(&statement, entry.Roster)
+		statement.Sums = knowledge.Sums{}
+		return statement
+	}
+	for age := range statement.Levels {
+		if held := a.ledger.Load(anchor - model.Slot(age)); held.IsDecided {
+			statement.Levels[age] = min(held.Level+1, uint8(a.ledger.Topology.Cluster.Depth))
+		}
+	}
+	a.addCondition(&statement, entry.Roster)
+	sent, isExact := a.reporter.GetSent(anchor - 1)
+	if !isExact {
+		statement.Sums, statement.Uncounted = knowledge.Sums{}, []uint16{0}
+		return statement
+	}
+	previous := a.ledger.Load(anchor - 1)
+	statement.Counts = sent
+	statement.Counts.Rounds, statement.Counts.Hops = previous.Record.Round, previous.Hops
+	return statement
+}
+
+// addCondition adds the request and the vote by which members would come to agree with what the controller measures.
+func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *roster.Roster) {
+	if members == nil {
+		return
+	}
+	measured := a.reporter.GetCondition()
+	if request, isNeeded := members.GetRequest(a.ctx.ID, measured, a.ledger.Topology.Cluster.GetSize()); isNeeded {
+		statement.Requests = roster.Entries{{ID: a.ctx.ID, Condition: request}}
+	}
+	if len(statement.Returning) > 0 {
+		return
+	}
+	if measured.Slowdown.Exceeds(members.Network) {
+		statement.Slower = roster.NewVote(measured.Slowdown)
+	} else if members.Network.Exceeds(measured.Slowdown) {
+		statement.Faster = roster.NewVote(measured.Slowdown)
+	}
+}
+
+// AnswerPoll states what the controller can: about its subtree if it is a relay, and else about itself.
+func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *ledger.Entry) {
+	if !a.marker.CanMark() {
+		return
+	}
+	ack := &wire.Ack{Anchor: entry.GetSlot()}
+	if relay := a.slots.Get(entry.GetSlot()).collectors[roleRelay]; relay != nil {
+		ack.ForSubtree, ack.Statement = true, relay.tally.Merge()
+	} else {
+		ack.Statement = a.buildOwnStatement(entry)
+	}
+	a.ctx.Reply(to, a.ledger.GetClass(entry.GetSlot()), ack)
+}
+
+// getRange returns the positions [first, end) that an acknowledgement is about.
+func getRange(layout *overlay.Layout, from model.NodeID, ack *wire.Ack) (first, end int) {
+	switch first = layout.GetIndex(from); {
+	case ack.ForGroup && ack.Group >= len(layout.Heads):
+		return -1, 0
+	case ack.ForGroup:
+		first = layout.Heads[ack.Group]
+	case !ack.ForSubtree:
+		return first, first + 1
+	}
+	return first, layout.Positions[first].End
+}
+
+// HandleAck takes an acknowledgement for an active anchor. Only those of children count, so that the statements stay disjoint.
+func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
+	state := a.slots.Get(ack.Anchor)
+	if !state.hasStarted {
+		if len(state.early) < maxEarlyAcks {
+			state.early = append(state.early, receivedAck{from, ack})
+		}
+		return
+	}
+	entry, layout := a.ledger.Load(ack.Anchor), a.ledger.GetLayout(ack.Anchor)
+	first, end := getRange(layout, from, ack)
+	for role, target := range state.collectors {
+		if target != nil && !ack.ForGroup && layout.Positions[first].Parent == target.position && target.tally.Add(first, end, &ack.Statement) {
+			a.advance(entry, role, target)
+		}
+	}
+}
+
+// advance acknowledges as soon as every listed controller below has, and otherwise at the deadline. Stragglers are reported in batches.
+func (a *Acknowledger) advance(entry *ledger.Entry, role int, source *collector) {
+	slot, layout := entry.GetSlot(), a.ledger.GetLayout(entry.GetSlot())
+	switch {
+	case !source.isComplete && !source.tally.IsMissing(func(index int) bool { return layout.Roster.Lists(layout.GetOccupant(index)) }):
+		source.isComplete = true
+		a.CancelTimer(getAckTimer(role), slot)
+		a.CancelTimer(getPollTimer(role), slot)
+		a.sendMerged(entry, source)
+	case source.ackCount < maxPartialAcks+1 && (source.isComplete || source.ackCount < maxPartialAcks) && !a.HasTimer(getAckTimer(role), slot):
+		a.SetTimer(getAckTimer(role), slot, max(source.startedAt+layout.Positions[source.position].AckTimeout, a.ctx.Now+layout.Timing.Hop/2))
+	}
+}
+
+// sendMerged acknowledges to the parent. The first acknowledgement answers the parent's Decide.
+func (a *Acknowledger) sendMerged(entry *ledger.Entry, source *collector) {
+	slot, layout, class := entry.GetSlot(), a.ledger.GetLayout(entry.GetSlot()), a.ledger.GetClass(entry.GetSlot())
+	position := &layout.Positions[source.position]
+	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: source.tally.Merge()}
+	switch source.ackCount++; {
+	case position.IsHead():
+		ack.Group = position.Group
+		a.ctx.SendToAll(a.ledger.GetRoles(slot+1).GetCertifiers(), class, ack)
+	case source.ackCount == 1:
+		a.ctx.Reply(a.ledger.GetOccupant(slot, layout, position.Parent), class, ack)
+	default:
+		a.ctx.Send(a.ledger.GetOccupant(slot, layout, position.Parent), class, ack)
+	}
+}
+
+func buildPoll(entry *ledger.Entry) *wire.Decide {
+	poll := broadcast.BuildDecide(entry)
+	poll.IsPoll = true
+	return poll
+}

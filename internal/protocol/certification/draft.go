@@ -1,0 +1,117 @@
+package certification
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	// maxPostponements is how many slots a draft waits while more controllers are missing than crashes explain.
+	maxPostponements = 2
+	// maxRosterAge is the age at which an unchanged roster gets a new ID, which keeps the ID short on the wire.
+	maxRosterAge = 4000
+)
+
+// drafting is a certifier's one draft of a later slot's roster.
+type drafting struct {
+	// target is the slot for which it drafts.
+	target        model.Slot
+	postponements int
+	// draft is nil until the certifier has drafted. It is sent only if it changes the roster, or contradicts another's.
+	draft   *roster.Roster
+	hasSent bool
+	// rivalMissing is the most controllers that another certifier's draft leaves out.
+	rivalMissing int
+}
+
+// scheduleDraft drafts for the first slot whose coordinators the draft can reach from earliest on, as late as helps.
+func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) {
+	timing := &round.layout.Timing
+	// A contradicting draft takes a second hop, and both must precede the earliest proposal.
+	offset := timing.Collect*3/4 - 2*timing.Hop - overlay.SkewAllowance
+	round.target = max(round.anchor.GetSlot(), model.GetSlot(max(earliest, c.ctx.Now)-offset)) + 1
+	useful := max(earliest+time.Duration(2*timing.RepairAttempts)*timing.RoundTrip, timing.GetVerdictEnd(round.anchor.GetDueSlot()))
+	c.SetTimer(timerDraft, round.anchor.GetSlot(), min(round.target.GetStart()+offset, useful))
+}
+
+// getEvidence classifies a missing controller. It is silent early if a tolerated pause, begun when
+// its parent last expected it, ends before the verdict of the target slot would count it out.
+func (c *Certifier) getEvidence(round *certifierSlot, id model.NodeID) roster.Evidence {
+	index, timing := round.layout.GetIndex(id), &round.layout.Timing
+	position := &round.layout.Positions[index]
+	silentSince := round.announcedAt + position.Arrival + position.AckTimeout
+	if position.IsLeaf() && position.AckCopies == 0 {
+		silentSince += 2 * position.Hop
+	}
+	isPolled := round.polls[index].count > 0 && c.ctx.Now >= round.polls[index].firstAt+2*position.Hop
+	if !round.hasParentReported(index) {
+		if silentSince = round.polls[index].firstAt + position.Hop; !isPolled {
+			return roster.EvidenceNone
+		}
+	}
+	if silentSince+model.ToleratedPause+position.Hop <= timing.GetVerdictEnd(round.target+round.anchor.GetDueSlot()-round.anchor.GetSlot()) {
+		return roster.EvidenceSilentEarly
+	}
+	return roster.EvidenceSilent
+}
+
+// draftRoster derives a roster from the newest one and what the round has shown.
+func (c *Certifier) draftRoster(round *certifierSlot) {
+	slot, cluster := round.anchor.GetSlot(), &c.ledger.Topology.Cluster
+	base, _ := c.ledger.GetNewestRoster()
+	// The guard keeps a restarted certifier from giving one ID to a second roster.
+	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.ledger.IsNative(base) {
+		return
+	}
+	statement := round.tally.Merge()
+	observation := roster.Observation{
+		Missing:     slices.DeleteFunc(round.listOccupants(round.tally.ListMissing()), statement.Returning.Contains),
+		GetEvidence: func(id model.NodeID) roster.Evidence { return c.getEvidence(round, id) },
+		Requests:    statement.Requests, Slower: statement.Slower, Faster: statement.Faster, Damped: c.Flaps.ListDamped(),
+	}
+	// A later round has listed these again.
+	observation.Missing = slices.DeleteFunc(observation.Missing, func(id model.NodeID) bool { return base.Lists(id) && !round.anchor.Roster.Lists(id) })
+	isOverloaded := len(observation.Missing)-base.CountMissing() > max(cluster.MaxFaults, 1)
+	if isOverloaded && round.postponements < maxPostponements && observation.GetNetworkSlowdown(base.Network, cluster.GetSize()) == base.Network {
+		round.postponements++
+		c.scheduleDraft(round, c.ctx.Now+model.SlotDuration/2)
+		return
+	}
+	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
+	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.ledger.Topology.GetTree(slot, draft).Timing.ActionDelay}
+	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
+	draft.ID, round.draft = name.GetID(), draft
+	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback
+	if !draft.HasSameContent(base) || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.rivalMissing > draft.CountMissing() {
+		c.sendDraft(round)
+	}
+}
+
+func (c *Certifier) sendDraft(round *certifierSlot) {
+	round.hasSent = true
+	// The coordinators of a later slot than the next may lack the newest roster, but they hold the anchor's.
+	members, class := ledger.DescribeRoster(round.draft, round.anchor.Roster), c.ledger.GetClass(round.target)
+	draft := &wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID}
+	receivers := c.ledger.GetRoles(round.target).Coordinators
+	for _, id := range roster.NewSet(slices.Concat(receivers, c.ledger.GetRoles(draft.Anchor+1).GetCertifiers())) {
+		c.ctx.Send(id, class, members)
+		c.ctx.Send(id, class, draft)
+	}
+}
+
+// HandleDraft contradicts another certifier's draft that leaves out controllers from which this one has heard.
+func (c *Certifier) HandleDraft(draft *wire.Draft) {
+	round, rival := c.slots.Find(draft.Anchor), c.ledger.FindRoster(draft.ID)
+	if round == nil || rival == nil {
+		return
+	}
+	if round.rivalMissing = max(round.rivalMissing, rival.CountMissing()); round.draft != nil && !round.hasSent && round.rivalMissing > round.draft.CountMissing() {
+		c.sendDraft(round)
+	}
+}

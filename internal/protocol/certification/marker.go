@@ -1,0 +1,84 @@
+package certification
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/lease"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const timerNotBefore step.TimerKind = 0
+
+type markerSlot struct {
+	// pending is a verdict whose certificate was not used yet.
+	pending *wire.Verdict
+}
+
+// Marker marks slots by the certificates that arrive.
+type Marker struct {
+	step.Timers
+	// NewestAnchor is that of the newest certificate used.
+	NewestAnchor model.Slot
+
+	ctx    *step.Context
+	ledger *ledger.Ledger
+	frame  *clock.Frame
+	slots  step.SlotStates[markerSlot]
+}
+
+// NewMarker returns a marker that reads the committee's time from frame.
+func NewMarker(ctx *step.Context, slots *ledger.Ledger, frame *clock.Frame) *Marker {
+	return &Marker{ctx: ctx, ledger: slots, frame: frame}
+}
+
+// CanMark reports whether the controller knows the committee's time. Its own clock may be wrong.
+func (m *Marker) CanMark() bool {
+	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < 2*model.SlotDuration
+}
+
+// StartSlot drops old state.
+func (m *Marker) StartSlot() { m.slots.Retain(m.ledger.IsActive) }
+
+// HandleTimer runs a timer that is due.
+func (m *Marker) HandleTimer(timer step.Timer) { m.UsePending(timer.Slot) }
+
+// HandleVerdict takes the verdict of an active slot.
+func (m *Marker) HandleVerdict(verdict *wire.Verdict) {
+	m.slots.Get(verdict.Slot).pending = verdict
+	m.UsePending(verdict.Slot)
+}
+
+// UsePending marks the slots that the verdict of slot covers, once the controller holds what
+// it refers to, and every controller that it counts out is certain to be without a lease.
+func (m *Marker) UsePending(slot model.Slot) {
+	state := m.slots.Find(slot)
+	if state == nil || state.pending == nil {
+		return
+	}
+	for index := range state.pending.Totals {
+		m.ledger.RecordTotal(&state.pending.Totals[index])
+	}
+	certificate, monotonic := &state.pending.Certificate, m.ctx.Instant.Monotonic
+	entry, anchor := m.ledger.FindDecided(slot), m.ledger.FindDecided(certificate.Anchor)
+	if entry == nil || !entry.HasValue() || anchor == nil || anchor.Roster == nil || !m.CanMark() {
+		return
+	}
+	bounds := m.frame.GetBounds(monotonic)
+	if notBefore := certificate.Anchor.GetStart() + certificate.NotBefore; bounds.Low < notBefore {
+		m.SetTimer(timerNotBefore, slot, m.ctx.ConvertToProtocolTime(m.frame.GetLatestAt(notBefore)))
+		return
+	}
+	if state.pending = nil; bounds.High >= lease.GetExpiry(anchor) {
+		return
+	}
+	excluded := anchor.Roster.Unlisted.Toggle(certificate.Toggles)
+	for age := len(certificate.Levels) - 1; age >= 0; age-- {
+		depth := min(certificate.Levels[age], uint8(m.ledger.Topology.Cluster.Depth))
+		if covered := m.ledger.FindDecided(certificate.Anchor - model.Slot(age)); depth > 0 && covered != nil {
+			m.ledger.Mark(covered, depth, excluded, entry.GetDueSlot())
+		}
+	}
+	m.NewestAnchor = max(m.NewestAnchor, certificate.Anchor)
+}

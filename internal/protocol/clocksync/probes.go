@@ -1,0 +1,121 @@
+package clocksync
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// probeAcceptor asks one acceptor for the committee's result. Nearly half of them
+// may be down, so a controller without a floor tries the next until one confirms the probe.
+func (s *Synchronizer) probeAcceptor() {
+	hasFloor := s.log.Guard.HasFloor()
+	s.ctx.Send(s.ledger.ChooseAcceptor(), budget.Probe, &wire.Probe{Token: s.createToken(), ForCommittee: true, RequestsFloor: !hasFloor})
+	if s.searchProbeCount++; !hasFloor && s.searchProbeCount < s.getSearchProbeLimit() {
+		s.SetTimer(timerSynchronize, 0, s.ctx.Now+2*s.getRoundTrip())
+		return
+	}
+	// Retries are slow enough that one probe from each controller takes a quarter of an acceptor's budget.
+	period := model.Slot(4 * s.ledger.Topology.Cluster.GetSize() / s.getCommitteeBudget()).GetStart()
+	s.searchProbeCount, s.dueAt = 0, s.ctx.Instant.Monotonic+period+s.ctx.DrawDuration(period)
+}
+
+func (s *Synchronizer) getCommitteeBudget() (total int) {
+	for _, id := range s.ledger.Topology.Committee {
+		total += s.ledger.Topology.Cluster.GetLink(id).BudgetPerSlot
+	}
+	return total
+}
+
+// getSearchProbeLimit returns how many acceptors a search may try. If none
+// answers, all searches together take at most half of an acceptor's budget.
+func (s *Synchronizer) getSearchProbeLimit() int {
+	return min(maxSearchProbes, s.getCommitteeBudget()/(2*s.ledger.Topology.Cluster.GetSize()))
+}
+
+// createToken encodes the send time, so that a reply proves a round trip within this run.
+func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.Instant.Monotonic) }
+
+func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
+	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
+	s.ctx.Reply(to, budget.Reply, reply)
+}
+
+// HandleProbeReply takes an acceptor's reply. It ignores one that answers no recent probe of this run.
+func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeReply) {
+	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
+	if sentAt < max(monotonic-probeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.ledger.Topology.IsAcceptor(from) {
+		return
+	}
+	if s.repliedAt = monotonic; reply.SyncDuration > 0 || reply.HasDiskFailed {
+		s.LastDiskReport = DiskReport{from, reply.SyncDuration, reply.HasDiskFailed, monotonic}
+	}
+	// The wire rounds Time and Width down to microseconds.
+	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
+	if s.log.Acceptor != nil {
+		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin})
+		return
+	}
+	isLasting := false
+	if reply.HasClock {
+		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
+		isLasting = s.adoptReading(reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
+	}
+	if !s.log.Guard.HasFloor() && !reply.HasHorizon {
+		// The acceptor is up, and holds the probe until its read is complete.
+		s.searchProbeCount, s.dueAt = 0, max(s.dueAt, sentAt+heldProbeTimeout+s.getRoundTrip())
+	} else if reply.HasClock {
+		s.finishSynchronization(isLasting)
+	}
+}
+
+// adoptReading takes over a result, and reports whether it verifies the clock until it expires.
+func (s *Synchronizer) adoptReading(result reading) bool {
+	frame, now := &result.frame, s.ctx.Instant
+	if frame.GetWidth() > maxFrameWidth {
+		return false
+	}
+	margin := clock.GetDrift(frame.ExpiresAt - now.Monotonic)
+	if s.log.Acceptor != nil && len(s.ledger.Topology.Committee) < s.ledger.Topology.Cluster.GetSize() {
+		// The controllers that rely on this frame widen it by their own round trip.
+		margin += s.ledger.GetTiming().Hop + dependentSlack
+	}
+	// One slow round trip does not replace a frame that verifies the clock for longer, unless it contradicts it.
+	if !s.IsVerifiedAt(now) || !frame.Contains(s.frame.GetMiddle()) || frame.GetVerifiedUntil(now, s.bound) > s.frame.GetVerifiedUntil(now, s.bound) {
+		s.frame = *frame
+	}
+	uptime := now.Monotonic - s.startedAt
+	startSlot := model.GetSlot(frame.GetBounds(now.Monotonic).High - uptime + clock.GetDrift(uptime) + clock.MaxVoteLead)
+	// Each frame gives an upper bound, unless the committee's clocks have stepped back since.
+	if s.startSlot == 0 || startSlot < s.startSlot {
+		s.startSlot = startSlot
+	}
+	if result.hasHorizon {
+		// Three guards: the quorum's horizon, this disk's horizon, and the clock at the start.
+		s.log.Guard.SetFloor(max(result.horizon, s.log.Horizon, startSlot))
+	}
+	s.HasNews, s.Origin = true, result.origin
+	return frame.Verifies(now, s.bound-margin)
+}
+
+// finishSynchronization schedules the next one.
+func (s *Synchronizer) finishSynchronization(isLasting bool) {
+	monotonic := s.ctx.Instant.Monotonic
+	switch {
+	case !s.log.Guard.HasFloor():
+		s.dueAt = min(s.dueAt, monotonic+model.SlotDuration)
+	case isLasting:
+		// Acceptors renew first, so that what they pass on has validity left.
+		margin := clock.Validity - clock.RefreshAge
+		if s.log.Acceptor == nil {
+			margin /= 3
+		}
+		s.unverifiedCount, s.dueAt = 0, max(monotonic+time.Second, s.frame.ExpiresAt-margin-s.ctx.DrawDuration(refreshSpread))
+	default:
+		s.dueAt = monotonic + model.Slot(min(s.unverifiedCount/2, maxBackoffSlots)).GetStart()
+		s.unverifiedCount++
+	}
+}

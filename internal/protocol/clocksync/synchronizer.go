@@ -1,0 +1,190 @@
+// Package clocksync verifies the host clock and, once after each start, reads the horizon. An acceptor asks
+// the whole committee. Any other controller asks one acceptor, so that a mass restart fits the committee's budget.
+package clocksync
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+)
+
+const timerSynchronize step.TimerKind = 0
+
+const (
+	// probeTimeout is the longest round trip of a probe, including the time for which it is held.
+	probeTimeout = 3 * time.Second
+	// refreshSpread keeps controllers that started together from renewing together.
+	refreshSpread = 10 * time.Second
+	// dependentSlack is what an acceptor leaves of the clock error bound for a slow round trip to it.
+	dependentSlack = 4 * time.Millisecond
+	// maxFrameWidth is the widest frame that is of any use.
+	maxFrameWidth = 3 * model.SlotDuration
+	// maxSearchProbes bounds the acceptors that a controller without a floor tries in a row.
+	maxSearchProbes = 4
+	// heldProbeTimeout is how long a controller waits for the result after an acceptor has confirmed its probe.
+	heldProbeTimeout = 2 * model.SlotDuration
+	// oddTimestampLimit is how many implausible timestamps in a row start a synchronization.
+	oddTimestampLimit = 3
+	// maxBackoffSlots is the longest wait after a result that did not verify the clock.
+	maxBackoffSlots = 16
+	// stalledPeriod is how often a controller asks an acceptor while nothing is decided, to learn why.
+	stalledPeriod = 5 * time.Second
+)
+
+// reading is what a quorum of the committee holds.
+type reading struct {
+	frame           clock.Frame
+	hasHorizon      bool
+	horizon, origin model.Slot
+}
+
+// DiskReport is what an acceptor last said about its disk.
+type DiskReport struct {
+	Acceptor     model.NodeID
+	SyncDuration time.Duration
+	HasFailed    bool
+	// ReceivedAt is a monotonic time.
+	ReceivedAt time.Duration
+}
+
+// Synchronizer belongs to one controller.
+type Synchronizer struct {
+	step.Timers
+	// HasNews is set when a reading was adopted, and Origin is then the oldest slot of any history, or 0. WrongClocks
+	// lists acceptors whose clocks disagree. The caller resets HasNews and WrongClocks.
+	HasNews        bool
+	Origin         model.Slot
+	WrongClocks    []model.NodeID
+	LastDiskReport DiskReport
+
+	ctx    *step.Context
+	ledger *ledger.Ledger
+	log    *votelog.Log
+	frame  clock.Frame
+	bound  time.Duration
+	// startSlot is the last slot in which an earlier process can have acted, or 0 until the committee's time is known.
+	startSlot model.Slot
+	tokenSalt uint64
+	// startedAt is the monotonic time of the start, dueAt that of the next synchronization, and repliedAt that of the last reply.
+	startedAt, dueAt, repliedAt time.Duration
+	unverifiedCount             int
+	oddTimestampCount           int
+	// searchProbeCount counts the unanswered probes of the search in progress.
+	searchProbeCount int
+	read             committeeRead
+}
+
+// New returns a synchronizer whose first probe is due at once.
+func New(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log) *Synchronizer {
+	return &Synchronizer{ctx: ctx, ledger: slots, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic, dueAt: ctx.Instant.Monotonic,
+		bound: slots.GetTiming().GetClockBound(slots.GetOwnPath())}
+}
+
+// GetFrame returns the frame, which the synchronizer updates in place.
+func (s *Synchronizer) GetFrame() *clock.Frame { return &s.frame }
+
+// GetBound returns how far from the committee's time the host clock may be. It follows the controller's own link.
+func (s *Synchronizer) GetBound() time.Duration { return s.bound }
+
+// IsVerifiedAt reports whether the host clock is proven to be within GetBound of a majority of the committee.
+func (s *Synchronizer) IsVerifiedAt(now model.Instant) bool { return s.frame.Verifies(now, s.bound) }
+
+// AwaitsFloor reports whether a controller outside the committee has not read the horizon yet.
+// It takes no lease meanwhile, so that it can coordinate within a second of becoming live.
+func (s *Synchronizer) AwaitsFloor() bool { return s.log.Acceptor == nil && !s.log.Guard.HasFloor() }
+
+// GetStartSlot implements lease.Clock.
+func (s *Synchronizer) GetStartSlot() model.Slot {
+	if s.AwaitsFloor() {
+		return 0
+	}
+	return s.startSlot
+}
+
+// HasRecentReply reports whether an acceptor has answered within the last second.
+func (s *Synchronizer) HasRecentReply() bool {
+	return s.repliedAt != 0 && s.ctx.Instant.Monotonic-s.repliedAt < time.Second
+}
+
+// HasBeenUpFor reports whether the controller started at least duration ago.
+func (s *Synchronizer) HasBeenUpFor(duration time.Duration) bool {
+	return s.ctx.Instant.Monotonic-s.startedAt >= duration
+}
+
+// IsFrameTooWide reports whether repeated round trips were too slow to verify even a perfect clock.
+func (s *Synchronizer) IsFrameTooWide() bool {
+	return s.unverifiedCount > 1 && s.frame.GetWidth()/2 > s.bound-clock.MaxDrift-dependentSlack
+}
+
+// GetProtocolTime returns the wall clock, or the committee's time if the wall clock is proven
+// wrong. So a controller with a bad clock is fenced, but still learns, relays and votes on schedule.
+func (s *Synchronizer) GetProtocolTime(now model.Instant) time.Duration {
+	if s.frame.Refutes(now, s.bound) {
+		return s.frame.EstimateTime(now)
+	}
+	return now.Wall
+}
+
+func (s *Synchronizer) getRoundTrip() time.Duration {
+	return 2 * s.ledger.GetOwnPath().GetHop(s.ledger.GetTiming().Core)
+}
+
+// StartSlot schedules a synchronization that is due.
+func (s *Synchronizer) StartSlot() {
+	monotonic, previousBound := s.ctx.Instant.Monotonic, s.bound
+	// A frame from a slower link keeps its bound until a new one verifies the clock without it.
+	bound := s.ledger.GetTiming().GetClockBound(s.ledger.GetOwnPath())
+	if bound >= previousBound || s.frame.Verifies(s.ctx.Instant, bound) || !s.IsVerifiedAt(s.ctx.Instant) {
+		s.bound = bound
+	} else {
+		s.dueAt = min(s.dueAt, s.frame.UpdatedAt+stalledPeriod)
+	}
+	isVerified := s.IsVerifiedAt(s.ctx.Instant)
+	if s.frame.Measured && s.unverifiedCount == 0 && !isVerified {
+		s.dueAt = min(s.dueAt, monotonic)
+	}
+	if s.log.Acceptor == nil && s.ledger.IsStalled() && s.repliedAt != 0 {
+		s.dueAt = min(s.dueAt, monotonic+stalledPeriod+s.ctx.DrawDuration(4*stalledPeriod))
+	}
+	hasWaiters := len(s.read.waiters) > 0
+	switch {
+	case !hasWaiters && (monotonic < s.dueAt || isVerified && s.ledger.IsBusyRoot(s.ctx.ID)):
+	case !hasWaiters && s.log.Guard.HasFloor():
+		// A controller that already runs leaves the decision's part of the slot alone.
+		s.SetTimer(timerSynchronize, 0, s.ledger.DrawQuietTime())
+	default:
+		s.SetTimer(timerSynchronize, 0, s.ctx.Now+s.ctx.DrawDuration(s.ledger.GetTiming().RoundTrip))
+	}
+}
+
+// ObserveTimestamp brings the synchronization forward when decisions keep arriving before they were sent, or long
+// after. That exposes an oscillator that drifts far more than assumed, which the local clocks alone cannot show.
+func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
+	age, tolerance := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.bound/2
+	if timing := s.ledger.GetTiming(); !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()+timing.Spread+tolerance {
+		s.oddTimestampCount = 0
+	} else if s.oddTimestampCount++; s.oddTimestampCount >= oddTimestampLimit {
+		s.oddTimestampCount, s.dueAt = 0, min(s.dueAt, s.frame.UpdatedAt+time.Second)
+	}
+}
+
+// HandleTimer sends the probes that are due.
+func (s *Synchronizer) HandleTimer(step.Timer) {
+	// The next read is due just when the previous one times out, which must be dropped first.
+	s.serveWaiters()
+	monotonic := s.ctx.Instant.Monotonic
+	isDue := monotonic >= s.dueAt
+	if s.log.Acceptor != nil {
+		if isDue {
+			s.dueAt = monotonic + probeTimeout
+			s.addWaiter(waiter{id: s.ctx.ID, arrivedAt: monotonic, requestsFloor: !s.log.Guard.HasFloor()})
+		}
+		s.probeCommittee()
+	} else if isDue {
+		s.probeAcceptor()
+	}
+}

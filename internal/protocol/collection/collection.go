@@ -1,0 +1,208 @@
+// Package collection takes the proposals up the relay tree to the coordinators. They go
+// up the previous slot's tree, which every holder of the previous decision knows at the cut-off.
+package collection
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// maxOffers bounds a position's offers in one slot: one on schedule, and later ones that raise it.
+const maxOffers = 4
+
+const (
+	timerCutOff step.TimerKind = iota
+	timerRelay
+	timerHead
+	timerReoffer
+)
+
+// merger merges the offers that one position receives.
+type merger struct {
+	content shedding.Offer
+	// hasNews is set while content holds something that was not forwarded.
+	hasNews                  bool
+	receivedCount, sentCount int
+	completeSenders          []model.NodeID
+}
+
+type slotState struct {
+	// layout is nil until the cut-off has passed on this controller's clock.
+	layout      *overlay.Layout
+	relay, head merger
+	// group is the index under which the controller was a head of the previous slot, or -1.
+	group int
+}
+
+// Collection belongs to one controller.
+type Collection struct {
+	step.Timers
+	ctx      *step.Context
+	ledger   *ledger.Ledger
+	proposer *shedding.Proposer
+	slots    step.SlotStates[slotState]
+	// offeredSlot is the slot of the last cut-off, and lastProposal what the controller proposed for it.
+	offeredSlot  model.Slot
+	lastProposal model.Proposal
+}
+
+// New returns a collection without proposals.
+func New(ctx *step.Context, slots *ledger.Ledger) *Collection {
+	return &Collection{ctx: ctx, ledger: slots, proposer: shedding.NewProposer(&slots.Topology.Cluster, ctx.ID)}
+}
+
+// StartSlot passes the cut-off of the new slot, and schedules the next one if it is early.
+func (c *Collection) StartSlot() {
+	slot := c.ctx.Slot
+	c.slots.Retain(c.ledger.IsActive)
+	c.passCutOff(slot)
+	if lead := c.ledger.GetLayout(slot).GetPosition(c.ctx.ID).Lead; lead > 0 {
+		c.SetTimer(timerCutOff, slot+1, (slot+1).GetStart()-lead)
+	}
+}
+
+// HandleTimer runs a timer that is due.
+func (c *Collection) HandleTimer(timer step.Timer) {
+	if !c.ledger.IsActive(timer.Slot) {
+		return
+	}
+	switch state := c.slots.Get(timer.Slot); timer.Kind {
+	case timerCutOff:
+		c.passCutOff(timer.Slot)
+	case timerRelay:
+		c.forwardAsRelay(timer.Slot, state)
+	case timerHead:
+		c.forwardAsHead(timer.Slot, state)
+	case timerReoffer:
+		c.repeatOffer(timer.Slot, state)
+	}
+}
+
+func (c *Collection) passCutOff(slot model.Slot) {
+	state := c.slots.Get(slot)
+	if state.layout != nil {
+		return
+	}
+	state.layout = c.ledger.GetLayout(slot - 1)
+	own, needsBackup := c.takeOffer(slot)
+	if c.ledger.FindDecided(slot) != nil {
+		return
+	}
+	state.relay.hasNews = state.relay.content.Merge(&own, &c.ledger.Topology.Cluster) || state.relay.hasNews
+	c.forwardAsRelay(slot, state)
+	if needsBackup {
+		c.sendUp(slot, state.layout, state.layout.GetBackupParent(state.layout.GetIndex(c.ctx.ID)), &wire.Offer{Slot: slot, Hops: 1, Content: own})
+	}
+	state.group = slices.Index(c.ledger.GetRoles(slot-1).Heads, c.ctx.ID)
+	c.forwardAsHead(slot, state)
+}
+
+// HandleOffer takes an offer to a relay or a head, for an active slot.
+func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
+	entry, state := c.ledger.Load(offer.Slot), c.slots.Get(offer.Slot)
+	if entry.IsDecided {
+		return
+	}
+	entry.ObserveHops(offer.Hops)
+	target, forward := &state.relay, c.forwardAsRelay
+	if offer.Target == wire.ToHead {
+		target, forward = &state.head, c.forwardAsHead
+	}
+	content := offer.Content
+	c.proposer.RemoveInadmissible(&content)
+	target.hasNews = target.content.Merge(&content, &c.ledger.Topology.Cluster) || target.hasNews
+	if target.receivedCount++; offer.Complete && !slices.Contains(target.completeSenders, from) {
+		target.completeSenders = append(target.completeSenders, from)
+	}
+	if state.layout != nil {
+		forward(offer.Slot, state)
+	}
+}
+
+// isComplete reports whether every listed child of position has sent a complete offer.
+func (m *merger) isComplete(layout *overlay.Layout, position *overlay.Position) bool {
+	return !slices.ContainsFunc(position.Children, func(child int) bool {
+		id := layout.GetOccupant(child)
+		return !slices.Contains(m.completeSenders, id) && layout.Roster.Lists(id)
+	})
+}
+
+// takeMerged returns the offer of position once its subtree is complete or its deadline has come, and else sets the timer.
+func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, position *overlay.Position, source *merger, kind step.TimerKind) *wire.Offer {
+	isComplete := source.isComplete(layout, position)
+	// Each offer that has arrived can have delayed the next on the ingress.
+	queueTime := time.Duration(min(source.receivedCount, 2*len(position.Children))) * c.ledger.GetOwnPath().SerializationDelay
+	if position.IsHead() {
+		queueTime /= 3
+	}
+	if deadline := slot.GetStart() + position.OfferDeadline + queueTime; !isComplete && source.sentCount == 0 && c.ctx.Now < deadline {
+		c.SetTimer(kind, slot, deadline)
+		return nil
+	}
+	c.CancelTimer(kind, slot)
+	source.hasNews = false
+	source.sentCount++
+	return &wire.Offer{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Content: source.content, Complete: isComplete}
+}
+
+func (c *Collection) forwardAsRelay(slot model.Slot, state *slotState) {
+	if !state.relay.hasNews || state.relay.sentCount == maxOffers {
+		return
+	}
+	position := state.layout.GetPosition(c.ctx.ID)
+	if offer := c.takeMerged(slot, state.layout, position, &state.relay, timerRelay); offer != nil {
+		c.sendUp(slot, state.layout, position.Parent, offer)
+	}
+}
+
+func (c *Collection) sendUp(slot model.Slot, layout *overlay.Layout, receiver int, offer *wire.Offer) {
+	if layout.Positions[receiver].IsHead() {
+		offer.Target = wire.ToHead
+	}
+	c.ctx.Send(c.ledger.GetOccupant(slot-1, layout, receiver), c.ledger.GetClass(slot), offer)
+}
+
+// forwardAsHead offers even if it has nothing, so that the coordinators need not wait for their deadline.
+func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
+	head, group := &state.head, state.group
+	// A sender with another roster can take this controller for a head. Its offer is passed on under an index of no group.
+	if group < 0 {
+		group = wire.MaxIndex
+	}
+	if !head.hasNews && (head.sentCount > 0 || state.group < 0) || head.sentCount == maxOffers {
+		return
+	}
+	position := &state.layout.Positions[state.layout.Heads[min(group, len(state.layout.Heads)-1)]]
+	if offer := c.takeMerged(slot, state.layout, position, head, timerHead); offer != nil {
+		offer.Target, offer.Group, offer.Round = wire.ToCoordinator, group, 1
+		c.offerToCoordinators(offer, c.ledger.GetRoles(slot).Coordinators)
+	}
+}
+
+func (c *Collection) offerToCoordinators(offer *wire.Offer, coordinators []model.NodeID) {
+	timing := c.ledger.GetTiming()
+	c.ctx.SendToAll(coordinators, c.ledger.GetClass(offer.Slot), offer)
+	// The next round's offer arrives ahead of the acceptors' reports, or it would queue behind them.
+	c.SetTimer(timerReoffer, offer.Slot, timing.GetRoundStart(offer.Slot, offer.Round+1)-timing.Hop/2)
+}
+
+// repeatOffer gives a head's result to the coordinators of a later round.
+func (c *Collection) repeatOffer(slot model.Slot, state *slotState) {
+	timing := c.ledger.GetTiming()
+	round := timing.GetRound(slot, c.ctx.Now+timing.Hop)
+	if c.ledger.RunsRounds(slot) && round > 1 && round < consensus.MaxRound && !state.head.content.IsEmpty() {
+		offer := &wire.Offer{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Content: state.head.content, Target: wire.ToCoordinator, Group: max(state.group, 0), Round: round}
+		c.offerToCoordinators(offer, c.ledger.GetRoles(slot).GetCoordinators(round))
+	}
+}
+
+// FinishSlot stops the collection of a slot that is decided.
+func (c *Collection) FinishSlot(slot model.Slot) { c.CancelSlotTimers(slot) }

@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
+	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
+	"github.com/mistral-grid/gridpact/internal/protocol/certification"
+	"github.com/mistral-grid/gridpact/internal/protocol/clocksync"
+	"github.com/mistral-grid/gridpact/internal/protocol/collection"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/health"
+	"github.com/mistral-grid/gridpact/internal/protocol/lease"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/recovery"
+	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/transport"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// The types of the engine's effects.
+type (
+	Effects  = step.Effects
+	Datagram = step.Datagram
+	Turn     = step.Turn
+)
+
+// Config holds what an Engine needs to start.
+type Config struct {
+	ID model.NodeID
+	// Topology may be shared by engines that run on one goroutine.
+	Topology      *overlay.Topology
+	Authenticator wire.Authenticator
+	History       model.History
+	// Horizon and Votes come from the vote log.
+	Horizon model.Slot
+	Votes   []model.Vote
+	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
+	LastOutput model.Actuation
+	// Seed must be random, and different at each start.
+	Seed uint64
+}
+
+// timed is a component that has timers.
+type timed struct {
+	*step.Timers
+	handle func(step.Timer)
+}
+
+// Engine is one controller. It is not safe for concurrent use.
+type Engine struct {
+	ctx       step.Context
+	transport *transport.Transport
+	ledger    *ledger.Ledger
+	log       *votelog.Log
+
+	collection   *collection.Collection
+	coordinator  *rounds.Coordinator
+	acceptor     *rounds.Acceptor
+	broadcast    *broadcast.Broadcast
+	acknowledger *certification.Acknowledger
+	certifier    *certification.Certifier
+	marker       *certification.Marker
+	lease        *lease.Lease
+	actuation    *actuation.Actuation
+
+	clock     *clocksync.Synchronizer
+	catchUp   *catchup.CatchUp
+	recovery  *recovery.Recovery
+	linkMeter *health.LinkMeter
+	peers     *health.Peers
+
+	timed []timed
+	// nextDue is the protocol time of the earliest timer.
+	nextDue time.Duration
+	// These hold work that waits for the end of the call in progress.
+	unacknowledged []*ledger.Entry
+	polls          []poll
+	hasOutputNews  bool
+}
+
+// NewEngine returns an engine whose first timer is due at once.
+func NewEngine(config Config, now model.Instant) *Engine {
+	topology, cluster := config.Topology, &config.Topology.Cluster
+	e := &Engine{ctx: step.Context{
+		ID: config.ID, Instant: now, Now: now.Wall, Random: rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
+		Governor: budget.NewGovernor(cluster.GetLink(config.ID).BudgetPerSlot),
+	}}
+	var acceptor *consensus.Acceptor
+	if topology.IsAcceptor(config.ID) {
+		acceptor = consensus.NewAcceptor(topology.PreparedSetSize, config.Votes)
+	}
+	ctx := &e.ctx
+	e.transport = transport.New(config.ID, cluster.GetSize(), config.Authenticator, now.Monotonic)
+	e.ledger = ledger.New(ctx, topology, config.History)
+	e.log = votelog.New(ctx, acceptor, config.Horizon)
+	e.clock = clocksync.New(ctx, e.ledger, e.log)
+	frame := e.clock.GetFrame()
+
+	e.collection = collection.New(ctx, e.ledger)
+	e.coordinator = rounds.NewCoordinator(ctx, e.ledger, e.log, frame)
+	e.acceptor = rounds.NewAcceptor(ctx, e.ledger, e.log, frame)
+	e.broadcast = broadcast.New(ctx, e.ledger)
+	e.marker = certification.NewMarker(ctx, e.ledger, frame)
+	e.acknowledger = certification.NewAcknowledger(ctx, e.ledger, e.marker, certification.Reporter{
+		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
+	})
+	e.certifier = certification.NewCertifier(ctx, e.ledger, e.log)
+	e.lease = lease.New(ctx, e.ledger, e.clock, func() string { return e.explainFence(ctx.Instant) })
+	e.actuation = actuation.New(ctx, e.ledger, config.LastOutput)
+
+	e.catchUp = catchup.New(ctx, e.ledger)
+	e.recovery = recovery.New(ctx, e.ledger, e.log, e.catchUp)
+	e.linkMeter = health.NewLinkMeter(ctx, e.ledger)
+	e.peers = health.NewPeers(ctx, e.ledger, e.transport.ListRejectedPeers)
+
+	e.timed = []timed{
+		{&e.collection.Timers, e.collection.HandleTimer}, {&e.coordinator.Timers, e.coordinator.HandleTimer}, {&e.acceptor.Timers, e.acceptor.HandleTimer},
+		{&e.broadcast.Timers, e.broadcast.HandleTimer}, {&e.acknowledger.Timers, e.acknowledger.HandleTimer}, {&e.certifier.Timers, e.certifier.HandleTimer},
+		{&e.marker.Timers, e.marker.HandleTimer}, {&e.lease.Timers, e.lease.HandleTimer}, {&e.clock.Timers, e.clock.HandleTimer},
+		{&e.catchUp.Timers, e.catchUp.HandleTimer}, {&e.recovery.Timers, e.recovery.HandleTimer}, {&e.linkMeter.Timers, e.linkMeter.HandleTimer},
+		{&e.peers.Timers, e.peers.HandleTimer},
+	}
+	return e
+}

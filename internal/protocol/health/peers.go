@@ -1,0 +1,145 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+)
+
+// What can be wrong with a peer.
+const (
+	ProblemAuthentication = "its datagrams fail authentication: it has a different key or configuration, its clock is over 32 s off, or they are forged"
+	ProblemClock          = "its clock disagrees with the acceptors' clocks"
+	ProblemFlapping       = "it leaves and rejoins the roster too often, and is kept out for 20 s"
+	problemAbsent         = "it does not acknowledge in time: it is down, or cut off in one or both directions"
+)
+
+const (
+	// ProblemRetention is how long a problem stays in the status, and the least time between two events about a peer.
+	ProblemRetention = time.Minute
+	// absentSlots is how long a controller is unlisted before that is a problem.
+	absentSlots = 4
+	// rotationLeadSlots is the span before a rotation over which controllers build the next tree.
+	rotationLeadSlots = 32
+)
+
+const timerReport step.TimerKind = 0
+
+type problem struct {
+	reason             string
+	seenAt, reportedAt time.Duration
+}
+
+// Peers keeps the problems of a controller's peers.
+type Peers struct {
+	step.Timers
+	ctx    *step.Context
+	ledger *ledger.Ledger
+	// listRejected returns the peers whose last datagram, at a monotonic time or later, failed authentication.
+	listRejected func(since time.Duration) []model.NodeID
+	// observed has at most one entry per controller.
+	observed map[model.NodeID]problem
+	// absent and conditions are what events have reported.
+	absent     roster.Set
+	conditions roster.Entries
+}
+
+// NewPeers returns a list without problems.
+func NewPeers(ctx *step.Context, slots *ledger.Ledger, listRejected func(since time.Duration) []model.NodeID) *Peers {
+	return &Peers{ctx: ctx, ledger: slots, listRejected: listRejected, observed: map[model.NodeID]problem{}}
+}
+
+// Report records a problem that this controller has seen itself.
+func (p *Peers) Report(peer model.NodeID, reason string) {
+	monotonic, entry := p.ctx.Instant.Monotonic, p.observed[peer]
+	if entry.reason == "" || monotonic-entry.reportedAt >= ProblemRetention {
+		entry.reportedAt = monotonic
+		p.emitProblem(peer, reason)
+	}
+	p.observed[peer] = problem{reason, monotonic, entry.reportedAt}
+}
+
+func (p *Peers) emitProblem(peer model.NodeID, reason string) {
+	p.ctx.Emit(model.Event{Kind: model.EventPeerProblem, Peer: peer, Reason: reason})
+}
+
+// StartSlot keeps the log entries, which every controller writes, out of the decision's part of the slot.
+func (p *Peers) StartSlot() {
+	if (p.ctx.Slot+model.Slot(p.ctx.ID))%absentSlots == 0 {
+		p.SetTimer(timerReport, 0, p.ledger.DrawQuietTime())
+	}
+}
+
+// describeCondition says which crew a controller needs.
+func describeCondition(condition roster.Condition) string {
+	var causes []string
+	if delay := condition.Slowdown.Delay; delay > 0 {
+		causes = append(causes, fmt.Sprintf("its link has up to %v more delay than declared", time.Duration(delay)*roster.DelayUnit))
+	}
+	if serialization := condition.Slowdown.Serialization; serialization > 0 {
+		causes = append(causes, fmt.Sprintf("its link takes %v longer per datagram than declared", time.Duration(serialization)*roster.SerializationUnit))
+	}
+	for index, cause := range []string{"its link loses more datagrams than declared", "its disk is slow", "its disk has failed", "its clock is wrong"} {
+		if condition.Defects&(1<<index) != 0 {
+			causes = append(causes, cause)
+		}
+	}
+	return strings.Join(causes, ", and ")
+}
+
+// HandleTimer emits one event when a controller fails authentication, becomes absent, or reports a condition.
+func (p *Peers) HandleTimer(step.Timer) {
+	for _, id := range roster.NewSet(p.listRejected(p.ctx.Instant.Monotonic - absentSlots*model.SlotDuration)) {
+		p.Report(id, ProblemAuthentication)
+	}
+	newest, newestSlot := p.ledger.GetNewestRoster()
+	// Building a tree takes a millisecond, which the first slot of a rotation cannot spare.
+	if next := p.ctx.Slot + 2*absentSlots + model.Slot(p.ctx.ID%rotationLeadSlots); next/overlay.RotationSlots > p.ctx.Slot/overlay.RotationSlots {
+		p.ledger.Topology.GetTree(next, newest)
+	}
+	earlier := p.ledger.GetDecidedRoster(newestSlot - absentSlots)
+	if earlier == nil {
+		return
+	}
+	absent := slices.DeleteFunc(slices.Clone(newest.Unlisted), earlier.Lists)
+	for _, id := range absent {
+		if !p.absent.Contains(id) {
+			p.emitProblem(id, problemAbsent)
+		}
+	}
+	for _, entry := range newest.Conditions {
+		if p.conditions.Find(entry.ID) == (roster.Condition{}) {
+			p.emitProblem(entry.ID, describeCondition(entry.Condition))
+		}
+	}
+	p.absent, p.conditions = absent, newest.Conditions
+}
+
+// ListProblems returns the most specific problem of each peer.
+func (p *Peers) ListProblems(monotonic time.Duration) (problems []model.PeerProblem) {
+	for _, id := range p.listRejected(monotonic - ProblemRetention) {
+		problems = append(problems, model.PeerProblem{ID: id, Reason: ProblemAuthentication})
+	}
+	for id, entry := range p.observed {
+		if monotonic-entry.seenAt < ProblemRetention && entry.reason != ProblemAuthentication {
+			problems = append(problems, model.PeerProblem{ID: id, Reason: entry.reason})
+		}
+	}
+	newest, _ := p.ledger.GetNewestRoster()
+	for _, id := range newest.Unlisted {
+		problems = append(problems, model.PeerProblem{ID: id, Reason: problemAbsent})
+	}
+	for _, entry := range newest.Conditions {
+		problems = append(problems, model.PeerProblem{ID: entry.ID, Reason: describeCondition(entry.Condition)})
+	}
+	slices.SortStableFunc(problems, func(a, b model.PeerProblem) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(problems, func(a, b model.PeerProblem) bool { return a.ID == b.ID })
+}

@@ -1,0 +1,50 @@
+// Package lease decides whether a controller is live. Its rules make sure that no
+// controller that a certificate counts out is live while the certificate is used.
+//
+// Take a certificate of anchor a, which counts out a controller that is unlisted in u, where u is a or a+1:
+//
+//   - a lease from a slot before u has ended by the certificate's NotBefore;
+//   - a lease from a later slot needs an unbroken run of listings from some f > u, and starts
+//     only after every certificate with an anchor before f has expired.
+//
+// A run starts after the controller's own start, so no certificate holds an acknowledgement of an earlier process either.
+// All these times are the committee's. Each controller errs on the safe side by the uncertainty of its own
+// clock frame, so a slow link needs no agreed error bound.
+package lease
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+)
+
+// GetExpiry returns the time from which a certificate of anchor must not be used.
+func GetExpiry(anchor *ledger.Entry) time.Duration { return (anchor.GetDueSlot() + 2).GetStart() }
+
+// getLookbackEnd returns a time by which the leases from all slots before entry have ended. Their certificates expire one slot later.
+func getLookbackEnd(entry *ledger.Entry) time.Duration {
+	return (entry.GetSlot() + roster.ParseID(entry.Value.Roster).Lookback).GetStart()
+}
+
+// getLeaseEnd returns when the leases from a slot end: so late that the verdict of the next slot can just count their holders out.
+func getLeaseEnd(slots *ledger.Ledger, entry *ledger.Entry) time.Duration {
+	return (entry.GetDueSlot() + 1).GetStart() - slots.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.GetLeaseMargin()
+}
+
+// GetLastLeaseEnd returns a time by which the leases have ended that slots before entry granted to the
+// controllers in excluded. It is not before the slot's start.
+func GetLastLeaseEnd(slots *ledger.Ledger, entry *ledger.Entry, excluded roster.Set) time.Duration {
+	end := entry.GetSlot().GetStart()
+	for later := entry; len(excluded) > 0 && getLookbackEnd(later) > entry.GetSlot().GetStart(); {
+		earlier := slots.FindDecided(later.GetSlot() - 1)
+		if earlier == nil || earlier.Roster == nil || !slots.IsNative(earlier.Roster) {
+			return max(end, getLookbackEnd(later))
+		}
+		if !earlier.Roster.Unlisted.Includes(excluded) {
+			end = max(end, getLeaseEnd(slots, earlier))
+		}
+		later = earlier
+	}
+	return end
+}

@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+func (l *Ledger) reportConflict(from model.NodeID, slot model.Slot, stated model.Decision) {
+	l.ConflictCount++
+	l.ctx.Emit(model.Event{Kind: model.EventConflict, Peer: from, Slot: slot, Decision: stated})
+}
+
+// LearnValue records the decided value of an active slot. It reports whether the value is new, or has turned out to be timely.
+func (l *Ledger) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged bool) {
+	entry, value := l.Load(decide.Slot), &decide.Value
+	decision := model.Decision{Proposal: value.Proposal, Round: decide.Round}
+	if decide.IsTimely && value.Output.Present {
+		decision.HasOutput, decision.OutputKilowatts = true, value.Output.Kilowatts
+	}
+	if entry.IsDecided && entry.Record.ConflictsWith(decision) || entry.HasValue() && entry.Value != *value {
+		l.reportConflict(from, decide.Slot, decision)
+		return false
+	}
+	entry.ObserveHops(decide.Hops)
+	if hasChanged = !entry.HasValue() || decide.IsTimely && !entry.IsTimely; !hasChanged {
+		return false
+	}
+	entry.Value, entry.IsTimely, entry.IsSteady = *value, decide.IsTimely, decide.IsSteady
+	if value.Output.Present {
+		l.newestValue.Merge(consensus.Predecessor{Slot: decide.Slot, Ballot: consensus.DecidedBallot, Value: *value})
+	}
+	l.recordDecision(entry, decision)
+	return true
+}
+
+// LearnOutcome records a decision that came from a history or from recovery, and reports whether it is new.
+func (l *Ledger) LearnOutcome(from model.NodeID, slot model.Slot, decision model.Decision) (isNew bool) {
+	if slot > l.ctx.Slot || slot < l.GetRetentionStart() {
+		return false
+	}
+	known, isStored := l.History.GetDecision(slot)
+	isKnown := isStored
+	if l.IsInWindow(slot) {
+		known, isKnown = l.Load(slot).Record.Decision, l.Load(slot).IsDecided
+	}
+	switch {
+	case isKnown && known.ConflictsWith(decision):
+		l.reportConflict(from, slot, decision)
+	case l.IsInWindow(slot):
+		// Memory can hold a decision whose stored record is corrupt.
+		entry := l.Load(slot)
+		entry.isDirty = entry.isDirty || isKnown && !isStored
+		l.recordDecision(entry, decision)
+	case !isKnown:
+		l.ctx.Effects.Records = append(l.ctx.Effects.Records, model.SlotRecord{Slot: slot, Decision: decision, DecidedAt: l.ctx.Now})
+		l.ctx.Emit(model.Event{Kind: model.EventDecided, Slot: slot, Decision: decision})
+	}
+	return !isKnown
+}
+
+// recordDecision stores and reports a decision that is new, or that adds the output to the known one.
+func (l *Ledger) recordDecision(entry *Entry, decision model.Decision) {
+	record := &entry.Record
+	if entry.IsDecided && (record.HasOutput || !decision.HasOutput) {
+		return
+	}
+	if entry.IsDecided {
+		decision.Round = record.Round
+	} else {
+		record.DecidedAt = l.ctx.Now
+	}
+	entry.IsDecided, record.Decision, l.NewestDecided = true, decision, max(l.NewestDecided, record.Slot)
+	l.ctx.Effects.Records = append(l.ctx.Effects.Records, *record)
+	event := model.Event{Kind: model.EventDecided, Slot: record.Slot, Decision: decision, Hops: entry.Hops}
+	if members := l.FindRoster(entry.Value.Roster); members != nil {
+		event.Excluded = members.Unlisted
+	}
+	l.ctx.Emit(event)
+}
+
+// Mark records that a decided slot is known to depth, counting out excluded, and may be applied from the start of actSlot.
+func (l *Ledger) Mark(entry *Entry, depth uint8, excluded roster.Set, actSlot model.Slot) {
+	if entry.Level == 0 || actSlot < entry.ActSlot {
+		entry.ActSlot = actSlot
+	}
+	for entry.Level < depth {
+		entry.Level++
+		l.ctx.Emit(model.Event{Kind: model.EventKnown, Slot: entry.GetSlot(), Depth: entry.Level, Excluded: excluded})
+	}
+	if record := &entry.Record; depth > record.KnownDepth {
+		record.KnownDepth, record.Excluded, entry.isDirty = depth, roster.Set(record.Excluded).Union(excluded), true
+	}
+}
+
+// RecordApplied stores the Unix time at which a slot first became the output.
+func (l *Ledger) RecordApplied(entry *Entry, appliedAt time.Duration) {
+	if entry.Record.AppliedAt == 0 {
+		entry.Record.AppliedAt, entry.isDirty = appliedAt, true
+	}
+}
+
+// RecordTotal stores a slot's counts, unless the known ones leave out no more controllers.
+func (l *Ledger) RecordTotal(total *wire.Total) {
+	next := l.GetDecidedRoster(total.Slot + 1)
+	if next == nil || !l.IsInWindow(total.Slot) {
+		return
+	}
+	entry, uncounted := l.Load(total.Slot), next.Unlisted.Toggle(total.Toggles)
+	if record := &entry.Record; record.Counts.Datagrams == 0 || len(uncounted) < len(record.Uncounted) {
+		record.Counts, record.Uncounted, entry.isDirty = total.Counts, uncounted, entry.IsDecided
+		record.Counts.Complete = len(uncounted) == 0
+		l.ctx.Emit(model.Event{Kind: model.EventCounts, Slot: total.Slot, Counts: record.Counts, Excluded: uncounted})
+	}
+}

@@ -1,0 +1,170 @@
+// Package ledger holds what a controller knows about the recent slots: their decisions,
+// rosters and marks. The other components read it, and derive their roles from it.
+package ledger
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+)
+
+const (
+	// windowSlots is how many slots are kept in memory. It holds the window of any active anchor.
+	windowSlots = 2 * knowledge.WindowSlots
+	// settleSlots is the age at which a slot's marks and counts are normally final.
+	settleSlots = 2
+)
+
+// Entry is what the controller knows about one slot. Only the ledger changes it.
+type Entry struct {
+	Record    model.SlotRecord
+	IsDecided bool
+	// Value has the Roster roster.UnknownID if the decision came from a history.
+	Value model.Value
+	// Roster is nil until the list that Value names is known.
+	Roster *roster.Roster
+	// IsTimely states that every later slot derives from Value. IsSteady states that nobody waits for the slot's certificate.
+	IsTimely, IsSteady bool
+	// Level is the depth marked by this run. Record.KnownDepth includes earlier runs.
+	Level uint8
+	// Hops is the longest causal chain of the slot's datagrams seen before the decision.
+	Hops uint8
+	// ActSlot is the slot from whose start the marks let the slot be applied.
+	ActSlot model.Slot
+
+	// isDirty is set while the history lacks a change of Record.
+	isDirty bool
+}
+
+// GetSlot returns the entry's slot.
+func (e *Entry) GetSlot() model.Slot { return e.Record.Slot }
+
+// HasValue reports whether the whole decided value is known.
+func (e *Entry) HasValue() bool { return e.Value.Roster != roster.UnknownID }
+
+// GetDueSlot returns the slot from whose start the entry is due. Without the value it is the earliest possible.
+func (e *Entry) GetDueSlot() model.Slot {
+	return e.GetSlot() + max(1, roster.ParseID(e.Value.Roster).ActionDelay)
+}
+
+// GetNextHops returns the Hops of a message that the controller sends now.
+func (e *Entry) GetNextHops() uint8 { return min(e.Hops, 254) + 1 }
+
+// ObserveHops records the Hops of a received message.
+func (e *Entry) ObserveHops(hops uint8) {
+	if !e.IsDecided {
+		e.Hops = max(e.Hops, hops)
+	}
+}
+
+// Ledger belongs to one controller.
+type Ledger struct {
+	Topology *overlay.Topology
+	History  model.History
+	// NewestDecided is the newest slot that this run has learned.
+	NewestDecided model.Slot
+	// ConflictCount counts the decisions that contradicted a known one.
+	ConflictCount uint64
+
+	ctx     *step.Context
+	entries [windowSlots]Entry
+	// newestValue outlasts the window, so that holds survive an outage of any length.
+	newestValue consensus.Predecessor
+	rosters
+}
+
+// New returns an empty ledger.
+func New(ctx *step.Context, topology *overlay.Topology, history model.History) *Ledger {
+	l := &Ledger{Topology: topology, History: history, ctx: ctx}
+	l.newest = topology.Initial
+	l.timing = &topology.GetTree(model.GetSlot(ctx.Now), topology.Initial).Timing
+	return l
+}
+
+// IsActive reports whether rounds run for slot. The next slot is active too, because a peer's clock can be slightly ahead.
+func (l *Ledger) IsActive(slot model.Slot) bool {
+	return slot <= l.ctx.Slot+1 && slot >= l.ctx.Slot-l.timing.ActiveSlots
+}
+
+// IsInWindow reports whether Load may be called for slot.
+func (l *Ledger) IsInWindow(slot model.Slot) bool {
+	return slot <= l.ctx.Slot+1 && slot > l.ctx.Slot+1-windowSlots
+}
+
+// GetRetentionStart returns the oldest slot that the history keeps.
+func (l *Ledger) GetRetentionStart() model.Slot {
+	return l.ctx.Slot - model.Slot(l.Topology.Cluster.RetentionSlots)
+}
+
+// FindDecided returns nil unless slot is decided and in memory.
+func (l *Ledger) FindDecided(slot model.Slot) *Entry {
+	if entry := &l.entries[uint64(slot)%windowSlots]; entry.GetSlot() == slot && entry.IsDecided {
+		return entry
+	}
+	return nil
+}
+
+// Load returns the entry of a slot in the window, and reads it from the history on first use.
+func (l *Ledger) Load(slot model.Slot) *Entry {
+	entry := &l.entries[uint64(slot)%windowSlots]
+	if entry.GetSlot() != slot {
+		l.flushRecord(entry)
+		*entry = Entry{Record: model.SlotRecord{Slot: slot}}
+		if record, found := l.History.GetRecord(slot); found {
+			entry.Record, entry.IsDecided = record, true
+			l.ctx.Emit(model.Event{Kind: model.EventDecided, Slot: slot, Decision: record.Decision})
+		}
+	}
+	return entry
+}
+
+// HasStoredDecision reports whether the history holds slot.
+func (l *Ledger) HasStoredDecision(slot model.Slot) bool {
+	_, found := l.History.GetDecision(slot)
+	return found
+}
+
+// GetPredecessor returns the newest decided value before slot that has an output state.
+func (l *Ledger) GetPredecessor(slot model.Slot) consensus.Predecessor {
+	if l.newestValue.Slot < slot {
+		return l.newestValue
+	}
+	for earlier := slot - 1; l.IsInWindow(earlier); earlier-- {
+		if entry := l.FindDecided(earlier); entry != nil && entry.Value.Output.Present {
+			return consensus.Predecessor{Slot: earlier, Ballot: consensus.DecidedBallot, Value: entry.Value}
+		}
+	}
+	return consensus.Predecessor{}
+}
+
+// HasSteadyOutput reports whether the slots before slot have long had the output kilowatts, and are being marked.
+func (l *Ledger) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
+	oldest := slot - 2 - l.GetActionDelay()
+	for earlier := slot - 1; earlier >= oldest; earlier-- {
+		entry := l.FindDecided(earlier)
+		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts || earlier == oldest && entry.Level == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Ledger) flushRecord(entry *Entry) {
+	if entry.isDirty {
+		l.ctx.Effects.Records = append(l.ctx.Effects.Records, entry.Record)
+		entry.isDirty = false
+	}
+}
+
+// StartSlot stores the settled records.
+func (l *Ledger) StartSlot() {
+	l.updateTiming()
+	for index := range l.entries {
+		if entry := &l.entries[index]; entry.isDirty && entry.GetSlot() <= l.ctx.Slot-settleSlots {
+			l.flushRecord(entry)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+)
+
+const (
+	// staleSlots, with the action delay, is the age of the newest decision from which the cluster counts as stalled.
+	staleSlots = 4
+	// peerDraws bounds the search for a suitable peer.
+	peerDraws = 16
+)
+
+// GetStaleAge returns the age from which a slot no longer chooses roles.
+func (l *Ledger) GetStaleAge() model.Slot {
+	return staleSlots + max(l.GetActionDelay(), l.timing.ActionDelay)
+}
+
+// IsStalled reports whether no recent slot is known to be decided.
+func (l *Ledger) IsStalled() bool { return l.NewestDecided < l.ctx.Slot-l.GetStaleAge() }
+
+// SetMeasuredSlowdown makes the timeouts of the rounds fit the controller's own link. If all links
+// are far slower than agreed, only that lets a slot decide the roster that says so.
+func (l *Ledger) SetMeasuredSlowdown(measured roster.Slowdown) { l.measured = measured }
+
+func (l *Ledger) updateTiming() {
+	members := l.newest
+	if l.measured.Exceeds(members.GetSlowdown(l.ctx.ID)) {
+		members = &roster.Roster{Network: members.Network.Max(l.measured)}
+	}
+	l.timing = &l.Topology.GetTree(l.ctx.Slot, members).Timing
+}
+
+// GetTiming returns the schedule for the rounds and for background work. Other timeouts come from a slot's layout.
+func (l *Ledger) GetTiming() *overlay.Timing { return l.timing }
+
+// GetOwnPath returns the slower of the controller's scheduled and measured link.
+func (l *Ledger) GetOwnPath() overlay.Path {
+	return l.Topology.GetPath(l.ctx.ID, l.newest.GetSlowdown(l.ctx.ID).Max(l.measured))
+}
+
+// FindRoundSource returns the nearest earlier slot whose roster is known, or nil after a stall.
+func (l *Ledger) FindRoundSource(slot model.Slot) *Entry {
+	for earlier := slot - 1; earlier >= slot-l.GetStaleAge(); earlier-- {
+		if entry := l.FindDecided(earlier); entry != nil && entry.Roster != nil {
+			return entry
+		}
+	}
+	return nil
+}
+
+// getRoundRoster returns the roster that chooses the roles of slot. After a stall it is
+// the initial one, so that controllers that hold different rosters still name the same coordinators.
+func (l *Ledger) getRoundRoster(slot model.Slot) *roster.Roster {
+	if source := l.FindRoundSource(slot); source != nil {
+		return source.Roster
+	}
+	return l.Topology.Initial
+}
+
+// GetRoles returns the rotating roles of slot, as far as this controller knows the previous slot's roster.
+func (l *Ledger) GetRoles(slot model.Slot) *overlay.Roles {
+	return l.Topology.GetRoles(slot, l.getRoundRoster(slot))
+}
+
+// GetHead returns the head of a group in slot.
+func (l *Ledger) GetHead(slot model.Slot, group int) model.NodeID {
+	members := l.getRoundRoster(slot)
+	// A controller that has just returned knows only the slot's own roster, which is nearly the previous one.
+	if own := l.GetDecidedRoster(slot); members == l.Topology.Initial && own != nil {
+		members = own
+	}
+	heads := l.Topology.GetRoles(slot, members).Heads
+	return heads[group%len(heads)]
+}
+
+// GetLayout returns the layout under the slot's own roster, or the best substitute while that is unknown.
+func (l *Ledger) GetLayout(slot model.Slot) *overlay.Layout {
+	return l.Topology.GetLayout(slot, l.getRoundRoster(slot+1))
+}
+
+// GetOccupant returns the controller at a position of the layout of slot, which can be a head.
+func (l *Ledger) GetOccupant(slot model.Slot, layout *overlay.Layout, index int) model.NodeID {
+	if position := &layout.Positions[index]; position.IsHead() {
+		return l.GetHead(slot, position.Group)
+	}
+	return layout.GetOccupant(index)
+}
+
+// GetClass returns the budget class of a slot's consensus and gossip.
+func (l *Ledger) GetClass(slot model.Slot) budget.Class {
+	if slot > l.ctx.Slot-l.GetActionDelay() {
+		return budget.Current
+	}
+	return budget.Old
+}
+
+// IsBusyRoot reports whether id has a duty in this slot that leaves its link no room for a read of the committee.
+func (l *Ledger) IsBusyRoot(id model.NodeID) bool {
+	return 3*len(l.Topology.Committee) > l.Topology.Cluster.GetLink(id).BudgetPerSlot && l.GetRoles(l.ctx.Slot).HasRootDuty(id)
+}
+
+// ChoosePeer returns a random peer on a good link, preferably a healthy and idle one for which isSuitable holds.
+func (l *Ledger) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
+	roles := l.GetRoles(l.ctx.Slot)
+	peer := model.NodeID((int(l.ctx.ID) + 1) % l.Topology.Cluster.GetSize())
+	for draw := range 2 * peerDraws {
+		candidate := roles.Source.GetServer(l.ctx.Random.IntN(roles.Source.GetServerCount()))
+		if candidate == l.ctx.ID {
+			continue
+		}
+		if peer = candidate; l.newest.IsPreferred(peer) && (draw >= peerDraws || !roles.HasRootDuty(peer) && isSuitable(peer)) {
+			break
+		}
+	}
+	return peer
+}
+
+// ChooseAnyPeer is ChoosePeer without a further condition.
+func (l *Ledger) ChooseAnyPeer() model.NodeID {
+	return l.ChoosePeer(func(model.NodeID) bool { return true })
+}
+
+// ChooseAcceptor returns a random member of the committee, preferably a healthy one.
+func (l *Ledger) ChooseAcceptor() (acceptor model.NodeID) {
+	for range peerDraws {
+		acceptor = l.Topology.Committee[l.ctx.Random.IntN(len(l.Topology.Committee))]
+		if acceptor != l.ctx.ID && l.newest.IsPreferred(acceptor) {
+			break
+		}
+	}
+	return acceptor
+}
+
+// DrawQuietTime returns a time in this slot for background traffic, after the decision if possible.
+func (l *Ledger) DrawQuietTime() time.Duration {
+	start := min(l.timing.Announce+l.timing.AckTimeout, model.SlotDuration*3/4)
+	return l.ctx.Slot.GetStart() + start + l.ctx.DrawDuration((model.SlotDuration-start)/2)
+}
+
+// RunsRounds reports whether a slot gets further rounds. While the cluster is
+// stalled only the newest slots do, so that open slots cannot fill the budget.
+func (l *Ledger) RunsRounds(slot model.Slot) bool {
+	return l.IsActive(slot) && l.FindDecided(slot) == nil && (!l.IsStalled() || slot >= l.ctx.Slot-1-model.GetSlot(l.timing.SecondRound+l.timing.Round))
+}

@@ -1,0 +1,89 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+)
+
+// Allowances for what the links do not describe.
+const (
+	// TypicalPayloadBytes is the UDP payload of the datagrams on the critical path.
+	TypicalPayloadBytes = 26
+	// handlingAllowance is the time from a datagram's arrival to the first send that it causes.
+	handlingAllowance = 500 * time.Microsecond
+	// minHop keeps the timeouts of a very fast link above the hosts' own jitter.
+	minHop = 6 * time.Millisecond
+	// hostAllowance covers timer lateness at a scheduled instant, and one fsync.
+	hostAllowance = 2 * time.Millisecond
+	// SkewAllowance is the clock offset between two controllers that costs no round.
+	SkewAllowance = 4 * time.Millisecond
+	// verificationAllowance is the clock offset that never fences a controller on its scheduled link.
+	verificationAllowance = 12 * time.Millisecond
+)
+
+// Path is one end of a datagram's way, as the schedule assumes it.
+type Path struct {
+	// SerializationDelay is the transmission time of a typical datagram: g in the LogP model.
+	SerializationDelay time.Duration
+	Delay, Jitter      time.Duration
+	LossPercent        float64
+	Budget             int
+	// trunkDelay is the transmission time on one trunk.
+	trunkDelay time.Duration
+}
+
+// GetPath returns the declared link of id, made slower by slowdown.
+func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
+	link := t.Cluster.GetLink(id)
+	path := Path{
+		SerializationDelay: link.GetSerializationTime(TypicalPayloadBytes) + time.Duration(slowdown.Serialization)*roster.SerializationUnit,
+		Delay:              link.Delay + time.Duration(slowdown.Delay)*roster.DelayUnit, Jitter: link.Jitter, LossPercent: link.LossPercent, Budget: link.BudgetPerSlot,
+	}
+	if rate := t.Cluster.TrunkKbitPerSecond; rate > 0 {
+		path.trunkDelay = model.Link{RateKbitPerSecond: rate, OverheadBytes: link.OverheadBytes}.GetSerializationTime(TypicalPayloadBytes)
+		// The zone's other controllers use the trunk too.
+		path.SerializationDelay = max(path.SerializationDelay, 2*path.trunkDelay)
+	}
+	return path
+}
+
+// GetScheduledLink returns the declared link of id with the rate and delay that slowdown implies.
+func (t *Topology) GetScheduledLink(id model.NodeID, slowdown roster.Slowdown) model.Link {
+	link := t.Cluster.GetLink(id)
+	declared := link.GetSerializationTime(TypicalPayloadBytes)
+	link.RateKbitPerSecond *= float64(declared+1) / float64(declared+1+time.Duration(slowdown.Serialization)*roster.SerializationUnit)
+	link.Delay += time.Duration(slowdown.Delay) * roster.DelayUnit
+	return link
+}
+
+// GetLatency returns the longest time from a send on an idle link to its handling at other.
+func (p Path) GetLatency(other Path) time.Duration {
+	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + p.SerializationDelay + other.SerializationDelay + 3*p.trunkDelay + handlingAllowance
+}
+
+// GetHop is GetLatency for use in a timeout.
+func (p Path) GetHop(other Path) time.Duration { return max(minHop, p.GetLatency(other)) }
+
+// getCost orders paths by their fitness to relay.
+func (p Path) getCost() time.Duration {
+	return p.Delay + p.Jitter + 8*p.SerializationDelay + time.Duration(p.LossPercent*float64(4*time.Millisecond))
+}
+
+func (p Path) getWorst(other Path) Path {
+	return Path{
+		max(p.SerializationDelay, other.SerializationDelay), max(p.Delay, other.Delay), max(p.Jitter, other.Jitter),
+		max(p.LossPercent, other.LossPercent), min(p.Budget, other.Budget), max(p.trunkDelay, other.trunkDelay),
+	}
+}
+
+// getBurst returns the time that count datagrams occupy the link.
+func (p Path) getBurst(count int) time.Duration { return time.Duration(count) * p.SerializationDelay }
+
+// getUncertainty bounds how far the ends of a controller's clock frame lie from the committee's time. The
+// frame comes through one acceptor: two round trips, each uncertain by half its length. Probes are larger than typical datagrams.
+func (p Path) getUncertainty(core Path) time.Duration {
+	return core.GetHop(core) + p.GetHop(core) + p.SerializationDelay/2 + clock.MaxDrift
+}

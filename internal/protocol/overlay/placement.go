@@ -1,0 +1,233 @@
+package overlay
+
+import (
+	"cmp"
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	minHeadCount, maxHeadCount = 3, 8
+	maxFanOut                  = 48
+	// minCoreCount is how many of the best links set the standard for the rotating roles.
+	minCoreCount = 24
+	// minIdleRingSize is the smallest ring that does without acceptors and relays.
+	minIdleRingSize = 48
+	// rootBudgetMargin is what a coordinator or a head needs in a slot besides a datagram for each vote.
+	rootBudgetMargin = 14
+	rotationStride   = 131
+	// relayPenalty is what a new relay must gain over a further child of an existing one. Each relay costs a copy and a role.
+	relayPenalty = time.Millisecond
+)
+
+func (b *builder) compareCost(first, second model.NodeID) int {
+	return cmp.Compare(b.paths[first].getCost(), b.paths[second].getCost())
+}
+
+// rankControllers orders the controllers by their fitness to relay. Among equal links, acceptors come last and neighbors are in different zones.
+func (b *builder) rankControllers() []model.NodeID {
+	var others []model.NodeID
+	for id, isAcceptor := range b.isAcceptor {
+		if !isAcceptor {
+			others = append(others, model.NodeID(id))
+		}
+	}
+	rotate := func(ids []model.NodeID) []model.NodeID {
+		start := b.rotation % max(1, len(ids)) * rotationStride % max(1, len(ids))
+		return slices.Concat(ids[start:], ids[:start])
+	}
+	order := append(rotate(membership.InterleaveZones(others, b.Cluster.Zones)), rotate(b.Committee)...)
+	slices.SortStableFunc(order, b.compareCost)
+	return order
+}
+
+// findCore sets b.core, and returns the controllers whose links are fit for the rotating roles, best first.
+func (b *builder) findCore(order []model.NodeID) []model.NodeID {
+	capable := slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool { return b.paths[id].Budget < b.Quorums.Majority+rootBudgetMargin })
+	if len(capable) < max(b.PreparedSetSize, minHeadCount) {
+		capable = slices.Clone(order)
+	}
+	standard := b.paths[capable[min(len(capable), minCoreCount, max(len(order)/4, b.PreparedSetSize))-1]].getCost()
+	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
+	b.core = b.paths[capable[0]]
+	for _, id := range capable {
+		b.core = b.core.getWorst(b.paths[id])
+	}
+	majority := b.Quorums.Majority
+	b.Timing.GatherFanOut = min(len(b.Committee), max(majority, b.core.Budget*3/4))
+	b.Timing.ProposeFanOut = min(b.Timing.GatherFanOut, majority+1+majority/8, max(majority, b.core.Budget-rootBudgetMargin))
+	return capable
+}
+
+// sender is a position while the tree grows.
+type sender struct {
+	id       model.NodeID
+	children []*sender
+	// nextArrival is when its next child would get a broadcast, and gap the time between its sends.
+	nextArrival, gap time.Duration
+	fanOutLimit      int
+	sequence         int
+}
+
+type senderQueue []*sender
+
+func (q senderQueue) Len() int      { return len(q) }
+func (q senderQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *senderQueue) Push(s any)   { *q = append(*q, s.(*sender)) }
+func (q senderQueue) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(q[i].nextArrival, q[j].nextArrival), cmp.Compare(q[i].sequence, q[j].sequence)) < 0
+}
+
+func (q *senderQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// growTree builds the fastest broadcast forest in the postal model (Bar-Noy and Kipnis), within
+// the budgets: each controller in order goes to the informed position whose next send arrives first.
+func (b *builder) growTree(order []model.NodeID) {
+	var queue senderQueue
+	addSender := func(id model.NodeID, path Path, arrival time.Duration, fanOutLimit int) *sender {
+		latency := max(path.GetLatency(b.core)-path.Jitter/2, minHop/3)
+		added := &sender{id: id, nextArrival: arrival + latency + relayPenalty, gap: path.SerializationDelay, fanOutLimit: min(fanOutLimit, maxFanOut), sequence: len(b.occupants)}
+		b.occupants = append(b.occupants, id)
+		heap.Push(&queue, added)
+		return added
+	}
+	acceptorBudget := math.MaxInt
+	for _, id := range b.Committee {
+		acceptorBudget = min(acceptorBudget, b.paths[id].Budget)
+	}
+	// An acceptor votes to the heads one after another.
+	heads := make([]*sender, max(minHeadCount, min(int(math.Round(math.Sqrt(float64(len(order)))/4)), maxHeadCount, acceptorBudget/4)))
+	for group := range heads {
+		heads[group] = addSender(0, b.core, b.core.getBurst(group), max(2, min(b.core.Budget/5, (b.core.Budget-b.Timing.ProposeFanOut-8)/2)))
+	}
+	for _, id := range order {
+		parent := queue[0]
+		if len(parent.children) == 0 {
+			parent.nextArrival -= relayPenalty
+		}
+		arrival := parent.nextArrival
+		if parent.nextArrival += parent.gap; len(parent.children)+1 < parent.fanOutLimit {
+			heap.Fix(&queue, 0)
+		} else {
+			heap.Pop(&queue)
+		}
+		// A relay receives up to two offers and one acknowledgement per child, besides repairs.
+		parent.children = append(parent.children, addSender(id, b.paths[id], arrival, b.paths[id].Budget/5))
+	}
+	b.Positions, b.occupants = make([]Position, 0, len(b.occupants)), b.occupants[:0]
+	for group, head := range heads {
+		b.Heads = append(b.Heads, b.appendPosition(head, NoParent, group))
+	}
+	positions := b.indexPositions(b.occupants)
+	for _, id := range order {
+		if index := int(positions[id]); !b.Positions[index].IsLeaf() {
+			b.relays = append(b.relays, index)
+		}
+	}
+}
+
+// appendPosition numbers the subtree of source, and returns its index.
+func (b *builder) appendPosition(source *sender, parent, group int) int {
+	index := len(b.Positions)
+	b.Positions, b.occupants = append(b.Positions, Position{Parent: parent, Group: group}), append(b.occupants, source.id)
+	children := make([]int, len(source.children))
+	for rank, child := range source.children {
+		children[rank] = b.appendPosition(child, index, group)
+	}
+	b.Positions[index].Children, b.Positions[index].End = children, len(b.Positions)
+	return index
+}
+
+// chooseRing gives the rotating roles to controllers without another role, as far as there are enough.
+func (b *builder) chooseRing(order, capable []model.NodeID) {
+	positions, isTaken := b.indexPositions(b.occupants), make([]bool, len(order))
+	isLeaf := func(id model.NodeID) bool { return b.Positions[positions[id]].IsLeaf() }
+	take := func(list *[]model.NodeID, candidates []model.NodeID, isEligible func(model.NodeID) bool) {
+		for _, id := range candidates {
+			if !isTaken[id] && isEligible(id) {
+				*list, isTaken[id] = append(*list, id), true
+			}
+		}
+	}
+	isAny := func(model.NodeID) bool { return true }
+	take(&b.ring, capable, func(id model.NodeID) bool { return isLeaf(id) && !b.isAcceptor[id] })
+	if len(b.ring) < minIdleRingSize {
+		take(&b.ring, capable, isLeaf)
+	}
+	b.idleSpareCount, b.isRingIdle = len(b.ring), len(b.ring) >= minIdleRingSize
+	b.spares = slices.Concat(b.ring, slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool { return isTaken[id] || !isLeaf(id) }))
+	if len(b.ring) < minCoreCount {
+		take(&b.ring, capable, isAny)
+	}
+	take(&b.reserve, order, func(id model.NodeID) bool { return b.paths[id].Budget >= b.Quorums.Majority+rootBudgetMargin })
+}
+
+// placeLeaves gives the earliest sends to the slowest leaves. Among equal links, a leaf goes to a relay of its own zone.
+func (b *builder) placeLeaves() {
+	var leaves []int
+	var ids []model.NodeID
+	sendTimes := make([]time.Duration, len(b.Positions))
+	for index := range b.Positions {
+		position, path := &b.Positions[index], b.getPathAt(index)
+		for rank, child := range position.Children {
+			sendTimes[child] = sendTimes[index] + path.getBurst(rank) + path.GetLatency(b.core)
+		}
+		if position.IsLeaf() {
+			leaves, ids = append(leaves, index), append(ids, b.occupants[index])
+		}
+	}
+	slices.SortStableFunc(leaves, func(first, second int) int { return cmp.Compare(sendTimes[first], sendTimes[second]) })
+	slices.SortStableFunc(ids, func(first, second model.NodeID) int { return b.compareCost(second, first) })
+	for len(ids) > 0 {
+		count := 1
+		for count < len(ids) && b.compareCost(ids[0], ids[count]) == 0 {
+			count++
+		}
+		b.assignByZone(leaves[:count], ids[:count])
+		leaves, ids = leaves[count:], ids[count:]
+	}
+}
+
+func (b *builder) assignByZone(leaves []int, ids []model.NodeID) {
+	zones, vacancies := b.Cluster.Zones, map[int][]int{}
+	var remote []int
+	for _, leaf := range leaves {
+		if parent := b.Positions[leaf].Parent; !b.Positions[parent].IsHead() {
+			zone := zones[b.occupants[parent]]
+			vacancies[zone] = append(vacancies[zone], leaf)
+		}
+	}
+	isFilled := make(map[int]bool, len(leaves))
+	for rank, id := range ids {
+		if local := vacancies[zones[id]]; len(local) > 0 {
+			b.occupants[local[0]], isFilled[local[0]], vacancies[zones[id]] = id, true, local[1:]
+		} else {
+			remote = append(remote, rank)
+		}
+	}
+	for _, leaf := range leaves {
+		if !isFilled[leaf] {
+			b.occupants[leaf], remote = ids[remote[0]], remote[1:]
+		}
+	}
+}
+
+func (b *builder) rankAcceptors() {
+	b.acceptors = slices.SortedStableFunc(slices.Values(b.Committee), b.compareCost)
+	limit := b.paths[b.acceptors[b.Timing.ProposeFanOut-1]].getCost()
+	b.voter = b.paths[b.acceptors[0]]
+	for _, id := range b.acceptors {
+		if b.paths[id].getCost() <= limit {
+			b.voter, b.fastAcceptorCount = b.voter.getWorst(b.paths[id]), b.fastAcceptorCount+1
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+)
+
+// CertifierCount is the number of controllers that act as the root of an acknowledgement round.
+const CertifierCount = 3
+
+// Roles holds the rotating roles of one slot. They come from one sequence of candidates: the
+// coordinators of round 1, the heads, and the coordinators of rounds 3 and later. The first
+// heads coordinate round 2, and the first coordinators of round 1 certify the slot before.
+type Roles struct {
+	Slot model.Slot
+	// Source is the previous slot's layout.
+	Source *Layout
+	// Coordinators are those of the prepared ballot.
+	Coordinators []model.NodeID
+	Heads        []model.NodeID
+
+	topology  *Topology
+	ringStart int
+	acceptors []model.NodeID
+}
+
+func computeGCD(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
+	stride := t.stride
+	for computeGCD(stride, len(source.ring)) != 1 {
+		stride++
+	}
+	roles := &Roles{Slot: slot, Source: source, topology: t, ringStart: int(uint64(slot) % uint64(len(source.ring)) * uint64(stride) % uint64(len(source.ring)))}
+	candidates := roles.listCandidates(t.PreparedSetSize + len(source.Heads))
+	roles.Coordinators, roles.Heads = candidates[:t.PreparedSetSize], candidates[t.PreparedSetSize:]
+	return roles
+}
+
+// listCandidates returns the first count candidates. The sequence repeats if there are fewer.
+func (r *Roles) listCandidates(count int) []model.NodeID {
+	source, members := r.Source, r.Source.Roster
+	candidates := make([]model.NodeID, 0, count)
+	appendEligible := func(limit int, isEligible func(model.NodeID) bool) {
+		for _, ids := range [][]model.NodeID{source.ring[r.ringStart:], source.ring[:r.ringStart], source.reserve} {
+			for index := 0; index < len(ids) && len(candidates) < limit; index++ {
+				if isEligible(ids[index]) && !slices.Contains(candidates, ids[index]) {
+					candidates = append(candidates, ids[index])
+				}
+			}
+		}
+	}
+	appendEligible(count, func(id model.NodeID) bool {
+		return members.IsPreferred(id) && (!source.isRingIdle || source.GetPosition(id).IsLeaf())
+	})
+	appendEligible(count, members.IsPreferred)
+	// Controllers that are not preferred only make up a full set, unless the slot needs later rounds.
+	fullSet := max(r.topology.PreparedSetSize, len(source.Heads))
+	if count > r.topology.PreparedSetSize+len(source.Heads) {
+		appendEligible(count, members.Lists)
+	}
+	appendEligible(fullSet, members.Lists)
+	appendEligible(fullSet, func(model.NodeID) bool { return true })
+	for index := 0; len(candidates) < count; index++ {
+		candidates = append(candidates, candidates[index])
+	}
+	return candidates
+}
+
+// GetCertifiers returns the certifiers of the previous slot.
+func (r *Roles) GetCertifiers() []model.NodeID { return r.Coordinators[:CertifierCount] }
+
+// GetCoordinators returns the coordinators of a round's gathered ballot.
+func (r *Roles) GetCoordinators(round int) []model.NodeID {
+	const size = consensus.CoordinatorsPerRound
+	switch round {
+	case 1:
+		return r.Coordinators[:size]
+	case 2:
+		return r.Heads[:size]
+	default:
+		end := len(r.Coordinators) + len(r.Heads) + (round-2)*size
+		return r.listCandidates(end)[end-size:]
+	}
+}
+
+// GetOrdinal returns how many coordinators precede the one with index in round.
+func (r *Roles) GetOrdinal(round, index int) int {
+	if round == 1 {
+		return index
+	}
+	return len(r.Coordinators) + (round-2)*consensus.CoordinatorsPerRound + index
+}
+
+// GetAcceptors returns the order in which coordinators address the committee: preferred members on fast links first.
+func (r *Roles) GetAcceptors() []model.NodeID {
+	if r.acceptors == nil {
+		source, members := r.Source, r.Source.Roster
+		start := int(uint64(r.Slot) * defaultStride % uint64(source.fastAcceptorCount))
+		order := slices.Concat(source.acceptors[start:source.fastAcceptorCount], source.acceptors[:start], source.acceptors[source.fastAcceptorCount:])
+		var groups [3][]model.NodeID
+		for _, id := range order {
+			switch {
+			case members.IsPreferred(id):
+				groups[0] = append(groups[0], id)
+			case members.Lists(id):
+				groups[1] = append(groups[1], id)
+			default:
+				groups[2] = append(groups[2], id)
+			}
+		}
+		r.acceptors = slices.Concat(groups[:]...)
+	}
+	return r.acceptors
+}
+
+// HasRootDuty reports whether id is a coordinator of round 1 or a head.
+func (r *Roles) HasRootDuty(id model.NodeID) bool {
+	return slices.Contains(r.Coordinators, id) || slices.Contains(r.Heads, id)
+}
+
+// ListDuties returns the duties of slot under the roster that Status.Unlisted and Status.Weak describe.
+func (t *Topology) ListDuties(slot model.Slot, unlisted, weak []model.NodeID) []model.Duty {
+	members := &roster.Roster{Unlisted: unlisted, Suspect: weak}
+	layout := t.buildLayout(int(slot/RotationSlots), members)
+	return t.buildRoles(slot, t.buildLayout(int((slot-1)/RotationSlots), members)).ListDuties(layout, t.buildRoles(slot+1, layout))
+}
+
+// ListDuties returns the slot's coordinators of rounds 1 and 2, its acceptors and its relays. Within a role,
+// the holders are in the order in which they act. The relays are the heads, those of layout, and the certifiers that next names.
+func (r *Roles) ListDuties(layout *Layout, next *Roles) (duties []model.Duty) {
+	addDuty := func(id model.NodeID, role model.Role, end time.Duration) {
+		if !slices.ContainsFunc(duties, func(duty model.Duty) bool { return duty.ID == id && duty.Role == role }) {
+			duties = append(duties, model.Duty{ID: id, Role: role, End: end})
+		}
+	}
+	timing := &layout.Timing
+	getSendEnd := func(index int) time.Duration {
+		return timing.Announce + layout.Positions[index].Arrival + timing.Core.getBurst(len(layout.Positions[index].Children))
+	}
+	for _, id := range r.Coordinators {
+		addDuty(id, model.RoleCoordinator, timing.Collect+timing.Core.getBurst(timing.ProposeFanOut))
+	}
+	for group, id := range r.Heads {
+		if group < consensus.CoordinatorsPerRound {
+			addDuty(id, model.RoleCoordinator, getSendEnd(layout.Heads[group]))
+		}
+		addDuty(id, model.RoleRelay, getSendEnd(layout.Heads[group]))
+	}
+	for index, id := range r.GetAcceptors() {
+		addDuty(id, model.RoleAcceptor, timing.Collect+timing.Hop+timing.Core.getBurst(index)+hostAllowance)
+	}
+	for _, index := range layout.relays {
+		addDuty(layout.GetOccupant(index), model.RoleRelay, getSendEnd(index))
+	}
+	for _, id := range next.GetCertifiers() {
+		addDuty(id, model.RoleRelay, timing.ActionDelay.GetStart()-timing.VerdictTail)
+	}
+	return duties
+}

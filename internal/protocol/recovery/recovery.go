@@ -1,0 +1,198 @@
+// Package recovery decides, in the background, the slots that their rounds left open: after an outage,
+// or because the acceptors restarted. One acceptor at a time leads. A recovered slot changes no output.
+package recovery
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const timerRequests step.TimerKind = 0
+
+const (
+	// holdSlots is how long an acceptor that saw an attempt starts none of its own.
+	holdSlots = 6
+	// timeoutSlots is how long an attempt lasts without a reply.
+	timeoutSlots = 16
+	// retentionMarginSlots keeps recovery away from the slots whose votes and decisions are being deleted.
+	retentionMarginSlots = 256
+	// burstDatagrams is how many requests leave at once. A longer queue would delay a vote.
+	burstDatagrams = 5
+)
+
+// Recovery belongs to one controller.
+type Recovery struct {
+	step.Timers
+	ctx     *step.Context
+	ledger  *ledger.Ledger
+	log     *votelog.Log
+	catchUp *catchup.CatchUp
+	// attempt is nil unless this controller leads one.
+	attempt   *consensus.RecoveryLeader
+	expiresAt model.Slot
+	// cursor runs through the committee, or through all controllers while the attempt needs witnesses.
+	cursor    int
+	// holdUntil is when this acceptor may start an attempt, after another's for the slots up to heldLast.
+	holdUntil, heldLast model.Slot
+}
+
+// New returns a recovery that closes the gaps that catchUp cannot fill.
+func New(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log, catchUp *catchup.CatchUp) *Recovery {
+	return &Recovery{ctx: ctx, ledger: slots, log: log, catchUp: catchUp}
+}
+
+// StartSlot starts or continues an attempt.
+func (r *Recovery) StartSlot() {
+	slot := r.ctx.Slot
+	if r.attempt != nil && slot >= r.expiresAt {
+		r.attempt = nil
+	}
+	if r.attempt == nil && slot >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.ledger.GetRoles(slot).GetAcceptors()[0] == r.ctx.ID {
+		r.startAttempt()
+	}
+	if r.attempt != nil {
+		r.SetTimer(timerRequests, 0, r.ledger.DrawQuietTime())
+	}
+}
+
+func (r *Recovery) startAttempt() {
+	oldest, topology := r.ledger.GetRetentionStart()+2*retentionMarginSlots, r.ledger.Topology
+	candidates := slices.DeleteFunc(r.catchUp.ListOpenGaps(), func(g catchup.Gap) bool { return r.ledger.IsActive(g.Last) || g.Last < oldest })
+	if len(candidates) == 0 {
+		return
+	}
+	chosen := candidates[r.ctx.Random.IntN(len(candidates))]
+	chosen.First = max(chosen.First, oldest)
+	count := chosen.GetFetchCount()
+	r.attempt = consensus.NewRecoveryLeader(topology.Quorums, topology.Cluster.GetSize(), consensus.GetRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
+	r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots
+}
+
+// HandleTimer sends the next burst to those that have not answered the current phase.
+func (r *Recovery) HandleTimer(step.Timer) {
+	attempt, committee := r.attempt, r.ledger.Topology.Committee
+	if attempt == nil {
+		return
+	}
+	request := &wire.Recover{Ballot: attempt.Ballot, First: attempt.First, Count: attempt.GetCount(), Runs: attempt.Runs}
+	receiverCount, getReceiver := len(committee), func() (model.NodeID, bool) { return committee[r.cursor], !attempt.HasReplied(committee[r.cursor]) }
+	if attempt.NeedsWitnesses() {
+		receiverCount, getReceiver = r.ledger.Topology.Cluster.GetSize(), func() (model.NodeID, bool) { return model.NodeID(r.cursor), !attempt.IsWitness(model.NodeID(r.cursor)) }
+	}
+	for sentCount := 0; sentCount < burstDatagrams; r.cursor++ {
+		if r.cursor >= receiverCount {
+			// Those that have not answered are asked again in the next slot.
+			r.cursor = 0
+			return
+		}
+		if id, isNeeded := getReceiver(); isNeeded {
+			if r.ctx.Governor.GetRemaining(budget.Recovery) == 0 {
+				return
+			}
+			r.ctx.Send(id, budget.Recovery, request)
+			sentCount++
+		}
+	}
+	r.SetTimer(timerRequests, 0, r.ctx.Now+r.ledger.GetTiming().Hop)
+}
+
+// HandleRequest answers a leader: as an acceptor, or else as a witness.
+func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
+	first, count := request.First, request.Count
+	// The range must be past its rounds and well within retention.
+	if count <= 0 || first < r.ledger.GetRetentionStart()+retentionMarginSlots || first+model.Slot(count) > r.ctx.Slot || !r.ledger.Topology.IsAcceptor(from) {
+		return
+	}
+	// A search for witnesses asks every controller, with a quarter of the leader's budget.
+	searchSlots := model.Slot(5 * r.ledger.Topology.Cluster.GetSize() / r.ledger.Topology.Cluster.GetLink(from).BudgetPerSlot)
+	r.holdUntil, r.heldLast = r.ctx.Slot+holdSlots+searchSlots, first+model.Slot(count)-1
+	// A vote is dropped once its decision is stored, so the decision is the answer.
+	if r.catchUp.SendHistory(from, r.heldLast, count) {
+		r.holdUntil = r.ctx.Slot + holdSlots
+		return
+	}
+	reply := &wire.RecoverReply{Ballot: request.Ballot}
+	if r.log.Acceptor == nil {
+		r.ctx.Reply(from, budget.Reply, reply)
+		return
+	}
+	if !r.log.CanVote() {
+		return
+	}
+	// A decision that corruption removed is a lost vote, and the read above may have been the first to notice.
+	reply.Restarted = !r.log.Guard.IsAboveFloor(first) || first <= r.log.CorruptThrough || r.ledger.History.HasCorruption()
+	var votes []model.Vote
+	var ok bool
+	if len(request.Runs) == 0 {
+		votes, reply.Runs, ok = r.log.Acceptor.PrepareRange(first, count, request.Ballot)
+	} else {
+		votes, ok = r.log.Acceptor.AcceptRange(first, request.Runs, request.Ballot)
+	}
+	if ok {
+		r.catchUp.ExtendHistory(first)
+		r.log.Persist(0, votes, func() { r.ctx.Reply(from, budget.Reply, reply) })
+	}
+}
+
+// HandleReply advances the attempt that this controller leads.
+func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
+	attempt := r.attempt
+	if attempt == nil || attempt.Ballot != reply.Ballot {
+		return
+	}
+	if !attempt.IsWitness(from) {
+		r.expiresAt = r.ctx.Slot + timeoutSlots
+	}
+	var runs []wire.DecisionRun
+	isPrepared := false
+	switch {
+	case !r.ledger.Topology.IsAcceptor(from):
+		isPrepared = attempt.HandleWitness(from)
+	case len(reply.Runs) > 0:
+		isPrepared = attempt.HandlePromise(from, reply.Restarted, reply.Runs)
+		for _, vote := range attempt.ListChosen() {
+			runs = append(runs, wire.DecisionRun{Last: vote.Slot, Count: 1, Decision: model.Decision{Proposal: vote.Value.Proposal}})
+		}
+	case attempt.HandleAccepted(from, reply.Restarted):
+		last := attempt.First - 1
+		for _, run := range attempt.Runs {
+			last += model.Slot(run.Count)
+			runs = slices.Insert(runs, 0, wire.DecisionRun{Last: last, Count: run.Count, Decision: model.Decision{Proposal: run.Value.Proposal}})
+		}
+	}
+	if len(runs) > 0 {
+		r.announce(&wire.Batch{Runs: runs})
+	} else if isPrepared {
+		r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots*model.Slot(1+len(r.ledger.Topology.Committee)/r.ledger.GetOwnPath().Budget)
+		r.SetTimer(timerRequests, 0, r.ctx.Now)
+	}
+}
+
+// announce ends the attempt, and gives the chosen values to this controller and some acceptors. All others fetch them.
+func (r *Recovery) announce(batch *wire.Batch) {
+	r.attempt = nil
+	r.ctx.Send(r.ctx.ID, budget.Reply, batch)
+	for _, id := range r.ledger.GetRoles(r.ctx.Slot).GetAcceptors() {
+		if id != r.ctx.ID && r.ctx.Governor.GetRemaining(budget.Reply) > 0 {
+			r.ctx.Send(id, budget.Reply, batch)
+		}
+	}
+}
+
+// FinishSlot ends an attempt whose range turns out to hold a decided slot.
+func (r *Recovery) FinishSlot(decided model.Slot) {
+	if decided == r.heldLast {
+		r.holdUntil = min(r.holdUntil, r.ctx.Slot+holdSlots)
+	}
+	if attempt := r.attempt; attempt != nil && decided >= attempt.First && decided < attempt.First+model.Slot(attempt.GetCount()) {
+		r.attempt = nil
+	}
+}

@@ -1,0 +1,49 @@
+package roster
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// A roster ID is part of every decided value. It names one list, and states the two timing
+// parameters that a controller needs even before it has the list:
+//
+//	| anchor, or the schedule digest of an initial roster | author:2 | action delay:4 | lookback:4 |
+const (
+	// UnknownID marks a decision that came from a history or from recovery, which store no rosters.
+	UnknownID model.RosterID = 0
+	// InitialAuthor is the author of a roster that lists every controller. Other authors are certifier indexes.
+	InitialAuthor = 3
+	// MaxActionDelay bounds Name.ActionDelay and Name.Lookback.
+	MaxActionDelay = 15
+)
+
+// Name is a roster ID in parts.
+type Name struct {
+	// Anchor is the slot in whose acknowledgement round the certifier Author drafted the roster. The
+	// decision of that slot fixes the certifiers, and each drafts once, so an ID never names two rosters.
+	Anchor model.Slot
+	Author int
+	// ActionDelay is L: a slot s that decides this roster is due from the start of s+L.
+	ActionDelay model.Slot
+	// Lookback covers the action delays of earlier slots: a+L(a) < s+Lookback for each a < s.
+	Lookback model.Slot
+}
+
+// GetID returns the name as an ID.
+func (n Name) GetID() model.RosterID {
+	return model.RosterID(n.Anchor)<<10 | model.RosterID(n.Author)<<8 | model.RosterID(n.ActionDelay)<<4 | model.RosterID(n.Lookback)
+}
+
+// ParseID is the inverse of Name.GetID.
+func ParseID(id model.RosterID) Name {
+	return Name{Anchor: model.Slot(id >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
+}
+
+// IsInitial reports whether the name is that of a roster that lists every controller.
+func (n Name) IsInitial() bool { return n.Author == InitialAuthor }
+
+// GetMinLookback returns the least Lookback that a later slot than one with this name may decide.
+func (n Name) GetMinLookback() model.Slot { return max(n.ActionDelay, n.Lookback-1) }
+
+// NewInitial returns the roster that lists every controller, under the schedule with digest.
+func NewInitial(digest uint32, actionDelay, lookback model.Slot) *Roster {
+	return &Roster{ID: Name{Anchor: model.Slot(digest), Author: InitialAuthor, ActionDelay: actionDelay, Lookback: max(actionDelay, lookback)}.GetID(), Digest: digest}
+}

@@ -1,0 +1,196 @@
+package rounds
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	timerGather step.TimerKind = iota
+	timerRound
+	timerUnmatched
+)
+
+type acceptorSlot struct {
+	// unmatched is the best proposal of the prepared ballot that arrived before a vote.
+	unmatched consensus.Predecessor
+	// vote is the report of the last vote. Its Accepted is 0 without one.
+	vote     consensus.Report
+	votedAt  time.Duration
+	isSteady bool
+}
+
+// Acceptor is a committee member's part in the rounds. Outside the committee it does nothing.
+type Acceptor struct {
+	participant
+	slots step.SlotStates[acceptorSlot]
+}
+
+// NewAcceptor returns the acceptor whose votes are in log.
+func NewAcceptor(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log, frame *clock.Frame) *Acceptor {
+	return &Acceptor{participant: participant{ctx: ctx, ledger: slots, log: log, frame: frame}}
+}
+
+// StartSlot waits for round 1's proposals. Without the previous decision, round 1's
+// coordinators are not fixed, so the round needs a gather once that decision is overdue.
+func (a *Acceptor) StartSlot() {
+	slot, timing := a.ctx.Slot, a.ledger.GetTiming()
+	if a.slots.Retain(a.ledger.IsActive); a.log.Acceptor == nil || a.ledger.FindDecided(slot) != nil {
+		return
+	}
+	a.SetTimer(timerRound, slot, timing.GetRoundStart(slot, 2))
+	decisionTime := timing.Announce + timing.Spread + timing.RoundTrip
+	switch previous := a.slots.Find(slot - 1); {
+	case timing.AlwaysGathers:
+		a.SetTimer(timerGather, slot, slot.GetStart()+timing.Collect-timing.Gather)
+	case a.findPreparedCoordinators(slot) != nil:
+	case previous != nil && previous.vote.Accepted != 0:
+		a.SetTimer(timerGather, slot, min(previous.votedAt+decisionTime-timing.Collect, slot.GetStart()+timing.SecondRound/2))
+	case a.ledger.IsStalled():
+		a.gather(slot)
+	default:
+		a.SetTimer(timerGather, slot, (slot-1).GetStart()+decisionTime)
+	}
+}
+
+// FinishSlot stops the rounds of a slot that is decided.
+func (a *Acceptor) FinishSlot(slot model.Slot) { a.CancelSlotTimers(slot) }
+
+// HandleTimer runs a timer that is due.
+func (a *Acceptor) HandleTimer(timer step.Timer) {
+	if !a.ledger.RunsRounds(timer.Slot) {
+		return
+	}
+	switch timer.Kind {
+	case timerGather:
+		a.gather(timer.Slot)
+	case timerRound:
+		a.startCurrentRound(timer.Slot)
+	case timerUnmatched:
+		a.openRound(timer.Slot, 2)
+	}
+}
+
+func (a *Acceptor) gather(slot model.Slot) {
+	timing := a.ledger.GetTiming()
+	// Under a small budget, the reports of the whole committee would crowd out round 1's offers.
+	if (timing.AlwaysGathers || a.findPreparedCoordinators(slot) == nil) && a.getCurrentRound(slot) == 1 &&
+		slices.Contains(a.ledger.GetRoles(slot).GetAcceptors()[:timing.GatherFanOut], a.ctx.ID) {
+		a.openRound(slot, 1)
+	}
+}
+
+func (a *Acceptor) startCurrentRound(slot model.Slot) {
+	round, state := a.getCurrentRound(slot), a.slots.Get(slot)
+	if round < consensus.MaxRound-2 {
+		a.SetTimer(timerRound, slot, a.ledger.GetTiming().GetRoundStart(slot, round+1))
+	}
+	if state.vote.Round != round {
+		a.openRound(slot, round)
+	} else if a.log.CanVote() && round == 2 {
+		// The vote went to the heads, which may all be dead. The next round's coordinators can announce it too.
+		repeated := state.vote
+		repeated.Round, repeated.Binding = round+1, false
+		a.log.Persist(0, nil, func() { a.sendReport(slot, repeated) })
+	}
+}
+
+// openRound reports to the coordinators of round.
+func (a *Acceptor) openRound(slot model.Slot, round int) {
+	if !a.log.CanVote() || !a.log.Guard.IsAboveFloor(slot) {
+		return
+	}
+	report := consensus.Report{Round: round}
+	if state := a.slots.Get(slot); a.mayActIn(slot) {
+		vote, ok := a.log.Acceptor.Promise(slot, round)
+		if !ok {
+			return
+		}
+		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
+		if vote.Accepted == 0 {
+			report.Predecessor = a.log.Acceptor.GetPredecessor(slot)
+			report.Predecessor.Merge(a.ledger.GetPredecessor(slot))
+			report.Predecessor.Merge(state.unmatched)
+		}
+	}
+	a.log.Persist(slot, nil, func() {
+		// After a slow sync, the round can be over.
+		if a.getCurrentRound(slot) <= round {
+			a.sendReport(slot, report)
+		}
+	})
+}
+
+// HandlePropose takes a proposal for an active slot, and reports whether the acceptor has voted for it.
+func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasVoted bool) {
+	slot, acceptor := propose.Slot, a.log.Acceptor
+	// A coordinator proposes only below a horizon that a quorum has stored.
+	if a.log.Guard.RaiseHorizon(slot); !a.log.CanVote() || !a.mayActIn(slot) || !a.hasRole(from, propose) {
+		return false
+	}
+	entry, state := a.ledger.Load(slot), a.slots.Get(slot)
+	entry.ObserveHops(propose.Hops)
+	isLate := acceptor.IsLate(slot) || a.ledger.NewestDecided > slot
+	var vote model.Vote
+	if propose.IsEndorsed {
+		vote, hasVoted = acceptor.Accept(slot, propose.Ballot, propose.Value)
+	} else {
+		vote, hasVoted = acceptor.HandleProposal(slot, propose.Index, propose.Ballot, propose.Value)
+	}
+	if hasVoted {
+		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
+		state.vote, state.votedAt, state.isSteady = report, a.ctx.Now, propose.IsSteady
+		a.CancelTimer(timerUnmatched, slot)
+		a.log.Persist(GetHorizon(slot, vote.Value), []model.Vote{vote}, func() { a.sendReport(slot, report) })
+	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsEndorsed && state.vote.Accepted == 0 && !entry.IsDecided {
+		a.awaitMatch(state, propose)
+	}
+	return hasVoted
+}
+
+// hasRole reports false if the sender is known not to be the coordinator of the prepared ballot that it claims to be.
+func (a *Acceptor) hasRole(from model.NodeID, propose *wire.Propose) bool {
+	if propose.Ballot != consensus.PreparedBallot || propose.IsEndorsed {
+		return true
+	}
+	coordinators := a.findPreparedCoordinators(propose.Slot)
+	return coordinators == nil || slices.Index(coordinators, from) == propose.Index
+}
+
+// awaitMatch ends round 1 early if a proposal stays unmatched after the others were due.
+// Round 2 then needs no collection, because the report passes the proposal on.
+func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
+	slot, timing := propose.Slot, a.ledger.GetTiming()
+	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
+	sendIndex := slices.Index(a.ledger.GetRoles(slot).GetAcceptors(), a.ctx.ID)
+	dueAt := slot.GetStart() + timing.Collect + timing.Hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
+	a.SetTimer(timerUnmatched, slot, max(dueAt+timing.Hop/2, a.ctx.Now+timing.Hop))
+}
+
+// sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless a hop more does no harm.
+func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report) {
+	if !a.ledger.IsActive(slot) {
+		return
+	}
+	roles, isSteady := a.ledger.GetRoles(slot), a.slots.Get(slot).isSteady
+	receivers := roles.GetCoordinators(report.Round)
+	if report.Round == 2 && report.Accepted != 0 && (!isSteady || !a.ledger.GetTiming().HasSlack) {
+		receivers = roles.Heads
+	}
+	for index, id := range receivers {
+		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
+		// needs. If that made it late too, the same collision would repeat in every slot.
+		if slot >= a.ctx.Slot-a.ledger.GetActionDelay() || !a.ledger.IsBusyRoot(id) {
+			report.Index = index
+			a.ctx.Send(id, a.ledger.GetClass(slot), &wire.Report{Slot: slot, Hops: a.ledger.Load(slot).GetNextHops(), Report: report, IsSteady: isSteady})
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package rounds
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	timerPropose step.TimerKind = iota
+	timerHorizon
+	timerEndorse
+	timerAnnounce
+)
+
+// Announcement is a decision that this controller has found, as the receiver with Index in round Decide.Round.
+type Announcement struct {
+	Decide *wire.Decide
+	Index  int
+}
+
+type coordinatorSlot struct {
+	*consensus.Coordinator
+	// round is the highest round that this controller was asked to coordinate.
+	round, proposedRound, horizonRound int
+	firstRoundReportCount              int
+	// lastReport arrived at lastReportAt.
+	lastReport   *wire.Report
+	lastReportAt time.Duration
+	hasEndorsed  bool
+	selection
+}
+
+// Coordinator is a controller's part in the rounds that it coordinates or announces.
+type Coordinator struct {
+	participant
+	slots step.SlotStates[coordinatorSlot]
+	// Announcements holds the decisions found since the caller last emptied it.
+	Announcements []Announcement
+}
+
+// NewCoordinator returns a coordinator that acts within the guard of log.
+func NewCoordinator(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log, frame *clock.Frame) *Coordinator {
+	return &Coordinator{participant: participant{ctx: ctx, ledger: slots, log: log, frame: frame}}
+}
+
+// enterRound returns the state of slot. A higher round discards the offers of the last.
+func (c *Coordinator) enterRound(slot model.Slot, round int) *coordinatorSlot {
+	state := c.slots.Get(slot)
+	if state.Coordinator == nil {
+		state.Coordinator = consensus.NewCoordinator(c.ledger.Topology.Quorums.Majority)
+	}
+	if round > state.round {
+		state.round, state.offers = round, roundOffers{}
+	}
+	return state
+}
+
+// StartSlot drops old state, and starts the prepared ballot.
+func (c *Coordinator) StartSlot() {
+	c.slots.Retain(c.ledger.IsActive)
+	c.StartPreparedBallot(c.ctx.Slot)
+}
+
+// StartPreparedBallot is called once slot has started, and again if the previous slot's roster arrives later.
+func (c *Coordinator) StartPreparedBallot(slot model.Slot) {
+	if slot <= c.ctx.Slot && slices.Contains(c.findPreparedCoordinators(slot), c.ctx.ID) {
+		c.tryPropose(slot, c.enterRound(slot, 1))
+	}
+}
+
+// FinishSlot stops the rounds of a slot that is decided.
+func (c *Coordinator) FinishSlot(slot model.Slot) { c.CancelSlotTimers(slot) }
+
+// HandleTimer runs a timer that is due.
+func (c *Coordinator) HandleTimer(timer step.Timer) {
+	state := c.slots.Find(timer.Slot)
+	if state == nil {
+		return
+	}
+	switch timer.Kind {
+	case timerPropose:
+		c.tryPropose(timer.Slot, state)
+	case timerHorizon:
+		c.announceHorizon(timer.Slot, state)
+	case timerEndorse:
+		c.endorse(timer.Slot, state)
+	case timerAnnounce:
+		c.announce(timer.Slot, state)
+	}
+}
+
+// HandleReport takes a report for an active slot that is not decided.
+func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
+	slot, timing := report.Slot, c.ledger.GetTiming()
+	if !c.ledger.Topology.IsAcceptor(from) {
+		return
+	}
+	c.ledger.Load(slot).ObserveHops(report.Hops)
+	isCoordinator := report.Index < consensus.CoordinatorsPerRound && (report.Binding || report.Accepted == 0)
+	state := c.enterRound(slot, 0)
+	if isCoordinator {
+		c.enterRound(slot, report.Round)
+	}
+	state.HandleReport(from, report.Report)
+	if state.lastReport, state.lastReportAt = report, c.ctx.Now; report.Round == 1 {
+		state.firstRoundReportCount++
+	}
+	if _, isTimely, isChosen := state.GetChosen(); isTimely {
+		c.announce(slot, state)
+		return
+	} else if isChosen {
+		// Further votes can make up for the late ones.
+		if !c.HasTimer(timerAnnounce, slot) {
+			c.SetTimer(timerAnnounce, slot, c.ctx.Now+timing.Hop/2+4*timing.Core.SerializationDelay)
+		}
+		return
+	}
+	if !isCoordinator {
+		return
+	}
+	if state.HasHorizon() {
+		c.log.Guard.RaiseHorizon(slot)
+		c.tryPropose(slot, state)
+	}
+	if !report.Binding {
+		c.SetTimer(timerHorizon, slot, max(timing.GetRoundStart(slot, report.Round)+timing.Gather, c.ctx.Now))
+	} else if report.Round == 2 && report.Accepted == consensus.PreparedBallot && !state.hasEndorsed {
+		c.SetTimer(timerEndorse, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+timing.Hop/2+4*timing.Core.SerializationDelay))
+	}
+}
+
+func (c *Coordinator) announce(slot model.Slot, state *coordinatorSlot) {
+	value, isTimely, _ := state.GetChosen()
+	report := state.lastReport
+	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(report.Round), IsTimely: isTimely, IsSteady: report.IsSteady}
+	c.Announcements = append(c.Announcements, Announcement{decide, report.Index})
+	if report.Index < consensus.CoordinatorsPerRound {
+		c.recordTurn(slot, report.Round, report.Index)
+	}
+}
+
+// endorse passes the value of the prepared ballot to the acceptors that have not voted, once the votes
+// have stopped short of a quorum. Too many of those addressed are down, or the coordinators died while they sent.
+func (c *Coordinator) endorse(slot model.Slot, state *coordinatorSlot) {
+	if value, isAccepted := state.FindAccepted(consensus.PreparedBallot); isAccepted && state.proposedRound < 2 {
+		state.hasEndorsed = true
+		silent := slices.DeleteFunc(slices.Clone(c.ledger.GetRoles(slot).GetAcceptors()), state.HasReported)
+		// Those that were never addressed are the most likely to be up.
+		start := max(0, min(len(silent), c.ledger.GetTiming().ProposeFanOut-(len(c.ledger.Topology.Committee)-len(silent))))
+		propose := &wire.Propose{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsEndorsed: true}
+		c.ctx.SendToAll(slices.Concat(silent[start:], silent[:start]), c.ledger.GetClass(slot), propose)
+		c.recordTurn(slot, 2, state.lastReport.Index)
+	}
+}
+
+// getGatherEnd returns until when a coordinator that has a quorum waits for further reports.
+func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time.Duration {
+	switch timing := c.ledger.GetTiming(); {
+	case state.round > 2:
+		// Coordinators that act on different quorums can see different votes, and waste the round.
+		return timing.GetRoundStart(slot, state.round) + timing.Gather
+	case state.IsVoteLeading():
+		// A proposal would occupy the link just when the next vote allows the decision.
+		return state.lastReportAt + timing.Hop/2 + 2*timing.Core.SerializationDelay
+	default:
+		return 0
+	}
+}
+
+// tryPropose sends the round's one proposal as soon as it is allowed.
+func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
+	if c.ledger.FindDecided(slot) != nil || state.proposedRound == state.round || state.round >= consensus.MaxRound-1 || !c.mayActIn(slot) {
+		return
+	}
+	if readyAt := c.getGatherEnd(slot, state); c.ctx.Now < readyAt {
+		c.SetTimer(timerPropose, slot, readyAt)
+		return
+	}
+	timing := c.ledger.GetTiming()
+	propose, fanOut := wire.Propose{Slot: slot, Ballot: consensus.GetGatheredBallot(state.round)}, timing.GatherFanOut
+	var isReady bool
+	propose.Value, propose.Index, isReady = state.Propose(state.round, func() (model.Value, bool) { return c.selectValueOrWait(slot, state) })
+	// After round 1's window, as after a pause, the acceptors have promised a later round.
+	if index := slices.Index(c.findPreparedCoordinators(slot), c.ctx.ID); !isReady && index >= 0 && state.round == 1 && !timing.AlwaysGathers && c.getCurrentRound(slot) == 1 {
+		propose.Value, isReady = c.selectValueOrWait(slot, state)
+		propose.Ballot, propose.Index, fanOut, isReady = consensus.PreparedBallot, index, timing.ProposeFanOut, isReady && state.ProposePrepared()
+	}
+	if !isReady {
+		return
+	}
+	state.proposedRound = state.round
+	c.CancelTimer(timerPropose, slot)
+	propose.Hops, propose.IsSteady = c.ledger.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
+	c.broadcastToAcceptors(slot, state, fanOut, &propose)
+	c.passOnRoster(slot, state, &propose)
+	c.recordTurn(slot, state.round, propose.Index)
+}
+
+// announceHorizon lets acceptors that know no recent decision give binding promises in the next round.
+func (c *Coordinator) announceHorizon(slot model.Slot, state *coordinatorSlot) {
+	if state.HasHorizon() && max(state.proposedRound, state.horizonRound) < state.round {
+		state.horizonRound = state.round
+		c.broadcastToAcceptors(slot, state, c.ledger.GetTiming().GatherFanOut, &wire.Horizon{Slot: slot})
+	}
+}
+
+// broadcastToAcceptors addresses fanOut acceptors. If a quorum has reported and not all can be addressed, the reporters come first: the others may be down.
+func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSlot, fanOut int, message wire.Message) {
+	acceptors, class := c.ledger.GetRoles(slot).GetAcceptors(), c.ledger.GetClass(slot)
+	if state.HasHorizon() && min(fanOut, c.ctx.Governor.GetRemaining(class)) < len(acceptors) {
+		reporters := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !state.HasReported(id) })
+		acceptors = append(reporters, slices.DeleteFunc(slices.Clone(acceptors), state.HasReported)...)
+	}
+	c.ctx.SendToAll(acceptors[:fanOut], class, message)
+}
+
+func (c *Coordinator) recordTurn(slot model.Slot, round, index int) {
+	c.ctx.Effects.Turns = append(c.ctx.Effects.Turns, step.Turn{Slot: slot, Round: round, Ordinal: c.ledger.GetRoles(slot).GetOrdinal(round, index)})
+}

@@ -1,0 +1,46 @@
+// Package rounds runs the consensus of each slot on the schedule: an acceptor's promises and votes,
+// and a coordinator's proposals and announcements. Package consensus holds the rules that make them safe.
+package rounds
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+)
+
+// participant is what the acceptor and the coordinator both use.
+type participant struct {
+	step.Timers
+	ctx    *step.Context
+	ledger *ledger.Ledger
+	log    *votelog.Log
+	frame  *clock.Frame
+}
+
+// GetHorizon returns the horizon that an acceptor stores with a vote for value in slot. A decision proves that a quorum has.
+func GetHorizon(slot model.Slot, value model.Value) model.Slot {
+	return slot + roster.ParseID(value.Roster).ActionDelay + 1
+}
+
+// mayActIn reports whether the controller may promise, vote or coordinate in slot.
+// The check of the committee's time makes the clock a second restart guard.
+func (p *participant) mayActIn(slot model.Slot) bool {
+	return p.log.Guard.Permits(slot) && slot.GetStart() <= p.frame.GetBounds(p.ctx.Instant.Monotonic).Low+clock.MaxVoteLead
+}
+
+// getCurrentRound returns the round whose window contains the present.
+func (p *participant) getCurrentRound(slot model.Slot) int {
+	return min(p.ledger.GetTiming().GetRound(slot, p.ctx.Now), consensus.MaxRound-2)
+}
+
+// findPreparedCoordinators returns the coordinators that the previous decision fixes for the prepared ballot, or nil.
+func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
+	if members := p.ledger.GetDecidedRoster(slot - 1); members != nil && p.ledger.IsNative(members) {
+		return p.ledger.Topology.GetRoles(slot, members).Coordinators
+	}
+	return nil
+}

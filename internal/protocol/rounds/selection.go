@@ -1,0 +1,124 @@
+package rounds
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// A coordinator that no vote binds selects the value from the predecessor, this round's offers and the best draft.
+
+// rosterSenderCount is how many coordinators pass a new roster to the announcers.
+const rosterSenderCount = 2
+
+// roundOffers is what a coordinator has collected for its current round. It is not kept for the next: a
+// proposal that only this coordinator holds, from a sender that died, would divide the coordinators of every round.
+type roundOffers struct {
+	content shedding.Offer
+	// groups has one bit for each head that has offered.
+	groups uint32
+}
+
+type selection struct {
+	offers roundOffers
+	// draft is the best roster offered for the slot, from the acknowledgement round of draftAnchor.
+	draft       *roster.Roster
+	draftAnchor model.Slot
+}
+
+// HandleOffer takes a head's offer for an active slot.
+func (c *Coordinator) HandleOffer(offer *wire.Offer) {
+	c.ledger.Load(offer.Slot).ObserveHops(offer.Hops)
+	if state := c.enterRound(offer.Slot, offer.Round); offer.Round == state.round {
+		state.offers.content.Merge(&offer.Content, &c.ledger.Topology.Cluster)
+		state.offers.groups |= 1 << offer.Group
+		c.tryPropose(offer.Slot, state)
+	}
+}
+
+// HandleDraft prefers the newest anchor, then the draft that leaves out the fewest: a
+// certifier that has heard from a controller knows better than one that has not.
+func (c *Coordinator) HandleDraft(draft *wire.Draft) {
+	members, state := c.ledger.FindRoster(draft.ID), c.enterRound(draft.Slot, 0)
+	if members == nil {
+		return
+	}
+	if best := state.draft; best == nil || cmp.Or(cmp.Compare(state.draftAnchor, draft.Anchor), cmp.Compare(members.CountMissing(), best.CountMissing()), cmp.Compare(best.ID, members.ID)) < 0 {
+		state.draft, state.draftAnchor = members, draft.Anchor
+	}
+}
+
+// getOfferDeadline returns when the coordinator stops waiting for offers.
+func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot) time.Duration {
+	timing := c.ledger.GetTiming()
+	if state.round > 1 {
+		return timing.GetRoundStart(slot, state.round) + timing.Reoffer
+	}
+	// In a gathered round 1, the offers queue behind the acceptors' reports.
+	queueTime := time.Duration(min(state.firstRoundReportCount, len(c.ledger.Topology.Committee))) * timing.Core.SerializationDelay * 5 / 4
+	return slot.GetStart() + max(timing.Collect, timing.Reoffer+queueTime)
+}
+
+// selectValueOrWait returns what to propose if no vote forces a value, or false while offers can still arrive.
+func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot) (model.Value, bool) {
+	base := state.GetPredecessor()
+	// A report has passed on what a coordinator of the prepared ballot selected.
+	if base.Slot == slot {
+		return base.Value, true
+	}
+	base.Merge(c.ledger.GetPredecessor(slot))
+	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.ledger.GetRoles(slot).Heads)-1
+	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
+	// Silence right after a slot with proposals can be lateness, as on a starved host.
+	if state.offers.content.IsEmpty() && base.Slot == slot-1 && base.Value.Present {
+		isComplete = false
+	}
+	if c.ctx.Now < deadline && !isComplete {
+		c.SetTimer(timerPropose, slot, deadline)
+		return model.Value{}, false
+	}
+	value := model.Value{Roster: c.selectRoster(slot, state, base.Slot, base.Value.Roster)}
+	value.Proposal, value.Output = shedding.Decide(&c.ledger.Topology.Cluster, slot, shedding.Base{Slot: base.Slot, Value: base.Value}, &state.offers.content)
+	return value, true
+}
+
+// selectRoster returns the draft, or else the predecessor's roster, or else an initial one. Its lookback covers the predecessor's.
+func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, baseSlot model.Slot, baseID model.RosterID) model.RosterID {
+	base, initial := roster.ParseID(baseID), c.ledger.Topology.Initial
+	lookback := base.GetMinLookback() - (slot - 1 - baseSlot)
+	if draft := state.draft; draft != nil && state.round == 1 && draft.GetName().Lookback >= lookback && (base.IsInitial() || state.draftAnchor >= base.Anchor) {
+		return draft.ID
+	}
+	members := c.ledger.FindRoster(baseID)
+	// A list that this coordinator lacks may be one that has only just been voted for.
+	if members != nil && c.ledger.IsNative(members) || members == nil && baseID != roster.UnknownID && c.ledger.FindRoundSource(slot) != nil {
+		return baseID
+	}
+	return roster.NewInitial(initial.Digest, initial.GetName().ActionDelay, max(lookback, 0)).ID
+}
+
+// isSteady reports whether value changes neither the output nor the roster, and nobody is suspect.
+func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
+	members := c.ledger.FindRoster(value.Roster)
+	return members != nil && members == c.ledger.GetDecidedRoster(slot-1) && len(members.Suspect) == 0 && c.ledger.HasSteadyOutput(slot, value.Output.Kilowatts)
+}
+
+// passOnRoster gives a roster that the previous slot did not have to those who announce the decision.
+func (c *Coordinator) passOnRoster(slot model.Slot, state *coordinatorSlot, propose *wire.Propose) {
+	members, previous := c.ledger.FindRoster(propose.Value.Roster), c.ledger.GetDecidedRoster(slot-1)
+	if members == nil || members == previous || members.GetName().IsInitial() || propose.Index >= rosterSenderCount {
+		return
+	}
+	roles := c.ledger.GetRoles(slot)
+	announcers := roles.Heads
+	if state.round > 1 {
+		announcers = roles.GetCoordinators(state.round + 1)
+	}
+	c.ctx.CloseBundles()
+	c.ctx.SendToAll(announcers, c.ledger.GetClass(slot), ledger.DescribeRoster(members, previous))
+}

@@ -1,0 +1,42 @@
+package step
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// Datagram is one authenticated UDP payload. The receiver of an Effects owns Payload.
+type Datagram struct {
+	To model.NodeID
+	// Slot is the slot whose budget and counts include the datagram.
+	Slot    model.Slot
+	Payload []byte
+}
+
+// Turn reports that the Datagrams of an Effects include a coordinator's broadcast.
+type Turn struct {
+	Slot  model.Slot
+	Round int
+	// Ordinal counts the slot's coordinators from 0, through round 1, round 2 and so on.
+	Ordinal int
+}
+
+// Effects lists the effects of engine calls. Calls append to it.
+type Effects struct {
+	// Datagrams can be sent at once, in order: the engine withholds each
+	// message that depends on a vote until HandleSync confirms the vote.
+	Datagrams []Datagram
+	// If SyncSequence is not 0, the caller appends Horizon and Votes to the
+	// vote log, syncs it, and then passes SyncSequence to HandleSync. It may
+	// merge consecutive writes and confirm only the last.
+	SyncSequence uint64
+	Horizon      model.Slot
+	Votes        []model.Vote
+	// Records must be written to the history before Events are published and
+	// before the next engine call. They are synced in the background.
+	Records []model.SlotRecord
+	Events  []model.Event
+	Turns   []Turn
+}
+
+// Reset empties the output and keeps its buffers.
+func (o *Effects) Reset() {
+	*o = Effects{Datagrams: o.Datagrams[:0], Votes: o.Votes[:0], Records: o.Records[:0], Events: o.Events[:0], Turns: o.Turns[:0]}
+}

@@ -1,0 +1,119 @@
+// Package transport authenticates and counts a controller's datagrams, and keeps what that shows about each peer.
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	// restartMargin is how long before the start a datagram may be stamped, since the clocks differ.
+	restartMargin = 40 * time.Millisecond
+	// countedSlots is how many slots' counts are kept.
+	countedSlots = knowledge.WindowSlots
+)
+
+type slotCounts struct {
+	slot model.Slot
+	sent model.Counts
+}
+
+// Transport is the only way in and out of the engine.
+type Transport struct {
+	endpoint *wire.Endpoint
+	counters model.Counters
+	counts   [countedSlots]slotCounts
+	// exactFrom is the first slot of which this run has counted every datagram.
+	exactFrom model.Slot
+	// rejectedAt holds, for each peer whose last datagram failed authentication, the monotonic time of that.
+	rejectedAt map[model.NodeID]time.Duration
+}
+
+// New returns the transport of a controller that starts at the monotonic time startedAt.
+func New(id model.NodeID, clusterSize int, authenticator wire.Authenticator, startedAt time.Duration) *Transport {
+	return &Transport{endpoint: wire.NewEndpoint(id, clusterSize, authenticator, startedAt, restartMargin), rejectedAt: map[model.NodeID]time.Duration{}}
+}
+
+// Receive authenticates and decodes a datagram. Most tags cover bits of the receiver's clock, so
+// a failure counts against the peer's key only if isTimeKnown, or if the tag does not depend on the clock.
+func (t *Transport) Receive(ctx *step.Context, payload []byte, isTimeKnown bool) (received wire.Received, isAuthentic bool) {
+	received, err := t.endpoint.Open(model.Instant{Wall: ctx.Now, Monotonic: ctx.Instant.Monotonic}, payload)
+	t.counters.ReceivedBytes += uint64(len(payload) + model.HeaderOverheadBytes)
+	switch {
+	case err == nil:
+		t.counters.ReceivedDatagrams++
+		ctx.Governor.CountReceived()
+		if len(t.rejectedAt) > 0 {
+			delete(t.rejectedAt, received.Sender)
+		}
+	case errors.Is(err, wire.ErrForged):
+		if t.counters.ForgedDatagrams++; isTimeKnown || received.HasFullTimestamp {
+			t.rejectedAt[received.Sender] = ctx.Instant.Monotonic
+		}
+	case errors.Is(err, wire.ErrReplayed):
+		t.counters.ReplayedDatagrams++
+	default:
+		t.counters.MalformedDatagrams++
+	}
+	return received, err == nil
+}
+
+// Flush seals the outbox into the effects.
+func (t *Transport) Flush(ctx *step.Context) {
+	for index := range ctx.Outbox {
+		bundle := &ctx.Outbox[index]
+		payload := t.endpoint.Seal(bundle.To, ctx.Now+time.Duration(bundle.CopyIndex)*time.Millisecond, bundle.GetMessages()...)
+		if len(payload) > wire.MaxDatagramBytes {
+			t.counters.ThrottledDatagrams++
+			continue
+		}
+		counts, byteCount := &t.counts[uint64(ctx.Slot)%countedSlots], len(payload)+model.HeaderOverheadBytes
+		if counts.slot != ctx.Slot {
+			*counts = slotCounts{slot: ctx.Slot}
+		}
+		t.counters.SentDatagrams++
+		t.counters.SentBytes += uint64(byteCount)
+		counts.sent.Datagrams++
+		counts.sent.Bytes += uint32(byteCount)
+		if !bundle.IsReply {
+			counts.sent.Calls++
+		}
+		ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, step.Datagram{To: bundle.To, Slot: ctx.Slot, Payload: payload})
+	}
+	clear(ctx.Outbox)
+	ctx.Outbox = ctx.Outbox[:0]
+}
+
+// InvalidateCounts records that the time has jumped from one slot to another, so that the counts of both are wrong.
+func (t *Transport) InvalidateCounts(from, to model.Slot) {
+	t.exactFrom = min(max(t.exactFrom, from+1, to+1), to+2*countedSlots)
+}
+
+// GetSent returns what the controller sent in slot, and false unless that is exact and final.
+func (t *Transport) GetSent(ctx *step.Context, slot model.Slot) (model.Counts, bool) {
+	if slot < t.exactFrom || slot >= ctx.Slot || slot <= ctx.Slot-countedSlots {
+		return model.Counts{}, false
+	}
+	if counts := &t.counts[uint64(slot)%countedSlots]; counts.slot == slot {
+		return counts.sent, true
+	}
+	return model.Counts{}, true
+}
+
+// GetCounters returns the totals since the start.
+func (t *Transport) GetCounters() model.Counters { return t.counters }
+
+// ListRejectedPeers returns the peers whose last datagram failed authentication, at the monotonic time since or later.
+func (t *Transport) ListRejectedPeers(since time.Duration) (peers []model.NodeID) {
+	for id, rejectedAt := range t.rejectedAt {
+		if rejectedAt >= since {
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}

@@ -1,0 +1,137 @@
+// Package votelog holds an acceptor's votes and the restart guard, and withholds each message until the writes behind it are synced.
+package votelog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+)
+
+const (
+	// slowSync is the sync duration from which the disk counts as slow, for slowDiskDuration.
+	slowSync         = 20 * time.Millisecond
+	slowDiskDuration = 10 * time.Second
+	// StalledSync is the age of an unconfirmed sync at which voting stops. It bounds Log.held.
+	StalledSync = time.Second
+	// retirePeriodSlots is how often an acceptor drops the votes of decided slots.
+	retirePeriodSlots = 16
+)
+
+// heldAction is work that may be done only once a sync is confirmed.
+type heldAction struct {
+	sequence uint64
+	heldAt   time.Duration
+	run      func()
+}
+
+// Log belongs to one controller.
+type Log struct {
+	Guard consensus.Guard
+	// Acceptor is nil outside the committee.
+	Acceptor *consensus.Acceptor
+	// Horizon is the highest horizon written, whether or not it is synced.
+	Horizon model.Slot
+	// Failure is why the disk cannot be written, or nil.
+	Failure error
+	// CorruptThrough is the newest slot whose vote or decision a disk fault may have removed.
+	CorruptThrough model.Slot
+
+	ctx               *step.Context
+	requested, synced uint64
+	held              []heldAction
+	slowDuration      time.Duration
+	slowUntil         time.Duration
+}
+
+// New returns a log that continues from a stored horizon. acceptor is nil outside the committee.
+func New(ctx *step.Context, acceptor *consensus.Acceptor, horizon model.Slot) *Log {
+	return &Log{ctx: ctx, Acceptor: acceptor, Horizon: horizon}
+}
+
+// CanVote reports whether the controller is an acceptor with a floor and a working disk.
+func (l *Log) CanVote() bool {
+	return l.Acceptor != nil && l.Guard.HasFloor() && l.Failure == nil && !l.IsStalled(l.ctx.Instant.Monotonic)
+}
+
+// Persist writes votes and raises the stored horizon. It calls run once they, and all earlier writes, are synced.
+func (l *Log) Persist(horizon model.Slot, votes []model.Vote, run func()) {
+	if horizon > l.Horizon || len(votes) > 0 {
+		l.Horizon = max(l.Horizon, horizon)
+		l.requested++
+		effects := l.ctx.Effects
+		effects.SyncSequence, effects.Horizon, effects.Votes = l.requested, l.Horizon, append(effects.Votes, votes...)
+	}
+	if l.synced == l.requested {
+		run()
+	} else {
+		l.held = append(l.held, heldAction{l.requested, l.ctx.Instant.Monotonic, run})
+	}
+}
+
+// HandleSync confirms the writes up to an Effects.SyncSequence.
+func (l *Log) HandleSync(sequence uint64) {
+	monotonic := l.ctx.Instant.Monotonic
+	l.synced = max(l.synced, sequence)
+	for len(l.held) > 0 && l.held[0].sequence <= l.synced {
+		action := l.held[0]
+		l.held = slices.Delete(l.held, 0, 1)
+		if duration := monotonic - action.heldAt; duration >= slowSync {
+			l.slowDuration, l.slowUntil = duration, monotonic+slowDiskDuration
+		}
+		action.run()
+	}
+}
+
+// HandleFailure stops voting until HandleRecovery.
+func (l *Log) HandleFailure(cause error) {
+	if l.Failure == nil {
+		l.Failure, l.held = cause, nil
+	}
+}
+
+// HandleRecovery resumes voting. The unconfirmed writes may be lost, so their slots are treated as after a restart.
+func (l *Log) HandleRecovery() {
+	l.Failure, l.held, l.synced, l.CorruptThrough = nil, nil, l.requested, l.ctx.Slot+1
+	l.Guard.ExcludeThrough(l.ctx.Slot + 1)
+	// The stored horizon can lag too. The next report waits for this write.
+	if l.Acceptor != nil {
+		l.Horizon--
+		l.Persist(l.Horizon+1, nil, func() {})
+	}
+}
+
+// IsStalled reports whether a sync has been unconfirmed for StalledSync.
+func (l *Log) IsStalled(monotonic time.Duration) bool {
+	return len(l.held) > 0 && monotonic-l.held[0].heldAt >= StalledSync
+}
+
+// GetSlowSync returns the duration of a recent or running slow sync, or 0.
+func (l *Log) GetSlowSync(monotonic time.Duration) time.Duration {
+	switch {
+	case l.IsStalled(monotonic):
+		return monotonic - l.held[0].heldAt
+	case monotonic < l.slowUntil:
+		return l.slowDuration
+	default:
+		return 0
+	}
+}
+
+// RetireVotes drops the votes of inactive slots that the history can answer for, or that are past retention.
+func (l *Log) RetireVotes(slots *ledger.Ledger) {
+	if l.Acceptor == nil || l.ctx.Slot%retirePeriodSlots != 0 || !l.Guard.HasFloor() {
+		return
+	}
+	for _, slot := range l.Acceptor.ListSlots() {
+		if slot >= l.ctx.Slot || slots.IsActive(slot) {
+			return
+		}
+		if slots.HasStoredDecision(slot) || slot < slots.GetRetentionStart() {
+			l.Acceptor.Retire(slot)
+		}
+	}
+}

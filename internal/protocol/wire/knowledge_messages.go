@@ -1,0 +1,140 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+)
+
+// MaxTotals bounds the Totals in one message.
+const MaxTotals = 3
+
+// Ack is a statement about the sender, its subtree or its group, in the layout that Anchor decided.
+type Ack struct {
+	Anchor model.Slot
+	// ForGroup makes it the statement of the head of Group.
+	ForSubtree, ForGroup bool
+	Group                int
+	knowledge.Statement
+}
+
+func (m *Ack) code(c *coder) {
+	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Slower.Count+m.Faster.Count > 0
+	hasRequests, hasReturning := len(m.Requests) > 0, len(m.Returning) > 0
+	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasMissing, &hasUncounted, &hasVotes, &hasRequests, &hasReturning)
+	c.codeSlot(&m.Anchor)
+	if m.ForGroup {
+		codeUnsigned(c, &m.Group, MaxIndex)
+	}
+	c.codeLevels(&m.Levels)
+	c.codeCounts(&m.Counts)
+	codeOptional(hasMissing, &m.Missing, c.codeOffsets)
+	codeOptional(hasUncounted, &m.Uncounted, c.codeOffsets)
+	codeOptional(hasVotes, &m.Slower, c.codeVotes)
+	codeOptional(hasVotes, &m.Faster, c.codeVotes)
+	if hasRequests {
+		c.codeEntries(&m.Requests, knowledge.MaxRequests)
+	}
+	codeOptional(hasReturning, &m.Returning, c.codeMembers)
+}
+
+// Total is the exact cost of one slot, over all controllers but the uncounted.
+type Total struct {
+	Slot   model.Slot
+	Counts model.Counts
+	// Toggles turns the unlisted of the next slot's roster into the uncounted.
+	Toggles roster.Set
+}
+
+// Certificate states that every controller but the excluded acknowledged Levels. Anchor is 0 for "none".
+type Certificate struct {
+	Anchor model.Slot
+	Levels knowledge.Levels
+	// Toggles turns the unlisted of the anchor's roster into the excluded.
+	Toggles roster.Set
+	// NotBefore is the offset from the anchor's start, in whole milliseconds of the
+	// committee's time, at which the last lease of an excluded controller has ended.
+	NotBefore time.Duration
+}
+
+// Verdict is the one broadcast that follows the decision of Slot: the newest certificate,
+// or that there is none. Its marks take effect on the output when Slot is due.
+type Verdict struct {
+	Slot model.Slot
+	// ToHead is set by a certifier, which offers the content to the heads of Slot.
+	ToHead      bool
+	Certificate Certificate
+	Totals      []Total
+}
+
+func (m *Verdict) code(c *coder) {
+	certificate := &m.Certificate
+	isOwn, isPrevious := certificate.Anchor == m.Slot, certificate.Anchor != 0 && certificate.Anchor == m.Slot-1
+	hasToggles, hasNotBefore := len(certificate.Toggles) > 0, certificate.NotBefore > 0
+	// Most verdicts have one total, that of the slot before the anchor, without toggles.
+	hasUsualTotal := len(m.Totals) == 1 && m.Totals[0].Slot == certificate.Anchor-1 && len(m.Totals[0].Toggles) == 0
+	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal)
+	c.codeSlot(&m.Slot)
+	if c.isDecoding && isOwn {
+		certificate.Anchor = m.Slot
+	} else if c.isDecoding && isPrevious {
+		certificate.Anchor = m.Slot - 1
+	}
+	codeOptional(isOwn || isPrevious, &certificate.Levels, c.codeLevels)
+	codeOptional(hasToggles, &certificate.Toggles, c.codeMembers)
+	if hasNotBefore {
+		codeMapped(c, &certificate.NotBefore, uint64(certificate.NotBefore.Milliseconds()), 1<<20, func(encoded uint64) time.Duration { return time.Duration(encoded) * time.Millisecond })
+	}
+	if hasUsualTotal {
+		if c.isDecoding {
+			m.Totals = []Total{{Slot: certificate.Anchor - 1}}
+		}
+		c.require(certificate.Anchor > 0)
+		c.codeCounts(&m.Totals[0].Counts)
+		return
+	}
+	codeList(c, &m.Totals, MaxTotals, func(total *Total) {
+		c.codeSlot(&total.Slot)
+		c.codeCounts(&total.Counts)
+		c.codeMembers(&total.Toggles)
+	})
+}
+
+// Roster defines the roster ID as a change of BaseID or, if that is roster.UnknownID, of the initial roster with Digest.
+type Roster struct {
+	ID, BaseID model.RosterID
+	Digest     uint32
+	roster.Delta
+}
+
+func (m *Roster) code(c *coder) {
+	hasBase, hasTiming := m.BaseID != roster.UnknownID, hasRosterTiming(m.ID) || m.BaseID != roster.UnknownID && hasRosterTiming(m.BaseID)
+	hasToggles, hasSuspect, hasChanges, hasNetwork := len(m.UnlistedToggles) > 0, len(m.Suspect) > 0, len(m.Changes) > 0, m.Network != roster.Slowdown{}
+	c.codeFlags(&hasBase, &hasTiming, &hasToggles, &hasSuspect, &hasChanges, &hasNetwork)
+	c.codeRosterID(&m.ID, hasTiming)
+	if hasBase {
+		c.codeRosterID(&m.BaseID, hasTiming)
+	} else {
+		c.codeUint32(&m.Digest)
+	}
+	codeOptional(hasToggles, &m.UnlistedToggles, c.codeMembers)
+	codeOptional(hasSuspect, &m.Suspect, c.codeMembers)
+	if hasChanges {
+		c.codeEntries(&m.Changes, 2*roster.MaxEntries)
+	}
+	codeOptional(hasNetwork, &m.Network, c.codeSlowdown)
+}
+
+// Draft asks a coordinator of Slot to propose the roster ID, which follows from the acknowledgement round of Anchor.
+type Draft struct {
+	Slot, Anchor model.Slot
+	ID           model.RosterID
+}
+
+func (m *Draft) code(c *coder) {
+	c.codeSlot(&m.Slot)
+	c.codeSlot(&m.Anchor)
+	c.codeRosterID(&m.ID, true)
+}
