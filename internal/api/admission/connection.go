@@ -102,7 +102,7 @@ func (c *connection) acquireLane(lane *Lane) (isOpen bool) {
 	}
 	c.releaseLane()
 	now := time.Now()
-	if c.ctx.Err() != nil || !lane.acquireLock(c.ctx, now.Add(c.usage.getPenalty(now)+c.hostUsage.getPenalty(now))) {
+	if c.ctx.Err() != nil || !lane.acquireLock(c.ctx, c.hostUsage, now.Add(c.usage.getPenalty(now))) {
 		return false
 	}
 	c.lockedLane, c.lockedAt = lane, time.Now()

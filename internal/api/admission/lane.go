@@ -8,6 +8,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -35,22 +36,24 @@ type Lane struct {
 }
 
 type waiter struct {
-	deadline time.Time
-	granted  chan struct{}
+	hostUsage *usageAccount
+	deadline  time.Time
+	granted   chan struct{}
 }
 
 // NewLane returns a lane that is held for at most corePercent of the time.
 func NewLane(corePercent int) *Lane { return &Lane{corePercent: time.Duration(corePercent)} }
 
-// acquireLock returns false if ctx ends first. The waiter with the earliest deadline goes first.
-func (l *Lane) acquireLock(ctx context.Context, deadline time.Time) (isAcquired bool) {
+// acquireLock returns false if ctx ends first. The host with the least usage goes first, and within
+// a host the earliest deadline. Usage does not order connections directly, because new ones would starve all others.
+func (l *Lane) acquireLock(ctx context.Context, hostUsage *usageAccount, deadline time.Time) (isAcquired bool) {
 	l.mutex.Lock()
 	if !l.isLocked {
 		l.isLocked = true
 		l.mutex.Unlock()
 		return true
 	}
-	entry := &waiter{deadline: deadline, granted: make(chan struct{})}
+	entry := &waiter{hostUsage: hostUsage, deadline: deadline, granted: make(chan struct{})}
 	l.waiters = append(l.waiters, entry)
 	l.mutex.Unlock()
 	select {
@@ -91,7 +94,13 @@ func (l *Lane) grantLock() {
 		l.isLocked = false
 		return
 	}
-	next := slices.MinFunc(l.waiters, func(a, b *waiter) int { return a.deadline.Compare(b.deadline) })
+	now := time.Now()
+	next := slices.MinFunc(l.waiters, func(a, b *waiter) int {
+		if a.hostUsage != b.hostUsage {
+			return cmp.Compare(a.hostUsage.getUsage(now), b.hostUsage.getUsage(now))
+		}
+		return a.deadline.Compare(b.deadline)
+	})
 	l.removeWaiter(next)
 	close(next.granted)
 }

@@ -73,14 +73,36 @@ func TestQuietClientOvertakesFlood(t *testing.T) {
 	}
 }
 
+func TestOtherHostOvertakesQueueThatExceedsEveryPenalty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakeCost = 15 * time.Millisecond // 200 of them fill the lane for 12 s.
+		ctx, cancel := context.WithCancel(t.Context())
+		lane := NewLane(25)
+		var flood sync.WaitGroup
+		flood.Go(func() { runFlood(ctx, t, lane, &usageAccount{}, 200, handshakeCost) })
+		time.Sleep(5 * time.Second)
+		other, start := newSocketlessConnection(ctx, &usageAccount{}), time.Now()
+		for range 3 {
+			other.enterLane(lane)
+			time.Sleep(handshakeCost)
+			other.leaveLane()
+		}
+		if elapsed := time.Since(start); elapsed > 6*4*handshakeCost {
+			t.Errorf("elapsed=%v, expected the two hosts to alternate at worst", elapsed)
+		}
+		cancel()
+		flood.Wait()
+	})
+}
+
 func TestPausedHolderCausesOnlyShortCooldown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lane := NewLane(5)
-		lane.acquireLock(t.Context(), time.Now())
+		lane.acquireLock(t.Context(), &usageAccount{}, time.Now())
 		time.Sleep(time.Hour)
 		lane.releaseLock(time.Hour)
 		start := time.Now()
-		if lane.acquireLock(t.Context(), start); time.Since(start) != maxCooldown {
+		if lane.acquireLock(t.Context(), &usageAccount{}, start); time.Since(start) != maxCooldown {
 			t.Errorf("cooldown=%v, expected %v", time.Since(start), maxCooldown)
 		}
 	})
@@ -91,10 +113,10 @@ func TestCanceledWaiterDoesNotKeepLock(t *testing.T) {
 		// The cancellation races with the grant, so the repeats cover both orders.
 		for range 200 {
 			lane := NewLane(100)
-			lane.acquireLock(t.Context(), time.Now())
+			lane.acquireLock(t.Context(), &usageAccount{}, time.Now())
 			ctx, cancel := context.WithCancel(t.Context())
 			go func() {
-				if lane.acquireLock(ctx, time.Now()) {
+				if lane.acquireLock(ctx, &usageAccount{}, time.Now()) {
 					lane.releaseLock(0)
 				}
 			}()

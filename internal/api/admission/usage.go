@@ -8,10 +8,10 @@ import (
 
 const (
 	usageHalfLife = time.Second
-	// penaltyFactor converts recent computation into the time by which a client yields to others. With it,
-	// each of MaxConnections equal clients of a full lane yields for about as long as all of them take once.
+	// penaltyFactor converts recent computation into the time by which a connection yields to others of its host.
+	// With it, each of MaxConnections equal clients of a full lane yields for about as long as all of them take once.
 	penaltyFactor = MaxConnections
-	// maxPenalty bounds how long a connection yields, once for itself and once for its host.
+	// maxPenalty bounds how long a connection yields.
 	maxPenalty = 2 * time.Second
 )
 
@@ -22,13 +22,17 @@ type usageAccount struct {
 	updatedAt time.Time
 }
 
-// addCost returns the resulting penalty.
-func (a *usageAccount) addCost(now time.Time, cost time.Duration) (penalty time.Duration) {
+// addCost returns the resulting usage.
+func (a *usageAccount) addCost(now time.Time, cost time.Duration) (usage time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	decay := math.Exp2(-float64(max(now.Sub(a.updatedAt), 0)) / float64(usageHalfLife))
-	a.usage, a.updatedAt = min(time.Duration(float64(a.usage)*decay)+cost, maxPenalty/penaltyFactor), now
-	return a.usage * penaltyFactor
+	a.usage, a.updatedAt = time.Duration(float64(a.usage)*decay)+cost, now
+	return a.usage
 }
 
-func (a *usageAccount) getPenalty(now time.Time) time.Duration { return a.addCost(now, 0) }
+func (a *usageAccount) getUsage(now time.Time) time.Duration { return a.addCost(now, 0) }
+
+func (a *usageAccount) getPenalty(now time.Time) time.Duration {
+	return min(a.getUsage(now), maxPenalty/penaltyFactor) * penaltyFactor
+}
