@@ -100,9 +100,10 @@ func measureWorkload(load workload) error {
 	var fenceCount, maxDecisionMicroseconds atomic.Int64
 	workers.Go(func() {
 		_ = target.WatchEvents(ctx, client.WatchOptions{}, func(event client.Event) error {
-			if event.Type == client.EventFenced {
+			switch event.Type {
+			case client.EventFenced:
 				fenceCount.Add(1)
-			} else if event.Type == client.EventDecided {
+			case client.EventDecided:
 				maxDecisionMicroseconds.Store(max(maxDecisionMicroseconds.Load(), int64(event.LatencyMilliseconds*1000)))
 			}
 			return nil

@@ -21,9 +21,6 @@ func WriteError(writer http.ResponseWriter, err error) {
 	if !ok {
 		reply = &client.Error{StatusCode: http.StatusServiceUnavailable, Message: err.Error()}
 	}
-	if reply.StatusCode == http.StatusTooManyRequests {
-		writer.Header().Set("Retry-After", "1")
-	}
 	writeReply(writer, reply.StatusCode, reply)
 }
 
