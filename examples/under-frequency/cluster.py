@@ -45,7 +45,12 @@ class Cluster:
         self._directory = directory
         self._processes: dict[Site, subprocess.Popen[bytes]] = {}
         flags = [f"--dir={directory}", f"--inventory={INVENTORY_PATH}", "--max-faults=2", f"--base-port={self.control_port}"]
-        subprocess.run([binary, "init", *flags, *policy_flags], check=True, stdout=subprocess.DEVNULL)
+        self._run_binary("init", *flags, *policy_flags)
+
+    def _run_binary(self, *arguments: str) -> None:
+        result = subprocess.run([self._binary, *arguments], capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            raise ChildProcessError(f"gridpact {arguments[0]} exited with status {result.returncode}: {result.stderr.strip()}")
 
     def start_controller(self, site: Site, *extra_flags: str) -> None:
         flags = [
@@ -72,7 +77,7 @@ class Cluster:
 
     def run_command(self, site: Site, *arguments: str) -> None:
         """Runs a client command against the HTTP API of site."""
-        subprocess.run([self._binary, *arguments, f"--address={site.host}:{self.control_port}"], check=True, stdout=subprocess.DEVNULL)
+        self._run_binary(*arguments, f"--address={site.host}:{self.control_port}")
 
     def stop_controllers(self) -> None:
         for process in self._processes.values():

@@ -8,7 +8,6 @@ import itertools
 import logging
 import math
 import signal
-import subprocess
 import sys
 import tempfile
 import time
@@ -151,7 +150,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as temporary_directory:
         try:
             run_example(arguments.gridpact, arguments.out or Path(temporary_directory), arguments.trace, arguments.speed)
-        except (OSError, subprocess.CalledProcessError, KeyboardInterrupt) as error:
+        except (OSError, KeyboardInterrupt) as error:
             sys.exit(f"run.py: {str(error) or 'interrupted'}")
 
 

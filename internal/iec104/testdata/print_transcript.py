@@ -27,6 +27,6 @@ replies = master.send_setpoint(60_000, is_select=False)
 while master.points[OUTPUT_ADDRESS].value != 60_000:
     replies.append(master.receive_frame())
 # The spontaneous report can precede the confirmation, so sort by cause.
-print_frames("execute 60000", sorted(replies, key=lambda frame: -frame.cot))
+print_frames("execute 60000", sorted(replies, key=lambda frame: -int(frame.cot)))
 master.common_address = 2
 print_frames("interrogation of another station", master.interrogate_station())
