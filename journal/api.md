@@ -19,6 +19,8 @@ compare, but a host whose clock resets at boot can issue the same IDs again, and
 
 ## Limits
 
+The rate limits of this section were later replaced; see http-admission.md.
+
 A token bucket alone was a wrong guess. 64 connections flooded one path for 10 s, while the decision latency of 38 slots
 was read from the event stream:
 
