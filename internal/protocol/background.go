@@ -14,6 +14,8 @@ import (
 type poll struct {
 	from  model.NodeID
 	entry *ledger.Entry
+	// isFirst is set if the poll brought the decision.
+	isFirst bool
 }
 
 func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
@@ -95,7 +97,7 @@ func (e *Engine) observeArrival(entry *ledger.Entry) {
 func (e *Engine) answerPoll(request poll) {
 	slot, layout := request.entry.GetSlot(), e.ledger.GetLayout(request.entry.GetSlot())
 	if request.from == e.ledger.GetOccupant(slot, layout, layout.GetPosition(e.ctx.ID).Parent) {
-		e.linkMeter.ObservePoll(slot)
+		e.linkMeter.ObservePoll(slot, request.isFirst)
 	}
 	e.acknowledger.AnswerPoll(request.from, request.entry)
 }

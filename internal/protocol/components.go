@@ -84,6 +84,7 @@ type Engine struct {
 	unacknowledged []*ledger.Entry
 	polls          []poll
 	hasOutputNews  bool
+	parked         []parkedMessage
 }
 
 // NewEngine returns an engine whose first timer is due at once.

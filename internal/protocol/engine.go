@@ -49,7 +49,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 
 // dispatch routes one message. Those of a slot that is not active are ignored.
 func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
-	if slot, hasSlot := wire.GetSlot(message); hasSlot && !e.ledger.IsActive(slot) {
+	if slot, hasSlot := wire.GetSlot(message); hasSlot && !e.ledger.IsActive(slot) || !e.expandValue(from, message) {
 		return
 	}
 	switch m := message.(type) {
@@ -107,14 +107,14 @@ func (e *Engine) announceDecisions() {
 
 func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 	entry := e.ledger.Load(decide.Slot)
-	if isNew := !entry.IsDecided; e.learnValue(from, decide) {
-		e.advanceSlot(from, entry)
-		if isNew {
+	isNew := !entry.IsDecided
+	if e.learnValue(from, decide) {
+		if e.advanceSlot(from, entry); isNew {
 			e.observeArrival(entry)
 		}
 	}
 	if decide.IsPoll && entry.HasValue() {
-		e.polls = append(e.polls, poll{from, entry})
+		e.polls = append(e.polls, poll{from, entry, isNew})
 	}
 }
 
@@ -156,6 +156,9 @@ func (e *Engine) handleRoster(from model.NodeID, message *wire.Roster) {
 // advanceSlot passes a decision on, and does what its roster allows.
 func (e *Engine) advanceSlot(from model.NodeID, entry *ledger.Entry) {
 	e.broadcast.Forward(from, entry)
+	if len(e.parked) > 0 {
+		e.resumeParked(entry.GetSlot())
+	}
 	if entry.Roster != nil {
 		e.lease.Renew()
 		e.coordinator.StartPreparedBallot(entry.GetSlot() + 1)

@@ -21,8 +21,9 @@ type slotState struct {
 	// isHead is set once the controller has sent the decision to group.
 	isHead bool
 	group  int
-	// forwardedTo is the layout along which the decision was last forwarded.
-	forwardedTo *overlay.Layout
+	// receivers are those to which the decision was last forwarded.
+	hasForwarded, wasTimely bool
+	receivers               []model.NodeID
 	// sender is where the decision came from.
 	sender model.NodeID
 	// verdict is the best one received. candidate merges what the certifiers offered to this head, and issued is what it has sent.
@@ -56,6 +57,10 @@ func (b *Broadcast) StartSlot() {
 	if previous := b.ledger.GetPredecessor(slot); layout.Timing.HasSlack && b.ledger.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
 		dueAt += layout.Timing.Hop + 2*overlay.SkewAllowance
 	}
+	// A long value lengthens the votes as much as the broadcast, and the next one is probably as long.
+	if previous := b.ledger.FindDecided(slot - 1); previous != nil && previous.Value.Output.Encoded != "" {
+		dueAt += 2 * GetExtraDelay(b.ledger, previous)
+	}
 	b.scheduleRepair(slot, wire.ItemDecision, dueAt)
 }
 
@@ -78,9 +83,28 @@ func (b *Broadcast) GetGroup(slot model.Slot) int {
 	return -1
 }
 
-// BuildDecide returns the decision of entry, whose value must be known.
+// BuildDecide returns the decision of entry in full. Its value must be known.
 func BuildDecide(entry *ledger.Entry) *wire.Decide {
 	return &wire.Decide{Slot: entry.GetSlot(), Hops: entry.GetNextHops(), Value: entry.Value, Round: entry.Record.Round, IsTimely: entry.IsTimely, IsSteady: entry.IsSteady}
+}
+
+// BuildShortDecide returns the decision for a holder of the previous one.
+func BuildShortDecide(slots *ledger.Ledger, entry *ledger.Entry) *wire.Decide {
+	decide := BuildDecide(entry)
+	decide.Derivation = slots.FindDerivation(entry.GetSlot(), entry.Value)
+	return decide
+}
+
+// GetExtraDelay returns how much longer than a typical one the broadcast of entry takes, with its roster.
+func GetExtraDelay(slots *ledger.Ledger, entry *ledger.Entry) time.Duration {
+	slot, extraBytes := entry.GetSlot(), 0
+	if entry.Value.Output.Encoded != "" {
+		extraBytes = wire.MinDatagramBytes + wire.MeasureBody(slot, BuildShortDecide(slots, entry)) - overlay.TypicalPayloadBytes
+	}
+	if previous := slots.GetDecidedRoster(slot - 1); previous != nil && entry.Roster != nil && previous.ID != entry.Roster.ID {
+		extraBytes += wire.MeasureBody(slot, ledger.DescribeRoster(entry.Roster, previous))
+	}
+	return slots.GetLayout(slot).Timing.GetSpreadDelay(max(0, extraBytes))
 }
 
 // describeRoster returns the slot's roster as a change of the previous slot's, or nil if a holder of that needs none.
@@ -98,13 +122,13 @@ func (b *Broadcast) describeRoster(entry *ledger.Entry) *wire.Roster {
 	}
 }
 
-// sendDecision sends the decision with its roster. A roster that would delay the tree by more than half a hop follows separately.
+// sendDecision sends the decision with its roster. A roster that would delay the tree by most of a hop follows separately.
 func (b *Broadcast) sendDecision(entry *ledger.Entry, layout *overlay.Layout, receivers []model.NodeID) {
 	if len(receivers) == 0 {
 		return
 	}
-	class, members, decide := b.ledger.GetClass(entry.GetSlot()), b.describeRoster(entry), BuildDecide(entry)
-	if members != nil && layout.Timing.GetSpreadDelay(wire.MeasureBody(b.ctx.Slot, members)) <= layout.Timing.Hop/2 {
+	class, members, decide := b.ledger.GetClass(entry.GetSlot()), b.describeRoster(entry), BuildShortDecide(b.ledger, entry)
+	if members != nil && layout.Timing.GetSpreadDelay(wire.MeasureBody(b.ctx.Slot, members)) <= layout.Timing.Hop*3/4 {
 		for _, id := range receivers {
 			b.ctx.Send(id, class, members)
 			b.ctx.Send(id, class, decide)
@@ -162,14 +186,18 @@ func (b *Broadcast) Announce(entry *ledger.Entry, index int) {
 // does not wait for its roster: it first takes the previous roster's tree, which is nearly the same.
 func (b *Broadcast) Forward(from model.NodeID, entry *ledger.Entry) {
 	slot, layout, state := entry.GetSlot(), b.ledger.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
-	if state.forwardedTo == nil {
+	if !state.hasForwarded {
 		state.sender = from
 		b.finishRepair(slot, wire.ItemDecision)
 		if group := slices.Index(b.ledger.GetRoles(slot).Heads, b.ctx.ID); group >= 0 && !state.isHead {
 			state.isHead, state.group = true, group
 		}
 	}
-	state.forwardedTo = layout
+	// Those that already have the decision get only the roster.
+	previous := state.receivers
+	if state.wasTimely != entry.IsTimely {
+		previous = nil
+	}
 	var receivers []model.NodeID
 	if state.isHead {
 		state.group %= len(layout.Heads)
@@ -179,7 +207,12 @@ func (b *Broadcast) Forward(from model.NodeID, entry *ledger.Entry) {
 		}
 		receivers = append(receivers, listReceivers(entry, layout, layout.Heads[state.group])...)
 	}
-	b.sendDecision(entry, layout, append(receivers, listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...))
+	receivers = append(receivers, listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...)
+	state.hasForwarded, state.wasTimely, state.receivers = true, entry.IsTimely, receivers
+	b.sendDecision(entry, layout, slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return slices.Contains(previous, id) }))
+	if members := b.describeRoster(entry); members != nil && len(previous) > 0 {
+		b.ctx.SendToAll(slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return !slices.Contains(previous, id) }), b.ledger.GetClass(slot), members)
+	}
 	b.serveSubscribers(slot, wire.ItemDecision)
 	b.scheduleRosterRepair(entry, layout)
 	b.awaitVerdict(entry, layout, state)
@@ -194,7 +227,7 @@ func (b *Broadcast) scheduleRosterRepair(entry *ledger.Entry, layout *overlay.La
 		return
 	}
 	if b.ledger.GetDecidedRoster(slot-1) != nil && b.slots.Get(slot).sender != b.ctx.ID {
-		delay = layout.Timing.Spread + layout.Timing.Hop
+		delay = 2*layout.Timing.Spread + 2*b.ledger.GetOwnPath().GetHop(layout.Timing.Core)
 	}
 	b.scheduleRepair(slot, wire.ItemRoster, b.ctx.Now+delay)
 }

@@ -81,9 +81,15 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 			first, second = coordinators[0], coordinators[2]
 		}
 	}
-	roster := b.ledger.Load(slot).Value.Roster
-	if b.ctx.Send(first, class, &wire.Pull{Slot: slot, Item: item, Roster: roster, Subscribes: *attempts == 0}); second != first {
-		b.ctx.Send(second, class, &wire.Pull{Slot: slot, Item: item, Roster: roster})
+	request := wire.Pull{Slot: slot, Item: item}
+	if item == wire.ItemRoster {
+		base, _ := b.ledger.GetNewestRoster()
+		request.Roster, request.Base = b.ledger.Load(slot).Value.Roster, base.ID
+	}
+	subscription := request
+	subscription.Subscribes = *attempts == 0
+	if b.ctx.Send(first, class, &subscription); second != first {
+		b.ctx.Send(second, class, &request)
 	}
 	switch *attempts++; {
 	case *attempts < layout.Timing.RepairAttempts:
@@ -96,7 +102,7 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 // HandlePull answers a request for an item of an active slot.
 func (b *Broadcast) HandlePull(from model.NodeID, pull *wire.Pull) {
 	if members := b.ledger.FindRoster(pull.Roster); pull.Item == wire.ItemRoster && members != nil {
-		b.ctx.Reply(from, b.ledger.GetClass(b.ctx.Slot), ledger.DescribeRoster(members, nil))
+		b.ctx.Reply(from, b.ledger.GetClass(b.ctx.Slot), ledger.DescribeRoster(members, b.ledger.FindRoster(pull.Base)))
 		return
 	}
 	if state := &b.slots.Get(pull.Slot).repairs[pull.Item]; !b.SendItem(from, pull.Slot, pull.Item) && pull.Subscribes && len(state.subscribers) < maxSubscribers {
@@ -128,8 +134,8 @@ func (b *Broadcast) SendItem(to model.NodeID, slot model.Slot, item wire.Item) b
 		}
 	case item == wire.ItemVerdict && verdict != nil:
 		b.ctx.Reply(to, class, verdict)
-	case item == wire.ItemRoster && entry.Roster != nil:
-		b.ctx.Reply(to, class, ledger.DescribeRoster(entry.Roster, nil))
+	case item == wire.ItemRoster && b.describeRoster(entry) != nil:
+		b.ctx.Reply(to, class, b.describeRoster(entry))
 	default:
 		return false
 	}

@@ -56,6 +56,6 @@ func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []m
 // FetchRecent asks for the slots before slot whose marks can still be outstanding when a controller returns.
 func (c *CatchUp) FetchRecent(slot model.Slot) {
 	// Two peers, because a controller without the roster cannot tell which are down.
-	peers := slices.Compact([]model.NodeID{c.ledger.ChooseAnyPeer(), c.ledger.ChooseAnyPeer()})
+	peers := slices.Compact([]model.NodeID{c.ledger.ChooseIdlePeer(), c.ledger.ChooseIdlePeer()})
 	c.ctx.SendToAll(peers, budget.CatchUp, &wire.Fetch{Last: slot - 1, Count: wire.MaxBatchRuns})
 }

@@ -118,7 +118,7 @@ func (c *CatchUp) HandleTimer(step.Timer) {
 		}
 		if g := c.narrowGap(index); g != nil {
 			// Acceptors are the first to hold a slot that was closed.
-			peer := c.ledger.ChooseAnyPeer()
+			peer := c.ledger.ChooseIdlePeer()
 			if g.attempts%2 == 1 {
 				peer = c.ledger.ChooseAcceptor()
 			}

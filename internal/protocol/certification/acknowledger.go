@@ -139,18 +139,9 @@ func (a *Acknowledger) StartRound(entry *ledger.Entry, group int) {
 	state.early = nil
 }
 
-// getRosterDelay returns how much the roster that came with a decision delays its round.
-func getRosterDelay(slots *ledger.Ledger, entry *ledger.Entry) time.Duration {
-	previous := slots.GetDecidedRoster(entry.GetSlot() - 1)
-	if previous == nil || previous == entry.Roster {
-		return 0
-	}
-	return slots.GetLayout(entry.GetSlot()).Timing.GetSpreadDelay(wire.MeasureBody(entry.GetSlot(), ledger.DescribeRoster(entry.Roster, previous)))
-}
-
 func (a *Acknowledger) startCollector(entry *ledger.Entry, role, index int, own *knowledge.Statement) {
 	layout := a.ledger.GetLayout(entry.GetSlot())
-	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + getRosterDelay(a.ledger, entry)}
+	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + broadcast.GetExtraDelay(a.ledger, entry)}
 	a.slots.Get(entry.GetSlot()).collectors[role] = started
 	started.tally.Add(index, index+1, own)
 	a.schedulePoll(entry, role, started)
@@ -172,11 +163,7 @@ func (a *Acknowledger) buildOwnStatement(entry *ledger.Entry) (statement knowled
 		statement.Sums = knowledge.Sums{}
 		return statement
 	}
-	for age := range statement.Levels {
-		if held := a.ledger.Load(anchor - model.Slot(age)); held.IsDecided {
-			statement.Levels[age] = min(held.Level+1, uint8(a.ledger.Topology.Cluster.Depth))
-		}
-	}
+	statement.Levels = a.ledger.GetLevels(anchor)
 	a.addCondition(&statement, entry.Roster)
 	sent, isExact := a.reporter.GetSent(anchor - 1)
 	if !isExact {
@@ -283,8 +270,8 @@ func (a *Acknowledger) sendMerged(entry *ledger.Entry, source *collector) {
 	}
 }
 
-func buildPoll(entry *ledger.Entry) *wire.Decide {
-	poll := broadcast.BuildDecide(entry)
+func buildPoll(slots *ledger.Ledger, entry *ledger.Entry) *wire.Decide {
+	poll := broadcast.BuildShortDecide(slots, entry)
 	poll.IsPoll = true
 	return poll
 }

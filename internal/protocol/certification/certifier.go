@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
@@ -91,7 +92,7 @@ func (c *Certifier) StartRound(anchor *ledger.Entry) {
 	round, layout := c.slots.Get(slot), c.ledger.GetLayout(slot)
 	timing := &layout.Timing
 	round.anchor, round.layout, round.index, round.tally = anchor, layout, index, knowledge.NewTally(0, len(layout.Positions))
-	round.announcedAt = max(c.ctx.Now-layout.GetPosition(c.ctx.ID).Arrival, slot.GetStart()+timing.Announce) + getRosterDelay(c.ledger, anchor)
+	round.announcedAt = max(c.ctx.Now-layout.GetPosition(c.ctx.ID).Arrival, slot.GetStart()+timing.Announce) + broadcast.GetExtraDelay(c.ledger, anchor)
 	// A decision that a repair brought must not delay the polls.
 	for _, early := range round.early {
 		if early.ack.ForGroup {

@@ -73,12 +73,6 @@ func (m *Marker) UsePending(slot model.Slot) {
 	if state.pending = nil; bounds.High >= lease.GetExpiry(anchor) {
 		return
 	}
-	excluded := anchor.Roster.Unlisted.Toggle(certificate.Toggles)
-	for age := len(certificate.Levels) - 1; age >= 0; age-- {
-		depth := min(certificate.Levels[age], uint8(m.ledger.Topology.Cluster.Depth))
-		if covered := m.ledger.FindDecided(certificate.Anchor - model.Slot(age)); depth > 0 && covered != nil {
-			m.ledger.Mark(covered, depth, excluded, entry.GetDueSlot())
-		}
-	}
+	m.ledger.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
 	m.NewestAnchor = max(m.NewestAnchor, certificate.Anchor)
 }

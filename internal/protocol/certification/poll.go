@@ -37,7 +37,12 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	if round.hasCertified || len(missing) == 0 {
 		return
 	}
-	// The last round is two after the one that the schedule sets aside.
+	// A certifier coordinates the next slot, whose offers and proposals go first.
+	if proposedAt := (slot + 1).GetStart() + timing.Collect; c.ctx.Now < proposedAt && c.ctx.Now+timing.RoundTrip > proposedAt-timing.Collect*2/3 {
+		c.SetTimer(timerPoll, slot, proposedAt)
+		return
+	}
+	// There is one round more than the schedule sets aside.
 	remainingRounds := 2*timing.RepairAttempts + 1 - round.pollRounds
 	if round.pollRounds++; remainingRounds > 1 {
 		c.SetTimer(timerPoll, slot, c.ctx.Now+timing.RoundTrip)
@@ -57,10 +62,9 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	slices.SortStableFunc(missing, func(a, b int) int {
 		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(getPriority(a), getPriority(b)))
 	})
-	class, request := c.ledger.GetClass(slot), buildPoll(round.anchor)
+	class, request := c.ledger.GetClass(slot), buildPoll(c.ledger, round.anchor)
 	reserved := len(layout.Heads) + c.ledger.Topology.PreparedSetSize
-	// A certifier coordinates the next slot.
-	if c.ctx.Slot > slot && c.ledger.FindDecided(c.ctx.Slot) == nil {
+	if c.ctx.Slot > slot && c.ctx.Now < c.ctx.Slot.GetStart()+timing.Collect {
 		reserved += timing.ProposeFanOut
 	}
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - reservedDatagrams
@@ -68,9 +72,9 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	if round.polls == nil {
 		round.polls = map[int]poll{}
 	}
-	for _, index := range missing[:max(0, min(quota, len(missing)))] {
+	for rank, index := range missing[:max(0, min(quota, len(missing)))] {
 		sent := round.polls[index]
-		round.polls[index] = poll{sent.count + 1, cmp.Or(sent.firstAt, c.ctx.Now)}
+		round.polls[index] = poll{sent.count + 1, cmp.Or(sent.firstAt, c.ctx.Now+time.Duration(rank)*timing.Core.SerializationDelay*3/2)}
 		round.pendingAckCount++
 		c.ctx.Send(layout.GetOccupant(index), class, request)
 	}

@@ -21,11 +21,17 @@ type Report struct {
 	IsLate bool
 	// Predecessor is set in a promise without a vote.
 	Predecessor Predecessor
+	// IsUninformed states that Predecessor is older than the acceptor's start, so that a lost disk may have taken a newer one.
+	IsUninformed bool
 }
 
 // Coordinator collects the reports of one slot and chooses what to broadcast.
 // The caller checks Guard.Permits before ProposePrepared and Propose.
 type Coordinator struct {
+	// Slack is how many lost disks the choice of a predecessor tolerates. Each uninformed promise raises its quorum, up to that.
+	Slack int
+
+	uninformed  []model.NodeID
 	quorum      int
 	reporters   []model.NodeID
 	promises    []promiseGroup
@@ -74,7 +80,9 @@ func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 	if !report.Binding || report.Index >= CoordinatorsPerRound {
 		return
 	}
-	c.predecessor.Merge(report.Predecessor)
+	if c.predecessor.Merge(report.Predecessor); report.IsUninformed {
+		c.uninformed = appendUnique(c.uninformed, acceptor)
+	}
 	index := slices.IndexFunc(c.promises, func(group promiseGroup) bool {
 		return group.round == report.Round && group.index == report.Index
 	})
@@ -117,6 +125,9 @@ func (c *Coordinator) FindAccepted(ballot model.Ballot) (model.Value, bool) {
 	return model.Value{}, false
 }
 
+// HasUninformed reports whether a promise may lack its predecessor.
+func (c *Coordinator) HasUninformed() bool { return len(c.uninformed) > 0 }
+
 // GetPredecessor returns the newest predecessor of all promises.
 func (c *Coordinator) GetPredecessor() Predecessor { return c.predecessor }
 
@@ -139,7 +150,7 @@ func (c *Coordinator) Propose(round int, chooseValue func() (model.Value, bool))
 		if group.round != round || len(group.acceptors) < c.quorum {
 			continue
 		}
-		if value, isReady = group.value, group.accepted != 0; !isReady {
+		if value, isReady = group.value, group.accepted != 0; !isReady && len(group.acceptors) >= c.quorum+min(len(c.uninformed), c.Slack) {
 			value, isReady = chooseValue()
 		}
 		return value, group.index, isReady && c.claimBallot(GetGatheredBallot(round))

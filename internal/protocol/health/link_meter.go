@@ -26,9 +26,9 @@ const (
 	healthyPeriod, slowPeriod    = 1200, 64
 	// stalledSlots is how long nothing is decided before that starts a measurement.
 	stalledSlots = 10
-	// lossMemorySlots is the time constant of the score of polls that the controller needed.
+	// lossMemorySlots is the time constant of the score of lost decisions.
 	lossMemorySlots = 1024
-	minLossyScore   = 8
+	minLossyScore   = 6
 	// testBodyBytes is the size of a reply's body without padding.
 	testBodyBytes = 4
 )
@@ -63,8 +63,8 @@ type LinkMeter struct {
 	lateness         [3]time.Duration
 	measuredLateness time.Duration
 	stalledCount     int
-	// pollScore is a decaying count of the slots in which the controller had to be polled, and pollRun counts the last ones in a row.
-	pollScore  float64
+	// lossScore is a decaying count of the slots whose decision was lost, and pollRun counts the last polled slots in a row.
+	lossScore  float64
 	pollRun    int
 	polledSlot model.Slot
 	isLossy    bool
@@ -86,7 +86,7 @@ func (m *LinkMeter) GetStatus() model.LinkStatus {
 	members, _ := m.ledger.GetNewestRoster()
 	status := model.LinkStatus{
 		Declared: m.ledger.Topology.Cluster.GetLink(m.ctx.ID), Scheduled: m.ledger.Topology.GetScheduledLink(m.ctx.ID, members.GetSlowdown(m.ctx.ID)),
-		MeasuredRoundTrip: m.roundTrip, MeasuredLossPercent: 100 * m.pollScore / (2 * lossMemorySlots),
+		MeasuredRoundTrip: m.roundTrip, MeasuredLossPercent: 100 * m.lossScore / lossMemorySlots,
 	}
 	if m.spacing > 0 {
 		status.MeasuredRateKbitPerSecond = status.Declared.RateKbitPerSecond * float64(status.Declared.GetSerializationTime(overlay.TypicalPayloadBytes)) / float64(m.spacing)
@@ -113,7 +113,7 @@ func (m *LinkMeter) getTestPeriod() int {
 func (m *LinkMeter) ObserveDecision(slot model.Slot, lateness time.Duration) {
 	m.lateness[uint64(slot)%uint64(len(m.lateness))] = lateness
 	least := slices.Min(m.lateness[:])
-	if least > m.measuredLateness+m.measuredLateness/4+overlay.SkewAllowance {
+	if least > 2*m.measuredLateness+overlay.SkewAllowance {
 		m.measuredLateness = least
 		m.RequestMeasurement(false)
 	} else if greatest := slices.Max(m.lateness[:]); greatest < m.measuredLateness/2 {
@@ -121,15 +121,17 @@ func (m *LinkMeter) ObserveDecision(slot model.Slot, lateness time.Duration) {
 	}
 }
 
-// ObservePoll records that the controller was asked for its acknowledgement of slot by its parent.
-// Many slots in a row show a slow way up, which no decision reveals. Single ones show loss.
-func (m *LinkMeter) ObservePoll(slot model.Slot) {
+// ObservePoll records that the controller's parent asked for its acknowledgement of slot. A poll that
+// is the first to bring the decision shows a loss. Many polls in a row show a slow way up, which no decision reveals.
+func (m *LinkMeter) ObservePoll(slot model.Slot, isFirst bool) {
 	if slot <= m.polledSlot {
 		return
 	}
 	if m.pollRun++; slot > m.polledSlot+1 {
 		m.pollRun = 1
-		m.pollScore++
+	}
+	if isFirst {
+		m.lossScore++
 	}
 	// The lengths 4, 8, 16 and so on keep a cause that no measurement finds from being measured for ever.
 	if m.polledSlot = slot; m.pollRun >= 4 && m.pollRun&(m.pollRun-1) == 0 {
@@ -139,10 +141,9 @@ func (m *LinkMeter) ObservePoll(slot model.Slot) {
 
 // StartSlot evaluates a test that is over, and schedules one that is due. canSend is false while the controller's time is unknown.
 func (m *LinkMeter) StartSlot(canSend bool) {
-	// A decision or its acknowledgement is lost at twice the loss rate. Lossy is three times that.
-	threshold := max(minLossyScore, 3*2*lossMemorySlots*max(m.ledger.GetOwnPath().LossPercent, m.ledger.GetTiming().Core.LossPercent)/100)
-	m.pollScore *= 1 - 1.0/lossMemorySlots
-	m.isLossy = m.pollScore >= threshold || m.isLossy && m.pollScore >= threshold/2
+	threshold := max(minLossyScore, 3*lossMemorySlots*max(m.ledger.GetOwnPath().LossPercent, m.ledger.GetTiming().Core.LossPercent)/100)
+	m.lossScore *= 1 - 1.0/lossMemorySlots
+	m.isLossy = m.lossScore >= threshold || m.isLossy && m.lossScore >= threshold/2
 
 	if m.dueSlot == 0 || m.dueSlot > m.ctx.Slot+2*healthyPeriod {
 		m.dueSlot = m.ctx.Slot + 1 + model.Slot(m.ctx.Random.IntN(healthyPeriod))
@@ -165,7 +166,7 @@ func (m *LinkMeter) StartSlot(canSend bool) {
 
 // HandleTimer starts a test.
 func (m *LinkMeter) HandleTimer(step.Timer) {
-	started := test{sequence: m.running.sequence + 1, peer: m.ledger.ChooseAnyPeer(), sentAt: m.ctx.Instant.Monotonic, spacing: model.Never}
+	started := test{sequence: m.running.sequence + 1, peer: m.ledger.ChooseIdlePeer(), sentAt: m.ctx.Instant.Monotonic, spacing: model.Never}
 	if m.ctx.Send(started.peer, budget.CatchUp, &wire.LinkTest{Sequence: started.sequence, ReplyCount: wire.MaxTrainLength, Padding: padding}) {
 		m.running, m.dueSlot = started, m.ctx.Slot+model.Slot(m.getTestPeriod())
 	}

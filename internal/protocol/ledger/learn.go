@@ -53,7 +53,9 @@ func (l *Ledger) LearnOutcome(from model.NodeID, slot model.Slot, decision model
 	case l.IsInWindow(slot):
 		// Memory can hold a decision whose stored record is corrupt.
 		entry := l.Load(slot)
-		entry.isDirty = entry.isDirty || isKnown && !isStored
+		if isKnown && !isStored {
+			l.markDirty(entry)
+		}
 		l.recordDecision(entry, decision)
 	case !isKnown:
 		l.ctx.Effects.Records = append(l.ctx.Effects.Records, model.SlotRecord{Slot: slot, Decision: decision, DecidedAt: l.ctx.Now})
@@ -74,6 +76,7 @@ func (l *Ledger) recordDecision(entry *Entry, decision model.Decision) {
 		record.DecidedAt = l.ctx.Now
 	}
 	entry.IsDecided, record.Decision, l.NewestDecided = true, decision, max(l.NewestDecided, record.Slot)
+	l.depths[uint64(record.Slot)%windowSlots] = entry.Level + 1
 	l.ctx.Effects.Records = append(l.ctx.Effects.Records, *record)
 	event := model.Event{Kind: model.EventDecided, Slot: record.Slot, Decision: decision, Hops: entry.Hops}
 	if members := l.FindRoster(entry.Value.Roster); members != nil {
@@ -82,8 +85,21 @@ func (l *Ledger) recordDecision(entry *Entry, decision model.Decision) {
 	l.ctx.Emit(event)
 }
 
-// Mark records that a decided slot is known to depth, counting out excluded, and may be applied from the start of actSlot.
-func (l *Ledger) Mark(entry *Entry, depth uint8, excluded roster.Set, actSlot model.Slot) {
+// Mark records that the slots of a certificate are known to its levels, counting out excluded, and may be applied from the start of actSlot.
+func (l *Ledger) Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot) {
+	for age := len(certificate.Levels) - 1; age >= 0; age-- {
+		slot, depth := certificate.Anchor-model.Slot(age), min(certificate.Levels[age], uint8(l.Topology.Cluster.Depth))
+		// Only the newest slots can get an earlier boundary from a verdict that arrives out of order.
+		if depth == 0 || age > roster.MaxActionDelay/4 && depth < l.depths[uint64(slot)%windowSlots] {
+			continue
+		}
+		if entry := l.FindDecided(slot); entry != nil {
+			l.markEntry(entry, depth, excluded, actSlot)
+		}
+	}
+}
+
+func (l *Ledger) markEntry(entry *Entry, depth uint8, excluded roster.Set, actSlot model.Slot) {
 	if entry.Level == 0 || actSlot < entry.ActSlot {
 		entry.ActSlot = actSlot
 	}
@@ -91,15 +107,18 @@ func (l *Ledger) Mark(entry *Entry, depth uint8, excluded roster.Set, actSlot mo
 		entry.Level++
 		l.ctx.Emit(model.Event{Kind: model.EventKnown, Slot: entry.GetSlot(), Depth: entry.Level, Excluded: excluded})
 	}
+	l.depths[uint64(entry.GetSlot())%windowSlots] = entry.Level + 1
 	if record := &entry.Record; depth > record.KnownDepth {
-		record.KnownDepth, record.Excluded, entry.isDirty = depth, roster.Set(record.Excluded).Union(excluded), true
+		record.KnownDepth, record.Excluded = depth, roster.Set(record.Excluded).Union(excluded)
+		l.markDirty(entry)
 	}
 }
 
 // RecordApplied stores the Unix time at which a slot first became the output.
 func (l *Ledger) RecordApplied(entry *Entry, appliedAt time.Duration) {
 	if entry.Record.AppliedAt == 0 {
-		entry.Record.AppliedAt, entry.isDirty = appliedAt, true
+		entry.Record.AppliedAt = appliedAt
+		l.markDirty(entry)
 	}
 }
 
@@ -111,7 +130,9 @@ func (l *Ledger) RecordTotal(total *wire.Total) {
 	}
 	entry, uncounted := l.Load(total.Slot), next.Unlisted.Toggle(total.Toggles)
 	if record := &entry.Record; record.Counts.Datagrams == 0 || len(uncounted) < len(record.Uncounted) {
-		record.Counts, record.Uncounted, entry.isDirty = total.Counts, uncounted, entry.IsDecided
+		if record.Counts, record.Uncounted = total.Counts, uncounted; entry.IsDecided {
+			l.markDirty(entry)
+		}
 		record.Counts.Complete = len(uncounted) == 0
 		l.ctx.Emit(model.Event{Kind: model.EventCounts, Slot: total.Slot, Counts: record.Counts, Excluded: uncounted})
 	}

@@ -3,12 +3,15 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 const (
@@ -35,6 +38,9 @@ type Entry struct {
 	// ActSlot is the slot from whose start the marks let the slot be applied.
 	ActSlot model.Slot
 
+	// derivation, unless nil, is the short form of derived, the last value seen for the slot.
+	derived    model.Value
+	derivation *wire.Derivation
 	// isDirty is set while the history lacks a change of Record.
 	isDirty bool
 }
@@ -71,6 +77,11 @@ type Ledger struct {
 
 	ctx     *step.Context
 	entries [windowSlots]Entry
+	// depths repeats what the acknowledgements state of each entry, in few cache lines. Slots from loadedFrom to loadedThrough are loaded.
+	depths                    [windowSlots]uint8
+	loadedFrom, loadedThrough model.Slot
+	// dirty holds the slots whose entries the history lacks a change of.
+	dirty []model.Slot
 	// newestValue outlasts the window, so that holds survive an outage of any length.
 	newestValue consensus.Predecessor
 	rosters
@@ -112,9 +123,15 @@ func (l *Ledger) Load(slot model.Slot) *Entry {
 	entry := &l.entries[uint64(slot)%windowSlots]
 	if entry.GetSlot() != slot {
 		l.flushRecord(entry)
+		if replaced := entry.GetSlot(); replaced > slot {
+			l.loadedThrough = 0
+		} else {
+			l.loadedFrom = max(l.loadedFrom, replaced+1)
+		}
 		*entry = Entry{Record: model.SlotRecord{Slot: slot}}
+		l.depths[uint64(slot)%windowSlots] = 0
 		if record, found := l.History.GetRecord(slot); found {
-			entry.Record, entry.IsDecided = record, true
+			entry.Record, entry.IsDecided, l.depths[uint64(slot)%windowSlots] = record, true, 1
 			l.ctx.Emit(model.Event{Kind: model.EventDecided, Slot: slot, Decision: record.Decision})
 		}
 	}
@@ -162,9 +179,33 @@ func (l *Ledger) flushRecord(entry *Entry) {
 // StartSlot stores the settled records.
 func (l *Ledger) StartSlot() {
 	l.updateTiming()
-	for index := range l.entries {
-		if entry := &l.entries[index]; entry.isDirty && entry.GetSlot() <= l.ctx.Slot-settleSlots {
-			l.flushRecord(entry)
+	l.dirty = slices.DeleteFunc(l.dirty, func(slot model.Slot) bool {
+		if slot <= l.ctx.Slot-settleSlots {
+			l.flushRecord(&l.entries[uint64(slot)%windowSlots])
 		}
+		return slot <= l.ctx.Slot-settleSlots || slot > l.ctx.Slot+1
+	})
+}
+
+func (l *Ledger) markDirty(entry *Entry) {
+	if !entry.isDirty {
+		entry.isDirty, l.dirty = true, append(l.dirty, entry.GetSlot())
 	}
+}
+
+// GetLevels returns what the controller holds of the window that ends with an active anchor.
+func (l *Ledger) GetLevels(anchor model.Slot) (levels knowledge.Levels) {
+	first := anchor + 1 - knowledge.WindowSlots
+	if l.loadedFrom > first || l.loadedThrough < first {
+		l.loadedFrom, l.loadedThrough = first, first-1
+	}
+	for l.loadedThrough < anchor {
+		next := max(l.loadedThrough+1, first)
+		l.Load(next)
+		l.loadedThrough = next
+	}
+	for age := range levels {
+		levels[age] = min(l.depths[uint64(anchor-model.Slot(age))%windowSlots], uint8(l.Topology.Cluster.Depth))
+	}
+	return levels
 }

@@ -121,9 +121,10 @@ func (l *Ledger) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
 	return peer
 }
 
-// ChooseAnyPeer is ChoosePeer without a further condition.
-func (l *Ledger) ChooseAnyPeer() model.NodeID {
-	return l.ChoosePeer(func(model.NodeID) bool { return true })
+// ChooseIdlePeer is ChoosePeer for background requests, which would delay a relay.
+func (l *Ledger) ChooseIdlePeer() model.NodeID {
+	layout := l.GetLayout(l.ctx.Slot)
+	return l.ChoosePeer(func(peer model.NodeID) bool { return layout.GetPosition(peer).IsLeaf() && !l.Topology.IsAcceptor(peer) })
 }
 
 // ChooseAcceptor returns a random member of the committee, preferably a healthy one.

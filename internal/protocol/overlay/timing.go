@@ -196,7 +196,7 @@ func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
 }
 
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
-func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + 2*SkewAllowance }
+func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + verificationAllowance }
 
 // GetClockBound returns how far from the committee's time the clock of a controller on path may be.
 func (t *Timing) GetClockBound(path Path) time.Duration {

@@ -39,7 +39,7 @@ type Recovery struct {
 	attempt   *consensus.RecoveryLeader
 	expiresAt model.Slot
 	// cursor runs through the committee, or through all controllers while the attempt needs witnesses.
-	cursor    int
+	cursor int
 	// holdUntil is when this acceptor may start an attempt, after another's for the slots up to heldLast.
 	holdUntil, heldLast model.Slot
 }

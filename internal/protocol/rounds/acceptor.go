@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,8 +25,9 @@ type acceptorSlot struct {
 	unmatched consensus.Predecessor
 	// vote is the report of the last vote. Its Accepted is 0 without one.
 	vote     consensus.Report
-	votedAt  time.Duration
 	isSteady bool
+	// firstBoundAt and lastBoundAt are when the acceptor first and last promised or voted, or 0.
+	firstBoundAt, lastBoundAt time.Duration
 }
 
 // Acceptor is a committee member's part in the rounds. Outside the committee it does nothing.
@@ -39,25 +41,40 @@ func NewAcceptor(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log, fram
 	return &Acceptor{participant: participant{ctx: ctx, ledger: slots, log: log, frame: frame}}
 }
 
-// StartSlot waits for round 1's proposals. Without the previous decision, round 1's
-// coordinators are not fixed, so the round needs a gather once that decision is overdue.
+func (s *acceptorSlot) recordBinding(now time.Duration) {
+	s.firstBoundAt, s.lastBoundAt = cmp.Or(s.firstBoundAt, now), now
+}
+
+// StartSlot waits for round 1's proposals. Without the previous decision, round 1's coordinators are not fixed, so the round needs a gather.
 func (a *Acceptor) StartSlot() {
 	slot, timing := a.ctx.Slot, a.ledger.GetTiming()
 	if a.slots.Retain(a.ledger.IsActive); a.log.Acceptor == nil || a.ledger.FindDecided(slot) != nil {
 		return
 	}
-	a.SetTimer(timerRound, slot, timing.GetRoundStart(slot, 2))
-	decisionTime := timing.Announce + timing.Spread + timing.RoundTrip
-	switch previous := a.slots.Find(slot - 1); {
-	case timing.AlwaysGathers:
+	if a.SetTimer(timerRound, slot, timing.GetRoundStart(slot, 2)); timing.AlwaysGathers {
 		a.SetTimer(timerGather, slot, slot.GetStart()+timing.Collect-timing.Gather)
-	case a.findPreparedCoordinators(slot) != nil:
-	case previous != nil && previous.vote.Accepted != 0:
-		a.SetTimer(timerGather, slot, min(previous.votedAt+decisionTime-timing.Collect, slot.GetStart()+timing.SecondRound/2))
-	case a.ledger.IsStalled():
-		a.gather(slot)
+	} else if a.findPreparedCoordinators(slot) == nil {
+		a.SetTimer(timerGather, slot, a.ctx.Now)
+	}
+}
+
+// getHoldEnd returns until when the acceptor makes no promise for slot, to give the prepared ballot its chance. That ballot
+// follows the previous decision, which may be late. A promise would supersede that decision and make this slot as late.
+func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
+	timing, previous := a.ledger.GetTiming(), a.slots.Get(slot-1)
+	attemptTime := timing.Round*4/5 + timing.Spread + timing.Hop
+	switch decided := a.ledger.FindDecided(slot - 1); {
+	case timing.AlwaysGathers || a.ledger.IsStalled() || a.slots.Get(slot).firstBoundAt != 0:
+		return 0
+	case decided != nil && a.findPreparedCoordinators(slot) != nil:
+		return decided.Record.DecidedAt + timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
+	case decided != nil:
+		return decided.Record.DecidedAt + timing.RoundTrip
+	case previous.firstBoundAt != 0:
+		return previous.firstBoundAt + attemptTime
 	default:
-		a.SetTimer(timerGather, slot, (slot-1).GetStart()+decisionTime)
+		// The previous slot is held too.
+		return min(a.ctx.Now+timing.RoundTrip, slot.GetStart()+3*(attemptTime-model.SlotDuration/2))
 	}
 }
 
@@ -67,6 +84,10 @@ func (a *Acceptor) FinishSlot(slot model.Slot) { a.CancelSlotTimers(slot) }
 // HandleTimer runs a timer that is due.
 func (a *Acceptor) HandleTimer(timer step.Timer) {
 	if !a.ledger.RunsRounds(timer.Slot) {
+		return
+	}
+	if holdEnd := a.getHoldEnd(timer.Slot); timer.Kind != timerUnmatched && a.ctx.Now < holdEnd {
+		a.SetTimer(timer.Kind, timer.Slot, holdEnd)
 		return
 	}
 	switch timer.Kind {
@@ -93,9 +114,11 @@ func (a *Acceptor) startCurrentRound(slot model.Slot) {
 	if round < consensus.MaxRound-2 {
 		a.SetTimer(timerRound, slot, a.ledger.GetTiming().GetRoundStart(slot, round+1))
 	}
-	if state.vote.Round != round {
+	timing := a.ledger.GetTiming()
+	// An attempt that began late in its window gets the time that it needs.
+	if state.vote.Round < round && a.ctx.Now >= state.lastBoundAt+timing.Gather {
 		a.openRound(slot, round)
-	} else if a.log.CanVote() && round == 2 {
+	} else if a.log.CanVote() && round == 2 && state.vote.Round == 2 && a.ctx.Now >= state.lastBoundAt+timing.Spread+timing.RoundTrip {
 		// The vote went to the heads, which may all be dead. The next round's coordinators can announce it too.
 		repeated := state.vote
 		repeated.Round, repeated.Binding = round+1, false
@@ -114,11 +137,13 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		if !ok {
 			return
 		}
+		state.recordBinding(a.ctx.Now)
 		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
 		if vote.Accepted == 0 {
 			report.Predecessor = a.log.Acceptor.GetPredecessor(slot)
 			report.Predecessor.Merge(a.ledger.GetPredecessor(slot))
 			report.Predecessor.Merge(state.unmatched)
+			report.IsUninformed = report.Predecessor.Slot < a.log.Guard.GetFloor()
 		}
 	}
 	a.log.Persist(slot, nil, func() {
@@ -147,7 +172,8 @@ func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasV
 	}
 	if hasVoted {
 		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
-		state.vote, state.votedAt, state.isSteady = report, a.ctx.Now, propose.IsSteady
+		state.vote, state.isSteady = report, propose.IsSteady
+		state.recordBinding(a.ctx.Now)
 		a.CancelTimer(timerUnmatched, slot)
 		a.log.Persist(GetHorizon(slot, vote.Value), []model.Vote{vote}, func() { a.sendReport(slot, report) })
 	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsEndorsed && state.vote.Accepted == 0 && !entry.IsDecided {
@@ -185,12 +211,16 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report) {
 	if report.Round == 2 && report.Accepted != 0 && (!isSteady || !a.ledger.GetTiming().HasSlack) {
 		receivers = roles.Heads
 	}
+	derivation := a.ledger.FindDerivation(slot, report.Value)
+	if report.Accepted == 0 {
+		derivation = a.ledger.FindDerivation(report.Predecessor.Slot, report.Predecessor.Value)
+	}
 	for index, id := range receivers {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
 		// needs. If that made it late too, the same collision would repeat in every slot.
 		if slot >= a.ctx.Slot-a.ledger.GetActionDelay() || !a.ledger.IsBusyRoot(id) {
 			report.Index = index
-			a.ctx.Send(id, a.ledger.GetClass(slot), &wire.Report{Slot: slot, Hops: a.ledger.Load(slot).GetNextHops(), Report: report, IsSteady: isSteady})
+			a.ctx.Send(id, a.ledger.GetClass(slot), &wire.Report{Slot: slot, Hops: a.ledger.Load(slot).GetNextHops(), Report: report, Derivation: derivation, IsSteady: isSteady})
 		}
 	}
 }

@@ -56,6 +56,7 @@ func (c *Coordinator) enterRound(slot model.Slot, round int) *coordinatorSlot {
 	state := c.slots.Get(slot)
 	if state.Coordinator == nil {
 		state.Coordinator = consensus.NewCoordinator(c.ledger.Topology.Quorums.Majority)
+		state.Slack = c.ledger.Topology.Quorums.GetSlack()
 	}
 	if round > state.round {
 		state.round, state.offers = round, roundOffers{}
@@ -155,7 +156,8 @@ func (c *Coordinator) endorse(slot model.Slot, state *coordinatorSlot) {
 		silent := slices.DeleteFunc(slices.Clone(c.ledger.GetRoles(slot).GetAcceptors()), state.HasReported)
 		// Those that were never addressed are the most likely to be up.
 		start := max(0, min(len(silent), c.ledger.GetTiming().ProposeFanOut-(len(c.ledger.Topology.Committee)-len(silent))))
-		propose := &wire.Propose{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsEndorsed: true}
+		propose := &wire.Propose{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsEndorsed: true,
+			Derivation: c.ledger.FindDerivation(slot, value)}
 		c.ctx.SendToAll(slices.Concat(silent[start:], silent[:start]), c.ledger.GetClass(slot), propose)
 		c.recordTurn(slot, 2, state.lastReport.Index)
 	}
@@ -164,8 +166,9 @@ func (c *Coordinator) endorse(slot model.Slot, state *coordinatorSlot) {
 // getGatherEnd returns until when a coordinator that has a quorum waits for further reports.
 func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time.Duration {
 	switch timing := c.ledger.GetTiming(); {
-	case state.round > 2:
+	case state.round > 2 || state.HasUninformed():
 		// Coordinators that act on different quorums can see different votes, and waste the round.
+		// After restarts, each further report can hold a predecessor that the others have lost.
 		return timing.GetRoundStart(slot, state.round) + timing.Gather
 	case state.IsVoteLeading():
 		// A proposal would occupy the link just when the next vote allows the decision.
@@ -188,8 +191,7 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	propose, fanOut := wire.Propose{Slot: slot, Ballot: consensus.GetGatheredBallot(state.round)}, timing.GatherFanOut
 	var isReady bool
 	propose.Value, propose.Index, isReady = state.Propose(state.round, func() (model.Value, bool) { return c.selectValueOrWait(slot, state) })
-	// After round 1's window, as after a pause, the acceptors have promised a later round.
-	if index := slices.Index(c.findPreparedCoordinators(slot), c.ctx.ID); !isReady && index >= 0 && state.round == 1 && !timing.AlwaysGathers && c.getCurrentRound(slot) == 1 {
+	if index := slices.Index(c.findPreparedCoordinators(slot), c.ctx.ID); !isReady && index >= 0 && state.round == 1 && c.isPreparedBallotOpen(slot) {
 		propose.Value, isReady = c.selectValueOrWait(slot, state)
 		propose.Ballot, propose.Index, fanOut, isReady = consensus.PreparedBallot, index, timing.ProposeFanOut, isReady && state.ProposePrepared()
 	}
@@ -199,9 +201,17 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	state.proposedRound = state.round
 	c.CancelTimer(timerPropose, slot)
 	propose.Hops, propose.IsSteady = c.ledger.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
+	propose.Derivation = c.ledger.FindDerivation(slot, propose.Value)
 	c.broadcastToAcceptors(slot, state, fanOut, &propose)
 	c.passOnRoster(slot, state, &propose)
 	c.recordTurn(slot, state.round, propose.Index)
+}
+
+// isPreparedBallotOpen reports whether the acceptors still wait for that ballot. They do
+// until the end of round 1's window, and for a while after a previous decision that was late.
+func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
+	timing := c.ledger.GetTiming()
+	return !timing.AlwaysGathers && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.ledger.Load(slot-1).Record.DecidedAt+timing.Spread)
 }
 
 // announceHorizon lets acceptors that know no recent decision give binding promises in the next round.

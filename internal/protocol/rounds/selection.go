@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -84,6 +85,9 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, base.Slot, base.Value.Roster)}
 	value.Proposal, value.Output = shedding.Decide(&c.ledger.Topology.Cluster, slot, shedding.Base{Slot: base.Slot, Value: base.Value}, &state.offers.content)
+	if base.Slot == slot-1 && base.Ballot == consensus.DecidedBallot {
+		c.ledger.RecordDerivation(slot, value, &state.offers.content)
+	}
 	return value, true
 }
 

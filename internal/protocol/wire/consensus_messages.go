@@ -42,27 +42,50 @@ func (m *Offer) code(c *coder) {
 		codeUnsigned(c, &m.Group, MaxIndex)
 		codeDefault(c, isFirstRound, &m.Round, 1, c.codeRound)
 	}
-	if !c.isDecoding {
-		c.buffer = m.Content.Append(c.buffer, m.Slot)
-		return
-	}
-	if isForCoordinator {
+	if c.isDecoding && isForCoordinator {
 		m.Target = ToCoordinator
-	} else if isForHead {
+	} else if c.isDecoding && isForHead {
 		m.Target = ToHead
 	}
-	var ok bool
-	m.Content, c.buffer, ok = shedding.ParseOffer(c.buffer, m.Slot, c.clusterSize)
-	c.require(ok)
+	c.codeOffer(&m.Content, m.Slot)
+}
+
+// MaxChecksum keeps a checksum within two bytes on the wire.
+const MaxChecksum = 1<<14 - 1
+
+// Derivation states a value by the offer from which it follows, given the decided value of the slot
+// before. A message with a Derivation carries only the Roster of its value.
+type Derivation struct {
+	Offer shedding.Offer
+	// Checksum covers the rest of the value.
+	Checksum uint16
+}
+
+// GetDerivedValue returns the value that message may state by a derivation, and its slot.
+func GetDerivedValue(message Message) (model.Slot, *model.Value, *Derivation) {
+	switch m := message.(type) {
+	case *Propose:
+		return m.Slot, &m.Value, m.Derivation
+	case *Report:
+		if m.Accepted == 0 {
+			return m.Predecessor.Slot, &m.Predecessor.Value, m.Derivation
+		}
+		return m.Slot, &m.Value, m.Derivation
+	case *Decide:
+		return m.Slot, &m.Value, m.Derivation
+	default:
+		return 0, nil, nil
+	}
 }
 
 // Propose is a coordinator's broadcast to the acceptors.
 type Propose struct {
-	Slot   model.Slot
-	Hops   uint8
-	Index  int
-	Ballot model.Ballot
-	Value  model.Value
+	Slot       model.Slot
+	Hops       uint8
+	Index      int
+	Ballot     model.Ballot
+	Value      model.Value
+	Derivation *Derivation
 	// IsEndorsed states that an acceptor has accepted Value in Ballot, so that one such message suffices.
 	IsEndorsed bool
 	// IsSteady states that the output has long been what Value makes it, so that nobody waits for the slot's certificate.
@@ -75,7 +98,7 @@ func (m *Propose) code(c *coder) {
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	codeDefault(c, isPrepared, &m.Ballot, consensus.PreparedBallot, c.codeBallot)
 	c.require(m.Ballot != 0 && m.Ballot < consensus.GetGatheredBallot(consensus.MaxRound))
-	c.codeValue(&m.Value)
+	c.codeValue(m.Slot, &m.Value, &m.Derivation)
 }
 
 // Report is an acceptor's vote and promise.
@@ -83,6 +106,8 @@ type Report struct {
 	Slot model.Slot
 	Hops uint8
 	consensus.Report
+	// Derivation is that of the vote's value or, without a vote, of the predecessor's.
+	Derivation *Derivation
 	// IsSteady repeats that of the proposal.
 	IsSteady bool
 }
@@ -93,21 +118,23 @@ func (m *Report) code(c *coder) {
 	c.codeIndexAndFlags(&m.Index, &isFirstVote, &m.IsSteady)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	if !isFirstVote {
-		hasPredecessor := m.Predecessor.Slot != 0
+		hasPredecessor := m.Predecessor.Slot != 0 && m.Accepted == 0
 		isDecided := m.Predecessor.Ballot == consensus.DecidedBallot
-		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided)
+		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed)
 		c.codeRound(&m.Round)
 		c.codeBallot(&m.Accepted)
 		if hasPredecessor {
 			c.codeSlot(&m.Predecessor.Slot)
-			c.require(m.Predecessor.Slot <= m.Slot)
+			c.require(m.Predecessor.Slot <= m.Slot && m.Accepted == 0)
 			codeDefault(c, isDecided, &m.Predecessor.Ballot, consensus.DecidedBallot, c.codeBallot)
-			c.codeValue(&m.Predecessor.Value)
+			c.codeValue(m.Predecessor.Slot, &m.Predecessor.Value, &m.Derivation)
 		}
 	} else if c.isDecoding {
 		m.Round, m.Accepted, m.Binding = 2, consensus.PreparedBallot, true
 	}
-	codeOptional(m.Accepted != 0, &m.Value, c.codeValue)
+	if m.Accepted != 0 {
+		c.codeValue(m.Slot, &m.Value, &m.Derivation)
+	}
 }
 
 // Horizon tells the acceptors that a quorum has stored a horizon that includes Slot.
@@ -117,10 +144,11 @@ func (m *Horizon) code(c *coder) { c.codeSlot(&m.Slot) }
 
 // Decide carries a decision down the tree, or to a controller that asked for it.
 type Decide struct {
-	Slot  model.Slot
-	Hops  uint8
-	Value model.Value
-	Round uint8
+	Slot       model.Slot
+	Hops       uint8
+	Value      model.Value
+	Derivation *Derivation
+	Round      uint8
 	// IsTimely states that a quorum accepted Value before any later slot passed it over.
 	IsTimely bool
 	IsSteady bool
@@ -132,7 +160,7 @@ func (m *Decide) code(c *coder) {
 	isSecondRound := m.Round == 2
 	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
-	c.codeValue(&m.Value)
+	c.codeValue(m.Slot, &m.Value, &m.Derivation)
 	codeDefault(c, isSecondRound, &m.Round, 2, c.codeByte)
 }
 
@@ -151,8 +179,8 @@ const (
 type Pull struct {
 	Slot model.Slot
 	Item Item
-	// Roster names the list that ItemRoster asks for.
-	Roster model.RosterID
+	// Roster names the list that ItemRoster asks for, and Base one that the sender holds.
+	Roster, Base model.RosterID
 	// Subscribes asks a peer that lacks the item too to send it once it arrives.
 	Subscribes bool
 }
@@ -163,5 +191,6 @@ func (m *Pull) code(c *coder) {
 	codeUnsigned(c, &m.Item, uint64(ItemCount-1))
 	if m.Item == ItemRoster {
 		c.codeRosterID(&m.Roster, true)
+		c.codeRosterID(&m.Base, true)
 	}
 }

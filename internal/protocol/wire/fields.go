@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // codeOptional codes a value only if isPresent. The message holds isPresent among its flags.
@@ -68,10 +69,33 @@ func hasRosterTiming(id model.RosterID) bool {
 	return name.ActionDelay != 1 || name.Lookback != 1
 }
 
-func (c *coder) codeValue(value *model.Value) {
-	output := &value.Output
+func (c *coder) codeOffer(offer *shedding.Offer, slot model.Slot) {
+	if !c.isDecoding {
+		c.buffer = offer.Append(c.buffer, slot)
+		return
+	}
+	var ok bool
+	*offer, c.buffer, ok = shedding.ParseOffer(c.buffer, slot, c.clusterSize)
+	c.require(ok)
+}
+
+// codeValue codes a value of slot in full, or as its roster and *derivation unless that is nil.
+func (c *coder) codeValue(slot model.Slot, value *model.Value, derivation **Derivation) {
+	output, isDerived := &value.Output, *derivation != nil
 	followsSetpoint, hasEncoded, hasTiming := output.Kilowatts == value.Kilowatts, output.Encoded != "", hasRosterTiming(value.Roster)
-	c.codeFlags(&value.Present, &output.Present, &followsSetpoint, &hasEncoded, &hasTiming)
+	hasSetpoint, hasOutput := value.Present, output.Present
+	if c.codeFlags(&hasSetpoint, &hasOutput, &followsSetpoint, &hasEncoded, &hasTiming, &isDerived); isDerived {
+		if c.isDecoding {
+			*derivation = &Derivation{}
+		}
+		c.codeRosterID(&value.Roster, hasTiming)
+		c.codeOffer(&(*derivation).Offer, slot)
+		codeUnsigned(c, &(*derivation).Checksum, MaxChecksum)
+		return
+	}
+	if c.isDecoding {
+		value.Present, output.Present = hasSetpoint, hasOutput
+	}
 	codeOptional(value.Present, &value.Proposal, c.codeSetpoint)
 	c.codeRosterID(&value.Roster, hasTiming)
 	codeDefault(c, followsSetpoint, &output.Kilowatts, value.Kilowatts, c.codeUint32)
@@ -159,7 +183,9 @@ func (c *coder) codeRuns(runs *[]consensus.Run) {
 	codeList(c, runs, consensus.MaxRuns, func(run *consensus.Run) {
 		codeUnsigned(c, &run.Count, consensus.MaxRecoverySlots)
 		c.codeBallot(&run.Accepted)
-		c.codeValue(&run.Value)
+		var derivation *Derivation
+		c.codeValue(0, &run.Value, &derivation)
+		c.require(derivation == nil)
 		slotCount += run.Count
 	})
 	c.require(slotCount <= consensus.MaxRecoverySlots)
