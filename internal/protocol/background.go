@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -83,8 +84,12 @@ func (e *Engine) resolveRoster(entry *ledger.Entry) bool {
 func (e *Engine) observeArrival(entry *ledger.Entry) {
 	slot, layout := entry.GetSlot(), e.ledger.GetLayout(entry.GetSlot())
 	if entry.Record.Round == 2 {
-		lateness := e.ctx.Now - slot.GetStart() - layout.Timing.Announce - layout.GetPosition(e.ctx.ID).Arrival
-		if entry.IsSteady && layout.Timing.HasSlack {
+		scheduled := layout.Timing.Announce + layout.GetPosition(e.ctx.ID).Arrival
+		lateness := e.ctx.Now - slot.GetStart() - scheduled
+		if lateness > 0 {
+			lateness -= 3 * broadcast.GetExtraDelay(e.ledger, entry)
+		}
+		if entry.IsSteady {
 			lateness -= layout.Timing.Hop + layout.Timing.Hop/2
 		}
 		e.linkMeter.ObserveDecision(slot, lateness)

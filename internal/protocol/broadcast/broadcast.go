@@ -145,7 +145,7 @@ func (b *Broadcast) sendDecision(entry *ledger.Entry, layout *overlay.Layout, re
 func listReceivers(entry *ledger.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
 	for _, index := range layout.Positions[sender].Receivers {
 		id, position := layout.GetOccupant(index), &layout.Positions[index]
-		if position.Parent == sender || layout.Roster.Lists(id) && (position.IsSlow || !entry.IsSteady || !layout.Timing.HasSlack) {
+		if position.Parent == sender || layout.Roster.Lists(id) && (position.IsSlow || !entry.IsSteady) {
 			ids = append(ids, id)
 		}
 	}
@@ -168,7 +168,7 @@ func (b *Broadcast) Announce(entry *ledger.Entry, index int) {
 				}
 			}
 		}
-	case entry.IsSteady && layout.Timing.HasSlack:
+	case entry.IsSteady:
 		// Only the coordinators of round 2 got votes. Each other head hears from two of them.
 		for group := consensus.CoordinatorsPerRound; group < len(heads); group++ {
 			if group%consensus.CoordinatorsPerRound != index {

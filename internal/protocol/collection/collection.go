@@ -30,7 +30,11 @@ type merger struct {
 	content shedding.Offer
 	// hasNews is set while content holds something that was not forwarded.
 	hasNews                  bool
-	receivedCount, sentCount int
+	sentCount int
+	// sent is the highest proposal of the last offer.
+	sent model.Proposal
+	// queueTime is for how long the received offers have occupied the ingress.
+	queueTime time.Duration
 	completeSenders          []model.NodeID
 }
 
@@ -119,7 +123,8 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	content := offer.Content
 	c.proposer.RemoveInadmissible(&content)
 	target.hasNews = target.content.Merge(&content, &c.ledger.Topology.Cluster) || target.hasNews
-	if target.receivedCount++; offer.Complete && !slices.Contains(target.completeSenders, from) {
+	target.queueTime += c.ledger.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
+	if offer.Complete && !slices.Contains(target.completeSenders, from) {
 		target.completeSenders = append(target.completeSenders, from)
 	}
 	if state.layout != nil {
@@ -138,17 +143,17 @@ func (m *merger) isComplete(layout *overlay.Layout, position *overlay.Position) 
 // takeMerged returns the offer of position once its subtree is complete or its deadline has come, and else sets the timer.
 func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, position *overlay.Position, source *merger, kind step.TimerKind) *wire.Offer {
 	isComplete := source.isComplete(layout, position)
-	// Each offer that has arrived can have delayed the next on the ingress.
-	queueTime := time.Duration(min(source.receivedCount, 2*len(position.Children))) * c.ledger.GetOwnPath().SerializationDelay
+	// Each offer that has arrived can have delayed the next on the ingress. A head allows for clock offsets too.
+	queueTime := source.queueTime
 	if position.IsHead() {
-		queueTime /= 3
+		queueTime = max(queueTime*7/8, queueTime/3+overlay.SkewAllowance)
 	}
 	if deadline := slot.GetStart() + position.OfferDeadline + queueTime; !isComplete && source.sentCount == 0 && c.ctx.Now < deadline {
 		c.SetTimer(kind, slot, deadline)
 		return nil
 	}
 	c.CancelTimer(kind, slot)
-	source.hasNews = false
+	source.hasNews, source.sent = false, source.content.GetHighest()
 	source.sentCount++
 	return &wire.Offer{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Content: source.content, Complete: isComplete}
 }
@@ -177,7 +182,10 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 	if group < 0 {
 		group = wire.MaxIndex
 	}
-	if !head.hasNews && (head.sentCount > 0 || state.group < 0) || head.sentCount == maxOffers {
+	// A second offer can divide the coordinators, so only a higher setpoint is worth it.
+	highest := head.content.GetHighest()
+	isRaised := highest.Present && (!head.sent.Present || highest.Kilowatts > head.sent.Kilowatts)
+	if !isRaised && (head.sentCount > 0 || state.group < 0 && !head.hasNews) || head.sentCount == maxOffers {
 		return
 	}
 	position := &state.layout.Positions[state.layout.Heads[min(group, len(state.layout.Heads)-1)]]

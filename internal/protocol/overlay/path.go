@@ -79,6 +79,11 @@ func (p Path) getWorst(other Path) Path {
 	}
 }
 
+// GetSerializationTime returns the transmission time of a UDP payload. It errs high for one that is larger than typical.
+func (p Path) GetSerializationTime(payloadBytes int) time.Duration {
+	return p.SerializationDelay * time.Duration(payloadBytes+model.HeaderOverheadBytes) / (TypicalPayloadBytes + model.HeaderOverheadBytes)
+}
+
 // getBurst returns the time that count datagrams occupy the link.
 func (p Path) getBurst(count int) time.Duration { return time.Duration(count) * p.SerializationDelay }
 

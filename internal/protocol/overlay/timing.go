@@ -33,7 +33,7 @@ type Timing struct {
 	Announce time.Duration
 	// Spread is the time that a decision takes from there to every leaf that is not slow.
 	Spread time.Duration
-	// HasSlack is set if a slot that takes one more hop still meets the deadline after a repair.
+	// HasSlack is set if a slot that takes one more hop, with a verdict in its datagrams, still meets the deadline after a repair.
 	HasSlack bool
 	// FeedsCoordinators makes the heads send the decision to the next slot's coordinators, for which the tree is too slow.
 	FeedsCoordinators bool
@@ -107,8 +107,8 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 			position.OfferDeadline = max(position.OfferDeadline, child.OfferDeadline-child.Lead+path.GetLatency(b.getPathAt(childIndex)))
 		}
 		if position.IsHead() {
-			position.OfferDeadline += SkewAllowance
-			latest = max(latest, position.OfferDeadline+path.getBurst(len(position.Children))/4)
+			queueTime := path.getBurst(len(position.Children))
+			latest = max(latest, position.OfferDeadline+max(SkewAllowance+queueTime/5, queueTime*2/3))
 		}
 	}
 	return latest
@@ -117,7 +117,7 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 func (b *builder) deriveRounds() {
 	timing, voteHop := &b.Timing, b.core.GetHop(b.voter)
 	pull := timing.Announce + timing.Spread
-	timing.HasSlack = pull+timing.Hop+2*timing.RoundTrip <= model.DecisionDeadline
+	timing.HasSlack = pull+3*timing.Hop+timing.RoundTrip <= model.DecisionDeadline
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
 	timing.AlwaysGathers = timing.Announce-timing.Collect+timing.Hop+b.core.getBurst(2*b.PreparedSetSize) > model.SlotDuration*9/10
 	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + hostAllowance + SkewAllowance

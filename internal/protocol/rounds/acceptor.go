@@ -198,17 +198,17 @@ func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
 	sendIndex := slices.Index(a.ledger.GetRoles(slot).GetAcceptors(), a.ctx.ID)
 	dueAt := slot.GetStart() + timing.Collect + timing.Hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	a.SetTimer(timerUnmatched, slot, max(dueAt+timing.Hop/2, a.ctx.Now+timing.Hop))
+	a.SetTimer(timerUnmatched, slot, max(dueAt+timing.Hop/2, a.ctx.Now+timing.Hop+time.Duration(a.ledger.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
 }
 
-// sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless a hop more does no harm.
+// sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.
 func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report) {
 	if !a.ledger.IsActive(slot) {
 		return
 	}
 	roles, isSteady := a.ledger.GetRoles(slot), a.slots.Get(slot).isSteady
 	receivers := roles.GetCoordinators(report.Round)
-	if report.Round == 2 && report.Accepted != 0 && (!isSteady || !a.ledger.GetTiming().HasSlack) {
+	if report.Round == 2 && report.Accepted != 0 && !isSteady {
 		receivers = roles.Heads
 	}
 	derivation := a.ledger.FindDerivation(slot, report.Value)

@@ -23,6 +23,7 @@ type roundOffers struct {
 	content shedding.Offer
 	// groups has one bit for each head that has offered.
 	groups uint32
+	lastAt time.Duration
 }
 
 type selection struct {
@@ -37,7 +38,7 @@ func (c *Coordinator) HandleOffer(offer *wire.Offer) {
 	c.ledger.Load(offer.Slot).ObserveHops(offer.Hops)
 	if state := c.enterRound(offer.Slot, offer.Round); offer.Round == state.round {
 		state.offers.content.Merge(&offer.Content, &c.ledger.Topology.Cluster)
-		state.offers.groups |= 1 << offer.Group
+		state.offers.groups, state.offers.lastAt = state.offers.groups|1<<offer.Group, c.ctx.Now
 		c.tryPropose(offer.Slot, state)
 	}
 }
@@ -62,7 +63,8 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot) 
 	}
 	// In a gathered round 1, the offers queue behind the acceptors' reports.
 	queueTime := time.Duration(min(state.firstRoundReportCount, len(c.ledger.Topology.Committee))) * timing.Core.SerializationDelay * 5 / 4
-	return slot.GetStart() + max(timing.Collect, timing.Reoffer+queueTime)
+	// Offers that arrive back to back come from a queue, which can hold the missing ones too.
+	return max(slot.GetStart()+max(timing.Collect, timing.Reoffer+queueTime), state.offers.lastAt+timing.Hop/2+3*timing.Core.SerializationDelay)
 }
 
 // selectValueOrWait returns what to propose if no vote forces a value, or false while offers can still arrive.
@@ -109,7 +111,7 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, base
 // isSteady reports whether value changes neither the output nor the roster, and nobody is suspect.
 func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 	members := c.ledger.FindRoster(value.Roster)
-	return members != nil && members == c.ledger.GetDecidedRoster(slot-1) && len(members.Suspect) == 0 && c.ledger.HasSteadyOutput(slot, value.Output.Kilowatts)
+	return c.ledger.GetTiming().HasSlack && members != nil && members == c.ledger.GetDecidedRoster(slot-1) && len(members.Suspect) == 0 && c.ledger.HasSteadyOutput(slot, value.Output.Kilowatts)
 }
 
 // passOnRoster gives a roster that the previous slot did not have to those who announce the decision.
