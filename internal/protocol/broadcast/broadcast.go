@@ -58,7 +58,7 @@ func (b *Broadcast) StartSlot() {
 		dueAt += layout.Timing.Hop + 2*overlay.SkewAllowance
 	}
 	// A long value lengthens the votes as much as the broadcast, and the next one is probably as long.
-	if previous := b.ledger.FindDecided(slot - 1); previous != nil && previous.Value.Output.Encoded != "" {
+	if previous := b.ledger.FindDecided(b.ledger.NewestDecided); previous != nil && previous.Value.Output.Encoded != "" {
 		dueAt += 2 * GetExtraDelay(b.ledger, previous)
 	}
 	b.scheduleRepair(slot, wire.ItemDecision, dueAt)

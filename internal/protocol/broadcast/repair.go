@@ -63,15 +63,17 @@ func (b *Broadcast) finishRepair(slot model.Slot, item wire.Item) {
 	}
 }
 
-// pull asks two peers in other groups and in different zones. Only one of them is asked to
+// pull asks two leaves, whose links are idle, in other groups and in different zones. Only one of them is asked to
 // send the item later, which bounds the cost of an item that is late everywhere.
 func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	layout, state, zones := b.ledger.GetLayout(slot), b.slots.Get(slot), b.ledger.Topology.Cluster.Zones
 	own, attempts := layout.GetPosition(b.ctx.ID), &state.repairs[item].attemptCount
-	first := b.ledger.ChoosePeer(func(peer model.NodeID) bool { return layout.GetPosition(peer).Group != own.Group })
+	first := b.ledger.ChoosePeer(func(peer model.NodeID) bool {
+		return layout.GetPosition(peer).IsLeaf() && layout.GetPosition(peer).Group != own.Group
+	})
 	second := b.ledger.ChoosePeer(func(peer model.NodeID) bool {
 		group := layout.GetPosition(peer).Group
-		return group != own.Group && group != layout.GetPosition(first).Group && zones[peer] != zones[first]
+		return layout.GetPosition(peer).IsLeaf() && group != own.Group && group != layout.GetPosition(first).Group && zones[peer] != zones[first]
 	})
 	class, roundTrip := b.ledger.GetClass(b.ctx.Slot), 2*b.ledger.GetOwnPath().GetHop(layout.Timing.Core)
 	if item == wire.ItemRoster && *attempts == 0 {

@@ -177,7 +177,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		return
 	}
 	var next *ledger.Entry
-	if isLate := func() bool { return c.ctx.Now > timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance }; anchor.IsSteady || isLate() {
+	if isLate := func() bool { return c.ctx.Now > timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance/2 }; anchor.IsSteady || isLate() {
 		slot, dueSlot = slot+1, dueSlot+1
 		if entry := c.ledger.FindDecided(slot); entry != nil && entry.Roster != nil && entry.IsTimely {
 			next, dueSlot = entry, entry.GetDueSlot()

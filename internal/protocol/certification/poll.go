@@ -37,11 +37,6 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	if round.hasCertified || len(missing) == 0 {
 		return
 	}
-	// A certifier coordinates the next slot, whose offers and proposals go first.
-	if proposedAt := (slot + 1).GetStart() + timing.Collect; c.ctx.Now < proposedAt && c.ctx.Now+timing.RoundTrip > proposedAt-timing.Collect*2/3 {
-		c.SetTimer(timerPoll, slot, proposedAt)
-		return
-	}
 	// There is one round more than the schedule sets aside.
 	remainingRounds := 2*timing.RepairAttempts + 1 - round.pollRounds
 	if round.pollRounds++; remainingRounds > 1 {
@@ -63,10 +58,7 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(getPriority(a), getPriority(b)))
 	})
 	class, request := c.ledger.GetClass(slot), buildPoll(c.ledger, round.anchor)
-	reserved := len(layout.Heads) + c.ledger.Topology.PreparedSetSize
-	if c.ctx.Slot > slot && c.ctx.Now < c.ctx.Slot.GetStart()+timing.Collect {
-		reserved += timing.ProposeFanOut
-	}
+	reserved := len(layout.Heads) + c.ledger.Topology.PreparedSetSize + overlay.CertifierCount
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - reservedDatagrams
 	quota := min(int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)), (remaining+remainingRounds-1)/min(2, remainingRounds))
 	if round.polls == nil {

@@ -29,13 +29,13 @@ const (
 type merger struct {
 	content shedding.Offer
 	// hasNews is set while content holds something that was not forwarded.
-	hasNews                  bool
+	hasNews   bool
 	sentCount int
 	// sent is the highest proposal of the last offer.
 	sent model.Proposal
 	// queueTime is for how long the received offers have occupied the ingress.
-	queueTime time.Duration
-	completeSenders          []model.NodeID
+	queueTime       time.Duration
+	completeSenders []model.NodeID
 }
 
 type slotState struct {

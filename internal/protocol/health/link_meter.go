@@ -206,7 +206,7 @@ func (m *LinkMeter) estimateSlowdown(result *test) (slowdown roster.Slowdown, ro
 	roundTrip = result.lastAt - result.sentAt - time.Duration(result.replyCount-1)*spacing
 	// A round trip shows the typical delay, and the schedule needs the worst.
 	own.SerializationDelay = max(own.SerializationDelay, spacing)
-	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/6 {
+	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/4 {
 		slowdown.Delay = quantize(excess*4/3, roster.DelayUnit)
 	}
 	return slowdown, roundTrip

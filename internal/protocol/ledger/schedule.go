@@ -138,10 +138,10 @@ func (l *Ledger) ChooseAcceptor() (acceptor model.NodeID) {
 	return acceptor
 }
 
-// DrawQuietTime returns a time in this slot for background traffic, after the decision if possible.
+// DrawQuietTime returns a time in this slot for background traffic, between one decision and the next.
 func (l *Ledger) DrawQuietTime() time.Duration {
-	start := min(l.timing.Announce+l.timing.AckTimeout, model.SlotDuration*3/4)
-	return l.ctx.Slot.GetStart() + start + l.ctx.DrawDuration((model.SlotDuration-start)/2)
+	offset := l.timing.Announce + l.timing.Spread + 2*l.timing.RoundTrip + l.ctx.DrawDuration(model.SlotDuration/5)
+	return l.ctx.Slot.GetStart() + offset%model.SlotDuration
 }
 
 // RunsRounds reports whether a slot gets further rounds. While the cluster is

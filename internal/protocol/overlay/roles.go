@@ -12,9 +12,8 @@ import (
 // CertifierCount is the number of controllers that act as the root of an acknowledgement round.
 const CertifierCount = 3
 
-// Roles holds the rotating roles of one slot. They come from one sequence of candidates: the
-// coordinators of round 1, the heads, and the coordinators of rounds 3 and later. The first
-// heads coordinate round 2, and the first coordinators of round 1 certify the slot before.
+// Roles holds the rotating roles of one slot. They come from one sequence of candidates: the coordinators of round 1,
+// the heads, the previous slot's certifiers, and the coordinators of rounds 3 and later. The first heads coordinate round 2.
 type Roles struct {
 	Slot model.Slot
 	// Source is the previous slot's layout.
@@ -23,9 +22,10 @@ type Roles struct {
 	Coordinators []model.NodeID
 	Heads        []model.NodeID
 
-	topology  *Topology
-	ringStart int
-	acceptors []model.NodeID
+	certifiers []model.NodeID
+	topology   *Topology
+	ringStart  int
+	acceptors  []model.NodeID
 }
 
 func computeGCD(a, b int) int {
@@ -41,9 +41,14 @@ func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
 		stride++
 	}
 	roles := &Roles{Slot: slot, Source: source, topology: t, ringStart: int(uint64(slot) % uint64(len(source.ring)) * uint64(stride) % uint64(len(source.ring)))}
-	candidates := roles.listCandidates(t.PreparedSetSize + len(source.Heads))
-	roles.Coordinators, roles.Heads = candidates[:t.PreparedSetSize], candidates[t.PreparedSetSize:]
+	headsEnd := t.PreparedSetSize + len(source.Heads)
+	candidates := roles.listCandidates(roles.getFirstRoundsCount())
+	roles.Coordinators, roles.Heads, roles.certifiers = candidates[:t.PreparedSetSize], candidates[t.PreparedSetSize:headsEnd], candidates[headsEnd:]
 	return roles
+}
+
+func (r *Roles) getFirstRoundsCount() int {
+	return r.topology.PreparedSetSize + len(r.Source.Heads) + CertifierCount
 }
 
 // listCandidates returns the first count candidates. The sequence repeats if there are fewer.
@@ -65,7 +70,7 @@ func (r *Roles) listCandidates(count int) []model.NodeID {
 	appendEligible(count, members.IsPreferred)
 	// Controllers that are not preferred only make up a full set, unless the slot needs later rounds.
 	fullSet := max(r.topology.PreparedSetSize, len(source.Heads))
-	if count > r.topology.PreparedSetSize+len(source.Heads) {
+	if count > r.getFirstRoundsCount() {
 		appendEligible(count, members.Lists)
 	}
 	appendEligible(fullSet, members.Lists)
@@ -77,7 +82,7 @@ func (r *Roles) listCandidates(count int) []model.NodeID {
 }
 
 // GetCertifiers returns the certifiers of the previous slot.
-func (r *Roles) GetCertifiers() []model.NodeID { return r.Coordinators[:CertifierCount] }
+func (r *Roles) GetCertifiers() []model.NodeID { return r.certifiers }
 
 // GetCoordinators returns the coordinators of a round's gathered ballot.
 func (r *Roles) GetCoordinators(round int) []model.NodeID {
@@ -88,7 +93,7 @@ func (r *Roles) GetCoordinators(round int) []model.NodeID {
 	case 2:
 		return r.Heads[:size]
 	default:
-		end := len(r.Coordinators) + len(r.Heads) + (round-2)*size
+		end := r.getFirstRoundsCount() + (round-2)*size
 		return r.listCandidates(end)[end-size:]
 	}
 }
@@ -123,9 +128,9 @@ func (r *Roles) GetAcceptors() []model.NodeID {
 	return r.acceptors
 }
 
-// HasRootDuty reports whether id is a coordinator of round 1 or a head.
+// HasRootDuty reports whether id is a coordinator of round 1, a head, or a certifier of the previous slot.
 func (r *Roles) HasRootDuty(id model.NodeID) bool {
-	return slices.Contains(r.Coordinators, id) || slices.Contains(r.Heads, id)
+	return slices.Contains(r.Coordinators, id) || slices.Contains(r.Heads, id) || slices.Contains(r.certifiers, id)
 }
 
 // ListDuties returns the duties of slot under the roster that Status.Unlisted and Status.Weak describe.

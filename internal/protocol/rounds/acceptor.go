@@ -69,7 +69,7 @@ func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 	case decided != nil && a.findPreparedCoordinators(slot) != nil:
 		return decided.Record.DecidedAt + timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
 	case decided != nil:
-		return decided.Record.DecidedAt + timing.RoundTrip
+		return decided.Record.DecidedAt + 2*timing.Spread + 2*timing.RoundTrip
 	case previous.firstBoundAt != 0:
 		return previous.firstBoundAt + attemptTime
 	default:
