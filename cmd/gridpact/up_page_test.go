@@ -19,7 +19,8 @@ func TestUpPageShowsOutputThroughOutage(t *testing.T) {
 	example := strings.Fields(up.waitForOutput(`  \S+ (propose .*)`)[1])
 	addressFlags := example[4:]
 	startLauncher(t, append([]string{"propose", "120000", "--slot-count", "4000"}, addressFlags...)...).requireExitStatus(0)
-	page.WaitForText("#output", "120,000 kW")
+	page.WaitForText("#output", "120,000 kW", "Proposed by controller-0")
+	page.WaitForText("#holds", "120,000 kW")
 	page.WaitUntil(`document.querySelector("#output-flags li").innerText === "valid"`)
 
 	page.RunSteps(chromedp.Evaluate[chromedp.Void](`document.getElementById("duration").value = "60000"`))

@@ -38,3 +38,15 @@ func TestFullestLinkIsRelativeToItsBudget(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "fullest link", fullest, linkLoad{8, 15, 16})
 }
+
+func TestSlowestSlotsHaveOneRowPerOutage(t *testing.T) {
+	var rows []SlotResult
+	for index, latency := range []Milliseconds{90, never, 900, 950, never, 200, 80, 160} {
+		rows = append(rows, SlotResult{Index: int64(index), HighestProposal: model.Proposal{Present: true}, DecisionMs: latency, OnTime: latency <= deadlineMs})
+	}
+	var slots []string
+	for _, row := range newSlowSlotTable(rows).Rows {
+		slots = append(slots, row.Cells[0])
+	}
+	testutil.RequireEqual(t, "slots", slots, []string{"3", "7", "0", "6"})
+}

@@ -52,26 +52,30 @@ func newMissTable(timeline *webpage.Timeline) webpage.Table {
 	return table
 }
 
-// newSlowSlotTable omits the slots without a finite latency, of which one outage would fill the table.
+// newSlowSlotTable takes one slot from each run of misses, because one outage would otherwise fill the table.
 func newSlowSlotTable(rows []SlotResult) webpage.Table {
 	table := webpage.Table{
 		ID: "slowest", Title: "Slowest slots", Columns: []string{"Slot", "Time", "Latency", "Cause"},
-		Note: "Of those that every healthy controller decided. gridpact sim --trace-slot takes these numbers.",
+		Note: "Of those that every healthy controller decided, and one from each run of misses. gridpact sim --trace-slot takes these numbers.",
 	}
-	getLatency := func(row *SlotResult) Milliseconds {
-		if !row.DecisionMs.IsFinite() {
-			return -never
+	var candidates []*SlotResult
+	isInMissRun := false
+	for index := range rows {
+		row := &rows[index]
+		isInMissRun = isInMissRun && row.isMiss()
+		switch {
+		case !row.DecisionMs.IsFinite():
+		case !isInMissRun:
+			candidates, isInMissRun = append(candidates, row), row.isMiss()
+		case row.DecisionMs > candidates[len(candidates)-1].DecisionMs:
+			candidates[len(candidates)-1] = row
 		}
-		return row.DecisionMs
 	}
-	slowest := listHighest(rows, slowSlotCount, getLatency)
-	slices.SortStableFunc(slowest, func(a, b SlotResult) int { return cmp.Compare(b.DecisionMs, a.DecisionMs) })
-	for _, row := range slowest {
-		if row.DecisionMs.IsFinite() {
-			pageRow := newSlotRow(row.Index, row.DecisionMs.String(), row.getCause().String())
-			pageRow.Level = webpage.GetLevelIf(row.isMiss(), webpage.LevelAlarm)
-			table.Rows = append(table.Rows, pageRow)
-		}
+	slices.SortStableFunc(candidates, func(a, b *SlotResult) int { return cmp.Compare(b.DecisionMs, a.DecisionMs) })
+	for _, row := range candidates[:min(len(candidates), slowSlotCount)] {
+		pageRow := newSlotRow(row.Index, row.DecisionMs.String(), row.getCause().String())
+		pageRow.Level = webpage.GetLevelIf(row.isMiss(), webpage.LevelAlarm)
+		table.Rows = append(table.Rows, pageRow)
 	}
 	return table
 }
