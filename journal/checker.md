@@ -68,6 +68,6 @@ reports the count so that this is visible.
 
 ## Dashboard
 
-The live page and the report are one document with all assets inline and a hash-based content security policy; the
+The live page and the report are each one document with all assets inline and a hash-based content security policy; the
 report only embeds its data. The first latency chart scaled to the slowest slot, and one 4 s outage flattened the
 150 ms line onto the axis. It now clips at 300 ms and shows the true value under the cursor.

@@ -10,6 +10,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
+const (
+	causeAbsence     = "This controller was stopped or cut off, and caught up later"
+	causeLateArrival = "No coordinator failed, but the decision arrived late"
+)
+
 // convertSlots converts a controller's records of consecutive slots that have ended. A pending slot is a miss only
 // after a decision, or if followsDecision, because the slots before a cluster's first start are pending too.
 func convertSlots(records []client.Slot, followsDecision bool) []webpage.Slot {
@@ -18,6 +23,10 @@ func convertSlots(records []client.Slot, followsDecision bool) []webpage.Slot {
 		record := &records[index]
 		if followsDecision = followsDecision || record.State != client.StatePending; followsDecision {
 			slots[index] = convertSlot(record)
+		}
+		// The last slots of an absence are less than a second late.
+		if index > 0 && slots[index-1].Cause.Summary == causeAbsence && slots[index].Cause.Summary == causeLateArrival {
+			slots[index].Cause.Summary = causeAbsence
 		}
 	}
 	return slots
@@ -50,9 +59,9 @@ func classifySlot(record *client.Slot, latency time.Duration) (webpage.Outcome, 
 	case latency > model.DecisionDeadline && record.Round > roundsWithoutCrash:
 		return webpage.OutcomeMiss, webpage.Cause{Summary: "Coordinators failed or were unreachable", Detail: detail}
 	case latency > time.Second:
-		return webpage.OutcomeMiss, webpage.Cause{Summary: "This controller was stopped or cut off, and caught up later", Detail: detail}
+		return webpage.OutcomeMiss, webpage.Cause{Summary: causeAbsence, Detail: detail}
 	case latency > model.DecisionDeadline:
-		return webpage.OutcomeMiss, webpage.Cause{Summary: "No coordinator failed, but the decision arrived late", Detail: detail}
+		return webpage.OutcomeMiss, webpage.Cause{Summary: causeLateArrival, Detail: detail}
 	case record.State == client.StateRefused:
 		return webpage.OutcomeNoProposal, webpage.Cause{Summary: "No proposal reached the coordinators"}
 	case record.DecidedAt == nil:

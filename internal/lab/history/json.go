@@ -15,6 +15,7 @@ var kindNames = [kindCount]string{
 	KindMeasurementStarted: "measurement_started", KindReadBack: "read_back", KindReadBackDone: "read_back_done",
 	KindStealTime: "steal_time", KindOutputChanged: "output_changed", KindConflict: "conflict", KindCommandDone: "command_done",
 	KindOutputRead: "output_read", KindRequested: "requested", KindReleaseRequested: "release_requested", KindLinkChanged: "link_changed",
+	KindProposalRefused: "proposal_refused",
 }
 
 var faultNames = [FaultLimit]string{

@@ -64,6 +64,8 @@ const (
 	KindReleaseRequested
 	// KindLinkChanged: the controller's real link has the limits Link from At on.
 	KindLinkChanged
+	// KindProposalRefused: the controller could not deliver a client's proposal for Slot.
+	KindProposalRefused
 
 	kindCount
 )

@@ -53,6 +53,8 @@ func (r *SlotResult) findSlowStep() webpage.Cause {
 		return webpage.Cause{Summary: "Lost in an outage, and closed later by recovery"}
 	case r.State == StateRefused && r.HighestProposal.Present:
 		return webpage.Cause{Summary: "Refused, because no proposal reached the coordinators", Detail: fmt.Sprintf("controller %d had proposed", r.HighestProposal.Proposer)}
+	case r.State == StateRefused && r.hasRefusedProposal:
+		return webpage.Cause{Summary: "Refused, because no proposal reached the coordinators", Detail: "a healthy controller could not deliver its proposal"}
 	case r.isInterrupted:
 		return webpage.Cause{Summary: "A fault hit a controller that still lacked the decision"}
 	case !r.DecisionMs.IsFinite():

@@ -83,7 +83,7 @@ func (m *meter) addRecord(record *history.Record) {
 	switch record.Kind {
 	case history.KindMeasurementStarted:
 		m.firstSlot = record.Slot
-	case history.KindProposed, history.KindDecided, history.KindKnown, history.KindApplied, history.KindCounts, history.KindTraffic, history.KindStealTime:
+	case history.KindProposed, history.KindProposalRefused, history.KindDecided, history.KindKnown, history.KindApplied, history.KindCounts, history.KindTraffic, history.KindStealTime:
 		if slot := m.findOpenSlot(record.Slot); slot != nil {
 			m.addSlotRecord(slot, record)
 		} else if record.Slot >= m.presentSlot && record.Slot < m.presentSlot+maxLeadSlots {
@@ -185,6 +185,8 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 		controller := &m.controllers[record.Controller]
 		slot.addProposal(record, controller.proposalSlot == record.Slot-1 && controller.proposalKilowatts == record.Decision.Kilowatts)
 		controller.proposalSlot, controller.proposalKilowatts = record.Slot, record.Decision.Kilowatts
+	case history.KindProposalRefused:
+		slot.result.hasRefusedProposal = slot.result.hasRefusedProposal || slot.healthy.Test(uint(record.Controller))
 	case history.KindKnown:
 		for _, id := range record.Excluded {
 			if m.controllers[id].excludableUntil <= record.Slot.GetStart() {

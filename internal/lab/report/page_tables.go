@@ -40,7 +40,7 @@ func newMissTable(timeline *webpage.Timeline) webpage.Table {
 			runs = webpage.AppendMiss(runs, model.Slot(index), slot.Cause)
 		}
 	}
-	table := webpage.Table{ID: "misses", Title: "Missed slots", Note: "Consecutive misses with one cause share a row.", Columns: []string{"First slot", "Time", "Slots", "Cause"}}
+	table := webpage.Table{ID: "misses", Title: "Missed slots", Note: "Consecutive misses with one cause share a row. Late slots without a proposal are included.", Columns: []string{"First slot", "Time", "Slots", "Cause"}}
 	if len(runs) == 0 {
 		table.Note = "None."
 	} else if len(runs) > maxTableRows {

@@ -59,12 +59,16 @@ type SlotResult struct {
 	hasSample                  [model.MaxDepth + 1]bool
 	hasCounts, hasActionSample bool
 	classes                    []classProgress
+	// hasRefusedProposal is set if a healthy controller could not deliver a client's proposal.
+	hasRefusedProposal bool
 	// repairAt is the time of the first repair during the slot, or 0.
 	repairAt time.Duration
 }
 
-// isCounted is false for a slot that has healthy controllers, none of which proposed.
-func (r *SlotResult) isCounted() bool { return r.HighestProposal.Present || r.HealthyCount == 0 }
+// isCounted is false for a slot that has healthy controllers, none of which was given a proposal.
+func (r *SlotResult) isCounted() bool {
+	return r.HighestProposal.Present || r.hasRefusedProposal || r.HealthyCount == 0
+}
 
 func (r *SlotResult) isMiss() bool { return r.isCounted() && !r.OnTime }
 

@@ -43,7 +43,6 @@ func (r *SlotResult) convertToPageSlot() webpage.Slot {
 		slot.Outcome, slot.Cause = webpage.OutcomeMiss, r.getCause()
 	case r.isLate():
 		slot.Outcome, slot.Cause = webpage.OutcomeLateWithoutProposal, r.getCause()
-		slot.Cause.Summary += " (slot without a proposal)"
 	case !r.isCounted():
 		slot.Outcome, slot.Cause = webpage.OutcomeNoProposal, webpage.Cause{Summary: "No healthy controller proposed"}
 	}

@@ -59,7 +59,9 @@ func (s *shard) submitProposal(host *controller, kilowatts uint32) {
 		if request.SlotCount > 1 || request.HoldsUntilLowered {
 			s.recordRequest(host, history.NewProposalRecord(&request, first, last))
 		}
-	} else if !errors.Is(err, model.ErrUndeliverable) {
+	} else if errors.Is(err, model.ErrUndeliverable) {
+		s.recordRequest(host, history.Record{Kind: history.KindProposalRefused, Slot: model.GetSlot(s.now) + 1})
+	} else {
 		s.failRun("controller=%d refused the proposal %+v: %v", host.id, request, err)
 	}
 	s.applyOutput(host)
