@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,13 +16,14 @@ import (
 
 const (
 	// With a budget of 32, eight controllers have relays, leaves, acceptors and others.
-	clusterSize, clusterBudget = 8, model.MinBudgetPerSlot
+	clusterSize, clusterBudget = 8, 32
 	launchTime                 = 1_800_000_000 * time.Second
 	stepDuration               = 5 * time.Millisecond
 )
 
 type member struct {
 	engine    *protocol.Engine
+	topology  *overlay.Topology
 	store     *storage.Store
 	clockStep time.Duration
 	inbox     [][]byte
@@ -33,25 +35,35 @@ type member struct {
 type cluster struct {
 	t       *testing.T
 	keyring *wire.Keyring
-	members [clusterSize]member
+	members []member
 	elapsed time.Duration
 	output  protocol.Effects
+	// isLost, if it is set, decides whether the network loses a datagram.
+	isLost func(from model.NodeID, datagram protocol.Datagram) bool
+}
+
+// newCluster returns a cluster that has not run yet, with one controller for each of topologies.
+func newCluster(t *testing.T, topologies []*overlay.Topology, seed uint64) *cluster {
+	parameters := topologies[0].Cluster
+	c := &cluster{t: t, keyring: wire.NewKeyring(parameters), members: make([]member, len(topologies))}
+	c.keyring.SetKeys([]byte("test key"))
+	for index, topology := range topologies {
+		id := model.NodeID(index)
+		store, _, err := storage.Open(memfs.New(), "data", storage.Identity{ClusterID: "test", ControllerID: id}, parameters.RetentionSlots)
+		if err != nil {
+			t.Fatal(err)
+		}
+		config := protocol.Config{ID: id, Topology: topology, Authenticator: c.keyring, History: store, Seed: seed}
+		c.members[id] = member{engine: protocol.NewEngine(config, c.getInstant(id)), topology: topology, store: store}
+	}
+	return c
 }
 
 // startCluster returns a cluster whose controllers are all live.
 func startCluster(t *testing.T) *cluster {
 	parameters := model.NewCluster(clusterSize, 1, 2)
 	parameters.Link.BudgetPerSlot, parameters.RetentionSlots = clusterBudget, model.MinRetentionSlots
-	c, topology := &cluster{t: t, keyring: wire.NewKeyring(parameters)}, overlay.NewTopology(parameters)
-	c.keyring.SetKeys([]byte("test key"))
-	for id := range model.NodeID(clusterSize) {
-		store, _, err := storage.Open(memfs.New(), "data", storage.Identity{ClusterID: "test", ControllerID: id}, parameters.RetentionSlots)
-		if err != nil {
-			t.Fatal(err)
-		}
-		config := protocol.Config{ID: id, Topology: topology, Authenticator: c.keyring, History: store, Seed: 1}
-		c.members[id] = member{engine: protocol.NewEngine(config, c.getInstant(id)), store: store}
-	}
+	c := newCluster(t, slices.Repeat([]*overlay.Topology{overlay.NewTopology(parameters)}, clusterSize), 1)
 	c.runFor(4 * time.Second)
 	for id := range model.NodeID(clusterSize) {
 		if status := c.getStatus(id); !status.Live {
@@ -80,7 +92,9 @@ func (c *cluster) applyOutput(id model.NodeID) {
 		if datagram.To == id || len(datagram.Payload) > wire.MaxDatagramBytes {
 			c.t.Fatalf("controller=%d sent %d bytes to controller=%d", id, len(datagram.Payload), datagram.To)
 		}
-		c.members[datagram.To].inbox = append(c.members[datagram.To].inbox, datagram.Payload)
+		if c.isLost == nil || !c.isLost(id, datagram) {
+			c.members[datagram.To].inbox = append(c.members[datagram.To].inbox, datagram.Payload)
+		}
 	}
 	c.members[id].unconfirmedSync = max(c.members[id].unconfirmedSync, c.output.SyncSequence)
 	c.output.Reset()
@@ -94,7 +108,7 @@ func (c *cluster) deliverDatagram(id model.NodeID, payload []byte) {
 func (c *cluster) runFor(duration time.Duration) {
 	for end := c.elapsed + duration; c.elapsed < end; {
 		c.elapsed += stepDuration
-		for id := range model.NodeID(clusterSize) {
+		for id := range model.NodeID(len(c.members)) {
 			c.stepMember(id)
 		}
 	}

@@ -1,0 +1,143 @@
+package roster
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// convertMask returns the set of the bits of mask.
+func convertMask(mask int) (set Set) {
+	for id := range model.NodeID(16) {
+		if mask>>id&1 == 1 {
+			set = append(set, id)
+		}
+	}
+	return set
+}
+
+func TestSetOperationsMatchBitMasks(t *testing.T) {
+	for first := range 64 {
+		for second := range 64 {
+			a, b := convertMask(first), convertMask(second)
+			if !slices.Equal(a.Union(b), convertMask(first|second)) || !slices.Equal(a.Toggle(b), convertMask(first^second)) ||
+				a.Includes(b) != (first&second == second) || !slices.Equal(NewSet(slices.Concat(b, a)), convertMask(first|second)) {
+				t.Fatalf("a=%v b=%v: union=%v toggle=%v includes=%t", a, b, a.Union(b), a.Toggle(b), a.Includes(b))
+			}
+			if !slices.Equal(a, convertMask(first)) || !slices.Equal(b, convertMask(second)) {
+				t.Fatalf("masks=%b,%b: an operation changed its operand", first, second)
+			}
+		}
+	}
+}
+
+func TestDeltaTurnsAnyRosterIntoAnyOther(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	drawRoster := func() *Roster {
+		drawSlowdown := func() Slowdown { return Slowdown{uint8(10 * random.IntN(3)), uint8(10 * random.IntN(3))} }
+		drawn := &Roster{ID: 9, Digest: 7, Unlisted: convertMask(random.IntN(256)), Suspect: convertMask(random.IntN(256)), Network: drawSlowdown()}
+		for _, id := range convertMask(random.IntN(256)) {
+			drawn.Conditions = append(drawn.Conditions, Entry{id, Condition{drawSlowdown(), Defects(random.IntN(3))}})
+		}
+		drawn.Conditions = drawn.Conditions.normalize(drawn.Network)
+		return drawn
+	}
+	for range 2000 {
+		base, target := drawRoster(), drawRoster()
+		if actual := base.ApplyDelta(12, target.GetDelta(base)); actual.ID != 12 || actual.Digest != base.Digest || !actual.HasSameContent(target) {
+			t.Fatalf("base=%+v: roster=%+v, expected %+v with ID 12", base, actual, target)
+		}
+	}
+}
+
+func TestDraft(t *testing.T) {
+	cluster := model.NewCluster(12, 2, 1)
+	const neverAsked, silentEarly = 10, 11
+	lossy, slow := Condition{Defects: DefectLoss}, Slowdown{Delay: 20}
+	listEntries := func(condition Condition, ids ...model.NodeID) (entries Entries) {
+		for _, id := range ids {
+			entries = append(entries, Entry{id, condition})
+		}
+		return entries
+	}
+	for name, test := range map[string]struct {
+		base        Roster
+		observation Observation
+		expected    Roster
+	}{
+		"nobody is missing":               {},
+		"first absence makes a suspect":   {observation: Observation{Missing: Set{1}}, expected: Roster{Suspect: Set{1}}},
+		"second absence unlists":          {Roster{Suspect: Set{1}}, Observation{Missing: Set{1}}, Roster{Unlisted: Set{1}}},
+		"long silence unlists at once":    {observation: Observation{Missing: Set{silentEarly}}, expected: Roster{Unlisted: Set{silentEarly}}},
+		"a dead relay hides its children": {observation: Observation{Missing: Set{neverAsked}}},
+		"absent stays unlisted":           {Roster{Unlisted: Set{neverAsked}}, Observation{Missing: Set{neverAsked}}, Roster{Unlisted: Set{neverAsked}}},
+		"acknowledging lists again":       {base: Roster{Unlisted: Set{1}, Suspect: Set{2}}},
+		"the certifier is cut off":        {observation: Observation{Missing: Set{0, 1, 2, 3, 4, silentEarly}}},
+		"damping keeps out":               {Roster{Unlisted: Set{1}}, Observation{Damped: Set{1, 2}}, Roster{Unlisted: Set{1}}},
+		"damping ends above t":            {base: Roster{Unlisted: Set{1, 2, 3}}, observation: Observation{Damped: Set{1, 2, 3}}},
+		"an unasked suspect stays one":    {Roster{Suspect: Set{neverAsked}}, Observation{Missing: Set{neverAsked}}, Roster{Suspect: Set{neverAsked}}},
+		"requests change conditions":      {Roster{Conditions: listEntries(lossy, 1, 2)}, Observation{Requests: Entries{{ID: 2}, {3, lossy}}}, Roster{Conditions: listEntries(lossy, 1, 3)}},
+		"at most a third has a condition": {observation: Observation{Requests: listEntries(lossy, 0, 1, 2, 3, 4)}, expected: Roster{Conditions: listEntries(lossy, 0, 1, 2, 3)}},
+		"a third cannot slow the network": {observation: Observation{Slower: Votes{Count: 4, Delay: 80}}},
+		"a slower network covers conditions and unlists nobody": {
+			Roster{Conditions: listEntries(Condition{Slowdown: slow}, 1)}, Observation{Slower: Votes{Count: 5, Delay: 100}, Missing: Set{silentEarly}}, Roster{Network: slow}},
+		"a bare majority cannot speed the network up": {Roster{Network: slow}, Observation{Faster: Votes{Count: 9}}, Roster{Network: slow}},
+		"nearly all speed the network up":             {base: Roster{Network: slow}, observation: Observation{Faster: Votes{Count: 10}}},
+	} {
+		test.observation.GetEvidence = func(id model.NodeID) Evidence {
+			if evidence, found := map[model.NodeID]Evidence{neverAsked: EvidenceNone, silentEarly: EvidenceSilentEarly}[id]; found {
+				return evidence
+			}
+			return EvidenceSilent
+		}
+		test.base.Digest = 7
+		if actual := Draft(&test.base, &cluster, &test.observation); !actual.HasSameContent(&test.expected) || actual.Digest != test.base.Digest {
+			t.Errorf("%s: draft=%+v, expected %+v with the digest of the base", name, actual, test.expected)
+		}
+	}
+}
+
+func TestIDHoldsEveryPartOfAName(t *testing.T) {
+	for _, anchor := range []model.Slot{1, math.MaxUint32, 1 << 36} {
+		for parts := range model.Slot(1 << 10) {
+			name := Name{Anchor: anchor, Author: int(parts % 4), ActionDelay: parts / 4 % 16, Lookback: parts / 64}
+			if actual := ParseID(name.GetID()); actual != name || name.GetID() == UnknownID {
+				t.Fatalf("name=%+v, expected %+v", actual, name)
+			}
+		}
+	}
+}
+
+func TestMinLookbackCoversEveryEarlierActionDelay(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var previous Name
+	var lastDueSlot model.Slot
+	for slot := range model.Slot(10_000) {
+		name := Name{ActionDelay: 1 + model.Slot(random.IntN(1+random.IntN(MaxActionDelay))), Lookback: previous.GetMinLookback()}
+		if slot > 0 && slot+name.Lookback != lastDueSlot+1 {
+			t.Fatalf("slot=%d: lookback=%d, expected the least that passes lastDueSlot=%d", slot, name.Lookback, lastDueSlot)
+		}
+		previous, lastDueSlot = name, max(lastDueSlot, slot+name.ActionDelay)
+	}
+}
+
+func TestOnlyFrequentRemovalsAreDampedAndOnlyForAWhile(t *testing.T) {
+	for period, shouldDamp := range map[model.Slot]bool{2: true, flapWindowSlots/(flapCount-1) - 1: true, flapWindowSlots / (flapCount - 1): false} {
+		var tracker FlapTracker
+		listed, unlisted, lastSlot := &Roster{ID: 4}, &Roster{ID: 8, Unlisted: Set{3}}, period*flapCount
+		for slot := period; slot <= lastSlot; slot += period {
+			if flapping := tracker.Observe(slot, listed, unlisted); (len(flapping) == 1) != (shouldDamp && slot == lastSlot) {
+				t.Errorf("period=%d slot=%d: flapping=%v", period, slot, flapping)
+			}
+		}
+		if tracker.Observe(lastSlot+dampingSlots-1, unlisted, unlisted); tracker.ListDamped().Contains(3) != shouldDamp {
+			t.Errorf("period=%d: damped=%v, expected damping=%t", period, tracker.ListDamped(), shouldDamp)
+		}
+		if tracker.Observe(lastSlot+dampingSlots, unlisted, unlisted); len(tracker.ListDamped()) > 0 {
+			t.Errorf("period=%d: damped=%v after %d slots, expected none", period, tracker.ListDamped(), dampingSlots)
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	testClusterSize              = 1000
+	testSlot        model.Slot   = 7_200_000_000
+	senderID        model.NodeID = 258
+	receiverID      model.NodeID = 3
+	testClockError               = 40 * time.Millisecond
+)
+
+var (
+	testNow        = model.Instant{Wall: testSlot.GetStart() + 30*time.Millisecond, Monotonic: time.Hour}
+	oldKey, newKey = []byte("old test key"), []byte("new test key")
+	testCluster    = model.NewCluster(testClusterSize, 30, 20)
+)
+
+func newKeyring(cluster model.Cluster, keys ...[]byte) *Keyring {
+	keyring := NewKeyring(cluster)
+	keyring.SetKeys(keys[0], keys[1:]...)
+	return keyring
+}
+
+func newEndpointWith(id model.NodeID, authenticator Authenticator) *Endpoint {
+	return NewEndpoint(id, testClusterSize, authenticator, 0, testClockError)
+}
+
+var testKeyring = newKeyring(testCluster, oldKey)
+
+func newEndpoint(id model.NodeID) *Endpoint { return newEndpointWith(id, testKeyring) }
+
+func sealPull(authenticator Authenticator) []byte {
+	return newEndpointWith(senderID, authenticator).Seal(receiverID, testNow.Wall, &Pull{Slot: testSlot})
+}
+
+func getLater(elapsed time.Duration) model.Instant {
+	return model.Instant{Wall: testNow.Wall + elapsed, Monotonic: testNow.Monotonic + elapsed}
+}
+
+func checkOpen(t *testing.T, name string, endpoint *Endpoint, now model.Instant, datagram []byte, expected error) {
+	t.Helper()
+	if received, err := endpoint.Open(now, datagram); !errors.Is(err, expected) || (received.Messages == nil) != (err != nil) {
+		t.Errorf("%s: messages=%v error=%v, expected error=%v", name, received.Messages, err, expected)
+	}
+}
+
+func TestChangedDatagramsAreRefused(t *testing.T) {
+	for _, message := range listExamples() {
+		endpoint, datagram := newEndpoint(receiverID), newEndpoint(senderID).Seal(receiverID, testNow.Wall, message)
+		variants := [][]byte{append(slices.Clone(datagram), 0)}
+		for bit := range 8 * len(datagram) {
+			flipped := slices.Clone(datagram)
+			flipped[bit/8] ^= 1 << (bit % 8)
+			variants = append(variants, flipped, datagram[:bit/8])
+		}
+		for _, variant := range variants {
+			if _, err := endpoint.Open(testNow, variant); !errors.Is(err, ErrForged) && !errors.Is(err, ErrMalformed) {
+				t.Fatalf("%T: datagram=%x error=%v, expected forged or malformed", message, variant, err)
+			}
+		}
+		checkOpen(t, "the original after its forgeries", endpoint, testNow, datagram, nil)
+	}
+}
+
+// newFullCluster returns a cluster in which every list has elements.
+func newFullCluster() model.Cluster {
+	const size = 9
+	cluster := model.NewCluster(size, 1, 2)
+	cluster.Links, cluster.Committee = slices.Repeat([]model.Link{cluster.Link}, size), []model.NodeID{0, 2, 4, 6, 7}
+	cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = make([]uint32, size), make([]uint32, size)
+	return cluster
+}
+
+// visitScalars visits every number and flag in value, with its path.
+func visitScalars(t *testing.T, path string, value reflect.Value, visit func(path string, scalar reflect.Value)) {
+	switch value.Kind() {
+	case reflect.Struct:
+		for description, field := range value.Fields() {
+			visitScalars(t, path+"."+description.Name, field, visit)
+		}
+	case reflect.Slice:
+		if value.Len() == 0 {
+			t.Errorf("%s is empty, expected newFullCluster to fill it", path)
+		}
+		for index := range value.Len() {
+			visitScalars(t, fmt.Sprintf("%s[%d]", path, index), value.Index(index), visit)
+		}
+	default:
+		visit(path, value)
+	}
+}
+
+func TestTagBindsTheReceiverAndEveryClusterParameter(t *testing.T) {
+	checkOpen(t, "other receiver", newEndpoint(receiverID+1), testNow, sealPull(testKeyring), ErrForged)
+	cluster, receiving := newFullCluster(), newKeyring(newFullCluster(), oldKey)
+	visitScalars(t, "cluster", reflect.ValueOf(&cluster).Elem(), func(path string, scalar reflect.Value) {
+		original := reflect.ValueOf(scalar.Interface())
+		switch {
+		case scalar.Kind() == reflect.Bool:
+			scalar.SetBool(!scalar.Bool())
+		case scalar.CanInt():
+			scalar.SetInt(scalar.Int() + 1)
+		case scalar.CanUint():
+			scalar.SetUint(scalar.Uint() + 1)
+		default:
+			scalar.SetFloat(math.Nextafter(scalar.Float(), math.Inf(1)))
+		}
+		checkOpen(t, "other "+path, newEndpointWith(receiverID, receiving), testNow, sealPull(newKeyring(cluster, oldKey)), ErrForged)
+		scalar.Set(original)
+		checkOpen(t, "same "+path, newEndpointWith(receiverID, receiving), testNow, sealPull(newKeyring(cluster, oldKey)), nil)
+	})
+}
+
+func TestTagIsTheSameWhetherOrNotTheDefaultCommitteeIsStated(t *testing.T) {
+	stated := testCluster
+	stated.Committee = membership.GetCommittee(&testCluster)
+	checkOpen(t, "stated committee", newEndpoint(receiverID), testNow, sealPull(newKeyring(stated, oldKey)), nil)
+}
+
+func TestKeyRotationKeepsAdjacentStagesCompatible(t *testing.T) {
+	stages := [][][]byte{{oldKey}, {oldKey, newKey}, {newKey, oldKey}, {newKey}}
+	// One keyring passes through the stages, as a running controller's does.
+	receiving := NewKeyring(testCluster)
+	for receiverStage, keys := range stages {
+		receiving.SetKeys(keys[0], keys[1:]...)
+		for senderStage, senderKeys := range stages {
+			var expected error
+			if receiverStage == 0 && senderStage >= 2 || receiverStage == 3 && senderStage <= 1 {
+				expected = ErrForged
+			}
+			checkOpen(t, "rotation", newEndpointWith(receiverID, receiving), testNow, sealPull(newKeyring(testCluster, senderKeys...)), expected)
+		}
+	}
+}
+
+func TestDatagramIsAcceptedAtMostOnce(t *testing.T) {
+	// The first arrival varies against both the timestamp and the filter's rotation.
+	for first := -freshness + time.Millisecond; first < freshness; first += 333 * time.Millisecond {
+		for uptime := 2 * freshness; uptime < 6*freshness; uptime += 777 * time.Millisecond {
+			endpoint, peer, datagram := NewEndpoint(receiverID, testClusterSize, testKeyring, testNow.Monotonic-uptime, 0), newEndpoint(senderID), sealPull(testKeyring)
+			acceptedCount := 0
+			for elapsed := -uptime; elapsed < 5*freshness; elapsed += 250 * time.Millisecond {
+				checkOpen(t, "other traffic", endpoint, getLater(elapsed), peer.Seal(receiverID, getLater(elapsed).Wall, &Horizon{}), nil)
+				if elapsed < first {
+					continue
+				}
+				if _, err := endpoint.Open(getLater(max(first, elapsed-249*time.Millisecond)), datagram); err == nil {
+					acceptedCount++
+				}
+			}
+			if acceptedCount != 1 {
+				t.Fatalf("first=%v uptime=%v: acceptedCount=%d, expected 1", first, uptime, acceptedCount)
+			}
+		}
+	}
+}
+
+func TestStaleDatagramsAreRefused(t *testing.T) {
+	for age, expected := range map[time.Duration]error{
+		freshness - time.Millisecond: nil, freshness: ErrReplayed, -freshness + time.Millisecond: nil, -freshness: ErrReplayed,
+		// The short timestamp repeats, but the tag covers the whole one.
+		65_536 * time.Millisecond: ErrForged,
+	} {
+		checkOpen(t, "age="+age.String(), newEndpoint(receiverID), getLater(age), sealPull(testKeyring), expected)
+	}
+	for startDelay, expected := range map[time.Duration]error{testClockError: nil, testClockError + time.Millisecond: ErrReplayed} {
+		restarted := NewEndpoint(receiverID, testClusterSize, testKeyring, testNow.Monotonic+startDelay, testClockError)
+		checkOpen(t, "sent before a start", restarted, getLater(time.Second), sealPull(testKeyring), expected)
+	}
+	probe := newEndpoint(senderID).Seal(receiverID, testNow.Wall-time.Hour, &Probe{})
+	checkOpen(t, "probe from a clock that is an hour off", newEndpoint(receiverID), testNow, probe, nil)
+}
