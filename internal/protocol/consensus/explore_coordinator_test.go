@@ -82,7 +82,7 @@ func (m *coordinatorModel) internReply(received receivedReply) uint16 {
 func (m *coordinatorModel) addNonBinding(replies []reply) []reply {
 	all := append([]reply{{report: consensus.Report{Round: 2, Binding: m.config.defect == defectAllReportsBinding}}}, replies...)
 	for _, sent := range replies {
-		if sent.report.Round == 2 && sent.report.Accepted != 0 {
+		if sent.report.Round == 2 && sent.report.Accepted != 0 && slices.Contains(m.config.ballots, round3Ballot) {
 			sent.report.Round, sent.report.Binding, sent.scheduleIndex = 3, m.config.defect == defectRepeatedVoteBinding, 0
 			all = append(all, sent)
 		}
@@ -233,8 +233,8 @@ func (m *coordinatorModel) proposeOnce(ballot model.Ballot, id, freeValueIndex i
 func (m *coordinatorModel) evaluateRecovery(ballotIndex int, sequence []receivedReply, result *outcome) {
 	ballot := m.config.ballots[ballotIndex]
 	clusterSize := acceptorCount + m.config.witnessCount
-	if m.config.defect == defectWitnessesNotAsked {
-		clusterSize = acceptorCount
+	if m.config.defect == defectWitnessesNotAsked || m.config.defect == defectPlainRecoveryQuorum {
+		clusterSize = 0
 	}
 	preparing := consensus.NewRecoveryLeader(m.quorums, clusterSize, ballot, exploredSlot, 1)
 	var accepting [len(exploredValues)]*consensus.RecoveryLeader

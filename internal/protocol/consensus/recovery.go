@@ -11,6 +11,8 @@ const (
 	MaxRecoverySlots = 1024
 	// MaxRuns bounds the runs in one recovery message.
 	MaxRuns = 16
+	// maxRunStateBytes bounds their encoded output states, so that the message fits in a datagram.
+	maxRunStateBytes = 3 * model.MaxOutputStateBytes
 	// maxOpenVotes bounds the memory that unfinished recovery attempts can take.
 	maxOpenVotes = 8 * MaxRecoverySlots
 )
@@ -22,16 +24,18 @@ type Run struct {
 	Value    model.Value
 }
 
-// compressVotes returns runs for a prefix of votes, at most MaxRuns.
+// compressVotes returns runs for a prefix of votes, within MaxRuns and maxRunStateBytes.
 func compressVotes(votes []model.Vote) []Run {
 	var runs []Run
+	stateBytes := 0
 	for _, vote := range votes {
 		switch last := len(runs) - 1; {
 		case last >= 0 && runs[last].Accepted == vote.Accepted && runs[last].Value == vote.Value:
 			runs[last].Count++
-		case len(runs) == MaxRuns:
+		case len(runs) == MaxRuns || stateBytes+len(vote.Value.Output.Encoded) > maxRunStateBytes:
 			return runs
 		default:
+			stateBytes += len(vote.Value.Output.Encoded)
 			runs = append(runs, Run{Count: 1, Accepted: vote.Accepted, Value: vote.Value})
 		}
 	}

@@ -17,6 +17,10 @@ func (l *Ledger) reportConflict(from model.NodeID, slot model.Slot, stated model
 // LearnValue records the decided value of an active slot. It reports whether the value is new, or has turned out to be timely.
 func (l *Ledger) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged bool) {
 	entry, value := l.Load(decide.Slot), &decide.Value
+	// No round votes for a value without a roster. It would count as new each time, and be forwarded without end.
+	if value.Roster == roster.UnknownID {
+		return false
+	}
 	decision := model.Decision{Proposal: value.Proposal, Round: decide.Round}
 	if decide.IsTimely && value.Output.Present {
 		decision.HasOutput, decision.OutputKilowatts = true, value.Output.Kilowatts
