@@ -95,6 +95,11 @@ func (s *script) fillOther(value reflect.Value) {
 		for _, field := range value.Fields() {
 			s.fillValue(field)
 		}
+	case kind == reflect.Pointer:
+		if s.readInt(4) == 0 {
+			value.Set(reflect.New(value.Type().Elem()))
+			s.fillValue(value.Elem())
+		}
 	case kind == reflect.Slice:
 		length := s.readInt(4)
 		value.Set(reflect.MakeSlice(value.Type(), length, length))

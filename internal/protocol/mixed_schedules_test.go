@@ -75,3 +75,15 @@ func TestControllersWithDifferentSchedulesNeverSplitASlot(t *testing.T) {
 		})
 	}
 }
+
+// Strides that differ by the length of the ring name the same coordinators, but only until a roster changes that length.
+func TestEachStrideHasItsOwnDigest(t *testing.T) {
+	parameters, strides := model.NewCluster(30, 3, 3), map[uint32]int{}
+	for stride := 1; stride < 100; stride++ {
+		digest := overlay.NewTopologyWithStride(parameters, stride).Initial.Digest
+		if other, found := strides[digest]; found {
+			t.Fatalf("stride=%d has the digest of stride=%d", stride, other)
+		}
+		strides[digest] = stride
+	}
+}

@@ -2,6 +2,10 @@ package consensus
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
+// wideSetCommitteeSize is the committee size from which round 1 has five coordinators. In
+// a smaller committee, a second round is short enough to replace two that die.
+const wideSetCommitteeSize = 17
+
 // Quorums holds the committee's thresholds.
 type Quorums struct {
 	CommitteeSize int
@@ -15,6 +19,15 @@ type Quorums struct {
 func NewQuorums(controllerCount, maxFaults int) Quorums {
 	size := model.GetCommitteeSize(controllerCount, maxFaults)
 	return Quorums{CommitteeSize: size, Majority: size/2 + 1, MaxFaults: maxFaults}
+}
+
+// GetPreparedSetSize returns the number of coordinators of PreparedBallot. Acceptors that
+// disagree on it can accept two values in that ballot, so a change needs a new wire version.
+func (q Quorums) GetPreparedSetSize() int {
+	if q.CommitteeSize >= wideSetCommitteeSize {
+		return 5
+	}
+	return CoordinatorsPerRound
 }
 
 // GetSlack returns how many members beyond MaxFaults a majority can do without.

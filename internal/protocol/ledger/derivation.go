@@ -36,22 +36,22 @@ func (l *Ledger) FindDerivation(slot model.Slot, value model.Value) *wire.Deriva
 	return nil
 }
 
-// Expand completes a value of slot, of which only the roster is set. It reports false if the
-// controller lacks the previous slot's value, or derives another result than the sender.
+// Expand completes a value of slot, of which only the roster is set. It reports false, and leaves value
+// as it is, if the controller lacks the previous slot's value, or derives another result than the sender.
 func (l *Ledger) Expand(slot model.Slot, value *model.Value, derivation *wire.Derivation) bool {
 	base := l.FindDecided(slot - 1)
 	if base == nil || !base.Value.Output.Present || !l.IsInWindow(slot) {
 		return false
 	}
-	entry := l.Load(slot)
+	entry, expanded := l.Load(slot), *value
 	if known := entry.derivation; known != nil && known.Checksum == derivation.Checksum && string(known.Offer.Append(nil, slot)) == string(derivation.Offer.Append(nil, slot)) {
-		value.Proposal, value.Output = entry.derived.Proposal, entry.derived.Output
+		expanded.Proposal, expanded.Output = entry.derived.Proposal, entry.derived.Output
 	} else {
-		value.Proposal, value.Output = shedding.Decide(&l.Topology.Cluster, slot, shedding.Base{Slot: slot - 1, Value: base.Value}, &derivation.Offer)
+		expanded.Proposal, expanded.Output = shedding.Decide(&l.Topology.Cluster, slot, shedding.Base{Slot: slot - 1, Value: base.Value}, &derivation.Offer)
 	}
-	if computeChecksum(value) != derivation.Checksum {
+	if computeChecksum(&expanded) != derivation.Checksum {
 		return false
 	}
-	entry.derived, entry.derivation = *value, derivation
+	*value, entry.derived, entry.derivation = expanded, expanded, derivation
 	return true
 }

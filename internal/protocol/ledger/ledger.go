@@ -80,6 +80,8 @@ type Ledger struct {
 	// depths repeats what the acknowledgements state of each entry, in few cache lines. Slots from loadedFrom to loadedThrough are loaded.
 	depths                    [windowSlots]uint8
 	loadedFrom, loadedThrough model.Slot
+	// oldestActive keeps a slower schedule from activating a slot again, because the components have dropped its state.
+	oldestActive model.Slot
 	// dirty holds the slots whose entries the history lacks a change of.
 	dirty []model.Slot
 	// newestValue outlasts the window, so that holds survive an outage of any length.
@@ -97,7 +99,7 @@ func New(ctx *step.Context, topology *overlay.Topology, history model.History) *
 
 // IsActive reports whether rounds run for slot. The next slot is active too, because a peer's clock can be slightly ahead.
 func (l *Ledger) IsActive(slot model.Slot) bool {
-	return slot <= l.ctx.Slot+1 && slot >= l.ctx.Slot-l.timing.ActiveSlots
+	return slot <= l.ctx.Slot+1 && slot >= max(l.oldestActive, l.ctx.Slot-l.timing.ActiveSlots)
 }
 
 // IsInWindow reports whether Load may be called for slot.
@@ -178,7 +180,11 @@ func (l *Ledger) flushRecord(entry *Entry) {
 
 // StartSlot stores the settled records.
 func (l *Ledger) StartSlot() {
-	l.updateTiming()
+	if l.updateTiming(); l.oldestActive >= l.ctx.Slot {
+		// The time has gone back. The guard excludes the slots in which the controller has acted.
+		l.oldestActive = 0
+	}
+	l.oldestActive = max(l.oldestActive, l.ctx.Slot-l.timing.ActiveSlots)
 	l.dirty = slices.DeleteFunc(l.dirty, func(slot model.Slot) bool {
 		if slot <= l.ctx.Slot-settleSlots {
 			l.flushRecord(&l.entries[uint64(slot)%windowSlots])

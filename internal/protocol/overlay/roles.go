@@ -43,6 +43,9 @@ func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
 	roles := &Roles{Slot: slot, Source: source, topology: t, ringStart: int(uint64(slot) % uint64(len(source.ring)) * uint64(stride) % uint64(len(source.ring)))}
 	headsEnd := t.PreparedSetSize + len(source.Heads)
 	candidates := roles.listCandidates(roles.getFirstRoundsCount())
+	for index := 0; len(candidates) < roles.getFirstRoundsCount(); index++ {
+		candidates = append(candidates, candidates[index])
+	}
 	roles.Coordinators, roles.Heads, roles.certifiers = candidates[:t.PreparedSetSize], candidates[t.PreparedSetSize:headsEnd], candidates[headsEnd:]
 	return roles
 }
@@ -51,7 +54,7 @@ func (r *Roles) getFirstRoundsCount() int {
 	return r.topology.PreparedSetSize + len(r.Source.Heads) + CertifierCount
 }
 
-// listCandidates returns the first count candidates. The sequence repeats if there are fewer.
+// listCandidates returns the first count candidates, or all if there are fewer.
 func (r *Roles) listCandidates(count int) []model.NodeID {
 	source, members := r.Source, r.Source.Roster
 	candidates := make([]model.NodeID, 0, count)
@@ -75,9 +78,6 @@ func (r *Roles) listCandidates(count int) []model.NodeID {
 	}
 	appendEligible(fullSet, members.Lists)
 	appendEligible(fullSet, func(model.NodeID) bool { return true })
-	for index := 0; len(candidates) < count; index++ {
-		candidates = append(candidates, candidates[index])
-	}
 	return candidates
 }
 
@@ -93,8 +93,14 @@ func (r *Roles) GetCoordinators(round int) []model.NodeID {
 	case 2:
 		return r.Heads[:size]
 	default:
-		end := r.getFirstRoundsCount() + (round-2)*size
-		return r.listCandidates(end)[end-size:]
+		// Nobody coordinates twice before the other heads and the certifiers have had a turn. A crashed controller would waste two rounds.
+		candidates, usedCount := r.listCandidates(r.getFirstRoundsCount()+(round-2)*size), len(r.Coordinators)+size
+		busyStart, busyEnd := min(usedCount, len(candidates)), min(r.getFirstRoundsCount(), len(candidates))
+		order, coordinators := slices.Concat(candidates[:busyStart], candidates[busyEnd:], candidates[busyStart:busyEnd]), make([]model.NodeID, size)
+		for index := range coordinators {
+			coordinators[index] = order[(usedCount+(round-3)*size+index)%len(order)]
+		}
+		return coordinators
 	}
 }
 

@@ -3,7 +3,7 @@
 package overlay
 
 import (
-	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"slices"
 
@@ -19,9 +19,8 @@ const (
 	RotationSlots = 1024
 	// defaultStride is how far the coordinators advance in each slot: beyond those of a slot's first nine rounds.
 	defaultStride = 37
-	// wideSetCommitteeSize is the committee size from which round 1 has five coordinators. In
-	// a smaller committee, a second round is short enough to replace two that die.
-	wideSetCommitteeSize = 17
+	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the lease margin. The digest samples only one roster.
+	scheduleVersion = 1
 
 	cachedTrees, cachedLayouts, cachedRoles = 6, 8, 16
 )
@@ -52,11 +51,9 @@ func NewTopology(cluster model.Cluster) *Topology {
 func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
 	t := &Topology{
 		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.GetSize(), cluster.MaxFaults),
-		PreparedSetSize: consensus.CoordinatorsPerRound, isAcceptor: make([]bool, cluster.GetSize()), stride: stride,
+		isAcceptor: make([]bool, cluster.GetSize()), stride: stride,
 	}
-	if len(t.Committee) >= wideSetCommitteeSize {
-		t.PreparedSetSize = 5
-	}
+	t.PreparedSetSize = t.Quorums.GetPreparedSetSize()
 	for _, id := range t.Committee {
 		t.isAcceptor[id] = true
 	}
@@ -66,17 +63,17 @@ func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
 	return t
 }
 
-// computeDigest hashes what the safety of the prepared ballot and of acknowledgements rests on: the coordinators and the tree.
+// computeDigest hashes what the safety of the prepared ballot, acknowledgements and leases rests on: the roles, the tree and the lease margin.
 func (t *Topology) computeDigest(layout *Layout) uint32 {
 	ids := slices.Clone(layout.occupants)
 	for index := range layout.Positions {
 		ids = append(ids, model.NodeID(layout.Positions[index].End))
 	}
 	for slot := range model.Slot(8) {
-		ids = append(ids, t.buildRoles(RotationSlots+slot, layout).Coordinators...)
+		roles := t.buildRoles(RotationSlots+slot, layout)
+		ids = slices.Concat(ids, roles.Coordinators, roles.certifiers)
 	}
-	encoded, _ := binary.Append(nil, binary.BigEndian, append(ids, RotationSlots)) // A slice of integers always encodes.
-	return crc32.ChecksumIEEE(encoded)
+	return crc32.ChecksumIEEE(fmt.Append(nil, scheduleVersion, RotationSlots, t.stride, int64(layout.Timing.GetLeaseMargin()), ids))
 }
 
 // IsAcceptor reports whether id is in the committee.

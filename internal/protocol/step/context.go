@@ -76,6 +76,18 @@ func (c *Context) CloseBundles() {
 	}
 }
 
+// SplitBundle appends each message of the bundle with index to the outbox, as a datagram of its own. It reports false if there is only one.
+func (c *Context) SplitBundle(index int) bool {
+	bundle := c.Outbox[index]
+	if bundle.length == 1 {
+		return false
+	}
+	for rank, message := range bundle.GetMessages() {
+		c.Outbox = append(c.Outbox, Bundle{To: bundle.To, IsReply: bundle.IsReply || rank > 0, messages: [maxBundleLength]wire.Message{message}, length: 1})
+	}
+	return true
+}
+
 func (c *Context) enqueue(bundle Bundle, class budget.Class, message wire.Message) bool {
 	if bundle.To == c.ID {
 		c.Loopback = append(c.Loopback, message)

@@ -65,11 +65,13 @@ func (t *Transport) Receive(ctx *step.Context, payload []byte, isTimeKnown bool)
 
 // Flush seals the outbox into the effects.
 func (t *Transport) Flush(ctx *step.Context) {
-	for index := range ctx.Outbox {
+	for index := 0; index < len(ctx.Outbox); index++ {
 		bundle := &ctx.Outbox[index]
 		payload := t.endpoint.Seal(bundle.To, ctx.Now+time.Duration(bundle.CopyIndex)*time.Millisecond, bundle.GetMessages()...)
 		if len(payload) > wire.MaxDatagramBytes {
-			t.counters.ThrottledDatagrams++
+			if !ctx.SplitBundle(index) {
+				t.counters.ThrottledDatagrams++
+			}
 			continue
 		}
 		counts, byteCount := &t.counts[uint64(ctx.Slot)%countedSlots], len(payload)+model.HeaderOverheadBytes

@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+func TestMessagesThatExceedOneDatagramAreSentSeparatelyAndCounted(t *testing.T) {
+	const clusterSize, slot = 1000, model.Slot(7_200_000_000)
+	keyring := wire.NewKeyring(model.NewCluster(clusterSize, 30, 20))
+	keyring.SetKeys([]byte("test key"))
+	members := &wire.Roster{ID: roster.Name{Anchor: slot, ActionDelay: 1, Lookback: 1}.GetID()}
+	for id := range model.NodeID(roster.MaxEntries) {
+		members.Changes = append(members.Changes, roster.Entry{ID: 500 + id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 200, Serialization: 200}}})
+	}
+	output := model.OutputState{Present: true, Encoded: strings.Repeat("x", model.MaxOutputStateBytes)}
+	expected := []wire.Message{members, &wire.Decide{Slot: slot, Value: model.Value{Roster: members.ID, Output: output}}}
+	ctx := &step.Context{Instant: model.Instant{Monotonic: time.Hour}, Now: slot.GetStart(), Slot: slot, Governor: budget.NewGovernor(128), Effects: &step.Effects{}}
+	ctx.Governor.StartSlot(0)
+	for _, message := range expected {
+		ctx.Send(1, budget.Current, message)
+	}
+	sender, receiver := New(0, clusterSize, keyring, 0), New(1, clusterSize, keyring, 0)
+	sender.Flush(ctx)
+
+	var actual []wire.Message
+	for _, datagram := range ctx.Effects.Datagrams {
+		received, _ := receiver.Receive(ctx, datagram.Payload, true)
+		actual = append(actual, received.Messages...)
+	}
+	ctx.Slot++
+	if sent, _ := sender.GetSent(ctx, slot); !reflect.DeepEqual(actual, expected) || sent.Datagrams != 2 || sent.Calls != 1 {
+		t.Errorf("%d messages arrived and counts=%+v, expected both messages, in 2 datagrams of 1 call", len(actual), sent)
+	}
+}
