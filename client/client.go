@@ -102,6 +102,11 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return requestJSON[Status](ctx, c, http.MethodGet, "/v1/status", nil)
 }
 
+// GetOutput returns the controller's output. Unlike the status, its size does not depend on the cluster.
+func (c *Client) GetOutput(ctx context.Context) (OutputState, error) {
+	return requestJSON[OutputState](ctx, c, http.MethodGet, "/v1/output", nil)
+}
+
 // GetCluster returns the controller's view of the cluster.
 func (c *Client) GetCluster(ctx context.Context) (Cluster, error) {
 	return requestJSON[Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)

@@ -24,6 +24,12 @@ type Output struct {
 	ChangedAt *time.Time `json:"changed_at"`
 }
 
+// OutputState is the reply of GET /v1/output: the two fields of Status that equipment needs.
+type OutputState struct {
+	Armed  bool   `json:"armed"`
+	Output Output `json:"output"`
+}
+
 // Site names a controller.
 type Site struct {
 	ID   int    `json:"id"`

@@ -107,4 +107,6 @@ Counted out 0 3 (may not follow the output, with 5000 kW of sheddable load)
 	if actual := runCommand(t, "status "+controller.address, 0); actual != expected {
 		t.Errorf("status:\n%s\nexpected:\n%s", actual, expected)
 	}
+	controller.UpdateState(func(state *backendtest.State) { state.Status.Shedding = model.SheddingStatus{} })
+	runCommand(t, "status "+controller.address, 0, "the slot was refused, which keeps the output")
 }

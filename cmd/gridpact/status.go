@@ -109,6 +109,8 @@ func formatOutput(output client.Output) string {
 func (t *statusText) addShedding(status client.Status) {
 	if setpoint := status.Setpoint; setpoint != nil {
 		t.addLine("Setpoint", "%d kW, proposed by %s", setpoint.Kilowatts, formatSite(setpoint.Proposer))
+	} else if output := status.Output.IntendedKilowatts; output != nil && *output > 0 {
+		t.addLine("Setpoint", "none: the slot was refused, which keeps the output; to restore load, propose less or release")
 	}
 	if status.Order != nil {
 		t.addLine("Order", "%s", formatHold(*status.Order, status.Slot, "until a release"))

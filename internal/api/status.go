@@ -5,11 +5,17 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 func (s *service) getStatus(request *http.Request) (client.Status, error) {
 	status, err := s.backend.GetStatus(request.Context())
 	return s.convertStatus(status), err
+}
+
+func (s *service) getOutput(request *http.Request) (client.OutputState, error) {
+	output, err := s.backend.GetOutput(request.Context())
+	return client.OutputState{Armed: output.Armed, Output: convertOutput(s.backend.GetConfiguration(), output.Actuation, model.GetSlot(output.At))}, err
 }
 
 // healthReply is the body of /healthz and /readyz with status 200.

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func fenceController(state *backendtest.State) {
@@ -41,6 +42,15 @@ func TestStatusDuringEmergency(t *testing.T) {
 			"usage": {"today": {"sent_bytes": 1, "received_bytes": 2}, "yesterday": {"sent_bytes": 3, "received_bytes": 4},
 				"this_month": {"sent_bytes": 5, "received_bytes": 6}, "last_month": {"sent_bytes": 7, "received_bytes": 8}}}`)
 	}
+}
+
+func TestOutputEqualsThatOfStatus(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.SetEmergency(true)
+	status, statusError := f.client.GetStatus(t.Context())
+	actual, outputError := f.client.GetOutput(t.Context())
+	testutil.RequireNoError(t, errors.Join(statusError, outputError))
+	testutil.RequireEqual(t, "output", actual, client.OutputState{Armed: true, Output: status.Output})
 }
 
 func TestStatusBeforeFirstOutput(t *testing.T) {

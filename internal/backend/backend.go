@@ -19,7 +19,7 @@ type Backend interface {
 	// GetStatus computes the status from the clock at the time of the call.
 	GetStatus(ctx context.Context) (model.Status, error)
 	// GetOutput is GetStatus for a caller that needs only the output.
-	GetOutput(ctx context.Context) (Reading, error)
+	GetOutput(ctx context.Context) (Output, error)
 	// GetRecord returns false if the outcome of slot is not known here, which includes
 	// future slots and corrupt records. The caller applies the retention limit.
 	GetRecord(ctx context.Context, slot model.Slot) (model.SlotRecord, bool, error)

@@ -24,13 +24,6 @@ type Output struct {
 	IsShadow bool
 }
 
-// Reading is the result of Backend.GetOutput.
-type Reading struct {
-	Output
-	CurrentSlot model.Slot
-	Live        bool
-}
-
 // NewOutput derives the values that equipment sees from actuation. at is a Unix time.
 func (c *Configuration) NewOutput(actuation model.Actuation, at time.Duration) Output {
 	output := Output{Actuation: actuation, At: at, IsShadow: c.Cluster.Policy.IsShadow}

@@ -13,7 +13,9 @@ import (
 
 // State is one consistent snapshot of everything that masters read.
 type State struct {
-	backend.Reading
+	backend.Output
+	CurrentSlot model.Slot
+	Live        bool
 	// HasOutput is false until the controller has applied a slot, or has read one from its disk.
 	HasOutput     bool
 	ClockVerified bool
@@ -39,7 +41,7 @@ func (s *Station) ReadState(ctx context.Context) (State, error) {
 	intendedShare, _ := shedding.GetShare(cluster, id, output.Kilowatts)
 	countedOutLoad := backend.SumSheddableLoad(cluster, s.countedOut.Load().([]model.NodeID)...)
 	return State{
-		Reading:   backend.Reading{Output: output, CurrentSlot: status.Slot, Live: status.Live},
+		Output: output, CurrentSlot: status.Slot, Live: status.Live,
 		HasOutput: output.Slot != 0, ClockVerified: status.ClockVerified, IntendedShareKilowatts: intendedShare,
 		SheddableKilowatts: uint32(backend.SumSheddableLoad(cluster, id)), CountedOutKilowatts: uint32(min(countedOutLoad, math.MaxUint32)),
 		ProposalCapKilowatts: cluster.GetProposalCap(id), IsBlocked: slices.Contains(status.Shedding.Blocked, id),

@@ -45,14 +45,14 @@ func (n *Node) GetStatus(context.Context) (status model.Status, err error) {
 }
 
 // GetOutput implements backend.Backend.
-func (n *Node) GetOutput(context.Context) (backend.Reading, error) {
-	var status model.Status
+func (n *Node) GetOutput(context.Context) (backend.Output, error) {
+	var actuation model.Actuation
 	var readAt time.Duration
 	err := n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
-		status, readAt = n.engine.GetStatus(now), now.Wall
+		actuation, readAt = n.engine.GetOutput(now), now.Wall
 	})
-	return backend.Reading{Output: n.GetConfiguration().NewOutput(status.Output, readAt), CurrentSlot: status.Slot, Live: status.Live}, err
+	return n.GetConfiguration().NewOutput(actuation, readAt), err
 }
 
 // GetRecord implements backend.Backend. It reads the disk without holding the mutex.

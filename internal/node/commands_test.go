@@ -52,6 +52,8 @@ func TestOperatorCommandsChangeOutputEverywhere(t *testing.T) {
 	c.propose(2)
 	c.waitForSheddingState(survivors, 120_000, isOrdered)
 
+	// Without a lower proposal the slots after the block are refused, which keeps the output.
+	c.runClientCommand(3, 0, "propose", "0", "--slot-count", "1000")
 	c.runClientCommand(1, 0, "block", c.config.Controllers[2].Name)
 	c.waitForSheddingState(survivors, 5000, func(status client.Status) bool { return len(status.Blocked) == 1 && status.Blocked[0].ID == 2 })
 	if _, err := c.getClient(2).SetProposal(t.Context(), 1, 1); !client.HasStatusCode(err, http.StatusConflict) || !strings.Contains(err.Error(), "blocked") {
@@ -61,6 +63,10 @@ func TestOperatorCommandsChangeOutputEverywhere(t *testing.T) {
 	c.waitForSheddingState(survivors, 5000, func(status client.Status) bool { return len(status.Blocked) == 0 })
 	c.propose(2)
 	c.waitForSheddingState(survivors, 120_000, isOrdered)
+
+	reply, err := c.getClient(4).GetOutput(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "setpoint_kw of /v1/output", *reply.Output.SetpointKilowatts, 120_000)
 
 	c.processes[1].stop(syscall.SIGKILL)
 	c.startController(1, nil)

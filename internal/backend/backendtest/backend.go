@@ -114,9 +114,9 @@ func (b *Backend) GetStatus(context.Context) (model.Status, error) {
 }
 
 // GetOutput implements backend.Backend.
-func (b *Backend) GetOutput(ctx context.Context) (backend.Reading, error) {
+func (b *Backend) GetOutput(ctx context.Context) (backend.Output, error) {
 	status, err := b.GetStatus(ctx)
-	return backend.Reading{Output: b.GetConfiguration().NewOutput(status.Output, status.Slot.GetStart()), CurrentSlot: status.Slot, Live: status.Live}, err
+	return b.GetConfiguration().NewOutput(status.Output, status.Slot.GetStart()), err
 }
 
 // GetRecord implements backend.Backend.
