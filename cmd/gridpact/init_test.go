@@ -24,11 +24,11 @@ func initializeCluster(t *testing.T, flags string, substrings ...string) *config
 	return loaded
 }
 
-// writeTieredInventory lists 40 sites in 4 zones. Every second one has the link class "channel".
-func writeTieredInventory(t *testing.T, channelRate, channelBudget int) string {
+// writeTieredInventory lists 40 sites in 4 zones. Every second one has a 64 kbit/s channel.
+func writeTieredInventory(t *testing.T) string {
 	content := "name,address,zone,link,rate_kbit_s,budget_per_slot,sheddable_kw\n"
 	for id := range 40 {
-		content += fmt.Sprintf("site %d,10.0.0.%d,zone %d,%s,100\n", id, id+1, id/10, []string{fmt.Sprintf("channel,%d,%d", channelRate, channelBudget), ",,"}[id%2])
+		content += fmt.Sprintf("site %d,10.0.0.%d,zone %d,%s,100\n", id, id+1, id/10, []string{"channel,64,16", ",,"}[id%2])
 	}
 	path := filepath.Join(t.TempDir(), "inventory.csv")
 	testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
@@ -52,13 +52,13 @@ func TestInitWritesEveryFlag(t *testing.T) {
 }
 
 func TestInitChoosesTheCommitteeByLinkAndZone(t *testing.T) {
-	loaded := initializeCluster(t, "--max-faults 2 --max-setpoint-kw 999 --inventory "+writeTieredInventory(t, 64, 16), "warning: 4 of 4 zones have more than max_faults=2", "999 kW")
+	loaded := initializeCluster(t, "--max-faults 2 --max-setpoint-kw 999 --inventory "+writeTieredInventory(t), "warning: 4 of 4 zones have more than max_faults=2", "999 kW")
 	testutil.RequireEqual(t, "committee", fmt.Sprint(loaded.Cluster.Committee), "[1 11 21 31 3 13 23]")
 }
 
 func TestInitRefusesWithoutWriting(t *testing.T) {
 	for flags, expected := range map[string]string{
-		"--max-faults 9 --inventory " + writeTieredInventory(t, 64, 16): "needs 21 acceptors",
+		"--max-faults 9 --inventory " + writeTieredInventory(t): "needs 21 acceptors",
 		"--controllers 1000 --max-faults 30 --budget-per-slot 32":       "budget_per_slot of at least 48 to coordinate",
 		"--controllers 7 --max-faults 2 --rate-kbit-s 32":               "rate_kbit_s of at least 64",
 		"--controllers 7 --max-faults 2 --delay-ms 101":                 "delay_ms=101",

@@ -34,7 +34,7 @@ func newPlanCommand() *cobra.Command {
 	flags.registerFlags(command)
 	addTrunkFlag(command, &flags.trunkKbitPerSecond)
 	command.Flags().StringVar(&flags.configPath, "config", "", "take the parameters from this cluster `file`; other flags override them, and link flags its default link")
-	command.Flags().IntVar(&flags.options.SlotCount, "slots", 0, "simulated storm slots; the runs without faults have a quarter, and at least 48 (default: by cluster size)")
+	command.Flags().IntVar(&flags.options.SlotCount, "slots", 0, "simulated slots of the storm and of the quiet day (default: by cluster size)")
 	command.Flags().Int64Var(&flags.options.Seed, "seed", 0, "seed of the simulations")
 	command.Flags().BoolVar(&flags.printsJSON, "json", false, "print JSON")
 	return command

@@ -31,10 +31,10 @@ func TestPlanFlagsOverrideClusterFile(t *testing.T) {
 
 func TestPlanPredictsEachLinkClassOfAClusterFile(t *testing.T) {
 	directory := t.TempDir()
-	runCommand(t, "init --max-faults 2 --restore-only-on-release --dir "+directory+" --inventory "+writeTieredInventory(t, 768, 128), 0)
+	runCommand(t, "init --max-faults 2 --restore-only-on-release --dir "+directory+" --inventory "+writeTieredInventory(t), 0)
 	commandLine := "plan --slots 48 --config " + directory + "/cluster.yaml"
-	runCommand(t, commandLine+" --delay-ms 4", 0, "warning: 4 of 4 zones", "20 controllers on channel: 768 kbit/s, 5 ms", "20 controllers on the link: 1000 kbit/s, 4 ms")
-	runCommand(t, commandLine+" --max-faults 9 --budget-per-slot 16", 0, "needs 21 acceptors")
+	runCommand(t, commandLine+" --delay-ms 4", 0, "warning: 4 of 4 zones", "20 controllers on channel: 64 kbit/s, 5 ms", "20 controllers on the default link: 1000 kbit/s, 4 ms")
+	runCommand(t, commandLine+" --max-faults 9", 0, "needs 21 acceptors")
 	runCommand(t, commandLine+" --controllers 50", exitUsage, "cannot resize")
 	runCommand(t, commandLine+" --slots 47", exitUsage, "--slots=47")
 }

@@ -60,7 +60,7 @@ type Plan struct {
 
 // Options configures the simulations. The zero value takes a few seconds for 1,000 controllers.
 type Options struct {
-	// SlotCount is the number of measured slots of the storm, or 0 for a count that falls with the cluster size.
+	// SlotCount is the number of measured slots of the storm and of the quiet day, or 0 for a count that falls with the cluster size.
 	SlotCount int
 	Seed      int64
 	// LinkNames labels the link classes. It can be nil.

@@ -5,11 +5,9 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
-
-// typicalPayloadBytes is the UDP payload of a proposal, a vote or a decision.
-const typicalPayloadBytes = 27
 
 // Roofline is bounds.Roofline in milliseconds.
 type Roofline struct {
@@ -26,7 +24,7 @@ func convertToRoundedMilliseconds(duration time.Duration) float64 {
 
 // GetRoofline returns the roofline of a cluster for the protocol's typical datagram.
 func GetRoofline(cluster *model.Cluster) Roofline {
-	roofline := bounds.GetClusterRoofline(cluster, typicalPayloadBytes)
+	roofline := bounds.GetClusterRoofline(cluster, overlay.TypicalPayloadBytes)
 	return Roofline{
 		FloorMs: convertToRoundedMilliseconds(roofline.Floor), CollectMs: convertToRoundedMilliseconds(roofline.Collect),
 		CommitMs: convertToRoundedMilliseconds(roofline.Commit), BroadcastMs: convertToRoundedMilliseconds(roofline.Broadcast),

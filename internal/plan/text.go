@@ -107,7 +107,11 @@ func (p *Plan) printLinkClass(table textTable, class LinkClass) {
 			return formatCell(run.LinkClasses[slices.IndexFunc(run.LinkClasses, func(other LinkClass) bool { return other.Link == class.Link })])
 		})
 	}
-	table.printLine("\n%d controllers on %s: %v", class.ControllerCount, cmp.Or(class.Name, "the link"), class.Link)
+	name := cmp.Or(class.Name, "another link")
+	if class.Link == p.Input.Link {
+		name = "the default link"
+	}
+	table.printLine("\n%d controllers on %s: %v", class.ControllerCount, name, class.Link)
 	table.printLine("\tQuiet day\tAll propose\tStorm")
 	if len(p.Storm.LinkClasses) > 1 {
 		printRow("  Decision, p50", func(run LinkClass) any { return run.DecisionP50Ms })

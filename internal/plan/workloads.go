@@ -8,19 +8,19 @@ import (
 )
 
 const (
-	// defaultControllerSlots is the product of the cluster size and the storm's slot count, to which the time of a plan is proportional.
+	// defaultControllerSlots is the product of the cluster size and the slot count, to which the time of a plan is proportional.
 	defaultControllerSlots = 120_000
 	maxDefaultSlotCount    = 2000
 	// MinSlotCount includes each fault of the storm once.
 	MinSlotCount = 48
-	// faultFreeSlotDivisor shortens the runs without faults, whose slots differ less.
-	faultFreeSlotDivisor = 4
+	// calmSlotDivisor shortens the calm run, whose slots hardly differ. On a quiet day, a few slots with repairs move the mean.
+	calmSlotDivisor = 4
 )
 
 // workload returns one of the scenarios that a plan simulates.
 type workload func(*model.Cluster, Options) *scenario.Scenario
 
-func getStormSlotCount(cluster *model.Cluster, options Options) int {
+func getSlotCount(cluster *model.Cluster, options Options) int {
 	return cmp.Or(options.SlotCount, min(max(defaultControllerSlots/cluster.GetSize(), MinSlotCount), maxDefaultSlotCount))
 }
 
@@ -29,7 +29,7 @@ func newCalmScenario(cluster *model.Cluster, options Options) *scenario.Scenario
 	// Caps and restoration rules would hide changes of the output, on which the action latency is measured.
 	unlimited := *cluster
 	unlimited.MaxSetpointKilowatts, unlimited.Policy = model.DefaultMaxSetpointKilowatts, model.Policy{ConfirmationCount: cluster.Policy.ConfirmationCount}
-	source := scenario.NewForCluster(unlimited, max(getStormSlotCount(cluster, options)/faultFreeSlotDivisor, MinSlotCount))
+	source := scenario.NewForCluster(unlimited, max(getSlotCount(cluster, options)/calmSlotDivisor, MinSlotCount))
 	source.Seed = options.Seed
 	return source
 }
@@ -42,15 +42,18 @@ func getProposerCount(cluster *model.Cluster) int {
 // newQuietScenario has no faults, and standing proposals that change about once a minute.
 func newQuietScenario(cluster *model.Cluster, options Options) *scenario.Scenario {
 	source := newCalmScenario(cluster, options)
+	source.Slots = getSlotCount(cluster, options)
 	proposals := &source.Proposals
 	proposals.Pattern, proposals.PerSlot, proposals.StageCount, proposals.MeanHoldSlots = scenario.PatternStages, getProposerCount(cluster), 4, 240
+	// An output of 0 kW has no holds and so smaller datagrams. A short run would otherwise measure one case or the other, by its seed.
+	proposals.MinKilowatts = proposals.MaxKilowatts / 4
 	return source
 }
 
 // newStormScenario scales the faults of scenarios/storm.yaml to max_faults, and starts them at slot 0.
 func newStormScenario(cluster *model.Cluster, options Options) *scenario.Scenario {
 	source := newCalmScenario(cluster, options)
-	source.Slots = getStormSlotCount(cluster, options)
+	source.Slots = getSlotCount(cluster, options)
 	// Draws repeat, so confirmation needs more of them for a setpoint in nearly every slot.
 	source.Proposals.Pattern, source.Proposals.PerSlot = scenario.PatternZipf, getProposerCount(cluster)*max(cluster.Policy.ConfirmationCount, 1)
 	newRecurringFault := func(action scenario.Action, target scenario.Target, atSlot, everySlots int, durationMs float64) scenario.Fault {
