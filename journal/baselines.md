@@ -63,7 +63,8 @@ No faults, 0.1% loss. The bound for depth 2 is 2994 calls. Only the figures of g
   gridpact, which waits for the next slot's wave. Gridpact is below the bound because slots share calls.
 
 The baselines get these advantages: the smallest payloads, no disk, and no loss where they assume synchrony. The single
-coordinator collects no proposals, and uses gridpact's tree with relays that never fail. Flooding starts with the
+coordinator collects no proposals, and uses a three-level tree with relays that never fail. The tables were measured with
+the tree of 9b27cf8's engine; with its own tree, the advancing order has 97.3% on time, and nothing else changes. Flooding starts with the
 decision everywhere, sends only its highest level in the shortest encoding, and meets no crash.
 
 ## Options and wrong guesses

@@ -58,8 +58,8 @@ func runCampaign(command *cobra.Command, options campaign.Options, outputDirecto
 	}
 	result, err := campaign.Run(command.Context(), options)
 	_ = progress.Clear()
-	printLine("%d runs from seed %d in %v: %d slots, %d decisions and %d marks checked, %d failed runs", result.RunCount, options.FirstSeed,
-		time.Since(start).Round(100*time.Millisecond), result.SlotCount, result.DecisionCount, result.MarkCount, len(result.Failures))
+	printLine("%d runs from seed %d in %v: %d slots, %d decisions, %d marks and %d held slots checked, %d failed runs", result.RunCount, options.FirstSeed,
+		time.Since(start).Round(100*time.Millisecond), result.SlotCount, result.DecisionCount, result.MarkCount, result.HeldSlotCount, len(result.Failures))
 	if err = cmp.Or(err, outputError); err == nil && len(result.Failures) > 0 {
 		return fmt.Errorf("%d of %d runs failed", len(result.Failures), result.RunCount)
 	}

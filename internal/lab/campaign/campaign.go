@@ -39,8 +39,8 @@ type Failure struct {
 // Result is the outcome of a campaign.
 type Result struct {
 	RunCount, SlotCount int64
-	// DecisionCount and MarkCount are the records that the checker verified.
-	DecisionCount, MarkCount int64
+	// DecisionCount and MarkCount are the records that the checker verified, and HeldSlotCount the slots that it compared with a hold.
+	DecisionCount, MarkCount, HeldSlotCount int64
 	// Failures is in ascending order of seed.
 	Failures []Failure
 }
@@ -112,8 +112,8 @@ func runScenarios(ctx context.Context, options Options, generateScenario func(se
 
 type runResult struct {
 	// cause is empty for a run that passed.
-	cause                               string
-	slotCount, decisionCount, markCount int64
+	cause                                              string
+	slotCount, decisionCount, markCount, heldSlotCount int64
 }
 
 func runScenario(ctx context.Context, source *scenario.Scenario) (result runResult) {
@@ -123,6 +123,7 @@ func runScenario(ctx context.Context, source *scenario.Scenario) (result runResu
 	}
 	if summary != nil {
 		result.slotCount, result.decisionCount, result.markCount = summary.Slots, summary.Coverage.Decisions, summary.Coverage.Marks
+		result.heldSlotCount = summary.Coverage.HeldSlots
 		if err == nil && summary.ViolationCount > 0 {
 			result.cause = summary.Violations[0].String()
 		}
@@ -135,6 +136,7 @@ func (r *Result) addRun(run runResult, failure *Failure) {
 	r.SlotCount += run.slotCount
 	r.DecisionCount += run.decisionCount
 	r.MarkCount += run.markCount
+	r.HeldSlotCount += run.heldSlotCount
 	if failure != nil {
 		r.Failures = append(r.Failures, *failure)
 	}

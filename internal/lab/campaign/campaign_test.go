@@ -27,6 +27,9 @@ func TestQuickCampaign(t *testing.T) {
 	if result.SlotCount != runCount*SlotsPerRun || result.DecisionCount < result.SlotCount || result.MarkCount < result.SlotCount {
 		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, runCount*SlotsPerRun)
 	}
+	if result.HeldSlotCount < result.SlotCount/10 {
+		t.Errorf("%d of %d slots were compared with a hold, expected at least a tenth", result.HeldSlotCount, result.SlotCount)
+	}
 }
 
 // Emptying every disk at once is outside the assumptions, and destroys decisions that were reported as saved.
@@ -60,6 +63,9 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 			t.Fatalf("seed=%d: %v", seed, err)
 		}
 		committee, schedule := membership.GetCommittee(new(generated.GetCluster())), faults.NewSchedule(generated)
+		if err := membership.CheckCapacity(new(generated.GetCluster())); err != nil {
+			t.Fatalf("seed=%d: %v", seed, err)
+		}
 		damagedDisks, badClocks := map[int]bool{}, map[int]bool{}
 		for _, fault := range generated.Faults {
 			seenActions[fault.Action] = true
@@ -114,7 +120,7 @@ func TestShrinkingKeepsNecessaryFaultsAndTheirRepairs(t *testing.T) {
 		}
 		return actions
 	}
-	source := &scenario.Scenario{}
+	source := &scenario.Scenario{TrunkKbitPerSecond: 1000, LinkOverrides: []scenario.LinkOverride{{}, {IsDeclared: true}, {}}}
 	for _, action := range []scenario.Action{scenario.ActionPause, scenario.ActionDiskFull, scenario.ActionKill, scenario.ActionIsolate, scenario.ActionReorder} {
 		source.Faults = append(source.Faults, scenario.Fault{Action: action})
 	}
@@ -131,5 +137,8 @@ func TestShrinkingKeepsNecessaryFaultsAndTheirRepairs(t *testing.T) {
 	expected := []scenario.Action{scenario.ActionDiskFull, scenario.ActionKill, scenario.ActionIsolate}
 	if actual := listActions(shrunk.Scenario); !slices.Equal(actual, expected) || shrunk.Cause != "split in slot 4" {
 		t.Errorf("actions=%v cause=%q, expected %v and the cause of the smaller scenario", actual, shrunk.Cause, expected)
+	}
+	if overrides := shrunk.Scenario.LinkOverrides; len(overrides) != 1 || !overrides[0].IsDeclared || shrunk.Scenario.TrunkKbitPerSecond != 0 {
+		t.Errorf("overrides=%+v trunk=%g, expected only the declared override", overrides, shrunk.Scenario.TrunkKbitPerSecond)
 	}
 }

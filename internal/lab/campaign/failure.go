@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -39,19 +40,35 @@ func (f *Failure) getSignature() string {
 	return words[:min(len(words), signatureLength)]
 }
 
-// shrinkFailure removes each fault without which findCause still returns the same kind of failure.
+// shrinkFailure removes each fault and each undeclared override, the trunks and the
+// policy, if findCause still returns the same kind of failure without it.
 func shrinkFailure(failure Failure, findCause func(*scenario.Scenario) string) *Failure {
+	tryRemoval := func(remove func(*scenario.Scenario)) {
+		smaller := *failure.Scenario
+		if remove(&smaller); reflect.DeepEqual(&smaller, failure.Scenario) {
+			return
+		}
+		if candidate := (Failure{&smaller, findCause(&smaller)}); candidate.getSignature() == failure.getSignature() {
+			failure = candidate
+		}
+	}
 	for end := len(failure.Scenario.Faults); end > 0; {
 		faults, start := failure.Scenario.Faults, end-1
 		if start > 0 && requiresRestart(faults[start-1].Action) {
 			start--
 		}
-		smaller := *failure.Scenario
-		smaller.Faults = slices.Delete(slices.Clone(faults), start, end)
-		if candidate := (Failure{&smaller, findCause(&smaller)}); candidate.getSignature() == failure.getSignature() {
-			failure = candidate
-		}
+		tryRemoval(func(smaller *scenario.Scenario) { smaller.Faults = slices.Delete(slices.Clone(faults), start, end) })
 		end = start
 	}
+	for index, override := range slices.Backward(failure.Scenario.LinkOverrides) {
+		// Without a declared override, the links might not carry the committee.
+		if !override.IsDeclared {
+			tryRemoval(func(smaller *scenario.Scenario) {
+				smaller.LinkOverrides = slices.Delete(slices.Clone(smaller.LinkOverrides), index, index+1)
+			})
+		}
+	}
+	tryRemoval(func(smaller *scenario.Scenario) { smaller.TrunkKbitPerSecond = 0 })
+	tryRemoval(func(smaller *scenario.Scenario) { smaller.Policy = scenario.Policy{} })
 	return &failure
 }

@@ -24,7 +24,7 @@ const (
 	maxFaultTolerance = 30
 )
 
-// GenerateScenario derives a cluster, its links, a workload and faults from the seed.
+// GenerateScenario derives a cluster, its links, a workload, a policy and faults from the seed.
 func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generated := scenario.New(0, 0, SlotsPerRun)
 	generated.Name, generated.Seed = fmt.Sprintf("campaign-%d", seed), seed
@@ -38,11 +38,9 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	}
 	generated.Zones = drawBetween(random, 1, min(size, 20))
 	generated.Depth = drawChoice(random, 2, 2, drawBetween(random, 1, model.MaxDepth))
-	generateLinks(random, generated)
-	generated.Proposals.Pattern = drawChoice(random, scenario.PatternAll, scenario.PatternZipf, scenario.PatternSingle, scenario.PatternStanding)
-	if generated.Proposals.Pattern == scenario.PatternZipf {
-		generated.Proposals.PerSlot = drawBetween(random, 1, size)
-	}
+	generateNetwork(random, generated)
+	generateWorkload(random, generated)
+	generated.Policy = drawPolicy(random, size)
 	generated.Simulator = scenario.Simulator{
 		ClockOffsetMs: drawChoice(random, 0, 1, 1, 4.0), FsyncMs: drawChoice(random, 0.1, 1, 1, 4), RecoverySlots: recoverySlots,
 	}
@@ -63,22 +61,35 @@ func drawSizeLimit(random *rand.Rand) int {
 	}
 }
 
-func generateLinks(random *rand.Rand, generated *scenario.Scenario) {
-	rate := drawChoice(random, 512, 1000, 1000, 10_000.0)
-	generated.Link = scenario.Link{
-		RateKbitPerSecond: &rate,
-		DelayMs:           new(drawChoice(random, 0, 1, 5, 5, 10.0)),
-		JitterMs:          new(drawChoice(random, 0, 2, 2, 5.0)),
-		LossPercent:       new(drawChoice(random, 0, 0.1, 0.1, 1)),
-		DuplicatePercent:  new(drawChoice(random, 0, 0, 2.0)),
-		BudgetPerSlot:     new(drawChoice(random, 96, 128, 128, 512)),
+// generateWorkload favours the pattern that returns to earlier values and leaves holds.
+func generateWorkload(random *rand.Rand, generated *scenario.Scenario) {
+	proposals, size := &generated.Proposals, generated.Controllers
+	proposals.Pattern = drawChoice(random, scenario.PatternAll, scenario.PatternZipf, scenario.PatternSingle, scenario.PatternStanding,
+		scenario.PatternStages, scenario.PatternStages, scenario.PatternStages)
+	if proposals.Pattern == scenario.PatternZipf || proposals.Pattern == scenario.PatternStages {
+		proposals.PerSlot = drawChoice(random, 1, drawBetween(random, 1, size), drawBetween(random, 1, size))
 	}
-	if random.IntN(4) == 0 {
-		generated.LinkOverrides = []scenario.LinkOverride{{
-			Target: scenario.Target{Random: new(1 + generated.Controllers/10)},
-			Link:   drawChoice(random, scenario.Link{RateKbitPerSecond: new(rate / 2)}, scenario.Link{LossPercent: new(2.0)}),
-		}}
+	if proposals.Pattern == scenario.PatternStages {
+		proposals.StageCount, proposals.MeanHoldSlots = drawBetween(random, 2, 5), drawChoice(random, 1, 1, 3, 20, 200.0)
 	}
+	proposals.SlotCount = drawChoice(random, 0, 0, drawBetween(random, 1, 8), drawBetween(random, 8, 200))
+	proposals.HoldsUntilLowered = random.IntN(6) == 0
+	if random.IntN(3) == 0 {
+		proposals.ActiveSlots, proposals.GapSlots = drawBetween(random, 1, 60), drawChoice(random, drawBetween(random, 1, 8), drawBetween(random, 8, 120))
+	}
+}
+
+func drawPolicy(random *rand.Rand, controllerCount int) (policy scenario.Policy) {
+	if random.IntN(4) > 0 {
+		return policy
+	}
+	policy.ConfirmationCount = drawChoice(random, 0, drawBetween(random, 2, min(controllerCount, model.MaxConfirmationCount)))
+	policy.MinHoldSeconds = drawChoice(random, 0, 0.5, 5)
+	policy.RestoresOnlyOnRelease = random.IntN(4) == 0
+	if random.IntN(2) == 0 {
+		policy.RestoreStepKilowatts, policy.RestoreIntervalSeconds = drawBetween(random, 1000, 300_000), drawChoice(random, 0.25, 2)
+	}
+	return policy
 }
 
 func drawBetween(random *rand.Rand, low, high int) int { return low + random.IntN(high-low+1) }

@@ -141,7 +141,10 @@ func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
 	case scenario.ActionRelease:
 		fault.Target, fault.DurationMs = &scenario.Target{Random: new(1)}, nil
 	case scenario.ActionLinkChange:
-		fault.Link = scenario.Link{DelayMs: new(g.drawMagnitude(1, 100))}
+		fault.Link = drawLinkChange(random)
+		if random.IntN(4) == 0 {
+			fault.DurationMs = nil
+		}
 	case scenario.ActionLossBurst:
 		fault.Direction, fault.LossPercent = direction, g.drawMagnitude(5, 100)
 	case scenario.ActionReorder:
