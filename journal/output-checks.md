@@ -39,3 +39,10 @@ A total names its uncounted controllers, so the checker keeps each sender's data
 slot in the window. A controller that is healthy in slot s and dies early in s+1 has not sent its count of s, and no protocol
 can recover it. `counted_fraction` follows the definition and misses that slot. `counted_survivors_fraction` excuses it,
 as marks do.
+
+## A wrong check
+
+The first version also required that a current output come from one of the last 32 slots. The campaign refuted it: with
+t = 0 and one controller cut off for 8.6 s, nothing is certified, and the first certificate afterwards arms the others before
+their next boundary. They hold every decision since, all with the same output, so they are rightly valid on a slot that is 35 slots
+old. The check now compares the value with the output of the slot that is 32 slots old.

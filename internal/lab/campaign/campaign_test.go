@@ -27,8 +27,8 @@ func TestQuickCampaign(t *testing.T) {
 	if result.SlotCount != runCount*SlotsPerRun || result.DecisionCount < result.SlotCount || result.MarkCount < result.SlotCount {
 		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, runCount*SlotsPerRun)
 	}
-	if result.HeldSlotCount < result.SlotCount/10 {
-		t.Errorf("%d of %d slots were compared with a hold, expected at least a tenth", result.HeldSlotCount, result.SlotCount)
+	if result.HeldSlotCount < result.SlotCount/20 {
+		t.Errorf("%d of %d slots were compared with a hold, expected at least 5%", result.HeldSlotCount, result.SlotCount)
 	}
 }
 

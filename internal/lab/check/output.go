@@ -7,8 +7,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maxCurrentAgeSlots exceeds the longest action delay plus the age of a certificate that still arms a controller.
-const maxCurrentAgeSlots = 32
+// dueAgeSlots exceeds the longest action delay, so a slot of that age is due at every controller.
+const dueAgeSlots = 32
 
 func (c *Checker) checkApplied(record *history.Record) {
 	slot, id, controller := record.Slot, record.Controller, &c.controllers[record.Controller]
@@ -58,7 +58,8 @@ func (c *Checker) describeOutputMismatch(slot model.Slot, kilowatts uint32) stri
 	return ""
 }
 
-// checkCurrentClaim requires that an output that is flagged as current was applied by this process, from a recent slot with that output.
+// checkCurrentClaim requires that an output that is flagged as current was applied by this process, from a slot with
+// that output. The slot can be old, if a newer one that is certainly due has the same output.
 func (c *Checker) checkCurrentClaim(record *history.Record) {
 	id, controller := record.Controller, &c.controllers[record.Controller]
 	if record.Until <= record.At || !controller.isPresentProcess(record) {
@@ -67,8 +68,10 @@ func (c *Checker) checkCurrentClaim(record *history.Record) {
 	problem := c.describeOutputMismatch(record.Slot, controller.output.Kilowatts)
 	if controller.appliedSlot == 0 {
 		problem = "but has applied no slot since its start"
-	} else if age := model.GetSlot(record.At) - record.Slot; age > maxCurrentAgeSlots {
-		problem = fmt.Sprintf("but the slot is %d slots old, expected at most %d", age, maxCurrentAgeSlots)
+	} else if due := model.GetSlot(record.At) - dueAgeSlots; due > record.Slot {
+		if entry := c.outcomes.getEntry(due); !entry.isDecided || entry.hasOutput && entry.outputKilowatts != controller.output.Kilowatts {
+			problem = fmt.Sprintf("but the due slot that is newer by %d is undecided or has another output", due-record.Slot)
+		}
 	}
 	if problem != "" {
 		c.addViolation(newViolation(PromiseAgreement, record.Slot, listIDs(id), "controller %d flagged its output of %d kW as current, %s", id, controller.output.Kilowatts, problem))

@@ -64,8 +64,16 @@ func TestAppliedOutput(t *testing.T) {
 			r.Add(record{Kind: history.KindOutputCurrent, Controller: 2, At: at, Until: at + ms, Slot: targetSlot})
 		}, "has applied no slot since its start"},
 		{"claim of an old slot", func(r *run) {
-			r.Add(record{Kind: history.KindOutputCurrent, Controller: 2, At: getTime(targetIndex+maxCurrentAgeSlots+1, 0), Until: model.Never, Slot: targetSlot})
-		}, "33 slots old"},
+			r.Add(record{Kind: history.KindOutputCurrent, Controller: 2, At: getTime(targetIndex+dueAgeSlots+1, 0), Until: model.Never, Slot: targetSlot})
+		}, "the due slot that is newer by 1"},
+		{"claim of an old slot whose output has not changed", func(r *run) {
+			kilowatts, at := getOutput(targetIndex), getTime(targetIndex+dueAgeSlots+1, 10*ms)
+			setSetpoint(r, targetIndex+1, winnerID, kilowatts, kilowatts)
+			r.Remove(func(record *record) bool {
+				return (record.Kind == history.KindApplied || record.Kind == history.KindOutputCurrent) && record.Slot > targetSlot
+			})
+			r.Add(record{Kind: history.KindOutputCurrent, Controller: 2, At: at, Until: at + ms, Slot: targetSlot})
+		}, ""},
 		{"invalid read of another value", func(r *run) {
 			addRead(r, history.KindOutputChanged, getTime(slotCount+20, 0), model.Actuation{Slot: targetSlot, Kilowatts: 5})
 		}, "showed the output 5 kW, but the slot's output is 19008 kW"},

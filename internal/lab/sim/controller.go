@@ -93,7 +93,7 @@ func (s *shard) startProcess(host *controller) {
 	s.addRecord(history.Record{Kind: history.KindStarted, Controller: host.id})
 	engine := protocol.NewEngine(config, host.clock.getInstant(s.now))
 	host.process = &process{engine: engine, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
-	s.applyOutput(host)
+	s.auditStart(host, config.LastOutput)
 }
 
 func (s *shard) killProcess(host *controller, action scenario.Action) {

@@ -19,6 +19,9 @@ type impliedStatus struct {
 	// Both times are monotonic.
 	liveUntil, currentUntil time.Duration
 	outputKilowatts         uint32
+	// reported is the output of the last EventOutputChanged, if hasReported.
+	reported    model.Actuation
+	hasReported bool
 	// upperBoundUntil ends the time after a clock fault in which the status may be
 	// fenced or invalid earlier than the events stated. It may never be so later.
 	upperBoundUntil time.Duration
@@ -37,7 +40,7 @@ func (c *impliedStatus) addEvent(event *model.Event) {
 	case model.EventApplied:
 		c.outputKilowatts = event.Decision.OutputKilowatts
 	case model.EventOutputChanged:
-		c.outputKilowatts = event.Output.Kilowatts
+		c.outputKilowatts, c.reported, c.hasReported = event.Output.Kilowatts, event.Output, true
 	default:
 	}
 }
@@ -48,6 +51,19 @@ func (c *impliedStatus) matchesStatus(status *model.Status, monotonic time.Durat
 	isLive := monotonic < c.liveUntil && (isExact || status.Live)
 	isValid := isLive && monotonic < c.currentUntil && (isExact || status.Output.Valid)
 	return status.Live == isLive && status.Output.Valid == isValid && status.Output.Kilowatts == c.outputKilowatts
+}
+
+// hasReportedOutput reports whether an EventOutputChanged has stated the value and the flags of output.
+func (c *impliedStatus) hasReportedOutput(output *model.Actuation) bool {
+	return c.hasReported && c.reported.Kilowatts == output.Kilowatts && c.reported.Armed == output.Armed && c.reported.Valid == output.Valid
+}
+
+// auditStart requires that a new process shows the output from its disk, invalid.
+func (s *shard) auditStart(host *controller, stored model.Actuation) {
+	s.observeClock(host)
+	if expected := (model.Actuation{Kilowatts: stored.Kilowatts}); !host.process.impliedStatus.hasReportedOutput(&expected) {
+		s.failRun("controller=%d starts with the output %+v, expected the stored %d kW, neither armed nor valid", host.id, host.process.impliedStatus.reported, stored.Kilowatts)
+	}
 }
 
 func (s *simulation) scheduleStatusSamples() {
@@ -75,6 +91,9 @@ func (s *shard) auditStatus(host *controller) {
 	status, read := host.process.engine.GetStatus(now), history.Record{Kind: history.KindOutputRead, Controller: host.id}
 	read.SetOutput(&status.Output)
 	s.addRecord(read)
+	if !host.process.isPaused && !implied.hasReportedOutput(&status.Output) {
+		s.failRun("controller=%d: status has output=%+v, but the last reported change was to %+v", host.id, status.Output, implied.reported)
+	}
 	if !implied.matchesStatus(&status, now.Monotonic) {
 		s.failRun("controller=%d (paused=%t): status has live=%t (%s) output=%+v, but at monotonic=%v its events imply live until %v and output=%d kW current until %v",
 			host.id, host.process.isPaused, status.Live, status.Reason, status.Output, now.Monotonic, implied.liveUntil, implied.outputKilowatts, implied.currentUntil)

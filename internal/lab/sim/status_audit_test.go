@@ -36,3 +36,17 @@ func TestStatusMayOnlyExpireEarlierAfterAClockFault(t *testing.T) {
 		t.Error("a later expiry was accepted")
 	}
 }
+
+func TestEachChangeOfTheOutputMustBeReported(t *testing.T) {
+	var implied impliedStatus
+	if implied.hasReportedOutput(&model.Actuation{}) {
+		t.Error("a start without an event was accepted")
+	}
+	reported := model.Actuation{Kilowatts: 7, Armed: true}
+	implied.addEvent(&model.Event{Kind: model.EventOutputChanged, Output: reported})
+	for _, output := range []model.Actuation{reported, {Kilowatts: 8, Armed: true}, {Kilowatts: 7}, {Kilowatts: 7, Armed: true, Valid: true}} {
+		if actual := implied.hasReportedOutput(&output); actual != (output == reported) {
+			t.Errorf("output=%+v: hasReportedOutput=%t after an event with %+v", output, actual, reported)
+		}
+	}
+}

@@ -55,7 +55,7 @@ func describeEvent(event *model.Event) string {
 	case model.EventKnown:
 		return fmt.Sprintf("known slot=%d depth=%d excluded=%v", event.Slot, event.Depth, event.Excluded)
 	case model.EventApplied:
-		return fmt.Sprintf("applied slot=%d kw=%d", event.Slot, event.Decision.Kilowatts)
+		return fmt.Sprintf("applied slot=%d kw=%d", event.Slot, event.Decision.OutputKilowatts)
 	case model.EventOutputCurrent:
 		return fmt.Sprintf("output current slot=%d for %v", event.Slot, getRemaining())
 	case model.EventLive:
@@ -65,7 +65,13 @@ func describeEvent(event *model.Event) string {
 	case model.EventFenced:
 		return "fenced: " + event.Reason
 	case model.EventCounts:
-		return fmt.Sprintf("counts slot=%d %+v", event.Slot, event.Counts)
+		return fmt.Sprintf("counts slot=%d %+v uncounted=%v", event.Slot, event.Counts, event.Excluded)
+	case model.EventOutputChanged:
+		return fmt.Sprintf("output slot=%d kw=%d armed=%t valid=%t", event.Output.Slot, event.Output.Kilowatts, event.Output.Armed, event.Output.Valid)
+	case model.EventConflict:
+		return fmt.Sprintf("conflict slot=%d peer=%d %+v", event.Slot, event.Peer, event.Decision)
+	case model.EventCommandDone:
+		return fmt.Sprintf("command done slot=%d id=%d", event.Slot, event.CommandID)
 	case model.EventPeerProblem:
 		return fmt.Sprintf("peer=%d: %s", event.Peer, event.Reason)
 	default:
