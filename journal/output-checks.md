@@ -17,8 +17,10 @@ earlier value either. Since then the output has also stopped being the setpoint,
 
 The new rule is stricter. The old one allowed an overlap of twice the error anywhere in a slot, and gave every controller
 the wide error while any clock had a fault. One existing test then failed: a drift of 100,000 ppm left a controller valid
-45.5 ms before a boundary, against a bound of 40.5 ms. The guarantees exclude a drift that fast, and the test only wanted the
-controller fenced. It now drifts by 8,000 ppm for 7 s, which is within the campaign's range. The bound was not changed.
+45.5 ms before a boundary, against a bound of 40.5 ms. My first guess was that only
+so absurd a drift could do that, and I slowed the test's. The campaign then found the same at 7,009 ppm (seed 689: 33.5 ms against
+29.1 ms). The guarantees say that a drift above 100 ppm is noticed within about 2 s of passing the bound, and the old doubled
+tolerance had hidden that term. The bound of a controller with a clock fault now has it, and the test is as it was.
 
 ## Holds
 

@@ -110,6 +110,8 @@ func TestValidOutputsAreEqual(t *testing.T) {
 		{"change within the timing error", func(r *run) { shiftOutput(r, TimingError) }, ""},
 		{"undetectable clock fault", stepClock(2, 30*ms, func(*run) {}), ""},
 		{"detectable clock fault", stepClock(2, 80*ms, func(*run) {}), mismatch},
+		{"drift until it is noticed", stepClock(2, 60*ms, func(r *run) { r.Header.ClockDriftPPM = 10_000 }), ""},
+		{"drift that is noticed late", stepClock(2, 62*ms, func(r *run) { r.Header.ClockDriftPPM = 10_000 }), mismatch},
 		{"clock fault of another controller", stepClock(3, 30*ms, func(*run) {}), mismatch},
 		{"clock fault on a long link", stepClock(2, 80*ms, setSlowLink(2)), ""},
 		{"clock fault beside a long link", stepClock(2, 80*ms, setSlowLink(3)), mismatch},

@@ -14,6 +14,8 @@ const (
 	TimingError = 5 * time.Millisecond
 	// verificationMargin is the drift and skew that a clock check accepts beyond its round trip.
 	verificationMargin = 20 * time.Millisecond
+	// driftDetectionTime is how long peers may take to notice a clock that has drifted out of its bound.
+	driftDetectionTime = 2 * time.Second
 )
 
 // validSpan is a time within one slot in which each read of a controller's output returns one value, flagged valid.
@@ -41,12 +43,12 @@ func (c *Checker) setRoundTrips() {
 }
 
 // getClockError returns how far from true time a live controller may act. While
-// its clock has a fault, that is the offset that round trips on its link cannot reveal.
+// its clock has a fault, that is the offset that round trips on its link cannot reveal, and the drift until it is noticed.
 func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration {
 	controller, clockError := &c.controllers[id], TimingError+c.header.ClockTolerance
 	undetectableOffset := verificationMargin + controller.roundTrip
 	if at < controller.clockFaultUntil {
-		return clockError + undetectableOffset
+		return clockError + undetectableOffset + time.Duration(c.header.ClockDriftPPM/1e6*float64(driftDetectionTime))
 	}
 	return clockError + min(c.header.ClockOffset/2, undetectableOffset)
 }

@@ -23,6 +23,8 @@ type Header struct {
 	Links *LinkClasses `json:"links,omitempty"`
 	// ClockOffset bounds the difference between two simulated clocks without a fault.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
+	// ClockDriftPPM is the magnitude of the fastest drift that a fault can give a clock.
+	ClockDriftPPM float64 `json:"clock_drift_ppm,omitempty"`
 	// HasSlowLinks is true if some link is slower than declared. Its datagrams are late for the schedule.
 	HasSlowLinks bool `json:"has_slow_links"`
 	// ClockTolerance bounds the error between the times of two controllers'

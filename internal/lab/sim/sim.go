@@ -6,6 +6,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -98,6 +99,9 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	header := history.Header{
 		Name: source.Name, Seed: source.Seed, Cluster: cluster, SlotCount: int64(source.Slots), Simulated: true, HasSlowLinks: source.HasSlowLinks(),
 		Links: history.NewLinkClasses(profiles), ClockOffset: scenario.ConvertMilliseconds(source.Simulator.ClockOffsetMs),
+	}
+	for _, fault := range source.Faults {
+		header.ClockDriftPPM = max(header.ClockDriftPPM, math.Abs(fault.DriftPPM))
 	}
 	recorder, err := report.NewRecorder(report.Options{Header: header, OutputDirectory: options.OutputDirectory, OnSlot: options.OnSlot})
 	if err != nil {

@@ -116,16 +116,16 @@ func TestEachActionHasItsEffectAndTheClusterRecovers(t *testing.T) {
 		target + "action: isolate, direction: in":                         hasFate("cut"),
 		target + "action: partition, direction: out":                      hasFate("cut"),
 		target + "action: clock_step, step_ms: 3600000":                   isFenced,
+		target + "action: clock_drift, drift_ppm: 100000":                 isFenced,
 		target + "action: loss_burst, loss_percent: 50":                   hasFate("lost"),
 		target + "action: reorder, reorder_percent: 90, reorder_ms: 2000": isDelayed,
 		target + "action: wrong_key":                                      isFenced,
 		target + "action: wrong_config":                                   isFenced,
 
-		"target: {ids: [5]}, duration_ms: 7000, action: clock_drift, drift_ppm: 8000": isFenced,
-		"target: {all: true}, duration_ms: 1000, action: power_loss, offset_ms: 30":   hasFate(FateReceiverDead),
-		"target: {all: true}, duration_ms: 1000, action: torn_write, offset_ms: 30":   hasFate(FateReceiverDead),
-		"target: {all: true}, duration_ms: 2000, action: slow_disk, fsync_ms: 900":    isFenced,
-		"duration_ms: 2000, action: coordinator_chain, count: 4":                      func(seen *observations) bool { return seen.maxRound > 2 },
+		"target: {all: true}, duration_ms: 1000, action: power_loss, offset_ms: 30": hasFate(FateReceiverDead),
+		"target: {all: true}, duration_ms: 1000, action: torn_write, offset_ms: 30": hasFate(FateReceiverDead),
+		"target: {all: true}, duration_ms: 2000, action: slow_disk, fsync_ms: 900":  isFenced,
+		"duration_ms: 2000, action: coordinator_chain, count: 4":                    func(seen *observations) bool { return seen.maxRound > 2 },
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()

@@ -91,7 +91,8 @@ func (s *shard) auditStatus(host *controller) {
 	status, read := host.process.engine.GetStatus(now), history.Record{Kind: history.KindOutputRead, Controller: host.id}
 	read.SetOutput(&status.Output)
 	s.addRecord(read)
-	if !host.process.isPaused && !implied.hasReportedOutput(&status.Output) {
+	// A flag that lapses during a pause, or early after a clock fault, is reported afterwards with its true time.
+	if !host.process.isPaused && now.Monotonic >= implied.upperBoundUntil && !implied.hasReportedOutput(&status.Output) {
 		s.failRun("controller=%d: status has output=%+v, but the last reported change was to %+v", host.id, status.Output, implied.reported)
 	}
 	if !implied.matchesStatus(&status, now.Monotonic) {
