@@ -48,3 +48,6 @@ The first version also required that a current output come from one of the last 
 t = 0 and one controller cut off for 8.6 s, nothing is certified, and the first certificate afterwards arms the others before
 their next boundary. They hold every decision since, all with the same output, so they are rightly valid on a slot that is 35 slots
 old. The check now compares the value with the output of the slot that is 32 slots old.
+
+The clock error first used only a controller's own real link. In seed 1230 four of five controllers fell back to 50 ms, and the fifth
+could not detect a step of 121 ms although its own link was fast. The bound now includes the median acceptor's real link.

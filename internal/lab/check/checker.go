@@ -22,7 +22,9 @@ type Checker struct {
 	// firstSlot is measured slot 0, or 0 until the measurement starts.
 	firstSlot model.Slot
 
-	controllers []controller
+	controllers       []controller
+	committee         []model.NodeID
+	majorityRoundTrip time.Duration
 	// leased is a superset of the live controllers: expiry is applied on use.
 	leased   *bitset.BitSet
 	window   [2 * windowSlots]*slotState

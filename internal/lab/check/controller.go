@@ -61,6 +61,7 @@ func (c *Checker) updateController(record *history.Record) {
 		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
 	case record.Kind == history.KindLinkChanged:
 		controller.roundTrip = max(controller.roundTrip, record.Link.RoundTrip)
+		c.updateMajorityRoundTrip()
 	case record.Kind == history.KindStarted:
 		c.startProcess(record)
 	case IsCrash(record):

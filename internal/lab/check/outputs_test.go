@@ -93,10 +93,12 @@ func TestValidOutputsAreEqual(t *testing.T) {
 			alter(r)
 		}
 	}
-	setSlowLink := func(id model.NodeID) func(*run) {
+	setSlowLink := func(ids ...model.NodeID) func(*run) {
 		return func(r *run) {
 			profiles := slices.Repeat([]linkmodel.Profile{{Link: model.GetReferenceLink()}}, controllerCount)
-			profiles[id].Link = slowLink
+			for _, id := range ids {
+				profiles[id].Link = slowLink
+			}
 			r.Header.Links = history.NewLinkClasses(profiles)
 		}
 	}
@@ -114,7 +116,8 @@ func TestValidOutputsAreEqual(t *testing.T) {
 		{"drift that is noticed late", stepClock(2, 62*ms, func(r *run) { r.Header.ClockDriftPPM = 10_000 }), mismatch},
 		{"clock fault of another controller", stepClock(3, 30*ms, func(*run) {}), mismatch},
 		{"clock fault on a long link", stepClock(2, 80*ms, setSlowLink(2)), ""},
-		{"clock fault beside a long link", stepClock(2, 80*ms, setSlowLink(3)), mismatch},
+		{"clock fault with a minority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5, 6)), mismatch},
+		{"clock fault with a majority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5, 6, 7)), ""},
 		{"clock fault after a link change", stepClock(2, 80*ms, func(r *run) {
 			r.Add(record{Kind: history.KindLinkChanged, Controller: 2, At: getTime(0, 0), Link: history.GetLinkLimits(slowLink)})
 		}), ""},

@@ -29,24 +29,36 @@ func (s *validSpan) contains(other *validSpan) bool {
 	return s.kilowatts == other.kilowatts && s.start <= other.start && s.end >= other.end
 }
 
-// setRoundTrips takes, for each controller, the slowest of its real link, its declared
-// link and the acceptors' declared links, because a datagram has the delay of its slower end.
+// setRoundTrips takes, for each controller, the slowest of its real link, its declared link and the acceptors' declared links.
 func (c *Checker) setRoundTrips() {
 	cluster, links := &c.header.Cluster, c.header.GetLinkClasses()
-	var committeeRoundTrip time.Duration
-	for _, id := range membership.GetCommittee(cluster) {
-		committeeRoundTrip = max(committeeRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip)
+	c.committee = membership.GetCommittee(cluster)
+	var declaredRoundTrip time.Duration
+	for _, id := range c.committee {
+		declaredRoundTrip = max(declaredRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip)
 	}
 	for id := range model.NodeID(c.size) {
-		c.controllers[id].roundTrip = max(committeeRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip, history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip)
+		c.controllers[id].roundTrip = max(declaredRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip, history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip)
 	}
+	c.updateMajorityRoundTrip()
+}
+
+// updateMajorityRoundTrip finds the round trip within which a majority of the acceptors can answer.
+// It bounds every clock check from below, because a datagram has the delay of its slower end.
+func (c *Checker) updateMajorityRoundTrip() {
+	roundTrips := make([]time.Duration, len(c.committee))
+	for index, id := range c.committee {
+		roundTrips[index] = c.controllers[id].roundTrip
+	}
+	slices.Sort(roundTrips)
+	c.majorityRoundTrip = roundTrips[len(roundTrips)/2]
 }
 
 // getClockError returns how far from true time a live controller may act. While
 // its clock has a fault, that is the offset that round trips on its link cannot reveal, and the drift until it is noticed.
 func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration {
 	controller, clockError := &c.controllers[id], TimingError+c.header.ClockTolerance
-	undetectableOffset := verificationMargin + controller.roundTrip
+	undetectableOffset := verificationMargin + max(controller.roundTrip, c.majorityRoundTrip)
 	if at < controller.clockFaultUntil {
 		return clockError + undetectableOffset + time.Duration(c.header.ClockDriftPPM/1e6*float64(driftDetectionTime))
 	}

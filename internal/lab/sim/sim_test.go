@@ -96,9 +96,9 @@ func TestParallelRunEqualsSequentialRun(t *testing.T) {
 
 // observations counts what a fault visibly did during the measured slots.
 type observations struct {
-	fates                 map[Fate]int
-	longestLatency        time.Duration
-	fencedCount, maxRound int
+	fates                          map[Fate]int
+	longestLatency                 time.Duration
+	fencedCount, maxUnhealthyCount int
 }
 
 func TestEachActionHasItsEffectAndTheClusterRecovers(t *testing.T) {
@@ -125,7 +125,7 @@ func TestEachActionHasItsEffectAndTheClusterRecovers(t *testing.T) {
 		"target: {all: true}, duration_ms: 1000, action: power_loss, offset_ms: 30": hasFate(FateReceiverDead),
 		"target: {all: true}, duration_ms: 1000, action: torn_write, offset_ms: 30": hasFate(FateReceiverDead),
 		"target: {all: true}, duration_ms: 2000, action: slow_disk, fsync_ms: 900":  isFenced,
-		"duration_ms: 2000, action: coordinator_chain, count: 4":                    func(seen *observations) bool { return seen.maxRound > 2 },
+		"duration_ms: 2000, action: coordinator_chain, count: 4":                    func(seen *observations) bool { return seen.maxUnhealthyCount == 4 },
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -143,7 +143,9 @@ func TestEachActionHasItsEffectAndTheClusterRecovers(t *testing.T) {
 						seen.fencedCount++
 					}
 				},
-				OnSlot: func(result report.SlotResult) { seen.maxRound = max(seen.maxRound, result.Rounds) },
+				OnSlot: func(result report.SlotResult) {
+					seen.maxUnhealthyCount = max(seen.maxUnhealthyCount, source.Controllers-result.HealthyCount)
+				},
 			})
 			if !hasEffect(&seen) {
 				t.Errorf("observations=%+v, expected the effect of the fault", seen)
