@@ -28,7 +28,7 @@ func TestQuickCampaign(t *testing.T) {
 		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, runCount*SlotsPerRun)
 	}
 	if result.HeldSlotCount < result.SlotCount/20 {
-		t.Errorf("%d of %d slots were compared with a hold, expected at least 5%", result.HeldSlotCount, result.SlotCount)
+		t.Errorf("%d of %d slots were compared with a hold, expected at least 5%%", result.HeldSlotCount, result.SlotCount)
 	}
 }
 
