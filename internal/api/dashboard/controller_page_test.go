@@ -55,7 +55,7 @@ func startServer(t testing.TB, controller *backendtest.Backend) string {
 func TestPageShowsOutputThroughOutage(t *testing.T) {
 	controller := newController()
 	page := browsertest.OpenPage(t, startServer(t, controller))
-	page.WaitForText("#output", "38,799 kW", "valid", "Proposed by C (controller 2).", "Unchanged for 59 s.")
+	page.WaitForText("#output", "38,799 kW", "\nvalid", "Proposed by C (controller 2).", "Unchanged for 59 s.")
 	page.WaitForText("#notices", "Target met.")
 	page.WaitUntil(`document.getElementById("controls").hidden`)
 
@@ -70,6 +70,8 @@ func TestPageShowsOutputThroughOutage(t *testing.T) {
 	})
 	page.WaitForText("#notices", "No new decisions. The newest known decision is that of slot 7200000000, 100 s ago.", "fenced. no datagram for 100 s", "Target not met.")
 	page.WaitForText("#output", "38,799 kW", "invalid", "not armed", "Slot 7199999999, 100 s old.")
+	page.WaitForText("#figures", "In the roster\nunknown")
+	page.WaitForText("#cluster.outdated", "Outdated")
 	page.WaitForText("#misses", "7200000001\t08:00:00 UTC\t398\tNo decision reached this controller: no datagram for 100 s")
 	page.WaitUntil(fmt.Sprintf("dashboard.timelineView.slots.every((slot) => slot.outputKilowatts === %d && slot.setpointKilowatts === null)", shedKilowatts))
 }

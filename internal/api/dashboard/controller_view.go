@@ -49,10 +49,14 @@ func (v *ControllerView) GetSnapshot(status *client.Status, cluster *client.Clus
 	timeline := v.updateTimeline(status, records)
 	timeline.Depth, timeline.MaxFaults, timeline.CallBound = cluster.Depth, cluster.MaxFaults, cluster.Bounds.GossipCalls
 	controllers := convertControllers(status, cluster.Controllers)
-	return Snapshot{Output: NewOutput(status, presentSlot), Controllers: controllers, Content: webpage.Content{
+	rosterFigure, isRosterOutdated := NewLiveCountFigure("In the roster", controllers, cluster.MaxFaults), lacksRecentDecision(status, presentSlot)
+	if isRosterOutdated {
+		rosterFigure = webpage.Figure{Label: rosterFigure.Label, Value: "unknown", Note: "no recent decision"}
+	}
+	return Snapshot{Output: NewOutput(status, presentSlot), Controllers: controllers, IsRosterOutdated: isRosterOutdated, Content: webpage.Content{
 		Title: fmt.Sprint("Controller ", status.ID), Subtitle: status.Name, Timeline: timeline,
 		Notices: slices.Concat(ListClusterNotices(status, presentSlot), listControllerNotices(status), []webpage.Notice{v.missLog.GetTargetNotice()}),
-		Figures: append(ListSlotFigures(&timeline), NewLiveCountFigure("In the roster", controllers, cluster.MaxFaults), newLinkFigure(&status.Link)),
+		Figures: append(ListSlotFigures(&timeline), rosterFigure, newLinkFigure(&status.Link)),
 		Tables:  []webpage.Table{NewProblemTable(controllers), v.missLog.GetTable(), NewHoldTable(status)},
 	}}, nil
 }

@@ -12,6 +12,10 @@ import (
 // maxDecisionAgeSlots is the age of the newest decision beyond which the page reports an outage.
 const maxDecisionAgeSlots = 4
 
+func lacksRecentDecision(status *client.Status, presentSlot model.Slot) bool {
+	return presentSlot-model.Slot(status.NewestDecidedSlot) > maxDecisionAgeSlots
+}
+
 // ListClusterNotices returns what status says about the whole cluster, most severe first.
 func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage.Notice {
 	var notices []webpage.Notice
@@ -24,7 +28,7 @@ func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage
 	switch newest := model.Slot(status.NewestDecidedSlot); {
 	case newest == 0:
 		addNotice(webpage.LevelAlarm, "No new decisions.", "No decision is known yet.")
-	case presentSlot-newest > maxDecisionAgeSlots:
+	case lacksRecentDecision(status, presentSlot):
 		addNotice(webpage.LevelAlarm, "No new decisions.", "The newest known decision is that of slot %d, %s ago. The output stays as it is.",
 			newest, formatAge(newest.GetStart(), presentSlot))
 	}

@@ -10,5 +10,5 @@ interface Controller {
 }
 
 interface Output { label: string; value: string; flags: { text: string; level: Level }[]; lines: string[] }
-interface Snapshot extends Content { output: Output; controllers: Controller[] }
+interface Snapshot extends Content { output: Output; controllers: Controller[]; is_roster_outdated: boolean }
 interface FaultResult { message: string }

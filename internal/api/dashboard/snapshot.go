@@ -47,6 +47,8 @@ type Snapshot struct {
 	Output Output `json:"output"`
 	// Controllers has every controller, ascending by ID.
 	Controllers []Controller `json:"controllers"`
+	// IsRosterOutdated is set if the states come from a roster that no recent decision confirms.
+	IsRosterOutdated bool `json:"is_roster_outdated"`
 }
 
 // Source provides the live state. Each open page calls it every 400 ms.

@@ -48,7 +48,9 @@ class Dashboard {
     setText(getElement("output-value"), output.value);
     renderOutputFlags(output.flags);
     renderTexts(getElement("output-lines"), output.lines, "li");
-    setText(getElement("grid-note"), timeline.cluster_wide ? "Roles change every slot." : "As this controller last knew them from the roster.");
+    const gridNote = timeline.cluster_wide ? "Roles change every slot." : "As this controller knows them from the roster.";
+    setText(getElement("grid-note"), snapshot.is_roster_outdated ? "Outdated: no recent decision confirms these states." : gridNote);
+    getElement("cluster").classList.toggle("outdated", snapshot.is_roster_outdated);
     this.grid.setControllers(snapshot.controllers);
     renderTables(getElement("tables"), snapshot.tables ?? []);
     // The charts' limits change with the cluster's configuration.
