@@ -75,11 +75,12 @@ func sendSignal(channel chan<- struct{}) {
 	}
 }
 
-// storeRecords buffers the records of output, and flushes them if they include a new
-// decision. Marks and counts wait for the next decision or sync, which halves the flushes.
-func (n *Node) storeRecords(output *protocol.Effects) error {
+// storeRecords buffers the records of output, and flushes them if they include a new decision, or
+// if hasNewKilowatts: after a crash, an older output would make equipment restore load.
+// Marks and counts wait for the next decision or sync, which halves the flushes.
+func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) error {
 	err := n.store.BufferRecords(output.Records)
-	if !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
+	if !hasNewKilowatts && !slices.ContainsFunc(output.Events, func(event model.Event) bool { return event.Kind == model.EventDecided }) {
 		return err
 	}
 	if n.options.InlineWrites && !n.hasDiskFailed.Load() && n.diskMonitor.isResponsive() {

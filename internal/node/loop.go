@@ -129,12 +129,11 @@ func (n *Node) applyOutput(now model.Instant) {
 	if output.SyncSequence != 0 {
 		diskError = n.queueVotes(output)
 	}
-	if len(output.Records) > 0 {
-		diskError = errors.Join(diskError, n.storeRecords(output))
+	if hasNewKilowatts := n.journalOutputs(now, output.Events); hasNewKilowatts || len(output.Records) > 0 {
+		diskError = errors.Join(diskError, n.storeRecords(output, hasNewKilowatts))
 	}
 	host.Observer.EndEffects(now, output)
 	if len(output.Events) > 0 {
-		n.journalOutputs(now, output.Events)
 		n.hub.Publish(now, output.Events)
 		n.logEvents(output.Events)
 	}

@@ -73,6 +73,8 @@ type Node struct {
 	sources      sources.Tracker
 	host         hostState
 	usage        usageState
+	// journaledKilowatts is the newest output in the journal's buffer.
+	journaledKilowatts uint32
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
 	loopReached chan struct{}
 }
@@ -102,6 +104,7 @@ func Open(options Options) (*Node, error) {
 	}
 	startedAt := n.readClock().Wall
 	store.BufferStart(startedAt)
+	n.journaledKilowatts = recovered.LastOutput.Kilowatts
 	store.BufferShadowMode(startedAt, clusterConfig.Cluster.Policy.IsShadow)
 	n.loadUsage()
 	n.engine = protocol.NewEngine(protocol.Config{

@@ -4,12 +4,18 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// journalOutputs buffers the output changes among events. The next decision flushes
-// them; a controller that is not armed may see none, so it flushes at once.
-func (n *Node) journalOutputs(now model.Instant, events []model.Event) {
-	if output, hasChanged := n.store.BufferOutputs(now, events); hasChanged && !output.Armed {
+// journalOutputs buffers the output changes among events, and reports whether the output's value changed. The
+// next decision flushes a change of the flags; a controller that is not armed may see none, so it flushes at once.
+func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKilowatts bool) {
+	output, hasChanged := n.store.BufferOutputs(now, events)
+	if !hasChanged {
+		return false
+	}
+	if !output.Armed {
 		sendSignal(n.flushes.requested)
 	}
+	hasNewKilowatts, n.journaledKilowatts = output.Kilowatts != n.journaledKilowatts, output.Kilowatts
+	return hasNewKilowatts
 }
 
 // journalHeartbeat records that the controller still runs, and reports whether the history is due for a sync.

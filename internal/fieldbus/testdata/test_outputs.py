@@ -119,6 +119,27 @@ class OutputTest(unittest.TestCase):
         self.start_controllers(self.sites[2:])
         self.assert_output_stays(self.sites, 60_500)
 
+    def test_output_survives_kill_right_after_it_was_read(self) -> None:
+        self.start_cluster()
+        site, lost_outputs = self.sites[3], []
+        for kilowatts in (10_000, 20_000, 30_000):
+            with self.cluster.open_gateway(self.sites[0]) as relay, self.cluster.open_gateway(site) as follower:
+                deadline = time.monotonic() + TIMEOUT_SECONDS
+                while not (reading := follower.read_output()) or reading.output_kilowatts != kilowatts:
+                    self.assertLess(time.monotonic(), deadline, f"timeout: {site.name} shows {kilowatts} kW")
+                    relay.set_proposal(kilowatts)
+                self.cluster.kill_controller(site)
+            # On another UDP address the controller hears no peer, so its output can come only from its disk.
+            self.cluster.start_controller(site, f"--listen=127.0.0.99:{self.cluster.control_port}")
+            wait_until(lambda: self.read_output(site) is not None, TIMEOUT_SECONDS, f"{site.name} shows an output")
+            if (reading := self.read_output(site)) is None or reading.output_kilowatts != kilowatts:
+                lost_outputs.append(reading)
+            self.cluster.kill_controller(site)
+            self.start_controllers([site])
+            self.wait_for_output([site], kilowatts)
+        # A controller waits at most 20 ms for the write, which a loaded host can exceed.
+        self.assertLessEqual(len(lost_outputs), 1, lost_outputs)
+
     def test_returning_controller_takes_cluster_output(self) -> None:
         self.start_cluster()
         absent = self.sites[-2:]
