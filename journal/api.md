@@ -58,7 +58,7 @@ way, and a `PUT` from a page of another origin failed and proposed nothing.
 
 The server of `github.com/simonvetter/modbus` opens its own listener and shows the client's address only to request
 handlers, so hosts outside the allowed list could occupy all its connections and lock out the equipment. The server here
-shares the API's listener, which closes such connections on accept, and implements the frame and four function codes itself.
+has a listener that closes such connections on accept, and implements the frame and four function codes itself.
 
 Assembling a proposal from two single-register writes was rejected: a writer that dies between them, or two writers,
 would produce a value that nobody proposed. Writing 0xFFFFFFFF does not withdraw, because it is also a PLC's -1.

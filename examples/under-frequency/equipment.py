@@ -36,6 +36,7 @@ class Equipment(threading.Thread):
         self.reading: Reading | None = None
         self.observations: list[Observation] = []
         self._cluster = cluster
+        self._shed_kilowatts = 0
 
     def run(self) -> None:
         while not self.is_stopping:
@@ -48,14 +49,18 @@ class Equipment(threading.Thread):
 
     def _follow_output(self, gateway: Gateway) -> None:
         """Proposes again on each connection, because a controller forgets its proposals when it restarts."""
-        accepted_kilowatts, repeat_time = None, 0.0
+        accepted_kilowatts, repeat_time, was_armed = None, 0.0, False
         while not self.is_stopping:
             kilowatts = compute_proposal(self.frequency_hertz)
             is_due = kilowatts != accepted_kilowatts or time.monotonic() >= repeat_time
             if self.site.has_relay and is_due and gateway.set_proposal(kilowatts):
                 accepted_kilowatts, repeat_time = kilowatts, time.monotonic() + gateway.repeat_interval_seconds
             if reading := gateway.read_output():
-                self._record_reading(reading)
+                # A restarted controller can show an old output until it is armed, which must not restore load.
+                was_armed = was_armed or reading.is_armed
+                if was_armed or reading.share_kilowatts >= self._shed_kilowatts:
+                    self._shed_kilowatts = reading.share_kilowatts
+                    self._record_reading(reading)
 
     def _record_reading(self, reading: Reading | None) -> None:
         if reading != self.reading:
