@@ -47,7 +47,7 @@ func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
 // applyNewest applies the newest slot that is due, is known to depth 1, and whose verdict's boundary has come.
 func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 	oldest := a.ctx.Slot - 2 - knowledge.WindowSlots
-	if a.hasApplied() && a.output.Slot < a.ctx.Slot {
+	if a.hasApplied() {
 		oldest = max(oldest, a.output.Slot)
 	}
 	for slot := a.ctx.Slot - 1; slot > oldest; slot-- {
@@ -115,8 +115,9 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 	}
 	hasApplied := a.applyNewest(since)
 	output := a.Read(ctx.Slot, standing)
-	if output.Valid && (hasApplied || a.currentSlot != ctx.Slot) {
-		a.currentSlot, a.currentUntil = ctx.Slot, ctx.ConvertToMonotonic((ctx.Slot + 1).GetStart())
+	// A step of the clock within its bound moves the boundary.
+	if until := ctx.ConvertToMonotonic((ctx.Slot + 1).GetStart()); output.Valid && (hasApplied || a.currentSlot != ctx.Slot || (until-a.currentUntil).Abs() >= time.Millisecond) {
+		a.currentSlot, a.currentUntil = ctx.Slot, until
 		ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: a.currentUntil})
 	} else if !output.Valid && a.currentSlot != 0 {
 		if a.currentSlot = 0; a.currentUntil > at {

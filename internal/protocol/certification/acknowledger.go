@@ -107,15 +107,15 @@ func (a *Acknowledger) HandleTimer(timer step.Timer) {
 }
 
 // isCurrent reports whether the round of anchor can still yield a certificate or timely counts.
-func isCurrent(ctx *step.Context, anchor *ledger.Entry) bool {
-	return ctx.Slot <= anchor.GetDueSlot()+1
+func isCurrent(ctx *step.Context, slots *ledger.Ledger, anchor *ledger.Entry) bool {
+	return ctx.Slot <= max(anchor.GetDueSlot(), anchor.GetSlot()+slots.GetTiming().ActionDelay)+1
 }
 
 // StartRound begins the round of a slot whose decision and roster the controller holds. group is its index as a head, or -1.
 func (a *Acknowledger) StartRound(entry *ledger.Entry, group int) {
 	slot, layout, state := entry.GetSlot(), a.ledger.GetLayout(entry.GetSlot()), a.slots.Get(entry.GetSlot())
 	// A controller that cannot use certificates would hold up everyone's deeper marks, so it lets itself be unlisted.
-	if state.hasStarted || !isCurrent(a.ctx, entry) || !a.marker.CanMark() {
+	if state.hasStarted || !isCurrent(a.ctx, a.ledger, entry) || !a.marker.CanMark() {
 		return
 	}
 	state.hasStarted = true

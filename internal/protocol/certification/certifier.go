@@ -86,7 +86,7 @@ func (c *Certifier) StartRound(anchor *ledger.Entry) {
 		c.tryCertify(previous)
 	}
 	index := slices.Index(c.ledger.GetRoles(slot+1).GetCertifiers(), c.ctx.ID)
-	if index < 0 || !c.ledger.IsNative(anchor.Roster) || !isCurrent(c.ctx, anchor) || c.slots.Get(slot).anchor != nil {
+	if index < 0 || !c.ledger.IsNative(anchor.Roster) || !isCurrent(c.ctx, c.ledger, anchor) || c.slots.Get(slot).anchor != nil {
 		return
 	}
 	round, layout := c.slots.Get(slot), c.ledger.GetLayout(slot)

@@ -34,7 +34,7 @@ type drafting struct {
 func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) {
 	timing := &round.layout.Timing
 	// A contradicting draft takes a second hop, and both must precede the earliest proposal.
-	offset := timing.Collect*3/4 - 2*timing.Hop - overlay.SkewAllowance
+	offset := timing.GetDraftEnd() - 2*timing.Hop - overlay.SkewAllowance
 	round.target = max(round.anchor.GetSlot(), model.GetSlot(max(earliest, c.ctx.Now)-offset)) + 1
 	useful := max(earliest+time.Duration(2*timing.RepairAttempts)*timing.RoundTrip, timing.GetVerdictEnd(round.anchor.GetDueSlot()))
 	c.SetTimer(timerDraft, round.anchor.GetSlot(), min(round.target.GetStart()+offset, useful))
@@ -78,7 +78,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	// A later round has listed these again.
 	observation.Missing = slices.DeleteFunc(observation.Missing, func(id model.NodeID) bool { return base.Lists(id) && !round.anchor.Roster.Lists(id) })
 	isOverloaded := len(observation.Missing)-base.CountMissing() > max(cluster.MaxFaults, 1)
-	if isOverloaded && round.postponements < maxPostponements && observation.GetNetworkSlowdown(base.Network, cluster.GetSize()) == base.Network {
+	if isOverloaded && round.postponements < maxPostponements && observation.GetNetworkSlowdown(base.Network, cluster) == base.Network {
 		round.postponements++
 		c.scheduleDraft(round, c.ctx.Now+model.SlotDuration/2)
 		return

@@ -71,8 +71,10 @@ type Synchronizer struct {
 	tokenSalt uint64
 	// startedAt is the monotonic time of the start, dueAt that of the next synchronization, and repliedAt that of the last reply.
 	startedAt, dueAt, repliedAt time.Duration
-	unverifiedCount             int
-	oddTimestampCount           int
+	// readAt is when an acceptor last started a read for itself.
+	readAt            time.Duration
+	unverifiedCount   int
+	oddTimestampCount int
 	// searchProbeCount counts the unanswered probes of the search in progress.
 	searchProbeCount int
 	read             committeeRead
@@ -147,7 +149,10 @@ func (s *Synchronizer) StartSlot() {
 	if s.frame.Measured && s.unverifiedCount == 0 && !isVerified {
 		s.dueAt = min(s.dueAt, monotonic)
 	}
-	if s.log.Acceptor == nil && s.ledger.IsStalled() && s.repliedAt != 0 {
+	if s.log.Acceptor != nil && s.ledger.IsStalled() && s.frame.Measured {
+		// The read also shows how slow the committee is.
+		s.dueAt = min(s.dueAt, s.readAt+probeTimeout)
+	} else if s.ledger.IsStalled() && s.repliedAt != 0 {
 		s.dueAt = min(s.dueAt, monotonic+stalledPeriod+s.ctx.DrawDuration(4*stalledPeriod))
 	}
 	hasWaiters := len(s.read.waiters) > 0
@@ -180,7 +185,7 @@ func (s *Synchronizer) HandleTimer(step.Timer) {
 	isDue := monotonic >= s.dueAt
 	if s.log.Acceptor != nil {
 		if isDue {
-			s.dueAt = monotonic + probeTimeout
+			s.dueAt, s.readAt = monotonic+probeTimeout, monotonic
 			s.addWaiter(waiter{id: s.ctx.ID, arrivedAt: monotonic, requestsFloor: !s.log.Guard.HasFloor()})
 		}
 		s.probeCommittee()

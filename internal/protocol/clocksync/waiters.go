@@ -1,6 +1,7 @@
 package clocksync
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,6 +81,7 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	if !found {
 		return false
 	}
+	s.ledger.SetCommitteeRoundTrip(s.getMajorityRoundTrip(intervals))
 	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
 	isLasting := s.adoptReading(result)
 	// More answers can narrow the frame, up to a point.
@@ -111,4 +113,10 @@ func (s *Synchronizer) replyToDependent(w waiter, result reading) {
 		reply.HasClock, reply.Time, reply.Width, reply.Validity = true, monotonic+interval.Low, interval.GetWidth(), frame.ExpiresAt-monotonic
 	}
 	s.sendReply(w.id, reply)
+}
+
+// getMajorityRoundTrip returns the round trip within which a majority has answered. Each is the width of a sample.
+func (s *Synchronizer) getMajorityRoundTrip(intervals []clock.Interval) time.Duration {
+	slices.SortFunc(intervals, func(a, b clock.Interval) int { return cmp.Compare(a.GetWidth(), b.GetWidth()) })
+	return intervals[s.ledger.Topology.Quorums.Majority-1].GetWidth()
 }

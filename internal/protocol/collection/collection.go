@@ -97,7 +97,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	}
 	state.layout = c.ledger.GetLayout(slot - 1)
 	own, needsBackup := c.takeOffer(slot)
-	if c.ledger.FindDecided(slot) != nil {
+	if !c.ledger.RunsRounds(slot) {
 		return
 	}
 	state.relay.hasNews = state.relay.content.Merge(&own, &c.ledger.Topology.Cluster) || state.relay.hasNews

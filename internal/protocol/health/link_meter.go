@@ -2,7 +2,6 @@
 package health
 
 import (
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -27,8 +26,9 @@ const (
 	// stalledSlots is how long nothing is decided before that starts a measurement.
 	stalledSlots = 10
 	// lossMemorySlots is the time constant of the score of lost decisions.
-	lossMemorySlots = 1024
-	minLossyScore   = 6
+	lossMemorySlots     = 1024
+	minLossyScore       = 6
+	quantizationDivisor = 5
 	// testBodyBytes is the size of a reply's body without padding.
 	testBodyBytes = 4
 )
@@ -187,27 +187,18 @@ func (m *LinkMeter) HandleTest(from model.NodeID, message *wire.LinkTest) {
 	running.replyCount, running.lastAt = running.replyCount+1, monotonic
 }
 
-// quantize rounds duration up to a multiple of unit, in steps of about a fifth, so that equal links give few distinct values.
-func quantize(duration, unit time.Duration) uint8 {
-	steps := 0
-	for time.Duration(steps)*unit < duration && steps < math.MaxUint8 {
-		steps += 1 + steps/5
-	}
-	return uint8(min(steps, math.MaxUint8))
-}
-
 // estimateSlowdown compares a test with the declared links of both ends. It returns the round trip of one datagram too.
 func (m *LinkMeter) estimateSlowdown(result *test) (slowdown roster.Slowdown, roundTrip time.Duration) {
 	own, peer := m.ledger.Topology.GetPath(m.ctx.ID, roster.Slowdown{}), m.ledger.Topology.GetPath(result.peer, roster.Slowdown{})
 	spacing := max(own.SerializationDelay, peer.SerializationDelay)
 	if result.spacing > spacing*5/4+roster.SerializationUnit {
-		slowdown.Serialization, spacing = quantize(result.spacing-own.SerializationDelay-roster.SerializationUnit/2, roster.SerializationUnit), result.spacing
+		slowdown.Serialization, spacing = roster.Quantize(result.spacing-own.SerializationDelay-roster.SerializationUnit/2, roster.SerializationUnit, quantizationDivisor), result.spacing
 	}
 	roundTrip = result.lastAt - result.sentAt - time.Duration(result.replyCount-1)*spacing
 	// A round trip shows the typical delay, and the schedule needs the worst.
 	own.SerializationDelay = max(own.SerializationDelay, spacing)
 	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/4 {
-		slowdown.Delay = quantize(excess*4/3, roster.DelayUnit)
+		slowdown.Delay = roster.Quantize(excess*4/3, roster.DelayUnit, quantizationDivisor)
 	}
 	return slowdown, roundTrip
 }

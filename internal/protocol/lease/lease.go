@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
@@ -80,13 +81,13 @@ func (l *Lease) Renew() {
 		if granting == nil || !granting.IsTimely || !l.ledger.IsNative(granting.Roster) {
 			continue
 		}
-		end := frame.GetEarliestAt(getLeaseEnd(l.ledger, granting))
+		end := frame.GetEarliestAt(getLeaseEnd(l.ledger, granting) - overlay.SkewAllowance)
 		if end <= max(l.monotonicEnd+time.Millisecond, l.ctx.Instant.Monotonic) {
 			return
 		}
 		start := model.Never
 		for first := granting; first != nil && start > l.ctx.Instant.Monotonic; first = l.findListing(first.GetSlot() - 1) {
-			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration))
+			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration+overlay.SkewAllowance))
 		}
 		if start <= l.ctx.Instant.Monotonic {
 			l.monotonicEnd = end

@@ -75,8 +75,9 @@ type Ledger struct {
 	// ConflictCount counts the decisions that contradicted a known one.
 	ConflictCount uint64
 
-	ctx     *step.Context
-	entries [windowSlots]Entry
+	ctx       *step.Context
+	firstSlot model.Slot
+	entries   [windowSlots]Entry
 	// depths repeats what the acknowledgements state of each entry, in few cache lines. Slots from loadedFrom to loadedThrough are loaded.
 	depths                    [windowSlots]uint8
 	loadedFrom, loadedThrough model.Slot
@@ -91,7 +92,7 @@ type Ledger struct {
 
 // New returns an empty ledger.
 func New(ctx *step.Context, topology *overlay.Topology, history model.History) *Ledger {
-	l := &Ledger{Topology: topology, History: history, ctx: ctx}
+	l := &Ledger{Topology: topology, History: history, ctx: ctx, firstSlot: model.GetSlot(ctx.Now)}
 	l.newest = topology.Initial
 	l.timing = &topology.GetTree(model.GetSlot(ctx.Now), topology.Initial).Timing
 	return l

@@ -19,7 +19,9 @@ type rosters struct {
 	newestSlot model.Slot
 	// measured is the slowdown of this controller's own link, agreed or not.
 	measured roster.Slowdown
-	timing   *overlay.Timing
+	// committeeDelay is how much slower than declared a majority of the committee has answered.
+	committeeDelay uint8
+	timing         *overlay.Timing
 }
 
 // GetNewestRoster returns the newest known list, and the slot that decided it.
@@ -34,7 +36,7 @@ func (l *Ledger) FindRoster(id model.RosterID) *roster.Roster {
 		return l.Topology.Initial
 	}
 	if name := roster.ParseID(id); name.IsInitial() {
-		return roster.NewInitial(uint32(name.Anchor), name.ActionDelay, name.Lookback)
+		return name.GetInitial()
 	}
 	for _, members := range slices.Backward(l.cache) {
 		if members.ID == id {

@@ -12,6 +12,8 @@ import (
 const (
 	// staleSlots, with the action delay, is the age of the newest decision from which the cluster counts as stalled.
 	staleSlots = 4
+	// After longStallSlots, the schedule may be what prevents decisions, and only every longStallPeriod-th slot runs rounds.
+	longStallSlots, longStallPeriod = 24, 4
 	// peerDraws bounds the search for a suitable peer.
 	peerDraws = 16
 )
@@ -24,16 +26,32 @@ func (l *Ledger) GetStaleAge() model.Slot {
 // IsStalled reports whether no recent slot is known to be decided.
 func (l *Ledger) IsStalled() bool { return l.NewestDecided < l.ctx.Slot-l.GetStaleAge() }
 
-// SetMeasuredSlowdown makes the timeouts of the rounds fit the controller's own link. If all links
-// are far slower than agreed, only that lets a slot decide the roster that says so.
+// SetMeasuredSlowdown takes the slowdown of the controller's own link, agreed or not.
 func (l *Ledger) SetMeasuredSlowdown(measured roster.Slowdown) { l.measured = measured }
 
-func (l *Ledger) updateTiming() {
-	members := l.newest
-	if l.measured.Exceeds(members.GetSlowdown(l.ctx.ID)) {
-		members = &roster.Roster{Network: members.Network.Max(l.measured)}
+// SetCommitteeRoundTrip takes the round trip within which a majority of the committee has answered this controller.
+func (l *Ledger) SetCommitteeRoundTrip(roundTrip time.Duration) {
+	l.committeeDelay = 0
+	if declared := l.Topology.GetTree(l.ctx.Slot, l.Topology.Initial).Timing.VoteHop; roundTrip/2 > 2*declared {
+		l.committeeDelay = roster.Quantize(roundTrip/2-declared, roster.DelayUnit, 3)
 	}
-	l.timing = &l.Topology.GetTree(l.ctx.Slot, members).Timing
+}
+
+// GetRoundSlowdown returns the slowdown of all links that this controller's rounds allow for, whatever is agreed.
+// If the links are far slower than agreed, only that lets a slot decide the roster that says so.
+func (l *Ledger) GetRoundSlowdown() roster.Slowdown {
+	return l.measured.Max(roster.Slowdown{Delay: l.committeeDelay})
+}
+
+func (l *Ledger) updateTiming() {
+	l.timing = &l.Topology.GetTree(l.ctx.Slot, l.newest).Timing
+	slowdown := l.GetRoundSlowdown()
+	if l.ctx.Slot-l.NewestDecided <= l.newest.GetName().ActionDelay {
+		slowdown = l.measured
+	}
+	if slowdown.Exceeds(l.newest.GetSlowdown(l.ctx.ID)) {
+		l.timing = &l.Topology.GetTree(l.ctx.Slot, &roster.Roster{Network: l.newest.Network.Max(slowdown)}).Timing
+	}
 }
 
 // GetTiming returns the schedule for the rounds and for background work. Other timeouts come from a slot's layout.
@@ -144,8 +162,38 @@ func (l *Ledger) DrawQuietTime() time.Duration {
 	return l.ctx.Slot.GetStart() + offset%model.SlotDuration
 }
 
-// RunsRounds reports whether a slot gets further rounds. While the cluster is
-// stalled only the newest slots do, so that open slots cannot fill the budget.
+// getAttemptPeriod returns the distance of the slots that run rounds while the cluster is stalled. Where an
+// attempt takes several slots, overlapping ones would fill the links and supersede each other. It is a power of two,
+// so that controllers with different timings have attempts in common.
+func (l *Ledger) getAttemptPeriod() model.Slot {
+	if !l.IsStalled() {
+		return 1
+	}
+	period := model.Slot(1)
+	if l.ctx.Slot-max(l.NewestDecided, l.firstSlot) > longStallSlots {
+		period = longStallPeriod
+	}
+	for period.GetStart() < l.timing.SecondRound+l.timing.Round || period > 1 && period.GetStart() < l.timing.SecondRound+2*l.timing.Round {
+		period *= 2
+	}
+	return period
+}
+
+// RunsRounds reports whether a slot gets further rounds. Open slots must not fill the
+// links, so one that is followed by more than those of one attempt is left to recovery.
 func (l *Ledger) RunsRounds(slot model.Slot) bool {
-	return l.IsActive(slot) && l.FindDecided(slot) == nil && (!l.IsStalled() || slot >= l.ctx.Slot-1-model.GetSlot(l.timing.SecondRound+l.timing.Round))
+	if !l.IsActive(slot) || l.FindDecided(slot) != nil {
+		return false
+	}
+	attemptSlots, period := 1+model.GetSlot(l.timing.SecondRound+l.timing.Round), l.getAttemptPeriod()
+	if l.IsStalled() {
+		return slot%period == 0 && slot >= l.ctx.Slot-max(period-1, attemptSlots)
+	}
+	openCount := model.Slot(0)
+	for later := slot + 1; later < l.ctx.Slot-model.GetSlot(l.timing.Announce+l.timing.Spread); later++ {
+		if l.FindDecided(later) == nil {
+			openCount++
+		}
+	}
+	return openCount <= attemptSlots+1
 }

@@ -52,7 +52,7 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	if len(capable) < max(b.PreparedSetSize, minHeadCount) {
 		capable = slices.Clone(order)
 	}
-	standard := b.paths[capable[min(len(capable), minCoreCount, max(len(order)/4, b.PreparedSetSize))-1]].getCost()
+	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.Cluster.MaxFaults+b.PreparedSetSize))-1]].getCost()
 	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
 	b.core = b.paths[capable[0]]
 	for _, id := range capable {
@@ -160,12 +160,13 @@ func (b *builder) chooseRing(order, capable []model.NodeID) {
 	}
 	isAny := func(model.NodeID) bool { return true }
 	take(&b.ring, capable, func(id model.NodeID) bool { return isLeaf(id) && !b.isAcceptor[id] })
-	if len(b.ring) < minIdleRingSize {
+	minSize := b.Cluster.MaxFaults + minCoreCount/2
+	if len(b.ring) < max(minIdleRingSize, minSize) {
 		take(&b.ring, capable, isLeaf)
 	}
-	b.idleSpareCount, b.isRingIdle = len(b.ring), len(b.ring) >= minIdleRingSize
+	b.idleSpareCount, b.isRingIdle = len(b.ring), len(b.ring) >= max(minIdleRingSize, minSize)
 	b.spares = slices.Concat(b.ring, slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool { return isTaken[id] || !isLeaf(id) }))
-	if len(b.ring) < minCoreCount {
+	if len(b.ring) < max(minCoreCount, minSize) {
 		take(&b.ring, capable, isAny)
 	}
 	take(&b.reserve, order, func(id model.NodeID) bool { return b.paths[id].Budget >= b.Quorums.Majority+rootBudgetMargin })
@@ -224,8 +225,11 @@ func (b *builder) assignByZone(leaves []int, ids []model.NodeID) {
 func (b *builder) rankAcceptors() {
 	b.acceptors = slices.SortedStableFunc(slices.Values(b.Committee), b.compareCost)
 	limit := b.paths[b.acceptors[b.Timing.ProposeFanOut-1]].getCost()
-	b.voter = b.paths[b.acceptors[0]]
-	for _, id := range b.acceptors {
+	b.voter, b.lastVoter = b.paths[b.acceptors[0]], b.core
+	for rank, id := range b.acceptors {
+		if rank < b.Quorums.Majority+b.Quorums.MaxFaults {
+			b.lastVoter = b.lastVoter.getWorst(b.paths[id])
+		}
 		if b.paths[id].getCost() <= limit {
 			b.voter, b.fastAcceptorCount = b.voter.getWorst(b.paths[id]), b.fastAcceptorCount+1
 		}

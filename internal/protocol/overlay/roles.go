@@ -58,8 +58,9 @@ func (r *Roles) getFirstRoundsCount() int {
 func (r *Roles) listCandidates(count int) []model.NodeID {
 	source, members := r.Source, r.Source.Roster
 	candidates := make([]model.NodeID, 0, count)
+	lists := [][]model.NodeID{source.ring[r.ringStart:], source.ring[:r.ringStart]}
 	appendEligible := func(limit int, isEligible func(model.NodeID) bool) {
-		for _, ids := range [][]model.NodeID{source.ring[r.ringStart:], source.ring[:r.ringStart], source.reserve} {
+		for _, ids := range lists {
 			for index := 0; index < len(ids) && len(candidates) < limit; index++ {
 				if isEligible(ids[index]) && !slices.Contains(candidates, ids[index]) {
 					candidates = append(candidates, ids[index])
@@ -76,6 +77,9 @@ func (r *Roles) listCandidates(count int) []model.NodeID {
 	if count > r.getFirstRoundsCount() {
 		appendEligible(count, members.Lists)
 	}
+	appendEligible(fullSet, members.Lists)
+	// The schedule does not allow for the links outside the ring, which is large enough for t faults.
+	lists = append(lists, source.reserve)
 	appendEligible(fullSet, members.Lists)
 	appendEligible(fullSet, func(model.NodeID) bool { return true })
 	return candidates

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
@@ -25,6 +26,8 @@ type Timing struct {
 	Hop, RoundTrip time.Duration
 	// ProposeFanOut is how many acceptors the prepared ballot addresses at first, and GatherFanOut how many a budget allows.
 	ProposeFanOut, GatherFanOut int
+	// VoteHop is the hop to the slowest acceptor that a quorum can need.
+	VoteHop time.Duration
 	// Collect is the offset at which round 1's coordinators stop waiting for a silent head.
 	Collect time.Duration
 	// Reoffer and Gather are the times from the start of a later round until its offers and its reports have arrived.
@@ -57,6 +60,8 @@ type Timing struct {
 
 	// serializations is the longest sequence of transmissions that takes a message down the tree.
 	serializations int
+	// voter is the path of the slowest acceptor that a quorum can need.
+	voter Path
 }
 
 func countSlots(duration time.Duration) model.Slot {
@@ -115,11 +120,12 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 }
 
 func (b *builder) deriveRounds() {
-	timing, voteHop := &b.Timing, b.core.GetHop(b.voter)
+	timing, voteHop := &b.Timing, b.core.GetHop(b.lastVoter)+b.lastVoter.getBurst(consensus.CoordinatorsPerRound)-b.core.getBurst(consensus.CoordinatorsPerRound)
 	pull := timing.Announce + timing.Spread
 	timing.HasSlack = pull+3*timing.Hop+timing.RoundTrip <= model.DecisionDeadline
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
 	timing.AlwaysGathers = timing.Announce-timing.Collect+timing.Hop+b.core.getBurst(2*b.PreparedSetSize) > model.SlotDuration*9/10
+	timing.VoteHop, timing.voter = voteHop, b.lastVoter
 	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + hostAllowance + SkewAllowance
 	// A promise carries the acceptor's previous vote.
 	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + hostAllowance + SkewAllowance
@@ -171,7 +177,7 @@ func (b *builder) deriveActionDelay() {
 	}
 	var leaseTime time.Duration
 	for index := range b.Positions {
-		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.voter)
+		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
 		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.GetVerdictRepair(position))
@@ -200,7 +206,7 @@ func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + verific
 
 // GetClockBound returns how far from the committee's time the clock of a controller on path may be.
 func (t *Timing) GetClockBound(path Path) time.Duration {
-	return path.getUncertainty(t.Core) + verificationAllowance
+	return path.getUncertainty(t.voter) + verificationAllowance
 }
 
 // GetRoundStart returns the time at which round starts in slot.
@@ -223,6 +229,9 @@ func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
 func (t *Timing) GetSpreadDelay(extraBytes int) time.Duration {
 	return t.Core.getBurst(t.serializations) * time.Duration(extraBytes) / (TypicalPayloadBytes + model.HeaderOverheadBytes)
 }
+
+// GetDraftEnd returns the offset until which drafts arrive. No coordinator proposes before it.
+func (t *Timing) GetDraftEnd() time.Duration { return t.Collect * 2 / 3 }
 
 // GetVerdictEnd returns the last time at which a certifier can contribute to the verdict of a slot that is due at dueSlot.
 func (t *Timing) GetVerdictEnd(dueSlot model.Slot) time.Duration {

@@ -59,7 +59,7 @@ func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
 	}
 	sample := t.buildLayout(1, &roster.Roster{})
 	delay := sample.Timing.ActionDelay
-	t.Initial = roster.NewInitial(t.computeDigest(sample), delay, delay)
+	t.Initial = roster.NewInitial(t.computeDigest(sample), roster.Slowdown{}, delay, delay)
 	return t
 }
 

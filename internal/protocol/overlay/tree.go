@@ -72,8 +72,9 @@ type builder struct {
 	*Topology
 	*Tree
 	// paths is indexed by controller. core is the worst path of the ring, and voter the worst that a quorum needs.
-	paths       []Path
-	core, voter Path
+	paths []Path
+	// lastVoter is the worst that a quorum needs with t acceptors down.
+	core, voter, lastVoter Path
 }
 
 func (t *Topology) buildTree(rotation int, links roster.Roster) *Tree {

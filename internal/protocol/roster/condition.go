@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,27 @@ func (s Slowdown) Max(other Slowdown) Slowdown {
 func (s Slowdown) Exceeds(other Slowdown) bool {
 	isAbove := func(value, reference uint8) bool { return int(value) > int(reference)*4/3+1 }
 	return isAbove(s.Delay, other.Delay) || isAbove(s.Serialization, other.Serialization)
+}
+
+// Quantize rounds duration up to a multiple of unit, in steps of about 1/divisor, so that equal links give few distinct values.
+func Quantize(duration, unit time.Duration, divisor int) uint8 {
+	steps := 0
+	for time.Duration(steps)*unit < duration && steps < math.MaxUint8 {
+		steps += 1 + steps/divisor
+	}
+	return uint8(min(steps, math.MaxUint8))
+}
+
+// GetCoarseMedian returns the median of each component, rounded up so far that overlapping samples mostly give one result.
+func GetCoarseMedian(samples []Slowdown) Slowdown {
+	if len(samples) == 0 {
+		return Slowdown{}
+	}
+	getMedian := func(getComponent func(Slowdown) uint8) uint8 {
+		sorted := slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })
+		return Quantize(time.Duration(getComponent(sorted[len(sorted)/2])), 1, 3)
+	}
+	return Slowdown{getMedian(func(s Slowdown) uint8 { return s.Delay }), getMedian(func(s Slowdown) uint8 { return s.Serialization })}
 }
 
 // Defects is a set of reasons to keep roles away from a controller.

@@ -47,11 +47,14 @@ type Observation struct {
 }
 
 // GetNetworkSlowdown returns the slowdown of all links that the votes call for.
-func (o *Observation) GetNetworkSlowdown(current Slowdown, clusterSize int) Slowdown {
+func (o *Observation) GetNetworkSlowdown(current Slowdown, cluster *model.Cluster) Slowdown {
+	clusterSize := cluster.GetSize()
+	// Those without a vote need the current slowdown, and have no entry yet. They must not be enough to block a quorum.
+	unchangedCount := clusterSize - len(o.Missing) - int(o.Faster.Count+o.Slower.Count)
 	switch limit := getEntryLimit(clusterSize); {
 	case int(o.Slower.Count) > limit:
 		return current.Max(o.Slower.getMean())
-	case int(o.Faster.Count) >= clusterSize-len(o.Missing)-limit/2 && 2*int(o.Faster.Count) > clusterSize:
+	case unchangedCount <= min(limit/2, cluster.MaxFaults) && 2*int(o.Faster.Count) > clusterSize:
 		return o.Faster.getMean()
 	default:
 		return current
@@ -61,7 +64,7 @@ func (o *Observation) GetNetworkSlowdown(current Slowdown, clusterSize int) Slow
 // Draft returns the successor of base, without an ID.
 func Draft(base *Roster, cluster *model.Cluster, observation *Observation) *Roster {
 	size := cluster.GetSize()
-	draft := &Roster{Digest: base.Digest, Network: observation.GetNetworkSlowdown(base.Network, size)}
+	draft := &Roster{Digest: base.Digest, Network: observation.GetNetworkSlowdown(base.Network, cluster)}
 	draft.Conditions = base.Conditions.Override(observation.Requests).normalize(draft.Network)
 	if len(draft.Conditions) > getEntryLimit(size) {
 		draft.Conditions = draft.Conditions[:getEntryLimit(size)]

@@ -5,7 +5,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 // A roster ID is part of every decided value. It names one list, and states the two timing
 // parameters that a controller needs even before it has the list:
 //
-//	| anchor, or the schedule digest of an initial roster | author:2 | action delay:4 | lookback:4 |
+//	| anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
 const (
 	// UnknownID marks a decision that came from a history or from recovery, which store no rosters.
 	UnknownID model.RosterID = 0
@@ -43,7 +43,13 @@ func (n Name) IsInitial() bool { return n.Author == InitialAuthor }
 // GetMinLookback returns the least Lookback that a later slot than one with this name may decide.
 func (n Name) GetMinLookback() model.Slot { return max(n.ActionDelay, n.Lookback-1) }
 
-// NewInitial returns the roster that lists every controller, under the schedule with digest.
-func NewInitial(digest uint32, actionDelay, lookback model.Slot) *Roster {
-	return &Roster{ID: Name{Anchor: model.Slot(digest), Author: InitialAuthor, ActionDelay: actionDelay, Lookback: max(actionDelay, lookback)}.GetID(), Digest: digest}
+// NewInitial returns the roster that lists every controller, under the schedule with digest and a slowdown of all links.
+func NewInitial(digest uint32, network Slowdown, actionDelay, lookback model.Slot) *Roster {
+	content := model.Slot(network.Delay)<<40 | model.Slot(network.Serialization)<<32 | model.Slot(digest)
+	return Name{Anchor: content, Author: InitialAuthor, ActionDelay: actionDelay, Lookback: max(actionDelay, lookback)}.GetInitial()
+}
+
+// GetInitial returns the roster of an initial name, which states all of it.
+func (n Name) GetInitial() *Roster {
+	return &Roster{ID: n.GetID(), Digest: uint32(n.Anchor), Network: Slowdown{Delay: uint8(n.Anchor >> 40), Serialization: uint8(n.Anchor >> 32)}}
 }

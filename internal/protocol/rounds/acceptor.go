@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -24,8 +25,9 @@ type acceptorSlot struct {
 	// unmatched is the best proposal of the prepared ballot that arrived before a vote.
 	unmatched consensus.Predecessor
 	// vote is the report of the last vote. Its Accepted is 0 without one.
-	vote     consensus.Report
-	isSteady bool
+	vote consensus.Report
+	// isRunning is set if the acceptor has scheduled the slot's rounds.
+	isSteady, isRunning bool
 	// firstBoundAt and lastBoundAt are when the acceptor first and last promised or voted, or 0.
 	firstBoundAt, lastBoundAt time.Duration
 }
@@ -48,9 +50,10 @@ func (s *acceptorSlot) recordBinding(now time.Duration) {
 // StartSlot waits for round 1's proposals. Without the previous decision, round 1's coordinators are not fixed, so the round needs a gather.
 func (a *Acceptor) StartSlot() {
 	slot, timing := a.ctx.Slot, a.ledger.GetTiming()
-	if a.slots.Retain(a.ledger.IsActive); a.log.Acceptor == nil || a.ledger.FindDecided(slot) != nil {
+	if a.slots.Retain(a.ledger.IsActive); a.log.Acceptor == nil || !a.ledger.RunsRounds(slot) {
 		return
 	}
+	a.slots.Get(slot).isRunning = true
 	if a.SetTimer(timerRound, slot, timing.GetRoundStart(slot, 2)); timing.AlwaysGathers {
 		a.SetTimer(timerGather, slot, slot.GetStart()+timing.Collect-timing.Gather)
 	} else if a.findPreparedCoordinators(slot) == nil {
@@ -72,6 +75,8 @@ func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 		return decided.Record.DecidedAt + 2*timing.Spread + 2*timing.RoundTrip
 	case previous.firstBoundAt != 0:
 		return previous.firstBoundAt + attemptTime
+	case !previous.isRunning:
+		return 0
 	default:
 		// The previous slot is held too.
 		return min(a.ctx.Now+timing.RoundTrip, slot.GetStart()+3*(attemptTime-model.SlotDuration/2))
@@ -197,8 +202,9 @@ func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
 	slot, timing := propose.Slot, a.ledger.GetTiming()
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
 	sendIndex := slices.Index(a.ledger.GetRoles(slot).GetAcceptors(), a.ctx.ID)
-	dueAt := slot.GetStart() + timing.Collect + timing.Hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	a.SetTimer(timerUnmatched, slot, max(dueAt+timing.Hop/2, a.ctx.Now+timing.Hop+time.Duration(a.ledger.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
+	hop := timing.Core.GetHop(a.ledger.GetOwnPath())
+	dueAt := slot.GetStart() + timing.Collect + hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
+	a.SetTimer(timerUnmatched, slot, max(dueAt+hop/2, a.ctx.Now+hop+time.Duration(a.ledger.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
 }
 
 // sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.
@@ -211,16 +217,16 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report) {
 	if report.Round == 2 && report.Accepted != 0 && !isSteady {
 		receivers = roles.Heads
 	}
-	derivation := a.ledger.FindDerivation(slot, report.Value)
+	derivation, slowdown := a.ledger.FindDerivation(slot, report.Value), roster.Slowdown{}
 	if report.Accepted == 0 {
-		derivation = a.ledger.FindDerivation(report.Predecessor.Slot, report.Predecessor.Value)
+		derivation, slowdown = a.ledger.FindDerivation(report.Predecessor.Slot, report.Predecessor.Value), a.ledger.GetRoundSlowdown()
 	}
 	for index, id := range receivers {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
 		// needs. If that made it late too, the same collision would repeat in every slot.
 		if slot >= a.ctx.Slot-a.ledger.GetActionDelay() || !a.ledger.IsBusyRoot(id) {
 			report.Index = index
-			a.ctx.Send(id, a.ledger.GetClass(slot), &wire.Report{Slot: slot, Hops: a.ledger.Load(slot).GetNextHops(), Report: report, Derivation: derivation, IsSteady: isSteady})
+			a.ctx.Send(id, a.ledger.GetClass(slot), &wire.Report{Slot: slot, Hops: a.ledger.Load(slot).GetNextHops(), Report: report, Derivation: derivation, Slowdown: slowdown, IsSteady: isSteady})
 		}
 	}
 }

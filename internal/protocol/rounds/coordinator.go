@@ -110,6 +110,9 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	if isCoordinator {
 		c.enterRound(slot, report.Round)
 	}
+	if report.Accepted == 0 && !state.HasReported(from) {
+		state.slowdowns = append(state.slowdowns, report.Slowdown)
+	}
 	state.HandleReport(from, report.Report)
 	if state.lastReport, state.lastReportAt = report, c.ctx.Now; report.Round == 1 {
 		state.firstRoundReportCount++
@@ -172,7 +175,7 @@ func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time
 		return timing.GetRoundStart(slot, state.round) + timing.Gather
 	case state.IsVoteLeading():
 		// A proposal would occupy the link just when the next vote allows the decision.
-		return state.lastReportAt + timing.Hop/2 + 2*timing.Core.SerializationDelay
+		return state.lastReportAt + 2*timing.VoteHop - timing.Hop*3/2 + 2*timing.Core.SerializationDelay
 	default:
 		return 0
 	}

@@ -31,6 +31,8 @@ type selection struct {
 	// draft is the best roster offered for the slot, from the acknowledgement round of draftAnchor.
 	draft       *roster.Roster
 	draftAnchor model.Slot
+	// slowdowns are those that the acceptors of a gathered ballot have measured.
+	slowdowns []roster.Slowdown
 }
 
 // HandleOffer takes a head's offer for an active slot.
@@ -81,7 +83,10 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	if state.offers.content.IsEmpty() && base.Slot == slot-1 && base.Value.Present {
 		isComplete = false
 	}
-	if c.ctx.Now < deadline && !isComplete {
+	if isComplete {
+		deadline = slot.GetStart() + c.ledger.GetTiming().GetDraftEnd()
+	}
+	if c.ctx.Now < deadline {
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
 	}
@@ -95,17 +100,28 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 
 // selectRoster returns the draft, or else the predecessor's roster, or else an initial one. Its lookback covers the predecessor's.
 func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, baseSlot model.Slot, baseID model.RosterID) model.RosterID {
-	base, initial := roster.ParseID(baseID), c.ledger.Topology.Initial
+	base, members := roster.ParseID(baseID), c.ledger.FindRoster(baseID)
 	lookback := base.GetMinLookback() - (slot - 1 - baseSlot)
 	if draft := state.draft; draft != nil && state.round == 1 && draft.GetName().Lookback >= lookback && (base.IsInitial() || state.draftAnchor >= base.Anchor) {
 		return draft.ID
 	}
-	members := c.ledger.FindRoster(baseID)
 	// A list that this coordinator lacks may be one that has only just been voted for.
-	if members != nil && c.ledger.IsNative(members) || members == nil && baseID != roster.UnknownID && c.ledger.FindRoundSource(slot) != nil {
+	if members == nil && baseID != roster.UnknownID && c.ledger.FindRoundSource(slot) != nil {
 		return baseID
 	}
-	return roster.NewInitial(initial.Digest, initial.GetName().ActionDelay, max(lookback, 0)).ID
+	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
+	measured := roster.GetCoarseMedian(state.slowdowns)
+	if members != nil && c.ledger.IsNative(members) && !c.isSlowerThanScheduled(slot, members, measured) {
+		return baseID
+	}
+	initial := &roster.Roster{Network: measured}
+	return roster.NewInitial(c.ledger.Topology.Initial.Digest, measured, c.ledger.Topology.GetTree(slot, initial).Timing.ActionDelay, max(lookback, 0)).ID
+}
+
+// isSlowerThanScheduled reports whether a slowdown of all links makes the rounds much longer than members has them.
+func (c *Coordinator) isSlowerThanScheduled(slot model.Slot, members *roster.Roster, measured roster.Slowdown) bool {
+	return measured.Exceeds(members.Network) &&
+		c.ledger.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.Round > c.ledger.Topology.GetTree(slot, members).Timing.Round*3/2
 }
 
 // isSteady reports whether value changes neither the output nor the roster, and nobody is suspect.

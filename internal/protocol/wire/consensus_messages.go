@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
@@ -108,6 +109,8 @@ type Report struct {
 	consensus.Report
 	// Derivation is that of the vote's value or, without a vote, of the predecessor's.
 	Derivation *Derivation
+	// Slowdown is what an acceptor without a vote has measured of its own link and of the committee.
+	Slowdown roster.Slowdown
 	// IsSteady repeats that of the proposal.
 	IsSteady bool
 }
@@ -120,7 +123,9 @@ func (m *Report) code(c *coder) {
 	if !isFirstVote {
 		hasPredecessor := m.Predecessor.Slot != 0 && m.Accepted == 0
 		isDecided := m.Predecessor.Ballot == consensus.DecidedBallot
-		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed)
+		hasSlowdown := m.Slowdown != roster.Slowdown{}
+		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown)
+		codeOptional(hasSlowdown, &m.Slowdown, c.codeSlowdown)
 		c.codeRound(&m.Round)
 		c.codeBallot(&m.Accepted)
 		if hasPredecessor {

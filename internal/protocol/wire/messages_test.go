@@ -34,7 +34,7 @@ func listExamples() []Message {
 	value := model.Value{Proposal: proposal, Roster: newRosterID(3, 2, 1, 1), Output: model.OutputState{Present: true, Kilowatts: 750_000}}
 	heldValue := model.Value{Roster: newRosterID(9000, 0, 2, 3), Output: model.OutputState{Present: true, Kilowatts: 60_000, Encoded: "\x01\x02\x03"}}
 	derivedValue, derivation := model.Value{Roster: value.Roster}, &Derivation{Offer: shedding.NewOffer(proposal), Checksum: MaxChecksum}
-	initialID := roster.NewInitial(math.MaxUint32, 1, roster.MaxActionDelay).ID
+	initialID := roster.NewInitial(math.MaxUint32, roster.Slowdown{}, 1, roster.MaxActionDelay).ID
 	counts := model.Counts{Datagrams: 4550, Bytes: 280_000, Calls: 2700, Rounds: 2, Hops: 8}
 	recoveryBallot := consensus.GetRecoveryBallot(testSlot, 7)
 	runs := []consensus.Run{{Count: 1, Accepted: 3, Value: heldValue}, {Count: consensus.MaxRecoverySlots - 1}}
