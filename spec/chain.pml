@@ -5,22 +5,21 @@
  *
  * Ballot 0 is prepared: it needs the previous slot's decision, and takes that as its base.
  * The next GATHERED_BALLOTS take the newest earlier vote or decision that a quorum of promises
- * reports. In CLOSED_SLOTS, a last ballot is background recovery, which proposes no new state.
+ * reports. In RECOVERED_SLOTS, a last ballot is background recovery, which proposes no new state.
  * A ballot has one value and a slot one decision, which consensus.pml establishes.
  *
  * Only a promise for a later slot makes a vote late here. The engine flags more votes, which
  * only removes outputs. A promise whose reply is lost does the same, so it has no step.
  *
- * Parameters: SLOTS, GATHERED_BALLOTS, CLOSED_SLOTS (a mask), LOST_DISKS (0 or 1; not with CLOSED_SLOTS).
+ * Parameters: ACCEPTORS, MAX_FAULTS, SLOTS, GATHERED_BALLOTS, RECOVERED_SLOTS (a mask), LOST_DISKS (not with RECOVERED_SLOTS).
  * Each BROKEN_ macro removes one rule.
  */
-#define ACCEPTORS 3
-#if CLOSED_SLOTS
+#if RECOVERED_SLOTS
 #define BALLOTS (GATHERED_BALLOTS + 2)
 #else
 #define BALLOTS (GATHERED_BALLOTS + 1)
 #endif
-#define IS_CLOSING (ballot > GATHERED_BALLOTS)
+#define IS_RECOVERY (ballot > GATHERED_BALLOTS)
 
 /* A round is a (slot, ballot) pair, ordered by slot, then ballot. A slot's decision follows its ballots. Round 0 is "none". */
 #define ROUND(slot, ballot) (1 + (slot) * (BALLOTS + 1) + (ballot))
@@ -35,16 +34,15 @@
 /* Fields of an acceptor. */
 #define FIRST_TIMELY_SLOT 0 /* votes for earlier slots are late */
 #define FIRST_USABLE_SLOT 1 /* the restart floor */
-#define RECOVERED_ROUND 2   /* what the read after a restart returned */
-#define PROMISED(slot) (3 + 2 * (slot))
-#define VOTED_ROUND(slot) (4 + 2 * (slot))
-#define FIELDS (3 + 2 * SLOTS)
+#define PROMISED(slot) (2 + 2 * (slot))
+#define VOTED_ROUND(slot) (3 + 2 * (slot))
+#define FIELDS (2 + 2 * SLOTS)
 
 #include "committee.h"
 
 byte value_of[ROUNDS];
 int ancestors[ROUNDS]; /* by value: mask of values */
-byte promise_count[ROUNDS], highest_vote[ROUNDS], newest_earlier[ROUNDS]; /* 0 once the round has a value */
+byte promise_count[ROUNDS], uninformed_count[ROUNDS], highest_vote[ROUNDS], newest_earlier[ROUNDS]; /* 0 once the round has a value */
 byte vote_count[ROUNDS], timely_vote_count[ROUNDS];
 byte slots_with_output; /* mask */
 byte lost_disk_count;
@@ -77,6 +75,13 @@ hidden byte slot_index, other;
 #define IS_REPORTABLE(round) HAS_STATE(round)
 #endif
 
+/* A promise is uninformed if what it reports is older than the acceptor's floor. */
+#ifdef BROKEN_UNINFORMED_PROMISE_COUNTS
+#define IS_UNINFORMED false
+#else
+#define IS_UNINFORMED (FIELD(acceptor, FIRST_USABLE_SLOT) > 0 && report < ROUND(FIELD(acceptor, FIRST_USABLE_SLOT) - 1, 0))
+#endif
+
 /* Raises result to the newest vote with a state that reporter has for a slot below limit. */
 inline find_newest_vote(result, reporter, limit) {
 	for (slot_index : 0 .. limit - 1) {
@@ -92,16 +97,16 @@ inline propose_new_state(base_round) {
 
 inline propose_after_gather() {
 	if
-#ifdef BROKEN_CLOSING_DROPS_STATE
-	:: IS_CLOSING -> value_of[round] = STATELESS
-	:: !IS_CLOSING && highest_vote[round] != 0 -> value_of[round] = value_of[highest_vote[round]]
+#ifdef BROKEN_RECOVERY_DROPS_STATE
+	:: IS_RECOVERY -> value_of[round] = STATELESS
+	:: !IS_RECOVERY && highest_vote[round] != 0 -> value_of[round] = value_of[highest_vote[round]]
 #else
-	:: IS_CLOSING && highest_vote[round] == 0 -> value_of[round] = STATELESS
+	:: IS_RECOVERY && highest_vote[round] == 0 -> value_of[round] = STATELESS
 	:: highest_vote[round] != 0 -> value_of[round] = value_of[highest_vote[round]]
 #endif
 	:: else -> propose_new_state(newest_earlier[round])
 	fi;
-	promise_count[round] = 0; highest_vote[round] = 0; newest_earlier[round] = 0
+	promise_count[round] = 0; uninformed_count[round] = 0; highest_vote[round] = 0; newest_earlier[round] = 0
 }
 
 /* report holds an earlier decision that the acceptor has learned, or 0. */
@@ -109,9 +114,8 @@ inline send_promise() {
 	FIELD(acceptor, PROMISED(slot)) = ballot;
 	highest_vote[round] = MAX(highest_vote[round], FIELD(acceptor, VOTED_ROUND(slot)));
 	if
-	:: !IS_CLOSING ->
+	:: !IS_RECOVERY ->
 		FIELD(acceptor, FIRST_TIMELY_SLOT) = MAX(FIELD(acceptor, FIRST_TIMELY_SLOT), slot);
-		report = MAX(report, FIELD(acceptor, RECOVERED_ROUND));
 #if defined(BROKEN_ONLY_NEWEST_VOTE_KEPT)
 		find_newest_vote(report, acceptor, SLOTS);
 		report = (report < ROUND(slot, 0) -> report : 0);
@@ -120,13 +124,14 @@ inline send_promise() {
 #elif !defined(BROKEN_ONLY_DECISIONS_REPORTED)
 		find_newest_vote(report, acceptor, slot);
 #endif
+		uninformed_count[round] = MIN(uninformed_count[round] + IS_UNINFORMED, SLACK);
 		newest_earlier[round] = (IS_NEWER(report, newest_earlier[round]) -> report : newest_earlier[round])
 	:: else
 	fi;
 	newest_earlier[round] = (highest_vote[round] == 0 -> newest_earlier[round] : 0);
 	promise_count[round]++;
 	if
-	:: promise_count[round] == QUORUM -> propose_after_gather()
+	:: promise_count[round] >= QUORUM + (highest_vote[round] == 0 -> uninformed_count[round] : 0) -> propose_after_gather()
 	:: else
 	fi
 }
@@ -144,7 +149,7 @@ inline send_vote() {
 	FIELD(acceptor, PROMISED(slot)) = ballot;
 	FIELD(acceptor, VOTED_ROUND(slot)) = round;
 	vote_count[round] = MIN(vote_count[round] + 1, QUORUM);
-	timely_vote_count[round] = MIN(timely_vote_count[round] + (IS_TIMELY && !IS_CLOSING), QUORUM);
+	timely_vote_count[round] = MIN(timely_vote_count[round] + (IS_TIMELY && !IS_RECOVERY), QUORUM);
 	if
 	:: vote_count[round] == QUORUM && value_of[DECISION(slot)] == 0 -> value_of[DECISION(slot)] = value_of[round]
 	:: else
@@ -156,10 +161,7 @@ inline send_vote() {
 	discard_unused_counts()
 }
 
-/*
- * The acceptor restarts with an empty disk. Its floor covers every slot in which it has acted, which horizon.pml
- * establishes. It then reads the others' newest votes up to the floor, and their later votes for those slots are late.
- */
+/* The acceptor restarts with an empty disk. Its floor covers every slot in which it has acted, which horizon.pml establishes. */
 inline restart_with_empty_disk() {
 	lost_disk_count++;
 	for (slot_index : 0 .. SLOTS - 1) {
@@ -167,16 +169,7 @@ inline restart_with_empty_disk() {
 		FIELD(acceptor, PROMISED(slot_index)) = 0;
 		FIELD(acceptor, VOTED_ROUND(slot_index)) = 0
 	}
-	FIELD(acceptor, FIRST_USABLE_SLOT) = report;
-	for (other : 0 .. ACCEPTORS - 1) {
-#ifndef BROKEN_NO_VOTE_READ_AFTER_RESTART
-		find_newest_vote(FIELD(acceptor, RECOVERED_ROUND), other, report);
-#endif
-#ifndef BROKEN_VOTE_READ_MAKES_NO_VOTE_LATE
-		FIELD(other, FIRST_TIMELY_SLOT) = MAX(FIELD(other, FIRST_TIMELY_SLOT), report);
-#endif
-	}
-	skip
+	FIELD(acceptor, FIRST_USABLE_SLOT) = MAX(FIELD(acceptor, FIRST_USABLE_SLOT), report)
 }
 
 inline check_inheritance() {
@@ -201,7 +194,7 @@ inline check_inheritance() {
 #endif
 
 #define MAY_REPLY (slot >= FIELD(acceptor, FIRST_USABLE_SLOT) && ballot >= FIELD(acceptor, PROMISED(slot)))
-#define MAY_PROMISE (MAY_REPLY && ballot > FIELD(acceptor, PROMISED(slot)) && value_of[round] == 0 && (!IS_CLOSING || HAS(CLOSED_SLOTS, slot)))
+#define MAY_PROMISE (MAY_REPLY && ballot > FIELD(acceptor, PROMISED(slot)) && value_of[round] == 0 && (!IS_RECOVERY || HAS(RECOVERED_SLOTS, slot)))
 #define MAY_VOTE (MAY_REPLY && HAS_VOTES && value_of[round] != 0 && FIELD(acceptor, VOTED_ROUND(slot)) < round)
 #define MAY_PREPARE (ballot == 0 && value_of[round] == 0)
 

@@ -1,30 +1,32 @@
 /*
- * Consensus on one slot: multicoordinated ballots, restarts, and background closing.
+ * Consensus on one slot: multicoordinated ballots, restarts, and background recovery.
  * Property: all ballots that reach a quorum of votes have the same value.
  *
- * Ballot 0 has no gather. Ballots 1..ROUND_BALLOTS-1 are gathered by two rival
- * coordinator sets. The CLOSING_BALLOTS above them have a single leader each.
+ * Ballot 0 has no gather. Ballots 1..ROUND_BALLOTS-1 are gathered, and each report follows one of two
+ * schedules. Both give index 0 to one controller, and the other indexes to different ones.
+ * The RECOVERY_BALLOTS above them have a single leader each.
  *
  * A sent message stays in the global state, where any later step may read it. That
  * covers loss, duplication, reordering and timeouts. A restart puts the slot at or
  * below the controller's floor, which horizon.pml establishes.
  *
- * Parameters: ACCEPTORS, MAX_FAULTS, ROUND_BALLOTS, CLOSING_BALLOTS, LOST_DISKS,
- * FIRST_COORDINATORS. Each BROKEN_ macro removes one rule.
+ * Parameters: ACCEPTORS, MAX_FAULTS, ROUND_BALLOTS, RECOVERY_BALLOTS, LOST_DISKS,
+ * FIRST_COORDINATORS. With WITNESSES, more than t controllers outside the committee store a value that
+ * the rounds choose. With RIVAL_FIRST_SETS, ballot 0 has two sets of coordinators. Each BROKEN_ macro removes one rule.
  */
 #ifndef FIRST_COORDINATORS
 #define FIRST_COORDINATORS 3
 #endif
 
-#define BALLOTS (ROUND_BALLOTS + CLOSING_BALLOTS)
-#define IS_CLOSING (ballot >= ROUND_BALLOTS)
-#define COORDINATORS (IS_CLOSING -> 1 : (ballot == 0 -> FIRST_COORDINATORS : 3))
+#define BALLOTS (ROUND_BALLOTS + RECOVERY_BALLOTS)
+#define IS_RECOVERY (ballot >= ROUND_BALLOTS)
+#define COORDINATORS (IS_RECOVERY -> 1 : (ballot == 0 -> FIRST_COORDINATORS : 3))
 
 /* A vote encodes (ballot, value), ordered by ballot. Vote 0 is "none". */
 #define VOTE(ballot, value) (2 * (ballot) + 2 + (value))
 #define VOTE_COUNT (2 * BALLOTS + 2)
 
-/* A report encodes the last vote and a tag: the named set in a round, the restarted flag in closing. */
+/* A report encodes the last vote and a tag: the schedule in a round, the restarted flag in recovery. */
 #define ENCODE_REPORT(vote, tag) (2 * (vote) + 2 + (tag))
 #define REPORTED_VOTE(report) ((report) / 2 - 1)
 #define REPORTED_TAG(report) ((report) % 2)
@@ -34,19 +36,37 @@
 #define LAST_VOTE 1
 #define RESTARTED 2
 #define SENT_VOTES 3              /* mask of votes */
-#define SENT_FLAGGED_VOTES 4      /* closing votes first sent after a restart */
+#define SENT_FLAGGED_VOTES 4      /* recovery votes first sent after a restart */
 #define SENT_REPORT(ballot) (4 + (ballot)) /* 0 if none; ballot 0 has none */
 #define FIELDS (4 + BALLOTS)
 
 #include "committee.h"
 
 byte proposal_count[VOTE_COUNT];  /* coordinators that proposed (ballot, value) */
-byte proposer_count[2 * BALLOTS]; /* members of (ballot, set) that have proposed */
+byte proposer_count[3 * BALLOTS]; /* members of (ballot, set) that have proposed */
+short sent_votes;                 /* mask of the votes of all acceptors */
 byte decided_values;              /* mask */
 bool any_proposal, coordinator_restarted;
 
 /* Step arguments and temporaries. They are 0 between steps. */
 byte acceptor, ballot, set, value, vote, old_promise, reply_count, restarted_count;
+
+/* Sets 0 and 1 hold the coordinators that only one schedule names. */
+#define SHARED_SET 2
+#define SET_SIZE (set == SHARED_SET -> 1 : COORDINATORS - HAS_RIVAL_SET)
+
+#if defined(WITNESSES) && !defined(BROKEN_WITNESSES_NOT_ASKED)
+#define HAS_WITNESSES (restarted_count <= MAX_FAULTS || decided_values == 0)
+#else
+#define HAS_WITNESSES true
+#endif
+
+/* Beyond t lost disks, witnesses protect only a value that was chosen before they were asked. */
+#ifdef WITNESSES
+#define IS_PROTECTED (IS_RECOVERY || proposer_count[3 * ROUND_BALLOTS] == 0)
+#else
+#define IS_PROTECTED true
+#endif
 
 #define RAISED_QUORUM (QUORUM + MIN(restarted_count, MAX_FAULTS))
 
@@ -64,20 +84,22 @@ byte acceptor, ballot, set, value, vote, old_promise, reply_count, restarted_cou
 
 #ifdef BROKEN_ONE_OF_THREE
 #define REQUIRED_PROPOSALS 1
+#elif defined(BROKEN_TWO_OF_FIVE)
+#define REQUIRED_PROPOSALS 2
 #else
 #define REQUIRED_PROPOSALS (COORDINATORS / 2 + 1)
 #endif
 
-#ifdef BROKEN_NO_SET_NAMING
+#ifdef BROKEN_INDEX_WITHOUT_QUORUM
 #define NAMES_SET(report) true
 #else
-#define NAMES_SET(report) (IS_CLOSING || REPORTED_TAG(report) == set)
+#define NAMES_SET(report) (IS_RECOVERY || set == SHARED_SET || REPORTED_TAG(report) == set)
 #endif
 
-#ifdef BROKEN_RIVAL_FIRST_SETS
-#define HAS_RIVAL_SET (!IS_CLOSING)
+#ifdef RIVAL_FIRST_SETS
+#define HAS_RIVAL_SET (!IS_RECOVERY)
 #else
-#define HAS_RIVAL_SET (!IS_CLOSING && ballot > 0)
+#define HAS_RIVAL_SET (!IS_RECOVERY && ballot > 0)
 #endif
 
 #ifdef BROKEN_IGNORED_PROMISE
@@ -95,15 +117,15 @@ byte acceptor, ballot, set, value, vote, old_promise, reply_count, restarted_cou
 #ifdef BROKEN_NO_ACCEPTOR_FLOOR
 #define REPLIES_AFTER_RESTART true
 #else
-#define REPLIES_AFTER_RESTART IS_CLOSING
+#define REPLIES_AFTER_RESTART IS_RECOVERY
 #endif
 #define MAY_REPLY (REPLIES_AFTER_RESTART || !FIELD(acceptor, RESTARTED))
 
 /* A correct coordinator never proposes again in a ballot, so its restart needs no step. */
 #if defined(BROKEN_NO_COORDINATOR_FLOOR)
-#define FORGETS_PROPOSAL (!IS_CLOSING)
-#elif defined(BROKEN_REUSED_CLOSING_BALLOT)
-#define FORGETS_PROPOSAL IS_CLOSING
+#define FORGETS_PROPOSAL (!IS_RECOVERY)
+#elif defined(BROKEN_REUSED_RECOVERY_BALLOT)
+#define FORGETS_PROPOSAL IS_RECOVERY
 #else
 #define FORGETS_PROPOSAL false
 #endif
@@ -115,10 +137,10 @@ inline select_set() {
 	fi
 }
 
-/* A second report replaces the first. That loses no behavior: a closing leader reads only one of them. */
+/* A second report replaces the first. That loses no behavior: a recovery leader reads only one of them. */
 inline send_report() {
 	FIELD(acceptor, PROMISED) = ballot;
-	FIELD(acceptor, SENT_REPORT(ballot)) = ENCODE_REPORT(FIELD(acceptor, LAST_VOTE), (IS_CLOSING -> FIELD(acceptor, RESTARTED) : set))
+	FIELD(acceptor, SENT_REPORT(ballot)) = ENCODE_REPORT(FIELD(acceptor, LAST_VOTE), (IS_RECOVERY -> FIELD(acceptor, RESTARTED) : set))
 }
 
 /* Receives any subset of the reports, and sets vote to the highest one in them. */
@@ -129,7 +151,7 @@ inline gather_reports() {
 		:: ballot > 0 && FIELD(acceptor, SENT_REPORT(ballot)) != 0 && NAMES_SET(FIELD(acceptor, SENT_REPORT(ballot))) ->
 			d_step {
 				reply_count++;
-				restarted_count = restarted_count + (IS_CLOSING -> REPORTED_TAG(FIELD(acceptor, SENT_REPORT(ballot))) : 0);
+				restarted_count = restarted_count + (IS_RECOVERY -> REPORTED_TAG(FIELD(acceptor, SENT_REPORT(ballot))) : 0);
 				vote = MAX(vote, REPORTED_VOTE(FIELD(acceptor, SENT_REPORT(ballot))))
 			}
 		fi
@@ -144,11 +166,23 @@ inline send_proposal() {
 	:: VALUE_IS_FREE && any_proposal -> value = 1
 	fi;
 	any_proposal = true;
-	proposer_count[2 * ballot + set]++;
+	proposer_count[3 * ballot + set]++;
 	proposal_count[VOTE(ballot, value)]++
 }
 
-#define HAS_PROPOSALS(value) (proposal_count[VOTE(ballot, value)] >= REQUIRED_PROPOSALS)
+#ifdef BROKEN_ENDORSED_IN_LATER_BALLOT
+#define IS_ENDORSED(value) HAS(sent_votes, VOTE(0, value))
+#else
+#define IS_ENDORSED(value) (ballot == 0 && HAS(sent_votes, VOTE(0, value)))
+#endif
+
+#ifdef BROKEN_VOTES_GROUPED_BY_BALLOT
+#define HAS_SENT(row, vote) (HAS(FIELD(row, SENT_VOTES), vote) || HAS(FIELD(row, SENT_VOTES), (vote) ^ 1))
+#else
+#define HAS_SENT(row, vote) HAS(FIELD(row, SENT_VOTES), vote)
+#endif
+
+#define HAS_PROPOSALS(value) (proposal_count[VOTE(ballot, value)] >= REQUIRED_PROPOSALS || IS_ENDORSED(value))
 #define MAY_VOTE(value) (MAY_REPLY && KEEPS_PROMISE && FIELD(acceptor, LAST_VOTE) < VOTE(ballot, 0) && HAS_PROPOSALS(value))
 
 inline send_vote(voted_value) {
@@ -157,14 +191,15 @@ inline send_vote(voted_value) {
 		FIELD(acceptor, PROMISED) = MAX(FIELD(acceptor, PROMISED), ballot);
 		FIELD(acceptor, LAST_VOTE) = vote;
 		if
-		:: IS_CLOSING && FIELD(acceptor, RESTARTED) && !HAS(FIELD(acceptor, SENT_VOTES), vote) ->
+		:: IS_RECOVERY && FIELD(acceptor, RESTARTED) && !HAS(FIELD(acceptor, SENT_VOTES), vote) ->
 			SET_BIT(FIELD(acceptor, SENT_FLAGGED_VOTES), vote)
 		:: else
 		fi;
 		SET_BIT(FIELD(acceptor, SENT_VOTES), vote);
-		count_acceptors(reply_count, HAS(FIELD(row, SENT_VOTES), vote));
+		SET_BIT(sent_votes, vote);
+		count_acceptors(reply_count, HAS_SENT(row, vote));
 		count_acceptors(restarted_count, HAS(FIELD(row, SENT_FLAGGED_VOTES), vote));
-		decided_values = decided_values | (reply_count >= VOTE_QUORUM -> BIT(voted_value) : 0);
+		decided_values = decided_values | (reply_count >= VOTE_QUORUM && IS_PROTECTED -> BIT(voted_value) : 0);
 		assert(decided_values != 3)
 	}
 }
@@ -172,6 +207,10 @@ inline send_vote(voted_value) {
 inline send_reply() {
 	if
 	:: MAY_REPLY && ballot > FIELD(acceptor, PROMISED) -> select_set(); send_report()
+#ifdef BROKEN_BINDING_REPEATED_VOTE
+	/* The repeat of a vote only lets further controllers count it, which send_vote covers. Here it passes for a promise. */
+	:: ballot == 2 && FIELD(acceptor, LAST_VOTE) / 2 == 1 -> FIELD(acceptor, SENT_REPORT(ballot)) = ENCODE_REPORT(FIELD(acceptor, LAST_VOTE), 0)
+#endif
 	:: MAY_VOTE(0) -> send_vote(0)
 	:: MAY_VOTE(1) -> send_vote(1)
 	fi
@@ -197,10 +236,10 @@ inline restart_and_reply() {
 	fi
 }
 
-/* Merges states that differ only in reports to a closing leader that has already proposed. */
+/* Merges states that differ only in reports to a recovery leader that has already proposed. */
 inline discard_unreadable_reports() {
 	if
-	:: IS_CLOSING && proposer_count[2 * ballot] > 0 && !FORGETS_PROPOSAL ->
+	:: IS_RECOVERY && proposer_count[3 * ballot] > 0 && !FORGETS_PROPOSAL ->
 		for (row : 0 .. ACCEPTORS - 1) {
 			FIELD(row, SENT_REPORT(ballot)) = 0
 		}
@@ -219,17 +258,20 @@ active proctype run_slot() {
 			:: REPLIES_AFTER_RESTART -> restart_and_reply()
 			:: else
 			fi
-		:: select_set();
+		:: if
+			:: select_set()
+			:: HAS_RIVAL_SET -> set = SHARED_SET
+			fi;
 			if
-			:: proposer_count[2 * ballot + set] < COORDINATORS ->
+			:: proposer_count[3 * ballot + set] < SET_SIZE ->
 				gather_reports();
 				if
-				:: ballot == 0 || reply_count >= PROMISE_QUORUM -> send_proposal()
+				:: ballot == 0 || (reply_count >= PROMISE_QUORUM && HAS_WITNESSES) -> send_proposal()
 				:: else
 				fi
-			:: FORGETS_PROPOSAL && !coordinator_restarted && proposer_count[2 * ballot + set] > 0 ->
+			:: FORGETS_PROPOSAL && !coordinator_restarted && proposer_count[3 * ballot + set] > 0 ->
 				coordinator_restarted = true;
-				proposer_count[2 * ballot + set]--
+				proposer_count[3 * ballot + set]--
 			:: else
 			fi
 		fi;

@@ -11,6 +11,7 @@
  *
  * Parameters: ACCEPTORS, MAX_FAULTS, RESTARTS, LOST_DISKS. Without CLOCK_GUARD the clocks
  * contribute nothing. With it, the committee's clock reaches S once and never goes back.
+ * With FAULTS_WITHOUT_RESTART, a write can fail, and a controller's time can go back to slots that it has forgotten.
  * Each BROKEN_ macro removes one rule.
  */
 
@@ -22,7 +23,8 @@
 #define ACTED 4            /* one of the three constants below */
 #define ANSWERED 5         /* mask of the reads in progress that it answered with a horizon below S */
 #define ANSWERED_RECOVERING 6 /* the subset answered during its own read */
-#define FIELDS 7
+#define WRITTEN 7          /* the horizon in memory is at least S */
+#define FIELDS 8
 
 #define NEVER 0
 #define SINCE_START 1
@@ -63,9 +65,12 @@ byte controller, acceptor, reporter_count, reply_count, recovering_count;
 #endif
 
 inline report_horizon() {
-#ifndef BROKEN_REPORT_BEFORE_SYNC
+#if defined(BROKEN_NO_REWRITE_AFTER_FAILURE)
+	OWN(STORED) = !OWN(WRITTEN);
+#elif !defined(BROKEN_REPORT_BEFORE_SYNC)
 	OWN(STORED) = true;
 #endif
+	OWN(WRITTEN) = true;
 	OWN(REPORTED) = true
 }
 
@@ -73,6 +78,14 @@ inline act_in_slot() {
 	assert(OWN(ACTED) != BEFORE_START);
 	OWN(ACTED) = SINCE_START;
 	any_acted = true
+}
+
+/* Guard.ExcludeThrough covers S only if the controller's horizon does, as it must once the controller has acted. */
+inline forget_slot() {
+	OWN(ACTED) = BEFORE_START;
+#ifndef BROKEN_FORGOTTEN_SLOT_NOT_EXCLUDED
+	OWN(FLOOR_COVERS) = true
+#endif
 }
 
 inline discard_replies() {
@@ -94,7 +107,8 @@ inline restart_controller() {
 	if
 	:: skip
 	:: OWN(STORED) && lost_disk_count < LOST_DISKS -> lost_disk_count++; OWN(STORED) = false
-	fi
+	fi;
+	OWN(WRITTEN) = OWN(STORED)
 }
 
 /* A recovering acceptor answers from its disk too, and the reader's own disk is one reply. */
@@ -103,7 +117,7 @@ inline read_horizon() {
 	skip;
 	d_step {
 		if
-		:: FIELD(acceptor, STORED) -> OWN(FLOOR_COVERS) = true; discard_replies() /* they cannot lower the maximum */
+		:: FIELD(acceptor, WRITTEN) -> OWN(FLOOR_COVERS) = true; discard_replies() /* they cannot lower the maximum */
 		:: else ->
 			SET_BIT(FIELD(acceptor, ANSWERED), OWN(READ));
 #ifdef BROKEN_QUORUM_RAISED_BY_RECOVERING
@@ -139,6 +153,10 @@ active proctype run_cluster() {
 		:: restart_count < RESTARTS -> restart_controller()
 		:: OWN(READ) && !OWN(FLOOR_COVERS) -> read_horizon()
 		:: OWN(READ) && (OWN(FLOOR_COVERS) || reply_count >= READ_QUORUM) -> set_floor()
+#ifdef FAULTS_WITHOUT_RESTART
+		:: controller < ACCEPTORS && !OWN(WRITTEN) -> OWN(WRITTEN) = true
+		:: OWN(ACTED) == SINCE_START -> forget_slot()
+#endif
 #ifdef CLOCK_GUARD
 		:: clock_reached_slot = true
 #endif

@@ -1,133 +1,228 @@
 /*
- * Leases and certificates, for one slot's knowledge level and one arbitrary controller,
- * the subject.
- * Property: whenever any controller uses a certificate, the subject either holds the
- * certified level or is not live by any reading of its clock.
+ * Leases and certificates, for one knowledge level, one certificate and one arbitrary controller, the holder.
+ * Property: whenever any controller uses the certificate, the holder either has the level or is not live.
  *
- * Time advances in ticks. Each reading of a verified clock differs from true time by up
- * to CLOCK_ERROR, independently, which covers drift and small steps. Each decided roster
- * lists the subject or not, arbitrarily, so an old roster can be decided again. A slot is
- * decided no earlier than 2*CLOCK_ERROR before its start, and messages take any time.
- * The rules are those of knowledge.LeaseRules.
+ * Each slot's roster lists the holder or not, and has any action delay up to MAX_DELAY. Its lookback is
+ * the least that rounds.selectRoster permits; a larger one only removes behaviors. One slot may be late,
+ * and the next may then skip it as a base. chain.pml establishes that no slot skips a timely one.
+ * Messages take any time. The other rules are those of the packages lease and certification.
  *
- * Parameters: SLOTS, CHAIN, and in ticks SLOT_TICKS, LEASE_TICKS, CLOCK_ERROR.
- * Each BROKEN_ macro removes one rule.
+ * now is the committee's time, in ticks. A controller's frame gives it bounds Low <= now <= High, each
+ * up to its own uncertainty away. Every test is monotonic in a bound, so it takes the least safe reading.
+ *
+ * Parameters: SLOTS, MAX_DELAY, and RESTARTS (0 or 1). With FRAME_SKEW, the holder's frame lags the
+ * user's by that many ticks, which the protocol assumes not to happen. Each BROKEN_ macro removes one rule.
  */
 #include "bits.h"
 
-#define START(slot) ((slot) * SLOT_TICKS)
-
-#ifdef BROKEN_NO_CLOCK_MARGIN
-#define MARGIN 0
-#else
-#define MARGIN (2 * CLOCK_ERROR)
+#ifndef FRAME_SKEW
+#define FRAME_SKEW 0
 #endif
 
-short now = START(CHAIN);
-short listed; /* mask of slots whose decided roster lists the subject */
+#define SLOT_TICKS 4
+#define VOTE_LEAD 2
+#define HOLDER_UNCERTAINTY 2
+#define USER_UNCERTAINTY 1
+#define START(slot) (((slot) + 1) * SLOT_TICKS)
 
-/* The subject. */
-bool has_level, clock_verified = true;
-byte first_lease_slot;
-short acknowledged; /* mask of anchors in whose wave it acknowledged the level */
+byte listed; /* mask of the slots whose rosters list the holder */
+byte delay[SLOTS], lookback[SLOTS];
+byte late_slot, anchor, now;
 
-/* Step arguments. They are 0 between steps. */
-byte anchor, slot;
-short reading, maturity;
+/* The holder. first_slot is the first one that was decided after its start. */
+bool has_level, has_acknowledged, has_restarted;
+byte first_slot;
 
-inline read_clock() {
-	reading = now - CLOCK_ERROR;
+/* Step arguments and temporaries. They are 0 between steps. */
+byte slot, base, not_before;
+hidden byte first, granting;
+
+#if defined(BROKEN_LEASE_END_BY_LOW_BOUND)
+#define HOLDER_HIGH (now - HOLDER_UNCERTAINTY)
+#elif defined(BROKEN_ONE_UNCERTAINTY_FOR_ALL_LINKS)
+#define HOLDER_HIGH (now - HOLDER_UNCERTAINTY + USER_UNCERTAINTY)
+#else
+#define HOLDER_HIGH (now - FRAME_SKEW)
+#endif
+
+#ifdef BROKEN_LEASE_START_BY_HIGH_BOUND
+#define HOLDER_LOW (now + HOLDER_UNCERTAINTY)
+#else
+#define HOLDER_LOW now
+#endif
+
+#ifdef BROKEN_NOT_BEFORE_BY_HIGH_BOUND
+#define USER_LOW (now + USER_UNCERTAINTY)
+#else
+#define USER_LOW now
+#endif
+
+#ifdef BROKEN_EXPIRY_BY_LOW_BOUND
+#define USER_HIGH (now - USER_UNCERTAINTY)
+#else
+#define USER_HIGH now
+#endif
+
+/* Slower links have both a longer action delay and a wider margin. */
+#define MARGIN(slot) delay[slot]
+#define LEASE_END(slot, margin) (START((slot) + delay[slot] + 1) - (margin))
+#define LOOKBACK_END(slot) START((slot) + lookback[slot])
+
+#ifdef BROKEN_MARGIN_OF_LATER_ROSTER
+#define ASSUMED_LEASE_END(later) LEASE_END((later) - 1, MARGIN(later))
+#else
+#define ASSUMED_LEASE_END(later) LEASE_END((later) - 1, MARGIN((later) - 1))
+#endif
+
+#ifdef BROKEN_LATE_EXPIRY
+#define EXPIRY START(anchor + delay[anchor] + 3)
+#else
+#define EXPIRY START(anchor + delay[anchor] + 2)
+#endif
+
+#ifdef BROKEN_EARLY_LEASE_START
+#define LEASE_START(slot) LOOKBACK_END(slot)
+#else
+#define LEASE_START(slot) (LOOKBACK_END(slot) + SLOT_TICKS)
+#endif
+
+#if defined(BROKEN_LOOKBACK_OF_OWN_DELAY)
+#define MIN_LOOKBACK 0
+#elif defined(BROKEN_LOOKBACK_OF_BASE_DELAY)
+#define MIN_LOOKBACK delay[base]
+#else
+#define MIN_LOOKBACK MAX(delay[base], lookback[base] - 1)
+#endif
+
+#ifdef BROKEN_LOOKBACK_FALLS_TWICE_IN_GAP
+#define GAP (2 * (slot - 1 - base))
+#else
+#define GAP (slot - 1 - base)
+#endif
+
+#ifdef BROKEN_LEASE_FROM_LATE_SLOT
+#define MAY_GRANT(slot) true
+#else
+#define MAY_GRANT(slot) ((slot) != late_slot)
+#endif
+
+#ifdef BROKEN_LATE_ANCHOR
+#define MAY_CERTIFY true
+#else
+#define MAY_CERTIFY (anchor != late_slot)
+#endif
+
+#ifdef BROKEN_GAP_IN_LISTINGS
+#define BREAKS_RUN(slot) ((slot) < first_slot)
+#else
+#define BREAKS_RUN(slot) ((slot) < first_slot || !HAS(listed, slot))
+#endif
+
+#if defined(BROKEN_LISTINGS_FROM_BEFORE_START)
+#define FIRST_SLOT 0
+#elif defined(BROKEN_START_SLOT_WITHOUT_VOTE_LEAD)
+#define FIRST_SLOT (HOLDER_HIGH / SLOT_TICKS)
+#else
+#define FIRST_SLOT ((HOLDER_HIGH + VOTE_LEAD) / SLOT_TICKS)
+#endif
+
+#ifdef BROKEN_EARLY_DECISION
+#define IS_DECIDED(slot) true
+#else
+#define IS_DECIDED(slot) ((slot) < SLOTS && now + VOTE_LEAD >= START(slot))
+#endif
+
+#ifdef BROKEN_LISTED_HOLDER_EXCLUDED
+#define EXCUSES(slot) IS_DECIDED(slot)
+#else
+#define EXCUSES(slot) (IS_DECIDED(slot) && !HAS(listed, slot))
+#endif
+
+#ifdef BROKEN_NOT_BEFORE_OF_ANCHOR
+#define NEXT_NOT_BEFORE_SLOT anchor
+#else
+#define NEXT_NOT_BEFORE_SLOT (anchor + 1)
+#endif
+
+inline decide_rosters() {
+	select(late_slot : 0 .. SLOTS);
+	for (slot : 0 .. SLOTS - 1) {
+		if
+		:: SET_BIT(listed, slot)
+		:: skip
+		fi;
+		select(base : 1 .. MAX_DELAY);
+		delay[slot] = base;
+		if
+		:: slot == 0 || (slot == 1 && late_slot == 0) -> lookback[slot] = delay[slot]
+		:: slot >= 1 -> base = slot - 1; lookback[slot] = MAX(delay[slot], MIN_LOOKBACK - GAP)
+		:: slot >= 2 && late_slot == slot - 1 -> base = slot - 2; lookback[slot] = MAX(delay[slot], MIN_LOOKBACK - GAP)
+		fi
+	}
+	select(anchor : 0 .. SLOTS - 1)
+}
+
+/* lease.GetLastLeaseEnd. The certifier can lack any earlier roster. */
+inline compute_not_before(unlisting_slot) {
+	slot = unlisting_slot;
+	not_before = START(slot);
 	do
-	:: reading < now + CLOCK_ERROR -> reading++
-	:: break
+	:: slot > 0 && LOOKBACK_END(slot) > START(unlisting_slot) ->
+		if
+		:: not_before = MAX(not_before, (HAS(listed, slot - 1) -> ASSUMED_LEASE_END(slot) : 0));
+			slot--;
+#ifdef BROKEN_ONLY_PREVIOUS_LEASE_AWAITED
+			break
+#endif
+		::
+#ifndef BROKEN_UNKNOWN_ROSTER_SKIPPED
+			not_before = MAX(not_before, LOOKBACK_END(slot));
+#endif
+			break
+		fi
+	:: else -> break
 	od
 }
 
-#ifdef BROKEN_LEASE_FROM_ONE_DECISION
-#define GRANTS_LEASE(slot) HAS(listed, slot)
-#else
-#define GRANTS_LEASE(slot) (((~listed >> ((slot) - CHAIN)) & (BIT(CHAIN + 1) - 1)) == 0)
-#endif
-
-#define MAY_HOLD_LEASE(slot) (clock_verified && (slot) >= first_lease_slot && GRANTS_LEASE(slot) && \
-	now + CLOCK_ERROR >= START(slot) && now - CLOCK_ERROR < START(slot) + LEASE_TICKS)
-
-#if defined(BROKEN_NO_RESTART_DELAY)
-#define FIRST_LEASE_SLOT ((reading + 3 * CLOCK_ERROR) / SLOT_TICKS + CHAIN)
-#elif defined(BROKEN_NO_RESTART_MARGIN)
-#define FIRST_LEASE_SLOT ((reading + 2 * CLOCK_ERROR) / SLOT_TICKS + CHAIN + 1)
-#else
-#define FIRST_LEASE_SLOT ((reading + 3 * CLOCK_ERROR) / SLOT_TICKS + CHAIN + 1)
-#endif
-
-/* An acceptor votes at most CLOCK_ERROR before the slot starts on its own clock. */
-#ifdef BROKEN_EARLY_DECISION
-#define IS_DECIDED(anchor) true
-#else
-#define IS_DECIDED(anchor) (now + 2 * CLOCK_ERROR >= START(anchor))
-#endif
-
-#ifdef BROKEN_NO_COVER
-#define COVERS_ROSTER(anchor) true
-#else
-#define COVERS_ROSTER(anchor) (HAS(acknowledged, anchor) || !HAS(listed, anchor))
-#endif
-
-#ifdef BROKEN_NO_EXPIRY
-#define EXPIRY(anchor) (START((anchor) + CHAIN + 2) - MARGIN)
-#else
-#define EXPIRY(anchor) (START((anchor) + CHAIN + 1) - MARGIN)
-#endif
-
-/* A user that lacks an earlier roster waits longer, which is a subset of these behaviors. */
-inline compute_maturity() {
-	maturity = START(anchor);
-#ifndef BROKEN_NO_MATURITY
-	for (slot : 0 .. anchor - 1) {
-		if
-		:: HAS(listed, slot) && !HAS(acknowledged, anchor) && START(slot) + LEASE_TICKS + MARGIN > START(anchor) ->
-			maturity = START(slot) + LEASE_TICKS + MARGIN
-		:: else
-		fi
+/* lease.Renew grants no lease that has started and has not ended. */
+inline assert_fenced() {
+	for (granting : 0 .. SLOTS - 1) {
+		first = granting + 1;
+		do
+		:: first > 0 && HAS(listed, granting) && MAY_GRANT(granting) && !BREAKS_RUN(first - 1) ->
+			first--;
+			assert(!HAS(listed, first) || HOLDER_LOW < LEASE_START(first) || HOLDER_HIGH >= LEASE_END(granting, MARGIN(granting)))
+		:: else -> break
+		od
 	}
-#endif
 	skip
 }
 
 inline use_certificate() {
-	compute_maturity();
-	read_clock();
 	if
-	:: reading >= maturity && reading < EXPIRY(anchor) ->
-		for (slot : CHAIN .. SLOTS - 1) {
-			assert(has_level || !MAY_HOLD_LEASE(slot))
-		}
+	:: has_acknowledged -> not_before = START(anchor)
+	:: EXCUSES(anchor) -> compute_not_before(anchor)
+	:: EXCUSES(anchor + 1) && HAS(listed, anchor) -> compute_not_before(NEXT_NOT_BEFORE_SLOT)
+	:: else -> not_before = EXPIRY + SLOT_TICKS
+	fi;
+	if
+	:: USER_LOW >= not_before && USER_HIGH < EXPIRY && !has_level -> d_step { assert_fenced() }
 	:: else
 	fi
 }
 
 active proctype run_cluster() {
-	atomic {
-		do
-		:: listed < BIT(SLOTS) - 1 -> listed++
-		:: break
-		od
-	}
+	atomic { decide_rosters(); slot = 0; base = 0 }
+end:
 	do
 	:: atomic {
-		select(anchor : CHAIN + 1 .. SLOTS - 1);
 		if
-		:: now < START(SLOTS) + LEASE_TICKS -> now++
-		:: has_level = true
-		:: has_level && IS_DECIDED(anchor) -> acknowledged = acknowledged | BIT(anchor)
-		:: has_level = false; clock_verified = false; first_lease_slot = 0 /* restart */
-		:: !clock_verified ->
-			read_clock();
-			clock_verified = true;
-			first_lease_slot = FIRST_LEASE_SLOT
-		:: IS_DECIDED(anchor) && COVERS_ROSTER(anchor) -> use_certificate()
+		:: MAY_CERTIFY && now < EXPIRY + SLOT_TICKS -> now++
+		:: RESTARTS && IS_DECIDED(anchor) -> has_level = true; has_acknowledged = true
+		:: RESTARTS && !has_restarted -> has_level = false; has_restarted = true; first_slot = FIRST_SLOT
+		:: MAY_CERTIFY -> use_certificate()
 		fi;
-		anchor = 0; slot = 0; reading = 0; maturity = 0
+		slot = 0; not_before = 0
 	}
 	od
 }

@@ -16,17 +16,19 @@ type modelSize struct {
 	variants []string
 }
 
-func formatConsensus(acceptors, maxFaults, lostDisks, roundBallots, closingBallots int) string {
-	return fmt.Sprintf("ACCEPTORS=%d MAX_FAULTS=%d LOST_DISKS=%d ROUND_BALLOTS=%d CLOSING_BALLOTS=%d",
-		acceptors, maxFaults, lostDisks, roundBallots, closingBallots)
+func formatConsensus(acceptors, maxFaults, lostDisks, roundBallots, recoveryBallots int) string {
+	return fmt.Sprintf("ACCEPTORS=%d MAX_FAULTS=%d LOST_DISKS=%d ROUND_BALLOTS=%d RECOVERY_BALLOTS=%d",
+		acceptors, maxFaults, lostDisks, roundBallots, recoveryBallots)
 }
 
 func formatHorizon(acceptors, maxFaults, restarts, lostDisks int) string {
 	return fmt.Sprintf("ACCEPTORS=%d MAX_FAULTS=%d RESTARTS=%d LOST_DISKS=%d", acceptors, maxFaults, restarts, lostDisks)
 }
 
-func formatChain(slots, gatheredBallots, closedSlotMask, lostDisks int) string {
-	return fmt.Sprintf("SLOTS=%d GATHERED_BALLOTS=%d CLOSED_SLOTS=%d LOST_DISKS=%d", slots, gatheredBallots, closedSlotMask, lostDisks)
+// formatChain gives the committee a slack of 0 with 3 acceptors, and of 1 with 5.
+func formatChain(acceptors, slots, gatheredBallots, recoveredSlotMask, lostDisks int) string {
+	return fmt.Sprintf("ACCEPTORS=%d MAX_FAULTS=1 SLOTS=%d GATHERED_BALLOTS=%d RECOVERED_SLOTS=%d LOST_DISKS=%d",
+		acceptors, slots, gatheredBallots, recoveredSlotMask, lostDisks)
 }
 
 func listModelSizes() []modelSize {
@@ -34,23 +36,29 @@ func listModelSizes() []modelSize {
 	const chain, holds, validity = "chain.pml", "holds.pml", "validity.pml"
 	return []modelSize{
 		{name: "rounds_3_acceptors_2_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 2, 0), variants: []string{
-			"BROKEN_ONE_OF_THREE", "BROKEN_RIVAL_FIRST_SETS", "BROKEN_IGNORED_PROMISE", "BROKEN_IGNORED_VOTES",
+			"BROKEN_ONE_OF_THREE", "RIVAL_FIRST_SETS", "BROKEN_IGNORED_PROMISE", "BROKEN_IGNORED_VOTES",
 			"BROKEN_NO_ACCEPTOR_FLOOR", "BROKEN_NO_COORDINATOR_FLOOR",
 		}},
 		{name: "rounds_3_acceptors_3_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 3, 0), variants: []string{
-			"BROKEN_NO_SET_NAMING FIRST_COORDINATORS=0", // Without proposals in ballot 0, the search finds the violation sooner.
+			"BROKEN_INDEX_WITHOUT_QUORUM FIRST_COORDINATORS=0", // Without proposals in ballot 0, the search finds the violation sooner.
+			"BROKEN_ENDORSED_IN_LATER_BALLOT", "BROKEN_BINDING_REPEATED_VOTE",
 		}},
-		{name: "rounds_5_acceptors_5_first_coordinators", file: consensus, parameters: formatConsensus(5, 2, 5, 2, 0) + " FIRST_COORDINATORS=5"},
-		{name: "closing_3_acceptors_kept_disks", file: consensus, parameters: formatConsensus(3, 1, 0, 1, 2), variants: []string{"BROKEN_REUSED_CLOSING_BALLOT"}},
-		{name: "closing_3_acceptors_2_leaders", file: consensus, parameters: formatConsensus(3, 1, 1, 1, 2), variants: []string{
+		{name: "rounds_5_acceptors_5_first_coordinators", file: consensus, parameters: formatConsensus(5, 2, 5, 2, 0) + " FIRST_COORDINATORS=5", variants: []string{"BROKEN_TWO_OF_FIVE"}},
+		{name: "rounds_2_values_in_1_ballot", file: consensus, parameters: formatConsensus(3, 1, 3, 1, 0) + " RIVAL_FIRST_SETS", variants: []string{"BROKEN_VOTES_GROUPED_BY_BALLOT"}},
+		{name: "recovery_5_acceptors_witnesses", file: consensus, parameters: formatConsensus(5, 1, 5, 1, 1) + " WITNESSES", variants: []string{"BROKEN_WITNESSES_NOT_ASKED"}},
+		{name: "recovery_3_acceptors_kept_disks", file: consensus, parameters: formatConsensus(3, 1, 0, 1, 2), variants: []string{"BROKEN_REUSED_RECOVERY_BALLOT"}},
+		{name: "recovery_3_acceptors_2_leaders", file: consensus, parameters: formatConsensus(3, 1, 1, 1, 2), variants: []string{
 			"BROKEN_PLAIN_PROMISE_QUORUM", "BROKEN_PLAIN_VOTE_QUORUM",
 		}},
-		{name: "closing_5_acceptors_2_lost_disks", file: consensus, parameters: formatConsensus(5, 2, 2, 1, 1)},
-		{name: "closing_3_acceptors_after_2_ballots", file: consensus, parameters: formatConsensus(3, 1, 1, 2, 1), large: true},
-		{name: "closing_5_acceptors_2_leaders", file: consensus, parameters: formatConsensus(5, 1, 1, 1, 2), large: true},
+		{name: "recovery_5_acceptors_2_lost_disks", file: consensus, parameters: formatConsensus(5, 2, 2, 1, 1)},
+		{name: "recovery_3_acceptors_after_2_ballots", file: consensus, parameters: formatConsensus(3, 1, 1, 2, 1), large: true},
+		{name: "recovery_5_acceptors_2_leaders", file: consensus, parameters: formatConsensus(5, 1, 1, 1, 2), large: true},
 
 		{name: "horizon_3_acceptors_kept_disks", file: horizon, parameters: formatHorizon(3, 1, 3, 0), variants: []string{
 			"BROKEN_BINDING_ABOVE_HORIZON", "BROKEN_REPORT_BEFORE_SYNC",
+		}},
+		{name: "horizon_3_acceptors_faults_without_restart", file: horizon, parameters: formatHorizon(3, 1, 3, 0) + " FAULTS_WITHOUT_RESTART", variants: []string{
+			"BROKEN_NO_REWRITE_AFTER_FAILURE", "BROKEN_FORGOTTEN_SLOT_NOT_EXCLUDED",
 		}},
 		{name: "horizon_3_acceptors_clock_guard", file: horizon, parameters: formatHorizon(3, 1, 3, 3) + " CLOCK_GUARD", variants: []string{"BROKEN_ACTING_BEFORE_SLOT"}},
 		{name: "horizon_5_acceptors_1_lost_disk", file: horizon, parameters: formatHorizon(5, 1, 2, 1), variants: []string{
@@ -58,25 +66,29 @@ func listModelSizes() []modelSize {
 		}},
 		{name: "horizon_5_acceptors_3_restarts", file: horizon, parameters: formatHorizon(5, 1, 3, 1), large: true},
 
-		{name: "leases_6_slots", file: leases, parameters: "SLOTS=6 CHAIN=1 SLOT_TICKS=10 LEASE_TICKS=16 CLOCK_ERROR=1", variants: []string{
-			"BROKEN_LEASE_FROM_ONE_DECISION", "BROKEN_NO_COVER", "BROKEN_NO_MATURITY", "BROKEN_NO_EXPIRY",
-			"BROKEN_NO_CLOCK_MARGIN", "BROKEN_NO_RESTART_DELAY", "BROKEN_NO_RESTART_MARGIN", "BROKEN_EARLY_DECISION",
+		{name: "leases_4_slots", file: leases, parameters: "SLOTS=4 MAX_DELAY=3 RESTARTS=0", variants: []string{
+			"BROKEN_LEASE_END_BY_LOW_BOUND", "BROKEN_LEASE_START_BY_HIGH_BOUND", "BROKEN_NOT_BEFORE_BY_HIGH_BOUND", "BROKEN_EXPIRY_BY_LOW_BOUND",
+			"BROKEN_ONE_UNCERTAINTY_FOR_ALL_LINKS", "BROKEN_MARGIN_OF_LATER_ROSTER", "BROKEN_LATE_EXPIRY", "BROKEN_EARLY_LEASE_START",
+			"BROKEN_LOOKBACK_OF_OWN_DELAY", "BROKEN_LOOKBACK_OF_BASE_DELAY", "BROKEN_LOOKBACK_FALLS_TWICE_IN_GAP", "BROKEN_LEASE_FROM_LATE_SLOT",
+			"BROKEN_LATE_ANCHOR", "BROKEN_GAP_IN_LISTINGS", "BROKEN_LISTED_HOLDER_EXCLUDED", "BROKEN_NOT_BEFORE_OF_ANCHOR",
+			"BROKEN_ONLY_PREVIOUS_LEASE_AWAITED", "BROKEN_UNKNOWN_ROSTER_SKIPPED",
 		}},
-		{name: "leases_slow_link", file: leases, parameters: "SLOTS=7 CHAIN=2 SLOT_TICKS=5 LEASE_TICKS=13 CLOCK_ERROR=2"},
-		{name: "leases_8_slots_double_error", file: leases, parameters: "SLOTS=8 CHAIN=1 SLOT_TICKS=10 LEASE_TICKS=16 CLOCK_ERROR=2", large: true},
+		{name: "leases_3_slots_restart", file: leases, parameters: "SLOTS=3 MAX_DELAY=3 RESTARTS=1", variants: []string{
+			"BROKEN_LISTINGS_FROM_BEFORE_START", "BROKEN_START_SLOT_WITHOUT_VOTE_LEAD", "BROKEN_EARLY_DECISION",
+		}},
+		{name: "leases_5_slots", file: leases, parameters: "SLOTS=5 MAX_DELAY=3 RESTARTS=0", large: true},
+		{name: "leases_4_slots_restart", file: leases, parameters: "SLOTS=4 MAX_DELAY=3 RESTARTS=1", large: true},
 
-		{name: "chain_3_slots", file: chain, parameters: formatChain(3, 1, 0, 0), variants: []string{
+		{name: "chain_3_slots", file: chain, parameters: formatChain(3, 3, 1, 0, 0), variants: []string{
 			"BROKEN_UNFLAGGED_LATE_VOTES", "BROKEN_ONE_TIMELY_VOTE", "BROKEN_ONLY_DECISIONS_REPORTED", "BROKEN_ONLY_NEWEST_VOTE_KEPT",
 			"BROKEN_BASE_IGNORES_BALLOT", "BROKEN_BASE_FROM_LATER_SLOT", "BROKEN_PREPARED_ACROSS_GAP", "BROKEN_PREPARED_FROM_VOTE",
 		}},
-		{name: "chain_2_slots_2_gathers", file: chain, parameters: formatChain(2, 2, 0, 0)},
-		{name: "chain_2_slots_first_closed", file: chain, parameters: formatChain(2, 1, 0b1, 0), variants: []string{"BROKEN_CLOSING_DROPS_STATE"}},
-		{name: "chain_2_slots_1_lost_disk", file: chain, parameters: formatChain(2, 1, 0, 1), variants: []string{
-			"BROKEN_NO_VOTE_READ_AFTER_RESTART", "BROKEN_VOTE_READ_MAKES_NO_VOTE_LATE",
-		}},
-		{name: "chain_3_slots_1_lost_disk", file: chain, parameters: formatChain(3, 1, 0, 1), large: true},
-		{name: "chain_3_slots_first_closed", file: chain, parameters: formatChain(3, 1, 0b01, 0), large: true},
-		{name: "chain_3_slots_second_closed", file: chain, parameters: formatChain(3, 1, 0b10, 0), large: true, variants: []string{"BROKEN_STATELESS_VOTE_HIDES_EARLIER"}},
+		{name: "chain_2_slots_2_gathers", file: chain, parameters: formatChain(3, 2, 2, 0, 0)},
+		{name: "chain_2_slots_first_recovered", file: chain, parameters: formatChain(3, 2, 1, 0b1, 0), variants: []string{"BROKEN_RECOVERY_DROPS_STATE"}},
+		{name: "chain_2_slots_1_lost_disk", file: chain, parameters: formatChain(5, 2, 1, 0, 1), variants: []string{"BROKEN_UNINFORMED_PROMISE_COUNTS"}},
+		{name: "chain_2_gathers_1_lost_disk", file: chain, parameters: formatChain(5, 2, 2, 0, 1), large: true},
+		{name: "chain_3_slots_first_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b01, 0), large: true},
+		{name: "chain_3_slots_second_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b10, 0), large: true, variants: []string{"BROKEN_STATELESS_VOTE_HIDES_EARLIER"}},
 
 		{name: "holds_2_loads", file: holds, parameters: "MAX_LOAD=2", variants: []string{
 			"BROKEN_SINGLE_HOLD", "BROKEN_RESTART_ENDS_HOLDS", "BROKEN_HOLD_OWNED_BY_CONTROLLER", "BROKEN_PERSISTED_PROPOSAL",
@@ -131,11 +143,14 @@ func TestBrokenVariantsFail(t *testing.T) {
 	}
 }
 
-// TestAssumptionsAreNecessary exceeds each documented limit on lost disks by one.
+// TestAssumptionsAreNecessary exceeds each documented limit on lost disks by one, and lets two frames disagree.
 func TestAssumptionsAreNecessary(t *testing.T) {
 	skipWithoutSpin(t)
 	t.Parallel()
 	t.Run("horizon_without_slack_or_clock", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(3, 1, 2, 1)) })
 	t.Run("horizon_beyond_slack", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(5, 1, 2, 2)) })
-	t.Run("closing_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
+	t.Run("chain_without_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 1)) })
+	t.Run("chain_beyond_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(5, 2, 1, 0, 2)) })
+	t.Run("leases_with_disjoint_frames", func(t *testing.T) { expectViolation(t, "leases.pml", "SLOTS=3 MAX_DELAY=1 RESTARTS=0 FRAME_SKEW=1") })
+	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
 }

@@ -27,7 +27,9 @@ type searchResult struct {
 func skipWithoutSpin(t *testing.T) {
 	t.Helper()
 	for _, program := range []string{"spin", "gcc"} {
-		if _, err := exec.LookPath(program); err != nil {
+		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "true" {
+			t.Fatalf("model checking needs %s in PATH: %v", program, err)
+		} else if err != nil {
 			t.Skipf("model checking needs %s in PATH: %v", program, err)
 		}
 	}

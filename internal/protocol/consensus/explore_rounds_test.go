@@ -65,6 +65,8 @@ type turn struct {
 
 type roundState struct {
 	round, senderIndex, crashCount uint8
+	// isPrepared is false if round 1 has a gather. It then has three coordinators, and leaves no unmatched proposals.
+	isPrepared bool
 	// crashed is a mask of controllers.
 	crashed uint16
 	votes   [maxAcceptors]compactVote
@@ -84,7 +86,10 @@ type roundSearch struct {
 // searchWorstRounds returns the latest deciding round for each number of crashes, and the number of states.
 func searchWorstRounds(config roundConfig) (worstRounds []int, stateCount int) {
 	search := &roundSearch{roundConfig: config, quorum: config.acceptorCount/2 + 1, visited: map[roundState]struct{}{}, worstRounds: make([]int, config.maxCrashes+1)}
-	search.visitState(roundState{round: 1})
+	search.visitState(roundState{round: 1, isPrepared: true})
+	if config.preparedSetSize == setSize {
+		search.visitState(roundState{round: 1})
+	}
 	return search.worstRounds, len(search.visited)
 }
 
@@ -298,7 +303,7 @@ func (s *roundSearch) listNextVotes(state *roundState, id int) (votes []compactV
 			}
 			if vote, ok := acceptor.HandleProposal(exploredSlot, index, ballot, newValue(sent.proposed)); ok {
 				next = compactVote{uint8(vote.Accepted), uint8(vote.Value.Kilowatts)}
-			} else if state.round == 1 && next.ballot == 0 {
+			} else if state.isPrepared && next.ballot == 0 {
 				next.value = max(next.value, sent.proposed)
 			}
 		}
