@@ -10,16 +10,18 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func (c *testCluster) requireCommandOutput(expectedStatus int, substring string, arguments ...string) {
+func (c *testCluster) requireCommandOutput(expectedStatus int, substring string, arguments ...string) string {
 	c.t.Helper()
 	command := exec.Command(binaryPath, arguments...)
 	output, _ := command.CombinedOutput()
 	if status := command.ProcessState.ExitCode(); status != expectedStatus || !strings.Contains(string(output), substring) {
 		c.t.Fatalf("gridpact %v: status=%d output=%s, expected %d and %q", arguments, status, output, expectedStatus, substring)
 	}
+	return string(output)
 }
 
 func (c *testCluster) waitForValidOutput(id int, kilowatts int64) (status client.Status) {
@@ -63,8 +65,18 @@ func TestRewindResumesVotingAfterTheClocksRanAhead(t *testing.T) {
 	}
 	cluster.waitForLiveness(0, true)
 	cluster.waitForLog(missedID, "gridpact rewind apply")
-	_, err = cluster.getClient(0).SetProposal(t.Context(), heldKilowatts, 20_000)
-	testutil.RequireNoError(t, err)
+	// Proposals do not survive a restart, and the new one is lower, so only the hold can keep the output.
+	testutil.WaitUntil(t, conditionTimeout, "controller 1 applies a lower setpoint", func() bool {
+		slots, err := cluster.getClient(1).SetProposal(t.Context(), 1, 1)
+		if err != nil {
+			return false
+		}
+		slot := cluster.waitForOutcome(1, model.Slot(slots.FirstSlot))
+		if slot.OutputKilowatts != nil {
+			testutil.RequireEqual(t, "output", *slot.OutputKilowatts, int64(heldKilowatts))
+		}
+		return slot.State == client.StateDecided && slot.OutputKilowatts != nil
+	})
 	if status := cluster.waitForValidOutput(1, heldKilowatts); status.Output.Slot > int64(getCurrentSlot()) {
 		t.Fatalf("output=%+v, expected a slot of the present", status.Output)
 	}

@@ -1,0 +1,57 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestRecordSaysWhatACutOffAndAKilledSiteOutput(t *testing.T) {
+	const cutOffID, killedID = 5, 6
+	cluster := newTestCluster(t, 7, 2)
+	cluster.startAll(cluster.newLabSettings())
+	for id := range cluster.processes {
+		cluster.waitForValidOutput(id, 120_000)
+	}
+	// A later decision shows that the output change has been written.
+	cluster.waitForOutcome(killedID, getCurrentSlot()+4)
+	cluster.processes[killedID].stop(syscall.SIGKILL)
+	lab := cluster.processes[cutOffID].lab
+	testutil.RequireNoError(t, lab.Send(labcontrol.Command{Kind: labcontrol.CommandImpairLink, ID: 1, Impairment: linkmodel.Impairment{Cut: true, Direction: linkmodel.DirectionBoth}}))
+	cluster.waitForLiveness(cutOffID, false)
+	testutil.WaitUntil(t, conditionTimeout, "controller 0 accepts a proposal", func() bool {
+		_, err := cluster.getClient(0).SetProposal(t.Context(), 150_000, 1000)
+		return err == nil
+	})
+	slot := cluster.waitForValidOutput(0, 150_000).Slot + 1
+	cluster.waitForOutcome(0, model.Slot(slot+2))
+	testutil.RequireNoError(t, lab.Send(labcontrol.Command{Kind: labcontrol.CommandEndFault, ID: 1}))
+	cluster.waitForValidOutput(cutOffID, 150_000)
+	cluster.waitForOutcome(cutOffID, model.Slot(slot))
+
+	report := cluster.requireCommandOutput(0, "late sites that were not armed", "record", "--config", cluster.configPath, "--at", fmt.Sprint(slot), cluster.getPath("data", killedID))
+	for _, expected := range []string{"0 (controller-0) 150000 kW,", "5 (controller-5) 120000 kW, invalid, not armed", "6 (controller-6) not running (crashed)"} {
+		if !strings.Contains(strings.Join(strings.Fields(report), " "), expected) {
+			t.Errorf("report=%s, expected %q", report, expected)
+		}
+	}
+	t.Log(report)
+
+	for _, process := range cluster.processes {
+		process.stop(syscall.SIGTERM)
+	}
+	cluster.requireCommandOutput(0, "1 of 1 sites: not running (stopped)", "record", "--at", time.Now().Format(time.RFC3339Nano), cluster.getPath("data", 0))
+	cluster.startController(killedID, nil)
+	cluster.waitForLiveness(killedID, false)
+	status, err := cluster.getClient(killedID).GetStatus(t.Context())
+	if output := status.Output; err != nil || output.Valid || output.SetpointKilowatts == nil || *output.SetpointKilowatts != 120_000 {
+		t.Errorf("output=%+v error=%v, expected the last output of 120000 kW, invalid", output, err)
+	}
+}
