@@ -9,8 +9,8 @@ const (
 	// slowOperationThreshold is the duration from which a write or sync shows a slow disk.
 	// It is the time between a typical decision and the deadline.
 	slowOperationThreshold = 50 * time.Millisecond
-	// slowDiskHoldTime is how long a disk then counts as slow. It spans several history syncs, which test it again.
-	slowDiskHoldTime = 3 * historySyncInterval
+	// slowDiskHoldTime is how long a disk then counts as slow. It spans many writes and two syncs of the history, which test it again.
+	slowDiskHoldTime = 2 * syncsPerFullSync * historySyncInterval
 )
 
 // diskMonitor predicts whether a write into the page cache can block. Such a

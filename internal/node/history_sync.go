@@ -9,8 +9,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-// historySyncInterval is the period of syncs while the output changes. Otherwise it is storage.HeartbeatInterval.
-const historySyncInterval = 5 * time.Second
+const (
+	// historySyncInterval is the period of syncs of the output journal, which exists nowhere else.
+	historySyncInterval = 5 * time.Second
+	// syncsPerFullSync spares flash storage: only every sixth sync includes the slots, which peers and vote logs also hold.
+	syncsPerFullSync = 6
+)
 
 // getHistorySyncOffset returns when a controller syncs within historySyncInterval.
 // A sync can block the next history write and delay vote syncs, so it
@@ -24,11 +28,13 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 
 func (n *Node) runHistorySyncs(ctx context.Context) {
 	offset, usageSavedAt := getHistorySyncOffset(n.options.ID), time.Now()
-	for timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval) {
-		var err error
-		if n.journalHeartbeat() {
-			err = n.diskMonitor.observeOperation(n.store.SyncHistory)
+	for count := int(n.options.ID); timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval); count++ {
+		n.journalHeartbeat()
+		sync := n.store.SyncOutputs
+		if count%syncsPerFullSync == 0 {
+			sync = n.store.SyncHistory
 		}
+		err := n.diskMonitor.observeOperation(sync)
 		n.reportStoredConflicts()
 		if time.Since(usageSavedAt) >= usageSaveInterval && !n.hasDiskFailed.Load() {
 			usageSavedAt = time.Now()

@@ -18,13 +18,12 @@ func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKi
 	return hasNewKilowatts
 }
 
-// journalHeartbeat records that the controller still runs, and reports whether the history is due for a sync.
-func (n *Node) journalHeartbeat() (isSyncDue bool) {
+// journalHeartbeat records that the controller still runs.
+func (n *Node) journalHeartbeat() {
 	// Changes that took effect during a pause must precede the heartbeat.
 	_ = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
 		n.applyOutput(now)
-		isSyncDue = n.store.BufferHeartbeat(now.Wall)
+		n.store.BufferHeartbeat(now.Wall)
 	})
-	return isSyncDue
 }

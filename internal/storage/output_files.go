@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -10,7 +11,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const journalFileNameFormat = "outputs-%d-%d"
+const (
+	journalFileNameFormat = "outputs-%d-%d"
+	// A file grows by whole pages. A sync that changes no file size needs no commit of the file system's journal.
+	entriesPerPage = 4096 / outputEntrySizeBytes
+)
 
 // journalFile holds consecutive entries whose times are in the history segment that begins
 // at start. The clock can step, so only sequence orders the files.
@@ -33,8 +38,9 @@ func (j *outputJournal) getFilePath(file journalFile) string {
 // entryTable holds the encoded entries of one file.
 type entryTable []byte
 
+// countEntries omits the unwritten entries at the end.
 func (t entryTable) countEntries() int {
-	return (len(t) + outputEntrySizeBytes - 1) / outputEntrySizeBytes
+	return (len(bytes.TrimRight(t, "\x00")) + outputEntrySizeBytes - 1) / outputEntrySizeBytes
 }
 
 func (t entryTable) getEntry(index int) outputEntry {
@@ -93,11 +99,15 @@ func (j *outputJournal) writeEntries(entries []locatedEntry) error {
 		}
 		j.handle, j.handleFile = handle, file
 	}
-	contents := make([]byte, len(entries)*outputEntrySizeBytes)
+	first, end := entries[0].index, entries[0].index+len(entries)
+	if pageStart := (end - 1) / entriesPerPage * entriesPerPage; pageStart >= first {
+		end = pageStart + entriesPerPage
+	}
+	contents := make([]byte, (end-first)*outputEntrySizeBytes)
 	for offset := range entries {
 		encodeOutputEntry(contents[offset*outputEntrySizeBytes:], entries[offset].index, &entries[offset].outputEntry)
 	}
-	_, err := j.handle.WriteAt(contents, int64(entries[0].index)*outputEntrySizeBytes)
+	_, err := j.handle.WriteAt(contents, int64(first)*outputEntrySizeBytes)
 	return err
 }
 

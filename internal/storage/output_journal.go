@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// HeartbeatInterval is the longest time without a journal entry while the controller runs.
-	HeartbeatInterval = 30 * time.Second
+	// heartbeatInterval is the longest time without a journal entry while the controller runs.
+	heartbeatInterval = 30 * time.Second
 	// maxEntryGap is the time without an entry beyond which the output counts as unknown.
-	maxEntryGap = 2 * HeartbeatInterval
+	maxEntryGap = 2 * heartbeatInterval
 	// maxUnsyncedEntries bounds the journal's buffer. Further entries are dropped.
 	maxUnsyncedEntries = 1 << 16
 )
@@ -95,15 +95,13 @@ func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (
 	return output, hasChanged
 }
 
-// BufferHeartbeat records that the output is unchanged at the Unix time now, unless the newest entry is within
-// HeartbeatInterval. It reports whether the journal has unsynced entries, which is when SyncHistory is due.
-func (j *outputJournal) BufferHeartbeat(now time.Duration) (isSyncDue bool) {
+// BufferHeartbeat records that the output is unchanged at the Unix time now, unless the newest entry is within heartbeatInterval.
+func (j *outputJournal) BufferHeartbeat(now time.Duration) {
 	j.journalMutex.Lock()
 	defer j.journalMutex.Unlock()
-	if j.newest.state == model.RunStateRunning && (now-j.newest.at).Abs() >= HeartbeatInterval {
+	if j.newest.state == model.RunStateRunning && (now-j.newest.at).Abs() >= heartbeatInterval {
 		j.bufferEntry(outputEntry{at: now, state: model.RunStateRunning, output: j.newest.output})
 	}
-	return len(j.unsynced) > 0
 }
 
 func (j *outputJournal) bufferEntry(entry outputEntry) {

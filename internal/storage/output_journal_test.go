@@ -108,20 +108,27 @@ func TestCorruptEntryMakesOnlyItsNeighbourhoodUnknown(t *testing.T) {
 	requireSpans(t, store, 0, 5, "0..1 running 0 kW", "3..4 running 3 kW", "4..5 running 4 kW")
 }
 
-func TestSyncIsDueAfterOutputChangeOrHeartbeatInterval(t *testing.T) {
-	_, store := createStore(t)
+func TestOutputsAreSyncedOnlyAfterAChangeOrHeartbeatAndWithoutGrowingTheFile(t *testing.T) {
+	disk := memfs.New()
+	store, _ := openDirectory(t, disk, dataDirectory, model.DefaultRetentionSlots)
 	store.BufferStart(getTime(0))
-	var dueSeconds []int64
-	for seconds := int64(5); seconds <= 90; seconds += 5 {
+	testutil.RequireNoError(t, store.SyncOutputs())
+	disk.SetFull(true)
+	var syncSeconds []int64
+	for seconds := int64(5); seconds <= 1000; seconds += 5 {
 		if seconds == 45 {
 			bufferOutput(store, 44, 1, true)
 		}
-		if store.BufferHeartbeat(getTime(seconds)) {
-			dueSeconds = append(dueSeconds, seconds)
-			testutil.RequireNoError(t, store.SyncHistory())
+		store.BufferHeartbeat(getTime(seconds))
+		if countOperations(disk, func() { testutil.RequireNoError(t, store.SyncOutputs()) })[memfs.OperationSync] > 0 {
+			syncSeconds = append(syncSeconds, seconds)
 		}
 	}
-	testutil.RequireEqual(t, "seconds", dueSeconds, []int64{5, 30, 45, 75})
+	testutil.RequireEqual(t, "seconds", syncSeconds[:4], []int64{30, 45, 75, 105})
+	disk.LosePower()
+	disk.SetFull(false)
+	store, _ = openStore(t, disk)
+	requireSpans(t, store, 0, 1000, "0..44 running 0 kW", "44..975 running 1 kW armed valid", "975..1000 crashed 1 kW")
 }
 
 func TestJournalHasTheRetentionOfTheHistory(t *testing.T) {

@@ -26,12 +26,17 @@ func (s *Store) WriteRecords(records []model.SlotRecord) error {
 // releases the votes of their slots, and deletes files past retention. The caller runs
 // it periodically; it makes no system call if nothing changed and no vote is open.
 // After one failed sync every call fails, and no vote is released, until Recover succeeds.
-func (s *Store) SyncHistory() error {
+func (s *Store) SyncHistory() error { return s.flushAndSync(s.syncAndRelease) }
+
+// SyncOutputs is the part of SyncHistory that makes the journal entries durable. It syncs nothing if there are no new ones.
+func (s *Store) SyncOutputs() error { return s.flushAndSync(s.syncJournal) }
+
+func (s *Store) flushAndSync(sync func() error) error {
 	flushErr := s.FlushRecords()
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	if s.syncFailure == nil && s.isWritable.Load() {
-		if err := s.syncAndRelease(); err != nil {
+		if err := sync(); err != nil {
 			s.syncFailure = fmt.Errorf("sync history: %w", err)
 		}
 	}
