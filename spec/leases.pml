@@ -10,20 +10,26 @@
  * now is the committee's time, in ticks. A controller's frame gives it bounds Low <= now <= High, each
  * up to its own uncertainty away. Every test is monotonic in a bound, so it takes the least safe reading.
  *
- * Parameters: SLOTS, MAX_DELAY, and RESTARTS (0 or 1). With FRAME_SKEW, the holder's frame lags the
- * user's by that many ticks, which the protocol assumes not to happen. Each BROKEN_ macro removes one rule.
+ * Parameters: SLOTS, MAX_DELAY, RESTARTS (0 or 1), and FRAME_SKEW: by how many ticks the committee's clocks
+ * can have moved between the holder's frame and the user's. Each BROKEN_ macro removes one rule.
  */
 #include "bits.h"
 
 #ifndef FRAME_SKEW
-#define FRAME_SKEW 0
+#define FRAME_SKEW 1
 #endif
 
 #define SLOT_TICKS 4
 #define VOTE_LEAD 2
-#define HOLDER_UNCERTAINTY 2
+#define HOLDER_UNCERTAINTY 3
 #define USER_UNCERTAINTY 1
 #define START(slot) (((slot) + 1) * SLOT_TICKS)
+
+#ifdef BROKEN_NO_SKEW_ALLOWANCE
+#define SKEW_ALLOWANCE 0
+#else
+#define SKEW_ALLOWANCE 1
+#endif
 
 byte listed; /* mask of the slots whose rosters list the holder */
 byte delay[SLOTS], lookback[SLOTS];
@@ -48,7 +54,7 @@ hidden byte first, granting;
 #ifdef BROKEN_LEASE_START_BY_HIGH_BOUND
 #define HOLDER_LOW (now + HOLDER_UNCERTAINTY)
 #else
-#define HOLDER_LOW now
+#define HOLDER_LOW (now + FRAME_SKEW)
 #endif
 
 #ifdef BROKEN_NOT_BEFORE_BY_HIGH_BOUND
@@ -118,12 +124,13 @@ hidden byte first, granting;
 #define BREAKS_RUN(slot) ((slot) < first_slot || !HAS(listed, slot))
 #endif
 
+/* A decision, its acknowledgement and a restart together take longer than FRAME_SKEW. */
 #if defined(BROKEN_LISTINGS_FROM_BEFORE_START)
 #define FIRST_SLOT 0
 #elif defined(BROKEN_START_SLOT_WITHOUT_VOTE_LEAD)
-#define FIRST_SLOT (HOLDER_HIGH / SLOT_TICKS)
+#define FIRST_SLOT (now / SLOT_TICKS)
 #else
-#define FIRST_SLOT ((HOLDER_HIGH + VOTE_LEAD) / SLOT_TICKS)
+#define FIRST_SLOT ((now + VOTE_LEAD) / SLOT_TICKS)
 #endif
 
 #ifdef BROKEN_EARLY_DECISION
@@ -191,7 +198,8 @@ inline assert_fenced() {
 		do
 		:: first > 0 && HAS(listed, granting) && MAY_GRANT(granting) && !BREAKS_RUN(first - 1) ->
 			first--;
-			assert(!HAS(listed, first) || HOLDER_LOW < LEASE_START(first) || HOLDER_HIGH >= LEASE_END(granting, MARGIN(granting)))
+			assert(!HAS(listed, first) || HOLDER_LOW < LEASE_START(first) + SKEW_ALLOWANCE ||
+				HOLDER_HIGH >= LEASE_END(granting, MARGIN(granting)) - SKEW_ALLOWANCE)
 		:: else -> break
 		od
 	}

@@ -71,7 +71,7 @@ func listModelSizes() []modelSize {
 			"BROKEN_ONE_UNCERTAINTY_FOR_ALL_LINKS", "BROKEN_MARGIN_OF_LATER_ROSTER", "BROKEN_LATE_EXPIRY", "BROKEN_EARLY_LEASE_START",
 			"BROKEN_LOOKBACK_OF_OWN_DELAY", "BROKEN_LOOKBACK_OF_BASE_DELAY", "BROKEN_LOOKBACK_FALLS_TWICE_IN_GAP", "BROKEN_LEASE_FROM_LATE_SLOT",
 			"BROKEN_LATE_ANCHOR", "BROKEN_GAP_IN_LISTINGS", "BROKEN_LISTED_HOLDER_EXCLUDED", "BROKEN_NOT_BEFORE_OF_ANCHOR",
-			"BROKEN_ONLY_PREVIOUS_LEASE_AWAITED", "BROKEN_UNKNOWN_ROSTER_SKIPPED",
+			"BROKEN_ONLY_PREVIOUS_LEASE_AWAITED", "BROKEN_UNKNOWN_ROSTER_SKIPPED", "BROKEN_NO_SKEW_ALLOWANCE",
 		}},
 		{name: "leases_3_slots_restart", file: leases, parameters: "SLOTS=3 MAX_DELAY=3 RESTARTS=1", variants: []string{
 			"BROKEN_LISTINGS_FROM_BEFORE_START", "BROKEN_START_SLOT_WITHOUT_VOTE_LEAD", "BROKEN_EARLY_DECISION",
@@ -143,7 +143,7 @@ func TestBrokenVariantsFail(t *testing.T) {
 	}
 }
 
-// TestAssumptionsAreNecessary exceeds each documented limit on lost disks by one, and lets two frames disagree.
+// TestAssumptionsAreNecessary exceeds each documented limit on lost disks by one, and the allowance for skew between two frames.
 func TestAssumptionsAreNecessary(t *testing.T) {
 	skipWithoutSpin(t)
 	t.Parallel()
@@ -151,6 +151,6 @@ func TestAssumptionsAreNecessary(t *testing.T) {
 	t.Run("horizon_beyond_slack", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(5, 1, 2, 2)) })
 	t.Run("chain_without_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 1)) })
 	t.Run("chain_beyond_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(5, 2, 1, 0, 2)) })
-	t.Run("leases_with_disjoint_frames", func(t *testing.T) { expectViolation(t, "leases.pml", "SLOTS=3 MAX_DELAY=1 RESTARTS=0 FRAME_SKEW=1") })
+	t.Run("leases_beyond_skew_allowance", func(t *testing.T) { expectViolation(t, "leases.pml", "SLOTS=3 MAX_DELAY=1 RESTARTS=0 FRAME_SKEW=2") })
 	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
 }

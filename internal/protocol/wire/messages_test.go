@@ -54,7 +54,7 @@ func listExamples() []Message {
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 2, Binding: true, Predecessor: consensus.Predecessor{Slot: testSlot, Ballot: consensus.PreparedBallot, Value: value}}},
 		&Propose{Slot: testSlot, Ballot: consensus.PreparedBallot, Value: derivedValue, Derivation: derivation},
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 2, Binding: true, Accepted: consensus.PreparedBallot, Value: derivedValue}, Derivation: derivation},
-		&Report{Slot: testSlot, Derivation: derivation, Report: consensus.Report{
+		&Report{Slot: testSlot, Derivation: derivation, Slowdown: roster.Slowdown{Delay: 90}, Report: consensus.Report{
 			Round: 1, Binding: true, IsUninformed: true, Predecessor: consensus.Predecessor{Slot: testSlot - 1, Ballot: 2, Value: derivedValue}}},
 		&Decide{Slot: testSlot, Value: derivedValue, Derivation: derivation, Round: 2},
 		&Horizon{Slot: testSlot + 2},
