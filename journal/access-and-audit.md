@@ -36,3 +36,11 @@ The audit program treats an unknown event type as an error, and other clients ma
 | Format | JSON lines, with the version in the file name, so that the files of a dead controller need no tool. There is no checksum: a line that does not parse is counted, but a changed digit is not detected |
 
 The log is local and not tamper-proof. A command that is decided after its 5 s timeout keeps the outcome `unknown`.
+
+## Commands on real processes
+
+Five controllers with t=2, one of them killed while it held 120,000 kW. Release, order, block and unblock took 91 to 218 ms from the command
+line. With two more controllers stopped, a release got 504 after 5 s and took effect when they resumed, and the next got 503 at once.
+
+The first version of the test expected the output to fall to a standing order when the only proposer was blocked. It stayed, as the policy
+says: the following slots are refused. `gridpact status` then showed an output without any cause, and now has a line for it.

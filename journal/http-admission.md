@@ -55,7 +55,8 @@ four rows depend on lanes, the last two on eviction, and slow readers on both.
 | Hosts ordered by a bounded delay | 0 | 2 | 2 | timeouts |
 | Hosts ordered by usage | 0 | 31 | 0 | 115, 234 |
 
-The first table was measured before this last change, which does not affect the order within one host.
+The first table was measured before this last change, which does not affect the order within one host, and before the
+engine with holds. docs/api.md has three later runs of the final code, at a load average of about 30.
 
 ## Cost
 
