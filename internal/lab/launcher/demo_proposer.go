@@ -24,11 +24,11 @@ func estimateDeficit(slot model.Slot) uint32 {
 }
 
 // submitDemoProposals makes some random controllers propose in each slot. It uses the
-// lab control, and leaves out controller 0, at which the printed examples propose.
+// lab control, whose source is distinct from that of a user's standing proposal.
 func (c *localCluster) submitDemoProposals(ctx context.Context) {
 	repeatEachSlot(ctx, proposalWindowStart, func(slot model.Slot) {
 		for _, index := range rand.Perm(len(c.controllers))[:min(demoProposalsPerSlot, len(c.controllers))] {
-			if member := c.controllers[index]; index != 0 && member.canAnswer() {
+			if member := c.controllers[index]; member.canAnswer() {
 				// A failure means that a fault has just hit the controller. The others still propose.
 				_ = member.process.Load().lab.Send(labcontrol.Command{Kind: labcontrol.CommandPropose, Kilowatts: estimateDeficit(slot + 1)})
 			}
