@@ -22,7 +22,8 @@ var errStopped = errors.New("the controller is stopping")
 func (n *Node) readClock() model.Instant { return n.options.Host.Clock.ReadInstant() }
 
 // handleWake is one iteration of the event loop. Queued datagrams go before
-// timers: after a pause they hold the replies whose timeouts have expired.
+// timers: after a pause they hold the replies whose timeouts have expired. It reads the
+// transport also if that was not readable, because a pause can have come in between.
 func (n *Node) handleWake(bool) (done bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

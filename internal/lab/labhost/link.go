@@ -135,7 +135,8 @@ func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet)
 	age := max(0, now.Wall-packet.ReceivedAt)
 	l.recorder.observeHostDelay(now, age)
 	held := heldDatagram{due: now.Monotonic - age, slot: model.GetSlot(packet.ReceivedAt), peer: packet.From, payload: packet.Payload}
-	queue, fate := &l.ingress, linkmodel.FateForwarded
+	var fate linkmodel.Fate
+	queue := &l.ingress
 	if l.usesTrunks(from) {
 		_, inbound := l.network.GetTrunks(l.zones[l.id])
 		var wait time.Duration
