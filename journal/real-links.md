@@ -16,6 +16,10 @@ The difference is within the noise. In a profile, the scheduler and `epoll_pwait
 readings 2%. So the cost is in waking up, twice per datagram. Merging the timers of nearby datagrams would save wake-ups, but would change
 the link's delays, so it was not done.
 
+With the component engine, the lab's records took 6.4% of the samples, most of it in `encoding/gob`. They are now copied as their non-zero words.
+On 150 processes pinned to 4 cores, alternately: 0.80, 0.77 and 0.79 cores before, and 0.75, 0.77 and 0.77 after. That is about 0.3 ms per datagram,
+all included, so 1,000 processes extrapolate to 4.5 or 5 cores on this virtual machine. No larger run was made.
+
 ## Links that change
 
 A datagram's delay depends on both ends, so every process needs every change. A command to each process would queue behind a paused one, and

@@ -1,7 +1,7 @@
 package labcontrol
 
 import (
-	"encoding/gob"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,9 +24,9 @@ type Client struct {
 	mutex      sync.Mutex
 	childFiles []*os.File
 	// memory is a private copy of the counters after Close.
-	memory  *sharedMemory
-	closed  bool
-	decoder *gob.Decoder
+	memory *sharedMemory
+	closed bool
+	buffer bytes.Buffer
 }
 
 // Attach adds --lab and the three descriptors to a gridpact node command, whose
@@ -48,7 +48,7 @@ func Attach(command *exec.Cmd, settings Settings) (*Client, error) {
 	command.ExtraFiles = []*os.File{os.NewFile(uintptr(sockets[1]), "lab socket"), memoryFile, settings.Network.file}
 	return &Client{
 		socket: os.NewFile(uintptr(sockets[0]), "lab socket"), childFiles: command.ExtraFiles[:2],
-		memory: memory, decoder: gob.NewDecoder(memory),
+		memory: memory,
 	}, nil
 }
 
@@ -79,16 +79,14 @@ func (c *Client) Send(command Command) error {
 func (c *Client) ReadRecords(records []history.Record) ([]history.Record, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for !c.closed {
-		var batch []history.Record
-		err := c.decoder.Decode(&batch)
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return records, err
-		}
-		records = append(records, batch...)
+	c.buffer.Reset()
+	if _, err := c.buffer.ReadFrom(c.memory); err != nil {
+		return records, err
+	}
+	for rest := c.buffer.Bytes(); len(rest) > 0; {
+		var record history.Record
+		record, rest = decodeRecord(rest)
+		records = append(records, record)
 	}
 	if c.memory.overflowed.Load() {
 		return records, ErrOverflow

@@ -21,8 +21,8 @@ const (
 // ErrOverflow reports that the launcher read too slowly, so that the record stream has ended.
 var ErrOverflow = errors.New("the record ring overflowed: later records of this process are lost")
 
-// sharedMemory is mapped by both processes. The ring is a gob stream of
-// []history.Record with one writer, the controller, and one reader, the
+// sharedMemory is mapped by both processes. The ring is a stream of
+// records with one writer, the controller, and one reader, the
 // launcher. Offsets count bytes since the start.
 type sharedMemory struct {
 	version       uint64

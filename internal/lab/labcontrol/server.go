@@ -1,8 +1,6 @@
 package labcontrol
 
 import (
-	"bytes"
-	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,9 +19,7 @@ type Server struct {
 	Settings Settings
 	memory   *sharedMemory
 	commands *json.Decoder
-	// encoder writes to batch.
-	encoder *gob.Encoder
-	batch   *bytes.Buffer
+	batch    []byte
 }
 
 // OpenInherited opens the descriptors that Attach passed to this process.
@@ -55,13 +51,10 @@ func OpenInherited() (*Server, error) {
 	if err := unix.SetNonblock(commandDescriptor, true); err != nil {
 		return nil, fmt.Errorf("open lab socket: %w", err)
 	}
-	batch := new(bytes.Buffer)
 	return &Server{
 		Settings: settings,
 		memory:   memory,
 		commands: json.NewDecoder(os.NewFile(commandDescriptor, "lab socket")),
-		encoder:  gob.NewEncoder(batch),
-		batch:    batch,
 	}, nil
 }
 
@@ -73,12 +66,11 @@ func (s *Server) ReceiveCommand() (command Command, err error) {
 
 // WriteRecords never blocks. The launcher learns of an overflow from Client.ReadRecords.
 func (s *Server) WriteRecords(records []history.Record) {
-	if err := s.encoder.Encode(records); err != nil {
-		panic(fmt.Sprint("encode lab records: ", err))
+	s.batch = s.batch[:0]
+	for index := range records {
+		s.batch = appendRecord(s.batch, records[index])
 	}
-	// One write publishes the batch with the type definitions that precede it.
-	_, _ = s.memory.Write(s.batch.Bytes())
-	s.batch.Reset()
+	_, _ = s.memory.Write(s.batch)
 }
 
 // GetDatagramCounter returns the counter that Client.GetSentDatagrams reads.
