@@ -61,11 +61,14 @@ Drops after a datagram was queued, as in `fq_codel`, stay invisible.
 | **Report and block after three returns to the first source, over at least 1 s** | A duplicate reaches the engine for about a second. A source that fails over and back three times, less than 2 minutes apart, is reported falsely |
 
 Blocking is by source address, so it needs no knowledge of the wire format, and an unauthenticated datagram can never raise the alert.
+With 100 real processes and a copy of one leaf on another port, the first acceptor reported it after 13 s, and all 11 within 41 s. The delay is
+that of the copy's clock checks and of the original's turns as coordinator, so it grows with the cluster. The copy refused a proposal, because it gets no replies.
 
 ## Recovery from a disk failure
 
 The engine takes every vote in its memory for durable after `HandleDiskRecovery`. The node used to discard the votes that were requested
 after a failure, which was safe only while a restart was the only way back. It now keeps them, and reports the recovery only when none is pending.
+An acceptor on a full tmpfs recovered 0.5 s after the space was freed.
 
 ## Standard error
 
