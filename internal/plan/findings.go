@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -9,11 +10,12 @@ import (
 // FindingCode identifies a reason for which a cluster misses its target.
 type FindingCode string
 
-// Finding codes. At most one of the first three applies.
+// Finding codes. At most one of the first four applies.
 const (
 	FindingBeyondFloor    FindingCode = "beyond_floor"
 	FindingBeyondRoofline FindingCode = "beyond_roofline"
 	FindingBeyondProtocol FindingCode = "beyond_protocol"
+	FindingTooFewSlots    FindingCode = "too_few_slots"
 	FindingBudgetTooSmall FindingCode = "budget_too_small"
 	FindingLateDepth1     FindingCode = "late_depth_1"
 	FindingBrokenPromise  FindingCode = "broken_promise"
@@ -45,15 +47,21 @@ func (p *Plan) checkRoofline() bool {
 }
 
 func (p *Plan) checkPredictions(isWithinRoofline bool) {
-	if isWithinRoofline && float64(p.Storm.DecisionP999Ms) > deadlineMs {
+	switch {
+	case !isWithinRoofline || float64(p.Storm.DecisionP999Ms) <= deadlineMs:
+	case p.Storm.MissedSlotCount == 1 && p.Storm.SlotCount < 2*model.SlotsPerAllowedMiss:
+		// The storm starts with one slot in which nearly max_faults controllers fail, however short it is.
+		p.addFinding(FindingTooFewSlots, "Undecided: 1 of %d storm slots was late, at %v. Use --slots %d or more to tell whether that is rare enough.",
+			p.Storm.SlotCount, p.Storm.DecisionP999Ms, 2*model.SlotsPerAllowedMiss)
+	default:
 		p.addFinding(FindingBeyondProtocol, "%.0f ms is out of this protocol's reach: p99.9 over %d storm slots is %v, although the roofline is %.1f ms.",
 			deadlineMs, p.Storm.SlotCount, p.Storm.DecisionP999Ms, p.Roofline.SequentialMs)
 	}
 	if count := p.Quiet.OverBudgetSlots + p.Calm.OverBudgetSlots + p.Storm.OverBudgetSlots; count > 0 {
 		p.addFinding(FindingBudgetTooSmall, "A link exceeded its budget_per_slot in %d simulated slots. Raise the budget, or lower max_faults.", count)
 	}
-	if count := p.Quiet.ViolationCount + p.Calm.ViolationCount + p.Storm.ViolationCount; count > 0 {
-		p.addFinding(FindingBrokenPromise, "The checker found %d violations in the simulations. Use `gridpact sim` with these links to see them.", count)
+	if violations := slices.Concat(p.Quiet.Violations, p.Calm.Violations, p.Storm.Violations); len(violations) > 0 {
+		p.addFinding(FindingBrokenPromise, "The checker found %d violations in the simulations. The first: %v", len(violations), &violations[0])
 	}
 	if float64(p.Calm.Depth1Ms) > slotMs {
 		p.addFinding(FindingLateDepth1, "Depth 1 takes %v, longer than the %.0f ms slot: outputs change more than one slot after the cut-off.", p.Calm.Depth1Ms, slotMs)

@@ -47,3 +47,12 @@ func TestFindingsSeparatePhysicsProtocolAndBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLateSlotOfAShortStormDecidesNothing(t *testing.T) {
+	for missedCount, expected := range map[int64]FindingCode{1: FindingTooFewSlots, 2: FindingBeyondProtocol} {
+		plan := &Plan{Quiet: &Prediction{}, Calm: &Prediction{}, Storm: &Prediction{SlotCount: 120, MissedSlotCount: missedCount, DecisionP999Ms: 154}}
+		if plan.checkPredictions(true); len(plan.Findings) != 1 || plan.Findings[0].Code != expected {
+			t.Errorf("missed_slots=%d: findings=%v, expected %s", missedCount, plan.Findings, expected)
+		}
+	}
+}

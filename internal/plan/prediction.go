@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
@@ -17,9 +18,10 @@ import (
 // Prediction holds the results of one simulation. A latency is that of the last healthy controller.
 type Prediction struct {
 	// SlotCount is the number of slots behind each figure. Below 1,000, a p99.9 is their maximum.
-	SlotCount      int     `json:"slots"`
-	OnTimeFraction float64 `json:"on_time_fraction"`
-	ValidFraction  float64 `json:"valid_fraction"`
+	SlotCount       int     `json:"slots"`
+	OnTimeFraction  float64 `json:"on_time_fraction"`
+	MissedSlotCount int64   `json:"missed_slots"`
+	ValidFraction   float64 `json:"valid_fraction"`
 	// DecisionMs equals DecisionP50Ms. Scripts read it from "calm".
 	DecisionMs     report.Milliseconds `json:"decision_ms"`
 	DecisionP50Ms  report.Milliseconds `json:"decision_p50_ms"`
@@ -39,10 +41,9 @@ type Prediction struct {
 	DatagramsPerSlot float64 `json:"datagrams_per_slot"`
 	BytesPerSlot     float64 `json:"bytes_per_slot"`
 	// BusiestLinkDatagrams is the maximum over links, directions and slots.
-	BusiestLinkDatagrams int64 `json:"busiest_link_datagrams"`
-	OverBudgetSlots      int64 `json:"over_budget_slots"`
-	// ViolationCount is the number of broken promises.
-	ViolationCount int `json:"violations"`
+	BusiestLinkDatagrams int64             `json:"busiest_link_datagrams"`
+	OverBudgetSlots      int64             `json:"over_budget_slots"`
+	Violations           []check.Violation `json:"violations"`
 	Traffic
 	// LinkClasses has one entry per distinct link, the slowest decision first.
 	LinkClasses []LinkClass `json:"link_classes"`
@@ -104,12 +105,12 @@ func predictScenario(ctx context.Context, source *scenario.Scenario, linkNames m
 		return nil, err
 	}
 	prediction := &Prediction{
-		SlotCount: source.Slots, OnTimeFraction: summary.OnTimeFraction, ValidFraction: summary.ValidFraction,
+		SlotCount: source.Slots, OnTimeFraction: summary.OnTimeFraction, MissedSlotCount: summary.MissedSlots, ValidFraction: summary.ValidFraction,
 		DecisionMs: summary.DecisionMs.P50, DecisionP50Ms: summary.DecisionMs.P50, DecisionP999Ms: summary.DecisionMs.P999,
 		Depth1Ms: summary.KnownMs["1"].P50, FullDepthMs: summary.KnownMs[strconv.Itoa(cluster.Depth)].P50,
 		DatagramsPerSlot: summary.DatagramsPerSlot.Mean, BytesPerSlot: summary.BytesPerSlot.Mean,
 		BusiestLinkDatagrams: summary.BusiestLinkDatagrams, OverBudgetSlots: summary.OverBudgetSlots,
-		OutputChangeCount: summary.OutputChanges, ActionDelaySlots: actionDelay, ViolationCount: len(summary.Violations),
+		OutputChangeCount: summary.OutputChanges, ActionDelaySlots: actionDelay, Violations: summary.Violations,
 		Traffic: meter.total.getTraffic(source.Slots), LinkClasses: listLinkClasses(summary, meter, linkNames),
 	}
 	if summary.OutputChanges > 0 {

@@ -10,7 +10,7 @@ import (
 const (
 	// defaultControllerSlots is the product of the cluster size and the slot count, to which the time of a plan is proportional.
 	defaultControllerSlots = 120_000
-	maxDefaultSlotCount    = 2000
+	maxDefaultSlotCount    = 1000
 	// MinSlotCount includes each fault of the storm once.
 	MinSlotCount = 48
 	// calmSlotDivisor shortens the calm run, whose slots hardly differ. On a quiet day, a few slots with repairs move the mean.
