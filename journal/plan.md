@@ -69,3 +69,8 @@ propose, and a storm. That removed about 350 lines of model, and gave up the ins
   windows, so the shards can run in parallel. With that, and 48 slots for the runs without faults, it took 5.4 s.
 - Removing the loss from `calm`, as the model did, would merge link classes that differ only in loss. It now has the declared loss.
 - A restoration policy hides output changes, so the runs drop it.
+- On the rebuilt engine, the quiet day's bytes were 15% above a long run's. The first guess was a start-up transient, and the second too few slots;
+  120 instead of 48 changed nothing. The cause was the stage: at 0 kW the decision carries no holds (about 150 kB per slot against 170), and a short
+  run stays at whichever stage its seed draws. The stages now start above 0, and the difference is 0.1%.
+- On tiered links, the maximum of 120 storm slots was 154 ms and the p99.9 of 1,200 was 106 ms, so the plan wrongly said that 150 ms was out of reach.
+  The slot in which 27 controllers fail at once is the likely cause; that was not traced. One late slot in a short storm is now reported as undecided.
