@@ -58,14 +58,14 @@ func TestInitChoosesTheCommitteeByLinkAndZone(t *testing.T) {
 
 func TestInitRefusesWithoutWriting(t *testing.T) {
 	for flags, expected := range map[string]string{
-		"--max-faults 9 --inventory " + writeTieredInventory(t): "needs 21 acceptors",
-		"--controllers 1000 --max-faults 30 --budget-per-slot 32":       "budget_per_slot of at least 48 to coordinate",
-		"--controllers 7 --max-faults 2 --rate-kbit-s 32":               "rate_kbit_s of at least 64",
-		"--controllers 7 --max-faults 2 --delay-ms 101":                 "delay_ms=101",
-		"--controllers 7 --max-faults 2 --restore-step-kw 5":            "expected both or neither",
-		"--controllers 7 --max-faults 2 --proposal-cap-kw 0":            "no load could ever be shed",
-		"--controllers 7 --max-faults 2 --max-setpoint-kw 5.000":        "cannot mean both thousands and decimals",
-		"--max-faults 1 --inventory /dev/zero":                          "size exceeds the limit",
+		"--max-faults 9 --inventory " + writeTieredInventory(t):   "needs 21 acceptors",
+		"--controllers 1000 --max-faults 30 --budget-per-slot 32": "budget_per_slot of at least 48 to coordinate",
+		"--controllers 7 --max-faults 2 --rate-kbit-s 32":         "rate_kbit_s of at least 64",
+		"--controllers 7 --max-faults 2 --delay-ms 101":           "delay_ms=101",
+		"--controllers 7 --max-faults 2 --restore-step-kw 5":      "expected both or neither",
+		"--controllers 7 --max-faults 2 --proposal-cap-kw 0":      "no load could ever be shed",
+		"--controllers 7 --max-faults 2 --max-setpoint-kw 5.000":  "cannot mean both thousands and decimals",
+		"--max-faults 1 --inventory /dev/zero":                    "size exceeds the limit",
 	} {
 		directory := filepath.Join(t.TempDir(), "new")
 		runCommand(t, strings.Join([]string{"init --dir", directory, flags}, " "), exitUsage, expected)
