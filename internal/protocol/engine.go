@@ -22,6 +22,7 @@ const leafDatagrams = 8
 func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.ctx.Slot = slot
 	e.ledger.StartSlot()
+	e.ctx.Governor.SetBudget(e.ledger.GetOwnPath().GetSendLimit(e.ledger.Topology.Cluster.GetLink(e.ctx.ID)))
 	e.ctx.Governor.StartSlot(e.estimateDutyDatagrams())
 	e.lease.StartSlot()
 	e.actuation.Update(enteredAt, e.getStanding(e.ctx.Instant))
@@ -164,7 +165,7 @@ func (e *Engine) advanceSlot(from model.NodeID, entry *ledger.Entry) {
 		e.coordinator.StartPreparedBallot(entry.GetSlot() + 1)
 		e.marker.UsePending(entry.GetSlot())
 		e.marker.UsePending(entry.GetSlot() + 1)
-		e.unacknowledged = append(e.unacknowledged, entry)
+		e.unacknowledged, e.hasOutputNews = append(e.unacknowledged, entry), true
 	}
 }
 

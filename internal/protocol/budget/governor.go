@@ -38,6 +38,9 @@ type Governor struct {
 // NewGovernor returns a governor for budgetPerSlot datagrams.
 func NewGovernor(budgetPerSlot int) Governor { return Governor{budget: budgetPerSlot} }
 
+// SetBudget changes the budget from the next StartSlot on.
+func (g *Governor) SetBudget(budgetPerSlot int) { g.budget = budgetPerSlot }
+
 // StartSlot resets the counts, and holds expectedCurrent datagrams for the Current class.
 func (g *Governor) StartSlot(expectedCurrent int) {
 	*g = Governor{budget: g.budget, refusedCount: g.refusedCount, expected: min(expectedCurrent, g.budget-g.getReserve())}

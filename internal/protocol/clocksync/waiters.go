@@ -81,11 +81,11 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	if !found {
 		return false
 	}
-	s.ledger.SetCommitteeRoundTrip(s.getMajorityRoundTrip(intervals))
+	s.ledger.SetCommitteeRoundTrip(s.getQuorumRoundTrip(intervals))
 	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
 	isLasting := s.adoptReading(result)
 	// More answers can narrow the frame, up to a point.
-	isDone = s.log.Guard.HasFloor() && (isLasting || count == len(s.ledger.Topology.Committee) || s.ctx.Instant.Monotonic-w.arrivedAt > 2*model.SlotDuration)
+	isDone = s.log.Guard.HasFloor() && (isLasting && (result.hasHorizon || !s.ledger.IsStalled()) || count == len(s.ledger.Topology.Committee) || s.ctx.Instant.Monotonic-w.arrivedAt > 2*model.SlotDuration)
 	if isDone {
 		s.finishSynchronization(isLasting)
 	}
@@ -115,8 +115,8 @@ func (s *Synchronizer) replyToDependent(w waiter, result reading) {
 	s.sendReply(w.id, reply)
 }
 
-// getMajorityRoundTrip returns the round trip within which a majority has answered. Each is the width of a sample.
-func (s *Synchronizer) getMajorityRoundTrip(intervals []clock.Interval) time.Duration {
+// getQuorumRoundTrip returns the round trip within which the acceptors have answered that a round needs after restarts. Each is the width of a sample.
+func (s *Synchronizer) getQuorumRoundTrip(intervals []clock.Interval) time.Duration {
 	slices.SortFunc(intervals, func(a, b clock.Interval) int { return cmp.Compare(a.GetWidth(), b.GetWidth()) })
-	return intervals[s.ledger.Topology.Quorums.Majority-1].GetWidth()
+	return intervals[min(len(intervals), s.ledger.Topology.Quorums.GetHorizonQuorum())-1].GetWidth()
 }

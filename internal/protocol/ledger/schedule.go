@@ -29,7 +29,7 @@ func (l *Ledger) IsStalled() bool { return l.NewestDecided < l.ctx.Slot-l.GetSta
 // SetMeasuredSlowdown takes the slowdown of the controller's own link, agreed or not.
 func (l *Ledger) SetMeasuredSlowdown(measured roster.Slowdown) { l.measured = measured }
 
-// SetCommitteeRoundTrip takes the round trip within which a majority of the committee has answered this controller.
+// SetCommitteeRoundTrip takes the round trip within which a quorum of the committee has answered this controller.
 func (l *Ledger) SetCommitteeRoundTrip(roundTrip time.Duration) {
 	l.committeeDelay = 0
 	if declared := l.Topology.GetTree(l.ctx.Slot, l.Topology.Initial).Timing.VoteHop; roundTrip/2 > 2*declared {

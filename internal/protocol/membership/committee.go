@@ -10,15 +10,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// votePayloadBytes is the UDP payload of a typical proposal or vote.
-const votePayloadBytes = 27
-
 // getVoteTime returns the part of an acceptor's round trip that its own link causes, or model.Never if the link cannot carry an acceptor.
 func getVoteTime(link model.Link) time.Duration {
 	if !canCarryAcceptor(link) {
 		return model.Never
 	}
-	return 2*(link.Delay+link.Jitter) + 4*link.GetSerializationTime(votePayloadBytes)
+	return 2*(link.Delay+link.Jitter) + 4*link.GetSerializationTime(model.TypicalPayloadBytes)
 }
 
 // GetCommittee returns cluster.Committee or, if that is empty, the controllers with the

@@ -41,6 +41,20 @@ func (l Link) GetSerializationTime(payloadBytes int) time.Duration {
 	return time.Duration(float64(payloadBytes+HeaderOverheadBytes+l.OverheadBytes) * 8e6 / l.RateKbitPerSecond)
 }
 
+// TypicalPayloadBytes is the UDP payload of the datagrams on the critical path.
+const TypicalPayloadBytes = 26
+
+// GetCapacity returns how many datagrams per slot a schedule can give a link whose typical one takes serializationDelay.
+// It leaves a fifth of the time to larger datagrams and to queues.
+func GetCapacity(budgetPerSlot int, serializationDelay time.Duration) int {
+	return int(min(int64(budgetPerSlot), int64(SlotDuration*4/5/max(1, serializationDelay))))
+}
+
+// GetCapacity returns the link's budget, or what its rate carries if that is less.
+func (l Link) GetCapacity() int {
+	return GetCapacity(l.BudgetPerSlot, l.GetSerializationTime(TypicalPayloadBytes))
+}
+
 // Cluster holds the parameters on which all controllers must agree. Every MAC binds them.
 type Cluster struct {
 	// Zones holds the zone index of each controller. Its length is the cluster size.

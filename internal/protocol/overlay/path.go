@@ -11,7 +11,9 @@ import (
 // Allowances for what the links do not describe.
 const (
 	// TypicalPayloadBytes is the UDP payload of the datagrams on the critical path.
-	TypicalPayloadBytes = 26
+	TypicalPayloadBytes = model.TypicalPayloadBytes
+	// minBudget gives every relay a fan-out of 2, whatever its link.
+	minBudget = 10
 	// handlingAllowance is the time from a datagram's arrival to the first send that it causes.
 	handlingAllowance = 500 * time.Microsecond
 	// minHop keeps the timeouts of a very fast link above the hosts' own jitter.
@@ -30,7 +32,8 @@ type Path struct {
 	SerializationDelay time.Duration
 	Delay, Jitter      time.Duration
 	LossPercent        float64
-	Budget             int
+	// Budget is the link's capacity in datagrams per slot.
+	Budget int
 	// trunkDelay is the transmission time on one trunk.
 	trunkDelay time.Duration
 }
@@ -47,7 +50,13 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 		// The zone's other controllers use the trunk too.
 		path.SerializationDelay = max(path.SerializationDelay, 2*path.trunkDelay)
 	}
+	path.Budget = max(minBudget, model.GetCapacity(path.Budget, path.SerializationDelay))
 	return path
+}
+
+// GetSendLimit returns how many datagrams per slot the controller may send over link, whose path this is. More would only build a queue.
+func (p Path) GetSendLimit(link model.Link) int {
+	return min(link.BudgetPerSlot, max(model.MinBudgetPerSlot, p.Budget*5/4))
 }
 
 // GetScheduledLink returns the declared link of id with the rate and delay that slowdown implies.
