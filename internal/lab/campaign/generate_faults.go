@@ -142,7 +142,7 @@ func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
 		fault.Target, fault.DurationMs = &scenario.Target{Random: new(1)}, nil
 	case scenario.ActionLinkChange:
 		fault.Link = drawLinkChange(random)
-		if random.IntN(4) == 0 {
+		if random.IntN(4) == 0 && canChangeLinksForGood(g.scenario, fault.Link) {
 			fault.DurationMs = nil
 		}
 	case scenario.ActionLossBurst:

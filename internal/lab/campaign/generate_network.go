@@ -10,7 +10,7 @@ import (
 // minTrunkKbitPerSite is about three times what a controller sends in a slot without faults.
 const minTrunkKbitPerSite = 40
 
-// generateNetwork gives half of the runs mixed links. It draws again until the declared links can carry the committee.
+// generateNetwork gives half of the runs mixed links. It draws again until both the declared and the real links can carry the committee.
 func generateNetwork(random *rand.Rand, generated *scenario.Scenario) {
 	isMixed := random.IntN(2) == 0
 	for {
@@ -18,10 +18,36 @@ func generateNetwork(random *rand.Rand, generated *scenario.Scenario) {
 		if isMixed {
 			addMixedLinks(random, generated)
 		}
-		if membership.CheckCapacity(new(generated.GetCluster())) == nil {
+		if membership.CheckCapacity(new(generated.GetCluster())) == nil && canCarryCommittee(generated, nil) {
 			return
 		}
 	}
+}
+
+// canCarryCommittee reports whether the real links can carry the committee, also if each of changes hits every link.
+func canCarryCommittee(generated *scenario.Scenario, changes []scenario.Link) bool {
+	cluster, profiles := generated.GetCluster(), generated.ListLinkProfiles()
+	cluster.Committee, cluster.Links = membership.GetCommittee(&cluster), nil
+	for _, profile := range profiles {
+		worst := profile.Link
+		for _, change := range changes {
+			change.UpdateProfile(&profile)
+			worst.RateKbitPerSecond, worst.OverheadBytes = min(worst.RateKbitPerSecond, profile.RateKbitPerSecond), max(worst.OverheadBytes, profile.OverheadBytes)
+		}
+		cluster.Links = append(cluster.Links, worst)
+	}
+	return membership.CheckCapacity(&cluster) == nil
+}
+
+// canChangeLinksForGood reports whether a link change may be permanent. One that leaves too little capacity must end, or no recovery is possible.
+func canChangeLinksForGood(generated *scenario.Scenario, change scenario.Link) bool {
+	changes := []scenario.Link{change}
+	for _, fault := range generated.Faults {
+		if fault.Action == scenario.ActionLinkChange && fault.DurationMs == nil {
+			changes = append(changes, fault.Link)
+		}
+	}
+	return canCarryCommittee(generated, changes)
 }
 
 func drawOrdinaryLink(random *rand.Rand) scenario.Link {

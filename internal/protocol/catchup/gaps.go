@@ -19,7 +19,7 @@ const (
 	// A gap is fetched in every slot at first, and one slot less often after each attemptsPerBackoff failures.
 	attemptsPerBackoff = 16
 	maxBackoffSlots    = 64
-	// stalledFetchPeriod is the period of fetches while the cluster decides nothing.
+	// stalledFetchPeriod is the period of fetches while decisions are overdue.
 	stalledFetchPeriod = 8
 	// minOpenAttempts is how often peers are asked for a gap before it counts as open.
 	minOpenAttempts = 2
@@ -99,7 +99,7 @@ func (c *CatchUp) StartSlot() {
 		return
 	}
 	c.trackEndedSlots()
-	if len(c.gaps) > 0 && (!c.ledger.IsStalled() || (c.ctx.Slot+model.Slot(c.ctx.ID))%stalledFetchPeriod == 0) {
+	if len(c.gaps) > 0 && (!c.ledger.IsBehind() || (c.ctx.Slot+model.Slot(c.ctx.ID))%stalledFetchPeriod == 0) {
 		c.SetTimer(timerFetch, 0, c.ledger.DrawQuietTime())
 	}
 }

@@ -41,6 +41,7 @@ func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.
 
 func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
+	reply.Slowdown = s.ledger.GetRoundSlowdown()
 	s.ctx.Reply(to, budget.Reply, reply)
 }
 
@@ -53,6 +54,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	if s.repliedAt = monotonic; reply.SyncDuration > 0 || reply.HasDiskFailed {
 		s.LastDiskReport = DiskReport{from, reply.SyncDuration, reply.HasDiskFailed, monotonic}
 	}
+	s.ledger.ObserveRoundSlowdown(reply.Slowdown)
 	// The wire rounds Time and Width down to microseconds.
 	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
 	if s.log.Acceptor != nil {
@@ -78,6 +80,7 @@ func (s *Synchronizer) adoptReading(result reading) bool {
 	if frame.GetWidth() > maxFrameWidth {
 		return false
 	}
+	s.bound = max(s.bound, s.ledger.GetTiming().GetClockBound(s.ledger.GetOwnPath(), frame.GetWidth()))
 	margin := clock.GetDrift(frame.ExpiresAt - now.Monotonic)
 	if s.log.Acceptor != nil && len(s.ledger.Topology.Committee) < s.ledger.Topology.Cluster.GetSize() {
 		// The controllers that rely on this frame widen it by their own round trip.

@@ -71,10 +71,10 @@ type Synchronizer struct {
 	tokenSalt uint64
 	// startedAt is the monotonic time of the start, dueAt that of the next synchronization, and repliedAt that of the last reply.
 	startedAt, dueAt, repliedAt time.Duration
-	// readAt is when an acceptor last started a read for itself.
-	readAt            time.Duration
-	unverifiedCount   int
-	oddTimestampCount int
+	// readAt is when the last synchronization started, and decidingAt shortly before the cluster stalled.
+	readAt, decidingAt time.Duration
+	unverifiedCount    int
+	oddTimestampCount  int
 	// searchProbeCount counts the unanswered probes of the search in progress.
 	searchProbeCount int
 	read             committeeRead
@@ -83,7 +83,7 @@ type Synchronizer struct {
 // New returns a synchronizer whose first probe is due at once.
 func New(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log) *Synchronizer {
 	return &Synchronizer{ctx: ctx, ledger: slots, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic, dueAt: ctx.Instant.Monotonic,
-		bound: slots.GetTiming().GetClockBound(slots.GetOwnPath())}
+		bound: slots.GetTiming().GetClockBound(slots.GetOwnPath(), 0)}
 }
 
 // GetFrame returns the frame, which the synchronizer updates in place.
@@ -139,7 +139,7 @@ func (s *Synchronizer) getRoundTrip() time.Duration {
 func (s *Synchronizer) StartSlot() {
 	monotonic, previousBound := s.ctx.Instant.Monotonic, s.bound
 	// A frame from a slower link keeps its bound until a new one verifies the clock without it.
-	bound := s.ledger.GetTiming().GetClockBound(s.ledger.GetOwnPath())
+	bound := s.ledger.GetTiming().GetClockBound(s.ledger.GetOwnPath(), s.frame.GetWidth())
 	if bound >= previousBound || s.frame.Verifies(s.ctx.Instant, bound) || !s.IsVerifiedAt(s.ctx.Instant) {
 		s.bound = bound
 	} else {
@@ -149,11 +149,15 @@ func (s *Synchronizer) StartSlot() {
 	if s.frame.Measured && s.unverifiedCount == 0 && !isVerified {
 		s.dueAt = min(s.dueAt, monotonic)
 	}
-	if s.log.Acceptor != nil && s.ledger.IsStalled() && s.frame.Measured {
-		// The read also shows how slow the committee is.
-		s.dueAt = min(s.dueAt, s.readAt+probeTimeout)
-	} else if s.ledger.IsStalled() && s.repliedAt != 0 {
-		s.dueAt = min(s.dueAt, monotonic+stalledPeriod+s.ctx.DrawDuration(4*stalledPeriod))
+	// While nothing is decided, a read shows how slow the committee is, and what is wrong with its disks.
+	period := stalledPeriod + 3*s.ctx.DrawDuration(stalledPeriod)
+	if s.log.Acceptor != nil {
+		period = probeTimeout + s.ctx.DrawDuration(time.Second)
+	}
+	if s.frame.Measured && s.ledger.IsStalled() && monotonic-max(s.readAt, s.decidingAt) >= period {
+		s.dueAt = min(s.dueAt, monotonic)
+	} else if !s.ledger.IsStalled() {
+		s.decidingAt = monotonic - probeTimeout/2
 	}
 	hasWaiters := len(s.read.waiters) > 0
 	switch {
@@ -190,6 +194,7 @@ func (s *Synchronizer) HandleTimer(step.Timer) {
 		}
 		s.probeCommittee()
 	} else if isDue {
+		s.readAt = monotonic
 		s.probeAcceptor()
 	}
 }

@@ -21,7 +21,11 @@ type rosters struct {
 	measured roster.Slowdown
 	// committeeDelay is how much slower than declared a majority of the committee has answered.
 	committeeDelay uint8
-	timing         *overlay.Timing
+	// heard holds the worst slowdowns that acceptors have stated in heardPeriod and in the period before.
+	heard                    [2]roster.Slowdown
+	heardPeriod, behindUntil model.Slot
+	isBehind                 bool
+	timing                   *overlay.Timing
 }
 
 // GetNewestRoster returns the newest known list, and the slot that decided it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -205,8 +206,9 @@ func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
 func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + verificationAllowance }
 
 // GetClockBound returns how far from the committee's time the clock of a controller on path may be.
-func (t *Timing) GetClockBound(path Path) time.Duration {
-	return path.getUncertainty(t.voter) + verificationAllowance
+// It allows for slow acceptors only as far as the width of the controller's frame shows that they were needed.
+func (t *Timing) GetClockBound(path Path, frameWidth time.Duration) time.Duration {
+	return min(path.getUncertainty(t.voter), max(path.getUncertainty(t.Core), frameWidth+clock.MaxDrift)) + verificationAllowance
 }
 
 // GetRoundStart returns the time at which round starts in slot.

@@ -41,14 +41,18 @@ func Quantize(duration, unit time.Duration, divisor int) uint8 {
 	return uint8(min(steps, math.MaxUint8))
 }
 
-// GetCoarseMedian returns the median of each component, rounded up so far that overlapping samples mostly give one result.
-func GetCoarseMedian(samples []Slowdown) Slowdown {
+// Coarsen rounds each component up so far that controllers on similar links mostly get one result.
+func (s Slowdown) Coarsen() Slowdown {
+	return Slowdown{Quantize(time.Duration(s.Delay), 1, 3), Quantize(time.Duration(s.Serialization), 1, 3)}
+}
+
+// GetMedian returns the median of each component.
+func GetMedian(samples []Slowdown) Slowdown {
 	if len(samples) == 0 {
 		return Slowdown{}
 	}
 	getMedian := func(getComponent func(Slowdown) uint8) uint8 {
-		sorted := slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })
-		return Quantize(time.Duration(getComponent(sorted[len(sorted)/2])), 1, 3)
+		return getComponent(slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })[len(samples)/2])
 	}
 	return Slowdown{getMedian(func(s Slowdown) uint8 { return s.Delay }), getMedian(func(s Slowdown) uint8 { return s.Serialization })}
 }

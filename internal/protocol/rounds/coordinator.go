@@ -59,7 +59,10 @@ func (c *Coordinator) enterRound(slot model.Slot, round int) *coordinatorSlot {
 		state.Slack = c.ledger.Topology.Quorums.GetSlack()
 	}
 	if round > state.round {
-		state.round, state.offers = round, roundOffers{}
+		state.round = round
+	}
+	if round > state.offers.round {
+		state.offers = roundOffers{round: round}
 	}
 	return state
 }
@@ -112,6 +115,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	}
 	if report.Accepted == 0 && !state.HasReported(from) {
 		state.slowdowns = append(state.slowdowns, report.Slowdown)
+		c.ledger.ObserveRoundSlowdown(report.Slowdown)
 	}
 	state.HandleReport(from, report.Report)
 	if state.lastReport, state.lastReportAt = report, c.ctx.Now; report.Round == 1 {

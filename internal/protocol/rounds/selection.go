@@ -20,6 +20,7 @@ const rosterSenderCount = 2
 // roundOffers is what a coordinator has collected for its current round. It is not kept for the next: a
 // proposal that only this coordinator holds, from a sender that died, would divide the coordinators of every round.
 type roundOffers struct {
+	round   int
 	content shedding.Offer
 	// groups has one bit for each head that has offered.
 	groups uint32
@@ -38,7 +39,12 @@ type selection struct {
 // HandleOffer takes a head's offer for an active slot.
 func (c *Coordinator) HandleOffer(offer *wire.Offer) {
 	c.ledger.Load(offer.Slot).ObserveHops(offer.Hops)
-	if state := c.enterRound(offer.Slot, offer.Round); offer.Round == state.round {
+	// Only reports start a later round. A head whose windows are shorter must not end the one in progress.
+	state := c.enterRound(offer.Slot, min(offer.Round, 1))
+	if offer.Round > state.offers.round {
+		state.offers = roundOffers{round: offer.Round}
+	}
+	if offer.Round == state.offers.round {
 		state.offers.content.Merge(&offer.Content, &c.ledger.Topology.Cluster)
 		state.offers.groups, state.offers.lastAt = state.offers.groups|1<<offer.Group, c.ctx.Now
 		c.tryPropose(offer.Slot, state)
@@ -110,7 +116,7 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, base
 		return baseID
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
-	measured := roster.GetCoarseMedian(state.slowdowns)
+	measured := roster.GetMedian(state.slowdowns)
 	if members != nil && c.ledger.IsNative(members) && !c.isSlowerThanScheduled(slot, members, measured) {
 		return baseID
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // Probe asks an acceptor for its clock and its horizon. It is accepted at any clock offset.
@@ -35,10 +36,14 @@ type ProbeReply struct {
 	// SyncDuration is that of the sender's last vote if it was slow, and else 0.
 	SyncDuration  time.Duration
 	HasDiskFailed bool
+	// Slowdown is that of Report.
+	Slowdown roster.Slowdown
 }
 
 func (m *ProbeReply) code(c *coder) {
-	c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed)
+	hasSlowdown := m.Slowdown != roster.Slowdown{}
+	c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasSlowdown)
+	codeOptional(hasSlowdown, &m.Slowdown, c.codeSlowdown)
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	c.codeDuration(&m.Hold)
 	c.codeDuration(&m.Time)
