@@ -15,8 +15,8 @@ const (
 	Validity = 90 * time.Second
 	// RefreshAge is the age at which a measurement is due for renewal.
 	RefreshAge = 40 * time.Second
-	// driftDivisor states the assumed drift between a monotonic clock and a committee clock: 100 ppm.
-	driftDivisor = 10_000
+	// driftDivisor states the assumed drift between a monotonic clock and a committee clock.
+	driftDivisor = 1_000_000 / model.MaxClockRatePPM
 	// MaxDrift is how far a frame widens on each side during its validity.
 	MaxDrift = Validity / driftDivisor
 	// MaxVoteLead is how long before a slot starts, on the committee's clocks, a controller may act in it.

@@ -98,7 +98,14 @@ func TestNobodyCoordinatesTwiceBeforeEveryoneHas(t *testing.T) {
 		for round := 2; len(sequence) < controllerCount; round++ {
 			sequence = append(sequence, roles.GetCoordinators(round)...)
 		}
-		if distinct := slices.Compact(slices.Sorted(slices.Values(sequence[:controllerCount]))); len(distinct) != controllerCount {
+		// Relays do not coordinate if there are enough leaves.
+		leafCount := 0
+		for id := range controllerCount {
+			if roles.Source.GetPosition(model.NodeID(id)).IsLeaf() {
+				leafCount++
+			}
+		}
+		if distinct := slices.Compact(slices.Sorted(slices.Values(sequence[:leafCount]))); len(distinct) != leafCount {
 			t.Errorf("controllers=%d: coordinators=%v, expected each once before any repeats", controllerCount, sequence)
 		}
 	}

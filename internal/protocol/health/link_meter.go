@@ -194,7 +194,7 @@ func (m *LinkMeter) estimateSlowdown(result *test) (slowdown roster.Slowdown, ro
 	if result.spacing > spacing*5/4+roster.SerializationUnit {
 		slowdown.Serialization, spacing = roster.Quantize(result.spacing-own.SerializationDelay-roster.SerializationUnit/2, roster.SerializationUnit, quantizationDivisor), result.spacing
 	}
-	roundTrip = result.lastAt - result.sentAt - time.Duration(result.replyCount-1)*spacing
+	roundTrip = result.lastAt - result.sentAt - time.Duration(result.replyCount-1)*min(spacing, result.spacing)
 	// A round trip shows the typical delay, and the schedule needs the worst.
 	own.SerializationDelay = max(own.SerializationDelay, spacing)
 	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/4 {

@@ -21,7 +21,7 @@ func TestCheckCapacity(t *testing.T) {
 		{1000, 30, 67, 1e5, 16, nil, "<nil>"},
 		{1000, 30, 0, 256, 128, nil, "<nil>"},
 		{1000, 30, 0, 128, 64, nil, "<nil>"},
-		{1000, 30, 0, 64, 48, nil, "<nil>"},
+		{1000, 30, 0, 64, 48, nil, "needs 8 controllers with budget_per_slot of at least 48 to coordinate, but 0"},
 		{1000, 30, 8, 64, 24, nil, "<nil>"},
 		{7, 3, 0, 64, 32, nil, "<nil>"},
 		{1000, 30, 66, 64, 23, nil, "needs 67 acceptors with rate_kbit_s of at least 64 and budget_per_slot of at least 24, but 66"},
