@@ -119,6 +119,10 @@ func (s *Synchronizer) finishSynchronization(isLasting bool) {
 		s.unverifiedCount, s.dueAt = 0, max(monotonic+time.Second, s.frame.ExpiresAt-margin-s.ctx.DrawDuration(refreshSpread))
 	default:
 		s.dueAt = monotonic + model.Slot(min(s.unverifiedCount/2, maxBackoffSlots)).GetStart()
+		// The backoff must not outlast a frame that still verifies the clock.
+		if until := s.frame.GetVerifiedUntil(s.ctx.Instant, s.bound); until > monotonic {
+			s.dueAt = min(s.dueAt, monotonic+(until-monotonic)/2)
+		}
 		s.unverifiedCount++
 	}
 }

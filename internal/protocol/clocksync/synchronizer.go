@@ -138,9 +138,9 @@ func (s *Synchronizer) getRoundTrip() time.Duration {
 // StartSlot schedules a synchronization that is due.
 func (s *Synchronizer) StartSlot() {
 	monotonic, previousBound := s.ctx.Instant.Monotonic, s.bound
-	// A frame from a slower link keeps its bound until a new one verifies the clock without it.
+	// A frame from a slower link keeps its bound until a new one verifies the clock without it, up to its expiry.
 	bound := s.ledger.GetTiming().GetClockBound(s.ledger.GetOwnPath(), s.frame.GetWidth())
-	if bound >= previousBound || s.frame.Verifies(s.ctx.Instant, bound) || !s.IsVerifiedAt(s.ctx.Instant) {
+	if bound >= previousBound || s.frame.Verifies(s.ctx.Instant, bound-clock.GetDrift(s.frame.ExpiresAt-monotonic)) || !s.IsVerifiedAt(s.ctx.Instant) {
 		s.bound = bound
 	} else {
 		s.dueAt = min(s.dueAt, s.frame.UpdatedAt+stalledPeriod)
