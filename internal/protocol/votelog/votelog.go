@@ -75,13 +75,13 @@ func (l *Log) Persist(horizon model.Slot, votes []model.Vote, run func()) {
 // HandleSync confirms the writes up to an Effects.SyncSequence.
 func (l *Log) HandleSync(sequence uint64) {
 	monotonic := l.ctx.Instant.Monotonic
-	l.synced = max(l.synced, sequence)
+	// The oldest action has waited for the whole sync.
+	if l.synced = max(l.synced, sequence); len(l.held) > 0 && l.held[0].sequence <= l.synced && monotonic-l.held[0].heldAt >= slowSync {
+		l.slowDuration, l.slowUntil = monotonic-l.held[0].heldAt, monotonic+slowDiskDuration
+	}
 	for len(l.held) > 0 && l.held[0].sequence <= l.synced {
 		action := l.held[0]
 		l.held = slices.Delete(l.held, 0, 1)
-		if duration := monotonic - action.heldAt; duration >= slowSync {
-			l.slowDuration, l.slowUntil = duration, monotonic+slowDiskDuration
-		}
 		action.run()
 	}
 }
