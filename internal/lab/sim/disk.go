@@ -45,6 +45,8 @@ type diskWriter struct {
 	isSyncSlow bool
 	// expiredFaultCount counts the slow_disk faults whose effect lasts until that sync ends.
 	expiredFaultCount int
+	// repairedFaultCount counts the ended disk faults whose effect lasts until the store has recovered, or the next start.
+	repairedFaultCount int
 	// unreportedFailure waits for the end of the current engine call.
 	unreportedFailure error
 	hasFailed         bool
@@ -99,7 +101,19 @@ func (s *shard) writeRecords(host *controller) {
 	}
 }
 
+// recoverDisk lets the engine vote again once the store has rewritten what failed, and no sync is outstanding.
+func (s *shard) recoverDisk(host *controller) {
+	writer := &host.process.writer
+	if writer.hasFailed && writer.syncing.sequence == 0 && writer.store.Recover() == nil {
+		writer.hasFailed = false
+		s.endDiskFaults(host, &writer.repairedFaultCount)
+		host.process.engine.HandleDiskRecovery(host.clock.getInstant(s.now), &s.output)
+		s.applyOutput(host)
+	}
+}
+
 func (s *shard) syncHistory(host *controller) {
+	s.recoverDisk(host)
 	if (model.GetSlot(s.now)+model.Slot(host.id))%historySyncPeriodSlots != 0 {
 		return
 	}
@@ -172,6 +186,7 @@ var errInterrupted = errors.New("process ended during the sync")
 // crashDisk leaves the disk as the end of the process does. A running sync has written, but not synced.
 func (s *shard) crashDisk(host *controller, action scenario.Action) {
 	files, writer := host.disk.files, &host.process.writer
+	host.disk.persistentFaultCount += writer.repairedFaultCount
 	s.endDiskFaults(host, &writer.expiredFaultCount)
 	if writer.syncing.sequence != 0 {
 		files.SetHook(func(operation memfs.Operation, _ string) error {

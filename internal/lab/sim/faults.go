@@ -97,7 +97,7 @@ func (s *shard) endFault(host *controller, step *faults.Step) {
 	switch {
 	case class == 0 || action == scenario.ActionBitFlip:
 	case (action == scenario.ActionFsyncError || action == scenario.ActionDiskFull) && running != nil && running.writer.hasFailed:
-		host.disk.persistentFaultCount++
+		running.writer.repairedFaultCount++
 	case action == scenario.ActionSlowDisk && running != nil && running.writer.isSyncSlow:
 		running.writer.expiredFaultCount++
 	default:

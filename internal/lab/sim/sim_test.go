@@ -167,13 +167,12 @@ func TestDriftMovesTheCutOff(t *testing.T) {
 	}
 }
 
-func TestFailedDisksStopVotingUntilRestart(t *testing.T) {
+func TestFailedDisksStopVotingUntilTheyAreRepaired(t *testing.T) {
 	source := parseScenario(t, `simulator: {recovery_slots: 4}
 faults:
   - {at_slot: 4, action: bit_flip, target: {ids: [1]}, count: 8}
   - {at_slot: 4, action: disk_full, target: {ids: [2]}, duration_ms: 3000}
-  - {at_slot: 8, action: fsync_error, target: {all: true}, duration_ms: 1000}
-  - {at_slot: 20, action: kill, target: {all: true}, duration_ms: 100}`)
+  - {at_slot: 8, action: fsync_error, target: {all: true}, duration_ms: 3000}`)
 	runWithoutViolation(t, source, Options{OnEvent: func(traced TracedEvent) {
 		if at := traced.Time; !at.IsWarmUp && at.SlotIndex < 20 && traced.Event.Kind == model.EventDecided && traced.Event.Slot >= at.Slot-model.Slot(at.SlotIndex-8) {
 			t.Errorf("%v: slot=%d was decided although no disk can sync", at, traced.Event.Slot)
