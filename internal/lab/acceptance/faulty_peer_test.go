@@ -10,19 +10,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// statusLog holds, for each controller, its status in each measured slot in which it ran.
-type statusLog map[model.NodeID]map[int]model.Status
-
-func (l statusLog) addStatus(at sim.Time, status model.Status) {
-	if at.IsWarmUp {
-		return
-	}
-	if l[status.ID] == nil {
-		l[status.ID] = map[int]model.Status{}
-	}
-	l[status.ID][at.SlotIndex] = status
-}
-
 // checkPeerProblemReported requires that controller 0 names peer in an event and in its status, and that some controller's reason contains cause.
 func (r *runResult) checkPeerProblemReported(statuses statusLog, peer model.NodeID, cause string) {
 	r.t.Helper()
@@ -46,7 +33,7 @@ func TestFaultyPeerDelaysNoDecisionAndIsReported(t *testing.T) {
 		"only sends":          {"action: isolate, direction: in", "cut off"},
 		"only receives":       {"action: isolate, direction: out", "cut off"},
 		"flaps":               {"action: isolate, duration_ms: 750, every_slots: 6", "too often"},
-		"far slower link":     {"action: reorder, reorder_percent: 100, reorder_ms: 2000", "slow"},
+		"far slower link":     {"action: reorder, reorder_percent: 100, reorder_ms: 2000", "more delay than declared"},
 		"stalled disk":        {"action: slow_disk, fsync_ms: 600000", "disk"},
 		"clock an hour ahead": {"action: clock_step, step_ms: 3600000", "clock"},
 		"clock an hour back":  {"action: clock_step, step_ms: -3600000", "clock"},

@@ -41,6 +41,8 @@ type runResult struct {
 	slots  []slotRow
 	// events holds the events of the measured slots and later, if they were recorded.
 	events []sim.TracedEvent
+	// statuses is nil unless it was recorded.
+	statuses statusLog
 }
 
 func parseScenario(t *testing.T, format string, arguments ...any) *scenario.Scenario {

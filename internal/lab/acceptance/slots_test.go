@@ -16,9 +16,9 @@ import (
 type slotRow struct {
 	Index                                         int
 	State                                         string
-	Kilowatts, HighestKilowatts                   int
-	OnTime                                        bool
-	DecisionMs                                    float64
+	Kilowatts, HighestKilowatts, OutputKilowatts  int
+	OnTime, IsOverBudget, HasHealthyExcluded      bool
+	DecisionMs, MismatchMs                        float64
 	KnownMs                                       []float64
 	KnownDepth, Rounds, HealthyCount              int
 	Datagrams, Bytes, Calls, BusiestLinkDatagrams int
@@ -49,8 +49,9 @@ func readSlots(t *testing.T, directory string, depth int) (rows []slotRow) {
 		}
 		getCount := func(column string) int { return int(getNumber(column)) }
 		row := slotRow{
-			Index: index, State: getCell("state"), Kilowatts: getCount("setpoint_kw"), HighestKilowatts: getCount("highest_proposal_kw"),
-			OnTime: getCount("on_time") == 1, DecisionMs: getNumber("decision_ms"),
+			Index: index, State: getCell("state"), Kilowatts: getCount("setpoint_kw"), HighestKilowatts: getCount("highest_proposal_kw"), OutputKilowatts: getCount("output_kw"),
+			OnTime: getCount("on_time") == 1, IsOverBudget: getCount("over_budget") == 1, HasHealthyExcluded: getCount("healthy_excluded") == 1,
+			DecisionMs: getNumber("decision_ms"), MismatchMs: getNumber("output_mismatch_ms"),
 			KnownDepth: getCount("known_depth"), Rounds: getCount("rounds"), HealthyCount: getCount("healthy_controllers"),
 			Datagrams: getCount("datagrams"), Bytes: getCount("bytes"), Calls: getCount("calls"), BusiestLinkDatagrams: getCount("busiest_link_datagrams"),
 		}
