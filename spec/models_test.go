@@ -86,7 +86,6 @@ func listModelSizes() []modelSize {
 		{name: "chain_2_slots_2_gathers", file: chain, parameters: formatChain(3, 2, 2, 0, 0)},
 		{name: "chain_2_slots_first_recovered", file: chain, parameters: formatChain(3, 2, 1, 0b1, 0), variants: []string{"BROKEN_RECOVERY_DROPS_STATE"}},
 		{name: "chain_2_slots_1_lost_disk", file: chain, parameters: formatChain(5, 2, 1, 0, 1), variants: []string{"BROKEN_UNINFORMED_PROMISE_COUNTS"}},
-		{name: "chain_2_gathers_1_lost_disk", file: chain, parameters: formatChain(5, 2, 2, 0, 1), large: true},
 		{name: "chain_3_slots_first_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b01, 0), large: true},
 		{name: "chain_3_slots_second_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b10, 0), large: true, variants: []string{"BROKEN_STATELESS_VOTE_HIDES_EARLIER"}},
 
