@@ -117,3 +117,21 @@ after a restart of nearly everyone. After the fix, seeds 700000 to 724999 failed
 | 716302, 705527, 703620 | A mean cost 0.1% to 1.6% over the limit | None needed in the first two |
 | 724984 | One slot 21% over the limit | Five restarts of everyone, with datagrams delayed by up to 4.6 s |
 | 707510 | 99 datagrams against a budget of 96 | Five faults, at n = 287 |
+
+## Mixed networks, holds and policies
+
+The generator now draws standing proposals, gaps, releases, policies and, in half of the runs, a mixed network. On the engine of
+9b27cf8, 81 of its first 200 runs failed, 23 of them on a lost hold. On the first version of the engine with components, by kind:
+
+| Kind | First seeds | Observation |
+|---|---|---|
+| Collapse on links of 64 to 128 kbit/s | 246, 177 | One late slot left every open slot running rounds, and the queues never drained |
+| An undeclared 50 to 100 ms at most acceptors | 120, 883 | A slowdown needed a timely decision to be agreed, and a timely decision needed the slowdown |
+| A third round without a fault | 175, 794 | Two certifiers drafted equal rosters under different IDs; a coordinator on a long link proposed before any offer could reach it |
+| An older slot applied after a newer one | 334 | A clock that stepped back lowered the floor of the search |
+| Valid on the next slot's output, 100 ms early | 6992 | A short forward step moved the slot, and the step back did not |
+| A refused slot that changes the output | 3168 | It derived from one acceptor's vote in a slot that recovery closed as refused |
+| A change of `armed` without an event | 5136 | The lease started from its timer |
+
+The seeds hold for the generator of that time, with `--max-controllers 40` up to seed 1,500 and 24 above. Three more kinds were
+faults of the checker; see `output-checks.md`.
