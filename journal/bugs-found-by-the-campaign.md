@@ -121,7 +121,7 @@ after a restart of nearly everyone. After the fix, seeds 700000 to 724999 failed
 ## Mixed networks, holds and policies
 
 The generator now draws standing proposals, gaps, releases, policies and, in half of the runs, a mixed network. On the engine of
-9b27cf8, 81 of its first 200 runs failed, 23 of them on a lost hold. On the first version of the engine with components, by kind:
+9b27cf8, 80 of its first 200 runs failed, 23 of them on a lost hold. On the first version of the engine with components, by kind:
 
 | Kind | First seeds | Observation |
 |---|---|---|
