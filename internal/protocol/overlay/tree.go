@@ -62,6 +62,8 @@ type Tree struct {
 	// spares holds the leaves that can replace a relay, best first. The first idleSpareCount are equally fit.
 	spares         []model.NodeID
 	idleSpareCount int
+	// budgets is indexed by controller.
+	budgets []int
 	// acceptors is the committee, fastest first. The first fastAcceptorCount are equally fit.
 	acceptors         []model.NodeID
 	fastAcceptorCount int
@@ -81,6 +83,7 @@ func (t *Topology) buildTree(rotation int, links roster.Roster) *Tree {
 	b := &builder{Topology: t, Tree: &Tree{rotation: rotation, links: links}, paths: make([]Path, t.Cluster.GetSize())}
 	for id := range b.paths {
 		b.paths[id] = t.GetPath(model.NodeID(id), links.Network)
+		b.budgets = append(b.budgets, b.paths[id].Budget)
 	}
 	// Individual slowdowns move only the controllers that have them, so the other roles stay where they are.
 	order := b.rankControllers()
@@ -120,13 +123,16 @@ func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
 // sequence of spares, so rosters that differ in one controller give nearly the same tree.
 func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, isAvailable func(model.NodeID) bool) {
 	for rank, index := range t.relays {
-		relay := occupants[index]
-		for step := 0; step < len(t.spares) && !isAvailable(occupants[index]); step++ {
+		relay, position := occupants[index], &t.Positions[index]
+		// The first pass skips the spares whose budget is too small for the position's decisions, verdicts, offer and acknowledgement.
+		datagramCount := max(len(position.Receivers), len(position.Children)) + len(position.Children) + 2
+		for attempt := 0; attempt < 2*len(t.spares) && !isAvailable(occupants[index]); attempt++ {
+			step := attempt % len(t.spares)
 			spare := t.spares[step]
 			if step < t.idleSpareCount {
 				spare = t.spares[(rank*3+step)%t.idleSpareCount]
 			}
-			if leaf := positions[spare]; t.Positions[leaf].IsLeaf() && isAvailable(spare) {
+			if leaf := positions[spare]; t.Positions[leaf].IsLeaf() && isAvailable(spare) && (attempt > step || t.budgets[spare] >= datagramCount) {
 				occupants[index], occupants[leaf], positions[spare], positions[relay] = spare, relay, uint16(index), leaf
 			}
 		}
