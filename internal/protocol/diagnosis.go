@@ -28,12 +28,14 @@ func (e *Engine) explainFence(now model.Instant) string {
 	case !frame.Verifies(now, bound):
 		return fmt.Sprintf("the clock is not verified: it differs from the acceptors' by %v, give or take %v, and the limit is %v",
 			(now.Wall - frame.EstimateTime(now)).Round(time.Millisecond), (frame.GetWidth() / 2).Round(time.Millisecond), bound.Round(time.Millisecond))
+	case e.log.Guard.GetFloor() > slot+futureFloorSlots:
+		return e.explainFutureFloor(slot)
 	case e.clock.AwaitsFloor():
 		return fmt.Sprintf("the controller has started, and fewer than %d acceptors have reported their horizon since", e.ledger.Topology.Quorums.GetHorizonQuorum())
 	case e.ledger.NewestDecided == 0:
-		return "no decision has arrived since the start" + e.explainStall(now, slot)
+		return "no decision has arrived since the start" + e.explainStall(now)
 	case e.ledger.NewestDecided < slot-e.ledger.GetActionDelay()-1:
-		return fmt.Sprintf("the lease has expired: no decision has arrived for %v%s", (slot - e.ledger.NewestDecided - 1).GetStart(), e.explainStall(now, slot))
+		return fmt.Sprintf("the lease has expired: no decision has arrived for %v%s", (slot - e.ledger.NewestDecided - 1).GetStart(), e.explainStall(now))
 	case !members.Lists(e.ctx.ID):
 		return reasonUnlisted
 	case slot <= e.clock.GetStartSlot()+members.GetName().Lookback+2:
@@ -44,12 +46,10 @@ func (e *Engine) explainFence(now model.Instant) string {
 }
 
 // explainStall names the most specific known cause for which nothing is decided.
-func (e *Engine) explainStall(now model.Instant, slot model.Slot) string {
+func (e *Engine) explainStall(now model.Instant) string {
 	report := e.clock.LastDiskReport
 	isReported := report.ReceivedAt != 0 && now.Monotonic-report.ReceivedAt < health.ProblemRetention
 	switch slowSync := e.log.GetSlowSync(now.Monotonic); {
-	case e.log.Guard.GetFloor() > slot+futureFloorSlots:
-		return "; " + e.explainFutureFloor(slot)
 	case slowSync > model.DecisionDeadline/2:
 		return fmt.Sprintf("; this acceptor's disk takes %v to sync a vote, and the others' may too", slowSync.Round(time.Millisecond))
 	case isReported && report.HasFailed:
