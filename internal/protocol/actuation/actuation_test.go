@@ -1,0 +1,175 @@
+package actuation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const slot = componenttest.Slot
+
+type fixture struct {
+	*componenttest.Fixture
+	t        *testing.T
+	subject  *actuation.Actuation
+	standing actuation.Standing
+}
+
+// newFixture returns a live controller in slot+1, which has applied 100 kW from slot.
+func newFixture(t *testing.T) *fixture {
+	f := newRestartedFixture(t, model.Actuation{})
+	f.decide(slot, 100, 1)
+	f.certify(slot, slot+1)
+	f.checkOutput(slot+1, 100, true)
+	return f
+}
+
+func newRestartedFixture(t *testing.T, lastOutput model.Actuation) *fixture {
+	f := &fixture{Fixture: componenttest.New(componenttest.NewTopology(), 0), t: t, standing: actuation.Standing{IsLive: true, LeaseEnd: model.Never}}
+	f.subject = actuation.New(f.Context, f.Ledger, lastOutput)
+	return f
+}
+
+func (f *fixture) decide(decided model.Slot, kilowatts uint32, actionDelay model.Slot) {
+	f.Learn(componenttest.NewDecide(decided, kilowatts, f.NewRoster(decided-1, actionDelay, roster.Roster{})))
+}
+
+// certify marks only anchor, for use from actSlot.
+func (f *fixture) certify(anchor, actSlot model.Slot) {
+	f.Ledger.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, actSlot)
+	f.standing.NewestAnchor = max(f.standing.NewestAnchor, anchor)
+}
+
+func (f *fixture) readOutput(during model.Slot) model.Actuation {
+	f.SetTime(max(f.Now, during.GetStart()))
+	f.subject.Update(f.Now, f.standing)
+	return f.subject.Read(during, f.standing)
+}
+
+func (f *fixture) checkOutput(during model.Slot, kilowatts uint32, isValid bool) {
+	f.t.Helper()
+	if output := f.readOutput(during); output.Kilowatts != kilowatts || output.Valid != isValid {
+		f.t.Errorf("slot+%d: output=%+v, expected %d kW with valid=%t", during-slot, output, kilowatts, isValid)
+	}
+}
+
+func TestSlotIsAppliedAtTheLaterOfItsDueBoundaryAndItsCertificates(t *testing.T) {
+	for _, test := range []struct{ actionDelay, actAge model.Slot }{{1, 1}, {3, 1}, {1, 3}, {2, 3}} {
+		f := newFixture(t)
+		f.decide(slot+1, 200, test.actionDelay)
+		f.certify(slot+1, slot+1+test.actAge)
+		appliedAge := max(test.actionDelay, test.actAge)
+		for age := range appliedAge {
+			f.checkOutput(slot+1+age, 100, age < test.actionDelay)
+		}
+		if output := f.readOutput(slot + 1 + appliedAge); output.Slot != slot+1 || output.ChangedAt != f.Now || f.Ledger.Load(slot+1).Record.AppliedAt != f.Now {
+			t.Errorf("%+v: output=%+v, expected slot+1, applied at this boundary", test, output)
+		}
+	}
+}
+
+func TestHeldOutputIsInvalidWhileADifferentOneIsDue(t *testing.T) {
+	f := newFixture(t)
+	f.decide(slot+1, 200, 2)
+	f.checkOutput(slot+2, 100, true)
+	f.decide(slot+2, 100, 2)
+	f.checkOutput(slot+3, 100, false)
+	f.decide(slot+3, 100, 2)
+	// The newest due slot has the held value, but others may still show slot+1.
+	f.checkOutput(slot+4, 100, false)
+	f.certify(slot+1, slot+3)
+	f.checkOutput(slot+4, 200, false)
+	f.certify(slot+2, slot+4)
+	f.checkOutput(slot+4, 100, true)
+}
+
+func TestNewerSlotThatIsDueFirstIsNotUndoneWhenTheActionDelayFalls(t *testing.T) {
+	f := newFixture(t)
+	f.decide(slot+1, 200, 3)
+	f.decide(slot+2, 300, 1)
+	f.checkOutput(slot+3, 100, false)
+	f.certify(slot+1, slot+4)
+	f.certify(slot+2, slot+3)
+	f.checkOutput(slot+3, 300, true)
+	f.decide(slot+3, 300, 1)
+	f.checkOutput(slot+4, 300, true)
+}
+
+func TestOutputIsInvalidAcrossAGap(t *testing.T) {
+	f := newFixture(t)
+	f.checkOutput(slot+2, 100, false)
+	f.decide(slot+2, 100, 3)
+	f.checkOutput(slot+2, 100, false)
+	f.decide(slot+1, 100, 3)
+	f.checkOutput(slot+2, 100, true)
+}
+
+func TestDueSlotOfUnknownOutputInvalidatesButIsNeverApplied(t *testing.T) {
+	f := newFixture(t)
+	f.Ledger.LearnOutcome(1, slot+1, model.Decision{Proposal: model.Proposal{Kilowatts: 100, Present: true}})
+	f.certify(slot+1, slot+2)
+	f.checkOutput(slot+2, 100, false)
+}
+
+func TestSupersededSlotIsNeverApplied(t *testing.T) {
+	for kilowatts, isValid := range map[uint32]bool{100: true, 200: false} {
+		f, late := newFixture(t), componenttest.NewDecide(slot+1, kilowatts, componenttest.NewTopology().Initial)
+		late.IsTimely = false
+		f.Learn(late)
+		f.certify(slot+1, slot+2)
+		f.checkOutput(slot+2, 100, isValid)
+	}
+}
+
+func TestControllerIsDisarmedWithoutRecentCertificatesOrALease(t *testing.T) {
+	f := newFixture(t)
+	for later := slot + 1; later < slot+12; later++ {
+		f.decide(later, 100, 1)
+		// About four slots without a certificate are tolerated.
+		if output, age := f.readOutput(later+1), later-slot; output.Valid != output.Armed || age <= 3 && !output.Armed || age > 5 && output.Armed {
+			t.Errorf("age=%d: output=%+v", age, output)
+		}
+	}
+	f.certify(slot+11, slot+12)
+	f.checkOutput(slot+12, 100, true)
+	f.standing.IsLive = false
+	f.checkOutput(slot+12, 100, false)
+}
+
+func TestOutputFromBeforeTheStartIsShownButNeverValid(t *testing.T) {
+	f := newRestartedFixture(t, model.Actuation{Slot: slot - 1, Kilowatts: 700, Armed: true, Valid: true, ChangedAt: time.Hour})
+	f.standing.NewestAnchor = slot - 1
+	f.checkOutput(slot, 700, false)
+	f.decide(slot, 700, 1)
+	f.certify(slot, slot+1)
+	if output := f.readOutput(slot + 1); !output.Valid || output.ChangedAt != time.Hour || output.KnownDepth != 1 {
+		t.Errorf("output=%+v, expected a valid one of depth 1 with the earlier ChangedAt", output)
+	}
+}
+
+func TestPausedControllerReportsWhenItsOutputLapsed(t *testing.T) {
+	f := newFixture(t)
+	expected := f.ConvertToMonotonic((slot + 2).GetStart())
+	f.TakeEvents(0)
+	f.readOutput(slot + 4)
+	if events := f.TakeEvents(model.EventOutputChanged); len(events) != 1 || events[0].At != expected || events[0].Output.Valid {
+		t.Errorf("events=%+v, expected one invalid output at %v", events, expected)
+	}
+}
+
+func TestInvalidationRevokesTheClaimOfACurrentOutput(t *testing.T) {
+	f := newFixture(t)
+	f.TakeEvents(0)
+	f.SetTime(f.Now + 10*time.Millisecond)
+	f.standing.IsLive = false
+	f.readOutput(f.Slot)
+	if events := f.TakeEvents(model.EventOutputCurrent); len(events) != 1 || events[0].Until != f.Instant.Monotonic || f.subject.GetCurrentUntil() != f.Instant.Monotonic {
+		t.Errorf("events=%+v, expected a claim that ends at %v", events, f.Instant.Monotonic)
+	}
+}

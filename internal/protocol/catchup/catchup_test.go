@@ -1,0 +1,96 @@
+package catchup_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const slot = componenttest.Slot
+
+type fixture struct {
+	*componenttest.Fixture
+	*catchup.CatchUp
+}
+
+func newFixture(id model.NodeID) *fixture {
+	f := &fixture{Fixture: componenttest.New(componenttest.NewTopology(), id)}
+	f.CatchUp = catchup.New(f.Context, f.Ledger)
+	return f
+}
+
+// StartSlot decides each slot at once, so that the cluster is not stalled.
+func (f *fixture) StartSlot() {
+	f.Decide(f.Slot-1, 100)
+	f.CatchUp.StartSlot()
+}
+
+// fetchFrom lets server answer the fetches of slotCount slots, and returns their count.
+func (f *fixture) fetchFrom(server *fixture, slotCount model.Slot) (fetchCount int) {
+	for end := f.Slot + slotCount; f.Slot < end; {
+		f.RunUntil(min(f.GetNextDue(), (f.Slot+1).GetStart()), f)
+		server.SetTime(f.Now)
+		for _, fetch := range componenttest.TakeSent[*wire.Fetch](f.Fixture).Messages {
+			fetchCount++
+			server.SendHistory(f.ID, fetch.Last, fetch.Count)
+			for _, batch := range componenttest.TakeSent[*wire.Batch](server.Fixture).Messages {
+				f.HandleBatch(server.ID, batch)
+			}
+		}
+	}
+	return fetchCount
+}
+
+func TestRandomGapsAreFilledWithThePeersDecisionsAndThenFetchesStop(t *testing.T) {
+	const origin = slot - 3000
+	for seed := range uint64(10) {
+		random, f, server := rand.New(rand.NewPCG(seed, 0)), newFixture(0), newFixture(1)
+		for first := origin; first < slot; {
+			last, kilowatts := min(slot-1, first+model.Slot(random.IntN(1+int(seed)*10))), random.Uint32N(3)
+			if server.History.Store(first, last, kilowatts); random.IntN(2) == 0 {
+				f.History.Store(first, last, kilowatts)
+			}
+			first = last + 1
+		}
+		f.ExtendHistory(slot - 100)
+		f.ExtendHistory(origin)
+		f.fetchFrom(server, 1000)
+		for past := origin; past < slot; past++ {
+			expected, _ := server.History.GetDecision(past)
+			if actual, _ := f.History.GetDecision(past); actual != expected {
+				t.Fatalf("seed=%d slot%d: decision=%+v, expected %+v", seed, past-slot, actual, expected)
+			}
+		}
+		if fetchCount := f.fetchFrom(server, 100); fetchCount > 0 {
+			t.Errorf("seed=%d: %d fetches with a complete history", seed, fetchCount)
+		}
+	}
+}
+
+func TestGapThatNoPeerFillsIsOpenAndFetchedLessOften(t *testing.T) {
+	f, server := newFixture(0), newFixture(1)
+	f.ExtendHistory(slot - 10)
+	early := f.fetchFrom(server, 100)
+	f.fetchFrom(server, 2000)
+	if late, gaps := f.fetchFrom(server, 100), f.ListOpenGaps(); late == 0 || 3*late > early || len(gaps) != 1 || gaps[0].First != slot-10 || gaps[0].Last != slot-1 {
+		t.Errorf("%d early and %d late fetches, gaps=%+v; expected a backoff and the 10 missing slots", early, late, gaps)
+	}
+}
+
+func TestRescanRefillsACorruptRecord(t *testing.T) {
+	const corrupt = slot - 9000
+	f, server := newFixture(0), newFixture(1)
+	f.History.Store(corrupt-10, slot-1, 100)
+	server.History.Store(corrupt-10, slot-1, 100)
+	f.ExtendHistory(corrupt - 10)
+	f.fetchFrom(server, 10)
+	f.History.Delete(corrupt)
+	f.Rescan()
+	if fetchCount := f.fetchFrom(server, 10); fetchCount != 1 || !f.Ledger.HasStoredDecision(corrupt) {
+		t.Errorf("%d fetches, expected one that restores the record", fetchCount)
+	}
+}

@@ -1,0 +1,188 @@
+package certification_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/certification"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+type certifierFixture struct {
+	*componenttest.Fixture
+	*certification.Certifier
+	log    *votelog.Log
+	layout *overlay.Layout
+}
+
+// newCertifier returns a certifier of slot, which has just received the decision. unlisted has been so since before the previous slot.
+func newCertifier(unlisted []model.NodeID, change func(*wire.Decide)) *certifierFixture {
+	topology := componenttest.NewTopology()
+	members := componenttest.New(topology, 0).NewRoster(slot-5, 1, roster.Roster{Unlisted: unlisted})
+	f := &certifierFixture{Fixture: componenttest.New(topology, topology.GetRoles(slot+1, members).GetCertifiers()[0]), layout: topology.GetLayout(slot, members)}
+	f.log = f.NewLog()
+	f.Certifier = certification.NewCertifier(f.Context, f.Ledger, f.log)
+	f.Ledger.RememberRoster(members)
+	f.Learn(componenttest.NewDecide(slot-1, 100, members))
+	f.SetTime(slot.GetStart() + f.layout.Timing.Announce + f.layout.GetPosition(f.ID).Arrival)
+	decide := componenttest.NewDecide(slot, 200, members)
+	if change != nil {
+		change(decide)
+	}
+	f.StartRound(f.Learn(decide))
+	return f
+}
+
+// acknowledgeGroups sends the acknowledgement of each group from firstGroup on, which covers all but missing.
+func (f *certifierFixture) acknowledgeGroups(firstGroup int, missing ...model.NodeID) {
+	for group := firstGroup; group < len(f.layout.Heads); group++ {
+		ack, head := newAck(), f.layout.Heads[group]
+		ack.ForGroup, ack.Group = true, group
+		for index := head + 1; index < f.layout.Positions[head].End; index++ {
+			if slices.Contains(missing, f.layout.GetOccupant(index)) {
+				ack.Missing = append(ack.Missing, uint16(index-head))
+			}
+		}
+		f.HandleAck(f.Ledger.GetHead(slot, group), ack)
+	}
+}
+
+// takeCertificates returns the verdicts with a certificate that were sent up to end.
+func (f *certifierFixture) takeCertificates(end time.Duration) []*wire.Verdict {
+	f.RunUntil(end, f)
+	return slices.DeleteFunc(componenttest.TakeSent[*wire.Verdict](f.Fixture).Messages, func(verdict *wire.Verdict) bool { return verdict.Certificate.Anchor == 0 })
+}
+
+// takeDraft returns the roster that the certifier drafts for the next slot, or nil.
+func (f *certifierFixture) takeDraft() *roster.Roster {
+	f.RunUntil((slot+1).GetStart()+f.layout.Timing.Collect, f)
+	if sent := componenttest.TakeSent[*wire.Roster](f.Fixture); len(sent.To) > 0 {
+		return f.layout.Roster.ApplyDelta(sent.Messages[0].ID, sent.Messages[0].Delta)
+	}
+	return nil
+}
+
+func findLeafID() model.NodeID { return componenttest.FindLeaf(componenttest.NewTopology()) }
+
+func TestCertificateFollowsTheLastGroupAndNothingElseIsSent(t *testing.T) {
+	f := newCertifier(nil, nil)
+	if f.acknowledgeGroups(1); len(f.Outbox) > 0 {
+		t.Fatal("a message was sent before the last group had acknowledged")
+	}
+	f.acknowledgeGroups(0)
+	f.RunUntil((slot + 3).GetStart(), f)
+	sent := componenttest.TakeSent[wire.Message](f.Fixture)
+	expected := &wire.Verdict{Slot: slot, ToHead: true, Certificate: wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1}},
+		Totals: []wire.Total{{Slot: slot - 1, Counts: model.Counts{Datagrams: uint32(len(f.layout.Heads))}}}}
+	if !slices.Equal(sent.To, f.Ledger.GetRoles(slot).Heads) || fmt.Sprint(sent.Messages[0]) != fmt.Sprint(expected) {
+		t.Errorf("messages=%v to %v, expected %+v to each head", sent.Messages, sent.To, expected)
+	}
+}
+
+func TestListedControllerIsPolledAndNeverCountedOut(t *testing.T) {
+	f, silent := newCertifier(nil, nil), findLeafID()
+	f.acknowledgeGroups(0, silent)
+	f.RunUntil(f.Now+f.layout.Timing.AckTimeout, f)
+	if to := componenttest.TakeSent[*wire.Decide](f.Fixture).To; len(to) == 0 || !slices.Equal(roster.NewSet(to), roster.Set{silent}) {
+		t.Errorf("polls to %v, expected only to controller=%d", to, silent)
+	}
+	if certificates := f.takeCertificates((slot + 4).GetStart()); len(certificates) > 0 {
+		t.Errorf("certificate=%+v, expected none", certificates[0])
+	}
+}
+
+func TestAnswerToAPollCompletesTheCertificate(t *testing.T) {
+	f, silent := newCertifier(nil, nil), findLeafID()
+	f.acknowledgeGroups(0, silent)
+	f.HandleAck(silent, newAck())
+	if certificates := f.takeCertificates(f.Now); len(certificates) == 0 || len(certificates[0].Certificate.Toggles) > 0 {
+		t.Errorf("certificates=%+v, expected one without an exclusion", certificates)
+	}
+}
+
+func TestUnlistedControllersAreCountedOutUpToMaxExcluded(t *testing.T) {
+	limit := componenttest.NewTopology().Cluster.MaxExcluded
+	for count, isCertified := range map[int]bool{1: true, limit: true, limit + 1: false} {
+		var unlisted []model.NodeID
+		for index := range model.NodeID(count) {
+			unlisted = append(unlisted, 5+10*index)
+		}
+		f := newCertifier(unlisted, nil)
+		f.acknowledgeGroups(0, unlisted...)
+		if certificates := f.takeCertificates(f.Now); len(certificates) > 0 != isCertified || isCertified && len(certificates[0].Certificate.Toggles) > 0 {
+			t.Errorf("count=%d: certificates=%+v, expected isCertified=%t, without toggles", count, certificates, isCertified)
+		}
+	}
+}
+
+func TestNextRosterLetsTheNextVerdictCountOutAfterTheLastLease(t *testing.T) {
+	f, silent := newCertifier(nil, nil), findLeafID()
+	f.acknowledgeGroups(0, silent)
+	f.RunUntil((slot+1).GetStart()+f.layout.Timing.Announce, f)
+	f.StartRound(f.Learn(componenttest.NewDecide(slot+1, 200, f.NewRoster(slot, 1, roster.Roster{Unlisted: roster.Set{silent}}))))
+	if certificates := f.takeCertificates(f.layout.Timing.GetVerdictEnd(slot+2) - 1); len(certificates) > 0 {
+		t.Fatalf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
+	}
+	certificates, leaseEnd := f.takeCertificates(f.Now+1), 2*model.SlotDuration-f.layout.Timing.GetLeaseMargin()
+	if len(certificates) == 0 || certificates[0].Slot != slot+1 || !slices.Equal(certificates[0].Certificate.Toggles, roster.Set{silent}) || certificates[0].Certificate.NotBefore < leaseEnd {
+		t.Errorf("certificates=%+v, expected one for the next verdict, without controller=%d, from %v", certificates, silent, leaseEnd)
+	}
+}
+
+func TestSupersededAnchorHasNoCertificateAndASteadyOneUsesTheNextVerdict(t *testing.T) {
+	late := newCertifier(nil, func(decide *wire.Decide) { decide.IsTimely = false })
+	if late.acknowledgeGroups(0); len(late.takeCertificates((slot + 3).GetStart())) > 0 {
+		t.Error("a superseded anchor has a certificate")
+	}
+	steady := newCertifier(nil, func(decide *wire.Decide) { decide.IsSteady = true })
+	steady.acknowledgeGroups(0)
+	if certificates := steady.takeCertificates(steady.Now); len(certificates) == 0 || certificates[0].Slot != slot+1 {
+		t.Errorf("certificates=%+v, expected one for the next slot's verdict", certificates)
+	}
+}
+
+func TestDraftDemotesASilentControllerAndListsOneThatAnswers(t *testing.T) {
+	const returnedID = 5
+	f, silent := newCertifier(roster.Set{returnedID}, nil), findLeafID()
+	f.acknowledgeGroups(0, silent)
+	if draft := f.takeDraft(); draft == nil || !slices.Equal(draft.Unlisted.Union(draft.Suspect), roster.Set{silent}) || draft.GetName().Anchor != slot {
+		t.Errorf("draft=%+v, expected only controller=%d as unlisted or suspect", draft, silent)
+	}
+}
+
+func TestRestartedCertifierDraftsNothingAtOrBelowItsFloor(t *testing.T) {
+	f := newCertifier(nil, nil)
+	f.log.Guard.ExcludeThrough(slot)
+	if f.acknowledgeGroups(0, findLeafID()); f.takeDraft() != nil {
+		t.Error("the certifier has drafted, although an earlier process can have used the same roster ID")
+	}
+}
+
+func TestCertifierContradictsADraftThatLeavesOutAControllerItHeard(t *testing.T) {
+	f := newCertifier(nil, nil)
+	if f.acknowledgeGroups(0); f.takeDraft() != nil {
+		t.Fatal("an unchanged roster was sent")
+	}
+	f.HandleDraft(&wire.Draft{Slot: slot + 1, Anchor: slot, ID: f.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{5}}).ID})
+	if draft := f.takeDraft(); draft == nil || draft.CountMissing() > 0 {
+		t.Errorf("draft=%+v, expected one that lists everyone", draft)
+	}
+}
+
+func TestPollsOfASilentClusterStayWithinTheBudget(t *testing.T) {
+	f := newCertifier(nil, nil)
+	f.RunUntil((slot+1).GetStart()-1, f)
+	to := componenttest.TakeSent[*wire.Decide](f.Fixture).To
+	if len(to) == 0 || f.layout.GetPosition(to[0]).IsLeaf() || f.Governor.GetRemaining(budget.Current) < len(f.layout.Heads)+f.Topology.PreparedSetSize {
+		t.Errorf("polls to %v leave %d datagrams, expected relays first, and room for a certificate and a draft", to, f.Governor.GetRemaining(budget.Current))
+	}
+}

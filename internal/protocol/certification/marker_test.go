@@ -1,0 +1,71 @@
+package certification_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/certification"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/lease"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const slot = componenttest.Slot
+
+func newMarker() (*componenttest.Fixture, *certification.Marker) {
+	f := componenttest.New(componenttest.NewTopology(), 0)
+	return f, certification.NewMarker(f.Context, f.Ledger, &f.Frame)
+}
+
+func newVerdict(notBefore time.Duration, toggles ...model.NodeID) *wire.Verdict {
+	return &wire.Verdict{Slot: slot, Certificate: wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1}, NotBefore: notBefore, Toggles: toggles}}
+}
+
+func TestCertificateWaitsForItsDecisionAndNamesTheExcluded(t *testing.T) {
+	f, marker := newMarker()
+	marker.HandleVerdict(newVerdict(0, 5, 9))
+	f.Learn(componenttest.NewDecide(slot, 100, f.NewRoster(slot-1, 2, roster.Roster{Unlisted: roster.Set{5, 7}})))
+	f.SetTime(f.Now + time.Millisecond)
+	marker.UsePending(slot)
+	if events := f.TakeEvents(model.EventKnown); len(events) != 1 || !slices.Equal(events[0].Excluded, []model.NodeID{7, 9}) || f.Ledger.Load(slot).ActSlot != slot+2 || marker.NewestAnchor != slot {
+		t.Errorf("events=%+v entry=%+v, expected one mark without controllers 7 and 9, for slot+2", events, *f.Ledger.Load(slot))
+	}
+}
+
+func TestCertificateIsUsedOnlyWhileTheWholeFrameIsWithinItsValidity(t *testing.T) {
+	const notBefore, uncertainty, margin = 200 * time.Millisecond, 30 * time.Millisecond, time.Millisecond
+	newUncertainMarker := func() (*componenttest.Fixture, *certification.Marker, *ledger.Entry) {
+		f, marker := newMarker()
+		f.Frame.Low, f.Frame.High = f.Frame.Low-uncertainty, f.Frame.High+uncertainty
+		return f, marker, f.Decide(slot, 100)
+	}
+	f, marker, entry := newUncertainMarker()
+	marker.HandleVerdict(newVerdict(notBefore))
+	for index, offset := range []time.Duration{-margin, margin} {
+		if f.RunUntil(slot.GetStart()+notBefore+uncertainty+offset, marker); int(entry.Level) != index {
+			t.Errorf("level=%d at %v from the latest NotBefore, expected %d", entry.Level, offset, index)
+		}
+	}
+	for index, offset := range []time.Duration{margin, -margin} {
+		f, marker, entry := newUncertainMarker()
+		f.SetTime(lease.GetExpiry(entry) - uncertainty + offset)
+		if marker.HandleVerdict(newVerdict(0)); int(entry.Level) != index {
+			t.Errorf("level=%d at %v from the earliest expiry, expected %d", entry.Level, offset, index)
+		}
+	}
+}
+
+func TestNoMarkWithoutTheCommitteesTime(t *testing.T) {
+	f, marker := newMarker()
+	f.SetTime(f.Now + time.Millisecond)
+	f.Frame.ExpiresAt = f.Instant.Monotonic
+	entry := f.Decide(slot, 100)
+	if marker.HandleVerdict(newVerdict(0)); entry.Level != 0 {
+		t.Errorf("level=%d with an expired frame, expected 0", entry.Level)
+	}
+}

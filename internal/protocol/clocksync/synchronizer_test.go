@@ -1,0 +1,195 @@
+package clocksync_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/clocksync"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const slot = componenttest.Slot
+
+type fixture struct {
+	*componenttest.Fixture
+	*clocksync.Synchronizer
+	log *votelog.Log
+	// getReply returns the reply of an acceptor whose clock reads now, or nil if it is silent.
+	getReply   func(from model.NodeID, now time.Duration) *wire.ProbeReply
+	roundTrip  time.Duration
+	probeCount int
+}
+
+// newFixture returns a controller that has just started. All acceptors have its own clock, and the horizon slot+5.
+func newFixture(isAcceptor bool) *fixture {
+	topology := componenttest.NewTopology()
+	f := &fixture{Fixture: componenttest.New(topology, componenttest.FindLeaf(topology)), roundTrip: 10 * time.Millisecond}
+	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply { return newReply(now) }
+	if isAcceptor {
+		f.ID = topology.Committee[0]
+	}
+	f.log = f.NewLog()
+	f.log.Guard = consensus.Guard{}
+	f.Synchronizer = clocksync.New(f.Context, f.Ledger, f.log)
+	f.StartSlot()
+	return f
+}
+
+func newReply(now time.Duration) *wire.ProbeReply {
+	return &wire.ProbeReply{HasClock: true, HasHorizon: true, Time: now, Validity: clock.Validity, Horizon: slot + 5}
+}
+
+// StartSlot decides each slot at once, so that the cluster is not stalled.
+func (f *fixture) StartSlot() {
+	f.Decide(f.Slot, 100)
+	f.Synchronizer.StartSlot()
+}
+
+// runFor answers the probes, and returns for how long the clock was not verified.
+func (f *fixture) runFor(duration time.Duration) (unverified time.Duration) {
+	type arrival struct {
+		at    time.Duration
+		from  model.NodeID
+		reply *wire.ProbeReply
+	}
+	var arrivals []arrival
+	for end := f.Now + duration; f.Now < end || len(arrivals) > 0; {
+		previous, next := f.Now, min(f.GetNextDue(), (f.Slot+1).GetStart())
+		if len(arrivals) > 0 {
+			next = min(next, arrivals[0].at)
+		}
+		if f.RunUntil(next, f); !f.IsVerifiedAt(f.Instant) {
+			unverified += f.Now - previous
+		}
+		for ; len(arrivals) > 0 && arrivals[0].at <= f.Now; arrivals = arrivals[1:] {
+			f.HandleProbeReply(arrivals[0].from, arrivals[0].reply)
+		}
+		sent := componenttest.TakeSent[*wire.Probe](f.Fixture)
+		for index, probe := range sent.Messages {
+			f.probeCount++
+			if reply := f.getReply(sent.To[index], f.Now+f.roundTrip/2); reply != nil {
+				reply.Token = probe.Token
+				arrivals = append(arrivals, arrival{f.Now + f.roundTrip, sent.To[index], reply})
+			}
+		}
+	}
+	return unverified
+}
+
+func TestClockStaysVerifiedAtAFewProbesPerMinute(t *testing.T) {
+	for _, isAcceptor := range []bool{false, true} {
+		f, readSize := newFixture(isAcceptor), 1
+		if isAcceptor {
+			readSize = len(f.Topology.Committee)
+		}
+		f.runFor(time.Second)
+		if unverified := f.runFor(10 * time.Minute); unverified > 0 || f.probeCount > 25*readSize || f.log.Guard.GetFloor() != slot+5 || f.GetStartSlot() != slot {
+			t.Errorf("isAcceptor=%t: unverified for %v with %d probes, floor=%d, start slot=%d; expected the horizon and the slot of the start", isAcceptor, unverified, f.probeCount, f.log.Guard.GetFloor(), f.GetStartSlot())
+		}
+	}
+}
+
+func TestWrongClockIsRefutedAndReplacedByTheCommittees(t *testing.T) {
+	const offset = 37 * time.Second
+	for _, isAcceptor := range []bool{false, true} {
+		f := newFixture(isAcceptor)
+		f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply { return newReply(now + offset) }
+		f.runFor(time.Second)
+		if actual := f.GetProtocolTime(f.Instant) - f.Now; f.IsVerifiedAt(f.Instant) || (actual-offset).Abs() > time.Millisecond || f.log.Guard.GetFloor() < model.GetSlot(slot.GetStart()+offset) {
+			t.Errorf("isAcceptor=%t: offset=%v floor=%d, expected an unverified clock, %v, and a floor at the committee's time", isAcceptor, actual, f.log.Guard.GetFloor(), offset)
+		}
+	}
+}
+
+func TestAcceptorNeedsAMajorityForItsClockAndAllButTForItsFloor(t *testing.T) {
+	quorums := componenttest.NewTopology().Quorums
+	for _, upCount := range []int{quorums.Majority - 1, quorums.Majority, quorums.GetHorizonQuorum()} {
+		f := newFixture(true)
+		f.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply {
+			if slices.Contains(f.Topology.Committee[upCount:], from) {
+				return nil
+			}
+			return newReply(now)
+		}
+		if f.runFor(5 * time.Second); f.IsVerifiedAt(f.Instant) != (upCount >= quorums.Majority) || f.log.Guard.HasFloor() != (upCount >= quorums.GetHorizonQuorum()) {
+			t.Errorf("upCount=%d of %+v: isVerified=%t hasFloor=%t", upCount, quorums, f.IsVerifiedAt(f.Instant), f.log.Guard.HasFloor())
+		}
+	}
+}
+
+func TestRepliesToNoRecentProbeOrFromOutsideTheCommitteeAreIgnored(t *testing.T) {
+	for name, change := range map[string]func(f *fixture, from *model.NodeID, reply *wire.ProbeReply){
+		"valid":           func(*fixture, *model.NodeID, *wire.ProbeReply) {},
+		"another process": func(_ *fixture, _ *model.NodeID, reply *wire.ProbeReply) { reply.Token += 1 << 50 },
+		"before the start": func(_ *fixture, _ *model.NodeID, reply *wire.ProbeReply) {
+			reply.Token -= uint64(100 * time.Millisecond)
+		},
+		"held too long":   func(_ *fixture, _ *model.NodeID, reply *wire.ProbeReply) { reply.Hold = time.Second },
+		"not an acceptor": func(f *fixture, from *model.NodeID, _ *wire.ProbeReply) { *from = componenttest.FindRelay(f.Topology) },
+	} {
+		f := newFixture(false)
+		f.RunUntil(f.GetNextDue(), f)
+		sent, reply := componenttest.TakeSent[*wire.Probe](f.Fixture), newReply(f.Now)
+		reply.Token = sent.Messages[0].Token
+		change(f, &sent.To[0], reply)
+		if f.HandleProbeReply(sent.To[0], reply); f.GetFrame().Measured != (name == "valid") {
+			t.Errorf("%s: isMeasured=%t", name, f.GetFrame().Measured)
+		}
+	}
+}
+
+func TestFrameThatBarelyVerifiesIsRenewedBeforeItDrifts(t *testing.T) {
+	f := newFixture(false)
+	f.runFor(time.Second)
+	// The frame verifies the clock for about 3 s.
+	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
+		return newReply(now + f.GetBound() - f.roundTrip/2 - 300*time.Microsecond)
+	}
+	if unverified := f.runFor(5 * time.Minute); unverified > 0 {
+		t.Errorf("the clock was not verified for %v", unverified)
+	}
+}
+
+func TestBoundOfASlowLinkLastsAsLongAsItsFrameNeedsIt(t *testing.T) {
+	for roundTrip := 50 * time.Millisecond; roundTrip < 90*time.Millisecond; roundTrip += time.Millisecond {
+		f := newFixture(false)
+		declaredBound := f.GetBound()
+		f.roundTrip = roundTrip
+		f.Ledger.SetMeasuredSlowdown(roster.Slowdown{Delay: 50})
+		f.runFor(time.Second)
+		f.roundTrip = 10 * time.Millisecond
+		f.Ledger.SetMeasuredSlowdown(roster.Slowdown{})
+		if unverified := f.runFor(2 * time.Minute); unverified > 0 || f.GetBound() != declaredBound {
+			t.Errorf("roundTrip=%v: unverified for %v with bound=%v, expected 0 and %v", roundTrip, unverified, f.GetBound(), declaredBound)
+		}
+	}
+}
+
+func TestAcceptorAnswersAFloorRequestFromALaterRead(t *testing.T) {
+	f := newFixture(true)
+	f.runFor(time.Second)
+	f.HandleProbe(componenttest.FindLeaf(f.Topology), &wire.Probe{ForCommittee: true, RequestsFloor: true})
+	if replies := componenttest.TakeSent[*wire.ProbeReply](f.Fixture).Messages; len(replies) != 1 || replies[0].HasHorizon {
+		t.Fatalf("replies=%+v, expected a confirmation without a horizon", replies)
+	}
+	for {
+		f.RunUntil(f.GetNextDue(), f)
+		sent := componenttest.TakeSent[*wire.Probe](f.Fixture)
+		for index, probe := range sent.Messages {
+			f.HandleProbeReply(sent.To[index], &wire.ProbeReply{Token: probe.Token, HasClock: true, Time: f.Now, Horizon: slot + 99})
+		}
+		if len(f.Outbox) > 0 || len(sent.To) == 0 {
+			break
+		}
+	}
+	if replies := componenttest.TakeSent[*wire.ProbeReply](f.Fixture).Messages; len(replies) != 1 || !replies[0].HasHorizon || replies[0].Horizon != slot+99 {
+		t.Errorf("replies=%+v, expected the horizon of the later read", replies)
+	}
+}

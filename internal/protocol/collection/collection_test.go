@@ -1,0 +1,140 @@
+package collection_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/collection"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// next is the slot whose proposals the tests collect. They go up the tree of componenttest.Slot.
+const next = componenttest.Slot + 1
+
+type fixture struct {
+	*componenttest.Fixture
+	*collection.Collection
+	layout *overlay.Layout
+}
+
+func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
+	topology := componenttest.NewTopology()
+	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
+	f.Collection = collection.New(f.Context, f.Ledger)
+	f.Decide(next-1, 500)
+	return f
+}
+
+func (f *fixture) propose(t *testing.T, kilowatts uint32) model.Slot {
+	first, _, err := f.SetProposal(model.ProposalRequest{Kilowatts: kilowatts, SlotCount: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return first
+}
+
+func (f *fixture) receiveOffer(from model.NodeID, kilowatts uint32, target wire.OfferTarget) {
+	f.HandleOffer(from, &wire.Offer{Slot: next, Target: target, Complete: true, Content: shedding.NewOffer(model.Proposal{Kilowatts: kilowatts, Proposer: from, Present: true})})
+}
+
+func (f *fixture) takeOffers(end time.Duration) componenttest.Sent[*wire.Offer] {
+	f.RunUntil(end, f)
+	return componenttest.TakeSent[*wire.Offer](f.Fixture)
+}
+
+func TestLeafSendsASecondCopyUnlessItIsARunnerUp(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	// Another controller wins each slot with 500 kW.
+	for _, test := range []struct {
+		kilowatts  uint32
+		offerCount int
+	}{{100, 2}, {200, 1}, {200, 2}, {500, 1}, {600, 2}, {0, 0}, {100, 2}} {
+		if test.offerCount > 0 {
+			f.propose(t, test.kilowatts)
+		}
+		sent := f.takeOffers((f.Slot + 1).GetStart())
+		if len(sent.To) != test.offerCount || test.offerCount > 0 && sent.To[0] != f.layout.GetOccupant(f.layout.GetPosition(f.ID).Parent) {
+			t.Errorf("%+v: offers to %v, expected the first to the parent", test, sent.To)
+		}
+		f.Decide(f.Slot, 500)
+	}
+}
+
+func TestRelayForwardsTheHighestOnceItsSubtreeIsComplete(t *testing.T) {
+	f := newFixture(componenttest.FindRelay)
+	children := componenttest.ListOccupants(f.Topology, f.layout.GetPosition(f.ID).Children...)
+	// The first child's clock is ahead.
+	f.receiveOffer(children[0], 900, wire.ToRelay)
+	for _, id := range children[1:] {
+		if sent := f.takeOffers(next.GetStart()); len(sent.To) > 0 {
+			t.Fatalf("offers to %v before that of controller=%d", sent.To, id)
+		}
+		f.receiveOffer(id, 100, wire.ToRelay)
+	}
+	if sent := f.takeOffers(next.GetStart()); len(sent.To) != 1 || sent.Messages[0].Content.GetHighest().Kilowatts != 900 || !sent.Messages[0].Complete {
+		t.Errorf("offers=%+v, expected one complete offer of 900 kW", sent.Messages)
+	}
+}
+
+func TestRelayForwardsAtItsDeadlineAndThenOnlyAFewRaises(t *testing.T) {
+	f := newFixture(componenttest.FindRelay)
+	f.receiveOffer(199, 100, wire.ToRelay)
+	if sent := f.takeOffers(next.GetStart() + f.layout.GetPosition(f.ID).OfferDeadline + time.Millisecond); len(sent.To) != 1 || sent.Messages[0].Complete {
+		t.Fatalf("offers=%+v, expected one that is incomplete", sent.Messages)
+	}
+	for _, kilowatts := range []uint32{50, 200, 150, 300, 400, 500, 600, 700, 800, 900} {
+		f.receiveOffer(199, kilowatts, wire.ToRelay)
+	}
+	if raises := f.takeOffers(f.Now).Messages; len(raises) < 2 || len(raises) > 5 || raises[0].Content.GetHighest().Kilowatts != 200 || raises[1].Content.GetHighest().Kilowatts != 300 {
+		t.Errorf("offers=%+v, expected 200 kW, 300 kW and at most three more", raises)
+	}
+}
+
+func findHead(topology *overlay.Topology) model.NodeID {
+	return componenttest.GetRoles(topology, next-1).Heads[2]
+}
+
+func TestHeadOffersToEachRoundUntilTheDecision(t *testing.T) {
+	f := newFixture(findHead)
+	timing, roles := &f.layout.Timing, f.Ledger.GetRoles(next)
+	f.receiveOffer(199, 700, wire.ToHead)
+	for index, coordinators := range [][]model.NodeID{roles.Coordinators, roles.GetCoordinators(2), roles.GetCoordinators(3)} {
+		sent := f.takeOffers(max(next.GetStart()+timing.Collect-timing.Hop, timing.GetRoundStart(next, index+1)))
+		if !slices.Equal(roster.NewSet(sent.To), roster.NewSet(slices.Clone(coordinators))) || sent.Messages[0].Round != index+1 || sent.Messages[0].Group != 2 || sent.Messages[0].Content.GetHighest().Kilowatts != 700 {
+			t.Fatalf("round=%d: offers=%+v to %v, expected 700 kW from group 2 to %v", index+1, sent.Messages, sent.To, coordinators)
+		}
+	}
+	if f.FinishSlot(next); slices.ContainsFunc(f.takeOffers((next + 2).GetStart()).Messages, func(offer *wire.Offer) bool { return offer.Slot == next }) {
+		t.Error("the head has offered after the decision")
+	}
+}
+
+func TestHeadWithoutProposalsSaysSoAndLaterSendsOnlyAHigherSetpoint(t *testing.T) {
+	f := newFixture(findHead)
+	coordinatorCount := f.Topology.PreparedSetSize
+	if sent := f.takeOffers(next.GetStart() + f.layout.Timing.Collect); len(sent.To) != coordinatorCount || !sent.Messages[0].Content.IsEmpty() {
+		t.Fatalf("offers=%+v, expected an empty one to each coordinator", sent.Messages)
+	}
+	f.receiveOffer(198, 700, wire.ToHead)
+	if f.receiveOffer(199, 700, wire.ToHead); len(f.takeOffers(f.Now).To) != coordinatorCount {
+		t.Error("expected one further offer to each coordinator, and none for a tie")
+	}
+}
+
+func TestSlowLeafHasAnEarlierCutOffThatItsFirstSlotStates(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	members := f.NewRoster(next-1, 2, roster.Roster{Conditions: roster.Entries{{ID: f.ID, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 80}}}}})
+	f.Learn(componenttest.NewDecide(next, 500, members))
+	cutOff := (next + 1).GetStart() - f.Ledger.GetLayout(next).GetPosition(f.ID).Lead
+	f.takeOffers(cutOff - 1)
+	before, sent := f.propose(t, 900), f.takeOffers(cutOff)
+	if after := f.propose(t, 800); before != next+1 || after != next+2 || len(sent.To) == 0 || sent.Messages[0].Slot != next+1 || f.Slot != next {
+		t.Errorf("first slots=%d,%d and offers=%+v, expected %d, %d and an offer before the boundary", before, after, sent.Messages, next+1, next+2)
+	}
+}

@@ -1,0 +1,97 @@
+package componenttest
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// Sent holds messages of one type, and the receiver of each.
+type Sent[Message wire.Message] struct {
+	To       []model.NodeID
+	Messages []Message
+}
+
+// TakeSent empties the outbox and the loopback, and returns their messages of type Message.
+func TakeSent[Message wire.Message](f *Fixture) (sent Sent[Message]) {
+	add := func(to model.NodeID, messages []wire.Message) {
+		for _, message := range messages {
+			if typed, hasType := message.(Message); hasType {
+				sent.To, sent.Messages = append(sent.To, to), append(sent.Messages, typed)
+			}
+		}
+	}
+	for index := range f.Outbox {
+		add(f.Outbox[index].To, f.Outbox[index].GetMessages())
+	}
+	add(f.ID, f.Loopback)
+	f.Outbox, f.Loopback = nil, nil
+	return sent
+}
+
+// TakeEvents empties the events, and returns those of kind.
+func (f *Fixture) TakeEvents(kind model.EventKind) []model.Event {
+	events := f.Effects.Events
+	f.Effects.Events = nil
+	return slices.DeleteFunc(events, func(event model.Event) bool { return event.Kind != kind })
+}
+
+// History is a model.History that holds every record of a fixture's effects.
+type History struct {
+	effects *step.Effects
+	records map[model.Slot]model.SlotRecord
+}
+
+func (h *History) getRecords() map[model.Slot]model.SlotRecord {
+	for _, record := range h.effects.Records {
+		h.records[record.Slot] = record
+	}
+	h.effects.Records = nil
+	return h.records
+}
+
+// Store adds a decision of kilowatts for each slot in [first, last], as an earlier process would have.
+func (h *History) Store(first, last model.Slot, kilowatts uint32) {
+	for slot := first; slot <= last; slot++ {
+		h.records[slot] = model.SlotRecord{Slot: slot, Decision: model.Decision{Proposal: model.Proposal{Kilowatts: kilowatts, Present: true}}}
+	}
+}
+
+// Delete removes a record, as corruption does.
+func (h *History) Delete(slot model.Slot) { delete(h.getRecords(), slot) }
+
+// GetRecord implements model.History.
+func (h *History) GetRecord(slot model.Slot) (model.SlotRecord, bool) {
+	record, found := h.getRecords()[slot]
+	return record, found
+}
+
+// GetDecision implements model.History.
+func (h *History) GetDecision(slot model.Slot) (model.Decision, bool) {
+	record, found := h.GetRecord(slot)
+	return record.Decision, found
+}
+
+// FindNewestMissing implements model.History.
+func (h *History) FindNewestMissing(low, high model.Slot) (model.Slot, bool) {
+	for slot := high; slot >= low; slot-- {
+		if _, found := h.GetRecord(slot); !found {
+			return slot, true
+		}
+	}
+	return 0, false
+}
+
+// HasCorruption implements model.History.
+func (*History) HasCorruption() bool { return false }
+
+// GetOldestSlot implements model.History.
+func (h *History) GetOldestSlot() (model.Slot, bool) {
+	if len(h.getRecords()) == 0 {
+		return 0, false
+	}
+	return slices.Min(slices.Collect(maps.Keys(h.records))), true
+}

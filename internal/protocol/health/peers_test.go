@@ -1,0 +1,51 @@
+package health_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/health"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+)
+
+func TestProblemIsReportedOnceAMinuteAndExpires(t *testing.T) {
+	f := componenttest.New(componenttest.NewTopology(), 0)
+	peers := health.NewPeers(f.Context, f.Ledger, func(time.Duration) []model.NodeID { return nil })
+	for range 90 {
+		peers.Report(5, health.ProblemClock)
+		f.SetTime(f.Now + time.Second)
+	}
+	events, problems := f.TakeEvents(model.EventPeerProblem), peers.ListProblems(f.Instant.Monotonic)
+	if len(events) != 2 || !slices.Equal(problems, []model.PeerProblem{{ID: 5, Reason: health.ProblemClock}}) || len(peers.ListProblems(f.Instant.Monotonic+health.ProblemRetention)) > 0 {
+		t.Errorf("events=%+v problems=%+v, expected two events and one problem that expires", events, problems)
+	}
+}
+
+func TestEachPeerGetsItsMostSpecificProblem(t *testing.T) {
+	f := componenttest.New(componenttest.NewTopology(), 0)
+	peers := health.NewPeers(f.Context, f.Ledger, func(time.Duration) []model.NodeID { return []model.NodeID{1} })
+	members := f.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{1, 2}, Conditions: roster.Entries{
+		{ID: 3, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 30}}}, {ID: 4, Condition: roster.Condition{Slowdown: roster.Slowdown{Serialization: 60}}},
+		{ID: 5, Condition: roster.Condition{Defects: roster.DefectLoss}}, {ID: 6, Condition: roster.Condition{Defects: roster.DefectSlowDisk}},
+		{ID: 7, Condition: roster.Condition{Defects: roster.DefectFailedDisk | roster.DefectClock}},
+	}})
+	for range 20 {
+		f.Learn(componenttest.NewDecide(f.Slot, 100, members))
+		f.RunUntil(f.Now+model.SlotDuration, peers)
+	}
+	expected := []string{"different key", "it is down", "30ms more delay", "6ms longer per datagram", "loses more", "disk is slow", "disk has failed, and its clock is wrong"}
+	events, problems := f.TakeEvents(model.EventPeerProblem), peers.ListProblems(f.Instant.Monotonic)
+	for index, cause := range expected {
+		isEvent := func(event model.Event) bool {
+			return int(event.Peer) == index+1 && strings.Contains(event.Reason, cause)
+		}
+		first := slices.IndexFunc(events, isEvent)
+		if len(problems) != len(expected) || !strings.Contains(problems[index].Reason, cause) || first < 0 || slices.ContainsFunc(events[first+1:], isEvent) {
+			t.Fatalf("problems=%+v events=%+v, expected %q once for peer=%d", problems, events, cause, index+1)
+		}
+	}
+}

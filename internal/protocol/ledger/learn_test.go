@@ -1,0 +1,131 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const slot = componenttest.Slot
+
+func newFixture() *componenttest.Fixture { return componenttest.New(componenttest.NewTopology(), 0) }
+
+func newOutcome(kilowatts uint32) model.Decision {
+	return model.Decision{Proposal: model.Proposal{Kilowatts: kilowatts, Present: true}}
+}
+
+func TestConflictingDecisionIsCountedReportedAndNotAdopted(t *testing.T) {
+	const peer, oldSlot = 7, slot - 1000
+	for name, state := range map[string]func(*componenttest.Fixture) bool{
+		"another setpoint": func(f *componenttest.Fixture) bool {
+			return f.Ledger.LearnValue(peer, componenttest.NewDecide(slot, 200, f.Topology.Initial))
+		},
+		"another roster": func(f *componenttest.Fixture) bool {
+			return f.Ledger.LearnValue(peer, componenttest.NewDecide(slot, 100, f.NewRoster(slot, 1, roster.Roster{})))
+		},
+		"a value for a stored slot": func(f *componenttest.Fixture) bool {
+			return f.Ledger.LearnValue(peer, componenttest.NewDecide(slot-1, 200, f.Topology.Initial))
+		},
+		"a refusal from a history": func(f *componenttest.Fixture) bool { return f.Ledger.LearnOutcome(peer, slot, model.Decision{}) },
+		"an old slot":              func(f *componenttest.Fixture) bool { return f.Ledger.LearnOutcome(peer, oldSlot, newOutcome(200)) },
+	} {
+		f := newFixture()
+		f.History.Store(oldSlot, slot-1, 100)
+		f.Decide(slot, 100)
+		isNew, events := state(f), f.TakeEvents(model.EventConflict)
+		if isNew || f.Ledger.ConflictCount != 1 || len(events) != 1 || events[0].Peer != peer {
+			t.Fatalf("%s: isNew=%t conflicts=%d events=%+v, expected one conflict with peer=%d", name, isNew, f.Ledger.ConflictCount, events, peer)
+		}
+		if stored, _ := f.History.GetDecision(events[0].Slot); stored.Kilowatts != 100 {
+			t.Errorf("%s: stored decision=%+v, expected 100 kW", name, stored)
+		}
+	}
+}
+
+func TestValueAddsTheOutputToAnOutcomeWithoutAConflict(t *testing.T) {
+	f := newFixture()
+	f.Ledger.LearnOutcome(1, slot, newOutcome(100))
+	f.Decide(slot, 100)
+	f.Ledger.LearnOutcome(1, slot, newOutcome(100))
+	if stored, _ := f.History.GetDecision(slot); !stored.HasOutput || stored.Round != 0 || f.Ledger.ConflictCount != 0 {
+		t.Errorf("decision=%+v conflicts=%d, expected an output, the first round and no conflict", stored, f.Ledger.ConflictCount)
+	}
+}
+
+func TestOutcomesOutsideTheRetentionAreIgnoredAndACorruptRecordIsRewritten(t *testing.T) {
+	f := newFixture()
+	if f.Ledger.LearnOutcome(1, slot+1, newOutcome(1)) || f.Ledger.LearnOutcome(1, f.Ledger.GetRetentionStart()-1, newOutcome(1)) {
+		t.Error("a future or expired outcome was learned")
+	}
+	f.Decide(slot, 100)
+	f.History.Delete(slot)
+	f.Ledger.LearnOutcome(1, slot, newOutcome(100))
+	if f.SetTime((slot + 4).GetStart()); !f.Ledger.HasStoredDecision(slot) {
+		t.Error("the deleted record was not written again")
+	}
+}
+
+func TestMarksAreReportedPerDepthAndStoredWithAllExclusions(t *testing.T) {
+	f := newFixture()
+	f.Decide(slot-2, 100)
+	f.Decide(slot, 100)
+	f.Ledger.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1, 2, 8}}, roster.Set{4}, slot+2)
+	f.Ledger.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{2}}, roster.Set{3}, slot+1)
+	if events, levels := f.TakeEvents(model.EventKnown), f.Ledger.GetLevels(slot); len(events) != 4 || levels != (knowledge.Levels{2, 0, 2}) {
+		t.Errorf("events=%+v levels=%v, expected depths 1 and 2 of the two decided slots", events, levels[:4])
+	}
+	f.SetTime((slot + 4).GetStart())
+	if record, _ := f.History.GetRecord(slot); record.KnownDepth != 2 || !slices.Equal(record.Excluded, []model.NodeID{3, 4}) || f.Ledger.Load(slot).ActSlot != slot+1 {
+		t.Errorf("record=%+v, expected depth 2 without controllers 3 and 4, and the earlier boundary", record)
+	}
+}
+
+func TestTotalIsReplacedOnlyByOneThatLeavesOutFewer(t *testing.T) {
+	f := newFixture()
+	entry := f.Decide(slot-1, 100)
+	f.Learn(componenttest.NewDecide(slot, 100, f.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{4}})))
+	for _, test := range []struct {
+		toggles           roster.Set
+		offered, expected uint32
+	}{{nil, 10, 10}, {roster.Set{5}, 11, 10}, {roster.Set{4}, 12, 12}} {
+		f.Ledger.RecordTotal(&wire.Total{Slot: slot - 1, Counts: model.Counts{Datagrams: test.offered}, Toggles: test.toggles})
+		if record := entry.Record; record.Counts.Datagrams != test.expected || record.Counts.Complete != (test.expected == 12) || len(record.Uncounted) > 0 == record.Counts.Complete {
+			t.Errorf("%+v: record=%+v", test, record)
+		}
+	}
+}
+
+func TestPredecessorOutlastsTheWindowAndNeverComesFromALaterSlot(t *testing.T) {
+	f := newFixture()
+	f.Decide(slot, 200)
+	f.Decide(slot-3, 100)
+	if earlier := f.Ledger.GetPredecessor(slot); earlier.Slot != slot-3 {
+		t.Errorf("predecessor=%+v, expected slot-3", earlier)
+	}
+	f.SetTime(f.Now + time.Hour)
+	f.Ledger.GetLevels(f.Slot)
+	if newest := f.Ledger.GetPredecessor(f.Slot); newest.Slot != slot || newest.Value.Output.Kilowatts != 200 {
+		t.Errorf("predecessor=%+v after an hour, expected the newest decision", newest)
+	}
+}
+
+func TestRosterIsLearnedInFullOrFromAKnownBase(t *testing.T) {
+	sender := newFixture()
+	base := sender.NewRoster(slot-2, 1, roster.Roster{Unlisted: roster.Set{4}})
+	members := sender.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{4, 6}, Suspect: roster.Set{9}})
+	f := newFixture()
+	delta := ledger.DescribeRoster(members, base)
+	if f.Ledger.LearnRoster(delta) || !f.Ledger.LearnRoster(ledger.DescribeRoster(base, nil)) || !f.Ledger.LearnRoster(delta) || f.Ledger.LearnRoster(delta) {
+		t.Fatal("expected the change to be learned once, and only after its base")
+	}
+	if actual := f.Ledger.FindRoster(members.ID); !actual.HasSameContent(members) {
+		t.Errorf("roster=%+v, expected %+v", actual, members)
+	}
+}

@@ -1,0 +1,160 @@
+package recovery_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/recovery"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// openSlot is the one slot that the tests leave without a decision.
+const openSlot = componenttest.Slot - 200
+
+type member struct {
+	*componenttest.Fixture
+	log      *votelog.Log
+	catchUp  *catchup.CatchUp
+	recovery *recovery.Recovery
+}
+
+// cluster is 9 controllers with max_faults=1, of which 5 are acceptors. Only recovery's messages are delivered.
+type cluster struct {
+	members   []member
+	committee []model.NodeID
+	cutOff    []model.NodeID
+}
+
+// newCluster restarts the first restartedCount acceptors after openSlot.
+func newCluster(restartedCount int) *cluster {
+	topology := overlay.NewTopology(model.NewCluster(9, 1, 1))
+	c := &cluster{committee: topology.Committee}
+	for id := range model.NodeID(9) {
+		f := componenttest.New(topology, id)
+		added := member{Fixture: f, log: f.NewLog(), catchUp: catchup.New(f.Context, f.Ledger)}
+		if !slices.Contains(c.committee[:restartedCount], id) {
+			added.log.Guard = consensus.Guard{}
+			added.log.Guard.SetFloor(openSlot - 1)
+			added.log.Guard.RaiseHorizon(componenttest.Slot + 1000)
+		}
+		added.recovery = recovery.New(f.Context, f.Ledger, added.log, added.catchUp)
+		f.History.Store(openSlot+1, componenttest.Slot-1, 100)
+		added.catchUp.ExtendHistory(openSlot)
+		c.members = append(c.members, added)
+	}
+	return c
+}
+
+func (c *cluster) listOthers() []model.NodeID {
+	return slices.DeleteFunc([]model.NodeID{0, 1, 2, 3, 4, 5, 6, 7, 8}, func(id model.NodeID) bool { return slices.Contains(c.committee, id) })
+}
+
+func (c *cluster) deliverMessages(from *member) {
+	from.log.HandleSync(from.Effects.SyncSequence)
+	sent := componenttest.TakeSent[wire.Message](from.Fixture)
+	for index, message := range sent.Messages {
+		to := &c.members[sent.To[index]]
+		if slices.Contains(c.cutOff, to.ID) || slices.Contains(c.cutOff, from.ID) {
+			continue
+		}
+		switch m := message.(type) {
+		case *wire.Recover:
+			to.recovery.HandleRequest(from.ID, m)
+		case *wire.RecoverReply:
+			to.recovery.HandleReply(from.ID, m)
+		case *wire.Batch:
+			for _, slot := range to.catchUp.HandleBatch(from.ID, m) {
+				to.recovery.FinishSlot(slot)
+			}
+		}
+	}
+}
+
+// recoverSlot runs for 30 s, and returns the outcome at the first acceptor.
+func (c *cluster) recoverSlot() (model.Decision, bool) {
+	for range 3000 {
+		for index := range c.members {
+			m := &c.members[index]
+			if m.SetTime(m.Now + 10*time.Millisecond) {
+				m.Decide(m.Slot-1, 100)
+				m.catchUp.StartSlot()
+				m.recovery.StartSlot()
+			}
+			m.RunUntil(m.Now, m.catchUp)
+			m.RunUntil(m.Now, m.recovery)
+			c.deliverMessages(m)
+		}
+	}
+	return c.members[c.committee[0]].History.GetDecision(openSlot)
+}
+
+func TestSlotWithoutVotesIsRefusedByAMajority(t *testing.T) {
+	c := newCluster(0)
+	c.cutOff = append(c.listOthers(), c.committee[3:]...)
+	if decision, found := c.recoverSlot(); !found || decision != (model.Decision{}) {
+		t.Errorf("decision=%+v found=%t, expected a refusal", decision, found)
+	}
+}
+
+func TestOneVoteIsRecoveredWithoutAnOutput(t *testing.T) {
+	c := newCluster(0)
+	c.cutOff = c.committee[3:]
+	value := componenttest.NewDecide(openSlot, 700, c.members[0].Topology.Initial).Value
+	c.members[c.committee[2]].log.Acceptor.Accept(openSlot, consensus.PreparedBallot, value)
+	if decision, _ := c.recoverSlot(); decision != (model.Decision{Proposal: value.Proposal}) {
+		t.Errorf("decision=%+v, expected the voted proposal alone", decision)
+	}
+}
+
+func TestAcceptorThatMayHaveLostItsVoteDoesNotCompleteAMajority(t *testing.T) {
+	for name, c := range map[string]*cluster{"restarted": newCluster(1), "corrupt": newCluster(0), "failed disk": newCluster(0)} {
+		switch log := c.members[c.committee[0]].log; name {
+		case "corrupt":
+			log.CorruptThrough = openSlot
+		case "failed disk":
+			log.HandleFailure(errors.New("input/output error"))
+		}
+		c.cutOff = c.committee[3:]
+		if decision, found := c.recoverSlot(); found {
+			t.Errorf("%s: decision=%+v, expected a pending slot", name, decision)
+		}
+	}
+}
+
+func TestRestartedCommitteeAsksTheOtherHistoriesBeforeItRefuses(t *testing.T) {
+	for _, expected := range []uint32{0, 700} {
+		c := newCluster(5)
+		if c.cutOff = c.listOthers(); expected > 0 {
+			for _, id := range c.cutOff[2:] {
+				c.members[id].History.Store(openSlot, openSlot, expected)
+			}
+		}
+		if decision, found := c.recoverSlot(); found {
+			t.Fatalf("decision=%+v without a witness, expected a pending slot", decision)
+		}
+		c.cutOff = nil
+		if decision, found := c.recoverSlot(); !found || decision.Kilowatts != expected {
+			t.Errorf("decision=%+v found=%t, expected %d kW", decision, found, expected)
+		}
+	}
+}
+
+func TestRequestsForActiveOrExpiringSlotsOrFromOutsideTheCommitteeAreIgnored(t *testing.T) {
+	c := newCluster(0)
+	acceptor, ballot := &c.members[c.committee[0]], consensus.GetRecoveryBallot(componenttest.Slot, c.committee[1])
+	acceptor.recovery.HandleRequest(c.listOthers()[0], &wire.Recover{Ballot: ballot, First: openSlot, Count: 1})
+	for _, first := range []model.Slot{componenttest.Slot, acceptor.Ledger.GetRetentionStart()} {
+		acceptor.recovery.HandleRequest(c.committee[1], &wire.Recover{Ballot: ballot, First: first, Count: 1})
+	}
+	if acceptor.Effects.SyncSequence != 0 || len(acceptor.Outbox) > 0 {
+		t.Errorf("effects=%+v and %d datagrams, expected no promise", *acceptor.Effects, len(acceptor.Outbox))
+	}
+}
