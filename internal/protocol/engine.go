@@ -185,6 +185,8 @@ func (e *Engine) handleVerdict(verdict *wire.Verdict) {
 	if verdict.ToHead {
 		e.broadcast.HandleCandidate(verdict)
 	} else if e.broadcast.HandleVerdict(verdict) {
+		e.broadcast.RequestDecision(verdict.Slot)
+		e.broadcast.RequestDecision(verdict.Certificate.Anchor)
 		e.marker.HandleVerdict(verdict)
 		e.hasOutputNews = true
 	}

@@ -53,6 +53,13 @@ func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.D
 	}
 }
 
+// RequestDecision pulls the decision of an active slot that passed while the controller was absent.
+func (b *Broadcast) RequestDecision(slot model.Slot) {
+	if b.ledger.IsActive(slot) && !b.ledger.Load(slot).HasValue() {
+		b.scheduleRepair(slot, wire.ItemDecision, b.ctx.Now)
+	}
+}
+
 func (b *Broadcast) finishRepair(slot model.Slot, item wire.Item) {
 	if state := &b.slots.Get(slot).repairs[item]; state.dueAt != 0 && state.dueAt != model.Never {
 		if item != wire.ItemRoster {

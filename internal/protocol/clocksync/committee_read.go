@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// burstDatagrams is how many background requests leave at once, each Hop. A
-	// longer queue would widen the measured round trips, and delay a vote.
-	burstDatagrams = 5
+	// burstDatagrams is how many probes leave in each Hop, and maxBurstTime how long those that leave
+	// at once may occupy the link. A longer queue would widen the measured round trips, and delay a vote.
+	burstDatagrams, maxBurstTime = 5, 2500 * time.Microsecond
 	// memberTimeoutRoundTrips is the timeout of a probe to a member. It allows for the queues of a mass start.
 	memberTimeoutRoundTrips = 3
 )
@@ -91,11 +91,13 @@ func (s *Synchronizer) probeCommittee() {
 	if s.serveWaiters(); len(s.read.waiters) == 0 {
 		return
 	}
-	period := max(s.ledger.GetTiming().Hop, 4*burstDatagrams*s.ledger.GetTiming().Core.SerializationDelay)
-	if s.sendProbes(burstDatagrams, s.isPreferredMember) == 0 && s.needsAllMembers() {
+	serialization := max(1, s.ledger.GetTiming().Core.SerializationDelay, s.ledger.GetOwnPath().SerializationDelay)
+	burst := int(min(burstDatagrams, max(1, maxBurstTime/serialization)))
+	period := max(s.ledger.GetTiming().Hop, 4*burstDatagrams*serialization) * time.Duration(burst) / burstDatagrams
+	if s.sendProbes(burst, s.isPreferredMember) == 0 && s.needsAllMembers() {
 		// These are spread over the slot, so that budget is left for the next read when the missing member answers.
 		count := int(period * time.Duration(s.ledger.GetOwnPath().Budget/4) / model.SlotDuration)
-		s.sendProbes(min(max(count, 1), burstDatagrams), func(int) bool { return true })
+		s.sendProbes(min(max(count, 1), burst), func(int) bool { return true })
 	}
 	if s.ctx.Governor.GetRemaining(budget.Probe) > 0 {
 		s.SetTimer(timerSynchronize, 0, s.ctx.Now+period)

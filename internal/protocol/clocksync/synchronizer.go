@@ -73,8 +73,10 @@ type Synchronizer struct {
 	startedAt, dueAt, repliedAt time.Duration
 	// readAt is when the last synchronization started, and decidingAt shortly before the cluster stalled.
 	readAt, decidingAt time.Duration
-	unverifiedCount    int
-	oddTimestampCount  int
+	// lastRoundTrip is the time within which a quorum answered the last read.
+	lastRoundTrip     time.Duration
+	unverifiedCount   int
+	oddTimestampCount int
 	// searchProbeCount counts the unanswered probes of the search in progress.
 	searchProbeCount int
 	read             committeeRead

@@ -81,13 +81,13 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	if !found {
 		return false
 	}
-	s.ledger.SetCommitteeRoundTrip(s.getQuorumRoundTrip(intervals))
 	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
 	isLasting := s.adoptReading(result)
 	// More answers can narrow the frame, up to a point.
 	isDone = s.log.Guard.HasFloor() && (isLasting && (result.hasHorizon || !s.ledger.IsStalled()) || count == len(s.ledger.Topology.Committee) || s.ctx.Instant.Monotonic-w.arrivedAt > 2*model.SlotDuration)
 	if isDone {
 		s.finishSynchronization(isLasting)
+		s.recordRoundTrip(s.getQuorumRoundTrip(intervals))
 	}
 	return isDone
 }
@@ -113,6 +113,15 @@ func (s *Synchronizer) replyToDependent(w waiter, result reading) {
 		reply.HasClock, reply.Time, reply.Width, reply.Validity = true, monotonic+interval.Low, interval.GetWidth(), frame.ExpiresAt-monotonic
 	}
 	s.sendReply(w.id, reply)
+}
+
+// recordRoundTrip counts a slow read only if the next one, which is due at once, is slow too. Paused acceptors explain a single one.
+func (s *Synchronizer) recordRoundTrip(roundTrip time.Duration) {
+	if roundTrip > 2*s.lastRoundTrip && roundTrip > 2*s.getRoundTrip() {
+		s.dueAt = min(s.dueAt, s.ctx.Instant.Monotonic)
+	}
+	s.ledger.SetCommitteeRoundTrip(min(roundTrip, s.lastRoundTrip))
+	s.lastRoundTrip = roundTrip
 }
 
 // getQuorumRoundTrip returns the round trip within which the acceptors have answered that a round needs after restarts. Each is the width of a sample.

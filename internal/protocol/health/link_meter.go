@@ -29,6 +29,8 @@ const (
 	lossMemorySlots     = 1024
 	minLossyScore       = 6
 	quantizationDivisor = 5
+	// queuedDatagrams is the queue at each end that a test can meet without showing a longer delay.
+	queuedDatagrams = 3
 	// testBodyBytes is the size of a reply's body without padding.
 	testBodyBytes = 4
 )
@@ -113,7 +115,7 @@ func (m *LinkMeter) getTestPeriod() int {
 func (m *LinkMeter) ObserveDecision(slot model.Slot, lateness time.Duration) {
 	m.lateness[uint64(slot)%uint64(len(m.lateness))] = lateness
 	least := slices.Min(m.lateness[:])
-	if least > 2*m.measuredLateness+overlay.SkewAllowance {
+	if least > 2*m.measuredLateness+m.ledger.GetTiming().Hop {
 		m.measuredLateness = least
 		m.RequestMeasurement(false)
 	} else if greatest := slices.Max(m.lateness[:]); greatest < m.measuredLateness/2 {
@@ -197,7 +199,7 @@ func (m *LinkMeter) estimateSlowdown(result *test) (slowdown roster.Slowdown, ro
 	roundTrip = result.lastAt - result.sentAt - time.Duration(result.replyCount-1)*min(spacing, result.spacing)
 	// A round trip shows the typical delay, and the schedule needs the worst.
 	own.SerializationDelay = max(own.SerializationDelay, spacing)
-	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/4 {
+	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/4+queuedDatagrams*own.SerializationDelay {
 		slowdown.Delay = roster.Quantize(excess*4/3, roster.DelayUnit, quantizationDivisor)
 	}
 	return slowdown, roundTrip

@@ -18,6 +18,8 @@ const (
 	heardPeriodSlots = 24
 	// behindSlots is how long after the last overdue decision the controller returns to the agreed schedule.
 	behindSlots = 4
+	// readQueueDatagrams is the queue that a read of the committee can meet without showing a longer delay.
+	readQueueDatagrams = 16
 	// peerDraws bounds the search for a suitable peer.
 	peerDraws = 16
 )
@@ -36,8 +38,9 @@ func (l *Ledger) SetMeasuredSlowdown(measured roster.Slowdown) { l.measured = me
 // SetCommitteeRoundTrip takes the round trip within which a quorum of the committee has answered this controller.
 func (l *Ledger) SetCommitteeRoundTrip(roundTrip time.Duration) {
 	l.committeeDelay = 0
-	if declared := l.Topology.GetTree(l.ctx.Slot, l.Topology.Initial).Timing.VoteHop; roundTrip/2 > 2*declared {
-		l.committeeDelay = roster.Quantize(roundTrip/2-declared, roster.DelayUnit, 3)
+	// The acceptors' reads coincide, and queue behind each other.
+	if declared := &l.Topology.GetTree(l.ctx.Slot, l.Topology.Initial).Timing; roundTrip/2 > 2*declared.VoteHop+readQueueDatagrams*declared.Core.SerializationDelay {
+		l.committeeDelay = roster.Quantize(roundTrip/2-declared.VoteHop, roster.DelayUnit, 3)
 	}
 }
 

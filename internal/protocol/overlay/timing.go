@@ -41,7 +41,7 @@ type Timing struct {
 	HasSlack bool
 	// FeedsCoordinators makes the heads send the decision to the next slot's coordinators, for which the tree is too slow.
 	FeedsCoordinators bool
-	// AlwaysGathers is set if even that is too slow for the prepared ballot.
+	// AlwaysGathers is set if even that is too slow for the prepared ballot, and a gathered one is faster.
 	AlwaysGathers bool
 	// SecondRound is the offset at which round 2 starts, and Round the length of each later window.
 	SecondRound, Round time.Duration
@@ -125,12 +125,14 @@ func (b *builder) deriveRounds() {
 	pull := timing.Announce + timing.Spread
 	timing.HasSlack = pull+3*timing.Hop+timing.RoundTrip <= model.DecisionDeadline
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
-	timing.AlwaysGathers = timing.Announce-timing.Collect+timing.Hop+b.core.getBurst(2*b.PreparedSetSize) > model.SlotDuration*9/10
 	timing.VoteHop, timing.voter = voteHop, b.lastVoter
 	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + hostAllowance + SkewAllowance
 	// A promise carries the acceptor's previous vote.
 	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + hostAllowance + SkewAllowance
 	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + hostAllowance
+	// Either cycle must fit into a slot: from one proposal to the next, or from the promises to the votes.
+	preparedCycle := timing.Announce - timing.Collect + timing.Hop + b.core.getBurst(2*b.PreparedSetSize)
+	timing.AlwaysGathers = preparedCycle > model.SlotDuration*9/10 && timing.Gather+proposeTime < preparedCycle
 	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
 	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.Round)
 }

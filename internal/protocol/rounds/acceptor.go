@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
@@ -55,7 +56,9 @@ func (a *Acceptor) StartSlot() {
 	}
 	a.slots.Get(slot).isRunning = true
 	if a.SetTimer(timerRound, slot, timing.GetRoundStart(slot, 2)); timing.AlwaysGathers {
-		a.SetTimer(timerGather, slot, slot.GetStart()+timing.Collect-timing.Gather)
+		// A promise before the vote for the previous slot would make that vote late.
+		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration
+		a.SetTimer(timerGather, slot, slot.GetStart()+timing.Collect+max(-timing.Gather, previousVote))
 	} else if a.findPreparedCoordinators(slot) == nil {
 		a.SetTimer(timerGather, slot, a.ctx.Now)
 	}

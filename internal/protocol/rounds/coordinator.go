@@ -218,7 +218,8 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 // until the end of round 1's window, and for a while after a previous decision that was late.
 func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
 	timing := c.ledger.GetTiming()
-	return !timing.AlwaysGathers && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.ledger.Load(slot-1).Record.DecidedAt+timing.Spread)
+	// A chain of prepared ballots from a stale slot would load the links for longer than a gather takes.
+	return !timing.AlwaysGathers && slot >= c.ctx.Slot-c.ledger.GetStaleAge() && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.ledger.Load(slot-1).Record.DecidedAt+timing.Spread)
 }
 
 // announceHorizon lets acceptors that know no recent decision give binding promises in the next round.
