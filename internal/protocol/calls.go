@@ -20,6 +20,7 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, effects *Effe
 	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
 	for _, message := range received.Messages {
 		if _, isDecide := message.(*wire.Decide); isDecide {
+			e.decisionSentAt = received.SentAt
 			e.clock.ObserveTimestamp(received.SentAt)
 		}
 		e.dispatch(received.Sender, message)

@@ -82,6 +82,8 @@ type Engine struct {
 	nextDue time.Duration
 	// These hold work that waits for the end of the call in progress.
 	unacknowledged []*ledger.Entry
+	// decisionSentAt is the timestamp of the last datagram with a decision.
+	decisionSentAt time.Duration
 	polls          []poll
 	hasOutputNews  bool
 	parked         []parkedMessage

@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -11,6 +12,9 @@ import (
 
 // Each decided slot has one verdict: the newest certificate, or that there is none. So a
 // controller that lacks it has lost a datagram, and need not guess whether a certificate exists.
+
+// Totals beyond usualTotalBytes may lengthen the broadcast of a verdict by maxTotalsDelay.
+const usualTotalBytes, maxTotalsDelay = 20, 20 * time.Millisecond
 
 // awaitVerdict schedules the head's verdict, and the repair of the controller's own.
 func (b *Broadcast) awaitVerdict(entry *ledger.Entry, layout *overlay.Layout, state *slotState) {
@@ -58,7 +62,15 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	b.CancelTimer(timerVerdictDeadline, slot)
 	layout := b.ledger.GetLayout(slot)
 	state.issued = &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
+	LimitTotals(&layout.Timing, state.issued)
 	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], state.issued)
+}
+
+// LimitTotals drops the last totals of a verdict whose lists of uncounted controllers would delay its broadcast.
+func LimitTotals(timing *overlay.Timing, verdict *wire.Verdict) {
+	for len(verdict.Totals) > 0 && timing.GetSpreadDelay(wire.MeasureBody(verdict.Slot, &wire.Verdict{Slot: verdict.Slot, Totals: verdict.Totals})-usualTotalBytes) > maxTotalsDelay {
+		verdict.Totals = verdict.Totals[:len(verdict.Totals)-1]
+	}
 }
 
 func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict) {

@@ -196,6 +196,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	verdict := &wire.Verdict{Slot: slot, ToHead: true, Totals: round.takeTotal(&statement), Certificate: wire.Certificate{
 		Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing), NotBefore: (notBefore + time.Millisecond - 1).Truncate(time.Millisecond),
 	}}
+	broadcast.LimitTotals(timing, verdict)
 	c.ctx.SendToAll(c.ledger.GetRoles(slot).Heads, c.ledger.GetClass(slot), verdict)
 }
 
@@ -220,7 +221,8 @@ func (r *certifierSlot) takeTotal(statement *knowledge.Statement) []wire.Total {
 // publishFinalTotal offers a total that no certificate carried, or that late acknowledgements completed, for a later verdict.
 func (c *Certifier) publishFinalTotal(round *certifierSlot) {
 	statement := round.tally.Merge()
-	if totals, slot := round.takeTotal(&statement), c.ctx.Slot+1; len(totals) > 0 {
-		c.ctx.SendToAll(c.ledger.GetRoles(slot).Heads, c.ledger.GetClass(slot), &wire.Verdict{Slot: slot, ToHead: true, Totals: totals})
+	verdict := &wire.Verdict{Slot: c.ctx.Slot + 1, ToHead: true, Totals: round.takeTotal(&statement)}
+	if broadcast.LimitTotals(&round.layout.Timing, verdict); len(verdict.Totals) > 0 {
+		c.ctx.SendToAll(c.ledger.GetRoles(verdict.Slot).Heads, c.ledger.GetClass(verdict.Slot), verdict)
 	}
 }
