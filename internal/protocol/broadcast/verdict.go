@@ -20,7 +20,7 @@ const usualTotalBytes, maxTotalsDelay = 20, 20 * time.Millisecond
 func (b *Broadcast) awaitVerdict(entry *ledger.Entry, layout *overlay.Layout, state *slotState) {
 	slot, timing := entry.GetSlot(), &layout.Timing
 	if state.isHead && state.issued == nil {
-		deadline := timing.GetVerdictEnd(entry.GetDueSlot()) + timing.Hop + overlay.SkewAllowance
+		deadline := timing.GetVerdictEnd(entry.GetDueSlot()) + timing.CertificateHop
 		// The verdict of a steady slot holds the previous slot's certificate, and shares the decision's datagram.
 		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady || deadline <= b.ctx.Now || state.candidate.Certificate.Anchor == slot {
 			b.issueVerdict(slot, state)
@@ -60,10 +60,10 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 
 func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	b.CancelTimer(timerVerdictDeadline, slot)
-	layout := b.ledger.GetLayout(slot)
+	layout, isSecond := b.ledger.GetLayout(slot), state.issued != nil
 	state.issued = &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
 	LimitTotals(&layout.Timing, state.issued)
-	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], state.issued)
+	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], state.issued, isSecond)
 }
 
 // LimitTotals drops the last totals of a verdict whose lists of uncounted controllers would delay its broadcast.
@@ -73,10 +73,18 @@ func LimitTotals(timing *overlay.Timing, verdict *wire.Verdict) {
 	}
 }
 
-func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict) {
+// sendToChildren sends a slot's second verdict twice, because a receiver that holds the first one cannot notice a loss.
+func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict, isSecond bool) {
+	var children []model.NodeID
 	for _, child := range layout.Positions[sender].Receivers {
 		if layout.Positions[child].Parent == sender {
-			b.ctx.Send(layout.GetOccupant(child), b.ledger.GetClass(verdict.Slot), verdict)
+			children = append(children, layout.GetOccupant(child))
+		}
+	}
+	class := b.ledger.GetClass(verdict.Slot)
+	if b.ctx.SendToAll(children, class, verdict); isSecond {
+		for _, id := range children {
+			b.ctx.SendCopies(id, class, verdict, 1)
 		}
 	}
 }
@@ -87,10 +95,11 @@ func (b *Broadcast) HandleVerdict(verdict *wire.Verdict) (isNew bool) {
 	if state.verdict != nil && verdict.Certificate.Anchor <= state.verdict.Certificate.Anchor {
 		return false
 	}
+	isSecond := state.verdict != nil
 	state.verdict = verdict
 	b.finishRepair(slot, wire.ItemVerdict)
 	layout := b.ledger.GetLayout(slot)
-	b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict)
+	b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond)
 	b.serveSubscribers(slot, wire.ItemVerdict)
 	return true
 }

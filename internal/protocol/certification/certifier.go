@@ -69,6 +69,8 @@ func (c *Certifier) HandleTimer(timer step.Timer) {
 	case timerPoll:
 		c.pollMissing(round)
 	case timerDraft:
+		// A certificate that is due must not queue behind the drafts.
+		c.tryCertify(round)
 		c.draftRoster(round)
 	case timerVerdictEnd:
 		c.tryCertify(round)

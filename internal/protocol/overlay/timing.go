@@ -52,6 +52,8 @@ type Timing struct {
 	// VerdictSpread is the time from a head's verdict until it has reached everyone, and VerdictTail the time from a
 	// certifier's last send until it is repaired too.
 	VerdictSpread, VerdictTail time.Duration
+	// CertificateHop is the time from a certifier's send until the last head has the certificate.
+	CertificateHop time.Duration
 	// Uncertainty bounds the distance of any controller's clock frame from the committee's time.
 	Uncertainty time.Duration
 	// ActionDelay is L: the boundaries that decision, acknowledgement, certificate and its repair need on the slowest link.
@@ -187,7 +189,8 @@ func (b *builder) deriveActionDelay() {
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
 		leaseTime = max(leaseTime, timing.GetPullOffset(position)+2*position.Hop+uncertainty)
 	}
-	timing.VerdictTail += timing.Hop + SkewAllowance
+	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + SkewAllowance
+	timing.VerdictTail += timing.CertificateHop
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
 	needed := max(timing.Announce+timing.AckTimeout+polls+timing.VerdictTail, leaseTime+timing.GetLeaseMargin())
