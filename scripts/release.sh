@@ -24,7 +24,8 @@ for architecture in amd64 arm64 armv7; do
 	mkdir "$staging_directory/$name"
 	CGO_ENABLED=0 GOOS=linux GOARCH=${architecture%v7} GOARM=7 go build -trimpath -ldflags "-s -w -X main.version=$version" \
 		-o "$staging_directory/$name/gridpact" ./cmd/gridpact
-	git ls-files -z LICENSE README.md deploy docs scenarios | xargs -0 cp --parents -t "$staging_directory/$name"
+	git ls-files -z CHANGELOG.md LICENSE README.md audit/README.md deploy docs examples journal scenarios spec/README.md |
+		xargs -0 cp --parents -t "$staging_directory/$name"
 	tar -C "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX --mtime="@$commit_time" -c "$name" |
 		gzip -n >"$output_directory/$name.tar.gz"
 	archives+=("$name.tar.gz")
