@@ -100,10 +100,14 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	if b.ctx.Send(first, class, &subscription); second != first {
 		b.ctx.Send(second, class, &request)
 	}
+	scheduledAttempts := layout.Timing.RepairAttempts
+	if item == wire.ItemVerdict {
+		scheduledAttempts = layout.Timing.VerdictAttempts
+	}
 	switch *attempts++; {
-	case *attempts < layout.Timing.RepairAttempts:
+	case *attempts < scheduledAttempts:
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+roundTrip)
-	case *attempts == layout.Timing.RepairAttempts:
+	case *attempts == scheduledAttempts:
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+lateAttemptRoundTrips*roundTrip+overlay.SkewAllowance)
 	}
 }

@@ -101,5 +101,9 @@ func (b *Broadcast) HandleVerdict(verdict *wire.Verdict) (isNew bool) {
 	layout := b.ledger.GetLayout(slot)
 	b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond)
 	b.serveSubscribers(slot, wire.ItemVerdict)
+	// A head is a leaf too. That repairs a burst of loss that took the copies of all certifiers.
+	if state.isHead {
+		b.HandleCandidate(verdict)
+	}
 	return true
 }

@@ -16,6 +16,8 @@ const (
 	maxLeadFreeCollect = 38 * time.Millisecond
 	// maxRepairAttempts bounds Timing.RepairAttempts.
 	maxRepairAttempts = 4
+	// maxSpareAttempts bounds what Timing.VerdictAttempts adds.
+	maxSpareAttempts = 2
 	// maxRepairFailure is the tolerated probability that a slot's repairs leave some controller out.
 	maxRepairFailure = 1e-3
 )
@@ -47,8 +49,8 @@ type Timing struct {
 	SecondRound, Round time.Duration
 	// AckTime is how long after the announcement the certifiers have all acknowledgements, without loss. AckTimeout allows for the parents' polls.
 	AckTime, AckTimeout time.Duration
-	// RepairAttempts is how many round trips the schedule sets aside for each repair.
-	RepairAttempts int
+	// RepairAttempts is how many round trips the schedule sets aside for each repair. VerdictAttempts adds those for which L has room.
+	RepairAttempts, VerdictAttempts int
 	// VerdictSpread is the time from a head's verdict until it has reached everyone, and VerdictTail the time from a
 	// certifier's last send until it is repaired too.
 	VerdictSpread, VerdictTail time.Duration
@@ -180,21 +182,27 @@ func (b *builder) deriveActionDelay() {
 	for timing.RepairAttempts = 1; failure*attemptFailure > maxRepairFailure && timing.RepairAttempts < maxRepairAttempts; timing.RepairAttempts++ {
 		failure *= attemptFailure
 	}
-	var leaseTime time.Duration
+	timing.VerdictAttempts = timing.RepairAttempts
+	var leaseTime, slowestHop time.Duration
 	for index := range b.Positions {
 		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
 		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.GetVerdictRepair(position))
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
+		slowestHop = max(slowestHop, position.Hop)
 		leaseTime = max(leaseTime, timing.GetPullOffset(position)+2*position.Hop+uncertainty)
 	}
 	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + SkewAllowance
 	timing.VerdictTail += timing.CertificateHop
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
-	needed := max(timing.Announce+timing.AckTimeout+polls+timing.VerdictTail, leaseTime+timing.GetLeaseMargin())
-	timing.ActionDelay = min(countSlots(needed), roster.MaxActionDelay)
+	verdictTime := timing.Announce + timing.AckTimeout + polls + timing.VerdictTail
+	timing.ActionDelay = min(countSlots(max(verdictTime, leaseTime+timing.GetLeaseMargin())), roster.MaxActionDelay)
+	// Half of the time that is left goes to the certifiers, and half to the repair.
+	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*slowestHop)))
+	timing.VerdictAttempts += int(spareAttempts)
+	timing.VerdictTail += spareAttempts * 2 * slowestHop
 }
 
 // GetPullOffset returns the offset at which the occupant of position asks its peers for the decision.
@@ -204,7 +212,7 @@ func (t *Timing) GetPullOffset(position *Position) time.Duration {
 
 // GetVerdictRepair returns how long before a slot is due the occupant of position asks its peers for the verdict.
 func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
-	return time.Duration(t.RepairAttempts)*2*position.Hop + position.Hop/4 + hostAllowance
+	return time.Duration(t.VerdictAttempts)*2*position.Hop + position.Hop/4 + hostAllowance
 }
 
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
