@@ -1,11 +1,21 @@
 package main
 
+import "slices"
+
+type uncountedKey struct {
+	slot       Slot
+	uncounted  int
+	isComplete bool
+}
+
 // checkCounts checks promise 5.
 func (c *checker) checkCounts() {
-	complete := map[Slot]Counts{}
+	complete, uncounted := map[Slot]Counts{}, map[Slot]int{}
 	for _, process := range c.Processes {
 		for _, read := range process.Reads {
+			c.checkUncounted(process, read)
 			if !read.Counts.Complete {
+				uncounted[read.Slot] = max(uncounted[read.Slot], read.Uncounted)
 				continue
 			}
 			if _, found := complete[read.Slot]; !found {
@@ -24,7 +34,7 @@ func (c *checker) checkCounts() {
 		}
 		counts := complete[slot]
 		if !c.verify(countsPresentCheck, counts.Complete) {
-			c.addFinding(countsPresentCheck, slot, "no controller has complete counts for a fault-free slot")
+			c.addFinding(countsPresentCheck, slot, "no controller has complete counts for a fault-free slot; uncounted=%v", c.ExcludedLists[uncounted[slot]])
 		} else if !c.verify(countsLinearCheck, counts.Datagrams <= limit) {
 			c.addFinding(countsLinearCheck, slot, "datagrams=%d in a fault-free slot, expected at most %d", counts.Datagrams, limit)
 		}
@@ -35,6 +45,23 @@ func (c *checker) checkCounts() {
 	c.checkCompleteCounts(complete)
 	for _, process := range c.Processes {
 		c.checkBudget(process)
+	}
+}
+
+// checkUncounted checks that counts which have arrived name each dead controller, and are complete exactly if they name none.
+func (c *checker) checkUncounted(process *Process, read Read) {
+	key := uncountedKey{read.Slot, read.Uncounted, read.Counts.Complete}
+	if !read.HasUncounted || read.Counts.Datagrams == 0 || c.checkedUncounted[key] {
+		return
+	}
+	c.checkedUncounted[key] = true
+	uncounted, period := c.ExcludedLists[read.Uncounted], interval{(read.Slot - 1).getStart(), (read.Slot + 1).getStart()}
+	missing := slices.DeleteFunc(c.listFaultyControllers(period), func(controller int) bool {
+		return slices.Contains(uncounted, controller) || !c.hasFaultThroughout(controller, period, faultKill)
+	})
+	if !c.verify(countsUncountedCheck, len(missing) == 0 && read.Counts.Complete == (len(uncounted) == 0)) {
+		c.addFinding(countsUncountedCheck, read.Slot, "controller %d reported complete=%t and uncounted=%v, without the dead controllers %v",
+			process.Controller, read.Counts.Complete, uncounted, missing)
 	}
 }
 
@@ -55,7 +82,7 @@ func (c *checker) checkCompleteCounts(complete map[Slot]Counts) {
 		}
 	}
 	for _, fault := range c.Faults {
-		for slot := getSlot(fault.Start) + 2; !fault.Pause && slot < getSlot(fault.End); slot++ {
+		for slot := getSlot(fault.Start) + 2; fault.Kind == faultKill && slot < getSlot(fault.End); slot++ {
 			if !c.verify(countsFlagCheck, !complete[slot].Complete) {
 				c.addFinding(countsFlagCheck, slot, "the counts are flagged complete, and controller %d was down", fault.Controller)
 			}
@@ -72,7 +99,7 @@ func (c *checker) checkCompleteCounts(complete map[Slot]Counts) {
 func (c *checker) checkBudget(process *Process) {
 	var first Status
 	for _, status := range process.Statuses {
-		if status.Source != sourceStatus || status.Slot < first.Slot {
+		if status.Source != sourceStatus || status.Slot < first.Slot || c.hasWrongClock(process.Controller, status.getPeriod()) {
 			continue
 		}
 		sentCount, slotCount := status.SentDatagrams-first.SentDatagrams, int64(status.Slot-first.Slot+1)
@@ -98,6 +125,10 @@ func (c *checker) checkKernelCounts(complete map[Slot]Counts) {
 		for slot := previous.Slot; isComplete && slot < sample.Slot; slot++ {
 			sum, isComplete = sum+complete[slot].Datagrams, complete[slot].Complete
 		}
+		// The kernel also counts the datagrams of a duplicate, which is not a member.
+		isComplete = isComplete && !slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+			return fault.Kind == faultDuplicate && previous.Slot.getStart() <= fault.Start && fault.Start < sample.Slot.getStart()
+		})
 		expected := sample.Datagrams - previous.Datagrams
 		if isComplete && !c.verify(countsKernelCheck, sum == expected) {
 			c.addFinding(countsKernelCheck, previous.Slot, "the complete counts of %d slots add up to %d datagrams, the kernel counted %d",

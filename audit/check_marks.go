@@ -99,7 +99,7 @@ func (c *checker) mayHaveLostEvent(controller int, slot Slot, deadline Instant) 
 
 // checkExcluded checks the size of an excluded list, and that it has no controller that was only paused for 300 ms.
 func (c *checker) checkExcluded(key markKey, made mark, excluded []int, eventInstants []Instant) {
-	limit := min(2*c.MaxFaults, (c.ControllerCount-1)/2)
+	limit := c.getMaxExcluded()
 	_, isEvent := slices.BinarySearch(eventInstants, made.at)
 	if !isEvent {
 		return // A read has the union of the lists of all depths.

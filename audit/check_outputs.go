@@ -1,6 +1,11 @@
 package main
 
-import "cmp"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
 
 // checkOutputs checks applied events and status replies.
 func (c *checker) checkOutputs() {
@@ -23,8 +28,69 @@ func (c *checker) checkOutputs() {
 	}
 }
 
-// checkFaultFreeOutputs checks that, without faults, a process stays live, applies each decided slot at its end, and
-// answers valid during the next slot.
+// indexOutputs checks that all reads and applied events give a slot one output, which is at least its setpoint.
+func (c *checker) indexOutputs() {
+	c.outputs, c.appliedAt = map[Slot]int64{}, map[Slot]Instant{}
+	for _, process := range c.Processes {
+		compareOutput := func(slot Slot, kilowatts int64) {
+			if _, found := c.outputs[slot]; !found {
+				c.outputs[slot] = kilowatts
+			}
+			if !c.verify(outputAgreementCheck, kilowatts == c.outputs[slot] && kilowatts >= c.outcomes[slot].SetpointKilowatts) {
+				c.addFinding(outputAgreementCheck, slot, "controller %d reported the output %d kW, another %d kW; the outcome is %+v",
+					process.Controller, kilowatts, c.outputs[slot], c.outcomes[slot])
+			}
+		}
+		for _, event := range process.Events {
+			if event.Type == eventApplied {
+				compareOutput(event.Slot, event.Outcome.SetpointKilowatts)
+				c.appliedAt[event.Slot] = min(cmp.Or(c.appliedAt[event.Slot], never), event.At)
+			}
+		}
+		for _, read := range process.Reads {
+			if read.HasOutput {
+				compareOutput(read.Slot, read.OutputKilowatts)
+			}
+		}
+	}
+}
+
+// indexActionDelays spreads each reported delay over 2 s each way, because it changes between reads.
+func (c *checker) indexActionDelays() {
+	c.actionDelays = map[Slot]slotRange{}
+	seen := map[[2]Slot]bool{}
+	for _, process := range c.Processes {
+		for _, status := range process.Statuses {
+			key := [2]Slot{getSlot(status.Received), status.ActionDelay}
+			if status.ActionDelay == 0 || !status.Armed || seen[key] {
+				continue
+			}
+			seen[key] = true
+			for slot := key[0] - recoverySlots; slot <= key[0]+recoverySlots; slot++ {
+				delays := c.actionDelays[slot]
+				c.actionDelays[slot] = slotRange{min(cmp.Or(delays.first, status.ActionDelay), status.ActionDelay), max(delays.last, status.ActionDelay)}
+			}
+		}
+	}
+	for _, slot := range c.listSlots() {
+		c.totals[fmt.Sprintf("slots with an action delay of up to %d", c.getActionDelays(slot).last)]++
+	}
+}
+
+func (c *checker) getActionDelays(slot Slot) slotRange {
+	return cmp.Or(c.actionDelays[slot], slotRange{1, 1})
+}
+
+// getOutputAfter returns the output of the newest slot up to slot that has one. A slot that recovery closed has none.
+func (c *checker) getOutputAfter(slot Slot) (kilowatts int64, found bool) {
+	for ; slot > getSlot(c.Start-time.Minute) && !found; slot-- {
+		kilowatts, found = c.outputs[slot]
+	}
+	return kilowatts, found
+}
+
+// checkFaultFreeOutputs checks that, without faults, a process stays live, applies each change of the output when it
+// is due, and answers valid.
 func (c *checker) checkFaultFreeOutputs(process *Process) {
 	appliedAt, fencedIn := map[Slot]Instant{}, map[Slot]bool{}
 	for _, event := range process.Events {
@@ -35,63 +101,62 @@ func (c *checker) checkFaultFreeOutputs(process *Process) {
 			fencedIn[getSlot(event.At)] = true
 		}
 	}
-	invalidAfter := map[Slot]bool{}
+	invalidIn := map[Slot]bool{}
 	for _, status := range process.Statuses {
 		if status.Source != sourceHealth && !status.Valid && getSlot(status.Earliest) == getSlot(status.Received) {
-			invalidAfter[getSlot(status.Received)-1] = true
+			invalidIn[getSlot(status.Received)] = true
 		}
 	}
 	for slot := getSlot(process.Started) + 1; slot <= getSlot(min(process.Killed, c.End)); slot++ {
-		if !c.isFaultFree(getRecoveryPeriod(slot, 2*slotLength)) {
+		delays := c.getActionDelays(slot)
+		due := slot + delays.last
+		if !c.isFaultFree(interval{slot.getStart() - recoveryLimit, (due + 1).getStart()}) {
 			continue
 		}
-		delay := cmp.Or(appliedAt[slot], never) - (slot + 1).getStart()
-		isApplied := delay <= eventTimeTolerance && !invalidAfter[slot]
-		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && (isApplied || c.outcomes[slot].Refused)) {
-			c.addFinding(outputOnTimeCheck, slot, "controller %d applied the slot %s after its end; fenced during it: %t; invalid during the next: %t",
-				process.Controller, formatDuration(delay), fencedIn[slot], invalidAfter[slot])
+		previous, _ := c.getOutputAfter(slot - 1)
+		output, _ := c.getOutputAfter(slot)
+		delay := cmp.Or(appliedAt[slot], never) - due.getStart()
+		// While the action delay falls, a newer slot can be applied instead.
+		isApplied := delay <= eventTimeTolerance || output == previous || delays.first != delays.last
+		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && isApplied && !invalidIn[due]) {
+			c.addFinding(outputOnTimeCheck, slot, "controller %d applied the slot %s after it was due; fenced during it: %t; invalid when due: %t",
+				process.Controller, formatDuration(delay), fencedIn[slot], invalidIn[due])
 		}
 	}
 }
 
-// checkOutputSlot checks that a slot that is the output at an instant has ended, is known to depth 1, and has that setpoint.
-func (c *checker) checkOutputSlot(processIndex int, slot Slot, setpointKilowatts int64, at Instant) {
-	marked, outcome := c.getLevels(processIndex, slot)[1], c.outcomes[slot]
-	holds := marked <= at && (slot+1).getStart() <= at && outcome.Decided && outcome.SetpointKilowatts == setpointKilowatts
-	if !c.verify(outputDepthCheck, holds) {
-		c.addFinding(outputDepthCheck, slot, "controller %d had output %d kW at %s; the outcome is %+v, and its depth 1 mark is later by %s",
-			c.Processes[processIndex].Controller, setpointKilowatts, formatTime(at), outcome, formatDuration(marked-at))
+// checkOutputSlot checks that a slot that is the output at an instant is due, is known to depth 1, and leaves that output.
+func (c *checker) checkOutputSlot(processIndex int, slot Slot, kilowatts int64, at Instant) {
+	marked, due := c.getLevels(processIndex, slot)[1], (slot + c.getActionDelays(slot).first).getStart()
+	output, hasOutput := c.outputs[slot]
+	tolerance := max(eventTimeTolerance, c.getClockTolerance(c.Processes[processIndex].Controller, interval{at, at}))
+	if !c.verify(outputDepthCheck, marked <= at && due <= at+tolerance && hasOutput && output == kilowatts) {
+		c.addFinding(outputDepthCheck, slot, "controller %d had output %d kW at %s; the slot leaves %d kW, is due at %s, and its depth 1 mark is later by %s",
+			c.Processes[processIndex].Controller, kilowatts, formatTime(at), output, formatTime(due), formatDuration(marked-at))
 	}
 }
 
 func (c *checker) checkStatus(processIndex int, status Status) {
-	controller, slot := c.Processes[processIndex].Controller, getSlot(status.Earliest)
+	process := c.Processes[processIndex]
 	if status.AfterPause {
 		c.totals["status requests served directly after SIGCONT"]++
 	}
-	if status.HasOutput {
+	if status.HasOutput && !isRestoredOutput(process, status) {
 		c.checkOutputSlot(processIndex, status.OutputSlot, status.SetpointKilowatts, status.Received)
 	}
-	if status.Source == sourceStatus && status.Live && !c.verify(leaseCheck, status.Earliest <= status.NewestDecided.getStart()+leaseLength) {
-		c.addFinding(leaseCheck, slot, "controller %d answered live after %s (after a pause: %t) with newest_decided_slot=%d",
-			controller, formatTime(status.Earliest), status.AfterPause, status.NewestDecided)
-	}
-	if !status.Valid {
+	if status.Source != sourceStatus || !status.Live {
 		return
 	}
-	// From the reply until valid_until, the output must equal the decision of the slot that ended last.
-	// That makes any two valid outputs equal at every instant.
-	holds, last := status.Live && status.HasOutput, status.Slot
-	if status.Source == sourceStatus {
-		holds, last = holds && status.ValidUntil > max(status.Earliest, status.Slot.getStart()), getSlot(status.ValidUntil-1)
+	// A lease ends before the slot after its own is due, when a mark may count the holder out.
+	leaseEnd := (status.NewestDecided + 1 + c.getActionDelays(getSlot(status.Earliest)).last).getStart()
+	if !c.verify(leaseCheck, status.Earliest < leaseEnd) {
+		c.addFinding(leaseCheck, getSlot(status.Earliest), "controller %d answered live after %s (after a pause: %t) with newest_decided_slot=%d",
+			process.Controller, formatTime(status.Earliest), status.AfterPause, status.NewestDecided)
 	}
-	for current := status.Slot; holds && current <= last; current++ {
-		outcome := c.outcomes[current-1]
-		holds = outcome.Decided && outcome.SetpointKilowatts == status.SetpointKilowatts
-	}
-	if !c.verify(validOutputCheck, holds) {
-		c.addFinding(validOutputCheck, slot, "controller %d answered %s after %s (after a pause: %t) with live=%t and %d kW of slot %d, valid until %s; the previous slot has %+v",
-			controller, status.Source, formatTime(status.Earliest), status.AfterPause, status.Live, status.SetpointKilowatts, status.OutputSlot,
-			formatTime(status.ValidUntil), c.outcomes[slot-1])
-	}
+}
+
+// isRestoredOutput reports whether status has the output that process read from its data directory, or none.
+func isRestoredOutput(process *Process, status Status) bool {
+	index := slices.IndexFunc(process.Events, func(event Event) bool { return event.Type == eventApplied })
+	return process.Parent != noProcess && !status.Valid && status.OutputSlot < getSlot(process.Started) && (index < 0 || status.OutputSlot < process.Events[index].Slot)
 }

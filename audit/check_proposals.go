@@ -5,27 +5,71 @@ import (
 	"time"
 )
 
+// request is a proposal or withdrawal in the sequence of its source: one interface of one controller.
+type request struct {
+	Proposal
+	process *Process
+	// lead is 1 on a slow link, whose cut-off precedes the start of the slot, and otherwise 0.
+	lead Slot
+	// uncertainty is how many slots later than FirstSlot to LastSlot the range of a Modbus write can be.
+	uncertainty Slot
+	// next is the source's next request, possibly to a later process, or nil.
+	next *request
+}
+
 // standingProposal is a value that may have stood for a slot. It is certain if replies prove that it stood.
 type standingProposal struct {
-	outcome   Outcome
+	*request
 	isCertain bool
 }
 
-// checkProposals checks the first half of promise 2, and that the highest proposal wins.
-func (c *checker) checkProposals() {
-	standing := map[Slot][]standingProposal{}
-	for _, process := range c.Processes {
-		for index, proposal := range process.Proposals {
-			c.checkProposalReply(process, proposal)
-			if proposal.Withdrawal {
-				continue
-			}
-			first, last, lastCertain := getStandingRange(process, index)
-			outcome := Outcome{Decided: true, SetpointKilowatts: proposal.SetpointKilowatts, Proposer: process.Controller}
-			for slot := first; slot <= last; slot++ {
-				standing[slot] = append(standing[slot], standingProposal{outcome, slot >= first+proposal.Uncertainty && slot <= lastCertain})
+func (r *request) getOutcome() Outcome {
+	return Outcome{Decided: true, SetpointKilowatts: r.SetpointKilowatts, Proposer: r.process.Controller}
+}
+
+func (c *checker) listRequests() (requests []*request) {
+	for _, processIndexes := range c.processesByController {
+		newest := map[bool]*request{}
+		for _, processIndex := range processIndexes {
+			process := c.Processes[processIndex]
+			for _, proposal := range process.Proposals {
+				added := &request{Proposal: proposal, process: process}
+				if c.hasSlowLink(process, proposal.Sent) {
+					added.lead = 1
+				}
+				if proposal.Modbus {
+					tolerance := c.getClockTolerance(process.Controller, interval{proposal.Sent, proposal.Received})
+					shift := getSlot(proposal.Sent) - getSlot(proposal.Sent-tolerance)
+					added.FirstSlot, added.LastSlot = added.FirstSlot-shift, added.LastSlot-shift
+					added.uncertainty = getSlot(proposal.Received+tolerance) - getSlot(proposal.Sent-tolerance) + added.lead
+				}
+				if previous := newest[proposal.Modbus]; previous != nil {
+					previous.next = added
+				}
+				newest[proposal.Modbus], requests = added, append(requests, added)
 			}
 		}
+	}
+	return requests
+}
+
+// checkProposals checks the first half of promise 2, and that the highest proposal wins. It returns the proposals that
+// may have stood for each slot.
+func (c *checker) checkProposals() map[Slot][]standingProposal {
+	standing := map[Slot][]standingProposal{}
+	for _, sent := range c.listRequests() {
+		c.checkProposalReply(sent)
+		if sent.Withdrawal {
+			continue
+		}
+		first, last, lastCertain := sent.getStandingRange()
+		lastCertain = min(lastCertain, c.getLastUnreleasedSlot(sent))
+		for slot := first; slot <= min(last, getSlot(c.End+historyTimeout+time.Minute)); slot++ {
+			standing[slot] = append(standing[slot], standingProposal{sent, slot >= first+sent.uncertainty && slot <= lastCertain})
+		}
+	}
+	for _, process := range c.Processes {
+		c.checkRefusals(process)
 	}
 	for slot, outcome := range c.outcomes {
 		if outcome.Refused {
@@ -33,7 +77,7 @@ func (c *checker) checkProposals() {
 			continue
 		}
 		c.totals["slots decided"]++
-		isProposed := slices.ContainsFunc(standing[slot], func(proposal standingProposal) bool { return proposal.outcome == outcome })
+		isProposed := slices.ContainsFunc(standing[slot], func(proposal standingProposal) bool { return proposal.getOutcome() == outcome })
 		if !c.verify(validityCheck, isProposed) {
 			c.addFinding(validityCheck, slot, "no request made %+v stand for this slot", outcome)
 		}
@@ -41,38 +85,58 @@ func (c *checker) checkProposals() {
 	for _, slot := range c.listSlots() {
 		c.checkHighestProposal(slot, standing[slot], standing[slot-1])
 	}
+	return standing
 }
 
-// getStandingRange returns the slots for which the proposal at index may have stood, and the last that is certain.
-// The next request and the exit of the process end it.
-func getStandingRange(process *Process, index int) (first, last, lastCertain Slot) {
-	proposal := process.Proposals[index]
-	if !proposal.Answered {
-		return getSlot(proposal.Sent) + 1, getSlot(min(process.Exited, proposal.Received+time.Minute)), 0
+// getStandingRange returns the slots for which the proposal may have stood, and the last that is certain.
+// The source's next request and the exit of the process end it.
+func (r *request) getStandingRange() (first, last, lastCertain Slot) {
+	if !r.Answered {
+		return getSlot(r.Sent) + 1, getSlot(min(r.process.Exited, r.Received+time.Minute)) + r.lead, 0
 	}
-	last, lastCertain = min(proposal.LastSlot+proposal.Uncertainty, getSlot(process.Exited)), proposal.LastSlot
-	if index+1 < len(process.Proposals) {
-		switch next := process.Proposals[index+1]; {
-		case !next.Answered:
-			lastCertain = min(lastCertain, getSlot(next.Sent))
-		case next.Withdrawal:
-			last = min(last, next.LastSlot, getSlot(next.Received))
-		default:
-			last, lastCertain = min(last, next.FirstSlot+next.Uncertainty-1), min(lastCertain, next.FirstSlot-1)
+	last, lastCertain = min(r.LastSlot+r.uncertainty, getSlot(r.process.Exited)+r.lead), min(r.LastSlot, getSlot(r.process.Killed))
+	switch next := r.next; {
+	case next == nil || next.process != r.process:
+	case !next.Answered:
+		lastCertain = min(lastCertain, getSlot(next.Sent))
+	case next.Withdrawal:
+		last = min(last, next.LastSlot)
+	default:
+		last, lastCertain = min(last, next.FirstSlot+next.uncertainty-1), min(lastCertain, next.FirstSlot-1)
+	}
+	return r.FirstSlot, last, lastCertain
+}
+
+func (c *checker) checkProposalReply(sent *request) {
+	if !sent.Answered {
+		return
+	}
+	controller := sent.process.Controller
+	cutOff, hasSlotCount := sent.FirstSlot, sent.LastSlot-sent.FirstSlot+1 == Slot(sent.SlotCount)
+	if sent.Withdrawal {
+		cutOff, hasSlotCount = sent.LastSlot+1, true
+	}
+	tolerance := c.getClockTolerance(controller, interval{sent.Sent, sent.Received})
+	isNextCutOff := cutOff > getSlot(sent.Sent-tolerance) && cutOff <= getSlot(sent.Received+tolerance)+1+sent.lead
+	if !c.verify(proposalReplyCheck, isNextCutOff && hasSlotCount) {
+		c.addFinding(proposalReplyCheck, getSlot(sent.Sent), "controller %d answered a request from %s to %s for %d slots with slots %d to %d",
+			controller, formatTime(sent.Sent), formatTime(sent.Received), sent.SlotCount, sent.FirstSlot, sent.LastSlot)
+	}
+}
+
+// checkRefusals checks that a proposal is refused by a controller that has been cut off for 2 s, and accepted without faults.
+func (c *checker) checkRefusals(process *Process) {
+	for index, proposal := range slices.Concat(process.Proposals, process.RefusedProposals) {
+		period, isRefused := interval{proposal.Sent - recoveryLimit, proposal.Received}, index >= len(process.Proposals)
+		// In a larger partition, the controller's side can have a quorum.
+		isCutOff := !proposal.Withdrawal && !c.hasOutage(period) && c.hasFaultThroughout(process.Controller, interval{period.start, period.end + slotLength}, faultCut)
+		// Writing 0 can only end a hold, as a withdrawal does.
+		if isCutOff && proposal.SetpointKilowatts > 0 && !c.verify(undeliverableCheck, !proposal.Answered) {
+			c.addFinding(undeliverableCheck, getSlot(proposal.Sent), "controller %d accepted %+v after 2 s without a link", process.Controller, proposal)
 		}
-	}
-	return proposal.FirstSlot, last, lastCertain
-}
-
-func (c *checker) checkProposalReply(process *Process, proposal Proposal) {
-	cutOff, hasSlotCount := proposal.FirstSlot, proposal.LastSlot-proposal.FirstSlot+1 == Slot(proposal.SlotCount)
-	if proposal.Withdrawal {
-		cutOff, hasSlotCount = proposal.LastSlot+1, true
-	}
-	isNextCutOff := cutOff > getSlot(proposal.Sent) && cutOff <= getSlot(proposal.Received)+1
-	if proposal.Answered && !c.verify(proposalReplyCheck, isNextCutOff && hasSlotCount) {
-		c.addFinding(proposalReplyCheck, getSlot(proposal.Sent), "controller %d answered a request from %s to %s for %d slots with slots %d to %d",
-			process.Controller, formatTime(proposal.Sent), formatTime(proposal.Received), proposal.SlotCount, proposal.FirstSlot, proposal.LastSlot)
+		if c.isFaultFree(period) && !c.verify(proposalAcceptedCheck, !isRefused) {
+			c.addFinding(proposalAcceptedCheck, getSlot(proposal.Sent), "controller %d refused %+v without a fault", process.Controller, proposal)
+		}
 	}
 }
 
@@ -82,11 +146,11 @@ func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standing
 	period := getRecoveryPeriod(slot, slotLength)
 	var highest Outcome
 	for _, proposal := range proposals {
-		if proposal.isCertain && proposal.outcome.SetpointKilowatts >= highest.SetpointKilowatts && !c.hasFault(proposal.outcome.Proposer, period, false) {
-			highest = proposal.outcome
+		if proposal.isCertain && proposal.SetpointKilowatts >= highest.SetpointKilowatts && !c.hasFault(proposal.process.Controller, period, false) {
+			highest = proposal.getOutcome()
 		}
 	}
-	if !highest.Decided || c.hasOutage(period) {
+	if !highest.Decided || c.hasOutage(period) || c.mayRelease(slot) {
 		return
 	}
 	outcome := c.outcomes[slot]
@@ -94,7 +158,7 @@ func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standing
 	if !isHighest {
 		c.totals["slots below the highest healthy proposal, step "+c.getStepName(slot)]++
 	}
-	isStanding := slices.Contains(previous, standingProposal{highest, true})
+	isStanding := slices.ContainsFunc(previous, func(proposal standingProposal) bool { return proposal.isCertain && proposal.getOutcome() == highest })
 	if (c.isFaultFree(period) || isStanding && period.start >= c.Start && len(c.listFaultyControllers(period)) == 1) && !c.verify(highestCheck, isHighest) {
 		c.addFinding(highestCheck, slot, "outcome %+v, expected at least %+v", outcome, highest)
 	}

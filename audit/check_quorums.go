@@ -25,7 +25,7 @@ func (c *checker) hasMajority(matches func(acceptor int) bool) bool {
 func (c *checker) checkNoQuorum(slot Slot) {
 	lacksQuorumUntil := func(end Instant) bool {
 		return c.hasMajority(func(acceptor int) bool {
-			return c.hasFaultThroughout(acceptor, interval{slot.getStart() - slotLength, end + slotLength})
+			return c.hasFaultThroughout(acceptor, interval{slot.getStart() - slotLength, end + slotLength}, faultKill, faultPause)
 		})
 	}
 	if !lacksQuorumUntil(slot.getStart()) {

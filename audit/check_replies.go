@@ -19,6 +19,7 @@ func (c *checker) checkReplies() {
 			c.checkStatusFields(process, status)
 		}
 		c.checkProbes(badRequestCheck, process, process.BadRequests)
+		c.checkProbes(mistakeCheck, process, process.Mistakes)
 		c.checkProbes(eventResumeCheck, process, process.Resumptions)
 	}
 }
@@ -60,11 +61,12 @@ func (c *checker) checkReads(process *Process) {
 }
 
 func (c *checker) checkStatusFields(process *Process, status Status) {
-	hasSlot := status.Source == sourceStatus || status.HasOutput
+	hasSlot := (status.Source == sourceStatus || status.HasOutput) && !c.hasWrongClock(process.Controller, status.getPeriod())
 	holds := status.HasOutput == (status.OutputSlot != 0) && (!hasSlot || getSlot(status.Earliest) <= status.Slot && status.Slot <= getSlot(status.Received))
 	if status.Source == sourceStatus {
-		holds = holds && status.HasReason != status.Live && status.Valid == (status.ValidUntil != 0)
+		holds = holds && status.HasReason != status.Armed && status.Valid == (status.ValidUntil != 0)
 	}
+	holds = holds && (status.Live || !status.Armed) && (status.Armed || !status.Valid)
 	if !c.verify(statusFieldsCheck, holds) {
 		c.addFinding(statusFieldsCheck, getSlot(status.Earliest), "controller %d answered after %s with %+v", process.Controller, formatTime(status.Earliest), status)
 	}
@@ -93,7 +95,8 @@ func (c *checker) checkStatusesAgainstEvents(process *Process) {
 		canBeLive := slices.ContainsFunc(liveIntervals, period.overlaps)
 		mustBeLive := slices.ContainsFunc(liveIntervals, func(live interval) bool { return live.start <= period.start && period.end <= live.end })
 		oldest, newest := getOutputSlot(period.start), getOutputSlot(period.end)
-		hasExpectedOutput := status.Source == sourceHealth || oldest <= status.OutputSlot && status.OutputSlot <= newest
+		// Before its first applied event, a process shows the output from its data directory, which output-kept checks.
+		hasExpectedOutput := status.Source == sourceHealth || oldest == 0 && process.Parent != noProcess || oldest <= status.OutputSlot && status.OutputSlot <= newest
 		if !c.verify(statusEventsCheck, hasExpectedOutput && (status.Live && canBeLive || !status.Live && !mustBeLive)) {
 			c.addFinding(statusEventsCheck, getSlot(status.Earliest), "controller %d answered %s after %s with live=%t and output slot %d; its events give live=%t to %t and slot %d to %d",
 				process.Controller, status.Source, formatTime(status.Earliest), status.Live, status.OutputSlot, mustBeLive, canBeLive, oldest, newest)

@@ -38,7 +38,7 @@ func (c *checker) checkDecisionLatency(slot Slot) time.Duration {
 	var latency time.Duration
 	var slowest, lateCount int
 	for controller := range c.ControllerCount {
-		if !c.isHealthy(controller, slot) {
+		if !c.isHealthy(controller, slot) || slices.Contains(c.SlowControllers, controller) {
 			continue
 		}
 		// A fault after the end of the slot and before the decision makes the slot late, but its length is not latency.

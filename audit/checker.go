@@ -11,10 +11,12 @@ import (
 const (
 	decisionDeadline = 150 * time.Millisecond
 	shortPauseLimit  = 300 * time.Millisecond
-	leaseLength      = 400 * time.Millisecond
-	catchUpLimit     = time.Second
-	recoveryLimit    = 2 * time.Second
-	budgetPerSlot    = 128
+	// clockAllowance is the offset above which a controller is always fenced.
+	clockAllowance = 39 * time.Millisecond
+	catchUpLimit   = time.Second
+	recoveryLimit  = 2 * time.Second
+	recoverySlots  = Slot(recoveryLimit / slotLength)
+	budgetPerSlot  = 128
 	// largeClusterSize is the size from which coordinators have no second role.
 	largeClusterSize = 180
 	// markLimit is the audit's own bound for a mark that is late, not skipped.
@@ -25,6 +27,8 @@ const (
 type levelTimes [knowledgeDepth + 1]Instant
 
 var noLevels = levelTimes{never, never, never}
+
+type slotRange struct{ first, last Slot }
 
 type interval struct{ start, end Instant }
 
@@ -42,6 +46,12 @@ type checker struct {
 	faultsByController    [][]Fault
 	// outages are the periods with more than t controllers down.
 	outages []interval
+	// outputs has the output that each slot leaves, and appliedAt the first applied event of any controller.
+	outputs   map[Slot]int64
+	appliedAt map[Slot]Instant
+	// actionDelays has the range of action_delay_slots that controllers reported around each slot.
+	actionDelays     map[Slot]slotRange
+	checkedUncounted map[uncountedKey]bool
 }
 
 func checkRecord(record *Record) *Report {
@@ -52,6 +62,7 @@ func checkRecord(record *Record) *Report {
 			samples: map[string][]time.Duration{}, totals: map[string]int{},
 		},
 		outcomes:              map[Slot]Outcome{},
+		checkedUncounted:      map[uncountedKey]bool{},
 		processesByController: make([][]int, record.ControllerCount),
 		faultsByController:    make([][]Fault, record.ControllerCount),
 	}
@@ -61,10 +72,15 @@ func checkRecord(record *Record) *Report {
 		c.addFinding(recordCompleteCheck, getSlot(record.End), "%d errors: %q", len(record.Errors), record.Errors[:min(10, len(record.Errors))])
 	}
 	c.checkOutcomes()
-	c.checkProposals()
+	c.indexOutputs()
+	c.indexActionDelays()
+	c.checkHolds(c.checkProposals())
+	c.checkReleases()
 	c.checkStoredOutcomes()
 	c.checkMarks()
 	c.checkOutputs()
+	c.checkValidReads()
+	c.checkOutputRecovery()
 	c.checkReplies()
 	c.checkQuorums()
 	c.checkCounts()
@@ -78,6 +94,7 @@ func checkRecord(record *Record) *Report {
 
 func (c *checker) indexProcesses() {
 	for index, process := range c.Processes {
+		slices.SortStableFunc(process.Statuses, func(a, b Status) int { return cmp.Compare(a.Received, b.Received) })
 		c.processesByController[process.Controller] = append(c.processesByController[process.Controller], index)
 		c.levels = append(c.levels, map[Slot]levelTimes{})
 		if process.Parent != noProcess {
@@ -154,7 +171,7 @@ func (c *checker) listSlots() []Slot {
 // hasFault reports whether controller has a fault in period. With ignoreShortPauses, pauses up to 300 ms do not count.
 func (c *checker) hasFault(controller int, period interval, ignoreShortPauses bool) bool {
 	return slices.ContainsFunc(c.faultsByController[controller], func(fault Fault) bool {
-		isIgnored := ignoreShortPauses && fault.Pause && fault.End-fault.Start <= shortPauseLimit
+		isIgnored := ignoreShortPauses && fault.Kind == faultPause && fault.End-fault.Start <= shortPauseLimit
 		return !isIgnored && period.overlaps(interval{fault.Start, fault.End})
 	})
 }
@@ -169,11 +186,39 @@ func (c *checker) listFaultyControllers(period interval) []int {
 	return controllers
 }
 
-// hasFaultThroughout reports whether one fault of controller covers period.
-func (c *checker) hasFaultThroughout(controller int, period interval) bool {
+// hasFaultThroughout reports whether one fault of controller, of one of kinds, covers period.
+func (c *checker) hasFaultThroughout(controller int, period interval, kinds ...FaultKind) bool {
 	return slices.ContainsFunc(c.faultsByController[controller], func(fault Fault) bool {
-		return fault.Start <= period.start && period.end <= fault.End
+		return slices.Contains(kinds, fault.Kind) && fault.Start <= period.start && period.end <= fault.End
 	})
+}
+
+// hasWrongClock reports whether the clock of controller can have had an offset in period.
+func (c *checker) hasWrongClock(controller int, period interval) bool {
+	return slices.ContainsFunc(c.faultsByController[controller], func(fault Fault) bool {
+		return fault.Kind == faultClock && period.overlaps(interval{fault.Start, fault.End})
+	})
+}
+
+// getClockTolerance returns the error of a controller that follows the committee's time instead of its wrong clock.
+func (c *checker) getClockTolerance(controller int, period interval) time.Duration {
+	if c.hasWrongClock(controller, period) {
+		return clockAllowance
+	}
+	return 0
+}
+
+// hasSlowLink reports whether the link of process is declared slow, or was scheduled as slow within recoveryLimit of at.
+func (c *checker) hasSlowLink(process *Process, at Instant) bool {
+	first, _ := slices.BinarySearchFunc(process.Statuses, at-recoveryLimit, func(status Status, at Instant) int { return cmp.Compare(status.Received, at) })
+	for _, status := range process.Statuses[first:] {
+		if status.Received > at+recoveryLimit {
+			break
+		} else if status.IsSlowed {
+			return true
+		}
+	}
+	return slices.Contains(c.SlowControllers, process.Controller)
 }
 
 // getRecoveryPeriod returns the period from recoveryLimit before slot until after past its start.

@@ -15,15 +15,17 @@ func forEachProcess(change func(*Process)) func(*Record) {
 }
 
 func excludePausedController(record *Record, pauseMilliseconds int) {
-	record.Faults = []Fault{{Controller: 1, Pause: true, Start: getTestInstant(-pauseMilliseconds), End: getTestInstant(0)}}
+	record.Faults = []Fault{{Controller: 1, Kind: faultPause, Start: getTestInstant(-pauseMilliseconds), End: getTestInstant(0)}}
 	getTestEvent(record.Processes[0], eventKnown, 1).Excluded = 1
 }
 
-var badRecords = []struct {
+type badRecord struct {
 	name     string
 	expected Check
 	change   func(*Record)
-}{
+}
+
+var badRecords = []badRecord{
 	{"unexpected exit", recordCompleteCheck, func(r *Record) { r.Errors = []string{"controller 1 exited"} }},
 	{"two setpoints in events", agreementCheck, func(r *Record) { getTestEvent(r.Processes[1], eventOutcome, 0).Outcome.SetpointKilowatts++ }},
 	{"refused after a restart", agreementCheck, func(r *Record) {
@@ -63,10 +65,10 @@ var badRecords = []struct {
 		status.OutputSlot--
 		status.SetpointKilowatts--
 	}},
-	{"valid past the boundary", validOutputCheck, func(r *Record) { getTestStatus(r.Processes[1]).ValidUntil += time.Millisecond }},
+	{"valid past the boundary", validOutputCheck, func(r *Record) { getTestStatus(r.Processes[1]).ValidUntil += 2 * eventTimeTolerance }},
 	{"valid while fenced", validOutputCheck, func(r *Record) { getTestStatus(r.Processes[1]).Live = false }},
 	{"applied before depth 1", outputDepthCheck, func(r *Record) { getTestEvent(r.Processes[1], eventKnown, 1).At = getTestInstant(251) }},
-	{"applied before the boundary", outputDepthCheck, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At = getTestInstant(249) }},
+	{"applied before the boundary", outputDepthCheck, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).At = getTestInstant(248) }},
 	{"applied another setpoint", outputDepthCheck, func(r *Record) { getTestEvent(r.Processes[1], eventApplied, 0).Outcome.SetpointKilowatts++ }},
 	{"different complete counts", countsEqualCheck, func(r *Record) { getTestRead(r.Processes[1]).Counts.Bytes++ }},
 	{"one datagram not counted", countsKernelCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Datagrams-- })},
@@ -116,10 +118,27 @@ var badRecords = []struct {
 		getTestRead(restartTestProcess(r, 1, diskKept, time.Second)).Counts.Complete = true
 	}},
 	{"complete counts while a controller is down", countsFlagCheck, func(r *Record) {
-		r.Faults = []Fault{{Controller: 1, Start: getTestInstant(-500), End: getTestInstant(250)}}
+		r.Faults = []Fault{{Controller: 1, Kind: faultKill, Start: getTestInstant(-500), End: getTestInstant(250)}}
 	}},
 	{"one round too few in the counts", countsRoundsCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Rounds-- })},
 	{"one round too many in the counts", countsRoundsCheck, forEachProcess(func(p *Process) { getTestRead(p).Counts.Rounds++ })},
+	{"dead controller not in uncounted", countsUncountedCheck, func(r *Record) {
+		r.Faults = []Fault{{Controller: 2, Kind: faultKill, Start: getTestInstant(-500), End: getTestInstant(250)}}
+		forEachProcess(func(p *Process) { getTestRead(p).Counts.Complete, getTestRead(p).Uncounted = false, 1 })(r)
+	}},
+	{"complete with an uncounted controller", countsUncountedCheck, func(r *Record) { getTestRead(r.Processes[1]).Uncounted = 1 }},
+	{"edited cluster file accepted", mistakeCheck, func(r *Record) {
+		r.Processes[1].Mistakes = []Probe{{Expected: "exit status 2", Actual: "signal: killed"}}
+	}},
+	{"valid while not armed", statusFieldsCheck, func(r *Record) {
+		getTestStatus(r.Processes[1]).Armed, getTestStatus(r.Processes[1]).HasReason = false, true
+	}},
+	{"proposal refused without a fault", proposalAcceptedCheck, func(r *Record) { r.Processes[1].RefusedProposals = []Proposal{*getTestProposal(r)} }},
+	{"proposal accepted without a link", undeliverableCheck, func(r *Record) { addTestFaults(r, faultCut, -3000, 1000, 0) }},
+	{"Modbus write cancels an HTTP proposal", highestCheck, func(r *Record) {
+		addLosingProposal(r, 1)
+		r.Processes[1].Proposals = append(r.Processes[1].Proposals, newTestProposal(testSlot, 0, true))
+	}},
 	{"over budget", budgetCheck, func(r *Record) { getTestStatus(r.Processes[1]).SentDatagrams = 2*budgetPerSlot + 1 }},
 	{"decided without a quorum", noQuorumCheck, func(r *Record) { pauseTestControllers(r, 3, 4) }},
 	{"undecided with a quorum", quorumDecidesCheck, func(r *Record) {
@@ -145,7 +164,7 @@ var badRecords = []struct {
 
 func TestChecksRejectBadRecords(t *testing.T) {
 	tested := map[Check]bool{}
-	for _, test := range badRecords {
+	for _, test := range slices.Concat(badRecords, badOutputRecords) {
 		tested[test.expected] = true
 		t.Run(test.name, func(t *testing.T) {
 			record := newCorrectRecord()

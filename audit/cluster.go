@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,14 +16,21 @@ import (
 	"time"
 )
 
+const (
+	basePort                 = 14000
+	defaultDelayMilliseconds = 5
+)
+
 // cluster runs the controllers and fills the record.
 type cluster struct {
-	options  options
-	basePort int
+	options options
+	network *network
 	// observers counts the goroutines that write to the record.
 	observers sync.WaitGroup
 	// newestOutcome is the newest slot for which any controller has sent an outcome event.
-	newestOutcome atomic.Int64
+	newestOutcome    atomic.Int64
+	proposalSequence atomic.Int64
+	loadPattern      atomic.Int32
 
 	mutex           sync.Mutex // Guards the fields below.
 	record          *Record
@@ -40,33 +49,63 @@ type node struct {
 	lifetime      context.Context // Ends after the process has exited.
 	live          atomic.Bool
 	reachable     atomic.Bool
+	// reportsArmed is false for releases without that flag, whose Modbus map also lacks it.
+	reportsArmed atomic.Bool
+	clock        *wallClock
 	// proposing is held during a proposal request, and for ever after an unanswered one.
 	proposing atomic.Bool
 	// previousEventID is the newest event ID of the controller's previous process, or empty.
 	previousEventID string
 
-	mutex          sync.Mutex // Guards Process and recentEventIDs.
+	mutex          sync.Mutex // Guards Process and the fields below.
 	recentEventIDs []string
+	clockSettings  []clockSetting
 }
 
-func createCluster(options options, basePort int) (*cluster, error) {
-	output, err := exec.Command(options.binary, "init", "--dir", options.outputDirectory,
-		"--controllers", strconv.Itoa(options.controllerCount), "--max-faults", strconv.Itoa(options.maxFaults),
-		"--zones", strconv.Itoa(min(20, options.controllerCount)), "--depth", strconv.Itoa(knowledgeDepth),
-		"--base-port", strconv.Itoa(basePort)).CombinedOutput()
-	if err != nil {
-		return nil, fmt.Errorf("gridpact init: %w: %s", err, output)
-	}
-	return &cluster{
+func createCluster(options options) (*cluster, error) {
+	created := &cluster{
 		options:         options,
-		basePort:        basePort,
 		nodes:           make([]*node, options.controllerCount),
 		excludedIndexes: map[string]int{"": 0, "[]": 0},
 		record: &Record{
 			Version: recordVersion, Seed: options.seed, ControllerCount: options.controllerCount, MaxFaults: options.maxFaults,
 			ExcludedLists: [][]int{{}}, Coordinators: map[Slot][]int{}, HostLag: map[Slot]time.Duration{},
 		},
-	}, os.Mkdir(filepath.Join(options.outputDirectory, "logs"), 0o755)
+	}
+	var slowLinks []*impairment
+	if options.mixedLinks {
+		slowLinks = listSlowLinks(options.controllerCount)
+	}
+	err := created.writeClusterFile(slowLinks)
+	if err != nil {
+		return nil, err
+	}
+	if created.network, err = openNetwork(basePort, options.controllerCount); err != nil {
+		return nil, err
+	}
+	for _, link := range slowLinks {
+		created.record.SlowControllers = append(created.record.SlowControllers, link.group.listControllers()...)
+		err = errors.Join(err, created.network.addImpairment(link))
+	}
+	return created, err
+}
+
+func (c *cluster) writeClusterFile(slowLinks []*impairment) error {
+	directory, count := c.options.outputDirectory, c.options.controllerCount
+	inventoryPath := filepath.Join(directory, "inventory.csv")
+	if err := errors.Join(os.MkdirAll(directory, 0o755), os.Mkdir(filepath.Join(directory, "logs"), 0o755)); err != nil {
+		return err
+	}
+	if err := os.WriteFile(inventoryPath, formatInventory(count, min(20, count), basePort, slowLinks), 0o644); err != nil {
+		return err
+	}
+	output, err := exec.Command(c.options.binary, "init", "--dir", directory, "--inventory", inventoryPath,
+		"--max-faults", strconv.Itoa(c.options.maxFaults), "--depth", strconv.Itoa(knowledgeDepth)).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("gridpact init: %w: %s", err, output)
+	}
+	const line = "delay_ms: %d\n"
+	return editFile(c.getConfigPath(), c.getConfigPath(), fmt.Sprintf(line, defaultDelayMilliseconds), fmt.Sprintf(line, c.options.declaredDelayMilliseconds))
 }
 
 func (c *cluster) getDataDirectory(controller int) string {
@@ -99,32 +138,49 @@ func (c *cluster) addFault(fault Fault) {
 	c.record.Faults = append(c.record.Faults, fault)
 }
 
+// createCommand returns a gridpact node command, which is killed when ctx or the audit ends.
+func (c *cluster) createCommand(ctx context.Context, configPath string, controller int, dataDirectory string, flags ...string) *exec.Cmd {
+	arguments := []string{"node", "--config", configPath, "--id", strconv.Itoa(controller), "--data-dir", dataDirectory}
+	command := exec.CommandContext(ctx, c.options.binary, slices.Concat(arguments, flags, c.options.nodeFlags)...)
+	// Pdeathsig follows the creating thread. No goroutine exits while locked to a thread, so threads end only with the audit.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	return command
+}
+
 // startNode starts a process and its observers. A restart also records the fault that it ends.
-func (c *cluster) startNode(controller int, disk Disk, parent int) error {
+// With a clockOffset, the process has that offset and its clock can be stepped.
+func (c *cluster) startNode(controller int, disk Disk, parent int, clockOffset *time.Duration) error {
 	logFile, err := os.OpenFile(c.getLogPath(controller), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
 	// A second loopback address lets Modbus use the API's port number.
-	modbusAddress := fmt.Sprintf("127.0.0.2:%d", c.basePort+controller)
-	command := exec.Command(c.options.binary, "node", "--config", c.getConfigPath(),
-		"--id", strconv.Itoa(controller), "--data-dir", c.getDataDirectory(controller),
+	modbusAddress := fmt.Sprintf("127.0.0.2:%d", basePort+controller)
+	command := c.createCommand(context.Background(), c.getConfigPath(), controller, c.getDataDirectory(controller),
 		"--modbus-listen", modbusAddress, "--modbus-proposal-lifetime", (modbusProposalSlots * slotLength).String())
-	command.Args, command.Stderr = append(command.Args, c.options.nodeFlags...), logFile
-	// Pdeathsig follows the creating thread. The audit locks no goroutine to a thread, so its threads end only with it.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	if err := command.Start(); err != nil {
+	command.Stderr = logFile
+	var clock *wallClock
+	var clockSettings []clockSetting
+	if clockOffset == nil {
+		err = command.Start()
+	} else {
+		clockSettings = []clockSetting{{getNow(), *clockOffset}}
+		clock, err = startWithWallClock(command, *clockOffset)
+	}
+	if err != nil {
 		return fmt.Errorf("start controller %d: %w", controller, err)
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	started := &node{
 		Process:       &Process{Controller: controller, Disk: disk, Parent: parent, Started: getNow(), Killed: never, Exited: never},
-		url:           fmt.Sprintf("http://127.0.0.1:%d", c.basePort+controller),
+		url:           fmt.Sprintf("http://127.0.0.1:%d", basePort+controller),
 		client:        &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}},
 		command:       command,
 		lifetime:      lifetime,
 		modbusAddress: modbusAddress,
+		clock:         clock,
+		clockSettings: clockSettings,
 	}
 	c.mutex.Lock()
 	previous := c.nodes[controller]
@@ -133,7 +189,7 @@ func (c *cluster) startNode(controller int, disk Disk, parent int) error {
 	c.nodes[controller] = started
 	c.mutex.Unlock()
 	if previous != nil {
-		c.addFault(Fault{Controller: controller, Start: previous.Killed, End: started.Started})
+		c.addFault(Fault{Controller: controller, Kind: faultKill, Start: previous.Killed, End: started.Started})
 		if eventIDs := previous.getRecentEventIDs(); len(eventIDs) > 0 {
 			started.previousEventID = eventIDs[len(eventIDs)-1]
 		}
@@ -184,7 +240,7 @@ func (c *cluster) pauseNode(controller int, length time.Duration) {
 	sleepUntil(start + length)
 	resumed := getNow()
 	_ = target.command.Process.Signal(syscall.SIGCONT)
-	c.addFault(Fault{Controller: controller, Pause: true, Start: start, End: getNow()})
+	c.addFault(Fault{Controller: controller, Kind: faultPause, Start: start, End: getNow()})
 	if status := <-replies; status != nil {
 		status.Earliest, status.AfterPause = max(status.Earliest, resumed), true
 		target.addStatus(status)

@@ -10,7 +10,8 @@ import (
 )
 
 // corruptDirectory damages the files of a killed controller in the ways that docs/storage.md lists as recoverable.
-// It inverts a bit in one identity copy and in 8 of the 40 history cells up to newest, and damages each vote file.
+// It inverts a bit in one copy of the identity and the committee, in each output journal and in 8 of the 40 history cells
+// up to newest, and damages each vote file.
 func corruptDirectory(directory string, newest Slot, random *rand.Rand) error {
 	const cellBytes = 64
 	entries, err := os.ReadDir(directory)
@@ -20,6 +21,8 @@ func corruptDirectory(directory string, newest Slot, random *rand.Rand) error {
 		switch {
 		case entry.Name() == "identity":
 			err = errors.Join(err, invertBit(path, random.Int64N(1024), random))
+		case entry.Name() == "committee", strings.HasPrefix(entry.Name(), "outputs-"):
+			err = errors.Join(err, invertBit(path, random.Int64N(64), random))
 		case isHistory:
 			first, parseErr := strconv.ParseInt(segment, 10, 64)
 			err = errors.Join(err, parseErr)
@@ -27,6 +30,7 @@ func corruptDirectory(directory string, newest Slot, random *rand.Rand) error {
 				cell := int64(newest) - first - random.Int64N(40)
 				err = errors.Join(err, invertBit(path, cell*cellBytes+random.Int64N(cellBytes/2), random))
 			}
+		case !strings.HasPrefix(entry.Name(), "votes-"):
 		case random.IntN(4) == 0:
 			err = errors.Join(err, os.Truncate(path, random.Int64N(4096)))
 		case random.IntN(4) == 0:

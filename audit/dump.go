@@ -12,7 +12,7 @@ func formatSlot(record *Record, slot Slot) string {
 	period := getRecoveryPeriod(slot, markLimit)
 	for _, fault := range record.Faults {
 		if period.overlaps(interval{fault.Start, fault.End}) {
-			lines = append(lines, fmt.Sprintf("%s controller %d fault pause=%t until %s\n", formatTime(fault.Start), fault.Controller, fault.Pause, formatTime(fault.End)))
+			lines = append(lines, fmt.Sprintf("%s controller %d fault %s until %s\n", formatTime(fault.Start), fault.Controller, fault.Kind, formatTime(fault.End)))
 		}
 	}
 	for _, process := range record.Processes {
@@ -24,7 +24,8 @@ func formatSlot(record *Record, slot Slot) string {
 			description := map[EventType]string{
 				eventOutcome: fmt.Sprintf("outcome round=%d %+v", event.Round, event.Outcome),
 				eventKnown:   fmt.Sprintf("known depth=%d excluded=%v", event.Depth, record.ExcludedLists[event.Excluded]),
-				eventApplied: "applied", eventLive: "live", eventFenced: "fenced",
+				eventApplied: fmt.Sprintf("applied %d kW", event.Outcome.SetpointKilowatts),
+				eventLive:    "live", eventFenced: "fenced",
 			}[event.Type]
 			lines = append(lines, fmt.Sprintf("%s controller %d %s\n", formatTime(event.At), process.Controller, description))
 		}

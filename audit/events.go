@@ -73,10 +73,11 @@ func (c *cluster) readEvents(target *node, stream *bufio.Reader) {
 			continue
 		}
 		event := Event{
-			Type: eventType, At: Instant(reply.Time.UnixNano()), Slot: reply.Slot, Outcome: reply.getOutcome(reply.Type),
+			Type: eventType, Slot: reply.Slot, Outcome: reply.getOutcome(reply.Type),
 			Round: reply.Round, Depth: reply.Depth, Excluded: c.internExcluded(reply.Excluded),
 		}
 		target.mutex.Lock()
+		event.At = convertToHostTime(target.clockSettings, Instant(reply.Time.UnixNano()), getNow())
 		target.Events = append(target.Events, event)
 		target.recentEventIDs = append(target.recentEventIDs[max(0, len(target.recentEventIDs)+1-recentEventCount):], reply.ID)
 		target.mutex.Unlock()

@@ -3,60 +3,21 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// enableLoopback brings the loopback interface up. It reports whether it was down, as it is in a new network namespace.
-func enableLoopback() (wasDown bool, err error) {
-	loopback, err := net.InterfaceByName("lo")
-	if err != nil || loopback.Flags&net.FlagUp != 0 {
-		return false, err
+// requirePrivateNetwork accepts only a new network namespace, in which every interface is down.
+func requirePrivateNetwork() error {
+	interfaces, err := net.Interfaces()
+	if err == nil && slices.ContainsFunc(interfaces, func(device net.Interface) bool { return device.Flags&net.FlagUp != 0 }) {
+		return errors.New("a network interface is up, expected a new network namespace: run the audit under unshare -rn")
 	}
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
-	if err != nil {
-		return false, err
-	}
-	defer unix.Close(socket)
-	request, err := unix.NewIfreq(loopback.Name)
-	if err != nil {
-		return false, err
-	}
-	request.SetUint16(unix.IFF_UP | unix.IFF_LOOPBACK)
-	return true, unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request)
-}
-
-// findBasePort returns the first of count free TCP and UDP ports below the ephemeral range.
-func findBasePort(count int) (int, error) {
-	for range 50 {
-		base, freeCount := 14000+rand.IntN(18000-count), 0
-		for freeCount < count && isPortFree(base+freeCount) {
-			freeCount++
-		}
-		if freeCount == count {
-			return base, nil
-		}
-	}
-	return 0, fmt.Errorf("no range of %d free ports", count)
-}
-
-func isPortFree(port int) bool {
-	address := "127.0.0.1:" + strconv.Itoa(port)
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return false
-	}
-	defer listener.Close()
-	socket, err := net.ListenPacket("udp", address)
-	return err == nil && socket.Close() == nil
+	return err
 }
 
 func readKernelDatagrams() (int64, error) {

@@ -79,7 +79,7 @@ func (i *injector) restartNodes(controllers []int, getDisk func(controller int) 
 		}
 	}
 	runConcurrently(controllers, 8, func(controller int) {
-		if err := i.startNode(controller, disks[controller], parents[controller]); err != nil {
+		if err := i.startNode(controller, disks[controller], parents[controller], nil); err != nil {
 			i.addError("%v", err)
 		}
 	})

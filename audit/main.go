@@ -33,7 +33,8 @@ type options struct {
 	seed                       uint64
 	duration                   time.Duration
 	stepNames, nodeFlags       []string
-	recheck                    bool
+	recheck, mixedLinks        bool
+	declaredDelayMilliseconds  int
 	dumpSlot                   int64
 }
 
@@ -44,7 +45,9 @@ func parseOptions() (options, error) {
 	flag.IntVar(&parsed.controllerCount, "controllers", 1000, "number of controllers")
 	flag.IntVar(&parsed.maxFaults, "max-faults", 0, "t (default: a fifth of the controllers, from 1 to 30)")
 	flag.Uint64Var(&parsed.seed, "seed", 1, "seed of the load and the faults")
-	flag.DurationVar(&parsed.duration, "duration", 165*time.Second, "time after which no fault step starts")
+	flag.DurationVar(&parsed.duration, "duration", 0, "time after which no fault step starts (default: one pass through the steps)")
+	flag.BoolVar(&parsed.mixedLinks, "mixed-links", false, "declare and emulate narrow and cellular links for 4% of the controllers")
+	flag.IntVar(&parsed.declaredDelayMilliseconds, "declared-delay-ms", defaultDelayMilliseconds, "delay_ms of the default link; it is not emulated")
 	flag.BoolVar(&parsed.recheck, "recheck", false, "check the record in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
@@ -59,8 +62,8 @@ func parseOptions() (options, error) {
 			return parsed, fmt.Errorf("--steps: unknown step %q", name)
 		}
 	}
-	if parsed.controllerCount < 3 || parsed.controllerCount > 10000 {
-		return parsed, fmt.Errorf("--controllers=%d, expected 3 to 10000", parsed.controllerCount)
+	if parsed.controllerCount < 5 || parsed.controllerCount > 10000 {
+		return parsed, fmt.Errorf("--controllers=%d, expected 5 to 10000", parsed.controllerCount)
 	}
 	if parsed.outputDirectory == "" || parsed.binary == "" && !parsed.recheck {
 		return parsed, errors.New("--binary and --out are required")
@@ -103,15 +106,10 @@ func runAudit(parsed options) (exitStatus int, err error) {
 }
 
 func recordRun(parsed options) (*Record, error) {
-	isPrivateNetwork, err := enableLoopback()
-	if err != nil {
-		return nil, fmt.Errorf("enable the loopback interface: %w", err)
-	}
-	basePort, err := findBasePort(parsed.controllerCount)
-	if err != nil {
+	if err := requirePrivateNetwork(); err != nil {
 		return nil, err
 	}
-	cluster, err := createCluster(parsed, basePort)
+	cluster, err := createCluster(parsed)
 	if err != nil {
 		return nil, err
 	}
@@ -119,14 +117,14 @@ func recordRun(parsed options) (*Record, error) {
 	defer func() {
 		cancel()
 		cluster.killNodes(cluster.listControllers())
+		cluster.network.tunnel.Close()
 		cluster.observers.Wait()
 	}()
 	cluster.observers.Go(func() { cluster.sampleHostLag(ctx) })
-	if isPrivateNetwork {
-		cluster.observers.Go(func() { cluster.sampleKernel(ctx) })
-	}
+	cluster.observers.Go(func() { cluster.sampleKernel(ctx) })
+	cluster.observers.Go(func() { cluster.network.forwardPackets(rand.New(rand.NewPCG(parsed.seed, 3<<32))) })
 	for _, controller := range cluster.listControllers() {
-		if err := cluster.startNode(controller, diskEmpty, noProcess); err != nil {
+		if err := cluster.startNode(controller, diskEmpty, noProcess, nil); err != nil {
 			return nil, err
 		}
 	}

@@ -35,37 +35,46 @@ func (n *node) exchangeModbus(request []byte) ([]byte, error) {
 
 // readInputRegisters returns nil if the controller does not answer. The registers are:
 //
-//	0-1 output in kW | 2 valid | 3 known depth | 4-7 slot | 8-9 age in slots | 10 live
+//	0-1 output in kW | 2 valid | 3 known depth | 4-7 slot | 8-9 age in slots | 10 live | 11 armed
 func (n *node) readInputRegisters() *Status {
 	var registers struct {
 		Kilowatts    uint32
 		Valid, Depth uint16
 		Slot         Slot
 		AgeSlots     uint32
-		Live         uint16
+		Live, Armed  uint16
 	}
-	const function, registerCount = 4, 11
+	const function = 4
+	registerCount := byte(11)
+	if n.reportsArmed.Load() {
+		registerCount++
+	}
 	sent := getNow()
 	reply, err := n.exchangeModbus([]byte{function, 0, 0, 0, registerCount})
 	if err != nil || len(reply) < 2 {
 		return nil
 	}
+	if registerCount == 11 {
+		reply = append(reply, reply[len(reply)-2:]...) // Armed equals live.
+	}
 	if _, err := binary.Decode(reply[2:], binary.BigEndian, &registers); err != nil {
 		return nil
 	}
 	return &Status{
-		Source: sourceModbus, Earliest: sent, Received: getNow(), Live: registers.Live == 1, Valid: registers.Valid == 1,
+		Source: sourceModbus, Earliest: sent, Received: getNow(), Live: registers.Live == 1, Armed: registers.Armed == 1, Valid: registers.Valid == 1,
 		HasOutput: registers.Slot != 0, Slot: registers.Slot + Slot(registers.AgeSlots), OutputSlot: registers.Slot,
 		SetpointKilowatts: int64(registers.Kilowatts),
 	}
 }
 
-func (n *node) writeHoldingRegisters(proposal *Proposal) {
-	const function, registerCount = 16, 2
+// writeHoldingRegisters reports whether the controller answered with an exception.
+func (n *node) writeHoldingRegisters(proposal *Proposal) (isRefused bool) {
+	const function, exceptionFlag, registerCount = 16, 0x80, 2
 	request := binary.BigEndian.AppendUint32([]byte{function, 0, 0, 0, registerCount, 2 * registerCount}, uint32(proposal.SetpointKilowatts))
 	proposal.Sent = getNow()
 	reply, err := n.exchangeModbus(request)
 	proposal.Received, proposal.Answered = getNow(), err == nil && bytes.Equal(reply, request[:5])
 	proposal.FirstSlot, proposal.LastSlot = getSlot(proposal.Sent)+1, getSlot(proposal.Sent)+modbusProposalSlots
-	proposal.Uncertainty = getSlot(proposal.Received) - getSlot(proposal.Sent)
+	proposal.SlotCount = modbusProposalSlots
+	return err == nil && bytes.HasPrefix(reply, []byte{function | exceptionFlag})
 }

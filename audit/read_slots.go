@@ -29,14 +29,23 @@ type slotReply struct {
 	State     string
 	Depth     int        `json:"known_depth"`
 	AppliedAt *time.Time `json:"applied_at"`
-	Counts    Counts
+	Output    *int64     `json:"output_kw"`
+	Counts    struct {
+		Counts
+		Uncounted json.RawMessage
+	}
 }
 
 func (c *cluster) convertSlot(reply slotReply, sent, received Instant) Read {
-	return Read{
+	read := Read{
 		Sent: sent, Received: received, Slot: reply.Slot, Outcome: reply.getOutcome(reply.State), HasSetpoint: reply.Setpoint != nil,
-		IsApplied: reply.AppliedAt != nil, Depth: reply.Depth, Excluded: c.internExcluded(reply.Excluded), Counts: reply.Counts,
+		IsApplied: reply.AppliedAt != nil, Depth: reply.Depth, Excluded: c.internExcluded(reply.Excluded), Counts: reply.Counts.Counts,
+		HasUncounted: reply.Counts.Uncounted != nil, Uncounted: c.internExcluded(reply.Counts.Uncounted),
 	}
+	if reply.Output != nil {
+		read.HasOutput, read.OutputKilowatts = true, *reply.Output
+	}
+	return read
 }
 
 // readSlot records one slot if the controller answers.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"time"
 )
@@ -18,10 +20,13 @@ func (n *node) getHealth() *Status {
 // getStatus returns nil if the controller does not answer.
 func (n *node) getStatus() *Status {
 	var reply struct {
-		Slot     Slot
-		Live     bool
-		Reason   string
-		Counters struct {
+		Slot        Slot
+		Live        bool
+		Armed       *bool
+		Reason      string
+		ActionDelay Slot `json:"action_delay_slots"`
+		Link        struct{ Declared, Scheduled json.RawMessage }
+		Counters    struct {
 			SentDatagrams int64 `json:"sent_datagrams"`
 		}
 		NewestDecided Slot `json:"newest_decided_slot"`
@@ -40,6 +45,13 @@ func (n *node) getStatus() *Status {
 		Source: sourceStatus, Earliest: sent, Received: getNow(), Slot: reply.Slot, Live: reply.Live, HasReason: reply.Reason != "",
 		Valid: reply.Output.Valid, NewestDecided: reply.NewestDecided, OutputSlot: reply.Output.Slot, SentDatagrams: reply.Counters.SentDatagrams,
 	}
+	// A release without these fields acts whenever it is live, at the first boundary.
+	status.Armed, status.ActionDelay = reply.Live, max(1, reply.ActionDelay)
+	if reply.Armed != nil {
+		status.Armed = *reply.Armed
+		n.reportsArmed.Store(true)
+	}
+	status.IsSlowed = !bytes.Equal(reply.Link.Declared, reply.Link.Scheduled)
 	if reply.Output.Setpoint != nil {
 		status.HasOutput, status.SetpointKilowatts = true, *reply.Output.Setpoint
 	}

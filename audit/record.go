@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Instant is the host's wall clock as an offset from the Unix epoch. The audit and all controllers share that clock.
+// Instant is the host's wall clock as an offset from the Unix epoch. A controller shares that clock, except during a faultClock.
 type Instant = time.Duration
 
 // Slot is Unix milliseconds divided by 250.
@@ -19,7 +19,7 @@ type Slot int64
 const (
 	slotLength     = 250 * time.Millisecond
 	knowledgeDepth = 2
-	recordVersion  = 2
+	recordVersion  = 3
 	never          = Instant(math.MaxInt64 / 2) // Halved so that adding a duration cannot overflow.
 	noProcess      = -1
 )
@@ -37,11 +37,15 @@ type Record struct {
 	ControllerCount int
 	MaxFaults       int
 	Acceptors       []int
+	// SlowControllers have a declared slow link throughout.
+	SlowControllers []int
 	// Start and End bound the time under load. Start is the instant at which every controller was first live.
-	Start, End    Instant
-	Steps         []Step
-	Processes     []*Process
-	Faults        []Fault
+	Start, End Instant
+	Steps      []Step
+	Processes  []*Process
+	Faults     []Fault
+	Releases   []Release
+	// ExcludedLists has each distinct list of excluded or uncounted controllers.
 	ExcludedLists [][]int
 	KernelSamples []KernelSample
 	// Coordinators has the holders of that role in each slot, as one controller reported them.
@@ -50,6 +54,16 @@ type Record struct {
 	HostLag map[Slot]time.Duration
 	// Errors lists the reasons for which the record is incomplete.
 	Errors []string
+}
+
+// getMaxExcluded returns the default of max_excluded.
+func (r *Record) getMaxExcluded() int { return min(2*r.MaxFaults, (r.ControllerCount-1)/2) }
+
+// Release is a POST of /v1/release. StatusCode is 0 without a reply, and Slot is 0 unless a decision reflected it.
+type Release struct {
+	Sent, Received Instant
+	StatusCode     int
+	Slot           Slot
 }
 
 // Step is one executed entry of the fault schedule.
@@ -79,9 +93,10 @@ type Process struct {
 	Events                  []Event
 	Statuses                []Status
 	Reads                   []Read
-	Proposals               []Proposal
-	// BadRequests and Resumptions have the requests whose replies the documentation fixes.
-	BadRequests, Resumptions []Probe
+	// RefusedProposals were answered with "nothing changed", and Proposals are all others.
+	Proposals, RefusedProposals []Proposal
+	// BadRequests, Resumptions and Mistakes have the requests whose replies the documentation fixes.
+	BadRequests, Resumptions, Mistakes []Probe
 }
 
 // Outcome is the result of a slot. The zero value is pending.
@@ -128,15 +143,20 @@ type Status struct {
 	Earliest, Received Instant
 	AfterPause, Live   bool
 	// sourceHealth does not report these fields, and sourceModbus reports Slot only if HasOutput.
-	Valid, HasOutput  bool
-	Slot, OutputSlot  Slot
-	SetpointKilowatts int64
+	Armed, Valid, HasOutput bool
+	Slot, OutputSlot        Slot
+	SetpointKilowatts       int64
 	// Only sourceStatus reports these fields.
-	HasReason     bool
+	HasReason bool
+	// IsSlowed means that the cluster schedules the controller's link as slower than declared.
+	IsSlowed      bool
+	ActionDelay   Slot
 	NewestDecided Slot
 	ValidUntil    Instant
 	SentDatagrams int64
 }
+
+func (s Status) getPeriod() interval { return interval{s.Earliest, s.Received} }
 
 // Probe is a request with a known correct reply.
 type Probe struct {
@@ -156,25 +176,40 @@ type Read struct {
 	Final, HasSetpoint, IsApplied bool
 	Slot                          Slot
 	Outcome                       Outcome
-	Depth, Excluded               int
+	HasOutput, HasUncounted       bool
+	OutputKilowatts               int64
+	Depth, Excluded, Uncounted    int
 	Counts                        Counts
 }
 
 // Proposal is a PUT or DELETE of /v1/proposal, or a Modbus write. A process gets one at a time, and none after an unanswered one.
 type Proposal struct {
-	Sent, Received       Instant
-	Withdrawal, Answered bool
-	SetpointKilowatts    int64
-	SlotCount            int
-	FirstSlot, LastSlot  Slot
-	// A Modbus reply names no slots, so its range can be up to Uncertainty slots later than FirstSlot to LastSlot.
-	Uncertainty Slot
+	Sent, Received               Instant
+	Withdrawal, Modbus, Answered bool
+	SetpointKilowatts            int64
+	SlotCount                    int
+	// A Modbus reply names no slots, so these count from Sent.
+	FirstSlot, LastSlot Slot
 }
 
-// Fault lasts from before the SIGKILL or SIGSTOP until after the restart or SIGCONT.
+// FaultKind is what the audit did to a controller.
+type FaultKind string
+
+const (
+	faultKill  FaultKind = "kill"
+	faultPause FaultKind = "pause"
+	// faultCut separates a controller, in one or both directions, from more controllers than a mark may count out.
+	faultCut  FaultKind = "cut"
+	faultSlow FaultKind = "slow"
+	// faultClock is an offset above clockAllowance.
+	faultClock     FaultKind = "clock"
+	faultDuplicate FaultKind = "duplicate"
+)
+
+// Fault lasts from before its injection until after its repair, such as the restart or SIGCONT.
 type Fault struct {
 	Controller int
-	Pause      bool
+	Kind       FaultKind
 	Start, End Instant
 }
 

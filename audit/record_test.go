@@ -36,10 +36,7 @@ func newCorrectRecord() *Record {
 		record.Processes = append(record.Processes, process)
 	}
 	for slot := firstTestSlot; slot <= lastTestSlot; slot++ {
-		sent := slot.getStart() - 100*time.Millisecond
-		record.Processes[0].Proposals = append(record.Processes[0].Proposals, Proposal{
-			Sent: sent, Received: sent, Answered: true, SetpointKilowatts: int64(slot), SlotCount: 1, FirstSlot: slot, LastSlot: slot,
-		})
+		record.Processes[0].Proposals = append(record.Processes[0].Proposals, newTestProposal(slot, int64(slot), false))
 		record.KernelSamples = append(record.KernelSamples, KernelSample{Slot: slot, Datagrams: int64(slot) * testDatagrams})
 	}
 	return record
@@ -54,13 +51,14 @@ func appendSlot(process *Process, slot Slot) {
 		Event{Type: eventApplied, At: start + slotLength, Slot: slot, Outcome: Outcome{SetpointKilowatts: int64(slot)}})
 	if at := start + 100*time.Millisecond; slot > firstTestSlot {
 		process.Statuses = append(process.Statuses, Status{
-			Source: sourceStatus, Earliest: at, Received: at, Slot: slot, Live: true, Valid: true, HasOutput: true, NewestDecided: slot,
+			Source: sourceStatus, Earliest: at, Received: at, Slot: slot, ActionDelay: 1, Live: true, Armed: true, Valid: true, HasOutput: true, NewestDecided: slot,
 			OutputSlot: slot - 1, SetpointKilowatts: int64(slot - 1), ValidUntil: start + slotLength,
 		})
 	}
 	end := (lastTestSlot + 40).getStart()
 	process.Reads = append(process.Reads, Read{
 		Sent: end, Received: end, Final: true, Slot: slot, Outcome: outcome, HasSetpoint: true, IsApplied: true, Depth: 2,
+		HasOutput: true, OutputKilowatts: int64(slot), HasUncounted: true,
 		Counts: Counts{Datagrams: testDatagrams, Rounds: 2, Complete: true},
 	})
 }
@@ -87,10 +85,10 @@ func restartTestProcess(record *Record, controller int, disk Disk, liveDelay tim
 	restarted.Events = append([]Event{{Type: eventLive, At: at + liveDelay}}, previous.Events[split:]...)
 	previous.Events, previous.Reads, previous.Statuses, previous.Killed, previous.Exited = previous.Events[:split], nil, nil, at, at
 	record.Processes = append(record.Processes, restarted)
-	record.Faults = append(record.Faults, Fault{Controller: controller, Start: at - 1, End: at})
+	record.Faults = append(record.Faults, Fault{Controller: controller, Kind: faultKill, Start: at - 1, End: at})
 	for _, process := range record.Processes {
 		if len(process.Reads) > 0 {
-			getTestRead(process).Counts.Complete = false
+			getTestRead(process).Counts = Counts{}
 		}
 	}
 	return restarted
@@ -98,9 +96,19 @@ func restartTestProcess(record *Record, controller int, disk Disk, liveDelay tim
 
 // pauseTestControllers records a pause from 1 s before testSlot until 1 s after its start, and changes no event.
 func pauseTestControllers(record *Record, controllers ...int) {
+	addTestFaults(record, faultPause, -1000, 1000, controllers...)
+}
+
+func addTestFaults(record *Record, kind FaultKind, startMilliseconds, endMilliseconds int, controllers ...int) {
 	for _, controller := range controllers {
-		record.Faults = append(record.Faults, Fault{Controller: controller, Pause: true, Start: getTestInstant(-1000), End: getTestInstant(1000)})
+		record.Faults = append(record.Faults, Fault{Controller: controller, Kind: kind, Start: getTestInstant(startMilliseconds), End: getTestInstant(endMilliseconds)})
 	}
+}
+
+// newTestProposal returns an accepted proposal for slot alone.
+func newTestProposal(slot Slot, kilowatts int64, isModbus bool) Proposal {
+	sent := slot.getStart() - 100*time.Millisecond
+	return Proposal{Sent: sent, Received: sent, Modbus: isModbus, Answered: true, SetpointKilowatts: kilowatts, SlotCount: 1, FirstSlot: slot, LastSlot: slot}
 }
 
 // addLosingProposal gives controller 1 a proposal above the decision, for the slotCount slots that end with testSlot.

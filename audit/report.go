@@ -44,11 +44,14 @@ func (r *Report) addSample(name string, value time.Duration) {
 
 // getHostLag returns the longest timer delay in the period that a finding depends on.
 func (r *Report) getHostLag(check Check, slot Slot) (lag time.Duration) {
-	last := slot + 1
-	if check.LagLimit == recoveryLagLimit {
-		last = slot + Slot(recoveryLimit/slotLength)
+	first, last := slot-1, slot+1
+	switch check.LagLimit {
+	case recoveryLagLimit:
+		last = slot + recoverySlots
+	case alarmLagLimit:
+		first = slot - recoverySlots
 	}
-	for neighbor := slot - 1; neighbor <= last; neighbor++ {
+	for neighbor := first; neighbor <= last; neighbor++ {
 		lag = max(lag, r.record.HostLag[neighbor])
 	}
 	return lag

@@ -32,9 +32,28 @@ var faultSteps = map[string]func(*injector){
 	"kill-cluster":         func(i *injector) { i.killCluster(0, 0) },
 	"kill-cluster-disks":   func(i *injector) { i.killCluster(i.options.maxFaults, 0) },
 	"kill-cluster-partial": func(i *injector) { i.killCluster(i.options.maxFaults, 3*time.Second) },
+
+	"late-certificates":  (*injector).delayCertificates,
+	"slow-links":         (*injector).slowDownLinks,
+	"one-way-cuts":       (*injector).cutOneWay,
+	"partition-minority": func(i *injector) { i.partitionCluster(i.options.maxFaults) },
+	"partition-halves":   func(i *injector) { i.partitionCluster(i.options.controllerCount / 2) },
+	"wrong-clocks":       (*injector).setWrongClocks,
+
+	"dead-proposer":       (*injector).killProposer,
+	"silent-master":       (*injector).silenceMaster,
+	"absent-proposer":     (*injector).releaseAbsentProposer,
+	"one-slot-crash":      (*injector).crashDuringOneSlotProposal,
+	"long-gap":            (*injector).returnAfterGap,
+	"beyond-max-excluded": (*injector).exceedMaxExcluded,
+
+	"two-sources":         (*injector).overwriteWithZero,
+	"edited-cluster-file": (*injector).editMaxFaults,
+	"duplicate-id":        (*injector).duplicateController,
 }
 
 // runSchedule runs a fault-free step, and then the fault steps in shuffled passes until the duration has elapsed.
+// Without a duration it runs one pass.
 func (i *injector) runSchedule(ctx context.Context) {
 	deadline := getNow() + i.options.duration
 	beginStep := func(name string) {
@@ -46,7 +65,7 @@ func (i *injector) runSchedule(ctx context.Context) {
 	for names := slices.Clone(i.options.stepNames); ; {
 		i.random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 		for _, name := range names {
-			if ctx.Err() != nil || getNow() > deadline {
+			if ctx.Err() != nil || i.options.duration > 0 && getNow() > deadline {
 				return
 			}
 			beginStep(name)
@@ -56,6 +75,9 @@ func (i *injector) runSchedule(ctx context.Context) {
 				i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
 				return
 			}
+		}
+		if i.options.duration == 0 {
+			return
 		}
 	}
 }

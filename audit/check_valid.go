@@ -1,0 +1,102 @@
+package main
+
+import "slices"
+
+// validRead is a reply with valid=true.
+type validRead struct {
+	controller int
+	Status
+}
+
+// checkValidReads checks the valid and armed flags as the equipment that reads them relies on them.
+func (c *checker) checkValidReads() {
+	firstReads, blockedSlots := map[Slot]validRead{}, c.findBlockedSlots()
+	var wrongClockReads []validRead
+	for _, process := range c.Processes {
+		for _, status := range process.Statuses {
+			if status.Source == sourceHealth {
+				continue
+			}
+			read := validRead{process.Controller, status}
+			c.checkDisarmed(read, blockedSlots)
+			switch {
+			case !status.Valid:
+			case c.hasWrongClock(process.Controller, status.getPeriod()):
+				wrongClockReads = append(wrongClockReads, read)
+			default:
+				c.checkValidRead(read, firstReads)
+			}
+		}
+	}
+	for _, read := range wrongClockReads {
+		// Its slot number is meaningless, so it is compared at the host's time.
+		isEqual := false
+		for slot := getSlot(read.Earliest - clockAllowance); slot <= getSlot(read.Received+clockAllowance); slot++ {
+			other, found := firstReads[slot]
+			isEqual = isEqual || !found || other.SetpointKilowatts == read.SetpointKilowatts
+		}
+		if !c.verify(validEqualCheck, isEqual) {
+			c.addFinding(validEqualCheck, getSlot(read.Earliest), "controller %d was valid at %d kW with a wrong clock, and others at another value", read.controller, read.SetpointKilowatts)
+		}
+	}
+}
+
+// checkValidRead compares a read, for each slot until valid_until, with the other valid reads and with the newest due slot.
+// The first comparison uses nothing but reads.
+func (c *checker) checkValidRead(read validRead, firstReads map[Slot]validRead) {
+	isDue, last := read.Live && read.HasOutput, read.Slot
+	if read.Source == sourceStatus {
+		isDue, last = isDue && read.ValidUntil > max(read.Earliest, read.Slot.getStart()), min(getSlot(read.ValidUntil-eventTimeTolerance-1), read.Slot+recoverySlots)
+	}
+	for slot := read.Slot; slot <= max(last, read.Slot); slot++ {
+		other, found := firstReads[slot]
+		if !found {
+			firstReads[slot] = read
+		} else if !c.verify(validEqualCheck, other.SetpointKilowatts == read.SetpointKilowatts) {
+			c.addFinding(validEqualCheck, slot, "controller %d was valid at %d kW (%s at %s), and controller %d at %d kW (%s at %s)",
+				read.controller, read.SetpointKilowatts, read.Source, formatTime(read.Received), other.controller, other.SetpointKilowatts, other.Source, formatTime(other.Received))
+		}
+		isDue = isDue && c.isDueOutput(slot, read.SetpointKilowatts)
+	}
+	if !c.verify(validOutputCheck, isDue) {
+		c.addFinding(validOutputCheck, read.Slot, "controller %d answered %s after %s (after a pause: %t) with live=%t and %d kW of slot %d, valid until %s; the previous slot leaves %d kW, and the action delays are %v",
+			read.controller, read.Source, formatTime(read.Earliest), read.AfterPause, read.Live, read.SetpointKilowatts, read.OutputSlot,
+			formatTime(read.ValidUntil), c.outputs[read.Slot-1], c.getActionDelays(read.Slot))
+	}
+}
+
+// isDueOutput reports whether the newest slot that is due during slot leaves the output at kilowatts.
+func (c *checker) isDueOutput(slot Slot, kilowatts int64) bool {
+	delays := c.getActionDelays(slot)
+	for delay := delays.first; delay <= delays.last; delay++ {
+		if output, found := c.getOutputAfter(slot - delay); found && output == kilowatts {
+			return true
+		}
+	}
+	return false
+}
+
+// findBlockedSlots returns the slots in which more than max_excluded controllers have been absent for 2 s.
+func (c *checker) findBlockedSlots() map[Slot]bool {
+	blockedSlots := map[Slot]bool{}
+	for _, slot := range c.listSlots() {
+		period := getRecoveryPeriod(slot, 2*slotLength)
+		absent := slices.DeleteFunc(c.listFaultyControllers(period), func(controller int) bool {
+			return !c.hasFaultThroughout(controller, period, faultKill, faultPause, faultCut)
+		})
+		blockedSlots[slot] = len(absent) > c.getMaxExcluded()
+	}
+	return blockedSlots
+}
+
+// checkDisarmed checks that a controller which could not apply a new setpoint is neither armed nor valid.
+func (c *checker) checkDisarmed(read validRead, blockedSlots map[Slot]bool) {
+	// A Fault includes the time that its injection and its repair take.
+	isBlocked := blockedSlots[getSlot(read.Earliest)] && blockedSlots[getSlot(read.Received)]
+	isCutOff := c.hasFaultThroughout(read.controller, interval{read.Earliest - recoveryLimit, read.Received + slotLength}, faultCut)
+	hasWrongClock := c.hasFaultThroughout(read.controller, interval{read.Earliest - slotLength, read.Received + slotLength}, faultClock)
+	if (isBlocked || isCutOff || hasWrongClock) && !c.verify(disarmedCheck, !read.Armed && !read.Valid) {
+		c.addFinding(disarmedCheck, getSlot(read.Earliest), "controller %d answered %s with valid=%t and armed=%t; more than max_excluded absent: %t; cut off: %t; wrong clock: %t",
+			read.controller, read.Source, read.Valid, read.Armed, isBlocked, isCutOff, hasWrongClock)
+	}
+}

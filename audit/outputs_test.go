@@ -1,0 +1,150 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	heldKilowatts = 60_000
+	// laterSlot is 3 s after testSlot.
+	laterSlot = testSlot + 12
+)
+
+// setTestOutputs makes the slots from first to last leave kilowatts, in all events and replies.
+func setTestOutputs(record *Record, first, last Slot, kilowatts int64) {
+	isChanged := func(slot Slot) bool { return first <= slot && slot <= last }
+	for _, process := range record.Processes {
+		for index, event := range process.Events {
+			if event.Type == eventApplied && isChanged(event.Slot) {
+				process.Events[index].Outcome.SetpointKilowatts = kilowatts
+			}
+		}
+		for index, read := range process.Reads {
+			if isChanged(read.Slot) {
+				process.Reads[index].OutputKilowatts = kilowatts
+			}
+		}
+		for index, status := range process.Statuses {
+			if isChanged(status.OutputSlot) {
+				process.Statuses[index].SetpointKilowatts = kilowatts
+			}
+		}
+	}
+}
+
+func setTestOutcome(record *Record, outcome Outcome) {
+	for _, process := range record.Processes {
+		getTestEvent(process, eventOutcome, 0).Outcome = outcome
+		getTestRead(process).Outcome, getTestRead(process).HasSetpoint = outcome, outcome.Decided
+	}
+}
+
+// addTestHold lets a Modbus write to controller 1 win testSlot, and keeps the output at its value until last.
+func addTestHold(record *Record, last Slot) {
+	record.Processes[1].Proposals = []Proposal{newTestProposal(testSlot, heldKilowatts, true)}
+	setTestOutcome(record, Outcome{Decided: true, SetpointKilowatts: heldKilowatts, Proposer: 1})
+	setTestOutputs(record, testSlot, last, heldKilowatts)
+}
+
+func addZeroWrite(record *Record, slot Slot, isModbus bool) {
+	record.Processes[1].Proposals = append(record.Processes[1].Proposals, newTestProposal(slot, 0, isModbus))
+}
+
+func addTestRelease(record *Record, slot Slot) {
+	record.Releases = []Release{{Sent: slot.getStart() - 100*time.Millisecond, Received: slot.getStart() + 30*time.Millisecond, StatusCode: http.StatusOK, Slot: slot}}
+}
+
+// invalidateReads makes process answer invalid from testSlot to last, after applying change to each reply.
+func invalidateReads(process *Process, last Slot, change func(*Status)) {
+	for index := range process.Statuses {
+		if status := &process.Statuses[index]; testSlot <= status.Slot && status.Slot <= last {
+			status.Valid, status.ValidUntil = false, 0
+			change(status)
+		}
+	}
+}
+
+// readAfterRestart adds a read of a controller that has restarted with its disk, whose last output was testSlot-1.
+func readAfterRestart(record *Record, outputSlot Slot) {
+	process, at := restartTestProcess(record, 1, diskKept, time.Second), getTestInstant(100)
+	process.Statuses = []Status{{
+		Source: sourceStatus, Earliest: at, Received: at, Slot: testSlot, HasReason: true,
+		HasOutput: outputSlot != 0, OutputSlot: outputSlot, SetpointKilowatts: int64(outputSlot),
+	}}
+}
+
+var badOutputRecords = []badRecord{
+	{"two outputs for a slot", outputAgreementCheck, func(r *Record) { getTestRead(r.Processes[1]).OutputKilowatts++ }},
+	{"output below the setpoint", outputAgreementCheck, func(r *Record) { setTestOutputs(r, testSlot, testSlot, int64(testSlot)-1) }},
+	{"two valid outputs", validEqualCheck, func(r *Record) { getTestStatus(r.Processes[1]).SetpointKilowatts++ }},
+	{"valid_until covers another output", validEqualCheck, func(r *Record) { getTestStatus(r.Processes[1]).ValidUntil += slotLength }},
+	{"valid at the next output with a wrong clock", validEqualCheck, func(r *Record) {
+		addTestFaults(r, faultClock, 50, 150, 1)
+		getTestStatus(r.Processes[1]).SetpointKilowatts++
+	}},
+	{"valid before the action delay", validOutputCheck, forEachProcess(func(p *Process) {
+		for index := range p.Statuses {
+			p.Statuses[index].ActionDelay = 2
+		}
+	})},
+	{"silent master's hold ends", holdCheck, func(r *Record) { addTestHold(r, laterSlot) }},
+	{"another source ends a hold", holdCheck, func(r *Record) { addTestHold(r, laterSlot-1); addZeroWrite(r, laterSlot, false) }},
+	{"hold ends before the write", holdCheck, func(r *Record) { addTestHold(r, laterSlot-2); addZeroWrite(r, laterSlot, true) }},
+	{"24-hour hold ends with its controller", holdCheck, func(r *Record) {
+		addTestHold(r, testSlot)
+		proposal := &r.Processes[1].Proposals[0]
+		proposal.Modbus, proposal.SlotCount, proposal.LastSlot = false, daySlots, testSlot+Slot(daySlots)-1
+		r.Processes[1].Killed, r.Processes[1].Exited = getTestInstant(200), getTestInstant(200)
+	}},
+	{"refused slot restores load", holdCheck, func(r *Record) {
+		setTestOutcome(r, Outcome{Refused: true})
+		setTestOutputs(r, testSlot, testSlot, 0)
+	}},
+	{"hold outlasts a lower write", holdEndCheck, func(r *Record) { addTestHold(r, lastTestSlot); addZeroWrite(r, laterSlot, true) }},
+	{"output that nobody proposed", holdEndCheck, func(r *Record) { setTestOutputs(r, testSlot, testSlot, heldKilowatts) }},
+	{"hold returns after a release", releaseCheck, func(r *Record) {
+		addTestHold(r, laterSlot-1)
+		addTestRelease(r, laterSlot)
+		setTestOutputs(r, laterSlot+4, laterSlot+4, heldKilowatts)
+	}},
+	{"release times out", releaseReplyCheck, func(r *Record) {
+		r.Releases = []Release{{Sent: getTestInstant(0), Received: getTestInstant(5000), StatusCode: http.StatusGatewayTimeout}}
+	}},
+	{"no output after a restart", outputKeptCheck, func(r *Record) { readAfterRestart(r, 0) }},
+	{"older output after a restart", outputKeptCheck, func(r *Record) { readAfterRestart(r, testSlot-2) }},
+	{"valid while cut off", disarmedCheck, func(r *Record) { addTestFaults(r, faultCut, -2000, 500, 1) }},
+	{"valid with a wrong clock", disarmedCheck, func(r *Record) { addTestFaults(r, faultClock, -200, 500, 1) }},
+	{"valid beyond max_excluded", disarmedCheck, func(r *Record) { addTestFaults(r, faultKill, -2000, 500, 2, 3, 4) }},
+	{"live on an old output for 3 s", catchUpCheck, func(r *Record) {
+		invalidateReads(r.Processes[1], laterSlot, func(status *Status) { status.OutputSlot, status.SetpointKilowatts = testSlot-1, int64(testSlot-1) })
+	}},
+	{"invalid for 3 s after a crash elsewhere", validInTimeCheck, func(r *Record) {
+		addTestFaults(r, faultKill, -250, 5000, 2)
+		invalidateReads(r.Processes[1], laterSlot, func(*Status) {})
+	}},
+}
+
+func TestOutputChecksAcceptCorrectRecords(t *testing.T) {
+	for name, change := range map[string]func(*Record){
+		"hold to the end":             func(r *Record) { addTestHold(r, lastTestSlot) },
+		"hold ended by a lower write": func(r *Record) { addTestHold(r, laterSlot-1); addZeroWrite(r, laterSlot, true) },
+		"hold ended by a release":     func(r *Record) { addTestHold(r, laterSlot-1); addTestRelease(r, laterSlot) },
+		"last output after a restart": func(r *Record) { readAfterRestart(r, testSlot-1) },
+		"invalid for 1 s after a crash elsewhere": func(r *Record) {
+			addTestFaults(r, faultPause, -250, 5000, 2)
+			invalidateReads(r.Processes[1], testSlot+4, func(*Status) {})
+		},
+		"Modbus write beside an HTTP proposal": func(r *Record) {
+			r.Processes[0].Proposals = slices.Insert(r.Processes[0].Proposals, int(testSlot-firstTestSlot)+1, newTestProposal(testSlot, 0, true))
+		},
+	} {
+		record := newCorrectRecord()
+		change(record)
+		if report := checkRecord(record); report.getExitStatus() != 0 {
+			t.Errorf("%s: expected no finding:\n%s", name, report.formatText(3))
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+)
+
+// recordProposal sends proposal, unless the process is unreachable or has an unanswered one. It reports whether it was accepted.
+func (n *node) recordProposal(proposal Proposal) bool {
+	if !n.reachable.Load() || !n.proposing.CompareAndSwap(false, true) {
+		return false
+	}
+	send := n.sendProposal
+	if proposal.Modbus {
+		send = n.writeHoldingRegisters
+	}
+	isRefused := send(&proposal)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if isRefused {
+		n.RefusedProposals = append(n.RefusedProposals, proposal)
+	} else {
+		n.Proposals = append(n.Proposals, proposal)
+	}
+	n.proposing.Store(!proposal.Answered && !isRefused)
+	return proposal.Answered
+}
+
+// sendProposal reports whether the controller answered that nothing changed.
+func (n *node) sendProposal(proposal *Proposal) (isRefused bool) {
+	method, body := http.MethodDelete, ""
+	if !proposal.Withdrawal {
+		method = http.MethodPut
+		body = fmt.Sprintf(`{"setpoint_kw": %d, "slot_count": %d}`, proposal.SetpointKilowatts, proposal.SlotCount)
+	}
+	var reply struct {
+		FirstSlot Slot `json:"first_slot"`
+		LastSlot  Slot `json:"last_slot"`
+	}
+	proposal.Sent = getNow()
+	statusCode, content, err := n.fetchReply(method, "/v1/proposal", body, requestTimeout)
+	proposal.Answered = err == nil && statusCode == http.StatusOK && json.Unmarshal(content, &reply) == nil
+	proposal.Received, proposal.FirstSlot, proposal.LastSlot = getNow(), reply.FirstSlot, reply.LastSlot
+	return statusCode == http.StatusServiceUnavailable || statusCode == http.StatusConflict
+}
+
+// releaseHolds sends an operator's release to controller.
+func (c *cluster) releaseHolds(controller int) {
+	release := Release{Sent: getNow()}
+	statusCode, content, err := c.getNode(controller).fetchReply(http.MethodPost, "/v1/release", "", requestTimeout)
+	var reply struct{ Slot Slot }
+	if err == nil && statusCode == http.StatusOK {
+		_ = json.Unmarshal(content, &reply) // The release-reply check rejects slot 0.
+	}
+	release.Received, release.StatusCode, release.Slot = getNow(), statusCode, reply.Slot
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.record.Releases = append(c.record.Releases, release)
+}
