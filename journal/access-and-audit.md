@@ -16,7 +16,7 @@ holds the cluster key. Without a token file the API is on loopback, and `gridpac
 
 ## `/healthz` of a live controller that is not armed
 
-The contract says 200 while live, and a restart arms nothing, so it stays 200, with `armed` and `reason` in the body. `/readyz` is 200 only while armed.
+`/healthz` is specified as 200 while live, and a restart arms nothing, so it stays 200, with `armed` and `reason` in the body. `/readyz` is 200 only while armed.
 A query on `/healthz` was the alternative; an earlier release would ignore it and answer 200.
 
 ## New event types

@@ -154,7 +154,7 @@ hypervisor withheld 6 to 8 cores. A rehearsal of 1,000 slots beside other jobs h
 the cluster recovered by itself each time the host did.
 
 Separate machines show the same dependence: 94.1% in one run, whose misses fell where steal time tripled, and 99.92% in the next. Three more runs between them gave no result:
-we released the machines before their histories were copied. In another the hosts had different start times.
+their histories were not copied off the machines in time. In another the hosts had different start times.
 
 At 4% loss, the applied share fell from 20% to 4%, and at 3% from 63% to 54%. Two changes can be the cause, and we did not separate them: lost polls now use up a certifier's quota,
 and `applied` now counts only a slot's own boundary.
