@@ -95,6 +95,7 @@ func (e *Engine) observeArrival(entry *ledger.Entry) {
 			lateness -= layout.Timing.Hop + layout.Timing.Hop/2
 		}
 		e.linkMeter.ObserveDecision(slot, lateness)
+		e.linkMeter.ObserveTransit(e.ctx.Now - e.decisionSentAt)
 	}
 	if e.acknowledger.IsReturning(entry) && !e.ledger.Load(slot-1).IsDecided {
 		e.catchUp.FetchRecent(slot)

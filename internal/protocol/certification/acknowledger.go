@@ -74,6 +74,8 @@ type Acknowledger struct {
 	marker   *Marker
 	reporter Reporter
 	slots    step.SlotStates[acknowledgerSlot]
+	// lateSlot is the last slot in which more leaves were overdue than loss explains.
+	lateSlot model.Slot
 }
 
 // NewAcknowledger returns an acknowledger that states the levels that marker has marked.

@@ -42,8 +42,11 @@ func (a *Acknowledger) pollLeaves(entry *ledger.Entry, role int, source *collect
 	overdue, _ := source.listUnpolled(layout, a.ctx.Now)
 	isLoss := len(source.polled)+len(overdue) <= maxLostLeaves
 	if !isLoss && !source.isBackedOff && len(overdue) > 0 {
-		source.isBackedOff = true
-		a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+layout.Positions[source.position].AckTime)
+		// If the links are slower than scheduled, polls in every slot would only add to the load.
+		if source.isBackedOff = true; a.lateSlot != entry.GetSlot()-1 {
+			a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+layout.Positions[source.position].AckTime)
+		}
+		a.lateSlot = entry.GetSlot()
 		return
 	}
 	for _, index := range overdue {

@@ -54,6 +54,10 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 		}
 	}
 	missing = slices.DeleteFunc(missing, func(index int) bool { return round.isAnswerPending(index, c.ctx.Now) })
+	// If most leaves are silent, they are late, and their answers to polls would be as late.
+	if leaves := slices.DeleteFunc(slices.Clone(missing), func(index int) bool { return getPriority(index) == 0 }); c.ledger.Topology.Cluster.MaxExcluded < len(leaves) && len(layout.Positions) < 2*len(leaves) {
+		missing = slices.DeleteFunc(missing, func(index int) bool { return getPriority(index) > 0 })
+	}
 	slices.SortStableFunc(missing, func(a, b int) int {
 		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(getPriority(a), getPriority(b)))
 	})

@@ -23,6 +23,8 @@ const (
 	// The periods are in slots: between the tests of a measurement, and of the checks on a link that is as declared or slower.
 	testPeriod, urgentTestPeriod = 4, 2
 	healthyPeriod, slowPeriod    = 1200, 64
+	// confirmationPeriod is the period in slots after a measurement that changed the result.
+	confirmationPeriod = 16
 	// stalledSlots is how long nothing is decided before that starts a measurement.
 	stalledSlots = 10
 	// lossMemorySlots is the time constant of the score of lost decisions.
@@ -31,6 +33,8 @@ const (
 	quantizationDivisor = 5
 	// queuedDatagrams is the queue at each end that a test can meet without showing a longer delay.
 	queuedDatagrams = 3
+	// maxExtraDelay bounds what one link can add to the schedule. A controller on a slower one is counted out.
+	maxExtraDelay = 130 * time.Millisecond
 	// testBodyBytes is the size of a reply's body without padding.
 	testBodyBytes = 4
 )
@@ -64,7 +68,8 @@ type LinkMeter struct {
 	// lateness holds how much later than scheduled the last decisions came, and measuredLateness their least at the last measurement.
 	lateness         [3]time.Duration
 	measuredLateness time.Duration
-	stalledCount     int
+	// stalledCount counts the last slots without a decision, and fastRun those whose decision was faster than scheduled.
+	stalledCount, fastRun int
 	// lossScore is a decaying count of the slots whose decision was lost, and pollRun counts the last polled slots in a row.
 	lossScore  float64
 	pollRun    int
@@ -123,6 +128,19 @@ func (m *LinkMeter) ObserveDecision(slot model.Slot, lateness time.Duration) {
 	}
 }
 
+// ObserveTransit takes the time that a decision took from its sender. A link that is
+// much faster than scheduled in several slots in a row has recovered, or was measured behind a queue.
+func (m *LinkMeter) ObserveTransit(transit time.Duration) {
+	if m.fastRun++; m.slowdown.Delay == 0 || transit > m.ledger.GetOwnPath().Delay/3 {
+		m.fastRun = 0
+	} else if isPowerOfTwoRun(m.fastRun) {
+		m.RequestMeasurement(false)
+	}
+}
+
+// isPowerOfTwoRun holds for the lengths 4, 8, 16 and so on, which keeps a cause that no measurement finds from being measured for ever.
+func isPowerOfTwoRun(length int) bool { return length >= 4 && length&(length-1) == 0 }
+
 // ObservePoll records that the controller's parent asked for its acknowledgement of slot. A poll that
 // is the first to bring the decision shows a loss. Many polls in a row show a slow way up, which no decision reveals.
 func (m *LinkMeter) ObservePoll(slot model.Slot, isFirst bool) {
@@ -135,8 +153,7 @@ func (m *LinkMeter) ObservePoll(slot model.Slot, isFirst bool) {
 	if isFirst {
 		m.lossScore++
 	}
-	// The lengths 4, 8, 16 and so on keep a cause that no measurement finds from being measured for ever.
-	if m.polledSlot = slot; m.pollRun >= 4 && m.pollRun&(m.pollRun-1) == 0 {
+	if m.polledSlot = slot; isPowerOfTwoRun(m.pollRun) {
 		m.RequestMeasurement(false)
 	}
 }
@@ -200,7 +217,7 @@ func (m *LinkMeter) estimateSlowdown(result *test) (slowdown roster.Slowdown, ro
 	// A round trip shows the typical delay, and the schedule needs the worst.
 	own.SerializationDelay = max(own.SerializationDelay, spacing)
 	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/4+queuedDatagrams*own.SerializationDelay {
-		slowdown.Delay = roster.Quantize(excess*4/3, roster.DelayUnit, quantizationDivisor)
+		slowdown.Delay = roster.Quantize(min(excess*4/3, maxExtraDelay), roster.DelayUnit, quantizationDivisor)
 	}
 	return slowdown, roundTrip
 }
@@ -219,6 +236,8 @@ func (m *LinkMeter) finishTest() {
 	m.samples, m.roundTrip, m.spacing = append(m.samples, sample), roundTrip, result.spacing
 	isConfirmed := len(m.samples) == 1 && !sample.Exceeds(m.slowdown) && !m.slowdown.Exceeds(sample)
 	if !isConfirmed && sample != (roster.Slowdown{}) && len(m.samples) < samplesPerMeasurement {
+		// The controller keeps its roles until the measurement ends.
+		m.isUrgent, m.dueSlot = true, min(m.dueSlot, m.ctx.Slot+1)
 		return
 	}
 	for _, other := range m.samples {
@@ -229,6 +248,10 @@ func (m *LinkMeter) finishTest() {
 		m.ledger.SetMeasuredSlowdown(sample)
 	}
 	period := slowPeriod
+	// A new slowdown was measured behind the queue that the old schedule caused.
+	if !isConfirmed {
+		period = confirmationPeriod
+	}
 	if members, _ := m.ledger.GetNewestRoster(); m.slowdown == (roster.Slowdown{}) && members.GetSlowdown(m.ctx.ID) == m.slowdown {
 		period = healthyPeriod
 	}

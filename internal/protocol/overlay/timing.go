@@ -14,6 +14,8 @@ import (
 const (
 	// maxLeadFreeCollect is how long the collection may take to spare slow leaves a cut-off of their own.
 	maxLeadFreeCollect = 38 * time.Millisecond
+	// maxLead keeps the cut-off of a slow leaf within the slot before.
+	maxLead = model.SlotDuration * 9 / 10
 	// maxRepairAttempts bounds Timing.RepairAttempts.
 	maxRepairAttempts = 4
 	// maxSpareAttempts bounds what Timing.VerdictAttempts adds.
@@ -110,7 +112,7 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 		position, path := &b.Positions[index], b.getPathAt(index)
 		position.OfferDeadline, position.Lead = 0, 0
 		if position.IsSlow && position.Hop > hopLimit {
-			position.Lead = min(position.Hop-b.Timing.Hop, model.SlotDuration/2)
+			position.Lead = min(position.Hop-b.Timing.Hop, maxLead)
 		}
 		for _, childIndex := range position.Children {
 			child := &b.Positions[childIndex]
@@ -221,7 +223,7 @@ func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + verific
 // GetClockBound returns how far from the committee's time the clock of a controller on path may be.
 // It allows for slow acceptors only as far as the width of the controller's frame shows that they were needed.
 func (t *Timing) GetClockBound(path Path, frameWidth time.Duration) time.Duration {
-	return min(path.getUncertainty(t.voter), max(path.getUncertainty(t.Core), frameWidth+clock.MaxDrift)) + verificationAllowance
+	return min(path.getUncertainty(t.voter), max(path.getUncertainty(path), frameWidth+clock.MaxDrift)) + verificationAllowance
 }
 
 // GetRoundStart returns the time at which round starts in slot.
