@@ -157,10 +157,11 @@ func TestRelayForwardsOnlyAVerdictWithANewerCertificate(t *testing.T) {
 	f := newFixture(componenttest.FindRelay)
 	for _, test := range []struct {
 		anchor model.Slot
-		isNew  bool
-	}{{0, true}, {0, false}, {slot, true}, {slot - 1, false}} {
+		// A receiver that holds the first verdict cannot notice the loss of the second.
+		sendCount int
+	}{{0, 1}, {0, 0}, {slot, 2}, {slot - 1, 0}} {
 		isNew, to := f.HandleVerdict(newVerdict(test.anchor)), componenttest.TakeSent[*wire.Verdict](f.Fixture).To
-		if isNew != test.isNew || slices.Equal(to, f.listChildren(f.layout.GetIndex(f.ID))) != test.isNew {
+		if isNew != (test.sendCount > 0) || !slices.Equal(to, slices.Repeat(f.listChildren(f.layout.GetIndex(f.ID)), test.sendCount)) {
 			t.Errorf("%+v: isNew=%t, sent to %v", test, isNew, to)
 		}
 	}
