@@ -173,3 +173,49 @@ func TestInvalidationRevokesTheClaimOfACurrentOutput(t *testing.T) {
 		t.Errorf("events=%+v, expected a claim that ends at %v", events, f.Instant.Monotonic)
 	}
 }
+
+func TestNoSlotIsAppliedTwiceOrValidAfterTheTimeHasGoneBack(t *testing.T) {
+	f := newFixture(t)
+	f.TakeEvents(0)
+	if f.readOutput(slot + 1); len(f.Effects.Events) > 0 {
+		t.Errorf("events=%+v without any change, expected none", f.Effects.Events)
+	}
+	f.decide(slot-1, 50, 1)
+	f.certify(slot-1, slot)
+	f.SetTime(slot.GetStart())
+	f.checkOutput(slot, 100, false)
+}
+
+func TestStoredSlotWithoutItsValueIsNotApplied(t *testing.T) {
+	f := newFixture(t)
+	f.Ledger.LearnOutcome(1, slot+1, model.Decision{HasOutput: true, OutputKilowatts: 200})
+	f.certify(slot+1, slot+2)
+	f.checkOutput(slot+2, 100, false)
+}
+
+// A slot without a known output must not count as one of 0 kW.
+func TestRefusalFromAHistoryInvalidatesAnOutputOfZero(t *testing.T) {
+	f := newFixture(t)
+	f.decide(slot+1, 0, 1)
+	f.certify(slot+1, slot+2)
+	f.checkOutput(slot+2, 0, true)
+	f.Ledger.LearnOutcome(1, slot+2, model.Decision{})
+	f.checkOutput(slot+3, 0, false)
+}
+
+func TestEachChangeOfTheValueOrAFlagIsReported(t *testing.T) {
+	f := newFixture(t)
+	checkReport := func(during model.Slot) {
+		t.Helper()
+		f.TakeEvents(0)
+		if output, events := f.readOutput(during), f.TakeEvents(model.EventOutputChanged); len(events) != 1 || events[0].Output != output {
+			t.Errorf("slot+%d: events=%+v, expected one with %+v", during-slot, events, output)
+		}
+	}
+	f.decide(slot+1, 200, 1)
+	f.certify(slot+1, slot+2)
+	checkReport(slot + 2)
+	checkReport(slot + 3)
+	f.standing.IsLive = false
+	checkReport(slot + 3)
+}

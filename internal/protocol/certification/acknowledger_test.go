@@ -146,3 +146,32 @@ func TestRelayUnderAnotherScheduleStatesOnlyItself(t *testing.T) {
 		t.Errorf("acknowledgements=%+v, expected one, about the sender alone", sent.Messages)
 	}
 }
+
+// The relay's own statement can include the same controllers later.
+func TestHeadIgnoresAcknowledgementsFromBelowItsChildren(t *testing.T) {
+	f := newAcknowledger(componenttest.FindLeaf)
+	layout := componenttest.GetLayout(f.Topology)
+	grandchild := layout.GetOccupant(layout.GetPosition(componenttest.FindRelay(f.Topology)).Children[1])
+	f.StartRound(f.Decide(slot, 200), layout.GetPosition(grandchild).Group)
+	f.HandleAck(grandchild, newAck())
+	f.RunUntil((slot + 1).GetStart(), f)
+	merged := slices.DeleteFunc(f.takeAcks().Messages, func(ack *wire.Ack) bool { return !ack.ForGroup })
+	if len(merged) == 0 || merged[0].Counts.Datagrams != 0 {
+		t.Errorf("acknowledgements=%+v, expected that of a group without any counts", merged)
+	}
+}
+
+func TestSlowdownIsVotedOnOnlyIfItDiffersFromTheNetworks(t *testing.T) {
+	for _, test := range []struct {
+		measured                 uint8
+		slowerCount, fasterCount uint32
+	}{{90, 1, 0}, {30, 0, 0}, {0, 0, 1}} {
+		f := newAcknowledger(componenttest.FindLeaf)
+		f.condition.Slowdown.Delay = test.measured
+		entry := f.Learn(componenttest.NewDecide(slot, 200, f.NewRoster(slot-1, 1, roster.Roster{Network: roster.Slowdown{Delay: 30}})))
+		f.AnswerPoll(0, entry)
+		if ack := f.takeAcks().Messages[0]; ack.Slower.Count != test.slowerCount || ack.Faster.Count != test.fasterCount {
+			t.Errorf("%+v: ack=%+v", test, ack)
+		}
+	}
+}

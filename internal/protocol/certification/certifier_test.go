@@ -186,3 +186,59 @@ func TestPollsOfASilentClusterStayWithinTheBudget(t *testing.T) {
 		t.Errorf("polls to %v leave %d datagrams, expected relays first, and room for a certificate and a draft", to, f.Governor.GetRemaining(budget.Current))
 	}
 }
+
+func TestOnlyACertifierOfItsOwnScheduleCertifies(t *testing.T) {
+	for name, change := range map[string]func(*certifierFixture){
+		"not a certifier":  func(f *certifierFixture) { f.ID = findLeafID() },
+		"another schedule": func(f *certifierFixture) { f.Ledger.GetDecidedRoster(slot).Digest++ },
+	} {
+		f := newCertifier(nil, nil)
+		change(f)
+		f.Certifier = certification.NewCertifier(f.Context, f.Ledger, f.log)
+		f.StartRound(f.Ledger.Load(slot))
+		f.acknowledgeGroups(0)
+		if f.RunUntil((slot + 3).GetStart(), f); len(f.Outbox) > 0 {
+			t.Errorf("%s: %d datagrams, expected none", name, len(f.Outbox))
+		}
+	}
+}
+
+func TestAcknowledgementsBeforeTheDecisionAreKept(t *testing.T) {
+	f := newCertifier(nil, nil)
+	f.Certifier = certification.NewCertifier(f.Context, f.Ledger, f.log)
+	f.acknowledgeGroups(0)
+	if f.StartRound(f.Ledger.Load(slot)); len(f.takeCertificates(f.Now)) == 0 {
+		t.Error("no certificate follows the decision")
+	}
+}
+
+func TestSupersededSlotCountsNobodyOut(t *testing.T) {
+	f, silent := newCertifier(nil, nil), findLeafID()
+	f.acknowledgeGroups(0, silent)
+	f.RunUntil((slot + 1).GetStart(), f)
+	next := componenttest.NewDecide(slot+1, 200, f.NewRoster(slot, 1, roster.Roster{Unlisted: roster.Set{silent}}))
+	next.IsTimely = false
+	if f.StartRound(f.Learn(next)); len(f.takeCertificates((slot + 4).GetStart())) > 0 {
+		t.Error("a certificate relies on the roster of a slot from which later ones need not derive")
+	}
+}
+
+func TestCertificateThatMissesBothVerdictsIsNotSent(t *testing.T) {
+	f, silent := newCertifier(nil, nil), findLeafID()
+	f.acknowledgeGroups(0, silent)
+	f.RunUntil((slot+2).GetStart()-f.layout.Timing.VerdictSpread, f)
+	if f.HandleAck(silent, newAck()); len(f.takeCertificates(f.Now)) > 0 {
+		t.Error("a certificate was sent that cannot arrive everywhere before the boundary")
+	}
+}
+
+func TestSlowerLinkRaisesTheDraftsActionDelayAndLookback(t *testing.T) {
+	f, id := newCertifier(nil, nil), findLeafID()
+	request := newAck()
+	request.Requests = roster.Entries{{ID: id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 80}}}}
+	f.acknowledgeGroups(0, id)
+	f.HandleAck(id, request)
+	if draft := f.takeDraft(); draft == nil || !slices.Equal(draft.Conditions, request.Requests) || draft.GetName().ActionDelay < 2 || draft.GetName().Lookback != draft.GetName().ActionDelay {
+		t.Errorf("draft=%+v, expected the condition, and a longer action delay with its lookback", draft)
+	}
+}

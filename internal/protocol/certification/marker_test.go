@@ -69,3 +69,22 @@ func TestNoMarkWithoutTheCommitteesTime(t *testing.T) {
 		t.Errorf("level=%d with an expired frame, expected 0", entry.Level)
 	}
 }
+
+func TestCertificateWaitsForItsAnchorsRoster(t *testing.T) {
+	f, marker := newMarker()
+	verdict := newVerdict(0)
+	verdict.Slot++
+	f.Decide(slot+1, 100)
+	marker.HandleVerdict(verdict)
+	members := &roster.Roster{ID: roster.Name{Anchor: slot - 1, ActionDelay: 1}.GetID(), Unlisted: roster.Set{7}}
+	anchor := f.Learn(componenttest.NewDecide(slot, 100, members))
+	if marker.UsePending(slot + 1); anchor.Level > 0 {
+		t.Fatal("a slot is marked although the excluded are unknown")
+	}
+	f.Ledger.RememberRoster(members)
+	f.Ledger.ResolveRoster(anchor)
+	f.SetTime(f.Now + time.Millisecond)
+	if marker.UsePending(slot + 1); anchor.Level != 1 || anchor.ActSlot != slot+2 {
+		t.Errorf("entry=%+v, expected depth 1, from the boundary at which the verdict's slot is due", *anchor)
+	}
+}

@@ -1,6 +1,7 @@
 package clocksync_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -191,5 +192,49 @@ func TestAcceptorAnswersAFloorRequestFromALaterRead(t *testing.T) {
 	}
 	if replies := componenttest.TakeSent[*wire.ProbeReply](f.Fixture).Messages; len(replies) != 1 || !replies[0].HasHorizon || replies[0].Horizon != slot+99 {
 		t.Errorf("replies=%+v, expected the horizon of the later read", replies)
+	}
+}
+
+func TestAcceptorWithholdsAClockThatItsFrameRefutes(t *testing.T) {
+	for offset, hasClock := range map[time.Duration]bool{0: true, time.Second: false} {
+		f := newFixture(true)
+		f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply { return newReply(now + offset) }
+		f.runFor(time.Second)
+		f.HandleProbe(f.Topology.Committee[1], &wire.Probe{})
+		if reply := componenttest.TakeSent[*wire.ProbeReply](f.Fixture).Messages[0]; reply.HasClock != hasClock {
+			t.Errorf("offset=%v: reply=%+v, expected hasClock=%t", offset, reply, hasClock)
+		}
+	}
+}
+
+func TestAcceptorsWithWrongClocksAreNamed(t *testing.T) {
+	f := newFixture(true)
+	offsets := map[model.NodeID]time.Duration{f.Topology.Committee[1]: time.Second, f.Topology.Committee[2]: -time.Second}
+	f.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply { return newReply(now + offsets[from]) }
+	if f.runFor(5 * time.Minute); !f.IsVerifiedAt(f.Instant) || !slices.Equal(roster.NewSet(f.WrongClocks), slices.Sorted(maps.Keys(offsets))) {
+		t.Errorf("isVerified=%t wrong clocks=%v, expected a verified clock and the keys of %v", f.IsVerifiedAt(f.Instant), f.WrongClocks, offsets)
+	}
+}
+
+func TestNoLeaseStartsBeforeTheHorizonIsRead(t *testing.T) {
+	f := newFixture(false)
+	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
+		return &wire.ProbeReply{HasClock: true, Time: now, Validity: clock.Validity}
+	}
+	if f.runFor(time.Second); !f.IsVerifiedAt(f.Instant) || f.GetStartSlot() != 0 {
+		t.Errorf("isVerified=%t start slot=%d, expected a verified clock and 0", f.IsVerifiedAt(f.Instant), f.GetStartSlot())
+	}
+}
+
+func TestImplausibleTimestampsBringTheNextProbeForward(t *testing.T) {
+	for age, isProbed := range map[time.Duration]bool{10 * time.Millisecond: false, -100 * time.Millisecond: true, time.Second: true} {
+		f := newFixture(false)
+		f.runFor(2 * time.Second)
+		for f.probeCount = 0; f.Slot < slot+20; f.runFor(model.SlotDuration) {
+			f.ObserveTimestamp(f.Now - age)
+		}
+		if f.probeCount > 0 != isProbed {
+			t.Errorf("age=%v: %d probes, expected isProbed=%t", age, f.probeCount, isProbed)
+		}
 	}
 }

@@ -41,6 +41,9 @@ func (f *Fixture) TakeEvents(kind model.EventKind) []model.Event {
 
 // History is a model.History that holds every record of a fixture's effects.
 type History struct {
+	// IsCorrupt is the result of HasCorruption.
+	IsCorrupt bool
+
 	effects *step.Effects
 	records map[model.Slot]model.SlotRecord
 }
@@ -86,7 +89,7 @@ func (h *History) FindNewestMissing(low, high model.Slot) (model.Slot, bool) {
 }
 
 // HasCorruption implements model.History.
-func (*History) HasCorruption() bool { return false }
+func (h *History) HasCorruption() bool { return h.IsCorrupt }
 
 // GetOldestSlot implements model.History.
 func (h *History) GetOldestSlot() (model.Slot, bool) {

@@ -133,3 +133,26 @@ func TestLinkTestIsAnsweredWithSeparateTypicalDatagrams(t *testing.T) {
 		t.Errorf("%d datagrams, first %+v; expected %d replies of %d bytes", datagramCount, replies[0], wire.MaxTrainLength, overlay.TypicalPayloadBytes)
 	}
 }
+
+func TestRepliesToAnotherTestMeasureNothing(t *testing.T) {
+	for name, change := range map[string]func(*model.NodeID, *wire.LinkTest){
+		"another peer":     func(from *model.NodeID, _ *wire.LinkTest) { *from++ },
+		"another sequence": func(_ *model.NodeID, reply *wire.LinkTest) { reply.Sequence-- },
+		"a request":        func(_ *model.NodeID, reply *wire.LinkTest) { reply.ReplyCount = 1 },
+	} {
+		f := newMeter()
+		for f.RequestMeasurement(true); len(f.Outbox) == 0; {
+			f.RunUntil(f.Now+time.Millisecond, f)
+		}
+		sent := componenttest.TakeSent[*wire.LinkTest](f.Fixture)
+		reply := &wire.LinkTest{Sequence: sent.Messages[0].Sequence}
+		change(&sent.To[0], reply)
+		for range wire.MaxTrainLength {
+			f.RunUntil(f.Now+10*time.Millisecond, f)
+			f.HandleTest(sent.To[0], reply)
+		}
+		if f.RunUntil(f.Now+2*time.Second, f); f.GetStatus().MeasuredRoundTrip != 0 {
+			t.Errorf("%s: status=%+v, expected no measurement", name, f.GetStatus())
+		}
+	}
+}

@@ -129,3 +129,55 @@ func TestRosterIsLearnedInFullOrFromAKnownBase(t *testing.T) {
 		t.Errorf("roster=%+v, expected %+v", actual, members)
 	}
 }
+
+func TestSupersededDecisionGainsItsOutputOnceAndNeverLosesIt(t *testing.T) {
+	f := newFixture()
+	for index, test := range []struct{ isTimely, hasChanged, hasOutput bool }{{false, true, false}, {false, false, false}, {true, true, true}, {true, false, true}, {false, false, true}} {
+		decide := componenttest.NewDecide(slot, 100, f.Topology.Initial)
+		decide.IsTimely = test.isTimely
+		hasChanged, events := f.Ledger.LearnValue(1, decide), f.TakeEvents(model.EventDecided)
+		if entry := f.Ledger.Load(slot); hasChanged != test.hasChanged || len(events) > 0 != hasChanged || entry.Record.HasOutput != test.hasOutput || entry.IsTimely != test.hasOutput || f.Ledger.ConflictCount > 0 {
+			t.Errorf("index=%d %+v: hasChanged=%t entry=%+v", index, test, hasChanged, *entry)
+		}
+	}
+}
+
+func TestEntryOfAnotherSlotIsNeverReturned(t *testing.T) {
+	f := newFixture()
+	f.Decide(slot, 100)
+	for other := slot - 1000; other < slot+1000; other++ {
+		if f.Ledger.FindDecided(other) != nil != (other == slot) || f.Ledger.IsActive(other) && !f.Ledger.IsInWindow(other) || f.Ledger.IsInWindow(other) && other > slot+1 {
+			t.Fatalf("slot%+d: isDecided=%t isActive=%t isInWindow=%t", other-slot, f.Ledger.FindDecided(other) != nil, f.Ledger.IsActive(other), f.Ledger.IsInWindow(other))
+		}
+	}
+}
+
+func TestOlderDecisionDoesNotReplaceTheNewestRoster(t *testing.T) {
+	f := newFixture()
+	expected := f.Learn(componenttest.NewDecide(slot, 100, f.NewRoster(slot-1, 2, roster.Roster{}))).Roster
+	f.Decide(slot-1, 100)
+	if actual, actualSlot := f.Ledger.GetNewestRoster(); actual != expected || actualSlot != slot {
+		t.Errorf("roster=%+v of slot%+d, expected %+v", actual, actualSlot-slot, expected)
+	}
+}
+
+func TestOutputIsSteadyOnlyAfterAnUnbrokenMarkedRunOfItsValue(t *testing.T) {
+	const missing = 0
+	for _, test := range []struct {
+		kilowatts          [3]uint32
+		isMarked, isSteady bool
+	}{{[3]uint32{5, 5, 5}, true, true}, {[3]uint32{5, 5, 5}, false, false}, {[3]uint32{5, 6, 5}, true, false}, {[3]uint32{5, missing, 5}, true, false}} {
+		f := newFixture()
+		for age, kilowatts := range test.kilowatts {
+			if kilowatts != missing {
+				f.Decide(slot-1-model.Slot(age), kilowatts)
+			}
+		}
+		if test.isMarked {
+			f.Ledger.Mark(&wire.Certificate{Anchor: slot - 3, Levels: knowledge.Levels{1}}, nil, slot-2)
+		}
+		if f.Ledger.HasSteadyOutput(slot, 5) != test.isSteady {
+			t.Errorf("%+v: isSteady=%t", test, !test.isSteady)
+		}
+	}
+}

@@ -28,15 +28,16 @@ type member struct {
 
 // cluster is 9 controllers with max_faults=1, of which 5 are acceptors. Only recovery's messages are delivered.
 type cluster struct {
-	members   []member
-	committee []model.NodeID
-	cutOff    []model.NodeID
+	members     []member
+	committee   []model.NodeID
+	cutOff      []model.NodeID
+	changeReply func(*wire.RecoverReply)
 }
 
 // newCluster restarts the first restartedCount acceptors after openSlot.
 func newCluster(restartedCount int) *cluster {
 	topology := overlay.NewTopology(model.NewCluster(9, 1, 1))
-	c := &cluster{committee: topology.Committee}
+	c := &cluster{committee: topology.Committee, changeReply: func(*wire.RecoverReply) {}}
 	for id := range model.NodeID(9) {
 		f := componenttest.New(topology, id)
 		added := member{Fixture: f, log: f.NewLog(), catchUp: catchup.New(f.Context, f.Ledger)}
@@ -69,6 +70,7 @@ func (c *cluster) deliverMessages(from *member) {
 		case *wire.Recover:
 			to.recovery.HandleRequest(from.ID, m)
 		case *wire.RecoverReply:
+			c.changeReply(m)
 			to.recovery.HandleReply(from.ID, m)
 		case *wire.Batch:
 			for _, slot := range to.catchUp.HandleBatch(from.ID, m) {
@@ -156,5 +158,32 @@ func TestRequestsForActiveOrExpiringSlotsOrFromOutsideTheCommitteeAreIgnored(t *
 	}
 	if acceptor.Effects.SyncSequence != 0 || len(acceptor.Outbox) > 0 {
 		t.Errorf("effects=%+v and %d datagrams, expected no promise", *acceptor.Effects, len(acceptor.Outbox))
+	}
+}
+
+// A ballot is unique only if no earlier process has led an attempt in the same slot.
+func TestAcceptorBelowItsFloorLeadsNoAttempt(t *testing.T) {
+	c := newCluster(0)
+	for index := range c.members {
+		c.members[index].log.Guard.ExcludeThrough(componenttest.Slot + 1000)
+	}
+	if decision, found := c.recoverSlot(); found {
+		t.Errorf("decision=%+v, expected a pending slot", decision)
+	}
+}
+
+func TestRepliesToAnotherBallotDoNotCount(t *testing.T) {
+	c := newCluster(0)
+	c.changeReply = func(reply *wire.RecoverReply) { reply.Ballot-- }
+	if decision, found := c.recoverSlot(); found {
+		t.Errorf("decision=%+v, expected a pending slot", decision)
+	}
+}
+
+func TestCorruptionThatTheEngineHasNotSeenYetCountsAsALostVote(t *testing.T) {
+	c := newCluster(0)
+	c.cutOff, c.members[c.committee[0]].History.IsCorrupt = c.committee[3:], true
+	if decision, found := c.recoverSlot(); found {
+		t.Errorf("decision=%+v, expected a pending slot", decision)
 	}
 }

@@ -114,3 +114,32 @@ func TestPromiseIsNotSentOnceItsRoundIsOver(t *testing.T) {
 		t.Errorf("reports=%+v after a slow sync, expected only those of round 2", sent.Messages)
 	}
 }
+
+func TestAcceptorThatMayNotVoteReportsNothing(t *testing.T) {
+	for name, prepare := range map[string]func(*acceptorFixture){
+		"at its floor":           func(f *acceptorFixture) { f.log.Guard.ExcludeThrough(slot) },
+		"with a failed disk":     func(f *acceptorFixture) { f.log.HandleFailure(errors.New("input/output error")) },
+		"after a higher promise": func(f *acceptorFixture) { f.log.Acceptor.Promise(slot, 9) },
+	} {
+		f := newAcceptor(true)
+		if prepare(f); len(f.takeReports(f.Ledger.GetTiming().GetRoundStart(slot, 2)).To) > 0 {
+			t.Errorf("%s: the acceptor has reported", name)
+		}
+	}
+}
+
+func TestVoteAfterAPromiseForALaterSlotIsLate(t *testing.T) {
+	f := newAcceptor(true)
+	f.log.Acceptor.Promise(slot+1, 1)
+	if f.receiveMatchingProposals(); !f.takeReports(f.Now).Messages[0].IsLate {
+		t.Error("the vote is timely although a later slot can have passed it over")
+	}
+}
+
+func TestOneEndorsedProposalFromAnySenderSuffices(t *testing.T) {
+	f := newAcceptor(true)
+	propose := &wire.Propose{Slot: slot, Ballot: consensus.PreparedBallot, Value: componenttest.NewDecide(slot, 200, f.Topology.Initial).Value, IsEndorsed: true, IsSteady: true}
+	if hasVoted, sent := f.HandlePropose(f.roles.Heads[0], propose), f.takeReports(f.Now); !hasVoted || !slices.Equal(sent.To, f.roles.GetCoordinators(2)) {
+		t.Errorf("hasVoted=%t, reports to %v; expected a steady vote to round 2's coordinators alone", hasVoted, sent.To)
+	}
+}

@@ -23,11 +23,18 @@ type coordinatorFixture struct {
 
 // newCoordinator returns the first coordinator of round at the start of slot, with the previous decision.
 func newCoordinator(round int) *coordinatorFixture {
+	return newCoordinatorAfter(round, slot-9, 1, 0)
+}
+
+// newCoordinatorAfter is newCoordinator after a roster of anchor and actionDelay, whose digest differs from the coordinator's by digestChange.
+func newCoordinatorAfter(round int, anchor, actionDelay model.Slot, digestChange uint32) *coordinatorFixture {
 	topology := componenttest.NewTopology()
 	f := &coordinatorFixture{Fixture: componenttest.New(topology, componenttest.GetRoles(topology, slot).GetCoordinators(round)[0])}
 	f.log = f.NewLog()
 	f.Coordinator = rounds.NewCoordinator(f.Context, f.Ledger, f.log, &f.Frame)
-	f.Decide(slot-1, 100)
+	previous := f.NewRoster(anchor, actionDelay, roster.Roster{})
+	previous.Digest += digestChange
+	f.Learn(componenttest.NewDecide(slot-1, 100, previous))
 	f.StartSlot()
 	return f
 }
@@ -149,6 +156,31 @@ func TestLaterRoundProposesAReportedVoteAndElseTheOffers(t *testing.T) {
 		f.receiveReports(f.getQuorum()[1:], promise)
 		if sent := f.takeProposals(f.Now + timing.Round); len(sent.To) == 0 || sent.Messages[0].Ballot != consensus.GetGatheredBallot(3) || sent.Messages[0].Value.Kilowatts != expected {
 			t.Errorf("hasVote=%t: proposals=%+v, expected %d kW in round 3's ballot", hasVote, sent.Messages, expected)
+		}
+	}
+}
+
+func TestOnlyACoordinatorThatThePreviousDecisionFixesUsesThePreparedBallot(t *testing.T) {
+	foreign, outsider := newCoordinatorAfter(1, slot-9, 1, 1), newCoordinator(3)
+	for name, f := range map[string]*coordinatorFixture{"another schedule": foreign, "no role": outsider} {
+		if f.receiveOffers(1, 0); len(f.takeProposals((slot+1).GetStart()-1).To) > 0 {
+			t.Errorf("%s: the controller has proposed", name)
+		}
+	}
+}
+
+// Leases rest on the lookback, and an older draft would list a controller again that has been counted out.
+func TestDraftWithTooShortALookbackOrAnOlderAnchorIsNotProposed(t *testing.T) {
+	for _, draft := range []struct {
+		anchor, lookback model.Slot
+		isProposed       bool
+	}{{slot - 1, 3, true}, {slot - 1, 2, false}, {slot - 4, 3, false}} {
+		f := newCoordinatorAfter(1, slot-3, 3, 0)
+		previous, members := f.Ledger.GetDecidedRoster(slot-1), f.NewRoster(draft.anchor, draft.lookback, roster.Roster{})
+		f.HandleDraft(&wire.Draft{Slot: slot, Anchor: draft.anchor, ID: members.ID})
+		f.receiveOffers(1, 0)
+		if actual := f.takeProposals(slot.GetStart() + f.Ledger.GetTiming().Collect).Messages[0].Value.Roster; actual != map[bool]model.RosterID{true: members.ID, false: previous.ID}[draft.isProposed] {
+			t.Errorf("%+v: roster=%+v", draft, roster.ParseID(actual))
 		}
 	}
 }

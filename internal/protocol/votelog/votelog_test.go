@@ -94,3 +94,21 @@ func TestOnlyVotesWithAStoredDecisionAreRetired(t *testing.T) {
 		t.Errorf("slots=%v, expected only the undecided %d", slots, slot)
 	}
 }
+
+func TestVoteBelowTheStoredHorizonIsSyncedToo(t *testing.T) {
+	f, log := newLog()
+	log.Persist(slot+1, nil, func() {})
+	log.HandleSync(f.Effects.SyncSequence)
+	runCount := 0
+	log.Persist(slot, nil, func() { runCount++ })
+	if log.Persist(slot, []model.Vote{{Slot: slot}}, func() { runCount++ }); runCount != 1 || len(f.Effects.Votes) != 1 || log.GetSlowSync(f.Instant.Monotonic) != 0 {
+		t.Errorf("%d actions ran, effects=%+v; expected only the one without a vote", runCount, *f.Effects)
+	}
+}
+
+func TestNoVoteWithoutAFloor(t *testing.T) {
+	_, log := newLog()
+	if log.Guard = (consensus.Guard{}); log.CanVote() {
+		t.Error("the log permits votes before the horizon read")
+	}
+}
