@@ -148,7 +148,12 @@ func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, positio
 	if position.IsHead() {
 		queueTime = max(queueTime*7/8, queueTime/3+overlay.SkewAllowance)
 	}
-	if deadline := slot.GetStart() + position.OfferDeadline + queueTime; !isComplete && source.sentCount == 0 && c.ctx.Now < deadline {
+	deadline, isLast := slot.GetStart()+position.OfferDeadline+queueTime, source.sentCount == maxOffers-1
+	// On a clock that is ahead, the children's offers arrive after the deadline. The last offer waits for all of them.
+	if isLast {
+		deadline += overlay.SkewAllowance
+	}
+	if !isComplete && (source.sentCount == 0 || isLast) && c.ctx.Now < deadline {
 		c.SetTimer(kind, slot, deadline)
 		return nil
 	}

@@ -82,7 +82,7 @@ func TestRelayForwardsTheHighestOnceItsSubtreeIsComplete(t *testing.T) {
 	}
 }
 
-func TestRelayForwardsAtItsDeadlineAndThenOnlyAFewRaises(t *testing.T) {
+func TestRelayForwardsAtItsDeadlineAndThenAFewRaisesUpToTheHighest(t *testing.T) {
 	f := newFixture(componenttest.FindRelay)
 	f.receiveOffer(199, 100, wire.ToRelay)
 	if sent := f.takeOffers(next.GetStart() + f.layout.GetPosition(f.ID).OfferDeadline + time.Millisecond); len(sent.To) != 1 || sent.Messages[0].Complete {
@@ -91,8 +91,8 @@ func TestRelayForwardsAtItsDeadlineAndThenOnlyAFewRaises(t *testing.T) {
 	for _, kilowatts := range []uint32{50, 200, 150, 300, 400, 500, 600, 700, 800, 900} {
 		f.receiveOffer(199, kilowatts, wire.ToRelay)
 	}
-	if raises := f.takeOffers(f.Now).Messages; len(raises) < 2 || len(raises) > 5 || raises[0].Content.GetHighest().Kilowatts != 200 || raises[1].Content.GetHighest().Kilowatts != 300 {
-		t.Errorf("offers=%+v, expected 200 kW, 300 kW and at most three more", raises)
+	if raises := f.takeOffers(f.Now + 2*overlay.SkewAllowance + f.layout.Timing.Hop).Messages; len(raises) < 2 || len(raises) > 5 || raises[0].Content.GetHighest().Kilowatts != 200 || raises[len(raises)-1].Content.GetHighest().Kilowatts != 900 {
+		t.Errorf("offers=%+v, expected at most five, from 200 kW to 900 kW", raises)
 	}
 }
 
