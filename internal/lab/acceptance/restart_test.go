@@ -121,3 +121,15 @@ faults: [{at_slot: %d, offset_ms: %d, action: %s, target: {all: true}, duration_
 	}
 	result.checkLatency("repair_to_service_ms", result.Recovery.RepairToService, repairToServiceLimit)
 }
+
+// A restarted controller takes itself for a head under the initial roster. Its offer reaches the coordinators at about their deadline.
+func TestOfferOfARestartedControllerCostsNoRound(t *testing.T) {
+	t.Parallel()
+	for seed := range 8 {
+		for id := range 3 {
+			for offset := 18; offset <= 22; offset++ {
+				runSimulation(t, parseScenario(t, withoutLoss+"controllers: 3\nmax_faults: 1\nslots: 22\nseed: %d\nfaults: [{at_slot: 4, offset_ms: %d, action: kill, target: {ids: [%d]}, duration_ms: 4000}]", seed, offset, id), sim.Options{})
+			}
+		}
+	}
+}

@@ -207,7 +207,7 @@ func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
 	sendIndex := slices.Index(a.ledger.GetRoles(slot).GetAcceptors(), a.ctx.ID)
 	hop := timing.Core.GetHop(a.ledger.GetOwnPath())
 	dueAt := slot.GetStart() + timing.Collect + hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	a.SetTimer(timerUnmatched, slot, max(dueAt+hop/2, a.ctx.Now+hop+time.Duration(a.ledger.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
+	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+hop+time.Duration(a.ledger.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
 }
 
 // sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.

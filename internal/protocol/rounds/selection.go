@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -63,6 +64,12 @@ func (c *Coordinator) HandleDraft(draft *wire.Draft) {
 	}
 }
 
+// getOfferGrace returns how long a coordinator waits after an offer. Offers that arrive
+// back to back come from a queue, which can hold the missing ones too.
+func getOfferGrace(timing *overlay.Timing) time.Duration {
+	return timing.Hop/2 + 3*timing.Core.SerializationDelay
+}
+
 // getOfferDeadline returns when the coordinator stops waiting for offers.
 func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot) time.Duration {
 	timing := c.ledger.GetTiming()
@@ -71,8 +78,7 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot) 
 	}
 	// In a gathered round 1, the offers queue behind the acceptors' reports.
 	queueTime := time.Duration(min(state.firstRoundReportCount, len(c.ledger.Topology.Committee))) * timing.Core.SerializationDelay * 5 / 4
-	// Offers that arrive back to back come from a queue, which can hold the missing ones too.
-	return max(slot.GetStart()+max(timing.Collect, timing.Reoffer+queueTime), state.offers.lastAt+timing.Hop/2+3*timing.Core.SerializationDelay)
+	return max(slot.GetStart()+max(timing.Collect, timing.Reoffer+queueTime), state.offers.lastAt+getOfferGrace(timing))
 }
 
 // selectValueOrWait returns what to propose if no vote forces a value, or false while offers can still arrive.

@@ -70,3 +70,15 @@ func TestPeerIsBlamedForItsKeyOnlyIfTheTimeIsKnownAndUntilItSucceeds(t *testing.
 		}
 	}
 }
+
+func TestMessageThatExceedsADatagramIsDroppedAndCounted(t *testing.T) {
+	f, sender := newTransport(0, "key")
+	ack := &wire.Ack{Anchor: slot, ForSubtree: true}
+	for offset := range uint16(wire.MaxDatagramBytes) {
+		ack.Missing, ack.Uncounted = append(ack.Missing, 7*offset), append(ack.Uncounted, 7*offset+1)
+	}
+	f.Send(1, budget.Current, ack)
+	if sender.Flush(f.Context); len(f.Effects.Datagrams) > 0 || sender.GetCounters().ThrottledDatagrams != 1 {
+		t.Errorf("%d datagrams, counters=%+v; expected none, and one throttled", len(f.Effects.Datagrams), sender.GetCounters())
+	}
+}
