@@ -9,6 +9,9 @@ import (
 
 // checkOutputs checks applied events and status replies.
 func (c *checker) checkOutputs() {
+	faultFreeSlots := slices.DeleteFunc(c.listSlots(), func(slot Slot) bool {
+		return !c.isFaultFree(interval{slot.getStart() - recoveryLimit, (slot + c.getActionDelays(slot).last + 1).getStart()})
+	})
 	for index, process := range c.Processes {
 		previous := Slot(0)
 		for _, event := range process.Events {
@@ -24,7 +27,7 @@ func (c *checker) checkOutputs() {
 		for _, status := range process.Statuses {
 			c.checkStatus(index, status)
 		}
-		c.checkFaultFreeOutputs(process)
+		c.checkFaultFreeOutputs(process, faultFreeSlots)
 	}
 }
 
@@ -91,7 +94,7 @@ func (c *checker) getOutputAfter(slot Slot) (kilowatts int64, found bool) {
 
 // checkFaultFreeOutputs checks that, without faults, a process stays live, applies each change of the output when it
 // is due, and answers valid.
-func (c *checker) checkFaultFreeOutputs(process *Process) {
+func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot) {
 	appliedAt, fencedIn := map[Slot]Instant{}, map[Slot]bool{}
 	for _, event := range process.Events {
 		switch event.Type {
@@ -107,12 +110,12 @@ func (c *checker) checkFaultFreeOutputs(process *Process) {
 			invalidIn[getSlot(status.Received)] = true
 		}
 	}
-	for slot := getSlot(process.Started) + 1; slot <= getSlot(min(process.Killed, c.End)); slot++ {
-		delays := c.getActionDelays(slot)
-		due := slot + delays.last
-		if !c.isFaultFree(interval{slot.getStart() - recoveryLimit, (due + 1).getStart()}) {
+	for _, slot := range faultFreeSlots {
+		if slot <= getSlot(process.Started) || slot > getSlot(process.Killed) {
 			continue
 		}
+		delays := c.getActionDelays(slot)
+		due := slot + delays.last
 		previous, _ := c.getOutputAfter(slot - 1)
 		output, _ := c.getOutputAfter(slot)
 		delay := cmp.Or(appliedAt[slot], never) - due.getStart()

@@ -82,7 +82,7 @@ func (c *checker) findBlockedSlots() map[Slot]bool {
 	for _, slot := range c.listSlots() {
 		period := getRecoveryPeriod(slot, 2*slotLength)
 		absent := slices.DeleteFunc(c.listFaultyControllers(period), func(controller int) bool {
-			return !c.hasFaultThroughout(controller, period, faultKill, faultPause, faultCut)
+			return !c.hasFaultThroughout(controller, period, faultKill, faultPause, faultCut, faultInboundCut)
 		})
 		blockedSlots[slot] = len(absent) > c.getMaxExcluded()
 	}
@@ -93,7 +93,7 @@ func (c *checker) findBlockedSlots() map[Slot]bool {
 func (c *checker) checkDisarmed(read validRead, blockedSlots map[Slot]bool) {
 	// A Fault includes the time that its injection and its repair take.
 	isBlocked := blockedSlots[getSlot(read.Earliest)] && blockedSlots[getSlot(read.Received)]
-	isCutOff := c.hasFaultThroughout(read.controller, interval{read.Earliest - recoveryLimit, read.Received + slotLength}, faultCut)
+	isCutOff := c.hasFaultThroughout(read.controller, interval{read.Earliest - recoveryLimit, read.Received + slotLength}, faultCut, faultInboundCut)
 	hasWrongClock := c.hasFaultThroughout(read.controller, interval{read.Earliest - slotLength, read.Received + slotLength}, faultClock)
 	if (isBlocked || isCutOff || hasWrongClock) && !c.verify(disarmedCheck, !read.Armed && !read.Valid) {
 		c.addFinding(disarmedCheck, getSlot(read.Earliest), "controller %d answered %s with valid=%t and armed=%t; more than max_excluded absent: %t; cut off: %t; wrong clock: %t",

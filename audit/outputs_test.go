@@ -116,6 +116,7 @@ var badOutputRecords = []badRecord{
 	{"no output after a restart", outputKeptCheck, func(r *Record) { readAfterRestart(r, 0) }},
 	{"older output after a restart", outputKeptCheck, func(r *Record) { readAfterRestart(r, testSlot-2) }},
 	{"valid while cut off", disarmedCheck, func(r *Record) { addTestFaults(r, faultCut, -2000, 500, 1) }},
+	{"valid without inbound datagrams", disarmedCheck, func(r *Record) { addTestFaults(r, faultInboundCut, -2000, 500, 1) }},
 	{"valid with a wrong clock", disarmedCheck, func(r *Record) { addTestFaults(r, faultClock, -200, 500, 1) }},
 	{"valid beyond max_excluded", disarmedCheck, func(r *Record) { addTestFaults(r, faultKill, -2000, 500, 2, 3, 4) }},
 	{"live on an old output for 3 s", catchUpCheck, func(r *Record) {

@@ -198,9 +198,11 @@ type FaultKind string
 const (
 	faultKill  FaultKind = "kill"
 	faultPause FaultKind = "pause"
-	// faultCut separates a controller, in one or both directions, from more controllers than a mark may count out.
-	faultCut  FaultKind = "cut"
-	faultSlow FaultKind = "slow"
+	// faultCut keeps a controller's datagrams from more controllers than a mark may count out, and usually theirs from it.
+	faultCut FaultKind = "cut"
+	// faultInboundCut drops only theirs, so the controller's proposals still arrive.
+	faultInboundCut FaultKind = "inbound cut"
+	faultSlow       FaultKind = "slow"
 	// faultClock is an offset above clockAllowance.
 	faultClock     FaultKind = "clock"
 	faultDuplicate FaultKind = "duplicate"

@@ -56,10 +56,10 @@ func (i *injector) slowDownLinks() {
 
 // cutOneWay drops what t controllers receive, and then what t others send.
 func (i *injector) cutOneWay() {
-	for _, isInbound := range []bool{true, false} {
+	for _, kind := range []FaultKind{faultInboundCut, faultCut} {
 		cut := newCut(i.drawRange(i.options.maxFaults))
-		cut.inbound, cut.outbound = isInbound, !isInbound
-		i.runImpaired(faultCut, cut, newSleep(3500*time.Millisecond))
+		cut.inbound, cut.outbound = kind == faultInboundCut, kind == faultCut
+		i.runImpaired(kind, cut, newSleep(3500*time.Millisecond))
 		time.Sleep(recoveryLimit)
 	}
 }
