@@ -1,6 +1,7 @@
 package broadcast_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -240,5 +241,47 @@ func TestAnnouncersOfALateRoundReachEveryChildOfTheHeads(t *testing.T) {
 	}
 	if !slices.Equal(roster.NewSet(reached), roster.NewSet(expected)) {
 		t.Errorf("reached=%v, expected %v", reached, expected)
+	}
+}
+
+func TestEveryOtherHeadGetsASteadyDecisionFromTwoAnnouncers(t *testing.T) {
+	var reached, expected []model.NodeID
+	for index := range consensus.CoordinatorsPerRound {
+		f := newFixture(componenttest.FindLeaf)
+		decide := componenttest.NewDecide(slot, 100, f.Topology.Initial)
+		decide.IsSteady = true
+		if f.Announce(f.Learn(decide), index); f.GetGroup(slot) != index {
+			t.Errorf("group=%d, expected the announcer's index %d", f.GetGroup(slot), index)
+		}
+		reached, expected = append(reached, componenttest.TakeSent[*wire.Decide](f.Fixture).To...), slices.Repeat(f.Ledger.GetRoles(slot).Heads[consensus.CoordinatorsPerRound:], 2)
+	}
+	if len(expected) == 0 || !slices.Equal(slices.Sorted(slices.Values(reached)), slices.Sorted(slices.Values(expected))) {
+		t.Errorf("reached=%v, expected %v", reached, expected)
+	}
+}
+
+func TestOlderCertificateDoesNotReplaceAHeadsCandidate(t *testing.T) {
+	f := newFixture(findHead)
+	f.HandleCandidate(newVerdict(slot))
+	f.HandleCandidate(newVerdict(slot - 1))
+	f.Forward(0, f.Decide(slot, 200))
+	if verdicts := componenttest.TakeSent[*wire.Verdict](f.Fixture).Messages; len(verdicts) == 0 || verdicts[0].Certificate.Anchor != slot {
+		t.Errorf("verdicts=%+v, expected the slot's own certificate", verdicts)
+	}
+}
+
+func TestPullIsAnsweredWithTheRequestedItemAlone(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	members := f.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{5}})
+	f.Learn(componenttest.NewDecide(slot, 200, members))
+	for item, expected := range map[wire.Item]string{wire.ItemDecision: "*wire.Roster*wire.Decide", wire.ItemVerdict: "", wire.ItemRoster: "*wire.Roster"} {
+		f.HandlePull(199, &wire.Pull{Slot: slot, Item: item, Roster: members.ID})
+		actual := ""
+		for _, message := range componenttest.TakeSent[wire.Message](f.Fixture).Messages {
+			actual += fmt.Sprintf("%T", message)
+		}
+		if actual != expected {
+			t.Errorf("item=%d: reply=%q, expected %q", item, actual, expected)
+		}
 	}
 }

@@ -242,3 +242,14 @@ func TestSlowerLinkRaisesTheDraftsActionDelayAndLookback(t *testing.T) {
 		t.Errorf("draft=%+v, expected the condition, and a longer action delay with its lookback", draft)
 	}
 }
+
+// Without the previous roster, the excluded controller can hold a lease up to the anchor's boundary.
+func TestCertificateThatIsUsableOnlyAfterTheBoundaryWaitsForTheNextVerdict(t *testing.T) {
+	const unlistedID = 5
+	f := newCertifier(roster.Set{unlistedID}, nil)
+	f.Ledger.Load(slot - 1).Roster = nil
+	f.acknowledgeGroups(0, unlistedID)
+	if certificates := f.takeCertificates((slot + 3).GetStart()); len(certificates) == 0 || certificates[0].Slot != slot+1 || certificates[0].Certificate.NotBefore != model.SlotDuration {
+		t.Errorf("certificates=%+v, expected one for the next slot's verdict, from the anchor's boundary", certificates)
+	}
+}
