@@ -13,7 +13,7 @@ It had three blind spots: every proposal had a unique value, the network had no 
 | Late certificates | Delaying all of a controller's datagrams only fences it | Select by the kind byte, and fail if none matches |
 
 The first delays, 420 ms and then 560 ms, did not reproduce the two valid outputs on 9b27cf8. Certificates then arrived 486 ms into their slot,
-before the second boundary, or were not used at all. 420 to 520 ms does. It needs `--declared-delay-ms 20` at 40 controllers.
+before the second boundary, or were not used at all. 420 to 520 ms does. These runs had 40 to 60 controllers and `--declared-delay-ms 20`, for a longer lease chain.
 
 A Modbus write to a random controller leaves a hold for ever, which would pin the output near its maximum and blind every output check.
 So the load has three masters, which keep writing.
@@ -52,9 +52,11 @@ Absent fields take the old meaning (`armed` is `live`, the action delay is 1, a 
 | 6bad4e6 | 150, seed 11 | 1,312 | `undeliverable` 3 slots | `valid-in-time` 60, `output-on-time` 40, `proposal-accepted` 8 and `healthy-included` 2, all for one controller after `slow-links`; `quorum-decides` 18; `counts-present` 18; `deadline` 1 |
 | 21a9dd7 | 75, seed 12, `--mixed-links` | 1,248 | None | `deadline` 1, at 150.8 ms |
 | 21a9dd7 | 25, seed 13 | 1,228 | `undeliverable` 4 slots | None |
+| 98bdc00 | 150, seed 21 | 1,247 | `undeliverable` 1 slot | `counts-present` 36; `quorum-decides` 18; `deadline` 7, up to 166 ms; `counts-linear` 7, after lost disks; `output-on-time` 7 |
 
 1. A cut-off minority that contains acceptors accepts proposals.
 2. A controller whose link turns slow can be unlisted five times before the link is measured. Flap damping then keeps it out for 20 s, 17 s beyond the repair.
-3. With 61 of 150 down and every acceptor up, up to 9 controllers get no decision until the repair.
+3. With 61 of 150 down and every acceptor up, up to 11 controllers get no decision until the repair.
 4. A controller whose clock was 60 s ahead stays uncounted after the correction.
 5. Three slow links of 30 raised the action delay to 15 slots, and healthy decisions to 616 ms. At 21a9dd7 the delay peaked at 5.
+6. While the action delay fell after `slow-links`, one controller's lease lapsed for 58 ms at each of six boundaries.
