@@ -104,8 +104,7 @@ func (c *Certifier) StartRound(anchor *ledger.Entry) {
 	round.pendingAckCount = 2 * len(layout.Heads)
 	c.SetTimer(timerPoll, slot, round.announcedAt+timing.AckTimeout)
 	c.SetTimer(timerVerdictEnd, slot, timing.GetVerdictEnd(anchor.GetDueSlot()))
-	// The draft waits for the answers to the first polls. Otherwise one lost datagram could unlist a controller.
-	c.scheduleDraft(round, round.announcedAt+timing.AckTimeout+timing.RoundTrip)
+	c.scheduleDraft(round, round.announcedAt+timing.AckTimeout)
 	for _, early := range round.early {
 		c.HandleAck(early.from, early.ack)
 	}

@@ -37,7 +37,7 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 	// A contradicting draft takes a second hop, and both must precede the earliest proposal.
 	offset := timing.GetDraftEnd() - 2*timing.Hop - overlay.SkewAllowance
 	round.target = max(round.anchor.GetSlot(), model.GetSlot(max(earliest, c.ctx.Now)-offset)) + 1
-	useful := max(earliest+time.Duration(2*timing.RepairAttempts-1)*timing.RoundTrip, timing.GetVerdictEnd(round.anchor.GetDueSlot()))
+	useful := max(earliest+time.Duration(2*timing.RepairAttempts)*timing.RoundTrip, timing.GetVerdictEnd(round.anchor.GetDueSlot()))
 	c.SetTimer(timerDraft, round.anchor.GetSlot(), min(round.target.GetStart()+offset, useful))
 }
 

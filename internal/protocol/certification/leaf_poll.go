@@ -12,6 +12,9 @@ import (
 // A parent repeats the decision to a leaf whose acknowledgement is overdue. That repairs the loss of
 // either datagram, and shows that a leaf that stays silent has been so since this moment.
 
+// pollBatchTime is short enough for the answer to meet the parent's AckTimeout.
+const pollBatchTime = 2500 * time.Microsecond
+
 // listUnpolled returns the silent leaves that were not polled yet: those that are overdue at now, and when the next one is.
 func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (overdue []int, nextDue time.Duration) {
 	position, nextDue := &layout.Positions[c.position], model.Never
@@ -31,9 +34,9 @@ func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (ove
 
 func (a *Acknowledger) schedulePoll(entry *ledger.Entry, role int, source *collector) {
 	layout := a.ledger.GetLayout(entry.GetSlot())
-	// One timer serves the leaves that are due within a third of a hop.
+	// One timer serves the leaves that are due within pollBatchTime.
 	if _, nextDue := source.listUnpolled(layout, 0); nextDue != model.Never {
-		a.SetTimer(getPollTimer(role), entry.GetSlot(), max(nextDue, a.ctx.Now+layout.Timing.Hop/3))
+		a.SetTimer(getPollTimer(role), entry.GetSlot(), max(nextDue, a.ctx.Now+pollBatchTime))
 	}
 }
 
