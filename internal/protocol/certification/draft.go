@@ -21,9 +21,8 @@ const (
 // drafting is a certifier's one draft of a later slot's roster.
 type drafting struct {
 	// target is the slot for which it drafts.
-	target            model.Slot
-	postponements     int
-	hasAwaitedAnswers bool
+	target        model.Slot
+	postponements int
 	// draft is nil until the certifier has drafted. It is sent only if it changes the roster, or contradicts another's.
 	draft   *roster.Roster
 	hasSent bool
@@ -62,17 +61,6 @@ func (c *Certifier) getEvidence(round *certifierSlot, id model.NodeID) roster.Ev
 	return roster.EvidenceSilent
 }
 
-// getFirstAnswerTime returns when the first polls of the missing controllers that base neither unlists nor suspects are answered. On a long link,
-// the repair of one lost acknowledgement misses the parent's report, and a draft that did not wait would unlist a healthy controller.
-func (r *certifierSlot) getFirstAnswerTime(missing roster.Set, base *roster.Roster) (answerAt time.Duration) {
-	for _, id := range missing {
-		if index := r.layout.GetIndex(id); r.polls[index].count > 0 && base.Lists(id) && !base.Suspect.Contains(id) && r.hasParentReported(index) {
-			answerAt = max(answerAt, r.polls[index].firstAt+2*r.layout.Positions[index].Hop)
-		}
-	}
-	return answerAt
-}
-
 // draftRoster derives a roster from the newest one and what the round has shown.
 func (c *Certifier) draftRoster(round *certifierSlot) {
 	slot, cluster := round.anchor.GetSlot(), &c.ledger.Topology.Cluster
@@ -93,11 +81,6 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	if isOverloaded && round.postponements < maxPostponements && observation.GetNetworkSlowdown(base.Network, cluster) == base.Network {
 		round.postponements++
 		c.scheduleDraft(round, c.ctx.Now+model.SlotDuration/2)
-		return
-	}
-	if answerAt := round.getFirstAnswerTime(observation.Missing, base); answerAt > c.ctx.Now && !round.hasAwaitedAnswers {
-		round.hasAwaitedAnswers = true
-		c.scheduleDraft(round, answerAt)
 		return
 	}
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
