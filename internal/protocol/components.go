@@ -103,6 +103,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	ctx := &e.ctx
 	e.transport = transport.New(config.ID, cluster.GetSize(), config.Authenticator, now.Monotonic)
 	e.ledger = ledger.New(ctx, topology, config.History)
+	e.ledger.StartKilowatts = config.LastOutput.Kilowatts
 	e.log = votelog.New(ctx, acceptor, config.Horizon)
 	e.clock = clocksync.New(ctx, e.ledger, e.log)
 	frame := e.clock.GetFrame()

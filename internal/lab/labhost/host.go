@@ -40,6 +40,8 @@ type Lab struct {
 type steppedClock struct {
 	trueClock node.Clock
 	step      atomic.Int64
+	// hasStepped is set before the first step.
+	hasStepped atomic.Bool
 }
 
 func (c *steppedClock) ReadInstant() model.Instant {
@@ -48,8 +50,12 @@ func (c *steppedClock) ReadInstant() model.Instant {
 	return now
 }
 
+// removeStep goes by the monotonic time, because the step can have changed since now was read.
 func (c *steppedClock) removeStep(now model.Instant) model.Instant {
-	now.Wall -= time.Duration(c.step.Load())
+	if c.hasStepped.Load() {
+		present := c.trueClock.ReadInstant()
+		now.Wall = now.Monotonic + present.Wall - present.Monotonic
+	}
 	return now
 }
 
@@ -108,6 +114,9 @@ func (l *Lab) applyCommand(command labcontrol.Command) {
 		case labcontrol.CommandSlowDisk:
 			syncDelay = max(syncDelay, fault.Duration)
 		}
+	}
+	if clockStep != 0 {
+		l.clock.hasStepped.Store(true)
 	}
 	l.clock.step.Store(int64(clockStep))
 	l.disk.syncDelay.Store(int64(syncDelay))

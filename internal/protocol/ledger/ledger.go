@@ -74,6 +74,8 @@ type Ledger struct {
 	NewestDecided model.Slot
 	// ConflictCount counts the decisions that contradicted a known one.
 	ConflictCount uint64
+	// StartKilowatts is the controller's output before its start.
+	StartKilowatts uint32
 
 	ctx       *step.Context
 	firstSlot model.Slot

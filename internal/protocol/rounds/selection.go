@@ -88,7 +88,10 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	if base.Slot == slot {
 		return base.Value, true
 	}
-	base.Merge(c.ledger.GetPredecessor(slot))
+	if base.Merge(c.ledger.GetPredecessor(slot)); !base.Value.Output.Present {
+		// After an upgrade or the loss of all votes, a start from 0 kW would restore load without a proposal.
+		base.Value.Output = model.OutputState{Present: true, Kilowatts: c.ledger.StartKilowatts}
+	}
 	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.ledger.GetRoles(slot).Heads)-1
 	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
 	// Silence right after a slot with proposals can be lateness, as on a starved host.
