@@ -62,6 +62,9 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	b.CancelTimer(timerVerdictDeadline, slot)
 	layout, isSecond := b.ledger.GetLayout(slot), state.issued != nil
 	state.issued = &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
+	if previous := b.slots.Find(slot - 1); previous != nil && previous.verdict != nil {
+		state.issued.FollowsCertificate = previous.verdict.Certificate.Anchor == slot-1
+	}
 	LimitTotals(&layout.Timing, state.issued)
 	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], state.issued, isSecond)
 }

@@ -70,9 +70,14 @@ func (m *Marker) UsePending(slot model.Slot) {
 		m.SetTimer(timerNotBefore, slot, m.ctx.ConvertToProtocolTime(m.frame.GetLatestAt(notBefore)))
 		return
 	}
+	followsCertificate := state.pending.FollowsCertificate
 	if state.pending = nil; bounds.High >= lease.GetExpiry(anchor) {
 		return
 	}
 	m.ledger.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
+	// The others apply the previous slot when it is due. So can a controller that has lost its verdict.
+	if previous := m.ledger.FindDecided(slot - 1); followsCertificate && previous != nil && previous.Level > 0 {
+		previous.ActSlot = min(previous.ActSlot, previous.GetDueSlot())
+	}
 	m.NewestAnchor = max(m.NewestAnchor, certificate.Anchor)
 }

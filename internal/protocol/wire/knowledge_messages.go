@@ -67,6 +67,8 @@ type Verdict struct {
 	ToHead      bool
 	Certificate Certificate
 	Totals      []Total
+	// FollowsCertificate is set if the previous slot's verdict held that slot's certificate.
+	FollowsCertificate bool
 }
 
 func (m *Verdict) code(c *coder) {
@@ -75,7 +77,7 @@ func (m *Verdict) code(c *coder) {
 	hasToggles, hasNotBefore := len(certificate.Toggles) > 0, certificate.NotBefore > 0
 	// Most verdicts have one total, that of the slot before the anchor, without toggles.
 	hasUsualTotal := len(m.Totals) == 1 && m.Totals[0].Slot == certificate.Anchor-1 && len(m.Totals[0].Toggles) == 0
-	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal)
+	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate)
 	c.codeSlot(&m.Slot)
 	if c.isDecoding && isOwn {
 		certificate.Anchor = m.Slot
