@@ -54,6 +54,9 @@ func (c *Certifier) getEvidence(round *certifierSlot, id model.NodeID) roster.Ev
 		if silentSince = round.polls[index].firstAt + position.Hop; !isPolled {
 			return roster.EvidenceNone
 		}
+	} else if !position.IsLeaf() && !isPolled {
+		// A parent polls only its leaves, so one lost datagram explains this silence.
+		return roster.EvidenceSilent
 	}
 	if silentSince+model.ToleratedPause+position.Hop <= timing.GetVerdictEnd(round.target+round.anchor.GetDueSlot()-round.anchor.GetSlot()) {
 		return roster.EvidenceSilentEarly

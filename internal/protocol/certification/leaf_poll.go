@@ -54,8 +54,8 @@ func (a *Acknowledger) pollLeaves(entry *ledger.Entry, role int, source *collect
 	}
 	for _, index := range overdue {
 		id, poll := layout.GetOccupant(index), buildPoll(a.ledger, entry)
-		// Two polls at once make a second loss harmless, where the link has room for them.
-		if a.ctx.Send(id, class, poll); isLoss && !layout.Positions[index].IsSlow {
+		// Two polls at once make a second loss harmless.
+		if a.ctx.Send(id, class, poll); isLoss {
 			a.ctx.SendCopies(id, class, poll, 1)
 		}
 	}
