@@ -71,7 +71,7 @@ func (e *Engine) HandleCorruption() {
 
 // checkDeliverable returns an error that wraps model.ErrUndeliverable unless the controller knows the time and reaches the others.
 func (e *Engine) checkDeliverable() error {
-	if !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.ledger.IsStalled() && !e.clock.HasRecentReply() {
+	if !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.ledger.IsStalled() && (!e.clock.HasRecentReply() || e.ledger.NewestDecided != 0) {
 		return fmt.Errorf("%w: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
 	}
 	_, newestSlot := e.ledger.GetNewestRoster()

@@ -24,8 +24,8 @@ func TestCalmScenarioStaysWithinItsCost(t *testing.T) {
 	t.Parallel()
 	result := runSimulation(t, loadScenario(t, "calm"), sim.Options{})
 	result.checkFaultFree()
-	if result.CallsPerSlot.Mean == 0 || result.DatagramsPerSlot.Mean > 4700 || result.BytesPerSlot.Mean > 320_000 || result.CallsPerSlot.Mean > 3300 {
-		t.Errorf("datagrams=%+v bytes=%+v calls=%+v, expected means of at most 4,700, 320 kB and 3,300", result.DatagramsPerSlot, result.BytesPerSlot, result.CallsPerSlot)
+	if result.CallsPerSlot.Mean == 0 || result.DatagramsPerSlot.Mean > 4750 || result.BytesPerSlot.Mean > 320_000 || result.CallsPerSlot.Mean > 3750 {
+		t.Errorf("datagrams=%+v bytes=%+v calls=%+v, expected means of at most 4,750, 320 kB and 3,750", result.DatagramsPerSlot, result.BytesPerSlot, result.CallsPerSlot)
 	}
 }
 

@@ -39,6 +39,7 @@ type Broadcast struct {
 	ledger   *ledger.Ledger
 	slots    step.SlotStates[slotState]
 	backoffs [wire.ItemCount]backoff
+	withheld []withheldVerdict
 }
 
 // New returns a broadcast that has forwarded nothing.
@@ -46,9 +47,10 @@ func New(ctx *step.Context, slots *ledger.Ledger) *Broadcast {
 	return &Broadcast{ctx: ctx, ledger: slots}
 }
 
-// StartSlot schedules the repair of the new slot's decision.
+// StartSlot sends what the last slot's budget withheld, and schedules the repair of the new slot's decision.
 func (b *Broadcast) StartSlot() {
 	slot := b.ctx.Slot
+	b.sendWithheld()
 	if b.slots.Retain(b.ledger.IsActive); b.ledger.IsStalled() || b.ledger.Load(slot).HasValue() {
 		return
 	}

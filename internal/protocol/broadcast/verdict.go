@@ -85,11 +85,30 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 		}
 	}
 	class := b.ledger.GetClass(verdict.Slot)
-	if b.ctx.SendToAll(children, class, verdict); isSecond {
-		for _, id := range children {
-			b.ctx.SendCopies(id, class, verdict, 1)
+	for _, id := range children {
+		if !b.ctx.Send(id, class, verdict) {
+			b.withheld = append(b.withheld, withheldVerdict{id, verdict})
 		}
 	}
+	for index := 0; isSecond && index < len(children); index++ {
+		b.ctx.SendCopies(children[index], class, verdict, 1)
+	}
+}
+
+// withheldVerdict is a send for which the slot's budget had no room: the verdicts of two slots can fall into one.
+type withheldVerdict struct {
+	to      model.NodeID
+	verdict *wire.Verdict
+}
+
+// sendWithheld sends those that can still arrive before they are due.
+func (b *Broadcast) sendWithheld() {
+	for _, send := range b.withheld {
+		if entry := b.ledger.FindDecided(send.verdict.Slot); entry != nil && b.ctx.Slot < entry.GetDueSlot() {
+			b.ctx.Send(send.to, b.ledger.GetClass(send.verdict.Slot), send.verdict)
+		}
+	}
+	b.withheld = nil
 }
 
 // HandleVerdict forwards the verdict of an active slot, and reports whether it says more than the one held.
