@@ -117,6 +117,7 @@ func (s *Synchronizer) finishSynchronization(isLasting bool) {
 			margin /= 3
 		}
 		s.unverifiedCount, s.dueAt = 0, max(monotonic+time.Second, s.frame.ExpiresAt-margin-s.ctx.DrawDuration(refreshSpread))
+		s.scheduleNarrowing()
 	default:
 		s.dueAt = monotonic + model.Slot(min(s.unverifiedCount/2, maxBackoffSlots)).GetStart()
 		// The backoff must not outlast a frame that still verifies the clock.
@@ -125,4 +126,15 @@ func (s *Synchronizer) finishSynchronization(isLasting bool) {
 		}
 		s.unverifiedCount++
 	}
+}
+
+// scheduleNarrowing repeats an acceptor's read that met a congestion, with exponential backoff. Its dependents could not verify their clocks with that frame.
+func (s *Synchronizer) scheduleNarrowing() {
+	declared := &s.ledger.Topology.GetTree(s.ctx.Slot, s.ledger.Topology.Initial).Timing
+	if s.log.Acceptor == nil || s.frame.GetWidth() <= 4*declared.VoteHop {
+		s.wideCount = 0
+		return
+	}
+	s.wideCount = min(s.wideCount+1, maxNarrowingShift)
+	s.dueAt = min(s.dueAt, s.ctx.Instant.Monotonic+s.ctx.DrawDuration(2*model.SlotDuration)+model.SlotDuration<<s.wideCount)
 }

@@ -31,6 +31,8 @@ const (
 	oddTimestampLimit = 3
 	// maxBackoffSlots is the longest wait after a result that did not verify the clock.
 	maxBackoffSlots = 16
+	// maxNarrowingShift lets the backoff of scheduleNarrowing exceed the usual period.
+	maxNarrowingShift = 8
 	// stalledPeriod is how often a controller asks an acceptor while nothing is decided, to learn why.
 	stalledPeriod = 5 * time.Second
 )
@@ -77,6 +79,8 @@ type Synchronizer struct {
 	lastRoundTrip     time.Duration
 	unverifiedCount   int
 	oddTimestampCount int
+	// wideCount counts the last reads that gave a much wider frame than the declared links explain.
+	wideCount int
 	// searchProbeCount counts the unanswered probes of the search in progress.
 	searchProbeCount int
 	read             committeeRead
