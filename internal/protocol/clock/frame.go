@@ -71,6 +71,8 @@ func FindMajority(samples []Interval, count int) (Interval, bool) {
 type Frame struct {
 	Interval
 	Measured bool
+	// RoundTrip is the part of the width that round trips explain. The rest comes from clocks that disagree.
+	RoundTrip time.Duration
 	// UpdatedAt is the monotonic time at which Interval held.
 	UpdatedAt time.Duration
 	// ExpiresAt is the monotonic time at which the oldest reading behind Interval expires.

@@ -63,7 +63,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	}
 	isLasting := false
 	if reply.HasClock {
-		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
+		frame := clock.Frame{Interval: interval, Measured: true, RoundTrip: interval.GetWidth(), UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
 		isLasting = s.adoptReading(reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
 	}
 	if !s.log.Guard.HasFloor() && !reply.HasHorizon {
@@ -80,15 +80,15 @@ func (s *Synchronizer) adoptReading(result reading) bool {
 	if frame.GetWidth() > maxFrameWidth {
 		return false
 	}
-	s.bound = max(s.bound, s.ledger.GetTiming().GetClockBound(s.ledger.GetOwnPath(), frame.GetWidth()))
-	margin := clock.GetDrift(frame.ExpiresAt - now.Monotonic)
+	bound, margin := s.computeBound(frame), clock.GetDrift(frame.ExpiresAt-now.Monotonic)
 	if s.log.Acceptor != nil && len(s.ledger.Topology.Committee) < s.ledger.Topology.Cluster.GetSize() {
 		// The controllers that rely on this frame widen it by their own round trip.
-		margin += s.ledger.GetTiming().Hop + dependentSlack
+		margin += min(s.ledger.GetTiming().Hop, frame.RoundTrip/2) + dependentSlack
 	}
 	// One slow round trip does not replace a frame that verifies the clock for longer, unless it contradicts it.
-	if !s.IsVerifiedAt(now) || !frame.Contains(s.frame.GetMiddle()) || frame.GetVerifiedUntil(now, s.bound) > s.frame.GetVerifiedUntil(now, s.bound) {
-		s.frame = *frame
+	if !s.IsVerifiedAt(now) || !frame.Contains(s.frame.GetMiddle()) || frame.GetWidth() < s.frame.GetWidth()/2 ||
+		frame.GetVerifiedUntil(now, bound) > s.frame.GetVerifiedUntil(now, s.GetBound()) {
+		s.frame, s.frameBound, s.checkedOffset = *frame, bound, now.Wall-now.Monotonic
 	}
 	uptime := now.Monotonic - s.startedAt
 	startSlot := model.GetSlot(frame.GetBounds(now.Monotonic).High - uptime + clock.GetDrift(uptime) + clock.MaxVoteLead)
@@ -101,7 +101,7 @@ func (s *Synchronizer) adoptReading(result reading) bool {
 		s.log.Guard.SetFloor(max(result.horizon, s.log.Horizon, startSlot))
 	}
 	s.HasNews, s.Origin = true, result.origin
-	return frame.Verifies(now, s.bound-margin)
+	return frame.Verifies(now, bound-margin)
 }
 
 // finishSynchronization schedules the next one.
@@ -121,7 +121,7 @@ func (s *Synchronizer) finishSynchronization(isLasting bool) {
 	default:
 		s.dueAt = monotonic + model.Slot(min(s.unverifiedCount/2, maxBackoffSlots)).GetStart()
 		// The backoff must not outlast a frame that still verifies the clock.
-		if until := s.frame.GetVerifiedUntil(s.ctx.Instant, s.bound); until > monotonic {
+		if until := s.frame.GetVerifiedUntil(s.ctx.Instant, s.GetBound()); until > monotonic {
 			s.dueAt = min(s.dueAt, monotonic+(until-monotonic)/2)
 		}
 		s.unverifiedCount++

@@ -8,6 +8,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
@@ -67,7 +69,10 @@ type Synchronizer struct {
 	ledger *ledger.Ledger
 	log    *votelog.Log
 	frame  clock.Frame
-	bound  time.Duration
+	// frameBound is the clock bound that frame allows, and declaredBound that of the declared link.
+	frameBound, declaredBound time.Duration
+	// checkedOffset is the wall clock minus the monotonic clock when frame was adopted.
+	checkedOffset time.Duration
 	// startSlot is the last slot in which an earlier process can have acted, or 0 until the committee's time is known.
 	startSlot model.Slot
 	tokenSalt uint64
@@ -88,18 +93,32 @@ type Synchronizer struct {
 
 // New returns a synchronizer whose first probe is due at once.
 func New(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log) *Synchronizer {
-	return &Synchronizer{ctx: ctx, ledger: slots, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic, dueAt: ctx.Instant.Monotonic,
-		bound: slots.GetTiming().GetClockBound(slots.GetOwnPath(), 0)}
+	s := &Synchronizer{ctx: ctx, ledger: slots, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic, dueAt: ctx.Instant.Monotonic}
+	s.declaredBound = s.computeBound(&s.frame)
+	s.frameBound = s.declaredBound
+	return s
+}
+
+func (s *Synchronizer) computeBound(frame *clock.Frame) time.Duration {
+	return s.ledger.GetTiming().GetClockBound(s.ledger.Topology.GetPath(s.ctx.ID, roster.Slowdown{}), s.ledger.GetOwnPath(), frame.RoundTrip)
+}
+
+// getBoundAt returns the declared bound after a step of the wall clock, because the links may have become faster than they were for the frame.
+func (s *Synchronizer) getBoundAt(now model.Instant) time.Duration {
+	if (now.Wall - now.Monotonic - s.checkedOffset).Abs() > overlay.SkewAllowance {
+		return s.declaredBound
+	}
+	return s.frameBound
 }
 
 // GetFrame returns the frame, which the synchronizer updates in place.
 func (s *Synchronizer) GetFrame() *clock.Frame { return &s.frame }
 
 // GetBound returns how far from the committee's time the host clock may be. It follows the controller's own link.
-func (s *Synchronizer) GetBound() time.Duration { return s.bound }
+func (s *Synchronizer) GetBound() time.Duration { return s.getBoundAt(s.ctx.Instant) }
 
 // IsVerifiedAt reports whether the host clock is proven to be within GetBound of a majority of the committee.
-func (s *Synchronizer) IsVerifiedAt(now model.Instant) bool { return s.frame.Verifies(now, s.bound) }
+func (s *Synchronizer) IsVerifiedAt(now model.Instant) bool { return s.frame.Verifies(now, s.getBoundAt(now)) }
 
 // AwaitsFloor reports whether a controller outside the committee has not read the horizon yet.
 // It takes no lease meanwhile, so that it can coordinate within a second of becoming live.
@@ -125,13 +144,13 @@ func (s *Synchronizer) HasBeenUpFor(duration time.Duration) bool {
 
 // IsFrameTooWide reports whether repeated round trips were too slow to verify even a perfect clock.
 func (s *Synchronizer) IsFrameTooWide() bool {
-	return s.unverifiedCount > 1 && s.frame.GetWidth()/2 > s.bound-clock.MaxDrift-dependentSlack
+	return s.unverifiedCount > 1 && s.frame.GetWidth()/2 > s.frameBound-clock.MaxDrift-dependentSlack
 }
 
-// GetProtocolTime returns the wall clock, or the committee's time if the wall clock is proven
-// wrong. So a controller with a bad clock is fenced, but still learns, relays and votes on schedule.
+// GetProtocolTime returns the wall clock, or the committee's time if the wall clock is neither verified
+// nor within the frame. So a controller with a bad clock is fenced, but still learns, relays and votes on schedule.
 func (s *Synchronizer) GetProtocolTime(now model.Instant) time.Duration {
-	if s.frame.Refutes(now, s.bound) {
+	if s.frame.Refutes(now, max(s.getBoundAt(now)-s.frame.GetWidth(), overlay.SkewAllowance)) {
 		return s.frame.EstimateTime(now)
 	}
 	return now.Wall
@@ -143,15 +162,18 @@ func (s *Synchronizer) getRoundTrip() time.Duration {
 
 // StartSlot schedules a synchronization that is due.
 func (s *Synchronizer) StartSlot() {
-	monotonic, previousBound := s.ctx.Instant.Monotonic, s.bound
-	// A frame from a slower link keeps its bound until a new one verifies the clock without it, up to its expiry.
-	bound := s.ledger.GetTiming().GetClockBound(s.ledger.GetOwnPath(), s.frame.GetWidth())
-	if bound >= previousBound || s.frame.Verifies(s.ctx.Instant, bound-clock.GetDrift(s.frame.ExpiresAt-monotonic)) || !s.IsVerifiedAt(s.ctx.Instant) {
-		s.bound = bound
+	monotonic := s.ctx.Instant.Monotonic
+	// A frame from a slower link keeps its bound until a new one replaces it.
+	if bound := s.computeBound(&s.frame); bound >= s.frameBound {
+		s.frameBound = bound
 	} else {
 		s.dueAt = min(s.dueAt, s.frame.UpdatedAt+stalledPeriod)
 	}
 	isVerified := s.IsVerifiedAt(s.ctx.Instant)
+	// Only slow round trips let such an offset pass, and the next ones may be fast.
+	if isVerified && (s.ctx.Instant.Wall-s.frame.EstimateTime(s.ctx.Instant)).Abs() > s.declaredBound {
+		s.dueAt = min(s.dueAt, s.readAt+time.Second)
+	}
 	if s.frame.Measured && s.unverifiedCount == 0 && !isVerified {
 		s.dueAt = min(s.dueAt, monotonic)
 	}
@@ -179,7 +201,7 @@ func (s *Synchronizer) StartSlot() {
 // ObserveTimestamp brings the synchronization forward when decisions keep arriving before they were sent, or long
 // after. That exposes an oscillator that drifts far more than assumed, which the local clocks alone cannot show.
 func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
-	age, tolerance := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.bound/2
+	age, tolerance := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.frameBound/2
 	if timing := s.ledger.GetTiming(); !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()+timing.Spread+tolerance {
 		s.oddTimestampCount = 0
 	} else if s.oddTimestampCount++; s.oddTimestampCount >= oddTimestampLimit {

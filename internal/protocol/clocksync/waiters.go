@@ -82,6 +82,11 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 		return false
 	}
 	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
+	for _, sample := range intervals {
+		if interval.Contains(sample.Low) && interval.Contains(sample.High) {
+			result.frame.RoundTrip = max(result.frame.RoundTrip, sample.GetWidth())
+		}
+	}
 	isLasting := s.adoptReading(result)
 	// More answers can narrow the frame, up to a point.
 	isDone = s.log.Guard.HasFloor() && (isLasting && (result.hasHorizon || !s.ledger.IsStalled()) || count == len(s.ledger.Topology.Committee) || s.ctx.Instant.Monotonic-w.arrivedAt > 2*model.SlotDuration)

@@ -221,9 +221,11 @@ func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
 func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + verificationAllowance }
 
 // GetClockBound returns how far from the committee's time the clock of a controller on path may be.
-// It allows for slow acceptors only as far as the width of the controller's frame shows that they were needed.
-func (t *Timing) GetClockBound(path Path, frameWidth time.Duration) time.Duration {
-	return min(path.getUncertainty(t.voter), max(path.getUncertainty(path), frameWidth+clock.MaxDrift)) + verificationAllowance
+// It allows for links that are slower than declared, and for slow acceptors, only as far as the roundTrip behind its frame shows them.
+func (t *Timing) GetClockBound(declared, path Path, roundTrip time.Duration) time.Duration {
+	// A true clock is half a round trip from the frame's ends, or more if the two directions differ.
+	distance := max(roundTrip*2/3, 2*declared.GetLatency(declared)+declared.SerializationDelay/2)
+	return min(path.getUncertainty(t.voter), distance+clock.MaxDrift) + verificationAllowance
 }
 
 // GetRoundStart returns the time at which round starts in slot.
