@@ -22,7 +22,7 @@ type poll struct {
 func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Horizon:
-		e.log.Guard.RaiseHorizon(m.Slot)
+		e.acceptor.HandleHorizon(m.Slot)
 	case *wire.Probe:
 		e.clock.HandleProbe(from, m)
 	case *wire.ProbeReply:

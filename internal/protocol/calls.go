@@ -25,6 +25,9 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, effects *Effe
 		}
 		e.dispatch(received.Sender, message)
 	}
+	if isAuthentic {
+		e.ledger.ObserveTransit(received.Sender, e.ctx.Now-received.SentAt)
+	}
 	return received.Sender, isAuthentic
 }
 

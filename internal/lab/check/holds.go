@@ -132,9 +132,9 @@ func (a *holdAudit) addHold(slot model.Slot, setpoint model.Proposal, isConfirme
 func (c *Checker) checkHolds(state *slotState) {
 	audit, entry, policy := &c.holds, c.outcomes.getEntry(state.slot), &c.header.Cluster.Policy
 	audit.endHolds(state.slot)
-	// A slot that its rounds left open can have a lower setpoint in a minority's votes. Those cannot be told
-	// from a decision, so the next slot continues them, although recovery may later close the slot as refused.
-	if !entry.hasOutput && !entry.decision.Present || entry.decision.Present && (state.isApplied || entry.decision.Kilowatts < audit.lastSetpoint.Kilowatts) {
+	// A slot without an output was still open when the next one was built. A minority's votes in it cannot be told
+	// from a decision, so the next slot continues them, although they can have a lower setpoint than the final decision.
+	if !entry.hasOutput || entry.decision.Present && (state.isApplied || entry.decision.Kilowatts < audit.lastSetpoint.Kilowatts) {
 		audit.lastSetpoint = hold{}
 	}
 	if !state.isApplied || !entry.hasOutput {

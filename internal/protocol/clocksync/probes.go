@@ -54,7 +54,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	if s.repliedAt = monotonic; reply.SyncDuration > 0 || reply.HasDiskFailed {
 		s.LastDiskReport = DiskReport{from, reply.SyncDuration, reply.HasDiskFailed, monotonic}
 	}
-	s.ledger.ObserveRoundSlowdown(reply.Slowdown)
+	s.ledger.ObserveRoundSlowdown(from, reply.Slowdown)
 	// The wire rounds Time and Width down to microseconds.
 	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
 	if s.log.Acceptor != nil {

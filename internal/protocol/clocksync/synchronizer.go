@@ -187,6 +187,11 @@ func (s *Synchronizer) StartSlot() {
 	} else if !s.ledger.IsStalled() {
 		s.decidingAt = monotonic - probeTimeout/2
 	}
+	// The probes refute this acceptor's statement at the other acceptors too.
+	if s.ledger.HasRefutation && s.log.Acceptor != nil {
+		s.dueAt = min(s.dueAt, s.readAt+time.Second)
+	}
+	s.ledger.HasRefutation = false
 	hasWaiters := len(s.read.waiters) > 0
 	switch {
 	case !hasWaiters && (monotonic < s.dueAt || isVerified && s.ledger.IsBusyRoot(s.ctx.ID)):

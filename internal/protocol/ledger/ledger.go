@@ -90,6 +90,7 @@ type Ledger struct {
 	// newestValue outlasts the window, so that holds survive an outage of any length.
 	newestValue consensus.Predecessor
 	rosters
+	slowdowns
 }
 
 // New returns an empty ledger.

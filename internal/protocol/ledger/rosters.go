@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -17,15 +16,6 @@ type rosters struct {
 	// newest is the roster of newestSlot, the newest slot whose list is known.
 	newest     *roster.Roster
 	newestSlot model.Slot
-	// measured is the slowdown of this controller's own link, agreed or not.
-	measured roster.Slowdown
-	// committeeDelay is how much slower than declared a majority of the committee has answered.
-	committeeDelay uint8
-	// heard holds the worst slowdowns that acceptors have stated in heardPeriod and in the period before.
-	heard                    [2]roster.Slowdown
-	heardPeriod, behindUntil model.Slot
-	isBehind                 bool
-	timing                   *overlay.Timing
 }
 
 // GetNewestRoster returns the newest known list, and the slot that decided it.

@@ -14,12 +14,6 @@ const (
 	staleSlots = 4
 	// After longStallSlots, the schedule may be what prevents decisions, and only every longStallPeriod-th slot runs rounds.
 	longStallSlots, longStallPeriod = 24, 4
-	// heardPeriodSlots exceeds the time between two reads of a stalled committee.
-	heardPeriodSlots = 24
-	// behindSlots is how long after the last overdue decision the controller returns to the agreed schedule.
-	behindSlots = 4
-	// readQueueDatagrams is the queue that a read of the committee can meet without showing a longer delay.
-	readQueueDatagrams = 16
 	// peerDraws bounds the search for a suitable peer.
 	peerDraws = 16
 )
@@ -31,50 +25,6 @@ func (l *Ledger) GetStaleAge() model.Slot {
 
 // IsStalled reports whether no recent slot is known to be decided.
 func (l *Ledger) IsStalled() bool { return l.NewestDecided < l.ctx.Slot-l.GetStaleAge() }
-
-// SetMeasuredSlowdown takes the slowdown of the controller's own link, agreed or not.
-func (l *Ledger) SetMeasuredSlowdown(measured roster.Slowdown) { l.measured = measured }
-
-// SetCommitteeRoundTrip takes the round trip within which a quorum of the committee has answered this controller.
-func (l *Ledger) SetCommitteeRoundTrip(roundTrip time.Duration) {
-	l.committeeDelay = 0
-	// The acceptors' reads coincide, and queue behind each other.
-	if declared := &l.Topology.GetTree(l.ctx.Slot, l.Topology.Initial).Timing; roundTrip/2 > 2*declared.VoteHop+readQueueDatagrams*declared.Core.SerializationDelay {
-		l.committeeDelay = roster.Quantize(roundTrip/2-declared.VoteHop, roster.DelayUnit, 3)
-	}
-}
-
-// GetRoundSlowdown returns the slowdown that this controller has measured of its own link or of the committee, rounded up coarsely.
-func (l *Ledger) GetRoundSlowdown() roster.Slowdown {
-	return l.measured.Max(roster.Slowdown{Delay: l.committeeDelay}).Coarsen()
-}
-
-// ObserveRoundSlowdown takes the GetRoundSlowdown of an acceptor.
-func (l *Ledger) ObserveRoundSlowdown(slowdown roster.Slowdown) {
-	l.heard[0] = l.heard[0].Max(slowdown)
-}
-
-// IsBehind reports whether decisions are overdue by the agreed schedule.
-func (l *Ledger) IsBehind() bool { return l.isBehind }
-
-// updateTiming follows the agreed schedule while that works. Otherwise it allows for the worst slowdown of any acceptor, so that their
-// windows stay aligned. If the links are far slower than agreed, only that lets a slot decide the roster that says so.
-func (l *Ledger) updateTiming() {
-	agreed := &l.Topology.GetTree(l.ctx.Slot, l.newest).Timing
-	if period := l.ctx.Slot / heardPeriodSlots; period != l.heardPeriod {
-		l.heard, l.heardPeriod = [2]roster.Slowdown{{}, l.heard[0]}, period
-	}
-	if l.ctx.Slot-l.NewestDecided > 2+model.GetSlot(agreed.Announce+agreed.Spread+agreed.RoundTrip) {
-		l.behindUntil = l.ctx.Slot + behindSlots
-	}
-	slowdown := l.heard[0].Max(l.heard[1])
-	if l.Topology.IsAcceptor(l.ctx.ID) {
-		slowdown = slowdown.Max(l.GetRoundSlowdown())
-	}
-	if l.timing, l.isBehind = agreed, l.ctx.Slot < l.behindUntil; l.isBehind && slowdown.Exceeds(l.newest.Network) {
-		l.timing = &l.Topology.GetTree(l.ctx.Slot, &roster.Roster{Network: l.newest.Network.Max(slowdown)}).Timing
-	}
-}
 
 // GetTiming returns the schedule for the rounds and for background work. Other timeouts come from a slot's layout.
 func (l *Ledger) GetTiming() *overlay.Timing { return l.timing }

@@ -20,6 +20,7 @@ const (
 	timerGather step.TimerKind = iota
 	timerRound
 	timerUnmatched
+	timerPromise
 )
 
 type acceptorSlot struct {
@@ -29,6 +30,8 @@ type acceptorSlot struct {
 	vote consensus.Report
 	// isRunning is set if the acceptor has scheduled the slot's rounds.
 	isSteady, isRunning bool
+	// unboundRound is the round of the last report if that was no promise, or else 0.
+	unboundRound int
 	// firstBoundAt and lastBoundAt are when the acceptor first and last promised or voted, or 0.
 	firstBoundAt, lastBoundAt time.Duration
 }
@@ -94,7 +97,7 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 	if !a.ledger.RunsRounds(timer.Slot) {
 		return
 	}
-	if holdEnd := a.getHoldEnd(timer.Slot); timer.Kind != timerUnmatched && a.ctx.Now < holdEnd {
+	if holdEnd := a.getHoldEnd(timer.Slot); (timer.Kind == timerGather || timer.Kind == timerRound) && a.ctx.Now < holdEnd {
 		a.SetTimer(timer.Kind, timer.Slot, holdEnd)
 		return
 	}
@@ -105,6 +108,11 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 		a.startCurrentRound(timer.Slot)
 	case timerUnmatched:
 		a.openRound(timer.Slot, 2)
+	case timerPromise:
+		// Close to the next round, that round's report is the promise.
+		if round := a.slots.Get(timer.Slot).unboundRound; a.mayActIn(timer.Slot) && a.ctx.Now+a.ledger.GetTiming().Gather < a.ledger.GetTiming().GetRoundStart(timer.Slot, round+1) && round != 0 {
+			a.openRound(timer.Slot, round)
+		}
 	}
 }
 
@@ -147,12 +155,14 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		}
 		state.recordBinding(a.ctx.Now)
 		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
-		if vote.Accepted == 0 {
+		if state.unboundRound = 0; vote.Accepted == 0 {
 			report.Predecessor = a.log.Acceptor.GetPredecessor(slot)
 			report.Predecessor.Merge(a.ledger.GetPredecessor(slot))
 			report.Predecessor.Merge(state.unmatched)
 			report.IsUninformed = report.Predecessor.Slot < a.log.Guard.GetFloor()
 		}
+	} else {
+		state.unboundRound = round
 	}
 	a.log.Persist(slot, nil, func() {
 		// After a slow sync, the round can be over.
@@ -160,6 +170,20 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 			a.sendReport(slot, report)
 		}
 	})
+}
+
+// HandleHorizon takes proof that a quorum has stored the horizon slot. The acceptor's report then becomes a promise. If that waited for the
+// next round, slots that are decided later than the horizon reaches would stay that late, and no draft of a roster would be adopted.
+func (a *Acceptor) HandleHorizon(slot model.Slot) {
+	a.log.Guard.RaiseHorizon(slot)
+	state, at := a.slots.Find(slot), a.ctx.Now
+	// A coordinator's budget may have room for only one report from each acceptor in a slot.
+	if timing := a.ledger.GetTiming(); 3*len(a.ledger.Topology.Committee) > timing.Core.Budget {
+		at = (a.ctx.Slot + 1).GetStart() + overlay.SkewAllowance
+	}
+	if state != nil && state.unboundRound != 0 && !a.HasTimer(timerPromise, slot) {
+		a.SetTimer(timerPromise, slot, at)
+	}
 }
 
 // HandlePropose takes a proposal for an active slot, and reports whether the acceptor has voted for it.

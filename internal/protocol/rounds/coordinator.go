@@ -115,7 +115,9 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	}
 	if report.Accepted == 0 && !state.HasReported(from) {
 		state.slowdowns = append(state.slowdowns, report.Slowdown)
-		c.ledger.ObserveRoundSlowdown(report.Slowdown)
+	}
+	if report.Accepted == 0 {
+		c.ledger.ObserveRoundSlowdown(from, report.Slowdown)
 	}
 	state.HandleReport(from, report.Report)
 	if state.lastReport, state.lastReportAt = report, c.ctx.Now; report.Round == 1 {
@@ -222,7 +224,7 @@ func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
 	return !timing.AlwaysGathers && slot >= c.ctx.Slot-c.ledger.GetStaleAge() && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.ledger.Load(slot-1).Record.DecidedAt+timing.Spread)
 }
 
-// announceHorizon lets acceptors that know no recent decision give binding promises in the next round.
+// announceHorizon lets acceptors that know no recent decision give binding promises.
 func (c *Coordinator) announceHorizon(slot model.Slot, state *coordinatorSlot) {
 	if state.HasHorizon() && max(state.proposedRound, state.horizonRound) < state.round {
 		state.horizonRound = state.round
