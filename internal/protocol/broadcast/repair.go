@@ -95,6 +95,10 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 		base, _ := b.ledger.GetNewestRoster()
 		request.Roster, request.Base = b.ledger.Load(slot).Value.Roster, base.ID
 	}
+	// A later round can decide the one proposal of a coordinator of round 1 that has not passed on its roster.
+	if item == wire.ItemRoster && *attempts == 0 && state.sender == b.ctx.ID && b.ledger.Load(slot).Record.Round > 2 {
+		b.ctx.SendToAll(b.ledger.GetRoles(slot).Coordinators, class, &request)
+	}
 	subscription := request
 	subscription.Subscribes = *attempts == 0
 	if b.ctx.Send(first, class, &subscription); second != first {

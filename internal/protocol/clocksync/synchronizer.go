@@ -184,7 +184,7 @@ func (s *Synchronizer) StartSlot() {
 	}
 	if s.frame.Measured && s.ledger.IsStalled() && monotonic-max(s.readAt, s.decidingAt) >= period {
 		s.dueAt = min(s.dueAt, monotonic)
-	} else if !s.ledger.IsStalled() {
+	} else if !s.ledger.IsBehind() {
 		s.decidingAt = monotonic - probeTimeout/2
 	}
 	// The probes refute this acceptor's statement at the other acceptors too.
