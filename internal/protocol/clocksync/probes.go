@@ -86,8 +86,12 @@ func (s *Synchronizer) adoptReading(result reading) bool {
 		margin += min(s.ledger.GetTiming().Hop, frame.RoundTrip/2) + dependentSlack
 	}
 	// One slow round trip does not replace a frame that verifies the clock for longer, unless it contradicts it.
-	if !s.IsVerifiedAt(now) || !frame.Contains(s.frame.GetMiddle()) || frame.GetWidth() < s.frame.GetWidth()/2 ||
-		frame.GetVerifiedUntil(now, bound) > s.frame.GetVerifiedUntil(now, s.GetBound()) {
+	isBetter := frame.GetWidth() < s.frame.GetWidth()/2 || frame.GetVerifiedUntil(now, bound) > s.frame.GetVerifiedUntil(now, s.GetBound())
+	// An acceptor passes its frame on, so it keeps the narrowest until that is due for renewal.
+	if s.log.Acceptor != nil && now.Monotonic-s.frame.UpdatedAt < clock.RefreshAge-refreshSpread {
+		isBetter = frame.GetWidth() <= s.frame.GetInterval(now.Monotonic).GetWidth()
+	}
+	if isBetter || !s.IsVerifiedAt(now) || !frame.Contains(s.frame.GetMiddle()) {
 		s.frame, s.frameBound, s.checkedOffset = *frame, bound, now.Wall-now.Monotonic
 	}
 	uptime := now.Monotonic - s.startedAt
