@@ -105,7 +105,7 @@ func TestOverdueDecisionIsPulledFromTwoIndependentLeaves(t *testing.T) {
 		t.Errorf("pulls to %v, expected leaves of two other groups, in two zones", pulls.To)
 	}
 	later := slices.DeleteFunc(f.takePulls((slot+4).GetStart(), wire.ItemDecision).Messages, func(pull *wire.Pull) bool { return pull.Slot != slot })
-	if expected := 2 * f.layout.Timing.RepairAttempts; len(later) != expected || slices.ContainsFunc(later, func(pull *wire.Pull) bool { return pull.Subscribes }) {
+	if expected := 2*f.layout.Timing.RepairAttempts + 1; len(later) != expected || slices.ContainsFunc(later, func(pull *wire.Pull) bool { return pull.Subscribes }) {
 		t.Errorf("%d later pulls, expected %d without a subscription", len(later), expected)
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 const (
 	maxSubscribers = 8
-	// lateAttemptRoundTrips is the wait after the scheduled attempts. By then the item is probably late everywhere.
-	lateAttemptRoundTrips = 4
+	// lateAttemptRoundTrips is the wait before the last attempt. By then the item is probably late everywhere.
+	lateAttemptRoundTrips = 3
 )
 
 // repair is the state of one item of one slot.
@@ -101,18 +101,21 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	}
 	subscription := request
 	subscription.Subscribes = *attempts == 0
-	if b.ctx.Send(first, class, &subscription); second != first {
-		b.ctx.Send(second, class, &request)
-	}
 	scheduledAttempts := layout.Timing.RepairAttempts
 	if item == wire.ItemVerdict {
 		scheduledAttempts = layout.Timing.VerdictAttempts
+	}
+	// The first attempt beyond the schedule is for a subscription with a dead peer. It asks only one, because the item may be late everywhere.
+	if b.ctx.Send(first, class, &subscription); second != first && *attempts != scheduledAttempts {
+		b.ctx.Send(second, class, &request)
 	}
 	switch *attempts++; {
 	case *attempts < scheduledAttempts:
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+roundTrip)
 	case *attempts == scheduledAttempts:
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+lateAttemptRoundTrips*roundTrip+overlay.SkewAllowance)
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+roundTrip*3/2+overlay.SkewAllowance)
+	case *attempts == scheduledAttempts+1:
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+lateAttemptRoundTrips*roundTrip)
 	}
 }
 
