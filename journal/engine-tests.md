@@ -42,7 +42,7 @@ Three fixes for the last were measured on 100 controllers at 15, 50 and 100 ms: 
 | A longer acknowledgement timeout | 0, 0, 0, but still fences, and L rises to 10 at 100 ms | 97.3%, 93.6%, 84.9% |
 | **The draft waits for the poll's answer** | 0, 0, 0 | 95.0%, 91.3%, 85.3% |
 
-None changes the storm on the reference link by more than 0.3 points of `valid_fraction`.
+None changes the storm on the reference link by more than 0.3 points of `valid_fraction`. The wait was later narrowed to relays ([a faster slot](faster-slot.md)).
 
 Two wrong guesses. A clock step of 8 hours on running controllers causes no vote in the future, because their frames refute it; they must start
 on the wrong clock. And the simulator cannot run that case, because its checker rightly rejects outputs that change 8 hours early, so the test uses real engines in steps.

@@ -5,7 +5,7 @@ package budget
 type Class uint8
 
 const (
-	// Current is the newest slot's consensus and gossip.
+	// Current is the consensus and gossip of the slots that are not due yet.
 	Current Class = iota
 	// Old is consensus and gossip of earlier slots.
 	Old

@@ -118,7 +118,9 @@ func (s *Synchronizer) GetFrame() *clock.Frame { return &s.frame }
 func (s *Synchronizer) GetBound() time.Duration { return s.getBoundAt(s.ctx.Instant) }
 
 // IsVerifiedAt reports whether the host clock is proven to be within GetBound of a majority of the committee.
-func (s *Synchronizer) IsVerifiedAt(now model.Instant) bool { return s.frame.Verifies(now, s.getBoundAt(now)) }
+func (s *Synchronizer) IsVerifiedAt(now model.Instant) bool {
+	return s.frame.Verifies(now, s.getBoundAt(now))
+}
 
 // AwaitsFloor reports whether a controller outside the committee has not read the horizon yet.
 // It takes no lease meanwhile, so that it can coordinate within a second of becoming live.

@@ -68,7 +68,9 @@ func (p *Peers) Report(peer model.NodeID, reason string) {
 }
 
 func (p *Peers) emitProblem(peer model.NodeID, reason string) {
-	p.ctx.Emit(model.Event{Kind: model.EventPeerProblem, Peer: peer, Reason: reason})
+	if peer != p.ctx.ID {
+		p.ctx.Emit(model.Event{Kind: model.EventPeerProblem, Peer: peer, Reason: reason})
+	}
 }
 
 // StartSlot keeps the log entries, which every controller writes, out of the decision's part of the slot.

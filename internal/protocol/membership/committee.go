@@ -1,4 +1,4 @@
-// Package membership holds who belongs to the cluster: the committee, and the agreed view of who is listed.
+// Package membership chooses the committee, and checks that the links can carry it.
 package membership
 
 import (

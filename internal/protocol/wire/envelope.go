@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// Version is the wire format's version.
+	// Version is the wire format's version. It also covers shedding.Decide and the quorum sizes.
 	Version = 2
 	// MaxDatagramBytes is the largest UDP payload. It fits an MTU of 1,500 bytes.
 	MaxDatagramBytes = 1400
