@@ -22,7 +22,7 @@ const leafDatagrams = 8
 func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.ctx.Slot = slot
 	e.ledger.StartSlot()
-	e.ctx.Governor.SetBudget(e.ledger.GetOwnPath().GetSendLimit(e.ledger.Topology.Cluster.GetLink(e.ctx.ID)))
+	e.ctx.Governor.SetBudget(e.ledger.TakeSendLimit())
 	e.ctx.Governor.StartSlot(e.estimateDutyDatagrams())
 	e.lease.StartSlot()
 	e.actuation.Update(enteredAt, e.getStanding(e.ctx.Instant))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -36,8 +37,10 @@ type slowdowns struct {
 	committeeDelay uint8
 	statements     map[model.NodeID]statement
 	behindUntil    model.Slot
-	isBehind       bool
-	timing         *overlay.Timing
+	// leastTransit is the shortest transit time since the slot's start, or 0.
+	leastTransit time.Duration
+	isBehind     bool
+	timing       *overlay.Timing
 }
 
 // SetMeasuredSlowdown takes the slowdown of the controller's own link, agreed or not.
@@ -71,6 +74,7 @@ func (l *Ledger) ObserveRoundSlowdown(acceptor model.NodeID, slowdown roster.Slo
 
 // ObserveTransit takes the time that a datagram took from sender. It bounds the slowdown of both links.
 func (l *Ledger) ObserveTransit(sender model.NodeID, transit time.Duration) {
+	l.leastTransit = min(cmp.Or(l.leastTransit, model.Never), max(transit, 1))
 	if !l.isBehind || transit < -overlay.SkewAllowance {
 		return
 	}
@@ -93,6 +97,17 @@ func removeExcess(slowdown roster.Slowdown, limit time.Duration) roster.Slowdown
 		slowdown.Serialization = 0
 	}
 	return slowdown
+}
+
+// TakeSendLimit returns how many datagrams the controller may send in the new slot. If every datagram of
+// the last one came over a slot late, it is the least budget, because no measurement succeeds until the queues have drained.
+func (l *Ledger) TakeSendLimit() int {
+	path, transit := l.GetOwnPath(), l.leastTransit
+	l.leastTransit = 0
+	if l.isBehind && transit > path.GetHop(l.timing.Core)+model.SlotDuration {
+		return model.MinBudgetPerSlot
+	}
+	return path.GetSendLimit(l.Topology.Cluster.GetLink(l.ctx.ID))
 }
 
 // IsBehind reports whether decisions are overdue by the agreed schedule.

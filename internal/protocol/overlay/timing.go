@@ -20,6 +20,10 @@ const (
 	maxRepairAttempts = 4
 	// maxSpareAttempts bounds what Timing.VerdictAttempts adds.
 	maxSpareAttempts = 2
+	// treeDatagrams is the mean count that a controller receives in a late slot, besides those of the rounds.
+	treeDatagrams = 8
+	// Up to freeUtilization of a link, the margins of the timeouts cover its queue. maxUtilization bounds the allowance for more.
+	freeUtilization, maxUtilization = 0.1, 0.7
 	// maxRepairFailure is the tolerated probability that a slot's repairs leave some controller out.
 	maxRepairFailure = 1e-3
 )
@@ -141,6 +145,18 @@ func (b *builder) deriveRounds() {
 	timing.AlwaysGathers = preparedCycle > model.SlotDuration*9/10 && timing.Gather+proposeTime < preparedCycle
 	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
 	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.Round)
+	// A round that starts while the last one is still queued supersedes it, and lengthens the queue. Round 1 has twice the hops of a later one, and acknowledgements between them.
+	queueFactor := b.estimateQueueFactor()
+	timing.Round += time.Duration(float64(timing.Round) * queueFactor / 2)
+	timing.SecondRound += time.Duration(float64(timing.SecondRound) * queueFactor * 3 / 2)
+}
+
+// estimateQueueFactor returns the time that a datagram of a gathered slot waits behind other roles' datagrams, relative to the time on idle links.
+func (b *builder) estimateQueueFactor() float64 {
+	// Each coordinator or head exchanges a report, a proposal and a vote with each acceptor, and offers with the others.
+	rootDatagrams := 3 * consensus.CoordinatorsPerRound * (len(b.Committee) + consensus.CoordinatorsPerRound)
+	utilization := float64(b.core.getBurst(treeDatagrams+rootDatagrams/len(b.paths))) / float64(model.SlotDuration)
+	return max(0, (1-freeUtilization)/(1-min(utilization, maxUtilization))-1)
 }
 
 // getQueueEnd returns when an ingress has received datagrams that arrive at the given times.
