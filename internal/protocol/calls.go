@@ -152,7 +152,7 @@ func (e *Engine) observeTime(now model.Instant) {
 		e.transport.InvalidateCounts(ctx.Slot, slot)
 	}
 	e.lease.Update()
-	e.hasOutputNews = e.hasOutputNews || wasLive != e.lease.IsLiveAt(now) || step >= time.Millisecond
+	e.hasOutputNews = e.hasOutputNews || wasLive != e.lease.IsLiveAt(now) || step >= time.Millisecond || previous < ctx.Slot.GetStart()
 	if slot > ctx.Slot || hasGoneBack {
 		// After a step, the instant at which the clock passed the boundary is unknown.
 		enteredAt := ctx.Now

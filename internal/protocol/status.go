@@ -6,10 +6,12 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {
-	return actuation.Standing{IsLive: e.lease.IsLiveAt(now), LeaseEnd: e.lease.GetEnd(), NewestAnchor: e.marker.NewestAnchor}
+	isSlotAhead := e.clock.GetProtocolTime(now) < e.ctx.Slot.GetStart()-overlay.SkewAllowance
+	return actuation.Standing{IsLive: e.lease.IsLiveAt(now), IsSlotAhead: isSlotAhead, LeaseEnd: e.lease.GetEnd(), NewestAnchor: e.marker.NewestAnchor}
 }
 
 // GetOutput computes the output and its flags at now. It changes no state, so the caller first calls ObserveClock.

@@ -17,6 +17,8 @@ const armedSlots = 4
 // Standing is what the flags depend on besides the ledger.
 type Standing struct {
 	IsLive bool
+	// IsSlotAhead is set while the clock is back before the start of the slot that the controller has entered.
+	IsSlotAhead bool
 	// LeaseEnd is a monotonic time.
 	LeaseEnd time.Duration
 	// NewestAnchor is that of the newest certificate used.
@@ -96,7 +98,7 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 		output.KnownDepth = entry.Record.KnownDepth
 	}
 	output.Armed = standing.IsLive && slot <= standing.NewestAnchor+a.ledger.GetActionDelay()+armedSlots
-	output.Valid = output.Armed && a.isCurrent(slot)
+	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot)
 	return output
 }
 

@@ -102,6 +102,8 @@ func (c *Certifier) sendDraft(round *certifierSlot) {
 	members, class := ledger.DescribeRoster(round.draft, round.anchor.Roster), c.ledger.GetClass(round.target)
 	draft := &wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID}
 	receivers := c.ledger.GetRoles(round.target).Coordinators
+	// A draft that overtook its roster in another datagram would be ignored.
+	c.ctx.CloseBundles()
 	for _, id := range roster.NewSet(slices.Concat(receivers, c.ledger.GetRoles(draft.Anchor+1).GetCertifiers())) {
 		c.ctx.Send(id, class, members)
 		c.ctx.Send(id, class, draft)

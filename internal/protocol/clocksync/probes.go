@@ -64,6 +64,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	isLasting := false
 	if reply.HasClock {
 		frame := clock.Frame{Interval: interval, Measured: true, RoundTrip: interval.GetWidth(), UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
+		s.isUnconfirmed, s.source = s.IsVerifiedAt(s.ctx.Instant) || s.isUnconfirmed && from == s.source && !s.hasStepped(s.ctx.Instant), from
 		isLasting = s.adoptReading(reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
 	}
 	if !s.log.Guard.HasFloor() && !reply.HasHorizon {

@@ -73,6 +73,9 @@ type Synchronizer struct {
 	frameBound, declaredBound time.Duration
 	// checkedOffset is the wall clock minus the monotonic clock when frame was adopted.
 	checkedOffset time.Duration
+	// isUnconfirmed is set while all frames since the clock was last verified came from the one acceptor source, whose oscillator can be the faulty one.
+	isUnconfirmed bool
+	source        model.NodeID
 	// startSlot is the last slot in which an earlier process can have acted, or 0 until the committee's time is known.
 	startSlot model.Slot
 	tokenSalt uint64
@@ -105,10 +108,14 @@ func (s *Synchronizer) computeBound(frame *clock.Frame) time.Duration {
 
 // getBoundAt returns the declared bound after a step of the wall clock, because the links may have become faster than they were for the frame.
 func (s *Synchronizer) getBoundAt(now model.Instant) time.Duration {
-	if (now.Wall - now.Monotonic - s.checkedOffset).Abs() > overlay.SkewAllowance {
+	if s.hasStepped(now) {
 		return s.declaredBound
 	}
 	return s.frameBound
+}
+
+func (s *Synchronizer) hasStepped(now model.Instant) bool {
+	return (now.Wall - now.Monotonic - s.checkedOffset).Abs() > overlay.SkewAllowance
 }
 
 // GetFrame returns the frame, which the synchronizer updates in place.
@@ -149,10 +156,10 @@ func (s *Synchronizer) IsFrameTooWide() bool {
 	return s.unverifiedCount > 1 && s.frame.GetWidth()/2 > s.frameBound-clock.MaxDrift-dependentSlack
 }
 
-// GetProtocolTime returns the wall clock, or the committee's time if the wall clock is neither verified
-// nor within the frame. So a controller with a bad clock is fenced, but still learns, relays and votes on schedule.
+// GetProtocolTime returns the wall clock, or the committee's time if the wall clock is proven
+// wrong. So a controller with a bad clock is fenced, but still learns, relays and votes on schedule.
 func (s *Synchronizer) GetProtocolTime(now model.Instant) time.Duration {
-	if s.frame.Refutes(now, max(s.getBoundAt(now)-s.frame.GetWidth(), overlay.SkewAllowance)) {
+	if s.frame.Refutes(now, s.getBoundAt(now)) && (!s.isUnconfirmed || s.hasStepped(now)) {
 		return s.frame.EstimateTime(now)
 	}
 	return now.Wall

@@ -32,8 +32,8 @@ type acceptorSlot struct {
 	isSteady, isRunning bool
 	// unboundRound is the round of the last report if that was no promise, or else 0.
 	unboundRound int
-	// firstBoundAt and lastBoundAt are when the acceptor first and last promised or voted, and firstVoteAt when it first voted, or 0.
-	firstBoundAt, lastBoundAt, firstVoteAt time.Duration
+	// firstBoundAt and lastBoundAt are when the acceptor first and last promised or voted, and firstProposalAt when it first saw a proposal, or 0.
+	firstBoundAt, lastBoundAt, firstProposalAt time.Duration
 }
 
 // Acceptor is a committee member's part in the rounds. Outside the committee it does nothing.
@@ -80,8 +80,9 @@ func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 	case decided != nil:
 		return decided.Record.DecidedAt + 2*timing.Spread + 2*timing.RoundTrip
 	case previous.firstBoundAt != 0:
-		// After a gather, the proposal can have waited for the offers.
-		return max(previous.firstBoundAt+attemptTime, previous.firstVoteAt+timing.Gather+timing.Spread+timing.Hop)
+		// After a gather, the proposal can have waited for the offers, and it need not address this acceptor.
+		announceAt := max((slot-1).GetStart()+timing.Announce, previous.firstProposalAt+timing.Gather)
+		return max(previous.firstBoundAt+attemptTime, announceAt+timing.Spread+timing.Hop)
 	case !previous.isRunning:
 		return 0
 	default:
@@ -196,6 +197,7 @@ func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasV
 	}
 	entry, state := a.ledger.Load(slot), a.slots.Get(slot)
 	entry.ObserveHops(propose.Hops)
+	state.firstProposalAt = cmp.Or(state.firstProposalAt, a.ctx.Now)
 	isLate := acceptor.IsLate(slot) || a.ledger.NewestDecided > slot
 	var vote model.Vote
 	if propose.IsEndorsed {
@@ -205,7 +207,7 @@ func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasV
 	}
 	if hasVoted {
 		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
-		state.vote, state.isSteady, state.firstVoteAt = report, propose.IsSteady, cmp.Or(state.firstVoteAt, a.ctx.Now)
+		state.vote, state.isSteady = report, propose.IsSteady
 		state.recordBinding(a.ctx.Now)
 		a.CancelTimer(timerUnmatched, slot)
 		a.log.Persist(GetHorizon(slot, vote.Value), []model.Vote{vote}, func() { a.sendReport(slot, report) })
