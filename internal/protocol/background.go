@@ -73,6 +73,10 @@ func (e *Engine) resolveRoster(entry *ledger.Entry) bool {
 		for _, id := range e.certifier.Flaps.Observe(entry.GetSlot(), previous, entry.Roster) {
 			e.peers.Report(id, health.ProblemFlapping)
 		}
+		// Without a new measurement, the controller would vote to undo a slowdown that only the acceptors' reads have shown.
+		if network := entry.Roster.Network; network.Exceeds(previous.Network) && network.Exceeds(e.linkMeter.GetSlowdown()) {
+			e.linkMeter.RequestMeasurement(false)
+		}
 		if previous.Lists(e.ctx.ID) && !entry.Roster.Lists(e.ctx.ID) && previousSlot == entry.GetSlot()-1 && e.clock.HasBeenUpFor(model.SlotDuration*8) {
 			e.linkMeter.RequestMeasurement(true)
 		}

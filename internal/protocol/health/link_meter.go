@@ -170,7 +170,7 @@ func (m *LinkMeter) StartSlot(canSend bool) {
 	if !canSend {
 		return
 	}
-	if m.stalledCount++; !m.ledger.IsStalled() {
+	if m.stalledCount++; !m.ledger.IsBehind() {
 		m.stalledCount = 0
 	} else if m.stalledCount%(8*stalledSlots) == stalledSlots {
 		m.RequestMeasurement(false)

@@ -142,7 +142,9 @@ func (b *builder) deriveRounds() {
 	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + hostAllowance
 	// Either cycle must fit into a slot: from one proposal to the next, or from the promises to the votes.
 	preparedCycle := timing.Announce - timing.Collect + timing.Hop + b.core.getBurst(2*b.PreparedSetSize)
-	timing.AlwaysGathers = preparedCycle > model.SlotDuration*9/10 && timing.Gather+proposeTime < preparedCycle
+	// Both are compared without faults, which need no slower acceptor than the quorum's.
+	gatheredCycle := timing.Gather + proposeTime - 2*max(0, b.core.GetHop(b.lastVoter)-b.core.GetHop(b.voter))
+	timing.AlwaysGathers = preparedCycle > model.SlotDuration*9/10 && gatheredCycle < preparedCycle
 	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
 	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.Round)
 	// A round that starts while the last one is still queued supersedes it, and lengthens the queue. Round 1 has twice the hops of a later one, and acknowledgements between them.
