@@ -117,6 +117,8 @@ func (c *Certifier) HandleDraft(draft *wire.Draft) {
 		return
 	}
 	if round.rivalMissing = max(round.rivalMissing, rival.CountMissing()); round.draft != nil && !round.hasSent && round.rivalMissing > round.draft.CountMissing() {
+		// The rival may have postponed its draft to a later slot.
+		round.target = max(round.target, draft.Slot)
 		c.sendDraft(round)
 	}
 }

@@ -1,0 +1,46 @@
+package acceptance_test
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+)
+
+// The declared links let each controller send over ten times what the real ones carry, so the queues stay full until the senders hold back.
+func TestDecisionsResumeAfterAllLinksTurnNarrow(t *testing.T) {
+	t.Parallel()
+	const settledSlot, slotCount = 200, 240
+	result := runSimulation(t, parseScenario(t, `controllers: 15
+max_faults: 7
+slots: %d
+link: {rate_kbit_s: 10000, budget_per_slot: 512}
+proposals: {pattern: single}
+faults: [{at_slot: 4, action: link_change, target: {all: true}, link: {rate_kbit_s: 64}}]`, slotCount), sim.Options{})
+	if !slices.ContainsFunc(result.slots[settledSlot:], func(slot slotRow) bool { return slot.KnownDepth > 0 }) {
+		t.Errorf("no slot from %d to %d is marked, expected at least 1", settledSlot, slotCount-1)
+	}
+}
+
+// Each file in testdata/campaign is a reduced run of the fault campaign, whose first line states the fault that it showed.
+// The checker and the recovery audit are the assertions.
+func TestReducedCampaignFailuresPass(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join("testdata", "campaign", "*.yaml"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d scenarios, expected at least 1: %v", len(paths), err)
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
+			t.Parallel()
+			source, err := scenario.Load(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			runSimulation(t, source, sim.Options{})
+		})
+	}
+}
