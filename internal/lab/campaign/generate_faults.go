@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
@@ -13,12 +12,11 @@ import (
 )
 
 const (
-	slotMs                = 250
-	maxDurationMs         = 10_000
-	maxReorderMs          = 5000
-	driftDetectionSeconds = 1.5
-	// minClockError is below the clock error bound of any link.
-	minClockError = 24 * time.Millisecond
+	slotMs        = 250
+	maxDurationMs = 10_000
+	maxReorderMs  = 5000
+	// maxDriftPPM is 160 times the drift that the promises assume.
+	maxDriftPPM = 16_000
 	// lastFaultSlot leaves room for the longest duration and for the restart that follows a disk failure.
 	lastFaultSlot = faultSlots - maxDurationMs/slotMs - 4
 )
@@ -32,13 +30,11 @@ type faultGenerator struct {
 	damagedDiskIDs []int
 	// badClockIDs, fewer than half the committee's size, get clock steps and drift above 100 ppm.
 	badClockIDs []int
-	// maxDriftPPM is the fastest drift that peers detect before it adds half the clock error bound.
-	maxDriftPPM float64
 }
 
 func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
 	committee := membership.GetCommittee(new(generated.GetCluster()))
-	generator := &faultGenerator{random: random, scenario: generated, maxDriftPPM: 1e6 * minClockError.Seconds() / 2 / driftDetectionSeconds}
+	generator := &faultGenerator{random: random, scenario: generated}
 	generator.damagedDiskIDs = generator.drawIDs(committee, generated.MaxFaults)
 	generator.badClockIDs = generator.drawIDs(committee, (len(committee)-1)/2)
 
@@ -131,7 +127,7 @@ func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
 		fault.Target, fault.StepMs = g.drawSubset(g.badClockIDs), sign*drawChoice(random, g.drawMagnitude(5, 2000), g.drawMagnitude(5, 7_200_000))
 	case scenario.ActionClockDrift:
 		if fault.DriftPPM = sign * g.drawMagnitude(1, 100); random.IntN(2) == 0 {
-			fault.Target, fault.DriftPPM = g.drawSubset(g.badClockIDs), sign*g.drawMagnitude(100, g.maxDriftPPM)
+			fault.Target, fault.DriftPPM = g.drawSubset(g.badClockIDs), sign*g.drawMagnitude(100, maxDriftPPM)
 		}
 	case scenario.ActionSlowDisk:
 		fault.FsyncMs = g.drawMagnitude(5, 3000)
