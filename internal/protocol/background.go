@@ -88,9 +88,8 @@ func (e *Engine) resolveRoster(entry *ledger.Entry) bool {
 func (e *Engine) observeArrival(entry *ledger.Entry) {
 	slot, layout := entry.GetSlot(), e.ledger.GetLayout(entry.GetSlot())
 	if entry.Record.Round == 2 {
-		position := layout.GetPosition(e.ctx.ID)
+		position, lastHop := layout.GetPosition(e.ctx.ID), layout.GetLastHop(e.ctx.ID)
 		// A decision that was sent late says nothing about this controller's link.
-		lastHop := max(position.Hop, position.Arrival-layout.Positions[position.Parent].Arrival)
 		lateness := e.ctx.Now - max(slot.GetStart()+layout.Timing.Announce+position.Arrival, e.decisionSentAt+lastHop)
 		if lateness > 0 {
 			lateness -= 3 * broadcast.GetExtraDelay(e.ledger, entry)

@@ -216,7 +216,7 @@ func (s *Synchronizer) StartSlot() {
 // after. That exposes an oscillator that drifts far more than assumed, which the local clocks alone cannot show.
 func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
 	age, tolerance := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.frameBound/2
-	if timing := s.ledger.GetTiming(); !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()+timing.Spread+tolerance {
+	if !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()/2+s.ledger.GetLayout(s.ctx.Slot).GetLastHop(s.ctx.ID)+tolerance {
 		s.oddTimestampCount = 0
 	} else if s.oddTimestampCount++; s.oddTimestampCount >= oddTimestampLimit {
 		s.oddTimestampCount, s.dueAt = 0, min(s.dueAt, s.frame.UpdatedAt+time.Second)

@@ -173,6 +173,41 @@ func TestBoundOfASlowLinkLastsAsLongAsItsFrameNeedsIt(t *testing.T) {
 	}
 }
 
+func TestStepAfterASlowRoundTripIsJudgedByTheDeclaredBound(t *testing.T) {
+	f := newFixture(false)
+	declaredBound := f.GetBound()
+	f.roundTrip = 150 * time.Millisecond
+	f.Ledger.SetMeasuredSlowdown(roster.Slowdown{Delay: 130})
+	f.runFor(time.Second)
+	stepped := f.Instant
+	stepped.Wall += declaredBound + time.Millisecond
+	if !f.GetFrame().Verifies(stepped, f.GetBound()) {
+		t.Fatalf("bound=%v, expected one that is wide enough to hide the step", f.GetBound())
+	}
+	if !f.IsVerifiedAt(f.Instant) || f.IsVerifiedAt(stepped) {
+		t.Errorf("isVerified=%t before the step and %t after, expected true and false", f.IsVerifiedAt(f.Instant), f.IsVerifiedAt(stepped))
+	}
+}
+
+func TestVerifiedClockIsReplacedOnlyWhenASecondAcceptorRefutesIt(t *testing.T) {
+	const offset = 100 * time.Millisecond
+	f, sources := newFixture(false), map[model.NodeID]bool{}
+	f.runFor(time.Second)
+	f.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply {
+		sources[from] = true
+		return newReply(now + offset)
+	}
+	for end := f.Now + 2*clock.Validity; len(sources) < 2 && f.Now < end; {
+		f.runFor(time.Millisecond)
+		if isReplaced := f.GetProtocolTime(f.Instant) != f.Instant.Wall; isReplaced != (len(sources) == 2) || f.IsVerifiedAt(f.Instant) != (len(sources) == 0) {
+			t.Fatalf("sourceCount=%d: isReplaced=%t isVerified=%t", len(sources), isReplaced, f.IsVerifiedAt(f.Instant))
+		}
+	}
+	if len(sources) < 2 {
+		t.Errorf("sourceCount=%d, expected 2", len(sources))
+	}
+}
+
 func TestAcceptorAnswersAFloorRequestFromALaterRead(t *testing.T) {
 	f := newFixture(true)
 	f.runFor(time.Second)

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -53,4 +54,10 @@ func (l *Layout) GetServer(rank int) model.NodeID {
 		return l.ring[rank]
 	}
 	return l.occupants[l.relays[rank-len(l.ring)]]
+}
+
+// GetLastHop returns the time from the first send of a broadcast by the parent of id until id has it.
+func (l *Layout) GetLastHop(id model.NodeID) time.Duration {
+	position := l.GetPosition(id)
+	return max(position.Hop, position.Arrival-l.Positions[position.Parent].Arrival)
 }
