@@ -51,6 +51,8 @@ rides with the decision. So they are used only where the schedule has that slack
 - **A subscription with a dead peer** cost four round trips: 179 ms in 2 of 8 mass kills, on a link 1 ms slower than declared. One more pull after 1.5 round trips made it 141 ms at most.
 - **One lost acknowledgement unlisted a relay** on links of 15 ms and more. Letting every draft wait for the certifier's poll fixed it, but added a slot without a
   certificate to each crash: at 50 ms, action p50 went from 1,250 to 1,500 ms. Now only a relay's silence needs that poll.
+- **Real 64 kbit/s sites were unlisted after one lost datagram**, 27 times in 400 slots on ten machines. Their answers to five polls queued, and the draft left before the first arrived.
+  The draft now allows for the slowest hop. A draft that was postponed also escaped the other certifiers' contradiction, which went to an earlier slot's coordinators.
 
 ## Not reached
 

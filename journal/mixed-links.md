@@ -29,6 +29,7 @@ Most failures were one kind: a queue passed as a slow link, and the answer to it
 | 100 ms: nobody live | Each promise left before the previous slot's vote, and made it late | Promise after that vote |
 | Real, 30 controllers: an action delay of 15 slots, 20 s after three links were repaired | 80 ms were measured as up to 255 ms, behind the queue that the old schedule caused | Cap one link's delay, repeat a changed measurement, and measure when decisions come early. It then peaked at 5 |
 | Real: a cold start of 30 s instead of 3 | Acceptors kept the wide frames that they had read while 1,000 processes were spawned | Repeat such a read, with backoff |
+| Real, `cellular`: 7.5 cores, against 4.65 for the storm | Jitter spread a test's replies, which passed as a lower rate. Each change made every process rebuild the tree | Ignore a spacing that jitter explains. Simulated: 6 changes in 200 slots instead of 51 |
 
 An earlier collapse on `narrow` had the same shape. One late slot made the next one gather, whose promises superseded the late slot's votes, and so on for good.
 Acceptors now hold their promise while the previous slot is late. Early loss flags were false too: they counted any poll as a loss, and now count only one that brings the decision.

@@ -36,7 +36,8 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 	// A contradicting draft takes a second hop, and both must precede the earliest proposal.
 	offset := timing.GetDraftEnd() - 2*timing.Hop - overlay.SkewAllowance
 	round.target = max(round.anchor.GetSlot(), model.GetSlot(max(earliest, c.ctx.Now)-offset)) + 1
-	useful := max(earliest+time.Duration(2*timing.RepairAttempts)*timing.RoundTrip, timing.GetVerdictEnd(round.anchor.GetDueSlot()))
+	// On a narrow link, the answers to the polls of the parent and of the certifiers queue behind each other.
+	useful := max(earliest+time.Duration(4*timing.RepairAttempts)*timing.SlowestHop, timing.GetVerdictEnd(round.anchor.GetDueSlot()))
 	c.SetTimer(timerDraft, round.anchor.GetSlot(), min(round.target.GetStart()+offset, useful))
 }
 
@@ -116,8 +117,9 @@ func (c *Certifier) HandleDraft(draft *wire.Draft) {
 	if round == nil || rival == nil {
 		return
 	}
-	if round.rivalMissing = max(round.rivalMissing, rival.CountMissing()); round.draft != nil && !round.hasSent && round.rivalMissing > round.draft.CountMissing() {
-		// The rival may have postponed its draft to a later slot.
+	// A rival that was postponed is for a later slot, whose coordinators have not seen this draft.
+	round.rivalMissing = max(round.rivalMissing, rival.CountMissing())
+	if round.draft != nil && (!round.hasSent || draft.Slot > round.target) && rival.CountMissing() > round.draft.CountMissing() {
 		round.target = max(round.target, draft.Slot)
 		c.sendDraft(round)
 	}

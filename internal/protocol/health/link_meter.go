@@ -219,6 +219,10 @@ func (m *LinkMeter) estimateSlowdown(result *test) (slowdown roster.Slowdown, ro
 	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/4+queuedDatagrams*own.SerializationDelay {
 		slowdown.Delay = roster.Quantize(min(excess*4/3, maxExtraDelay), roster.DelayUnit, quantizationDivisor)
 	}
+	// Jitter spreads the replies too, and an undeclared delay comes with undeclared jitter. Each false change would make every controller rebuild the tree.
+	if result.spacing < max(own.Jitter/4, peer.Jitter/4, time.Duration(slowdown.Delay)*roster.DelayUnit/8) {
+		slowdown.Serialization = 0
+	}
 	return slowdown, roundTrip
 }
 

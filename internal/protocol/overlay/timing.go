@@ -33,6 +33,8 @@ type Timing struct {
 	// Core is the path of the controllers with rotating roles, and Hop the longest time from a send among them to its handling.
 	Core           Path
 	Hop, RoundTrip time.Duration
+	// SlowestHop is the longest hop in the tree.
+	SlowestHop time.Duration
 	// ProposeFanOut is how many acceptors the prepared ballot addresses at first, and GatherFanOut how many a budget allows.
 	ProposeFanOut, GatherFanOut int
 	// VoteHop is the hop to the slowest acceptor that a quorum can need.
@@ -203,14 +205,14 @@ func (b *builder) deriveActionDelay() {
 		failure *= attemptFailure
 	}
 	timing.VerdictAttempts = timing.RepairAttempts
-	var leaseTime, slowestHop time.Duration
+	var leaseTime time.Duration
 	for index := range b.Positions {
 		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
 		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.GetVerdictRepair(position))
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
-		slowestHop = max(slowestHop, position.Hop)
+		timing.SlowestHop = max(timing.SlowestHop, position.Hop)
 		leaseTime = max(leaseTime, timing.GetPullOffset(position)+2*position.Hop+uncertainty)
 	}
 	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + SkewAllowance
@@ -220,9 +222,9 @@ func (b *builder) deriveActionDelay() {
 	verdictTime := timing.Announce + timing.AckTimeout + polls + timing.VerdictTail
 	timing.ActionDelay = min(countSlots(max(verdictTime, leaseTime+timing.GetLeaseMargin())), roster.MaxActionDelay)
 	// Half of the time that is left goes to the certifiers, and half to the repair.
-	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*slowestHop)))
+	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*timing.SlowestHop)))
 	timing.VerdictAttempts += int(spareAttempts)
-	timing.VerdictTail += spareAttempts * 2 * slowestHop
+	timing.VerdictTail += spareAttempts * 2 * timing.SlowestHop
 }
 
 // GetPullOffset returns the offset at which the occupant of position asks its peers for the decision.
