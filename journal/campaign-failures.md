@@ -1,7 +1,7 @@
 # Campaign failures of the engine with components
 
-All runs are simulated, with `--max-controllers 40`. At 7f30e38, seeds 901 to 4900 failed 65 of 4,000 runs. Each cause below was read from
-a trace. The reduced scenarios are in `internal/lab/acceptance/testdata/campaign`. Thirteen of them failed at 7f30e38; those of seeds
+All runs are simulated, with `--max-controllers 40`. At 7f30e38, seeds 901 to 4900 failed 65 of 4,000 runs. The causes below were read from
+traces, except the first four, which were inferred from the scenario and the code. The reduced scenarios are in `internal/lab/acceptance/testdata/campaign`. Thirteen of them failed at 7f30e38; those of seeds
 6932 and 7896 and the fast oscillator failed only at commits in between, and a change of timing can make any of them pass by chance.
 
 ## Wrong outputs
@@ -10,7 +10,8 @@ a trace. The reduced scenarios are in `internal/lab/acceptance/testdata/campaign
 |---|---|---|
 | 815 | Reordering had widened the clock bound, and a later step of 70 ms stayed within it | The bound belongs to its frame. After a step, the declared bound holds until a new frame. An offset that only a wide bound lets pass is measured every second |
 | 3617 | The bound followed the frame's width, and an acceptor's own stepped clock made its frame wide | It follows the longest round trip in the frame |
-| 9158, 1874 | The bound allowed a whole round trip on each side | Two thirds. A frame with a slow acceptor is chosen only if the offset exceeds its round trip, so at most 25 ms now pass |
+| 9158, 1874 | The bound allowed a whole round trip on each side | Two thirds. A frame with a slow acceptor is chosen only if the offset exceeds its round trip, so by calculation at most 25 ms now pass |
+| 33178 | The declared bound included the schedule's allowance for trunks, and let 38 ms pass where round trips took 5 ms | Trunks count only as far as the round trips show them |
 | 6992 | After a short forward step, the output of a slot that had not begun was valid | Valid requires that the clock has reached the slot |
 | 7862, 7729 | A controller with a true clock took the time of one acceptor whose oscillator drifted, and applied a slot 35 ms early | Without a step of its own, it is fenced at once, but keeps its clock until a second acceptor agrees |
 | 3 of 48 runs with 1% to 1.5% of drift | The age of a decision was compared with the time of the whole broadcast | With its last hop |
@@ -31,6 +32,7 @@ Wrong guess: the first fix of 6992 used the committee's time whenever the clock 
 | 2745 | Links of 10 Mbit/s fell to 64 kbit/s, and the 2 s queues never drained | The least budget while every datagram is a slot late |
 | 1,000 controllers at 128 kbit/s | Each read met a queue, and its wide frame replaced a narrow one | An acceptor keeps its narrowest frame for 30 s |
 
+Statements first lasted 6 s. A read ends at a quorum, so half of 31 acceptors had lost that of a slow one at any time, and neither half had a quorum (32854). They last 12 s.
 The immediate promise first doubled the reports in one slot, and broke the budget of 128 at t = 30. It now waits for the next slot where the budget is small.
 Numbering the rounds by the declared timing was considered and not built: the windows differed because their inputs did.
 

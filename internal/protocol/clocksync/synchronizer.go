@@ -9,7 +9,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
@@ -103,7 +102,7 @@ func New(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log) *Synchronize
 }
 
 func (s *Synchronizer) computeBound(frame *clock.Frame) time.Duration {
-	return s.ledger.GetTiming().GetClockBound(s.ledger.Topology.GetPath(s.ctx.ID, roster.Slowdown{}), s.ledger.GetOwnPath(), frame.RoundTrip)
+	return s.ledger.GetTiming().GetClockBound(s.ledger.Topology.Cluster.GetLink(s.ctx.ID), s.ledger.GetOwnPath(), frame.RoundTrip)
 }
 
 // getBoundAt returns the declared bound after a step of the wall clock, because the links may have become faster than they were for the frame.

@@ -13,8 +13,8 @@ import (
 // reports and probe replies, so their windows stay aligned. A datagram that is too fast for a statement refutes it at once.
 
 const (
-	// statementSlots exceeds the time between two reads of a stalled committee.
-	statementSlots = 24
+	// statementSlots covers three reads of a stalled committee. Each ends at a quorum, so it takes two to hear from every acceptor.
+	statementSlots = 48
 	// behindSlots is how long after the last overdue decision the controller returns to the agreed schedule.
 	behindSlots = 4
 	// readQueueDatagrams is the queue that a read of the committee can meet without showing a longer delay.
