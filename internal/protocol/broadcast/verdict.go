@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -120,6 +121,10 @@ func (b *Broadcast) HandleVerdict(verdict *wire.Verdict) (isNew bool) {
 	isSecond := state.verdict != nil
 	state.verdict = verdict
 	b.finishRepair(slot, wire.ItemVerdict)
+	// A slot's certificate follows its roster, so a roster that is still missing was lost. Its timeout comes from the previous schedule, which can be far slower.
+	if timer := step.TimerKind(wire.ItemRoster); verdict.Certificate.Anchor == slot && state.repairs[wire.ItemRoster].attemptCount == 0 && b.HasTimer(timer, slot) {
+		b.SetTimer(timer, slot, b.ctx.Now)
+	}
 	layout := b.ledger.GetLayout(slot)
 	b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond)
 	b.serveSubscribers(slot, wire.ItemVerdict)
