@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -14,7 +14,7 @@ import (
 // poll is a request for the controller's acknowledgement.
 type poll struct {
 	from  model.NodeID
-	entry *ledger.Entry
+	entry *decisions.Entry
 	// isFirst is set if the poll brought the decision.
 	isFirst bool
 }
@@ -34,7 +34,7 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	case *wire.Batch:
 		for _, slot := range e.catchUp.HandleBatch(from, m) {
 			e.recovery.FinishSlot(slot)
-			if e.ledger.IsInWindow(slot) {
+			if e.decisions.IsInWindow(slot) {
 				e.finishSlot(slot)
 			}
 		}
@@ -64,11 +64,12 @@ func (e *Engine) adoptClockReading() {
 }
 
 // resolveRoster reports whether the roster of a decided slot has just become known.
-func (e *Engine) resolveRoster(entry *ledger.Entry) bool {
-	previous, previousSlot := e.ledger.GetNewestRoster()
-	if !e.ledger.ResolveRoster(entry) {
+func (e *Engine) resolveRoster(entry *decisions.Entry) bool {
+	previous, previousSlot := e.decisions.GetNewestRoster()
+	if !e.decisions.ResolveRoster(entry) {
 		return false
 	}
+	e.schedule.AdoptNewestRoster()
 	if entry.GetSlot() > previousSlot {
 		for _, id := range e.certifier.Flaps.Observe(entry.GetSlot(), previous, entry.Roster) {
 			e.peers.Report(id, health.ProblemFlapping)
@@ -85,14 +86,14 @@ func (e *Engine) resolveRoster(entry *ledger.Entry) bool {
 }
 
 // observeArrival compares a new decision's arrival with the schedule, and fetches what a returning controller has missed.
-func (e *Engine) observeArrival(entry *ledger.Entry) {
-	slot, layout := entry.GetSlot(), e.ledger.GetLayout(entry.GetSlot())
+func (e *Engine) observeArrival(entry *decisions.Entry) {
+	slot, layout := entry.GetSlot(), e.schedule.GetLayout(entry.GetSlot())
 	if entry.Record.Round == 2 {
 		position, lastHop := layout.GetPosition(e.ctx.ID), layout.GetLastHop(e.ctx.ID)
 		// A decision that was sent late says nothing about this controller's link.
 		lateness := e.ctx.Now - max(slot.GetStart()+layout.Timing.Announce+position.Arrival, e.decisionSentAt+lastHop)
 		if lateness > 0 {
-			lateness -= 3 * broadcast.GetExtraDelay(e.ledger, entry)
+			lateness -= 3 * broadcast.GetExtraDelay(e.schedule, entry)
 		}
 		if entry.IsSteady {
 			lateness -= layout.Timing.Hop + layout.Timing.Hop/2
@@ -100,14 +101,14 @@ func (e *Engine) observeArrival(entry *ledger.Entry) {
 		e.linkMeter.ObserveDecision(slot, lateness)
 		e.linkMeter.ObserveTransit(e.ctx.Now - e.decisionSentAt)
 	}
-	if e.acknowledger.IsReturning(entry) && !e.ledger.Load(slot-1).IsDecided {
+	if e.acknowledger.IsReturning(entry) && !e.decisions.Load(slot-1).IsDecided {
 		e.catchUp.FetchRecent(slot)
 	}
 }
 
 func (e *Engine) answerPoll(request poll) {
-	slot, layout := request.entry.GetSlot(), e.ledger.GetLayout(request.entry.GetSlot())
-	if request.from == e.ledger.GetOccupant(slot, layout, layout.GetPosition(e.ctx.ID).Parent) {
+	slot, layout := request.entry.GetSlot(), e.schedule.GetLayout(request.entry.GetSlot())
+	if request.from == e.schedule.GetOccupant(slot, layout, layout.GetPosition(e.ctx.ID).Parent) {
 		e.linkMeter.ObservePoll(slot, request.isFirst)
 	}
 	e.acknowledger.AnswerPoll(request.from, request.entry)

@@ -26,7 +26,7 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, effects *Effe
 		e.dispatch(received.Sender, message)
 	}
 	if isAuthentic {
-		e.ledger.ObserveTransit(received.Sender, e.ctx.Now-received.SentAt)
+		e.schedule.ObserveTransit(received.Sender, e.ctx.Now-received.SentAt)
 	}
 	return received.Sender, isAuthentic
 }
@@ -74,12 +74,12 @@ func (e *Engine) HandleCorruption() {
 
 // checkDeliverable returns an error that wraps model.ErrUndeliverable unless the controller knows the time and reaches the others.
 func (e *Engine) checkDeliverable() error {
-	if !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.ledger.IsStalled() && (!e.clock.HasRecentReply() || e.ledger.NewestDecided != 0) {
+	if !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() && (!e.clock.HasRecentReply() || e.decisions.NewestDecided != 0) {
 		return fmt.Errorf("%w: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
 	}
-	_, newestSlot := e.ledger.GetNewestRoster()
-	for slot := newestSlot; slot > newestSlot-undeliveredSlots-e.ledger.GetActionDelay(); slot-- {
-		if members := e.ledger.GetDecidedRoster(slot); members == nil || members.Lists(e.ctx.ID) {
+	_, newestSlot := e.decisions.GetNewestRoster()
+	for slot := newestSlot; slot > newestSlot-undeliveredSlots-e.decisions.GetActionDelay(); slot-- {
+		if members := e.decisions.GetDecidedRoster(slot); members == nil || members.Lists(e.ctx.ID) {
 			return nil
 		}
 	}

@@ -12,13 +12,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clocksync"
 	"github.com/mistral-grid/gridpact/internal/protocol/collection"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/recovery"
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/transport"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
@@ -58,7 +59,8 @@ type timed struct {
 type Engine struct {
 	ctx       step.Context
 	transport *transport.Transport
-	ledger    *ledger.Ledger
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
 	log       *votelog.Log
 
 	collection   *collection.Collection
@@ -81,7 +83,7 @@ type Engine struct {
 	// nextDue is the protocol time of the earliest timer.
 	nextDue time.Duration
 	// These hold work that waits for the end of the call in progress.
-	unacknowledged []*ledger.Entry
+	unacknowledged []*decisions.Entry
 	// decisionSentAt is the timestamp of the last datagram with a decision.
 	decisionSentAt time.Duration
 	polls          []poll
@@ -102,28 +104,29 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	}
 	ctx := &e.ctx
 	e.transport = transport.New(config.ID, cluster.GetSize(), config.Authenticator, now.Monotonic)
-	e.ledger = ledger.New(ctx, topology, config.History)
-	e.ledger.StartKilowatts = config.LastOutput.Kilowatts
+	e.decisions = decisions.New(ctx, topology, config.History)
+	e.schedule = schedule.New(ctx, e.decisions)
+	e.decisions.StartKilowatts = config.LastOutput.Kilowatts
 	e.log = votelog.New(ctx, acceptor, config.Horizon)
-	e.clock = clocksync.New(ctx, e.ledger, e.log)
+	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()
 
-	e.collection = collection.New(ctx, e.ledger)
-	e.coordinator = rounds.NewCoordinator(ctx, e.ledger, e.log, frame)
-	e.acceptor = rounds.NewAcceptor(ctx, e.ledger, e.log, frame)
-	e.broadcast = broadcast.New(ctx, e.ledger)
-	e.marker = certification.NewMarker(ctx, e.ledger, frame)
-	e.acknowledger = certification.NewAcknowledger(ctx, e.ledger, e.marker, certification.Reporter{
+	e.collection = collection.New(ctx, e.schedule)
+	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)
+	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)
+	e.broadcast = broadcast.New(ctx, e.schedule)
+	e.marker = certification.NewMarker(ctx, e.schedule, frame)
+	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
 		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
-	e.certifier = certification.NewCertifier(ctx, e.ledger, e.log)
-	e.lease = lease.New(ctx, e.ledger, e.clock, func() string { return e.explainFence(ctx.Instant) })
-	e.actuation = actuation.New(ctx, e.ledger, config.LastOutput)
+	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log)
+	e.lease = lease.New(ctx, e.decisions, e.clock, func() string { return e.explainFence(ctx.Instant) })
+	e.actuation = actuation.New(ctx, e.decisions, config.LastOutput)
 
-	e.catchUp = catchup.New(ctx, e.ledger)
-	e.recovery = recovery.New(ctx, e.ledger, e.log, e.catchUp)
-	e.linkMeter = health.NewLinkMeter(ctx, e.ledger)
-	e.peers = health.NewPeers(ctx, e.ledger, e.transport.ListRejectedPeers)
+	e.catchUp = catchup.New(ctx, e.schedule)
+	e.recovery = recovery.New(ctx, e.schedule, e.log, e.catchUp)
+	e.linkMeter = health.NewLinkMeter(ctx, e.schedule)
+	e.peers = health.NewPeers(ctx, e.schedule, e.transport.ListRejectedPeers)
 
 	e.timed = []timed{
 		{&e.collection.Timers, e.collection.HandleTimer}, {&e.coordinator.Timers, e.coordinator.HandleTimer}, {&e.acceptor.Timers, e.acceptor.HandleTimer},

@@ -19,7 +19,7 @@ const (
 func (e *Engine) explainFence(now model.Instant) string {
 	frame, bound := e.clock.GetFrame(), e.clock.GetBound()
 	slot := model.GetSlot(e.clock.GetProtocolTime(now))
-	members, _ := e.ledger.GetNewestRoster()
+	members, _ := e.decisions.GetNewestRoster()
 	switch {
 	case !frame.Measured && e.transport.GetCounters().ReceivedDatagrams == 0:
 		return "the clock is not verified: no acceptor has answered; check the network, and that all controllers have the same key and configuration"
@@ -31,11 +31,11 @@ func (e *Engine) explainFence(now model.Instant) string {
 	case e.log.Guard.GetFloor() > slot+futureFloorSlots:
 		return e.explainFutureFloor(slot)
 	case e.clock.AwaitsFloor():
-		return fmt.Sprintf("the controller has started, and fewer than %d acceptors have reported their horizon since", e.ledger.Topology.Quorums.GetHorizonQuorum())
-	case e.ledger.NewestDecided == 0:
+		return fmt.Sprintf("the controller has started, and fewer than %d acceptors have reported their horizon since", e.schedule.Topology.Quorums.GetHorizonQuorum())
+	case e.decisions.NewestDecided == 0:
 		return "no decision has arrived since the start" + e.explainStall(now)
-	case e.ledger.NewestDecided < slot-e.ledger.GetActionDelay()-1:
-		return fmt.Sprintf("the lease has expired: no decision has arrived for %v%s", (slot - e.ledger.NewestDecided - 1).GetStart(), e.explainStall(now))
+	case e.decisions.NewestDecided < slot-e.decisions.GetActionDelay()-1:
+		return fmt.Sprintf("the lease has expired: no decision has arrived for %v%s", (slot - e.decisions.NewestDecided - 1).GetStart(), e.explainStall(now))
 	case !members.Lists(e.ctx.ID):
 		return reasonUnlisted
 	case slot <= e.clock.GetStartSlot()+members.GetName().Lookback+2:
@@ -56,7 +56,7 @@ func (e *Engine) explainStall(now model.Instant) string {
 		return fmt.Sprintf("; acceptor %d reports that its disk has failed, and others may have too", report.Acceptor)
 	case isReported && report.SyncDuration > model.DecisionDeadline/2:
 		return fmt.Sprintf("; acceptor %d reports that its disk takes %v to sync a vote, and the others' may too", report.Acceptor, report.SyncDuration.Round(time.Millisecond))
-	case e.ledger.NewestDecided == 0:
+	case e.decisions.NewestDecided == 0:
 		return ""
 	default:
 		return "; this controller is cut off or was paused, or the cluster has no quorum"
@@ -71,15 +71,15 @@ func (e *Engine) explainFutureFloor(slot model.Slot) string {
 
 // explainDisarming says why a live controller is not armed.
 func (e *Engine) explainDisarming() string {
-	members, _ := e.ledger.GetNewestRoster()
-	if limit := e.ledger.Topology.Cluster.MaxExcluded; len(members.Unlisted) > limit {
+	members, _ := e.decisions.GetNewestRoster()
+	if limit := e.schedule.Topology.Cluster.MaxExcluded; len(members.Unlisted) > limit {
 		return fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d", len(members.Unlisted), limit)
 	}
 	return "no setpoint can be applied: no recent certificate has arrived, because the acknowledgements of some controllers are missing or late"
 }
 
 func (e *Engine) explainAbstention(now model.Instant, slot model.Slot) string {
-	switch topology := e.ledger.Topology; {
+	switch topology := e.schedule.Topology; {
 	case e.log.Failure != nil:
 		return fmt.Sprintf("the disk failed, and this controller does not vote until it can be written again: %v", e.log.Failure)
 	case e.log.IsStalled(now.Monotonic):

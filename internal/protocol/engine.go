@@ -9,7 +9,7 @@ package protocol
 import (
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -21,8 +21,9 @@ const leafDatagrams = 8
 // startSlot does the work of a slot boundary. Slots are skipped after a pause.
 func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.ctx.Slot = slot
-	e.ledger.StartSlot()
-	e.ctx.Governor.SetBudget(e.ledger.TakeSendLimit())
+	e.schedule.StartSlot()
+	e.decisions.StartSlot()
+	e.ctx.Governor.SetBudget(e.schedule.TakeSendLimit())
 	e.ctx.Governor.StartSlot(e.estimateDutyDatagrams())
 	e.lease.StartSlot()
 	e.actuation.Update(enteredAt, e.getStanding(e.ctx.Instant))
@@ -45,12 +46,12 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	}
 	e.linkMeter.StartSlot(e.clock.GetFrame().Measured)
 	e.peers.StartSlot()
-	e.log.RetireVotes(e.ledger)
+	e.log.RetireVotes(e.schedule)
 }
 
 // dispatch routes one message. Those of a slot that is not active are ignored.
 func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
-	if slot, hasSlot := wire.GetSlot(message); hasSlot && !e.ledger.IsActive(slot) || !e.expandValue(from, message) {
+	if slot, hasSlot := wire.GetSlot(message); hasSlot && !e.schedule.IsActive(slot) || !e.expandValue(from, message) {
 		return
 	}
 	switch m := message.(type) {
@@ -86,7 +87,7 @@ func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
 }
 
 func (e *Engine) handleReport(from model.NodeID, report *wire.Report) {
-	entry := e.ledger.Load(report.Slot)
+	entry := e.decisions.Load(report.Slot)
 	if !entry.IsDecided {
 		e.coordinator.HandleReport(from, report)
 	} else if report.Round > int(entry.Record.Round) {
@@ -98,7 +99,7 @@ func (e *Engine) handleReport(from model.NodeID, report *wire.Report) {
 // announceDecisions broadcasts the decisions that the coordinator has found.
 func (e *Engine) announceDecisions() {
 	for _, announcement := range e.coordinator.Announcements {
-		if entry := e.ledger.Load(announcement.Decide.Slot); e.learnValue(e.ctx.ID, announcement.Decide) {
+		if entry := e.decisions.Load(announcement.Decide.Slot); e.learnValue(e.ctx.ID, announcement.Decide) {
 			e.broadcast.Announce(entry, announcement.Index)
 			e.advanceSlot(e.ctx.ID, entry)
 		}
@@ -107,7 +108,7 @@ func (e *Engine) announceDecisions() {
 }
 
 func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
-	entry := e.ledger.Load(decide.Slot)
+	entry := e.decisions.Load(decide.Slot)
 	isNew := !entry.IsDecided
 	if e.learnValue(from, decide) {
 		if e.advanceSlot(from, entry); isNew {
@@ -121,7 +122,7 @@ func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 
 // learnValue records a decision, ends the slot's rounds, and reports whether there is anything to pass on.
 func (e *Engine) learnValue(from model.NodeID, decide *wire.Decide) bool {
-	if !e.ledger.LearnValue(from, decide) {
+	if !e.decisions.LearnValue(from, decide) {
 		return false
 	}
 	e.log.Guard.RaiseHorizon(rounds.GetHorizon(decide.Slot, decide.Value))
@@ -129,7 +130,7 @@ func (e *Engine) learnValue(from model.NodeID, decide *wire.Decide) bool {
 	if decide.IsTimely {
 		e.collection.ObserveValue(decide.Slot, decide.Value)
 	}
-	e.resolveRoster(e.ledger.Load(decide.Slot))
+	e.resolveRoster(e.decisions.Load(decide.Slot))
 	return true
 }
 
@@ -144,18 +145,18 @@ func (e *Engine) finishSlot(slot model.Slot) {
 
 // handleRoster continues the slots that were decided before their roster arrived.
 func (e *Engine) handleRoster(from model.NodeID, message *wire.Roster) {
-	if !e.ledger.LearnRoster(message) {
+	if !e.decisions.LearnRoster(message) {
 		return
 	}
-	for slot := e.ctx.Slot - e.ledger.GetStaleAge(); slot <= e.ctx.Slot+1; slot++ {
-		if entry := e.ledger.FindDecided(slot); entry != nil && e.resolveRoster(entry) {
+	for slot := e.ctx.Slot - e.schedule.GetStaleAge(); slot <= e.ctx.Slot+1; slot++ {
+		if entry := e.decisions.FindDecided(slot); entry != nil && e.resolveRoster(entry) {
 			e.advanceSlot(from, entry)
 		}
 	}
 }
 
 // advanceSlot passes a decision on, and does what its roster allows.
-func (e *Engine) advanceSlot(from model.NodeID, entry *ledger.Entry) {
+func (e *Engine) advanceSlot(from model.NodeID, entry *decisions.Entry) {
 	e.broadcast.Forward(from, entry)
 	if len(e.parked) > 0 {
 		e.resumeParked(entry.GetSlot())
@@ -194,7 +195,7 @@ func (e *Engine) handleVerdict(verdict *wire.Verdict) {
 
 // estimateDutyDatagrams returns how much of the budget the new slot's duties need.
 func (e *Engine) estimateDutyDatagrams() int {
-	roles := e.ledger.GetRoles(e.ctx.Slot)
+	roles := e.schedule.GetRoles(e.ctx.Slot)
 	position := roles.Source.GetPosition(e.ctx.ID)
 	estimate := leafDatagrams + len(position.Children) + len(position.Receivers)
 	if roles.HasRootDuty(e.ctx.ID) {

@@ -21,12 +21,12 @@ type parkedMessage struct {
 // can be handled now. If not, it asks the sender for the whole of the missing decision.
 func (e *Engine) expandValue(from model.NodeID, message wire.Message) bool {
 	slot, value, derivation := wire.GetDerivedValue(message)
-	if derivation == nil || value.Output.Present || e.ledger.Expand(slot, value, derivation) {
+	if derivation == nil || value.Output.Present || e.decisions.Expand(slot, value, derivation) {
 		return true
 	}
 	if _, isDecide := message.(*wire.Decide); !isDecide {
 		slot--
-		e.parked = slices.DeleteFunc(e.parked, func(other parkedMessage) bool { return !e.ledger.IsActive(other.slot) })
+		e.parked = slices.DeleteFunc(e.parked, func(other parkedMessage) bool { return !e.schedule.IsActive(other.slot) })
 		waitingCount := len(slices.DeleteFunc(slices.Clone(e.parked), func(other parkedMessage) bool { return other.slot != slot }))
 		if len(e.parked) < maxParkedMessages {
 			e.parked = append(e.parked, parkedMessage{from, message, slot})
@@ -35,8 +35,8 @@ func (e *Engine) expandValue(from model.NodeID, message wire.Message) bool {
 			return false
 		}
 	}
-	if !e.ledger.IsInWindow(slot) || !e.ledger.Load(slot).HasValue() {
-		e.ctx.Send(from, e.ledger.GetClass(e.ctx.Slot), &wire.Pull{Slot: slot, Item: wire.ItemDecision})
+	if !e.decisions.IsInWindow(slot) || !e.decisions.Load(slot).HasValue() {
+		e.ctx.Send(from, e.schedule.GetClass(e.ctx.Slot), &wire.Pull{Slot: slot, Item: wire.ItemDecision})
 	}
 	return false
 }

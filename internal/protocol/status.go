@@ -29,16 +29,16 @@ func (e *Engine) GetOutput(now model.Instant) model.Actuation {
 
 // GetStatus computes the controller's state at now. It changes no state, so the caller first calls ObserveClock.
 func (e *Engine) GetStatus(now model.Instant) model.Status {
-	members, _ := e.ledger.GetNewestRoster()
+	members, _ := e.decisions.GetNewestRoster()
 	status := model.Status{
 		ID: e.ctx.ID, Epoch: 1, Slot: model.GetSlot(e.clock.GetProtocolTime(now)),
 		Live: e.lease.IsLiveAt(now), ClockVerified: e.clock.IsVerifiedAt(now),
-		Output: e.GetOutput(now), Shedding: e.actuation.Describe(), ActionDelay: int(e.ledger.GetActionDelay()), Link: e.linkMeter.GetStatus(),
-		NewestDecidedSlot: e.ledger.NewestDecided, Unlisted: members.Unlisted, Weak: members.ListWeak(),
+		Output: e.GetOutput(now), Shedding: e.actuation.Describe(), ActionDelay: int(e.decisions.GetActionDelay()), Link: e.linkMeter.GetStatus(),
+		NewestDecidedSlot: e.decisions.NewestDecided, Unlisted: members.Unlisted, Weak: members.ListWeak(),
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
-	status.Counters.ConflictingDecisions = e.ledger.ConflictCount
+	status.Counters.ConflictingDecisions = e.decisions.ConflictCount
 	if !status.Live {
 		status.Reason = e.explainFence(now)
 	} else if !status.Output.Armed {
@@ -48,7 +48,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		status.ClockOffset = now.Wall - frame.EstimateTime(now)
 	}
 	status.VotingProblem = e.explainAbstention(now, status.Slot)
-	roles := e.ledger.GetRoles(status.Slot)
+	roles := e.schedule.GetRoles(status.Slot)
 	status.Coordinators = slices.Concat(roles.Coordinators, roles.GetCoordinators(2))
 	if slices.Contains(status.Coordinators, e.ctx.ID) {
 		status.Roles = append(status.Roles, model.RoleCoordinator)
@@ -56,8 +56,8 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	if e.log.Acceptor != nil {
 		status.Roles = append(status.Roles, model.RoleAcceptor)
 	}
-	if !e.ledger.GetLayout(status.Slot).GetPosition(e.ctx.ID).IsLeaf() || slices.Contains(roles.Heads, e.ctx.ID) ||
-		slices.Contains(e.ledger.GetRoles(status.Slot+1).GetCertifiers(), e.ctx.ID) {
+	if !e.schedule.GetLayout(status.Slot).GetPosition(e.ctx.ID).IsLeaf() || slices.Contains(roles.Heads, e.ctx.ID) ||
+		slices.Contains(e.schedule.GetRoles(status.Slot+1).GetCertifiers(), e.ctx.ID) {
 		status.Roles = append(status.Roles, model.RoleRelay)
 	}
 	return status
@@ -65,12 +65,12 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 
 // ListDuties returns the duties of a current or coming slot, by what this controller knows.
 func (e *Engine) ListDuties(slot model.Slot) []model.Duty {
-	return e.ledger.GetRoles(slot).ListDuties(e.ledger.GetLayout(slot), e.ledger.GetRoles(slot+1))
+	return e.schedule.GetRoles(slot).ListDuties(e.schedule.GetLayout(slot), e.schedule.GetRoles(slot+1))
 }
 
 // GetRecentRecord returns a decided slot of about the last 30 s. It can be newer than the history's record, so the caller asks it first.
 func (e *Engine) GetRecentRecord(slot model.Slot) (model.SlotRecord, bool) {
-	if entry := e.ledger.FindDecided(slot); entry != nil {
+	if entry := e.decisions.FindDecided(slot); entry != nil {
 		return entry.Record, true
 	}
 	return model.SlotRecord{}, false

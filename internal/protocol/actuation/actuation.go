@@ -4,8 +4,8 @@ package actuation
 import (
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -14,7 +14,7 @@ import (
 // armedSlots is for how many slots after its anchor is due a certificate keeps the controller armed.
 const armedSlots = 4
 
-// Standing is what the flags depend on besides the ledger.
+// Standing is what the flags depend on besides the decisions.
 type Standing struct {
 	IsLive bool
 	// IsSlotAhead is set while the clock is back before the start of the slot that the controller has entered.
@@ -27,8 +27,8 @@ type Standing struct {
 
 // Actuation belongs to one controller.
 type Actuation struct {
-	ctx    *step.Context
-	ledger *ledger.Ledger
+	ctx       *step.Context
+	decisions *decisions.Table
 	// output has no flags. value is that of its slot, or zero for the output from before the start.
 	output model.Actuation
 	value  model.Value
@@ -40,8 +40,8 @@ type Actuation struct {
 }
 
 // New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied.
-func New(ctx *step.Context, slots *ledger.Ledger, lastOutput model.Actuation) *Actuation {
-	return &Actuation{ctx: ctx, ledger: slots, output: model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}}
+func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation) *Actuation {
+	return &Actuation{ctx: ctx, decisions: slots, output: model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}}
 }
 
 func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
@@ -53,7 +53,7 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 		oldest = max(oldest, a.output.Slot)
 	}
 	for slot := a.ctx.Slot - 1; slot > oldest; slot-- {
-		entry := a.ledger.FindDecided(slot)
+		entry := a.decisions.FindDecided(slot)
 		if entry == nil || entry.Level == 0 || !entry.Record.HasOutput || !entry.HasValue() || max(entry.ActSlot, entry.GetDueSlot()) > a.ctx.Slot {
 			continue
 		}
@@ -61,7 +61,7 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 			a.output.ChangedAt = since
 		}
 		a.output.Slot, a.output.Kilowatts, a.value = slot, entry.Record.OutputKilowatts, entry.Value
-		a.ledger.RecordApplied(entry, since)
+		a.decisions.RecordApplied(entry, since)
 		a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: slot, Decision: entry.Record.Decision})
 		return true
 	}
@@ -75,8 +75,8 @@ func (a *Actuation) isCurrent(slot model.Slot) bool {
 	if !a.hasApplied() || a.output.Slot >= slot {
 		return false
 	}
-	for later := max(a.ledger.NewestDecided, slot-a.ledger.GetActionDelay()); later > a.output.Slot; later-- {
-		entry := a.ledger.FindDecided(later)
+	for later := max(a.decisions.NewestDecided, slot-a.decisions.GetActionDelay()); later > a.output.Slot; later-- {
+		entry := a.decisions.FindDecided(later)
 		if entry == nil {
 			return false
 		}
@@ -94,10 +94,10 @@ func (a *Actuation) isCurrent(slot model.Slot) bool {
 // Read returns the output during slot. It changes no state. ValidUntil is not set.
 func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	output := a.output
-	if entry := a.ledger.FindDecided(output.Slot); entry != nil {
+	if entry := a.decisions.FindDecided(output.Slot); entry != nil {
 		output.KnownDepth = entry.Record.KnownDepth
 	}
-	output.Armed = standing.IsLive && slot <= standing.NewestAnchor+a.ledger.GetActionDelay()+armedSlots
+	output.Armed = standing.IsLive && slot <= standing.NewestAnchor+a.decisions.GetActionDelay()+armedSlots
 	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot)
 	return output
 }

@@ -32,7 +32,7 @@ func newFixture(t *testing.T) *fixture {
 
 func newRestartedFixture(t *testing.T, lastOutput model.Actuation) *fixture {
 	f := &fixture{Fixture: componenttest.New(componenttest.NewTopology(), 0), t: t, standing: actuation.Standing{IsLive: true, LeaseEnd: model.Never}}
-	f.subject = actuation.New(f.Context, f.Ledger, lastOutput)
+	f.subject = actuation.New(f.Context, f.Decisions, lastOutput)
 	return f
 }
 
@@ -42,7 +42,7 @@ func (f *fixture) decide(decided model.Slot, kilowatts uint32, actionDelay model
 
 // certify marks only anchor, for use from actSlot.
 func (f *fixture) certify(anchor, actSlot model.Slot) {
-	f.Ledger.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, actSlot)
+	f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, actSlot)
 	f.standing.NewestAnchor = max(f.standing.NewestAnchor, anchor)
 }
 
@@ -68,7 +68,7 @@ func TestSlotIsAppliedAtTheLaterOfItsDueBoundaryAndItsCertificates(t *testing.T)
 		for age := range appliedAge {
 			f.checkOutput(slot+1+age, 100, age < test.actionDelay)
 		}
-		if output := f.readOutput(slot + 1 + appliedAge); output.Slot != slot+1 || output.ChangedAt != f.Now || f.Ledger.Load(slot+1).Record.AppliedAt != f.Now {
+		if output := f.readOutput(slot + 1 + appliedAge); output.Slot != slot+1 || output.ChangedAt != f.Now || f.Decisions.Load(slot+1).Record.AppliedAt != f.Now {
 			t.Errorf("%+v: output=%+v, expected slot+1, applied at this boundary", test, output)
 		}
 	}
@@ -112,7 +112,7 @@ func TestOutputIsInvalidAcrossAGap(t *testing.T) {
 
 func TestDueSlotOfUnknownOutputInvalidatesButIsNeverApplied(t *testing.T) {
 	f := newFixture(t)
-	f.Ledger.LearnOutcome(1, slot+1, model.Decision{Proposal: model.Proposal{Kilowatts: 100, Present: true}})
+	f.Decisions.LearnOutcome(1, slot+1, model.Decision{Proposal: model.Proposal{Kilowatts: 100, Present: true}})
 	f.certify(slot+1, slot+2)
 	f.checkOutput(slot+2, 100, false)
 }
@@ -188,7 +188,7 @@ func TestNoSlotIsAppliedTwiceOrValidAfterTheTimeHasGoneBack(t *testing.T) {
 
 func TestStoredSlotWithoutItsValueIsNotApplied(t *testing.T) {
 	f := newFixture(t)
-	f.Ledger.LearnOutcome(1, slot+1, model.Decision{HasOutput: true, OutputKilowatts: 200})
+	f.Decisions.LearnOutcome(1, slot+1, model.Decision{HasOutput: true, OutputKilowatts: 200})
 	f.certify(slot+1, slot+2)
 	f.checkOutput(slot+2, 100, false)
 }
@@ -199,7 +199,7 @@ func TestRefusalFromAHistoryInvalidatesAnOutputOfZero(t *testing.T) {
 	f.decide(slot+1, 0, 1)
 	f.certify(slot+1, slot+2)
 	f.checkOutput(slot+2, 0, true)
-	f.Ledger.LearnOutcome(1, slot+2, model.Decision{})
+	f.Decisions.LearnOutcome(1, slot+2, model.Decision{})
 	f.checkOutput(slot+3, 0, false)
 }
 

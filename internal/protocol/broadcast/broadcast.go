@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -35,33 +36,34 @@ type slotState struct {
 // Broadcast belongs to one controller.
 type Broadcast struct {
 	step.Timers
-	ctx      *step.Context
-	ledger   *ledger.Ledger
-	slots    step.SlotStates[slotState]
-	backoffs [wire.ItemCount]backoff
-	withheld []withheldVerdict
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	slots     step.SlotStates[slotState]
+	backoffs  [wire.ItemCount]backoff
+	withheld  []withheldVerdict
 }
 
 // New returns a broadcast that has forwarded nothing.
-func New(ctx *step.Context, slots *ledger.Ledger) *Broadcast {
-	return &Broadcast{ctx: ctx, ledger: slots}
+func New(ctx *step.Context, slotSchedule *schedule.Schedule) *Broadcast {
+	return &Broadcast{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule}
 }
 
 // StartSlot sends what the last slot's budget withheld, and schedules the repair of the new slot's decision.
 func (b *Broadcast) StartSlot() {
 	slot := b.ctx.Slot
 	b.sendWithheld()
-	if b.slots.Retain(b.ledger.IsActive); b.ledger.IsStalled() || b.ledger.Load(slot).HasValue() {
+	if b.slots.Retain(b.schedule.IsActive); b.schedule.IsStalled() || b.decisions.Load(slot).HasValue() {
 		return
 	}
-	layout := b.ledger.GetLayout(slot)
+	layout := b.schedule.GetLayout(slot)
 	dueAt := slot.GetStart() + layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
-	if previous := b.ledger.GetPredecessor(slot); layout.Timing.HasSlack && b.ledger.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
+	if previous := b.decisions.GetPredecessor(slot); layout.Timing.HasSlack && b.decisions.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
 		dueAt += layout.Timing.Hop + 2*overlay.SkewAllowance
 	}
 	// A long value lengthens the votes as much as the broadcast, and the next one is probably as long.
-	if previous := b.ledger.FindDecided(b.ledger.NewestDecided); previous != nil && previous.Value.Output.Encoded != "" {
-		dueAt += 2 * GetExtraDelay(b.ledger, previous)
+	if previous := b.decisions.FindDecided(b.decisions.NewestDecided); previous != nil && previous.Value.Output.Encoded != "" {
+		dueAt += 2 * GetExtraDelay(b.schedule, previous)
 	}
 	b.scheduleRepair(slot, wire.ItemDecision, dueAt)
 }
@@ -69,7 +71,7 @@ func (b *Broadcast) StartSlot() {
 // HandleTimer runs a timer that is due.
 func (b *Broadcast) HandleTimer(timer step.Timer) {
 	switch {
-	case !b.ledger.IsActive(timer.Slot):
+	case !b.schedule.IsActive(timer.Slot):
 	case timer.Kind == timerVerdictDeadline:
 		b.issueVerdict(timer.Slot, b.slots.Get(timer.Slot))
 	default:
@@ -86,50 +88,50 @@ func (b *Broadcast) GetGroup(slot model.Slot) int {
 }
 
 // BuildDecide returns the decision of entry in full. Its value must be known.
-func BuildDecide(entry *ledger.Entry) *wire.Decide {
+func BuildDecide(entry *decisions.Entry) *wire.Decide {
 	return &wire.Decide{Slot: entry.GetSlot(), Hops: entry.GetNextHops(), Value: entry.Value, Round: entry.Record.Round, IsTimely: entry.IsTimely, IsSteady: entry.IsSteady}
 }
 
 // BuildShortDecide returns the decision for a holder of the previous one.
-func BuildShortDecide(slots *ledger.Ledger, entry *ledger.Entry) *wire.Decide {
+func BuildShortDecide(slots *decisions.Table, entry *decisions.Entry) *wire.Decide {
 	decide := BuildDecide(entry)
 	decide.Derivation = slots.FindDerivation(entry.GetSlot(), entry.Value)
 	return decide
 }
 
 // GetExtraDelay returns how much longer than a typical one the broadcast of entry takes, with its roster.
-func GetExtraDelay(slots *ledger.Ledger, entry *ledger.Entry) time.Duration {
+func GetExtraDelay(slotSchedule *schedule.Schedule, entry *decisions.Entry) time.Duration {
 	slot, extraBytes := entry.GetSlot(), 0
 	if entry.Value.Output.Encoded != "" {
-		extraBytes = wire.MinDatagramBytes + wire.MeasureBody(slot, BuildShortDecide(slots, entry)) - overlay.TypicalPayloadBytes
+		extraBytes = wire.MinDatagramBytes + wire.MeasureBody(slot, BuildShortDecide(slotSchedule.Decisions, entry)) - overlay.TypicalPayloadBytes
 	}
-	if previous := slots.GetDecidedRoster(slot - 1); previous != nil && entry.Roster != nil && previous.ID != entry.Roster.ID {
-		extraBytes += wire.MeasureBody(slot, ledger.DescribeRoster(entry.Roster, previous))
+	if previous := slotSchedule.Decisions.GetDecidedRoster(slot - 1); previous != nil && entry.Roster != nil && previous.ID != entry.Roster.ID {
+		extraBytes += wire.MeasureBody(slot, decisions.DescribeRoster(entry.Roster, previous))
 	}
-	return slots.GetLayout(slot).Timing.GetSpreadDelay(max(0, extraBytes))
+	return slotSchedule.GetLayout(slot).Timing.GetSpreadDelay(max(0, extraBytes))
 }
 
 // describeRoster returns the slot's roster as a change of the previous slot's, or nil if a holder of that needs none.
-func (b *Broadcast) describeRoster(entry *ledger.Entry) *wire.Roster {
-	source := b.ledger.FindRoundSource(entry.GetSlot())
+func (b *Broadcast) describeRoster(entry *decisions.Entry) *wire.Roster {
+	source := b.schedule.FindRoundSource(entry.GetSlot())
 	switch {
 	case entry.Roster == nil || entry.Roster.GetName().IsInitial():
 		return nil
 	case source == nil:
-		return ledger.DescribeRoster(entry.Roster, nil)
+		return decisions.DescribeRoster(entry.Roster, nil)
 	case source.Roster.ID == entry.Roster.ID:
 		return nil
 	default:
-		return ledger.DescribeRoster(entry.Roster, source.Roster)
+		return decisions.DescribeRoster(entry.Roster, source.Roster)
 	}
 }
 
 // sendDecision sends the decision with its roster. A roster that would delay the tree by most of a hop follows separately.
-func (b *Broadcast) sendDecision(entry *ledger.Entry, layout *overlay.Layout, receivers []model.NodeID) {
+func (b *Broadcast) sendDecision(entry *decisions.Entry, layout *overlay.Layout, receivers []model.NodeID) {
 	if len(receivers) == 0 {
 		return
 	}
-	class, members, decide := b.ledger.GetClass(entry.GetSlot()), b.describeRoster(entry), BuildShortDecide(b.ledger, entry)
+	class, members, decide := b.schedule.GetClass(entry.GetSlot()), b.describeRoster(entry), BuildShortDecide(b.decisions, entry)
 	if members != nil && layout.Timing.GetSpreadDelay(wire.MeasureBody(b.ctx.Slot, members)) <= layout.Timing.Hop*3/4 {
 		for _, id := range receivers {
 			b.ctx.Send(id, class, members)
@@ -144,7 +146,7 @@ func (b *Broadcast) sendDecision(entry *ledger.Entry, layout *overlay.Layout, re
 }
 
 // listReceivers returns the occupants of positions that a decision is sent to. A steady slot has time for repairs, and needs no copies.
-func listReceivers(entry *ledger.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
+func listReceivers(entry *decisions.Entry, layout *overlay.Layout, sender int) (ids []model.NodeID) {
 	for _, index := range layout.Positions[sender].Receivers {
 		id, position := layout.GetOccupant(index), &layout.Positions[index]
 		if position.Parent == sender || layout.Roster.Lists(id) && (position.IsSlow || !entry.IsSteady) {
@@ -155,9 +157,9 @@ func listReceivers(entry *ledger.Entry, layout *overlay.Layout, sender int) (ids
 }
 
 // Announce starts the broadcast of a decision that this controller has found, as the receiver with index in its round.
-func (b *Broadcast) Announce(entry *ledger.Entry, index int) {
-	slot, layout, state := entry.GetSlot(), b.ledger.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
-	heads := b.ledger.GetRoles(slot).Heads
+func (b *Broadcast) Announce(entry *decisions.Entry, index int) {
+	slot, layout, state := entry.GetSlot(), b.schedule.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
+	heads := b.schedule.GetRoles(slot).Heads
 	var receivers []model.NodeID
 	switch {
 	case entry.Record.Round > 2:
@@ -186,12 +188,12 @@ func (b *Broadcast) Announce(entry *ledger.Entry, index int) {
 
 // Forward passes on a decision that is new, that has turned out to be timely, or whose roster has just arrived. A decision
 // does not wait for its roster: it first takes the previous roster's tree, which is nearly the same.
-func (b *Broadcast) Forward(from model.NodeID, entry *ledger.Entry) {
-	slot, layout, state := entry.GetSlot(), b.ledger.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
+func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
+	slot, layout, state := entry.GetSlot(), b.schedule.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
 	if !state.hasForwarded {
 		state.sender = from
 		b.finishRepair(slot, wire.ItemDecision)
-		if group := slices.Index(b.ledger.GetRoles(slot).Heads, b.ctx.ID); group >= 0 && !state.isHead {
+		if group := slices.Index(b.schedule.GetRoles(slot).Heads, b.ctx.ID); group >= 0 && !state.isHead {
 			state.isHead, state.group = true, group
 		}
 	}
@@ -204,7 +206,7 @@ func (b *Broadcast) Forward(from model.NodeID, entry *ledger.Entry) {
 	if state.isHead {
 		state.group %= len(layout.Heads)
 		if layout.Timing.FeedsCoordinators {
-			coordinators := b.ledger.GetRoles(slot + 1).Coordinators
+			coordinators := b.schedule.GetRoles(slot + 1).Coordinators
 			receivers = append(receivers, coordinators[2*state.group%len(coordinators)], coordinators[(2*state.group+1)%len(coordinators)])
 		}
 		receivers = append(receivers, listReceivers(entry, layout, layout.Heads[state.group])...)
@@ -213,7 +215,7 @@ func (b *Broadcast) Forward(from model.NodeID, entry *ledger.Entry) {
 	state.hasForwarded, state.wasTimely, state.receivers = true, entry.IsTimely, receivers
 	b.sendDecision(entry, layout, slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return slices.Contains(previous, id) }))
 	if members := b.describeRoster(entry); members != nil && len(previous) > 0 {
-		b.ctx.SendToAll(slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return !slices.Contains(previous, id) }), b.ledger.GetClass(slot), members)
+		b.ctx.SendToAll(slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return !slices.Contains(previous, id) }), b.schedule.GetClass(slot), members)
 	}
 	b.serveSubscribers(slot, wire.ItemDecision)
 	b.scheduleRosterRepair(entry, layout)
@@ -221,15 +223,15 @@ func (b *Broadcast) Forward(from model.NodeID, entry *ledger.Entry) {
 }
 
 // scheduleRosterRepair asks for a missing roster: at once if no change of a known one can define it, and else once it is overdue.
-func (b *Broadcast) scheduleRosterRepair(entry *ledger.Entry, layout *overlay.Layout) {
+func (b *Broadcast) scheduleRosterRepair(entry *decisions.Entry, layout *overlay.Layout) {
 	slot, delay := entry.GetSlot(), time.Duration(0)
 	if entry.Roster != nil {
 		b.finishRepair(slot, wire.ItemRoster)
 		b.serveSubscribers(slot, wire.ItemRoster)
 		return
 	}
-	if b.ledger.GetDecidedRoster(slot-1) != nil && b.slots.Get(slot).sender != b.ctx.ID {
-		delay = 2*layout.Timing.Spread + 2*b.ledger.GetOwnPath().GetHop(layout.Timing.Core)
+	if b.decisions.GetDecidedRoster(slot-1) != nil && b.slots.Get(slot).sender != b.ctx.ID {
+		delay = 2*layout.Timing.Spread + 2*b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
 	}
 	b.scheduleRepair(slot, wire.ItemRoster, b.ctx.Now+delay)
 }

@@ -27,7 +27,7 @@ type fixture struct {
 func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
-	f.Broadcast = broadcast.New(f.Context, f.Ledger)
+	f.Broadcast = broadcast.New(f.Context, f.Schedule)
 	f.Decide(slot-1, 100)
 	f.StartSlot()
 	return f
@@ -219,8 +219,8 @@ func TestDecisionDoesNotWaitForItsRoster(t *testing.T) {
 	if pulls := f.takePulls((slot + 1).GetStart(), wire.ItemRoster); len(receivers) == 0 || len(pulls.To) == 0 || pulls.To[0] != senderID || pulls.Messages[0].Roster != members.ID {
 		t.Fatalf("decisions to %v and roster pulls to %v, expected both, and the first pull to the sender", receivers, pulls.To)
 	}
-	f.Ledger.RememberRoster(members)
-	f.Ledger.ResolveRoster(entry)
+	f.Decisions.RememberRoster(members)
+	f.Decisions.ResolveRoster(entry)
 	f.Forward(senderID, entry)
 	if sent := componenttest.TakeSent[wire.Message](f.Fixture); !slices.Equal(sent.To, receivers) || sent.Messages[0].(*wire.Roster).ID != members.ID {
 		t.Errorf("messages to %v, expected only the roster to %v", sent.To, receivers)
@@ -234,7 +234,7 @@ func TestAnnouncersOfALateRoundReachEveryChildOfTheHeads(t *testing.T) {
 		decide := componenttest.NewDecide(slot, 200, f.Topology.Initial)
 		decide.Round = 3
 		f.Announce(f.Learn(decide), index)
-		reached, expected = append(reached, componenttest.TakeSent[*wire.Decide](f.Fixture).To...), slices.Clone(f.Ledger.GetRoles(slot).Heads)
+		reached, expected = append(reached, componenttest.TakeSent[*wire.Decide](f.Fixture).To...), slices.Clone(f.Schedule.GetRoles(slot).Heads)
 		for _, head := range f.layout.Heads {
 			expected = append(expected, f.listChildren(head)...)
 		}
@@ -253,7 +253,7 @@ func TestEveryOtherHeadGetsASteadyDecisionFromTwoAnnouncers(t *testing.T) {
 		if f.Announce(f.Learn(decide), index); f.GetGroup(slot) != index {
 			t.Errorf("group=%d, expected the announcer's index %d", f.GetGroup(slot), index)
 		}
-		reached, expected = append(reached, componenttest.TakeSent[*wire.Decide](f.Fixture).To...), slices.Repeat(f.Ledger.GetRoles(slot).Heads[consensus.CoordinatorsPerRound:], 2)
+		reached, expected = append(reached, componenttest.TakeSent[*wire.Decide](f.Fixture).To...), slices.Repeat(f.Schedule.GetRoles(slot).Heads[consensus.CoordinatorsPerRound:], 2)
 	}
 	if len(expected) == 0 || !slices.Equal(slices.Sorted(slices.Values(reached)), slices.Sorted(slices.Values(expected))) {
 		t.Errorf("reached=%v, expected %v", reached, expected)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -49,13 +49,13 @@ func (b *backoff) getDelay(hop time.Duration) time.Duration {
 func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.Duration) {
 	if state := &b.slots.Get(slot).repairs[item]; state.dueAt == 0 {
 		state.dueAt = dueAt
-		b.SetTimer(step.TimerKind(item), slot, dueAt+b.backoffs[item].getDelay(b.ledger.GetTiming().Hop))
+		b.SetTimer(step.TimerKind(item), slot, dueAt+b.backoffs[item].getDelay(b.schedule.GetTiming().Hop))
 	}
 }
 
 // RequestDecision pulls the decision of an active slot that passed while the controller was absent.
 func (b *Broadcast) RequestDecision(slot model.Slot) {
-	if b.ledger.IsActive(slot) && !b.ledger.Load(slot).HasValue() {
+	if b.schedule.IsActive(slot) && !b.decisions.Load(slot).HasValue() {
 		b.scheduleRepair(slot, wire.ItemDecision, b.ctx.Now)
 	}
 }
@@ -73,31 +73,31 @@ func (b *Broadcast) finishRepair(slot model.Slot, item wire.Item) {
 // pull asks two leaves, whose links are idle, in other groups and in different zones. Only one of them is asked to
 // send the item later, which bounds the cost of an item that is late everywhere.
 func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
-	layout, state, zones := b.ledger.GetLayout(slot), b.slots.Get(slot), b.ledger.Topology.Cluster.Zones
+	layout, state, zones := b.schedule.GetLayout(slot), b.slots.Get(slot), b.schedule.Topology.Cluster.Zones
 	own, attempts := layout.GetPosition(b.ctx.ID), &state.repairs[item].attemptCount
-	first := b.ledger.ChoosePeer(func(peer model.NodeID) bool {
+	first := b.schedule.ChoosePeer(func(peer model.NodeID) bool {
 		return layout.GetPosition(peer).IsLeaf() && layout.GetPosition(peer).Group != own.Group
 	})
-	second := b.ledger.ChoosePeer(func(peer model.NodeID) bool {
+	second := b.schedule.ChoosePeer(func(peer model.NodeID) bool {
 		group := layout.GetPosition(peer).Group
 		return layout.GetPosition(peer).IsLeaf() && group != own.Group && group != layout.GetPosition(first).Group && zones[peer] != zones[first]
 	})
-	class, roundTrip := b.ledger.GetClass(b.ctx.Slot), 2*b.ledger.GetOwnPath().GetHop(layout.Timing.Core)
+	class, roundTrip := b.schedule.GetClass(b.ctx.Slot), 2*b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
 	if item == wire.ItemRoster && *attempts == 0 {
 		// The sender of the decision has the roster, or will get it. An announcer asks the coordinators that proposed it.
 		if first, second = state.sender, state.sender; state.sender == b.ctx.ID {
-			coordinators := b.ledger.GetRoles(slot).GetCoordinators(max(1, int(b.ledger.Load(slot).Record.Round)-1))
+			coordinators := b.schedule.GetRoles(slot).GetCoordinators(max(1, int(b.decisions.Load(slot).Record.Round)-1))
 			first, second = coordinators[0], coordinators[2]
 		}
 	}
 	request := wire.Pull{Slot: slot, Item: item}
 	if item == wire.ItemRoster {
-		base, _ := b.ledger.GetNewestRoster()
-		request.Roster, request.Base = b.ledger.Load(slot).Value.Roster, base.ID
+		base, _ := b.decisions.GetNewestRoster()
+		request.Roster, request.Base = b.decisions.Load(slot).Value.Roster, base.ID
 	}
 	// A later round can decide the one proposal of a coordinator of round 1 that has not passed on its roster.
-	if item == wire.ItemRoster && *attempts == 0 && state.sender == b.ctx.ID && b.ledger.Load(slot).Record.Round > 2 {
-		b.ctx.SendToAll(b.ledger.GetRoles(slot).Coordinators, class, &request)
+	if item == wire.ItemRoster && *attempts == 0 && state.sender == b.ctx.ID && b.decisions.Load(slot).Record.Round > 2 {
+		b.ctx.SendToAll(b.schedule.GetRoles(slot).Coordinators, class, &request)
 	}
 	subscription := request
 	subscription.Subscribes = *attempts == 0
@@ -121,8 +121,8 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 
 // HandlePull answers a request for an item of an active slot.
 func (b *Broadcast) HandlePull(from model.NodeID, pull *wire.Pull) {
-	if members := b.ledger.FindRoster(pull.Roster); pull.Item == wire.ItemRoster && members != nil {
-		b.ctx.Reply(from, b.ledger.GetClass(b.ctx.Slot), ledger.DescribeRoster(members, b.ledger.FindRoster(pull.Base)))
+	if members := b.decisions.FindRoster(pull.Roster); pull.Item == wire.ItemRoster && members != nil {
+		b.ctx.Reply(from, b.schedule.GetClass(b.ctx.Slot), decisions.DescribeRoster(members, b.decisions.FindRoster(pull.Base)))
 		return
 	}
 	if state := &b.slots.Get(pull.Slot).repairs[pull.Item]; !b.SendItem(from, pull.Slot, pull.Item) && pull.Subscribes && len(state.subscribers) < maxSubscribers {
@@ -134,7 +134,7 @@ func (b *Broadcast) serveSubscribers(slot model.Slot, item wire.Item) {
 	state := &b.slots.Get(slot).repairs[item]
 	for _, id := range state.subscribers {
 		// A child has just been sent the item.
-		if layout := b.ledger.GetLayout(slot); item == wire.ItemRoster || layout.GetPosition(id).Parent != layout.GetIndex(b.ctx.ID) {
+		if layout := b.schedule.GetLayout(slot); item == wire.ItemRoster || layout.GetPosition(id).Parent != layout.GetIndex(b.ctx.ID) {
 			b.SendItem(id, slot, item)
 		}
 	}
@@ -143,7 +143,7 @@ func (b *Broadcast) serveSubscribers(slot model.Slot, item wire.Item) {
 
 // SendItem replies with an item of an active slot, and reports false if the controller lacks it.
 func (b *Broadcast) SendItem(to model.NodeID, slot model.Slot, item wire.Item) bool {
-	entry, verdict, class := b.ledger.Load(slot), b.slots.Get(slot).verdict, b.ledger.GetClass(b.ctx.Slot)
+	entry, verdict, class := b.decisions.Load(slot), b.slots.Get(slot).verdict, b.schedule.GetClass(b.ctx.Slot)
 	switch {
 	case item == wire.ItemDecision && entry.HasValue():
 		if members := b.describeRoster(entry); members != nil {

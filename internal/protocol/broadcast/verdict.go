@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -18,7 +18,7 @@ import (
 const usualTotalBytes, maxTotalsDelay = 20, 20 * time.Millisecond
 
 // awaitVerdict schedules the head's verdict, and the repair of the controller's own.
-func (b *Broadcast) awaitVerdict(entry *ledger.Entry, layout *overlay.Layout, state *slotState) {
+func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout, state *slotState) {
 	slot, timing := entry.GetSlot(), &layout.Timing
 	if state.isHead && state.issued == nil {
 		deadline := timing.GetVerdictEnd(entry.GetDueSlot()) + timing.CertificateHop
@@ -48,12 +48,12 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 		return
 	}
 	candidate.Certificate = offered.Certificate
-	entry := b.ledger.FindDecided(slot)
+	entry := b.decisions.FindDecided(slot)
 	if !state.isHead || entry == nil {
 		return
 	}
 	// A certificate that just missed this head's deadline can have met that of another.
-	isInTime := b.ctx.Now+b.ledger.GetLayout(slot).Timing.VerdictSpread < entry.GetDueSlot().GetStart()
+	isInTime := b.ctx.Now+b.schedule.GetLayout(slot).Timing.VerdictSpread < entry.GetDueSlot().GetStart()
 	if state.issued == nil && candidate.Certificate.Anchor == slot || state.issued != nil && isInTime && !entry.IsSteady {
 		b.issueVerdict(slot, state)
 	}
@@ -61,7 +61,7 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 
 func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	b.CancelTimer(timerVerdictDeadline, slot)
-	layout, isSecond := b.ledger.GetLayout(slot), state.issued != nil
+	layout, isSecond := b.schedule.GetLayout(slot), state.issued != nil
 	state.issued = &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
 	if previous := b.slots.Find(slot - 1); previous != nil && previous.verdict != nil {
 		state.issued.FollowsCertificate = previous.verdict.Certificate.Anchor == slot-1
@@ -85,7 +85,7 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 			children = append(children, layout.GetOccupant(child))
 		}
 	}
-	class := b.ledger.GetClass(verdict.Slot)
+	class := b.schedule.GetClass(verdict.Slot)
 	for _, id := range children {
 		if !b.ctx.Send(id, class, verdict) {
 			b.withheld = append(b.withheld, withheldVerdict{id, verdict})
@@ -105,8 +105,8 @@ type withheldVerdict struct {
 // sendWithheld sends those that can still arrive before they are due.
 func (b *Broadcast) sendWithheld() {
 	for _, send := range b.withheld {
-		if entry := b.ledger.FindDecided(send.verdict.Slot); entry != nil && b.ctx.Slot < entry.GetDueSlot() {
-			b.ctx.Send(send.to, b.ledger.GetClass(send.verdict.Slot), send.verdict)
+		if entry := b.decisions.FindDecided(send.verdict.Slot); entry != nil && b.ctx.Slot < entry.GetDueSlot() {
+			b.ctx.Send(send.to, b.schedule.GetClass(send.verdict.Slot), send.verdict)
 		}
 	}
 	b.withheld = nil
@@ -125,7 +125,7 @@ func (b *Broadcast) HandleVerdict(verdict *wire.Verdict) (isNew bool) {
 	if timer := step.TimerKind(wire.ItemRoster); verdict.Certificate.Anchor == slot && state.repairs[wire.ItemRoster].attemptCount == 0 && b.HasTimer(timer, slot) {
 		b.SetTimer(timer, slot, b.ctx.Now)
 	}
-	layout := b.ledger.GetLayout(slot)
+	layout := b.schedule.GetLayout(slot)
 	b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond)
 	b.serveSubscribers(slot, wire.ItemVerdict)
 	// A head is a leaf too. That repairs a burst of loss that took the copies of all certifiers.

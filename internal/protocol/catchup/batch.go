@@ -12,7 +12,7 @@ import (
 func (c *CatchUp) SendHistory(to model.NodeID, last model.Slot, count int) bool {
 	var runs []wire.DecisionRun
 	for slot := last; slot > max(0, last-model.Slot(count)); slot-- {
-		decision, found := c.ledger.History.GetDecision(slot)
+		decision, found := c.decisions.History.GetDecision(slot)
 		if !found {
 			continue
 		}
@@ -35,7 +35,7 @@ func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []m
 	for _, run := range batch.Runs {
 		knownCount := len(learned)
 		for slot := run.Last; slot > run.Last-model.Slot(run.Count); slot-- {
-			if c.ledger.LearnOutcome(from, slot, run.Decision) {
+			if c.decisions.LearnOutcome(from, slot, run.Decision) {
 				learned = append(learned, slot)
 			}
 		}
@@ -48,7 +48,7 @@ func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []m
 			}
 		}
 		// The next fetch needs these records in the history, so it waits for the next call.
-		c.SetTimer(timerFetch, 0, c.ctx.Now+c.ledger.GetTiming().Core.SerializationDelay)
+		c.SetTimer(timerFetch, 0, c.ctx.Now+c.schedule.GetTiming().Core.SerializationDelay)
 	}
 	return learned
 }
@@ -56,6 +56,6 @@ func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []m
 // FetchRecent asks for the slots before slot whose marks can still be outstanding when a controller returns.
 func (c *CatchUp) FetchRecent(slot model.Slot) {
 	// Two peers, because a controller without the roster cannot tell which are down.
-	peers := slices.Compact([]model.NodeID{c.ledger.ChooseIdlePeer(), c.ledger.ChooseIdlePeer()})
+	peers := slices.Compact([]model.NodeID{c.schedule.ChooseIdlePeer(), c.schedule.ChooseIdlePeer()})
 	c.ctx.SendToAll(peers, budget.CatchUp, &wire.Fetch{Last: slot - 1, Count: wire.MaxBatchRuns})
 }

@@ -19,7 +19,7 @@ type fixture struct {
 
 func newFixture(id model.NodeID) *fixture {
 	f := &fixture{Fixture: componenttest.New(componenttest.NewTopology(), id)}
-	f.CatchUp = catchup.New(f.Context, f.Ledger)
+	f.CatchUp = catchup.New(f.Context, f.Schedule)
 	return f
 }
 
@@ -90,7 +90,7 @@ func TestRescanRefillsACorruptRecord(t *testing.T) {
 	f.fetchFrom(server, 10)
 	f.History.Delete(corrupt)
 	f.Rescan()
-	if fetchCount := f.fetchFrom(server, 10); fetchCount != 1 || !f.Ledger.HasStoredDecision(corrupt) {
+	if fetchCount := f.fetchFrom(server, 10); fetchCount != 1 || !f.Decisions.HasStoredDecision(corrupt) {
 		t.Errorf("%d fetches, expected one that restores the record", fetchCount)
 	}
 }

@@ -6,8 +6,9 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -38,8 +39,9 @@ const timerFetch step.TimerKind = 0
 // CatchUp belongs to one controller.
 type CatchUp struct {
 	step.Timers
-	ctx    *step.Context
-	ledger *ledger.Ledger
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
 	// gaps is ascending. Outside them, the history is complete from origin to trackedThrough.
 	gaps                   []Gap
 	origin, trackedThrough model.Slot
@@ -47,7 +49,9 @@ type CatchUp struct {
 }
 
 // New returns a catch-up that knows of no history.
-func New(ctx *step.Context, slots *ledger.Ledger) *CatchUp { return &CatchUp{ctx: ctx, ledger: slots} }
+func New(ctx *step.Context, slotSchedule *schedule.Schedule) *CatchUp {
+	return &CatchUp{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule}
+}
 
 // Rescan searches the whole history again, after corruption was found.
 func (c *CatchUp) Rescan() { c.needsRescan = true }
@@ -77,13 +81,13 @@ func (c *CatchUp) trackEndedSlots() {
 		c.gaps, c.trackedThrough, c.needsRescan = nil, c.origin-1, false
 	}
 	// On a slow link, a slot's decision is not due until a later slot.
-	timing := c.ledger.GetTiming()
-	first, last := c.trackedThrough+1, c.ctx.Slot-1-model.GetSlot(timing.GetPullOffset(c.ledger.GetLayout(c.ctx.Slot).GetPosition(c.ctx.ID)))
+	timing := c.schedule.GetTiming()
+	first, last := c.trackedThrough+1, c.ctx.Slot-1-model.GetSlot(timing.GetPullOffset(c.schedule.GetLayout(c.ctx.Slot).GetPosition(c.ctx.ID)))
 	if first > last {
 		return
 	}
 	c.trackedThrough = last
-	if c.ledger.FindDecided(last) != nil && first == last {
+	if c.decisions.FindDecided(last) != nil && first == last {
 		return
 	}
 	if newest := len(c.gaps) - 1; newest >= 0 && (c.gaps[newest].Last == first-1 || len(c.gaps) >= maxGaps) {
@@ -99,8 +103,8 @@ func (c *CatchUp) StartSlot() {
 		return
 	}
 	c.trackEndedSlots()
-	if len(c.gaps) > 0 && (!c.ledger.IsBehind() || (c.ctx.Slot+model.Slot(c.ctx.ID))%stalledFetchPeriod == 0) {
-		c.SetTimer(timerFetch, 0, c.ledger.DrawQuietTime())
+	if len(c.gaps) > 0 && (!c.schedule.IsBehind() || (c.ctx.Slot+model.Slot(c.ctx.ID))%stalledFetchPeriod == 0) {
+		c.SetTimer(timerFetch, 0, c.schedule.DrawQuietTime())
 	}
 }
 
@@ -118,9 +122,9 @@ func (c *CatchUp) HandleTimer(step.Timer) {
 		}
 		if g := c.narrowGap(index); g != nil {
 			// Acceptors are the first to hold a slot that was closed.
-			peer := c.ledger.ChooseIdlePeer()
+			peer := c.schedule.ChooseIdlePeer()
 			if g.attempts%2 == 1 {
-				peer = c.ledger.ChooseAcceptor()
+				peer = c.schedule.ChooseAcceptor()
 			}
 			if c.ctx.Send(peer, budget.CatchUp, &wire.Fetch{Last: g.Last, Count: g.GetFetchCount()}) {
 				g.attempts++
@@ -138,13 +142,13 @@ func (g *Gap) GetFetchCount() int { return int(min(g.Last-g.First+1, consensus.M
 // newest run of missing slots. It returns that run, or nil if it found none.
 func (c *CatchUp) narrowGap(index int) *Gap {
 	g := &c.gaps[index]
-	g.First = max(g.First, c.ledger.GetRetentionStart())
+	g.First = max(g.First, c.decisions.GetRetentionStart())
 	if g.First > g.Last {
 		c.gaps = slices.Delete(c.gaps, index, index+1)
 		return nil
 	}
 	scanStart := max(g.First, g.Last-scanSlots+1)
-	newest, found := c.ledger.History.FindNewestMissing(scanStart, g.Last)
+	newest, found := c.decisions.History.FindNewestMissing(scanStart, g.Last)
 	if !found {
 		if g.Last, g.retryAt = scanStart-1, c.ctx.Slot; g.First > g.Last {
 			c.gaps = slices.Delete(c.gaps, index, index+1)
@@ -155,7 +159,7 @@ func (c *CatchUp) narrowGap(index int) *Gap {
 		g.Last, g.attempts = newest, 0
 	}
 	oldest := newest
-	for oldest > g.First && newest-oldest+1 < consensus.MaxRecoverySlots && !c.ledger.HasStoredDecision(oldest-1) {
+	for oldest > g.First && newest-oldest+1 < consensus.MaxRecoverySlots && !c.decisions.HasStoredDecision(oldest-1) {
 		oldest--
 	}
 	if oldest > g.First && len(c.gaps) < maxGaps {

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -69,36 +70,37 @@ type acknowledgerSlot struct {
 // Acknowledger is a controller's part in the acknowledgement rounds, as a leaf, a relay or a head.
 type Acknowledger struct {
 	step.Timers
-	ctx      *step.Context
-	ledger   *ledger.Ledger
-	marker   *Marker
-	reporter Reporter
-	slots    step.SlotStates[acknowledgerSlot]
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	marker    *Marker
+	reporter  Reporter
+	slots     step.SlotStates[acknowledgerSlot]
 	// lateSlot is the last slot in which more leaves were overdue than loss explains.
 	lateSlot model.Slot
 }
 
 // NewAcknowledger returns an acknowledger that states the levels that marker has marked.
-func NewAcknowledger(ctx *step.Context, slots *ledger.Ledger, marker *Marker, reporter Reporter) *Acknowledger {
-	return &Acknowledger{ctx: ctx, ledger: slots, marker: marker, reporter: reporter}
+func NewAcknowledger(ctx *step.Context, slotSchedule *schedule.Schedule, marker *Marker, reporter Reporter) *Acknowledger {
+	return &Acknowledger{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, marker: marker, reporter: reporter}
 }
 
 // StartSlot drops old state. A controller whose acknowledgements are too slow to get it listed tells the certifiers of its link directly.
 func (a *Acknowledger) StartSlot() {
-	a.slots.Retain(a.ledger.IsActive)
-	members, _ := a.ledger.GetNewestRoster()
-	if members.Lists(a.ctx.ID) || a.ledger.IsStalled() || (a.ctx.Slot+model.Slot(a.ctx.ID))%2 == 0 {
+	a.slots.Retain(a.schedule.IsActive)
+	members, _ := a.decisions.GetNewestRoster()
+	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || (a.ctx.Slot+model.Slot(a.ctx.ID))%2 == 0 {
 		return
 	}
 	ack := &wire.Ack{Anchor: a.ctx.Slot, Statement: knowledge.NewReturningStatement(a.ctx.ID)}
 	if a.addCondition(&ack.Statement, members); len(ack.Requests) > 0 && ack.Requests[0].Slowdown.Exceeds(members.GetSlowdown(a.ctx.ID)) {
-		a.ctx.SendToAll(a.ledger.GetRoles(a.ctx.Slot+1).GetCertifiers(), a.ledger.GetClass(a.ctx.Slot), ack)
+		a.ctx.SendToAll(a.schedule.GetRoles(a.ctx.Slot+1).GetCertifiers(), a.schedule.GetClass(a.ctx.Slot), ack)
 	}
 }
 
 // HandleTimer runs a timer that is due.
 func (a *Acknowledger) HandleTimer(timer step.Timer) {
-	state, entry, role := a.slots.Find(timer.Slot), a.ledger.FindDecided(timer.Slot), int(timer.Kind/2)
+	state, entry, role := a.slots.Find(timer.Slot), a.decisions.FindDecided(timer.Slot), int(timer.Kind/2)
 	switch {
 	case state == nil || entry == nil:
 	case timer.Kind == getAckTimer(role):
@@ -109,27 +111,27 @@ func (a *Acknowledger) HandleTimer(timer step.Timer) {
 }
 
 // isCurrent reports whether the round of anchor can still yield a certificate or timely counts.
-func isCurrent(ctx *step.Context, slots *ledger.Ledger, anchor *ledger.Entry) bool {
-	return ctx.Slot <= max(anchor.GetDueSlot(), anchor.GetSlot()+slots.GetTiming().ActionDelay)+1
+func isCurrent(ctx *step.Context, slotSchedule *schedule.Schedule, anchor *decisions.Entry) bool {
+	return ctx.Slot <= max(anchor.GetDueSlot(), anchor.GetSlot()+slotSchedule.GetTiming().ActionDelay)+1
 }
 
 // StartRound begins the round of a slot whose decision and roster the controller holds. group is its index as a head, or -1.
-func (a *Acknowledger) StartRound(entry *ledger.Entry, group int) {
-	slot, layout, state := entry.GetSlot(), a.ledger.GetLayout(entry.GetSlot()), a.slots.Get(entry.GetSlot())
+func (a *Acknowledger) StartRound(entry *decisions.Entry, group int) {
+	slot, layout, state := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.slots.Get(entry.GetSlot())
 	// A controller that cannot use certificates would hold up everyone's deeper marks, so it lets itself be unlisted.
-	if state.hasStarted || !isCurrent(a.ctx, a.ledger, entry) || !a.marker.CanMark() {
+	if state.hasStarted || !isCurrent(a.ctx, a.schedule, entry) || !a.marker.CanMark() {
 		return
 	}
 	state.hasStarted = true
 	own, index := &wire.Ack{Anchor: slot, Statement: a.buildOwnStatement(entry)}, layout.GetIndex(a.ctx.ID)
 	// Under another schedule, the positions of a merged statement would name the wrong controllers.
-	isNative := a.ledger.IsNative(entry.Roster)
+	isNative := a.decisions.MatchesSchedule(entry.Roster)
 	if isNative && group >= 0 {
 		neutral := knowledge.NewNeutralStatement()
 		a.startCollector(entry, roleHead, layout.Heads[group], &neutral)
 	}
 	if position := &layout.Positions[index]; position.IsLeaf() || !isNative {
-		parent, class := a.ledger.GetOccupant(slot, layout, position.Parent), a.ledger.GetClass(slot)
+		parent, class := a.schedule.GetOccupant(slot, layout, position.Parent), a.schedule.GetClass(slot)
 		a.ctx.Reply(parent, class, own)
 		a.ctx.SendCopies(parent, class, own, position.AckCopies)
 	} else {
@@ -141,9 +143,9 @@ func (a *Acknowledger) StartRound(entry *ledger.Entry, group int) {
 	state.early = nil
 }
 
-func (a *Acknowledger) startCollector(entry *ledger.Entry, role, index int, own *knowledge.Statement) {
-	layout := a.ledger.GetLayout(entry.GetSlot())
-	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + broadcast.GetExtraDelay(a.ledger, entry)}
+func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, own *knowledge.Statement) {
+	layout := a.schedule.GetLayout(entry.GetSlot())
+	started := &collector{position: index, tally: knowledge.NewTally(index, layout.Positions[index].End), startedAt: a.ctx.Now + broadcast.GetExtraDelay(a.schedule, entry)}
 	a.slots.Get(entry.GetSlot()).collectors[role] = started
 	started.tally.Add(index, index+1, own)
 	a.schedulePoll(entry, role, started)
@@ -151,12 +153,12 @@ func (a *Acknowledger) startCollector(entry *ledger.Entry, role, index int, own 
 }
 
 // IsReturning reports whether the controller is back after an absence for which no round waits.
-func (a *Acknowledger) IsReturning(entry *ledger.Entry) bool {
+func (a *Acknowledger) IsReturning(entry *decisions.Entry) bool {
 	slot := entry.GetSlot()
-	return a.ledger.GetDecidedRoster(slot-1) == nil && slot-a.marker.NewestAnchor > absentSlots && (entry.Roster == nil || !entry.Roster.Lists(a.ctx.ID))
+	return a.decisions.GetDecidedRoster(slot-1) == nil && slot-a.marker.NewestAnchor > absentSlots && (entry.Roster == nil || !entry.Roster.Lists(a.ctx.ID))
 }
 
-func (a *Acknowledger) buildOwnStatement(entry *ledger.Entry) (statement knowledge.Statement) {
+func (a *Acknowledger) buildOwnStatement(entry *decisions.Entry) (statement knowledge.Statement) {
 	anchor := entry.GetSlot()
 	// The levels of a controller that has just returned would hold up everyone's marks.
 	if a.IsReturning(entry) {
@@ -165,14 +167,14 @@ func (a *Acknowledger) buildOwnStatement(entry *ledger.Entry) (statement knowled
 		statement.Sums = knowledge.Sums{}
 		return statement
 	}
-	statement.Levels = a.ledger.GetLevels(anchor)
+	statement.Levels = a.decisions.GetLevels(anchor)
 	a.addCondition(&statement, entry.Roster)
 	sent, isExact := a.reporter.GetSent(anchor - 1)
 	if !isExact {
 		statement.Sums, statement.Uncounted = knowledge.Sums{}, []uint16{0}
 		return statement
 	}
-	previous := a.ledger.Load(anchor - 1)
+	previous := a.decisions.Load(anchor - 1)
 	statement.Counts = sent
 	statement.Counts.Rounds, statement.Counts.Hops = previous.Record.Round, previous.Hops
 	return statement
@@ -184,7 +186,7 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 		return
 	}
 	measured := a.reporter.GetCondition()
-	if request, isNeeded := members.GetRequest(a.ctx.ID, measured, a.ledger.Topology.Cluster.GetSize()); isNeeded {
+	if request, isNeeded := members.GetRequest(a.ctx.ID, measured, a.schedule.Topology.Cluster.GetSize()); isNeeded {
 		statement.Requests = roster.Entries{{ID: a.ctx.ID, Condition: request}}
 	}
 	if len(statement.Returning) > 0 {
@@ -198,7 +200,7 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 }
 
 // AnswerPoll states what the controller can: about its subtree if it is a relay, and else about itself.
-func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *ledger.Entry) {
+func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 	if !a.marker.CanMark() {
 		return
 	}
@@ -208,7 +210,7 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *ledger.Entry) {
 	} else {
 		ack.Statement = a.buildOwnStatement(entry)
 	}
-	a.ctx.Reply(to, a.ledger.GetClass(entry.GetSlot()), ack)
+	a.ctx.Reply(to, a.schedule.GetClass(entry.GetSlot()), ack)
 }
 
 // getRange returns the positions [first, end) that an acknowledgement is about.
@@ -233,7 +235,7 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 		}
 		return
 	}
-	entry, layout := a.ledger.Load(ack.Anchor), a.ledger.GetLayout(ack.Anchor)
+	entry, layout := a.decisions.Load(ack.Anchor), a.schedule.GetLayout(ack.Anchor)
 	first, end := getRange(layout, from, ack)
 	for role, target := range state.collectors {
 		if target != nil && !ack.ForGroup && layout.Positions[first].Parent == target.position && target.tally.Add(first, end, &ack.Statement) {
@@ -243,8 +245,8 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 }
 
 // advance acknowledges as soon as every listed controller below has, and otherwise at the deadline. Stragglers are reported in batches.
-func (a *Acknowledger) advance(entry *ledger.Entry, role int, source *collector) {
-	slot, layout := entry.GetSlot(), a.ledger.GetLayout(entry.GetSlot())
+func (a *Acknowledger) advance(entry *decisions.Entry, role int, source *collector) {
+	slot, layout := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot())
 	switch {
 	case !source.isComplete && !source.tally.IsMissing(func(index int) bool { return layout.Roster.Lists(layout.GetOccupant(index)) }):
 		source.isComplete = true
@@ -257,22 +259,22 @@ func (a *Acknowledger) advance(entry *ledger.Entry, role int, source *collector)
 }
 
 // sendMerged acknowledges to the parent. The first acknowledgement answers the parent's Decide.
-func (a *Acknowledger) sendMerged(entry *ledger.Entry, source *collector) {
-	slot, layout, class := entry.GetSlot(), a.ledger.GetLayout(entry.GetSlot()), a.ledger.GetClass(entry.GetSlot())
+func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
+	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetClass(entry.GetSlot())
 	position := &layout.Positions[source.position]
 	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: source.tally.Merge()}
 	switch source.ackCount++; {
 	case position.IsHead():
 		ack.Group = position.Group
-		a.ctx.SendToAll(a.ledger.GetRoles(slot+1).GetCertifiers(), class, ack)
+		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, ack)
 	case source.ackCount == 1:
-		a.ctx.Reply(a.ledger.GetOccupant(slot, layout, position.Parent), class, ack)
+		a.ctx.Reply(a.schedule.GetOccupant(slot, layout, position.Parent), class, ack)
 	default:
-		a.ctx.Send(a.ledger.GetOccupant(slot, layout, position.Parent), class, ack)
+		a.ctx.Send(a.schedule.GetOccupant(slot, layout, position.Parent), class, ack)
 	}
 }
 
-func buildPoll(slots *ledger.Ledger, entry *ledger.Entry) *wire.Decide {
+func buildPoll(slots *decisions.Table, entry *decisions.Entry) *wire.Decide {
 	poll := broadcast.BuildShortDecide(slots, entry)
 	poll.IsPoll = true
 	return poll

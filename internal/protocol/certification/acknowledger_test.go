@@ -27,7 +27,7 @@ type acknowledgerFixture struct {
 func newAcknowledger(choose func(*overlay.Topology) model.NodeID) *acknowledgerFixture {
 	topology := componenttest.NewTopology()
 	f := &acknowledgerFixture{Fixture: componenttest.New(topology, choose(topology)), isExact: true}
-	f.Acknowledger = certification.NewAcknowledger(f.Context, f.Ledger, certification.NewMarker(f.Context, f.Ledger, &f.Frame), certification.Reporter{
+	f.Acknowledger = certification.NewAcknowledger(f.Context, f.Schedule, certification.NewMarker(f.Context, f.Schedule, &f.Frame), certification.Reporter{
 		GetSent:      func(model.Slot) (model.Counts, bool) { return model.Counts{Datagrams: 3}, f.isExact },
 		GetCondition: func() roster.Condition { return f.condition },
 	})
@@ -79,7 +79,7 @@ func TestControllerThatCannotMarkDoesNotAcknowledge(t *testing.T) {
 	f := newAcknowledger(componenttest.FindLeaf)
 	f.Frame.Measured = false
 	f.StartRound(f.Decide(slot, 200), -1)
-	if f.AnswerPoll(0, f.Ledger.Load(slot)); len(f.Outbox) > 0 {
+	if f.AnswerPoll(0, f.Decisions.Load(slot)); len(f.Outbox) > 0 {
 		t.Errorf("acknowledgements to %v, expected none", f.takeAcks().To)
 	}
 }

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -26,7 +27,7 @@ const (
 // certifierSlot is the root of one acknowledgement round. The three certifiers work independently.
 type certifierSlot struct {
 	// anchor is nil until the round has started here. Until then early holds the acknowledgements.
-	anchor *ledger.Entry
+	anchor *decisions.Entry
 	early  []receivedAck
 	layout *overlay.Layout
 	index  int
@@ -43,21 +44,22 @@ type certifierSlot struct {
 // Certifier is a controller's part in the rounds that it certifies.
 type Certifier struct {
 	step.Timers
-	ctx    *step.Context
-	ledger *ledger.Ledger
-	log    *votelog.Log
-	slots  step.SlotStates[certifierSlot]
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	log       *votelog.Log
+	slots     step.SlotStates[certifierSlot]
 	// Flaps observes every roster, so that any controller can draft the next.
 	Flaps roster.FlapTracker
 }
 
 // NewCertifier returns a certifier that drafts within the guard of log.
-func NewCertifier(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log) *Certifier {
-	return &Certifier{ctx: ctx, ledger: slots, log: log}
+func NewCertifier(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Certifier {
+	return &Certifier{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log}
 }
 
 // StartSlot drops old state.
-func (c *Certifier) StartSlot() { c.slots.Retain(c.ledger.IsActive) }
+func (c *Certifier) StartSlot() { c.slots.Retain(c.schedule.IsActive) }
 
 // HandleTimer runs a timer that is due.
 func (c *Certifier) HandleTimer(timer step.Timer) {
@@ -82,19 +84,19 @@ func (c *Certifier) HandleTimer(timer step.Timer) {
 }
 
 // StartRound begins the round of a slot whose decision and roster the controller holds, if it is a certifier.
-func (c *Certifier) StartRound(anchor *ledger.Entry) {
+func (c *Certifier) StartRound(anchor *decisions.Entry) {
 	slot := anchor.GetSlot()
 	if previous := c.slots.Find(slot - 1); previous != nil && previous.anchor != nil {
 		c.tryCertify(previous)
 	}
-	index := slices.Index(c.ledger.GetRoles(slot+1).GetCertifiers(), c.ctx.ID)
-	if index < 0 || !c.ledger.IsNative(anchor.Roster) || !isCurrent(c.ctx, c.ledger, anchor) || c.slots.Get(slot).anchor != nil {
+	index := slices.Index(c.schedule.GetRoles(slot+1).GetCertifiers(), c.ctx.ID)
+	if index < 0 || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
 		return
 	}
-	round, layout := c.slots.Get(slot), c.ledger.GetLayout(slot)
+	round, layout := c.slots.Get(slot), c.schedule.GetLayout(slot)
 	timing := &layout.Timing
 	round.anchor, round.layout, round.index, round.tally = anchor, layout, index, knowledge.NewTally(0, len(layout.Positions))
-	round.announcedAt = max(c.ctx.Now-layout.GetPosition(c.ctx.ID).Arrival, slot.GetStart()+timing.Announce) + broadcast.GetExtraDelay(c.ledger, anchor)
+	round.announcedAt = max(c.ctx.Now-layout.GetPosition(c.ctx.ID).Arrival, slot.GetStart()+timing.Announce) + broadcast.GetExtraDelay(c.schedule, anchor)
 	// A decision that a repair brought must not delay the polls.
 	for _, early := range round.early {
 		if early.ack.ForGroup {
@@ -132,7 +134,7 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 // isAwaited reports whether a verdict of slot waits for a controller until its end. It
 // does for one that has only just been unlisted, which may merely be paused.
 func (c *Certifier) isAwaited(slot model.Slot, id model.NodeID) bool {
-	members, previous := c.ledger.GetDecidedRoster(slot), c.ledger.GetDecidedRoster(slot-1)
+	members, previous := c.decisions.GetDecidedRoster(slot), c.decisions.GetDecidedRoster(slot-1)
 	return members == nil || previous == nil || members.Lists(id) || previous.Lists(id)
 }
 
@@ -149,9 +151,9 @@ func (r *certifierSlot) listOccupants(positions []int) roster.Set {
 
 // findExclusions returns the missing controllers and the time until which one of them can hold a lease. It returns false if one of
 // them must be waited for. A certificate for the verdict of next, the slot after the anchor, can exclude those whom next unlists.
-func (c *Certifier) findExclusions(round *certifierSlot, next *ledger.Entry) (missing roster.Set, notBefore time.Duration, ok bool) {
+func (c *Certifier) findExclusions(round *certifierSlot, next *decisions.Entry) (missing roster.Set, notBefore time.Duration, ok bool) {
 	slot, timing := round.anchor.GetSlot(), &round.layout.Timing
-	isExcusedBy := func(entry *ledger.Entry, id model.NodeID) bool {
+	isExcusedBy := func(entry *decisions.Entry, id model.NodeID) bool {
 		return entry != nil && !entry.Roster.Lists(id) && (c.ctx.Now >= timing.GetVerdictEnd(entry.GetDueSlot()) || !c.isAwaited(entry.GetSlot(), id))
 	}
 	if round.tally.IsMissing(func(index int) bool {
@@ -162,11 +164,11 @@ func (c *Certifier) findExclusions(round *certifierSlot, next *ledger.Entry) (mi
 	}
 	missing = round.listOccupants(round.tally.ListMissing())
 	listed := slices.DeleteFunc(slices.Clone(missing), round.anchor.Roster.Unlisted.Contains)
-	notBefore = lease.GetLastLeaseEnd(c.ledger, round.anchor, missing.Toggle(listed))
+	notBefore = lease.GetLastLeaseEnd(c.decisions, round.anchor, missing.Toggle(listed))
 	if len(listed) > 0 {
-		notBefore = max(notBefore, lease.GetLastLeaseEnd(c.ledger, next, listed))
+		notBefore = max(notBefore, lease.GetLastLeaseEnd(c.decisions, next, listed))
 	}
-	return missing, notBefore - slot.GetStart(), len(missing) <= c.ledger.Topology.Cluster.MaxExcluded
+	return missing, notBefore - slot.GetStart(), len(missing) <= c.schedule.Topology.Cluster.MaxExcluded
 }
 
 // tryCertify offers the certificate to the heads once every controller has acknowledged or may be counted out. It is for the anchor's own
@@ -178,10 +180,10 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	if round.hasCertified || !anchor.IsTimely {
 		return
 	}
-	var next *ledger.Entry
+	var next *decisions.Entry
 	if isLate := func() bool { return c.ctx.Now > timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance/2 }; anchor.IsSteady || isLate() {
 		slot, dueSlot = slot+1, dueSlot+1
-		if entry := c.ledger.FindDecided(slot); entry != nil && entry.Roster != nil && entry.IsTimely {
+		if entry := c.decisions.FindDecided(slot); entry != nil && entry.Roster != nil && entry.IsTimely {
 			next, dueSlot = entry, entry.GetDueSlot()
 		}
 		if isLate() {
@@ -199,7 +201,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing), NotBefore: (notBefore + time.Millisecond - 1).Truncate(time.Millisecond),
 	}}
 	broadcast.LimitTotals(timing, verdict)
-	c.ctx.SendToAll(c.ledger.GetRoles(slot).Heads, c.ledger.GetClass(slot), verdict)
+	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
 }
 
 func (c *Certifier) scheduleNextVerdictEnd(round *certifierSlot) {
@@ -225,6 +227,6 @@ func (c *Certifier) publishFinalTotal(round *certifierSlot) {
 	statement := round.tally.Merge()
 	verdict := &wire.Verdict{Slot: c.ctx.Slot + 1, ToHead: true, Totals: round.takeTotal(&statement)}
 	if broadcast.LimitTotals(&round.layout.Timing, verdict); len(verdict.Totals) > 0 {
-		c.ctx.SendToAll(c.ledger.GetRoles(verdict.Slot).Heads, c.ledger.GetClass(verdict.Slot), verdict)
+		c.ctx.SendToAll(c.schedule.GetRoles(verdict.Slot).Heads, c.schedule.GetClass(verdict.Slot), verdict)
 	}
 }

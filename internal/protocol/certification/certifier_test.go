@@ -30,8 +30,8 @@ func newCertifier(unlisted []model.NodeID, change func(*wire.Decide)) *certifier
 	members := componenttest.New(topology, 0).NewRoster(slot-5, 1, roster.Roster{Unlisted: unlisted})
 	f := &certifierFixture{Fixture: componenttest.New(topology, topology.GetRoles(slot+1, members).GetCertifiers()[0]), layout: topology.GetLayout(slot, members)}
 	f.log = f.NewLog()
-	f.Certifier = certification.NewCertifier(f.Context, f.Ledger, f.log)
-	f.Ledger.RememberRoster(members)
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
+	f.Decisions.RememberRoster(members)
 	f.Learn(componenttest.NewDecide(slot-1, 100, members))
 	f.SetTime(slot.GetStart() + f.layout.Timing.Announce + f.layout.GetPosition(f.ID).Arrival)
 	decide := componenttest.NewDecide(slot, 200, members)
@@ -52,7 +52,7 @@ func (f *certifierFixture) acknowledgeGroups(firstGroup int, missing ...model.No
 				ack.Missing = append(ack.Missing, uint16(index-head))
 			}
 		}
-		f.HandleAck(f.Ledger.GetHead(slot, group), ack)
+		f.HandleAck(f.Schedule.GetHead(slot, group), ack)
 	}
 }
 
@@ -83,7 +83,7 @@ func TestCertificateFollowsTheLastGroupAndNothingElseIsSent(t *testing.T) {
 	sent := componenttest.TakeSent[wire.Message](f.Fixture)
 	expected := &wire.Verdict{Slot: slot, ToHead: true, Certificate: wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1}},
 		Totals: []wire.Total{{Slot: slot - 1, Counts: model.Counts{Datagrams: uint32(len(f.layout.Heads))}}}}
-	if !slices.Equal(sent.To, f.Ledger.GetRoles(slot).Heads) || fmt.Sprint(sent.Messages[0]) != fmt.Sprint(expected) {
+	if !slices.Equal(sent.To, f.Schedule.GetRoles(slot).Heads) || fmt.Sprint(sent.Messages[0]) != fmt.Sprint(expected) {
 		t.Errorf("messages=%v to %v, expected %+v to each head", sent.Messages, sent.To, expected)
 	}
 }
@@ -190,12 +190,12 @@ func TestPollsOfASilentClusterStayWithinTheBudget(t *testing.T) {
 func TestOnlyACertifierOfItsOwnScheduleCertifies(t *testing.T) {
 	for name, change := range map[string]func(*certifierFixture){
 		"not a certifier":  func(f *certifierFixture) { f.ID = findLeafID() },
-		"another schedule": func(f *certifierFixture) { f.Ledger.GetDecidedRoster(slot).Digest++ },
+		"another schedule": func(f *certifierFixture) { f.Decisions.GetDecidedRoster(slot).Digest++ },
 	} {
 		f := newCertifier(nil, nil)
 		change(f)
-		f.Certifier = certification.NewCertifier(f.Context, f.Ledger, f.log)
-		f.StartRound(f.Ledger.Load(slot))
+		f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
+		f.StartRound(f.Decisions.Load(slot))
 		f.acknowledgeGroups(0)
 		if f.RunUntil((slot + 3).GetStart(), f); len(f.Outbox) > 0 {
 			t.Errorf("%s: %d datagrams, expected none", name, len(f.Outbox))
@@ -205,9 +205,9 @@ func TestOnlyACertifierOfItsOwnScheduleCertifies(t *testing.T) {
 
 func TestAcknowledgementsBeforeTheDecisionAreKept(t *testing.T) {
 	f := newCertifier(nil, nil)
-	f.Certifier = certification.NewCertifier(f.Context, f.Ledger, f.log)
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
 	f.acknowledgeGroups(0)
-	if f.StartRound(f.Ledger.Load(slot)); len(f.takeCertificates(f.Now)) == 0 {
+	if f.StartRound(f.Decisions.Load(slot)); len(f.takeCertificates(f.Now)) == 0 {
 		t.Error("no certificate follows the decision")
 	}
 }
@@ -247,7 +247,7 @@ func TestSlowerLinkRaisesTheDraftsActionDelayAndLookback(t *testing.T) {
 func TestCertificateThatIsUsableOnlyAfterTheBoundaryWaitsForTheNextVerdict(t *testing.T) {
 	const unlistedID = 5
 	f := newCertifier(roster.Set{unlistedID}, nil)
-	f.Ledger.Load(slot - 1).Roster = nil
+	f.Decisions.Load(slot - 1).Roster = nil
 	f.acknowledgeGroups(0, unlistedID)
 	if certificates := f.takeCertificates((slot + 3).GetStart()); len(certificates) == 0 || certificates[0].Slot != slot+1 || certificates[0].Certificate.NotBefore != model.SlotDuration {
 		t.Errorf("certificates=%+v, expected one for the next slot's verdict, from the anchor's boundary", certificates)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -67,10 +67,10 @@ func (c *Certifier) getEvidence(round *certifierSlot, id model.NodeID) roster.Ev
 
 // draftRoster derives a roster from the newest one and what the round has shown.
 func (c *Certifier) draftRoster(round *certifierSlot) {
-	slot, cluster := round.anchor.GetSlot(), &c.ledger.Topology.Cluster
-	base, _ := c.ledger.GetNewestRoster()
+	slot, cluster := round.anchor.GetSlot(), &c.schedule.Topology.Cluster
+	base, _ := c.decisions.GetNewestRoster()
 	// The guard keeps a restarted certifier from giving one ID to a second roster.
-	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.ledger.IsNative(base) {
+	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.decisions.MatchesSchedule(base) {
 		return
 	}
 	statement := round.tally.Merge()
@@ -88,7 +88,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 		return
 	}
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
-	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.ledger.Topology.GetTree(slot, draft).Timing.ActionDelay}
+	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay}
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft = name.GetID(), draft
 	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback
@@ -100,12 +100,12 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 func (c *Certifier) sendDraft(round *certifierSlot) {
 	round.hasSent = true
 	// The coordinators of a later slot than the next may lack the newest roster, but they hold the anchor's.
-	members, class := ledger.DescribeRoster(round.draft, round.anchor.Roster), c.ledger.GetClass(round.target)
+	members, class := decisions.DescribeRoster(round.draft, round.anchor.Roster), c.schedule.GetClass(round.target)
 	draft := &wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID}
-	receivers := c.ledger.GetRoles(round.target).Coordinators
+	receivers := c.schedule.GetRoles(round.target).Coordinators
 	// A draft that overtook its roster in another datagram would be ignored.
 	c.ctx.CloseBundles()
-	for _, id := range roster.NewSet(slices.Concat(receivers, c.ledger.GetRoles(draft.Anchor+1).GetCertifiers())) {
+	for _, id := range roster.NewSet(slices.Concat(receivers, c.schedule.GetRoles(draft.Anchor+1).GetCertifiers())) {
 		c.ctx.Send(id, class, members)
 		c.ctx.Send(id, class, draft)
 	}
@@ -113,7 +113,7 @@ func (c *Certifier) sendDraft(round *certifierSlot) {
 
 // HandleDraft contradicts another certifier's draft that leaves out controllers from which this one has heard.
 func (c *Certifier) HandleDraft(draft *wire.Draft) {
-	round, rival := c.slots.Find(draft.Anchor), c.ledger.FindRoster(draft.ID)
+	round, rival := c.slots.Find(draft.Anchor), c.decisions.FindRoster(draft.ID)
 	if round == nil || rival == nil {
 		return
 	}

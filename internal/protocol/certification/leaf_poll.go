@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
@@ -32,16 +32,16 @@ func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (ove
 	return overdue, nextDue
 }
 
-func (a *Acknowledger) schedulePoll(entry *ledger.Entry, role int, source *collector) {
-	layout := a.ledger.GetLayout(entry.GetSlot())
+func (a *Acknowledger) schedulePoll(entry *decisions.Entry, role int, source *collector) {
+	layout := a.schedule.GetLayout(entry.GetSlot())
 	// One timer serves the leaves that are due within pollBatchTime.
 	if _, nextDue := source.listUnpolled(layout, 0); nextDue != model.Never {
 		a.SetTimer(getPollTimer(role), entry.GetSlot(), max(nextDue, a.ctx.Now+pollBatchTime))
 	}
 }
 
-func (a *Acknowledger) pollLeaves(entry *ledger.Entry, role int, source *collector) {
-	layout, class := a.ledger.GetLayout(entry.GetSlot()), a.ledger.GetClass(entry.GetSlot())
+func (a *Acknowledger) pollLeaves(entry *decisions.Entry, role int, source *collector) {
+	layout, class := a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetClass(entry.GetSlot())
 	overdue, _ := source.listUnpolled(layout, a.ctx.Now)
 	isLoss := len(source.polled)+len(overdue) <= maxLostLeaves
 	if !isLoss && !source.isBackedOff && len(overdue) > 0 {
@@ -53,7 +53,7 @@ func (a *Acknowledger) pollLeaves(entry *ledger.Entry, role int, source *collect
 		return
 	}
 	for _, index := range overdue {
-		id, poll := layout.GetOccupant(index), buildPoll(a.ledger, entry)
+		id, poll := layout.GetOccupant(index), buildPoll(a.decisions, entry)
 		// Two polls at once make a second loss harmless.
 		if a.ctx.Send(id, class, poll); isLoss {
 			a.ctx.SendCopies(id, class, poll, 1)

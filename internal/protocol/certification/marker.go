@@ -2,9 +2,10 @@ package certification
 
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -22,15 +23,16 @@ type Marker struct {
 	// NewestAnchor is that of the newest certificate used.
 	NewestAnchor model.Slot
 
-	ctx    *step.Context
-	ledger *ledger.Ledger
-	frame  *clock.Frame
-	slots  step.SlotStates[markerSlot]
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	frame     *clock.Frame
+	slots     step.SlotStates[markerSlot]
 }
 
 // NewMarker returns a marker that reads the committee's time from frame.
-func NewMarker(ctx *step.Context, slots *ledger.Ledger, frame *clock.Frame) *Marker {
-	return &Marker{ctx: ctx, ledger: slots, frame: frame}
+func NewMarker(ctx *step.Context, slotSchedule *schedule.Schedule, frame *clock.Frame) *Marker {
+	return &Marker{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, frame: frame}
 }
 
 // CanMark reports whether the controller knows the committee's time. Its own clock may be wrong.
@@ -39,7 +41,7 @@ func (m *Marker) CanMark() bool {
 }
 
 // StartSlot drops old state.
-func (m *Marker) StartSlot() { m.slots.Retain(m.ledger.IsActive) }
+func (m *Marker) StartSlot() { m.slots.Retain(m.schedule.IsActive) }
 
 // HandleTimer runs a timer that is due.
 func (m *Marker) HandleTimer(timer step.Timer) { m.UsePending(timer.Slot) }
@@ -58,10 +60,10 @@ func (m *Marker) UsePending(slot model.Slot) {
 		return
 	}
 	for index := range state.pending.Totals {
-		m.ledger.RecordTotal(&state.pending.Totals[index])
+		m.decisions.RecordTotal(&state.pending.Totals[index])
 	}
 	certificate, monotonic := &state.pending.Certificate, m.ctx.Instant.Monotonic
-	entry, anchor := m.ledger.FindDecided(slot), m.ledger.FindDecided(certificate.Anchor)
+	entry, anchor := m.decisions.FindDecided(slot), m.decisions.FindDecided(certificate.Anchor)
 	if entry == nil || !entry.HasValue() || anchor == nil || anchor.Roster == nil || !m.CanMark() {
 		return
 	}
@@ -74,9 +76,9 @@ func (m *Marker) UsePending(slot model.Slot) {
 	if state.pending = nil; bounds.High >= lease.GetExpiry(anchor) {
 		return
 	}
-	m.ledger.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
+	m.decisions.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
 	// The others apply the previous slot when it is due. So can a controller that has lost its verdict.
-	if previous := m.ledger.FindDecided(slot - 1); followsCertificate && previous != nil && previous.Level > 0 {
+	if previous := m.decisions.FindDecided(slot - 1); followsCertificate && previous != nil && previous.Level > 0 {
 		previous.ActSlot = min(previous.ActSlot, previous.GetDueSlot())
 	}
 	m.NewestAnchor = max(m.NewestAnchor, certificate.Anchor)

@@ -7,9 +7,9 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/certification"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -19,7 +19,7 @@ const slot = componenttest.Slot
 
 func newMarker() (*componenttest.Fixture, *certification.Marker) {
 	f := componenttest.New(componenttest.NewTopology(), 0)
-	return f, certification.NewMarker(f.Context, f.Ledger, &f.Frame)
+	return f, certification.NewMarker(f.Context, f.Schedule, &f.Frame)
 }
 
 func newVerdict(notBefore time.Duration, toggles ...model.NodeID) *wire.Verdict {
@@ -32,14 +32,14 @@ func TestCertificateWaitsForItsDecisionAndNamesTheExcluded(t *testing.T) {
 	f.Learn(componenttest.NewDecide(slot, 100, f.NewRoster(slot-1, 2, roster.Roster{Unlisted: roster.Set{5, 7}})))
 	f.SetTime(f.Now + time.Millisecond)
 	marker.UsePending(slot)
-	if events := f.TakeEvents(model.EventKnown); len(events) != 1 || !slices.Equal(events[0].Excluded, []model.NodeID{7, 9}) || f.Ledger.Load(slot).ActSlot != slot+2 || marker.NewestAnchor != slot {
-		t.Errorf("events=%+v entry=%+v, expected one mark without controllers 7 and 9, for slot+2", events, *f.Ledger.Load(slot))
+	if events := f.TakeEvents(model.EventKnown); len(events) != 1 || !slices.Equal(events[0].Excluded, []model.NodeID{7, 9}) || f.Decisions.Load(slot).ActSlot != slot+2 || marker.NewestAnchor != slot {
+		t.Errorf("events=%+v entry=%+v, expected one mark without controllers 7 and 9, for slot+2", events, *f.Decisions.Load(slot))
 	}
 }
 
 func TestCertificateIsUsedOnlyWhileTheWholeFrameIsWithinItsValidity(t *testing.T) {
 	const notBefore, uncertainty, margin = 200 * time.Millisecond, 30 * time.Millisecond, time.Millisecond
-	newUncertainMarker := func() (*componenttest.Fixture, *certification.Marker, *ledger.Entry) {
+	newUncertainMarker := func() (*componenttest.Fixture, *certification.Marker, *decisions.Entry) {
 		f, marker := newMarker()
 		f.Frame.Low, f.Frame.High = f.Frame.Low-uncertainty, f.Frame.High+uncertainty
 		return f, marker, f.Decide(slot, 100)
@@ -81,8 +81,8 @@ func TestCertificateWaitsForItsAnchorsRoster(t *testing.T) {
 	if marker.UsePending(slot + 1); anchor.Level > 0 {
 		t.Fatal("a slot is marked although the excluded are unknown")
 	}
-	f.Ledger.RememberRoster(members)
-	f.Ledger.ResolveRoster(anchor)
+	f.Decisions.RememberRoster(members)
+	f.Decisions.ResolveRoster(anchor)
 	f.SetTime(f.Now + time.Millisecond)
 	if marker.UsePending(slot + 1); anchor.Level != 1 || anchor.ActSlot != slot+2 {
 		t.Errorf("entry=%+v, expected depth 1, from the boundary at which the verdict's slot is due", *anchor)

@@ -55,14 +55,14 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	}
 	missing = slices.DeleteFunc(missing, func(index int) bool { return round.isAnswerPending(index, c.ctx.Now) })
 	// If most leaves are silent, they are late, and their answers to polls would be as late.
-	if leaves := slices.DeleteFunc(slices.Clone(missing), func(index int) bool { return getPriority(index) == 0 }); c.ledger.Topology.Cluster.MaxExcluded < len(leaves) && len(layout.Positions) < 2*len(leaves) {
+	if leaves := slices.DeleteFunc(slices.Clone(missing), func(index int) bool { return getPriority(index) == 0 }); c.schedule.Topology.Cluster.MaxExcluded < len(leaves) && len(layout.Positions) < 2*len(leaves) {
 		missing = slices.DeleteFunc(missing, func(index int) bool { return getPriority(index) > 0 })
 	}
 	slices.SortStableFunc(missing, func(a, b int) int {
 		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(getPriority(a), getPriority(b)))
 	})
-	class, request := c.ledger.GetClass(slot), buildPoll(c.ledger, round.anchor)
-	reserved := len(layout.Heads) + c.ledger.Topology.PreparedSetSize + overlay.CertifierCount
+	class, request := c.schedule.GetClass(slot), buildPoll(c.decisions, round.anchor)
+	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - reservedDatagrams
 	quota := min(int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)), (remaining+remainingRounds-1)/min(2, remainingRounds))
 	if round.polls == nil {

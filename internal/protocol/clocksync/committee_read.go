@@ -58,7 +58,7 @@ type committeeRead struct {
 
 func (s *Synchronizer) takeOwnSample() sample {
 	now, frame := s.ctx.Instant, &s.frame
-	origin, _ := s.ledger.History.GetOldestSlot()
+	origin, _ := s.decisions.History.GetOldestSlot()
 	offset := now.Wall - now.Monotonic
 	// Withhold a clock that a valid frame refutes, because two frames could then verify disjoint clock ranges.
 	isRefuted := frame.IsCurrent(now) && frame.Refutes(now, s.GetBound())
@@ -78,7 +78,7 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 			s.replyToDependent(added, reading{})
 		}
 	default:
-		if index := slices.Index(s.ledger.Topology.Committee, from); index >= 0 && s.read.members != nil {
+		if index := slices.Index(s.schedule.Topology.Committee, from); index >= 0 && s.read.members != nil {
 			s.read.members[index].unansweredCount = 0
 		}
 		own := s.takeOwnSample()
@@ -91,12 +91,12 @@ func (s *Synchronizer) probeCommittee() {
 	if s.serveWaiters(); len(s.read.waiters) == 0 {
 		return
 	}
-	serialization := max(1, s.ledger.GetTiming().Core.SerializationDelay, s.ledger.GetOwnPath().SerializationDelay)
+	serialization := max(1, s.schedule.GetTiming().Core.SerializationDelay, s.schedule.GetOwnPath().SerializationDelay)
 	burst := int(min(burstDatagrams, max(1, maxBurstTime/serialization)))
-	period := max(s.ledger.GetTiming().Hop, 4*burstDatagrams*serialization) * time.Duration(burst) / burstDatagrams
+	period := max(s.schedule.GetTiming().Hop, 4*burstDatagrams*serialization) * time.Duration(burst) / burstDatagrams
 	if s.sendProbes(burst, s.isPreferredMember) == 0 && s.needsAllMembers() {
 		// These are spread over the slot, so that budget is left for the next read when the missing member answers.
-		count := int(period * time.Duration(s.ledger.GetOwnPath().Budget/4) / model.SlotDuration)
+		count := int(period * time.Duration(s.schedule.GetOwnPath().Budget/4) / model.SlotDuration)
 		s.sendProbes(min(max(count, 1), burst), func(int) bool { return true })
 	}
 	if s.ctx.Governor.GetRemaining(budget.Probe) > 0 {
@@ -106,9 +106,9 @@ func (s *Synchronizer) probeCommittee() {
 
 // isPreferredMember reports whether the member at index is neither busy nor probably down.
 func (s *Synchronizer) isPreferredMember(index int) bool {
-	id := s.ledger.Topology.Committee[index]
-	members, _ := s.ledger.GetNewestRoster()
-	return id == s.ctx.ID || !s.read.members[index].isSilent() && members.Lists(id) && !s.ledger.IsBusyRoot(id)
+	id := s.schedule.Topology.Committee[index]
+	members, _ := s.decisions.GetNewestRoster()
+	return id == s.ctx.ID || !s.read.members[index].isSilent() && members.Lists(id) && !s.schedule.IsBusyRoot(id)
 }
 
 // needsAllMembers reports whether the preferred members are too few, or may not
@@ -120,7 +120,7 @@ func (s *Synchronizer) needsAllMembers() bool {
 			preferredCount++
 		}
 	}
-	return preferredCount < s.ledger.Topology.Quorums.GetHorizonQuorum() || slices.ContainsFunc(read.waiters, s.isOwnWaiter)
+	return preferredCount < s.schedule.Topology.Quorums.GetHorizonQuorum() || slices.ContainsFunc(read.waiters, s.isOwnWaiter)
 }
 
 // sendProbes sends up to limit probes that are due to the members whose index isEligible, and returns their count.
@@ -131,7 +131,7 @@ func (s *Synchronizer) sendProbes(limit int, isEligible func(index int) bool) (s
 			break
 		}
 		read.cursor = (read.cursor + 1) % len(read.members)
-		target, id := &read.members[read.cursor], s.ledger.Topology.Committee[read.cursor]
+		target, id := &read.members[read.cursor], s.schedule.Topology.Committee[read.cursor]
 		if id != s.ctx.ID && target.isProbeDue(read.waiters[0].arrivedAt, monotonic, memberTimeoutRoundTrips*s.getRoundTrip()) && isEligible(read.cursor) {
 			target.unansweredCount++
 			target.probedAt = monotonic
@@ -143,7 +143,7 @@ func (s *Synchronizer) sendProbes(limit int, isEligible func(index int) bool) (s
 }
 
 func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
-	read, index := &s.read, slices.Index(s.ledger.Topology.Committee, from)
+	read, index := &s.read, slices.Index(s.schedule.Topology.Committee, from)
 	if index < 0 || read.members == nil || read.members[index].hasAnswered && read.members[index].sentAt > answer.sentAt {
 		return
 	}
@@ -152,7 +152,7 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 	if !answer.hasClock || frame.IsCurrent(s.ctx.Instant) && (answer.interval.Low > frame.High+bound || answer.interval.High < frame.Low-bound) {
 		s.WrongClocks = append(s.WrongClocks, from)
 	}
-	s.continueRead(s.ledger.GetTiming().Hop)
+	s.continueRead(s.schedule.GetTiming().Hop)
 }
 
 // continueRead serves the waiters that it can, and schedules the next burst for the others after delay.

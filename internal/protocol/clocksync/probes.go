@@ -13,19 +13,19 @@ import (
 // may be down, so a controller without a floor tries the next until one confirms the probe.
 func (s *Synchronizer) probeAcceptor() {
 	hasFloor := s.log.Guard.HasFloor()
-	s.ctx.Send(s.ledger.ChooseAcceptor(), budget.Probe, &wire.Probe{Token: s.createToken(), ForCommittee: true, RequestsFloor: !hasFloor})
+	s.ctx.Send(s.schedule.ChooseAcceptor(), budget.Probe, &wire.Probe{Token: s.createToken(), ForCommittee: true, RequestsFloor: !hasFloor})
 	if s.searchProbeCount++; !hasFloor && s.searchProbeCount < s.getSearchProbeLimit() {
 		s.SetTimer(timerSynchronize, 0, s.ctx.Now+2*s.getRoundTrip())
 		return
 	}
 	// Retries are slow enough that one probe from each controller takes a quarter of an acceptor's budget.
-	period := model.Slot(4 * s.ledger.Topology.Cluster.GetSize() / s.getCommitteeBudget()).GetStart()
+	period := model.Slot(4 * s.schedule.Topology.Cluster.GetSize() / s.getCommitteeBudget()).GetStart()
 	s.searchProbeCount, s.dueAt = 0, s.ctx.Instant.Monotonic+period+s.ctx.DrawDuration(period)
 }
 
 func (s *Synchronizer) getCommitteeBudget() (total int) {
-	for _, id := range s.ledger.Topology.Committee {
-		total += s.ledger.Topology.Cluster.GetLink(id).BudgetPerSlot
+	for _, id := range s.schedule.Topology.Committee {
+		total += s.schedule.Topology.Cluster.GetLink(id).BudgetPerSlot
 	}
 	return total
 }
@@ -33,7 +33,7 @@ func (s *Synchronizer) getCommitteeBudget() (total int) {
 // getSearchProbeLimit returns how many acceptors a search may try. If none
 // answers, all searches together take at most half of an acceptor's budget.
 func (s *Synchronizer) getSearchProbeLimit() int {
-	return min(maxSearchProbes, s.getCommitteeBudget()/(2*s.ledger.Topology.Cluster.GetSize()))
+	return min(maxSearchProbes, s.getCommitteeBudget()/(2*s.schedule.Topology.Cluster.GetSize()))
 }
 
 // createToken encodes the send time, so that a reply proves a round trip within this run.
@@ -41,20 +41,20 @@ func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.
 
 func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
-	reply.Slowdown = s.ledger.GetRoundSlowdown()
+	reply.Slowdown = s.schedule.GetRoundSlowdown()
 	s.ctx.Reply(to, budget.Reply, reply)
 }
 
 // HandleProbeReply takes an acceptor's reply. It ignores one that answers no recent probe of this run.
 func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeReply) {
 	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
-	if sentAt < max(monotonic-probeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.ledger.Topology.IsAcceptor(from) {
+	if sentAt < max(monotonic-probeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.schedule.Topology.IsAcceptor(from) {
 		return
 	}
 	if s.repliedAt = monotonic; reply.SyncDuration > 0 || reply.HasDiskFailed {
 		s.LastDiskReport = DiskReport{from, reply.SyncDuration, reply.HasDiskFailed, monotonic}
 	}
-	s.ledger.ObserveRoundSlowdown(from, reply.Slowdown)
+	s.schedule.ObserveRoundSlowdown(from, reply.Slowdown)
 	// The wire rounds Time and Width down to microseconds.
 	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
 	if s.log.Acceptor != nil {
@@ -82,9 +82,9 @@ func (s *Synchronizer) adoptReading(result reading) bool {
 		return false
 	}
 	bound, margin := s.computeBound(frame), clock.GetDrift(frame.ExpiresAt-now.Monotonic)
-	if s.log.Acceptor != nil && len(s.ledger.Topology.Committee) < s.ledger.Topology.Cluster.GetSize() {
+	if s.log.Acceptor != nil && len(s.schedule.Topology.Committee) < s.schedule.Topology.Cluster.GetSize() {
 		// The controllers that rely on this frame widen it by their own round trip.
-		margin += min(s.ledger.GetTiming().Hop, frame.RoundTrip/2) + dependentSlack
+		margin += min(s.schedule.GetTiming().Hop, frame.RoundTrip/2) + dependentSlack
 	}
 	// One slow round trip does not replace a frame that verifies the clock for longer, unless it contradicts it.
 	isBetter := frame.GetWidth() < s.frame.GetWidth()/2 || frame.GetVerifiedUntil(now, bound) > s.frame.GetVerifiedUntil(now, s.GetBound())
@@ -135,7 +135,7 @@ func (s *Synchronizer) finishSynchronization(isLasting bool) {
 
 // scheduleNarrowing repeats an acceptor's read that met a congestion, with exponential backoff. Its dependents could not verify their clocks with that frame.
 func (s *Synchronizer) scheduleNarrowing() {
-	declared := &s.ledger.Topology.GetTree(s.ctx.Slot, s.ledger.Topology.Initial).Timing
+	declared := &s.schedule.Topology.GetTree(s.ctx.Slot, s.schedule.Topology.Initial).Timing
 	if s.log.Acceptor == nil || s.frame.GetWidth() <= 4*declared.VoteHop {
 		s.wideCount = 0
 		return

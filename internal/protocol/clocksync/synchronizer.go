@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
@@ -64,10 +65,11 @@ type Synchronizer struct {
 	WrongClocks    []model.NodeID
 	LastDiskReport DiskReport
 
-	ctx    *step.Context
-	ledger *ledger.Ledger
-	log    *votelog.Log
-	frame  clock.Frame
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	log       *votelog.Log
+	frame     clock.Frame
 	// frameBound is the clock bound that frame allows, and declaredBound that of the declared link.
 	frameBound, declaredBound time.Duration
 	// checkedOffset is the wall clock minus the monotonic clock when frame was adopted.
@@ -94,15 +96,15 @@ type Synchronizer struct {
 }
 
 // New returns a synchronizer whose first probe is due at once.
-func New(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log) *Synchronizer {
-	s := &Synchronizer{ctx: ctx, ledger: slots, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic, dueAt: ctx.Instant.Monotonic}
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Synchronizer {
+	s := &Synchronizer{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic, dueAt: ctx.Instant.Monotonic}
 	s.declaredBound = s.computeBound(&s.frame)
 	s.frameBound = s.declaredBound
 	return s
 }
 
 func (s *Synchronizer) computeBound(frame *clock.Frame) time.Duration {
-	return s.ledger.GetTiming().GetClockBound(s.ledger.Topology.Cluster.GetLink(s.ctx.ID), s.ledger.GetOwnPath(), frame.RoundTrip)
+	return s.schedule.GetTiming().GetClockBound(s.schedule.Topology.Cluster.GetLink(s.ctx.ID), s.schedule.GetOwnPath(), frame.RoundTrip)
 }
 
 // getBoundAt returns the declared bound after a step of the wall clock, because the links may have become faster than they were for the frame.
@@ -165,7 +167,7 @@ func (s *Synchronizer) GetProtocolTime(now model.Instant) time.Duration {
 }
 
 func (s *Synchronizer) getRoundTrip() time.Duration {
-	return 2 * s.ledger.GetOwnPath().GetHop(s.ledger.GetTiming().Core)
+	return 2 * s.schedule.GetOwnPath().GetHop(s.schedule.GetTiming().Core)
 }
 
 // StartSlot schedules a synchronization that is due.
@@ -190,24 +192,24 @@ func (s *Synchronizer) StartSlot() {
 	if s.log.Acceptor != nil {
 		period = probeTimeout + s.ctx.DrawDuration(time.Second)
 	}
-	if s.frame.Measured && s.ledger.IsStalled() && monotonic-max(s.readAt, s.decidingAt) >= period {
+	if s.frame.Measured && s.schedule.IsStalled() && monotonic-max(s.readAt, s.decidingAt) >= period {
 		s.dueAt = min(s.dueAt, monotonic)
-	} else if !s.ledger.IsBehind() {
+	} else if !s.schedule.IsBehind() {
 		s.decidingAt = monotonic - probeTimeout/2
 	}
 	// The probes refute this acceptor's statement at the other acceptors too.
-	if s.ledger.HasRefutation && s.log.Acceptor != nil {
+	if s.schedule.HasRefutation && s.log.Acceptor != nil {
 		s.dueAt = min(s.dueAt, s.readAt+time.Second)
 	}
-	s.ledger.HasRefutation = false
+	s.schedule.HasRefutation = false
 	hasWaiters := len(s.read.waiters) > 0
 	switch {
-	case !hasWaiters && (monotonic < s.dueAt || isVerified && s.ledger.IsBusyRoot(s.ctx.ID)):
+	case !hasWaiters && (monotonic < s.dueAt || isVerified && s.schedule.IsBusyRoot(s.ctx.ID)):
 	case !hasWaiters && s.log.Guard.HasFloor():
 		// A controller that already runs leaves the decision's part of the slot alone.
-		s.SetTimer(timerSynchronize, 0, s.ledger.DrawQuietTime())
+		s.SetTimer(timerSynchronize, 0, s.schedule.DrawQuietTime())
 	default:
-		s.SetTimer(timerSynchronize, 0, s.ctx.Now+s.ctx.DrawDuration(s.ledger.GetTiming().RoundTrip))
+		s.SetTimer(timerSynchronize, 0, s.ctx.Now+s.ctx.DrawDuration(s.schedule.GetTiming().RoundTrip))
 	}
 }
 
@@ -215,7 +217,7 @@ func (s *Synchronizer) StartSlot() {
 // after. That exposes an oscillator that drifts far more than assumed, which the local clocks alone cannot show.
 func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
 	age, tolerance := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.frameBound/2
-	if !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()/2+s.ledger.GetLayout(s.ctx.Slot).GetLastHop(s.ctx.ID)+tolerance {
+	if !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()/2+s.schedule.GetLayout(s.ctx.Slot).GetLastHop(s.ctx.ID)+tolerance {
 		s.oddTimestampCount = 0
 	} else if s.oddTimestampCount++; s.oddTimestampCount >= oddTimestampLimit {
 		s.oddTimestampCount, s.dueAt = 0, min(s.dueAt, s.frame.UpdatedAt+time.Second)

@@ -38,7 +38,7 @@ func newFixture(isAcceptor bool) *fixture {
 	}
 	f.log = f.NewLog()
 	f.log.Guard = consensus.Guard{}
-	f.Synchronizer = clocksync.New(f.Context, f.Ledger, f.log)
+	f.Synchronizer = clocksync.New(f.Context, f.Schedule, f.log)
 	f.StartSlot()
 	return f
 }
@@ -163,10 +163,10 @@ func TestBoundOfASlowLinkLastsAsLongAsItsFrameNeedsIt(t *testing.T) {
 		f := newFixture(false)
 		declaredBound := f.GetBound()
 		f.roundTrip = roundTrip
-		f.Ledger.SetMeasuredSlowdown(roster.Slowdown{Delay: 50})
+		f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Delay: 50})
 		f.runFor(time.Second)
 		f.roundTrip = 10 * time.Millisecond
-		f.Ledger.SetMeasuredSlowdown(roster.Slowdown{})
+		f.Schedule.SetMeasuredSlowdown(roster.Slowdown{})
 		if unverified := f.runFor(2 * time.Minute); unverified > 0 || f.GetBound() != declaredBound {
 			t.Errorf("roundTrip=%v: unverified for %v with bound=%v, expected 0 and %v", roundTrip, unverified, f.GetBound(), declaredBound)
 		}
@@ -177,7 +177,7 @@ func TestStepAfterASlowRoundTripIsJudgedByTheDeclaredBound(t *testing.T) {
 	f := newFixture(false)
 	declaredBound := f.GetBound()
 	f.roundTrip = 150 * time.Millisecond
-	f.Ledger.SetMeasuredSlowdown(roster.Slowdown{Delay: 130})
+	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Delay: 130})
 	f.runFor(time.Second)
 	stepped := f.Instant
 	stepped.Wall += declaredBound + time.Millisecond

@@ -28,7 +28,7 @@ func (s *Synchronizer) isOwnWaiter(w waiter) bool { return w.id == s.ctx.ID }
 func (s *Synchronizer) addWaiter(added waiter) {
 	read := &s.read
 	if read.members == nil {
-		read.members, read.cursor = make([]member, len(s.ledger.Topology.Committee)), slices.Index(s.ledger.Topology.Committee, s.ctx.ID)
+		read.members, read.cursor = make([]member, len(s.schedule.Topology.Committee)), slices.Index(s.schedule.Topology.Committee, s.ctx.ID)
 	}
 	// The controller's own read is never restarted: it can take longer than one slot's budget.
 	if s.isOwnWaiter(added) && !slices.ContainsFunc(read.waiters, s.isOwnWaiter) || !s.isOwnWaiter(added) && len(read.waiters) < maxWaiters {
@@ -54,7 +54,7 @@ func (s *Synchronizer) summarizeSamples(since time.Duration) (result reading, in
 			add(answer.sample)
 		}
 	}
-	result.hasHorizon = count >= s.ledger.Topology.Quorums.GetHorizonQuorum()
+	result.hasHorizon = count >= s.schedule.Topology.Quorums.GetHorizonQuorum()
 	return result, intervals, count
 }
 
@@ -77,7 +77,7 @@ func (s *Synchronizer) serveWaiters() {
 
 func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	result, intervals, count := s.summarizeSamples(w.arrivedAt)
-	interval, found := clock.FindMajority(intervals, s.ledger.Topology.Quorums.Majority)
+	interval, found := clock.FindMajority(intervals, s.schedule.Topology.Quorums.Majority)
 	if !found {
 		return false
 	}
@@ -89,7 +89,7 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	}
 	isLasting := s.adoptReading(result)
 	// More answers can narrow the frame, up to a point.
-	isDone = s.log.Guard.HasFloor() && (isLasting && (result.hasHorizon || !s.ledger.IsStalled()) || count == len(s.ledger.Topology.Committee) || s.ctx.Instant.Monotonic-w.arrivedAt > 2*model.SlotDuration)
+	isDone = s.log.Guard.HasFloor() && (isLasting && (result.hasHorizon || !s.schedule.IsStalled()) || count == len(s.schedule.Topology.Committee) || s.ctx.Instant.Monotonic-w.arrivedAt > 2*model.SlotDuration)
 	if isDone {
 		s.finishSynchronization(isLasting)
 		s.recordRoundTrip(s.getQuorumRoundTrip(intervals))
@@ -125,12 +125,12 @@ func (s *Synchronizer) recordRoundTrip(roundTrip time.Duration) {
 	if roundTrip > 2*s.lastRoundTrip && roundTrip > 2*s.getRoundTrip() {
 		s.dueAt = min(s.dueAt, s.ctx.Instant.Monotonic)
 	}
-	s.ledger.SetCommitteeRoundTrip(min(roundTrip, s.lastRoundTrip))
+	s.schedule.SetCommitteeRoundTrip(min(roundTrip, s.lastRoundTrip))
 	s.lastRoundTrip = roundTrip
 }
 
 // getQuorumRoundTrip returns the round trip within which the acceptors have answered that a round needs after restarts. Each is the width of a sample.
 func (s *Synchronizer) getQuorumRoundTrip(intervals []clock.Interval) time.Duration {
 	slices.SortFunc(intervals, func(a, b clock.Interval) int { return cmp.Compare(a.GetWidth(), b.GetWidth()) })
-	return intervals[min(len(intervals), s.ledger.Topology.Quorums.GetHorizonQuorum())-1].GetWidth()
+	return intervals[min(len(intervals), s.schedule.Topology.Quorums.GetHorizonQuorum())-1].GetWidth()
 }

@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -49,33 +50,34 @@ type slotState struct {
 // Collection belongs to one controller.
 type Collection struct {
 	step.Timers
-	ctx      *step.Context
-	ledger   *ledger.Ledger
-	proposer *shedding.Proposer
-	slots    step.SlotStates[slotState]
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	proposer  *shedding.Proposer
+	slots     step.SlotStates[slotState]
 	// offeredSlot is the slot of the last cut-off, and lastProposal what the controller proposed for it.
 	offeredSlot  model.Slot
 	lastProposal model.Proposal
 }
 
 // New returns a collection without proposals.
-func New(ctx *step.Context, slots *ledger.Ledger) *Collection {
-	return &Collection{ctx: ctx, ledger: slots, proposer: shedding.NewProposer(&slots.Topology.Cluster, ctx.ID)}
+func New(ctx *step.Context, slotSchedule *schedule.Schedule) *Collection {
+	return &Collection{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, proposer: shedding.NewProposer(&slotSchedule.Topology.Cluster, ctx.ID)}
 }
 
 // StartSlot passes the cut-off of the new slot, and schedules the next one if it is early.
 func (c *Collection) StartSlot() {
 	slot := c.ctx.Slot
-	c.slots.Retain(c.ledger.IsActive)
+	c.slots.Retain(c.schedule.IsActive)
 	c.passCutOff(slot)
-	if lead := c.ledger.GetLayout(slot).GetPosition(c.ctx.ID).Lead; lead > 0 {
+	if lead := c.schedule.GetLayout(slot).GetPosition(c.ctx.ID).Lead; lead > 0 {
 		c.SetTimer(timerCutOff, slot+1, (slot+1).GetStart()-lead)
 	}
 }
 
 // HandleTimer runs a timer that is due.
 func (c *Collection) HandleTimer(timer step.Timer) {
-	if !c.ledger.IsActive(timer.Slot) {
+	if !c.schedule.IsActive(timer.Slot) {
 		return
 	}
 	switch state := c.slots.Get(timer.Slot); timer.Kind {
@@ -95,23 +97,23 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	if state.layout != nil {
 		return
 	}
-	state.layout = c.ledger.GetLayout(slot - 1)
+	state.layout = c.schedule.GetLayout(slot - 1)
 	own, needsBackup := c.takeOffer(slot)
-	if !c.ledger.RunsRounds(slot) {
+	if !c.schedule.RunsRounds(slot) {
 		return
 	}
-	state.relay.hasNews = state.relay.content.Merge(&own, &c.ledger.Topology.Cluster) || state.relay.hasNews
+	state.relay.hasNews = state.relay.content.Merge(&own, &c.schedule.Topology.Cluster) || state.relay.hasNews
 	c.forwardAsRelay(slot, state)
 	if needsBackup {
 		c.sendUp(slot, state.layout, state.layout.GetBackupParent(state.layout.GetIndex(c.ctx.ID)), &wire.Offer{Slot: slot, Hops: 1, Content: own})
 	}
-	state.group = slices.Index(c.ledger.GetRoles(slot-1).Heads, c.ctx.ID)
+	state.group = slices.Index(c.schedule.GetRoles(slot-1).Heads, c.ctx.ID)
 	c.forwardAsHead(slot, state)
 }
 
 // HandleOffer takes an offer to a relay or a head, for an active slot.
 func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
-	entry, state := c.ledger.Load(offer.Slot), c.slots.Get(offer.Slot)
+	entry, state := c.decisions.Load(offer.Slot), c.slots.Get(offer.Slot)
 	if entry.IsDecided {
 		return
 	}
@@ -122,8 +124,8 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	}
 	content := offer.Content
 	c.proposer.RemoveInadmissible(&content)
-	target.hasNews = target.content.Merge(&content, &c.ledger.Topology.Cluster) || target.hasNews
-	target.queueTime += c.ledger.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
+	target.hasNews = target.content.Merge(&content, &c.schedule.Topology.Cluster) || target.hasNews
+	target.queueTime += c.schedule.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
 	if offer.Complete && !slices.Contains(target.completeSenders, from) {
 		target.completeSenders = append(target.completeSenders, from)
 	}
@@ -160,7 +162,7 @@ func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, positio
 	c.CancelTimer(kind, slot)
 	source.hasNews, source.sent = false, source.content.GetHighest()
 	source.sentCount++
-	return &wire.Offer{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Content: source.content, Complete: isComplete}
+	return &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: source.content, Complete: isComplete}
 }
 
 func (c *Collection) forwardAsRelay(slot model.Slot, state *slotState) {
@@ -177,7 +179,7 @@ func (c *Collection) sendUp(slot model.Slot, layout *overlay.Layout, receiver in
 	if layout.Positions[receiver].IsHead() {
 		offer.Target = wire.ToHead
 	}
-	c.ctx.Send(c.ledger.GetOccupant(slot-1, layout, receiver), c.ledger.GetClass(slot), offer)
+	c.ctx.Send(c.schedule.GetOccupant(slot-1, layout, receiver), c.schedule.GetClass(slot), offer)
 }
 
 // forwardAsHead offers even if it has nothing, so that the coordinators need not wait for their deadline.
@@ -196,24 +198,24 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 	position := &state.layout.Positions[state.layout.Heads[min(group, len(state.layout.Heads)-1)]]
 	if offer := c.takeMerged(slot, state.layout, position, head, timerHead); offer != nil {
 		offer.Target, offer.Group, offer.Round = wire.ToCoordinator, group, 1
-		c.offerToCoordinators(offer, c.ledger.GetRoles(slot).Coordinators)
+		c.offerToCoordinators(offer, c.schedule.GetRoles(slot).Coordinators)
 	}
 }
 
 func (c *Collection) offerToCoordinators(offer *wire.Offer, coordinators []model.NodeID) {
-	timing := c.ledger.GetTiming()
-	c.ctx.SendToAll(coordinators, c.ledger.GetClass(offer.Slot), offer)
+	timing := c.schedule.GetTiming()
+	c.ctx.SendToAll(coordinators, c.schedule.GetClass(offer.Slot), offer)
 	// The next round's offer arrives ahead of the acceptors' reports, or it would queue behind them.
 	c.SetTimer(timerReoffer, offer.Slot, timing.GetRoundStart(offer.Slot, offer.Round+1)-timing.Hop/2)
 }
 
 // repeatOffer gives a head's result to the coordinators of a later round.
 func (c *Collection) repeatOffer(slot model.Slot, state *slotState) {
-	timing := c.ledger.GetTiming()
+	timing := c.schedule.GetTiming()
 	round := timing.GetRound(slot, c.ctx.Now+timing.Hop)
-	if c.ledger.RunsRounds(slot) && round > 1 && round < consensus.MaxRound && !state.head.content.IsEmpty() {
-		offer := &wire.Offer{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Content: state.head.content, Target: wire.ToCoordinator, Group: max(state.group, 0), Round: round}
-		c.offerToCoordinators(offer, c.ledger.GetRoles(slot).GetCoordinators(round))
+	if c.schedule.RunsRounds(slot) && round > 1 && round < consensus.MaxRound && !state.head.content.IsEmpty() {
+		offer := &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: state.head.content, Target: wire.ToCoordinator, Group: max(state.group, 0), Round: round}
+		c.offerToCoordinators(offer, c.schedule.GetRoles(slot).GetCoordinators(round))
 	}
 }
 

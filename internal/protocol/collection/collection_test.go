@@ -26,7 +26,7 @@ type fixture struct {
 func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
-	f.Collection = collection.New(f.Context, f.Ledger)
+	f.Collection = collection.New(f.Context, f.Schedule)
 	f.Decide(next-1, 500)
 	return f
 }
@@ -102,7 +102,7 @@ func findHead(topology *overlay.Topology) model.NodeID {
 
 func TestHeadOffersToEachRoundUntilTheDecision(t *testing.T) {
 	f := newFixture(findHead)
-	timing, roles := &f.layout.Timing, f.Ledger.GetRoles(next)
+	timing, roles := &f.layout.Timing, f.Schedule.GetRoles(next)
 	f.receiveOffer(199, 700, wire.ToHead)
 	for index, coordinators := range [][]model.NodeID{roles.Coordinators, roles.GetCoordinators(2), roles.GetCoordinators(3)} {
 		sent := f.takeOffers(max(next.GetStart()+timing.Collect-timing.Hop, timing.GetRoundStart(next, index+1)))
@@ -131,7 +131,7 @@ func TestSlowLeafHasAnEarlierCutOffThatItsFirstSlotStates(t *testing.T) {
 	f := newFixture(componenttest.FindLeaf)
 	members := f.NewRoster(next-1, 2, roster.Roster{Conditions: roster.Entries{{ID: f.ID, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 80}}}}})
 	f.Learn(componenttest.NewDecide(next, 500, members))
-	cutOff := (next + 1).GetStart() - f.Ledger.GetLayout(next).GetPosition(f.ID).Lead
+	cutOff := (next + 1).GetStart() - f.Schedule.GetLayout(next).GetPosition(f.ID).Lead
 	f.takeOffers(cutOff - 1)
 	before, sent := f.propose(t, 900), f.takeOffers(cutOff)
 	if after := f.propose(t, 800); before != next+1 || after != next+2 || len(sent.To) == 0 || sent.Messages[0].Slot != next+1 || f.Slot != next {

@@ -52,8 +52,8 @@ func (c *Collection) takeOffer(slot model.Slot) (offer shedding.Offer, needsBack
 		return offer, offer.HasNotices()
 	}
 	c.ctx.Emit(model.Event{Kind: model.EventProposed, Slot: slot, Decision: model.Decision{Proposal: proposal}})
-	winner := c.ledger.GetPredecessor(slot).Value.Proposal
+	winner := c.decisions.GetPredecessor(slot).Value.Proposal
 	isRunnerUp := winner.Present && winner.Proposer != c.ctx.ID &&
-		(proposal.Kilowatts < winner.Kilowatts && proposal != previous || proposal.Kilowatts == winner.Kilowatts && c.ledger.Topology.Cluster.Policy.ConfirmationCount <= 1)
+		(proposal.Kilowatts < winner.Kilowatts && proposal != previous || proposal.Kilowatts == winner.Kilowatts && c.schedule.Topology.Cluster.Policy.ConfirmationCount <= 1)
 	return offer, !previous.Present || !isRunnerUp || offer.HasNotices()
 }

@@ -1,4 +1,4 @@
-// Package componenttest runs one component of the engine alone, over a step.Context and a ledger.
+// Package componenttest runs one component of the engine alone, over a step.Context and a schedule.
 package componenttest
 
 import (
@@ -8,10 +8,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -34,9 +35,10 @@ type Component interface {
 // Fixture is one controller whose clock is the committee's.
 type Fixture struct {
 	*step.Context
-	Topology *overlay.Topology
-	Ledger   *ledger.Ledger
-	History  *History
+	Topology  *overlay.Topology
+	Decisions *decisions.Table
+	Schedule  *schedule.Schedule
+	History   *History
 	// Frame is exact and never expires.
 	Frame clock.Frame
 }
@@ -51,7 +53,8 @@ func New(topology *overlay.Topology, id model.NodeID) *Fixture {
 		Governor: budget.NewGovernor(topology.Cluster.GetLink(id).BudgetPerSlot),
 	}
 	f := &Fixture{Context: ctx, Topology: topology, History: &History{effects: ctx.Effects, records: map[model.Slot]model.SlotRecord{}}}
-	f.Ledger = ledger.New(ctx, topology, f.History)
+	f.Decisions = decisions.New(ctx, topology, f.History)
+	f.Schedule = schedule.New(ctx, f.Decisions)
 	f.SetTime(Slot.GetStart())
 	f.Frame = clock.Frame{Interval: clock.Interval{Low: bootTime, High: bootTime}, Measured: true, UpdatedAt: f.Instant.Monotonic, ExpiresAt: model.Never}
 	return f
@@ -62,7 +65,8 @@ func (f *Fixture) SetTime(now time.Duration) (hasStartedSlot bool) {
 	f.Now, f.Instant = now, model.Instant{Wall: now, Monotonic: now - bootTime}
 	if hasStartedSlot = model.GetSlot(now) != f.Slot; hasStartedSlot {
 		f.Slot = model.GetSlot(now)
-		f.Ledger.StartSlot()
+		f.Schedule.StartSlot()
+		f.Decisions.StartSlot()
 		f.Governor.StartSlot(0)
 	}
 	return hasStartedSlot
@@ -82,10 +86,10 @@ func (f *Fixture) RunUntil(end time.Duration, component Component) {
 	}
 }
 
-// NewRoster makes a roster with the content of members known to the ledger, as drafted in the round of anchor.
+// NewRoster makes a roster with the content of members known to Decisions, as drafted in the round of anchor.
 func (f *Fixture) NewRoster(anchor, actionDelay model.Slot, members roster.Roster) *roster.Roster {
 	members.ID, members.Digest = roster.Name{Anchor: anchor, ActionDelay: actionDelay, Lookback: actionDelay}.GetID(), f.Topology.Initial.Digest
-	f.Ledger.RememberRoster(&members)
+	f.Decisions.RememberRoster(&members)
 	return &members
 }
 
@@ -96,16 +100,17 @@ func NewDecide(slot model.Slot, kilowatts uint32, members *roster.Roster) *wire.
 	}}
 }
 
-// Learn gives a decision to the ledger, and resolves its roster if that is known.
-func (f *Fixture) Learn(decide *wire.Decide) *ledger.Entry {
-	f.Ledger.LearnValue(0, decide)
-	entry := f.Ledger.Load(decide.Slot)
-	f.Ledger.ResolveRoster(entry)
+// Learn gives a decision to Decisions, and resolves its roster if that is known.
+func (f *Fixture) Learn(decide *wire.Decide) *decisions.Entry {
+	f.Decisions.LearnValue(0, decide)
+	entry := f.Decisions.Load(decide.Slot)
+	f.Decisions.ResolveRoster(entry)
+	f.Schedule.AdoptNewestRoster()
 	return entry
 }
 
 // Decide is Learn for the initial roster.
-func (f *Fixture) Decide(slot model.Slot, kilowatts uint32) *ledger.Entry {
+func (f *Fixture) Decide(slot model.Slot, kilowatts uint32) *decisions.Entry {
 	return f.Learn(NewDecide(slot, kilowatts, f.Topology.Initial))
 }
 

@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -54,8 +55,9 @@ type test struct {
 // LinkMeter measures the controller's link when its slots run later than the schedule, and now and then otherwise.
 type LinkMeter struct {
 	step.Timers
-	ctx    *step.Context
-	ledger *ledger.Ledger
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
 
 	running test
 	dueSlot model.Slot
@@ -78,8 +80,8 @@ type LinkMeter struct {
 }
 
 // NewLinkMeter returns a meter that takes the link to be as declared.
-func NewLinkMeter(ctx *step.Context, slots *ledger.Ledger) *LinkMeter {
-	return &LinkMeter{ctx: ctx, ledger: slots, samples: make([]roster.Slowdown, 0, samplesPerMeasurement)}
+func NewLinkMeter(ctx *step.Context, slotSchedule *schedule.Schedule) *LinkMeter {
+	return &LinkMeter{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, samples: make([]roster.Slowdown, 0, samplesPerMeasurement)}
 }
 
 // GetSlowdown returns how much slower than declared the link was found.
@@ -90,9 +92,9 @@ func (m *LinkMeter) IsLossy() bool { return m.isLossy }
 
 // GetStatus returns the declared, scheduled and measured figures.
 func (m *LinkMeter) GetStatus() model.LinkStatus {
-	members, _ := m.ledger.GetNewestRoster()
+	members, _ := m.decisions.GetNewestRoster()
 	status := model.LinkStatus{
-		Declared: m.ledger.Topology.Cluster.GetLink(m.ctx.ID), Scheduled: m.ledger.Topology.GetScheduledLink(m.ctx.ID, members.GetSlowdown(m.ctx.ID)),
+		Declared: m.schedule.Topology.Cluster.GetLink(m.ctx.ID), Scheduled: m.schedule.Topology.GetScheduledLink(m.ctx.ID, members.GetSlowdown(m.ctx.ID)),
 		MeasuredRoundTrip: m.roundTrip, MeasuredLossPercent: 100 * m.lossScore / lossMemorySlots,
 	}
 	if m.spacing > 0 {
@@ -120,7 +122,7 @@ func (m *LinkMeter) getTestPeriod() int {
 func (m *LinkMeter) ObserveDecision(slot model.Slot, lateness time.Duration) {
 	m.lateness[uint64(slot)%uint64(len(m.lateness))] = lateness
 	least := slices.Min(m.lateness[:])
-	if least > 2*m.measuredLateness+m.ledger.GetTiming().Hop {
+	if least > 2*m.measuredLateness+m.schedule.GetTiming().Hop {
 		m.measuredLateness = least
 		m.RequestMeasurement(false)
 	} else if greatest := slices.Max(m.lateness[:]); greatest < m.measuredLateness/2 {
@@ -131,7 +133,7 @@ func (m *LinkMeter) ObserveDecision(slot model.Slot, lateness time.Duration) {
 // ObserveTransit takes the time that a decision took from its sender. A link that is
 // much faster than scheduled in several slots in a row has recovered, or was measured behind a queue.
 func (m *LinkMeter) ObserveTransit(transit time.Duration) {
-	if m.fastRun++; m.slowdown.Delay == 0 || transit > m.ledger.GetOwnPath().Delay/3 {
+	if m.fastRun++; m.slowdown.Delay == 0 || transit > m.schedule.GetOwnPath().Delay/3 {
 		m.fastRun = 0
 	} else if isPowerOfTwoRun(m.fastRun) {
 		m.RequestMeasurement(false)
@@ -160,7 +162,7 @@ func (m *LinkMeter) ObservePoll(slot model.Slot, isFirst bool) {
 
 // StartSlot evaluates a test that is over, and schedules one that is due. canSend is false while the controller's time is unknown.
 func (m *LinkMeter) StartSlot(canSend bool) {
-	threshold := max(minLossyScore, 3*lossMemorySlots*max(m.ledger.GetOwnPath().LossPercent, m.ledger.GetTiming().Core.LossPercent)/100)
+	threshold := max(minLossyScore, 3*lossMemorySlots*max(m.schedule.GetOwnPath().LossPercent, m.schedule.GetTiming().Core.LossPercent)/100)
 	m.lossScore *= 1 - 1.0/lossMemorySlots
 	m.isLossy = m.lossScore >= threshold || m.isLossy && m.lossScore >= threshold/2
 
@@ -170,7 +172,7 @@ func (m *LinkMeter) StartSlot(canSend bool) {
 	if !canSend {
 		return
 	}
-	if m.stalledCount++; !m.ledger.IsBehind() {
+	if m.stalledCount++; !m.schedule.IsBehind() {
 		m.stalledCount = 0
 	} else if m.stalledCount%(8*stalledSlots) == stalledSlots {
 		m.RequestMeasurement(false)
@@ -179,13 +181,13 @@ func (m *LinkMeter) StartSlot(canSend bool) {
 		m.finishTest()
 	}
 	if m.running.sentAt == 0 && m.ctx.Slot >= m.dueSlot {
-		m.SetTimer(timerTest, 0, m.ledger.DrawQuietTime())
+		m.SetTimer(timerTest, 0, m.schedule.DrawQuietTime())
 	}
 }
 
 // HandleTimer starts a test.
 func (m *LinkMeter) HandleTimer(step.Timer) {
-	started := test{sequence: m.running.sequence + 1, peer: m.ledger.ChooseIdlePeer(), sentAt: m.ctx.Instant.Monotonic, spacing: model.Never}
+	started := test{sequence: m.running.sequence + 1, peer: m.schedule.ChooseIdlePeer(), sentAt: m.ctx.Instant.Monotonic, spacing: model.Never}
 	if m.ctx.Send(started.peer, budget.CatchUp, &wire.LinkTest{Sequence: started.sequence, ReplyCount: wire.MaxTrainLength, Padding: padding}) {
 		m.running, m.dueSlot = started, m.ctx.Slot+model.Slot(m.getTestPeriod())
 	}
@@ -208,7 +210,7 @@ func (m *LinkMeter) HandleTest(from model.NodeID, message *wire.LinkTest) {
 
 // estimateSlowdown compares a test with the declared links of both ends. It returns the round trip of one datagram too.
 func (m *LinkMeter) estimateSlowdown(result *test) (slowdown roster.Slowdown, roundTrip time.Duration) {
-	own, peer := m.ledger.Topology.GetPath(m.ctx.ID, roster.Slowdown{}), m.ledger.Topology.GetPath(result.peer, roster.Slowdown{})
+	own, peer := m.schedule.Topology.GetPath(m.ctx.ID, roster.Slowdown{}), m.schedule.Topology.GetPath(result.peer, roster.Slowdown{})
 	spacing := max(own.SerializationDelay, peer.SerializationDelay)
 	if result.spacing > spacing*5/4+roster.SerializationUnit {
 		slowdown.Serialization, spacing = roster.Quantize(result.spacing-own.SerializationDelay-roster.SerializationUnit/2, roster.SerializationUnit, quantizationDivisor), result.spacing
@@ -231,7 +233,7 @@ func (m *LinkMeter) finishTest() {
 	result := m.running
 	if m.running.sentAt = 0; result.replyCount < 2 {
 		// A controller that is cut off tries less often.
-		if m.ledger.IsStalled() {
+		if m.schedule.IsStalled() {
 			m.dueSlot = m.ctx.Slot + 2*testPeriod
 		}
 		return
@@ -249,14 +251,14 @@ func (m *LinkMeter) finishTest() {
 	}
 	if !isConfirmed {
 		m.slowdown = sample
-		m.ledger.SetMeasuredSlowdown(sample)
+		m.schedule.SetMeasuredSlowdown(sample)
 	}
 	period := slowPeriod
 	// A new slowdown was measured behind the queue that the old schedule caused.
 	if !isConfirmed {
 		period = confirmationPeriod
 	}
-	if members, _ := m.ledger.GetNewestRoster(); m.slowdown == (roster.Slowdown{}) && members.GetSlowdown(m.ctx.ID) == m.slowdown {
+	if members, _ := m.decisions.GetNewestRoster(); m.slowdown == (roster.Slowdown{}) && members.GetSlowdown(m.ctx.ID) == m.slowdown {
 		period = healthyPeriod
 	}
 	m.samples, m.isUrgent, m.dueSlot = m.samples[:0], false, m.ctx.Slot+model.Slot(period/2+m.ctx.Random.IntN(period))

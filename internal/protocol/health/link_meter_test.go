@@ -25,7 +25,7 @@ type meterFixture struct {
 
 func newMeter() *meterFixture {
 	f := &meterFixture{Fixture: componenttest.New(componenttest.NewTopology(), 0), link: model.GetReferenceLink()}
-	f.LinkMeter = health.NewLinkMeter(f.Context, f.Ledger)
+	f.LinkMeter = health.NewLinkMeter(f.Context, f.Schedule)
 	f.StartSlot()
 	return f
 }

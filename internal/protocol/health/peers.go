@@ -7,10 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -41,8 +42,9 @@ type problem struct {
 // Peers keeps the problems of a controller's peers.
 type Peers struct {
 	step.Timers
-	ctx    *step.Context
-	ledger *ledger.Ledger
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
 	// listRejected returns the peers whose last datagram, at a monotonic time or later, failed authentication.
 	listRejected func(since time.Duration) []model.NodeID
 	// observed has at most one entry per controller.
@@ -53,8 +55,8 @@ type Peers struct {
 }
 
 // NewPeers returns a list without problems.
-func NewPeers(ctx *step.Context, slots *ledger.Ledger, listRejected func(since time.Duration) []model.NodeID) *Peers {
-	return &Peers{ctx: ctx, ledger: slots, listRejected: listRejected, observed: map[model.NodeID]problem{}}
+func NewPeers(ctx *step.Context, slotSchedule *schedule.Schedule, listRejected func(since time.Duration) []model.NodeID) *Peers {
+	return &Peers{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, listRejected: listRejected, observed: map[model.NodeID]problem{}}
 }
 
 // Report records a problem that this controller has seen itself.
@@ -76,7 +78,7 @@ func (p *Peers) emitProblem(peer model.NodeID, reason string) {
 // StartSlot keeps the log entries, which every controller writes, out of the decision's part of the slot.
 func (p *Peers) StartSlot() {
 	if (p.ctx.Slot+model.Slot(p.ctx.ID))%absentSlots == 0 {
-		p.SetTimer(timerReport, 0, p.ledger.DrawQuietTime())
+		p.SetTimer(timerReport, 0, p.schedule.DrawQuietTime())
 	}
 }
 
@@ -102,12 +104,12 @@ func (p *Peers) HandleTimer(step.Timer) {
 	for _, id := range roster.NewSet(p.listRejected(p.ctx.Instant.Monotonic - absentSlots*model.SlotDuration)) {
 		p.Report(id, ProblemAuthentication)
 	}
-	newest, newestSlot := p.ledger.GetNewestRoster()
+	newest, newestSlot := p.decisions.GetNewestRoster()
 	// Building a tree takes a millisecond, which the first slot of a rotation cannot spare.
 	if next := p.ctx.Slot + 2*absentSlots + model.Slot(p.ctx.ID%rotationLeadSlots); next/overlay.RotationSlots > p.ctx.Slot/overlay.RotationSlots {
-		p.ledger.Topology.GetTree(next, newest)
+		p.schedule.Topology.GetTree(next, newest)
 	}
-	earlier := p.ledger.GetDecidedRoster(newestSlot - absentSlots)
+	earlier := p.decisions.GetDecidedRoster(newestSlot - absentSlots)
 	if earlier == nil {
 		return
 	}
@@ -135,7 +137,7 @@ func (p *Peers) ListProblems(monotonic time.Duration) (problems []model.PeerProb
 			problems = append(problems, model.PeerProblem{ID: id, Reason: entry.reason})
 		}
 	}
-	newest, _ := p.ledger.GetNewestRoster()
+	newest, _ := p.decisions.GetNewestRoster()
 	for _, id := range newest.Unlisted {
 		problems = append(problems, model.PeerProblem{ID: id, Reason: problemAbsent})
 	}

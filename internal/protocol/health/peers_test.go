@@ -14,7 +14,7 @@ import (
 
 func TestProblemIsReportedOnceAMinuteAndExpires(t *testing.T) {
 	f := componenttest.New(componenttest.NewTopology(), 0)
-	peers := health.NewPeers(f.Context, f.Ledger, func(time.Duration) []model.NodeID { return nil })
+	peers := health.NewPeers(f.Context, f.Schedule, func(time.Duration) []model.NodeID { return nil })
 	for range 90 {
 		peers.Report(5, health.ProblemClock)
 		f.SetTime(f.Now + time.Second)
@@ -27,7 +27,7 @@ func TestProblemIsReportedOnceAMinuteAndExpires(t *testing.T) {
 
 func TestEachPeerGetsItsMostSpecificProblem(t *testing.T) {
 	f := componenttest.New(componenttest.NewTopology(), 0)
-	peers := health.NewPeers(f.Context, f.Ledger, func(time.Duration) []model.NodeID { return []model.NodeID{1} })
+	peers := health.NewPeers(f.Context, f.Schedule, func(time.Duration) []model.NodeID { return []model.NodeID{1} })
 	members := f.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{1, 2}, Conditions: roster.Entries{
 		{ID: 3, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 30}}}, {ID: 4, Condition: roster.Condition{Slowdown: roster.Slowdown{Serialization: 60}}},
 		{ID: 5, Condition: roster.Condition{Defects: roster.DefectLoss}}, {ID: 6, Condition: roster.Condition{Defects: roster.DefectSlowDisk}},

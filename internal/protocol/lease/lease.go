@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -28,9 +28,9 @@ type Clock interface {
 // Lease belongs to one controller.
 type Lease struct {
 	step.Timers
-	ctx    *step.Context
-	ledger *ledger.Ledger
-	clock  Clock
+	ctx       *step.Context
+	decisions *decisions.Table
+	clock     Clock
 	// explainFence says why the controller is not live.
 	explainFence func() string
 	// monotonicEnd is when the lease ends. No step of the wall clock can extend it.
@@ -41,8 +41,8 @@ type Lease struct {
 }
 
 // New returns the state of a controller without a lease.
-func New(ctx *step.Context, slots *ledger.Ledger, source Clock, explainFence func() string) *Lease {
-	return &Lease{ctx: ctx, ledger: slots, clock: source, explainFence: explainFence}
+func New(ctx *step.Context, slots *decisions.Table, source Clock, explainFence func() string) *Lease {
+	return &Lease{ctx: ctx, decisions: slots, clock: source, explainFence: explainFence}
 }
 
 // IsLiveAt computes liveness from the clocks, so it holds at the first instruction after a pause.
@@ -60,8 +60,8 @@ func (l *Lease) StartSlot() { l.Renew() }
 func (l *Lease) HandleTimer(step.Timer) { l.Renew() }
 
 // findListing returns the entry of slot if it lists this controller and was decided after its start.
-func (l *Lease) findListing(slot model.Slot) *ledger.Entry {
-	if entry := l.ledger.FindDecided(slot); entry != nil && slot > l.clock.GetStartSlot() && entry.Roster != nil && entry.Roster.Lists(l.ctx.ID) {
+func (l *Lease) findListing(slot model.Slot) *decisions.Entry {
+	if entry := l.decisions.FindDecided(slot); entry != nil && slot > l.clock.GetStartSlot() && entry.Roster != nil && entry.Roster.Lists(l.ctx.ID) {
 		return entry
 	}
 	return nil
@@ -74,14 +74,14 @@ func (l *Lease) Renew() {
 	if l.clock.GetStartSlot() == 0 || !frame.IsCurrent(l.ctx.Instant) {
 		return
 	}
-	_, slot := l.ledger.GetNewestRoster()
+	_, slot := l.decisions.GetNewestRoster()
 	for oldest := l.ctx.Slot - roster.MaxActionDelay; slot > oldest; slot-- {
 		// Only a timely slot is certain to be covered by the lookback of later ones.
 		granting := l.findListing(slot)
-		if granting == nil || !granting.IsTimely || !l.ledger.IsNative(granting.Roster) {
+		if granting == nil || !granting.IsTimely || !l.decisions.MatchesSchedule(granting.Roster) {
 			continue
 		}
-		end := frame.GetEarliestAt(getLeaseEnd(l.ledger, granting) - overlay.SkewAllowance)
+		end := frame.GetEarliestAt(getLeaseEnd(l.decisions, granting) - overlay.SkewAllowance)
 		if end <= max(l.monotonicEnd+time.Millisecond, l.ctx.Instant.Monotonic) {
 			return
 		}

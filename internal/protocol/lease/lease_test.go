@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -35,14 +35,14 @@ func (*fixedClock) IsVerifiedAt(model.Instant) bool { return true }
 func (c *fixedClock) GetStartSlot() model.Slot      { return c.startSlot }
 func (c *fixedClock) GetFrame() *clock.Frame        { return &c.frame }
 
-// decisions describes the slots from firstSlot on. Bit i of each mask is about firstSlot+i.
-type decisions struct{ unlisted, slow, late, unknown int }
+// decisionMasks describes the slots from firstSlot on. Bit i of each mask is about firstSlot+i.
+type decisionMasks struct{ unlisted, slow, late, unknown int }
 
-// newLedger returns a ledger that holds the decisions, each with the least lookback that is permitted.
-func (d decisions) newLedger() (*step.Context, *ledger.Ledger) {
+// newTable returns a table that holds the decisions, each with the least lookback that is permitted.
+func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
 	ctx := &step.Context{ID: holderID, Slot: firstSlot + slotCount, Effects: &step.Effects{}}
 	ctx.Now = ctx.Slot.GetStart()
-	slots := ledger.New(ctx, topology, emptyHistory{})
+	slots := decisions.New(ctx, topology, emptyHistory{})
 	var name roster.Name
 	for index := range model.Slot(slotCount) {
 		delay := 1 + (longDelay-1)*model.Slot(d.slow>>index&1)
@@ -65,8 +65,8 @@ type span struct{ start, end time.Duration }
 
 // listLeases renews at each slot boundary and timer, and returns what each renewal grants. The
 // holder knows every decision from the outset. Its monotonic clock is the committee's time, which lies in frame.
-func (d decisions) listLeases(frame clock.Interval, startSlot model.Slot) (leases []span) {
-	ctx, slots := d.newLedger()
+func (d decisionMasks) listLeases(frame clock.Interval, startSlot model.Slot) (leases []span) {
+	ctx, slots := d.newTable()
 	source := &fixedClock{clock.Frame{Interval: frame, Measured: true, UpdatedAt: firstSlot.GetStart(), ExpiresAt: model.Never}, startSlot}
 	holder := New(ctx, slots, source, func() string { return "" })
 	for now := firstSlot.GetStart(); now < (firstSlot + slotCount + longDelay + 2).GetStart(); now = min(holder.GetNextDue(), (ctx.Slot + 1).GetStart()) {
@@ -82,8 +82,8 @@ func (d decisions) listLeases(frame clock.Interval, startSlot model.Slot) (lease
 }
 
 // listCertificates returns when each certificate that counts the holder out can be used.
-func (d decisions) listCertificates() (certificates []span) {
-	_, slots := d.newLedger()
+func (d decisionMasks) listCertificates() (certificates []span) {
+	_, slots := d.newTable()
 	for slot := firstSlot; slot < firstSlot+slotCount; slot++ {
 		if unlisting := slots.Load(slot); unlisting.Roster != nil && !unlisting.Roster.Lists(holderID) {
 			end := GetExpiry(unlisting)
@@ -101,7 +101,7 @@ var frames = []clock.Interval{{}, {Low: -60 * time.Millisecond}, {High: 60 * tim
 func TestNoLeaseOverlapsACertificateThatCountsItsHolderOut(t *testing.T) {
 	pairCount := 0
 	for masks := range 1 << (2 * slotCount) {
-		d := decisions{unlisted: masks >> slotCount, slow: masks & (1<<slotCount - 1)}
+		d := decisionMasks{unlisted: masks >> slotCount, slow: masks & (1<<slotCount - 1)}
 		var leases []span
 		for _, frame := range frames {
 			leases = append(leases, d.listLeases(frame, firstSlot-1)...)
@@ -126,8 +126,8 @@ func TestFirstLeaseFollowsEveryCertificateFromBeforeTheStart(t *testing.T) {
 	const startSlot = firstSlot + 1
 	for slow := range 1 << (slotCount - 1) {
 		// The long delay of the last slot gives every case a lease.
-		d := decisions{slow: slow | 1<<(slotCount-1)}
-		_, slots := d.newLedger()
+		d := decisionMasks{slow: slow | 1<<(slotCount-1)}
+		_, slots := d.newTable()
 		expiry := max(GetExpiry(slots.Load(startSlot-1)), GetExpiry(slots.Load(startSlot)))
 		for _, frame := range frames {
 			if leases := d.listLeases(frame, startSlot); len(leases) == 0 || leases[0].start < expiry {
@@ -140,10 +140,10 @@ func TestFirstLeaseFollowsEveryCertificateFromBeforeTheStart(t *testing.T) {
 func TestNoLeaseWithoutATimelyListingOrAStartSlot(t *testing.T) {
 	const allSlots = 1<<slotCount - 1
 	for name, leases := range map[string][]span{
-		"unlisted":       decisions{unlisted: allSlots}.listLeases(frames[0], firstSlot-1),
-		"late":           decisions{late: allSlots}.listLeases(frames[0], firstSlot-1),
-		"unknown roster": decisions{unknown: allSlots}.listLeases(frames[0], firstSlot-1),
-		"no start slot":  decisions{}.listLeases(frames[0], 0),
+		"unlisted":       decisionMasks{unlisted: allSlots}.listLeases(frames[0], firstSlot-1),
+		"late":           decisionMasks{late: allSlots}.listLeases(frames[0], firstSlot-1),
+		"unknown roster": decisionMasks{unknown: allSlots}.listLeases(frames[0], firstSlot-1),
+		"no start slot":  decisionMasks{}.listLeases(frames[0], 0),
 	} {
 		if len(leases) > 0 {
 			t.Errorf("%s: leases=%v, expected none", name, leases)
@@ -154,19 +154,19 @@ func TestNoLeaseWithoutATimelyListingOrAStartSlot(t *testing.T) {
 func TestLeaseTimesOnTheReferenceLink(t *testing.T) {
 	const anchor, anchorBit, previousBit = firstSlot + slotCount - 1, 1 << (slotCount - 1), 1 << (slotCount - 2)
 	margin := topology.GetTree(anchor, topology.Initial).Timing.GetLeaseMargin()
-	getNotBefore := func(d decisions, excluded ...model.NodeID) time.Duration {
-		_, slots := d.newLedger()
+	getNotBefore := func(d decisionMasks, excluded ...model.NodeID) time.Duration {
+		_, slots := d.newTable()
 		return GetLastLeaseEnd(slots, slots.Load(anchor), excluded)
 	}
-	_, slots := decisions{}.newLedger()
-	leases := decisions{}.listLeases(frames[0], firstSlot-1)
+	_, slots := decisionMasks{}.newTable()
+	leases := decisionMasks{}.listLeases(frames[0], firstSlot-1)
 	for name, test := range map[string]struct{ actual, expected time.Duration }{
 		"lease end":                        {leases[len(leases)-1].end, 2*model.SlotDuration - margin - overlay.SkewAllowance},
 		"expiry":                           {GetExpiry(slots.Load(anchor)), 3 * model.SlotDuration},
-		"no exclusion":                     {getNotBefore(decisions{unknown: previousBit}), 0},
-		"new exclusion":                    {getNotBefore(decisions{unlisted: anchorBit}, holderID), model.SlotDuration - margin},
-		"earlier exclusion":                {getNotBefore(decisions{unlisted: anchorBit | previousBit}, holderID), 0},
-		"exclusion without a prior roster": {getNotBefore(decisions{unlisted: anchorBit | previousBit, unknown: previousBit}, holderID), model.SlotDuration},
+		"no exclusion":                     {getNotBefore(decisionMasks{unknown: previousBit}), 0},
+		"new exclusion":                    {getNotBefore(decisionMasks{unlisted: anchorBit}, holderID), model.SlotDuration - margin},
+		"earlier exclusion":                {getNotBefore(decisionMasks{unlisted: anchorBit | previousBit}, holderID), 0},
+		"exclusion without a prior roster": {getNotBefore(decisionMasks{unlisted: anchorBit | previousBit, unknown: previousBit}, holderID), model.SlotDuration},
 	} {
 		// The frame widens by less than a millisecond.
 		if offset := test.actual - anchor.GetStart(); offset > test.expected || offset < test.expected-time.Millisecond {

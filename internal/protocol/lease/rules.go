@@ -16,30 +16,30 @@ package lease
 import (
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // GetExpiry returns the time from which a certificate of anchor must not be used.
-func GetExpiry(anchor *ledger.Entry) time.Duration { return (anchor.GetDueSlot() + 2).GetStart() }
+func GetExpiry(anchor *decisions.Entry) time.Duration { return (anchor.GetDueSlot() + 2).GetStart() }
 
 // getLookbackEnd returns a time by which the leases from all slots before entry have ended. Their certificates expire one slot later.
-func getLookbackEnd(entry *ledger.Entry) time.Duration {
+func getLookbackEnd(entry *decisions.Entry) time.Duration {
 	return (entry.GetSlot() + roster.ParseID(entry.Value.Roster).Lookback).GetStart()
 }
 
 // getLeaseEnd returns when the leases from a slot end: so late that the verdict of the next slot can just count their holders out.
-func getLeaseEnd(slots *ledger.Ledger, entry *ledger.Entry) time.Duration {
+func getLeaseEnd(slots *decisions.Table, entry *decisions.Entry) time.Duration {
 	return (entry.GetDueSlot() + 1).GetStart() - slots.Topology.GetTree(entry.GetSlot(), entry.Roster).Timing.GetLeaseMargin()
 }
 
 // GetLastLeaseEnd returns a time by which the leases have ended that slots before entry granted to the
 // controllers in excluded. It is not before the slot's start.
-func GetLastLeaseEnd(slots *ledger.Ledger, entry *ledger.Entry, excluded roster.Set) time.Duration {
+func GetLastLeaseEnd(slots *decisions.Table, entry *decisions.Entry, excluded roster.Set) time.Duration {
 	end := entry.GetSlot().GetStart()
 	for later := entry; len(excluded) > 0 && getLookbackEnd(later) > entry.GetSlot().GetStart(); {
 		earlier := slots.FindDecided(later.GetSlot() - 1)
-		if earlier == nil || earlier.Roster == nil || !slots.IsNative(earlier.Roster) {
+		if earlier == nil || earlier.Roster == nil || !slots.MatchesSchedule(earlier.Roster) {
 			return max(end, getLookbackEnd(later))
 		}
 		if !earlier.Roster.Unlisted.Includes(excluded) {

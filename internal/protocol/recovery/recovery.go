@@ -8,8 +8,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -31,10 +32,11 @@ const (
 // Recovery belongs to one controller.
 type Recovery struct {
 	step.Timers
-	ctx     *step.Context
-	ledger  *ledger.Ledger
-	log     *votelog.Log
-	catchUp *catchup.CatchUp
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	log       *votelog.Log
+	catchUp   *catchup.CatchUp
 	// attempt is nil unless this controller leads one.
 	attempt   *consensus.RecoveryLeader
 	expiresAt model.Slot
@@ -45,8 +47,8 @@ type Recovery struct {
 }
 
 // New returns a recovery that closes the gaps that catchUp cannot fill.
-func New(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log, catchUp *catchup.CatchUp) *Recovery {
-	return &Recovery{ctx: ctx, ledger: slots, log: log, catchUp: catchUp}
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, catchUp *catchup.CatchUp) *Recovery {
+	return &Recovery{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, catchUp: catchUp}
 }
 
 // StartSlot starts or continues an attempt.
@@ -55,17 +57,17 @@ func (r *Recovery) StartSlot() {
 	if r.attempt != nil && slot >= r.expiresAt {
 		r.attempt = nil
 	}
-	if r.attempt == nil && slot >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.ledger.GetRoles(slot).GetAcceptors()[0] == r.ctx.ID {
+	if r.attempt == nil && slot >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.schedule.GetRoles(slot).GetAcceptors()[0] == r.ctx.ID {
 		r.startAttempt()
 	}
 	if r.attempt != nil {
-		r.SetTimer(timerRequests, 0, r.ledger.DrawQuietTime())
+		r.SetTimer(timerRequests, 0, r.schedule.DrawQuietTime())
 	}
 }
 
 func (r *Recovery) startAttempt() {
-	oldest, topology := r.ledger.GetRetentionStart()+2*retentionMarginSlots, r.ledger.Topology
-	candidates := slices.DeleteFunc(r.catchUp.ListOpenGaps(), func(g catchup.Gap) bool { return r.ledger.IsActive(g.Last) || g.Last < oldest })
+	oldest, topology := r.decisions.GetRetentionStart()+2*retentionMarginSlots, r.schedule.Topology
+	candidates := slices.DeleteFunc(r.catchUp.ListOpenGaps(), func(g catchup.Gap) bool { return r.schedule.IsActive(g.Last) || g.Last < oldest })
 	if len(candidates) == 0 {
 		return
 	}
@@ -78,14 +80,14 @@ func (r *Recovery) startAttempt() {
 
 // HandleTimer sends the next burst to those that have not answered the current phase.
 func (r *Recovery) HandleTimer(step.Timer) {
-	attempt, committee := r.attempt, r.ledger.Topology.Committee
+	attempt, committee := r.attempt, r.schedule.Topology.Committee
 	if attempt == nil {
 		return
 	}
 	request := &wire.Recover{Ballot: attempt.Ballot, First: attempt.First, Count: attempt.GetCount(), Runs: attempt.Runs}
 	receiverCount, getReceiver := len(committee), func() (model.NodeID, bool) { return committee[r.cursor], !attempt.HasReplied(committee[r.cursor]) }
 	if attempt.NeedsWitnesses() {
-		receiverCount, getReceiver = r.ledger.Topology.Cluster.GetSize(), func() (model.NodeID, bool) { return model.NodeID(r.cursor), !attempt.IsWitness(model.NodeID(r.cursor)) }
+		receiverCount, getReceiver = r.schedule.Topology.Cluster.GetSize(), func() (model.NodeID, bool) { return model.NodeID(r.cursor), !attempt.IsWitness(model.NodeID(r.cursor)) }
 	}
 	for sentCount := 0; sentCount < burstDatagrams; r.cursor++ {
 		if r.cursor >= receiverCount {
@@ -101,18 +103,18 @@ func (r *Recovery) HandleTimer(step.Timer) {
 			sentCount++
 		}
 	}
-	r.SetTimer(timerRequests, 0, r.ctx.Now+r.ledger.GetTiming().Hop)
+	r.SetTimer(timerRequests, 0, r.ctx.Now+r.schedule.GetTiming().Hop)
 }
 
 // HandleRequest answers a leader: as an acceptor, or else as a witness.
 func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 	first, count := request.First, request.Count
 	// The range must be past its rounds and well within retention.
-	if count <= 0 || first < r.ledger.GetRetentionStart()+retentionMarginSlots || first+model.Slot(count) > r.ctx.Slot || !r.ledger.Topology.IsAcceptor(from) {
+	if count <= 0 || first < r.decisions.GetRetentionStart()+retentionMarginSlots || first+model.Slot(count) > r.ctx.Slot || !r.schedule.Topology.IsAcceptor(from) {
 		return
 	}
 	// A search for witnesses asks every controller, with a quarter of the leader's budget.
-	searchSlots := model.Slot(5 * r.ledger.Topology.Cluster.GetSize() / r.ledger.Topology.Cluster.GetLink(from).BudgetPerSlot)
+	searchSlots := model.Slot(5 * r.schedule.Topology.Cluster.GetSize() / r.schedule.Topology.Cluster.GetLink(from).BudgetPerSlot)
 	r.holdUntil, r.heldLast = r.ctx.Slot+holdSlots+searchSlots, first+model.Slot(count)-1
 	// A vote is dropped once its decision is stored, so the decision is the answer.
 	if r.catchUp.SendHistory(from, r.heldLast, count) {
@@ -128,7 +130,7 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 		return
 	}
 	// A decision that corruption removed is a lost vote, and the read above may have been the first to notice.
-	reply.Restarted = !r.log.Guard.IsAboveFloor(first) || first <= r.log.CorruptThrough || r.ledger.History.HasCorruption()
+	reply.Restarted = !r.log.Guard.IsAboveFloor(first) || first <= r.log.CorruptThrough || r.decisions.History.HasCorruption()
 	var votes []model.Vote
 	var ok bool
 	if len(request.Runs) == 0 {
@@ -154,7 +156,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	var runs []wire.DecisionRun
 	isPrepared := false
 	switch {
-	case !r.ledger.Topology.IsAcceptor(from):
+	case !r.schedule.Topology.IsAcceptor(from):
 		isPrepared = attempt.HandleWitness(from)
 	case len(reply.Runs) > 0:
 		isPrepared = attempt.HandlePromise(from, reply.Restarted, reply.Runs)
@@ -171,7 +173,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	if len(runs) > 0 {
 		r.announce(&wire.Batch{Runs: runs})
 	} else if isPrepared {
-		r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots*model.Slot(1+len(r.ledger.Topology.Committee)/r.ledger.GetOwnPath().Budget)
+		r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
 		r.SetTimer(timerRequests, 0, r.ctx.Now)
 	}
 }
@@ -180,7 +182,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 func (r *Recovery) announce(batch *wire.Batch) {
 	r.attempt = nil
 	r.ctx.Send(r.ctx.ID, budget.Reply, batch)
-	for _, id := range r.ledger.GetRoles(r.ctx.Slot).GetAcceptors() {
+	for _, id := range r.schedule.GetRoles(r.ctx.Slot).GetAcceptors() {
 		if id != r.ctx.ID && r.ctx.Governor.GetRemaining(budget.Reply) > 0 {
 			r.ctx.Send(id, budget.Reply, batch)
 		}

@@ -40,13 +40,13 @@ func newCluster(restartedCount int) *cluster {
 	c := &cluster{committee: topology.Committee, changeReply: func(*wire.RecoverReply) {}}
 	for id := range model.NodeID(9) {
 		f := componenttest.New(topology, id)
-		added := member{Fixture: f, log: f.NewLog(), catchUp: catchup.New(f.Context, f.Ledger)}
+		added := member{Fixture: f, log: f.NewLog(), catchUp: catchup.New(f.Context, f.Schedule)}
 		if !slices.Contains(c.committee[:restartedCount], id) {
 			added.log.Guard = consensus.Guard{}
 			added.log.Guard.SetFloor(openSlot - 1)
 			added.log.Guard.RaiseHorizon(componenttest.Slot + 1000)
 		}
-		added.recovery = recovery.New(f.Context, f.Ledger, added.log, added.catchUp)
+		added.recovery = recovery.New(f.Context, f.Schedule, added.log, added.catchUp)
 		f.History.Store(openSlot+1, componenttest.Slot-1, 100)
 		added.catchUp.ExtendHistory(openSlot)
 		c.members = append(c.members, added)
@@ -153,7 +153,7 @@ func TestRequestsForActiveOrExpiringSlotsOrFromOutsideTheCommitteeAreIgnored(t *
 	c := newCluster(0)
 	acceptor, ballot := &c.members[c.committee[0]], consensus.GetRecoveryBallot(componenttest.Slot, c.committee[1])
 	acceptor.recovery.HandleRequest(c.listOthers()[0], &wire.Recover{Ballot: ballot, First: openSlot, Count: 1})
-	for _, first := range []model.Slot{componenttest.Slot, acceptor.Ledger.GetRetentionStart()} {
+	for _, first := range []model.Slot{componenttest.Slot, acceptor.Decisions.GetRetentionStart()} {
 		acceptor.recovery.HandleRequest(c.committee[1], &wire.Recover{Ballot: ballot, First: first, Count: 1})
 	}
 	if acceptor.Effects.SyncSequence != 0 || len(acceptor.Outbox) > 0 {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -43,8 +43,8 @@ type Acceptor struct {
 }
 
 // NewAcceptor returns the acceptor whose votes are in log.
-func NewAcceptor(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log, frame *clock.Frame) *Acceptor {
-	return &Acceptor{participant: participant{ctx: ctx, ledger: slots, log: log, frame: frame}}
+func NewAcceptor(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, frame *clock.Frame) *Acceptor {
+	return &Acceptor{participant: participant{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, frame: frame}}
 }
 
 func (s *acceptorSlot) recordBinding(now time.Duration) {
@@ -53,8 +53,8 @@ func (s *acceptorSlot) recordBinding(now time.Duration) {
 
 // StartSlot waits for round 1's proposals. Without the previous decision, round 1's coordinators are not fixed, so the round needs a gather.
 func (a *Acceptor) StartSlot() {
-	slot, timing := a.ctx.Slot, a.ledger.GetTiming()
-	if a.slots.Retain(a.ledger.IsActive); a.log.Acceptor == nil || !a.ledger.RunsRounds(slot) {
+	slot, timing := a.ctx.Slot, a.schedule.GetTiming()
+	if a.slots.Retain(a.schedule.IsActive); a.log.Acceptor == nil || !a.schedule.RunsRounds(slot) {
 		return
 	}
 	a.slots.Get(slot).isRunning = true
@@ -70,10 +70,10 @@ func (a *Acceptor) StartSlot() {
 // getHoldEnd returns until when the acceptor makes no promise for slot, to give the prepared ballot its chance. That ballot
 // follows the previous decision, which may be late. A promise would supersede that decision and make this slot as late.
 func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
-	timing, previous := a.ledger.GetTiming(), a.slots.Get(slot-1)
+	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
 	attemptTime := timing.Round*4/5 + timing.Spread + timing.Hop
-	switch decided := a.ledger.FindDecided(slot - 1); {
-	case timing.AlwaysGathers || a.ledger.IsStalled() || a.slots.Get(slot).firstBoundAt != 0:
+	switch decided := a.decisions.FindDecided(slot - 1); {
+	case timing.AlwaysGathers || a.schedule.IsStalled() || a.slots.Get(slot).firstBoundAt != 0:
 		return 0
 	case decided != nil && a.findPreparedCoordinators(slot) != nil:
 		return decided.Record.DecidedAt + timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
@@ -96,7 +96,7 @@ func (a *Acceptor) FinishSlot(slot model.Slot) { a.CancelSlotTimers(slot) }
 
 // HandleTimer runs a timer that is due.
 func (a *Acceptor) HandleTimer(timer step.Timer) {
-	if !a.ledger.RunsRounds(timer.Slot) {
+	if !a.schedule.RunsRounds(timer.Slot) {
 		return
 	}
 	if holdEnd := a.getHoldEnd(timer.Slot); (timer.Kind == timerGather || timer.Kind == timerRound) && a.ctx.Now < holdEnd {
@@ -112,17 +112,17 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 		a.openRound(timer.Slot, 2)
 	case timerPromise:
 		// Close to the next round, that round's report is the promise.
-		if round := a.slots.Get(timer.Slot).unboundRound; a.mayActIn(timer.Slot) && a.ctx.Now+a.ledger.GetTiming().Gather < a.ledger.GetTiming().GetRoundStart(timer.Slot, round+1) && round != 0 {
+		if round := a.slots.Get(timer.Slot).unboundRound; a.mayActIn(timer.Slot) && a.ctx.Now+a.schedule.GetTiming().Gather < a.schedule.GetTiming().GetRoundStart(timer.Slot, round+1) && round != 0 {
 			a.openRound(timer.Slot, round)
 		}
 	}
 }
 
 func (a *Acceptor) gather(slot model.Slot) {
-	timing := a.ledger.GetTiming()
+	timing := a.schedule.GetTiming()
 	// Under a small budget, the reports of the whole committee would crowd out round 1's offers.
 	if (timing.AlwaysGathers || a.findPreparedCoordinators(slot) == nil) && a.getCurrentRound(slot) == 1 &&
-		slices.Contains(a.ledger.GetRoles(slot).GetAcceptors()[:timing.GatherFanOut], a.ctx.ID) {
+		slices.Contains(a.schedule.GetRoles(slot).GetAcceptors()[:timing.GatherFanOut], a.ctx.ID) {
 		a.openRound(slot, 1)
 	}
 }
@@ -130,9 +130,9 @@ func (a *Acceptor) gather(slot model.Slot) {
 func (a *Acceptor) startCurrentRound(slot model.Slot) {
 	round, state := a.getCurrentRound(slot), a.slots.Get(slot)
 	if round < consensus.MaxRound-2 {
-		a.SetTimer(timerRound, slot, a.ledger.GetTiming().GetRoundStart(slot, round+1))
+		a.SetTimer(timerRound, slot, a.schedule.GetTiming().GetRoundStart(slot, round+1))
 	}
-	timing := a.ledger.GetTiming()
+	timing := a.schedule.GetTiming()
 	// An attempt that began late in its window gets the time that it needs.
 	if state.vote.Round < round && a.ctx.Now >= state.lastBoundAt+timing.Gather {
 		a.openRound(slot, round)
@@ -159,7 +159,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
 		if state.unboundRound = 0; vote.Accepted == 0 {
 			report.Predecessor = a.log.Acceptor.GetPredecessor(slot)
-			report.Predecessor.Merge(a.ledger.GetPredecessor(slot))
+			report.Predecessor.Merge(a.decisions.GetPredecessor(slot))
 			report.Predecessor.Merge(state.unmatched)
 			report.IsUninformed = report.Predecessor.Slot < a.log.Guard.GetFloor()
 		}
@@ -180,7 +180,7 @@ func (a *Acceptor) HandleHorizon(slot model.Slot) {
 	a.log.Guard.RaiseHorizon(slot)
 	state, at := a.slots.Find(slot), a.ctx.Now
 	// A coordinator's budget may have room for only one report from each acceptor in a slot.
-	if timing := a.ledger.GetTiming(); 3*len(a.ledger.Topology.Committee) > timing.Core.Budget {
+	if timing := a.schedule.GetTiming(); 3*len(a.schedule.Topology.Committee) > timing.Core.Budget {
 		at = (a.ctx.Slot + 1).GetStart() + overlay.SkewAllowance
 	}
 	if state != nil && state.unboundRound != 0 && !a.HasTimer(timerPromise, slot) {
@@ -195,10 +195,10 @@ func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasV
 	if a.log.Guard.RaiseHorizon(slot); !a.log.CanVote() || !a.mayActIn(slot) || !a.hasRole(from, propose) {
 		return false
 	}
-	entry, state := a.ledger.Load(slot), a.slots.Get(slot)
+	entry, state := a.decisions.Load(slot), a.slots.Get(slot)
 	entry.ObserveHops(propose.Hops)
 	state.firstProposalAt = cmp.Or(state.firstProposalAt, a.ctx.Now)
-	isLate := acceptor.IsLate(slot) || a.ledger.NewestDecided > slot
+	isLate := acceptor.IsLate(slot) || a.decisions.NewestDecided > slot
 	var vote model.Vote
 	if propose.IsEndorsed {
 		vote, hasVoted = acceptor.Accept(slot, propose.Ballot, propose.Value)
@@ -229,34 +229,34 @@ func (a *Acceptor) hasRole(from model.NodeID, propose *wire.Propose) bool {
 // awaitMatch ends round 1 early if a proposal stays unmatched after the others were due.
 // Round 2 then needs no collection, because the report passes the proposal on.
 func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
-	slot, timing := propose.Slot, a.ledger.GetTiming()
+	slot, timing := propose.Slot, a.schedule.GetTiming()
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
-	sendIndex := slices.Index(a.ledger.GetRoles(slot).GetAcceptors(), a.ctx.ID)
-	hop := timing.Core.GetHop(a.ledger.GetOwnPath())
+	sendIndex := slices.Index(a.schedule.GetRoles(slot).GetAcceptors(), a.ctx.ID)
+	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
 	dueAt := slot.GetStart() + timing.Collect + hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+hop+time.Duration(a.ledger.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
+	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
 }
 
 // sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.
 func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report) {
-	if !a.ledger.IsActive(slot) {
+	if !a.schedule.IsActive(slot) {
 		return
 	}
-	roles, isSteady := a.ledger.GetRoles(slot), a.slots.Get(slot).isSteady
+	roles, isSteady := a.schedule.GetRoles(slot), a.slots.Get(slot).isSteady
 	receivers := roles.GetCoordinators(report.Round)
 	if report.Round == 2 && report.Accepted != 0 && !isSteady {
 		receivers = roles.Heads
 	}
-	derivation, slowdown := a.ledger.FindDerivation(slot, report.Value), roster.Slowdown{}
+	derivation, slowdown := a.decisions.FindDerivation(slot, report.Value), roster.Slowdown{}
 	if report.Accepted == 0 {
-		derivation, slowdown = a.ledger.FindDerivation(report.Predecessor.Slot, report.Predecessor.Value), a.ledger.GetRoundSlowdown()
+		derivation, slowdown = a.decisions.FindDerivation(report.Predecessor.Slot, report.Predecessor.Value), a.schedule.GetRoundSlowdown()
 	}
 	for index, id := range receivers {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
 		// needs. If that made it late too, the same collision would repeat in every slot.
-		if slot >= a.ctx.Slot-a.ledger.GetActionDelay() || !a.ledger.IsBusyRoot(id) {
+		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || !a.schedule.IsBusyRoot(id) {
 			report.Index = index
-			a.ctx.Send(id, a.ledger.GetClass(slot), &wire.Report{Slot: slot, Hops: a.ledger.Load(slot).GetNextHops(), Report: report, Derivation: derivation, Slowdown: slowdown, IsSteady: isSteady})
+			a.ctx.Send(id, a.schedule.GetClass(slot), &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Derivation: derivation, Slowdown: slowdown, IsSteady: isSteady})
 		}
 	}
 }

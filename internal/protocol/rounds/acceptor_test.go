@@ -31,7 +31,7 @@ func newAcceptor(hasPrevious bool) *acceptorFixture {
 	roles := componenttest.GetRoles(topology, slot)
 	f := &acceptorFixture{Fixture: componenttest.New(topology, roles.GetAcceptors()[0]), roles: roles}
 	f.log = f.NewLog()
-	if f.Acceptor = rounds.NewAcceptor(f.Context, f.Ledger, f.log, &f.Frame); hasPrevious {
+	if f.Acceptor = rounds.NewAcceptor(f.Context, f.Schedule, f.log, &f.Frame); hasPrevious {
 		f.Decide(slot-1, 100).Record.DecidedAt -= model.SlotDuration / 2
 	}
 	f.StartSlot()
@@ -72,7 +72,7 @@ func TestAcceptorRefusesProposals(t *testing.T) {
 		"from a sender without the role": func(f *acceptorFixture) {
 			f.roles = componenttest.GetRoles(f.Topology, slot+1)
 		},
-		"after a promise": func(f *acceptorFixture) { f.takeReports(f.Ledger.GetTiming().GetRoundStart(slot, 2)) },
+		"after a promise": func(f *acceptorFixture) { f.takeReports(f.Schedule.GetTiming().GetRoundStart(slot, 2)) },
 	} {
 		f := newAcceptor(true)
 		if prepare(f); f.receiveMatchingProposals() {
@@ -92,7 +92,7 @@ func TestVoteAfterALaterDecisionIsLate(t *testing.T) {
 func TestUnmatchedProposalOpensRound2EarlyAndIsPassedOn(t *testing.T) {
 	f := newAcceptor(true)
 	f.receiveProposal(f.roles.Coordinators[0], 0, 200)
-	sent := f.takeReports(f.Ledger.GetTiming().GetRoundStart(slot, 2) - 1)
+	sent := f.takeReports(f.Schedule.GetTiming().GetRoundStart(slot, 2) - 1)
 	if !slices.Equal(sent.To, f.roles.GetCoordinators(2)) || !sent.Messages[0].Binding || sent.Messages[0].Predecessor.Slot != slot || sent.Messages[0].Predecessor.Value.Kilowatts != 200 {
 		t.Errorf("reports=%+v to %v, expected a promise for round 2 that holds the proposal", sent.Messages, sent.To)
 	}
@@ -101,7 +101,7 @@ func TestUnmatchedProposalOpensRound2EarlyAndIsPassedOn(t *testing.T) {
 func TestAcceptorWithoutThePreviousDecisionPromisesInEachRound(t *testing.T) {
 	f := newAcceptor(false)
 	for round := 1; round <= 2; round++ {
-		sent := f.takeReports(f.Ledger.GetTiming().GetRoundStart(slot, round))
+		sent := f.takeReports(f.Schedule.GetTiming().GetRoundStart(slot, round))
 		if !slices.Equal(sent.To, f.roles.GetCoordinators(round)) || sent.Messages[0].Round != round || !sent.Messages[0].Binding || !sent.Messages[0].IsUninformed {
 			t.Fatalf("round=%d: reports=%+v to %v, expected an uninformed promise to its coordinators", round, sent.Messages, sent.To)
 		}
@@ -110,7 +110,7 @@ func TestAcceptorWithoutThePreviousDecisionPromisesInEachRound(t *testing.T) {
 
 func TestPromiseIsNotSentOnceItsRoundIsOver(t *testing.T) {
 	f := newAcceptor(false)
-	if sent := f.takeReports(f.Ledger.GetTiming().GetRoundStart(slot, 2)); slices.ContainsFunc(sent.Messages, func(report *wire.Report) bool { return report.Round != 2 }) || len(sent.To) == 0 {
+	if sent := f.takeReports(f.Schedule.GetTiming().GetRoundStart(slot, 2)); slices.ContainsFunc(sent.Messages, func(report *wire.Report) bool { return report.Round != 2 }) || len(sent.To) == 0 {
 		t.Errorf("reports=%+v after a slow sync, expected only those of round 2", sent.Messages)
 	}
 }
@@ -122,7 +122,7 @@ func TestAcceptorThatMayNotVoteReportsNothing(t *testing.T) {
 		"after a higher promise": func(f *acceptorFixture) { f.log.Acceptor.Promise(slot, 9) },
 	} {
 		f := newAcceptor(true)
-		if prepare(f); len(f.takeReports(f.Ledger.GetTiming().GetRoundStart(slot, 2)).To) > 0 {
+		if prepare(f); len(f.takeReports(f.Schedule.GetTiming().GetRoundStart(slot, 2)).To) > 0 {
 			t.Errorf("%s: the acceptor has reported", name)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -47,16 +47,16 @@ type Coordinator struct {
 }
 
 // NewCoordinator returns a coordinator that acts within the guard of log.
-func NewCoordinator(ctx *step.Context, slots *ledger.Ledger, log *votelog.Log, frame *clock.Frame) *Coordinator {
-	return &Coordinator{participant: participant{ctx: ctx, ledger: slots, log: log, frame: frame}}
+func NewCoordinator(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, frame *clock.Frame) *Coordinator {
+	return &Coordinator{participant: participant{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, frame: frame}}
 }
 
 // enterRound returns the state of slot. A higher round discards the offers of the last.
 func (c *Coordinator) enterRound(slot model.Slot, round int) *coordinatorSlot {
 	state := c.slots.Get(slot)
 	if state.Coordinator == nil {
-		state.Coordinator = consensus.NewCoordinator(c.ledger.Topology.Quorums.Majority)
-		state.Slack = c.ledger.Topology.Quorums.GetSlack()
+		state.Coordinator = consensus.NewCoordinator(c.schedule.Topology.Quorums.Majority)
+		state.Slack = c.schedule.Topology.Quorums.GetSlack()
 	}
 	if round > state.round {
 		state.round = round
@@ -69,7 +69,7 @@ func (c *Coordinator) enterRound(slot model.Slot, round int) *coordinatorSlot {
 
 // StartSlot drops old state, and starts the prepared ballot.
 func (c *Coordinator) StartSlot() {
-	c.slots.Retain(c.ledger.IsActive)
+	c.slots.Retain(c.schedule.IsActive)
 	c.StartPreparedBallot(c.ctx.Slot)
 }
 
@@ -103,11 +103,11 @@ func (c *Coordinator) HandleTimer(timer step.Timer) {
 
 // HandleReport takes a report for an active slot that is not decided.
 func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
-	slot, timing := report.Slot, c.ledger.GetTiming()
-	if !c.ledger.Topology.IsAcceptor(from) {
+	slot, timing := report.Slot, c.schedule.GetTiming()
+	if !c.schedule.Topology.IsAcceptor(from) {
 		return
 	}
-	c.ledger.Load(slot).ObserveHops(report.Hops)
+	c.decisions.Load(slot).ObserveHops(report.Hops)
 	isCoordinator := report.Index < consensus.CoordinatorsPerRound && (report.Binding || report.Accepted == 0)
 	state := c.enterRound(slot, 0)
 	if isCoordinator {
@@ -117,7 +117,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		state.slowdowns = append(state.slowdowns, report.Slowdown)
 	}
 	if report.Accepted == 0 {
-		c.ledger.ObserveRoundSlowdown(from, report.Slowdown)
+		c.schedule.ObserveRoundSlowdown(from, report.Slowdown)
 	}
 	state.HandleReport(from, report.Report)
 	if state.lastReport, state.lastReportAt = report, c.ctx.Now; report.Round == 1 {
@@ -162,19 +162,19 @@ func (c *Coordinator) announce(slot model.Slot, state *coordinatorSlot) {
 func (c *Coordinator) endorse(slot model.Slot, state *coordinatorSlot) {
 	if value, isAccepted := state.FindAccepted(consensus.PreparedBallot); isAccepted && state.proposedRound < 2 {
 		state.hasEndorsed = true
-		silent := slices.DeleteFunc(slices.Clone(c.ledger.GetRoles(slot).GetAcceptors()), state.HasReported)
+		silent := slices.DeleteFunc(slices.Clone(c.schedule.GetRoles(slot).GetAcceptors()), state.HasReported)
 		// Those that were never addressed are the most likely to be up.
-		start := max(0, min(len(silent), c.ledger.GetTiming().ProposeFanOut-(len(c.ledger.Topology.Committee)-len(silent))))
-		propose := &wire.Propose{Slot: slot, Hops: c.ledger.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsEndorsed: true,
-			Derivation: c.ledger.FindDerivation(slot, value)}
-		c.ctx.SendToAll(slices.Concat(silent[start:], silent[:start]), c.ledger.GetClass(slot), propose)
+		start := max(0, min(len(silent), c.schedule.GetTiming().ProposeFanOut-(len(c.schedule.Topology.Committee)-len(silent))))
+		propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsEndorsed: true,
+			Derivation: c.decisions.FindDerivation(slot, value)}
+		c.ctx.SendToAll(slices.Concat(silent[start:], silent[:start]), c.schedule.GetClass(slot), propose)
 		c.recordTurn(slot, 2, state.lastReport.Index)
 	}
 }
 
 // getGatherEnd returns until when a coordinator that has a quorum waits for further reports.
 func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time.Duration {
-	switch timing := c.ledger.GetTiming(); {
+	switch timing := c.schedule.GetTiming(); {
 	case state.round > 2 || state.HasUninformed():
 		// Coordinators that act on different quorums can see different votes, and waste the round.
 		// After restarts, each further report can hold a predecessor that the others have lost.
@@ -189,14 +189,14 @@ func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time
 
 // tryPropose sends the round's one proposal as soon as it is allowed.
 func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
-	if c.ledger.FindDecided(slot) != nil || state.proposedRound == state.round || state.round >= consensus.MaxRound-1 || !c.mayActIn(slot) {
+	if c.decisions.FindDecided(slot) != nil || state.proposedRound == state.round || state.round >= consensus.MaxRound-1 || !c.mayActIn(slot) {
 		return
 	}
 	if readyAt := c.getGatherEnd(slot, state); c.ctx.Now < readyAt {
 		c.SetTimer(timerPropose, slot, readyAt)
 		return
 	}
-	timing := c.ledger.GetTiming()
+	timing := c.schedule.GetTiming()
 	propose, fanOut := wire.Propose{Slot: slot, Ballot: consensus.GetGatheredBallot(state.round)}, timing.GatherFanOut
 	var isReady bool
 	propose.Value, propose.Index, isReady = state.Propose(state.round, func() (model.Value, bool) { return c.selectValueOrWait(slot, state) })
@@ -209,8 +209,8 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	}
 	state.proposedRound = state.round
 	c.CancelTimer(timerPropose, slot)
-	propose.Hops, propose.IsSteady = c.ledger.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
-	propose.Derivation = c.ledger.FindDerivation(slot, propose.Value)
+	propose.Hops, propose.IsSteady = c.decisions.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
+	propose.Derivation = c.decisions.FindDerivation(slot, propose.Value)
 	c.broadcastToAcceptors(slot, state, fanOut, &propose)
 	c.passOnRoster(slot, state, &propose)
 	c.recordTurn(slot, state.round, propose.Index)
@@ -219,22 +219,22 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 // isPreparedBallotOpen reports whether the acceptors still wait for that ballot. They do
 // until the end of round 1's window, and for a while after a previous decision that was late.
 func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
-	timing := c.ledger.GetTiming()
+	timing := c.schedule.GetTiming()
 	// A chain of prepared ballots from a stale slot would load the links for longer than a gather takes.
-	return !timing.AlwaysGathers && slot >= c.ctx.Slot-c.ledger.GetStaleAge() && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.ledger.Load(slot-1).Record.DecidedAt+timing.Spread)
+	return !timing.AlwaysGathers && slot >= c.ctx.Slot-c.schedule.GetStaleAge() && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.decisions.Load(slot-1).Record.DecidedAt+timing.Spread)
 }
 
 // announceHorizon lets acceptors that know no recent decision give binding promises.
 func (c *Coordinator) announceHorizon(slot model.Slot, state *coordinatorSlot) {
 	if state.HasHorizon() && max(state.proposedRound, state.horizonRound) < state.round {
 		state.horizonRound = state.round
-		c.broadcastToAcceptors(slot, state, c.ledger.GetTiming().GatherFanOut, &wire.Horizon{Slot: slot})
+		c.broadcastToAcceptors(slot, state, c.schedule.GetTiming().GatherFanOut, &wire.Horizon{Slot: slot})
 	}
 }
 
 // broadcastToAcceptors addresses fanOut acceptors. If a quorum has reported and not all can be addressed, the reporters come first: the others may be down.
 func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSlot, fanOut int, message wire.Message) {
-	acceptors, class := c.ledger.GetRoles(slot).GetAcceptors(), c.ledger.GetClass(slot)
+	acceptors, class := c.schedule.GetRoles(slot).GetAcceptors(), c.schedule.GetClass(slot)
 	if state.HasHorizon() && min(fanOut, c.ctx.Governor.GetRemaining(class)) < len(acceptors) {
 		reporters := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !state.HasReported(id) })
 		acceptors = append(reporters, slices.DeleteFunc(slices.Clone(acceptors), state.HasReported)...)
@@ -243,5 +243,5 @@ func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSl
 }
 
 func (c *Coordinator) recordTurn(slot model.Slot, round, index int) {
-	c.ctx.Effects.Turns = append(c.ctx.Effects.Turns, step.Turn{Slot: slot, Round: round, Ordinal: c.ledger.GetRoles(slot).GetOrdinal(round, index)})
+	c.ctx.Effects.Turns = append(c.ctx.Effects.Turns, step.Turn{Slot: slot, Round: round, Ordinal: c.schedule.GetRoles(slot).GetOrdinal(round, index)})
 }

@@ -31,7 +31,7 @@ func newCoordinatorAfter(round int, anchor, actionDelay model.Slot, digestChange
 	topology := componenttest.NewTopology()
 	f := &coordinatorFixture{Fixture: componenttest.New(topology, componenttest.GetRoles(topology, slot).GetCoordinators(round)[0])}
 	f.log = f.NewLog()
-	f.Coordinator = rounds.NewCoordinator(f.Context, f.Ledger, f.log, &f.Frame)
+	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame)
 	previous := f.NewRoster(anchor, actionDelay, roster.Roster{})
 	previous.Digest += digestChange
 	f.Learn(componenttest.NewDecide(slot-1, 100, previous))
@@ -41,7 +41,7 @@ func newCoordinatorAfter(round int, anchor, actionDelay model.Slot, digestChange
 
 // receiveOffers sends an offer of 1,000 kW plus the group's index from each group from firstGroup on.
 func (f *coordinatorFixture) receiveOffers(round, firstGroup int) (highest uint32) {
-	for group := firstGroup; group < len(f.Ledger.GetRoles(slot).Heads); group++ {
+	for group := firstGroup; group < len(f.Schedule.GetRoles(slot).Heads); group++ {
 		highest = uint32(1000 + group)
 		f.HandleOffer(&wire.Offer{Slot: slot, Round: round, Group: group, Content: shedding.NewOffer(model.Proposal{Kilowatts: highest, Present: true})})
 	}
@@ -70,7 +70,7 @@ func (f *coordinatorFixture) takeProposals(end time.Duration) componenttest.Sent
 func TestCoordinatorProposesOnceAfterTheLastOfferOrItsDeadline(t *testing.T) {
 	for firstGroup := range 2 {
 		f := newCoordinator(1)
-		highest, timing := f.receiveOffers(1, firstGroup), f.Ledger.GetTiming()
+		highest, timing := f.receiveOffers(1, firstGroup), f.Schedule.GetTiming()
 		f.RunUntil(slot.GetStart()+timing.GetDraftEnd(), f)
 		if isWaiting := len(f.Outbox) == 0; isWaiting != (firstGroup == 1) {
 			t.Errorf("firstGroup=%d: isWaiting=%t", firstGroup, isWaiting)
@@ -105,7 +105,7 @@ func TestCoordinatorProposesTheNewestDraftThatLeavesOutTheFewest(t *testing.T) {
 			expected = members.ID
 		}
 	}
-	if f.receiveOffers(1, 0); f.takeProposals(slot.GetStart() + f.Ledger.GetTiming().Collect).Messages[0].Value.Roster != expected {
+	if f.receiveOffers(1, 0); f.takeProposals(slot.GetStart() + f.Schedule.GetTiming().Collect).Messages[0].Value.Roster != expected {
 		t.Errorf("the proposal does not name roster=%d", expected)
 	}
 }
@@ -128,7 +128,7 @@ func TestQuorumWithALateVoteDecidesWithoutAnOutput(t *testing.T) {
 	late.IsLate = true
 	f.receiveReports(f.getQuorum()[1:], f.newVote(2, 200))
 	f.receiveReports(f.getQuorum()[:1], late)
-	if f.RunUntil(f.Now+f.Ledger.GetTiming().Hop, f); len(f.Announcements) != 1 || f.Announcements[0].Decide.IsTimely {
+	if f.RunUntil(f.Now+f.Schedule.GetTiming().Hop, f); len(f.Announcements) != 1 || f.Announcements[0].Decide.IsTimely {
 		t.Errorf("announcements=%+v, expected one that is not timely", f.Announcements)
 	}
 }
@@ -137,7 +137,7 @@ func TestVotesShortOfAQuorumAreEndorsedToTheSilentAcceptors(t *testing.T) {
 	f := newCoordinator(2)
 	voters := f.getQuorum()[1:]
 	f.receiveReports(voters, f.newVote(2, 200))
-	sent := f.takeProposals(f.Ledger.GetTiming().GetRoundStart(slot, 2) - 1)
+	sent := f.takeProposals(f.Schedule.GetTiming().GetRoundStart(slot, 2) - 1)
 	if len(sent.To) != len(f.Topology.Committee)-len(voters) || slices.Contains(sent.To, voters[0]) || !sent.Messages[0].IsEndorsed || sent.Messages[0].Value.Kilowatts != 200 {
 		t.Errorf("proposals=%+v to %v, expected the endorsed value to all but %v", sent.Messages, sent.To, voters)
 	}
@@ -146,7 +146,7 @@ func TestVotesShortOfAQuorumAreEndorsedToTheSilentAcceptors(t *testing.T) {
 func TestLaterRoundProposesAReportedVoteAndElseTheOffers(t *testing.T) {
 	for _, hasVote := range []bool{false, true} {
 		f := newCoordinator(3)
-		timing, promise := f.Ledger.GetTiming(), consensus.Report{Round: 3, Binding: true}
+		timing, promise := f.Schedule.GetTiming(), consensus.Report{Round: 3, Binding: true}
 		f.RunUntil(timing.GetRoundStart(slot, 3), f)
 		expected, first := f.receiveOffers(3, 0), promise
 		if hasVote {
@@ -176,10 +176,10 @@ func TestDraftWithTooShortALookbackOrAnOlderAnchorIsNotProposed(t *testing.T) {
 		isProposed       bool
 	}{{slot - 1, 3, true}, {slot - 1, 2, false}, {slot - 4, 3, false}} {
 		f := newCoordinatorAfter(1, slot-3, 3, 0)
-		previous, members := f.Ledger.GetDecidedRoster(slot-1), f.NewRoster(draft.anchor, draft.lookback, roster.Roster{})
+		previous, members := f.Decisions.GetDecidedRoster(slot-1), f.NewRoster(draft.anchor, draft.lookback, roster.Roster{})
 		f.HandleDraft(&wire.Draft{Slot: slot, Anchor: draft.anchor, ID: members.ID})
 		f.receiveOffers(1, 0)
-		if actual := f.takeProposals(slot.GetStart() + f.Ledger.GetTiming().Collect).Messages[0].Value.Roster; actual != map[bool]model.RosterID{true: members.ID, false: previous.ID}[draft.isProposed] {
+		if actual := f.takeProposals(slot.GetStart() + f.Schedule.GetTiming().Collect).Messages[0].Value.Roster; actual != map[bool]model.RosterID{true: members.ID, false: previous.ID}[draft.isProposed] {
 			t.Errorf("%+v: roster=%+v", draft, roster.ParseID(actual))
 		}
 	}

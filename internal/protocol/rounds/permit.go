@@ -5,9 +5,10 @@ package rounds
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
@@ -15,10 +16,11 @@ import (
 // participant is what the acceptor and the coordinator both use.
 type participant struct {
 	step.Timers
-	ctx    *step.Context
-	ledger *ledger.Ledger
-	log    *votelog.Log
-	frame  *clock.Frame
+	ctx       *step.Context
+	decisions *decisions.Table
+	schedule  *schedule.Schedule
+	log       *votelog.Log
+	frame     *clock.Frame
 }
 
 // GetHorizon returns the horizon that an acceptor stores with a vote for value in slot. A decision proves that a quorum has.
@@ -34,13 +36,13 @@ func (p *participant) mayActIn(slot model.Slot) bool {
 
 // getCurrentRound returns the round whose window contains the present.
 func (p *participant) getCurrentRound(slot model.Slot) int {
-	return min(p.ledger.GetTiming().GetRound(slot, p.ctx.Now), consensus.MaxRound-2)
+	return min(p.schedule.GetTiming().GetRound(slot, p.ctx.Now), consensus.MaxRound-2)
 }
 
 // findPreparedCoordinators returns the coordinators that the previous decision fixes for the prepared ballot, or nil.
 func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
-	if members := p.ledger.GetDecidedRoster(slot - 1); members != nil && p.ledger.IsNative(members) {
-		return p.ledger.Topology.GetRoles(slot, members).Coordinators
+	if members := p.decisions.GetDecidedRoster(slot - 1); members != nil && p.decisions.MatchesSchedule(members) {
+		return p.schedule.Topology.GetRoles(slot, members).Coordinators
 	}
 	return nil
 }

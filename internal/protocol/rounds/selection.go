@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -39,14 +39,14 @@ type selection struct {
 
 // HandleOffer takes a head's offer for an active slot.
 func (c *Coordinator) HandleOffer(offer *wire.Offer) {
-	c.ledger.Load(offer.Slot).ObserveHops(offer.Hops)
+	c.decisions.Load(offer.Slot).ObserveHops(offer.Hops)
 	// Only reports start a later round. A head whose windows are shorter must not end the one in progress.
 	state := c.enterRound(offer.Slot, min(offer.Round, 1))
 	if offer.Round > state.offers.round {
 		state.offers = roundOffers{round: offer.Round}
 	}
 	if offer.Round == state.offers.round {
-		state.offers.content.Merge(&offer.Content, &c.ledger.Topology.Cluster)
+		state.offers.content.Merge(&offer.Content, &c.schedule.Topology.Cluster)
 		state.offers.groups, state.offers.lastAt = state.offers.groups|1<<offer.Group, c.ctx.Now
 		c.tryPropose(offer.Slot, state)
 	}
@@ -55,7 +55,7 @@ func (c *Coordinator) HandleOffer(offer *wire.Offer) {
 // HandleDraft prefers the newest anchor, then the draft that leaves out the fewest: a
 // certifier that has heard from a controller knows better than one that has not.
 func (c *Coordinator) HandleDraft(draft *wire.Draft) {
-	members, state := c.ledger.FindRoster(draft.ID), c.enterRound(draft.Slot, 0)
+	members, state := c.decisions.FindRoster(draft.ID), c.enterRound(draft.Slot, 0)
 	if members == nil {
 		return
 	}
@@ -72,12 +72,12 @@ func getOfferGrace(timing *overlay.Timing) time.Duration {
 
 // getOfferDeadline returns when the coordinator stops waiting for offers.
 func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot) time.Duration {
-	timing := c.ledger.GetTiming()
+	timing := c.schedule.GetTiming()
 	if state.round > 1 {
 		return timing.GetRoundStart(slot, state.round) + timing.Reoffer
 	}
 	// In a gathered round 1, the offers queue behind the acceptors' reports.
-	queueTime := time.Duration(min(state.firstRoundReportCount, len(c.ledger.Topology.Committee))) * timing.Core.SerializationDelay * 5 / 4
+	queueTime := time.Duration(min(state.firstRoundReportCount, len(c.schedule.Topology.Committee))) * timing.Core.SerializationDelay * 5 / 4
 	return max(slot.GetStart()+max(timing.Collect, timing.Reoffer+queueTime), state.offers.lastAt+getOfferGrace(timing))
 }
 
@@ -88,74 +88,74 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	if base.Slot == slot {
 		return base.Value, true
 	}
-	if base.Merge(c.ledger.GetPredecessor(slot)); !base.Value.Output.Present {
+	if base.Merge(c.decisions.GetPredecessor(slot)); !base.Value.Output.Present {
 		// After an upgrade or the loss of all votes, a start from 0 kW would restore load without a proposal.
-		base.Value.Output = model.OutputState{Present: true, Kilowatts: c.ledger.StartKilowatts}
+		base.Value.Output = model.OutputState{Present: true, Kilowatts: c.decisions.StartKilowatts}
 	}
-	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.ledger.GetRoles(slot).Heads)-1
+	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.schedule.GetRoles(slot).Heads)-1
 	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
 	// Silence right after a slot with proposals can be lateness, as on a starved host.
 	if state.offers.content.IsEmpty() && base.Slot == slot-1 && base.Value.Present {
 		isComplete = false
 	}
 	if isComplete {
-		deadline = slot.GetStart() + c.ledger.GetTiming().GetDraftEnd()
+		deadline = slot.GetStart() + c.schedule.GetTiming().GetDraftEnd()
 	}
 	if c.ctx.Now < deadline {
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, base.Slot, base.Value.Roster)}
-	value.Proposal, value.Output = shedding.Decide(&c.ledger.Topology.Cluster, slot, shedding.Base{Slot: base.Slot, Value: base.Value}, &state.offers.content)
+	value.Proposal, value.Output = shedding.Decide(&c.schedule.Topology.Cluster, slot, shedding.Base{Slot: base.Slot, Value: base.Value}, &state.offers.content)
 	if base.Slot == slot-1 && base.Ballot == consensus.DecidedBallot {
-		c.ledger.RecordDerivation(slot, value, &state.offers.content)
+		c.decisions.RecordDerivation(slot, value, &state.offers.content)
 	}
 	return value, true
 }
 
 // selectRoster returns the draft, or else the predecessor's roster, or else an initial one. Its lookback covers the predecessor's.
 func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, baseSlot model.Slot, baseID model.RosterID) model.RosterID {
-	base, members := roster.ParseID(baseID), c.ledger.FindRoster(baseID)
+	base, members := roster.ParseID(baseID), c.decisions.FindRoster(baseID)
 	lookback := base.GetMinLookback() - (slot - 1 - baseSlot)
 	if draft := state.draft; draft != nil && state.round == 1 && draft.GetName().Lookback >= lookback && (base.IsInitial() || state.draftAnchor >= base.Anchor) {
 		return draft.ID
 	}
 	// A list that this coordinator lacks may be one that has only just been voted for.
-	if members == nil && baseID != roster.UnknownID && c.ledger.FindRoundSource(slot) != nil {
+	if members == nil && baseID != roster.UnknownID && c.schedule.FindRoundSource(slot) != nil {
 		return baseID
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
 	measured := roster.GetMedian(state.slowdowns)
-	if members != nil && c.ledger.IsNative(members) && !c.isSlowerThanScheduled(slot, members, measured) {
+	if members != nil && c.decisions.MatchesSchedule(members) && !c.isSlowerThanScheduled(slot, members, measured) {
 		return baseID
 	}
 	initial := &roster.Roster{Network: measured}
-	return roster.NewInitial(c.ledger.Topology.Initial.Digest, measured, c.ledger.Topology.GetTree(slot, initial).Timing.ActionDelay, max(lookback, 0)).ID
+	return roster.NewInitial(c.schedule.Topology.Initial.Digest, measured, c.schedule.Topology.GetTree(slot, initial).Timing.ActionDelay, max(lookback, 0)).ID
 }
 
 // isSlowerThanScheduled reports whether a slowdown of all links makes the rounds much longer than members has them.
 func (c *Coordinator) isSlowerThanScheduled(slot model.Slot, members *roster.Roster, measured roster.Slowdown) bool {
 	return measured.Exceeds(members.Network) &&
-		c.ledger.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.Round > c.ledger.Topology.GetTree(slot, members).Timing.Round*3/2
+		c.schedule.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.Round > c.schedule.Topology.GetTree(slot, members).Timing.Round*3/2
 }
 
 // isSteady reports whether value changes neither the output nor the roster, and nobody is suspect.
 func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
-	members := c.ledger.FindRoster(value.Roster)
-	return c.ledger.GetTiming().HasSlack && members != nil && members == c.ledger.GetDecidedRoster(slot-1) && len(members.Suspect) == 0 && c.ledger.HasSteadyOutput(slot, value.Output.Kilowatts)
+	members := c.decisions.FindRoster(value.Roster)
+	return c.schedule.GetTiming().HasSlack && members != nil && members == c.decisions.GetDecidedRoster(slot-1) && len(members.Suspect) == 0 && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
 }
 
 // passOnRoster gives a roster that the previous slot did not have to those who announce the decision.
 func (c *Coordinator) passOnRoster(slot model.Slot, state *coordinatorSlot, propose *wire.Propose) {
-	members, previous := c.ledger.FindRoster(propose.Value.Roster), c.ledger.GetDecidedRoster(slot-1)
+	members, previous := c.decisions.FindRoster(propose.Value.Roster), c.decisions.GetDecidedRoster(slot-1)
 	if members == nil || members == previous || members.GetName().IsInitial() || propose.Index >= rosterSenderCount {
 		return
 	}
-	roles := c.ledger.GetRoles(slot)
+	roles := c.schedule.GetRoles(slot)
 	announcers := roles.Heads
 	if state.round > 1 {
 		announcers = roles.GetCoordinators(state.round + 1)
 	}
 	c.ctx.CloseBundles()
-	c.ctx.SendToAll(announcers, c.ledger.GetClass(slot), ledger.DescribeRoster(members, previous))
+	c.ctx.SendToAll(announcers, c.schedule.GetClass(slot), decisions.DescribeRoster(members, previous))
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -122,15 +122,15 @@ func (l *Log) GetSlowSync(monotonic time.Duration) time.Duration {
 }
 
 // RetireVotes drops the votes of inactive slots that the history can answer for, or that are past retention.
-func (l *Log) RetireVotes(slots *ledger.Ledger) {
+func (l *Log) RetireVotes(slotSchedule *schedule.Schedule) {
 	if l.Acceptor == nil || l.ctx.Slot%retirePeriodSlots != 0 || !l.Guard.HasFloor() {
 		return
 	}
 	for _, slot := range l.Acceptor.ListSlots() {
-		if slot >= l.ctx.Slot || slots.IsActive(slot) {
+		if slot >= l.ctx.Slot || slotSchedule.IsActive(slot) {
 			return
 		}
-		if slots.HasStoredDecision(slot) || slot < slots.GetRetentionStart() {
+		if slotSchedule.Decisions.HasStoredDecision(slot) || slot < slotSchedule.Decisions.GetRetentionStart() {
 			l.Acceptor.Retire(slot)
 		}
 	}

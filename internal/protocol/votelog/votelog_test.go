@@ -88,7 +88,7 @@ func TestOnlyVotesWithAStoredDecisionAreRetired(t *testing.T) {
 	f.History.Store(slot+1, slot+1, 100)
 	for range 100 {
 		f.SetTime(f.Now + model.SlotDuration)
-		log.RetireVotes(f.Ledger)
+		log.RetireVotes(f.Schedule)
 	}
 	if slots := log.Acceptor.ListSlots(); !slices.Equal(slots, []model.Slot{slot}) {
 		t.Errorf("slots=%v, expected only the undecided %d", slots, slot)

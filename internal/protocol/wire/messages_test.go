@@ -159,17 +159,19 @@ func TestLargestRecoveryMessagesFitInADatagram(t *testing.T) {
 	}
 }
 
-func TestVersion1DatagramsAreRefusedWhateverTheirTag(t *testing.T) {
-	recorded, err := os.ReadFile("testdata/version1.txt")
-	if err != nil || len(recorded) == 0 {
-		t.Fatalf("length=%d error=%v, expected recorded datagrams", len(recorded), err)
-	}
-	for line := range strings.Lines(string(recorded)) {
-		datagram, err := hex.DecodeString(strings.Fields(line)[1])
-		if err != nil {
-			t.Fatal(err)
+func TestDatagramsOfEarlierVersionsAreRefusedWhateverTheirTag(t *testing.T) {
+	for version := 1; version < Version; version++ {
+		recorded, err := os.ReadFile(fmt.Sprintf("testdata/version%d.txt", version))
+		if err != nil || len(recorded) == 0 {
+			t.Fatalf("length=%d error=%v, expected recorded datagrams", len(recorded), err)
 		}
-		checkOpen(t, line, newEndpointWith(receiverID, acceptAll{}), testNow, datagram, ErrMalformed)
+		for line := range strings.Lines(string(recorded)) {
+			datagram, err := hex.DecodeString(strings.Fields(line)[1])
+			if err != nil {
+				t.Fatal(err)
+			}
+			checkOpen(t, line, newEndpointWith(receiverID, acceptAll{}), testNow, datagram, ErrMalformed)
+		}
 	}
 }
 

@@ -1,4 +1,4 @@
-package ledger
+package decisions
 
 import (
 	"encoding/binary"
@@ -21,33 +21,33 @@ func computeChecksum(value *model.Value) uint16 {
 }
 
 // RecordDerivation notes that value follows from offer and the decided value of the slot before, if that is the shorter way to state it.
-func (l *Ledger) RecordDerivation(slot model.Slot, value model.Value, offer *shedding.Offer) {
+func (t *Table) RecordDerivation(slot model.Slot, value model.Value, offer *shedding.Offer) {
 	if len(offer.Append(nil, slot))+derivationOverheadBytes < len(value.Output.Encoded) {
-		entry := l.Load(slot)
+		entry := t.Load(slot)
 		entry.derived, entry.derivation = value, &wire.Derivation{Offer: *offer, Checksum: computeChecksum(&value)}
 	}
 }
 
 // FindDerivation returns the short form of a value of slot, or nil.
-func (l *Ledger) FindDerivation(slot model.Slot, value model.Value) *wire.Derivation {
-	if slot >= l.ctx.Slot-l.GetActionDelay()-1 && l.IsInWindow(slot) && l.Load(slot).derived == value {
-		return l.Load(slot).derivation
+func (t *Table) FindDerivation(slot model.Slot, value model.Value) *wire.Derivation {
+	if slot >= t.ctx.Slot-t.GetActionDelay()-1 && t.IsInWindow(slot) && t.Load(slot).derived == value {
+		return t.Load(slot).derivation
 	}
 	return nil
 }
 
 // Expand completes a value of slot, of which only the roster is set. It reports false, and leaves value
 // as it is, if the controller lacks the previous slot's value, or derives another result than the sender.
-func (l *Ledger) Expand(slot model.Slot, value *model.Value, derivation *wire.Derivation) bool {
-	base := l.FindDecided(slot - 1)
-	if base == nil || !base.Value.Output.Present || !l.IsInWindow(slot) {
+func (t *Table) Expand(slot model.Slot, value *model.Value, derivation *wire.Derivation) bool {
+	base := t.FindDecided(slot - 1)
+	if base == nil || !base.Value.Output.Present || !t.IsInWindow(slot) {
 		return false
 	}
-	entry, expanded := l.Load(slot), *value
+	entry, expanded := t.Load(slot), *value
 	if known := entry.derivation; known != nil && known.Checksum == derivation.Checksum && string(known.Offer.Append(nil, slot)) == string(derivation.Offer.Append(nil, slot)) {
 		expanded.Proposal, expanded.Output = entry.derived.Proposal, entry.derived.Output
 	} else {
-		expanded.Proposal, expanded.Output = shedding.Decide(&l.Topology.Cluster, slot, shedding.Base{Slot: slot - 1, Value: base.Value}, &derivation.Offer)
+		expanded.Proposal, expanded.Output = shedding.Decide(&t.Topology.Cluster, slot, shedding.Base{Slot: slot - 1, Value: base.Value}, &derivation.Offer)
 	}
 	if computeChecksum(&expanded) != derivation.Checksum {
 		return false

@@ -1,4 +1,4 @@
-package ledger
+package decisions
 
 import (
 	"slices"
@@ -19,20 +19,20 @@ type rosters struct {
 }
 
 // GetNewestRoster returns the newest known list, and the slot that decided it.
-func (l *Ledger) GetNewestRoster() (*roster.Roster, model.Slot) { return l.newest, l.newestSlot }
+func (t *Table) GetNewestRoster() (*roster.Roster, model.Slot) { return t.newest, t.newestSlot }
 
 // GetActionDelay returns that of the newest known list.
-func (l *Ledger) GetActionDelay() model.Slot { return l.newest.GetName().ActionDelay }
+func (t *Table) GetActionDelay() model.Slot { return t.newest.GetName().ActionDelay }
 
 // FindRoster returns the list that id names, or nil.
-func (l *Ledger) FindRoster(id model.RosterID) *roster.Roster {
-	if id == l.Topology.Initial.ID {
-		return l.Topology.Initial
+func (t *Table) FindRoster(id model.RosterID) *roster.Roster {
+	if id == t.Topology.Initial.ID {
+		return t.Topology.Initial
 	}
 	if name := roster.ParseID(id); name.IsInitial() {
 		return name.GetInitial()
 	}
-	for _, members := range slices.Backward(l.cache) {
+	for _, members := range slices.Backward(t.cache) {
 		if members.ID == id {
 			return members
 		}
@@ -41,24 +41,24 @@ func (l *Ledger) FindRoster(id model.RosterID) *roster.Roster {
 }
 
 // RememberRoster makes a list known to FindRoster.
-func (l *Ledger) RememberRoster(members *roster.Roster) {
-	l.cache = slices.DeleteFunc(l.cache, func(other *roster.Roster) bool { return other.ID == members.ID })
-	if len(l.cache) == cachedRosters {
-		l.cache = slices.Delete(l.cache, 0, 1)
+func (t *Table) RememberRoster(members *roster.Roster) {
+	t.cache = slices.DeleteFunc(t.cache, func(other *roster.Roster) bool { return other.ID == members.ID })
+	if len(t.cache) == cachedRosters {
+		t.cache = slices.Delete(t.cache, 0, 1)
 	}
-	l.cache = append(l.cache, members)
+	t.cache = append(t.cache, members)
 }
 
 // LearnRoster takes a list from a message, and reports whether it is new.
-func (l *Ledger) LearnRoster(message *wire.Roster) bool {
+func (t *Table) LearnRoster(message *wire.Roster) bool {
 	base := &roster.Roster{Digest: message.Digest}
 	if message.BaseID != roster.UnknownID {
-		base = l.FindRoster(message.BaseID)
+		base = t.FindRoster(message.BaseID)
 	}
-	if base == nil || message.ID == roster.UnknownID || l.FindRoster(message.ID) != nil {
+	if base == nil || message.ID == roster.UnknownID || t.FindRoster(message.ID) != nil {
 		return false
 	}
-	l.RememberRoster(base.ApplyDelta(message.ID, message.Delta))
+	t.RememberRoster(base.ApplyDelta(message.ID, message.Delta))
 	return true
 }
 
@@ -71,32 +71,29 @@ func DescribeRoster(members, base *roster.Roster) *wire.Roster {
 }
 
 // GetDecidedRoster returns the roster decided in slot, or nil.
-func (l *Ledger) GetDecidedRoster(slot model.Slot) *roster.Roster {
-	if entry := l.FindDecided(slot); entry != nil {
+func (t *Table) GetDecidedRoster(slot model.Slot) *roster.Roster {
+	if entry := t.FindDecided(slot); entry != nil {
 		return entry.Roster
 	}
 	return nil
 }
 
 // ResolveRoster finds the list that a decided slot names, and reports whether it has just become known.
-func (l *Ledger) ResolveRoster(entry *Entry) bool {
+func (t *Table) ResolveRoster(entry *Entry) bool {
 	if !entry.HasValue() || entry.Roster != nil {
 		return false
 	}
-	if entry.Roster = l.FindRoster(entry.Value.Roster); entry.Roster == nil {
+	if entry.Roster = t.FindRoster(entry.Value.Roster); entry.Roster == nil {
 		return false
 	}
-	l.RememberRoster(entry.Roster)
-	if entry.GetSlot() > l.newestSlot {
-		hasChanged := l.newest != entry.Roster
-		if l.newest, l.newestSlot = entry.Roster, entry.GetSlot(); hasChanged {
-			l.updateTiming()
-		}
+	t.RememberRoster(entry.Roster)
+	if entry.GetSlot() > t.newestSlot {
+		t.newest, t.newestSlot = entry.Roster, entry.GetSlot()
 	}
 	return true
 }
 
-// IsNative reports whether members was drafted under this controller's schedule.
-func (l *Ledger) IsNative(members *roster.Roster) bool {
-	return members.Digest == l.Topology.Initial.Digest
+// MatchesSchedule reports whether members was drafted under this controller's schedule.
+func (t *Table) MatchesSchedule(members *roster.Roster) bool {
+	return members.Digest == t.Topology.Initial.Digest
 }

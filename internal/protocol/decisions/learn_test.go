@@ -1,4 +1,4 @@
-package ledger_test
+package decisions_test
 
 import (
 	"slices"
@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
-	"github.com/mistral-grid/gridpact/internal/protocol/ledger"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -25,23 +25,23 @@ func TestConflictingDecisionIsCountedReportedAndNotAdopted(t *testing.T) {
 	const peer, oldSlot = 7, slot - 1000
 	for name, state := range map[string]func(*componenttest.Fixture) bool{
 		"another setpoint": func(f *componenttest.Fixture) bool {
-			return f.Ledger.LearnValue(peer, componenttest.NewDecide(slot, 200, f.Topology.Initial))
+			return f.Decisions.LearnValue(peer, componenttest.NewDecide(slot, 200, f.Topology.Initial))
 		},
 		"another roster": func(f *componenttest.Fixture) bool {
-			return f.Ledger.LearnValue(peer, componenttest.NewDecide(slot, 100, f.NewRoster(slot, 1, roster.Roster{})))
+			return f.Decisions.LearnValue(peer, componenttest.NewDecide(slot, 100, f.NewRoster(slot, 1, roster.Roster{})))
 		},
 		"a value for a stored slot": func(f *componenttest.Fixture) bool {
-			return f.Ledger.LearnValue(peer, componenttest.NewDecide(slot-1, 200, f.Topology.Initial))
+			return f.Decisions.LearnValue(peer, componenttest.NewDecide(slot-1, 200, f.Topology.Initial))
 		},
-		"a refusal from a history": func(f *componenttest.Fixture) bool { return f.Ledger.LearnOutcome(peer, slot, model.Decision{}) },
-		"an old slot":              func(f *componenttest.Fixture) bool { return f.Ledger.LearnOutcome(peer, oldSlot, newOutcome(200)) },
+		"a refusal from a history": func(f *componenttest.Fixture) bool { return f.Decisions.LearnOutcome(peer, slot, model.Decision{}) },
+		"an old slot":              func(f *componenttest.Fixture) bool { return f.Decisions.LearnOutcome(peer, oldSlot, newOutcome(200)) },
 	} {
 		f := newFixture()
 		f.History.Store(oldSlot, slot-1, 100)
 		f.Decide(slot, 100)
 		isNew, events := state(f), f.TakeEvents(model.EventConflict)
-		if isNew || f.Ledger.ConflictCount != 1 || len(events) != 1 || events[0].Peer != peer {
-			t.Fatalf("%s: isNew=%t conflicts=%d events=%+v, expected one conflict with peer=%d", name, isNew, f.Ledger.ConflictCount, events, peer)
+		if isNew || f.Decisions.ConflictCount != 1 || len(events) != 1 || events[0].Peer != peer {
+			t.Fatalf("%s: isNew=%t conflicts=%d events=%+v, expected one conflict with peer=%d", name, isNew, f.Decisions.ConflictCount, events, peer)
 		}
 		if stored, _ := f.History.GetDecision(events[0].Slot); stored.Kilowatts != 100 {
 			t.Errorf("%s: stored decision=%+v, expected 100 kW", name, stored)
@@ -51,23 +51,23 @@ func TestConflictingDecisionIsCountedReportedAndNotAdopted(t *testing.T) {
 
 func TestValueAddsTheOutputToAnOutcomeWithoutAConflict(t *testing.T) {
 	f := newFixture()
-	f.Ledger.LearnOutcome(1, slot, newOutcome(100))
+	f.Decisions.LearnOutcome(1, slot, newOutcome(100))
 	f.Decide(slot, 100)
-	f.Ledger.LearnOutcome(1, slot, newOutcome(100))
-	if stored, _ := f.History.GetDecision(slot); !stored.HasOutput || stored.Round != 0 || f.Ledger.ConflictCount != 0 {
-		t.Errorf("decision=%+v conflicts=%d, expected an output, the first round and no conflict", stored, f.Ledger.ConflictCount)
+	f.Decisions.LearnOutcome(1, slot, newOutcome(100))
+	if stored, _ := f.History.GetDecision(slot); !stored.HasOutput || stored.Round != 0 || f.Decisions.ConflictCount != 0 {
+		t.Errorf("decision=%+v conflicts=%d, expected an output, the first round and no conflict", stored, f.Decisions.ConflictCount)
 	}
 }
 
 func TestOutcomesOutsideTheRetentionAreIgnoredAndACorruptRecordIsRewritten(t *testing.T) {
 	f := newFixture()
-	if f.Ledger.LearnOutcome(1, slot+1, newOutcome(1)) || f.Ledger.LearnOutcome(1, f.Ledger.GetRetentionStart()-1, newOutcome(1)) {
+	if f.Decisions.LearnOutcome(1, slot+1, newOutcome(1)) || f.Decisions.LearnOutcome(1, f.Decisions.GetRetentionStart()-1, newOutcome(1)) {
 		t.Error("a future or expired outcome was learned")
 	}
 	f.Decide(slot, 100)
 	f.History.Delete(slot)
-	f.Ledger.LearnOutcome(1, slot, newOutcome(100))
-	if f.SetTime((slot + 4).GetStart()); !f.Ledger.HasStoredDecision(slot) {
+	f.Decisions.LearnOutcome(1, slot, newOutcome(100))
+	if f.SetTime((slot + 4).GetStart()); !f.Decisions.HasStoredDecision(slot) {
 		t.Error("the deleted record was not written again")
 	}
 }
@@ -76,13 +76,13 @@ func TestMarksAreReportedPerDepthAndStoredWithAllExclusions(t *testing.T) {
 	f := newFixture()
 	f.Decide(slot-2, 100)
 	f.Decide(slot, 100)
-	f.Ledger.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1, 2, 8}}, roster.Set{4}, slot+2)
-	f.Ledger.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{2}}, roster.Set{3}, slot+1)
-	if events, levels := f.TakeEvents(model.EventKnown), f.Ledger.GetLevels(slot); len(events) != 4 || levels != (knowledge.Levels{2, 0, 2}) {
+	f.Decisions.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1, 2, 8}}, roster.Set{4}, slot+2)
+	f.Decisions.Mark(&wire.Certificate{Anchor: slot, Levels: knowledge.Levels{2}}, roster.Set{3}, slot+1)
+	if events, levels := f.TakeEvents(model.EventKnown), f.Decisions.GetLevels(slot); len(events) != 4 || levels != (knowledge.Levels{2, 0, 2}) {
 		t.Errorf("events=%+v levels=%v, expected depths 1 and 2 of the two decided slots", events, levels[:4])
 	}
 	f.SetTime((slot + 4).GetStart())
-	if record, _ := f.History.GetRecord(slot); record.KnownDepth != 2 || !slices.Equal(record.Excluded, []model.NodeID{3, 4}) || f.Ledger.Load(slot).ActSlot != slot+1 {
+	if record, _ := f.History.GetRecord(slot); record.KnownDepth != 2 || !slices.Equal(record.Excluded, []model.NodeID{3, 4}) || f.Decisions.Load(slot).ActSlot != slot+1 {
 		t.Errorf("record=%+v, expected depth 2 without controllers 3 and 4, and the earlier boundary", record)
 	}
 }
@@ -95,7 +95,7 @@ func TestTotalIsReplacedOnlyByOneThatLeavesOutFewer(t *testing.T) {
 		toggles           roster.Set
 		offered, expected uint32
 	}{{nil, 10, 10}, {roster.Set{5}, 11, 10}, {roster.Set{4}, 12, 12}} {
-		f.Ledger.RecordTotal(&wire.Total{Slot: slot - 1, Counts: model.Counts{Datagrams: test.offered}, Toggles: test.toggles})
+		f.Decisions.RecordTotal(&wire.Total{Slot: slot - 1, Counts: model.Counts{Datagrams: test.offered}, Toggles: test.toggles})
 		if record := entry.Record; record.Counts.Datagrams != test.expected || record.Counts.Complete != (test.expected == 12) || len(record.Uncounted) > 0 == record.Counts.Complete {
 			t.Errorf("%+v: record=%+v", test, record)
 		}
@@ -106,12 +106,12 @@ func TestPredecessorOutlastsTheWindowAndNeverComesFromALaterSlot(t *testing.T) {
 	f := newFixture()
 	f.Decide(slot, 200)
 	f.Decide(slot-3, 100)
-	if earlier := f.Ledger.GetPredecessor(slot); earlier.Slot != slot-3 {
+	if earlier := f.Decisions.GetPredecessor(slot); earlier.Slot != slot-3 {
 		t.Errorf("predecessor=%+v, expected slot-3", earlier)
 	}
 	f.SetTime(f.Now + time.Hour)
-	f.Ledger.GetLevels(f.Slot)
-	if newest := f.Ledger.GetPredecessor(f.Slot); newest.Slot != slot || newest.Value.Output.Kilowatts != 200 {
+	f.Decisions.GetLevels(f.Slot)
+	if newest := f.Decisions.GetPredecessor(f.Slot); newest.Slot != slot || newest.Value.Output.Kilowatts != 200 {
 		t.Errorf("predecessor=%+v after an hour, expected the newest decision", newest)
 	}
 }
@@ -121,11 +121,11 @@ func TestRosterIsLearnedInFullOrFromAKnownBase(t *testing.T) {
 	base := sender.NewRoster(slot-2, 1, roster.Roster{Unlisted: roster.Set{4}})
 	members := sender.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{4, 6}, Suspect: roster.Set{9}})
 	f := newFixture()
-	delta := ledger.DescribeRoster(members, base)
-	if f.Ledger.LearnRoster(delta) || !f.Ledger.LearnRoster(ledger.DescribeRoster(base, nil)) || !f.Ledger.LearnRoster(delta) || f.Ledger.LearnRoster(delta) {
+	delta := decisions.DescribeRoster(members, base)
+	if f.Decisions.LearnRoster(delta) || !f.Decisions.LearnRoster(decisions.DescribeRoster(base, nil)) || !f.Decisions.LearnRoster(delta) || f.Decisions.LearnRoster(delta) {
 		t.Fatal("expected the change to be learned once, and only after its base")
 	}
-	if actual := f.Ledger.FindRoster(members.ID); !actual.HasSameContent(members) {
+	if actual := f.Decisions.FindRoster(members.ID); !actual.HasSameContent(members) {
 		t.Errorf("roster=%+v, expected %+v", actual, members)
 	}
 }
@@ -135,8 +135,8 @@ func TestSupersededDecisionGainsItsOutputOnceAndNeverLosesIt(t *testing.T) {
 	for index, test := range []struct{ isTimely, hasChanged, hasOutput bool }{{false, true, false}, {false, false, false}, {true, true, true}, {true, false, true}, {false, false, true}} {
 		decide := componenttest.NewDecide(slot, 100, f.Topology.Initial)
 		decide.IsTimely = test.isTimely
-		hasChanged, events := f.Ledger.LearnValue(1, decide), f.TakeEvents(model.EventDecided)
-		if entry := f.Ledger.Load(slot); hasChanged != test.hasChanged || len(events) > 0 != hasChanged || entry.Record.HasOutput != test.hasOutput || entry.IsTimely != test.hasOutput || f.Ledger.ConflictCount > 0 {
+		hasChanged, events := f.Decisions.LearnValue(1, decide), f.TakeEvents(model.EventDecided)
+		if entry := f.Decisions.Load(slot); hasChanged != test.hasChanged || len(events) > 0 != hasChanged || entry.Record.HasOutput != test.hasOutput || entry.IsTimely != test.hasOutput || f.Decisions.ConflictCount > 0 {
 			t.Errorf("index=%d %+v: hasChanged=%t entry=%+v", index, test, hasChanged, *entry)
 		}
 	}
@@ -146,8 +146,8 @@ func TestEntryOfAnotherSlotIsNeverReturned(t *testing.T) {
 	f := newFixture()
 	f.Decide(slot, 100)
 	for other := slot - 1000; other < slot+1000; other++ {
-		if f.Ledger.FindDecided(other) != nil != (other == slot) || f.Ledger.IsActive(other) && !f.Ledger.IsInWindow(other) || f.Ledger.IsInWindow(other) && other > slot+1 {
-			t.Fatalf("slot%+d: isDecided=%t isActive=%t isInWindow=%t", other-slot, f.Ledger.FindDecided(other) != nil, f.Ledger.IsActive(other), f.Ledger.IsInWindow(other))
+		if f.Decisions.FindDecided(other) != nil != (other == slot) || f.Schedule.IsActive(other) && !f.Decisions.IsInWindow(other) || f.Decisions.IsInWindow(other) && other > slot+1 {
+			t.Fatalf("slot%+d: isDecided=%t isActive=%t isInWindow=%t", other-slot, f.Decisions.FindDecided(other) != nil, f.Schedule.IsActive(other), f.Decisions.IsInWindow(other))
 		}
 	}
 }
@@ -156,7 +156,7 @@ func TestOlderDecisionDoesNotReplaceTheNewestRoster(t *testing.T) {
 	f := newFixture()
 	expected := f.Learn(componenttest.NewDecide(slot, 100, f.NewRoster(slot-1, 2, roster.Roster{}))).Roster
 	f.Decide(slot-1, 100)
-	if actual, actualSlot := f.Ledger.GetNewestRoster(); actual != expected || actualSlot != slot {
+	if actual, actualSlot := f.Decisions.GetNewestRoster(); actual != expected || actualSlot != slot {
 		t.Errorf("roster=%+v of slot%+d, expected %+v", actual, actualSlot-slot, expected)
 	}
 }
@@ -174,9 +174,9 @@ func TestOutputIsSteadyOnlyAfterAnUnbrokenMarkedRunOfItsValue(t *testing.T) {
 			}
 		}
 		if test.isMarked {
-			f.Ledger.Mark(&wire.Certificate{Anchor: slot - 3, Levels: knowledge.Levels{1}}, nil, slot-2)
+			f.Decisions.Mark(&wire.Certificate{Anchor: slot - 3, Levels: knowledge.Levels{1}}, nil, slot-2)
 		}
-		if f.Ledger.HasSteadyOutput(slot, 5) != test.isSteady {
+		if f.Decisions.HasSteadyOutput(slot, 5) != test.isSteady {
 			t.Errorf("%+v: isSteady=%t", test, !test.isSteady)
 		}
 	}

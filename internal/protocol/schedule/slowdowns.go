@@ -1,4 +1,4 @@
-package ledger
+package schedule
 
 import (
 	"cmp"
@@ -44,48 +44,48 @@ type slowdowns struct {
 }
 
 // SetMeasuredSlowdown takes the slowdown of the controller's own link, agreed or not.
-func (l *Ledger) SetMeasuredSlowdown(measured roster.Slowdown) {
-	l.measured, l.unrefuted = measured, measured
+func (s *Schedule) SetMeasuredSlowdown(measured roster.Slowdown) {
+	s.measured, s.unrefuted = measured, measured
 }
 
 // SetCommitteeRoundTrip takes the round trip within which a quorum of the committee has answered this controller.
-func (l *Ledger) SetCommitteeRoundTrip(roundTrip time.Duration) {
-	l.committeeDelay = 0
+func (s *Schedule) SetCommitteeRoundTrip(roundTrip time.Duration) {
+	s.committeeDelay = 0
 	// The acceptors' reads coincide, and queue behind each other.
-	if declared := &l.Topology.GetTree(l.ctx.Slot, l.Topology.Initial).Timing; roundTrip/2 > 2*declared.VoteHop+readQueueDatagrams*declared.Core.SerializationDelay {
-		l.committeeDelay = roster.Quantize(roundTrip/2-declared.VoteHop, roster.DelayUnit, 3)
+	if declared := &s.Topology.GetTree(s.ctx.Slot, s.Topology.Initial).Timing; roundTrip/2 > 2*declared.VoteHop+readQueueDatagrams*declared.Core.SerializationDelay {
+		s.committeeDelay = roster.Quantize(roundTrip/2-declared.VoteHop, roster.DelayUnit, 3)
 	}
 }
 
 // GetRoundSlowdown returns the slowdown that this controller has measured of its own link or of the committee, rounded up coarsely.
-func (l *Ledger) GetRoundSlowdown() roster.Slowdown {
-	return l.unrefuted.Max(roster.Slowdown{Delay: l.committeeDelay}).Coarsen()
+func (s *Schedule) GetRoundSlowdown() roster.Slowdown {
+	return s.unrefuted.Max(roster.Slowdown{Delay: s.committeeDelay}).Coarsen()
 }
 
 // ObserveRoundSlowdown takes the GetRoundSlowdown of an acceptor.
-func (l *Ledger) ObserveRoundSlowdown(acceptor model.NodeID, slowdown roster.Slowdown) {
-	if l.statements == nil {
-		l.statements = map[model.NodeID]statement{}
+func (s *Schedule) ObserveRoundSlowdown(acceptor model.NodeID, slowdown roster.Slowdown) {
+	if s.statements == nil {
+		s.statements = map[model.NodeID]statement{}
 	}
-	if acceptor != l.ctx.ID {
-		l.statements[acceptor] = statement{slowdown, l.ctx.Slot + statementSlots}
+	if acceptor != s.ctx.ID {
+		s.statements[acceptor] = statement{slowdown, s.ctx.Slot + statementSlots}
 	}
 }
 
 // ObserveTransit takes the time that a datagram took from sender. It bounds the slowdown of both links.
-func (l *Ledger) ObserveTransit(sender model.NodeID, transit time.Duration) {
-	l.leastTransit = min(cmp.Or(l.leastTransit, model.Never), max(transit, 1))
-	if !l.isBehind || transit < -overlay.SkewAllowance {
+func (s *Schedule) ObserveTransit(sender model.NodeID, transit time.Duration) {
+	s.leastTransit = min(cmp.Or(s.leastTransit, model.Never), max(transit, 1))
+	if !s.isBehind || transit < -overlay.SkewAllowance {
 		return
 	}
-	cluster := &l.Topology.Cluster
-	limit := refutationFactor * (max(0, transit-max(cluster.GetLink(sender).Delay, cluster.GetLink(l.ctx.ID).Delay)) + overlay.SkewAllowance)
-	if stated, found := l.statements[sender]; found {
-		l.statements[sender] = statement{removeExcess(stated.slowdown, limit), stated.expiresAt}
+	cluster := &s.Topology.Cluster
+	limit := refutationFactor * (max(0, transit-max(cluster.GetLink(sender).Delay, cluster.GetLink(s.ctx.ID).Delay)) + overlay.SkewAllowance)
+	if stated, found := s.statements[sender]; found {
+		s.statements[sender] = statement{removeExcess(stated.slowdown, limit), stated.expiresAt}
 	}
-	previous := l.GetRoundSlowdown()
-	l.unrefuted, l.committeeDelay = removeExcess(l.unrefuted, limit), removeExcess(roster.Slowdown{Delay: l.committeeDelay}, limit).Delay
-	l.HasRefutation = l.HasRefutation || previous != l.GetRoundSlowdown()
+	previous := s.GetRoundSlowdown()
+	s.unrefuted, s.committeeDelay = removeExcess(s.unrefuted, limit), removeExcess(roster.Slowdown{Delay: s.committeeDelay}, limit).Delay
+	s.HasRefutation = s.HasRefutation || previous != s.GetRoundSlowdown()
 }
 
 // removeExcess sets each component above limit to 0.
@@ -101,48 +101,48 @@ func removeExcess(slowdown roster.Slowdown, limit time.Duration) roster.Slowdown
 
 // TakeSendLimit returns how many datagrams the controller may send in the new slot. If every datagram of
 // the last one came over a slot late, it is the least budget, because no measurement succeeds until the queues have drained.
-func (l *Ledger) TakeSendLimit() int {
-	path, transit := l.GetOwnPath(), l.leastTransit
-	l.leastTransit = 0
-	if l.isBehind && transit > path.GetHop(l.timing.Core)+model.SlotDuration {
+func (s *Schedule) TakeSendLimit() int {
+	path, transit := s.GetOwnPath(), s.leastTransit
+	s.leastTransit = 0
+	if s.isBehind && transit > path.GetHop(s.timing.Core)+model.SlotDuration {
 		return model.MinBudgetPerSlot
 	}
-	return path.GetSendLimit(l.Topology.Cluster.GetLink(l.ctx.ID))
+	return path.GetSendLimit(s.Topology.Cluster.GetLink(s.ctx.ID))
 }
 
 // IsBehind reports whether decisions are overdue by the agreed schedule.
-func (l *Ledger) IsBehind() bool { return l.isBehind }
+func (s *Schedule) IsBehind() bool { return s.isBehind }
 
 // getStatedSlowdown returns the worst of the acceptors' current statements. A controller that has none takes the agreed slowdown.
-func (l *Ledger) getStatedSlowdown() (worst roster.Slowdown) {
-	for acceptor, stated := range l.statements {
-		if l.ctx.Slot < stated.expiresAt && stated.expiresAt <= l.ctx.Slot+statementSlots {
+func (s *Schedule) getStatedSlowdown() (worst roster.Slowdown) {
+	for acceptor, stated := range s.statements {
+		if s.ctx.Slot < stated.expiresAt && stated.expiresAt <= s.ctx.Slot+statementSlots {
 			worst = worst.Max(stated.slowdown)
 		} else {
-			delete(l.statements, acceptor)
+			delete(s.statements, acceptor)
 		}
 	}
-	if l.Topology.IsAcceptor(l.ctx.ID) {
-		return worst.Max(l.GetRoundSlowdown())
-	} else if len(l.statements) == 0 {
-		return l.newest.Network
+	if s.Topology.IsAcceptor(s.ctx.ID) {
+		return worst.Max(s.GetRoundSlowdown())
+	} else if len(s.statements) == 0 {
+		return s.newest.Network
 	}
 	return worst
 }
 
 // updateTiming follows the agreed schedule while that works. If the links are far slower than agreed, only the stated slowdown lets
 // a slot decide the roster that says so. In a stall it is the only input, because the controllers can hold different rosters.
-func (l *Ledger) updateTiming() {
-	agreed, stated := &l.Topology.GetTree(l.ctx.Slot, l.newest).Timing, l.getStatedSlowdown()
-	if l.ctx.Slot-l.NewestDecided > 2+model.GetSlot(agreed.Announce+agreed.Spread+agreed.RoundTrip) {
-		l.behindUntil = l.ctx.Slot + behindSlots
+func (s *Schedule) updateTiming() {
+	agreed, stated := &s.Topology.GetTree(s.ctx.Slot, s.newest).Timing, s.getStatedSlowdown()
+	if s.ctx.Slot-s.Decisions.NewestDecided > 2+model.GetSlot(agreed.Announce+agreed.Spread+agreed.RoundTrip) {
+		s.behindUntil = s.ctx.Slot + behindSlots
 	}
-	switch l.isBehind = l.ctx.Slot < l.behindUntil; {
-	case l.IsStalled():
-		l.timing = &l.Topology.GetTree(l.ctx.Slot, &roster.Roster{Network: stated}).Timing
-	case l.isBehind && stated.Exceeds(l.newest.Network):
-		l.timing = &l.Topology.GetTree(l.ctx.Slot, &roster.Roster{Network: l.newest.Network.Max(stated)}).Timing
+	switch s.isBehind = s.ctx.Slot < s.behindUntil; {
+	case s.IsStalled():
+		s.timing = &s.Topology.GetTree(s.ctx.Slot, &roster.Roster{Network: stated}).Timing
+	case s.isBehind && stated.Exceeds(s.newest.Network):
+		s.timing = &s.Topology.GetTree(s.ctx.Slot, &roster.Roster{Network: s.newest.Network.Max(stated)}).Timing
 	default:
-		l.timing = agreed
+		s.timing = agreed
 	}
 }

@@ -1,4 +1,4 @@
-package ledger
+package decisions
 
 import (
 	"time"
@@ -9,14 +9,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-func (l *Ledger) reportConflict(from model.NodeID, slot model.Slot, stated model.Decision) {
-	l.ConflictCount++
-	l.ctx.Emit(model.Event{Kind: model.EventConflict, Peer: from, Slot: slot, Decision: stated})
+func (t *Table) reportConflict(from model.NodeID, slot model.Slot, stated model.Decision) {
+	t.ConflictCount++
+	t.ctx.Emit(model.Event{Kind: model.EventConflict, Peer: from, Slot: slot, Decision: stated})
 }
 
 // LearnValue records the decided value of an active slot. It reports whether the value is new, or has turned out to be timely.
-func (l *Ledger) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged bool) {
-	entry, value := l.Load(decide.Slot), &decide.Value
+func (t *Table) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged bool) {
+	entry, value := t.Load(decide.Slot), &decide.Value
 	// No round votes for a value without a roster. It would count as new each time, and be forwarded without end.
 	if value.Roster == roster.UnknownID {
 		return false
@@ -26,7 +26,7 @@ func (l *Ledger) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 		decision.HasOutput, decision.OutputKilowatts = true, value.Output.Kilowatts
 	}
 	if entry.IsDecided && entry.Record.ConflictsWith(decision) || entry.HasValue() && entry.Value != *value {
-		l.reportConflict(from, decide.Slot, decision)
+		t.reportConflict(from, decide.Slot, decision)
 		return false
 	}
 	entry.ObserveHops(decide.Hops)
@@ -35,41 +35,41 @@ func (l *Ledger) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 	}
 	entry.Value, entry.IsTimely, entry.IsSteady = *value, decide.IsTimely, decide.IsSteady
 	if value.Output.Present {
-		l.newestValue.Merge(consensus.Predecessor{Slot: decide.Slot, Ballot: consensus.DecidedBallot, Value: *value})
+		t.newestValue.Merge(consensus.Predecessor{Slot: decide.Slot, Ballot: consensus.DecidedBallot, Value: *value})
 	}
-	l.recordDecision(entry, decision)
+	t.recordDecision(entry, decision)
 	return true
 }
 
 // LearnOutcome records a decision that came from a history or from recovery, and reports whether it is new.
-func (l *Ledger) LearnOutcome(from model.NodeID, slot model.Slot, decision model.Decision) (isNew bool) {
-	if slot > l.ctx.Slot || slot < l.GetRetentionStart() {
+func (t *Table) LearnOutcome(from model.NodeID, slot model.Slot, decision model.Decision) (isNew bool) {
+	if slot > t.ctx.Slot || slot < t.GetRetentionStart() {
 		return false
 	}
-	known, isStored := l.History.GetDecision(slot)
+	known, isStored := t.History.GetDecision(slot)
 	isKnown := isStored
-	if l.IsInWindow(slot) {
-		known, isKnown = l.Load(slot).Record.Decision, l.Load(slot).IsDecided
+	if t.IsInWindow(slot) {
+		known, isKnown = t.Load(slot).Record.Decision, t.Load(slot).IsDecided
 	}
 	switch {
 	case isKnown && known.ConflictsWith(decision):
-		l.reportConflict(from, slot, decision)
-	case l.IsInWindow(slot):
+		t.reportConflict(from, slot, decision)
+	case t.IsInWindow(slot):
 		// Memory can hold a decision whose stored record is corrupt.
-		entry := l.Load(slot)
+		entry := t.Load(slot)
 		if isKnown && !isStored {
-			l.markDirty(entry)
+			t.markDirty(entry)
 		}
-		l.recordDecision(entry, decision)
+		t.recordDecision(entry, decision)
 	case !isKnown:
-		l.ctx.Effects.Records = append(l.ctx.Effects.Records, model.SlotRecord{Slot: slot, Decision: decision, DecidedAt: l.ctx.Now})
-		l.ctx.Emit(model.Event{Kind: model.EventDecided, Slot: slot, Decision: decision})
+		t.ctx.Effects.Records = append(t.ctx.Effects.Records, model.SlotRecord{Slot: slot, Decision: decision, DecidedAt: t.ctx.Now})
+		t.ctx.Emit(model.Event{Kind: model.EventDecided, Slot: slot, Decision: decision})
 	}
 	return !isKnown
 }
 
 // recordDecision stores and reports a decision that is new, or that adds the output to the known one.
-func (l *Ledger) recordDecision(entry *Entry, decision model.Decision) {
+func (t *Table) recordDecision(entry *Entry, decision model.Decision) {
 	record := &entry.Record
 	if entry.IsDecided && (record.HasOutput || !decision.HasOutput) {
 		return
@@ -77,67 +77,67 @@ func (l *Ledger) recordDecision(entry *Entry, decision model.Decision) {
 	if entry.IsDecided {
 		decision.Round = record.Round
 	} else {
-		record.DecidedAt = l.ctx.Now
+		record.DecidedAt = t.ctx.Now
 	}
-	entry.IsDecided, record.Decision, l.NewestDecided = true, decision, max(l.NewestDecided, record.Slot)
-	l.depths[uint64(record.Slot)%windowSlots] = entry.Level + 1
-	l.ctx.Effects.Records = append(l.ctx.Effects.Records, *record)
+	entry.IsDecided, record.Decision, t.NewestDecided = true, decision, max(t.NewestDecided, record.Slot)
+	t.depths[uint64(record.Slot)%windowSlots] = entry.Level + 1
+	t.ctx.Effects.Records = append(t.ctx.Effects.Records, *record)
 	event := model.Event{Kind: model.EventDecided, Slot: record.Slot, Decision: decision, Hops: entry.Hops}
-	if members := l.FindRoster(entry.Value.Roster); members != nil {
+	if members := t.FindRoster(entry.Value.Roster); members != nil {
 		event.Excluded = members.Unlisted
 	}
-	l.ctx.Emit(event)
+	t.ctx.Emit(event)
 }
 
 // Mark records that the slots of a certificate are known to its levels, counting out excluded, and may be applied from the start of actSlot.
-func (l *Ledger) Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot) {
+func (t *Table) Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot) {
 	for age := len(certificate.Levels) - 1; age >= 0; age-- {
-		slot, depth := certificate.Anchor-model.Slot(age), min(certificate.Levels[age], uint8(l.Topology.Cluster.Depth))
+		slot, depth := certificate.Anchor-model.Slot(age), min(certificate.Levels[age], uint8(t.Topology.Cluster.Depth))
 		// Only the newest slots can get an earlier boundary from a verdict that arrives out of order.
-		if depth == 0 || age > roster.MaxActionDelay/4 && depth < l.depths[uint64(slot)%windowSlots] {
+		if depth == 0 || age > roster.MaxActionDelay/4 && depth < t.depths[uint64(slot)%windowSlots] {
 			continue
 		}
-		if entry := l.FindDecided(slot); entry != nil {
-			l.markEntry(entry, depth, excluded, actSlot)
+		if entry := t.FindDecided(slot); entry != nil {
+			t.markEntry(entry, depth, excluded, actSlot)
 		}
 	}
 }
 
-func (l *Ledger) markEntry(entry *Entry, depth uint8, excluded roster.Set, actSlot model.Slot) {
+func (t *Table) markEntry(entry *Entry, depth uint8, excluded roster.Set, actSlot model.Slot) {
 	if entry.Level == 0 || actSlot < entry.ActSlot {
 		entry.ActSlot = actSlot
 	}
 	for entry.Level < depth {
 		entry.Level++
-		l.ctx.Emit(model.Event{Kind: model.EventKnown, Slot: entry.GetSlot(), Depth: entry.Level, Excluded: excluded})
+		t.ctx.Emit(model.Event{Kind: model.EventKnown, Slot: entry.GetSlot(), Depth: entry.Level, Excluded: excluded})
 	}
-	l.depths[uint64(entry.GetSlot())%windowSlots] = entry.Level + 1
+	t.depths[uint64(entry.GetSlot())%windowSlots] = entry.Level + 1
 	if record := &entry.Record; depth > record.KnownDepth {
 		record.KnownDepth, record.Excluded = depth, roster.Set(record.Excluded).Union(excluded)
-		l.markDirty(entry)
+		t.markDirty(entry)
 	}
 }
 
 // RecordApplied stores the Unix time at which a slot first became the output.
-func (l *Ledger) RecordApplied(entry *Entry, appliedAt time.Duration) {
+func (t *Table) RecordApplied(entry *Entry, appliedAt time.Duration) {
 	if entry.Record.AppliedAt == 0 {
 		entry.Record.AppliedAt = appliedAt
-		l.markDirty(entry)
+		t.markDirty(entry)
 	}
 }
 
 // RecordTotal stores a slot's counts, unless the known ones leave out no more controllers.
-func (l *Ledger) RecordTotal(total *wire.Total) {
-	next := l.GetDecidedRoster(total.Slot + 1)
-	if next == nil || !l.IsInWindow(total.Slot) {
+func (t *Table) RecordTotal(total *wire.Total) {
+	next := t.GetDecidedRoster(total.Slot + 1)
+	if next == nil || !t.IsInWindow(total.Slot) {
 		return
 	}
-	entry, uncounted := l.Load(total.Slot), next.Unlisted.Toggle(total.Toggles)
+	entry, uncounted := t.Load(total.Slot), next.Unlisted.Toggle(total.Toggles)
 	if record := &entry.Record; record.Counts.Datagrams == 0 || len(uncounted) < len(record.Uncounted) {
 		if record.Counts, record.Uncounted = total.Counts, uncounted; entry.IsDecided {
-			l.markDirty(entry)
+			t.markDirty(entry)
 		}
 		record.Counts.Complete = len(uncounted) == 0
-		l.ctx.Emit(model.Event{Kind: model.EventCounts, Slot: total.Slot, Counts: record.Counts, Excluded: uncounted})
+		t.ctx.Emit(model.Event{Kind: model.EventCounts, Slot: total.Slot, Counts: record.Counts, Excluded: uncounted})
 	}
 }

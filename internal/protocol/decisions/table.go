@@ -1,6 +1,6 @@
-// Package ledger holds what a controller knows about the recent slots: their decisions,
-// rosters and marks. The other components read it, and derive their roles from it.
-package ledger
+// Package decisions holds what a controller knows about the recent slots: their decisions,
+// rosters and marks. The other components read it.
+package decisions
 
 import (
 	"slices"
@@ -21,7 +21,7 @@ const (
 	settleSlots = 2
 )
 
-// Entry is what the controller knows about one slot. Only the ledger changes it.
+// Entry is what the controller knows about one slot. Only the table changes it.
 type Entry struct {
 	Record    model.SlotRecord
 	IsDecided bool
@@ -66,8 +66,8 @@ func (e *Entry) ObserveHops(hops uint8) {
 	}
 }
 
-// Ledger belongs to one controller.
-type Ledger struct {
+// Table belongs to one controller.
+type Table struct {
 	Topology *overlay.Topology
 	History  model.History
 	// NewestDecided is the newest slot that this run has learned.
@@ -77,86 +77,76 @@ type Ledger struct {
 	// StartKilowatts is the controller's output before its start.
 	StartKilowatts uint32
 
-	ctx       *step.Context
-	firstSlot model.Slot
-	entries   [windowSlots]Entry
+	ctx     *step.Context
+	entries [windowSlots]Entry
 	// depths repeats what the acknowledgements state of each entry, in few cache lines. Slots from loadedFrom to loadedThrough are loaded.
 	depths                    [windowSlots]uint8
 	loadedFrom, loadedThrough model.Slot
-	// oldestActive keeps a slower schedule from activating a slot again, because the components have dropped its state.
-	oldestActive model.Slot
 	// dirty holds the slots whose entries the history lacks a change of.
 	dirty []model.Slot
 	// newestValue outlasts the window, so that holds survive an outage of any length.
 	newestValue consensus.Predecessor
 	rosters
-	slowdowns
 }
 
-// New returns an empty ledger.
-func New(ctx *step.Context, topology *overlay.Topology, history model.History) *Ledger {
-	l := &Ledger{Topology: topology, History: history, ctx: ctx, firstSlot: model.GetSlot(ctx.Now)}
-	l.newest = topology.Initial
-	l.timing = &topology.GetTree(model.GetSlot(ctx.Now), topology.Initial).Timing
-	return l
-}
-
-// IsActive reports whether rounds run for slot. The next slot is active too, because a peer's clock can be slightly ahead.
-func (l *Ledger) IsActive(slot model.Slot) bool {
-	return slot <= l.ctx.Slot+1 && slot >= max(l.oldestActive, l.ctx.Slot-l.timing.ActiveSlots)
+// New returns an empty table.
+func New(ctx *step.Context, topology *overlay.Topology, history model.History) *Table {
+	t := &Table{Topology: topology, History: history, ctx: ctx}
+	t.newest = topology.Initial
+	return t
 }
 
 // IsInWindow reports whether Load may be called for slot.
-func (l *Ledger) IsInWindow(slot model.Slot) bool {
-	return slot <= l.ctx.Slot+1 && slot > l.ctx.Slot+1-windowSlots
+func (t *Table) IsInWindow(slot model.Slot) bool {
+	return slot <= t.ctx.Slot+1 && slot > t.ctx.Slot+1-windowSlots
 }
 
 // GetRetentionStart returns the oldest slot that the history keeps.
-func (l *Ledger) GetRetentionStart() model.Slot {
-	return l.ctx.Slot - model.Slot(l.Topology.Cluster.RetentionSlots)
+func (t *Table) GetRetentionStart() model.Slot {
+	return t.ctx.Slot - model.Slot(t.Topology.Cluster.RetentionSlots)
 }
 
 // FindDecided returns nil unless slot is decided and in memory.
-func (l *Ledger) FindDecided(slot model.Slot) *Entry {
-	if entry := &l.entries[uint64(slot)%windowSlots]; entry.GetSlot() == slot && entry.IsDecided {
+func (t *Table) FindDecided(slot model.Slot) *Entry {
+	if entry := &t.entries[uint64(slot)%windowSlots]; entry.GetSlot() == slot && entry.IsDecided {
 		return entry
 	}
 	return nil
 }
 
 // Load returns the entry of a slot in the window, and reads it from the history on first use.
-func (l *Ledger) Load(slot model.Slot) *Entry {
-	entry := &l.entries[uint64(slot)%windowSlots]
+func (t *Table) Load(slot model.Slot) *Entry {
+	entry := &t.entries[uint64(slot)%windowSlots]
 	if entry.GetSlot() != slot {
-		l.flushRecord(entry)
+		t.flushRecord(entry)
 		if replaced := entry.GetSlot(); replaced > slot {
-			l.loadedThrough = 0
+			t.loadedThrough = 0
 		} else {
-			l.loadedFrom = max(l.loadedFrom, replaced+1)
+			t.loadedFrom = max(t.loadedFrom, replaced+1)
 		}
 		*entry = Entry{Record: model.SlotRecord{Slot: slot}}
-		l.depths[uint64(slot)%windowSlots] = 0
-		if record, found := l.History.GetRecord(slot); found {
-			entry.Record, entry.IsDecided, l.depths[uint64(slot)%windowSlots] = record, true, 1
-			l.ctx.Emit(model.Event{Kind: model.EventDecided, Slot: slot, Decision: record.Decision})
+		t.depths[uint64(slot)%windowSlots] = 0
+		if record, found := t.History.GetRecord(slot); found {
+			entry.Record, entry.IsDecided, t.depths[uint64(slot)%windowSlots] = record, true, 1
+			t.ctx.Emit(model.Event{Kind: model.EventDecided, Slot: slot, Decision: record.Decision})
 		}
 	}
 	return entry
 }
 
 // HasStoredDecision reports whether the history holds slot.
-func (l *Ledger) HasStoredDecision(slot model.Slot) bool {
-	_, found := l.History.GetDecision(slot)
+func (t *Table) HasStoredDecision(slot model.Slot) bool {
+	_, found := t.History.GetDecision(slot)
 	return found
 }
 
 // GetPredecessor returns the newest decided value before slot that has an output state.
-func (l *Ledger) GetPredecessor(slot model.Slot) consensus.Predecessor {
-	if l.newestValue.Slot < slot {
-		return l.newestValue
+func (t *Table) GetPredecessor(slot model.Slot) consensus.Predecessor {
+	if t.newestValue.Slot < slot {
+		return t.newestValue
 	}
-	for earlier := slot - 1; l.IsInWindow(earlier); earlier-- {
-		if entry := l.FindDecided(earlier); entry != nil && entry.Value.Output.Present {
+	for earlier := slot - 1; t.IsInWindow(earlier); earlier-- {
+		if entry := t.FindDecided(earlier); entry != nil && entry.Value.Output.Present {
 			return consensus.Predecessor{Slot: earlier, Ballot: consensus.DecidedBallot, Value: entry.Value}
 		}
 	}
@@ -164,10 +154,10 @@ func (l *Ledger) GetPredecessor(slot model.Slot) consensus.Predecessor {
 }
 
 // HasSteadyOutput reports whether the slots before slot have long had the output kilowatts, and are being marked.
-func (l *Ledger) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
-	oldest := slot - 2 - l.GetActionDelay()
+func (t *Table) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
+	oldest := slot - 2 - t.GetActionDelay()
 	for earlier := slot - 1; earlier >= oldest; earlier-- {
-		entry := l.FindDecided(earlier)
+		entry := t.FindDecided(earlier)
 		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts || earlier == oldest && entry.Level == 0 {
 			return false
 		}
@@ -175,47 +165,42 @@ func (l *Ledger) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
 	return true
 }
 
-func (l *Ledger) flushRecord(entry *Entry) {
+func (t *Table) flushRecord(entry *Entry) {
 	if entry.isDirty {
-		l.ctx.Effects.Records = append(l.ctx.Effects.Records, entry.Record)
+		t.ctx.Effects.Records = append(t.ctx.Effects.Records, entry.Record)
 		entry.isDirty = false
 	}
 }
 
 // StartSlot stores the settled records.
-func (l *Ledger) StartSlot() {
-	if l.updateTiming(); l.oldestActive >= l.ctx.Slot {
-		// The time has gone back. The guard excludes the slots in which the controller has acted.
-		l.oldestActive = 0
-	}
-	l.oldestActive = max(l.oldestActive, l.ctx.Slot-l.timing.ActiveSlots)
-	l.dirty = slices.DeleteFunc(l.dirty, func(slot model.Slot) bool {
-		if slot <= l.ctx.Slot-settleSlots {
-			l.flushRecord(&l.entries[uint64(slot)%windowSlots])
+func (t *Table) StartSlot() {
+	t.dirty = slices.DeleteFunc(t.dirty, func(slot model.Slot) bool {
+		if slot <= t.ctx.Slot-settleSlots {
+			t.flushRecord(&t.entries[uint64(slot)%windowSlots])
 		}
-		return slot <= l.ctx.Slot-settleSlots || slot > l.ctx.Slot+1
+		return slot <= t.ctx.Slot-settleSlots || slot > t.ctx.Slot+1
 	})
 }
 
-func (l *Ledger) markDirty(entry *Entry) {
+func (t *Table) markDirty(entry *Entry) {
 	if !entry.isDirty {
-		entry.isDirty, l.dirty = true, append(l.dirty, entry.GetSlot())
+		entry.isDirty, t.dirty = true, append(t.dirty, entry.GetSlot())
 	}
 }
 
 // GetLevels returns what the controller holds of the window that ends with an active anchor.
-func (l *Ledger) GetLevels(anchor model.Slot) (levels knowledge.Levels) {
+func (t *Table) GetLevels(anchor model.Slot) (levels knowledge.Levels) {
 	first := anchor + 1 - knowledge.WindowSlots
-	if l.loadedFrom > first || l.loadedThrough < first {
-		l.loadedFrom, l.loadedThrough = first, first-1
+	if t.loadedFrom > first || t.loadedThrough < first {
+		t.loadedFrom, t.loadedThrough = first, first-1
 	}
-	for l.loadedThrough < anchor {
-		next := max(l.loadedThrough+1, first)
-		l.Load(next)
-		l.loadedThrough = next
+	for t.loadedThrough < anchor {
+		next := max(t.loadedThrough+1, first)
+		t.Load(next)
+		t.loadedThrough = next
 	}
 	for age := range levels {
-		levels[age] = min(l.depths[uint64(anchor-model.Slot(age))%windowSlots], uint8(l.Topology.Cluster.Depth))
+		levels[age] = min(t.depths[uint64(anchor-model.Slot(age))%windowSlots], uint8(t.Topology.Cluster.Depth))
 	}
 	return levels
 }

@@ -1,0 +1,51 @@
+package decisions
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const testSlot model.Slot = 7_200_000_000
+
+type emptyHistory struct{ model.History }
+
+func (emptyHistory) GetRecord(model.Slot) (model.SlotRecord, bool) { return model.SlotRecord{}, false }
+
+func newTable() *Table {
+	table := New(&step.Context{Now: testSlot.GetStart(), Effects: &step.Effects{}}, overlay.NewTopology(model.NewCluster(8, 1, 2)), emptyHistory{})
+	enterSlot(table, testSlot)
+	return table
+}
+
+func enterSlot(table *Table, slot model.Slot) {
+	table.ctx.Slot, table.ctx.Now = slot, slot.GetStart()
+	table.StartSlot()
+}
+
+func TestDecisionWithoutARosterIsIgnored(t *testing.T) {
+	if table := newTable(); table.LearnValue(1, &wire.Decide{Slot: testSlot, IsTimely: true}) || table.FindDecided(testSlot) != nil {
+		t.Error("the table has learned a value with roster.UnknownID")
+	}
+}
+
+func TestDerivationWithAWrongChecksumLeavesTheValueIncomplete(t *testing.T) {
+	table, offer := newTable(), shedding.NewOffer(model.Proposal{Kilowatts: 700, Present: true})
+	incomplete := model.Value{Roster: table.Topology.Initial.ID}
+	base, expected := incomplete, incomplete
+	base.Output.Present = true
+	table.LearnValue(1, &wire.Decide{Slot: testSlot - 1, Value: base})
+	expected.Proposal, expected.Output = shedding.Decide(&table.Topology.Cluster, testSlot, shedding.Base{Slot: testSlot - 1, Value: base}, &offer)
+
+	value, checksum := incomplete, computeChecksum(&expected)
+	if table.Expand(testSlot, &value, &wire.Derivation{Offer: offer, Checksum: checksum ^ 1}) || value != incomplete {
+		t.Errorf("value=%+v after a wrong checksum, expected %+v", value, incomplete)
+	}
+	if !table.Expand(testSlot, &value, &wire.Derivation{Offer: offer, Checksum: checksum}) || value != expected {
+		t.Errorf("value=%+v, expected %+v", value, expected)
+	}
+}

@@ -1,0 +1,217 @@
+// Package schedule derives the roles and timeouts of each slot from the configuration and the decided rosters.
+package schedule
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+)
+
+const (
+	// staleSlots, with the action delay, is the age of the newest decision from which the cluster counts as stalled.
+	staleSlots = 4
+	// After longStallSlots, the schedule may be what prevents decisions, and only every longStallPeriod-th slot runs rounds.
+	longStallSlots, longStallPeriod = 24, 4
+	// peerDraws bounds the search for a suitable peer.
+	peerDraws = 16
+)
+
+// Schedule belongs to one controller.
+type Schedule struct {
+	Decisions *decisions.Table
+	Topology  *overlay.Topology
+
+	ctx       *step.Context
+	firstSlot model.Slot
+	// oldestActive keeps a slower schedule from activating a slot again, because the components have dropped its state.
+	oldestActive model.Slot
+	// newest is the newest decided roster.
+	newest *roster.Roster
+	slowdowns
+}
+
+// New returns the schedule under the initial roster.
+func New(ctx *step.Context, table *decisions.Table) *Schedule {
+	s := &Schedule{Decisions: table, Topology: table.Topology, ctx: ctx, firstSlot: model.GetSlot(ctx.Now), newest: table.Topology.Initial}
+	s.timing = &s.Topology.GetTree(s.firstSlot, s.newest).Timing
+	return s
+}
+
+// StartSlot chooses the timing and the active slots.
+func (s *Schedule) StartSlot() {
+	if s.updateTiming(); s.oldestActive >= s.ctx.Slot {
+		// The time has gone back. The guard excludes the slots in which the controller has acted.
+		s.oldestActive = 0
+	}
+	s.oldestActive = max(s.oldestActive, s.ctx.Slot-s.timing.ActiveSlots)
+}
+
+// AdoptNewestRoster must follow each decisions.Table.ResolveRoster that returns true.
+func (s *Schedule) AdoptNewestRoster() {
+	if newest, _ := s.Decisions.GetNewestRoster(); newest != s.newest {
+		s.newest = newest
+		s.updateTiming()
+	}
+}
+
+// IsActive reports whether rounds run for slot. The next slot is active too, because a peer's clock can be slightly ahead.
+func (s *Schedule) IsActive(slot model.Slot) bool {
+	return slot <= s.ctx.Slot+1 && slot >= max(s.oldestActive, s.ctx.Slot-s.timing.ActiveSlots)
+}
+
+// GetStaleAge returns the age from which a slot no longer chooses roles.
+func (s *Schedule) GetStaleAge() model.Slot {
+	return staleSlots + max(s.Decisions.GetActionDelay(), s.timing.ActionDelay)
+}
+
+// IsStalled reports whether no recent slot is known to be decided.
+func (s *Schedule) IsStalled() bool { return s.Decisions.NewestDecided < s.ctx.Slot-s.GetStaleAge() }
+
+// GetTiming returns the schedule for the rounds and for background work. Other timeouts come from a slot's layout.
+func (s *Schedule) GetTiming() *overlay.Timing { return s.timing }
+
+// GetOwnPath returns the slower of the controller's scheduled and measured link.
+func (s *Schedule) GetOwnPath() overlay.Path {
+	return s.Topology.GetPath(s.ctx.ID, s.newest.GetSlowdown(s.ctx.ID).Max(s.measured))
+}
+
+// FindRoundSource returns the nearest earlier slot whose roster is known, or nil after a stall.
+func (s *Schedule) FindRoundSource(slot model.Slot) *decisions.Entry {
+	for earlier := slot - 1; earlier >= slot-s.GetStaleAge(); earlier-- {
+		if entry := s.Decisions.FindDecided(earlier); entry != nil && entry.Roster != nil {
+			return entry
+		}
+	}
+	return nil
+}
+
+// getRoundRoster returns the roster that chooses the roles of slot. After a stall it is
+// the initial one, so that controllers that hold different rosters still name the same coordinators.
+func (s *Schedule) getRoundRoster(slot model.Slot) *roster.Roster {
+	if source := s.FindRoundSource(slot); source != nil {
+		return source.Roster
+	}
+	return s.Topology.Initial
+}
+
+// GetRoles returns the rotating roles of slot, as far as this controller knows the previous slot's roster.
+func (s *Schedule) GetRoles(slot model.Slot) *overlay.Roles {
+	return s.Topology.GetRoles(slot, s.getRoundRoster(slot))
+}
+
+// GetHead returns the head of a group in slot.
+func (s *Schedule) GetHead(slot model.Slot, group int) model.NodeID {
+	members := s.getRoundRoster(slot)
+	// A controller that has just returned knows only the slot's own roster, which is nearly the previous one.
+	if own := s.Decisions.GetDecidedRoster(slot); members == s.Topology.Initial && own != nil {
+		members = own
+	}
+	heads := s.Topology.GetRoles(slot, members).Heads
+	return heads[group%len(heads)]
+}
+
+// GetLayout returns the layout under the slot's own roster, or the best substitute while that is unknown.
+func (s *Schedule) GetLayout(slot model.Slot) *overlay.Layout {
+	return s.Topology.GetLayout(slot, s.getRoundRoster(slot+1))
+}
+
+// GetOccupant returns the controller at a position of the layout of slot, which can be a head.
+func (s *Schedule) GetOccupant(slot model.Slot, layout *overlay.Layout, index int) model.NodeID {
+	if position := &layout.Positions[index]; position.IsHead() {
+		return s.GetHead(slot, position.Group)
+	}
+	return layout.GetOccupant(index)
+}
+
+// GetClass returns the budget class of a slot's consensus and gossip.
+func (s *Schedule) GetClass(slot model.Slot) budget.Class {
+	if slot > s.ctx.Slot-s.Decisions.GetActionDelay() {
+		return budget.Current
+	}
+	return budget.Old
+}
+
+// IsBusyRoot reports whether id has a duty in this slot that leaves its link no room for a read of the committee.
+func (s *Schedule) IsBusyRoot(id model.NodeID) bool {
+	return 3*len(s.Topology.Committee) > s.Topology.Cluster.GetLink(id).BudgetPerSlot && s.GetRoles(s.ctx.Slot).HasRootDuty(id)
+}
+
+// ChoosePeer returns a random peer on a good link, preferably a healthy and idle one for which isSuitable holds.
+func (s *Schedule) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
+	roles := s.GetRoles(s.ctx.Slot)
+	peer := model.NodeID((int(s.ctx.ID) + 1) % s.Topology.Cluster.GetSize())
+	for draw := range 2 * peerDraws {
+		candidate := roles.Source.GetServer(s.ctx.Random.IntN(roles.Source.GetServerCount()))
+		if candidate == s.ctx.ID {
+			continue
+		}
+		if peer = candidate; s.newest.IsPreferred(peer) && (draw >= peerDraws || !roles.HasRootDuty(peer) && isSuitable(peer)) {
+			break
+		}
+	}
+	return peer
+}
+
+// ChooseIdlePeer is ChoosePeer for background requests, which would delay a relay.
+func (s *Schedule) ChooseIdlePeer() model.NodeID {
+	layout := s.GetLayout(s.ctx.Slot)
+	return s.ChoosePeer(func(peer model.NodeID) bool { return layout.GetPosition(peer).IsLeaf() && !s.Topology.IsAcceptor(peer) })
+}
+
+// ChooseAcceptor returns a random member of the committee, preferably a healthy one.
+func (s *Schedule) ChooseAcceptor() (acceptor model.NodeID) {
+	for range peerDraws {
+		acceptor = s.Topology.Committee[s.ctx.Random.IntN(len(s.Topology.Committee))]
+		if acceptor != s.ctx.ID && s.newest.IsPreferred(acceptor) {
+			break
+		}
+	}
+	return acceptor
+}
+
+// DrawQuietTime returns a time in this slot for background traffic, between one decision and the next.
+func (s *Schedule) DrawQuietTime() time.Duration {
+	offset := s.timing.Announce + s.timing.Spread + 2*s.timing.RoundTrip + s.ctx.DrawDuration(model.SlotDuration/5)
+	return s.ctx.Slot.GetStart() + offset%model.SlotDuration
+}
+
+// getAttemptPeriod returns the distance of the slots that run rounds while the cluster is stalled. Where an
+// attempt takes several slots, overlapping ones would fill the links and supersede each other. It is a power of two,
+// so that controllers with different timings have attempts in common.
+func (s *Schedule) getAttemptPeriod() model.Slot {
+	if !s.IsStalled() {
+		return 1
+	}
+	period := model.Slot(1)
+	if s.ctx.Slot-max(s.Decisions.NewestDecided, s.firstSlot) > longStallSlots {
+		period = longStallPeriod
+	}
+	for period.GetStart() < s.timing.SecondRound+s.timing.Round || period > 1 && period.GetStart() < s.timing.SecondRound+2*s.timing.Round {
+		period *= 2
+	}
+	return period
+}
+
+// RunsRounds reports whether a slot gets further rounds. Open slots must not fill the
+// links, so one that is followed by more than those of one attempt is left to recovery.
+func (s *Schedule) RunsRounds(slot model.Slot) bool {
+	if !s.IsActive(slot) || s.Decisions.FindDecided(slot) != nil {
+		return false
+	}
+	attemptSlots, period := 1+model.GetSlot(s.timing.SecondRound+s.timing.Round), s.getAttemptPeriod()
+	if s.IsStalled() {
+		return slot%period == 0 && slot >= s.ctx.Slot-max(period-1, attemptSlots)
+	}
+	openCount := model.Slot(0)
+	for later := slot + 1; later < s.ctx.Slot-model.GetSlot(s.timing.Announce+s.timing.Spread); later++ {
+		if s.Decisions.FindDecided(later) == nil {
+			openCount++
+		}
+	}
+	return openCount <= attemptSlots+1
+}
