@@ -4,13 +4,19 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/coreos/go-systemd/v22/unit"
 
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
+
+// oscillatorPPM is the frequency error that docs/deployment.md allows an oscillator.
+const oscillatorPPM = 50
 
 // readSetting scans the rest of the line of a shipped file that starts with key.
 func readSetting(t *testing.T, fileName, key string, values ...any) {
@@ -24,7 +30,6 @@ func readSetting(t *testing.T, fileName, key string, values ...any) {
 }
 
 func TestShippedChronySettingsStayWithinTheAssumedRate(t *testing.T) {
-	const oscillatorPPM = 50
 	var slewPPM, wanderPPMPerSecond float64
 	readSetting(t, "chrony.conf", "maxslewrate", &slewPPM)
 	readSetting(t, "chrony-server.conf", "smoothtime", new(float64), &wanderPPMPerSecond)
@@ -33,6 +38,32 @@ func TestShippedChronySettingsStayWithinTheAssumedRate(t *testing.T) {
 	if sum := oscillatorPPM + slewPPM + smearPPM; sum > model.MaxClockRatePPM {
 		t.Fatalf("oscillator, slew and smear add up to %v ppm, expected at most %d", sum, model.MaxClockRatePPM)
 	}
+}
+
+// chrony changes the wall clock's rate against the oscillator by its frequency correction plus its slew.
+func TestShippedChronySettingsLimitTheFrequencyCorrection(t *testing.T) {
+	var driftPPM, slewPPM float64
+	readSetting(t, "chrony.conf", "maxdrift", &driftPPM)
+	readSetting(t, "chrony.conf", "maxslewrate", &slewPPM)
+	if driftPPM < oscillatorPPM || explainClockRate(driftPPM+slewPPM) != "" {
+		t.Fatalf("maxdrift=%v maxslewrate=%v, expected maxdrift of at least %d and a sum of at most %d", driftPPM, slewPPM, oscillatorPPM, model.MaxClockRatePPM)
+	}
+}
+
+// Wants starts the unit that waits, and After orders it. Requires would keep a controller down while its time servers are.
+func TestShippedUnitWaitsForTheClockButStartsWithoutIt(t *testing.T) {
+	file, err := os.Open("../../../deploy/gridpact.service")
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	options, err := unit.DeserializeOptions(file)
+	testutil.RequireNoError(t, err)
+	var dependencies []string
+	for _, option := range options {
+		if option.Section == "Unit" && slices.Contains(strings.Fields(option.Value), "chrony-wait.service") {
+			dependencies = append(dependencies, option.Name)
+		}
+	}
+	testutil.RequireEqual(t, "dependencies on chrony-wait.service", strings.Join(dependencies, " "), "Wants After")
 }
 
 func TestShippedNeighborLimitsSufficeForTheLargestCluster(t *testing.T) {
