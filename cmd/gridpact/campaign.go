@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/lab/campaign"
 )
 
@@ -45,7 +46,7 @@ func runCampaign(command *cobra.Command, options campaign.Options, outputDirecto
 		_, err := fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
 		outputError = cmp.Or(outputError, err)
 	}
-	progress, start := newProgressBar(command, options.GetRunCount()*campaign.SlotsPerRun), time.Now()
+	progress, start := cli.NewProgressBar(command, options.GetRunCount()*campaign.SlotsPerRun), time.Now()
 	options.OnRun = func(failure *campaign.Failure) {
 		if failure != nil {
 			_ = progress.Clear()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/csvtable"
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
@@ -19,7 +20,7 @@ type initOptions struct {
 	directory, inventoryPath                               string
 	inventoryFormat                                        csvtable.Format
 	controllerCount, maxFaults, zoneCount, depth, basePort int
-	link                                                   linkFlags
+	link                                                   cli.LinkFlags
 	trunkKbitPerSecond                                     float64
 	maxSetpointKilowatts, sheddableKilowatts, proposalCap  uint32
 	policy                                                 model.Policy
@@ -45,8 +46,8 @@ func newInitCommand() *cobra.Command {
 	flags.IntVar(&options.zoneCount, "zones", 1, "number of zones, as contiguous id ranges")
 	flags.IntVar(&options.depth, "depth", 2, "knowledge depth, 1 to 8")
 	flags.IntVar(&options.basePort, "base-port", config.DefaultBasePort, "port of controller 0; with --inventory, the port of addresses without one")
-	options.link.registerFlags(command)
-	addTrunkFlag(command, &options.trunkKbitPerSecond)
+	options.link.RegisterFlags(command)
+	cli.AddTrunkFlag(command, &options.trunkKbitPerSecond)
 	options.registerPolicyFlags(command)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagRequired("max-faults")))
 	command.MarkFlagsOneRequired("controllers", "inventory")
@@ -69,9 +70,9 @@ func (o *initOptions) registerPolicyFlags(command *cobra.Command) {
 
 // buildSites returns a configuration with the controllers, their links and their loads.
 func (o *initOptions) buildSites(command *cobra.Command) (sites *config.Config, warnings []string, err error) {
-	defaults := config.SiteDefaults{Link: o.link.overrideLink(command, model.GetReferenceLink())}
-	setIfGiven(command, "sheddable-kw", &defaults.SheddableKilowatts, &o.sheddableKilowatts)
-	setIfGiven(command, "proposal-cap-kw", &defaults.ProposalCap, &o.proposalCap)
+	defaults := config.SiteDefaults{Link: o.link.OverrideLink(command, model.GetReferenceLink())}
+	cli.SetIfGiven(command, "sheddable-kw", &defaults.SheddableKilowatts, &o.sheddableKilowatts)
+	cli.SetIfGiven(command, "proposal-cap-kw", &defaults.ProposalCap, &o.proposalCap)
 	if err := defaults.Link.Validate(); err != nil {
 		return nil, nil, err
 	}
@@ -116,7 +117,7 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	if cluster.MaxSetpointKilowatts, err = config.GetDefaultMaxSetpoint(&cluster.Policy); err != nil {
 		return nil, nil, err
 	}
-	setIfGiven(command, "max-setpoint-kw", &cluster.MaxSetpointKilowatts, o.maxSetpointKilowatts)
+	cli.SetIfGiven(command, "max-setpoint-kw", &cluster.MaxSetpointKilowatts, o.maxSetpointKilowatts)
 	if err := clusterConfig.Validate(); err != nil {
 		return nil, nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
@@ -19,7 +20,7 @@ func newKeyCommand() *cobra.Command {
 			"After each step, copy the key file to every controller before you take the next.\n" +
 			"Running controllers reload the file by themselves.",
 		Args: cobra.NoArgs,
-		RunE: requireSubcommand,
+		RunE: cli.RequireSubcommand,
 	}
 	command.AddCommand(
 		newKeyStepCommand("show", "Print the fingerprints of the keys", nil),

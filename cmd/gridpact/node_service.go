@@ -23,7 +23,7 @@ func (o *nodeOptions) newLogger(output io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(output, handlerOptions)).With("id", o.id)
 }
 
-// queueErrorOutput puts a queue before standard error, for the log and for the final error message. executeCommand flushes it.
+// queueErrorOutput puts a queue before standard error, for the log and for the final error message. cli.ExecuteCommand flushes it.
 func (o *nodeOptions) queueErrorOutput(command *cobra.Command) io.Writer {
 	directLogger := o.newLogger(command.ErrOrStderr())
 	queue := logqueue.NewWriter(command.ErrOrStderr(), func(count int64) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/plan"
@@ -15,7 +16,7 @@ import (
 )
 
 type planFlags struct {
-	clusterFlags
+	cli.ClusterFlags
 	configPath         string
 	trunkKbitPerSecond float64
 	options            plan.Options
@@ -31,8 +32,8 @@ func newPlanCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.printPlan(command) },
 	}
-	flags.registerFlags(command)
-	addTrunkFlag(command, &flags.trunkKbitPerSecond)
+	flags.RegisterFlags(command)
+	cli.AddTrunkFlag(command, &flags.trunkKbitPerSecond)
 	command.Flags().StringVar(&flags.configPath, "config", "", "take the parameters from this cluster `file`; other flags override them, and link flags its default link")
 	command.Flags().IntVar(&flags.options.SlotCount, "slots", 0, "simulated slots of the storm and of the quiet day (default: by cluster size)")
 	command.Flags().Int64Var(&flags.options.Seed, "seed", 0, "seed of the simulations")
@@ -46,7 +47,7 @@ func (f *planFlags) printPlan(command *cobra.Command) error {
 	}
 	cluster, err := f.buildCluster(command)
 	if err == nil {
-		setIfGiven(command, "trunk-kbit-s", &cluster.TrunkKbitPerSecond, f.trunkKbitPerSecond)
+		cli.SetIfGiven(command, "trunk-kbit-s", &cluster.TrunkKbitPerSecond, f.trunkKbitPerSecond)
 		err = cluster.Validate()
 	}
 	if err != nil {
@@ -61,7 +62,7 @@ func (f *planFlags) printPlan(command *cobra.Command) error {
 
 func (f *planFlags) buildCluster(command *cobra.Command) (model.Cluster, error) {
 	if !command.Flags().Changed("config") {
-		source, err := f.buildScenario(command)
+		source, err := f.BuildScenario(command)
 		if err != nil {
 			return model.Cluster{}, err
 		}
@@ -84,9 +85,9 @@ func (f *planFlags) buildCluster(command *cobra.Command) (model.Cluster, error) 
 // overrideCluster applies the flags that were given to the cluster of a file.
 func (f *planFlags) overrideCluster(command *cobra.Command, cluster model.Cluster) (model.Cluster, error) {
 	size, maxFaults := cluster.GetSize(), cluster.MaxFaults
-	setIfGiven(command, "controllers", &size, f.controllerCount)
-	setIfGiven(command, "max-faults", &maxFaults, f.maxFaults)
-	setIfGiven(command, "depth", &cluster.Depth, f.depth)
+	cli.SetIfGiven(command, "controllers", &size, f.ControllerCount)
+	cli.SetIfGiven(command, "max-faults", &maxFaults, f.MaxFaults)
+	cli.SetIfGiven(command, "depth", &cluster.Depth, f.Depth)
 	switch {
 	case size < model.MinControllers || size > model.MaxControllers:
 		return cluster, fmt.Errorf("--controllers=%d, expected %d to %d", size, model.MinControllers, model.MaxControllers)
@@ -100,7 +101,7 @@ func (f *planFlags) overrideCluster(command *cobra.Command, cluster model.Cluste
 	if size != cluster.GetSize() {
 		cluster.Zones = resized.Zones
 	}
-	defaultLink := f.link.overrideLink(command, cluster.Link)
+	defaultLink := f.Link.OverrideLink(command, cluster.Link)
 	for id, link := range cluster.Links {
 		if link == cluster.Link {
 			cluster.Links[id] = defaultLink

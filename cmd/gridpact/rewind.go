@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -30,7 +31,7 @@ func newRewindCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "rewind", Short: "Resume voting after the clocks ran ahead and were corrected", Long: rewindProcedure, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return fmt.Errorf("%w\n\n%s", requireSubcommand(command, arguments), rewindProcedure)
+			return fmt.Errorf("%w\n\n%s", cli.RequireSubcommand(command, arguments), rewindProcedure)
 		},
 	}
 	command.AddCommand(newRewindPrepareCommand(), newRewindApplyCommand())

@@ -9,12 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/launcher"
 )
 
 type runFlags struct {
-	scenarioFlags
+	cli.ScenarioFlags
 	options launcher.Options
 	hosts   []string
 	startAt string
@@ -32,7 +33,7 @@ func newRunCommand() *cobra.Command {
 			return flags.runScenario(command, arguments[0])
 		},
 	}
-	flags.registerFlags(command)
+	flags.RegisterFlags(command)
 	flags.output.registerFlags(command)
 	set, options := command.Flags(), &flags.options
 	set.DurationVar(&options.StartTimeout, "start-timeout", launcher.DefaultStartTimeout, "how long the controllers may take to become live")
@@ -69,13 +70,13 @@ func (f *runFlags) runScenario(command *cobra.Command, path string) error {
 	if err := f.parseHostFlags(); err != nil {
 		return newUsageError(err)
 	}
-	source, err := f.loadScenario(command, path)
+	source, err := f.LoadScenario(command, path)
 	if err != nil {
 		return err
 	}
 	ctx, stop := prepareLauncher(command.Context())
 	defer stop()
-	f.options.OutputDirectory, f.options.Messages = f.outputDirectory, command.ErrOrStderr()
+	f.options.OutputDirectory, f.options.Messages = f.OutputDirectory, command.ErrOrStderr()
 	f.options.OnSlot = f.output.startProgress(command, command.OutOrStdout(), source.Slots)
 	result, err := launcher.Run(ctx, source, f.options)
 	f.output.clearProgress()
@@ -91,7 +92,7 @@ func (f *runFlags) printResult(command *cobra.Command, result *launcher.Result) 
 	_, _ = fmt.Fprintf(output, "Launcher: %d of %d proposals confirmed before their cut-off, %d refused as undeliverable; faults at most %v late.\n",
 		result.ConfirmedProposals, result.SubmittedProposals, result.RefusedProposals, result.LongestFaultDelay.Round(10*time.Microsecond))
 	if result.Summary == nil {
-		_, _ = fmt.Fprintf(output, "Wrote this host's history to %s. Pass the directories of all hosts to gridpact check.\n", f.outputDirectory)
+		_, _ = fmt.Fprintf(output, "Wrote this host's history to %s. Pass the directories of all hosts to gridpact check.\n", f.OutputDirectory)
 		return output.Flush()
 	}
 	return cmp.Or(result.Summary.WriteText(output), output.Flush(), getViolationError(result.Summary))

@@ -7,6 +7,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/lab/report"
 )
 
@@ -22,7 +23,7 @@ func (o *scenarioOutput) registerFlags(command *cobra.Command) {
 
 // startProgress returns the handler of each measured slot. It ignores write errors, so that the run continues.
 func (o *scenarioOutput) startProgress(command *cobra.Command, output io.Writer, slotCount int) func(report.SlotResult) {
-	o.progress = newProgressBar(command, int64(slotCount))
+	o.progress = cli.NewProgressBar(command, int64(slotCount))
 	return func(result report.SlotResult) {
 		if o.printsSlots {
 			_, _ = fmt.Fprintln(output, result.String())

@@ -10,11 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 )
 
 type simFlags struct {
-	scenarioFlags
+	cli.ScenarioFlags
 	tracer         sim.TextTracer
 	output         scenarioOutput
 	cpuProfilePath string
@@ -31,7 +32,7 @@ func newSimCommand() *cobra.Command {
 			return flags.simulateScenario(command, arguments[0])
 		},
 	}
-	flags.registerFlags(command)
+	flags.RegisterFlags(command)
 	flags.output.registerFlags(command)
 	command.Flags().IntSliceVar(&flags.tracer.SlotIndexes, "trace-slot", nil, "print the datagrams and events of these measured `slots`")
 	command.Flags().BoolVar(&flags.tracer.WarmUp, "trace-warm-up", false, "print the datagrams and events before measured slot 0")
@@ -41,7 +42,7 @@ func newSimCommand() *cobra.Command {
 }
 
 func (f *simFlags) simulateScenario(command *cobra.Command, path string) (err error) {
-	source, err := f.loadScenario(command, path)
+	source, err := f.LoadScenario(command, path)
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func (f *simFlags) simulateScenario(command *cobra.Command, path string) (err er
 	}
 	// Flush returns any error of a write.
 	output := bufio.NewWriter(command.OutOrStdout())
-	options := sim.Options{OutputDirectory: f.outputDirectory, OnSlot: f.output.startProgress(command, output, source.Slots)}
+	options := sim.Options{OutputDirectory: f.OutputDirectory, OnSlot: f.output.startProgress(command, output, source.Slots)}
 	if f.tracer.Output = output; f.tracer.WarmUp || len(f.tracer.SlotIndexes) > 0 {
 		options.OnDatagram, options.OnEvent = f.tracer.PrintDatagram, f.tracer.PrintEvent
 	}

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"github.com/spf13/cobra"
@@ -8,13 +8,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-// linkFlags describe a link. The defaults are the reference link.
-type linkFlags struct {
+// LinkFlags describe a link. The defaults are the reference link.
+type LinkFlags struct {
 	rateKbitPerSecond, delayMs, jitterMs, lossPercent float64
 	budgetPerSlot, overheadBytes                      int
 }
 
-func (f *linkFlags) registerFlags(command *cobra.Command) {
+// RegisterFlags adds the flags to command.
+func (f *LinkFlags) RegisterFlags(command *cobra.Command) {
 	flags, link := command.Flags(), model.GetReferenceLink()
 	flags.Float64Var(&f.rateKbitPerSecond, "rate-kbit-s", link.RateKbitPerSecond, "rate of each direction of a controller's link")
 	flags.Float64Var(&f.delayMs, "delay-ms", timeutil.ConvertToMilliseconds(link.Delay), "one-way delay between two controllers")
@@ -24,23 +25,25 @@ func (f *linkFlags) registerFlags(command *cobra.Command) {
 	flags.IntVar(&f.overheadBytes, "overhead-bytes", link.OverheadBytes, "framing and tunnel bytes of each datagram, beyond the IP and UDP headers")
 }
 
-func setIfGiven[Value any](command *cobra.Command, flagName string, target *Value, value Value) {
+// SetIfGiven sets *target to value if the command line has the flag flagName.
+func SetIfGiven[Value any](command *cobra.Command, flagName string, target *Value, value Value) {
 	if command.Flags().Changed(flagName) {
 		*target = value
 	}
 }
 
-// overrideLink returns link with the values of those flags that were given.
-func (f *linkFlags) overrideLink(command *cobra.Command, link model.Link) model.Link {
-	setIfGiven(command, "rate-kbit-s", &link.RateKbitPerSecond, f.rateKbitPerSecond)
-	setIfGiven(command, "delay-ms", &link.Delay, config.ConvertToDuration(f.delayMs))
-	setIfGiven(command, "jitter-ms", &link.Jitter, config.ConvertToDuration(f.jitterMs))
-	setIfGiven(command, "loss-percent", &link.LossPercent, f.lossPercent)
-	setIfGiven(command, "budget-per-slot", &link.BudgetPerSlot, f.budgetPerSlot)
-	setIfGiven(command, "overhead-bytes", &link.OverheadBytes, f.overheadBytes)
+// OverrideLink returns link with the values of those flags that were given.
+func (f *LinkFlags) OverrideLink(command *cobra.Command, link model.Link) model.Link {
+	SetIfGiven(command, "rate-kbit-s", &link.RateKbitPerSecond, f.rateKbitPerSecond)
+	SetIfGiven(command, "delay-ms", &link.Delay, config.ConvertToDuration(f.delayMs))
+	SetIfGiven(command, "jitter-ms", &link.Jitter, config.ConvertToDuration(f.jitterMs))
+	SetIfGiven(command, "loss-percent", &link.LossPercent, f.lossPercent)
+	SetIfGiven(command, "budget-per-slot", &link.BudgetPerSlot, f.budgetPerSlot)
+	SetIfGiven(command, "overhead-bytes", &link.OverheadBytes, f.overheadBytes)
 	return link
 }
 
-func addTrunkFlag(command *cobra.Command, rateKbitPerSecond *float64) {
+// AddTrunkFlag adds --trunk-kbit-s to command.
+func AddTrunkFlag(command *cobra.Command, rateKbitPerSecond *float64) {
 	command.Flags().Float64Var(rateKbitPerSecond, "trunk-kbit-s", 0, "rate of the queues that each zone shares to and from the others (default: no trunks)")
 }

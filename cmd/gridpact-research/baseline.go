@@ -7,21 +7,22 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/lab/baseline"
 )
 
 func newBaselineCommand() *cobra.Command {
-	var flags clusterFlags
+	var flags cli.ClusterFlags
 	var seed int64
 	command := &cobra.Command{
 		Use:     "baseline [all-to-all | chain | pause | flooding]...",
 		Short:   "Compare the engine with three textbook protocols, simulated on the same link",
-		Example: "  gridpact baseline\n  gridpact baseline chain pause --controllers 200 --max-faults 12",
+		Example: "  gridpact-research baseline\n  gridpact-research baseline chain pause --controllers 200 --max-faults 12",
 		Args:    cobra.OnlyValidArgs,
 		RunE: func(command *cobra.Command, names []string) error {
-			source, err := flags.buildScenario(command)
+			source, err := flags.BuildScenario(command)
 			if err = cmp.Or(err, baseline.Validate(source)); err != nil {
-				return newUsageError(err)
+				return cli.UsageError{Cause: err}
 			}
 			source.Seed = seed
 			for _, experiment := range baseline.ListExperiments() {
@@ -42,7 +43,7 @@ func newBaselineCommand() *cobra.Command {
 	for _, experiment := range baseline.ListExperiments() {
 		command.ValidArgs = append(command.ValidArgs, experiment.Name)
 	}
-	flags.registerFlags(command)
+	flags.RegisterFlags(command)
 	command.Flags().Int64Var(&seed, "seed", 1, "seed of all random choices")
 	return command
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sweep"
 )
@@ -19,7 +20,7 @@ func newSweepCommand() *cobra.Command {
 		Use:   "sweep",
 		Short: "Run the simulator over a range of sizes, depths or links",
 		Args:  cobra.NoArgs,
-		RunE:  requireSubcommand,
+		RunE:  cli.RequireSubcommand,
 	}
 	workerCount := command.PersistentFlags().Int("workers", min(runtime.GOMAXPROCS(0), maxDefaultSweepWorkers), "simulations that run at once")
 	command.AddCommand(newScalingCommand(workerCount), newFrontierCommand(workerCount))
@@ -29,9 +30,9 @@ func newSweepCommand() *cobra.Command {
 // runSweep simulates scenarios, and prints what writeResults returns. A broken promise is an error.
 func runSweep(command *cobra.Command, scenarios []*scenario.Scenario, workerCount int, writeResults func([]sweep.Run) (string, error)) error {
 	if workerCount < 1 {
-		return newUsageError(fmt.Errorf("--workers=%d, expected at least 1", workerCount))
+		return cli.UsageError{Cause: fmt.Errorf("--workers=%d, expected at least 1", workerCount)}
 	}
-	progress := newProgressBar(command, int64(len(scenarios)*scenarios[0].Slots))
+	progress := cli.NewProgressBar(command, int64(len(scenarios)*scenarios[0].Slots))
 	runs, err := sweep.RunAll(command.Context(), scenarios, sweep.Options{Workers: workerCount, OnSlot: func() { _ = progress.Add(1) }})
 	_ = progress.Clear()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/lab/sweep"
 )
 
@@ -18,15 +19,15 @@ func newScalingCommand(workerCount *int) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "scaling --out DIR",
 		Short:   "Measure datagrams, latency and the busiest link by size and depth; write scaling.csv and scaling.svg",
-		Example: "  gridpact sweep scaling --out results/scaling --sizes 10,100,1000 --depths 1,2,8",
+		Example: "  gridpact-research sweep scaling --out results/scaling --sizes 10,100,1000 --depths 1,2,8",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			scenarios, err := sweep.ListScalingScenarios(sizes, depths, slotCount, seed)
 			if err != nil {
-				return newUsageError(err)
+				return cli.UsageError{Cause: err}
 			}
 			if err := os.MkdirAll(outputDirectory, 0o750); err != nil {
-				return newUsageError(fmt.Errorf("--out: %w", err))
+				return cli.UsageError{Cause: fmt.Errorf("--out: %w", err)}
 			}
 			return runSweep(command, scenarios, *workerCount, func(runs []sweep.Run) (string, error) {
 				text, err := sweep.WriteScaling(outputDirectory, runs)

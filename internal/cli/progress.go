@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bytes"
@@ -12,8 +12,8 @@ import (
 	"golang.org/x/term"
 )
 
-// newProgressBar writes to standard error. Unless that is a terminal, it writes a line every 10 s.
-func newProgressBar(command *cobra.Command, slotCount int64) *progressbar.ProgressBar {
+// NewProgressBar writes to standard error. Unless that is a terminal, it writes a line every 10 s.
+func NewProgressBar(command *cobra.Command, slotCount int64) *progressbar.ProgressBar {
 	output := command.ErrOrStderr()
 	if !term.IsTerminal(int(os.Stderr.Fd())) {
 		output = &progressLog{output: output, nextLineAt: time.Now().Add(progressLogInterval)}
