@@ -75,7 +75,7 @@ func TestRunKeepsStandingProposalsAcrossRestartsAndGaps(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "requests, as true for a proposal and false for a withdrawal", actual, expected)
 	}
-	testutil.RequireEqual(t, "releases", len(selectRecords(records, history.KindReleaseRequested)), 1)
+	testutil.RequireEqual(t, "releases", len(selectRecords(records, history.KindCommandRequested)), 1)
 }
 
 func TestRunRefusesTrunkOfZoneOnTwoHosts(t *testing.T) {

@@ -74,7 +74,7 @@ func (c *Checker) CheckRecord(record *history.Record) {
 		c.checkOutputRead(record)
 	case history.KindConflict:
 		c.reportConflict(record)
-	case history.KindRequested, history.KindReleaseRequested, history.KindCommandDone:
+	case history.KindRequested, history.KindCommandRequested, history.KindCommandDone:
 		c.holds.addRecord(record)
 	case history.KindCounts:
 		c.addCounts(record)

@@ -56,7 +56,7 @@ func (a *holdAudit) addRecord(record *history.Record) {
 	case history.KindRequested:
 		a.hasRequests = true
 		a.requests[id] = append(a.requests[id], request{record.Decision.Proposal, min(record.Slot, nextSlot), record.Slot, record.Until})
-	case history.KindReleaseRequested:
+	case history.KindCommandRequested:
 		a.releases = append(a.releases, release{id, nextSlot - 1, pendingSlot})
 	default:
 		index := slices.IndexFunc(a.releases, func(r release) bool { return r.controller == id && r.lastSlot == pendingSlot })

@@ -166,7 +166,7 @@ func TestSilenceNeverRestoresLoad(t *testing.T) {
 	}
 	release := func(slotIndex int) func(*run) {
 		return func(r *run) {
-			r.Add(record{Kind: history.KindReleaseRequested, Controller: 4, At: getTime(slotIndex, -100*ms)},
+			r.Add(record{Kind: history.KindCommandRequested, Controller: 4, At: getTime(slotIndex, -100*ms)},
 				record{Kind: history.KindCommandDone, Controller: 4, At: getTime(slotIndex, 90*ms), Slot: historytest.FirstSlot + model.Slot(slotIndex)})
 		}
 	}

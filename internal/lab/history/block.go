@@ -28,7 +28,7 @@ const (
 	columnFirstField
 	columnCount = columnFirstField + fieldCount
 
-	fieldCount   = 28
+	fieldCount   = 30
 	excludedBit  = 1 << fieldCount
 	contextCount = int(kindCount) + model.MaxDepth + 1
 
@@ -42,13 +42,31 @@ const (
 type blockLayout struct {
 	fieldCount int
 	kindCount  Kind
-	// lacksOutputs is set for a format in which the output of each slot was its setpoint.
-	lacksOutputs bool
+	// migrateRecord derives the fields that the format lacks.
+	migrateRecord func(*Record)
 }
 
 var layoutsByVersion = map[byte]blockLayout{
-	2:             {fieldCount: 20, kindCount: KindStealTime + 1, lacksOutputs: true},
-	formatVersion: {fieldCount: fieldCount, kindCount: kindCount},
+	2:             {fieldCount: 20, kindCount: KindStealTime + 1, migrateRecord: migrateFormat2Record},
+	3:             {fieldCount: 28, kindCount: KindProposalRefused + 1, migrateRecord: migrateFormat3Record},
+	formatVersion: {fieldCount: fieldCount, kindCount: kindCount, migrateRecord: func(*Record) {}},
+}
+
+// migrateFormat2Record sets the output, which was the setpoint in format 2.
+func migrateFormat2Record(record *Record) {
+	if decision := &record.Decision; decision.Present && record.Kind != KindProposed {
+		decision.HasOutput, decision.OutputKilowatts = true, decision.Kilowatts
+	}
+}
+
+// migrateFormat3Record sets the command, which was always a release in format 3, and the lifetime of a request whose hold ends with it.
+func migrateFormat3Record(record *Record) {
+	if record.Kind == KindCommandRequested {
+		record.Command = model.CommandRelease
+	}
+	if record.Kind == KindRequested && record.Decision.Present && record.Until != model.Never {
+		record.SlotCount = int64(model.GetSlot(record.Until) - record.Slot)
+	}
 }
 
 type fields [fieldCount]int64
@@ -71,6 +89,7 @@ func getFields(r *Record) fields {
 		int64(r.StealTime / Resolution),
 		int64(r.Traffic.IngressBytes), convertFlag(r.Decision.HasOutput), int64(r.Decision.OutputKilowatts), convertFlag(r.Armed), convertFlag(r.Valid),
 		int64(r.Peer), int64(r.Link.BudgetPerSlot), int64(r.Link.RoundTrip / Resolution),
+		r.SlotCount, int64(r.Command),
 	}
 }
 
@@ -91,6 +110,7 @@ func setFields(r *Record, f *fields) {
 	r.Traffic.IngressBytes, r.Decision.HasOutput, r.Decision.OutputKilowatts = uint32(f[20]), f[21] != 0, uint32(f[22])
 	r.Armed, r.Valid, r.Peer = f[23] != 0, f[24] != 0, model.NodeID(f[25])
 	r.Link = LinkLimits{BudgetPerSlot: uint32(f[26]), RoundTrip: time.Duration(f[27]) * Resolution}
+	r.SlotCount, r.Command = f[28], model.CommandKind(f[29])
 }
 
 // predictor holds the values from which a record's differences count.

@@ -76,9 +76,7 @@ func (d *blockDecoder) decodeRecord(record *Record) error {
 	record.At, record.Controller = time.Duration(d.previous.time)*Resolution, model.NodeID(d.previous.controller)
 	record.Excluded = d.previous.excluded[context]
 	setFields(record, values)
-	if decision := &record.Decision; d.layout.lacksOutputs && decision.Present && record.Kind != KindProposed {
-		decision.HasOutput, decision.OutputKilowatts = true, decision.Kilowatts
-	}
+	d.layout.migrateRecord(record)
 	if d.isMalformed {
 		return fmt.Errorf("%w: a column ends early", errMalformedBlock)
 	}

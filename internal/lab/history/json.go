@@ -14,7 +14,7 @@ var kindNames = [kindCount]string{
 	KindFaultStarted: "fault_started", KindFaultEnded: "fault_ended",
 	KindMeasurementStarted: "measurement_started", KindReadBack: "read_back", KindReadBackDone: "read_back_done",
 	KindStealTime: "steal_time", KindOutputChanged: "output_changed", KindConflict: "conflict", KindCommandDone: "command_done",
-	KindOutputRead: "output_read", KindRequested: "requested", KindReleaseRequested: "release_requested", KindLinkChanged: "link_changed",
+	KindOutputRead: "output_read", KindRequested: "requested", KindCommandRequested: "command_requested", KindLinkChanged: "link_changed",
 	KindProposalRefused: "proposal_refused",
 }
 
@@ -22,6 +22,8 @@ var faultNames = [FaultLimit]string{
 	FaultKill: "kill", FaultPause: "pause", FaultIsolate: "isolate", FaultPartition: "partition",
 	FaultClock: "clock", FaultDisk: "disk", FaultLink: "link",
 }
+
+var commandNames = [...]string{model.CommandRelease: "release", model.CommandOrder: "order", model.CommandBlock: "block", model.CommandUnblock: "unblock"}
 
 func getName(names []string, index int) string {
 	if index < len(names) {
@@ -48,6 +50,8 @@ type recordJSON struct {
 	At         int64          `json:"at_us"`
 	Controller model.NodeID   `json:"controller"`
 	Slot       model.Slot     `json:"slot,omitzero"`
+	SlotCount  int64          `json:"slot_count,omitzero"`
+	Command    string         `json:"command,omitzero"`
 	Until      int64          `json:"until_us,omitzero"`
 	Fault      string         `json:"fault,omitzero"`
 	Kilowatts  *uint32        `json:"setpoint_kw,omitzero"`
@@ -72,6 +76,7 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 		Kind: r.Kind.String(), At: r.At.Microseconds(), Controller: r.Controller, Slot: r.Slot, Fault: r.Fault.String(),
 		Round: r.Decision.Round, Hops: r.Hops, Depth: r.Depth, Excluded: r.Excluded, Counts: countsJSON(r.Counts), Traffic: r.Traffic,
 		StealTime: r.StealTime.Microseconds(), Armed: r.Armed, Valid: r.Valid, Link: r.Link,
+		SlotCount: r.SlotCount, Command: getName(commandNames[:], int(r.Command)),
 	}
 	if r.Until != model.Never {
 		encoded.Until = r.Until.Microseconds()
@@ -82,7 +87,7 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 	if r.Decision.HasOutput || r.Kind == KindOutputChanged || r.Kind == KindOutputRead {
 		encoded.Output = &r.Decision.OutputKilowatts
 	}
-	if r.Kind == KindConflict {
+	if r.Kind == KindConflict || r.Command == model.CommandBlock || r.Command == model.CommandUnblock {
 		encoded.Peer = &r.Peer
 	}
 	return json.Marshal(encoded)

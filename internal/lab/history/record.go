@@ -60,8 +60,8 @@ const (
 	KindOutputRead
 	// KindRequested: the controller accepted a request; see NewProposalRecord and NewWithdrawalRecord.
 	KindRequested
-	// KindReleaseRequested: the controller accepted a release. It precedes the KindCommandDone record.
-	KindReleaseRequested
+	// KindCommandRequested: the controller was given a command; see NewCommandRecord. It precedes the KindCommandDone record.
+	KindCommandRequested
 	// KindLinkChanged: the controller's real link has the limits Link from At on.
 	KindLinkChanged
 	// KindProposalRefused: the controller could not deliver a client's proposal for Slot.
@@ -123,6 +123,7 @@ type Traffic struct {
 type Record struct {
 	Kind             Kind
 	Fault            Fault
+	Command          model.CommandKind
 	Depth            uint8
 	Hops             uint8
 	Armed, Valid     bool
@@ -130,6 +131,7 @@ type Record struct {
 	At               time.Duration
 	Until            time.Duration
 	Slot             model.Slot
+	SlotCount        int64
 	Decision         model.Decision
 	Counts           model.Counts
 	Traffic          Traffic
@@ -183,13 +185,22 @@ func (r *Record) SetOutput(output *model.Actuation) {
 }
 
 // NewProposalRecord returns the KindRequested record of a proposal that stands from firstSlot, without At and
-// Controller. Until is the end of its hold. A run whose holds all last one slot need not record its proposals.
+// Controller. SlotCount is its lifetime, or 0 if format 3 has not stored that. Until is the end of its hold.
+// A run whose holds all last one slot need not record its proposals.
 func NewProposalRecord(request *model.ProposalRequest, firstSlot, lastSlot model.Slot) Record {
-	record := Record{Kind: KindRequested, Slot: firstSlot, Until: (lastSlot + 1).GetStart()}
+	record := Record{Kind: KindRequested, Slot: firstSlot, SlotCount: int64(lastSlot-firstSlot) + 1, Until: (lastSlot + 1).GetStart()}
 	record.Decision.Proposal = model.Proposal{Kilowatts: request.Kilowatts, Present: true}
 	if request.HoldsUntilLowered {
 		record.Until = model.Never
 	}
+	return record
+}
+
+// NewCommandRecord returns the KindCommandRequested record of a command, without At and Controller.
+// Peer is the target of a block or unblock. Decision.Kilowatts and SlotCount are those of an order.
+func NewCommandRecord(command *model.Command) Record {
+	record := Record{Kind: KindCommandRequested, Command: command.Kind, Peer: command.Target, SlotCount: command.SlotCount}
+	record.Decision.Proposal = model.Proposal{Kilowatts: command.Kilowatts, Present: command.Kind == model.CommandOrder}
 	return record
 }
 

@@ -18,6 +18,8 @@ func (h *Header) ValidateRecord(record *Record) error {
 		return fmt.Errorf("record kind=%d, expected 1 to %d", record.Kind, kindCount-1)
 	case int(record.Controller) >= size:
 		return fmt.Errorf("%v record: controller=%d, expected less than %d", record.Kind, record.Controller, size)
+	case record.Kind == KindCommandRequested && int(record.Peer) >= size:
+		return fmt.Errorf("%v record: target=%d, expected less than %d", record.Kind, record.Peer, size)
 	case record.At < 0 || record.At > maxTime:
 		return fmt.Errorf("%v record: time=%v, expected 0 to %v", record.Kind, record.At, maxTime)
 	case record.Slot < 0 || record.Slot > model.GetSlot(maxTime):

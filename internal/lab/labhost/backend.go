@@ -45,7 +45,7 @@ func (b *recordingBackend) WithdrawProposal(ctx context.Context, source model.So
 // If the controller refuses it, the checker allows a release that does not happen.
 func (b *recordingBackend) ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error) {
 	if command.Kind == model.CommandRelease {
-		b.lab.writeRecord(history.Record{Kind: history.KindReleaseRequested})
+		b.lab.writeRecord(history.NewCommandRecord(&command))
 	}
 	return b.Backend.ExecuteCommand(ctx, command)
 }

@@ -101,8 +101,15 @@ func TestLinkClassesHaveTheirOwnResultsAndBudgets(t *testing.T) {
 	testutil.RequireEqual(t, "over_budget_slots", summary.OverBudgetSlots, int64(2))
 }
 
-// The test data is a simulation by the last release that wrote format 2: 7 controllers, one of which restarts.
-func TestFormat2HistoryGivesItsOriginalResults(t *testing.T) {
+// Each fixture is a simulation by the last release that wrote its format: 7 controllers, one of which restarts.
+// That of format 3 also has standing requests and a release.
+func TestOldHistoryFormatsGiveTheirOriginalResults(t *testing.T) {
+	for _, format := range []string{"format2", "format3"} {
+		t.Run(format, func(t *testing.T) { compareWithOriginalResults(t, "testdata/"+format) })
+	}
+}
+
+func compareWithOriginalResults(t *testing.T, directory string) {
 	requireNoError := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -110,10 +117,10 @@ func TestFormat2HistoryGivesItsOriginalResults(t *testing.T) {
 		}
 	}
 	var expected Summary
-	content, err := os.ReadFile("testdata/format2/summary.json")
+	content, err := os.ReadFile(directory + "/summary.json")
 	requireNoError(err)
 	requireNoError(json.Unmarshal(content, &expected))
-	file, err := os.Open("testdata/format2/history.bin")
+	file, err := os.Open(directory + "/history.bin")
 	requireNoError(err)
 	defer func() { _ = file.Close() }()
 	reader, err := history.NewReader(file, file.Name())

@@ -36,6 +36,7 @@ type meter struct {
 
 	controllers  []controller
 	outputs      outputMeter
+	shed         shedMeter
 	outputSample outputSample
 	faults       faultLog
 	recovery     Recovery
@@ -57,6 +58,7 @@ type meter struct {
 func newMeter(header *history.Header, onSlot func(SlotResult)) *meter {
 	size := header.Cluster.GetSize()
 	created := &meter{header: header, links: header.GetLinkClasses(), onSlot: onSlot, controllers: make([]controller, size), outputs: newOutputMeter(size)}
+	created.shed = newShedMeter(&header.Cluster)
 	created.faults.targets = make([]faultTarget, size)
 	for id := range model.NodeID(size) {
 		created.controllers[id].budgetPerSlot = uint32(created.links.GetProfile(id).BudgetPerSlot)
@@ -71,6 +73,7 @@ func (m *meter) addRecord(record *history.Record) {
 	}
 	m.updateController(record)
 	m.faults.addRecord(record)
+	m.shed.addRecord(record)
 	if check.AffectsOutput(record) {
 		m.outputs.addRecord(record)
 	}
@@ -141,7 +144,10 @@ func (m *meter) endSlot() {
 	healthy := bitset.New(uint(len(m.controllers)))
 	isMeasured := m.header.IsMeasured(m.firstSlot, m.presentSlot)
 	for id := range m.controllers {
-		healthy.SetTo(uint(id), isMeasured && m.controllers[id].unhealthyUntil <= m.presentSlot.GetStart())
+		healthy.SetTo(uint(id), m.controllers[id].unhealthyUntil <= m.presentSlot.GetStart())
+	}
+	if m.measureShedding(healthy, *waiting); !isMeasured {
+		healthy.ClearAll()
 	}
 	mismatchTime := m.outputs.endSlot(m.presentSlot, healthy)
 	m.sampleOutput()
@@ -174,8 +180,8 @@ func (m *meter) closeSlots(limit int) {
 		m.rows = append(m.rows, m.open[0].getResult())
 		m.open[0], m.open = nil, m.open[1:]
 	}
-	if m.header.SlotCount == 0 && len(m.rows) > maxEndlessRows {
-		m.rows = m.rows[len(m.rows)-maxEndlessRows:]
+	if m.header.SlotCount == 0 {
+		m.rows, m.shed.samples = m.rows[max(0, len(m.rows)-maxEndlessRows):], m.shed.samples[max(0, len(m.shed.samples)-maxEndlessRows):]
 	}
 }
 
@@ -219,6 +225,7 @@ func (m *meter) finishRows() []SlotResult {
 		}
 	}
 	m.closeSlots(0)
+	m.shed.closeRises(func(*requestRise) bool { return true })
 	for id := range m.controllers {
 		m.endRecovery(&m.controllers[id], m.now)
 	}

@@ -18,6 +18,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		ActionMs: getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) {
 			return row.ActionMs, row.ChangesOutput && row.hasActionSample
 		}),
+		ShedMs: computePercentiles(m.shed.samples), RequestRises: int64(len(m.shed.samples)),
 		LinkClasses:      summarizeLinkClasses(rows, m.links),
 		DatagramsPerSlot: getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Datagrams, true }),
 		BytesPerSlot:     getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Bytes, true }),
@@ -95,6 +96,11 @@ func getPercentiles(rows []SlotResult, getLatency func(*SlotResult) (latency Mil
 			latencies = append(latencies, latency)
 		}
 	}
+	return computePercentiles(latencies)
+}
+
+// computePercentiles sorts latencies.
+func computePercentiles(latencies []Milliseconds) Percentiles {
 	if len(latencies) == 0 {
 		return Percentiles{never, never, never, never}
 	}

@@ -65,6 +65,8 @@ type Summary struct {
 	KnownMs                  map[string]Percentiles `json:"known_ms"`
 	ActionMs                 Percentiles            `json:"action_ms"`
 	OutputChanges            int64                  `json:"output_changes"`
+	ShedMs                   Percentiles            `json:"shed_ms"`
+	RequestRises             int64                  `json:"request_rises"`
 	KnownFraction            float64                `json:"known_fraction"`
 	AppliedFraction          float64                `json:"applied_fraction"`
 	CountedFraction          float64                `json:"counted_fraction"`

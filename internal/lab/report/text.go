@@ -49,6 +49,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	addLine("slots", "%s known, %s applied, %s highest; %d dips, %d with a healthy controller counted out",
 		webpage.FormatFraction(s.KnownFraction), webpage.FormatFraction(s.AppliedFraction), webpage.FormatFraction(s.HighestFraction), s.SetpointDips, s.HealthyExcludedSlots)
 	addLine("action", "%v; %d changes", s.ActionMs, s.OutputChanges)
+	if s.RequestRises > 0 {
+		addLine("shed", "%v; %d rises", s.ShedMs, s.RequestRises)
+	}
 	addLine("outputs", "%s valid; differed for %v, longest %v", webpage.FormatFraction(s.ValidFraction), s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest)
 	addLine("per slot", "%.0f datagrams (max %d), %.1f kB, %.0f calls; busiest link %d datagrams, %d slots over budget",
 		s.DatagramsPerSlot.Mean, s.DatagramsPerSlot.Max, s.BytesPerSlot.Mean/1000, s.CallsPerSlot.Mean, s.BusiestLinkDatagrams, s.OverBudgetSlots)

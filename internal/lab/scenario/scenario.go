@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,10 @@ type Scenario struct {
 	Name        string `yaml:"name"`
 	Controllers int    `yaml:"controllers" required:"true"`
 	MaxFaults   int    `yaml:"max_faults" required:"true"`
-	Zones       int    `yaml:"zones"`
-	Depth       int    `yaml:"depth"`
+	// MaxExcluded is nil for the default of the cluster file.
+	MaxExcluded *int `yaml:"max_excluded,omitempty"`
+	Zones       int  `yaml:"zones"`
+	Depth       int  `yaml:"depth"`
 	// Slots is the number of measured slots. They are numbered from 0.
 	Slots              int            `yaml:"slots" required:"true"`
 	Seed               int64          `yaml:"seed"`
@@ -29,10 +32,6 @@ type Scenario struct {
 	Proposals          Proposals      `yaml:"proposals,flow"`
 	Faults             []Fault        `yaml:"faults,omitempty"`
 	Simulator          Simulator      `yaml:"simulator,flow"`
-
-	// The keys of removed switches are accepted without effect, so that older files still open.
-	IgnoredCoordinatorCount int  `yaml:"first_round_coordinators,omitempty"`
-	IgnoredCopySwitch       bool `yaml:"copy_decisions,omitempty"`
 
 	// cluster, if not nil, replaces the keys that describe the cluster, its links and its policy.
 	cluster *model.Cluster
@@ -92,6 +91,7 @@ func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
 	cluster := model.NewCluster(s.Controllers, s.MaxFaults, s.Zones)
 	cluster.Depth, cluster.Policy = s.Depth, s.Policy.convertToModel()
 	cluster.Link, cluster.TrunkKbitPerSecond = s.getBaseProfile().Link, s.TrunkKbitPerSecond
+	cluster.MaxExcluded = *cmp.Or(s.MaxExcluded, &cluster.MaxExcluded)
 	targets := s.declareLinks(&cluster)
 	return cluster, targets
 }

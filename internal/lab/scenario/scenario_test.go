@@ -26,10 +26,11 @@ func parseScenario(t *testing.T, extraKeys string) *Scenario {
 
 func TestExampleScenariosSurviveEncoding(t *testing.T) {
 	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
-	if len(paths) == 0 {
+	nestedPaths, _ := filepath.Glob("../../../scenarios/*/*.yaml")
+	if len(paths) == 0 || len(nestedPaths) == 0 {
 		t.Fatal("no example scenario found")
 	}
-	for _, path := range paths {
+	for _, path := range slices.Concat(paths, nestedPaths) {
 		loaded, err := Load(path)
 		if err != nil {
 			t.Fatal(err)
@@ -52,6 +53,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		"depth: 9":                    "depth=9, expected 1 to 8",
 		"depth: 1.5":                  `depth="1.5", expected an integer`,
 		"depth:":                      `depth="", expected an integer`,
+		"max_excluded: 20":            "max_excluded=20",
 		"zones: 21":                   "zones=21",
 		"trunk_kbit_s: -1":            "trunk_kbit_s=-1",
 		"link: {overhead_bytes: 257}": "link.overhead_bytes=257",
@@ -146,9 +148,11 @@ func TestOnlyDeclaredOverridesAreConfigured(t *testing.T) {
 	}
 }
 
-func TestRemovedKeysHaveNoEffect(t *testing.T) {
-	if actual := parseScenario(t, "first_round_coordinators: 5\ncopy_decisions: true").GetCluster(); !reflect.DeepEqual(actual, parseScenario(t, "").GetCluster()) {
-		t.Errorf("cluster=%+v, expected the default", actual)
+func TestMaxExcludedReplacesTheDefault(t *testing.T) {
+	for extraKeys, expected := range map[string]int{"": 6, "max_excluded: 0": 0, "max_excluded: 9": 9} {
+		if actual := parseScenario(t, extraKeys).GetCluster().MaxExcluded; actual != expected {
+			t.Errorf("%q: max_excluded=%d, expected %d", extraKeys, actual, expected)
+		}
 	}
 }
 

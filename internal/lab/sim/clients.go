@@ -79,7 +79,7 @@ func (s *shard) withdrawProposal(host *controller) {
 func (s *shard) submitRelease(host *controller) {
 	if host.canAnswer() {
 		if _, err := host.process.engine.SubmitCommand(host.clock.getInstant(s.now), model.Command{Kind: model.CommandRelease, Source: labSource}, &s.output); err == nil {
-			s.recordRequest(host, history.Record{Kind: history.KindReleaseRequested})
+			s.recordRequest(host, history.NewCommandRecord(&model.Command{Kind: model.CommandRelease}))
 		}
 		s.applyOutput(host)
 	}

@@ -1,0 +1,152 @@
+package report
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/lab/check"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// standingRequest is a controller's accepted request, which stands from firstSlot until before endSlot.
+type standingRequest struct {
+	kilowatts          uint32
+	firstSlot, endSlot model.Slot
+}
+
+// requestRise is a slot in which the confirmed request rose above the output.
+type requestRise struct {
+	kilowatts uint32
+	// endSlot is the first later slot with a lower confirmed request, or 0.
+	slot, endSlot model.Slot
+	// waiting holds the healthy controllers that have not applied kilowatts, and latency is that of the last one to leave it.
+	waiting *bitset.BitSet
+	latency Milliseconds
+}
+
+// shedMeter measures shed_ms. It takes the requests from the clients' records, so that a request counts although the engine never offers it.
+type shedMeter struct {
+	confirmationCount int
+	// requests holds, for each controller, the request of the present slot and those of later slots.
+	requests [][]standingRequest
+	// confirmedKilowatts is the confirmed request of the previous slot.
+	confirmedKilowatts uint32
+	rises              []*requestRise
+	samples            []Milliseconds
+}
+
+func newShedMeter(cluster *model.Cluster) shedMeter {
+	return shedMeter{confirmationCount: cluster.Policy.ConfirmationCount, requests: make([][]standingRequest, cluster.GetSize())}
+}
+
+func (m *shedMeter) addRecord(record *history.Record) {
+	id := record.Controller
+	switch {
+	case record.Kind == history.KindRequested:
+		m.requests[id] = append(m.requests[id], standingRequest{record.Decision.Kilowatts, record.Slot, record.Slot + model.Slot(record.SlotCount)})
+	case check.IsCrash(record):
+		m.requests[id] = nil
+	// If a command fails, the KindProposed records show the requests that still stand.
+	case record.Kind == history.KindCommandRequested && record.Command == model.CommandRelease:
+		clear(m.requests)
+	case record.Kind == history.KindCommandRequested && record.Command == model.CommandBlock:
+		m.requests[record.Peer] = nil
+	case record.Kind == history.KindApplied, record.Kind == history.KindFaultStarted && record.Fault.AffectsHealth():
+		for _, rise := range m.rises {
+			rise.addRecord(record)
+		}
+	}
+}
+
+// addRecord takes an applied output, or a fault that makes the controller unhealthy.
+func (r *requestRise) addRecord(record *history.Record) {
+	isServed := record.Decision.OutputKilowatts >= r.kilowatts && record.Slot >= r.slot && (r.endSlot == 0 || record.Slot < r.endSlot)
+	if id := uint(record.Controller); r.waiting.Test(id) && (isServed || record.Kind == history.KindFaultStarted) {
+		r.waiting.Clear(id)
+		r.latency = max(r.latency, convertDuration(record.At-r.slot.GetStart()))
+	}
+}
+
+func (r *requestRise) getSample() Milliseconds {
+	switch {
+	case r.waiting.None():
+		return r.latency
+	case r.endSlot == 0:
+		return never
+	}
+	return max(r.latency, convertDuration(r.endSlot.GetStart()-r.slot.GetStart()))
+}
+
+// endSlot reports whether the confirmed request has risen in the slot. records holds the slot's KindProposed
+// records, which are the only ones of a workload of one-slot proposals.
+func (m *shedMeter) endSlot(slot model.Slot, healthy *bitset.BitSet, records []history.Record) (hasRisen bool) {
+	levels := make([]uint32, len(m.requests))
+	for id, requests := range m.requests {
+		for len(requests) > 1 && requests[1].firstSlot <= slot {
+			requests = requests[1:]
+		}
+		if m.requests[id] = requests; len(requests) > 0 && requests[0].firstSlot <= slot && slot < requests[0].endSlot && healthy.Test(uint(id)) {
+			levels[id] = requests[0].kilowatts
+		}
+	}
+	for index := range records {
+		if record := &records[index]; record.Kind == history.KindProposed && healthy.Test(uint(record.Controller)) {
+			levels[record.Controller] = max(levels[record.Controller], record.Decision.Kilowatts)
+		}
+	}
+	previous := m.confirmedKilowatts
+	m.confirmedKilowatts = check.GetConfirmedLevel(levels, m.confirmationCount)
+	for _, rise := range m.rises {
+		if rise.endSlot == 0 && m.confirmedKilowatts < rise.kilowatts {
+			rise.endSlot = slot
+		}
+	}
+	m.closeRises(func(rise *requestRise) bool {
+		return rise.waiting.None() || rise.endSlot != 0 && slot-rise.endSlot > minOpenSlots
+	})
+	return m.confirmedKilowatts > previous
+}
+
+// closeRises replaces each final rise by its sample.
+func (m *shedMeter) closeRises(isFinal func(*requestRise) bool) {
+	m.rises = slices.DeleteFunc(m.rises, func(rise *requestRise) bool {
+		if !isFinal(rise) {
+			return false
+		}
+		m.samples = append(m.samples, rise.getSample())
+		return true
+	})
+}
+
+// measureShedding runs at the end of the present slot, before that slot joins m.open.
+func (m *meter) measureShedding(healthy *bitset.BitSet, records []history.Record) {
+	shed := &m.shed
+	if !shed.endSlot(m.presentSlot, healthy, records) || !m.header.IsMeasured(m.firstSlot, m.presentSlot) || shed.confirmedKilowatts <= m.getDecidedOutput() {
+		return
+	}
+	rise := &requestRise{kilowatts: shed.confirmedKilowatts, slot: m.presentSlot, waiting: healthy.Clone()}
+	for index := range records {
+		// A controller whose clock is ahead applies a slot before its end.
+		if records[index].Kind == history.KindApplied {
+			rise.addRecord(&records[index])
+		}
+	}
+	shed.rises = append(shed.rises, rise)
+}
+
+// getDecidedOutput returns the output of the newest slot that has ended and has one.
+func (m *meter) getDecidedOutput() uint32 {
+	for _, slot := range slices.Backward(m.open) {
+		if slot.result.HasOutput {
+			return slot.result.OutputKilowatts
+		}
+	}
+	for index := len(m.rows) - 1; index >= 0; index-- {
+		if m.rows[index].HasOutput {
+			return m.rows[index].OutputKilowatts
+		}
+	}
+	return m.initialOutput.Decision.OutputKilowatts
+}
