@@ -56,7 +56,7 @@ func (c *Cluster) Validate() error {
 		checkRange("controllers", size, MinControllers, MaxControllers),
 		checkRange("max_faults", c.MaxFaults, 0, (size-1)/2),
 		checkRange("depth", c.Depth, 1, MaxDepth),
-		checkRange("max_excluded", c.MaxExcluded, 0, (size-1)/2),
+		checkRange("max_excluded", c.MaxExcluded, 0, size-1),
 		checkRange("max_setpoint_kw", c.MaxSetpointKilowatts, 1, MaxKilowatts),
 		checkRange("retention_slots", c.RetentionSlots, MinRetentionSlots, 1<<32),
 	); err != nil {
