@@ -1,14 +1,12 @@
 package overlay
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 const (
@@ -16,16 +14,10 @@ const (
 	maxLeadFreeCollect = 38 * time.Millisecond
 	// maxLead keeps the cut-off of a slow leaf within the slot before.
 	maxLead = model.SlotDuration * 9 / 10
-	// maxRepairAttempts bounds Timing.RepairAttempts.
-	maxRepairAttempts = 4
-	// maxSpareAttempts bounds what Timing.VerdictAttempts adds.
-	maxSpareAttempts = 2
 	// treeDatagrams is the mean count that a controller receives in a late slot, besides those of the rounds.
 	treeDatagrams = 8
 	// Up to freeUtilization of a link, the margins of the timeouts cover its queue. maxUtilization bounds the allowance for more.
 	freeUtilization, maxUtilization = 0.1, 0.7
-	// maxRepairFailure is the tolerated probability that a slot's repairs leave some controller out.
-	maxRepairFailure = 1e-3
 )
 
 // Timing holds the schedule of a slot. Offsets count from the slot start.
@@ -55,19 +47,9 @@ type Timing struct {
 	AlwaysGathers bool
 	// SecondRound is the offset at which round 2 starts, and Round the length of each later window.
 	SecondRound, Round time.Duration
-	// AckTime is how long after the announcement the certifiers have all acknowledgements, without loss. AckTimeout allows for the parents' polls.
-	AckTime, AckTimeout time.Duration
-	// RepairAttempts is how many round trips the schedule sets aside for each repair. VerdictAttempts adds those for which L has room.
-	RepairAttempts, VerdictAttempts int
-	// VerdictSpread is the time from a head's verdict until it has reached everyone, and VerdictTail the time from a
-	// certifier's last send until it is repaired too.
-	VerdictSpread, VerdictTail time.Duration
-	// CertificateHop is the time from a certifier's send until the last head has the certificate.
-	CertificateHop time.Duration
+	CertificationTiming
 	// Uncertainty bounds the distance of any controller's clock frame from the committee's time.
 	Uncertainty time.Duration
-	// ActionDelay is L: the boundaries that decision, acknowledgement, certificate and its repair need on the slowest link.
-	ActionDelay model.Slot
 	// ActiveSlots is the age at which rounds stop, and recovery takes over.
 	ActiveSlots model.Slot
 
@@ -163,80 +145,6 @@ func (b *builder) estimateQueueFactor() float64 {
 	return max(0, (1-freeUtilization)/(1-min(utilization, maxUtilization))-1)
 }
 
-// getQueueEnd returns when an ingress has received datagrams that arrive at the given times.
-func getQueueEnd(arrivals []time.Duration, gap time.Duration) (end time.Duration) {
-	slices.Sort(arrivals)
-	for _, arrival := range arrivals {
-		end = max(end+gap, arrival)
-	}
-	return end
-}
-
-func (b *builder) deriveAcknowledgement() {
-	derive := func(children []int, arrival time.Duration, path Path) (ackTime, ackTimeout time.Duration) {
-		arrivals := make([]time.Duration, 0, len(children))
-		for _, index := range children {
-			child := &b.Positions[index]
-			// A relay sends its acknowledgement after the decisions.
-			offset := child.Arrival - arrival + child.Hop
-			arrivals = append(arrivals, offset+child.AckTime)
-			if ackTimeout = max(ackTimeout, offset+child.AckTimeout); child.IsLeaf() && child.AckCopies == 0 {
-				ackTimeout = max(ackTimeout, offset+2*child.Hop)
-			}
-		}
-		ackTime = getQueueEnd(arrivals, path.SerializationDelay*9/8)
-		return ackTime, max(ackTime, ackTimeout)
-	}
-	for index := len(b.Positions) - 1; index >= 0; index-- {
-		position, path := &b.Positions[index], b.getPathAt(index)
-		position.AckTime, position.AckTimeout = derive(position.Children, position.Arrival, path)
-		position.AckTime = max(position.AckTime, path.getBurst(len(position.Receivers)))
-		position.AckTimeout = max(position.AckTimeout, position.AckTime)
-	}
-	b.Timing.AckTime, b.Timing.AckTimeout = derive(b.Heads, 0, b.core)
-}
-
-func (b *builder) deriveActionDelay() {
-	timing := &b.Timing
-	// A controller needs a repair if its path loses a datagram. An attempt fails if both peers lack the item or a datagram is lost.
-	loss := b.core.LossPercent / 100
-	failure, attemptFailure := 3*loss*float64(len(b.paths)), math.Pow(min(1, 5*loss), 2)
-	for timing.RepairAttempts = 1; failure*attemptFailure > maxRepairFailure && timing.RepairAttempts < maxRepairAttempts; timing.RepairAttempts++ {
-		failure *= attemptFailure
-	}
-	timing.VerdictAttempts = timing.RepairAttempts
-	var leaseTime time.Duration
-	for index := range b.Positions {
-		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
-		// A verdict is larger than a decision.
-		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
-		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.GetVerdictRepair(position))
-		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
-		timing.SlowestHop = max(timing.SlowestHop, position.Hop)
-		leaseTime = max(leaseTime, timing.GetPullOffset(position)+2*position.Hop+uncertainty)
-	}
-	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + SkewAllowance
-	timing.VerdictTail += timing.CertificateHop
-	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
-	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
-	verdictTime := timing.Announce + timing.AckTimeout + polls + timing.VerdictTail
-	timing.ActionDelay = min(countSlots(max(verdictTime, leaseTime+timing.GetLeaseMargin())), roster.MaxActionDelay)
-	// Half of the time that is left goes to the certifiers, and half to the repair.
-	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*timing.SlowestHop)))
-	timing.VerdictAttempts += int(spareAttempts)
-	timing.VerdictTail += spareAttempts * 2 * timing.SlowestHop
-}
-
-// GetPullOffset returns the offset at which the occupant of position asks its peers for the decision.
-func (t *Timing) GetPullOffset(position *Position) time.Duration {
-	return t.Announce + max(position.Arrival, t.Spread)
-}
-
-// GetVerdictRepair returns how long before a slot is due the occupant of position asks its peers for the verdict.
-func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
-	return time.Duration(t.VerdictAttempts)*2*position.Hop + position.Hop/4 + hostAllowance
-}
-
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
 func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + verificationAllowance }
 
@@ -271,8 +179,3 @@ func (t *Timing) GetSpreadDelay(extraBytes int) time.Duration {
 
 // GetDraftEnd returns the offset until which drafts arrive. No coordinator proposes before it.
 func (t *Timing) GetDraftEnd() time.Duration { return t.Collect * 2 / 3 }
-
-// GetVerdictEnd returns the last time at which a certifier can contribute to the verdict of a slot that is due at dueSlot.
-func (t *Timing) GetVerdictEnd(dueSlot model.Slot) time.Duration {
-	return dueSlot.GetStart() - t.VerdictTail
-}
