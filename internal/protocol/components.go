@@ -43,6 +43,8 @@ type Config struct {
 	// Horizon and Votes come from the vote log.
 	Horizon model.Slot
 	Votes   []model.Vote
+	// Requests holds the newest stored record of each site, in any order.
+	Requests []model.RequestRecord
 	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
 	LastOutput model.Actuation
 	// Seed must be random, and different at each start.

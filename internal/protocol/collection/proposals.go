@@ -57,3 +57,6 @@ func (c *Collection) takeOffer(slot model.Slot) (offer shedding.Offer, needsBack
 		(proposal.Kilowatts < winner.Kilowatts && proposal != previous || proposal.Kilowatts == winner.Kilowatts && c.schedule.Topology.Cluster.Policy.ConfirmationCount <= 1)
 	return offer, !previous.Present || !isRunnerUp || offer.HasNotices()
 }
+
+// CancelCommand stops offering a command.
+func (c *Collection) CancelCommand(id uint64) { c.proposer.Cancel(id) }

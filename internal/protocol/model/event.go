@@ -36,6 +36,9 @@ const (
 	EventConflict
 	// EventCommandDone: the decision of Slot reflects the command CommandID.
 	EventCommandDone
+	// EventCommandFailed: the command CommandID was not applied and never will be, for CommandError.
+	// A command whose outcome the controller cannot establish gets neither event.
+	EventCommandFailed
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
@@ -54,4 +57,6 @@ type Event struct {
 	Reason    string
 	Output    Actuation
 	CommandID uint64
+	// CommandError wraps ErrCommandExpired, ErrCommandSuperseded or ErrRefused.
+	CommandError error
 }

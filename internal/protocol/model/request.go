@@ -47,40 +47,74 @@ const (
 	CommandUnblock
 )
 
-// Command is an operator's command. The controller repeats it until a decision reflects it.
+// CommandLifetimeSlots is the number of slots, from Command.Slot on, in which a command can be applied: 4 s.
+const CommandLifetimeSlots = 16
+
+// Command is an operator's command. The controller repeats it until a decision reflects it, or it fails.
 type Command struct {
 	Kind      CommandKind
 	Source    Source
 	Target    NodeID
 	Kilowatts uint32
 	SlotCount int64
+	// Slot orders the commands of all controllers. It is a slot that the client has read from a controller,
+	// or else the slot in which the request reached the host. 0 means the slot in which the engine gets the command.
+	Slot Slot
 }
 
-// Errors that a refused proposal or command wraps.
+// Errors that a refused proposal or a failed command wraps. Such a command was not applied, and never will be.
 var (
 	// ErrUndeliverable means that the controller cannot get a request to the coordinators now.
 	ErrUndeliverable = errors.New("this controller cannot deliver the request")
 	// ErrRefused means that the policy or a limit forbids the request.
 	ErrRefused = errors.New("request refused")
+	// ErrCommandExpired means that CommandLifetimeSlots have passed since Command.Slot.
+	ErrCommandExpired = errors.New("the command has expired")
+	// ErrCommandSuperseded means that another command has the same Command.Slot, or a later one and was applied first.
+	ErrCommandSuperseded = errors.New("another command has superseded this one")
 )
 
-// Hold is a floor on the output that a decided proposal has left.
+// MaxRequestRecordBytes bounds RequestRecord.Encoded.
+const MaxRequestRecordBytes = 640
+
+// RequestRecord is a controller's durable copy of the standing requests of Site.
+// A later RequestRecord for Site replaces it, and one with an empty Encoded deletes it.
+type RequestRecord struct {
+	Site NodeID
+	// Encoded is opaque to storage. Only package requests interprets it.
+	Encoded string
+}
+
+// Hold is a standing request or an order that keeps the output up.
 type Hold struct {
 	Kilowatts uint32
 	Owner     NodeID
 	Interface Interface
-	// HasOwner is false for a hold that was merged from several.
+	// HasOwner is false if the controller cannot attribute the hold to a site.
 	HasOwner bool
+	// IsOwnerAbsent is set if Owner is down or cut off, so that its source cannot end the hold.
+	IsOwnerAbsent bool
 	// LastSlot is 0 for a hold that lasts until it is lowered or released.
 	LastSlot Slot
 }
 
-// SheddingStatus is an OutputState in readable form.
+// SheddingStatus names what keeps the output of the applied slot up.
 type SheddingStatus struct {
+	// IsUnknown is set from the start until a slot is applied. All other fields are zero then.
+	IsUnknown bool
 	// Setpoint is the proposal that was decided in the same slot.
 	Setpoint Proposal
-	Holds    []Hold
-	Blocked  []NodeID
+	// Holds has the requests that confirm the floor, highest first, or one Hold without an owner if AreOwnersUnknown or IsFallPending.
+	Holds []Hold
+	// AreOwnersUnknown is set until a census has told this controller whose requests keep the floor.
+	AreOwnersUnknown bool
+	// IsFallPending is set if no known requests keep the floor, which waits for a complete census.
+	IsFallPending bool
+	// AbsentGroups lists the sites that prevent a fall, because neither they nor their replicas can state their requests.
+	AbsentGroups []NodeID
+	// RetainedKilowatts is what a refused slot keeps of the last setpoint, or of the output before a change of the configuration.
+	RetainedKilowatts uint32
+	Blocked           []NodeID
 	// Order is an operator's order, if HasOrder. Its Owner is the controller that took the command.
 	Order    Hold
 	HasOrder bool

@@ -104,3 +104,8 @@ func (q *commandQueue) collectDone(slot model.Slot, observed *state) (doneIDs []
 	q.removeExpired(slot)
 	return doneIDs
 }
+
+// Cancel stops offering the command id.
+func (p *Proposer) Cancel(id uint64) {
+	p.commands.entries = slices.DeleteFunc(p.commands.entries, func(entry queuedCommand) bool { return entry.id == id })
+}

@@ -29,6 +29,10 @@ type Effects struct {
 	SyncSequence uint64
 	Horizon      model.Slot
 	Votes        []model.Vote
+	// If RequestSequence is not 0, the caller stores Requests, syncs them, and then passes RequestSequence to
+	// HandleRequestSync. It may merge consecutive writes and confirm only the last. No vote's sync may wait for this one.
+	RequestSequence uint64
+	Requests        []model.RequestRecord
 	// Records must be written to the history before Events are published and
 	// before the next engine call. They are synced in the background.
 	Records []model.SlotRecord
@@ -38,5 +42,5 @@ type Effects struct {
 
 // Reset empties the output and keeps its buffers.
 func (o *Effects) Reset() {
-	*o = Effects{Datagrams: o.Datagrams[:0], Votes: o.Votes[:0], Records: o.Records[:0], Events: o.Events[:0], Turns: o.Turns[:0]}
+	*o = Effects{Datagrams: o.Datagrams[:0], Votes: o.Votes[:0], Requests: o.Requests[:0], Records: o.Records[:0], Events: o.Events[:0], Turns: o.Turns[:0]}
 }
