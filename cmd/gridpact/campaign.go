@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,16 +24,19 @@ func newCampaignCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "campaign",
 		Short:   "Simulate random clusters under random faults, and check safety and recovery",
-		Example: "  gridpact campaign --slots 10000000 --seed 1",
+		Example: "  gridpact campaign --slots 10000000 --seed 1\n  gridpact campaign --slots 10000000 --shard-count 10 --shard-index 3",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runCampaign(command, options, outputDirectory) },
 	}
 	flags := command.Flags()
 	flags.Int64Var(&options.FirstSeed, "seed", 1, "seed of the first run; each further run takes the next")
 	flags.Int64Var(&options.SlotCount, "slots", 100_000, fmt.Sprintf("measured slots in all, in runs of %d", campaign.SlotsPerRun))
+	flags.IntVar(&options.ShardCount, "shard-count", 1, "divide the seeds into this many consecutive ranges, one for each machine")
+	flags.IntVar(&options.ShardIndex, "shard-index", 0, "run only this range of seeds, counted from 0")
 	flags.IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "runs in parallel")
 	flags.IntVar(&options.MaxControllers, "max-controllers", campaign.DefaultMaxControllers, "size of the largest cluster")
 	flags.IntVar(&options.MaxFailures, "max-failures", 10, "stop after this many failed runs")
+	flags.IntVar(&options.MaxShrunkPerKind, "max-shrunk", 10, "reduce this many failed runs of each kind to the faults that they need")
 	flags.StringVar(&outputDirectory, "out", "campaign-failures", "`directory` for the scenario file of each failed run")
 	return command
 }
@@ -46,7 +51,8 @@ func runCampaign(command *cobra.Command, options campaign.Options, outputDirecto
 		_, err := fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
 		outputError = cmp.Or(outputError, err)
 	}
-	progress, start := cli.NewProgressBar(command, options.GetRunCount()*campaign.SlotsPerRun), time.Now()
+	firstSeed, runCount := options.GetSeedRange()
+	progress, start := cli.NewProgressBar(command, runCount*campaign.SlotsPerRun), time.Now()
 	options.OnRun = func(failure *campaign.Failure) {
 		if failure != nil {
 			_ = progress.Clear()
@@ -59,8 +65,11 @@ func runCampaign(command *cobra.Command, options campaign.Options, outputDirecto
 	}
 	result, err := campaign.Run(command.Context(), options)
 	_ = progress.Clear()
-	printLine("%d runs from seed %d in %v: %d slots, %d decisions, %d marks and %d held slots checked, %d failed runs", result.RunCount, options.FirstSeed,
+	printLine("%d runs from seed %d in %v: %d slots, %d decisions, %d marks and %d held slots checked, %d failed runs", result.RunCount, firstSeed,
 		time.Since(start).Round(100*time.Millisecond), result.SlotCount, result.DecisionCount, result.MarkCount, result.HeldSlotCount, len(result.Failures))
+	for _, kind := range slices.Sorted(maps.Keys(result.FailureCounts)) {
+		printLine("%6d failed: %s", result.FailureCounts[kind], kind)
+	}
 	if err = cmp.Or(err, outputError); err == nil && len(result.Failures) > 0 {
 		return fmt.Errorf("%d of %d runs failed", len(result.Failures), result.RunCount)
 	}

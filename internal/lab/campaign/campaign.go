@@ -7,9 +7,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -20,18 +22,22 @@ type Options struct {
 	// FirstSeed is the seed of the first run. The others follow consecutively.
 	FirstSeed int64
 	// SlotCount is rounded up to whole runs.
-	SlotCount      int64
-	WorkerCount    int
-	MaxControllers int
+	SlotCount int64
+	// The runs are divided into ShardCount consecutive ranges of seeds, of which only that of ShardIndex runs. A ShardCount of 0 means 1.
+	ShardIndex, ShardCount int
+	WorkerCount            int
+	MaxControllers         int
 	// MaxFailures ends the campaign early. Runs in progress can add more.
 	MaxFailures int
+	// MaxShrunkPerKind is the number of failures of each kind that are reduced. That takes one more run for each fault.
+	MaxShrunkPerKind int
 	// OnRun, if set, is called after each run, by one goroutine at a time. failure is nil for a run that passed.
 	OnRun func(failure *Failure)
 }
 
 // Failure is a run that broke a promise or an assertion, or did not recover.
 type Failure struct {
-	// Scenario reproduces the failure. It has only the generated faults that are necessary for it.
+	// Scenario reproduces the failure. If it was reduced, it has only the generated faults that are necessary for it.
 	Scenario *scenario.Scenario
 	Cause    string
 }
@@ -41,6 +47,8 @@ type Result struct {
 	RunCount, SlotCount int64
 	// DecisionCount and MarkCount are the records that the checker verified, and HeldSlotCount the slots that it compared with a hold.
 	DecisionCount, MarkCount, HeldSlotCount int64
+	// FailureCounts holds the number of failures of each kind; see Failure.GetKind.
+	FailureCounts map[string]int
 	// Failures is in ascending order of seed.
 	Failures []Failure
 }
@@ -55,6 +63,9 @@ func (o *Options) Validate() error {
 		{"workers", int64(o.WorkerCount), 1, 4096},
 		{"max-controllers", int64(o.MaxControllers), model.MinControllers, model.MaxControllers},
 		{"max-failures", int64(o.MaxFailures), 1, 100_000},
+		{"max-shrunk", int64(o.MaxShrunkPerKind), 0, 100_000},
+		{"shard-count", int64(o.ShardCount), 0, 100_000},
+		{"shard-index", int64(o.ShardIndex), 0, int64(max(o.ShardCount, 1) - 1)},
 	} {
 		if option.value < option.low || option.value > option.high {
 			return fmt.Errorf("--%s=%d, expected %d to %d", option.name, option.value, option.low, option.high)
@@ -63,8 +74,12 @@ func (o *Options) Validate() error {
 	return nil
 }
 
-// GetRunCount returns the number of runs of a campaign that does not end early.
-func (o *Options) GetRunCount() int64 { return (o.SlotCount + SlotsPerRun - 1) / SlotsPerRun }
+// GetSeedRange returns the shard's first seed, and the number of its runs if it does not end early.
+func (o *Options) GetSeedRange() (firstSeed, runCount int64) {
+	totalCount := (o.SlotCount + SlotsPerRun - 1) / SlotsPerRun
+	getOffset := func(shardIndex int) int64 { return totalCount * int64(shardIndex) / int64(max(o.ShardCount, 1)) }
+	return o.FirstSeed + getOffset(o.ShardIndex), getOffset(o.ShardIndex+1) - getOffset(o.ShardIndex)
+}
 
 // Run executes a campaign. After cancellation it returns the runs that completed, and the context's error.
 func Run(ctx context.Context, options Options) (Result, error) {
@@ -76,17 +91,25 @@ func runScenarios(ctx context.Context, options Options, generateScenario func(se
 	if err := options.Validate(); err != nil {
 		return result, err
 	}
+	firstSeed, runCount := options.GetSeedRange()
+	result.FailureCounts = map[string]int{}
 	var mutex sync.Mutex
+	countFailure := func(failure *Failure) int {
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.FailureCounts[failure.GetKind()]++
+		return result.FailureCounts[failure.GetKind()]
+	}
 	var startedCount, failureCount atomic.Int64
 	var workers sync.WaitGroup
 	for range options.WorkerCount {
 		workers.Go(func() {
 			for failureCount.Load() < int64(options.MaxFailures) {
 				index := startedCount.Add(1) - 1
-				if index >= options.GetRunCount() {
+				if index >= runCount {
 					return
 				}
-				generated := generateScenario(options.FirstSeed+index, options.MaxControllers)
+				generated := generateScenario(firstSeed+index, options.MaxControllers)
 				run := runScenario(ctx, generated)
 				if ctx.Err() != nil {
 					return
@@ -94,7 +117,9 @@ func runScenarios(ctx context.Context, options Options, generateScenario func(se
 				var failure *Failure
 				if run.cause != "" {
 					failureCount.Add(1)
-					failure = shrinkFailure(Failure{generated, run.cause}, func(candidate *scenario.Scenario) string { return runScenario(ctx, candidate).cause })
+					if failure = (&Failure{generated, run.cause}); countFailure(failure) <= options.MaxShrunkPerKind {
+						failure = shrinkFailure(*failure, func(candidate *scenario.Scenario) string { return runCandidate(ctx, candidate) })
+					}
 				}
 				mutex.Lock()
 				result.addRun(run, failure)
@@ -124,11 +149,23 @@ func runScenario(ctx context.Context, source *scenario.Scenario) (result runResu
 	if summary != nil {
 		result.slotCount, result.decisionCount, result.markCount = summary.Slots, summary.Coverage.Decisions, summary.Coverage.Marks
 		result.heldSlotCount = summary.Coverage.HeldSlots
-		if err == nil && summary.ViolationCount > 0 {
-			result.cause = summary.Violations[0].String()
+		// A wrong answer is more serious than a failure to recover, and that is more serious than a slow or costly slot.
+		isWrongAnswer := func(violation check.Violation) bool {
+			return violation.Promise != check.PromiseRounds && violation.Promise != check.PromiseCost
+		}
+		if index := slices.IndexFunc(summary.Violations, isWrongAnswer); index >= 0 || err == nil && summary.ViolationCount > 0 {
+			result.cause = strings.TrimSpace(summary.Violations[max(index, 0)].String() + "\n" + result.cause)
 		}
 	}
 	return result
+}
+
+// runCandidate returns the cause of a reduced scenario's failure. It returns "" if the reduction has left links that `init` refuses.
+func runCandidate(ctx context.Context, candidate *scenario.Scenario) string {
+	if !hasCapacity(getFinalCluster(candidate)) {
+		return ""
+	}
+	return runScenario(ctx, candidate).cause
 }
 
 func (r *Result) addRun(run runResult, failure *Failure) {

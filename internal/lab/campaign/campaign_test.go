@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"errors"
 	"math"
 	"reflect"
 	"runtime"
@@ -16,7 +17,7 @@ import (
 
 func TestQuickCampaign(t *testing.T) {
 	const runCount = 100
-	result, err := Run(t.Context(), Options{FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: 40, MaxFailures: 3})
+	result, err := Run(t.Context(), Options{FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: 40, MaxFailures: 3, MaxShrunkPerKind: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,7 +37,7 @@ func TestQuickCampaign(t *testing.T) {
 func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 	const runCount = 2
 	dataLoss := scenario.Fault{AtSlot: faultSlots - 2, Action: scenario.ActionKill, Target: &scenario.Target{All: true}, DurationMs: new(100.0), Disk: scenario.DiskEmpty}
-	options := Options{FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: 2, MaxControllers: 5, MaxFailures: runCount}
+	options := Options{FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: 2, MaxControllers: 5, MaxFailures: runCount, MaxShrunkPerKind: runCount}
 	if result, err := Run(t.Context(), options); err != nil || len(result.Failures) != 0 {
 		t.Fatalf("failures=%v error=%v, expected none without the data loss", result.Failures, err)
 	}
@@ -56,16 +57,17 @@ func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 }
 
 func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
-	seenActions := map[scenario.Action]bool{}
+	seenActions, largestSize := map[scenario.Action]bool{}, 0
 	for seed := range int64(300) {
 		generated := GenerateScenario(seed, DefaultMaxControllers)
 		if err := generated.Validate(); err != nil {
 			t.Fatalf("seed=%d: %v", seed, err)
 		}
 		committee, schedule := membership.GetCommittee(new(generated.GetCluster())), faults.NewSchedule(generated)
-		if err := membership.CheckCapacity(new(generated.GetCluster())); err != nil {
+		if err := errors.Join(membership.CheckCapacity(new(generated.GetCluster())), membership.CheckCapacity(new(getFinalCluster(generated)))); err != nil {
 			t.Fatalf("seed=%d: %v", seed, err)
 		}
+		largestSize = max(largestSize, generated.Controllers)
 		damagedDisks, badClocks := map[int]bool{}, map[int]bool{}
 		for _, fault := range generated.Faults {
 			seenActions[fault.Action] = true
@@ -93,6 +95,9 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 				t.Fatalf("seed=%d: step=%+v, expected none after slot %d", seed, step, faultSlots)
 			}
 		}
+	}
+	if largestSize < minLargeSize {
+		t.Errorf("largest size=%d, expected at least %d", largestSize, minLargeSize)
 	}
 	if len(seenActions) != len(scenario.ListActions()) {
 		t.Errorf("actions=%v, expected all of %v", seenActions, scenario.ListActions())
@@ -140,5 +145,50 @@ func TestShrinkingKeepsNecessaryFaultsAndTheirRepairs(t *testing.T) {
 	}
 	if overrides := shrunk.Scenario.LinkOverrides; len(overrides) != 1 || !overrides[0].IsDeclared || shrunk.Scenario.TrunkKbitPerSecond != 0 {
 		t.Errorf("overrides=%+v trunk=%g, expected only the declared override", overrides, shrunk.Scenario.TrunkKbitPerSecond)
+	}
+}
+
+func TestOnlyLinksThatInitRefusesAreRestored(t *testing.T) {
+	for name, test := range map[string]struct {
+		target     scenario.Target
+		isRestored bool
+	}{
+		"one acceptor, which init would not choose": {scenario.Target{Role: model.RoleAcceptor, Count: new(1)}, false},
+		"every link": {scenario.Target{All: true}, true},
+	} {
+		source := scenario.New(40, 3, SlotsPerRun)
+		source.LinkOverrides = []scenario.LinkOverride{{Target: test.target, Link: scenario.Link{RateKbitPerSecond: new(32.0)}}}
+		restoreCapacity(source)
+		if isRestored := len(source.Faults) == 1 && source.Faults[0].DurationMs != nil; isRestored != test.isRestored || len(source.Faults)+len(source.LinkOverrides) != 1 {
+			t.Errorf("%s: faults=%+v overrides=%+v, expected the narrow links with isRestored=%t", name, source.Faults, source.LinkOverrides, test.isRestored)
+		}
+	}
+}
+
+func TestShardsCoverEachSeedOnce(t *testing.T) {
+	const runCount = 25
+	options := Options{FirstSeed: 100, SlotCount: runCount * SlotsPerRun, ShardCount: 7}
+	nextSeed := options.FirstSeed
+	for options.ShardIndex = range options.ShardCount {
+		firstSeed, count := options.GetSeedRange()
+		if firstSeed != nextSeed || count < 3 || count > 4 {
+			t.Errorf("shard=%d: %d runs from seed %d, expected 3 or 4 from seed %d", options.ShardIndex, count, firstSeed, nextSeed)
+		}
+		nextSeed += count
+	}
+	if expected := options.FirstSeed + runCount; nextSeed != expected {
+		t.Errorf("the shards end before seed %d, expected %d", nextSeed, expected)
+	}
+}
+
+func TestFailureKindOmitsTheNumbersOfTheRun(t *testing.T) {
+	for cause, expected := range map[string]string{
+		"promise 4, slot -3: controller 7 applied 20 kW at +1.500 ms, without depth 1":                            "promise 4: controller N applied N kW at N ms, without depth N",
+		"seed=5, slot 399 (7195) +187.500 ms: no recovery: 2 of 9 controllers are fenced; controller=1: unlisted": "no recovery: N of N controllers are fenced",
+		"seed=5, slot 9 (7195) +007.500 ms: panic at controller=3: floor=5 exceeds the output\ngoroutine 1":       "panic at controller=N: floor=N exceeds the output",
+	} {
+		if actual := (&Failure{Cause: cause}).GetKind(); actual != expected {
+			t.Errorf("kind=%q, expected %q", actual, expected)
+		}
 	}
 }

@@ -31,13 +31,19 @@ func (f *Failure) GetHeadline() string {
 	return headline
 }
 
-var variablePattern = regexp.MustCompile(`[^a-zA-Z]+`)
+var (
+	// locationPattern matches the seed and the time before a simulator's error, and the slot of a violation.
+	locationPattern = regexp.MustCompile(`^seed=[^:]*: |, slot -?\d+`)
+	numberPattern   = regexp.MustCompile(`[-+]?\d[\d.]*`)
+	promisePattern  = regexp.MustCompile(`^promise \d`)
+)
 
-// getSignature identifies the kind of a failure by the first words of its cause, without the numbers.
-func (f *Failure) getSignature() string {
-	const signatureLength = 40
-	words := variablePattern.ReplaceAllString(f.GetHeadline(), "")
-	return words[:min(len(words), signatureLength)]
+// GetKind returns the first clause of the cause, with N in place of each number but that of a promise.
+func (f *Failure) GetKind() string {
+	clause, _, _ := strings.Cut(locationPattern.ReplaceAllString(f.GetHeadline(), ""), ";")
+	clause, _, _ = strings.Cut(clause, "{")
+	promise := promisePattern.FindString(clause)
+	return strings.TrimSpace(promise + numberPattern.ReplaceAllString(clause[len(promise):], "N"))
 }
 
 // shrinkFailure removes each fault and each undeclared override, the trunks and the
@@ -48,7 +54,7 @@ func shrinkFailure(failure Failure, findCause func(*scenario.Scenario) string) *
 		if remove(&smaller); reflect.DeepEqual(&smaller, failure.Scenario) {
 			return
 		}
-		if candidate := (Failure{&smaller, findCause(&smaller)}); candidate.getSignature() == failure.getSignature() {
+		if candidate := (Failure{&smaller, findCause(&smaller)}); candidate.GetKind() == failure.GetKind() {
 			failure = candidate
 		}
 	}

@@ -19,7 +19,10 @@ const (
 	SlotsPerRun = faultSlots + repairSlots + recoverySlots
 
 	// DefaultMaxControllers bounds the size of a generated cluster.
-	DefaultMaxControllers = 300
+	DefaultMaxControllers = 1000
+	// largeClusterPercent of the runs have at least minLargeSize controllers. They take about half of a campaign's time.
+	largeClusterPercent = 3
+	minLargeSize        = 300
 	// maxFaultTolerance bounds its max_faults.
 	maxFaultTolerance = 30
 )
@@ -30,8 +33,7 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generated.Name, generated.Seed = fmt.Sprintf("campaign-%d", seed), seed
 	random := generated.NewRandom(scenario.StreamCampaign)
 
-	// Most clusters are small: they run faster, and each fault hits a larger part of them.
-	size := drawBetween(random, model.MinControllers, min(maxControllers, drawSizeLimit(random)))
+	size := drawSize(random, maxControllers)
 	generated.Controllers = size
 	if random.IntN(20) > 0 {
 		generated.MaxFaults = drawBetween(random, 1, min((size-1)/2, maxFaultTolerance))
@@ -45,20 +47,25 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 		ClockOffsetMs: drawChoice(random, 0, 1, 1, 4.0), FsyncMs: drawChoice(random, 0.1, 1, 1, 4), RecoverySlots: recoverySlots,
 	}
 	generateFaults(random, generated)
+	restoreCapacity(generated)
 	return generated
 }
 
-func drawSizeLimit(random *rand.Rand) int {
+// drawSize makes most clusters small: they run faster, and each fault hits a larger part of them.
+func drawSize(random *rand.Rand, maxControllers int) int {
+	limit := minLargeSize
 	switch percentile := random.IntN(100); {
-	case percentile < 65:
-		return 9
-	case percentile < 92:
-		return 32
-	case percentile < 98:
-		return 100
-	default:
-		return model.MaxControllers
+	case percentile < 62:
+		limit = 9
+	case percentile < 89:
+		limit = 32
+	case percentile < 95:
+		limit = 100
+	case percentile >= 100-largeClusterPercent && maxControllers >= minLargeSize:
+		size := drawBetween(random, minLargeSize, maxControllers)
+		return drawChoice(random, size, size, size, maxControllers)
 	}
+	return drawBetween(random, model.MinControllers, min(limit, maxControllers))
 }
 
 // generateWorkload favours the pattern that returns to earlier values and leaves holds.

@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,8 +25,9 @@ const (
 // faultGenerator keeps the faults within the assumptions of the promises. Any
 // number of controllers can be down, but only two fixed sets get the faults that are bounded.
 type faultGenerator struct {
-	random   *rand.Rand
-	scenario *scenario.Scenario
+	random    *rand.Rand
+	scenario  *scenario.Scenario
+	committee []model.NodeID
 	// damagedDiskIDs, at most t, get old, empty and corrupt disks.
 	damagedDiskIDs []int
 	// badClockIDs, fewer than half the committee's size, get clock steps and drift above 100 ppm.
@@ -34,9 +36,9 @@ type faultGenerator struct {
 
 func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
 	committee := membership.GetCommittee(new(generated.GetCluster()))
-	generator := &faultGenerator{random: random, scenario: generated}
-	generator.damagedDiskIDs = generator.drawIDs(committee, generated.MaxFaults)
-	generator.badClockIDs = generator.drawIDs(committee, (len(committee)-1)/2)
+	generator := &faultGenerator{random: random, scenario: generated, committee: committee}
+	generator.damagedDiskIDs = generator.drawIDs(generated.MaxFaults)
+	generator.badClockIDs = generator.drawIDs((len(committee) - 1) / 2)
 
 	// Each run uses a random subset of the actions, so that rare combinations are dense in some runs.
 	actions := append(scenario.ListActions(), scenario.ActionKill, scenario.ActionKill, scenario.ActionPartition, scenario.ActionPause)
@@ -50,13 +52,13 @@ func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
 	}
 }
 
-// drawIDs returns count controllers, in half of the runs all from the committee.
-func (g *faultGenerator) drawIDs(committee []model.NodeID, count int) []int {
+// drawIDs returns count controllers or, in half of the calls, up to count acceptors.
+func (g *faultGenerator) drawIDs(count int) []int {
 	ids := g.random.Perm(g.scenario.Controllers)
 	if g.random.IntN(2) == 0 {
-		ids = slices.DeleteFunc(ids, func(id int) bool { return !slices.Contains(committee, model.NodeID(id)) })
+		ids = slices.DeleteFunc(ids, func(id int) bool { return !slices.Contains(g.committee, model.NodeID(id)) })
 	}
-	return ids[:count]
+	return ids[:min(count, len(ids))]
 }
 
 // drawMagnitude returns a log-uniform whole number from low to high.
@@ -98,7 +100,7 @@ func (g *faultGenerator) addFault(action scenario.Action, slot int) {
 		g.scenario.Faults = append(g.scenario.Faults, fault,
 			scenario.Fault{AtSlot: restartSlot, Action: scenario.ActionKill, Target: fault.Target, DurationMs: new(100.0)})
 	default:
-		if random.IntN(4) == 0 {
+		if isPermanent := action == scenario.ActionLinkChange && fault.DurationMs == nil; random.IntN(4) == 0 && !isPermanent {
 			fault.EverySlots, fault.UntilSlot = new(drawBetween(random, 1, 24)), new(min(slot+random.IntN(80), lastFaultSlot))
 		}
 		g.scenario.Faults = append(g.scenario.Faults, fault)
@@ -138,8 +140,12 @@ func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
 		fault.Target, fault.DurationMs = &scenario.Target{Random: new(1)}, nil
 	case scenario.ActionLinkChange:
 		fault.Link = drawLinkChange(random)
-		if random.IntN(4) == 0 && canChangeLinksForGood(g.scenario, fault.Link) {
+		if random.IntN(4) == 0 {
 			fault.DurationMs = nil
+			// Which controllers a count selects depends on the course of the run.
+			if count := cmp.Or(fault.Target.Random, fault.Target.Count); count != nil {
+				fault.Target = &scenario.Target{IDs: g.drawIDs(*count)}
+			}
 		}
 	case scenario.ActionLossBurst:
 		fault.Direction, fault.LossPercent = direction, g.drawMagnitude(5, 100)

@@ -3,51 +3,68 @@ package campaign
 import (
 	"math/rand/v2"
 
+	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // minTrunkKbitPerSite is about three times what a controller sends in a slot without faults.
 const minTrunkKbitPerSite = 40
 
-// generateNetwork gives half of the runs mixed links. It draws again until both the declared and the real links can carry the committee.
+// generateNetwork gives half of the runs mixed links. If `init` would refuse the declared links, no override is declared.
 func generateNetwork(random *rand.Rand, generated *scenario.Scenario) {
-	isMixed := random.IntN(2) == 0
-	for {
-		generated.Link, generated.LinkOverrides, generated.TrunkKbitPerSecond = drawOrdinaryLink(random), nil, 0
-		if isMixed {
-			addMixedLinks(random, generated)
-		}
-		if membership.CheckCapacity(new(generated.GetCluster())) == nil && canCarryCommittee(generated, nil) {
-			return
+	for generated.Link = drawOrdinaryLink(random); !hasCapacity(generated.GetCluster()); {
+		generated.Link = drawOrdinaryLink(random)
+	}
+	if random.IntN(2) == 0 {
+		addMixedLinks(random, generated)
+	}
+	if !hasCapacity(generated.GetCluster()) {
+		for index := range generated.LinkOverrides {
+			override := &generated.LinkOverrides[index]
+			override.IsDeclared, override.BudgetPerSlot = false, nil
 		}
 	}
 }
 
-// canCarryCommittee reports whether the real links can carry the committee, also if each of changes hits every link.
-func canCarryCommittee(generated *scenario.Scenario, changes []scenario.Link) bool {
-	cluster, profiles := generated.GetCluster(), generated.ListLinkProfiles()
-	cluster.Committee, cluster.Links = membership.GetCommittee(&cluster), nil
-	for _, profile := range profiles {
-		worst := profile.Link
-		for _, change := range changes {
-			change.UpdateProfile(&profile)
-			worst.RateKbitPerSecond, worst.OverheadBytes = min(worst.RateKbitPerSecond, profile.RateKbitPerSecond), max(worst.OverheadBytes, profile.OverheadBytes)
-		}
-		cluster.Links = append(cluster.Links, worst)
+// hasCapacity reports whether `init` accepts the cluster's links.
+func hasCapacity(cluster model.Cluster) bool { return membership.CheckCapacity(&cluster) == nil }
+
+// getFinalCluster returns the cluster that declares the real links as they are after the last fault.
+// No permanent link change may have a target that depends on the course of the run.
+func getFinalCluster(generated *scenario.Scenario) model.Cluster {
+	cluster, schedule := generated.GetCluster(), faults.NewSchedule(generated)
+	for _, exists := schedule.GetNextTime(); exists; _, exists = schedule.GetNextTime() {
+		schedule.PopStep(func(int) []model.Duty { return nil })
 	}
-	return membership.CheckCapacity(&cluster) == nil
+	cluster.Links = nil
+	for id := range model.NodeID(generated.Controllers) {
+		cluster.Links = append(cluster.Links, schedule.GetLinkProfile(id).Link)
+	}
+	return cluster
 }
 
-// canChangeLinksForGood reports whether a link change may be permanent. One that leaves too little capacity must end, or no recovery is possible.
-func canChangeLinksForGood(generated *scenario.Scenario, change scenario.Link) bool {
-	changes := []scenario.Link{change}
-	for _, fault := range generated.Faults {
-		if fault.Action == scenario.ActionLinkChange && fault.DurationMs == nil {
-			changes = append(changes, fault.Link)
+// restoreCapacity changes only a scenario whose final links `init` would refuse, and on which no cluster has to recover.
+// The run still has these links, but each undeclared override and permanent link change ends with the last faults.
+func restoreCapacity(generated *scenario.Scenario) {
+	if hasCapacity(getFinalCluster(generated)) {
+		return
+	}
+	var declared []scenario.LinkOverride
+	for _, override := range generated.LinkOverrides {
+		if override.IsDeclared {
+			declared = append(declared, override)
+		} else {
+			generated.Faults = append(generated.Faults, scenario.Fault{Action: scenario.ActionLinkChange, Target: &override.Target, Link: override.Link})
 		}
 	}
-	return canCarryCommittee(generated, changes)
+	generated.LinkOverrides = declared
+	for index := range generated.Faults {
+		if fault := &generated.Faults[index]; fault.Action == scenario.ActionLinkChange && fault.DurationMs == nil {
+			fault.DurationMs = new(float64((faultSlots - 1 - fault.AtSlot) * slotMs))
+		}
+	}
 }
 
 func drawOrdinaryLink(random *rand.Rand) scenario.Link {

@@ -26,7 +26,7 @@ func (s *simulation) scheduleProposals(slot model.Slot) {
 	if s.firstSlot != 0 {
 		index = max(0, int(slot-s.firstSlot))
 	}
-	s.proposalBuffer = s.proposals.ListProposals(index, s.proposalBuffer)
+	s.proposalBuffer = s.service.addProbeProposals(s.proposals.ListProposals(index, s.proposalBuffer))
 	for _, proposal := range s.proposalBuffer {
 		s.controllers[proposal.Proposer].shard.queue.push(event{at: at, kind: eventProposal, controller: proposal.Proposer, reference: proposal.Kilowatts})
 	}

@@ -51,10 +51,10 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		for _, shard := range s.shards {
 			shard.votes.expire(slot)
 		}
-		s.auditRecoveryLiveness(index)
 		// A long run reads each slot back before the retention deletes it.
 		s.readBackSlots(int(int64(index) - s.cluster.RetentionSlots/2))
 		s.flushRecords(s.mainShard.now)
+		s.auditService(index)
 		if settleSlots := index + 1 - s.scenario.Slots; settleSlots >= minSettleSlots && s.isSettled(settleSlots) {
 			if s.readBackSlots(s.scenario.Slots); s.readBackCount == s.scenario.Slots {
 				s.mainShard.addRecord(history.Record{Kind: history.KindReadBackDone})
@@ -74,15 +74,20 @@ func (s *simulation) checkWarmUp(slot model.Slot) {
 	}
 }
 
+// getStatus must run between windows.
+func (s *simulation) getStatus(id int) model.Status {
+	if host := &s.controllers[id]; host.process != nil {
+		return host.process.engine.GetStatus(host.clock.getInstant(s.mainShard.now))
+	}
+	return model.Status{Reason: "not running"}
+}
+
 // describeFenced returns "" if every controller is live.
 func (s *simulation) describeFenced() string {
 	var reasons []string
 	fencedCount := 0
 	for id := range s.controllers {
-		status := model.Status{Reason: "not running"}
-		if host := &s.controllers[id]; host.process != nil {
-			status = host.process.engine.GetStatus(host.clock.getInstant(s.mainShard.now))
-		}
+		status := s.getStatus(id)
 		if status.Live {
 			continue
 		}

@@ -12,15 +12,13 @@ import (
 // maxRecoverySettleSlots is the time after the last measured slot by which every history must be complete.
 const maxRecoverySettleSlots = 240
 
-// recoveryAudit checks simulator.recovery_slots: in those final slots all
-// controllers are live together, each marks each slot to the full depth, and
-// in the end each stores every decision that anyone reported.
+// recoveryAudit checks simulator.recovery_slots: each controller marks each of those final slots
+// to the full depth, and in the end stores every decision that anyone reported. serviceAudit checks the outputs.
 type recoveryAudit struct {
 	// reported holds the decision of each measured slot that is still within the retention.
 	reported map[model.Slot]model.Proposal
 	// marked has the bit index*controllers+id, with index counted from the first recovery slot.
-	marked     bitset.BitSet
-	wasAllLive bool
+	marked bitset.BitSet
 }
 
 func (s *simulation) getFirstRecoveryIndex() int {
@@ -29,7 +27,7 @@ func (s *simulation) getFirstRecoveryIndex() int {
 
 // getOldestAuditedIndex returns the first measured slot that is certain to be retained until the end.
 func (s *simulation) getOldestAuditedIndex() int {
-	return int(max(0, int64(s.scenario.Slots+2*maxRecoverySettleSlots)-s.cluster.RetentionSlots))
+	return int(max(0, int64(s.scenario.Slots+maxExtensionSlots+maxRecoverySettleSlots)-s.cluster.RetentionSlots))
 }
 
 func (s *simulation) auditRecoveryRecords(records []history.Record) {
@@ -42,6 +40,7 @@ func (s *simulation) auditRecoveryRecords(records []history.Record) {
 	oldestIndex, firstIndex := s.getOldestAuditedIndex(), s.getFirstRecoveryIndex()
 	for position := range records {
 		record := &records[position]
+		s.auditOutputFlags(record)
 		switch index := int(record.Slot - s.firstSlot); {
 		case index < oldestIndex || index >= s.scenario.Slots:
 		case record.Kind == history.KindDecided:
@@ -52,22 +51,15 @@ func (s *simulation) auditRecoveryRecords(records []history.Record) {
 	}
 }
 
-func (s *simulation) auditRecoveryLiveness(index int) {
-	if s.recovery.wasAllLive || index < s.getFirstRecoveryIndex() || index >= s.scenario.Slots {
-		return
-	}
-	fenced := s.describeFenced()
-	if s.recovery.wasAllLive = fenced == ""; !s.recovery.wasAllLive && index == s.scenario.Slots-1 {
-		s.mainShard.failRun("no recovery: %s", fenced)
-	}
-}
-
 func (s *simulation) isRecovered(settleSlots int) bool {
+	if !s.service.hasPassed && settleSlots != maxRecoverySettleSlots {
+		return false
+	}
 	gap := s.findRecoveryGap()
 	if gap != "" && settleSlots >= maxRecoverySettleSlots {
 		s.mainShard.failRun("no recovery: %s", gap)
 	}
-	return gap == ""
+	return gap == "" && s.service.hasPassed
 }
 
 // findRecoveryGap describes the first missing mark or decision, or returns "".

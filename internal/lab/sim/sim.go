@@ -68,6 +68,7 @@ type simulation struct {
 	schedule       *faults.Schedule
 	chains         []faults.Step
 	recovery       recoveryAudit
+	service        serviceAudit
 
 	recorder       *report.Recorder
 	recording      sync.WaitGroup
@@ -115,6 +116,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 		trunks:         trunks{outbound: make([]linkmodel.TrunkQueue, source.Zones), inbound: make([]linkmodel.TrunkQueue, source.Zones)},
 		proposals:      source.NewProposalSource(),
 		schedule:       faults.NewSchedule(source),
+		service:        serviceAudit{outputs: make([]outputAvailability, source.Controllers)},
 		flushedRecords: make([][]history.Record, shardCount),
 	}
 	s.isParallel = shardCount > 1 && s.lookahead >= minParallelLookahead &&
