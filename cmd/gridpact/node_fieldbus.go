@@ -38,7 +38,7 @@ func addStationFlags(flags *pflag.FlagSet, prefix, protocolName string, options 
 }
 
 // fieldbusServers holds the running servers.
-type fieldbusServers []interface{ Close() }
+type fieldbusServers []*fieldbus.Station
 
 // startServers starts the servers that have an address. After an error none is running.
 func (o *fieldbusOptions) startServers(controller backend.Backend, logger *slog.Logger) (servers fieldbusServers, err error) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -15,15 +16,27 @@ func (s *service) setProposal(request *http.Request) (client.ProposalRange, erro
 	if err := readBody(request, listProposalFields(&proposal, s.backend.GetConfiguration().Cluster.MaxSetpointKilowatts)...); err != nil {
 		return client.ProposalRange{}, err
 	}
-	first, last, err := s.backend.SetProposal(request.Context(), model.ProposalRequest{
-		Source: getSource(request), Kilowatts: uint32(proposal.SetpointKilowatts), SlotCount: proposal.SlotCount,
+	var first, last model.Slot
+	err := s.runWrite(request, func(source model.Source) (err error) {
+		first, last, err = s.backend.SetProposal(request.Context(), model.ProposalRequest{Source: source, Kilowatts: uint32(proposal.SetpointKilowatts), SlotCount: proposal.SlotCount})
+		return err
 	})
-	return client.ProposalRange{FirstSlot: int64(first), LastSlot: int64(last)}, convertRequestError(err)
+	return client.ProposalRange{FirstSlot: int64(first), LastSlot: int64(last)}, err
 }
 
 func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, error) {
-	last, err := s.backend.WithdrawProposal(request.Context(), getSource(request))
-	return client.Withdrawal{LastSlot: int64(last)}, convertRequestError(err)
+	var last model.Slot
+	err := s.runWrite(request, func(source model.Source) (err error) {
+		last, err = s.backend.WithdrawProposal(request.Context(), source)
+		return err
+	})
+	return client.Withdrawal{LastSlot: int64(last)}, err
+}
+
+// runWrite calls applyWrite, unless the request is superseded or its client is gone.
+func (s *service) runWrite(request *http.Request, applyWrite func(model.Source) error) error {
+	source := getSource(request)
+	return convertRequestError(s.writeGuard.RunWrite(source.Name, admission.NewWrite(request), func() error { return applyWrite(source) }))
 }
 
 // listProposalFields describes the body of a proposal or an order.

@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
@@ -24,6 +25,7 @@ type service struct {
 	events                    *eventRing
 	listener                  *admission.Listener
 	subscribers, largeReplies *admission.Group
+	writeGuard                inbound.WriteGuard
 	dashboardView             dashboard.ControllerView
 
 	// These count the replies with status 401, and those with status 403 for a role.

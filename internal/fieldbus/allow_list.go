@@ -38,8 +38,3 @@ func parseAllowList(flagPrefix string, options Options) (allowList, error) {
 func (l allowList) containsHost(host netip.Addr) bool {
 	return slices.ContainsFunc(l, func(prefix netip.Prefix) bool { return prefix.Contains(host) })
 }
-
-// getHost returns the IP address that identifies the master at a remote TCP address.
-func getHost(remoteAddress net.Addr) netip.Addr {
-	return remoteAddress.(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
-}

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"syscall"
+	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
 const (
@@ -16,30 +16,26 @@ const (
 	// bindTimeout bounds the resolution of a host name.
 	bindTimeout         = time.Second
 	acceptRetryInterval = 100 * time.Millisecond
-	// The accept rate bounds the CPU time that a master in a reconnect loop costs.
-	acceptsPerSecond = 500
-	acceptBurst      = 100
+	// MaxConnections bounds the connections of one listener.
+	MaxConnections = 32
 	// backlogLength bounds the wait of a new connection behind those of such a master, at 256 ms.
 	backlogLength = 128
 )
 
-// Listener is a net.Listener that binds its address as soon as that is possible, and enforces
-// the allow list, the connection limits and the input rate. Only one goroutine may call Accept.
+// Listener binds its address as soon as that is possible, and enforces the allow list, the connection limits and the input rate.
 type Listener struct {
-	address       string
-	allowList     allowList
-	table         *connectionTable
-	acceptLimiter *rate.Limiter
-	logger        *slog.Logger
+	address string
+	options inbound.Options
+	logger  *slog.Logger
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
 
 	// bindDone is closed when the bind attempts have ended. socket is nil if Close ended them.
 	bindDone chan struct{}
-	socket   net.Listener
+	socket   *inbound.Listener
 
-	bindWarning, acceptWarning, refusalWarning, evictionWarning *Warning
+	bindWarning, acceptWarning *inbound.Warning
 }
 
 // listen returns an error only for invalid options. A failed bind is logged and retried in the background.
@@ -56,13 +52,23 @@ func listen(flagPrefix string, options Options) (*Listener, error) {
 		return nil, err
 	}
 	logger := options.Logger
+	refusalWarning := inbound.NewWarning(logger, "refused a master that is not in "+flagPrefix+"-allow")
+	evictionWarning := inbound.NewWarning(logger, "evicted a master's connection at the connection limit")
 	l := &Listener{
-		address: options.Address, allowList: allowList, table: new(connectionTable), logger: logger, bindDone: make(chan struct{}),
-		acceptLimiter:   rate.NewLimiter(acceptsPerSecond, acceptBurst),
-		bindWarning:     NewWarning(logger, "cannot listen for masters; retrying every second"),
-		acceptWarning:   NewWarning(logger, "cannot accept a master's connection"),
-		refusalWarning:  NewWarning(logger, "refused a master that is not in "+flagPrefix+"-allow"),
-		evictionWarning: NewWarning(logger, "evicted a master's connection at the connection limit"),
+		address: options.Address, logger: logger, bindDone: make(chan struct{}),
+		bindWarning:   inbound.NewWarning(logger, "cannot listen for masters; retrying every second"),
+		acceptWarning: inbound.NewWarning(logger, "cannot accept a master's connection"),
+	}
+	l.options = inbound.Options{
+		MaxConnections: MaxConnections, MaxConnectionsPerHost: 8, AcceptsPerSecond: 500, AcceptBurst: 100, BacklogLength: backlogLength, SendBufferBytes: 16 << 10,
+		AdmitHost: func(host netip.Addr) bool {
+			isAllowed := allowList.containsHost(host)
+			if !isAllowed {
+				refusalWarning.Log("master", host)
+			}
+			return isAllowed
+		},
+		ObserveEviction: func(evicted *inbound.Conn) { evictionWarning.Log("connection", evicted.RemoteAddr().String()) },
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	if l.bindAddress() {
@@ -80,14 +86,11 @@ func listen(flagPrefix string, options Options) (*Listener, error) {
 func (l *Listener) bindAddress() (isBound bool) {
 	ctx, cancel := context.WithTimeout(l.ctx, bindTimeout)
 	defer cancel()
-	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", l.address)
+	socket, err := inbound.Listen(ctx, l.address, l.options)
 	if err != nil {
 		l.bindWarning.Log("address", l.address, "error", err)
 		return false
 	}
-	// Package net takes the backlog from net.core.somaxconn. A second listen call replaces it.
-	rawSocket, _ := socket.(*net.TCPListener).SyscallConn()
-	_ = rawSocket.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), backlogLength) })
 	l.socket = socket
 	l.logger.Info("listening for masters", "address", socket.Addr().String())
 	return true
@@ -103,36 +106,19 @@ func (l *Listener) waitInterval(interval time.Duration) (isOpen bool) {
 	}
 }
 
-// Accept returns the next admitted connection. Its only error is net.ErrClosed, after Close.
-func (l *Listener) Accept() (net.Conn, error) {
+// AcceptConnection returns the next admitted connection. Its only error is net.ErrClosed, after Close.
+func (l *Listener) AcceptConnection() (*Connection, error) {
 	<-l.bindDone
-	for l.acceptLimiter.Wait(l.ctx) == nil {
-		socket, err := l.socket.Accept()
+	for l.ctx.Err() == nil {
+		accepted, err := l.socket.AcceptConnection()
 		if err == nil {
-			if connection := l.admitSocket(socket.(*net.TCPConn)); connection != nil {
-				return connection, nil
-			}
-		} else if l.waitInterval(acceptRetryInterval) {
+			return newConnection(accepted, l.socket), nil
+		}
+		if l.waitInterval(acceptRetryInterval) {
 			l.acceptWarning.Log("error", err)
 		}
 	}
 	return nil, net.ErrClosed
-}
-
-// admitSocket closes socket and returns nil if its host is not allowed.
-func (l *Listener) admitSocket(socket *net.TCPConn) *connection {
-	if host := getHost(socket.RemoteAddr()); !l.allowList.containsHost(host) {
-		l.refusalWarning.Log("master", host)
-		_ = socket.Close()
-		return nil
-	}
-	added := newConnection(socket, l.table)
-	if evicted := l.table.addConnection(added); evicted != nil {
-		l.evictionWarning.Log("connection", evicted.RemoteAddr().String())
-		_ = evicted.Close()
-	}
-	_ = socket.SetWriteBuffer(sendBufferBytes)
-	return added
 }
 
 // Addr returns the bound address, or the unspecified address while the bind is being retried.

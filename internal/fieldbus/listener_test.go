@@ -37,7 +37,7 @@ func startEchoServer(t *testing.T, options fieldbus.Options) echoServer {
 	t.Cleanup(server.Close)
 	go func() {
 		for {
-			connection, err := server.Listener.Accept()
+			connection, err := server.Listener.AcceptConnection()
 			if err != nil {
 				server.acceptError <- err
 				return

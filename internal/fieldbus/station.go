@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -35,7 +38,10 @@ type Station struct {
 	controller        backend.Backend
 	protocol          model.Interface
 	proposalSlotCount int64
-	refusalWarning    *Warning
+	refusalWarning    *inbound.Warning
+	writeGuard        inbound.WriteGuard
+	lastProposal      atomic.Pointer[uint32]
+	goroutines        sync.WaitGroup
 	// countedOut holds the immutable []model.NodeID of the newest depth 1 mark.
 	countedOut    atomic.Value
 	stopObserving func()
@@ -56,17 +62,40 @@ func OpenStation(protocol model.Interface, options Options, controller backend.B
 	s := &Station{
 		Listener: listener, Logger: options.Logger, controller: controller, protocol: protocol,
 		proposalSlotCount: int64((options.ProposalLifetime + model.SlotDuration - 1) / model.SlotDuration),
-		refusalWarning:    NewWarning(options.Logger, "refused a master's proposal"),
+		refusalWarning:    inbound.NewWarning(options.Logger, "refused a master's proposal"),
 	}
 	s.countedOut.Store([]model.NodeID(nil))
 	s.stopObserving = controller.ObserveEvents(s.observeMark)
 	return s, nil
 }
 
-// Close closes the listener, if it is still open. It leaves the accepted connections open.
+// ServeConnections calls serve for each master's connection on a goroutine of its own, and then closes
+// the connection. The context of the call ends with the connection. ServeConnections returns at once.
+func (s *Station) ServeConnections(serve func(context.Context, *Connection)) {
+	s.goroutines.Go(func() {
+		for {
+			connection, err := s.Listener.AcceptConnection()
+			if err != nil {
+				return
+			}
+			s.goroutines.Go(func() {
+				closeConnection := func() { _ = connection.Close() }
+				defer closeConnection()
+				defer context.AfterFunc(s.Listener.ctx, closeConnection)()
+				serve(connection.GetContext(), connection)
+			})
+		}
+	})
+}
+
+// GetAddress returns the bound address.
+func (s *Station) GetAddress() net.Addr { return s.Listener.Addr() }
+
+// Close closes the listener and the connections of ServeConnections, and waits for their goroutines.
 func (s *Station) Close() {
 	s.stopObserving()
 	_ = s.Listener.Close()
+	s.goroutines.Wait()
 }
 
 // CheckProposal returns an error that wraps model.ErrRefused if kilowatts exceeds this controller's cap.
@@ -78,20 +107,26 @@ func (s *Station) CheckProposal(kilowatts uint32) error {
 	return nil
 }
 
-// SetProposal replaces the proposal of the master at masterAddress. A master is identified by its IP
-// address, so its proposal and its hold outlast the connection. The errors are those of backend.Backend.
-func (s *Station) SetProposal(ctx context.Context, masterAddress net.Addr, kilowatts uint32) error {
+// SetProposal replaces the proposal of the master that sent write, unless write is superseded. A master is identified by
+// its IP address, so its proposal and its hold outlast the connection. The errors are those of backend.Backend.
+func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatts uint32) error {
 	if err := s.CheckProposal(kilowatts); err != nil {
 		return err
 	}
-	_, _, err := s.controller.SetProposal(ctx, model.ProposalRequest{
-		Source:    model.Source{Interface: s.protocol, Name: getHost(masterAddress).String()},
-		Kilowatts: kilowatts, SlotCount: s.proposalSlotCount, HoldsUntilLowered: true,
+	source := model.Source{Interface: s.protocol, Name: write.Connection.Host.String()}
+	return s.writeGuard.RunWrite(source.Name, write, func() error {
+		_, _, err := s.controller.SetProposal(ctx, model.ProposalRequest{Source: source, Kilowatts: kilowatts, SlotCount: s.proposalSlotCount, HoldsUntilLowered: true})
+		if err == nil {
+			s.lastProposal.Store(&kilowatts)
+		}
+		return err
 	})
-	return err
 }
 
+// GetLastProposal returns the last value that was accepted from any master, or nil.
+func (s *Station) GetLastProposal() (kilowatts *uint32) { return s.lastProposal.Load() }
+
 // LogRefusal logs why a proposal was refused, because neither protocol can send the cause to the master.
-func (s *Station) LogRefusal(masterAddress net.Addr, cause error) {
-	s.refusalWarning.Log("master", getHost(masterAddress), "error", cause)
+func (s *Station) LogRefusal(master netip.Addr, cause error) {
+	s.refusalWarning.Log("master", master, "error", cause)
 }

@@ -2,27 +2,23 @@ package iec104
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/otfabric/go-iec104/asdu"
 
-	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // reporter sends the monitored points on one connection.
 //
 // It has no event queue: it sends the difference between the current state and the reported one. So a
 // master that is slow, or has stopped data transfer, gets the current output next, never a backlog of old ones.
+// For the same reason, it reads the state for each ASDU only when the window has room for that ASDU.
 type reporter struct {
 	connection    masterConnection
 	station       *fieldbus.Station
 	commonAddress asdu.CommonAddr
-
-	// mutex is held from reading a state until it is sent, so that an older state never follows a newer one.
-	mutex sync.Mutex
 	// sentPoints holds each point as it was last sent, or as it was at the start of the connection.
 	sentPoints pointGroups
 }
@@ -32,30 +28,33 @@ func newReporter(ctx context.Context, connection masterConnection, station *fiel
 	return &reporter{connection: connection, station: station, commonAddress: commonAddress, sentPoints: listPoints(state)}
 }
 
-// reportChanges sends spontaneous reports until changes is closed. It also polls once per slot,
-// for the points that are not part of the output and for a master that restarts data transfer.
-func (r *reporter) reportChanges(ctx context.Context, changes <-chan backend.Output) {
-	ticker := time.NewTicker(model.SlotDuration)
-	defer ticker.Stop()
-	for isOpen := true; isOpen; {
-		select {
-		case _, isOpen = <-changes:
-		case <-ticker.C:
-		}
-		r.mutex.Lock()
-		_ = r.sendChanges(ctx) // Points that were not sent still differ at the next poll.
-		r.mutex.Unlock()
+// readPoints waits until an ASDU can be sent, and then reads the state.
+func (r *reporter) readPoints(ctx context.Context) (fieldbus.State, pointGroups, error) {
+	if err := r.connection.waitForWindow(); err != nil {
+		return fieldbus.State{}, pointGroups{}, err
 	}
+	state, err := r.station.ReadState(ctx)
+	return state, listPoints(state), err
 }
 
-// sendChanges reads the state, and sends the points that differ from sentPoints. The caller holds mutex.
-func (r *reporter) sendChanges(ctx context.Context) error {
-	state, err := r.station.ReadState(ctx)
-	if err != nil {
-		return err
+// sendChanges sends the points that differ from sentPoints, in at most as many ASDUs as there are groups.
+func (r *reporter) sendChanges(ctx context.Context) (hasSent bool, err error) {
+	for range r.sentPoints {
+		hasChanged, err := r.sendFirstChangedGroup(ctx)
+		if !hasChanged || err != nil {
+			return hasSent, err
+		}
+		hasSent = true
 	}
-	// sentPoints is updated after each ASDU, because STOPDT can come between two.
-	for groupIndex, group := range listPoints(state) {
+	return hasSent, nil
+}
+
+func (r *reporter) sendFirstChangedGroup(ctx context.Context) (hasChanged bool, err error) {
+	state, groups, err := r.readPoints(ctx)
+	if err != nil {
+		return false, err
+	}
+	for groupIndex, group := range groups {
 		var objects []asdu.InformationObject
 		for index, current := range group {
 			previous := r.sentPoints[groupIndex][index]
@@ -68,30 +67,34 @@ func (r *reporter) sendChanges(ctx context.Context) error {
 			}
 			objects = append(objects, current.newObject(asdu.Timestamp{Time: time.Unix(0, int64(changedAt)), Invalid: !state.ClockVerified}))
 		}
-		if err := r.sendObjects(ctx, asdu.CauseSpontaneous, 0, objects); err != nil {
-			return err
+		if r.sentPoints[groupIndex] = group; len(objects) > 0 {
+			return true, r.sendObjects(asdu.CauseSpontaneous, 0, objects)
 		}
-		r.sentPoints[groupIndex] = group
 	}
-	return nil
+	return false, nil
 }
 
 // sendPoints answers request with the current value of the points that isRequested selects, and returns
-// their number. Pending changes go first, so that each change is also reported with a time tag.
+// their number. Pending changes go first, so that they are also reported with a time tag.
 func (r *reporter) sendPoints(ctx context.Context, request *asdu.ASDU, cause asdu.Cause, isRequested func(point) bool) (pointCount int, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if err := r.sendChanges(ctx); err != nil {
-		return 0, err
-	}
-	for _, group := range r.sentPoints {
+	for groupIndex := range r.sentPoints {
+		if !slices.ContainsFunc(r.sentPoints[groupIndex], isRequested) {
+			continue
+		}
+		if _, err := r.sendChanges(ctx); err != nil {
+			return 0, err
+		}
+		_, groups, err := r.readPoints(ctx)
+		if err != nil {
+			return 0, err
+		}
 		var objects []asdu.InformationObject
-		for _, current := range group {
+		for index, current := range groups[groupIndex] {
 			if isRequested(current) {
-				objects = append(objects, current.newObject(asdu.Timestamp{}))
+				objects, r.sentPoints[groupIndex][index] = append(objects, current.newObject(asdu.Timestamp{})), current
 			}
 		}
-		if err := r.sendObjects(ctx, cause, request.Originator, objects); err != nil {
+		if err := r.sendObjects(cause, request.Originator, objects); err != nil {
 			return 0, err
 		}
 		pointCount += len(objects)
@@ -99,12 +102,9 @@ func (r *reporter) sendPoints(ctx context.Context, request *asdu.ASDU, cause asd
 	return pointCount, nil
 }
 
-// sendObjects sends objects of one type in one ASDU, unless there are none.
-func (r *reporter) sendObjects(ctx context.Context, cause asdu.Cause, originator uint8, objects []asdu.InformationObject) error {
-	if len(objects) == 0 {
-		return nil
-	}
+// sendObjects sends objects of one type in one ASDU.
+func (r *reporter) sendObjects(cause asdu.Cause, originator uint8, objects []asdu.InformationObject) error {
 	message := asdu.New(cause, r.commonAddress, objects...)
 	message.Originator = originator
-	return r.connection.Send(ctx, message)
+	return r.connection.sendMessage(message)
 }

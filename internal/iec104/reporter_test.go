@@ -19,7 +19,7 @@ func (f sessionFixture) requireReport(output model.Actuation, expected string) {
 	f.t.Helper()
 	f.connection.messages = nil
 	f.controller.SetOutput(output)
-	_ = f.session.reporter.sendChanges(f.t.Context())
+	_, _ = f.session.reporter.sendChanges(f.t.Context())
 	testutil.RequireEqual(f.t, "report", summarizeMessages(f.connection.messages), expected)
 }
 
@@ -81,7 +81,8 @@ func TestTimeTags(t *testing.T) {
 	getTimeTag := func(output model.Actuation) asdu.Timestamp {
 		f.connection.messages = nil
 		f.controller.SetOutput(output)
-		testutil.RequireNoError(t, f.session.reporter.sendChanges(t.Context()))
+		_, err := f.session.reporter.sendChanges(t.Context())
+		testutil.RequireNoError(t, err)
 		return f.connection.messages[0].First().(asdu.MeasuredFloat).Time
 	}
 	changedAt := time.Unix(1_700_000_000, 0)

@@ -1,22 +1,19 @@
 // Package iec104 serves a controller as an IEC 60870-5-104 controlled station. See docs/iec104.md.
 //
-// The library otfabric/go-iec104 implements the encoding, the sequence numbers, the windows and the timers.
+// The library otfabric/go-iec104 encodes frames and ASDUs. The state machine of a connection is in link.go.
 package iec104
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"net"
-	"sync"
 	"time"
 
-	library "github.com/otfabric/go-iec104"
 	"github.com/otfabric/go-iec104/apci"
-	"github.com/otfabric/go-iec104/asdu"
-	"github.com/otfabric/go-iec104/server"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -40,70 +37,56 @@ func NewOptions() Options {
 	return Options{Options: fieldbus.Options{ProposalLifetime: 24 * time.Hour}, CommonAddress: 1, Link: apci.DefaultParams()}
 }
 
-// Server is a running IEC 60870-5-104 server.
-type Server struct {
-	options           Options
-	controller        backend.Backend
-	station           *fieldbus.Station
-	transport         *server.Server
-	disconnectWarning *fieldbus.Warning
-	// sessions maps each connected *server.Session to its *session.
-	sessions   sync.Map
-	goroutines sync.WaitGroup
-}
-
-// Start validates options and serves in the background. Each error is one of configuration.
-func Start(options Options, controller backend.Backend) (*Server, error) {
+// Start validates options and serves in the background, until the station is closed. Each error is one of configuration.
+func Start(options Options, controller backend.Backend) (*fieldbus.Station, error) {
 	if options.CommonAddress == 0 || options.CommonAddress == globalAddress {
 		return nil, fmt.Errorf("--iec104-common-address=%d, expected 1 to %d", options.CommonAddress, globalAddress-1)
 	}
 	if err := options.Link.Validate(); err != nil {
 		return nil, fmt.Errorf("--iec104-k, -w, -t1, -t2 or -t3: %w", err)
 	}
-	s := &Server{options: options, controller: controller}
-	var err error
-	s.transport, err = server.New(server.HandlerFunc(s.handleRequest), server.WithParams(options.Link), server.WithStateHandler(s.handleState))
+	station, err := fieldbus.OpenStation(model.InterfaceIEC104, options.Options, controller)
 	if err != nil {
 		return nil, err
 	}
-	if s.station, err = fieldbus.OpenStation(model.InterfaceIEC104, options.Options, controller); err != nil {
-		return nil, err
-	}
-	s.disconnectWarning = fieldbus.NewWarning(s.station.Logger, "disconnected a master after a timeout or a protocol error")
-	// The listener has no error before Close, so Serve runs until then.
-	s.goroutines.Go(func() { _ = s.transport.Serve(s.station.Listener) })
-	return s, nil
-}
-
-// GetAddress returns the bound address.
-func (s *Server) GetAddress() net.Addr { return s.station.Listener.Addr() }
-
-// Close closes all connections and waits for their goroutines.
-func (s *Server) Close() {
-	_ = s.transport.Close()
-	s.station.Close()
-	s.goroutines.Wait()
-}
-
-// handleState and handleRequest run on one goroutine for each connection. The first state is StateStopped.
-func (s *Server) handleState(connection *server.Session, state library.State, err error) {
-	if state == library.StateDisconnected {
-		s.sessions.Delete(connection)
-		if errors.Is(err, library.ErrTimeout) || errors.Is(err, library.ErrProtocol) {
-			s.disconnectWarning.Log("connection", connection.RemoteAddr().String(), "error", err)
+	disconnectWarning := inbound.NewWarning(station.Logger, "disconnected a master after a timeout or a protocol error")
+	rejectionWarning := inbound.NewWarning(station.Logger, "rejected a master's malformed or unsupported request")
+	station.ServeConnections(func(ctx context.Context, connection *fieldbus.Connection) {
+		masterLink := openLink(ctx, connection, options.Link)
+		changes := backend.WatchOutput(ctx, controller)
+		serveSession(ctx, masterLink, newSession(ctx, masterLink, station, options, rejectionWarning), changes)
+		if errors.Is(masterLink.err, errProtocol) {
+			disconnectWarning.Log("connection", connection.RemoteAddr().String(), "error", masterLink.err, "dropped_request_count", len(masterLink.requests))
 		}
-		return
-	}
-	if _, exists := s.sessions.Load(connection); !exists {
-		ctx := connection.Context()
-		changes := backend.WatchOutput(ctx, s.controller)
-		added := newSession(ctx, connection, s.station, s.options)
-		s.sessions.Store(connection, added)
-		s.goroutines.Go(func() { added.reporter.reportChanges(ctx, changes) })
-	}
+	})
+	return station, nil
 }
 
-func (s *Server) handleRequest(connection *server.Session, request *asdu.ASDU) {
-	entry, _ := s.sessions.Load(connection)
-	entry.(*session).handleRequest(connection.Context(), request)
+// serveSession alternates between reports and requests until the link fails. Besides at each
+// of changes, it reads the state once per slot, for the points that are not part of the output.
+func serveSession(ctx context.Context, masterLink *link, current *session, changes <-chan backend.Output) {
+	ticker := time.NewTicker(model.SlotDuration)
+	defer ticker.Stop()
+	for isReportDue := false; masterLink.err == nil; {
+		if isReportDue && masterLink.canSend() {
+			// Points can change while a report waits for the window, so another report follows one that sent anything.
+			isReportDue, _ = current.reporter.sendChanges(ctx)
+		}
+		if next, found := masterLink.takeRequest(); found {
+			current.handleRequest(ctx, next)
+		} else if masterLink.err == nil && (!isReportDue || !masterLink.canSend()) {
+			select {
+			case received := <-masterLink.frames:
+				masterLink.handleFrame(received)
+			case <-masterLink.resetTimer():
+				masterLink.handleTimer()
+			case _, isOpen := <-changes:
+				if isReportDue = true; !isOpen {
+					return
+				}
+			case <-ticker.C:
+				isReportDue = true
+			}
+		}
+	}
 }

@@ -40,7 +40,7 @@ func newTestOptions() Options {
 	return options
 }
 
-func startServer(t *testing.T, options Options) (*Server, *backendtest.Backend) {
+func startServer(t *testing.T, options Options) (*fieldbus.Station, *backendtest.Backend) {
 	t.Helper()
 	controller := fieldbustest.NewBackend()
 	server, err := Start(options, echoBackend{controller})
@@ -50,7 +50,7 @@ func startServer(t *testing.T, options Options) (*Server, *backendtest.Backend) 
 }
 
 // startTransfer connects from host and starts data transfer.
-func startTransfer(t *testing.T, server *Server, host string) net.Conn {
+func startTransfer(t *testing.T, server *fieldbus.Station, host string) net.Conn {
 	t.Helper()
 	connection := fieldbustest.DialFrom(t, host, server.GetAddress())
 	requireFrames(t, connection, startActivation, startConfirmation)
@@ -129,7 +129,7 @@ func TestIdleMasterIsTestedAndSilentMasterIsDisconnected(t *testing.T) {
 
 func TestProtocolErrorClosesConnection(t *testing.T) {
 	server, _ := startServer(t, newTestOptions())
-	for _, request := range []string{encodeRead(1, 0), encodeRead(0, 1), "69 04 07000000", "68 02 0700"} {
+	for _, request := range []string{encodeRead(1, 0), encodeRead(0, 1), "69 04 07000000", "68 02 0700", "68 06 0000 0000 3201"} {
 		connection := startTransfer(t, server, "127.0.0.1")
 		_, _ = connection.Write(fieldbustest.DecodeHex(request))
 		fieldbustest.RequireDisconnected(t, connection)

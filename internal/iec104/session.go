@@ -2,20 +2,20 @@ package iec104
 
 import (
 	"context"
-	"net"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/otfabric/go-iec104/asdu"
 
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
-// masterConnection is the library's side of one connection.
+// masterConnection is the sending side of a link.
 type masterConnection interface {
-	// Send blocks while the window k is full. It fails while data transfer is stopped.
-	Send(ctx context.Context, message *asdu.ASDU) error
-	RemoteAddr() net.Addr
+	waitForWindow() error
+	sendMessage(message *asdu.ASDU) error
 }
 
 // requestType lists what a request of one type identification must contain, and its handler.
@@ -23,7 +23,9 @@ type requestType struct {
 	causes []asdu.Cause
 	// acceptsGlobalAddress is set for the types that the standard allows to be broadcast.
 	acceptsGlobalAddress bool
-	handle               func(*session, context.Context, *asdu.ASDU)
+	// objectAddress does not apply to a read command.
+	objectAddress asdu.IOA
+	handle        func(*session, context.Context, *asdu.ASDU)
 }
 
 var (
@@ -31,8 +33,8 @@ var (
 	commandCauses    = []asdu.Cause{asdu.CauseActivation, asdu.CauseDeactivation}
 
 	requestTypes = map[asdu.TypeID]requestType{
-		asdu.C_SE_NC_1: {causes: commandCauses, handle: (*session).handleSetpoint},
-		asdu.C_SE_TC_1: {causes: commandCauses, handle: (*session).handleSetpoint},
+		asdu.C_SE_NC_1: {causes: commandCauses, objectAddress: proposalAddress, handle: (*session).handleSetpoint},
+		asdu.C_SE_TC_1: {causes: commandCauses, objectAddress: proposalAddress, handle: (*session).handleSetpoint},
 		asdu.C_IC_NA_1: {causes: commandCauses, acceptsGlobalAddress: true, handle: (*session).handleInterrogation},
 		asdu.C_RD_NA_1: {causes: []asdu.Cause{asdu.CauseRequest}, handle: (*session).handleRead},
 		asdu.C_CS_NA_1: {causes: activationCauses, acceptsGlobalAddress: true, handle: (*session).refuseClockSynchronization},
@@ -40,100 +42,123 @@ var (
 	}
 )
 
-// session answers the requests of one connection. Only one goroutine may call handleRequest.
+// session answers the requests of one connection. It is not safe for concurrent use.
 type session struct {
-	connection    masterConnection
-	station       *fieldbus.Station
-	commonAddress asdu.CommonAddr
-	reporter      *reporter
-	selector      selector
+	connection       masterConnection
+	station          *fieldbus.Station
+	commonAddress    asdu.CommonAddr
+	reporter         *reporter
+	selector         selector
+	rejectionWarning *inbound.Warning
+	// arrival is that of the request which is being handled.
+	arrival inbound.Write
 }
 
-func newSession(ctx context.Context, connection masterConnection, station *fieldbus.Station, options Options) *session {
+func newSession(ctx context.Context, connection masterConnection, station *fieldbus.Station, options Options, rejectionWarning *inbound.Warning) *session {
 	commonAddress := asdu.CommonAddr(options.CommonAddress)
 	return &session{
-		connection: connection, station: station, commonAddress: commonAddress,
+		connection: connection, station: station, commonAddress: commonAddress, rejectionWarning: rejectionWarning,
 		reporter: newReporter(ctx, connection, station, commonAddress), selector: selector{isSelectRequired: options.RequiresSelect},
 	}
 }
 
-func (s *session) handleRequest(ctx context.Context, request *asdu.ASDU) {
+func (s *session) handleRequest(ctx context.Context, received receivedRequest) {
+	s.arrival = received.arrival
+	if received.isFirstAfterStart {
+		s.selector.cancelSelection(time.Now())
+	}
+	request, err := asdu.Decode(received.encoded, asdu.IEC104)
+	if err != nil {
+		s.rejectMalformedRequest(received.encoded, err)
+		return
+	}
 	kind, isKnown := requestTypes[request.Type]
 	if kind.acceptsGlobalAddress && request.CommonAddr == globalAddress {
 		request.CommonAddr = s.commonAddress // The standard requires the station's own address in the replies.
 	}
 	switch {
 	case request.CommonAddr != s.commonAddress:
-		s.sendReply(ctx, request.Reply(asdu.CauseUnknownCommonAddr, true))
+		s.rejectRequest(request, asdu.CauseUnknownCommonAddr)
 	case !isKnown:
-		s.sendReply(ctx, request.Reply(asdu.CauseUnknownType, true))
+		s.rejectRequest(request, asdu.CauseUnknownType)
 	case !slices.Contains(kind.causes, request.Cause) || request.Negative:
-		s.sendReply(ctx, request.Reply(asdu.CauseUnknownCause, true))
-	case len(request.Objects) != 1:
-		s.sendReply(ctx, request.Reply(asdu.CauseUnknownIOA, true))
+		s.rejectRequest(request, asdu.CauseUnknownCause)
+	case len(request.Objects) != 1, request.Type != asdu.C_RD_NA_1 && request.First().Address() != kind.objectAddress:
+		s.rejectRequest(request, asdu.CauseUnknownIOA)
 	default:
 		kind.handle(s, ctx, request)
 	}
 }
 
-// sendReply drops reply if the master has stopped data transfer or has disconnected.
-func (s *session) sendReply(ctx context.Context, reply *asdu.ASDU) { _ = s.connection.Send(ctx, reply) }
+// rejectMalformedRequest mirrors an ASDU whose length does not fit its type. The usual
+// cause is a master with the field sizes of IEC 101, such as a two-octet object address.
+func (s *session) rejectMalformedRequest(encoded []byte, cause error) {
+	// The codec keeps the objects of an undefined type, such as 0, as raw bytes. The link has checked the length of the header.
+	request, _ := asdu.Decode(append([]byte{0}, encoded[1:]...), asdu.IEC104)
+	request.Type = asdu.TypeID(encoded[0])
+	s.rejectRequest(request, asdu.CauseUnknownIOA,
+		"error", fmt.Errorf("%w; expected 2 octets of cause, 2 of common address and 3 of object address", cause))
+}
 
-func (s *session) sendConfirmation(ctx context.Context, request *asdu.ASDU, isPositive bool) {
+// rejectRequest mirrors request negatively with cause, and logs it with attributes.
+func (s *session) rejectRequest(request *asdu.ASDU, cause asdu.Cause, attributes ...any) {
+	if object := request.First(); object != nil {
+		attributes = append(attributes, "object", object.Address())
+	}
+	s.rejectionWarning.Log(append([]any{"master", s.arrival.Connection.Host, "request", request, "reply", cause}, attributes...)...)
+	s.sendReply(request.Reply(cause, true))
+}
+
+// sendReply drops reply if the master has stopped data transfer or has disconnected.
+func (s *session) sendReply(reply *asdu.ASDU) { _ = s.connection.sendMessage(reply) }
+
+func (s *session) sendConfirmation(request *asdu.ASDU, isPositive bool) {
 	cause := asdu.CauseActivationCon
 	if request.Cause == asdu.CauseDeactivation {
 		cause = asdu.CauseDeactivationCon
 	}
-	s.sendReply(ctx, request.Reply(cause, !isPositive))
+	s.sendReply(request.Reply(cause, !isPositive))
 }
 
 // handleInterrogation refuses a group interrogation, and a deactivation, which always comes after the termination.
 func (s *session) handleInterrogation(ctx context.Context, request *asdu.ASDU) {
 	interrogation := request.First().(asdu.Interrogation)
-	if interrogation.IOA != 0 {
-		s.sendReply(ctx, request.Reply(asdu.CauseUnknownIOA, true))
-		return
-	}
 	isAccepted := request.Cause == asdu.CauseActivation && interrogation.Qualifier == asdu.QOIStation
-	s.sendConfirmation(ctx, request, isAccepted)
+	s.sendConfirmation(request, isAccepted)
 	if isAccepted {
 		_, err := s.reporter.sendPoints(ctx, request, asdu.CauseInterrogatedStation, func(point) bool { return true })
-		s.sendReply(ctx, request.Reply(asdu.CauseActivationTerm, err != nil))
+		s.sendReply(request.Reply(asdu.CauseActivationTerm, err != nil))
 	}
 }
 
 func (s *session) handleRead(ctx context.Context, request *asdu.ASDU) {
 	pointCount, err := s.reporter.sendPoints(ctx, request, asdu.CauseRequest, func(candidate point) bool { return candidate.address == request.First().Address() })
 	if err == nil && pointCount == 0 {
-		s.sendReply(ctx, request.Reply(asdu.CauseUnknownIOA, true))
+		s.rejectRequest(request, asdu.CauseUnknownIOA)
 	}
 }
 
 // refuseClockSynchronization keeps a master from moving the clock that numbers the slots.
-func (s *session) refuseClockSynchronization(ctx context.Context, request *asdu.ASDU) {
-	s.sendConfirmation(ctx, request, false)
+func (s *session) refuseClockSynchronization(_ context.Context, request *asdu.ASDU) {
+	s.sendConfirmation(request, false)
 }
 
-func (s *session) confirmTestCommand(ctx context.Context, request *asdu.ASDU) {
-	s.sendConfirmation(ctx, request, true)
+func (s *session) confirmTestCommand(_ context.Context, request *asdu.ASDU) {
+	s.sendConfirmation(request, true)
 }
 
 func (s *session) handleSetpoint(ctx context.Context, request *asdu.ASDU) {
-	command := request.First().(asdu.SetpointFloat)
-	switch {
-	case command.IOA != proposalAddress:
-		s.sendReply(ctx, request.Reply(asdu.CauseUnknownIOA, true))
-	case request.Cause == asdu.CauseDeactivation:
-		s.sendConfirmation(ctx, request, s.selector.cancelSelection(time.Now()))
-	default:
-		err := s.activateSetpoint(ctx, request, time.Now())
-		s.sendConfirmation(ctx, request, err == nil)
-		if err != nil {
-			s.selector.cancelSelection(time.Now())
-			s.station.LogRefusal(s.connection.RemoteAddr(), err)
-		} else if !command.Select {
-			s.sendReply(ctx, request.Reply(asdu.CauseActivationTerm, false))
-		}
+	if request.Cause == asdu.CauseDeactivation {
+		s.sendConfirmation(request, s.selector.cancelSelection(time.Now()))
+		return
+	}
+	err := s.activateSetpoint(ctx, request, time.Now())
+	s.sendConfirmation(request, err == nil)
+	if err != nil {
+		s.selector.cancelSelection(time.Now())
+		s.station.LogRefusal(s.arrival.Connection.Host, err)
+	} else if !request.First().(asdu.SetpointFloat).Select {
+		s.sendReply(request.Reply(asdu.CauseActivationTerm, false))
 	}
 }
 
@@ -143,12 +168,14 @@ func (s *session) activateSetpoint(ctx context.Context, request *asdu.ASDU, now 
 	if err != nil {
 		return err
 	}
-	if request.First().(asdu.SetpointFloat).Select {
+	command := request.First().(asdu.SetpointFloat)
+	if command.Select {
 		s.selector.selectSetpoint(kilowatts, now)
 		return s.station.CheckProposal(kilowatts)
 	}
 	if err := s.selector.consumeSelection(kilowatts, now); err != nil {
 		return err
 	}
-	return s.station.SetProposal(ctx, s.connection.RemoteAddr(), kilowatts)
+	s.arrival.TimeTag = command.Time.Time
+	return s.station.SetProposal(ctx, s.arrival, kilowatts)
 }

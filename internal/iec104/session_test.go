@@ -1,21 +1,20 @@
 package iec104
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math"
-	"net"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/otfabric/go-iec104/apci"
 	"github.com/otfabric/go-iec104/asdu"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/fieldbus/fieldbustest"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -30,21 +29,24 @@ const (
 // fakeConnection records what a session sends.
 type fakeConnection struct {
 	messages []*asdu.ASDU
-	// sendLimit is the number of further messages that Send accepts.
+	// sendLimit is the number of further messages that sendMessage accepts.
 	sendLimit int
 }
 
-func (c *fakeConnection) Send(_ context.Context, message *asdu.ASDU) error {
+func (c *fakeConnection) waitForWindow() error {
 	if c.sendLimit == 0 {
-		return errors.New("data transfer is stopped")
+		return errTransferStopped
 	}
-	c.sendLimit--
-	c.messages = append(c.messages, message)
 	return nil
 }
 
-func (c *fakeConnection) RemoteAddr() net.Addr {
-	return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 7), Port: 40_000}
+func (c *fakeConnection) sendMessage(message *asdu.ASDU) error {
+	err := c.waitForWindow()
+	if err == nil {
+		c.sendLimit--
+		c.messages = append(c.messages, message)
+	}
+	return err
 }
 
 type sessionFixture struct {
@@ -52,6 +54,7 @@ type sessionFixture struct {
 	controller *backendtest.Backend
 	connection *fakeConnection
 	session    *session
+	socket     *inbound.Conn
 }
 
 func newSessionFixture(t *testing.T) sessionFixture {
@@ -59,7 +62,8 @@ func newSessionFixture(t *testing.T) sessionFixture {
 	station, err := fieldbus.OpenStation(model.InterfaceIEC104, fieldbustest.NewOptions(), f.controller)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(station.Close)
-	f.session = newSession(t.Context(), f.connection, station, NewOptions())
+	f.session = newSession(t.Context(), f.connection, station, NewOptions(), inbound.NewWarning(station.Logger, "rejected"))
+	f.socket = fieldbustest.AcceptFrom(t, "127.0.0.7", station)
 	return f
 }
 
@@ -84,10 +88,16 @@ func summarizeMessages(messages []*asdu.ASDU) string {
 	return strings.Join(summaries, "; ")
 }
 
+func (f sessionFixture) handleRequest(encoded []byte) {
+	f.session.handleRequest(f.t.Context(), receivedRequest{encoded: encoded, arrival: inbound.Write{Connection: f.socket, ReceivedAt: time.Now()}})
+}
+
 func (f sessionFixture) requireReplies(request *asdu.ASDU, expected string) {
 	f.t.Helper()
 	f.connection.messages = nil
-	f.session.handleRequest(f.t.Context(), request)
+	encoded, err := request.Encode(asdu.IEC104)
+	testutil.RequireNoError(f.t, err)
+	f.handleRequest(encoded)
 	testutil.RequireEqual(f.t, fmt.Sprintf("replies to %v %+v", request, request.Objects), summarizeMessages(f.connection.messages), expected)
 }
 
@@ -95,7 +105,7 @@ func (f sessionFixture) requireProposals(kilowatts ...uint32) {
 	f.t.Helper()
 	var expected []model.ProposalRequest
 	for _, value := range kilowatts {
-		expected = append(expected, fieldbustest.NewProposal(model.InterfaceIEC104, "192.0.2.7", value))
+		expected = append(expected, fieldbustest.NewProposal(model.InterfaceIEC104, "127.0.0.7", value))
 	}
 	testutil.RequireEqual(f.t, "proposals", f.controller.ListProposals(), expected)
 }
@@ -141,7 +151,8 @@ func TestValuesAboveExactRangeOfShortFloat(t *testing.T) {
 	f.requireReplies(newExecute(99_999_992), executed)
 	f.requireProposals(99_999_992)
 	f.controller.SetOutput(fieldbustest.NewOutput(1<<24 + 3))
-	testutil.RequireNoError(t, f.session.reporter.sendChanges(t.Context()))
+	_, err := f.session.reporter.sendChanges(t.Context())
+	testutil.RequireNoError(t, err)
 	f.requireReplies(newRead(1000), "5 1000=16777220")
 }
 
@@ -208,7 +219,9 @@ func TestBroadcastInterrogationIsAnsweredWithOwnAddressAndOriginator(t *testing.
 	f := newSessionFixture(t)
 	request := asdu.New(asdu.CauseActivation, globalAddress, asdu.Interrogation{Qualifier: asdu.QOIStation})
 	request.Originator = 9
-	f.session.handleRequest(t.Context(), request)
+	encoded, err := request.Encode(asdu.IEC104)
+	testutil.RequireNoError(t, err)
+	f.handleRequest(encoded)
 	testutil.RequireEqual(t, "message count", len(f.connection.messages), 4)
 	for _, message := range f.connection.messages {
 		testutil.RequireEqual(t, "common address and originator", [2]int{int(message.CommonAddr), int(message.Originator)}, [2]int{1, 9})
@@ -222,12 +235,12 @@ func FuzzRequest(f *testing.F) {
 		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		request, err := asdu.Decode(encoded, asdu.IEC104)
-		if err != nil {
+		if len(encoded) < asduHeaderBytes || len(encoded) > apci.MaxASDULength {
 			return
 		}
+		request, _ := asdu.Decode(encoded, asdu.IEC104)
 		fixture := newSessionFixture(t)
-		fixture.session.handleRequest(t.Context(), request)
+		fixture.handleRequest(encoded)
 		replies, proposals := summarizeMessages(fixture.connection.messages), fixture.controller.ListProposals()
 		if replies == "" || (replies == executed) != (len(proposals) == 1) {
 			t.Fatalf("request=%x: replies=%q proposals=%v, expected a reply, and a proposal exactly if it is %q", encoded, replies, proposals, executed)

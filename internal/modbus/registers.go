@@ -1,14 +1,14 @@
 package modbus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"math"
-	"net"
-	"sync"
 
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -29,26 +29,17 @@ const (
 	noValue = math.MaxUint32
 )
 
-// registerMap answers requests. It is safe for concurrent use.
+// registerMap answers the requests of one connection.
 type registerMap struct {
-	station *fieldbus.Station
-
-	// mutex keeps writtenKilowatts in the order in which the controller saw the writes.
-	mutex            sync.Mutex
-	writtenKilowatts uint32
-}
-
-func newRegisterMap(station *fieldbus.Station) *registerMap {
-	return &registerMap{station: station, writtenKilowatts: noValue}
+	station    *fieldbus.Station
+	connection *inbound.Conn
 }
 
 // handleRequest returns the response PDU for a request PDU that is not empty.
-func (m *registerMap) handleRequest(ctx context.Context, masterAddress net.Addr, request []byte) []byte {
+func (m *registerMap) handleRequest(ctx context.Context, request []byte) []byte {
 	switch function := request[0]; function {
 	case functionReadHolding:
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		return readRegisters(request, binary.BigEndian.AppendUint32(nil, m.writtenKilowatts))
+		return readRegisters(request, binary.BigEndian.AppendUint32(nil, *cmp.Or(m.station.GetLastProposal(), new(uint32(noValue)))))
 	case functionReadInput:
 		state, err := m.station.ReadState(ctx)
 		if err != nil {
@@ -58,7 +49,7 @@ func (m *registerMap) handleRequest(ctx context.Context, masterAddress net.Addr,
 	case functionWriteSingle:
 		return encodeException(function, exceptionIllegalAddress) // Each holding register is half of a value.
 	case functionWriteMultiple:
-		return m.writeProposal(ctx, masterAddress, request)
+		return m.writeProposal(ctx, request)
 	default:
 		return encodeException(function, exceptionIllegalFunction)
 	}
@@ -115,7 +106,7 @@ func readRegisters(request, registers []byte) []byte {
 }
 
 // writeProposal answers the request: 0 function | 1-2 address | 3-4 register count | 5 byte count | values.
-func (m *registerMap) writeProposal(ctx context.Context, masterAddress net.Addr, request []byte) []byte {
+func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte {
 	if len(request) < 6 {
 		return encodeException(request[0], exceptionIllegalValue)
 	}
@@ -128,13 +119,14 @@ func (m *registerMap) writeProposal(ctx context.Context, masterAddress net.Addr,
 		return encodeException(request[0], exceptionIllegalAddress)
 	}
 	kilowatts := binary.BigEndian.Uint32(values)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if err := m.station.SetProposal(ctx, masterAddress, kilowatts); err != nil {
-		m.station.LogRefusal(masterAddress, err)
+	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), ProbeClient: func() error {
+		m.connection.WaitForPendingClose()
+		return nil
+	}}
+	if err := m.station.SetProposal(ctx, write, kilowatts); err != nil {
+		m.station.LogRefusal(m.connection.Host, err)
 		return encodeException(request[0], getExceptionCode(err))
 	}
-	m.writtenKilowatts = kilowatts
 	return request[:5]
 }
 

@@ -20,7 +20,7 @@ import (
 
 const readValid = "04 0002 0001"
 
-func startServer(t *testing.T) (*Server, *backendtest.Backend) {
+func startServer(t *testing.T) (*fieldbus.Station, *backendtest.Backend) {
 	t.Helper()
 	controller := fieldbustest.NewBackend()
 	server, err := Start(fieldbustest.NewOptions(), controller)
@@ -29,7 +29,7 @@ func startServer(t *testing.T) (*Server, *backendtest.Backend) {
 	return server, controller
 }
 
-func dialServer(t *testing.T, server *Server) net.Conn {
+func dialServer(t *testing.T, server *fieldbus.Station) net.Conn {
 	return fieldbustest.DialFrom(t, "127.0.0.1", server.GetAddress())
 }
 
@@ -191,7 +191,8 @@ func FuzzRequest(f *testing.F) {
 		station, err := fieldbus.OpenStation(model.InterfaceModbus, fieldbustest.NewOptions(), controller)
 		testutil.RequireNoError(t, err)
 		defer station.Close()
-		response := newRegisterMap(station).handleRequest(t.Context(), station.Listener.Addr(), request)
+		registers := registerMap{station: station, connection: fieldbustest.AcceptFrom(t, "127.0.0.1", station)}
+		response := registers.handleRequest(t.Context(), request)
 		if len(response) < 2 || len(response) > maxPDUBytes || response[0]|0x80 != request[0]|0x80 {
 			t.Fatalf("request=%x: response=%x, expected a PDU of the same function", request, response)
 		}

@@ -3,26 +3,22 @@ package admission
 import (
 	"context"
 	"net"
-	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
 // connection never holds a lane's lock while it waits for its client.
 type connection struct {
-	net.Conn
-	listener *Listener
-	host     netip.Addr
+	*inbound.Conn
+	defaultLane *Lane
 	// ctx ends when the socket is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
 	usage  usageAccount
 	// hostUsage is shared by the connections of host, so that a reconnect does not reset it.
 	hostUsage *usageAccount
-	// lastActivity is the time of the last socket I/O, as an offset from the listener's start.
-	lastActivity atomic.Int64
-	isPinned     atomic.Bool
 
 	// mutex guards the fields below, and is held during the wait for a lane.
 	mutex sync.Mutex
@@ -44,10 +40,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if byteCount == 0 {
 		return 0, err
 	}
-	c.markActive()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isServing && !c.acquireLane(c.listener.lane) {
+	if !c.isServing && !c.acquireLane(c.defaultLane) {
 		return 0, net.ErrClosed
 	}
 	return byteCount, err
@@ -55,27 +50,14 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 func (c *connection) Write(buffer []byte) (int, error) {
 	c.leaveLane()
-	defer c.markActive()
 	return c.Conn.Write(buffer)
 }
 
-// CloseWrite lets net/http deliver an error reply before it closes a connection with unread input.
-func (c *connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
-
 func (c *connection) Close() error {
-	err := c.closeSocket()
+	err := c.Conn.Close()
 	c.leaveLane()
 	return err
 }
-
-// closeSocket does not wait for the connection's goroutine, which fails at its next I/O and then calls Close.
-func (c *connection) closeSocket() error {
-	c.cancel()
-	c.listener.removeConnection(c)
-	return c.Conn.Close()
-}
-
-func (c *connection) markActive() { c.lastActivity.Store(int64(time.Since(c.listener.startTime))) }
 
 func (c *connection) setServing(isServing bool) {
 	c.mutex.Lock()

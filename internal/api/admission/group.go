@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
 // Group bounds the number of requests that hold a resource for as long as their client chooses. It is safe for concurrent use.
@@ -35,11 +37,11 @@ func (g *Group) AddRequest(request *http.Request, clientName string) (remove fun
 	added := getConnection(request)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.members = append(g.members, groupMember{added, groupOwner{added.host, clientName}})
+	g.members = append(g.members, groupMember{added, groupOwner{added.Host, clientName}})
 	if len(g.members) > g.limit {
-		victim := listLargestOwners(g.members, func(member groupMember) groupOwner { return member.owner })[0].connection
+		victim := inbound.ListLargestOwners(g.members, func(member groupMember) groupOwner { return member.owner })[0].connection
 		g.removeMember(victim)
-		victim.listener.evictConnection(victim)
+		victim.EvictClient()
 	}
 	return func() {
 		g.mutex.Lock()

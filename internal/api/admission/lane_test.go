@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -129,11 +128,4 @@ func TestCanceledWaiterDoesNotKeepLock(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestListLargestOwners(t *testing.T) {
-	actual := listLargestOwners([]string{"a1", "b1", "c1", "c2", "b2"}, func(item string) byte { return item[0] })
-	if expected := []string{"b1", "c1", "c2", "b2"}; !slices.Equal(actual, expected) {
-		t.Errorf("items=%v, expected %v", actual, expected)
-	}
 }

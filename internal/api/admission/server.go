@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
 type connectionContextKey struct{}
@@ -33,7 +34,7 @@ func ConfigureServer(server *http.Server, maxBodyBytes int64) {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		current := getConnection(request)
-		defer current.isPinned.Store(false)
+		defer current.SetPinned(false)
 		defer current.leaveLane()
 		buffered, err := bufferBody(writer, request, maxBodyBytes)
 		current.setServing(true)
@@ -75,14 +76,27 @@ func EnterLane(request *http.Request, lane *Lane) {
 
 // EnterDefaultLane is EnterLane for the lane in which a handler starts.
 func EnterDefaultLane(request *http.Request) {
-	EnterLane(request, getConnection(request).listener.lane)
+	EnterLane(request, getConnection(request).defaultLane)
 }
 
 // LeaveLane releases the lock that request holds, if any.
 func LeaveLane(request *http.Request) { getConnection(request).leaveLane() }
 
 // PinConnection makes the connection the last of its host to be evicted at MaxConnections, until the handler returns.
-func PinConnection(request *http.Request) { getConnection(request).isPinned.Store(true) }
+func PinConnection(request *http.Request) { getConnection(request).SetPinned(true) }
+
+// NewWrite describes request, which changes the controller's state. The request holds no lane while its client is probed.
+func NewWrite(request *http.Request) inbound.Write {
+	current := getConnection(request)
+	return inbound.Write{Connection: current.Conn, ReceivedAt: current.GetReceiveTime(), ProbeClient: func() error {
+		current.leaveLane()
+		current.WaitForPendingClose()
+		if !current.enterLane(current.defaultLane) {
+			return net.ErrClosed
+		}
+		return nil
+	}}
+}
 
 func getConnection(request *http.Request) *connection {
 	return request.Context().Value(connectionContextKey{}).(*connection)

@@ -15,6 +15,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -61,6 +62,16 @@ func DialFrom(t *testing.T, host string, address net.Addr) net.Conn {
 	t.Cleanup(func() { _ = connection.Close() })
 	testutil.RequireNoError(t, connection.SetDeadline(time.Now().Add(Timeout)))
 	return connection
+}
+
+// AcceptFrom returns the server's side of a new connection from the loopback address host.
+func AcceptFrom(t *testing.T, host string, station *fieldbus.Station) *inbound.Conn {
+	t.Helper()
+	DialFrom(t, host, station.GetAddress())
+	connection, err := station.Listener.AcceptConnection()
+	testutil.RequireNoError(t, err)
+	t.Cleanup(connection.EvictClient) // A reset leaves no socket in TIME_WAIT, of which a fuzzer would create too many.
+	return connection.Conn
 }
 
 // RequireDisconnected ends the test unless the server closes connection without sending more.

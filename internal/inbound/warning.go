@@ -1,4 +1,4 @@
-package fieldbus
+package inbound
 
 import (
 	"log/slog"
@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Warning is a log message that a master can cause at any rate. It is safe for concurrent use.
+// Warning is a log message that a client can cause at any rate. It is safe for concurrent use.
 type Warning struct {
 	logger     *slog.Logger
 	message    string

@@ -1,0 +1,108 @@
+package inbound
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// kernelTick is the coarsest resolution of the times in TCP_INFO, that of a kernel with CONFIG_HZ=100.
+	kernelTick = 10 * time.Millisecond
+	// closeWaitMargin covers the queues and the retransmitted segments that can precede a FIN.
+	closeWaitMargin = 20 * time.Millisecond
+	maxCloseWait    = 500 * time.Millisecond
+)
+
+// Conn is an accepted connection. It is safe for concurrent use.
+type Conn struct {
+	net.Conn
+	Host netip.Addr
+	// HostState is shared by the open connections of Host.
+	HostState any
+
+	socket   *net.TCPConn
+	listener *Listener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	// openedAt precedes the client's first send, within kernelTick. It is zero if the kernel cannot tell.
+	openedAt time.Time
+	// acceptEvent and lastEvent are values of Listener.eventCount.
+	acceptEvent uint64
+	lastEvent   atomic.Uint64
+	isPinned    atomic.Bool
+}
+
+func newConn(listener *Listener, socket *net.TCPConn, host netip.Addr) *Conn {
+	c := &Conn{Conn: socket, Host: host, socket: socket, listener: listener, acceptEvent: listener.eventCount.Add(1)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	// Before the first send, Last_data_sent counts from the end of the handshake, and Rtt is the handshake's duration.
+	// After a retransmitted SYN-ACK, the client can have been connected for much longer.
+	if info := c.readTCPInfo(); info.Total_retrans == 0 {
+		c.openedAt = time.Now().Add(-time.Duration(info.Last_data_sent)*time.Millisecond - time.Duration(info.Rtt)*time.Microsecond)
+	}
+	return c
+}
+
+// GetContext returns a context that ends at Close.
+func (c *Conn) GetContext() context.Context { return c.ctx }
+
+func (c *Conn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if byteCount > 0 {
+		c.markActive()
+	}
+	return byteCount, err
+}
+
+func (c *Conn) Write(buffer []byte) (int, error) {
+	c.markActive()
+	return c.Conn.Write(buffer)
+}
+
+// CloseWrite lets net/http deliver an error reply before it closes a connection with unread input.
+func (c *Conn) CloseWrite() error { return c.socket.CloseWrite() }
+
+// Close removes the connection from its listener's limits.
+func (c *Conn) Close() error {
+	c.cancel()
+	c.listener.removeConnection(c)
+	return c.Conn.Close()
+}
+
+// GetReceiveTime returns when the host last received data on the connection, at most two kernelTicks too late.
+// Unlike the time of a read, it does not depend on whether the process was running.
+func (c *Conn) GetReceiveTime() time.Time {
+	now := time.Now()
+	return now.Add(-max(0, time.Duration(c.readTCPInfo().Last_data_recv)*time.Millisecond-kernelTick))
+}
+
+// isClosedByClient reports whether a FIN or a reset has arrived, even behind unread data.
+func (c *Conn) isClosedByClient() bool { return c.readTCPInfo().State != unix.BPF_TCP_ESTABLISHED }
+
+// WaitForPendingClose gives the FIN of a client that has closed the connection the time to arrive. After
+// a network failure, TCP retransmits one segment, and sends the rest only when that one is acknowledged.
+func (c *Conn) WaitForPendingClose() {
+	// The option sends a delayed acknowledgement at once.
+	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+	time.Sleep(min(2*time.Duration(c.readTCPInfo().Min_rtt)*time.Microsecond+closeWaitMargin, maxCloseWait))
+}
+
+// readTCPInfo returns the zero value after Close.
+func (c *Conn) readTCPInfo() (info unix.TCPInfo) {
+	c.controlSocket(func(descriptor int) {
+		if result, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *result
+		}
+	})
+	return info
+}
+
+func (c *Conn) controlSocket(control func(descriptor int)) {
+	rawSocket, _ := c.socket.SyscallConn() // It fails only for a nil socket.
+	_ = rawSocket.Control(func(descriptor uintptr) { control(int(descriptor)) })
+}
