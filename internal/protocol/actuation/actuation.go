@@ -97,7 +97,8 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	if entry := a.decisions.FindDecided(output.Slot); entry != nil {
 		output.KnownDepth = entry.Record.KnownDepth
 	}
-	output.Armed = standing.IsLive && slot <= standing.NewestAnchor+a.decisions.GetActionDelay()+armedSlots
+	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
+	output.Armed = standing.IsLive && a.hasApplied() && slot <= min(standing.NewestAnchor, a.output.Slot)+a.decisions.GetActionDelay()+armedSlots
 	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot)
 	return output
 }
