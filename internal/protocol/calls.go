@@ -68,7 +68,7 @@ func (e *Engine) HandleDiskRecovery(now model.Instant, effects *Effects) {
 
 // HandleCorruption reports that synced history was found corrupt. The engine refills it from peers.
 func (e *Engine) HandleCorruption() {
-	e.log.CorruptThrough = max(e.log.CorruptThrough, e.ctx.Slot)
+	e.log.HandleCorruption()
 	e.catchUp.Rescan()
 }
 
@@ -143,7 +143,7 @@ func (e *Engine) observeTime(now model.Instant) {
 	// A small step back across a boundary leaves the slot as it is.
 	hasGoneBack := slot < ctx.Slot-1
 	if hasGoneBack {
-		e.log.Guard.ExcludeThrough(ctx.Slot + 1)
+		e.log.ExcludeThrough(ctx.Slot + 1)
 	}
 	if ctx.Slot == 0 || hasGoneBack || step > model.SlotDuration {
 		for _, component := range e.timed {

@@ -125,7 +125,7 @@ func (e *Engine) learnValue(from model.NodeID, decide *wire.Decide) bool {
 	if !e.decisions.LearnValue(from, decide) {
 		return false
 	}
-	e.log.Guard.RaiseHorizon(rounds.GetHorizon(decide.Slot, decide.Value))
+	e.log.ObserveHorizon(rounds.GetHorizon(decide.Slot, decide.Value))
 	e.finishSlot(decide.Slot)
 	if decide.IsTimely {
 		e.collection.ObserveValue(decide.Slot, decide.Value)

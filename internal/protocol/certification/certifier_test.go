@@ -161,7 +161,7 @@ func TestDraftDemotesASilentControllerAndListsOneThatAnswers(t *testing.T) {
 
 func TestRestartedCertifierDraftsNothingAtOrBelowItsFloor(t *testing.T) {
 	f := newCertifier(nil, nil)
-	f.log.Guard.ExcludeThrough(slot)
+	f.log.ExcludeThrough(slot)
 	if f.acknowledgeGroups(0, findLeafID()); f.takeDraft() != nil {
 		t.Error("the certifier has drafted, although an earlier process can have used the same roster ID")
 	}

@@ -102,8 +102,7 @@ func (s *Synchronizer) adoptReading(result reading) bool {
 		s.startSlot = startSlot
 	}
 	if result.hasHorizon {
-		// Three guards: the quorum's horizon, this disk's horizon, and the clock at the start.
-		s.log.Guard.SetFloor(max(result.horizon, s.log.Horizon, startSlot))
+		s.log.CompleteHorizonRead(result.horizon, startSlot)
 	}
 	s.HasNews, s.Origin = true, result.origin
 	return frame.Verifies(now, bound-margin)

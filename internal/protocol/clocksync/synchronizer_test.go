@@ -9,7 +9,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/clocksync"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
-	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
@@ -36,8 +35,7 @@ func newFixture(isAcceptor bool) *fixture {
 	if isAcceptor {
 		f.ID = topology.Committee[0]
 	}
-	f.log = f.NewLog()
-	f.log.Guard = consensus.Guard{}
+	f.log = f.NewLogWithoutFloor()
 	f.Synchronizer = clocksync.New(f.Context, f.Schedule, f.log)
 	f.StartSlot()
 	return f

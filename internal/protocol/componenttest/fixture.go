@@ -116,12 +116,17 @@ func (f *Fixture) Decide(slot model.Slot, kilowatts uint32) *decisions.Entry {
 
 // NewLog returns a vote log that permits the slots from Slot to a minute later.
 func (f *Fixture) NewLog() *votelog.Log {
+	log := f.NewLogWithoutFloor()
+	log.CompleteHorizonRead(Slot-1, 0)
+	log.ObserveHorizon(Slot + model.GetSlot(time.Minute))
+	return log
+}
+
+// NewLogWithoutFloor returns the vote log of a controller that has just started.
+func (f *Fixture) NewLogWithoutFloor() *votelog.Log {
 	var acceptor *consensus.Acceptor
 	if f.Topology.IsAcceptor(f.ID) {
 		acceptor = consensus.NewAcceptor(f.Topology.PreparedSetSize, nil)
 	}
-	log := votelog.New(f.Context, acceptor, 0)
-	log.Guard.SetFloor(Slot - 1)
-	log.Guard.RaiseHorizon(Slot + model.GetSlot(time.Minute))
-	return log
+	return votelog.New(f.Context, acceptor, 0)
 }

@@ -130,7 +130,7 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 		return
 	}
 	// A decision that corruption removed is a lost vote, and the read above may have been the first to notice.
-	reply.Restarted = !r.log.Guard.IsAboveFloor(first) || first <= r.log.CorruptThrough || r.decisions.History.HasCorruption()
+	reply.Restarted = r.log.MayHaveLostVote(first) || r.decisions.History.HasCorruption()
 	var votes []model.Vote
 	var ok bool
 	if len(request.Runs) == 0 {

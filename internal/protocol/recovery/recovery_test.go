@@ -42,9 +42,9 @@ func newCluster(restartedCount int) *cluster {
 		f := componenttest.New(topology, id)
 		added := member{Fixture: f, log: f.NewLog(), catchUp: catchup.New(f.Context, f.Schedule)}
 		if !slices.Contains(c.committee[:restartedCount], id) {
-			added.log.Guard = consensus.Guard{}
-			added.log.Guard.SetFloor(openSlot - 1)
-			added.log.Guard.RaiseHorizon(componenttest.Slot + 1000)
+			added.log = f.NewLogWithoutFloor()
+			added.log.CompleteHorizonRead(openSlot-1, 0)
+			added.log.ObserveHorizon(componenttest.Slot + 1000)
 		}
 		added.recovery = recovery.New(f.Context, f.Schedule, added.log, added.catchUp)
 		f.History.Store(openSlot+1, componenttest.Slot-1, 100)
@@ -120,7 +120,7 @@ func TestAcceptorThatMayHaveLostItsVoteDoesNotCompleteAMajority(t *testing.T) {
 	for name, c := range map[string]*cluster{"restarted": newCluster(1), "corrupt": newCluster(0), "failed disk": newCluster(0)} {
 		switch log := c.members[c.committee[0]].log; name {
 		case "corrupt":
-			log.CorruptThrough = openSlot
+			log.HandleCorruption()
 		case "failed disk":
 			log.HandleFailure(errors.New("input/output error"))
 		}
@@ -165,7 +165,7 @@ func TestRequestsForActiveOrExpiringSlotsOrFromOutsideTheCommitteeAreIgnored(t *
 func TestAcceptorBelowItsFloorLeadsNoAttempt(t *testing.T) {
 	c := newCluster(0)
 	for index := range c.members {
-		c.members[index].log.Guard.ExcludeThrough(componenttest.Slot + 1000)
+		c.members[index].log.ExcludeThrough(componenttest.Slot + 1000)
 	}
 	if decision, found := c.recoverSlot(); found {
 		t.Errorf("decision=%+v, expected a pending slot", decision)

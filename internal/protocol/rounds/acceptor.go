@@ -177,7 +177,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 // HandleHorizon takes proof that a quorum has stored the horizon slot. The acceptor's report then becomes a promise. If that waited for the
 // next round, slots that are decided later than the horizon reaches would stay that late, and no draft of a roster would be adopted.
 func (a *Acceptor) HandleHorizon(slot model.Slot) {
-	a.log.Guard.RaiseHorizon(slot)
+	a.log.ObserveHorizon(slot)
 	state, at := a.slots.Find(slot), a.ctx.Now
 	// A coordinator's budget may have room for only one report from each acceptor in a slot.
 	if timing := a.schedule.GetTiming(); 3*len(a.schedule.Topology.Committee) > timing.Core.Budget {
@@ -192,7 +192,7 @@ func (a *Acceptor) HandleHorizon(slot model.Slot) {
 func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasVoted bool) {
 	slot, acceptor := propose.Slot, a.log.Acceptor
 	// A coordinator proposes only below a horizon that a quorum has stored.
-	if a.log.Guard.RaiseHorizon(slot); !a.log.CanVote() || !a.mayActIn(slot) || !a.hasRole(from, propose) {
+	if a.log.ObserveHorizon(slot); !a.log.CanVote() || !a.mayActIn(slot) || !a.hasRole(from, propose) {
 		return false
 	}
 	entry, state := a.decisions.Load(slot), a.slots.Get(slot)

@@ -66,7 +66,7 @@ func TestVoteForTwoMatchingProposalsIsReportedToTheHeadsAfterItsSync(t *testing.
 
 func TestAcceptorRefusesProposals(t *testing.T) {
 	for name, prepare := range map[string]func(*acceptorFixture){
-		"at its floor":                  func(f *acceptorFixture) { f.log.Guard.ExcludeThrough(slot) },
+		"at its floor":                  func(f *acceptorFixture) { f.log.ExcludeThrough(slot) },
 		"with a failed disk":            func(f *acceptorFixture) { f.log.HandleFailure(errors.New("input/output error")) },
 		"ahead of the committee's time": func(f *acceptorFixture) { f.Frame.Low -= clock.MaxVoteLead + time.Millisecond },
 		"from a sender without the role": func(f *acceptorFixture) {
@@ -117,7 +117,7 @@ func TestPromiseIsNotSentOnceItsRoundIsOver(t *testing.T) {
 
 func TestAcceptorThatMayNotVoteReportsNothing(t *testing.T) {
 	for name, prepare := range map[string]func(*acceptorFixture){
-		"at its floor":           func(f *acceptorFixture) { f.log.Guard.ExcludeThrough(slot) },
+		"at its floor":           func(f *acceptorFixture) { f.log.ExcludeThrough(slot) },
 		"with a failed disk":     func(f *acceptorFixture) { f.log.HandleFailure(errors.New("input/output error")) },
 		"after a higher promise": func(f *acceptorFixture) { f.log.Acceptor.Promise(slot, 9) },
 	} {

@@ -137,7 +137,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		return
 	}
 	if state.HasHorizon() {
-		c.log.Guard.RaiseHorizon(slot)
+		c.log.ObserveHorizon(slot)
 		c.tryPropose(slot, state)
 	}
 	if !report.Binding {

@@ -87,7 +87,7 @@ func TestCoordinatorProposesOnceAfterTheLastOfferOrItsDeadline(t *testing.T) {
 
 func TestCoordinatorDoesNotProposeAtItsFloor(t *testing.T) {
 	f := newCoordinator(1)
-	f.log.Guard.ExcludeThrough(slot)
+	f.log.ExcludeThrough(slot)
 	if f.receiveOffers(1, 0); len(f.takeProposals((slot+1).GetStart()-1).To) > 0 {
 		t.Error("the coordinator has proposed, although an earlier process can have")
 	}

@@ -30,16 +30,17 @@ type heldAction struct {
 
 // Log belongs to one controller.
 type Log struct {
-	Guard consensus.Guard
+	Guard GuardReader
 	// Acceptor is nil outside the committee.
 	Acceptor *consensus.Acceptor
 	// Horizon is the highest horizon written, whether or not it is synced.
 	Horizon model.Slot
 	// Failure is why the disk cannot be written, or nil.
 	Failure error
-	// CorruptThrough is the newest slot whose vote or decision a disk fault may have removed.
-	CorruptThrough model.Slot
 
+	guard consensus.Guard
+	// corruptThrough is the newest slot whose vote or decision a disk fault may have removed.
+	corruptThrough    model.Slot
 	ctx               *step.Context
 	requested, synced uint64
 	held              []heldAction
@@ -49,7 +50,9 @@ type Log struct {
 
 // New returns a log that continues from a stored horizon. acceptor is nil outside the committee.
 func New(ctx *step.Context, acceptor *consensus.Acceptor, horizon model.Slot) *Log {
-	return &Log{ctx: ctx, Acceptor: acceptor, Horizon: horizon}
+	l := &Log{ctx: ctx, Acceptor: acceptor, Horizon: horizon}
+	l.Guard = &l.guard
+	return l
 }
 
 // CanVote reports whether the controller is an acceptor with a floor and a working disk.
@@ -95,8 +98,8 @@ func (l *Log) HandleFailure(cause error) {
 
 // HandleRecovery resumes voting. The unconfirmed writes may be lost, so their slots are treated as after a restart.
 func (l *Log) HandleRecovery() {
-	l.Failure, l.held, l.synced, l.CorruptThrough = nil, nil, l.requested, l.ctx.Slot+1
-	l.Guard.ExcludeThrough(l.ctx.Slot + 1)
+	l.Failure, l.held, l.synced, l.corruptThrough = nil, nil, l.requested, l.ctx.Slot+1
+	l.ExcludeThrough(l.ctx.Slot + 1)
 	// The stored horizon can lag too. The next report waits for this write.
 	if l.Acceptor != nil {
 		l.Horizon--

@@ -74,7 +74,7 @@ func TestRecoveryExcludesTheSlotsOfLostWritesAndRewritesTheHorizon(t *testing.T)
 	}
 	f.Effects.Reset()
 	log.HandleRecovery()
-	if !log.CanVote() || log.Guard.Permits(slot+1) || !log.Guard.Permits(slot+2) || log.CorruptThrough != slot+1 || f.Effects.SyncSequence == 0 || f.Effects.Horizon != slot+2 {
+	if !log.CanVote() || log.Guard.Permits(slot+1) || !log.Guard.Permits(slot+2) || !log.MayHaveLostVote(slot+1) || f.Effects.SyncSequence == 0 || f.Effects.Horizon != slot+2 {
 		t.Errorf("log=%+v effects=%+v, expected votes from slot+2, after a write of the horizon", *log, *f.Effects)
 	}
 	log.HandleSync(f.Effects.SyncSequence)
@@ -107,8 +107,7 @@ func TestVoteBelowTheStoredHorizonIsSyncedToo(t *testing.T) {
 }
 
 func TestNoVoteWithoutAFloor(t *testing.T) {
-	_, log := newLog()
-	if log.Guard = (consensus.Guard{}); log.CanVote() {
+	if f, _ := newLog(); f.NewLogWithoutFloor().CanVote() {
 		t.Error("the log permits votes before the horizon read")
 	}
 }

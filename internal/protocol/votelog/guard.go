@@ -1,0 +1,33 @@
+package votelog
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// The log owns the restart guard. Other components read it through Log.Guard, and report what they observe with the methods of this file.
+
+// GuardReader is the read access to a consensus.Guard.
+type GuardReader interface {
+	HasFloor() bool
+	GetFloor() model.Slot
+	IsAboveFloor(slot model.Slot) bool
+	Permits(slot model.Slot) bool
+}
+
+// CompleteHorizonRead sets the floor, unless an earlier read has. The floor is the highest of three bounds on the slots in which
+// an earlier process can have acted: the horizon of a quorum, that of this disk, and startSlot, which follows from the clock.
+func (l *Log) CompleteHorizonRead(quorumHorizon, startSlot model.Slot) {
+	l.guard.SetFloor(max(quorumHorizon, l.Horizon, startSlot))
+}
+
+// ObserveHorizon takes proof that a quorum has stored horizon.
+func (l *Log) ObserveHorizon(horizon model.Slot) { l.guard.RaiseHorizon(horizon) }
+
+// ExcludeThrough keeps the controller from acting again in the slots up to slot, whose state it has dropped or may have lost.
+func (l *Log) ExcludeThrough(slot model.Slot) { l.guard.ExcludeThrough(slot) }
+
+// HandleCorruption records that a vote or decision of any slot up to the current one may be gone.
+func (l *Log) HandleCorruption() { l.corruptThrough = max(l.corruptThrough, l.ctx.Slot) }
+
+// MayHaveLostVote reports whether a restart or a disk fault may have removed the vote or the decision of slot.
+func (l *Log) MayHaveLostVote(slot model.Slot) bool {
+	return !l.guard.IsAboveFloor(slot) || slot <= l.corruptThrough
+}
