@@ -20,6 +20,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/recovery"
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/transport"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
@@ -119,7 +120,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.broadcast = broadcast.New(ctx, e.schedule)
 	e.marker = certification.NewMarker(ctx, e.schedule, frame)
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
-		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
+		GetCensus: func(*decisions.Entry) shedding.Census { return shedding.Census{} },
+		GetSent:   func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
 	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log)
 	e.lease = lease.New(ctx, e.decisions, e.clock, func() string { return e.explainFence(ctx.Instant) })

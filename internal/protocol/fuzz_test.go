@@ -65,6 +65,8 @@ func (s *script) fillValue(value reflect.Value) {
 		*target = s.readRosterID()
 	case *shedding.Offer:
 		*target = shedding.NewOffer(model.Proposal{Kilowatts: readChoice[uint32](s, 0, 700, 1<<32-1), Proposer: model.NodeID(s.readInt(clusterSize)), Present: s.readInt(4) > 0})
+	case *shedding.Census:
+		*target, _, _ = shedding.ParseCensus(s.input, s.readSlot(), clusterSize)
 	case *roster.Entries:
 		for _, id := range readSet[model.NodeID](s) {
 			*target = append(*target, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: s.readSlowdown(), Defects: roster.Defects(s.readInt(16))}})

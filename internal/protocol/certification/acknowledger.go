@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -41,6 +42,8 @@ type Reporter struct {
 	// GetSent returns what the controller sent in slot, and false unless that is exact and final.
 	GetSent      func(slot model.Slot) (model.Counts, bool)
 	GetCondition func() roster.Condition
+	// GetCensus returns what the controller states about the standing requests. Every statement that covers the controller must hold it.
+	GetCensus func(anchor *decisions.Entry) shedding.Census
 }
 
 // collector merges the acknowledgements below one position.
@@ -167,7 +170,7 @@ func (a *Acknowledger) buildOwnStatement(entry *decisions.Entry) (statement know
 		statement.Sums = knowledge.Sums{}
 		return statement
 	}
-	statement.Levels = a.decisions.GetLevels(anchor)
+	statement.Levels, statement.Census = a.decisions.GetLevels(anchor), a.reporter.GetCensus(entry)
 	a.addCondition(&statement, entry.Roster)
 	sent, isExact := a.reporter.GetSent(anchor - 1)
 	if !isExact {

@@ -7,10 +7,12 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/certification"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -28,6 +30,7 @@ func newAcknowledger(choose func(*overlay.Topology) model.NodeID) *acknowledgerF
 	topology := componenttest.NewTopology()
 	f := &acknowledgerFixture{Fixture: componenttest.New(topology, choose(topology)), isExact: true}
 	f.Acknowledger = certification.NewAcknowledger(f.Context, f.Schedule, certification.NewMarker(f.Context, f.Schedule, &f.Frame), certification.Reporter{
+		GetCensus:    func(*decisions.Entry) shedding.Census { return shedding.Census{} },
 		GetSent:      func(model.Slot) (model.Counts, bool) { return model.Counts{Datagrams: 3}, f.isExact },
 		GetCondition: func() roster.Condition { return f.condition },
 	})

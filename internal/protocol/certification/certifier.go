@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -51,11 +52,14 @@ type Certifier struct {
 	slots     step.SlotStates[certifierSlot]
 	// Flaps observes every roster, so that any controller can draft the next.
 	Flaps roster.FlapTracker
+	// CertifyCensus returns the census that a certificate carries, given the merged one. By default it carries none.
+	CertifyCensus func(anchor *decisions.Entry, merged shedding.Census) shedding.Census
 }
 
 // NewCertifier returns a certifier that drafts within the guard of log.
 func NewCertifier(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Certifier {
-	return &Certifier{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log}
+	return &Certifier{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log,
+		CertifyCensus: func(*decisions.Entry, shedding.Census) shedding.Census { return shedding.Census{} }}
 }
 
 // StartSlot drops old state.
@@ -199,6 +203,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	statement := round.tally.Merge()
 	verdict := &wire.Verdict{Slot: slot, ToHead: true, Totals: round.takeTotal(&statement), Certificate: wire.Certificate{
 		Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing), NotBefore: (notBefore + time.Millisecond - 1).Truncate(time.Millisecond),
+		Census: c.CertifyCensus(anchor, statement.Census),
 	}}
 	broadcast.LimitTotals(timing, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // Statement is the acknowledgement of a range of tree positions.
@@ -22,6 +23,8 @@ type Statement struct {
 	Requests roster.Entries
 	// Returning are missing controllers that ask to be listed again, and state nothing else.
 	Returning roster.Set
+	// Census is what the covered positions state about the standing requests.
+	Census shedding.Census
 }
 
 // Sums is the part of a statement that must include each controller exactly once.
@@ -93,6 +96,7 @@ type Tally struct {
 	levels     Levels
 	requests   roster.Entries
 	returning  roster.Set
+	census     shedding.Census
 }
 
 // NewTally returns an empty tally.
@@ -116,6 +120,7 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 		return true
 	})
 	t.levels.Intersect(&statement.Levels)
+	t.census.Merge(&statement.Census)
 	t.requests = t.requests.Override(statement.Requests)
 	t.requests = t.requests[:min(len(t.requests), MaxRequests)]
 	hasGained = hasGained || !t.returning.Includes(statement.Returning)
@@ -154,7 +159,7 @@ func (t *Tally) ListMissing() (positions []int) {
 
 // Merge returns one statement for the whole range. Its sums come from disjoint statements only.
 func (t *Tally) Merge() Statement {
-	merged := Statement{Levels: t.levels, Requests: t.requests, Returning: t.returning}
+	merged := Statement{Levels: t.levels, Requests: t.requests, Returning: t.returning, Census: t.census}
 	counted := bitset.New(t.covered.Len())
 	for index := range t.pieces {
 		part := &t.pieces[index]

@@ -75,7 +75,7 @@ func (s *state) applyCommand(cluster *model.Cluster, slot model.Slot, c command)
 		if c.kilowatts > cluster.MaxSetpointKilowatts {
 			return false
 		}
-		s.order = order{extent: extent{c.kilowatts, forever}, origin: c.origin, sourceInterface: c.sourceInterface, isPresent: true}
+		s.order = order{extent: extent{c.kilowatts, Forever}, origin: c.origin, sourceInterface: c.sourceInterface, isPresent: true}
 		if c.slotCount > 0 {
 			s.order.last = slot + c.slotCount - 1
 		}

@@ -23,7 +23,7 @@ func appendOwner(buffer []byte, o owner) []byte {
 }
 
 func appendLifetime(buffer []byte, slot, last model.Slot) []byte {
-	if last == forever {
+	if last == Forever {
 		return append(buffer, 0)
 	}
 	return appendVarint(buffer, last-slot+1)
@@ -78,8 +78,8 @@ func (r *fieldReader) readController() model.NodeID {
 	return model.NodeID(id)
 }
 
-func (r *fieldReader) readTag() sourceTag {
-	return sourceTag(r.readByte())<<8 | sourceTag(r.readByte())
+func (r *fieldReader) readTag() SourceTag {
+	return SourceTag(r.readByte())<<8 | SourceTag(r.readByte())
 }
 
 func (r *fieldReader) readOwner() owner { return owner{r.readController(), r.readTag()} }
@@ -94,5 +94,22 @@ func (r *fieldReader) readLifetime() model.Slot {
 	if slotCount := r.readVarint(MaxStandingSlots); slotCount > 0 {
 		return r.slot + model.Slot(slotCount) - 1
 	}
-	return forever
+	return Forever
+}
+
+// maxAge bounds an age, at 272 years.
+const maxAge = 1 << 35
+
+func appendTag(buffer []byte, tag SourceTag) []byte {
+	return binary.BigEndian.AppendUint16(buffer, uint16(tag))
+}
+
+// appendSiteAndFlags packs 4 bits of flags below the site. That takes 2 bytes in a cluster of up to 1,024.
+func appendSiteAndFlags(buffer []byte, site model.NodeID, flags uint64) []byte {
+	return appendVarint(buffer, uint64(site)<<4|flags)
+}
+
+func (r *fieldReader) readSiteAndFlags() (site model.NodeID, flags uint64) {
+	packed := r.readVarint(uint64(r.clusterSize)<<4 - 1)
+	return model.NodeID(packed >> 4), packed & 15
 }

@@ -20,14 +20,14 @@ func drawLeafOffer(t *rapid.T) (offer Offer) {
 	if kind := candidateKind(drawInt("kind", int(kindHeld))); kind != kindAbsent {
 		offer.highest = candidate{extent: extent{kilowatts: uint32(drawInt("kilowatts", 3))}, owner: owner{controller: id}, kind: kind}
 		if kind != kindOneSlot {
-			offer.highest.tag, offer.highest.first = sourceTag(1+drawInt("tag", 1)), firstTestSlot-model.Slot(drawInt("age", 1))
-			offer.highest.last = rapid.SampledFrom([]model.Slot{firstTestSlot, firstTestSlot + 200, forever}).Draw(t, "last")
+			offer.highest.tag, offer.highest.first = SourceTag(1+drawInt("tag", 1)), firstTestSlot-model.Slot(drawInt("age", 1))
+			offer.highest.last = rapid.SampledFrom([]model.Slot{firstTestSlot, firstTestSlot + 200, Forever}).Draw(t, "last")
 		}
 	}
-	for tag := range sourceTag(drawInt("noticeCount", 6)) {
+	for tag := range SourceTag(drawInt("noticeCount", 6)) {
 		offer.notices = append(offer.notices, notice{owner: owner{id, tag << 8}})
 		if tag > 3 {
-			offer.notices[tag].ceiling = extent{uint32(tag), forever}
+			offer.notices[tag].ceiling = extent{uint32(tag), Forever}
 		}
 	}
 	if kind := model.CommandKind(drawInt("command", int(model.CommandUnblock))); kind != 0 {

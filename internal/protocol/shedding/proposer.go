@@ -28,7 +28,7 @@ type version struct {
 // sourceRecord holds the requests of one source since this process started.
 type sourceRecord struct {
 	source model.Source
-	tag    sourceTag
+	tag    SourceTag
 	// versions is ascending by first slot, and not empty.
 	versions []version
 }
@@ -88,7 +88,7 @@ func (p *Proposer) Set(request model.ProposalRequest, first, last model.Slot) er
 	}
 	next := version{first: first, last: last, hold: extent{request.Kilowatts, last}}
 	if request.HoldsUntilLowered {
-		next.hold.last = forever
+		next.hold.last = Forever
 	}
 	p.addVersion(request.Source, next)
 	return nil
@@ -111,7 +111,7 @@ func (p *Proposer) addVersion(source model.Source, next version) {
 	if index >= 0 {
 		record = p.sources[index]
 	} else {
-		record = sourceRecord{source: source, tag: computeSourceTag(source)}
+		record = sourceRecord{source: source, tag: ComputeSourceTag(source)}
 		if len(p.sources) == maxKnownSources {
 			// Evicting a source is like a restart: its holds stay until its next request.
 			index = max(0, slices.IndexFunc(p.sources, func(r sourceRecord) bool { return !p.isStandingFrom(r, next.first) }))

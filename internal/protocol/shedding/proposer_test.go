@@ -77,11 +77,11 @@ func TestSourcesAreBounded(t *testing.T) {
 }
 
 func TestSourceDoesNotEndTheHoldOfAnotherWithTheSameTag(t *testing.T) {
-	namesByTag := map[sourceTag]model.Source{}
+	namesByTag := map[SourceTag]model.Source{}
 	var first, second model.Source
 	for index := 0; first.Name == ""; index++ {
 		second = model.Source{Name: fmt.Sprint("token", index)}
-		first, namesByTag[computeSourceTag(second)] = namesByTag[computeSourceTag(second)], second
+		first, namesByTag[ComputeSourceTag(second)] = namesByTag[ComputeSourceTag(second)], second
 	}
 	g := newGridWithZeroProposer(t, model.Policy{})
 	g.requireNoError(g.setRequest(1, model.ProposalRequest{Source: first, Kilowatts: 100, SlotCount: 1, HoldsUntilLowered: true}))

@@ -119,7 +119,7 @@ func (r *referenceGrid) makeRandomRequest(t *rapid.T, id model.NodeID, isRising 
 	if r.setRequest(id, request) != nil {
 		return
 	}
-	next := referenceProposal{key, request.Kilowatts, r.slot, r.slot + model.Slot(request.SlotCount) - 1, forever}
+	next := referenceProposal{key, request.Kilowatts, r.slot, r.slot + model.Slot(request.SlotCount) - 1, Forever}
 	if !request.HoldsUntilLowered {
 		next.holdLast = next.last
 	}

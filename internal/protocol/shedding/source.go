@@ -12,30 +12,30 @@ import (
 // lifetime of the release marker, because no proposal from before a release can stand longer.
 const MaxStandingSlots = 24 * 3600 * 4
 
-// forever is the last slot of a hold or an order that only an explicit request ends.
-const forever model.Slot = math.MaxInt64
+// Forever is the last slot of a hold or an order that only an explicit request ends.
+const Forever model.Slot = math.MaxInt64
 
-// sourceTag identifies a model.Source among those of one controller, also across restarts.
+// SourceTag identifies a model.Source among those of one controller, also across restarts.
 // Bits 15-14 hold the interface, and the others a hash of the name. The low byte of a full
 // tag is never 0. A short tag, which a crowded hold table uses, has only the high byte.
-type sourceTag uint16
+type SourceTag uint16
 
-func computeSourceTag(source model.Source) sourceTag {
+func ComputeSourceTag(source model.Source) SourceTag {
 	hash := crc32.ChecksumIEEE([]byte(source.Name))
-	return sourceTag(source.Interface)<<14 | sourceTag(hash&0x3f)<<8 | sourceTag(1+(hash>>6)%255)
+	return SourceTag(source.Interface)<<14 | SourceTag(hash&0x3f)<<8 | SourceTag(1+(hash>>6)%255)
 }
 
-func (t sourceTag) getInterface() model.Interface { return model.Interface(t >> 14) }
-func (t sourceTag) shorten() sourceTag            { return t &^ 0xff }
-func (t sourceTag) isShort() bool                 { return t&0xff == 0 }
+func (t SourceTag) GetInterface() model.Interface { return model.Interface(t >> 14) }
+func (t SourceTag) shorten() SourceTag            { return t &^ 0xff }
+func (t SourceTag) isShort() bool                 { return t&0xff == 0 }
 
 // matches reports whether t is fullTag or its short form.
-func (t sourceTag) matches(fullTag sourceTag) bool { return t == fullTag || t == fullTag.shorten() }
+func (t SourceTag) matches(fullTag SourceTag) bool { return t == fullTag || t == fullTag.shorten() }
 
 // owner is the source to which a hold belongs.
 type owner struct {
 	controller model.NodeID
-	tag        sourceTag
+	tag        SourceTag
 }
 
 // noOwner marks a hold whose owner did not fit into the table.

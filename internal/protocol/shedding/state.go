@@ -60,7 +60,7 @@ func (s *state) appendAdmissible(candidates []candidate, cluster *model.Cluster,
 func Describe(slot model.Slot, value model.Value) model.SheddingStatus {
 	s := decodeState(slot, &value, nil)
 	convertHold := func(e extent, id model.NodeID, sourceInterface model.Interface) model.Hold {
-		if e.last == forever {
+		if e.last == Forever {
 			e.last = 0
 		}
 		return model.Hold{Kilowatts: e.kilowatts, Owner: id, Interface: sourceInterface, HasOwner: true, LastSlot: e.last}
@@ -71,7 +71,7 @@ func Describe(slot model.Slot, value model.Value) model.SheddingStatus {
 	}
 	slices.SortStableFunc(s.holds, func(a, b hold) int { return compareExtents(b.extent, a.extent) })
 	for _, h := range s.holds {
-		described := convertHold(h.extent, h.controller, h.tag.getInterface())
+		described := convertHold(h.extent, h.controller, h.tag.GetInterface())
 		if h.owner == noOwner {
 			described.Owner, described.HasOwner = 0, false
 		}

@@ -133,7 +133,7 @@ func decodeState(slot model.Slot, value *model.Value, holdStorage holdTable) sta
 	if encoded == "" || len(encoded) <= model.MaxOutputStateBytes && s.readSections(encoded, slot, value.Proposal) {
 		return s
 	}
-	return state{output: output, demand: output, holds: holdTable{{level{extent{output, forever}, true}, noOwner}}}
+	return state{output: output, demand: output, holds: holdTable{{level{extent{output, Forever}, true}, noOwner}}}
 }
 
 func (s *state) readSections(encoded string, slot model.Slot, setpoint model.Proposal) (ok bool) {
@@ -188,9 +188,9 @@ func (r *fieldReader) readHoldTable(table holdTable, hasShortTags bool) holdTabl
 	for range r.readVarint(model.MaxOutputStateBytes / 2) {
 		packed := int(r.readVarint(uint64(r.clusterSize * maxLevels)))
 		controller += packed / len(levels)
-		tag := sourceTag(r.readByte()) << 8
+		tag := SourceTag(r.readByte()) << 8
 		if !hasShortTags {
-			tag |= sourceTag(r.readByte())
+			tag |= SourceTag(r.readByte())
 		}
 		r.requireTrue(controller < r.clusterSize && tag.isShort() == hasShortTags)
 		table = append(table, hold{levels[packed%len(levels)], owner{model.NodeID(controller), tag}})

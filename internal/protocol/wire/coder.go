@@ -70,7 +70,7 @@ func (c *coder) codeDuration(duration *time.Duration) {
 	})
 }
 
-// codeFlags packs up to seven flags into one byte, the first in bit 0.
+// codeFlags packs flags into a varint, the first in bit 0. It takes one byte unless a flag after the seventh is set.
 func (c *coder) codeFlags(flags ...*bool) {
 	var index int
 	c.codeIndexAndFlags(&index, flags...)

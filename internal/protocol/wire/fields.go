@@ -79,6 +79,16 @@ func (c *coder) codeOffer(offer *shedding.Offer, slot model.Slot) {
 	c.require(ok)
 }
 
+func (c *coder) codeCensus(census *shedding.Census, anchor model.Slot) {
+	if !c.isDecoding {
+		c.buffer = census.Append(c.buffer, anchor)
+		return
+	}
+	var ok bool
+	*census, c.buffer, ok = shedding.ParseCensus(c.buffer, anchor, c.clusterSize)
+	c.require(ok)
+}
+
 // codeValue codes a value of slot in full, or as its roster and *derivation unless that is nil.
 func (c *coder) codeValue(slot model.Slot, value *model.Value, derivation **Derivation) {
 	output, isDerived := &value.Output, *derivation != nil

@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // MaxTotals bounds the Totals in one message.
@@ -22,8 +23,8 @@ type Ack struct {
 
 func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Slower.Count+m.Faster.Count > 0
-	hasRequests, hasReturning := len(m.Requests) > 0, len(m.Returning) > 0
-	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasMissing, &hasUncounted, &hasVotes, &hasRequests, &hasReturning)
+	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
+	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasMissing, &hasUncounted, &hasVotes, &hasRequests, &hasCensus, &hasReturning)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
@@ -38,6 +39,9 @@ func (m *Ack) code(c *coder) {
 		c.codeEntries(&m.Requests, knowledge.MaxRequests)
 	}
 	codeOptional(hasReturning, &m.Returning, c.codeMembers)
+	if hasCensus {
+		c.codeCensus(&m.Census, m.Anchor)
+	}
 }
 
 // Total is the exact cost of one slot, over all controllers but the uncounted.
@@ -57,6 +61,8 @@ type Certificate struct {
 	// NotBefore is the offset from the anchor's start, in whole milliseconds of the
 	// committee's time, at which the last lease of an excluded controller has ended.
 	NotBefore time.Duration
+	// Census, if it is present, merges the statements of every controller but the excluded.
+	Census shedding.Census
 }
 
 // Verdict is the one broadcast that follows the decision of Slot: the newest certificate,
@@ -74,10 +80,10 @@ type Verdict struct {
 func (m *Verdict) code(c *coder) {
 	certificate := &m.Certificate
 	isOwn, isPrevious := certificate.Anchor == m.Slot, certificate.Anchor != 0 && certificate.Anchor == m.Slot-1
-	hasToggles, hasNotBefore := len(certificate.Toggles) > 0, certificate.NotBefore > 0
+	hasToggles, hasNotBefore, hasCensus := len(certificate.Toggles) > 0, certificate.NotBefore > 0, certificate.Census.IsPresent()
 	// Most verdicts have one total, that of the slot before the anchor, without toggles.
 	hasUsualTotal := len(m.Totals) == 1 && m.Totals[0].Slot == certificate.Anchor-1 && len(m.Totals[0].Toggles) == 0
-	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate)
+	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate, &hasCensus)
 	c.codeSlot(&m.Slot)
 	if c.isDecoding && isOwn {
 		certificate.Anchor = m.Slot
@@ -88,6 +94,9 @@ func (m *Verdict) code(c *coder) {
 	codeOptional(hasToggles, &certificate.Toggles, c.codeMembers)
 	if hasNotBefore {
 		codeMapped(c, &certificate.NotBefore, uint64(certificate.NotBefore.Milliseconds()), 1<<20, func(encoded uint64) time.Duration { return time.Duration(encoded) * time.Millisecond })
+	}
+	if hasCensus {
+		c.codeCensus(&certificate.Census, certificate.Anchor)
 	}
 	if hasUsualTotal {
 		if c.isDecoding {

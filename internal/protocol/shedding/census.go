@@ -1,0 +1,91 @@
+package shedding
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// Census is what a set of controllers states about the standing requests, in their acknowledgements of one slot: the anchor.
+// The zero value states nothing, and takes no bytes. In a certificate it therefore changes no floor.
+type Census struct {
+	// limit is the number of requests that a merge keeps. It is 0 only in the zero value.
+	limit    int
+	requests ranking
+	// hasStandingRequest is set if any site has a standing request on record, one of 0 kW included.
+	hasStandingRequest bool
+	// If hasUnverified, unverifiedSite is the lowest site whose record a controller could not verify.
+	hasUnverified  bool
+	unverifiedSite model.NodeID
+}
+
+// NewCensus returns a census without requests that keeps the highest limit sites.
+func NewCensus(limit int) Census { return Census{limit: limit} }
+
+// IsPresent reports whether c differs from the zero value.
+func (c *Census) IsPresent() bool { return c.limit > 0 }
+
+// Merge adds a census of the same anchor. It is commutative, associative and idempotent.
+func (c *Census) Merge(other *Census) {
+	c.limit = max(c.limit, other.limit)
+	c.requests.merge(other.requests, c.limit)
+	c.hasStandingRequest = c.hasStandingRequest || other.hasStandingRequest
+	if other.hasUnverified && (!c.hasUnverified || other.unverifiedSite < c.unverifiedSite) {
+		c.hasUnverified, c.unverifiedSite = true, other.unverifiedSite
+	}
+}
+
+// A census that is present is encoded relative to its anchor, with the fields of fields.go:
+//
+//	census   header byte, [unverified site], request...
+//	header   bits 2-0: the limit minus 1; above them the census flags
+//	request  varint(site * 16 + request flags + interface), kW, lifetime; with its source also tag, age of the first slot
+const (
+	censusLimitMask          = 7
+	censusHasRequests        = 1 << 3
+	censusHasStandingRequest = 1 << 4
+	censusHasUnverified      = 1 << 5
+
+	requestInterfaceMask = 3
+	requestHasSource     = 1 << 2
+	requestHasSuccessor  = 1 << 3
+)
+
+// Append encodes a census of anchor that is present.
+func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
+	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
+		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(c.hasUnverified, censusHasUnverified))
+	if c.hasUnverified {
+		buffer = appendVarint(buffer, c.unverifiedSite)
+	}
+	for index, request := range c.requests {
+		buffer = appendSiteAndFlags(buffer, request.Site, uint64(request.Source.GetInterface())|
+			packBit(request.HasSource(), requestHasSource)|packBit(index+1 < len(c.requests), requestHasSuccessor))
+		buffer = appendLifetime(appendVarint(buffer, request.Kilowatts), anchor, request.Last)
+		if request.HasSource() {
+			buffer = appendVarint(appendTag(buffer, request.Source), anchor-request.First)
+		}
+	}
+	return buffer
+}
+
+// ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
+func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
+	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
+	header := reader.readVarint(2*censusHasUnverified - 1)
+	census.limit, census.hasStandingRequest = int(header&censusLimitMask)+1, header&censusHasStandingRequest != 0
+	if header&censusHasUnverified != 0 {
+		census.hasUnverified, census.unverifiedSite = true, reader.readController()
+	}
+	for hasNext := header&censusHasRequests != 0; hasNext; {
+		site, flags := reader.readSiteAndFlags()
+		request := Request{Site: site, Source: newInterfaceTag(model.Interface(flags & requestInterfaceMask))}
+		request.Kilowatts, request.Last = reader.readKilowatts(), reader.readLifetime()
+		if flags&requestHasSource != 0 {
+			request.Source, request.First = reader.readTag(), reader.readAge(maxAge)
+			reader.requireTrue(request.HasSource())
+		}
+		census.requests, hasNext = append(census.requests, request), flags&requestHasSuccessor != 0
+		reader.requireTrue(len(census.requests) <= census.limit)
+	}
+	if reader.hasFailed || !census.requests.isNormalized() {
+		return Census{}, nil, false
+	}
+	return census, reader.buffer, true
+}
