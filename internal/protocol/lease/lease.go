@@ -75,6 +75,8 @@ func (l *Lease) Renew() {
 		return
 	}
 	_, slot := l.decisions.GetNewestRoster()
+	// After the time has gone back, the newest roster can be decades ahead.
+	slot = min(slot, l.ctx.Slot+1)
 	for oldest := l.ctx.Slot - roster.MaxActionDelay; slot > oldest; slot-- {
 		// Only a timely slot is certain to be covered by the lookback of later ones.
 		granting := l.findListing(slot)
