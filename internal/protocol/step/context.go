@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -38,7 +39,9 @@ type Context struct {
 	Slot     model.Slot
 	Random   *rand.Rand
 	Governor budget.Governor
-	Effects  *Effects
+	// Backoff is the retry policy of all components. Only the schedule updates it.
+	Backoff backoff.Backoff
+	Effects *Effects
 	// Outbox holds the datagrams of the call in progress. Messages to one receiver share a datagram.
 	Outbox []Bundle
 	// Loopback holds the messages that the controller sent to itself. They cost no datagram.

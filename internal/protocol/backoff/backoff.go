@@ -1,0 +1,57 @@
+// Package backoff is the one retry policy of rounds, pulls, polls and probes. Its level rises while slots are late
+// and falls only with slots that complete on time, so lateness lowers the load on the links instead of raising it.
+package backoff
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// MaxLevel stretches the shortest round, 75 ms, beyond the four hops of a gathered ballot on the slowest link that a roster can state.
+	MaxLevel = 4
+	// MaxDelay bounds how far GetDelay stretches a timeout. No answer arrives later, because receivers drop datagrams of that age.
+	MaxDelay = 2 * time.Second
+	// lastLevelWithoutDrain lets an outage of under 2 s end without a wait for the next attempt.
+	lastLevelWithoutDrain = 2
+)
+
+// Backoff belongs to one controller. The zero value is at level 0.
+type Backoff struct {
+	// lateCount rises by 1 with each late slot, and is halved by each slot that is on time.
+	lateCount uint
+}
+
+// ObserveSlot takes the outcome of one slot.
+func (b *Backoff) ObserveSlot(isOnTime bool) {
+	if isOnTime {
+		b.lateCount /= 2
+	} else {
+		b.lateCount = min(b.lateCount+1, 1<<MaxLevel)
+	}
+}
+
+// GetLevel returns the exponent of the backoff. It is k after 2^k late slots in a row, so a single late slot leaves it at 0.
+func (b *Backoff) GetLevel() int { return max(0, bits.Len(b.lateCount)-1) }
+
+// GetDelay returns how long to wait for an answer before the next attempt: timeout,
+// doubled for each level and for each of the retryCount retries so far, up to MaxDelay.
+func (b *Backoff) GetDelay(timeout time.Duration, retryCount int) time.Duration {
+	delay := timeout
+	for doublings := b.GetLevel() + retryCount; doublings > 0 && delay < MaxDelay; doublings-- {
+		delay = min(2*delay, MaxDelay)
+	}
+	return delay
+}
+
+// LimitCount returns how many of count requests to send at once. It halves count for each level, and rounds up.
+func (b *Backoff) LimitCount(count int) int { return (count + 1<<b.GetLevel() - 1) >> b.GetLevel() }
+
+// GetPeriod returns the distance between the slots in which attempts start. It is a
+// power of two, so controllers at different levels have both attempts and drain intervals in common.
+func (b *Backoff) GetPeriod() model.Slot { return 1 << max(0, b.GetLevel()-lastLevelWithoutDrain) }
+
+// IsDraining reports whether slot starts no attempt, so that the queues of all links empty at the same time.
+func (b *Backoff) IsDraining(slot model.Slot) bool { return slot%b.GetPeriod() != 0 }

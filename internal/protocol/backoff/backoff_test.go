@@ -1,0 +1,75 @@
+package backoff_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func buildBackoff(lateSlotCount int) *backoff.Backoff {
+	var result backoff.Backoff
+	for range lateSlotCount {
+		result.ObserveSlot(false)
+	}
+	return &result
+}
+
+func TestLevelIsTheLogarithmOfTheLateSlots(t *testing.T) {
+	for lateSlotCount, expected := range map[int]int{0: 0, 1: 0, 2: 1, 3: 1, 4: 2, 8: 3, 15: 3, 16: 4, 1000: backoff.MaxLevel} {
+		if actual := buildBackoff(lateSlotCount).GetLevel(); actual != expected {
+			t.Errorf("lateSlotCount=%d: level=%d, expected %d", lateSlotCount, actual, expected)
+		}
+	}
+}
+
+func TestEachSlotOnTimeLowersTheLevelByOne(t *testing.T) {
+	policy := buildBackoff(1000)
+	for expected := backoff.MaxLevel - 1; expected >= 0; expected-- {
+		if policy.ObserveSlot(true); policy.GetLevel() != expected {
+			t.Fatalf("level=%d, expected %d", policy.GetLevel(), expected)
+		}
+	}
+}
+
+func TestDelayDoublesUpToTheLimit(t *testing.T) {
+	const timeout = 10 * time.Millisecond
+	for _, test := range []struct {
+		lateSlotCount, retryCount int
+		timeout, expected         time.Duration
+	}{
+		{0, 0, timeout, timeout}, {0, 2, timeout, 4 * timeout}, {4, 1, timeout, 8 * timeout},
+		{16, 1000, timeout, backoff.MaxDelay}, {16, 1, time.Minute, time.Minute},
+	} {
+		if actual := buildBackoff(test.lateSlotCount).GetDelay(test.timeout, test.retryCount); actual != test.expected {
+			t.Errorf("%+v: delay=%v", test, actual)
+		}
+	}
+}
+
+func TestLimitedCountIsZeroOnlyForZero(t *testing.T) {
+	for count, expected := range map[int]int{0: 0, 1: 1, 4: 1, 5: 2, 40: 10} {
+		if actual := buildBackoff(4).LimitCount(count); actual != expected {
+			t.Errorf("count=%d: limit=%d at level 2, expected %d", count, actual, expected)
+		}
+	}
+}
+
+func TestAllLevelsShareTheAttemptsOfTheHighest(t *testing.T) {
+	highest, attemptCount := buildBackoff(1000), 0
+	for slot := range model.Slot(16) {
+		if highest.IsDraining(slot) {
+			continue
+		}
+		attemptCount++
+		for lateSlotCount := range 16 {
+			if buildBackoff(lateSlotCount).IsDraining(slot) {
+				t.Errorf("lateSlotCount=%d: slot=%d drains, expected an attempt", lateSlotCount, slot)
+			}
+		}
+	}
+	if attemptCount != 4 {
+		t.Errorf("attemptCount=%d in 16 slots, expected 4", attemptCount)
+	}
+}
