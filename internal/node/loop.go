@@ -130,6 +130,9 @@ func (n *Node) applyOutput(now model.Instant) {
 	if output.SyncSequence != 0 {
 		diskError = n.queueVotes(output)
 	}
+	if output.RequestSequence != 0 {
+		n.queueRequests(output)
+	}
 	if hasNewKilowatts := n.journalOutputs(now, output.Events); hasNewKilowatts || len(output.Records) > 0 {
 		diskError = errors.Join(diskError, n.storeRecords(output, hasNewKilowatts))
 	}

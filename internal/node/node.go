@@ -49,11 +49,11 @@ type Node struct {
 	logger          *slog.Logger
 	log             *logLimits
 	reloadRequested chan struct{}
-	// votesQueued wakes the goroutine that syncs pendingVotes.
-	votesQueued chan struct{}
-	flushes     *flushHandoff
-	files       hostio.FS
-	diskMonitor diskMonitor
+	// votesQueued and requestsQueued wake the goroutines that sync pendingVotes and pendingRequests.
+	votesQueued, requestsQueued chan struct{}
+	flushes                     *flushHandoff
+	files                       hostio.FS
+	diskMonitor                 diskMonitor
 	// hasDiskFailed changes only under the mutex.
 	hasDiskFailed atomic.Bool
 	// storedConflictCount counts the conflicts that the history found, and the engine did not.
@@ -63,16 +63,17 @@ type Node struct {
 	configuration       atomic.Pointer[backend.Configuration]
 
 	// mutex guards all fields below.
-	mutex        sync.Mutex
-	isStopped    bool
-	engine       *protocol.Engine
-	output       protocol.Effects
-	keyring      *wire.Keyring
-	keys         config.Keys
-	pendingVotes voteBatch
-	sources      sources.Tracker
-	host         hostState
-	usage        usageState
+	mutex           sync.Mutex
+	isStopped       bool
+	engine          *protocol.Engine
+	output          protocol.Effects
+	keyring         *wire.Keyring
+	keys            config.Keys
+	pendingVotes    voteBatch
+	pendingRequests protocol.RequestBatch
+	sources         sources.Tracker
+	host            hostState
+	usage           usageState
 	// journaledKilowatts is the newest output in the journal's buffer.
 	journaledKilowatts uint32
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
@@ -89,7 +90,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
-		reloadRequested: make(chan struct{}, 1), keyring: wire.NewKeyring(clusterConfig.Cluster),
+		requestsQueued: make(chan struct{}, 1), reloadRequested: make(chan struct{}, 1), keyring: wire.NewKeyring(clusterConfig.Cluster),
 	}
 	n.setKeys(keys)
 	n.setConfiguration(clusterConfig)
@@ -103,13 +104,16 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 	startedAt := n.readClock().Wall
+	if !clusterConfig.Cluster.Policy.IsShadow && store.DiscardShadowOutput() {
+		recovered.LastOutput.Kilowatts = 0
+	}
 	store.BufferStart(startedAt)
 	n.journaledKilowatts = recovered.LastOutput.Kilowatts
 	store.BufferShadowMode(startedAt, clusterConfig.Cluster.Policy.IsShadow)
 	n.loadUsage()
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: options.ID, Topology: overlay.NewTopology(clusterConfig.Cluster), Authenticator: n.keyring,
-		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
+		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, Requests: recovered.Requests, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
 	}, n.readClock())
 	n.reportRecovery(recovered)
 	return n, nil
@@ -119,7 +123,7 @@ func Open(options Options) (*Node, error) {
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runReloads, n.runAuditLog} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runReloads, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)

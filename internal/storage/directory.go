@@ -128,5 +128,5 @@ func isSegmentFile(name string) bool {
 
 func isDataFile(name string) bool {
 	_, isJournal := parseJournalFileName(name)
-	return isJournal || isSegmentFile(name) || isVoteFile(name) || name == configurationFileName
+	return isJournal || isSegmentFile(name) || isVoteFile(name) || name == configurationFileName || slices.Contains(requestFileNames[:], name)
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -115,6 +116,20 @@ func FuzzIdentityFile(f *testing.F) {
 		}
 		if decoded, err := decodeIdentityFile(encodeIdentityFile(header)); err != nil || decoded != header {
 			t.Fatalf("header=%+v err=%v, expected %+v", decoded, err, header)
+		}
+	})
+}
+
+func FuzzDecodeRequestTable(f *testing.F) {
+	f.Add(encodeRequestTable(7, []model.RequestRecord{{Site: 3, Encoded: "record"}}))
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		if len(contents) >= requestHeaderSizeBytes+checksumSizeBytes {
+			putChecksum(contents, 0)
+		}
+		generation, encoded := decodeRequestTable(contents)
+		records := (&requestTable{encoded: encoded}).listRecords()
+		if actualGeneration, actual := decodeRequestTable(encodeRequestTable(generation, records)); actualGeneration != generation || !maps.Equal(actual, encoded) {
+			t.Errorf("generation=%d records=%v, expected %d and %v", actualGeneration, actual, generation, encoded)
 		}
 	})
 }

@@ -50,6 +50,17 @@ type locatedEntry struct {
 	index int
 }
 
+// DiscardShadowOutput reports whether the last process ran in shadow mode, and then makes
+// the 0 kW that equipment saw the last output. A process outside shadow mode calls it before BufferStart.
+func (j *outputJournal) DiscardShadowOutput() (wasShadow bool) {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	if j.newest.isShadow {
+		j.newest.output.Kilowatts = 0
+	}
+	return j.newest.isShadow
+}
+
 // BufferStart records that the process started at the Unix time now, with the last output, neither armed nor valid.
 func (j *outputJournal) BufferStart(now time.Duration) {
 	j.journalMutex.Lock()
@@ -70,7 +81,7 @@ func (j *outputJournal) bufferRunState(now time.Duration, state model.RunState) 
 	j.bufferEntry(entry)
 }
 
-// BufferShadowMode records whether equipment sees 0 kW from the Unix time now on. After Open it does not.
+// BufferShadowMode records whether equipment sees 0 kW from the Unix time now on. Until then, the mode of the last process applies.
 func (j *outputJournal) BufferShadowMode(now time.Duration, isShadow bool) {
 	j.journalMutex.Lock()
 	defer j.journalMutex.Unlock()

@@ -187,3 +187,20 @@ func TestShadowModeIsJournaled(t *testing.T) {
 	store, _ = openStore(t, disk)
 	requireSpans(t, store, 0, 3, "0..1 running 0 kW shadow", "1..2 running 500 kW armed valid shadow", "2..3 running 500 kW armed valid")
 }
+
+func TestOutputOfShadowModeIsDiscardedOnceAndForGood(t *testing.T) {
+	disk := memfs.New()
+	store, _ := openBoundStore(t, disk, testCommittee)
+	store.BufferShadowMode(getTime(0), true)
+	store.BufferOutputs(model.Instant{Wall: getTime(1)}, []model.Event{{Kind: model.EventOutputChanged, Output: model.Actuation{Slot: baseSlot, Kilowatts: 70_000}}})
+	for _, expected := range []uint32{70_000, 0} {
+		testutil.RequireNoError(t, store.SyncHistory())
+		disk.LosePower()
+		var recovered storage.Recovered
+		store, recovered = openBoundStore(t, disk, testCommittee)
+		testutil.RequireEqual(t, "last output", recovered.LastOutput.Kilowatts, expected)
+		testutil.RequireEqual(t, "was shadow", store.DiscardShadowOutput(), expected > 0)
+		store.BufferStart(getTime(2))
+		store.BufferShadowMode(getTime(2), false)
+	}
+}

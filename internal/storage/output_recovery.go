@@ -21,6 +21,7 @@ func openOutputJournal(directory *dataDirectory, records *history) (*outputJourn
 	}
 	slices.SortFunc(j.files, func(a, b journalFile) int { return cmp.Compare(a.sequence, b.sequence) })
 	err := j.loadNewestEntry()
+	j.isShadow = j.newest.isShadow
 	switch j.newest.state {
 	case 0:
 		j.newest.output = records.findNewestAppliedOutput()

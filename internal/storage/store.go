@@ -43,6 +43,8 @@ type Recovered struct {
 	// Votes holds the last vote of each slot, in ascending slot order. It can include slots that are
 	// decided or past retention, and always includes the newest accepted vote that has an output state.
 	Votes []model.Vote
+	// Requests holds the newest record of each site that SaveRequests has stored, in ascending order of the sites.
+	Requests []model.RequestRecord
 	// LastOutput is the output before the start, neither armed nor valid, or zero.
 	LastOutput model.Actuation
 	// Committee is the committee to which the directory is bound, or zero.
@@ -65,8 +67,9 @@ type Recovered struct {
 type Store struct {
 	*history
 	*outputJournal
-	votes *voteLog
-	lock  io.Closer
+	votes    *voteLog
+	requests *requestTable
+	lock     io.Closer
 
 	// isWritable is set once directory.prepareWrites has succeeded. Until then, writes return prepareFailure.
 	isWritable     atomic.Bool
@@ -136,6 +139,8 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	if recovered.Configuration, err = s.directory.readCheckedFile(configurationFileName); err != nil {
 		return recovered, err
 	}
+	s.requests = readRequestTable(fs, path)
+	recovered.Requests = s.requests.listRecords()
 	s.directory.scheduleMigration()
 	s.history = openHistory(s.directory, model.Slot(retentionSlots))
 	var journalErr error
@@ -200,6 +205,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.isClosed = true
+	s.requests.closeTable()
 	s.syncFailure = fmt.Errorf("sync history: %w", os.ErrClosed)
 	return errors.Join(s.votes.closeLog(), s.closeSegments(), s.closeJournal(), s.lock.Close())
 }

@@ -82,6 +82,12 @@ func (l *voteLog) appendVotes(horizon model.Slot, votes []model.Vote) error {
 	}
 }
 
+// waitForAppend returns once the append in progress, if any, has ended.
+func (l *voteLog) waitForAppend() {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+}
+
 // recordFailure keeps err until recoverLog: after a failed sync the contents of the file are unknown.
 func (l *voteLog) recordFailure(err error) error {
 	if err != nil {

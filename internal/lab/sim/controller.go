@@ -136,6 +136,10 @@ func (s *shard) applyOutput(host *controller) {
 		s.auditVotes(host, output.Votes)
 		s.requestSync(host)
 	}
+	if output.RequestSequence != 0 {
+		running.writer.requests.waiting.Merge(output)
+		s.startRequestSync(host)
+	}
 	if len(output.Turns) == 0 || !s.applyChains(host) {
 		s.sendDatagrams(host, output.Datagrams, running.exitTime)
 	}

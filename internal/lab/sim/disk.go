@@ -41,6 +41,7 @@ type diskWriter struct {
 	store            *storage.Store
 	syncing, waiting voteBatch
 	syncDoneAt       time.Duration
+	requests         requestWriter
 	// isSyncSlow is set while a sync runs that a slow_disk fault has prolonged.
 	isSyncSlow bool
 	// expiredFaultCount counts the slow_disk faults whose effect lasts until that sync ends.
@@ -75,6 +76,7 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 		return diskWriter{}, err
 	}
 	config.History, config.Horizon, config.Votes, config.LastOutput = store, recovered.Horizon, recovered.Votes, recovered.LastOutput
+	config.Requests = recovered.Requests
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
@@ -148,20 +150,24 @@ func (s *shard) requestSync(host *controller) {
 	s.startSync(host)
 }
 
-// startSync draws a duration of half the mean plus an exponential tail.
+// drawSyncDuration returns half the mean plus an exponential tail.
+func (s *shard) drawSyncDuration(host *controller) time.Duration {
+	return scenario.ConvertMilliseconds(s.scenario.Simulator.FsyncMs*(1+s.random.ExpFloat64())/2) + host.disk.extraSyncTime
+}
+
 func (s *shard) startSync(host *controller) {
 	writer := &host.process.writer
 	if writer.syncing.sequence != 0 || writer.waiting.sequence == 0 {
 		return
 	}
 	writer.syncing, writer.waiting = writer.waiting, voteBatch{votes: writer.syncing.votes[:0]}
-	duration := scenario.ConvertMilliseconds(s.scenario.Simulator.FsyncMs * (1 + s.random.ExpFloat64()) / 2)
-	writer.syncDoneAt, writer.isSyncSlow = s.now+duration+host.disk.extraSyncTime, host.disk.extraSyncTime > 0
+	writer.syncDoneAt, writer.isSyncSlow = s.now+s.drawSyncDuration(host), host.disk.extraSyncTime > 0
 	s.queue.push(event{at: writer.syncDoneAt, kind: eventSyncDone, controller: host.id})
 }
 
-// finishSync confirms the running sync if it is complete and the process runs.
+// finishSync confirms the running syncs that are complete, if the process runs.
 func (s *shard) finishSync(host *controller) {
+	s.finishRequestSync(host)
 	if host.process == nil || host.process.isPaused {
 		return
 	}
@@ -188,16 +194,19 @@ func (s *shard) crashDisk(host *controller, action scenario.Action) {
 	files, writer := host.disk.files, &host.process.writer
 	host.disk.persistentFaultCount += writer.repairedFaultCount
 	s.endDiskFaults(host, &writer.expiredFaultCount)
+	files.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationSync {
+			return errInterrupted
+		}
+		return nil
+	})
 	if writer.syncing.sequence != 0 {
-		files.SetHook(func(operation memfs.Operation, _ string) error {
-			if operation == memfs.OperationSync {
-				return errInterrupted
-			}
-			return nil
-		})
 		_ = writer.store.AppendVotes(writer.syncing.horizon, writer.syncing.votes) // Fails by the hook.
-		files.SetHook(nil)
 	}
+	if batch := writer.requests.syncing; batch.Sequence != 0 {
+		_ = writer.store.SaveRequests(batch.Records) // Fails by the hook.
+	}
+	files.SetHook(nil)
 	switch action {
 	case scenario.ActionPowerLoss:
 		files.LosePower()

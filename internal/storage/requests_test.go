@@ -1,0 +1,52 @@
+package storage_test
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// makeRequests returns a table whose length and contents depend on version.
+func makeRequests(version int) []model.RequestRecord {
+	return []model.RequestRecord{{Site: 2, Encoded: strings.Repeat(string(rune('a'+version%26)), 1+version*211%640)}, {Site: 900, Encoded: strings.Repeat("z", 1+version)}}
+}
+
+func TestRequestRecordsReplaceAndDeleteThoseOfTheirSites(t *testing.T) {
+	disk := memfs.New()
+	store, _ := openBoundStore(t, disk, testCommittee)
+	testutil.RequireNoError(t, store.SaveRequests([]model.RequestRecord{{Site: 9, Encoded: "old"}, {Site: 4, Encoded: "kept"}, {Site: 7, Encoded: "deleted"}}))
+	disk.SetSyncFailure(true)
+	testutil.RequireEqual(t, "save fails", store.SaveRequests([]model.RequestRecord{{Site: 9, Encoded: "new"}, {Site: 7}}) != nil, true)
+	disk.SetSyncFailure(false)
+	testutil.RequireNoError(t, store.SaveRequests(nil))
+	disk.LosePower()
+	_, recovered := openBoundStore(t, disk, testCommittee)
+	testutil.RequireEqual(t, "requests", recovered.Requests, []model.RequestRecord{{Site: 4, Encoded: "kept"}, {Site: 9, Encoded: "new"}})
+}
+
+func TestSavedOrLoadedRequestRecordsSurviveEveryCrash(t *testing.T) {
+	const seed = 1
+	disk, random := memfs.New(), rand.New(rand.NewPCG(seed, 0))
+	var durable, attempted []model.RequestRecord
+	for version := range 400 {
+		store, recovered := openBoundStore(t, disk, testCommittee)
+		if !reflect.DeepEqual(recovered.Requests, durable) && !reflect.DeepEqual(recovered.Requests, attempted) {
+			t.Fatalf("seed=%d version=%d: requests=%v, expected %v or %v", seed, version, recovered.Requests, durable, attempted)
+		}
+		durable, attempted = recovered.Requests, makeRequests(version)
+		failWritesFrom(disk, random.IntN(5))
+		if store.SaveRequests(attempted) == nil {
+			durable = attempted
+		}
+		if disk.SetHook(nil); random.IntN(2) == 0 {
+			disk.KillProcess()
+		} else {
+			disk.TearWrites(random, memfs.SectorSizeBytes>>random.IntN(8))
+		}
+	}
+}
