@@ -16,7 +16,7 @@ import (
 func TestWatchOutputEndsWithNewestChange(t *testing.T) {
 	controller := backendtest.NewBackend()
 	controller.UpdateConfiguration(func(configuration *backend.Configuration) {
-		configuration.Cluster.Policy.SheddableKilowatts = []uint32{1, 1, 1, 1}
+		configuration.Cluster.Policy.SheddableKilowatts = []uint32{1000, 1000, 1000, 1000}
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	changes := backend.WatchOutput(ctx, controller)

@@ -10,7 +10,8 @@ import (
 // its sheddable load. hasShare is false if the policy lists no sheddable load.
 //
 // Each share is the difference of two rounded prefix sums. So the shares add up to
-// outputKilowatts exactly, and each is less than 1 kW from its exact value.
+// outputKilowatts exactly, and each is less than 1 kW from its exact value. An output above the total
+// load, which remains if loads are reduced during an event, gives each controller its whole load and no more.
 // The function ignores shadow mode: pass it GetEquipmentKilowatts for the share that equipment sees.
 func GetShare(cluster *model.Cluster, id model.NodeID, outputKilowatts uint32) (kilowatts uint32, hasShare bool) {
 	loads := cluster.Policy.SheddableKilowatts
@@ -23,7 +24,7 @@ func GetShare(cluster *model.Cluster, id model.NodeID, outputKilowatts uint32) (
 		return 0, false
 	}
 	scaleOutput := func(load uint64) uint32 {
-		high, low := bits.Mul64(load, uint64(outputKilowatts))
+		high, low := bits.Mul64(load, min(uint64(outputKilowatts), totalLoad))
 		quotient, _ := bits.Div64(high, low, totalLoad)
 		return uint32(quotient)
 	}

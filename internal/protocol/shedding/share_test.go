@@ -16,23 +16,29 @@ func TestSharesAreProportionalAndAddUp(t *testing.T) {
 		output := rapid.Uint32().Draw(t, "output")
 		cluster := &model.Cluster{Policy: model.Policy{SheddableKilowatts: loads}}
 		totalLoad, shareSum := sumLoads(loads), uint64(0)
+		expectedSum := min(uint64(output), totalLoad)
 		for id, load := range loads {
 			share, hasShare := GetShare(cluster, model.NodeID(id), output)
 			if hasShare != (totalLoad > 0) {
 				t.Fatalf("id=%d: hasShare=%t with a total load of %d", id, hasShare, totalLoad)
 			}
-			if exact := float64(output) * float64(load) / float64(totalLoad); hasShare && math.Abs(float64(share)-exact) > 1 {
+			if exact := float64(expectedSum) * float64(load) / float64(totalLoad); hasShare && math.Abs(float64(share)-exact) > 1 {
 				t.Fatalf("id=%d: share=%d, expected within 1 kW of %f", id, share, exact)
 			}
-			if load == 0 && share != 0 {
-				t.Fatalf("id=%d: share=%d without sheddable load", id, share)
+			if share > load {
+				t.Fatalf("id=%d: share=%d, expected at most the load of %d", id, share, load)
 			}
 			shareSum += uint64(share)
 		}
-		if totalLoad > 0 && shareSum != uint64(output) {
-			t.Fatalf("shareSum=%d, expected %d", shareSum, output)
+		if shareSum != expectedSum {
+			t.Fatalf("shareSum=%d, expected %d", shareSum, expectedSum)
 		}
 	})
+}
+
+func TestOutputAboveTotalLoadGivesWholeLoad(t *testing.T) {
+	share, _ := GetShare(&model.Cluster{Policy: model.Policy{SheddableKilowatts: []uint32{63_900, 10_800}}}, 1, 100_000)
+	testutil.RequireEqual(t, "share", share, 10_800)
 }
 
 func TestClusterWithoutLoadsHasNoShares(t *testing.T) {
