@@ -101,6 +101,9 @@ func (f *clientFlags) readToken() (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if set = set.ListClearTokens(); len(set) == 0 {
+		return "", fmt.Errorf("%s has only digests, expected --token-file with a token itself", f.tokenFile)
+	}
 	token, err := set.FindByName(f.tokenName)
 	if err != nil {
 		return "", fmt.Errorf("select a token of %s with --token-name: %w", f.tokenFile, err)

@@ -21,6 +21,7 @@ func listCommands() []*cobra.Command {
 		newCheckCommand(),
 		newNodeCommand(),
 		newKeyCommand(),
+		newHashTokensCommand(),
 		newRewindCommand(),
 		newProposeCommand(),
 		newReleaseCommand(),

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -37,6 +39,7 @@ func (s *service) requireToken(next http.Handler) http.HandlerFunc {
 			return
 		}
 		s.unauthenticatedCount.Add(1)
+		logDenial(s.tokenWarning, request)
 		writer.Header().Set("Connection", "close")
 		writer.Header()["Www-Authenticate"] = []string{`Bearer realm="gridpact"`, `Basic realm="gridpact"`}
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusUnauthorized, "the token is missing or wrong: send it as Authorization: Bearer TOKEN, or as the password in a browser"))
@@ -52,8 +55,14 @@ func (s *service) requireRole(role tokens.Role, next http.HandlerFunc) http.Hand
 			return
 		}
 		s.forbiddenCount.Add(1)
+		logDenial(s.roleWarning, request, "token_name", token.Name, "role", token.Role)
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "token %q has the role %v, and this request needs the role %v in the controller's token file", token.Name, token.Role, role))
 	}
+}
+
+// logDenial omits the headers and the query, which can hold a token.
+func logDenial(warning *inbound.Warning, request *http.Request, attributes ...any) {
+	warning.Log(append([]any{"client", request.RemoteAddr, "request", fmt.Sprintf("%.10s %.80s", request.Method, request.URL.Path)}, attributes...)...)
 }
 
 func getToken(request *http.Request) tokens.Token {

@@ -47,6 +47,9 @@ func (s *credentialStore) loadFiles() error {
 	s.hasReloadFailed.Store(err != nil)
 	if err == nil {
 		s.current.Store(loaded)
+		if len(loaded.tokens.ListClearTokens()) > 0 {
+			s.options.Logger.Warn("the token file has tokens in clear text; replace it with the output of gridpact hash-tokens", "file", s.options.TokenFile)
+		}
 		s.logCertificateProblem()
 	}
 	return err

@@ -74,6 +74,26 @@ func TestRoles(t *testing.T) {
 	f.assertMetrics([]string{getAuthorization("prometheus")}, `api_denied_requests_total{reason="role"} 10`, `api_denied_requests_total{reason="token"} 1`)
 }
 
+func TestEachKindOfDenialIsLoggedAtBoundedRate(t *testing.T) {
+	logPath := filepath.Join(t.TempDir(), "log")
+	logFile, err := os.Create(logPath)
+	testutil.RequireNoError(t, err)
+	defer logFile.Close()
+	options := newOptions()
+	options.TokenFile, options.Logger = logPath+".token", slog.New(slog.NewTextHandler(logFile, nil))
+	writeTokens(t, options.TokenFile, "prometheus read")
+	f := startFixture(t, options)
+	for range 20 {
+		for _, header := range []string{getAuthorization("alice"), getAuthorization("prometheus"), "Sec-Fetch-Site: cross-site"} {
+			f.sendRequest("POST", "/v1/release?token="+getSecret("alice"), "", header)
+		}
+	}
+	log, _ := os.ReadFile(logPath)
+	for text, expected := range map[string]int{"wrong token": 5, "token_name=prometheus": 5, "origin": 5, `request="POST /v1/release"`: 15, "in clear text": 1, getSecret(""): 0} {
+		testutil.RequireEqual(t, "log entries with "+text, strings.Count(string(log), text), expected)
+	}
+}
+
 func TestReloadReplacesTokensOrKeepsThem(t *testing.T) {
 	f, tokenFile := startTokenFixture(t, "alice admin", "bob admin")
 	openStream := func(name string) *bufio.Reader {

@@ -1,23 +1,31 @@
 package api
 
 import (
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
 
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
 // NewBrowserGuard answers 403 to the requests that a web page of another origin can make, and
 // forbids framing. Without TLS it also requires Host to be an IP address or localhost: after DNS
 // rebinding a foreign page has the server's origin, and only its Host header differs.
 func NewBrowserGuard(next http.Handler) http.Handler {
+	return newLoggingBrowserGuard(next, slog.New(slog.DiscardHandler))
+}
+
+func newLoggingBrowserGuard(next http.Handler, logger *slog.Logger) http.Handler {
+	warning := inbound.NewWarning(logger, "denied an API request for its Host or origin")
 	protection := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Frame-Options", "DENY")
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		if request.TLS == nil && !isUnrebindableHost(request.Host) {
+			logDenial(warning, request)
 			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "Host=%q, expected an IP address or localhost on a connection without TLS", request.Host))
 			return
 		}
@@ -28,6 +36,7 @@ func NewBrowserGuard(next http.Handler) http.Handler {
 			checked.Method = http.MethodPost
 		}
 		if err := protection.Check(&checked); err != nil {
+			logDenial(warning, request)
 			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "%v", err))
 			return
 		}

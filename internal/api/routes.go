@@ -30,6 +30,7 @@ type service struct {
 
 	// These count the replies with status 401, and those with status 403 for a role.
 	unauthenticatedCount, forbiddenCount atomic.Uint64
+	tokenWarning, roleWarning            *inbound.Warning
 
 	// topology is built at the first request for the cluster view of a configuration. It is not
 	// the engine's, so that such requests never delay the engine.
@@ -45,6 +46,8 @@ func newService(credentials *credentialStore, controller backend.Backend, listen
 	return &service{
 		credentials: credentials, backend: controller, events: newEventRing(), listener: listener,
 		subscribers: admission.NewGroup(maxSubscribers), largeReplies: admission.NewGroup(maxLargeReplies),
+		tokenWarning: inbound.NewWarning(credentials.options.Logger, "denied an API request with a missing or wrong token"),
+		roleWarning:  inbound.NewWarning(credentials.options.Logger, "denied an API request that needs a higher role"),
 	}
 }
 
@@ -78,7 +81,7 @@ func (s *service) newHandler() http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusNotFound, "path=%q does not exist", request.URL.Path))
 	})
-	return NewBrowserGuard(s.requireToken(mux))
+	return newLoggingBrowserGuard(s.requireToken(mux), s.credentials.options.Logger)
 }
 
 func newGetRoute(handler http.HandlerFunc) handlersByMethod {

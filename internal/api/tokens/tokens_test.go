@@ -1,6 +1,7 @@
 package tokens
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"testing"
@@ -16,6 +17,9 @@ var errorsByInvalidFile = map[string]string{
 	secret + "\nb read " + secret + "x": "line 1: field count=1",
 	"\na read " + secret + " # text":    "line 2: field count=5",
 	"a " + secret + " read":             "unknown role",
+	"a read sha256 " + secret:           "invalid digest",
+	"a read sha256 00":                  "invalid digest",
+	"a read sha256":                     "16 to 512",
 	"a Admin " + secret:                 "unknown role",
 	"a\x1b read " + secret:              "invalid name",
 	"a read " + secret + "\na admin " + secret + "x": "line 2: the name or the token repeats",
@@ -67,7 +71,21 @@ func TestNamedTokens(t *testing.T) {
 	}
 }
 
+func TestHashedTokenMatchesOnlyItsSecret(t *testing.T) {
+	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))
+	set, err := parseFile(fmt.Sprintf("alice admin sha256 %s\nempty admin sha256 %x", digest, sha256.Sum256(nil)))
+	if token, _ := set.FindBySecret(secret); err != nil || token.Name != "alice" || token.Role != RoleAdmin {
+		t.Errorf("token=%+v error=%v, expected alice as admin", token, err)
+	}
+	for _, wrongSecret := range []string{digest, ""} {
+		if token, found := set.FindBySecret(wrongSecret); found {
+			t.Errorf("secret=%q matches %+v, expected no token", wrongSecret, token)
+		}
+	}
+}
+
 func FuzzParseFile(f *testing.F) {
+	f.Add("a read sha256 " + strings.Repeat("0f", sha256.Size))
 	f.Add("a read " + secret + "\n# text\nb admin " + secret + "x")
 	for content := range errorsByInvalidFile {
 		f.Add(content)
@@ -78,6 +96,12 @@ func FuzzParseFile(f *testing.F) {
 			return
 		}
 		for _, token := range set {
+			if hashed, err := parseFile(token.FormatHashedLine()); err != nil || hashed[0] != (Token{Name: token.Name, Role: token.Role, digest: token.digest}) {
+				t.Fatalf("content=%q: hashed=%+v error=%v, expected %+v without its secret", content, hashed, err, token)
+			}
+			if token.Secret == "" {
+				continue
+			}
 			if match, _ := set.FindBySecret(token.Secret); match != token || len(token.Secret) < minSecretLength || !strings.Contains(content, token.Secret) {
 				t.Fatalf("content=%q: token=%+v matches %+v, expected itself and a secret from the file", content, token, match)
 			}
