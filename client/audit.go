@@ -26,7 +26,7 @@ const (
 // AuditOutcome is what became of a request.
 type AuditOutcome string
 
-// Audit outcomes. An accepted command has a second entry, with AuditDecided or AuditUnknown.
+// Audit outcomes. An accepted command has a second entry, with AuditDecided, AuditRefused or AuditUnknown.
 const (
 	AuditAccepted AuditOutcome = "accepted"
 	AuditRefused  AuditOutcome = "refused"

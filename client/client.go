@@ -125,10 +125,15 @@ func (c *Client) ListSlots(ctx context.Context, first, last int64) ([]Slot, erro
 }
 
 func requestJSON[Reply any](ctx context.Context, c *Client, method, path string, body []byte) (Reply, error) {
+	return requestJSONWithHeader[Reply](ctx, c, method, path, body, http.Header{})
+}
+
+func requestJSONWithHeader[Reply any](ctx context.Context, c *Client, method, path string, body []byte, header http.Header) (Reply, error) {
+	header.Set("Content-Type", "application/json")
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	var reply Reply
-	response, err := c.sendRequest(ctx, method, path, body, http.Header{"Content-Type": {"application/json"}})
+	response, err := c.sendRequest(ctx, method, path, body, header)
 	if err != nil {
 		return reply, err
 	}

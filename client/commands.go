@@ -8,11 +8,22 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"sync/atomic"
+	"time"
 )
 
 // ErrOutcomeUnknown is wrapped by the error of a command that may or may not take effect.
 var ErrOutcomeUnknown = errors.New("the command may still take effect")
+
+// CommandSlotHeader is the request header with the slot in which a command was issued. The
+// cluster applies commands in the order of these slots, and none later than 4 s after its slot.
+const CommandSlotHeader = "Gridpact-Command-Slot"
+
+// CurrentSlot is the reply of GET /v1/status?only=slot.
+type CurrentSlot struct {
+	Slot int64 `json:"slot"`
+}
 
 // CommandResult is the reply to an operator's command.
 type CommandResult struct {
@@ -20,6 +31,8 @@ type CommandResult struct {
 	Slot int64 `json:"slot"`
 	// Controller is the target of a block or unblock.
 	Controller *Site `json:"controller,omitzero"`
+	// NotArmedReason is set if the controller is not armed. Its output follows the command only when it is armed again.
+	NotArmedReason string `json:"not_armed_reason,omitempty"`
 }
 
 // ReleaseHolds ends every hold, standing proposal and order in the cluster.
@@ -28,6 +41,7 @@ func (c *Client) ReleaseHolds(ctx context.Context) (CommandResult, error) {
 }
 
 // OrderSetpoint sets the output for slotCount slots, or until a release if slotCount is 0.
+// It succeeds only once the controller has applied the order.
 func (c *Client) OrderSetpoint(ctx context.Context, kilowatts, slotCount int64) (CommandResult, error) {
 	order := map[string]int64{"setpoint_kw": kilowatts}
 	if slotCount != 0 {
@@ -51,10 +65,22 @@ func (c *Client) UnblockProposer(ctx context.Context, controller string) (Comman
 	return c.executeCommand(ctx, http.MethodDelete, "/v1/blocked/"+url.PathEscape(controller), nil)
 }
 
+// readCommandSlot returns the controller's slot as of the start of the call. It uses the client's clock only
+// for the duration of the read, because a paused controller answers with the slot in which it resumes.
+func (c *Client) readCommandSlot(ctx context.Context) (int64, error) {
+	start := time.Now()
+	reply, err := requestJSON[CurrentSlot](ctx, c, http.MethodGet, "/v1/status?only=slot", nil)
+	return reply.Slot - int64(time.Since(start)/slotDuration), err
+}
+
 func (c *Client) executeCommand(ctx context.Context, method, path string, body []byte) (CommandResult, error) {
+	slot, err := c.readCommandSlot(ctx)
+	if err != nil {
+		return CommandResult{}, fmt.Errorf("the command was not sent: %w", err)
+	}
 	var isSent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }})
-	result, err := requestJSON[CommandResult](ctx, c, method, path, body)
+	result, err := requestJSONWithHeader[CommandResult](ctx, c, method, path, body, http.Header{CommandSlotHeader: {strconv.FormatInt(slot, 10)}})
 	if HasStatusCode(err, http.StatusGatewayTimeout) || err != nil && isSent.Load() && !errors.As(err, new(*Error)) {
 		err = fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 	}

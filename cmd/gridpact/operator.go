@@ -23,7 +23,7 @@ func newReleaseCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReply(command, printsJSON, result, fmt.Sprintf("Released every hold, standing proposal and order in slot %d.", result.Slot))
+		return printCommandResult(command, printsJSON, result, fmt.Sprintf("Released every hold, standing proposal and order in slot %d.", result.Slot))
 	})
 }
 
@@ -31,7 +31,7 @@ func newOrderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "order SETPOINT_KW",
 		Short:   "Order a setpoint for the whole cluster",
-		Long:    "Order a setpoint for the whole cluster, until a release or for --slot-count slots. Needs the role admin.",
+		Long:    "Order a setpoint for the whole cluster, until a release or for --slot-count slots. It succeeds once the controller has applied the order. Needs the role admin.",
 		Example: "  gridpact order 60000 --slot-count 2400",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -52,7 +52,7 @@ func newOrderCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReply(command, printsJSON, result, fmt.Sprintf("Ordered %d kW in slot %d, %s.", kilowatts, result.Slot, duration))
+		return printCommandResult(command, printsJSON, result, fmt.Sprintf("Ordered %d kW in slot %d, %s.", kilowatts, result.Slot, duration))
 	})
 }
 
@@ -79,6 +79,13 @@ func newProposerCommand(name, summary, resultVerb string, execute func(*client.C
 		if err != nil {
 			return err
 		}
-		return printReply(command, printsJSON, result, fmt.Sprintf("%s controller %s in slot %d.", resultVerb, formatSite(*result.Controller), result.Slot))
+		return printCommandResult(command, printsJSON, result, fmt.Sprintf("%s controller %s in slot %d.", resultVerb, formatSite(*result.Controller), result.Slot))
 	})
+}
+
+func printCommandResult(command *cobra.Command, printsJSON bool, result client.CommandResult, text string) error {
+	if result.NotArmedReason != "" {
+		text += "\nThe output has not followed, and will when the controller is armed again: " + escapeForTerminal(result.NotArmedReason)
+	}
+	return printReply(command, printsJSON, result, text)
 }

@@ -31,6 +31,8 @@ func TestOperatorCommands(t *testing.T) {
 		runCommand(t, arguments+" "+controller.address, exitUsage, substring)
 	}
 	testutil.RequireEqual(t, "command count", len(controller.ListCommands()), 6)
+	controller.UpdateState(func(state *backendtest.State) { state.Status.Reason = "no certificate" })
+	runCommand(t, "release "+controller.address, 0, "has not followed", "no certificate")
 	for cause, substring := range map[error]string{model.ErrUndeliverable: "cannot deliver", model.ErrRefused: "refused", backend.ErrOutcomeUnknown: "may still take effect"} {
 		controller.UpdateState(func(state *backendtest.State) { state.RequestError = cause })
 		runCommand(t, "release "+controller.address, exitFailure, substring)

@@ -1,15 +1,18 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 func (s *service) releaseHolds(request *http.Request) (client.CommandResult, error) {
@@ -49,11 +52,61 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 	if query := request.URL.RawQuery; query != "" {
 		return client.CommandResult{}, jsonreply.NewError(http.StatusBadRequest, "query=%.80q, expected none", query)
 	}
+	write := admission.NewWrite(request)
+	var err error
+	if command.Slot, err = s.getCommandSlot(request, write.ReceivedAt); err == nil {
+		err = write.CheckClient()
+	}
+	if err != nil {
+		return client.CommandResult{}, convertRequestError(err)
+	}
 	command.Source = getSource(request)
 	admission.LeaveLane(request)
 	admission.PinConnection(request)
-	slot, err := s.backend.ExecuteCommand(request.Context(), command)
-	return client.CommandResult{Slot: int64(slot)}, convertRequestError(err)
+	// net/http also ends the request's context for a client that has closed only its sending side.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
+	defer cancel()
+	defer context.AfterFunc(request.Context(), func() {
+		if !write.IsCurrent() {
+			cancel()
+		}
+	})()
+	slot, err := s.backend.ExecuteCommand(ctx, command)
+	if err != nil {
+		return client.CommandResult{}, convertRequestError(err)
+	}
+	status, _ := s.backend.GetStatus(ctx) // The command is decided even if the controller is stopping.
+	return client.CommandResult{Slot: int64(slot), NotArmedReason: status.Reason}, nil
+}
+
+// getCommandSlot returns the slot that the request states, or else the one in which it reached the host, at receivedAt.
+func (s *service) getCommandSlot(request *http.Request, receivedAt time.Time) (model.Slot, error) {
+	status, err := s.backend.GetStatus(request.Context())
+	now := timeutil.GetUnixTime()
+	receiveSlot := status.Slot - (model.GetSlot(now) - model.GetSlot(now-time.Since(receivedAt)))
+	values := request.Header.Values(client.CommandSlotHeader)
+	if err != nil || len(values) == 0 {
+		return receiveSlot, err
+	}
+	// The client can have read its slot from a controller whose clock is slightly ahead.
+	slot, err := parseInteger(client.CommandSlotHeader, strings.Join(values, ","), 1, int64(status.Slot)+1)
+	if err != nil {
+		return 0, jsonreply.NewError(http.StatusBadRequest, "%v", err)
+	}
+	return min(model.Slot(slot), receiveSlot), nil
+}
+
+// getStatusOrSlot serves /v1/status. A client that needs only the slot does not have to wait for the status of a large cluster.
+func (s *service) getStatusOrSlot(request *http.Request) (any, error) {
+	switch only := request.URL.Query().Get("only"); only {
+	case "":
+		return s.getStatus(request)
+	case "slot":
+		status, err := s.backend.GetStatus(request.Context())
+		return client.CurrentSlot{Slot: int64(status.Slot)}, err
+	default:
+		return nil, jsonreply.NewError(http.StatusBadRequest, "only=%.40q, expected slot", only)
+	}
 }
 
 // findController resolves an ID, a name, "id:ID" or "name:NAME". It refuses a selector that fits two controllers.

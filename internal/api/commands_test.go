@@ -52,6 +52,17 @@ func TestInvalidCommandIsRefused(t *testing.T) {
 	testutil.RequireEqual(t, "command count", len(f.backend.ListCommands()), 0)
 }
 
+func TestCommandCarriesSlotOfItsClient(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.assertJSON(f.sendRequest("GET", "/v1/status?only=slot", ""), `{"slot": 7200000000}`)
+	f.assertError(f.sendRequest("GET", "/v1/status?only=id", ""), 400, "expected slot")
+	for _, value := range []string{"", "0", "-1", "now", "7200000002"} {
+		f.assertError(f.sendRequest("POST", "/v1/release", "", client.CommandSlotHeader+": "+value), 400, "1 to 7200000001")
+	}
+	f.assertJSON(f.sendRequest("POST", "/v1/release", "", client.CommandSlotHeader+": 7199999000"), `{"slot": 7200000001}`)
+	f.backend.UpdateState(func(state *backendtest.State) { testutil.RequireEqual(t, "slot", state.LastCommandSlot, 7_199_999_000) })
+}
+
 func TestControllerSelector(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.backend.UpdateConfiguration(func(configuration *backend.Configuration) {
@@ -67,7 +78,10 @@ func TestControllerSelector(t *testing.T) {
 
 func TestBackendErrorsHaveStatusAndCause(t *testing.T) {
 	f := startFixture(t, newOptions())
-	for cause, statusCode := range map[error]int{model.ErrRefused: 409, model.ErrUndeliverable: 503, backend.ErrOutcomeUnknown: 504} {
+	for cause, statusCode := range map[error]int{
+		model.ErrRefused: 409, model.ErrCommandExpired: 409, model.ErrCommandSuperseded: 409,
+		model.ErrUndeliverable: 503, backend.ErrOutcomeUnknown: 504, backend.ErrOrderNotApplied: 504,
+	} {
 		f.backend.UpdateState(func(state *backendtest.State) { state.RequestError = fmt.Errorf("%w: detail", cause) })
 		f.assertError(f.sendRequest("PUT", "/v1/proposal", `{"setpoint_kw": 1}`), statusCode, cause.Error()+": detail")
 		_, err := f.client.ReleaseHolds(t.Context())

@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -137,6 +138,7 @@ func TestCertificateExpiryIsReportedAndReloadRenews(t *testing.T) {
 	options := newSecureOptions(credentials)
 	options.Logger = slog.New(slog.NewTextHandler(&log, nil))
 	renewCertificate(t, credentials, now.Add(-day))
+	testutil.RequireNoError(t, os.WriteFile(options.TokenFile, fmt.Appendf(nil, "a read sha256 %x", sha256.Sum256([]byte(apitest.Token))), 0o600))
 	f := startFixture(t, options)
 	f.baseURL = "https://" + f.server.GetAddress().String()
 	var presentedExpiry time.Time

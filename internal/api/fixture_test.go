@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"io"
+	"log/slog"
 	"net/http"
 	"reflect"
 	"strings"
@@ -34,7 +35,7 @@ type reply struct {
 }
 
 func newOptions() Options {
-	return Options{Address: "127.0.0.1:0"}
+	return Options{Address: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}
 }
 
 func startFixture(t testing.TB, options Options) *fixture {

@@ -51,9 +51,9 @@ func listProposalFields(proposal *client.Proposal, maxKilowatts uint32) []intege
 // which covers model.ErrUndeliverable, is 503.
 func convertRequestError(err error) error {
 	switch {
-	case errors.Is(err, model.ErrRefused):
+	case errors.Is(err, model.ErrRefused), errors.Is(err, model.ErrCommandExpired), errors.Is(err, model.ErrCommandSuperseded):
 		return jsonreply.NewError(http.StatusConflict, "%v", err)
-	case errors.Is(err, backend.ErrOutcomeUnknown):
+	case errors.Is(err, backend.ErrOutcomeUnknown), errors.Is(err, backend.ErrOrderNotApplied):
 		return jsonreply.NewError(http.StatusGatewayTimeout, "%v", err)
 	default:
 		return err

@@ -64,7 +64,7 @@ func (s *service) newHandler() http.Handler {
 		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandUnblock)),
 	})
 	mux.Handle("/v1/events", handlersByMethod{http.MethodGet: s.serveEvents})
-	mux.Handle("/v1/status", newGetRoute(jsonreply.NewHandler(s.getStatus)))
+	mux.Handle("/v1/status", newGetRoute(jsonreply.NewHandler(s.getStatusOrSlot)))
 	mux.Handle("/v1/output", newGetRoute(jsonreply.NewHandler(s.getOutput)))
 	mux.Handle("/healthz", newGetRoute(jsonreply.NewHandler(s.getHealth)))
 	mux.Handle("/readyz", newGetRoute(jsonreply.NewHandler(s.getReadiness)))

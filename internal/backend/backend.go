@@ -12,7 +12,7 @@ import (
 //
 // An error wraps model.ErrRefused if the policy or a limit forbids a request, and
 // model.ErrUndeliverable if the request cannot reach the coordinators now. Any other
-// error, except ErrOutcomeUnknown, means that the controller is stopping.
+// error, except those of ExecuteCommand, means that the controller is stopping.
 type Backend interface {
 	// GetConfiguration returns the configuration in force. A later call can return another one.
 	GetConfiguration() *Configuration
@@ -35,8 +35,9 @@ type Backend interface {
 	SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, err error)
 	// WithdrawProposal returns the last slot for which a proposal of source can have stood.
 	WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, error)
-	// ExecuteCommand returns the slot whose decision reflects command. If there is none
-	// within CommandTimeout, the error wraps ErrOutcomeUnknown.
+	// ExecuteCommand returns the slot whose decision reflects command, and for an order waits until that slot is applied.
+	// When ctx ends, the controller stops offering the command. An error can also wrap model.ErrCommandExpired,
+	// model.ErrCommandSuperseded, ErrOutcomeUnknown or ErrOrderNotApplied.
 	ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error)
 }
 

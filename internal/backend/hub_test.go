@@ -46,6 +46,11 @@ func TestCommandEndsWithItsOwnEventOrTimeout(t *testing.T) {
 		if slot, err := decided.WaitForDecision(); slot != 7 || err != nil {
 			t.Errorf("slot=%d error=%v, expected slot 7", slot, err)
 		}
+		failed := hub.TrackCommand(4)
+		hub.Publish(model.Instant{}, []model.Event{{Kind: model.EventCommandFailed, CommandID: 4, CommandError: model.ErrCommandSuperseded}})
+		if _, err := failed.WaitForDecision(); !errors.Is(err, model.ErrCommandSuperseded) {
+			t.Errorf("error=%v, expected that of the event", err)
+		}
 		start := time.Now()
 		if _, err := undecided.WaitForDecision(); !errors.Is(err, backend.ErrOutcomeUnknown) || time.Since(start) != backend.CommandTimeout {
 			t.Errorf("error=%v after %v, expected an unknown outcome after %v", err, time.Since(start), backend.CommandTimeout)

@@ -33,13 +33,13 @@ type Write struct {
 	ProbeClient func() error
 }
 
-// isCurrent reports whether the connection is too new for the request to have been delayed.
+// IsCurrent reports whether the connection is too new for the request to have been delayed.
 // That admits a client such as netcat, which closes its sending side right after the request.
-func (w Write) isCurrent() bool { return time.Since(w.Connection.openedAt) < concurrencyWindow }
+func (w Write) IsCurrent() bool { return time.Since(w.Connection.openedAt) < concurrencyWindow }
 
 // CheckClient returns an error that wraps model.ErrRefused if the client has stopped waiting for the reply.
 func (w Write) CheckClient() error {
-	if !w.isCurrent() && (w.ProbeClient() != nil || w.Connection.isClosedByClient()) {
+	if !w.IsCurrent() && (w.ProbeClient() != nil || w.Connection.isClosedByClient()) {
 		return errClientClosed
 	}
 	return nil
@@ -80,7 +80,7 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 	}
 	last := g.sources[source]
 	switch lead := last.receivedAt.Sub(write.ReceivedAt); {
-	case probeError != nil, write.Connection.isClosedByClient() && (write.canPrecede(last) || !write.isCurrent()):
+	case probeError != nil, write.Connection.isClosedByClient() && (write.canPrecede(last) || !write.IsCurrent()):
 		return errClientClosed
 	case last.acceptEvent != write.Connection.acceptEvent && (lead > concurrencyWindow || lead > 0 && write.WasBlocked):
 		return fmt.Errorf("%w: superseded by a request of the same source that arrived %v later", model.ErrRefused, lead.Round(time.Millisecond))

@@ -11,9 +11,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// auditSyncTimeout is how long the reply to a command waits for a slow disk. The command itself never waits.
-const auditSyncTimeout = time.Second
-
 var _ backend.Backend = (*Node)(nil)
 
 // setConfiguration publishes the configuration that the servers see.
@@ -80,29 +77,6 @@ func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last mo
 		n.auditLog.RecordWithdrawal(now.Wall, source, last)
 	})
 	return last, err
-}
-
-// ExecuteCommand implements backend.Backend. It waits for the decision even after ctx has ended, to record the outcome.
-func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot model.Slot, err error) {
-	audited := auditlog.Command{Command: command, TargetName: n.GetConfiguration().GetName(command.Target)}
-	var pending backend.PendingCommand
-	stopError := n.callEngine(func(now model.Instant) {
-		var commandID uint64
-		if commandID, err = n.engine.SubmitCommand(now, command, &n.output); err == nil {
-			pending = n.hub.TrackCommand(commandID)
-		}
-		n.auditLog.RecordSubmission(now.Wall, audited, err)
-	})
-	if err := cmp.Or(stopError, err); err != nil {
-		return 0, err
-	}
-	slot, err = pending.WaitForDecision()
-	// A stopped controller writes no more entries.
-	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, slot, err) })
-	ctx, cancel := context.WithTimeout(ctx, auditSyncTimeout)
-	defer cancel()
-	n.auditLog.WaitForCommandSync(ctx)
-	return slot, err
 }
 
 // runAuditLog syncs when the history does, which is in the part of a slot without votes.

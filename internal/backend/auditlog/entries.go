@@ -1,6 +1,7 @@
 package auditlog
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -87,11 +88,13 @@ func (l *Log) RecordSubmission(at time.Duration, command Command, err error) {
 	l.addCommandEntry(command.newEntry(at, err))
 }
 
-// RecordCompletion records that the decision of slot reflects an accepted command or, with err, that its outcome is unknown.
+// RecordCompletion records that the decision of slot reflects an accepted command or, with err, that it failed or that its outcome is unknown.
 func (l *Log) RecordCompletion(at time.Duration, command Command, slot model.Slot, err error) {
 	entry := command.newEntry(at, err)
 	entry.Outcome, entry.Slot = client.AuditDecided, int64(slot)
-	if err != nil {
+	if errors.Is(err, model.ErrRefused) || errors.Is(err, model.ErrCommandExpired) || errors.Is(err, model.ErrCommandSuperseded) {
+		entry.Outcome = client.AuditRefused
+	} else if err != nil {
 		entry.Outcome = client.AuditUnknown
 	}
 	l.addCommandEntry(entry)

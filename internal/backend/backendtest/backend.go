@@ -27,6 +27,8 @@ type State struct {
 	Error error
 	// RequestError, unless nil, is returned by SetProposal and ExecuteCommand.
 	RequestError error
+	// LastCommandSlot is the Slot of the last accepted command.
+	LastCommandSlot model.Slot
 }
 
 // Backend implements backend.Backend. Its clock stands at the start of Status.Slot. It is safe for concurrent use.
@@ -93,7 +95,7 @@ func (b *Backend) ListProposals() []model.ProposalRequest {
 	return slices.Clone(b.proposals)
 }
 
-// ListCommands returns the accepted commands.
+// ListCommands returns the accepted commands without their Slot, which depends on the host clock.
 func (b *Backend) ListCommands() []model.Command {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -157,7 +159,10 @@ func (b *Backend) WithdrawProposal(_ context.Context, source model.Source) (mode
 
 // ExecuteCommand implements backend.Backend. It returns the next slot at once.
 func (b *Backend) ExecuteCommand(_ context.Context, command model.Command) (model.Slot, error) {
-	slot, err := b.acceptRequest(func() { b.commands = append(b.commands, command) })
+	slot, err := b.acceptRequest(func() {
+		b.state.LastCommandSlot, command.Slot = command.Slot, 0
+		b.commands = append(b.commands, command)
+	})
 	return slot + 1, err
 }
 

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
+)
+
+const (
+	// auditSyncTimeout is how long the reply to a command waits for a slow disk. The command itself never waits.
+	auditSyncTimeout = time.Second
+	// armTimeout is how long an order waits for the controller to become armed, as it does shortly after a start.
+	armTimeout = time.Second
+	// applyTimeout is how long the reply to a decided order waits for the output.
+	applyTimeout       = (roster.MaxActionDelay + 1) * model.SlotDuration
+	outputPollInterval = 20 * time.Millisecond
+)
+
+// ExecuteCommand implements backend.Backend. It waits for the decision even after ctx has ended, to record the outcome.
+func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot model.Slot, err error) {
+	// The other commands must work while the cluster is disarmed, to end what it would otherwise apply later.
+	isOrder := command.Kind == model.CommandOrder
+	if isOrder && !n.waitForOutput(ctx, armTimeout, func(output backend.Output) bool { return output.Armed }) {
+		status, _ := n.GetStatus(ctx)
+		err = fmt.Errorf("%w: it is not armed, so the order would shed nothing now: %s", model.ErrUndeliverable, status.Reason)
+	}
+	audited := auditlog.Command{Command: command, TargetName: n.GetConfiguration().GetName(command.Target)}
+	var pending backend.PendingCommand
+	var commandID uint64
+	stopError := n.callEngine(func(now model.Instant) {
+		if err == nil {
+			commandID, err = n.engine.SubmitCommand(now, command, &n.output)
+		}
+		if err == nil {
+			pending = n.hub.TrackCommand(commandID)
+		}
+		n.auditLog.RecordSubmission(now.Wall, audited, err)
+	})
+	if err := cmp.Or(stopError, err); err != nil {
+		return 0, err
+	}
+	slot, err = pending.WaitForDecision()
+	// A stopped controller writes no more entries.
+	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, slot, err) })
+	syncContext, cancel := context.WithTimeout(ctx, auditSyncTimeout)
+	defer cancel()
+	n.auditLog.WaitForCommandSync(syncContext)
+	if isOrder && err == nil && !n.waitForOutput(ctx, applyTimeout, func(output backend.Output) bool { return output.Slot >= slot }) {
+		err = fmt.Errorf("%w: slot %d takes effect when the cluster is armed again, unless a release ends the order first", backend.ErrOrderNotApplied, slot)
+	}
+	return slot, err
+}
+
+// waitForOutput reports whether the output satisfies isMet within timeout, and before ctx ends.
+func (n *Node) waitForOutput(ctx context.Context, timeout time.Duration, isMet func(backend.Output) bool) bool {
+	for deadline := time.Now().Add(timeout); ; {
+		output, err := n.GetOutput(ctx)
+		if err == nil && isMet(output) {
+			return true
+		}
+		if err != nil || time.Now().After(deadline) || !timeutil.SleepUnlessDone(ctx, outputPollInterval) {
+			return false
+		}
+	}
+}
