@@ -91,7 +91,6 @@ type Engine struct {
 	decisionSentAt time.Duration
 	polls          []poll
 	hasOutputNews  bool
-	parked         []parkedMessage
 }
 
 // NewEngine returns an engine whose first timer is due at once.

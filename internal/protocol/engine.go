@@ -51,7 +51,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 
 // dispatch routes one message. Those of a slot that is not active are ignored.
 func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
-	if slot, hasSlot := wire.GetSlot(message); hasSlot && !e.schedule.IsActive(slot) || !e.expandValue(from, message) {
+	if slot, hasSlot := wire.GetSlot(message); hasSlot && !e.schedule.IsActive(slot) {
 		return
 	}
 	switch m := message.(type) {
@@ -158,9 +158,6 @@ func (e *Engine) handleRoster(from model.NodeID, message *wire.Roster) {
 // advanceSlot passes a decision on, and does what its roster allows.
 func (e *Engine) advanceSlot(from model.NodeID, entry *decisions.Entry) {
 	e.broadcast.Forward(from, entry)
-	if len(e.parked) > 0 {
-		e.resumeParked(entry.GetSlot())
-	}
 	if entry.Roster != nil {
 		e.lease.Renew()
 		e.coordinator.StartPreparedBallot(entry.GetSlot() + 1)

@@ -87,23 +87,16 @@ func (b *Broadcast) GetGroup(slot model.Slot) int {
 	return -1
 }
 
-// BuildDecide returns the decision of entry in full. Its value must be known.
+// BuildDecide returns the decision of entry. Its value must be known.
 func BuildDecide(entry *decisions.Entry) *wire.Decide {
 	return &wire.Decide{Slot: entry.GetSlot(), Hops: entry.GetNextHops(), Value: entry.Value, Round: entry.Record.Round, IsTimely: entry.IsTimely, IsSteady: entry.IsSteady}
-}
-
-// BuildShortDecide returns the decision for a holder of the previous one.
-func BuildShortDecide(slots *decisions.Table, entry *decisions.Entry) *wire.Decide {
-	decide := BuildDecide(entry)
-	decide.Derivation = slots.FindDerivation(entry.GetSlot(), entry.Value)
-	return decide
 }
 
 // GetExtraDelay returns how much longer than a typical one the broadcast of entry takes, with its roster.
 func GetExtraDelay(slotSchedule *schedule.Schedule, entry *decisions.Entry) time.Duration {
 	slot, extraBytes := entry.GetSlot(), 0
 	if entry.Value.Output.Encoded != "" {
-		extraBytes = wire.MinDatagramBytes + wire.MeasureBody(slot, BuildShortDecide(slotSchedule.Decisions, entry)) - overlay.TypicalPayloadBytes
+		extraBytes = wire.MinDatagramBytes + wire.MeasureBody(slot, BuildDecide(entry)) - overlay.TypicalPayloadBytes
 	}
 	if previous := slotSchedule.Decisions.GetDecidedRoster(slot - 1); previous != nil && entry.Roster != nil && previous.ID != entry.Roster.ID {
 		extraBytes += wire.MeasureBody(slot, decisions.DescribeRoster(entry.Roster, previous))
@@ -131,7 +124,7 @@ func (b *Broadcast) sendDecision(entry *decisions.Entry, layout *overlay.Layout,
 	if len(receivers) == 0 {
 		return
 	}
-	class, members, decide := b.schedule.GetClass(entry.GetSlot()), b.describeRoster(entry), BuildShortDecide(b.decisions, entry)
+	class, members, decide := b.schedule.GetClass(entry.GetSlot()), b.describeRoster(entry), BuildDecide(entry)
 	if members != nil && layout.Timing.GetSpreadDelay(wire.MeasureBody(b.ctx.Slot, members)) <= layout.Timing.Hop*3/4 {
 		for _, id := range receivers {
 			b.ctx.Send(id, class, members)

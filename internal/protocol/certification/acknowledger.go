@@ -277,8 +277,8 @@ func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
 	}
 }
 
-func buildPoll(slots *decisions.Table, entry *decisions.Entry) *wire.Decide {
-	poll := broadcast.BuildShortDecide(slots, entry)
+func buildPoll(entry *decisions.Entry) *wire.Decide {
+	poll := broadcast.BuildDecide(entry)
 	poll.IsPoll = true
 	return poll
 }

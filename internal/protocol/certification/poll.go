@@ -61,7 +61,7 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	slices.SortStableFunc(missing, func(a, b int) int {
 		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(getPriority(a), getPriority(b)))
 	})
-	class, request := c.schedule.GetClass(slot), buildPoll(c.decisions, round.anchor)
+	class, request := c.schedule.GetClass(slot), buildPoll(round.anchor)
 	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - reservedDatagrams
 	quota := min(int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)), (remaining+remainingRounds-1)/min(2, remainingRounds))

@@ -11,7 +11,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 const (
@@ -38,9 +37,6 @@ type Entry struct {
 	// ActSlot is the slot from whose start the marks let the slot be applied.
 	ActSlot model.Slot
 
-	// derivation, unless nil, is the short form of derived, the last value seen for the slot.
-	derived    model.Value
-	derivation *wire.Derivation
 	// isDirty is set while the history lacks a change of Record.
 	isDirty bool
 }

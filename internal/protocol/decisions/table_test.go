@@ -5,7 +5,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -30,22 +29,5 @@ func enterSlot(table *Table, slot model.Slot) {
 func TestDecisionWithoutARosterIsIgnored(t *testing.T) {
 	if table := newTable(); table.LearnValue(1, &wire.Decide{Slot: testSlot, IsTimely: true}) || table.FindDecided(testSlot) != nil {
 		t.Error("the table has learned a value with roster.UnknownID")
-	}
-}
-
-func TestDerivationWithAWrongChecksumLeavesTheValueIncomplete(t *testing.T) {
-	table, offer := newTable(), shedding.NewOffer(model.Proposal{Kilowatts: 700, Present: true})
-	incomplete := model.Value{Roster: table.Topology.Initial.ID}
-	base, expected := incomplete, incomplete
-	base.Output.Present = true
-	table.LearnValue(1, &wire.Decide{Slot: testSlot - 1, Value: base})
-	expected.Proposal, expected.Output = shedding.Decide(&table.Topology.Cluster, testSlot, shedding.Base{Slot: testSlot - 1, Value: base}, &offer)
-
-	value, checksum := incomplete, computeChecksum(&expected)
-	if table.Expand(testSlot, &value, &wire.Derivation{Offer: offer, Checksum: checksum ^ 1}) || value != incomplete {
-		t.Errorf("value=%+v after a wrong checksum, expected %+v", value, incomplete)
-	}
-	if !table.Expand(testSlot, &value, &wire.Derivation{Offer: offer, Checksum: checksum}) || value != expected {
-		t.Errorf("value=%+v, expected %+v", value, expected)
 	}
 }

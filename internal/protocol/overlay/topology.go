@@ -30,6 +30,8 @@ type Topology struct {
 	Cluster   model.Cluster
 	Committee []model.NodeID
 	Quorums   consensus.Quorums
+	// ReplicaGroups holds, for each site, the controllers that store its requests, the site first.
+	ReplicaGroups [][]model.NodeID
 	// PreparedSetSize is the number of coordinators of consensus.PreparedBallot.
 	PreparedSetSize int
 	// Initial lists every controller. Its Digest identifies this build's assignment of roles.
@@ -51,7 +53,7 @@ func NewTopology(cluster model.Cluster) *Topology {
 func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
 	t := &Topology{
 		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.GetSize(), cluster.MaxFaults),
-		isAcceptor: make([]bool, cluster.GetSize()), stride: stride,
+		ReplicaGroups: membership.GetReplicaGroups(&cluster), isAcceptor: make([]bool, cluster.GetSize()), stride: stride,
 	}
 	t.PreparedSetSize = t.Quorums.GetPreparedSetSize()
 	for _, id := range t.Committee {

@@ -247,16 +247,16 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report) {
 	if report.Round == 2 && report.Accepted != 0 && !isSteady {
 		receivers = roles.Heads
 	}
-	derivation, slowdown := a.decisions.FindDerivation(slot, report.Value), roster.Slowdown{}
+	slowdown := roster.Slowdown{}
 	if report.Accepted == 0 {
-		derivation, slowdown = a.decisions.FindDerivation(report.Predecessor.Slot, report.Predecessor.Value), a.schedule.GetRoundSlowdown()
+		slowdown = a.schedule.GetRoundSlowdown()
 	}
 	for index, id := range receivers {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
 		// needs. If that made it late too, the same collision would repeat in every slot.
 		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || !a.schedule.IsBusyRoot(id) {
 			report.Index = index
-			a.ctx.Send(id, a.schedule.GetClass(slot), &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Derivation: derivation, Slowdown: slowdown, IsSteady: isSteady})
+			a.ctx.Send(id, a.schedule.GetClass(slot), &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Slowdown: slowdown, IsSteady: isSteady})
 		}
 	}
 }

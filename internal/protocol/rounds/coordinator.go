@@ -165,8 +165,7 @@ func (c *Coordinator) endorse(slot model.Slot, state *coordinatorSlot) {
 		silent := slices.DeleteFunc(slices.Clone(c.schedule.GetRoles(slot).GetAcceptors()), state.HasReported)
 		// Those that were never addressed are the most likely to be up.
 		start := max(0, min(len(silent), c.schedule.GetTiming().ProposeFanOut-(len(c.schedule.Topology.Committee)-len(silent))))
-		propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsEndorsed: true,
-			Derivation: c.decisions.FindDerivation(slot, value)}
+		propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsEndorsed: true}
 		c.ctx.SendToAll(slices.Concat(silent[start:], silent[:start]), c.schedule.GetClass(slot), propose)
 		c.recordTurn(slot, 2, state.lastReport.Index)
 	}
@@ -210,7 +209,6 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	state.proposedRound = state.round
 	c.CancelTimer(timerPropose, slot)
 	propose.Hops, propose.IsSteady = c.decisions.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
-	propose.Derivation = c.decisions.FindDerivation(slot, propose.Value)
 	c.broadcastToAcceptors(slot, state, fanOut, &propose)
 	c.passOnRoster(slot, state, &propose)
 	c.recordTurn(slot, state.round, propose.Index)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -107,9 +106,6 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, base.Slot, base.Value.Roster)}
 	value.Proposal, value.Output = shedding.Decide(&c.schedule.Topology.Cluster, slot, shedding.Base{Slot: base.Slot, Value: base.Value}, &state.offers.content)
-	if base.Slot == slot-1 && base.Ballot == consensus.DecidedBallot {
-		c.decisions.RecordDerivation(slot, value, &state.offers.content)
-	}
 	return value, true
 }
 

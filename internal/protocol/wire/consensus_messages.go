@@ -51,42 +51,13 @@ func (m *Offer) code(c *coder) {
 	c.codeOffer(&m.Content, m.Slot)
 }
 
-// MaxChecksum keeps a checksum within two bytes on the wire.
-const MaxChecksum = 1<<14 - 1
-
-// Derivation states a value by the offer from which it follows, given the decided value of the slot
-// before. A message with a Derivation carries only the Roster of its value.
-type Derivation struct {
-	Offer shedding.Offer
-	// Checksum covers the rest of the value.
-	Checksum uint16
-}
-
-// GetDerivedValue returns the value that message may state by a derivation, and its slot.
-func GetDerivedValue(message Message) (model.Slot, *model.Value, *Derivation) {
-	switch m := message.(type) {
-	case *Propose:
-		return m.Slot, &m.Value, m.Derivation
-	case *Report:
-		if m.Accepted == 0 {
-			return m.Predecessor.Slot, &m.Predecessor.Value, m.Derivation
-		}
-		return m.Slot, &m.Value, m.Derivation
-	case *Decide:
-		return m.Slot, &m.Value, m.Derivation
-	default:
-		return 0, nil, nil
-	}
-}
-
 // Propose is a coordinator's broadcast to the acceptors.
 type Propose struct {
-	Slot       model.Slot
-	Hops       uint8
-	Index      int
-	Ballot     model.Ballot
-	Value      model.Value
-	Derivation *Derivation
+	Slot   model.Slot
+	Hops   uint8
+	Index  int
+	Ballot model.Ballot
+	Value  model.Value
 	// IsEndorsed states that an acceptor has accepted Value in Ballot, so that one such message suffices.
 	IsEndorsed bool
 	// IsSteady states that the output has long been what Value makes it, so that nobody waits for the slot's certificate.
@@ -99,7 +70,7 @@ func (m *Propose) code(c *coder) {
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	codeDefault(c, isPrepared, &m.Ballot, consensus.PreparedBallot, c.codeBallot)
 	c.require(m.Ballot != 0 && m.Ballot < consensus.GetGatheredBallot(consensus.MaxRound))
-	c.codeValue(m.Slot, &m.Value, &m.Derivation)
+	c.codeValue(&m.Value)
 }
 
 // Report is an acceptor's vote and promise.
@@ -107,8 +78,6 @@ type Report struct {
 	Slot model.Slot
 	Hops uint8
 	consensus.Report
-	// Derivation is that of the vote's value or, without a vote, of the predecessor's.
-	Derivation *Derivation
 	// Slowdown is what an acceptor without a vote has measured of its own link and of the committee.
 	Slowdown roster.Slowdown
 	// IsSteady repeats that of the proposal.
@@ -132,13 +101,13 @@ func (m *Report) code(c *coder) {
 			c.codeSlot(&m.Predecessor.Slot)
 			c.require(m.Predecessor.Slot <= m.Slot && m.Accepted == 0)
 			codeDefault(c, isDecided, &m.Predecessor.Ballot, consensus.DecidedBallot, c.codeBallot)
-			c.codeValue(m.Predecessor.Slot, &m.Predecessor.Value, &m.Derivation)
+			c.codeValue(&m.Predecessor.Value)
 		}
 	} else if c.isDecoding {
 		m.Round, m.Accepted, m.Binding = 2, consensus.PreparedBallot, true
 	}
 	if m.Accepted != 0 {
-		c.codeValue(m.Slot, &m.Value, &m.Derivation)
+		c.codeValue(&m.Value)
 	}
 }
 
@@ -149,11 +118,10 @@ func (m *Horizon) code(c *coder) { c.codeSlot(&m.Slot) }
 
 // Decide carries a decision down the tree, or to a controller that asked for it.
 type Decide struct {
-	Slot       model.Slot
-	Hops       uint8
-	Value      model.Value
-	Derivation *Derivation
-	Round      uint8
+	Slot  model.Slot
+	Hops  uint8
+	Value model.Value
+	Round uint8
 	// IsTimely states that a quorum accepted Value before any later slot passed it over.
 	IsTimely bool
 	IsSteady bool
@@ -165,7 +133,7 @@ func (m *Decide) code(c *coder) {
 	isSecondRound := m.Round == 2
 	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
-	c.codeValue(m.Slot, &m.Value, &m.Derivation)
+	c.codeValue(&m.Value)
 	codeDefault(c, isSecondRound, &m.Round, 2, c.codeByte)
 }
 

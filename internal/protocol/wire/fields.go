@@ -89,23 +89,10 @@ func (c *coder) codeCensus(census *shedding.Census, anchor model.Slot) {
 	c.require(ok)
 }
 
-// codeValue codes a value of slot in full, or as its roster and *derivation unless that is nil.
-func (c *coder) codeValue(slot model.Slot, value *model.Value, derivation **Derivation) {
-	output, isDerived := &value.Output, *derivation != nil
+func (c *coder) codeValue(value *model.Value) {
+	output := &value.Output
 	followsSetpoint, hasEncoded, hasTiming := output.Kilowatts == value.Kilowatts, output.Encoded != "", hasRosterTiming(value.Roster)
-	hasSetpoint, hasOutput := value.Present, output.Present
-	if c.codeFlags(&hasSetpoint, &hasOutput, &followsSetpoint, &hasEncoded, &hasTiming, &isDerived); isDerived {
-		if c.isDecoding {
-			*derivation = &Derivation{}
-		}
-		c.codeRosterID(&value.Roster, hasTiming)
-		c.codeOffer(&(*derivation).Offer, slot)
-		codeUnsigned(c, &(*derivation).Checksum, MaxChecksum)
-		return
-	}
-	if c.isDecoding {
-		value.Present, output.Present = hasSetpoint, hasOutput
-	}
+	c.codeFlags(&value.Present, &output.Present, &followsSetpoint, &hasEncoded, &hasTiming)
 	codeOptional(value.Present, &value.Proposal, c.codeSetpoint)
 	c.codeRosterID(&value.Roster, hasTiming)
 	codeDefault(c, followsSetpoint, &output.Kilowatts, value.Kilowatts, c.codeUint32)
@@ -193,9 +180,7 @@ func (c *coder) codeRuns(runs *[]consensus.Run) {
 	codeList(c, runs, consensus.MaxRuns, func(run *consensus.Run) {
 		codeUnsigned(c, &run.Count, consensus.MaxRecoverySlots)
 		c.codeBallot(&run.Accepted)
-		var derivation *Derivation
-		c.codeValue(0, &run.Value, &derivation)
-		c.require(derivation == nil)
+		c.codeValue(&run.Value)
 		slotCount += run.Count
 	})
 	c.require(slotCount <= consensus.MaxRecoverySlots)

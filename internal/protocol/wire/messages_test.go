@@ -33,7 +33,6 @@ func listExamples() []Message {
 	proposal := model.Proposal{Kilowatts: 750_000, Proposer: 999, Present: true}
 	value := model.Value{Proposal: proposal, Roster: newRosterID(3, 2, 1, 1), Output: model.OutputState{Present: true, Kilowatts: 750_000}}
 	heldValue := model.Value{Roster: newRosterID(9000, 0, 2, 3), Output: model.OutputState{Present: true, Kilowatts: 60_000, Encoded: "\x01\x02\x03"}}
-	derivedValue, derivation := model.Value{Roster: value.Roster}, &Derivation{Offer: shedding.NewOffer(proposal), Checksum: MaxChecksum}
 	initialID := roster.NewInitial(math.MaxUint32, roster.Slowdown{}, 1, roster.MaxActionDelay).ID
 	counts := model.Counts{Datagrams: 4550, Bytes: 280_000, Calls: 2700, Rounds: 2, Hops: 8}
 	recoveryBallot := consensus.GetRecoveryBallot(testSlot, 7)
@@ -52,11 +51,8 @@ func listExamples() []Message {
 		&Report{Slot: testSlot - 2, Report: consensus.Report{Round: 9, Index: 1, Accepted: 4, Value: value}},
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 1, Binding: true, Predecessor: consensus.Predecessor{Slot: testSlot - 1, Ballot: consensus.DecidedBallot, Value: heldValue}}},
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 2, Binding: true, Predecessor: consensus.Predecessor{Slot: testSlot, Ballot: consensus.PreparedBallot, Value: value}}},
-		&Propose{Slot: testSlot, Ballot: consensus.PreparedBallot, Value: derivedValue, Derivation: derivation},
-		&Report{Slot: testSlot, Report: consensus.Report{Round: 2, Binding: true, Accepted: consensus.PreparedBallot, Value: derivedValue}, Derivation: derivation},
-		&Report{Slot: testSlot, Derivation: derivation, Slowdown: roster.Slowdown{Delay: 90}, Report: consensus.Report{
-			Round: 1, Binding: true, IsUninformed: true, Predecessor: consensus.Predecessor{Slot: testSlot - 1, Ballot: 2, Value: derivedValue}}},
-		&Decide{Slot: testSlot, Value: derivedValue, Derivation: derivation, Round: 2},
+		&Report{Slot: testSlot, Slowdown: roster.Slowdown{Delay: 90}, Report: consensus.Report{
+			Round: 1, Binding: true, IsUninformed: true, Predecessor: consensus.Predecessor{Slot: testSlot - 1, Ballot: 2, Value: value}}},
 		&Horizon{Slot: testSlot + 2},
 		&Decide{Slot: testSlot, Hops: 6, Value: value, Round: 2, IsTimely: true, IsSteady: true},
 		&Decide{Slot: testSlot, Value: model.Value{Proposal: model.Proposal{Kilowatts: model.MaxKilowatts, Present: true}, Roster: initialID}, Round: 3, IsPoll: true},
@@ -218,7 +214,6 @@ func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 1, Predecessor: consensus.Predecessor{Slot: testSlot + 1}}},
 		&Decide{Slot: testSlot, Value: model.Value{Output: model.OutputState{Encoded: strings.Repeat("x", model.MaxOutputStateBytes+1)}}},
 		&Pull{Item: ItemCount},
-		&Decide{Slot: testSlot, Derivation: &Derivation{Checksum: MaxChecksum + 1}},
 		&Ack{Statement: knowledge.Statement{Requests: roster.Entries{{ID: 2}, {ID: 2}}}},
 		&Horizon{Slot: -1},
 		&Propose{Slot: testSlot, Ballot: 0},
