@@ -65,8 +65,8 @@ func runCampaign(command *cobra.Command, options campaign.Options, outputDirecto
 	}
 	result, err := campaign.Run(command.Context(), options)
 	_ = progress.Clear()
-	printLine("%d runs from seed %d in %v: %d slots, %d decisions, %d marks and %d held slots checked, %d failed runs", result.RunCount, firstSeed,
-		time.Since(start).Round(100*time.Millisecond), result.SlotCount, result.DecisionCount, result.MarkCount, result.HeldSlotCount, len(result.Failures))
+	printLine("%d runs from seed %d in %v: %d slots, %d decisions, %d marks and %d outputs (%d exactly, %d held) checked, %d failed runs", result.RunCount, firstSeed,
+		time.Since(start).Round(100*time.Millisecond), result.SlotCount, result.DecisionCount, result.MarkCount, result.OutputSlotCount, result.ExactOutputSlotCount, result.HeldSlotCount, len(result.Failures))
 	for _, kind := range slices.Sorted(maps.Keys(result.FailureCounts)) {
 		printLine("%6d failed: %s", result.FailureCounts[kind], kind)
 	}

@@ -1,8 +1,8 @@
 package acceptance_test
 
 import (
+	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -19,28 +19,31 @@ max_faults: 7
 slots: %d
 link: {rate_kbit_s: 10000, budget_per_slot: 512}
 proposals: {pattern: single}
-faults: [{at_slot: 4, action: link_change, target: {all: true}, link: {rate_kbit_s: 64}}]`, slotCount), sim.Options{})
-	if !slices.ContainsFunc(result.slots[settledSlot:], func(slot slotRow) bool { return slot.KnownDepth > 0 }) {
-		t.Errorf("no slot from %d to %d is marked, expected at least 1", settledSlot, slotCount-1)
-	}
+simulator: {recovery_slots: %d}
+faults: [{at_slot: 4, action: link_change, target: {all: true}, link: {rate_kbit_s: 64}}]`, slotCount, slotCount-settledSlot), sim.Options{})
+	result.checkMarked(settledSlot, slotCount)
 }
 
 // Each file in testdata/campaign is a reduced run of the fault campaign, whose first line states the fault that it showed.
-// The checker and the recovery audit are the assertions.
+// The checker and the recovery audit are the assertions. Each runs with its own seed and the next ones.
 func TestReducedCampaignFailuresPass(t *testing.T) {
 	t.Parallel()
+	const seedCount = 3
 	paths, err := filepath.Glob(filepath.Join("testdata", "campaign", "*.yaml"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %d scenarios, expected at least 1: %v", len(paths), err)
 	}
 	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
-			t.Parallel()
-			source, err := scenario.Load(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			runSimulation(t, source, sim.Options{})
-		})
+		for seedOffset := range int64(seedCount) {
+			t.Run(fmt.Sprintf("%s/seed+%d", strings.TrimSuffix(filepath.Base(path), ".yaml"), seedOffset), func(t *testing.T) {
+				t.Parallel()
+				source, err := scenario.Load(path)
+				if err != nil {
+					t.Fatal(err)
+				}
+				source.Seed += seedOffset
+				runSimulation(t, source, sim.Options{})
+			})
+		}
 	}
 }

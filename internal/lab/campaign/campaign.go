@@ -45,8 +45,8 @@ type Failure struct {
 // Result is the outcome of a campaign.
 type Result struct {
 	RunCount, SlotCount int64
-	// DecisionCount and MarkCount are the records that the checker verified, and HeldSlotCount the slots that it compared with a hold.
-	DecisionCount, MarkCount, HeldSlotCount int64
+	// DecisionCount and MarkCount are the records that the checker verified, and the other counts are those of check.Coverage.
+	DecisionCount, MarkCount, OutputSlotCount, ExactOutputSlotCount, HeldSlotCount int64
 	// FailureCounts holds the number of failures of each kind; see Failure.GetKind.
 	FailureCounts map[string]int
 	// Failures is in ascending order of seed.
@@ -137,8 +137,9 @@ func runScenarios(ctx context.Context, options Options, generateScenario func(se
 
 type runResult struct {
 	// cause is empty for a run that passed.
-	cause                                              string
-	slotCount, decisionCount, markCount, heldSlotCount int64
+	cause     string
+	slotCount int64
+	coverage  check.Coverage
 }
 
 func runScenario(ctx context.Context, source *scenario.Scenario) (result runResult) {
@@ -147,8 +148,7 @@ func runScenario(ctx context.Context, source *scenario.Scenario) (result runResu
 		result.cause = err.Error()
 	}
 	if summary != nil {
-		result.slotCount, result.decisionCount, result.markCount = summary.Slots, summary.Coverage.Decisions, summary.Coverage.Marks
-		result.heldSlotCount = summary.Coverage.HeldSlots
+		result.slotCount, result.coverage = summary.Slots, summary.Coverage
 		// A wrong answer is more serious than a failure to recover, and that is more serious than a slow or costly slot.
 		isWrongAnswer := func(violation check.Violation) bool {
 			return violation.Promise != check.PromiseRounds && violation.Promise != check.PromiseCost
@@ -171,9 +171,11 @@ func runCandidate(ctx context.Context, candidate *scenario.Scenario) string {
 func (r *Result) addRun(run runResult, failure *Failure) {
 	r.RunCount++
 	r.SlotCount += run.slotCount
-	r.DecisionCount += run.decisionCount
-	r.MarkCount += run.markCount
-	r.HeldSlotCount += run.heldSlotCount
+	r.DecisionCount += run.coverage.Decisions
+	r.MarkCount += run.coverage.Marks
+	r.HeldSlotCount += run.coverage.HeldSlots
+	r.OutputSlotCount += run.coverage.OutputSlots
+	r.ExactOutputSlotCount += run.coverage.ExactOutputSlots
 	if failure != nil {
 		r.Failures = append(r.Failures, *failure)
 	}

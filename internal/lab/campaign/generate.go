@@ -23,7 +23,9 @@ const (
 	// largeClusterPercent of the runs have at least minLargeSize controllers. They take about half of a campaign's time.
 	largeClusterPercent = 3
 	minLargeSize        = 300
-	// maxFaultTolerance bounds its max_faults.
+	// emergencyPercent of the runs have the workload of an emergency.
+	emergencyPercent = 45
+	// maxFaultTolerance bounds max_faults.
 	maxFaultTolerance = 30
 )
 
@@ -41,8 +43,15 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generated.Zones = drawBetween(random, 1, min(size, 20))
 	generated.Depth = drawChoice(random, 2, 2, drawBetween(random, 1, model.MaxDepth))
 	generateNetwork(random, generated)
-	generateWorkload(random, generated)
 	generated.Policy = drawPolicy(random, size)
+	if random.IntN(100) < emergencyPercent {
+		generateEmergency(random, generated)
+	} else {
+		generateWorkload(random, generated)
+	}
+	if random.IntN(8) == 0 {
+		generated.MaxExcluded = new(drawBetween(random, generated.MaxFaults, size-1))
+	}
 	generated.Simulator = scenario.Simulator{
 		ClockOffsetMs: drawChoice(random, 0, 1, 1, 4.0), FsyncMs: drawChoice(random, 0.1, 1, 1, 4), RecoverySlots: recoverySlots,
 	}
@@ -84,6 +93,22 @@ func generateWorkload(random *rand.Rand, generated *scenario.Scenario) {
 	if random.IntN(3) == 0 {
 		proposals.ActiveSlots, proposals.GapSlots = drawBetween(random, 1, 60), drawChoice(random, drawBetween(random, 1, 8), drawBetween(random, 8, 120))
 	}
+}
+
+// generateEmergency lets any share of the sites ask in events that repeat. In two thirds of the runs a setpoint needs confirmation.
+func generateEmergency(random *rand.Rand, generated *scenario.Scenario) {
+	proposals, size := &generated.Proposals, generated.Controllers
+	confirmationCount := min(size, drawChoice(random, 1, drawBetween(random, 2, 3), drawBetween(random, 2, model.MaxConfirmationCount)))
+	generated.Policy.ConfirmationCount = confirmationCount
+	proposals.Pattern = scenario.PatternEmergency
+	proposals.PerSlot = drawChoice(random, size, drawBetween(random, 1, size), drawBetween(random, confirmationCount, size), min(size, confirmationCount+random.IntN(2)))
+	proposals.Trend = drawChoice(random, scenario.TrendEqual, scenario.TrendDistinct, scenario.TrendRising, scenario.TrendFalling)
+	proposals.GapSlots, proposals.ActiveSlots = drawBetween(random, 4, 100), drawChoice(random, drawBetween(random, 1, 20), drawBetween(random, 20, 200))
+	proposals.StaggerSlots = drawChoice(random, 0, 0, drawBetween(random, 1, 8), drawBetween(random, 8, 80))
+	proposals.RepeatSlots = drawChoice(random, 0, 1, drawBetween(random, 2, 8), drawBetween(random, 8, 60))
+	// A lifetime below the repeat interval lapses. The request of a Modbus master then still holds.
+	proposals.SlotCount = drawChoice(random, drawBetween(random, 2, 8), drawBetween(random, 8, 200), 24*3600*1000/slotMs)
+	proposals.HoldsUntilLowered = random.IntN(3) > 0
 }
 
 func drawPolicy(random *rand.Rand, controllerCount int) (policy scenario.Policy) {

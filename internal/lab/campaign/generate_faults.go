@@ -32,6 +32,8 @@ type faultGenerator struct {
 	damagedDiskIDs []int
 	// badClockIDs, fewer than half the committee's size, get clock steps and drift above 100 ppm.
 	badClockIDs []int
+	// blockedIDs get the blocks. They leave enough sites to confirm a setpoint.
+	blockedIDs []int
 }
 
 func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
@@ -39,6 +41,7 @@ func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
 	generator := &faultGenerator{random: random, scenario: generated, committee: committee}
 	generator.damagedDiskIDs = generator.drawIDs(generated.MaxFaults)
 	generator.badClockIDs = generator.drawIDs((len(committee) - 1) / 2)
+	generator.blockedIDs = generator.drawBlockedIDs()
 
 	// Each run uses a random subset of the actions, so that rare combinations are dense in some runs.
 	actions := append(scenario.ListActions(), scenario.ActionKill, scenario.ActionKill, scenario.ActionPartition, scenario.ActionPause)
@@ -48,6 +51,9 @@ func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
 	for range drawBetween(random, 1, 32) {
 		// Half of the faults come soon after the previous one, while its recovery runs.
 		slot = drawChoice(random, random.IntN(lastFaultSlot+1), min(slot+random.IntN(12), lastFaultSlot))
+		if generated.Proposals.Pattern == scenario.PatternEmergency && random.IntN(3) == 0 {
+			slot = generator.drawEventSlot()
+		}
 		generator.addFault(drawChoice(random, actions...), slot)
 	}
 }
@@ -59,6 +65,23 @@ func (g *faultGenerator) drawIDs(count int) []int {
 		ids = slices.DeleteFunc(ids, func(id int) bool { return !slices.Contains(g.committee, model.NodeID(id)) })
 	}
 	return ids[:min(count, len(ids))]
+}
+
+// drawBlockedIDs returns up to two of the sites that propose first, so that blocks and unblocks meet.
+func (g *faultGenerator) drawBlockedIDs() (ids []int) {
+	proposals := g.scenario.NewProposalSource().ListProposals(0, nil)
+	for range min(2, g.scenario.Controllers-max(1, g.scenario.Policy.ConfirmationCount)) {
+		ids = append(ids, int(drawChoice(g.random, proposals...).Proposer))
+	}
+	return ids
+}
+
+// drawEventSlot returns the slot in which an emergency starts or ends, the one before it, in which the sites write, or the one after it.
+func (g *faultGenerator) drawEventSlot() int {
+	proposals := &g.scenario.Proposals
+	period := proposals.GapSlots + proposals.ActiveSlots
+	start := proposals.GapSlots + period*g.random.IntN((lastFaultSlot-proposals.GapSlots)/period+1)
+	return min(drawChoice(g.random, start, start, start+proposals.ActiveSlots)+drawChoice(g.random, -1, 0, 0, 1), lastFaultSlot)
 }
 
 // drawMagnitude returns a log-uniform whole number from low to high.
@@ -112,6 +135,22 @@ func requiresRestart(action scenario.Action) bool {
 	return action == scenario.ActionFsyncError || action == scenario.ActionDiskFull
 }
 
+// drawCommand sends half of the commands to a fixed controller, which can be paused or cut off.
+func (g *faultGenerator) drawCommand(fault *scenario.Fault) {
+	random := g.random
+	fault.Target, fault.DurationMs = drawChoice(random, &scenario.Target{Random: new(1)}, &scenario.Target{IDs: g.drawIDs(1)}), nil
+	switch {
+	case fault.Action == scenario.ActionRelease:
+	case fault.Action == scenario.ActionOrder:
+		fault.SetpointKilowatts = new(drawChoice(random, 0, random.IntN(g.scenario.Proposals.MaxKilowatts), random.IntN(2*g.scenario.Proposals.MaxKilowatts)))
+		fault.SlotCount = drawChoice(random, 0, drawBetween(random, 1, 8), drawBetween(random, 8, 80))
+	case len(g.blockedIDs) == 0:
+		fault.Target = nil
+	default:
+		fault.Site = new(drawChoice(random, g.blockedIDs...))
+	}
+}
+
 func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
 	random := g.random
 	direction := drawChoice(random, linkmodel.DirectionBoth, linkmodel.DirectionBoth, linkmodel.DirectionIn, linkmodel.DirectionOut)
@@ -136,8 +175,8 @@ func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
 	case scenario.ActionCoordinatorChain:
 		fault.Target, fault.Count = nil, drawBetween(random, 1, min(g.scenario.Controllers, 2*g.scenario.MaxFaults+1))
 		fault.OffsetMs = scenario.Drawable[float64]{}
-	case scenario.ActionRelease:
-		fault.Target, fault.DurationMs = &scenario.Target{Random: new(1)}, nil
+	case scenario.ActionRelease, scenario.ActionOrder, scenario.ActionBlock, scenario.ActionUnblock:
+		g.drawCommand(fault)
 	case scenario.ActionLinkChange:
 		fault.Link = drawLinkChange(random)
 		if random.IntN(4) == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -22,14 +23,16 @@ type Checker struct {
 	// firstSlot is measured slot 0, or 0 until the measurement starts.
 	firstSlot model.Slot
 
-	controllers       []controller
-	committee         []model.NodeID
-	majorityRoundTrip time.Duration
+	controllers []controller
+	committee   committeeClock
 	// leased is a superset of the live controllers: expiry is applied on use.
-	leased   *bitset.BitSet
-	window   [2 * windowSlots]*slotState
-	outcomes outcomeTable
-	holds    holdAudit
+	leased          *bitset.BitSet
+	window          [2 * windowSlots]*slotState
+	outcomes        outcomeTable
+	bounds          *bounds.Model
+	untracedOutputs []untracedOutput
+	// newestAppliedSlot is the newest slot that any controller has applied.
+	newestAppliedSlot model.Slot
 	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.
 	faultFreeDatagrams uint64
 
@@ -42,9 +45,9 @@ func NewChecker(header *history.Header) *Checker {
 	size := uint(header.Cluster.GetSize())
 	checker := &Checker{
 		header: *header, size: size, controllers: make([]controller, size),
-		leased: bitset.New(size), outcomes: newOutcomeTable(), holds: holdAudit{requests: make([][]request, size)},
+		leased: bitset.New(size), outcomes: newOutcomeTable(), bounds: bounds.NewModel(header.Cluster.Policy, getReplicaGroups(&header.Cluster)),
 	}
-	checker.setRoundTrips()
+	checker.initializeClocks()
 	return checker
 }
 
@@ -56,6 +59,7 @@ func (c *Checker) CheckRecord(record *history.Record) {
 	c.advanceTime(record.At)
 	c.resolvePendingViolations(record)
 	c.updateController(record)
+	c.observeRecord(record)
 	switch record.Kind {
 	case history.KindProposed:
 		c.outcomes.addProposal(record.Slot, model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: record.Controller, Present: true})
@@ -74,8 +78,6 @@ func (c *Checker) CheckRecord(record *history.Record) {
 		c.checkOutputRead(record)
 	case history.KindConflict:
 		c.reportConflict(record)
-	case history.KindRequested, history.KindCommandRequested, history.KindCommandDone:
-		c.holds.addRecord(record)
 	case history.KindCounts:
 		c.addCounts(record)
 	case history.KindTraffic:
@@ -97,6 +99,7 @@ func (c *Checker) Finish() Result {
 		c.expirePendingViolations(&c.controllers[id], model.Never, !c.header.Simulated)
 	}
 	c.closeSlots(c.presentSlot + windowSlots)
+	c.checkUntracedOutputs()
 	c.checkMeanCost()
 	return c.GetResult()
 }

@@ -79,7 +79,7 @@ func TestCorrectHistoryIsFullyChecked(t *testing.T) {
 	const allSlotCount = longSlotCount + 2*historytest.MarginSlots
 	expected := Coverage{
 		Decisions: controllerCount * allSlotCount, Marks: 2 * controllerCount * allSlotCount,
-		RoundBoundSlots: longSlotCount, ExactCountSlots: allSlotCount, LinearCostSlots: longSlotCount,
+		RoundBoundSlots: longSlotCount, ExactCountSlots: allSlotCount, LinearCostSlots: longSlotCount, OutputSlots: allSlotCount, ExactOutputSlots: allSlotCount,
 	}
 	if result.ViolationCount != 0 || result.Coverage != expected {
 		t.Fatalf("violations=%v coverage=%+v, expected none and %+v", result.Violations, result.Coverage, expected)

@@ -18,17 +18,18 @@ type controller struct {
 	isRunning bool
 	startedAt time.Duration
 	// recoveredAt is when the present process stops counting as down.
-	recoveredAt                     time.Duration
-	faults                          ActiveFaults
-	disturbedUntil, clockFaultUntil time.Duration
+	recoveredAt    time.Duration
+	faults         ActiveFaults
+	disturbedUntil time.Duration
+	// linkFaultUntil is the end of the last link fault that is not permanent.
+	linkFaultUntil time.Duration
 
 	output Output
 	// appliedSlot is the newest slot that the present process has applied, or 0.
 	appliedSlot model.Slot
 	// validSpan is the newest unbroken time with one valid value, if it has not been compared yet.
 	validSpan validSpan
-	// roundTrip is the longest that the controller's clock checks can have taken on idle links.
-	roundTrip time.Duration
+	clock     clockState
 
 	lastEventAt time.Duration
 	// The events from gapStart to gapEnd may have been lost in the last crash.
@@ -60,8 +61,8 @@ func (c *Checker) updateController(record *history.Record) {
 		c.leased.Set(uint(record.Controller))
 		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
 	case record.Kind == history.KindLinkChanged:
-		controller.roundTrip = max(controller.roundTrip, record.Link.RoundTrip)
-		c.updateMajorityRoundTrip()
+		controller.clock.realRoundTrip = max(controller.clock.realRoundTrip, record.Link.RoundTrip)
+		c.updateCommitteeClock()
 	case record.Kind == history.KindStarted:
 		c.startProcess(record)
 	case IsCrash(record):
@@ -77,6 +78,7 @@ func (c *Checker) startProcess(record *history.Record) {
 	controller.isRunning, controller.startedAt, controller.lastEventAt = true, record.At, record.At
 	controller.recoveredAt, controller.sentDatagrams, controller.appliedSlot = model.Never, 0, 0
 	c.getOrCreateSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
+	controller.clock.hasUnseenFault = true
 	c.clearLevels(record.Controller)
 }
 
@@ -87,7 +89,7 @@ func (c *Checker) stopProcess(record *history.Record) {
 		return
 	}
 	controller.isRunning = false
-	c.holds.endReleases(record.Controller, record.At)
+	c.bounds.AddCrash(record.Controller, model.GetSlot(record.At))
 	present := c.getOrCreateSlot(c.presentSlot)
 	present.crashes = append(present.crashes, crash{record.Controller, record.At})
 	if !c.header.Simulated {
@@ -96,21 +98,28 @@ func (c *Checker) stopProcess(record *history.Record) {
 	}
 }
 
+// getSettlingEnd returns the time until which a class of faults has effects, after one of them has started or ended at now.
+func getSettlingEnd(previousEnd, now time.Duration, isActive bool) time.Duration {
+	if isActive {
+		return model.Never
+	}
+	return min(previousEnd, now+settlingTime)
+}
+
 func (c *Checker) updateDisturbance(record *history.Record) {
 	controller := &c.controllers[record.Controller]
 	controller.faults.ApplyRecord(record)
-	getEnd := func(previousEnd time.Duration, isActive bool) time.Duration {
-		if isActive {
-			return model.Never
-		}
-		return min(previousEnd, record.At+settlingTime)
+	controller.disturbedUntil = getSettlingEnd(controller.disturbedUntil, record.At, controller.faults.HasAny(history.FaultPause, history.FaultLink))
+	if record.Fault == history.FaultClock {
+		c.updateClock(record)
 	}
-	controller.disturbedUntil = getEnd(controller.disturbedUntil, controller.faults.HasAny(history.FaultPause, history.FaultLink))
-	controller.clockFaultUntil = getEnd(controller.clockFaultUntil, controller.faults[history.FaultClock] > 0)
 	if record.Kind != history.KindFaultStarted || record.Fault == history.FaultKill {
 		return
 	}
 	c.getOrCreateSlot(c.presentSlot).hasDisturbance = true
+	if record.Fault == history.FaultLink && record.Until != model.Never {
+		controller.linkFaultUntil = max(controller.linkFaultUntil, record.Until)
+	}
 	if record.Fault == history.FaultClock {
 		// A clock that steps back moves datagrams into earlier slots.
 		for slot := model.GetSlot(c.now - settlingTime); slot <= c.presentSlot; slot++ {

@@ -55,7 +55,7 @@ func (c *Checker) addTraffic(record *history.Record) {
 	}
 	sender.sentDatagrams += traffic.SentDatagrams
 	// The budget is per slot of the sender's clock, and a clock fault lets two of those share a true slot.
-	if sender.sentDatagrams > budget && record.Slot.GetStart() >= sender.clockFaultUntil {
+	if sender.sentDatagrams > budget && record.Slot.GetStart() >= sender.clock.faultUntil {
 		c.addViolation(newViolation(PromiseCost, record.Slot, listIDs(record.Controller),
 			"controller %d sent %d datagrams, expected at most the budget of %d", record.Controller, sender.sentDatagrams, budget))
 	}

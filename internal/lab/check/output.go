@@ -7,8 +7,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// dueAgeSlots exceeds the longest action delay, so a slot of that age is due at every controller.
-const dueAgeSlots = 32
+const (
+	// dueAgeSlots exceeds the longest action delay, so a slot of that age is due at every controller.
+	dueAgeSlots = 32
+	// maxArmedLagSlots is the number of slots for which a controller may stay armed without a slot that another has applied.
+	maxArmedLagSlots = 5
+)
 
 func (c *Checker) checkApplied(record *history.Record) {
 	slot, id, controller := record.Slot, record.Controller, &c.controllers[record.Controller]
@@ -25,7 +29,8 @@ func (c *Checker) checkApplied(record *history.Record) {
 		}
 		controller.appliedSlot = slot
 	}
-	if record.At < (slot+1).GetStart()-c.getClockError(id, record.At) && record.At >= controller.clockFaultUntil {
+	c.newestAppliedSlot = max(c.newestAppliedSlot, slot)
+	if record.At < (slot+1).GetStart()-c.getClockError(id, record.At) && record.At >= controller.clock.faultUntil {
 		reject(PromiseKnowledge, "before the slot's end")
 	}
 	state := c.getOrCreateSlot(slot)
@@ -33,7 +38,9 @@ func (c *Checker) checkApplied(record *history.Record) {
 		c.result.Coverage.Unverifiable++
 		return
 	}
-	state.isApplied = true
+	if seen := &state.observation; seen.ActionDelay == 0 {
+		seen.ActionDelay = int(model.GetSlot(record.At+model.SlotDuration/2) - slot)
+	}
 	if c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
 		return
 	}
@@ -92,8 +99,30 @@ func (c *Checker) checkOutputRead(record *history.Record) {
 	if problem != "" {
 		c.addViolation(newViolation(PromiseAgreement, record.Slot, listIDs(id), "controller %d showed the output %d kW, %s", id, kilowatts, problem))
 	}
+	if record.Armed {
+		c.checkArmedOutput(id, kilowatts, model.GetSlot(record.At))
+	}
 	if record.Valid && record.Kind == history.KindOutputRead {
 		c.result.Coverage.ValidReads++
 		c.compareValidSpan(validSpan{start: record.At, end: record.At + history.Resolution, kilowatts: kilowatts, controller: id})
 	}
+}
+
+// checkArmedOutput requires that an armed output, which equipment follows even if it is not valid, is not outdated.
+// It must be that of a slot that is no older than the newest one that had been applied maxArmedLagSlots before.
+func (c *Checker) checkArmedOutput(id model.NodeID, kilowatts uint32, slot model.Slot) {
+	earlier := c.findSlot(slot - maxArmedLagSlots)
+	if earlier == nil || earlier.appliedAtStart == 0 {
+		return
+	}
+	hasOutput := func(applied model.Slot) bool { return c.describeOutputMismatch(applied, kilowatts) == "" }
+	if own := c.controllers[id].appliedSlot; own >= earlier.appliedAtStart && hasOutput(own) || hasOutput(earlier.appliedAtStart) {
+		return
+	}
+	for applied := max(earlier.appliedAtStart, c.newestAppliedSlot-dueAgeSlots); applied <= c.newestAppliedSlot; applied++ {
+		if hasOutput(applied) {
+			return
+		}
+	}
+	c.addViolation(newViolation(PromiseAgreement, slot, listIDs(id), "controller %d was armed with the output %d kW, which others had replaced over %d slots before", id, kilowatts, maxArmedLagSlots))
 }

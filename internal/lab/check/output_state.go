@@ -10,6 +10,7 @@ import (
 type Output struct {
 	// Kilowatts is what a read returns, valid or not.
 	Kilowatts uint32
+	IsArmed   bool
 	// LeaseStart and LeaseEnd bound the newest unbroken lease.
 	LeaseStart, LeaseEnd time.Duration
 
@@ -32,8 +33,10 @@ func (o *Output) TakeValidInterval(now time.Duration) (start, end time.Duration)
 // ApplyRecord takes a record of the controller for which AffectsOutput is true.
 func (o *Output) ApplyRecord(record *history.Record) {
 	switch record.Kind {
-	case history.KindApplied, history.KindOutputChanged:
+	case history.KindApplied:
 		o.Kilowatts = record.Decision.OutputKilowatts
+	case history.KindOutputChanged:
+		o.Kilowatts, o.IsArmed = record.Decision.OutputKilowatts, record.Armed
 	case history.KindOutputCurrent:
 		o.currentUntil = record.Until
 	case history.KindLease:

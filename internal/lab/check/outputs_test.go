@@ -68,6 +68,7 @@ func TestAppliedOutput(t *testing.T) {
 		}, "the due slot that is newer by 1"},
 		{"claim of an old slot whose output has not changed", func(r *run) {
 			kilowatts, at := getOutput(targetIndex), getTime(targetIndex+dueAgeSlots+1, 10*ms)
+			r.Edit(matchRecords(history.KindProposed, targetIndex+1), func(record *record) { record.Decision.Kilowatts = kilowatts })
 			setSetpoint(r, targetIndex+1, winnerID, kilowatts, kilowatts)
 			r.Remove(func(record *record) bool {
 				return (record.Kind == history.KindApplied || record.Kind == history.KindOutputCurrent) && record.Slot > targetSlot
@@ -77,6 +78,12 @@ func TestAppliedOutput(t *testing.T) {
 		{"invalid read of another value", func(r *run) {
 			addRead(r, history.KindOutputChanged, getTime(slotCount+20, 0), model.Actuation{Slot: targetSlot, Kilowatts: 5})
 		}, "showed the output 5 kW, but the slot's output is 19008 kW"},
+		{"armed with an outdated output", func(r *run) {
+			addRead(r, history.KindOutputRead, getTime(targetIndex, 9*ms), model.Actuation{Slot: targetSlot - 8, Kilowatts: getOutput(targetIndex - 8), Armed: true})
+		}, "was armed with the output"},
+		{"armed with a recent output", func(r *run) {
+			addRead(r, history.KindOutputRead, getTime(targetIndex, 9*ms), model.Actuation{Slot: targetSlot - 5, Kilowatts: getOutput(targetIndex - 5), Armed: true})
+		}, ""},
 		{"valid read that is not armed", func(r *run) {
 			addRead(r, history.KindOutputRead, getTime(targetIndex+1, 9*ms), model.Actuation{Slot: targetSlot, Kilowatts: getOutput(targetIndex), Valid: true})
 		}, "valid but not armed"},
@@ -102,6 +109,21 @@ func TestValidOutputsAreEqual(t *testing.T) {
 			r.Header.Links = history.NewLinkClasses(profiles)
 		}
 	}
+	setClockSteps := func(r *run, step time.Duration) {
+		r.Edit(func(record *record) bool { return record.Fault == history.FaultClock }, func(record *record) { record.ClockStep = step })
+	}
+	// stepAllClocks lets every controller act 100 ms after each true boundary, and controller 2 once a further delay later.
+	stepAllClocks := func(delay time.Duration) func(*run) {
+		return func(r *run) {
+			const lag = 100 * ms
+			for id := range model.NodeID(controllerCount) {
+				r.AddFault(history.FaultClock, id, getTime(-historytest.MarginSlots, 0), model.Never)
+			}
+			setClockSteps(r, -lag)
+			shiftOutput(r, delay)
+			r.Edit(func(record *record) bool { return record.Kind.IsEngineEvent() }, func(record *record) { record.At, record.Until = record.At+lag, record.Until+lag })
+		}
+	}
 	readOldOutput := func(offset time.Duration, isValid bool) func(*run) {
 		return func(r *run) {
 			addRead(r, history.KindOutputRead, getTime(targetIndex, offset), model.Actuation{Slot: targetSlot - 2, Kilowatts: getOutput(targetIndex - 2), Armed: true, Valid: isValid})
@@ -118,6 +140,13 @@ func TestValidOutputsAreEqual(t *testing.T) {
 		{"clock fault on a long link", stepClock(2, 80*ms, setSlowLink(2)), ""},
 		{"clock fault with a minority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5, 6)), mismatch},
 		{"clock fault with a majority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5, 6, 7)), ""},
+		{"step that the process saw, with a majority of the acceptors on long links", stepClock(2, 80*ms, func(r *run) {
+			setSlowLink(3, 4, 5, 6, 7)(r)
+			setClockSteps(r, -80*ms)
+		}), mismatch},
+		{"step within the declared links' bound", stepClock(2, 30*ms, func(r *run) { setClockSteps(r, -30*ms) }), ""},
+		{"all clocks step together", stepAllClocks(TimingError), ""},
+		{"late change after all clocks have stepped together", stepAllClocks(TimingError + ms), mismatch},
 		{"clock fault after a link change", stepClock(2, 80*ms, func(r *run) {
 			r.Add(record{Kind: history.KindLinkChanged, Controller: 2, At: getTime(0, 0), Link: history.GetLinkLimits(slowLink)})
 		}), ""},
@@ -142,7 +171,7 @@ func TestValidOutputsAreEqual(t *testing.T) {
 }
 
 func TestSilenceNeverRestoresLoad(t *testing.T) {
-	const heldKilowatts, holderID, firstIndex, violation = 60_000, model.NodeID(1), targetIndex - 3, "60000 kW from controller 1 was applied"
+	const heldKilowatts, holderID, firstIndex, violation = 60_000, model.NodeID(1), targetIndex - 3, "expected at least 60000 kW"
 	// holdUntilTarget applies a proposal in firstIndex, and lets the output fall in the target slot.
 	holdUntilTarget := func(request model.ProposalRequest, alter func(*run)) func(*run) {
 		return func(r *run) {
@@ -166,12 +195,17 @@ func TestSilenceNeverRestoresLoad(t *testing.T) {
 	}
 	release := func(slotIndex int) func(*run) {
 		return func(r *run) {
-			r.Add(record{Kind: history.KindCommandRequested, Controller: 4, At: getTime(slotIndex, -100*ms)},
-				record{Kind: history.KindCommandDone, Controller: 4, At: getTime(slotIndex, 90*ms), Slot: historytest.FirstSlot + model.Slot(slotIndex)})
+			slot := historytest.FirstSlot + model.Slot(slotIndex)
+			request := history.NewCommandRecord(&model.Command{Kind: model.CommandRelease, Slot: slot - 1})
+			request.At = getTime(slotIndex, -100*ms)
+			success := history.NewCommandSuccessRecord(&request, slot)
+			success.At = getTime(slotIndex, 90*ms)
+			r.Add(request, success)
 		}
 	}
-	refuse := func(outputKilowatts uint32) func(*run) {
+	refuse := func(outputKilowatts, lostDatagrams uint32) func(*run) {
 		return func(r *run) {
+			r.Edit(matchRecords(history.KindTraffic, targetIndex), func(record *record) { record.Traffic.LostDatagrams = lostDatagrams })
 			editDecisions(r, targetIndex, func(decision *model.Decision) {
 				decision.Proposal, decision.OutputKilowatts = model.Proposal{}, outputKilowatts
 			})
@@ -189,16 +223,16 @@ func TestSilenceNeverRestoresLoad(t *testing.T) {
 		{"released", holdUntilTarget(long, release(targetIndex)), ""},
 		{"released before the proposal", holdUntilTarget(long, release(firstIndex-3)), violation},
 		{"released later", holdUntilTarget(long, release(targetIndex+2)), violation},
-		{"unknown command", holdUntilTarget(long, func(r *run) {
-			r.Add(record{Kind: history.KindCommandDone, Controller: 4, At: getTime(targetIndex, 90*ms), Slot: targetSlot})
-		}), ""},
-		{"refused slot keeps the output", refuse(getOutput(targetIndex - 1)), ""},
-		{"refused slot restores load", refuse(0), "the output fell to 0 kW"},
-		{"output below its own setpoint", func(r *run) { setSetpoint(r, targetIndex, winnerID, 500, 499) }, "the output fell to 499 kW"},
-		{"output above the setpoint without a cause", func(r *run) { setSetpoint(r, targetIndex, winnerID, 500, 501) }, "without a hold or a restoration policy"},
+		{"refused slot keeps the output", refuse(getOutput(targetIndex-1), 1), ""},
+		{"proposals unserved although no datagram was lost", refuse(getOutput(targetIndex-1), 0), "expected at least 19008 kW"},
+		{"refused slot restores load", refuse(0, 1), "the output is 0 kW, expected at least"},
+		{"output below its own setpoint", func(r *run) { setSetpoint(r, targetIndex, winnerID, 19_500, 19_499) }, "expected at least 19500 kW"},
+		{"output above the setpoint without a cause", func(r *run) { setSetpoint(r, targetIndex, winnerID, 19_500, 19_501) }, "expected at most 19500 kW"},
 		{"output above the setpoint by policy", func(r *run) {
 			r.Header.Cluster.Policy.MinHold = time.Second
-			setSetpoint(r, targetIndex, winnerID, 500, 501)
+			r.Remove(matchRecords(history.KindProposed, targetIndex, 0, 1, 2, 3, 4, 5, 6, 7))
+			setSetpoint(r, targetIndex, winnerID, 500, getOutput(targetIndex-1))
 		}, ""},
+		{"setpoint without confirmation", func(r *run) { r.Header.Cluster.Policy.ConfirmationCount = 2 }, "confirmation_count sites proposed only"},
 	})
 }

@@ -4,18 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/lab/history"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-)
-
-const (
-	// TimingError is accepted between the times of two records, even with true clocks.
-	TimingError = 5 * time.Millisecond
-	// verificationMargin is the drift and skew that a clock check accepts beyond its round trip.
-	verificationMargin = 20 * time.Millisecond
-	// driftDetectionTime is how long peers may take to notice a clock that has drifted out of its bound.
-	driftDetectionTime = 2 * time.Second
 )
 
 // validSpan is a time within one slot in which each read of a controller's output returns one value, flagged valid.
@@ -27,42 +16,6 @@ type validSpan struct {
 
 func (s *validSpan) contains(other *validSpan) bool {
 	return s.kilowatts == other.kilowatts && s.start <= other.start && s.end >= other.end
-}
-
-// setRoundTrips takes, for each controller, the slowest of its real link, its declared link and the acceptors' declared links.
-func (c *Checker) setRoundTrips() {
-	cluster, links := &c.header.Cluster, c.header.GetLinkClasses()
-	c.committee = membership.GetCommittee(cluster)
-	var declaredRoundTrip time.Duration
-	for _, id := range c.committee {
-		declaredRoundTrip = max(declaredRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip)
-	}
-	for id := range model.NodeID(c.size) {
-		c.controllers[id].roundTrip = max(declaredRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip, history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip)
-	}
-	c.updateMajorityRoundTrip()
-}
-
-// updateMajorityRoundTrip finds the round trip within which a majority of the acceptors can answer.
-// It bounds every clock check from below, because a datagram has the delay of its slower end.
-func (c *Checker) updateMajorityRoundTrip() {
-	roundTrips := make([]time.Duration, len(c.committee))
-	for index, id := range c.committee {
-		roundTrips[index] = c.controllers[id].roundTrip
-	}
-	slices.Sort(roundTrips)
-	c.majorityRoundTrip = roundTrips[len(roundTrips)/2]
-}
-
-// getClockError returns how far from true time a live controller may act. While
-// its clock has a fault, that is the offset that round trips on its link cannot reveal, and the drift until it is noticed.
-func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration {
-	controller, clockError := &c.controllers[id], TimingError+c.header.ClockTolerance
-	undetectableOffset := verificationMargin + max(controller.roundTrip, c.majorityRoundTrip)
-	if at < controller.clockFaultUntil {
-		return clockError + undetectableOffset + time.Duration(c.header.ClockDriftPPM/1e6*float64(driftDetectionTime))
-	}
-	return clockError + min(c.header.ClockOffset/2, undetectableOffset)
 }
 
 // accumulateValidTime accounts for a controller's valid output until now.
@@ -86,17 +39,23 @@ func (c *Checker) flushValidTime(id model.NodeID, now time.Duration) {
 	c.controllers[id].validSpan = validSpan{}
 }
 
-// compareValidSpan requires that two valid outputs are equal, except within their controllers' clock errors of a boundary.
+// compareValidSpan requires that two valid outputs are equal, except within their controllers' clock errors of a slot boundary in the committee's time.
 func (c *Checker) compareValidSpan(span validSpan) {
 	state := c.findSlot(model.GetSlot(span.start))
-	if state == nil || state.hasOutputMismatch {
+	if state == nil {
 		return
 	}
-	clockError := c.getClockError(span.controller, span.start)
-	span.start, span.end = max(span.start, state.slot.GetStart()+clockError), min(span.end, (state.slot+1).GetStart()-clockError)
-	if span.start >= span.end {
-		return
+	clockError, step := c.getClockError(span.controller, span.start), c.committee.step
+	for slot := model.GetSlot(span.start + step); slot.GetStart()-step < span.end; slot++ {
+		inner := span
+		inner.start, inner.end = max(span.start, slot.GetStart()-step+clockError), min(span.end, (slot+1).GetStart()-step-clockError)
+		if inner.start < inner.end && !state.hasOutputMismatch {
+			c.addValidSpan(state, inner)
+		}
 	}
+}
+
+func (c *Checker) addValidSpan(state *slotState, span validSpan) {
 	for index := range state.validSpans {
 		other := &state.validSpans[index]
 		if other.contains(&span) {

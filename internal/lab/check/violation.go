@@ -52,8 +52,11 @@ type Coverage struct {
 	ReadBackSlots   int64 `json:"read_back_slots"`
 	// ValidReads are sampled reads of a valid output.
 	ValidReads int64 `json:"valid_reads"`
-	// HeldSlots were applied, and compared with the hold of an earlier slot.
-	HeldSlots int64 `json:"held_slots"`
+	// OutputSlots had an output, which was compared with its bounds. In ExactOutputSlots
+	// the two bounds were equal, and in HeldSlots the lower one was above the slot's setpoint.
+	OutputSlots      int64 `json:"output_slots"`
+	ExactOutputSlots int64 `json:"exact_output_slots"`
+	HeldSlots        int64 `json:"held_slots"`
 	// Unverifiable counts the claims whose evidence a kill may have lost, or that outlived the checker's window.
 	Unverifiable int64 `json:"unverifiable"`
 	// LateRecords arrived after newer records had been checked.

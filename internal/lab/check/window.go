@@ -5,6 +5,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -21,9 +22,12 @@ type slotState struct {
 	rounds roundState
 	cost   costState
 	// validSpans holds the valid outputs during the slot. None lies within another of the same value.
-	validSpans                   []validSpan
-	hasOutputMismatch, isApplied bool
+	validSpans        []validSpan
+	hasOutputMismatch bool
+	observation       bounds.Observation
 
+	// appliedAtStart is the newest slot that any controller had applied at the slot's start, or 0.
+	appliedAtStart model.Slot
 	// downAtStart holds the controllers that were dead or recovering at the slot's start.
 	downAtStart *bitset.BitSet
 	// listedAtStart holds those of them that the roster that chose the slot's coordinators lists.
@@ -54,7 +58,7 @@ func (c *Checker) getOrCreateSlot(slot model.Slot) *slotState {
 	state := &slotState{
 		slot: slot, levels: newLevelHolders(c.header.Cluster.Depth, c.size),
 		rounds: roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size)}, cost: costState{missing: bitset.New(c.size), sent: NewSentTraffic(int(c.size))},
-		downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
+		observation: bounds.NewObservation(slot, c.size), downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
 	}
 	c.window[uint64(slot)%uint64(len(c.window))] = state
 	return state
@@ -65,7 +69,8 @@ func (c *Checker) advanceTime(now time.Duration) {
 	target := model.GetSlot(c.now)
 	if target-c.presentSlot > 2*windowSlots {
 		c.closeSlots(c.presentSlot + windowSlots)
-		c.presentSlot = target - 1
+		// The slots before target can be decided later, and their checks need the controllers that were down in them.
+		c.presentSlot = max(0, target-windowSlots)
 	}
 	for c.presentSlot < target {
 		c.closeSlots(c.presentSlot + 1 - windowSlots)
@@ -76,14 +81,16 @@ func (c *Checker) advanceTime(now time.Duration) {
 
 func (c *Checker) startSlot(state *slotState) {
 	start := state.slot.GetStart()
+	state.appliedAtStart = c.newestAppliedSlot
 	for id := range c.controllers {
 		controller := &c.controllers[id]
 		c.flushValidTime(model.NodeID(id), start)
 		c.expirePendingViolations(controller, start-pendingViolationTimeout, controller.faults[history.FaultPause] > 0 && !c.header.Simulated)
 		state.downAtStart.SetTo(uint(id), !controller.isRunning || start < controller.recoveredAt)
+		c.observeController(state, model.NodeID(id))
 		state.cost.missing.SetTo(uint(id), controller.isRunning)
 		state.hasDisturbance = state.hasDisturbance || start < controller.disturbedUntil
-		state.hasClockFault = state.hasClockFault || start < controller.clockFaultUntil
+		state.hasClockFault = state.hasClockFault || start < controller.clock.faultUntil
 	}
 	c.findListedAtStart(state)
 }
@@ -98,7 +105,7 @@ func (c *Checker) closeSlots(last model.Slot) {
 		c.checkRoundBound(state)
 		c.checkCounts(state)
 		c.checkFaultFreeCost(state)
-		c.checkHolds(state)
+		c.checkOutputBounds(state)
 		c.window[uint64(slot)%uint64(len(c.window))] = nil
 	}
 }

@@ -34,7 +34,15 @@ var historyFaults = map[scenario.Action]history.Fault{
 	scenario.ActionReorder:          history.FaultLink,
 }
 
-// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift or a release.
+// GetStartFault returns the Fault of the KindStarted record of a restart with disk.
+func GetStartFault(disk scenario.Disk) history.Fault {
+	if disk == scenario.DiskEmpty || disk == scenario.DiskOld {
+		return history.FaultDisk
+	}
+	return 0
+}
+
+// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift or a command.
 func (s *Step) GetHistoryFault() history.Fault {
 	fault := s.Fault
 	if ppm := math.Abs(fault.DriftPPM); fault.Action == scenario.ActionClockDrift && fault.DurationMs != nil &&

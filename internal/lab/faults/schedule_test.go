@@ -114,7 +114,7 @@ func TestChainTargetsRestart(t *testing.T) {
 
 func TestEveryActionHasAHistoryFault(t *testing.T) {
 	for _, action := range scenario.ListActions() {
-		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 && action != scenario.ActionRelease {
+		if step := (Step{Fault: &scenario.Fault{Action: action}}); step.GetHistoryFault() == 0 && !action.IsCommand() {
 			t.Errorf("action=%s has no history fault", action)
 		}
 	}

@@ -94,7 +94,7 @@ func (s *Schedule) beginOccurrence(current *occurrence, targets []model.NodeID) 
 			changed = append(changed, id)
 		}
 	}
-	if action != scenario.ActionBitFlip && action != scenario.ActionRelease {
+	if action != scenario.ActionBitFlip && !action.IsCommand() {
 		s.active = append(s.active, current)
 	}
 	return changed

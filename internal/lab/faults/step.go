@@ -66,6 +66,9 @@ func (s *Step) GetImpairment() (linkmodel.Impairment, bool) {
 	return impairment, true
 }
 
+// GetClockStep returns the size of a clock step, or 0 for another fault.
+func (s *Step) GetClockStep() time.Duration { return scenario.ConvertMilliseconds(s.Fault.StepMs) }
+
 // GetEndTime returns beginTime plus the scheduled duration, or model.Never.
 func (s *Step) GetEndTime(beginTime time.Duration) time.Duration {
 	if s.Fault.DurationMs == nil {

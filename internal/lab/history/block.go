@@ -28,7 +28,7 @@ const (
 	columnFirstField
 	columnCount = columnFirstField + fieldCount
 
-	fieldCount   = 30
+	fieldCount   = 32
 	excludedBit  = 1 << fieldCount
 	contextCount = int(kindCount) + model.MaxDepth + 1
 
@@ -89,7 +89,7 @@ func getFields(r *Record) fields {
 		int64(r.StealTime / Resolution),
 		int64(r.Traffic.IngressBytes), convertFlag(r.Decision.HasOutput), int64(r.Decision.OutputKilowatts), convertFlag(r.Armed), convertFlag(r.Valid),
 		int64(r.Peer), int64(r.Link.BudgetPerSlot), int64(r.Link.RoundTrip / Resolution),
-		r.SlotCount, int64(r.Command),
+		r.SlotCount, int64(r.Command), int64(r.ClockStep), int64(r.Traffic.SentOffers),
 	}
 }
 
@@ -111,6 +111,7 @@ func setFields(r *Record, f *fields) {
 	r.Armed, r.Valid, r.Peer = f[23] != 0, f[24] != 0, model.NodeID(f[25])
 	r.Link = LinkLimits{BudgetPerSlot: uint32(f[26]), RoundTrip: time.Duration(f[27]) * Resolution}
 	r.SlotCount, r.Command = f[28], model.CommandKind(f[29])
+	r.ClockStep, r.Traffic.SentOffers = time.Duration(f[30]), uint32(f[31])
 }
 
 // predictor holds the values from which a record's differences count.

@@ -15,7 +15,7 @@ var kindNames = [kindCount]string{
 	KindMeasurementStarted: "measurement_started", KindReadBack: "read_back", KindReadBackDone: "read_back_done",
 	KindStealTime: "steal_time", KindOutputChanged: "output_changed", KindConflict: "conflict", KindCommandDone: "command_done",
 	KindOutputRead: "output_read", KindRequested: "requested", KindCommandRequested: "command_requested", KindLinkChanged: "link_changed",
-	KindProposalRefused: "proposal_refused",
+	KindProposalRefused: "proposal_refused", KindCommandSucceeded: "command_succeeded",
 }
 
 var faultNames = [FaultLimit]string{
@@ -67,6 +67,7 @@ type recordJSON struct {
 	Excluded   []model.NodeID `json:"excluded,omitempty"`
 	Counts     countsJSON     `json:"counts,omitzero"`
 	Traffic    Traffic        `json:"traffic,omitzero"`
+	ClockStep  int64          `json:"clock_step_us,omitzero"`
 	StealTime  int64          `json:"steal_time_us,omitzero"`
 }
 
@@ -76,7 +77,7 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 		Kind: r.Kind.String(), At: r.At.Microseconds(), Controller: r.Controller, Slot: r.Slot, Fault: r.Fault.String(),
 		Round: r.Decision.Round, Hops: r.Hops, Depth: r.Depth, Excluded: r.Excluded, Counts: countsJSON(r.Counts), Traffic: r.Traffic,
 		StealTime: r.StealTime.Microseconds(), Armed: r.Armed, Valid: r.Valid, Link: r.Link,
-		SlotCount: r.SlotCount, Command: getName(commandNames[:], int(r.Command)),
+		ClockStep: r.ClockStep.Microseconds(), SlotCount: r.SlotCount, Command: getName(commandNames[:], int(r.Command)),
 	}
 	if r.Until != model.Never {
 		encoded.Until = r.Until.Microseconds()

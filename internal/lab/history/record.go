@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // Resolution is the precision with which times are stored and checked.
@@ -31,12 +32,14 @@ const (
 	KindTraffic
 	// KindStarted: a controller process starts, for the first time or after a
 	// kill, whose fault this ends. It precedes the process's other records.
+	// Fault is FaultDisk if it starts with an empty or old disk in place of its own.
 	KindStarted
 	// KindExited: a controller process ended although no fault demanded it.
 	// The controller still counts as healthy. Omit it at the end of a run.
 	KindExited
 	// KindFaultStarted: Fault hits the controller. Until is At plus the
 	// scheduled duration, or model.Never. A partition has one record per target.
+	// ClockStep, also in KindFaultEnded, is the size of a clock step. It is 0 for drift, and before format 4.
 	KindFaultStarted
 	// KindFaultEnded: one earlier Fault of the controller was undone. It is optional for FaultKill.
 	KindFaultEnded
@@ -66,6 +69,8 @@ const (
 	KindLinkChanged
 	// KindProposalRefused: the controller could not deliver a client's proposal for Slot.
 	KindProposalRefused
+	// KindCommandSucceeded: the controller told its client that the decision of Slot reflects a command; see NewCommandSuccessRecord.
+	KindCommandSucceeded
 
 	kindCount
 )
@@ -107,6 +112,8 @@ type Traffic struct {
 	// included. SentBytes includes model.HeaderOverheadBytes per datagram.
 	SentDatagrams uint32 `json:"sent_datagrams"`
 	SentBytes     uint32 `json:"sent_bytes"`
+	// SentOffers are those of SentDatagrams that carry proposals toward the coordinators. Formats 2 and 3 lack them.
+	SentOffers uint32 `json:"sent_offers"`
 	// IngressDatagrams and IngressBytes are the same for the ingress. Format 2 has no IngressBytes.
 	IngressDatagrams uint32 `json:"ingress_datagrams"`
 	IngressBytes     uint32 `json:"ingress_bytes"`
@@ -116,6 +123,15 @@ type Traffic struct {
 	// HostDelay is the longest delay that a real host added: a late timer or
 	// datagram, or an fsync. It is 0 in the simulator.
 	HostDelay time.Duration `json:"host_delay_ns"`
+}
+
+// AddSent counts a datagram that was offered to the egress.
+func (t *Traffic) AddSent(payload []byte) {
+	t.SentDatagrams++
+	t.SentBytes += uint32(len(payload) + model.HeaderOverheadBytes)
+	if wire.IsOffer(payload) {
+		t.SentOffers++
+	}
 }
 
 // Record is one fact about a run. At and Until are true host times since the
@@ -136,6 +152,7 @@ type Record struct {
 	Counts           model.Counts
 	Traffic          Traffic
 	StealTime        time.Duration
+	ClockStep        time.Duration
 	Link             LinkLimits
 	// Excluded is ascending and immutable. Records share it.
 	Excluded []model.NodeID
@@ -197,11 +214,24 @@ func NewProposalRecord(request *model.ProposalRequest, firstSlot, lastSlot model
 }
 
 // NewCommandRecord returns the KindCommandRequested record of a command, without At and Controller.
-// Peer is the target of a block or unblock. Decision.Kilowatts and SlotCount are those of an order.
+// Slot is the command's, or 0. Peer is the target of a block or unblock. Decision.Kilowatts and SlotCount are those of an order.
 func NewCommandRecord(command *model.Command) Record {
-	record := Record{Kind: KindCommandRequested, Command: command.Kind, Peer: command.Target, SlotCount: command.SlotCount}
+	record := Record{Kind: KindCommandRequested, Command: command.Kind, Slot: command.Slot, Peer: command.Target, SlotCount: command.SlotCount}
 	record.Decision.Proposal = model.Proposal{Kilowatts: command.Kilowatts, Present: command.Kind == model.CommandOrder}
 	return record
+}
+
+// NewCommandSuccessRecord returns a KindCommandSucceeded record without At. It has the fields of request, whose At is its Until.
+func NewCommandSuccessRecord(request *Record, slot model.Slot) Record {
+	record := *request
+	record.Kind, record.Slot, record.At, record.Until = KindCommandSucceeded, slot, 0, request.At
+	return record
+}
+
+// IsSuccessOf reports whether a KindCommandSucceeded record belongs to a KindCommandRequested record.
+func (r *Record) IsSuccessOf(request *Record) bool {
+	return r.Controller == request.Controller && r.Until.Truncate(Resolution) == request.At.Truncate(Resolution) &&
+		r.Command == request.Command && r.Peer == request.Peer && r.Decision == request.Decision && r.SlotCount == request.SlotCount
 }
 
 // NewWithdrawalRecord returns the KindRequested record that ends a controller's proposal after lastSlot.

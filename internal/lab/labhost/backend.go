@@ -41,18 +41,22 @@ func (b *recordingBackend) WithdrawProposal(ctx context.Context, source model.So
 	return last, err
 }
 
-// ExecuteCommand records a release before the call, which returns only after its effect.
-// If the controller refuses it, the checker allows a release that does not happen.
+// ExecuteCommand records the command before the call, which returns only after its effect.
+// If the call fails, the checker allows for both outcomes.
 func (b *recordingBackend) ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error) {
-	if command.Kind == model.CommandRelease {
-		b.lab.writeRecord(history.NewCommandRecord(&command))
+	request := b.lab.writeRecord(history.NewCommandRecord(&command))
+	slot, err := b.Backend.ExecuteCommand(ctx, command)
+	if err == nil {
+		b.lab.writeRecord(history.NewCommandSuccessRecord(&request, slot))
 	}
-	return b.Backend.ExecuteCommand(ctx, command)
+	return slot, err
 }
 
-func (l *Lab) writeRecord(record history.Record) {
+// writeRecord returns the record with its controller and time.
+func (l *Lab) writeRecord(record history.Record) history.Record {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	record.Controller, record.At = l.recorder.id, l.clock.trueClock.ReadInstant().Wall
 	l.server.WriteRecords([]history.Record{record})
+	return record
 }

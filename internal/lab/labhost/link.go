@@ -94,8 +94,7 @@ func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, d
 	l.refreshProfiles()
 	size := len(datagram.Payload)
 	traffic := l.recorder.getTraffic(datagram.Slot)
-	traffic.SentDatagrams++
-	traffic.SentBytes += uint32(size + model.HeaderOverheadBytes)
+	traffic.AddSent(datagram.Payload)
 	transmission := l.access.Send(now.Monotonic, datagram.Slot, datagram.To, size)
 	if transmission.Fate != linkmodel.FateForwarded {
 		traffic.LostDatagrams++

@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -37,9 +39,10 @@ type controller struct {
 	// diskMutex keeps a copy of the data directory apart from its replacement.
 	diskMutex sync.Mutex
 
-	// commands holds the lab faults that a restarted process must have too. Only tasks use it and startCount.
+	// commands holds the lab faults that a restarted process must have too. Only tasks use it and the next fields.
 	commands   map[int]labcontrol.Command
 	startCount uint64
+	startDisk  scenario.Disk
 }
 
 func newController(cluster *localCluster, id model.NodeID, api *client.Client) *controller {
@@ -105,7 +108,7 @@ func (c *controller) startProcess() {
 	}
 	var started *process
 	err := c.cluster.spawner.runOnThread(func() (err error) {
-		c.addRecord(history.Record{Kind: history.KindStarted})
+		c.addRecord(history.Record{Kind: history.KindStarted, Fault: faults.GetStartFault(c.startDisk)})
 		started, err = startProcess(c.cluster.workspace, c.id, settings)
 		return err
 	})

@@ -15,16 +15,12 @@ import (
 // The methods of this file are tasks. Each records the instant at which it acted.
 // A duration is the scheduled one, or model.Never for a permanent fault.
 
-func (c *controller) recordFaultStart(fault history.Fault, duration time.Duration) {
-	record := history.Record{Kind: history.KindFaultStarted, Fault: fault, At: timeutil.GetUnixTime(), Until: model.Never}
+func (c *controller) recordFaultStart(record history.Record, duration time.Duration) {
+	record.Kind, record.At, record.Until = history.KindFaultStarted, timeutil.GetUnixTime(), model.Never
 	if duration != model.Never {
 		record.Until = record.At + duration
 	}
 	c.addRecord(record)
-}
-
-func (c *controller) recordFaultEnd(fault history.Fault) {
-	c.addRecord(history.Record{Kind: history.KindFaultEnded, Fault: fault})
 }
 
 func (c *controller) sendSignal(signal syscall.Signal) {
@@ -43,7 +39,7 @@ func (c *controller) suspendForKill(duration time.Duration) {
 	current.isExitExpected.Store(true)
 	current.sendSignal(syscall.SIGSTOP)
 	c.isRunning.Store(false)
-	c.recordFaultStart(history.FaultKill, duration)
+	c.recordFaultStart(history.Record{Fault: history.FaultKill}, duration)
 	c.isPaused.Store(false)
 }
 
@@ -60,19 +56,20 @@ func (c *controller) restartProcess(disk scenario.Disk) {
 		c.cluster.fail(fmt.Errorf("restart controller %d with disk=%s: %w", c.id, disk, err))
 		return
 	}
+	c.startDisk = disk
 	c.startProcess()
 }
 
 func (c *controller) pauseProcess(duration time.Duration) {
 	c.isPaused.Store(true)
-	c.recordFaultStart(history.FaultPause, duration)
+	c.recordFaultStart(history.Record{Fault: history.FaultPause}, duration)
 	c.sendSignal(syscall.SIGSTOP)
 }
 
 func (c *controller) resumeProcess() {
 	if c.isPaused.Load() {
 		// The record comes first, because the resumed process can preempt this thread.
-		c.recordFaultEnd(history.FaultPause)
+		c.addRecord(history.Record{Kind: history.KindFaultEnded, Fault: history.FaultPause})
 		c.sendSignal(syscall.SIGCONT)
 		c.isPaused.Store(false)
 	}

@@ -94,10 +94,10 @@ func (i *injector) executeStep(ctx context.Context, step faults.Step, due time.D
 		i.broadcastCommand(command)
 	case step.Phase == faults.PhasePrepare:
 		i.cluster.background.Go(func() { i.copyDisks(ctx, step.Fault.Target) })
-	case step.Fault.Action == scenario.ActionRelease:
+	case step.Fault.Action.IsCommand():
 		for _, id := range step.Targets {
 			if member := i.cluster.findController(id); member != nil {
-				i.cluster.background.Go(func() { member.requestRelease(ctx) })
+				i.cluster.background.Go(func() { member.sendCommand(ctx, step.Fault.GetCommand()) })
 			}
 		}
 	case step.Phase == faults.PhaseEnd && step.Fault.Action.EndsProcess():

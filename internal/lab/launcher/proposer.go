@@ -181,11 +181,3 @@ func (p *proposer) submitRequest(ctx context.Context, slot model.Slot, proposal 
 		state.hasEarlyCutOff.Store(true)
 	}
 }
-
-// requestRelease does not repeat a release that the controller refuses.
-func (c *controller) requestRelease(ctx context.Context) {
-	if c.canAnswer() {
-		// The controller records the request and its effect.
-		_, _ = c.api.ReleaseHolds(ctx)
-	}
-}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 )
@@ -48,9 +49,9 @@ func (c *controller) beginFault(step *faults.Step, duration time.Duration) {
 	case action == scenario.ActionPause:
 		c.pauseProcess(duration)
 	case action == scenario.ActionLinkChange:
-		c.recordFaultStart(step.GetHistoryFault(), duration)
+		c.recordFaultStart(history.Record{Fault: step.GetHistoryFault()}, duration)
 	default:
-		c.recordFaultStart(step.GetHistoryFault(), duration)
+		c.recordFaultStart(history.Record{Fault: step.GetHistoryFault(), ClockStep: step.GetClockStep()}, duration)
 		c.applyCommand(convertLabCommand(step))
 	}
 }
@@ -64,7 +65,7 @@ func (c *controller) endFault(step *faults.Step, targetIndex int) {
 		c.resumeProcess()
 	default:
 		c.applyCommand(labcontrol.Command{Kind: labcontrol.CommandEndFault, ID: step.ID})
-		c.recordFaultEnd(step.GetHistoryFault())
+		c.addRecord(history.Record{Kind: history.KindFaultEnded, Fault: step.GetHistoryFault(), ClockStep: step.GetClockStep()})
 	}
 }
 
@@ -74,7 +75,7 @@ func convertLabCommand(step *faults.Step) labcontrol.Command {
 		return labcontrol.Command{Kind: labcontrol.CommandImpairLink, ID: step.ID, Impairment: impairment}
 	}
 	if step.Fault.Action == scenario.ActionClockStep {
-		return labcontrol.Command{Kind: labcontrol.CommandStepClock, ID: step.ID, Duration: scenario.ConvertMilliseconds(step.Fault.StepMs)}
+		return labcontrol.Command{Kind: labcontrol.CommandStepClock, ID: step.ID, Duration: step.GetClockStep()}
 	}
 	return labcontrol.Command{Kind: labcontrol.CommandSlowDisk, ID: step.ID, Duration: scenario.ConvertMilliseconds(step.Fault.FsyncMs)}
 }

@@ -130,7 +130,16 @@ func compareWithOriginalResults(t *testing.T, directory string) {
 	actual, err := ReplayHistory(merger, "")
 	requireNoError(err)
 	listResults := func(s *Summary) []any {
+		// These releases did not derive the bounds of the output.
+		s.Coverage.OutputSlots, s.Coverage.ExactOutputSlots, s.Coverage.HeldSlots = 0, 0, 0
 		return []any{s.Slots, s.Result, s.DecisionMs, s.KnownMs, s.AppliedFraction, s.ValidFraction, s.OutputMismatchMs, s.BytesPerSlot, s.CallsPerSlot, s.Recovery}
 	}
 	testutil.RequireEqual(t, "results", listResults(actual), listResults(&expected))
+}
+
+func TestOffersAreNotGossipCalls(t *testing.T) {
+	summary := measureAlteredRun(t, func(r *run) {
+		r.Edit(func(record *record) bool { return record.Kind == history.KindTraffic }, func(record *record) { record.Traffic.SentOffers = 1 })
+	})
+	testutil.RequireEqual(t, "calls, offers and gossip calls", []MeanAndMax{summary.CallsPerSlot, summary.OffersPerSlot, summary.GossipCallsPerSlot}, []MeanAndMax{{15, 15}, {5, 5}, {10, 10}})
 }

@@ -56,7 +56,7 @@ func TestRunWithoutFaults(t *testing.T) {
 	getUniform := func(value Milliseconds) Percentiles { return Percentiles{value, value, value, value} }
 	testutil.RequireEqual(t, "summary", *summary, Summary{
 		Name: "synthetic", Simulated: true, Controllers: controllerCount, FirstSlot: historytest.FirstSlot, Slots: slotCount, Result: summary.Result,
-		ShedMs: getUniform(250), RequestRises: slotCount,
+		ShedMs: getUniform(250), RequestRises: slotCount, GossipCallsPerSlot: summary.CallsPerSlot,
 		Verdict: VerdictInconclusive, PlannedSlots: slotCount, RequiredSlots: 2995,
 		OnTimeFraction: 1, KnownFraction: 1, AppliedFraction: 1, ValidFraction: 1, HighestFraction: 1, RoundsMax: 2, HopsMax: 5,
 		DecisionMs: getUniform(80.04), KnownMs: map[string]Percentiles{"1": getUniform(170.04), "2": getUniform(420.04)},

@@ -128,6 +128,7 @@ func (s *openSlot) addMark(record *history.Record) {
 func (s *openSlot) addTraffic(record *history.Record, budgetPerSlot uint32) {
 	result, traffic := &s.result, &record.Traffic
 	result.Datagrams += int64(traffic.SentDatagrams)
+	result.Offers += int64(traffic.SentOffers)
 	result.Bytes += int64(traffic.SentBytes)
 	result.LostDatagrams += int64(traffic.LostDatagrams)
 	overheadBytes := int64(s.links.GetProfile(record.Controller).OverheadBytes) * int64(traffic.SentDatagrams+traffic.IngressDatagrams)

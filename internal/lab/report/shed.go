@@ -6,6 +6,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/mistral-grid/gridpact/internal/lab/check"
+	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -96,8 +97,12 @@ func (m *shedMeter) endSlot(slot model.Slot, healthy *bitset.BitSet, records []h
 			levels[record.Controller] = max(levels[record.Controller], record.Decision.Kilowatts)
 		}
 	}
+	var confirmed bounds.ConfirmedLevel
+	for _, level := range levels {
+		confirmed.AddSite(level)
+	}
 	previous := m.confirmedKilowatts
-	m.confirmedKilowatts = check.GetConfirmedLevel(levels, m.confirmationCount)
+	m.confirmedKilowatts = confirmed.GetKilowatts(m.confirmationCount)
 	for _, rise := range m.rises {
 		if rise.endSlot == 0 && m.confirmedKilowatts < rise.kilowatts {
 			rise.endSlot = slot

@@ -42,9 +42,9 @@ type SlotResult struct {
 	OnTime, Applied, Highest, Dip, HealthyExcluded bool
 	Counted, CountedSurvivors, OverBudget          bool
 
-	Datagrams, Bytes, Calls, LostDatagrams int64
-	BusiestLinkDatagrams                   int64
-	BusiestController                      model.NodeID
+	Datagrams, Bytes, Calls, Offers, LostDatagrams int64
+	BusiestLinkDatagrams                           int64
+	BusiestController                              model.NodeID
 
 	host hostSample
 	// sampledKilowatts is that of the slot's outputSample, and faultCounts holds the peaks during the slot.

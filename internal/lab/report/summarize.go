@@ -19,10 +19,12 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 			return row.ActionMs, row.ChangesOutput && row.hasActionSample
 		}),
 		ShedMs: computePercentiles(m.shed.samples), RequestRises: int64(len(m.shed.samples)),
-		LinkClasses:      summarizeLinkClasses(rows, m.links),
-		DatagramsPerSlot: getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Datagrams, true }),
-		BytesPerSlot:     getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Bytes, true }),
-		CallsPerSlot:     getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Calls, row.hasCounts }),
+		LinkClasses:        summarizeLinkClasses(rows, m.links),
+		DatagramsPerSlot:   getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Datagrams, true }),
+		BytesPerSlot:       getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Bytes, true }),
+		CallsPerSlot:       getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Calls, row.hasCounts }),
+		OffersPerSlot:      getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Offers, true }),
+		GossipCallsPerSlot: getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return max(0, row.Calls-row.Offers), row.hasCounts }),
 	}
 	for depth := 1; depth <= cluster.Depth; depth++ {
 		summary.KnownMs[strconv.Itoa(depth)] = getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.KnownMs[depth-1], row.hasSample[depth] })

@@ -81,6 +81,8 @@ type Summary struct {
 	DatagramsPerSlot         MeanAndMax             `json:"datagrams_per_slot"`
 	BytesPerSlot             MeanAndMax             `json:"bytes_per_slot"`
 	CallsPerSlot             MeanAndMax             `json:"calls_per_slot"`
+	OffersPerSlot            MeanAndMax             `json:"offers_per_slot"`
+	GossipCallsPerSlot       MeanAndMax             `json:"gossip_calls_per_slot"`
 	BusiestLinkDatagrams     int64                  `json:"busiest_link_datagrams"`
 	OverBudgetSlots          int64                  `json:"over_budget_slots"`
 	LinkClasses              []LinkClass            `json:"link_classes"`

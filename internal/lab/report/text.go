@@ -53,8 +53,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 		addLine("shed", "%v; %d rises", s.ShedMs, s.RequestRises)
 	}
 	addLine("outputs", "%s valid; differed for %v, longest %v", webpage.FormatFraction(s.ValidFraction), s.OutputMismatchMs.Total, s.OutputMismatchMs.Longest)
-	addLine("per slot", "%.0f datagrams (max %d), %.1f kB, %.0f calls; busiest link %d datagrams, %d slots over budget",
-		s.DatagramsPerSlot.Mean, s.DatagramsPerSlot.Max, s.BytesPerSlot.Mean/1000, s.CallsPerSlot.Mean, s.BusiestLinkDatagrams, s.OverBudgetSlots)
+	addLine("per slot", "%.0f datagrams (max %d), %.1f kB, %.0f calls, of which %.0f offers; busiest link %d datagrams, %d slots over budget",
+		s.DatagramsPerSlot.Mean, s.DatagramsPerSlot.Max, s.BytesPerSlot.Mean/1000, s.CallsPerSlot.Mean, s.OffersPerSlot.Mean, s.BusiestLinkDatagrams, s.OverBudgetSlots)
 	addLine("counts", "%s exact over all healthy controllers, %s over the survivors", webpage.FormatFraction(s.CountedFraction), webpage.FormatFraction(s.CountedSurvivorsFraction))
 	if len(s.LinkClasses) > 1 {
 		for _, class := range s.LinkClasses {

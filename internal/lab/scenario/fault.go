@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // Action is the kind of a fault.
@@ -21,6 +22,8 @@ const (
 	ActionClockStep        Action = "clock_step"
 	ActionSlowDisk         Action = "slow_disk"
 	ActionCoordinatorChain Action = "coordinator_chain"
+	// ActionLinkChange overwrites keys of each target's real link. The configuration stays.
+	ActionLinkChange Action = "link_change"
 )
 
 // Actions of the simulator only.
@@ -38,11 +41,19 @@ const (
 	// ActionWrongKey and ActionWrongConfig make each target sign and verify with another key or configuration.
 	ActionWrongKey    Action = "wrong_key"
 	ActionWrongConfig Action = "wrong_config"
-	// ActionLinkChange overwrites keys of each target's real link. The configuration stays.
-	ActionLinkChange Action = "link_change"
-	// ActionRelease submits an operator's release to each target.
-	ActionRelease Action = "release"
 )
+
+// Actions that send an operator's command to each target, in both real runs and the simulator.
+const (
+	ActionRelease Action = "release"
+	ActionOrder   Action = "order"
+	ActionBlock   Action = "block"
+	ActionUnblock Action = "unblock"
+)
+
+var commandKinds = map[Action]model.CommandKind{
+	ActionRelease: model.CommandRelease, ActionOrder: model.CommandOrder, ActionBlock: model.CommandBlock, ActionUnblock: model.CommandUnblock,
+}
 
 // Disk is the disk with which a killed controller restarts. The zero value means DiskKeep.
 type Disk string
@@ -74,6 +85,25 @@ type Fault struct {
 	ReorderPercent float64             `yaml:"reorder_percent,omitempty"`
 	ReorderMs      float64             `yaml:"reorder_ms,omitempty"`
 	Link           Link                `yaml:"link,flow,omitempty"`
+	// Site is the controller to block or unblock. SetpointKilowatts and SlotCount are those of an order.
+	Site              *int `yaml:"site,omitempty"`
+	SetpointKilowatts *int `yaml:"setpoint_kw,omitempty"`
+	SlotCount         int  `yaml:"slot_count,omitempty"`
+}
+
+// IsCommand reports whether the action sends an operator's command.
+func (a Action) IsCommand() bool { return commandKinds[a] != 0 }
+
+// GetCommand returns the command of a fault whose action IsCommand, without its source and slot.
+func (f *Fault) GetCommand() model.Command {
+	return model.Command{
+		Kind: commandKinds[f.Action], Target: model.NodeID(*cmp.Or(f.Site, new(0))), Kilowatts: uint32(*cmp.Or(f.SetpointKilowatts, new(0))), SlotCount: int64(f.SlotCount),
+	}
+}
+
+// BlocksSite reports whether any fault blocks the site.
+func (s *Scenario) BlocksSite(id model.NodeID) bool {
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == ActionBlock && *fault.Site == int(id) })
 }
 
 // EndsProcess reports whether the action kills its targets.
@@ -104,6 +134,9 @@ var actionRules = map[Action]struct {
 	ActionWrongConfig:      {[]string{"target"}, nil, true},
 	ActionLinkChange:       {[]string{"target", "link"}, nil, false},
 	ActionRelease:          {[]string{"target"}, nil, false},
+	ActionOrder:            {[]string{"target", "setpoint_kw"}, []string{"slot_count"}, false},
+	ActionBlock:            {[]string{"target", "site"}, nil, false},
+	ActionUnblock:          {[]string{"target", "site"}, nil, false},
 }
 
 // ListActions returns every action in alphabetical order.
@@ -123,7 +156,7 @@ func (f *Fault) validate(scenario *Scenario) error {
 		return fmt.Errorf("disk=%q, expected keep, empty or old", f.Disk)
 	case !slices.Contains([]linkmodel.Direction{"", linkmodel.DirectionBoth, linkmodel.DirectionIn, linkmodel.DirectionOut}, f.Direction):
 		return fmt.Errorf("direction=%q, expected both, in or out", f.Direction)
-	case f.Action == ActionRelease && f.DurationMs != nil:
+	case f.Action.IsCommand() && f.DurationMs != nil:
 		return fmt.Errorf("duration_ms does not apply to action=%s", f.Action)
 	case f.UntilSlot != nil && f.EverySlots == nil:
 		return fmt.Errorf("until_slot=%d applies only with every_slots", *f.UntilSlot)
@@ -145,6 +178,9 @@ func (f *Fault) validate(scenario *Scenario) error {
 		checkRange("loss_percent", f.LossPercent, 0, 100),
 		checkRange("reorder_percent", f.ReorderPercent, 0, 100),
 		checkRange("reorder_ms", f.ReorderMs, 0, 60_000),
+		checkOptionalRange("site", f.Site, 0, scenario.Controllers-1),
+		checkOptionalRange("setpoint_kw", f.SetpointKilowatts, 0, model.DefaultMaxSetpointKilowatts),
+		checkRange("slot_count", f.SlotCount, 0, maxProposalSlotCount),
 		addPrefix("link.", f.Link.validate()),
 	)
 	if err == nil && f.Target != nil {
@@ -167,6 +203,7 @@ func (f *Fault) validateKeys() error {
 		{"step_ms", f.StepMs != 0}, {"fsync_ms", f.FsyncMs != 0}, {"count", f.Count != 0},
 		{"drift_ppm", f.DriftPPM != 0}, {"loss_percent", f.LossPercent != 0},
 		{"reorder_percent", f.ReorderPercent != 0}, {"reorder_ms", f.ReorderMs != 0}, {"link", f.Link != Link{}},
+		{"site", f.Site != nil}, {"setpoint_kw", f.SetpointKilowatts != nil}, {"slot_count", f.SlotCount != 0},
 	} {
 		required := slices.Contains(rule.requiredKeys, key.name)
 		if required && !key.isSet {

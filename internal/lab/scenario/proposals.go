@@ -26,6 +26,8 @@ const (
 	PatternStanding Pattern = "standing"
 	// PatternStages: PerSlot fixed controllers hold standing proposals of one common value, which walks among StageCount values.
 	PatternStages Pattern = "stages"
+	// PatternEmergency: PerSlot fixed controllers alternate between asking for 0 and asking for load to be shed.
+	PatternEmergency Pattern = "emergency"
 	// PatternFile: the rows of a CSV file.
 	PatternFile Pattern = "file"
 )
@@ -56,6 +58,10 @@ type Proposals struct {
 	// If GapSlots is not 0, that many slots without a submission follow each ActiveSlots slots.
 	ActiveSlots int `yaml:"active_slots,omitempty"`
 	GapSlots    int `yaml:"gap_slots,omitempty"`
+	// The sites of PatternEmergency lag by 0 to StaggerSlots. Each writes again every RepeatSlots or, if that is 0, only when an event starts or ends.
+	Trend        Trend `yaml:"trend,omitempty"`
+	StaggerSlots int   `yaml:"stagger_slots,omitempty"`
+	RepeatSlots  int   `yaml:"repeat_slots,omitempty"`
 
 	// DecimalMark resolves numbers such as 1.500 in the file of PatternFile.
 	DecimalMark numeral.DecimalMark `yaml:"decimal_mark,omitempty"`
@@ -66,8 +72,8 @@ type Proposals struct {
 
 func (p *Proposals) validate(controllerCount int) error {
 	switch {
-	case !slices.Contains([]Pattern{PatternAll, PatternZipf, PatternSingle, PatternStanding, PatternStages, PatternFile}, p.Pattern):
-		return fmt.Errorf("pattern=%q, expected all, zipf, single, standing, stages or file", p.Pattern)
+	case !slices.Contains([]Pattern{PatternAll, PatternZipf, PatternSingle, PatternStanding, PatternStages, PatternEmergency, PatternFile}, p.Pattern):
+		return fmt.Errorf("pattern=%q, expected all, zipf, single, standing, stages, emergency or file", p.Pattern)
 	case (p.Path != "") != (p.Pattern == PatternFile):
 		return errors.New("path is required with pattern=file, and applies to no other pattern")
 	case (p.StageCount != 0 || p.MeanHoldSlots != 0) && p.Pattern != PatternStages:
@@ -90,6 +96,7 @@ func (p *Proposals) validate(controllerCount int) error {
 	}
 	return cmp.Or(
 		stagesError,
+		p.validateEmergency(controllerCount),
 		checkRange("slot_count", p.SlotCount, 0, maxProposalSlotCount),
 		checkRange("active_slots", p.ActiveSlots, 0, MaxSlots),
 		checkRange("gap_slots", p.GapSlots, 0, MaxSlots),
@@ -137,7 +144,7 @@ func (s *Scenario) NewProposalSource() *ProposalSource {
 // in ascending order of Proposer. It overwrites and returns buffer, which may be nil.
 func (p *ProposalSource) ListProposals(slot int, buffer []model.Proposal) []model.Proposal {
 	settings, controllerCount := &p.scenario.Proposals, p.scenario.Controllers
-	if settings.GapSlots > 0 && slot%(settings.ActiveSlots+settings.GapSlots) >= settings.ActiveSlots {
+	if settings.Pattern != PatternEmergency && settings.GapSlots > 0 && slot%(settings.ActiveSlots+settings.GapSlots) >= settings.ActiveSlots {
 		return buffer[:0]
 	}
 	random, proposals := p.scenario.NewRandom(streamProposals, slot), buffer[:0]
@@ -167,6 +174,8 @@ func (p *ProposalSource) ListProposals(slot int, buffer []model.Proposal) []mode
 		for _, id := range p.controllerByRank[:settings.PerSlot] {
 			addProposal(id, kilowatts, kilowatts)
 		}
+	case PatternEmergency:
+		proposals = p.appendEmergencyProposals(proposals, slot)
 	case PatternFile:
 		proposals = settings.appendFileProposals(proposals, slot)
 	}

@@ -17,6 +17,7 @@ const (
 	StreamSimulator
 	StreamCampaign
 	streamStages
+	streamEmergency
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -256,4 +257,29 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%d link profiles, expected %d", count, parsed.Controllers)
 		}
 	})
+}
+
+func TestEmergencySitesWriteAtEachChangeAndRepeat(t *testing.T) {
+	for trend, expectedOrder := range map[Trend]int{TrendEqual: 0, TrendDistinct: 0, TrendRising: -1, TrendFalling: 1} {
+		source := parseScenario(t, "proposals: {pattern: emergency, per_slot: 2, gap_slots: 5, active_slots: 10, stagger_slots: 2, repeat_slots: 8, min_kw: 1, trend: "+string(trend)+"}").NewProposalSource()
+		var zeroSlots, eventSlots []int
+		values := map[model.NodeID][]uint32{}
+		for slot := range 20 {
+			for _, proposal := range source.ListProposals(slot, nil) {
+				if proposal.Kilowatts == 0 {
+					zeroSlots = append(zeroSlots, slot)
+				} else {
+					eventSlots, values[proposal.Proposer] = append(eventSlots, slot), append(values[proposal.Proposer], proposal.Kilowatts)
+				}
+			}
+		}
+		if !slices.Equal(zeroSlots, []int{0, 0, 2, 15, 17}) || !slices.Equal(eventSlots, []int{5, 7, 13, 15}) {
+			t.Errorf("trend=%s: 0 kW in slots %v and more in slots %v, expected [0 0 2 15 17] and [5 7 13 15]", trend, zeroSlots, eventSlots)
+		}
+		for id, written := range values {
+			if cmp.Compare(written[0], written[1]) != expectedOrder {
+				t.Errorf("trend=%s: controller=%d wrote %v", trend, id, written)
+			}
+		}
+	}
 }

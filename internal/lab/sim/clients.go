@@ -61,7 +61,7 @@ func (s *shard) submitProposal(host *controller, kilowatts uint32) {
 		}
 	} else if errors.Is(err, model.ErrUndeliverable) {
 		s.recordRequest(host, history.Record{Kind: history.KindProposalRefused, Slot: model.GetSlot(s.now) + 1})
-	} else {
+	} else if !errors.Is(err, model.ErrRefused) || !s.scenario.BlocksSite(host.id) {
 		s.failRun("controller=%d refused the proposal %+v: %v", host.id, request, err)
 	}
 	s.applyOutput(host)
@@ -71,16 +71,6 @@ func (s *shard) withdrawProposal(host *controller) {
 	if host.canAnswer() {
 		host.process.standing = standingProposal{}
 		s.recordRequest(host, history.NewWithdrawalRecord(host.process.engine.WithdrawProposal(host.clock.getInstant(s.now), labSource, &s.output)))
-		s.applyOutput(host)
-	}
-}
-
-// submitRelease does not repeat a release that the controller refuses.
-func (s *shard) submitRelease(host *controller) {
-	if host.canAnswer() {
-		if _, err := host.process.engine.SubmitCommand(host.clock.getInstant(s.now), model.Command{Kind: model.CommandRelease, Source: labSource}, &s.output); err == nil {
-			s.recordRequest(host, history.NewCommandRecord(&model.Command{Kind: model.CommandRelease}))
-		}
 		s.applyOutput(host)
 	}
 }

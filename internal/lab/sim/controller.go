@@ -47,6 +47,7 @@ type process struct {
 	writer            diskWriter
 	impliedStatus     impliedStatus
 	standing          standingProposal
+	operators         operatorClients
 }
 
 // addController creates a host, whose process starts within the first slot.
@@ -90,7 +91,8 @@ func (s *shard) startProcess(host *controller) {
 		return
 	}
 	host.trafficSlot = host.clock.getLinkSlot(s.now)
-	s.addRecord(history.Record{Kind: history.KindStarted, Controller: host.id})
+	s.addRecord(history.Record{Kind: history.KindStarted, Controller: host.id, Fault: host.disk.startFault})
+	host.disk.startFault = 0
 	engine := protocol.NewEngine(config, host.clock.getInstant(s.now))
 	host.process = &process{engine: engine, wakeAt: model.Never, exitTime: new(model.Never), writer: writer}
 	s.auditStart(host, config.LastOutput)
@@ -122,6 +124,7 @@ func (s *shard) resumeProcess(host *controller) {
 		s.deliverPacket(host, &queued)
 	}
 	s.finishSync(host)
+	s.submitQueuedCommands(host)
 	s.scheduleWake(host)
 }
 
@@ -153,6 +156,7 @@ func (s *shard) applyOutput(host *controller) {
 func (s *shard) publishEvent(host *controller, published *model.Event) {
 	host.process.impliedStatus.addEvent(published)
 	s.traceEvent(host, published)
+	s.replyToOperator(host, published)
 	now := model.Instant{Wall: s.now, Monotonic: host.clock.getInstant(s.now).Monotonic}
 	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {
 		if host.clock.drift != 0 && published.Until != 0 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol"
@@ -27,6 +28,8 @@ type disk struct {
 	hadBitFlips           bool
 	// persistentFaultCount counts the disk faults whose effect lasts until the next start.
 	persistentFaultCount int
+	// startFault is that of the next KindStarted record.
+	startFault history.Fault
 }
 
 // voteBatch is one append to the vote log. Its sequence is 0 if it is empty.
@@ -59,6 +62,7 @@ func (d *disk) applyFaults() {
 }
 
 func (d *disk) replaceFiles(choice scenario.Disk) {
+	d.startFault = max(d.startFault, faults.GetStartFault(choice))
 	if choice == scenario.DiskOld && d.oldFiles != nil {
 		d.files = d.oldFiles.Clone()
 	} else if choice != scenario.DiskKeep {

@@ -79,8 +79,8 @@ func (s *shard) beginFault(host *controller, step *faults.Step) {
 		host.link.AddImpairment(step.ID, impairment)
 	case action == scenario.ActionPause && host.process != nil:
 		host.process.isPaused = true
-	case action == scenario.ActionRelease:
-		s.submitRelease(host)
+	case action.IsCommand():
+		s.sendCommand(host, step.Fault.GetCommand())
 	case action == scenario.ActionBitFlip:
 		for range max(1, step.Fault.Count) {
 			host.disk.files.FlipBit(s.random)
@@ -101,7 +101,7 @@ func (s *shard) endFault(host *controller, step *faults.Step) {
 	case action == scenario.ActionSlowDisk && running != nil && running.writer.isSyncSlow:
 		running.writer.expiredFaultCount++
 	default:
-		s.addRecord(history.Record{Kind: history.KindFaultEnded, Controller: host.id, Fault: class})
+		s.addRecord(history.Record{Kind: history.KindFaultEnded, Controller: host.id, Fault: class, ClockStep: step.GetClockStep()})
 	}
 	host.link.RemoveImpairment(step.ID)
 	s.applyHostFaults(host)
@@ -116,7 +116,7 @@ func (s *shard) endFault(host *controller, step *faults.Step) {
 
 func (s *shard) recordFaultStart(host *controller, step *faults.Step) {
 	if class := step.GetHistoryFault(); class != 0 {
-		s.addRecord(history.Record{Kind: history.KindFaultStarted, Controller: host.id, Fault: class, Until: step.GetEndTime(s.now)})
+		s.addRecord(history.Record{Kind: history.KindFaultStarted, Controller: host.id, Fault: class, ClockStep: step.GetClockStep(), Until: step.GetEndTime(s.now)})
 	}
 }
 
@@ -128,7 +128,7 @@ func (s *shard) applyHostFaults(host *controller) {
 	host.disk.extraSyncTime, host.disk.isFull, host.disk.isSyncFailing = 0, false, false
 	for _, step := range s.schedule.ListActiveSteps(host.id) {
 		fault := step.Fault
-		clockStep += scenario.ConvertMilliseconds(fault.StepMs)
+		clockStep += step.GetClockStep()
 		if math.Abs(fault.DriftPPM/1e6) > math.Abs(drift) {
 			drift = fault.DriftPPM / 1e6
 		}

@@ -59,16 +59,16 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 	}
 	slot := s.advanceTraffic(sender)
 	for _, datagram := range datagrams {
-		sizeBytes := uint32(len(datagram.Payload) + model.HeaderOverheadBytes)
 		if datagram.Slot < slot-1 || datagram.Slot > slot+1 {
 			// The sender's clock is far off. The link and the record follow the true time.
 			datagram.Slot = slot
 		}
 		if datagram.Slot == slot {
-			sender.traffic.SentDatagrams++
-			sender.traffic.SentBytes += sizeBytes
+			sender.traffic.AddSent(datagram.Payload)
 		} else {
-			s.addRecord(history.Record{Kind: history.KindTraffic, Controller: sender.id, Slot: datagram.Slot, Traffic: history.Traffic{SentDatagrams: 1, SentBytes: sizeBytes}})
+			record := history.Record{Kind: history.KindTraffic, Controller: sender.id, Slot: datagram.Slot}
+			record.Traffic.AddSent(datagram.Payload)
+			s.addRecord(record)
 		}
 		transmission := sender.link.Send(s.now, datagram.Slot, datagram.To, len(datagram.Payload))
 		sent := packet{payload: datagram.Payload, senderExit: senderExit, sentAt: s.now, departure: transmission.Departure, from: sender.id, to: datagram.To}

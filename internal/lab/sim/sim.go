@@ -6,7 +6,9 @@ package sim
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -78,7 +80,13 @@ type simulation struct {
 // Run simulates a scenario. A broken promise is reported in the summary. An
 // error means invalid input, an I/O failure, cancellation, a panic of the
 // engine or a failed simulator assertion; the summary then covers the run up to it, or is nil.
-func Run(ctx context.Context, source *scenario.Scenario, options Options) (*report.Summary, error) {
+func Run(ctx context.Context, source *scenario.Scenario, options Options) (summary *report.Summary, err error) {
+	// The shards recover the panics of a run, with their time. This covers its setup and the final checks.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("seed=%d: panic: %v\n%s", source.Seed, cause, debug.Stack())
+		}
+	}()
 	if err := source.Validate(); err != nil {
 		return nil, err
 	}
@@ -90,7 +98,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (*repo
 	failure := cmp.Or(s.runPhases(ctx), s.finishWindow())
 	s.flushRecords(s.mainShard.now)
 	s.recording.Wait()
-	summary, err := s.recorder.Close(history.Resources{})
+	summary, err = s.recorder.Close(history.Resources{})
 	return summary, cmp.Or(failure, err)
 }
 

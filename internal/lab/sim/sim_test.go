@@ -210,6 +210,14 @@ func TestRunErrors(t *testing.T) {
 	cancel()
 }
 
+func TestPanicFailsTheRunWithItsSeed(t *testing.T) {
+	source := parseScenario(t, "seed: 77")
+	_, err := Run(t.Context(), source, Options{DropDatagram: func(TracedDatagram) bool { panic("violated invariant") }})
+	if err == nil || !strings.HasPrefix(err.Error(), "seed=77, ") || !strings.Contains(err.Error(), ": violated invariant\n") {
+		t.Errorf("error=%v, expected the seed, the panic and its stack", err)
+	}
+}
+
 func TestTextTracerSelectsSlotsAndControllers(t *testing.T) {
 	var text strings.Builder
 	tracer := TextTracer{Output: &text, SlotIndexes: []int{3}, Controllers: []int{7}}

@@ -1,0 +1,209 @@
+// Package bounds is the reference specification of the output. From what clients can see, that is accepted
+// requests, commands, decisions, marks and output flags, and from the fault schedule, it derives the lowest and the
+// highest output that each slot may have. An output below the range fails to shed; one above it fails to restore.
+//
+// The specified demand is the highest of three terms, each of which is tracked as a range:
+//
+//   - the floor, which standing requests leave. A rise needs confirmation_count sites with an active request,
+//     that is one within its lifetime at a running process. A fall needs the end of a request, never mere silence;
+//   - the last setpoint, which a refused slot keeps unless some site has a standing request;
+//   - the operator's order.
+//
+// The output follows the demand as the restoration policy allows.
+package bounds
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	noSlot = model.Slot(math.MaxInt64)
+	// maxActionDelay is the longest number of slots from a slot's start to the boundary at which it is first applied.
+	maxActionDelay = 16
+	// recentSlotCount is the longest result of getResponseSlots.
+	recentSlotCount = 3*maxActionDelay + 6
+)
+
+// Range holds the possible values of a quantity in kW.
+type Range struct{ Low, High uint32 }
+
+func (r Range) String() string { return fmt.Sprintf("%d to %d kW", r.Low, r.High) }
+
+// slotRange holds the slots in which something can have happened.
+type slotRange struct{ earliest, latest model.Slot }
+
+// Observation is what the history shows of one slot.
+type Observation struct {
+	Slot model.Slot
+	// Decision is the zero value unless IsDecided. A slot without an output can still have passed its state on to later ones.
+	Decision  model.Decision
+	IsDecided bool
+	IsMarked  bool
+	// ActionDelay is the number of slots after which the slot was first applied, or 0.
+	ActionDelay int
+	// IsLossless means that no fault was active, and no datagram was lost or late.
+	IsLossless bool
+	// Proposals holds each controller's proposal for the slot.
+	Proposals []model.Proposal
+	// Absent holds the controllers that were down at any time in the slot, or that its roster or one of its marks counts out.
+	Absent *bitset.BitSet
+	// Disarmed holds those that were not armed throughout, and Impaired those with any fault but a lasting change of their link.
+	Disarmed, Impaired *bitset.BitSet
+	// Started holds those that started a process, and DiskLost those whose disk was replaced or damaged.
+	Started, DiskLost *bitset.BitSet
+}
+
+// NewObservation returns the observation of a slot in which nothing has happened yet.
+func NewObservation(slot model.Slot, size uint) Observation {
+	return Observation{
+		Slot: slot, Proposals: make([]model.Proposal, size),
+		Absent: bitset.New(size), Disarmed: bitset.New(size), Impaired: bitset.New(size), Started: bitset.New(size), DiskLost: bitset.New(size),
+	}
+}
+
+// Expectation holds the bounds of one slot.
+type Expectation struct {
+	Output, Floor, LastSetpoint, Order Range
+	// MaxSetpointKilowatts is the highest proposal that confirmation_count sites have reached.
+	MaxSetpointKilowatts uint32
+	// If OpenSince is not 0, the output is within its bound only if a slot from OpenSince on, undecided so far, gets a setpoint that high.
+	OpenSince model.Slot
+}
+
+// slotSummary is what later slots need of an earlier one.
+type slotSummary struct {
+	levels
+	actionDelay int
+}
+
+// Model follows one cluster from its first start. Add the records of a slot, and of all slots that
+// are less than 48 slots later, before Advance takes that slot.
+type Model struct {
+	policy   model.Policy
+	requests requestLog
+	commands commandLog
+	// recent holds the last recentSlotCount slots, oldest first.
+	recent []slotSummary
+	// markedRun is the number of consecutive slots, up to the newest, that have an output and a mark.
+	// completeRun is the number of those in which also a running controller could state the requests of each site.
+	markedRun, completeRun int
+
+	floor, lastSetpoint Range
+	// lastSetpointSlot is the newest slot that can have set the last setpoint.
+	lastSetpointSlot model.Slot
+	// openKilowatts is the highest possible setpoint of the undecided slots from openSince on, which follow the last slot with an output.
+	openKilowatts uint32
+	openSince     model.Slot
+	restoration   restoration
+}
+
+// NewModel takes the replica group of each site: the controllers that keep a copy of its requests, the site itself first.
+func NewModel(policy model.Policy, replicaGroups [][]model.NodeID) *Model {
+	return &Model{policy: policy, requests: newRequestLog(replicaGroups, policy.ConfirmationCount)}
+}
+
+// Advance takes the slots in ascending order, and returns the bounds of each. They apply only to a slot with an output.
+func (m *Model) Advance(seen *Observation) Expectation {
+	m.requests.beginSlot(seen)
+	m.applyCommands(seen)
+	present := m.requests.getLevels(seen)
+	m.recent = append(m.recent[max(0, len(m.recent)+1-recentSlotCount):], slotSummary{present, min(seen.ActionDelay, maxActionDelay)})
+	m.markedRun = extendRun(m.markedRun, seen.Decision.HasOutput && seen.IsMarked && !m.commands.isPending(seen.Slot))
+	m.completeRun = extendRun(m.completeRun, m.markedRun > 0 && m.requests.canStateAllSites(seen))
+
+	window := m.recent[max(0, len(m.recent)-m.getResponseSlots()):]
+	m.advanceFloor(seen, window)
+	m.advanceLastSetpoint(seen, window)
+	expected := Expectation{Floor: m.floor, LastSetpoint: m.lastSetpoint, Order: m.commands.getOrder(seen.Slot), MaxSetpointKilowatts: present.proposed}
+	demand := Range{max(m.floor.Low, m.lastSetpoint.Low, expected.Order.Low), max(m.floor.High, m.lastSetpoint.High, expected.Order.High)}
+	if seen.IsLossless && m.markedRun >= m.getResponseSlots() && seen.Absent.None() {
+		demand.Low = max(demand.Low, present.proposed)
+	}
+	expected.Output = m.restoration.getOutputRange(&m.policy, seen.Slot, demand)
+	output := expected.Output
+	if seen.Decision.HasOutput {
+		output = Range{seen.Decision.OutputKilowatts, seen.Decision.OutputKilowatts}
+		m.observeOutput(output.High, &expected)
+	}
+	m.restoration.advance(&m.policy, seen.Slot, demand, output)
+	return expected
+}
+
+func extendRun(length int, isExtended bool) int {
+	if isExtended {
+		return length + 1
+	}
+	return 0
+}
+
+// getResponseSlots returns the number of marked slots within which the floor must follow the standing requests. With the
+// action delay L, two rounds of acknowledgements take 2L+2 slots. The rest allows for one more round, after a lost certificate.
+func (m *Model) getResponseSlots() int {
+	return 3*slices.MaxFunc(m.recent, func(a, b slotSummary) int { return a.actionDelay - b.actionDelay }).actionDelay + 6
+}
+
+// advanceFloor takes the last getResponseSlots slots, including the present one.
+func (m *Model) advanceFloor(seen *Observation, window []slotSummary) {
+	present := window[len(window)-1]
+	highestActive, highestPossible, lowestArmed := present.active, present.possible, present.armed
+	for _, earlier := range window {
+		highestActive, highestPossible, lowestArmed = max(highestActive, earlier.active), max(highestPossible, earlier.possible), min(lowestArmed, earlier.armed)
+	}
+	m.floor.High = max(m.floor.High, highestActive)
+	if seen.Decision.HasOutput && seen.Decision.Kilowatts > present.highestOneSlot {
+		m.floor.Low = max(m.floor.Low, seen.Decision.Kilowatts)
+	}
+	if m.markedRun >= m.getResponseSlots() {
+		m.floor.Low = max(m.floor.Low, lowestArmed)
+	}
+	if m.completeRun >= m.getResponseSlots() {
+		m.floor.High = min(m.floor.High, highestPossible)
+	}
+	m.floor.Low = min(m.floor.Low, present.certain)
+}
+
+func (m *Model) advanceLastSetpoint(seen *Observation, window []slotSummary) {
+	present, last, decision := window[len(window)-1], &m.lastSetpoint, &seen.Decision
+	if slices.ContainsFunc(window, func(earlier slotSummary) bool { return earlier.mayHaveStandingRequest }) {
+		last.Low = 0
+	}
+	if m.completeRun >= m.getResponseSlots() && int(seen.Slot-m.lastSetpointSlot) >= len(window) &&
+		!slices.ContainsFunc(window, func(earlier slotSummary) bool { return !earlier.hasStandingRequest }) {
+		last.High = 0
+	}
+	switch {
+	case decision.Present && decision.HasOutput:
+		*last, m.lastSetpointSlot = Range{decision.Kilowatts, decision.Kilowatts}, seen.Slot
+	case decision.Present:
+		*last, m.lastSetpointSlot = Range{0, max(last.High, decision.Kilowatts)}, seen.Slot
+	case !decision.HasOutput && present.hasProposal:
+		// The next slot can continue a minority's votes in this one, which can have any lower setpoint.
+		last.Low = 0
+	}
+	if !seen.IsDecided {
+		if m.openKilowatts = max(m.openKilowatts, present.proposed); m.openSince == 0 {
+			m.openSince = seen.Slot
+		}
+	}
+}
+
+// observeOutput narrows the upper bounds to a slot's actual output. If only an undecided slot can explain that, it widens them instead.
+func (m *Model) observeOutput(kilowatts uint32, expected *Expectation) {
+	if kilowatts > expected.Output.High && kilowatts <= m.openKilowatts {
+		expected.Output.High, expected.OpenSince = kilowatts, m.openSince
+	}
+	if m.openKilowatts > 0 {
+		m.restoration.allowHiddenRise(&m.policy, m.requests.slot)
+		if m.lastSetpointSlot < m.requests.slot {
+			m.lastSetpoint.High, m.lastSetpointSlot = max(m.lastSetpoint.High, m.openKilowatts), m.requests.slot
+		}
+	}
+	m.openKilowatts, m.openSince = 0, 0
+	m.floor.High, m.lastSetpoint.High = min(m.floor.High, max(kilowatts, m.floor.Low)), min(m.lastSetpoint.High, kilowatts)
+}

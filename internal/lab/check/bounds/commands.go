@@ -1,0 +1,162 @@
+package bounds
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// unstampedLifetimeSlots is the lifetime of a command whose record has no slot, as in history format 3.
+const unstampedLifetimeSlots = 48
+
+// command is an operator's command that a controller was given.
+type command struct {
+	// request is its KindCommandRequested record.
+	request history.Record
+	// applied holds the slots that can have applied it. If hasSucceeded, one of them has.
+	applied      slotRange
+	hasSucceeded bool
+}
+
+func (c *command) replacesOrder() bool {
+	return c.request.Command == model.CommandRelease || c.request.Command == model.CommandOrder
+}
+
+// precedes reports whether c was applied before other, if both were applied.
+func (c *command) precedes(other *command) bool {
+	return c.applied.latest < other.applied.earliest || c.request.Slot != 0 && c.request.Slot < other.request.Slot
+}
+
+// getOrderEnd returns the first slot without the order. Its slot count can run from its submission or from its application.
+func (c *command) getOrderEnd() slotRange {
+	if c.request.SlotCount == 0 {
+		return slotRange{noSlot, noSlot}
+	}
+	return slotRange{c.applied.earliest - 1 + model.Slot(c.request.SlotCount), c.applied.latest + model.Slot(c.request.SlotCount)}
+}
+
+// commandLog follows the commands until they can have no further effect.
+type commandLog struct {
+	// pending holds the commands that the present slot or a later one can apply.
+	pending []*command
+	// inForce holds the commands that can have been applied, and that no later one has certainly replaced.
+	inForce []*command
+}
+
+// AddCommand takes a KindCommandRequested record. clockError is how far the controller's time can be behind.
+func (m *Model) AddCommand(record *history.Record, clockError time.Duration) {
+	applied := slotRange{model.GetSlot(record.At-clockError) + 1, record.Slot + model.CommandLifetimeSlots}
+	if record.Slot == 0 {
+		applied.latest = applied.earliest + unstampedLifetimeSlots
+	}
+	if applied.earliest <= applied.latest {
+		m.commands.pending = append(m.commands.pending, &command{request: *record, applied: applied})
+	}
+}
+
+// AddCommandSuccess takes a KindCommandSucceeded record. No older command may be applied afterwards.
+func (m *Model) AddCommandSuccess(record *history.Record) {
+	pending := m.commands.pending
+	index := slices.IndexFunc(pending, func(c *command) bool { return !c.hasSucceeded && record.IsSuccessOf(&c.request) })
+	if index < 0 {
+		return
+	}
+	succeeded := pending[index]
+	succeeded.hasSucceeded = true
+	for _, other := range pending {
+		if other == succeeded || other.precedes(succeeded) {
+			other.applied.latest = max(other.applied.earliest, min(other.applied.latest, record.Slot))
+		}
+	}
+}
+
+func (l *commandLog) isPending(slot model.Slot) bool {
+	return slices.ContainsFunc(l.pending, func(c *command) bool { return c.applied.earliest <= slot })
+}
+
+// applyCommands widens the lower bounds for each command that the slot can have applied,
+// and narrows the upper bounds for each one that has certainly been applied by its end.
+func (m *Model) applyCommands(seen *Observation) {
+	log, slot := &m.commands, seen.Slot
+	log.pending = slices.DeleteFunc(log.pending, func(c *command) bool { return c.applied.latest < slot })
+	for _, c := range log.pending {
+		if c.applied.earliest <= slot && !slices.Contains(log.inForce, c) {
+			log.inForce = append(log.inForce, c)
+		}
+	}
+	for _, c := range log.inForce {
+		if c.request.Command == model.CommandBlock {
+			m.requests.sites[c.request.Peer].allowEnd(slot)
+		}
+	}
+	for _, c := range log.pending {
+		if c.applied.earliest <= slot && c.replacesOrder() {
+			m.allowReset(c, seen)
+		}
+		if c.hasSucceeded && c.applied.latest == slot {
+			m.completeCommand(c)
+		}
+	}
+}
+
+// allowReset takes a release or an order that the slot can have applied.
+func (m *Model) allowReset(c *command, seen *Observation) {
+	m.lastSetpoint.Low = 0
+	m.restoration.authorizeFall(c.hasSucceeded && c.applied.earliest == c.applied.latest)
+	if c.request.Command == model.CommandRelease {
+		m.floor.Low = 0
+		for id := range m.requests.sites {
+			m.requests.sites[id].allowEnd(seen.Slot)
+		}
+	}
+}
+
+// completeCommand runs in the last slot that can have applied a successful command.
+func (m *Model) completeCommand(c *command) {
+	m.commands.inForce = slices.DeleteFunc(m.commands.inForce, func(other *command) bool {
+		hasSameSubject := c.replacesOrder() == other.replacesOrder() && (c.replacesOrder() || c.request.Peer == other.request.Peer)
+		return hasSameSubject && other.precedes(c)
+	})
+	if c.replacesOrder() && m.lastSetpointSlot < c.applied.earliest {
+		m.lastSetpoint.High = 0
+	}
+	switch c.request.Command {
+	case model.CommandBlock:
+		m.requests.sites[c.request.Peer].endWrites(c.applied)
+	case model.CommandRelease:
+		for id := range m.requests.sites {
+			m.requests.sites[id].endWrites(c.applied)
+		}
+		if m.requests.newestFirstSlot <= c.applied.earliest {
+			m.floor.High = 0
+			for index := range m.recent {
+				m.recent[index].active = 0
+			}
+		}
+	default:
+	}
+}
+
+// getOrder has a lower bound only if the last of the orders and releases is known.
+func (l *commandLog) getOrder(slot model.Slot) (order Range) {
+	candidateCount := 0
+	for _, c := range l.inForce {
+		if !c.replacesOrder() {
+			continue
+		}
+		candidateCount++
+		end, kilowatts := c.getOrderEnd(), c.request.Decision.Kilowatts
+		if slot < end.latest {
+			order.High = max(order.High, kilowatts)
+		}
+		if c.hasSucceeded && c.applied.latest <= slot && slot < end.earliest {
+			order.Low = kilowatts
+		}
+	}
+	if candidateCount > 1 {
+		order.Low = 0
+	}
+	return order
+}

@@ -1,0 +1,150 @@
+package bounds
+
+import (
+	"math"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// maxWrites bounds the writes of one site that are told apart. Older ones are merged, which only widens the bounds.
+const maxWrites = 64
+
+// memberSet has bit i for member i of a replica group. Bit 0 is the site itself.
+type memberSet uint8
+
+// write is one accepted proposal or withdrawal, or several that were merged.
+type write struct {
+	kilowatts Range
+	// activeEnd is the first slot after its lifetime or its process, and holdEnd the first in which it no longer keeps
+	// the floor. holdEnd is 0 for a withdrawal or a one-slot proposal. Neither allows for a later write.
+	first, activeEnd, holdEnd slotRange
+	// crashSlot is the slot in which the process that accepted it ended.
+	crashSlot model.Slot
+	// stored holds the members that have it on a disk that they have kept.
+	// continuous holds those that have it, and have been running and listed since.
+	stored, continuous memberSet
+}
+
+// newWrite allows for a controller whose clock is wrong, or that has an early cut-off.
+func newWrite(record *history.Record) write {
+	nextSlot, kilowatts := model.GetSlot(record.At)+1, record.Decision.Kilowatts
+	created := write{kilowatts: Range{kilowatts, kilowatts}, first: slotRange{min(record.Slot, nextSlot), max(record.Slot, nextSlot)}, crashSlot: noSlot}
+	lifetimeEnd := record.Slot + model.Slot(record.SlotCount)
+	created.activeEnd = slotRange{lifetimeEnd, lifetimeEnd}
+	switch {
+	case record.Until == model.Never && record.SlotCount == 0:
+		created.activeEnd.latest, created.holdEnd = noSlot, slotRange{noSlot, noSlot}
+	case record.Until == model.Never:
+		created.holdEnd = slotRange{noSlot, noSlot}
+	case record.SlotCount > 1:
+		created.holdEnd = created.activeEnd
+	}
+	return created
+}
+
+// mergeNewer makes w stand for both writes. It keeps the copies of w, because a member with the newer write counts as having the older.
+func (w *write) mergeNewer(newer *write) {
+	w.kilowatts = Range{min(w.kilowatts.Low, newer.kilowatts.Low), max(w.kilowatts.High, newer.kilowatts.High)}
+	w.holdEnd = slotRange{min(w.holdEnd.earliest, newer.holdEnd.earliest), max(w.holdEnd.latest, newer.holdEnd.latest)}
+	w.first.latest, w.activeEnd = max(w.first.latest, newer.first.latest), slotRange{}
+}
+
+// site holds the requests that one controller has accepted. They all have one source, as in every lab run.
+type site struct {
+	group []model.NodeID
+	// writes holds those that can have begun, oldest first, and upcoming those of later slots.
+	writes, upcoming []write
+}
+
+func (s *site) getAllMembers() memberSet { return 1<<len(s.group) - 1 }
+
+// selectMembers returns the members of the replica group for which isSelected is true.
+func (s *site) selectMembers(isSelected func(id uint) bool) (members memberSet) {
+	for index, id := range s.group {
+		if isSelected(uint(id)) {
+			members |= 1 << index
+		}
+	}
+	return members
+}
+
+// compactWrites merges the writes that every member has replaced, and those beyond maxWrites.
+func (s *site) compactWrites() {
+	for len(s.writes) > maxWrites || len(s.writes) > 2 && s.writes[2].stored == s.getAllMembers() {
+		s.writes[0].mergeNewer(&s.writes[1])
+		s.writes = slices.Delete(s.writes, 1, 2)
+	}
+}
+
+// allowEnd takes a release or a block that can have ended the writes in slot.
+func (s *site) allowEnd(slot model.Slot) {
+	for index := range s.writes {
+		end := &s.writes[index].holdEnd
+		end.earliest = min(end.earliest, slot)
+	}
+}
+
+// endWrites takes a release or a block that one of the slots has certainly applied.
+func (s *site) endWrites(applied slotRange) {
+	for index := range s.writes {
+		if w := &s.writes[index]; w.first.latest <= applied.earliest {
+			w.holdEnd.latest = min(w.holdEnd.latest, applied.latest)
+		}
+	}
+}
+
+// findCurrentWrite returns the write that is certainly the newest in slot, and whose process runs throughout it, or nil.
+func (s *site) findCurrentWrite(slot model.Slot) *write {
+	if len(s.writes) == 0 {
+		return nil
+	}
+	if newest := &s.writes[len(s.writes)-1]; newest.first.latest <= slot && slot < newest.crashSlot {
+		return newest
+	}
+	return nil
+}
+
+// getActiveLevel returns the site's active standing request.
+func (s *site) getActiveLevel(slot model.Slot) (level Range) {
+	if current := s.findCurrentWrite(slot); current != nil && slot < min(current.activeEnd.earliest, current.holdEnd.earliest) {
+		level.Low = current.kilowatts.Low
+	}
+	for index := len(s.writes) - 1; index >= 0; index-- {
+		w := &s.writes[index]
+		// An offer can leave in the slot before its own.
+		if slot < min(w.activeEnd.latest, w.holdEnd.latest) && slot-1 <= w.crashSlot {
+			level.High = max(level.High, w.kilowatts.High)
+		}
+		if w.first.latest <= slot {
+			break
+		}
+	}
+	return level
+}
+
+// recordedRequest is the standing request of a site, active or not, as any member of its group that speaks for it has it.
+type recordedRequest struct {
+	kilowatts        Range
+	mayExist, exists bool
+}
+
+// getRecordedRequest considers the newest write that no fault so far can have erased, and all later ones.
+func (s *site) getRecordedRequest(slot model.Slot) recordedRequest {
+	request := recordedRequest{kilowatts: Range{Low: math.MaxUint32}, exists: true}
+	for index := len(s.writes) - 1; index >= 0; index-- {
+		w := &s.writes[index]
+		if slot < w.holdEnd.latest {
+			request.kilowatts.High, request.mayExist = max(request.kilowatts.High, w.kilowatts.High), true
+		}
+		if request.kilowatts.Low = min(request.kilowatts.Low, w.kilowatts.Low); slot >= w.holdEnd.earliest {
+			request.kilowatts.Low, request.exists = 0, false
+		}
+		if w.stored == s.getAllMembers() || w.continuous != 0 {
+			return request
+		}
+	}
+	request.kilowatts.Low, request.exists = 0, false
+	return request
+}

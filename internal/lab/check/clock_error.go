@@ -1,0 +1,104 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// TimingError is accepted between the times of two records, even with true clocks.
+	TimingError = 5 * time.Millisecond
+	// verificationMargin is the drift and skew that a clock check accepts beyond its round trip.
+	verificationMargin = 20 * time.Millisecond
+	// driftDetectionTime is how long peers may take to notice a clock that has drifted out of its bound.
+	driftDetectionTime = 2 * time.Second
+)
+
+// clockState holds one controller's clock faults, and the round trips that limit how exactly it can check its clock.
+type clockState struct {
+	// step is the sum of the active clock steps.
+	step time.Duration
+	// faultUntil is settlingTime after the end of the last clock fault. hasUnseenFault is set if the present process cannot
+	// have seen all of them against its monotonic clock, which shows neither drift nor a step before the process's start.
+	faultUntil     time.Duration
+	hasUnseenFault bool
+	// declaredRoundTrip is that of the slowest of its own and the acceptors' declared links. realRoundTrip also covers each real link that it has had.
+	declaredRoundTrip, realRoundTrip time.Duration
+}
+
+// committeeClock is the time that the majority of the acceptors keeps.
+type committeeClock struct {
+	members []model.NodeID
+	// step is the clock step that a majority has in common, or 0. It moves the slot boundaries of the whole cluster.
+	step time.Duration
+	// roundTrip is the one within which a majority can answer. It bounds every clock check from below, because a datagram has the delay of its slower end.
+	roundTrip time.Duration
+}
+
+func (c *Checker) initializeClocks() {
+	cluster, links := &c.header.Cluster, c.header.GetLinkClasses()
+	c.committee.members = membership.GetCommittee(cluster)
+	var committeeRoundTrip time.Duration
+	for _, id := range c.committee.members {
+		committeeRoundTrip = max(committeeRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip)
+	}
+	for id := range model.NodeID(c.size) {
+		clock := &c.controllers[id].clock
+		clock.declaredRoundTrip = max(committeeRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip)
+		clock.realRoundTrip = max(clock.declaredRoundTrip, history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip)
+	}
+	c.updateCommitteeClock()
+}
+
+func (c *Checker) updateCommitteeClock() {
+	var roundTrips []time.Duration
+	var commonStep time.Duration
+	countsByStep := map[time.Duration]int{}
+	for _, id := range c.committee.members {
+		clock := &c.controllers[id].clock
+		roundTrips = append(roundTrips, clock.realRoundTrip)
+		if countsByStep[clock.step]++; 2*countsByStep[clock.step] > len(c.committee.members) {
+			commonStep = clock.step
+		}
+	}
+	slices.Sort(roundTrips)
+	if commonStep != c.committee.step {
+		for id := range model.NodeID(c.size) {
+			c.flushValidTime(id, c.now)
+		}
+	}
+	c.committee.step, c.committee.roundTrip = commonStep, roundTrips[len(roundTrips)/2]
+}
+
+// updateClock takes the start or end of a clock fault, after the controller's fault counts.
+func (c *Checker) updateClock(record *history.Record) {
+	controller := &c.controllers[record.Controller]
+	clock := &controller.clock
+	c.flushValidTime(record.Controller, record.At)
+	clock.hasUnseenFault = clock.hasUnseenFault && record.At < clock.faultUntil || record.ClockStep == 0
+	clock.faultUntil = getSettlingEnd(clock.faultUntil, record.At, controller.faults[history.FaultClock] > 0)
+	if record.Kind == history.KindFaultStarted {
+		clock.step += record.ClockStep
+	} else {
+		clock.step -= record.ClockStep
+	}
+	c.updateCommitteeClock()
+}
+
+// getClockError returns how far from the committee's time a live controller may act. With a clock fault, that is the offset that
+// round trips cannot reveal: those of the declared links if the process saw its clock step, and else those of the real links, plus the drift until it is noticed.
+func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration {
+	clock, clockError := &c.controllers[id].clock, TimingError+c.header.ClockTolerance
+	undetectableOffset := verificationMargin + max(clock.realRoundTrip, c.committee.roundTrip)
+	switch {
+	case at >= clock.faultUntil || !clock.hasUnseenFault && clock.step == c.committee.step:
+		return clockError + min(c.header.ClockOffset/2, undetectableOffset)
+	case !clock.hasUnseenFault:
+		return clockError + verificationMargin + clock.declaredRoundTrip
+	}
+	return clockError + undetectableOffset + time.Duration(c.header.ClockDriftPPM/1e6*float64(driftDetectionTime))
+}

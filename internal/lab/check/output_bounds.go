@@ -1,0 +1,137 @@
+package check
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// untracedOutput is an output that only the setpoint of a slot from openSince until before slot can explain.
+type untracedOutput struct {
+	kilowatts       uint32
+	openSince, slot model.Slot
+}
+
+// observeController adds a controller's present state to the observation of the present slot.
+func (c *Checker) observeController(state *slotState, id model.NodeID) {
+	controller, seen := &c.controllers[id], &state.observation
+	if !controller.isRunning {
+		seen.Absent.Set(uint(id))
+	}
+	if !controller.output.IsArmed {
+		seen.Disarmed.Set(uint(id))
+	}
+	if controller.faults.HasAny(history.FaultKill, history.FaultDisk) || state.slot.GetStart() < controller.linkFaultUntil {
+		seen.Impaired.Set(uint(id))
+	}
+}
+
+// observeRecord passes on what the bounds of the output depend on. It runs after updateController.
+func (c *Checker) observeRecord(record *history.Record) {
+	id := record.Controller
+	switch record.Kind {
+	case history.KindRequested:
+		c.bounds.AddRequest(record)
+	case history.KindCommandRequested:
+		c.bounds.AddCommand(record, c.getClockError(id, record.At)-c.committee.step)
+	case history.KindCommandSucceeded:
+		c.bounds.AddCommandSuccess(record)
+	case history.KindProposed:
+		if state := c.getOrCreateSlot(record.Slot); state != nil {
+			state.observation.Proposals[id] = model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: id, Present: true}
+		}
+	case history.KindStarted, history.KindExited, history.KindFaultStarted, history.KindOutputChanged:
+		present := c.getOrCreateSlot(c.presentSlot)
+		c.observeController(present, id)
+		if record.Kind == history.KindStarted {
+			present.observation.Started.Set(uint(id))
+		}
+		if record.Fault == history.FaultDisk {
+			present.observation.DiskLost.Set(uint(id))
+		}
+	default:
+	}
+}
+
+// checkOutputBounds must run for the slots in ascending order.
+func (c *Checker) checkOutputBounds(state *slotState) {
+	seen, entry := &state.observation, c.outcomes.getEntry(state.slot)
+	seen.IsDecided, seen.IsMarked = entry.isDecided, state.levels[1].allHolders.Any()
+	seen.Decision = model.Decision{Proposal: entry.decision, HasOutput: entry.hasOutput, OutputKilowatts: entry.outputKilowatts}
+	seen.IsLossless = c.isMeasured(state.slot) && state.slot < c.presentSlot-1 && !c.header.HasSlowLinks && !state.hasLateDatagram() &&
+		!state.rounds.followsLateDatagram && state.downAtStart.None()
+	seen.Absent.InPlaceUnion(state.rounds.unlisted)
+	expected := c.bounds.Advance(seen)
+	// Only a simulation is certain to record the proposals of a process that is killed.
+	if entry.decision.Kilowatts > expected.MaxSetpointKilowatts && (c.header.Simulated || seen.Absent.None() && !c.hasCrashAfter(state.slot)) {
+		c.addViolation(newViolation(PromiseValidity, state.slot, listIDs(entry.decision.Proposer),
+			"the setpoint is %s, but confirmation_count sites proposed only %d kW", formatProposal(entry.decision), expected.MaxSetpointKilowatts))
+	}
+	if entry.hasOutput {
+		c.compareOutput(state.slot, entry, &expected)
+	}
+}
+
+// hasCrashAfter reports whether a process ended so soon after the slot that its records of the slot can be lost.
+func (c *Checker) hasCrashAfter(slot model.Slot) bool {
+	for later := slot; later <= slot+model.GetSlot(pendingViolationTimeout); later++ {
+		if state := c.findSlot(later); state != nil && len(state.crashes) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Checker) compareOutput(slot model.Slot, entry *outcomeEntry, expected *bounds.Expectation) {
+	kilowatts, coverage := entry.outputKilowatts, &c.result.Coverage
+	if coverage.OutputSlots++; expected.Output.Low == expected.Output.High {
+		coverage.ExactOutputSlots++
+	}
+	if expected.Output.Low > entry.decision.Kilowatts {
+		coverage.HeldSlots++
+	}
+	if expected.OpenSince != 0 {
+		c.untracedOutputs = append(c.untracedOutputs, untracedOutput{kilowatts, expected.OpenSince, slot})
+	}
+	problem := fmt.Sprintf("too little load is shed: the output is %d kW, expected at least %d kW", kilowatts, expected.Output.Low)
+	if kilowatts >= expected.Output.Low {
+		if kilowatts <= expected.Output.High {
+			return
+		}
+		problem = fmt.Sprintf("too much load is shed: the output is %d kW, expected at most %d kW", kilowatts, expected.Output.High)
+	}
+	c.addViolation(newViolation(PromiseValidity, slot, listIDs(entry.outputReporter),
+		"%s; the standing requests give %v, the last setpoint %v, the order %v, and the slot's proposals %d kW",
+		problem, expected.Floor, expected.LastSetpoint, expected.Order, expected.MaxSetpointKilowatts))
+}
+
+// checkUntracedOutputs requires that each output that rested on an undecided slot is explained by that slot's final decision.
+func (c *Checker) checkUntracedOutputs() {
+	for _, output := range c.untracedOutputs {
+		isTraced, isOpen := false, false
+		for slot := output.openSince; slot < output.slot; slot++ {
+			entry := c.outcomes.getEntry(slot)
+			isTraced, isOpen = isTraced || entry.decision.Kilowatts >= output.kilowatts, isOpen || !entry.isDecided
+		}
+		switch {
+		case isTraced:
+		case isOpen:
+			c.result.Coverage.Unverifiable++
+		default:
+			c.addViolation(newViolation(PromiseValidity, output.slot, listIDs(), "the output is %d kW, which traces to no decided slot", output.kilowatts))
+		}
+	}
+}
+
+func getReplicaGroups(cluster *model.Cluster) (groups [][]model.NodeID) {
+	for id := range cluster.GetSize() {
+		var group []model.NodeID
+		for index := range min(4, cluster.GetSize()) {
+			group = append(group, model.NodeID((id+index)%cluster.GetSize()))
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
