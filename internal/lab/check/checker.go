@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -33,6 +34,8 @@ type Checker struct {
 	untracedOutputs []untracedOutput
 	// newestAppliedSlot is the newest slot that any controller has applied.
 	newestAppliedSlot model.Slot
+	// unappliedRun is the number of consecutive slots without a fault that nobody applied, up to the last closed one.
+	unappliedRun int
 	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.
 	faultFreeDatagrams uint64
 
@@ -45,7 +48,7 @@ func NewChecker(header *history.Header) *Checker {
 	size := uint(header.Cluster.GetSize())
 	checker := &Checker{
 		header: *header, size: size, controllers: make([]controller, size),
-		leased: bitset.New(size), outcomes: newOutcomeTable(), bounds: bounds.NewModel(header.Cluster.Policy, getReplicaGroups(&header.Cluster)),
+		leased: bitset.New(size), outcomes: newOutcomeTable(), bounds: bounds.NewModel(header.Cluster.Policy, membership.GetReplicaGroups(&header.Cluster)),
 	}
 	checker.initializeClocks()
 	return checker

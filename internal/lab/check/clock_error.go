@@ -14,20 +14,23 @@ const (
 	TimingError = 5 * time.Millisecond
 	// verificationMargin is the drift and skew that a clock check accepts beyond its round trip.
 	verificationMargin = 20 * time.Millisecond
+	// A process that sees its clock step by more than maxSeenStep, plus assumedDriftPPM of the time since, must be fenced, on any link.
+	maxSeenStep     = 25 * time.Millisecond
+	assumedDriftPPM = 100
 	// driftDetectionTime is how long peers may take to notice a clock that has drifted out of its bound.
 	driftDetectionTime = 2 * time.Second
 )
 
 // clockState holds one controller's clock faults, and the round trips that limit how exactly it can check its clock.
 type clockState struct {
-	// step is the sum of the active clock steps.
-	step time.Duration
+	// step is the sum of the active clock steps, and steppedAt the time since which it has not been 0.
+	step, steppedAt time.Duration
 	// faultUntil is settlingTime after the end of the last clock fault. hasUnseenFault is set if the present process cannot
 	// have seen all of them against its monotonic clock, which shows neither drift nor a step before the process's start.
 	faultUntil     time.Duration
 	hasUnseenFault bool
-	// declaredRoundTrip is that of the slowest of its own and the acceptors' declared links. realRoundTrip also covers each real link that it has had.
-	declaredRoundTrip, realRoundTrip time.Duration
+	// roundTrip is that of the slowest of its own declared link, the acceptors' declared links, and each real link that it has had.
+	roundTrip time.Duration
 }
 
 // committeeClock is the time that the majority of the acceptors keeps.
@@ -48,8 +51,7 @@ func (c *Checker) initializeClocks() {
 	}
 	for id := range model.NodeID(c.size) {
 		clock := &c.controllers[id].clock
-		clock.declaredRoundTrip = max(committeeRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip)
-		clock.realRoundTrip = max(clock.declaredRoundTrip, history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip)
+		clock.roundTrip = max(committeeRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip, history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip)
 	}
 	c.updateCommitteeClock()
 }
@@ -60,7 +62,7 @@ func (c *Checker) updateCommitteeClock() {
 	countsByStep := map[time.Duration]int{}
 	for _, id := range c.committee.members {
 		clock := &c.controllers[id].clock
-		roundTrips = append(roundTrips, clock.realRoundTrip)
+		roundTrips = append(roundTrips, clock.roundTrip)
 		if countsByStep[clock.step]++; 2*countsByStep[clock.step] > len(c.committee.members) {
 			commonStep = clock.step
 		}
@@ -81,6 +83,9 @@ func (c *Checker) updateClock(record *history.Record) {
 	c.flushValidTime(record.Controller, record.At)
 	clock.hasUnseenFault = clock.hasUnseenFault && record.At < clock.faultUntil || record.ClockStep == 0
 	clock.faultUntil = getSettlingEnd(clock.faultUntil, record.At, controller.faults[history.FaultClock] > 0)
+	if clock.step == 0 {
+		clock.steppedAt = record.At
+	}
 	if record.Kind == history.KindFaultStarted {
 		clock.step += record.ClockStep
 	} else {
@@ -89,16 +94,16 @@ func (c *Checker) updateClock(record *history.Record) {
 	c.updateCommitteeClock()
 }
 
-// getClockError returns how far from the committee's time a live controller may act. With a clock fault, that is the offset that
-// round trips cannot reveal: those of the declared links if the process saw its clock step, and else those of the real links, plus the drift until it is noticed.
+// getClockError returns how far from the committee's time a live controller may act. With a clock
+// fault that its process cannot have seen, that is the offset that round trips cannot reveal, plus the drift until it is noticed.
 func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration {
 	clock, clockError := &c.controllers[id].clock, TimingError+c.header.ClockTolerance
-	undetectableOffset := verificationMargin + max(clock.realRoundTrip, c.committee.roundTrip)
+	undetectableOffset := verificationMargin + max(clock.roundTrip, c.committee.roundTrip)
 	switch {
 	case at >= clock.faultUntil || !clock.hasUnseenFault && clock.step == c.committee.step:
 		return clockError + min(c.header.ClockOffset/2, undetectableOffset)
 	case !clock.hasUnseenFault:
-		return clockError + verificationMargin + clock.declaredRoundTrip
+		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM)
 	}
 	return clockError + undetectableOffset + time.Duration(c.header.ClockDriftPPM/1e6*float64(driftDetectionTime))
 }

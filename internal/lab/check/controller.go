@@ -61,7 +61,7 @@ func (c *Checker) updateController(record *history.Record) {
 		c.leased.Set(uint(record.Controller))
 		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
 	case record.Kind == history.KindLinkChanged:
-		controller.clock.realRoundTrip = max(controller.clock.realRoundTrip, record.Link.RoundTrip)
+		controller.clock.roundTrip = max(controller.clock.roundTrip, record.Link.RoundTrip)
 		c.updateCommitteeClock()
 	case record.Kind == history.KindStarted:
 		c.startProcess(record)

@@ -60,8 +60,10 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 	seen, entry := &state.observation, c.outcomes.getEntry(state.slot)
 	seen.IsDecided, seen.IsMarked = entry.isDecided, state.levels[1].allHolders.Any()
 	seen.Decision = model.Decision{Proposal: entry.decision, HasOutput: entry.hasOutput, OutputKilowatts: entry.outputKilowatts}
-	seen.IsLossless = c.isMeasured(state.slot) && state.slot < c.presentSlot-1 && !c.header.HasSlowLinks && !state.hasLateDatagram() &&
-		!state.rounds.followsLateDatagram && state.downAtStart.None()
+	seen.IsFaultFree = c.isMeasured(state.slot) && state.slot < c.presentSlot-1 && !c.header.HasSlowLinks && !state.hasDisturbance && state.downAtStart.None() &&
+		state.cost.hostDelay <= model.SlotDuration/10
+	seen.IsLossless = seen.IsFaultFree && !state.hasLateDatagram() && !state.rounds.followsLateDatagram
+	c.checkProgress(seen)
 	seen.Absent.InPlaceUnion(state.rounds.unlisted)
 	expected := c.bounds.Advance(seen)
 	// Only a simulation is certain to record the proposals of a process that is killed.
@@ -71,6 +73,16 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 	}
 	if entry.hasOutput {
 		c.compareOutput(state.slot, entry, &expected)
+	}
+}
+
+// checkProgress requires that a cluster without any fault applies slots. The bounds of the output say nothing about one that has stopped.
+func (c *Checker) checkProgress(seen *bounds.Observation) {
+	if c.unappliedRun++; !seen.IsFaultFree || seen.ActionDelay != 0 {
+		c.unappliedRun = 0
+	}
+	if c.unappliedRun == bounds.FaultFreeResponseSlots {
+		c.addViolation(newViolation(PromiseRounds, seen.Slot, listIDs(), "no controller applied any of the last %d slots, although no fault was active", c.unappliedRun))
 	}
 }
 
@@ -123,15 +135,4 @@ func (c *Checker) checkUntracedOutputs() {
 			c.addViolation(newViolation(PromiseValidity, output.slot, listIDs(), "the output is %d kW, which traces to no decided slot", output.kilowatts))
 		}
 	}
-}
-
-func getReplicaGroups(cluster *model.Cluster) (groups [][]model.NodeID) {
-	for id := range cluster.GetSize() {
-		var group []model.NodeID
-		for index := range min(4, cluster.GetSize()) {
-			group = append(group, model.NodeID((id+index)%cluster.GetSize()))
-		}
-		groups = append(groups, group)
-	}
-	return groups
 }

@@ -144,7 +144,8 @@ func TestValidOutputsAreEqual(t *testing.T) {
 			setSlowLink(3, 4, 5, 6, 7)(r)
 			setClockSteps(r, -80*ms)
 		}), mismatch},
-		{"step within the declared links' bound", stepClock(2, 30*ms, func(r *run) { setClockSteps(r, -30*ms) }), ""},
+		{"largest step that a process may tolerate", stepClock(2, maxSeenStep+TimingError, func(r *run) { setClockSteps(r, -maxSeenStep) }), ""},
+		{"larger step", stepClock(2, maxSeenStep+TimingError+ms, func(r *run) { setClockSteps(r, -maxSeenStep-ms) }), mismatch},
 		{"all clocks step together", stepAllClocks(TimingError), ""},
 		{"late change after all clocks have stepped together", stepAllClocks(TimingError + ms), mismatch},
 		{"clock fault after a link change", stepClock(2, 80*ms, func(r *run) {

@@ -144,6 +144,7 @@ func ListActions() []Action { return slices.Sorted(maps.Keys(actionRules)) }
 
 const (
 	maxFaultMilliseconds = 366 * 24 * 3600 * 1000.0
+	maxStepMilliseconds  = 100 * maxFaultMilliseconds
 	maxBitFlips          = 1000
 )
 
@@ -171,7 +172,7 @@ func (f *Fault) validate(scenario *Scenario) error {
 		checkOptionalRange("duration_ms", f.DurationMs, 0, maxFaultMilliseconds),
 		checkOptionalRange("every_slots", f.EverySlots, 1, MaxSlots),
 		checkOptionalRange("until_slot", f.UntilSlot, f.AtSlot, MaxSlots),
-		checkRange("step_ms", f.StepMs, -maxFaultMilliseconds, maxFaultMilliseconds),
+		checkRange("step_ms", f.StepMs, -maxStepMilliseconds, maxStepMilliseconds),
 		checkRange("fsync_ms", f.FsyncMs, 0, maxFaultMilliseconds),
 		checkRange("count", f.Count, 0, maxCount),
 		checkRange("drift_ppm", f.DriftPPM, -100_000, 100_000),

@@ -28,6 +28,8 @@ const (
 	maxActionDelay = 16
 	// recentSlotCount is the longest result of getResponseSlots.
 	recentSlotCount = 3*maxActionDelay + 6
+	// FaultFreeResponseSlots is the time, 10 s, within which a cluster without any fault must follow the standing requests, whatever becomes of its slots.
+	FaultFreeResponseSlots = 40
 )
 
 // Range holds the possible values of a quantity in kW.
@@ -47,8 +49,8 @@ type Observation struct {
 	IsMarked  bool
 	// ActionDelay is the number of slots after which the slot was first applied, or 0.
 	ActionDelay int
-	// IsLossless means that no fault was active, and no datagram was lost or late.
-	IsLossless bool
+	// IsFaultFree means that no fault had an effect, and that no link is slower than declared. IsLossless adds that no datagram was lost or late.
+	IsFaultFree, IsLossless bool
 	// Proposals holds each controller's proposal for the slot.
 	Proposals []model.Proposal
 	// Absent holds the controllers that were down at any time in the slot, or that its roster or one of its marks counts out.
@@ -92,7 +94,8 @@ type Model struct {
 	recent []slotSummary
 	// markedRun is the number of consecutive slots, up to the newest, that have an output and a mark.
 	// completeRun is the number of those in which also a running controller could state the requests of each site.
-	markedRun, completeRun int
+	// faultFreeRun is the number of consecutive slots with IsFaultFree.
+	markedRun, completeRun, faultFreeRun int
 
 	floor, lastSetpoint Range
 	// lastSetpointSlot is the newest slot that can have set the last setpoint.
@@ -116,6 +119,7 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	m.recent = append(m.recent[max(0, len(m.recent)+1-recentSlotCount):], slotSummary{present, min(seen.ActionDelay, maxActionDelay)})
 	m.markedRun = extendRun(m.markedRun, seen.Decision.HasOutput && seen.IsMarked && !m.commands.isPending(seen.Slot))
 	m.completeRun = extendRun(m.completeRun, m.markedRun > 0 && m.requests.canStateAllSites(seen))
+	m.faultFreeRun = extendRun(m.faultFreeRun, seen.IsFaultFree && !m.commands.isPending(seen.Slot))
 
 	window := m.recent[max(0, len(m.recent)-m.getResponseSlots()):]
 	m.advanceFloor(seen, window)
@@ -148,22 +152,32 @@ func (m *Model) getResponseSlots() int {
 	return 3*slices.MaxFunc(m.recent, func(a, b slotSummary) int { return a.actionDelay - b.actionDelay }).actionDelay + 6
 }
 
+// getExtremes returns the highest active and possible levels of the slots, and their lowest running and armed ones.
+func getExtremes(window []slotSummary) levels {
+	extremes := window[0].levels
+	for _, slot := range window {
+		extremes.active, extremes.possible = max(extremes.active, slot.active), max(extremes.possible, slot.possible)
+		extremes.running, extremes.armed = min(extremes.running, slot.running), min(extremes.armed, slot.armed)
+	}
+	return extremes
+}
+
 // advanceFloor takes the last getResponseSlots slots, including the present one.
 func (m *Model) advanceFloor(seen *Observation, window []slotSummary) {
-	present := window[len(window)-1]
-	highestActive, highestPossible, lowestArmed := present.active, present.possible, present.armed
-	for _, earlier := range window {
-		highestActive, highestPossible, lowestArmed = max(highestActive, earlier.active), max(highestPossible, earlier.possible), min(lowestArmed, earlier.armed)
-	}
-	m.floor.High = max(m.floor.High, highestActive)
+	present, extremes := window[len(window)-1], getExtremes(window)
+	m.floor.High = max(m.floor.High, extremes.active)
 	if seen.Decision.HasOutput && seen.Decision.Kilowatts > present.highestOneSlot {
 		m.floor.Low = max(m.floor.Low, seen.Decision.Kilowatts)
 	}
 	if m.markedRun >= m.getResponseSlots() {
-		m.floor.Low = max(m.floor.Low, lowestArmed)
+		m.floor.Low = max(m.floor.Low, extremes.armed)
 	}
 	if m.completeRun >= m.getResponseSlots() {
-		m.floor.High = min(m.floor.High, highestPossible)
+		m.floor.High = min(m.floor.High, extremes.possible)
+	}
+	if slotCount := max(FaultFreeResponseSlots, len(window)); m.faultFreeRun >= slotCount {
+		extremes = getExtremes(m.recent[len(m.recent)-slotCount:])
+		m.floor = Range{max(m.floor.Low, extremes.running), min(m.floor.High, extremes.possible)}
 	}
 	m.floor.Low = min(m.floor.Low, present.certain)
 }

@@ -11,8 +11,8 @@ const replicationSlots = 40
 // levels holds, for one slot, the values that confirmation_count sites reach.
 type levels struct {
 	// proposed counts every proposal for the slot. active counts the standing requests that can be active,
-	// and armed those that certainly are, at controllers that are armed and listed.
-	proposed, active, armed uint32
+	// running those that certainly are, and armed those of them whose controllers are armed and listed.
+	proposed, active, running, armed uint32
 	// certain and possible bound the standing requests on record, active or not.
 	certain, possible uint32
 	// highestOneSlot is the highest proposal that is not standing, of any one site.
@@ -131,11 +131,12 @@ func (l *requestLog) adoptConfirmingRequests(seen *Observation) {
 }
 
 func (l *requestLog) getLevels(seen *Observation) (present levels) {
-	var proposed, active, armed, certain, possible ConfirmedLevel
+	var proposed, active, running, armed, certain, possible ConfirmedLevel
 	for id := range l.sites {
 		activeLevel, recorded, proposal := l.sites[id].getActiveLevel(l.slot), l.sites[id].getRecordedRequest(l.slot), seen.Proposals[id]
 		proposed.AddSite(proposal.Kilowatts)
 		active.AddSite(activeLevel.High)
+		running.AddSite(activeLevel.Low)
 		certain.AddSite(recorded.kilowatts.Low)
 		possible.AddSite(max(recorded.kilowatts.High, activeLevel.High))
 		if !seen.Absent.Test(uint(id)) && !seen.Disarmed.Test(uint(id)) {
@@ -149,7 +150,7 @@ func (l *requestLog) getLevels(seen *Observation) (present levels) {
 	}
 	count := l.confirmationCount
 	present.proposed, present.active, present.armed = proposed.GetKilowatts(count), active.GetKilowatts(count), armed.GetKilowatts(count)
-	present.certain, present.possible = certain.GetKilowatts(count), possible.GetKilowatts(count)
+	present.running, present.certain, present.possible = running.GetKilowatts(count), certain.GetKilowatts(count), possible.GetKilowatts(count)
 	return present
 }
 
