@@ -46,16 +46,35 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 	if err := cmp.Or(stopError, err); err != nil {
 		return 0, err
 	}
+	stopWatching := context.AfterFunc(ctx, func() { _ = n.callEngine(func(model.Instant) { n.engine.CancelCommand(commandID) }) })
 	slot, err = pending.WaitForDecision()
+	stopWatching()
 	// A stopped controller writes no more entries.
 	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, slot, err) })
-	syncContext, cancel := context.WithTimeout(ctx, auditSyncTimeout)
-	defer cancel()
-	n.auditLog.WaitForCommandSync(syncContext)
-	if isOrder && err == nil && !n.waitForOutput(ctx, applyTimeout, func(output backend.Output) bool { return output.Slot >= slot }) {
-		err = fmt.Errorf("%w: slot %d takes effect when the cluster is armed again, unless a release ends the order first", backend.ErrOrderNotApplied, slot)
+	if isOrder && err == nil {
+		err = n.waitForOrder(ctx, command.Kilowatts, slot)
 	}
+	ctx, cancel := context.WithTimeout(ctx, auditSyncTimeout)
+	defer cancel()
+	n.auditLog.WaitForCommandSync(ctx)
 	return slot, err
+}
+
+// waitForOrder returns nil once the output reflects the order of kilowatts that slot decided.
+func (n *Node) waitForOrder(ctx context.Context, kilowatts uint32, slot model.Slot) error {
+	var appliedKilowatts uint32
+	isApplied := n.waitForOutput(ctx, applyTimeout, func(output backend.Output) bool {
+		appliedKilowatts = output.Kilowatts
+		return output.Slot >= slot
+	})
+	switch {
+	case !isApplied:
+		return fmt.Errorf("%w: slot %d takes effect when the cluster is armed again, unless a release ends the order first", backend.ErrOrderNotApplied, slot)
+	case appliedKilowatts < kilowatts:
+		return fmt.Errorf("%w: slot %d decided the order, but it ended before this controller applied it", model.ErrCommandExpired, slot)
+	default:
+		return nil
+	}
 }
 
 // waitForOutput reports whether the output satisfies isMet within timeout, and before ctx ends.
