@@ -2,7 +2,7 @@
 
 ## The problem
 
-`internal/api/floodbench` reproduced it on 9b27cf8: 7 real controllers, the flooded one confined to two cores, 10 s for each
+A flood generator, `internal/api/floodbench` in commit b1f4541, reproduced it on 9b27cf8: 7 real controllers, the flooded one confined to two cores, 10 s for each
 workload. Old and new ran alternately, three times each, on a shared 32-core virtual machine with a load average of 4 to 32.
 
 | Workload | 9b27cf8: fences | Counted out, of 40 or 41 slots | Slowest decision, ms | Probes failed | With lanes: slowest decision, ms | Slowest probe, ms |
@@ -56,10 +56,29 @@ four rows depend on lanes, the last two on eviction, and slow readers on both.
 | Hosts ordered by usage | 0 | 31 | 0 | 115, 234 |
 
 The first table was measured before this last change, which does not affect the order within one host, and before the
-engine with holds. docs/api.md has three later runs of the final code, at a load average of about 30.
+engine with holds. These are the worst values of three later runs of the final code, at a load average of about 30.
+The controller was never fenced or counted out, and no probe failed.
+
+| Flood | Slowest decision, ms | Slowest probe, ms | CPU cores | Peak memory, MB |
+|---|--:|--:|--:|--:|
+| None | 22 | 9 | 0.05 | 23 |
+| 60 connections pipeline `/v1/status` | 30 | 37 | 0.56 | 26 |
+| The same with 15 kB of headers | 37 | 32 | 0.43 | 36 |
+| 60 pipeline lists of 1,000 slots | 41 | 356 | 0.72 | 29 |
+| 60 pipeline proposals | 26 | 22 | 0.69 | 25 |
+| 200 request lists and never read | 23 | 1,918 | 0.81 | 51 |
+| 400 idle connections | 36 | 142 | 0.39 | 29 |
+| 200 event streams | 24 | 386 | 0.61 | 32 |
+| 200 reconnect for each scrape | 24 | 9 | 0.16 | 33 |
 
 ## Cost
 
 One Python client in a closed loop, median in ms, old and new in one run each on the loaded machine: status 1.41 and 1.38, one slot 1.26 and
 1.30, proposal 1.17 and 1.29, 1,000 slots 10.3 and 11.1, metrics 5.5 and 5.4. Peak memory under 200 slow readers rose from 28 to 50 MB,
 because 16 replies wait instead of 2, and evicted ones become garbage.
+
+## One listener for HTTP, Modbus and IEC 104
+
+The two evicting listeners differed only in their limits, and are now `internal/inbound`. One run of the floods above on the merged code, 5 s each
+at a load average of about 27, had no fence, no counted-out slot and no failed probe; the slowest decision took 33 ms and the slowest probe 1,253 ms.
+The generator was deleted after that run. Tests cover the lanes' duty cycle and order, and each eviction rule.

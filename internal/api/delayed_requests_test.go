@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"testing"
 	"time"
 
@@ -44,7 +43,7 @@ func TestDelayedRequestOfClosedConnectionChangesNothing(t *testing.T) {
 	})
 	for _, connection := range connections {
 		statusLine, _ := connection.reader.ReadString('\r')
-		testutil.RequireEqual(t, "status line", statusLine, "HTTP/1.1 409 "+http.StatusText(409)+"\r")
+		testutil.RequireEqual(t, "status line", statusLine, "HTTP/1.1 409 Conflict\r")
 	}
 	testutil.RequireEqual(t, "executed request count", len(f.backend.ListProposals())+len(f.backend.ListCommands()), 0)
 }

@@ -14,9 +14,8 @@ type connection struct {
 	*inbound.Conn
 	defaultLane *Lane
 	// ctx ends when the socket is closed.
-	ctx    context.Context
-	cancel context.CancelFunc
-	usage  usageAccount
+	ctx   context.Context
+	usage usageAccount
 	// hostUsage is shared by the connections of host, so that a reconnect does not reset it.
 	hostUsage *usageAccount
 
