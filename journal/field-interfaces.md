@@ -4,6 +4,8 @@ The figures are from real processes over loopback, on a shared 32-core AMD EPYC 
 
 ## The IEC 104 library
 
+The library's state machine was later replaced; see superseded-writes.md.
+
 otfabric/go-iec104 v0.3.0 has the state machine, the timers and the codec, has no dependencies, and takes a `net.Listener`, so the Modbus
 listener fits under it. Its `Serve` returns at the first accept error that is not a timeout, such as EMFILE, so our listener retries those itself.
 Three of its features are not used:
