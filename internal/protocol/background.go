@@ -47,7 +47,7 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 
 // adoptClockReading does what a new frame or floor allows.
 func (e *Engine) adoptClockReading() {
-	e.clock.HasNews = false
+	e.clock.HasUnhandledReading = false
 	if e.clock.Origin != 0 {
 		e.catchUp.ExtendHistory(e.clock.Origin)
 	}

@@ -176,7 +176,7 @@ func (e *Engine) settle() {
 			e.dispatch(e.ctx.ID, message)
 		case len(e.unacknowledged)+len(e.polls) > 0:
 			e.acknowledgeDecisions()
-		case e.clock.HasNews:
+		case e.clock.HasUnhandledReading:
 			e.adoptClockReading()
 		default:
 			return

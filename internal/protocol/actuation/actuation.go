@@ -52,9 +52,14 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 	if a.hasApplied() {
 		oldest = max(oldest, a.output.Slot)
 	}
-	for slot := a.ctx.Slot - 1; slot > oldest; slot-- {
+	// A frame that is slightly ahead of the wall clock can come from a fast oscillator, so a slot must then be due by both.
+	currentSlot := a.ctx.Slot
+	if lead := a.ctx.Now - a.ctx.Instant.Wall; lead > 0 && lead < time.Second {
+		currentSlot = model.GetSlot(a.ctx.Instant.Wall)
+	}
+	for slot := currentSlot - 1; slot > oldest; slot-- {
 		entry := a.decisions.FindDecided(slot)
-		if entry == nil || entry.Level == 0 || !entry.Record.HasOutput || !entry.HasValue() || max(entry.ActSlot, entry.GetDueSlot()) > a.ctx.Slot {
+		if entry == nil || entry.Level == 0 || !entry.Record.HasOutput || !entry.HasValue() || max(entry.ActSlot, entry.GetDueSlot()) > currentSlot {
 			continue
 		}
 		if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 {

@@ -21,6 +21,10 @@ const (
 	MaxDrift = Validity / driftDivisor
 	// MaxVoteLead is how long before a slot starts, on the committee's clocks, a controller may act in it.
 	MaxVoteLead = 125 * time.Millisecond
+	// MaxHorizonLead exceeds the time by which a horizon or a floor can be ahead of a clock that has not gone back.
+	MaxHorizonLead = 10 * time.Second
+	// EarliestSetTime is 2025-01-01 as a Unix time. A clock that reads less has not been set.
+	EarliestSetTime = 1_735_689_600 * time.Second
 )
 
 // GetDrift returns how far two clocks can drift apart during elapsed.
@@ -43,6 +47,11 @@ func (i Interval) GetMiddle() time.Duration { return i.Low + i.GetWidth()/2 }
 
 // Contains reports whether offset lies in the interval.
 func (i Interval) Contains(offset time.Duration) bool { return i.Low <= offset && offset <= i.High }
+
+// Widen returns the interval with margin added on each side.
+func (i Interval) Widen(margin time.Duration) Interval {
+	return Interval{i.Low - margin, i.High + margin}
+}
 
 // FindMajority returns the narrowest interval that contains count of samples.
 func FindMajority(samples []Interval, count int) (Interval, bool) {
@@ -71,8 +80,6 @@ func FindMajority(samples []Interval, count int) (Interval, bool) {
 type Frame struct {
 	Interval
 	Measured bool
-	// RoundTrip is the part of the width that round trips explain. The rest comes from clocks that disagree.
-	RoundTrip time.Duration
 	// UpdatedAt is the monotonic time at which Interval held.
 	UpdatedAt time.Duration
 	// ExpiresAt is the monotonic time at which the oldest reading behind Interval expires.
@@ -81,8 +88,7 @@ type Frame struct {
 
 // GetInterval returns the interval at a later monotonic time, widened by drift.
 func (f *Frame) GetInterval(monotonic time.Duration) Interval {
-	drift := GetDrift(monotonic - f.UpdatedAt)
-	return Interval{f.Low - drift, f.High + drift}
+	return f.Widen(GetDrift(monotonic - f.UpdatedAt))
 }
 
 // IsCurrent reports whether the frame is measured and has not expired.

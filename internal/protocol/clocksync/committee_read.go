@@ -7,16 +7,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-const (
-	// burstDatagrams is how many probes leave in each Hop, and maxBurstTime how long those that leave
-	// at once may occupy the link. A longer queue would widen the measured round trips, and delay a vote.
-	burstDatagrams, maxBurstTime = 5, 2500 * time.Microsecond
-	// memberTimeoutRoundTrips is the timeout of a probe to a member. It allows for the queues of a mass start.
-	memberTimeoutRoundTrips = 3
-)
+// memberTimeoutRoundTrips is the timeout of a probe to a member. It allows for the queues of a mass start.
+const memberTimeoutRoundTrips = 3
 
 // sample is one acceptor's answer to a probe.
 type sample struct {
@@ -40,12 +36,16 @@ func (m *member) isSilent() bool {
 	return m.unansweredCount > 1 || m.unansweredCount == 1 && !m.hasAnswered
 }
 
-// isProbeDue reports whether the member lacks a sample from since on, and its last probe has timed out.
-func (m *member) isProbeDue(since, monotonic, timeout time.Duration) bool {
-	if m.isSilent() {
-		timeout = max(timeout, model.SlotDuration)
+// isProbeDue reports whether target lacks a sample from since on, and its last probe has timed out. A late reply is a valid sample too.
+func (s *Synchronizer) isProbeDue(target *member, since time.Duration) bool {
+	if target.hasAnswered && target.sentAt >= since {
+		return false
 	}
-	return (!m.hasAnswered || m.sentAt < since) && (m.probedAt == 0 || monotonic >= m.probedAt+timeout)
+	timeout := memberTimeoutRoundTrips * s.getRoundTrip()
+	if target.isSilent() {
+		timeout = max(timeout, min(s.ctx.Backoff.GetDelay(model.SlotDuration, target.unansweredCount-1), maxSearchDelay))
+	}
+	return target.probedAt == 0 || s.ctx.Instant.Monotonic >= target.probedAt+timeout
 }
 
 // committeeRead is an acceptor's rolling poll of the committee. It runs while there are waiters.
@@ -62,7 +62,9 @@ func (s *Synchronizer) takeOwnSample() sample {
 	offset := now.Wall - now.Monotonic
 	// Withhold a clock that a valid frame refutes, because two frames could then verify disjoint clock ranges.
 	isRefuted := frame.IsCurrent(now) && frame.Refutes(now, s.GetBound())
-	return sample{sentAt: now.Monotonic, hasClock: !isRefuted, interval: clock.Interval{Low: offset, High: offset}, horizon: s.log.Horizon, origin: origin}
+	// Also withhold one that starts before the stored votes. A majority of those would give the other controllers a time in which nobody may vote.
+	isBehindVotes := !frame.Measured && now.Wall+clock.MaxHorizonLead < s.log.Horizon.GetStart()
+	return sample{sentAt: now.Monotonic, hasClock: !isRefuted && !isBehindVotes, interval: clock.Interval{Low: offset, High: offset}, horizon: s.log.Horizon, origin: origin}
 }
 
 // HandleProbe answers a probe, if the controller is an acceptor.
@@ -74,8 +76,8 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 		s.addWaiter(added)
 		s.continueRead(0)
 		// A reply without a horizon ends the sender's search, and lets it acknowledge before the read is complete.
-		if probe.RequestsFloor && s.getSearchProbeLimit() > 1 {
-			s.replyToDependent(added, reading{})
+		if probe.RequestsFloor && s.ctx.Governor.GetRemaining(budget.Reply) > len(s.read.waiters) {
+			s.replyToDependent(added, reading{horizon: s.log.Horizon})
 		}
 	default:
 		if index := slices.Index(s.schedule.Topology.Committee, from); index >= 0 && s.read.members != nil {
@@ -86,22 +88,32 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 	}
 }
 
-// probeCommittee sends the next burst of probes to members that have not answered since the oldest waiter arrived.
+// getProbeInterval returns the time between the probes of a read. Probes that queue on the link widen the frame
+// and delay votes, so the interval doubles after each read whose frame did not suffice, while a read fits into half of probeTimeout.
+func (s *Synchronizer) getProbeInterval() time.Duration {
+	timing := s.schedule.GetTiming()
+	interval := max(timing.Hop/5, 4*timing.Core.SerializationDelay, 4*s.schedule.GetOwnPath().SerializationDelay)
+	return max(interval, min(s.ctx.Backoff.GetDelay(interval, s.retryCount), probeTimeout/time.Duration(2*len(s.schedule.Topology.Committee))))
+}
+
+// probeCommittee sends the next probe to a member that has not answered since the oldest waiter arrived.
 func (s *Synchronizer) probeCommittee() {
-	if s.serveWaiters(); len(s.read.waiters) == 0 {
+	if s.serveWaiters(); len(s.read.waiters) == 0 || s.ctx.Governor.GetRemaining(budget.Probe) == 0 {
 		return
 	}
-	serialization := max(1, s.schedule.GetTiming().Core.SerializationDelay, s.schedule.GetOwnPath().SerializationDelay)
-	burst := int(min(burstDatagrams, max(1, maxBurstTime/serialization)))
-	period := max(s.schedule.GetTiming().Hop, 4*burstDatagrams*serialization) * time.Duration(burst) / burstDatagrams
-	if s.sendProbes(burst, s.isPreferredMember) == 0 && s.needsAllMembers() {
+	// A renewal can wait until a duty of either end is over.
+	canWait := len(s.read.waiters) == 1 && s.isOwnWaiter(s.read.waiters[0]) && s.log.Guard.HasFloor() && s.IsVerifiedAt(s.ctx.Instant) &&
+		s.ctx.Instant.Monotonic-s.read.waiters[0].arrivedAt < probeTimeout/3
+	if canWait && s.schedule.IsBusyRoot(s.ctx.ID) {
+		return
+	}
+	interval := s.getProbeInterval()
+	if !s.probeNextMember(s.isPreferredMember) && s.needsAllMembers() {
+		s.probeNextMember(func(index int) bool { return !canWait || !s.schedule.IsBusyRoot(s.schedule.Topology.Committee[index]) })
 		// These are spread over the slot, so that budget is left for the next read when the missing member answers.
-		count := int(period * time.Duration(s.schedule.GetOwnPath().Budget/4) / model.SlotDuration)
-		s.sendProbes(min(max(count, 1), burst), func(int) bool { return true })
+		interval = max(interval, 4*model.SlotDuration/time.Duration(s.schedule.GetOwnPath().Budget))
 	}
-	if s.ctx.Governor.GetRemaining(budget.Probe) > 0 {
-		s.SetTimer(timerSynchronize, 0, s.ctx.Now+period)
-	}
+	s.SetTimer(timerProbe, 0, s.ctx.Now+interval)
 }
 
 // isPreferredMember reports whether the member at index is neither busy nor probably down.
@@ -123,41 +135,40 @@ func (s *Synchronizer) needsAllMembers() bool {
 	return preferredCount < s.schedule.Topology.Quorums.GetHorizonQuorum() || slices.ContainsFunc(read.waiters, s.isOwnWaiter)
 }
 
-// sendProbes sends up to limit probes that are due to the members whose index isEligible, and returns their count.
-func (s *Synchronizer) sendProbes(limit int, isEligible func(index int) bool) (sentCount int) {
-	read, monotonic := &s.read, s.ctx.Instant.Monotonic
+// probeNextMember probes the next member that is due and whose index isEligible. It reports whether there was one.
+func (s *Synchronizer) probeNextMember(isEligible func(index int) bool) bool {
+	read := &s.read
 	for range read.members {
-		if sentCount == limit || s.ctx.Governor.GetRemaining(budget.Probe) == 0 {
-			break
-		}
 		read.cursor = (read.cursor + 1) % len(read.members)
 		target, id := &read.members[read.cursor], s.schedule.Topology.Committee[read.cursor]
-		if id != s.ctx.ID && target.isProbeDue(read.waiters[0].arrivedAt, monotonic, memberTimeoutRoundTrips*s.getRoundTrip()) && isEligible(read.cursor) {
+		if id != s.ctx.ID && s.isProbeDue(target, read.waiters[0].arrivedAt) && isEligible(read.cursor) {
 			target.unansweredCount++
-			target.probedAt = monotonic
-			s.ctx.Send(id, budget.Probe, &wire.Probe{Token: s.createToken()})
-			sentCount++
+			target.probedAt = s.ctx.Instant.Monotonic
+			return s.ctx.Send(id, budget.Probe, &wire.Probe{Token: s.createToken()})
 		}
 	}
-	return sentCount
+	return false
 }
 
 func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
-	read, index := &s.read, slices.Index(s.schedule.Topology.Committee, from)
+	read, index, now := &s.read, slices.Index(s.schedule.Topology.Committee, from), s.ctx.Instant
 	if index < 0 || read.members == nil || read.members[index].hasAnswered && read.members[index].sentAt > answer.sentAt {
 		return
 	}
 	read.members[index] = member{sample: answer, hasAnswered: true}
-	frame, bound := &s.frame, s.GetBound()
-	if !answer.hasClock || frame.IsCurrent(s.ctx.Instant) && (answer.interval.Low > frame.High+bound || answer.interval.High < frame.Low-bound) {
+	if !answer.hasClock || s.frame.IsCurrent(now) && (answer.interval.Low > s.frame.High+s.bound || answer.interval.High < s.frame.Low-s.bound) {
 		s.WrongClocks = append(s.WrongClocks, from)
 	}
-	s.continueRead(s.schedule.GetTiming().Hop)
+	// The answer to a check shows that one of the two clocks is wrong, and only a read shows which.
+	if answer.sentAt == s.attemptedAt && answer.hasClock && !answer.interval.Widen(overlay.ClockTolerance).Contains(now.Wall-now.Monotonic) {
+		s.startOwnRead()
+	}
+	s.continueRead(s.getProbeInterval())
 }
 
-// continueRead serves the waiters that it can, and schedules the next burst for the others after delay.
+// continueRead serves the waiters that it can, and schedules the next probe for the others after delay.
 func (s *Synchronizer) continueRead(delay time.Duration) {
-	if s.serveWaiters(); len(s.read.waiters) > 0 && !s.HasTimer(timerSynchronize, 0) {
-		s.SetTimer(timerSynchronize, 0, s.ctx.Now+delay)
+	if s.serveWaiters(); len(s.read.waiters) > 0 && !s.HasTimer(timerProbe, 0) {
+		s.SetTimer(timerProbe, 0, s.ctx.Now+delay)
 	}
 }

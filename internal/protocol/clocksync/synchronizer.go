@@ -1,5 +1,5 @@
-// Package clocksync verifies the host clock and, once after each start, reads the horizon. An acceptor asks
-// the whole committee. Any other controller asks one acceptor, so that a mass restart fits the committee's budget.
+// Package clocksync verifies the host clock and, once after each start, reads the horizon. An acceptor reads the whole
+// committee. Any other controller, called a dependent, asks one acceptor, so that a mass restart fits the committee's budget.
 package clocksync
 
 import (
@@ -12,31 +12,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
-)
-
-const timerSynchronize step.TimerKind = 0
-
-const (
-	// probeTimeout is the longest round trip of a probe, including the time for which it is held.
-	probeTimeout = 3 * time.Second
-	// refreshSpread keeps controllers that started together from renewing together.
-	refreshSpread = 10 * time.Second
-	// dependentSlack is what an acceptor leaves of the clock error bound for a slow round trip to it.
-	dependentSlack = 4 * time.Millisecond
-	// maxFrameWidth is the widest frame that is of any use.
-	maxFrameWidth = 3 * model.SlotDuration
-	// maxSearchProbes bounds the acceptors that a controller without a floor tries in a row.
-	maxSearchProbes = 4
-	// heldProbeTimeout is how long a controller waits for the result after an acceptor has confirmed its probe.
-	heldProbeTimeout = 2 * model.SlotDuration
-	// oddTimestampLimit is how many implausible timestamps in a row start a synchronization.
-	oddTimestampLimit = 3
-	// maxBackoffSlots is the longest wait after a result that did not verify the clock.
-	maxBackoffSlots = 16
-	// maxNarrowingShift lets the backoff of scheduleNarrowing exceed the usual period.
-	maxNarrowingShift = 8
-	// stalledPeriod is how often a controller asks an acceptor while nothing is decided, to learn why.
-	stalledPeriod = 5 * time.Second
 )
 
 // reading is what a quorum of the committee holds.
@@ -58,77 +33,71 @@ type DiskReport struct {
 // Synchronizer belongs to one controller.
 type Synchronizer struct {
 	step.Timers
-	// HasNews is set when a reading was adopted, and Origin is then the oldest slot of any history, or 0. WrongClocks
-	// lists acceptors whose clocks disagree. The caller resets HasNews and WrongClocks.
-	HasNews        bool
-	Origin         model.Slot
-	WrongClocks    []model.NodeID
-	LastDiskReport DiskReport
+	// HasUnhandledReading is set when a reading was adopted, and Origin is then the oldest slot of any history, or 0.
+	// WrongClocks lists acceptors whose clocks disagree. The caller resets HasUnhandledReading and WrongClocks.
+	HasUnhandledReading bool
+	Origin              model.Slot
+	WrongClocks         []model.NodeID
+	LastDiskReport      DiskReport
 
 	ctx       *step.Context
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
 	log       *votelog.Log
-	frame     clock.Frame
-	// frameBound is the clock bound that frame allows, and declaredBound that of the declared link.
-	frameBound, declaredBound time.Duration
-	// checkedOffset is the wall clock minus the monotonic clock when frame was adopted.
-	checkedOffset time.Duration
-	// isUnconfirmed is set while all frames since the clock was last verified came from the one acceptor source, whose oscillator can be the faulty one.
-	isUnconfirmed bool
-	source        model.NodeID
+	verifier
+	attempts
+	read committeeRead
 	// startSlot is the last slot in which an earlier process can have acted, or 0 until the committee's time is known.
 	startSlot model.Slot
-	tokenSalt uint64
-	// startedAt is the monotonic time of the start, dueAt that of the next synchronization, and repliedAt that of the last reply.
-	startedAt, dueAt, repliedAt time.Duration
-	// readAt is when the last synchronization started, and decidingAt shortly before the cluster stalled.
-	readAt, decidingAt time.Duration
-	// lastRoundTrip is the time within which a quorum answered the last read.
-	lastRoundTrip     time.Duration
-	unverifiedCount   int
-	oddTimestampCount int
-	// wideCount counts the last reads that gave a much wider frame than the declared links explain.
-	wideCount int
-	// searchProbeCount counts the unanswered probes of the search in progress.
-	searchProbeCount int
-	read             committeeRead
+	// reportedHorizon is the highest horizon in any reply.
+	reportedHorizon model.Slot
+	tokenSalt       uint64
+	// startedAt is the monotonic time of the start, and repliedAt that of the last reply.
+	startedAt, repliedAt time.Duration
+	statements
 }
 
 // New returns a synchronizer whose first probe is due at once.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Synchronizer {
-	s := &Synchronizer{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic, dueAt: ctx.Instant.Monotonic}
-	s.declaredBound = s.computeBound(&s.frame)
-	s.frameBound = s.declaredBound
+	s := &Synchronizer{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic}
+	s.bound, _ = s.getAgreedBounds()
+	s.renewalMargin = s.drawRenewalMargin()
 	return s
 }
 
-func (s *Synchronizer) computeBound(frame *clock.Frame) time.Duration {
-	return s.schedule.GetTiming().GetClockBound(s.schedule.Topology.Cluster.GetLink(s.ctx.ID), s.schedule.GetOwnPath(), frame.RoundTrip)
-}
-
-// getBoundAt returns the declared bound after a step of the wall clock, because the links may have become faster than they were for the frame.
-func (s *Synchronizer) getBoundAt(now model.Instant) time.Duration {
-	if s.hasStepped(now) {
-		return s.declaredBound
+// getAgreedBounds returns the clock bound under the newest roster, and the bound that a frame should meet.
+// For an acceptor that is smaller, because its dependents widen the frame by their own round trips.
+func (s *Synchronizer) getAgreedBounds() (bound, targetBound time.Duration) {
+	topology := s.schedule.Topology
+	members, _ := s.decisions.GetNewestRoster()
+	slot := model.GetSlot(s.ctx.Now)
+	if bound = topology.GetClockBound(slot, members, s.ctx.ID); s.log.Acceptor == nil || len(topology.Committee) == topology.Cluster.GetSize() {
+		return bound, bound
 	}
-	return s.frameBound
-}
-
-func (s *Synchronizer) hasStepped(now model.Instant) bool {
-	return (now.Wall - now.Monotonic - s.checkedOffset).Abs() > overlay.SkewAllowance
+	return bound, bound - topology.GetTree(slot, members).Timing.Hop - overlay.SkewAllowance
 }
 
 // GetFrame returns the frame, which the synchronizer updates in place.
 func (s *Synchronizer) GetFrame() *clock.Frame { return &s.frame }
 
-// GetBound returns how far from the committee's time the host clock may be. It follows the controller's own link.
-func (s *Synchronizer) GetBound() time.Duration { return s.getBoundAt(s.ctx.Instant) }
+// GetBound returns how far from the committee's time a verified clock can be.
+func (s *Synchronizer) GetBound() time.Duration { return s.bound }
 
-// IsVerifiedAt reports whether the host clock is proven to be within GetBound of a majority of the committee.
+// IsVerifiedAt reports whether the host clock is proven to be within GetBound of a majority of the committee, and has not stepped.
 func (s *Synchronizer) IsVerifiedAt(now model.Instant) bool {
-	return s.frame.Verifies(now, s.getBoundAt(now))
+	return now.Monotonic < s.getVerifiedUntil(&s.frame, now, s.bound)
 }
+
+// GetStep returns the step that keeps the wall clock from being verified, or 0.
+func (s *Synchronizer) GetStep(now model.Instant) time.Duration {
+	if !s.hasStepped(now) {
+		return 0
+	}
+	return now.Wall - s.expected.EstimateTime(now)
+}
+
+// GetKnownHorizon returns the highest horizon that this disk holds or an acceptor has reported.
+func (s *Synchronizer) GetKnownHorizon() model.Slot { return max(s.reportedHorizon, s.log.Horizon) }
 
 // AwaitsFloor reports whether a controller outside the committee has not read the horizon yet.
 // It takes no lease meanwhile, so that it can coordinate within a second of becoming live.
@@ -152,92 +121,33 @@ func (s *Synchronizer) HasBeenUpFor(duration time.Duration) bool {
 	return s.ctx.Instant.Monotonic-s.startedAt >= duration
 }
 
-// IsFrameTooWide reports whether repeated round trips were too slow to verify even a perfect clock.
+// IsFrameTooWide reports whether repeated round trips were too slow to verify even a perfect clock for long.
 func (s *Synchronizer) IsFrameTooWide() bool {
-	return s.unverifiedCount > 1 && s.frame.GetWidth()/2 > s.frameBound-clock.MaxDrift-dependentSlack
+	return s.retryCount > 1 && s.lastWidth/2 > s.bound-overlay.ClockTolerance
 }
 
 // GetProtocolTime returns the wall clock, or the committee's time if the wall clock is proven
 // wrong. So a controller with a bad clock is fenced, but still learns, relays and votes on schedule.
 func (s *Synchronizer) GetProtocolTime(now model.Instant) time.Duration {
-	if s.frame.Refutes(now, s.getBoundAt(now)) && (!s.isUnconfirmed || s.hasStepped(now)) {
+	if s.frame.Refutes(now, overlay.ClockTolerance) {
 		return s.frame.EstimateTime(now)
 	}
 	return now.Wall
 }
 
-func (s *Synchronizer) getRoundTrip() time.Duration {
-	return 2 * s.schedule.GetOwnPath().GetHop(s.schedule.GetTiming().Core)
-}
-
-// StartSlot schedules a synchronization that is due.
-func (s *Synchronizer) StartSlot() {
-	monotonic := s.ctx.Instant.Monotonic
-	// A frame from a slower link keeps its bound until a new one replaces it.
-	if bound := s.computeBound(&s.frame); bound >= s.frameBound {
-		s.frameBound = bound
-	} else {
-		s.dueAt = min(s.dueAt, s.frame.UpdatedAt+stalledPeriod)
+// adoptReading takes the frame and the horizon of a result.
+func (s *Synchronizer) adoptReading(result *reading) {
+	now := s.ctx.Instant
+	bound, targetBound := s.getAgreedBounds()
+	s.observeFrame(&result.frame, now, bound, targetBound)
+	uptime := now.Monotonic - s.startedAt
+	startSlot := model.GetSlot(result.frame.GetBounds(now.Monotonic).High - uptime + clock.GetDrift(uptime) + clock.MaxVoteLead)
+	// Each frame gives an upper bound, unless the committee's clocks have stepped back since.
+	if s.startSlot == 0 || startSlot < s.startSlot {
+		s.startSlot = startSlot
 	}
-	isVerified := s.IsVerifiedAt(s.ctx.Instant)
-	// Only slow round trips let such an offset pass, and the next ones may be fast.
-	if isVerified && (s.ctx.Instant.Wall-s.frame.EstimateTime(s.ctx.Instant)).Abs() > s.declaredBound {
-		s.dueAt = min(s.dueAt, s.readAt+time.Second)
+	if result.hasHorizon {
+		s.log.CompleteHorizonRead(result.horizon, startSlot)
 	}
-	if s.frame.Measured && s.unverifiedCount == 0 && !isVerified {
-		s.dueAt = min(s.dueAt, monotonic)
-	}
-	// While nothing is decided, a read shows how slow the committee is, and what is wrong with its disks.
-	period := stalledPeriod + 3*s.ctx.DrawDuration(stalledPeriod)
-	if s.log.Acceptor != nil {
-		period = probeTimeout + s.ctx.DrawDuration(time.Second)
-	}
-	if s.frame.Measured && s.schedule.IsStalled() && monotonic-max(s.readAt, s.decidingAt) >= period {
-		s.dueAt = min(s.dueAt, monotonic)
-	} else if !s.schedule.IsBehind() {
-		s.decidingAt = monotonic - probeTimeout/2
-	}
-	// The probes refute this acceptor's statement at the other acceptors too.
-	if s.schedule.HasRefutation && s.log.Acceptor != nil {
-		s.dueAt = min(s.dueAt, s.readAt+time.Second)
-	}
-	s.schedule.HasRefutation = false
-	hasWaiters := len(s.read.waiters) > 0
-	switch {
-	case !hasWaiters && (monotonic < s.dueAt || isVerified && s.schedule.IsBusyRoot(s.ctx.ID)):
-	case !hasWaiters && s.log.Guard.HasFloor():
-		// A controller that already runs leaves the decision's part of the slot alone.
-		s.SetTimer(timerSynchronize, 0, s.schedule.DrawQuietTime())
-	default:
-		s.SetTimer(timerSynchronize, 0, s.ctx.Now+s.ctx.DrawDuration(s.schedule.GetTiming().RoundTrip))
-	}
-}
-
-// ObserveTimestamp brings the synchronization forward when decisions keep arriving before they were sent, or long
-// after. That exposes an oscillator that drifts far more than assumed, which the local clocks alone cannot show.
-func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
-	age, tolerance := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.frameBound/2
-	if !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()/2+s.schedule.GetLayout(s.ctx.Slot).GetLastHop(s.ctx.ID)+tolerance {
-		s.oddTimestampCount = 0
-	} else if s.oddTimestampCount++; s.oddTimestampCount >= oddTimestampLimit {
-		s.oddTimestampCount, s.dueAt = 0, min(s.dueAt, s.frame.UpdatedAt+time.Second)
-	}
-}
-
-// HandleTimer sends the probes that are due.
-func (s *Synchronizer) HandleTimer(step.Timer) {
-	// The next read is due just when the previous one times out, which must be dropped first.
-	s.serveWaiters()
-	monotonic := s.ctx.Instant.Monotonic
-	isDue := monotonic >= s.dueAt
-	if s.log.Acceptor != nil {
-		if isDue {
-			s.dueAt, s.readAt = monotonic+probeTimeout, monotonic
-			s.addWaiter(waiter{id: s.ctx.ID, arrivedAt: monotonic, requestsFloor: !s.log.Guard.HasFloor()})
-		}
-		s.probeCommittee()
-	} else if isDue {
-		s.readAt = monotonic
-		s.probeAcceptor()
-	}
+	s.HasUnhandledReading, s.Origin, s.lastWidth = true, result.origin, result.frame.GetWidth()
 }

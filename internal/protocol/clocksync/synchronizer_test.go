@@ -25,12 +25,14 @@ type fixture struct {
 	getReply   func(from model.NodeID, now time.Duration) *wire.ProbeReply
 	roundTrip  time.Duration
 	probeCount int
+	// members is the roster of each new slot.
+	members *roster.Roster
 }
 
 // newFixture returns a controller that has just started. All acceptors have its own clock, and the horizon slot+5.
 func newFixture(isAcceptor bool) *fixture {
 	topology := componenttest.NewTopology()
-	f := &fixture{Fixture: componenttest.New(topology, componenttest.FindLeaf(topology)), roundTrip: 10 * time.Millisecond}
+	f := &fixture{Fixture: componenttest.New(topology, componenttest.FindLeaf(topology)), roundTrip: 10 * time.Millisecond, members: topology.Initial}
 	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply { return newReply(now) }
 	if isAcceptor {
 		f.ID = topology.Committee[0]
@@ -47,8 +49,13 @@ func newReply(now time.Duration) *wire.ProbeReply {
 
 // StartSlot decides each slot at once, so that the cluster is not stalled.
 func (f *fixture) StartSlot() {
-	f.Decide(f.Slot, 100)
+	f.Learn(componenttest.NewDecide(f.Slot, 100, f.members))
 	f.Synchronizer.StartSlot()
+}
+
+// setAgreedDelay makes the next rosters add delayMilliseconds to every link.
+func (f *fixture) setAgreedDelay(delayMilliseconds uint8) {
+	f.members = f.NewRoster(f.Slot, 1, roster.Roster{Network: roster.Slowdown{Delay: uint8(time.Duration(delayMilliseconds) * time.Millisecond / roster.DelayUnit)}})
 }
 
 // runFor answers the probes, and returns for how long the clock was not verified.
@@ -148,9 +155,7 @@ func TestFrameThatBarelyVerifiesIsRenewedBeforeItDrifts(t *testing.T) {
 	f := newFixture(false)
 	f.runFor(time.Second)
 	// The frame verifies the clock for about 3 s.
-	f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
-		return newReply(now + f.GetBound() - f.roundTrip/2 - 300*time.Microsecond)
-	}
+	f.roundTrip = 2 * (f.GetBound() - 300*time.Microsecond)
 	if unverified := f.runFor(5 * time.Minute); unverified > 0 {
 		t.Errorf("the clock was not verified for %v", unverified)
 	}
@@ -161,48 +166,74 @@ func TestBoundOfASlowLinkLastsAsLongAsItsFrameNeedsIt(t *testing.T) {
 		f := newFixture(false)
 		declaredBound := f.GetBound()
 		f.roundTrip = roundTrip
-		f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Delay: 50})
+		f.setAgreedDelay(50)
 		f.runFor(time.Second)
 		f.roundTrip = 10 * time.Millisecond
-		f.Schedule.SetMeasuredSlowdown(roster.Slowdown{})
+		f.setAgreedDelay(0)
 		if unverified := f.runFor(2 * time.Minute); unverified > 0 || f.GetBound() != declaredBound {
 			t.Errorf("roundTrip=%v: unverified for %v with bound=%v, expected 0 and %v", roundTrip, unverified, f.GetBound(), declaredBound)
 		}
 	}
 }
 
-func TestStepAfterASlowRoundTripIsJudgedByTheDeclaredBound(t *testing.T) {
-	f := newFixture(false)
-	declaredBound := f.GetBound()
-	f.roundTrip = 150 * time.Millisecond
-	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Delay: 130})
-	f.runFor(time.Second)
-	stepped := f.Instant
-	stepped.Wall += declaredBound + time.Millisecond
-	if !f.GetFrame().Verifies(stepped, f.GetBound()) {
-		t.Fatalf("bound=%v, expected one that is wide enough to hide the step", f.GetBound())
-	}
-	if !f.IsVerifiedAt(f.Instant) || f.IsVerifiedAt(stepped) {
-		t.Errorf("isVerified=%t before the step and %t after, expected true and false", f.IsVerifiedAt(f.Instant), f.IsVerifiedAt(stepped))
+func TestBoundFollowsTheRosterAndNotTheRoundTrips(t *testing.T) {
+	for _, isAcceptor := range []bool{false, true} {
+		f := newFixture(isAcceptor)
+		declaredBound := f.GetBound()
+		f.roundTrip = 150 * time.Millisecond
+		if f.runFor(5 * time.Second); f.IsVerifiedAt(f.Instant) || f.GetBound() != declaredBound {
+			t.Errorf("isAcceptor=%t: bound=%v, expected an unverified clock and %v", isAcceptor, f.GetBound(), declaredBound)
+		}
+		f.setAgreedDelay(80)
+		if f.runFor(model.SlotDuration); !f.IsVerifiedAt(f.Instant) {
+			t.Errorf("isAcceptor=%t: bound=%v, expected a verified clock from the first slot of the slower roster", isAcceptor, f.GetBound())
+		}
 	}
 }
 
-func TestVerifiedClockIsReplacedOnlyWhenASecondAcceptorRefutesIt(t *testing.T) {
-	const offset = 100 * time.Millisecond
-	f, sources := newFixture(false), map[model.NodeID]bool{}
-	f.runFor(time.Second)
-	f.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply {
-		sources[from] = true
-		return newReply(now + offset)
-	}
-	for end := f.Now + 2*clock.Validity; len(sources) < 2 && f.Now < end; {
-		f.runFor(time.Millisecond)
-		if isReplaced := f.GetProtocolTime(f.Instant) != f.Instant.Wall; isReplaced != (len(sources) == 2) || f.IsVerifiedAt(f.Instant) != (len(sources) == 0) {
-			t.Fatalf("sourceCount=%d: isReplaced=%t isVerified=%t", len(sources), isReplaced, f.IsVerifiedAt(f.Instant))
+func TestSlowRepliesDoNotEndAVerification(t *testing.T) {
+	for _, isAcceptor := range []bool{false, true} {
+		f := newFixture(isAcceptor)
+		f.runFor(time.Second)
+		// All of the added delay is on the way back.
+		f.roundTrip = 400 * time.Millisecond
+		f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply { return newReply(now - 195*time.Millisecond) }
+		if unverified := f.runFor(clock.Validity - 3*time.Second); unverified > 0 {
+			t.Errorf("isAcceptor=%t: unverified for %v before the first frame expired", isAcceptor, unverified)
 		}
 	}
-	if len(sources) < 2 {
-		t.Errorf("sourceCount=%d, expected 2", len(sources))
+}
+
+func TestLateOrMissingRepliesLowerTheProbeRate(t *testing.T) {
+	for _, isAcceptor := range []bool{false, true} {
+		for _, roundTrip := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 0} {
+			f, readSize := newFixture(isAcceptor), 1
+			if f.roundTrip = roundTrip; isAcceptor {
+				readSize = len(f.Topology.Committee) - 1
+			}
+			if roundTrip == 0 {
+				f.getReply = func(model.NodeID, time.Duration) *wire.ProbeReply { return nil }
+			}
+			f.runFor(20 * time.Second)
+			start := f.Now
+			f.probeCount = 0
+			f.runFor(time.Minute)
+			if rate := float64(f.probeCount) / float64(readSize) / (f.Now - start).Seconds(); rate == 0 || rate > 2 {
+				t.Errorf("isAcceptor=%t roundTrip=%v: %.2f probes per second and target, expected above 0 and at most 2", isAcceptor, roundTrip, rate)
+			}
+		}
+	}
+}
+
+func TestSearchAsksNoAcceptorTwiceBeforeTheOthers(t *testing.T) {
+	f, askedIDs := newFixture(false), []model.NodeID{}
+	f.getReply = func(from model.NodeID, _ time.Duration) *wire.ProbeReply {
+		askedIDs = append(askedIDs, from)
+		return nil
+	}
+	f.runFor(2 * time.Second)
+	if committee := f.Topology.Committee; !slices.Equal(roster.NewSet(askedIDs[:len(committee)]), roster.NewSet(slices.Clone(committee))) {
+		t.Errorf("asked %v, expected each of %v first", askedIDs, committee)
 	}
 }
 

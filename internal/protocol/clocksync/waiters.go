@@ -1,7 +1,6 @@
 package clocksync
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +23,11 @@ type waiter struct {
 }
 
 func (s *Synchronizer) isOwnWaiter(w waiter) bool { return w.id == s.ctx.ID }
+
+// startOwnRead starts a read for this acceptor's own frame and floor, unless one is running.
+func (s *Synchronizer) startOwnRead() {
+	s.addWaiter(waiter{id: s.ctx.ID, arrivedAt: s.ctx.Instant.Monotonic})
+}
 
 func (s *Synchronizer) addWaiter(added waiter) {
 	read := &s.read
@@ -82,17 +86,17 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 		return false
 	}
 	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
-	for _, sample := range intervals {
-		if interval.Contains(sample.Low) && interval.Contains(sample.High) {
-			result.frame.RoundTrip = max(result.frame.RoundTrip, sample.GetWidth())
-		}
+	// More answers can narrow the frame, until each member has had the time to answer.
+	monotonic, memberCount := s.ctx.Instant.Monotonic, len(s.read.members)
+	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), probeTimeout/2) + maxSearchDelay
+	isFinal := s.isSufficient(&result.frame) && (result.hasHorizon || !s.isStatementReadDue) || count == memberCount || monotonic-w.arrivedAt > timeout
+	if isFinal || s.isSearching() {
+		s.adoptReading(&result)
 	}
-	isLasting := s.adoptReading(result)
-	// More answers can narrow the frame, up to a point.
-	isDone = s.log.Guard.HasFloor() && (isLasting && (result.hasHorizon || !s.schedule.IsStalled()) || count == len(s.schedule.Topology.Committee) || s.ctx.Instant.Monotonic-w.arrivedAt > 2*model.SlotDuration)
-	if isDone {
-		s.finishSynchronization(isLasting)
-		s.recordRoundTrip(s.getQuorumRoundTrip(intervals))
+	if isDone = isFinal && s.log.Guard.HasFloor(); isDone {
+		s.attemptedAt = monotonic
+		s.finishAttempt()
+		s.recordRoundTrip(intervals)
 	}
 	return isDone
 }
@@ -118,19 +122,4 @@ func (s *Synchronizer) replyToDependent(w waiter, result reading) {
 		reply.HasClock, reply.Time, reply.Width, reply.Validity = true, monotonic+interval.Low, interval.GetWidth(), frame.ExpiresAt-monotonic
 	}
 	s.sendReply(w.id, reply)
-}
-
-// recordRoundTrip counts a slow read only if the next one, which is due at once, is slow too. Paused acceptors explain a single one.
-func (s *Synchronizer) recordRoundTrip(roundTrip time.Duration) {
-	if roundTrip > 2*s.lastRoundTrip && roundTrip > 2*s.getRoundTrip() {
-		s.dueAt = min(s.dueAt, s.ctx.Instant.Monotonic)
-	}
-	s.schedule.SetCommitteeRoundTrip(min(roundTrip, s.lastRoundTrip))
-	s.lastRoundTrip = roundTrip
-}
-
-// getQuorumRoundTrip returns the round trip within which the acceptors have answered that a round needs after restarts. Each is the width of a sample.
-func (s *Synchronizer) getQuorumRoundTrip(intervals []clock.Interval) time.Duration {
-	slices.SortFunc(intervals, func(a, b clock.Interval) int { return cmp.Compare(a.GetWidth(), b.GetWidth()) })
-	return intervals[min(len(intervals), s.schedule.Topology.Quorums.GetHorizonQuorum())-1].GetWidth()
 }

@@ -3,14 +3,15 @@ package overlay
 import (
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// GetClockBound returns how far from the committee's time the clock of a controller on path may be.
-// It allows for links that are slower than declared, for trunks and for slow acceptors only as far as the roundTrip behind its frame shows them.
-func (t *Timing) GetClockBound(declared model.Link, path Path, roundTrip time.Duration) time.Duration {
-	// A true clock is half a round trip from the frame's ends, or more if the two directions differ.
-	distance := max(roundTrip*2/3, 2*(declared.Delay+declared.Jitter+handlingAllowance)+declared.GetSerializationTime(TypicalPayloadBytes)*9/2)
-	return min(path.getUncertainty(t.voter), distance+clock.MaxDrift) + verificationAllowance
+// ClockTolerance is the offset from the committee's time that never fences a controller on its scheduled link.
+const ClockTolerance = verificationAllowance
+
+// GetClockBound returns how far from the committee's time the clock of id may be in slot. It depends only
+// on the configuration and the agreed roster: on the link of id, and on that of the slowest acceptor of a quorum.
+func (t *Topology) GetClockBound(slot model.Slot, members *roster.Roster, id model.NodeID) time.Duration {
+	return t.GetPath(id, members.GetSlowdown(id)).getUncertainty(t.GetTree(slot, members).Timing.voter) + ClockTolerance
 }

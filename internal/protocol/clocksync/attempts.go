@@ -1,0 +1,182 @@
+package clocksync
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+)
+
+// This file decides when a controller probes. An attempt is a dependent's probe, or an acceptor's read of the committee.
+// A check is a single probe by a controller that needs no new frame.
+
+const timerProbe step.TimerKind = 0
+
+const (
+	// probeTimeout is the longest round trip of a probe, including the time for which it is held.
+	probeTimeout = 3 * time.Second
+	// maxSearchDelay bounds the backoff of probes that get no answer, so that service resumes within 2 s of the end of an outage.
+	maxSearchDelay = 2 * model.SlotDuration
+	// probesPerBackoff unanswered probes count as one retry, because nearly half of the acceptors may be down.
+	probesPerBackoff = 8
+	// implausibleTimestampLimit is the implausibleTimestampCount that starts checks.
+	implausibleTimestampLimit = 3
+	// The periods of a dependent's checks, in slots. Those of an acceptor are shorter by the factor minCheckPeriod.
+	minCheckPeriod, maxCheckPeriod model.Slot = 4, 32
+)
+
+type attempts struct {
+	// renewalMargin is for how much longer a frame must verify the clock, or else it is renewed.
+	renewalMargin time.Duration
+	// attemptedAt is the monotonic time of the last probe to one acceptor, or of the end of the last read.
+	attemptedAt time.Duration
+	// retryCount counts the attempts in a row whose frame did not suffice, and unansweredCount the probes since the last frame.
+	retryCount, unansweredCount int
+	// lastWidth is the width of the last frame, adopted or not.
+	lastWidth time.Duration
+	// implausibleTimestampCount rises with each decision whose age does not fit the schedule, and is halved by any other.
+	implausibleTimestampCount int
+	isCheckPending            bool
+	// targets is the committee in a random order, and targetIndex the position of the last one chosen.
+	targets     []model.NodeID
+	targetIndex int
+}
+
+// drawRenewalMargin lets acceptors renew first, so that the frames that they pass on have validity
+// left. The random part keeps controllers that started together from renewing together.
+func (s *Synchronizer) drawRenewalMargin() time.Duration {
+	margin := clock.Validity - clock.RefreshAge
+	if s.log.Acceptor == nil {
+		margin /= 3
+	}
+	return margin + s.ctx.DrawDuration(clock.RefreshAge/4)
+}
+
+// isSufficient reports whether frame needs no renewal.
+func (s *Synchronizer) isSufficient(frame *clock.Frame) bool {
+	_, targetBound := s.getAgreedBounds()
+	return s.getVerifiedUntil(frame, s.ctx.Instant, targetBound) > s.ctx.Instant.Monotonic+s.renewalMargin
+}
+
+// isSearching reports whether the controller lacks its floor or the committee's time.
+func (s *Synchronizer) isSearching() bool {
+	return !s.log.Guard.HasFloor() || !s.frame.IsCurrent(s.ctx.Instant)
+}
+
+func (s *Synchronizer) getRoundTrip() time.Duration {
+	return 2 * s.schedule.GetOwnPath().GetHop(s.schedule.GetTiming().Core)
+}
+
+// getServiceTime returns the time in which half of the committee's budget answers probeCount probes.
+func (s *Synchronizer) getServiceTime(probeCount int) time.Duration {
+	return 2 * model.SlotDuration * time.Duration(probeCount) / time.Duration(len(s.schedule.Topology.Committee)*s.schedule.GetTiming().Core.Budget)
+}
+
+// isOwnTurn holds in one of at least minPeriod slots. If all controllers probe in their turns, that takes an eighth of the committee's budget.
+func (s *Synchronizer) isOwnTurn(minPeriod model.Slot) bool {
+	committeeSize := len(s.schedule.Topology.Committee)
+	period := 1 + model.GetSlot(4*s.getServiceTime(s.schedule.Topology.Cluster.GetSize()+committeeSize*committeeSize/2))
+	return (s.ctx.Slot+model.Slot(s.tokenSalt>>32))%max(period, minPeriod) == 0
+}
+
+// StartSlot schedules the probes that are due.
+func (s *Synchronizer) StartSlot() {
+	bound, _ := s.getAgreedBounds()
+	s.bound = max(s.bound, bound)
+	s.updateStatements()
+	switch {
+	case s.isSearching() || len(s.read.waiters) > 0:
+		if !s.HasTimer(timerProbe, 0) {
+			s.SetTimer(timerProbe, 0, s.ctx.Now+s.ctx.DrawDuration(s.schedule.GetTiming().RoundTrip))
+		}
+	case (s.isRenewalDue() || s.isCheckDue()) && !s.HasTimer(timerProbe, 0):
+		// A controller that already runs leaves the decision's part of the slot alone.
+		s.SetTimer(timerProbe, 0, s.schedule.DrawQuietTime())
+	}
+}
+
+// HandleTimer sends the probes that are due.
+func (s *Synchronizer) HandleTimer(step.Timer) {
+	switch {
+	case s.log.Acceptor != nil && (s.isSearching() || s.isRenewalDue()):
+		s.startOwnRead()
+	case s.isSearching():
+		if s.ctx.Instant.Monotonic-s.attemptedAt >= s.getSearchDelay() {
+			s.probeAcceptor()
+		}
+		s.SetTimer(timerProbe, 0, s.ctx.Now+2*s.getRoundTrip())
+	case len(s.read.waiters) == 0 && (s.isRenewalDue() || s.isCheckDue()):
+		s.probeAcceptor()
+	}
+	s.probeCommittee()
+}
+
+// getSearchDelay returns the time between the probes of a dependent that is searching.
+func (s *Synchronizer) getSearchDelay() time.Duration {
+	if s.unansweredCount == 0 && s.repliedAt == 0 {
+		return 0
+	}
+	if s.repliedAt > s.attemptedAt {
+		// The acceptor is up, and holds the probe until its read is complete.
+		return maxSearchDelay + s.getRoundTrip()
+	}
+	// Only unlisted controllers can be searching too. Without a recent roster, all may have restarted.
+	searcherCount := s.schedule.Topology.Cluster.GetSize()
+	if members, slot := s.decisions.GetNewestRoster(); slot != 0 && !s.schedule.IsStalled() {
+		searcherCount = len(members.Unlisted)
+	}
+	serviceTime := s.getServiceTime(searcherCount)
+	return max(serviceTime/2+s.ctx.DrawDuration(serviceTime), min(s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.unansweredCount/probesPerBackoff), maxSearchDelay))
+}
+
+// isRenewalDue reports whether a controller that is not searching should attempt to get a better frame.
+func (s *Synchronizer) isRenewalDue() bool {
+	if s.isStatementReadDue {
+		return true
+	}
+	if s.isSufficient(&s.frame) {
+		return false
+	}
+	now := s.ctx.Instant
+	elapsed, delay := now.Monotonic-s.attemptedAt, s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.retryCount+s.unansweredCount/probesPerBackoff)
+	if !s.IsVerifiedAt(now) {
+		return elapsed >= delay
+	}
+	// The next attempt comes halfway to the end of the verification at the latest, and only then once the backoff is at its limit.
+	isHalfway := elapsed >= s.frame.GetVerifiedUntil(now, s.bound)-now.Monotonic
+	return isHalfway || delay < backoff.MaxDelay && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
+}
+
+// finishAttempt records an attempt that has ended with a frame.
+func (s *Synchronizer) finishAttempt() {
+	if s.retryCount++; s.isSufficient(&s.frame) || s.correctionCount > 0 {
+		s.retryCount = 0
+	}
+}
+
+// isCheckDue reports whether a probe should test the own oscillator, or ask an acceptor why nothing is decided.
+func (s *Synchronizer) isCheckDue() bool {
+	period := maxCheckPeriod
+	if s.isCheckPending {
+		// A longer delay has the same symptom, so the period grows with the time for which it has lasted.
+		period = min(period, max(minCheckPeriod, model.Slot(s.implausibleTimestampCount)/minCheckPeriod))
+	}
+	if s.log.Acceptor != nil {
+		period /= minCheckPeriod
+	}
+	return (s.isCheckPending || s.schedule.IsStalled()) && s.isOwnTurn(period)
+}
+
+// ObserveTimestamp starts checks when decisions keep arriving before they were sent, or long after.
+// That exposes an oscillator that drifts far more than assumed, which the local clocks alone cannot show.
+func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
+	age, tolerance := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.bound/3
+	s.implausibleTimestampCount++
+	if !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()/2+s.schedule.GetLayout(s.ctx.Slot).GetLastHop(s.ctx.ID)+tolerance {
+		// A sender whose oscillator has the same fault must not reset the count.
+		s.implausibleTimestampCount /= 2
+	}
+	s.isCheckPending = s.isCheckPending || s.implausibleTimestampCount >= implausibleTimestampLimit
+}

@@ -1,0 +1,86 @@
+package clocksync
+
+import (
+	"math"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+)
+
+// correctionFrameCount is how many frames in a row must be centered on a stepped clock before the step counts as a
+// correction. Symmetric noise centers at most a quarter of the frames on a wrong clock, so a run has a probability below 2e-5.
+const correctionFrameCount = 8
+
+// verifier judges the wall clock. The clock is verified while both hold:
+//   - it lies within bound of the whole frame, which proves an upper limit of its error;
+//   - it lies within overlay.ClockTolerance of expected, so neither a step nor a frame has shown an error.
+//
+// Slow or reordered replies widen a frame. That can only fail the first condition, and does not change the second.
+type verifier struct {
+	frame clock.Frame
+	// bound is the largest agreed clock bound since frame was adopted. A frame from a slower link thus lasts until it is replaced.
+	bound time.Duration
+	// expected is where the wall clock lies unless it has stepped, or else the frame that has refuted it. It never expires.
+	expected clock.Frame
+	// correctionCount counts the last frames in a row that were centered on a clock that expected refutes.
+	correctionCount int
+}
+
+// hasStepped reports whether the wall clock is away from where the monotonic clock and the earlier frames put it.
+func (v *verifier) hasStepped(now model.Instant) bool {
+	return v.expected.Refutes(now, overlay.ClockTolerance)
+}
+
+// getVerifiedUntil returns the monotonic time until which frame verifies the wall clock within bound.
+func (v *verifier) getVerifiedUntil(frame *clock.Frame, now model.Instant, bound time.Duration) time.Duration {
+	if v.hasStepped(now) || frame.Refutes(now, overlay.ClockTolerance) {
+		return math.MinInt64
+	}
+	return frame.GetVerifiedUntil(now, bound)
+}
+
+// observeFrame takes a new frame. bound is the agreed clock bound, and targetBound a smaller one that the frame should meet if it can.
+func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, targetBound time.Duration) {
+	if v.isBetterFrame(frame, now, bound, targetBound) {
+		v.frame, v.bound = *frame, bound
+	}
+	offset, hasStepped := now.Wall-now.Monotonic, v.hasStepped(now)
+	if v.correctionCount++; !hasStepped || 2*(offset-frame.GetMiddle()).Abs() >= (v.expected.GetMiddle()-frame.GetMiddle()).Abs() {
+		v.correctionCount = 0
+	}
+	isObsolete := !v.expected.Measured || excludesMiddle(frame, &v.expected) || v.correctionCount >= correctionFrameCount
+	// A step within the tolerance leaves expected as it is, so that several such steps add up.
+	switch isRefuted := frame.Refutes(now, overlay.ClockTolerance); {
+	case isRefuted && (isObsolete || !hasStepped):
+		v.expected = *frame
+	case !isRefuted && (isObsolete || !v.expected.Refutes(now, 0)):
+		v.expected = clock.Frame{Interval: clock.Interval{Low: offset, High: offset}.Widen(overlay.SkewAllowance), Measured: true, UpdatedAt: now.Monotonic}
+	}
+}
+
+// isBetterFrame reports whether frame should replace the current one. A slow round trip never ends a verification.
+func (v *verifier) isBetterFrame(frame *clock.Frame, now model.Instant, bound, targetBound time.Duration) bool {
+	current := &v.frame
+	switch refutes, wasRefuted := frame.Refutes(now, overlay.ClockTolerance), current.Refutes(now, overlay.ClockTolerance); {
+	case !current.IsCurrent(now) || refutes && !wasRefuted:
+		return true
+	case wasRefuted:
+	case frame.Verifies(now, targetBound) || current.Verifies(now, targetBound):
+		return frame.GetVerifiedUntil(now, targetBound) > current.GetVerifiedUntil(now, targetBound) || isExpiring(current, now) && frame.GetVerifiedUntil(now, bound) > current.ExpiresAt
+	case frame.Verifies(now, bound) || current.Verifies(now, v.bound):
+		return frame.GetVerifiedUntil(now, bound) > current.GetVerifiedUntil(now, v.bound)
+	}
+	return frame.GetWidth() <= current.GetInterval(now.Monotonic).GetWidth() || excludesMiddle(frame, current) || isExpiring(current, now)
+}
+
+// isExpiring reports whether frame can expire before another attempt has renewed it.
+func isExpiring(frame *clock.Frame, now model.Instant) bool {
+	return frame.ExpiresAt-now.Monotonic < 2*probeTimeout
+}
+
+// excludesMiddle reports whether frame shows that the best estimate of other is wrong.
+func excludesMiddle(frame, other *clock.Frame) bool {
+	return !frame.Widen(overlay.SkewAllowance).Contains(other.GetMiddle())
+}

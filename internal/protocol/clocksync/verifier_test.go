@@ -1,0 +1,103 @@
+package clocksync
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	ms = time.Millisecond
+	// wideBound is that of a link with 100 ms of delay. It hides each step of these tests.
+	wideBound = 228 * ms
+)
+
+// verifiedHost has a monotonic clock that reads the committee's time.
+type verifiedHost struct {
+	verifier
+	now model.Instant
+}
+
+// observe advances by a slot, and takes the frame of a round trip with the given delays.
+func (h *verifiedHost) observe(outbound, inbound time.Duration) {
+	h.now = model.Instant{Wall: h.now.Wall + model.SlotDuration, Monotonic: h.now.Monotonic + model.SlotDuration}
+	frame := clock.Frame{Interval: clock.Interval{Low: -inbound, High: outbound}, Measured: true, UpdatedAt: h.now.Monotonic, ExpiresAt: h.now.Monotonic + clock.Validity}
+	h.observeFrame(&frame, h.now, wideBound, wideBound)
+}
+
+func (h *verifiedHost) isVerified() bool {
+	return h.now.Monotonic < h.getVerifiedUntil(&h.frame, h.now, h.bound)
+}
+
+func TestStepFencesAtOnceOnASlowLink(t *testing.T) {
+	for step, expected := range map[time.Duration]bool{16 * ms: true, -16 * ms: true, 17 * ms: false, -17 * ms: false} {
+		var host verifiedHost
+		host.observe(100*ms, 100*ms)
+		if host.now.Wall += step; host.isVerified() != expected {
+			t.Errorf("step=%v: isVerified=%t", step, host.isVerified())
+		}
+		if host.now.Wall -= step; !host.isVerified() {
+			t.Errorf("step=%v: not verified after the step was undone", step)
+		}
+	}
+}
+
+func TestSmallStepsAddUpAcrossFrames(t *testing.T) {
+	var host verifiedHost
+	for range 2 {
+		host.observe(100*ms, 100*ms)
+		host.now.Wall += 10 * ms
+	}
+	if host.observe(100*ms, 100*ms); host.isVerified() {
+		t.Error("verified after two steps of 10 ms")
+	}
+}
+
+func TestReorderedRepliesDoNotVerifyAStepOrARefutedClock(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		drawDelay := func() time.Duration { return 5*ms + time.Duration(random.IntN(2)*random.IntN(120))*ms }
+		var host verifiedHost
+		// With an odd seed, the process starts with the wrong clock.
+		host.now.Wall = time.Duration(seed%2) * -60 * ms
+		host.observe(7*ms, 7*ms)
+		host.now.Wall = host.now.Monotonic - 60*ms
+		for index := range 200 {
+			if host.observe(drawDelay(), drawDelay()); host.isVerified() {
+				t.Fatalf("seed=%d: frame %d verified a clock that is 60 ms behind: %+v", seed, index, host.frame)
+			}
+		}
+	}
+}
+
+func TestCorrectingStepIsVerified(t *testing.T) {
+	for _, test := range []struct {
+		delay              time.Duration
+		expectedFrameCount int
+	}{{7 * ms, 1}, {100 * ms, correctionFrameCount}} {
+		host := verifiedHost{now: model.Instant{Wall: 60 * ms}}
+		host.observe(100*ms, 100*ms)
+		host.now.Wall -= 60 * ms
+		frameCount := 0
+		for ; !host.isVerified() && frameCount < 100; frameCount++ {
+			host.observe(test.delay, test.delay)
+		}
+		if frameCount != test.expectedFrameCount {
+			t.Errorf("delay=%v: verified after %d frames, expected %d", test.delay, frameCount, test.expectedFrameCount)
+		}
+	}
+}
+
+func TestFrameOfAFaultyAcceptorFencesOnlyUntilTheNextFrame(t *testing.T) {
+	var host verifiedHost
+	host.observe(14*ms, 14*ms)
+	if host.observe(41*ms, -13*ms); host.isVerified() {
+		t.Error("verified by a frame that is 13 ms away")
+	}
+	if host.observe(15*ms, 15*ms); !host.isVerified() {
+		t.Error("not verified by the next frame")
+	}
+}
