@@ -1,6 +1,10 @@
 /*
- * Leases and certificates, for one knowledge level, one certificate and one arbitrary controller, the holder.
- * Property: whenever any controller uses the certificate, the holder either has the level or is not live.
+ * Leases and certificates, for one certificate and one arbitrary controller, the holder.
+ * Property: whenever any controller uses the certificate, the holder either has what it states or is not live.
+ *
+ * Every certificate states that each live controller holds the anchor's decision. A full one also states one other
+ * level of any slot. A timeout certificate counts out a holder that may be listed, and states nothing else.
+ * The holder has the decisions of the run of slots from which it takes its lease, and need not have any other.
  *
  * Each slot's roster lists the holder or not, and has any action delay up to MAX_DELAY. Its lookback is
  * the least that rounds.selectRoster permits; a larger one only removes behaviors. One slot may be late,
@@ -10,13 +14,17 @@
  * now is the committee's time, in ticks. A controller's frame gives it bounds Low <= now <= High, each
  * up to its own uncertainty away. Every test is monotonic in a bound, so it takes the least safe reading.
  *
- * Parameters: SLOTS, MAX_DELAY, RESTARTS (0 or 1), and FRAME_SKEW: by how many ticks the committee's clocks
+ * Parameters: SLOTS, MAX_DELAY, RESTARTS and TIMEOUTS (0 or 1), and FRAME_SKEW: by how many ticks the committee's clocks
  * can have moved between the holder's frame and the user's. Each BROKEN_ macro removes one rule.
  */
 #include "bits.h"
 
 #ifndef FRAME_SKEW
 #define FRAME_SKEW 1
+#endif
+
+#ifndef TIMEOUTS
+#define TIMEOUTS 1
 #endif
 
 #define SLOT_TICKS 4
@@ -41,6 +49,7 @@ byte first_slot;
 
 /* Step arguments and temporaries. They are 0 between steps. */
 byte slot, base, not_before;
+bool lacks_anchor;
 hidden byte first, granting;
 
 #if defined(BROKEN_LEASE_END_BY_LOW_BOUND)
@@ -118,10 +127,14 @@ hidden byte first, granting;
 #define MAY_CERTIFY (anchor != late_slot)
 #endif
 
-#ifdef BROKEN_GAP_IN_LISTINGS
-#define BREAKS_RUN(slot) ((slot) < first_slot)
-#else
+#define LACKS_DECISION(slot) (lacks_anchor && (slot) == anchor)
+
+#if defined(BROKEN_GAP_IN_LISTINGS)
+#define BREAKS_RUN(slot) ((slot) < first_slot || LACKS_DECISION(slot))
+#elif defined(BROKEN_GAP_IN_DECISIONS)
 #define BREAKS_RUN(slot) ((slot) < first_slot || !HAS(listed, slot))
+#else
+#define BREAKS_RUN(slot) ((slot) < first_slot || !HAS(listed, slot) || LACKS_DECISION(slot))
 #endif
 
 /* A decision, its acknowledgement and a restart together take longer than FRAME_SKEW. */
@@ -198,7 +211,7 @@ inline assert_fenced() {
 		do
 		:: first > 0 && HAS(listed, granting) && MAY_GRANT(granting) && !BREAKS_RUN(first - 1) ->
 			first--;
-			assert(!HAS(listed, first) || HOLDER_LOW < LEASE_START(first) + SKEW_ALLOWANCE ||
+			assert(!HAS(listed, first) || LACKS_DECISION(first) || LACKS_DECISION(granting) || HOLDER_LOW < LEASE_START(first) + SKEW_ALLOWANCE ||
 				HOLDER_HIGH >= LEASE_END(granting, MARGIN(granting)) - SKEW_ALLOWANCE)
 		:: else -> break
 		od
@@ -206,11 +219,24 @@ inline assert_fenced() {
 	skip
 }
 
+/* The timeout can expire at any time. The certificate is false only if the holder is live without the anchor's decision. */
+inline issue_timeout_certificate() {
+#ifdef BROKEN_TIMEOUT_BEFORE_LEASE_END
+	not_before = START(anchor);
+#else
+	compute_not_before(anchor);
+#endif
+#ifndef BROKEN_TIMEOUT_STATES_ALL_LEVELS
+	lacks_anchor = true
+#endif
+}
+
 inline use_certificate() {
 	if
 	:: has_acknowledged -> not_before = START(anchor)
 	:: EXCUSES(anchor) -> compute_not_before(anchor)
 	:: EXCUSES(anchor + 1) && HAS(listed, anchor) -> compute_not_before(NEXT_NOT_BEFORE_SLOT)
+	:: TIMEOUTS -> issue_timeout_certificate()
 	:: else -> not_before = EXPIRY + SLOT_TICKS
 	fi;
 	if
@@ -230,7 +256,7 @@ end:
 		:: RESTARTS && !has_restarted -> has_level = false; has_restarted = true; first_slot = FIRST_SLOT
 		:: MAY_CERTIFY -> use_certificate()
 		fi;
-		slot = 0; not_before = 0
+		slot = 0; not_before = 0; lacks_anchor = false
 	}
 	od
 }

@@ -7,7 +7,7 @@
  * late (with the value, but no output), or from recovery (without the value, and so without the action delay).
  *
  * The peer applies a slot once it is due and certified. The certificate shows that the subject holds the decision,
- * or it counts the subject out and names a boundary by which its leases from earlier slots have ended, which leases.pml
+ * or it counts the subject out, listed or not, and names a boundary by which its leases from earlier slots have ended, which leases.pml
  * establishes. Any later boundary is covered, because no step is forced. The subject is armed whenever it has a lease,
  * which is more often than in the engine. Clock errors are not modelled.
  *
@@ -105,9 +105,9 @@ inline compute_peer_validity() {
 }
 
 inline check_certificate() {
-	is_certified = !HAS(listed, slot);
+	is_certified = true;
 #ifndef BROKEN_NAMED_BOUNDARY_IGNORED
-	for (index : 0 .. slot) {
+	for (index : 0 .. slot - 1) {
 		is_certified = is_certified && !HAS_LEASE(index)
 	}
 #endif
