@@ -74,8 +74,10 @@ func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
 	case *wire.Ack:
 		e.acknowledger.HandleAck(from, m)
 		e.certifier.HandleAck(from, m)
+	case *wire.Timeout:
+		e.certifier.HandleTimeout(m)
 	case *wire.Verdict:
-		e.handleVerdict(m)
+		e.handleVerdict(from, m)
 	case *wire.Draft:
 		e.coordinator.HandleDraft(m)
 		e.certifier.HandleDraft(m)
@@ -110,6 +112,7 @@ func (e *Engine) announceDecisions() {
 func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 	entry := e.decisions.Load(decide.Slot)
 	isNew := !entry.IsDecided
+	e.acknowledger.ObserveSender(from, decide.Slot, e.broadcast.GetOrigin(from, decide.Slot))
 	if e.learnValue(from, decide) {
 		if e.advanceSlot(from, entry); isNew {
 			e.observeArrival(entry)
@@ -179,10 +182,10 @@ func (e *Engine) acknowledgeDecisions() {
 	e.unacknowledged, e.polls = e.unacknowledged[:0], e.polls[:0]
 }
 
-func (e *Engine) handleVerdict(verdict *wire.Verdict) {
+func (e *Engine) handleVerdict(from model.NodeID, verdict *wire.Verdict) {
 	if verdict.ToHead {
 		e.broadcast.HandleCandidate(verdict)
-	} else if e.broadcast.HandleVerdict(verdict) {
+	} else if e.broadcast.HandleVerdict(from, verdict) {
 		e.broadcast.RequestDecision(verdict.Slot)
 		e.broadcast.RequestDecision(verdict.Certificate.Anchor)
 		e.marker.HandleVerdict(verdict)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -181,8 +182,15 @@ faults:
 }
 
 func TestKillDropsDatagramsThatHaveNotDeparted(t *testing.T) {
-	source := parseScenario(t, "link_overrides: [{target: {ids: [5]}, rate_kbit_s: 64}]\n"+
-		"faults: [{at_slot: 0, offset_ms: 2, action: kill, target: {ids: [5]}, duration_ms: 1500, every_slots: 12}]")
+	const narrowLink = "link_overrides: [{target: {ids: [5]}, rate_kbit_s: 64}]\n"
+	var sentAt Time
+	runWithoutViolation(t, parseScenario(t, narrowLink), Options{OnDatagram: func(datagram TracedDatagram) {
+		if datagram.From == 5 && !datagram.SentAt.IsWarmUp && datagram.SentAt.SlotIndex == 0 && datagram.SentAt.Offset < model.DecisionDeadline {
+			sentAt = datagram.SentAt
+		}
+	}})
+	// A datagram occupies the link for over 6 ms.
+	source := parseScenario(t, narrowLink+fmt.Sprintf("faults: [{at_slot: 0, offset_ms: %d, action: kill, target: {ids: [5]}, duration_ms: 1500}]", sentAt.Offset.Milliseconds()+2))
 	droppedCount := 0
 	runWithoutViolation(t, source, Options{OnDatagram: func(datagram TracedDatagram) {
 		if datagram.Fate == FateSenderDead {

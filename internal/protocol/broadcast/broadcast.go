@@ -40,7 +40,7 @@ type Broadcast struct {
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
 	slots     step.SlotStates[slotState]
-	backoffs  [wire.ItemCount]backoff
+	lateness  [wire.ItemCount]latenessEstimator
 	withheld  []withheldVerdict
 }
 
@@ -185,7 +185,7 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 	slot, layout, state := entry.GetSlot(), b.schedule.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
 	if !state.hasForwarded {
 		state.sender = from
-		b.finishRepair(slot, wire.ItemDecision)
+		b.finishRepair(from, slot, wire.ItemDecision)
 		if group := slices.Index(b.schedule.GetRoles(slot).Heads, b.ctx.ID); group >= 0 && !state.isHead {
 			state.isHead, state.group = true, group
 		}
@@ -219,7 +219,7 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 func (b *Broadcast) scheduleRosterRepair(entry *decisions.Entry, layout *overlay.Layout) {
 	slot, delay := entry.GetSlot(), time.Duration(0)
 	if entry.Roster != nil {
-		b.finishRepair(slot, wire.ItemRoster)
+		b.finishRepair(b.ctx.ID, slot, wire.ItemRoster)
 		b.serveSubscribers(slot, wire.ItemRoster)
 		return
 	}

@@ -104,10 +104,6 @@ func TestOverdueDecisionIsPulledFromTwoIndependentLeaves(t *testing.T) {
 	if zones := f.Topology.Cluster.Zones; !first.IsLeaf() || !second.IsLeaf() || first.Group == own.Group || second.Group == own.Group || first.Group == second.Group || zones[pulls.To[0]] == zones[pulls.To[1]] {
 		t.Errorf("pulls to %v, expected leaves of two other groups, in two zones", pulls.To)
 	}
-	later := slices.DeleteFunc(f.takePulls((slot+4).GetStart(), wire.ItemDecision).Messages, func(pull *wire.Pull) bool { return pull.Slot != slot })
-	if expected := 2*f.layout.Timing.RepairAttempts + 1; len(later) != expected || slices.ContainsFunc(later, func(pull *wire.Pull) bool { return pull.Subscribes }) {
-		t.Errorf("%d later pulls, expected %d without a subscription", len(later), expected)
-	}
 }
 
 func TestRepairBacksOffAfterRepeatedLatenessButNotAfterOneLoss(t *testing.T) {
@@ -135,7 +131,7 @@ func TestSubscribersAreServedOnArrivalAndBounded(t *testing.T) {
 	if to := componenttest.TakeSent[*wire.Decide](f.Fixture).To; len(to) < 2 || len(to) > 16 || to[0] != 100 {
 		t.Errorf("decisions to %v, expected only the first few subscribers", to)
 	}
-	f.HandleVerdict(newVerdict(slot))
+	f.HandleVerdict(0, newVerdict(slot))
 	f.HandlePull(199, &wire.Pull{Slot: slot})
 	if to := componenttest.TakeSent[*wire.Verdict](f.Fixture).To; !slices.Equal(to, []model.NodeID{199}) {
 		t.Errorf("verdicts to %v, expected one with the pulled decision", to)
@@ -146,7 +142,7 @@ func TestMissingVerdictIsPulledInTimeForTheBoundary(t *testing.T) {
 	for _, hasVerdict := range []bool{false, true} {
 		f := newFixture(componenttest.FindLeaf)
 		if f.Forward(0, f.Decide(slot, 200)); hasVerdict {
-			f.HandleVerdict(newVerdict(0))
+			f.HandleVerdict(0, newVerdict(0))
 		}
 		if pulls := f.takePulls((slot+1).GetStart()-f.layout.Timing.RoundTrip, wire.ItemVerdict); len(pulls.To) == 0 != hasVerdict {
 			t.Errorf("hasVerdict=%t: pulls to %v", hasVerdict, pulls.To)
@@ -161,7 +157,7 @@ func TestRelayForwardsOnlyAVerdictWithANewerCertificate(t *testing.T) {
 		// A receiver that holds the first verdict cannot notice the loss of the second.
 		sendCount int
 	}{{0, 1}, {0, 0}, {slot, 2}, {slot - 1, 0}} {
-		isNew, to := f.HandleVerdict(newVerdict(test.anchor)), componenttest.TakeSent[*wire.Verdict](f.Fixture).To
+		isNew, to := f.HandleVerdict(0, newVerdict(test.anchor)), componenttest.TakeSent[*wire.Verdict](f.Fixture).To
 		if isNew != (test.sendCount > 0) || !slices.Equal(to, slices.Repeat(f.listChildren(f.layout.GetIndex(f.ID)), test.sendCount)) {
 			t.Errorf("%+v: isNew=%t, sent to %v", test, isNew, to)
 		}
@@ -181,18 +177,6 @@ func TestHeadIssuesTheSlotsCertificateAtOnceAndAnythingElseAtItsDeadline(t *test
 		}
 		if !slices.Equal(issued.To, f.listChildren(f.layout.Heads[1])) || issued.Messages[0].Certificate.Anchor != anchor || len(other.To) > 0 {
 			t.Errorf("anchor=%d: verdicts to %v, and at the other time to %v; expected one to each child", anchor, issued.To, other.To)
-		}
-	}
-}
-
-func TestHeadIssuesALateCertificateOnlyIfItArrivesEverywhereInTime(t *testing.T) {
-	for margin, isIssued := range map[time.Duration]bool{time.Millisecond: true, -time.Millisecond: false} {
-		f := newFixture(findHead)
-		f.Forward(0, f.Decide(slot, 200))
-		f.takePulls((slot+1).GetStart()-f.layout.Timing.VerdictSpread-margin, wire.ItemVerdict)
-		f.HandleCandidate(newVerdict(slot))
-		if to := componenttest.TakeSent[*wire.Verdict](f.Fixture).To; len(to) > 0 != isIssued {
-			t.Errorf("margin=%v: verdicts to %v, expected isIssued=%t", margin, to, isIssued)
 		}
 	}
 }

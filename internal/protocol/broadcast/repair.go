@@ -13,33 +13,37 @@ import (
 
 const (
 	maxSubscribers = 8
-	// lateAttemptRoundTrips is the wait before the last attempt. By then the item is probably late everywhere.
-	lateAttemptRoundTrips = 3
+	// peersPerAttempt lets an attempt succeed despite one lost datagram or failed peer.
+	peersPerAttempt = 2
 )
 
 // repair is the state of one item of one slot.
 type repair struct {
-	// dueAt is when the schedule expects the item, or 0 if no repair was scheduled.
+	// dueAt is when the schedule expects the item. It is 0 if no repair was scheduled, and model.Never once the item has arrived.
 	dueAt        time.Duration
 	attemptCount int
+	// peers were asked for the item.
+	peers []model.NodeID
+	// requestCount is how many controllers have asked this one for the item.
+	requestCount int
 	// subscribers asked for the item before this controller held it.
 	subscribers []model.NodeID
 }
 
-// backoff keeps a schedule that is too tight, or a clock that is ahead, from causing a repair in every slot.
-type backoff struct {
-	// lateness holds how long after they were due the last items arrived.
-	lateness [3]time.Duration
-	next     int
+// latenessEstimator keeps a schedule that is too tight, or a clock that is ahead, from causing a repair in every slot.
+type latenessEstimator struct {
+	// samples holds how long after they were due the tree delivered the last items.
+	samples   [3]time.Duration
+	nextIndex int
 }
 
-func (b *backoff) observe(lateness time.Duration) {
-	b.lateness[b.next], b.next = min(lateness, 2*model.SlotDuration), (b.next+1)%len(b.lateness)
+func (e *latenessEstimator) addSample(lateness time.Duration) {
+	e.samples[e.nextIndex], e.nextIndex = min(lateness, 2*model.SlotDuration), (e.nextIndex+1)%len(e.samples)
 }
 
-// getDelay returns how long after an item is due the first attempt is made. One lost datagram does not change it.
-func (b *backoff) getDelay(hop time.Duration) time.Duration {
-	sorted := b.lateness
+// getDelay returns how long after an item is due the first attempt is made. One late item does not change it.
+func (e *latenessEstimator) getDelay(hop time.Duration) time.Duration {
+	sorted := e.samples
 	if slices.Sort(sorted[:]); sorted[1] > 0 {
 		return sorted[1] + hop
 	}
@@ -49,7 +53,7 @@ func (b *backoff) getDelay(hop time.Duration) time.Duration {
 func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.Duration) {
 	if state := &b.slots.Get(slot).repairs[item]; state.dueAt == 0 {
 		state.dueAt = dueAt
-		b.SetTimer(step.TimerKind(item), slot, dueAt+b.backoffs[item].getDelay(b.schedule.GetTiming().Hop))
+		b.SetTimer(step.TimerKind(item), slot, dueAt+b.lateness[item].getDelay(b.schedule.GetTiming().Hop))
 	}
 }
 
@@ -60,62 +64,109 @@ func (b *Broadcast) RequestDecision(slot model.Slot) {
 	}
 }
 
-func (b *Broadcast) finishRepair(slot model.Slot, item wire.Item) {
-	if state := &b.slots.Get(slot).repairs[item]; state.dueAt != 0 && state.dueAt != model.Never {
-		if item != wire.ItemRoster {
-			b.backoffs[item].observe(b.ctx.Now - state.dueAt)
-		}
-		state.dueAt = model.Never
-		b.CancelTimer(step.TimerKind(item), slot)
+// Origin is how a decision reached a controller.
+type Origin uint8
+
+const (
+	// OriginPush is any sender that was not asked for it.
+	OriginPush Origin = iota
+	// OriginPull is a peer of the first attempt of a repair.
+	OriginPull
+	// OriginMassPull is a peer of a repair that many controllers need: the first attempt failed, or others have asked too.
+	OriginMassPull
+)
+
+// GetOrigin returns the origin of the decision of an active slot that sender has sent.
+func (b *Broadcast) GetOrigin(sender model.NodeID, slot model.Slot) Origin {
+	switch state := &b.slots.Get(slot).repairs[wire.ItemDecision]; {
+	case !slices.Contains(state.peers, sender):
+		return OriginPush
+	case state.attemptCount == 1 && state.requestCount == 0:
+		return OriginPull
+	default:
+		return OriginMassPull
 	}
 }
 
-// pull asks two leaves, whose links are idle, in other groups and in different zones. Only one of them is asked to
-// send the item later, which bounds the cost of an item that is late everywhere.
-func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
-	layout, state, zones := b.schedule.GetLayout(slot), b.slots.Get(slot), b.schedule.Topology.Cluster.Zones
-	own, attempts := layout.GetPosition(b.ctx.ID), &state.repairs[item].attemptCount
-	first := b.schedule.ChoosePeer(func(peer model.NodeID) bool {
-		return layout.GetPosition(peer).IsLeaf() && layout.GetPosition(peer).Group != own.Group
-	})
-	second := b.schedule.ChoosePeer(func(peer model.NodeID) bool {
-		group := layout.GetPosition(peer).Group
-		return layout.GetPosition(peer).IsLeaf() && group != own.Group && group != layout.GetPosition(first).Group && zones[peer] != zones[first]
-	})
-	class, roundTrip := b.schedule.GetClass(b.ctx.Slot), 2*b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
-	if item == wire.ItemRoster && *attempts == 0 {
-		// The sender of the decision has the roster, or will get it. An announcer asks the coordinators that proposed it.
-		if first, second = state.sender, state.sender; state.sender == b.ctx.ID {
-			coordinators := b.schedule.GetRoles(slot).GetCoordinators(max(1, int(b.decisions.Load(slot).Record.Round)-1))
-			first, second = coordinators[0], coordinators[2]
-		}
+func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.Item) {
+	state := &b.slots.Get(slot).repairs[item]
+	if state.dueAt == 0 || state.dueAt == model.Never {
+		return
 	}
-	request := wire.Pull{Slot: slot, Item: item}
+	lateness := b.ctx.Now - state.dueAt
+	// The lateness of a pulled item includes the delay of the pull, which would then grow with each loss.
+	if item == wire.ItemRoster || slices.Contains(state.peers, from) {
+		lateness = 0
+	}
+	b.lateness[item].addSample(lateness)
+	state.dueAt = model.Never
+	b.CancelTimer(step.TimerKind(item), slot)
+}
+
+// choosePeers returns count leaves, whose links are idle, in other groups than the controller's and in different groups and zones.
+func (b *Broadcast) choosePeers(layout *overlay.Layout, count int) (peers []model.NodeID) {
+	zones := b.schedule.Topology.Cluster.Zones
+	for range count {
+		peers = append(peers, b.schedule.ChoosePeer(func(peer model.NodeID) bool {
+			position := layout.GetPosition(peer)
+			return position.IsLeaf() && position.Group != layout.GetPosition(b.ctx.ID).Group && !slices.ContainsFunc(peers, func(chosen model.NodeID) bool {
+				return layout.GetPosition(chosen).Group == position.Group || zones[chosen] == zones[peer]
+			})
+		}))
+	}
+	return slices.Compact(peers)
+}
+
+// listRosterHolders returns the controllers that have the roster of a decided slot, or will get it.
+func (b *Broadcast) listRosterHolders(slot model.Slot) []model.NodeID {
+	if sender := b.slots.Get(slot).sender; sender != b.ctx.ID {
+		return []model.NodeID{sender}
+	}
+	roles, round := b.schedule.GetRoles(slot), int(b.decisions.Load(slot).Record.Round)
+	proposers := roles.GetCoordinators(max(1, round-1))
+	holders := []model.NodeID{proposers[0], proposers[2]}
+	// A later round can decide the one proposal of a coordinator of round 1 that has not passed on its roster.
+	if round > 2 {
+		holders = append(holders, roles.Coordinators...)
+	}
+	return holders
+}
+
+// pull makes one attempt to get an item, and schedules the next. One peer of the first attempt is asked to send the item later. So is
+// one of each attempt after the intervals have begun to double, in case that peer has failed.
+func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
+	layout, state, request := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item], wire.Pull{Slot: slot, Item: item}
 	if item == wire.ItemRoster {
 		base, _ := b.decisions.GetNewestRoster()
 		request.Roster, request.Base = b.decisions.Load(slot).Value.Roster, base.ID
 	}
-	// A later round can decide the one proposal of a coordinator of round 1 that has not passed on its roster.
-	if item == wire.ItemRoster && *attempts == 0 && state.sender == b.ctx.ID && b.decisions.Load(slot).Record.Round > 2 {
-		b.ctx.SendToAll(b.schedule.GetRoles(slot).Coordinators, class, &request)
-	}
-	subscription := request
-	subscription.Subscribes = *attempts == 0
 	scheduledAttempts := layout.Timing.RepairAttempts
 	if item == wire.ItemVerdict {
 		scheduledAttempts = layout.Timing.VerdictAttempts
 	}
-	// The first attempt beyond the schedule is for a subscription with a dead peer. It asks only one, because the item may be late everywhere.
-	if b.ctx.Send(first, class, &subscription); second != first && *attempts != scheduledAttempts {
-		b.ctx.Send(second, class, &request)
+	subscriptionCount := 0
+	if state.attemptCount == 0 || state.attemptCount > scheduledAttempts {
+		subscriptionCount = 1
 	}
-	switch *attempts++; {
-	case *attempts < scheduledAttempts:
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+roundTrip)
-	case *attempts == scheduledAttempts:
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+roundTrip*3/2+overlay.SkewAllowance)
-	case *attempts == scheduledAttempts+1:
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+lateAttemptRoundTrips*roundTrip)
+	var peers []model.NodeID
+	switch {
+	case state.attemptCount > 0:
+		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
+		peers = b.choosePeers(layout, max(subscriptionCount, peersPerAttempt-state.requestCount))
+	case item == wire.ItemRoster:
+		peers = b.listRosterHolders(slot)
+	default:
+		peers = b.choosePeers(layout, peersPerAttempt)
+	}
+	for index, peer := range peers {
+		pull := request
+		pull.Subscribes, state.peers = index < subscriptionCount, append(state.peers, peer)
+		b.ctx.Send(peer, b.schedule.GetClass(b.ctx.Slot), &pull)
+	}
+	// From one slot after it is due, the item is left to catch-up.
+	if state.attemptCount++; state.attemptCount <= scheduledAttempts || b.ctx.Slot <= slot+layout.Timing.ActionDelay {
+		roundTrip := 2 * b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+roundTrip<<max(0, state.attemptCount-scheduledAttempts))
 	}
 }
 
@@ -125,7 +176,8 @@ func (b *Broadcast) HandlePull(from model.NodeID, pull *wire.Pull) {
 		b.ctx.Reply(from, b.schedule.GetClass(b.ctx.Slot), decisions.DescribeRoster(members, b.decisions.FindRoster(pull.Base)))
 		return
 	}
-	if state := &b.slots.Get(pull.Slot).repairs[pull.Item]; !b.SendItem(from, pull.Slot, pull.Item) && pull.Subscribes && len(state.subscribers) < maxSubscribers {
+	state := &b.slots.Get(pull.Slot).repairs[pull.Item]
+	if state.requestCount++; !b.SendItem(from, pull.Slot, pull.Item) && pull.Subscribes && len(state.subscribers) < maxSubscribers {
 		state.subscribers = append(state.subscribers, from)
 	}
 }

@@ -23,13 +23,24 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 	if state.isHead && state.issued == nil {
 		deadline := timing.GetVerdictEnd(entry.GetDueSlot()) + timing.CertificateHop
 		// The verdict of a steady slot holds the previous slot's certificate, and shares the decision's datagram.
-		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady || deadline <= b.ctx.Now || state.candidate.Certificate.Anchor == slot {
+		if b.SetTimer(timerVerdictDeadline, slot, deadline); entry.IsSteady || deadline <= b.ctx.Now || state.isCandidateFinal(slot) {
 			b.issueVerdict(slot, state)
 		}
 	}
-	if state.verdict == nil && b.ctx.Slot < entry.GetDueSlot() {
+	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
 		b.scheduleRepair(slot, wire.ItemVerdict, max(entry.GetDueSlot().GetStart()-timing.GetVerdictRepair(layout.GetPosition(b.ctx.ID)), b.ctx.Now+timing.Spread))
 	}
+}
+
+// hasOwnCertificate reports whether the controller holds a verdict of slot with the certificate of that slot.
+func (b *Broadcast) hasOwnCertificate(slot model.Slot) bool {
+	state := b.slots.Find(slot)
+	return state != nil && state.verdict != nil && state.verdict.Certificate.Anchor == slot
+}
+
+// isCandidateFinal reports whether the head of slot gains nothing by waiting for another certificate.
+func (s *slotState) isCandidateFinal(slot model.Slot) bool {
+	return s.candidate.Certificate.Anchor == slot || s.candidate.IsUrgent
 }
 
 // HandleCandidate takes what a certifier offers to this controller as a head of an active slot.
@@ -47,14 +58,13 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 	if offered.Certificate.Anchor <= candidate.Certificate.Anchor {
 		return
 	}
-	candidate.Certificate = offered.Certificate
+	candidate.Certificate, candidate.IsUrgent = offered.Certificate, offered.IsUrgent && !b.hasOwnCertificate(slot-1)
 	entry := b.decisions.FindDecided(slot)
 	if !state.isHead || entry == nil {
 		return
 	}
-	// A certificate that just missed this head's deadline can have met that of another.
-	isInTime := b.ctx.Now+b.schedule.GetLayout(slot).Timing.VerdictSpread < entry.GetDueSlot().GetStart()
-	if state.issued == nil && candidate.Certificate.Anchor == slot || state.issued != nil && isInTime && !entry.IsSteady {
+	// Other groups can have received a certificate that reaches this head late, so it is forwarded even after the boundary.
+	if state.issued == nil && state.isCandidateFinal(slot) || state.issued != nil && !entry.IsSteady {
 		b.issueVerdict(slot, state)
 	}
 }
@@ -63,9 +73,7 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	b.CancelTimer(timerVerdictDeadline, slot)
 	layout, isSecond := b.schedule.GetLayout(slot), state.issued != nil
 	state.issued = &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
-	if previous := b.slots.Find(slot - 1); previous != nil && previous.verdict != nil {
-		state.issued.FollowsCertificate = previous.verdict.Certificate.Anchor == slot-1
-	}
+	state.issued.FollowsCertificate = b.hasOwnCertificate(slot - 1)
 	LimitTotals(&layout.Timing, state.issued)
 	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], state.issued, isSecond)
 }
@@ -113,14 +121,14 @@ func (b *Broadcast) sendWithheld() {
 }
 
 // HandleVerdict forwards the verdict of an active slot, and reports whether it says more than the one held.
-func (b *Broadcast) HandleVerdict(verdict *wire.Verdict) (isNew bool) {
+func (b *Broadcast) HandleVerdict(from model.NodeID, verdict *wire.Verdict) (isNew bool) {
 	slot, state := verdict.Slot, b.slots.Get(verdict.Slot)
 	if state.verdict != nil && verdict.Certificate.Anchor <= state.verdict.Certificate.Anchor {
 		return false
 	}
 	isSecond := state.verdict != nil
 	state.verdict = verdict
-	b.finishRepair(slot, wire.ItemVerdict)
+	b.finishRepair(from, slot, wire.ItemVerdict)
 	// A slot's certificate follows its roster, so a roster that is still missing was lost. Its timeout comes from the previous schedule, which can be far slower.
 	if timer := step.TimerKind(wire.ItemRoster); verdict.Certificate.Anchor == slot && state.repairs[wire.ItemRoster].attemptCount == 0 && b.HasTimer(timer, slot) {
 		b.SetTimer(timer, slot, b.ctx.Now)

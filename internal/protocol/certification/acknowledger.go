@@ -3,6 +3,7 @@
 package certification
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
@@ -18,9 +19,7 @@ import (
 )
 
 const (
-	// maxPartialAcks bounds a collector's acknowledgements in one round, besides the complete one.
-	maxPartialAcks = 2
-	maxEarlyAcks   = 64
+	maxEarlyAcks = 64
 	// maxLostLeaves is how many silent leaves of one parent loss explains. More are probably late.
 	maxLostLeaves = 2
 	// absentSlots is how long a controller has been without marks when it counts as returning.
@@ -33,6 +32,8 @@ const (
 	roleHead
 	roleCount
 )
+
+const timerBypass = step.TimerKind(2 * roleCount)
 
 func getAckTimer(role int) step.TimerKind  { return step.TimerKind(2 * role) }
 func getPollTimer(role int) step.TimerKind { return step.TimerKind(2*role + 1) }
@@ -51,10 +52,14 @@ type collector struct {
 	position int
 	tally    *knowledge.Tally
 	// startedAt is when the decision arrived, plus the delay that a large roster adds.
-	startedAt               time.Duration
-	polled                  []int
-	ackCount                int
-	isComplete, isBackedOff bool
+	startedAt time.Duration
+	polled    []int
+	// ackCount counts the acknowledgements sent, the last of them at lastAckAt.
+	ackCount  int
+	lastAckAt time.Duration
+	// overdueCount is how many leaves were overdue when their polls were last postponed.
+	overdueCount int
+	isComplete   bool
 }
 
 // receivedAck is an acknowledgement with its sender.
@@ -68,6 +73,10 @@ type acknowledgerSlot struct {
 	collectors [roleCount]*collector
 	// early arrived before the slot's layout was known.
 	early []receivedAck
+	bypassing
+	// answered are the controllers whose polls were answered at answeredAt, or within a hop of it.
+	answered   []model.NodeID
+	answeredAt time.Duration
 }
 
 // Acknowledger is a controller's part in the acknowledgement rounds, as a leaf, a relay or a head.
@@ -79,8 +88,6 @@ type Acknowledger struct {
 	marker    *Marker
 	reporter  Reporter
 	slots     step.SlotStates[acknowledgerSlot]
-	// lateSlot is the last slot in which more leaves were overdue than loss explains.
-	lateSlot model.Slot
 }
 
 // NewAcknowledger returns an acknowledger that states the levels that marker has marked.
@@ -106,6 +113,8 @@ func (a *Acknowledger) HandleTimer(timer step.Timer) {
 	state, entry, role := a.slots.Find(timer.Slot), a.decisions.FindDecided(timer.Slot), int(timer.Kind/2)
 	switch {
 	case state == nil || entry == nil:
+	case timer.Kind == timerBypass:
+		a.bypassParent(state.deferredAck)
 	case timer.Kind == getAckTimer(role):
 		a.sendMerged(entry, state.collectors[role])
 	default:
@@ -137,6 +146,7 @@ func (a *Acknowledger) StartRound(entry *decisions.Entry, group int) {
 		parent, class := a.schedule.GetOccupant(slot, layout, position.Parent), a.schedule.GetClass(slot)
 		a.ctx.Reply(parent, class, own)
 		a.ctx.SendCopies(parent, class, own, position.AckCopies)
+		a.scheduleBypass(own)
 	} else {
 		a.startCollector(entry, roleRelay, index, &own.Statement)
 	}
@@ -204,11 +214,17 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 
 // AnswerPoll states what the controller can: about its subtree if it is a relay, and else about itself.
 func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
-	if !a.marker.CanMark() {
+	state := a.slots.Get(entry.GetSlot())
+	if a.ctx.Now > state.answeredAt+a.schedule.GetTiming().Hop {
+		state.answered, state.answeredAt = nil, a.ctx.Now
+	}
+	// The polls that were queued during a pause arrive together. More than one answer to each sender would delay the next slot's acknowledgement.
+	if !a.marker.CanMark() || slices.Contains(state.answered, to) {
 		return
 	}
+	state.answered = append(state.answered, to)
 	ack := &wire.Ack{Anchor: entry.GetSlot()}
-	if relay := a.slots.Get(entry.GetSlot()).collectors[roleRelay]; relay != nil {
+	if relay := state.collectors[roleRelay]; relay != nil {
 		ack.ForSubtree, ack.Statement = true, relay.tally.Merge()
 	} else {
 		ack.Statement = a.buildOwnStatement(entry)
@@ -229,7 +245,7 @@ func getRange(layout *overlay.Layout, from model.NodeID, ack *wire.Ack) (first, 
 	return first, layout.Positions[first].End
 }
 
-// HandleAck takes an acknowledgement for an active anchor. Only those of children count, so that the statements stay disjoint.
+// HandleAck takes an acknowledgement for an active anchor. It is from a child, or from a grandchild that bypasses its parent.
 func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 	state := a.slots.Get(ack.Anchor)
 	if !state.hasStarted {
@@ -241,13 +257,14 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 	entry, layout := a.decisions.Load(ack.Anchor), a.schedule.GetLayout(ack.Anchor)
 	first, end := getRange(layout, from, ack)
 	for role, target := range state.collectors {
-		if target != nil && !ack.ForGroup && layout.Positions[first].Parent == target.position && target.tally.Add(first, end, &ack.Statement) {
+		if target != nil && !ack.ForGroup && first > target.position && target.tally.Add(first, end, &ack.Statement) {
 			a.advance(entry, role, target)
 		}
 	}
 }
 
-// advance acknowledges as soon as every listed controller below has, and otherwise at the deadline. Stragglers are reported in batches.
+// advance acknowledges as soon as every listed controller below has, and otherwise at the deadline. Later acknowledgements
+// are forwarded in batches, which bounds the load on the parent.
 func (a *Acknowledger) advance(entry *decisions.Entry, role int, source *collector) {
 	slot, layout := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot())
 	switch {
@@ -256,8 +273,13 @@ func (a *Acknowledger) advance(entry *decisions.Entry, role int, source *collect
 		a.CancelTimer(getAckTimer(role), slot)
 		a.CancelTimer(getPollTimer(role), slot)
 		a.sendMerged(entry, source)
-	case source.ackCount < maxPartialAcks+1 && (source.isComplete || source.ackCount < maxPartialAcks) && !a.HasTimer(getAckTimer(role), slot):
-		a.SetTimer(getAckTimer(role), slot, max(source.startedAt+layout.Positions[source.position].AckTimeout, a.ctx.Now+layout.Timing.Hop/2))
+	case !a.HasTimer(getAckTimer(role), slot):
+		// After a complete acknowledgement, only unlisted controllers add to it. They are listed again if it reaches the draft.
+		interval := layout.Timing.RoundTrip
+		if source.isComplete {
+			interval /= 4
+		}
+		a.SetTimer(getAckTimer(role), slot, max(source.startedAt+layout.Positions[source.position].AckTimeout, a.ctx.Now+layout.Timing.Hop/2, source.lastAckAt+interval<<min(source.ackCount, 2)))
 	}
 }
 
@@ -266,12 +288,14 @@ func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
 	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetClass(entry.GetSlot())
 	position := &layout.Positions[source.position]
 	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: source.tally.Merge()}
+	source.lastAckAt = a.ctx.Now
 	switch source.ackCount++; {
 	case position.IsHead():
 		ack.Group = position.Group
 		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, ack)
 	case source.ackCount == 1:
 		a.ctx.Reply(a.schedule.GetOccupant(slot, layout, position.Parent), class, ack)
+		a.bypassParent(ack)
 	default:
 		a.ctx.Send(a.schedule.GetOccupant(slot, layout, position.Parent), class, ack)
 	}

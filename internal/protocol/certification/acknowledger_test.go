@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/certification"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
@@ -37,6 +38,9 @@ func newAcknowledger(choose func(*overlay.Topology) model.NodeID) *acknowledgerF
 	f.position = componenttest.GetLayout(topology).GetPosition(f.ID)
 	f.children = componenttest.ListOccupants(topology, f.position.Children...)
 	f.Decide(slot-1, 100)
+	if !f.position.IsLeaf() {
+		f.ObserveSender(f.Schedule.GetOccupant(slot, componenttest.GetLayout(topology), f.position.Parent), slot, broadcast.OriginPush)
+	}
 	return f
 }
 
@@ -150,17 +154,71 @@ func TestRelayUnderAnotherScheduleStatesOnlyItself(t *testing.T) {
 	}
 }
 
-// The relay's own statement can include the same controllers later.
-func TestHeadIgnoresAcknowledgementsFromBelowItsChildren(t *testing.T) {
+func TestHeadCountsAGrandchildOnceWithOrWithoutItsRelay(t *testing.T) {
 	f := newAcknowledger(componenttest.FindLeaf)
-	layout := componenttest.GetLayout(f.Topology)
-	grandchild := layout.GetOccupant(layout.GetPosition(componenttest.FindRelay(f.Topology)).Children[1])
+	layout, relay := componenttest.GetLayout(f.Topology), componenttest.FindRelay(f.Topology)
+	grandchild := layout.GetOccupant(layout.GetPosition(relay).Children[1])
 	f.StartRound(f.Decide(slot, 200), layout.GetPosition(grandchild).Group)
-	f.HandleAck(grandchild, newAck())
-	f.RunUntil((slot + 1).GetStart(), f)
-	merged := slices.DeleteFunc(f.takeAcks().Messages, func(ack *wire.Ack) bool { return !ack.ForGroup })
-	if len(merged) == 0 || merged[0].Counts.Datagrams != 0 {
-		t.Errorf("acknowledgements=%+v, expected that of a group without any counts", merged)
+	subtree := newAck()
+	subtree.ForSubtree, subtree.Counts.Datagrams = true, 20
+	for index, ack := range []*wire.Ack{newAck(), subtree} {
+		f.HandleAck([]model.NodeID{grandchild, relay}[index], ack)
+		f.RunUntil(f.Now+model.SlotDuration/2, f)
+		merged := slices.DeleteFunc(f.takeAcks().Messages, func(ack *wire.Ack) bool { return !ack.ForGroup })
+		if len(merged) == 0 || merged[0].Counts != ack.Counts {
+			t.Errorf("index=%d: acknowledgements=%+v, expected that of a group with counts=%+v", index, merged, ack.Counts)
+		}
+	}
+}
+
+func TestRelayWithADeadChildForwardsEveryLateAcknowledgement(t *testing.T) {
+	const lateCount = 4
+	f := newAcknowledger(componenttest.FindRelay)
+	f.StartRound(f.Decide(slot, 200), -1)
+	f.acknowledgeFrom(f.children[1+lateCount:])
+	for missingCount := 1 + lateCount; missingCount > 0; missingCount-- {
+		f.RunUntil(f.Now+model.SlotDuration/2, f)
+		if sent := f.takeAcks(); len(sent.To) != 1 || len(sent.Messages[0].Missing) != missingCount {
+			t.Fatalf("acknowledgements=%+v, expected one with %d missing", sent.Messages, missingCount)
+		}
+		f.acknowledgeFrom(f.children[missingCount-1 : missingCount])
+	}
+}
+
+func TestQueuedPollsOfOneSenderGetOneAnswer(t *testing.T) {
+	f := newAcknowledger(componenttest.FindLeaf)
+	for range 2 {
+		for _, sender := range []model.NodeID{198, 199, 198, 199} {
+			f.AnswerPoll(sender, f.Decide(slot, 200))
+		}
+		if to := f.takeAcks().To; !slices.Equal(to, []model.NodeID{198, 199}) {
+			t.Errorf("answers to %v, expected one to each sender", to)
+		}
+		f.SetTime(f.Now + 2*f.position.Hop)
+	}
+}
+
+func TestLeafBypassesOnlyAParentThatHasNotSentTheDecision(t *testing.T) {
+	for _, test := range []struct {
+		origin                     broadcast.Origin
+		hasParentSent              bool
+		ackCount, nextSlotAckCount int
+	}{
+		{broadcast.OriginPush, false, 1, 0}, {broadcast.OriginPull, false, 2, 0}, {broadcast.OriginPull, true, 1, 0},
+		{broadcast.OriginMassPull, false, 1, 1}, {broadcast.OriginMassPull, true, 1, 0},
+	} {
+		f := newAcknowledger(func(topology *overlay.Topology) model.NodeID {
+			return componenttest.ListOccupants(topology, componenttest.GetLayout(topology).GetPosition(componenttest.FindRelay(topology)).Children...)[0]
+		})
+		if f.ObserveSender(f.ID, slot, test.origin); test.hasParentSent {
+			f.ObserveSender(componenttest.FindRelay(f.Topology), slot, broadcast.OriginPush)
+		}
+		f.StartRound(f.Decide(slot, 200), -1)
+		ackCount := len(f.takeAcks().To)
+		f.RunUntil((slot + 1).GetStart(), f)
+		if nextSlotAckCount := len(f.takeAcks().To); ackCount != test.ackCount || nextSlotAckCount != test.nextSlotAckCount {
+			t.Errorf("ackCount=%d nextSlotAckCount=%d, expected %+v", ackCount, nextSlotAckCount, test)
+		}
 	}
 }
 

@@ -21,8 +21,9 @@ import (
 const (
 	timerPoll step.TimerKind = iota
 	timerDraft
-	timerVerdictEnd
-	timerNextVerdictEnd
+	timerExpiry
+	timerCertify
+	timerFinalTotal
 )
 
 // certifierSlot is the root of one acknowledgement round. The three certifiers work independently.
@@ -36,6 +37,11 @@ type certifierSlot struct {
 	// announcedAt estimates when the heads announced the decision, plus the delay that a large roster adds.
 	announcedAt  time.Duration
 	hasCertified bool
+	// timedOut are the controllers whose timeout has expired, in this round or in one from which it inherits.
+	timedOut roster.Set
+	// lateAckCount counts the acknowledgements that covered a position after the end of the anchor's verdict, the last of them at lastLateAckAt.
+	lateAckCount  int
+	lastLateAckAt time.Duration
 	// publishedTotal is the datagram count of the total that this certifier has offered.
 	publishedTotal uint32
 	polling
@@ -75,14 +81,13 @@ func (c *Certifier) HandleTimer(timer step.Timer) {
 	case timerPoll:
 		c.pollMissing(round)
 	case timerDraft:
-		// A certificate that is due must not queue behind the drafts.
-		c.tryCertify(round)
 		c.draftRoster(round)
-	case timerVerdictEnd:
+		c.renewTimeouts(round)
+	case timerExpiry:
+		c.expireTimeouts(round)
+	case timerCertify:
 		c.tryCertify(round)
-		c.scheduleNextVerdictEnd(round)
-	case timerNextVerdictEnd:
-		c.tryCertify(round)
+	case timerFinalTotal:
 		c.publishFinalTotal(round)
 	}
 }
@@ -107,9 +112,9 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 			round.announcedAt = min(round.announcedAt, max(c.ctx.Now-timing.AckTime, slot.GetStart()+timing.Announce))
 		}
 	}
-	round.pendingAckCount = 2 * len(layout.Heads)
+	round.pendingAckCount, round.polls = 2*len(layout.Heads), map[int]poll{}
 	c.SetTimer(timerPoll, slot, round.announcedAt+timing.AckTimeout)
-	c.SetTimer(timerVerdictEnd, slot, timing.GetVerdictEnd(anchor.GetDueSlot()))
+	c.SetTimer(timerFinalTotal, slot, timing.GetVerdictEnd(anchor.GetDueSlot()+1))
 	c.scheduleDraft(round, round.announcedAt+timing.AckTimeout)
 	for _, early := range round.early {
 		c.HandleAck(early.from, early.ack)
@@ -131,16 +136,21 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 	}
 	round.pendingAckCount = max(0, round.pendingAckCount-1)
 	if first, end := getRange(round.layout, from, ack); round.tally.Add(first, end, &ack.Statement) {
+		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot()) {
+			round.lateAckCount, round.lastLateAckAt = round.lateAckCount+1, c.ctx.Now
+		}
+		if round.polls[first].count > 0 && !round.hasParentReported(first) {
+			round.failedCollectors = append(round.failedCollectors, round.layout.Positions[first].Parent)
+		}
 		c.tryCertify(round)
 	}
 }
 
-// isAwaited reports whether a verdict of slot waits for a controller until its end. It
-// does for one that has only just been unlisted, which may merely be paused.
-func (c *Certifier) isAwaited(slot model.Slot, id model.NodeID) bool {
-	members, previous := c.decisions.GetDecidedRoster(slot), c.decisions.GetDecidedRoster(slot-1)
-	return members == nil || previous == nil || members.Lists(id) || previous.Lists(id)
-}
+// isSlow reports whether more acknowledgements were late than losses and a pause explain.
+func (r *certifierSlot) isSlow() bool { return r.lateAckCount > maxLostLeaves }
+
+// listMissing returns the controllers that have not acknowledged.
+func (r *certifierSlot) listMissing() roster.Set { return r.listOccupants(r.tally.ListMissing()) }
 
 // listOccupants returns the controllers at positions, which can include heads.
 func (r *certifierSlot) listOccupants(positions []int) roster.Set {
@@ -153,65 +163,76 @@ func (r *certifierSlot) listOccupants(positions []int) roster.Set {
 	return roster.NewSet(ids)
 }
 
-// findExclusions returns the missing controllers and the time until which one of them can hold a lease. It returns false if one of
-// them must be waited for. A certificate for the verdict of next, the slot after the anchor, can exclude those whom next unlists.
-func (c *Certifier) findExclusions(round *certifierSlot, next *decisions.Entry) (missing roster.Set, notBefore time.Duration, ok bool) {
-	slot, timing := round.anchor.GetSlot(), &round.layout.Timing
-	isExcusedBy := func(entry *decisions.Entry, id model.NodeID) bool {
-		return entry != nil && !entry.Roster.Lists(id) && (c.ctx.Now >= timing.GetVerdictEnd(entry.GetDueSlot()) || !c.isAwaited(entry.GetSlot(), id))
+// findNextEntry returns the slot after the anchor, or nil unless it is timely and its roster is known.
+func (c *Certifier) findNextEntry(round *certifierSlot) *decisions.Entry {
+	if entry := c.decisions.FindDecided(round.anchor.GetSlot() + 1); entry != nil && entry.Roster != nil && entry.IsTimely {
+		return entry
 	}
-	if round.tally.IsMissing(func(index int) bool {
-		id := round.layout.GetOccupant(index)
-		return !round.layout.Positions[index].IsHead() && !isExcusedBy(round.anchor, id) && !isExcusedBy(next, id)
-	}) {
-		return nil, 0, false
-	}
-	missing = round.listOccupants(round.tally.ListMissing())
-	listed := slices.DeleteFunc(slices.Clone(missing), round.anchor.Roster.Unlisted.Contains)
-	notBefore = lease.GetLastLeaseEnd(c.decisions, round.anchor, missing.Toggle(listed))
-	if len(listed) > 0 {
-		notBefore = max(notBefore, lease.GetLastLeaseEnd(c.decisions, next, listed))
-	}
-	return missing, notBefore - slot.GetStart(), len(missing) <= c.schedule.Topology.Cluster.MaxExcluded
+	return nil
 }
 
-// tryCertify offers the certificate to the heads once every controller has acknowledged or may be counted out. It is for the anchor's own
-// verdict while there is time. Otherwise, and for a steady anchor, it is for that of the next slot.
+// selectVerdict returns the slot whose verdict carries a certificate that is sent at sendTime, and when that slot is due. It is the
+// anchor while there is time. Otherwise, and for a steady anchor, it is the next slot. ok is false if sendTime is too late for both.
+func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) (slot, dueSlot model.Slot, ok bool) {
+	slot, dueSlot = round.anchor.GetSlot(), round.anchor.GetDueSlot()
+	timing := &round.layout.Timing
+	if !round.anchor.IsSteady && sendTime <= timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance/2 {
+		return slot, dueSlot, true
+	}
+	dueSlot++
+	if next := c.findNextEntry(round); next != nil {
+		dueSlot = next.GetDueSlot()
+	}
+	return slot + 1, dueSlot, sendTime <= timing.GetSecondVerdictEnd(dueSlot)
+}
+
+// buildCertificate returns the strongest certificate that counts out the missing controllers. It returns false if some controllers
+// could use that only after the start of dueSlot, which would divide the outputs.
+func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.Statement, verdictSlot, dueSlot model.Slot) (wire.Certificate, bool) {
+	anchor, missing := round.anchor, round.listMissing()
+	certificate := wire.Certificate{Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing)}
+	certificate.Census = c.CertifyCensus(anchor, statement.Census)
+	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), dueSlot.GetStart()-round.layout.Timing.Uncertainty
+	if listed := slices.DeleteFunc(slices.Clone(missing), anchor.Roster.Unlisted.Contains); len(listed) > 0 {
+		next := c.findNextEntry(round)
+		if verdictSlot > anchor.GetSlot() && next != nil && next.Roster.Unlisted.Includes(listed) && lease.GetLastLeaseEnd(c.decisions, next, listed) <= limit {
+			notBefore = max(notBefore, lease.GetLastLeaseEnd(c.decisions, next, listed))
+		} else {
+			// This is a timeout certificate. A listed controller can be live, but only if it holds the anchor's decision.
+			certificate.Levels = knowledge.Levels{1}
+		}
+	}
+	certificate.NotBefore = (notBefore - anchor.GetSlot().GetStart() + time.Millisecond - 1).Truncate(time.Millisecond)
+	return certificate, notBefore <= limit
+}
+
+// tryCertify offers the certificate to the heads once the round waits for no controller.
 func (c *Certifier) tryCertify(round *certifierSlot) {
-	anchor, timing := round.anchor, &round.layout.Timing
-	slot, dueSlot := anchor.GetSlot(), anchor.GetDueSlot()
-	// Only a timely anchor is certain to be covered by the lookback of later slots.
-	if round.hasCertified || !anchor.IsTimely {
+	if round.hasCertified {
 		return
 	}
-	var next *decisions.Entry
-	if isLate := func() bool { return c.ctx.Now > timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance/2 }; anchor.IsSteady || isLate() {
-		slot, dueSlot = slot+1, dueSlot+1
-		if entry := c.decisions.FindDecided(slot); entry != nil && entry.Roster != nil && entry.IsTimely {
-			next, dueSlot = entry, entry.GetDueSlot()
-		}
-		if isLate() {
-			return
-		}
+	if len(c.listAwaited(round)) > 0 {
+		c.scheduleExpiry(round)
+		return
 	}
-	missing, notBefore, ok := c.findExclusions(round, next)
-	// A certificate that some controllers could use only after the boundary would divide the outputs.
-	if !ok || anchor.GetSlot().GetStart()+notBefore+timing.Uncertainty > dueSlot.GetStart() {
+	anchor, timing := round.anchor, &round.layout.Timing
+	slot, dueSlot, ok := c.selectVerdict(round, c.ctx.Now)
+	// Only a timely anchor is certain to be covered by the lookback of later slots.
+	if !ok || !anchor.IsTimely || len(round.listMissing()) > c.schedule.Topology.Cluster.MaxExcluded {
+		return
+	}
+	statement := round.tally.Merge()
+	certificate, ok := c.buildCertificate(round, &statement, slot, dueSlot)
+	if !ok {
+		if slot == anchor.GetSlot() {
+			c.SetTimer(timerCertify, slot, timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance)
+		}
 		return
 	}
 	round.hasCertified = true
-	statement := round.tally.Merge()
-	verdict := &wire.Verdict{Slot: slot, ToHead: true, Totals: round.takeTotal(&statement), Certificate: wire.Certificate{
-		Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing), NotBefore: (notBefore + time.Millisecond - 1).Truncate(time.Millisecond),
-		Census: c.CertifyCensus(anchor, statement.Census),
-	}}
+	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: round.isSlow(), Totals: round.takeTotal(&statement), Certificate: certificate}
 	broadcast.LimitTotals(timing, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
-}
-
-func (c *Certifier) scheduleNextVerdictEnd(round *certifierSlot) {
-	slot := round.anchor.GetSlot()
-	c.SetTimer(timerNextVerdictEnd, slot, round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot()+1))
 }
 
 // takeTotal returns the cost of the slot before the anchor, if it counts more than what was offered before.

@@ -17,6 +17,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
+// groupLevels is what every group acknowledges.
+var groupLevels = knowledge.Levels{1, 2}
+
 type certifierFixture struct {
 	*componenttest.Fixture
 	*certification.Certifier
@@ -46,7 +49,7 @@ func newCertifier(unlisted []model.NodeID, change func(*wire.Decide)) *certifier
 func (f *certifierFixture) acknowledgeGroups(firstGroup int, missing ...model.NodeID) {
 	for group := firstGroup; group < len(f.layout.Heads); group++ {
 		ack, head := newAck(), f.layout.Heads[group]
-		ack.ForGroup, ack.Group = true, group
+		ack.ForGroup, ack.Group, ack.Levels = true, group, groupLevels
 		for index := head + 1; index < f.layout.Positions[head].End; index++ {
 			if slices.Contains(missing, f.layout.GetOccupant(index)) {
 				ack.Missing = append(ack.Missing, uint16(index-head))
@@ -81,22 +84,10 @@ func TestCertificateFollowsTheLastGroupAndNothingElseIsSent(t *testing.T) {
 	f.acknowledgeGroups(0)
 	f.RunUntil((slot + 3).GetStart(), f)
 	sent := componenttest.TakeSent[wire.Message](f.Fixture)
-	expected := &wire.Verdict{Slot: slot, ToHead: true, Certificate: wire.Certificate{Anchor: slot, Levels: knowledge.Levels{1}},
+	expected := &wire.Verdict{Slot: slot, ToHead: true, Certificate: wire.Certificate{Anchor: slot, Levels: groupLevels},
 		Totals: []wire.Total{{Slot: slot - 1, Counts: model.Counts{Datagrams: uint32(len(f.layout.Heads))}}}}
 	if !slices.Equal(sent.To, f.Schedule.GetRoles(slot).Heads) || fmt.Sprint(sent.Messages[0]) != fmt.Sprint(expected) {
 		t.Errorf("messages=%v to %v, expected %+v to each head", sent.Messages, sent.To, expected)
-	}
-}
-
-func TestListedControllerIsPolledAndNeverCountedOut(t *testing.T) {
-	f, silent := newCertifier(nil, nil), findLeafID()
-	f.acknowledgeGroups(0, silent)
-	f.RunUntil(f.Now+f.layout.Timing.AckTimeout, f)
-	if to := componenttest.TakeSent[*wire.Decide](f.Fixture).To; len(to) == 0 || !slices.Equal(roster.NewSet(to), roster.Set{silent}) {
-		t.Errorf("polls to %v, expected only to controller=%d", to, silent)
-	}
-	if certificates := f.takeCertificates((slot + 4).GetStart()); len(certificates) > 0 {
-		t.Errorf("certificate=%+v, expected none", certificates[0])
 	}
 }
 
@@ -129,11 +120,12 @@ func TestNextRosterLetsTheNextVerdictCountOutAfterTheLastLease(t *testing.T) {
 	f.acknowledgeGroups(0, silent)
 	f.RunUntil((slot+1).GetStart()+f.layout.Timing.Announce, f)
 	f.StartRound(f.Learn(componenttest.NewDecide(slot+1, 200, f.NewRoster(slot, 1, roster.Roster{Unlisted: roster.Set{silent}}))))
-	if certificates := f.takeCertificates(f.layout.Timing.GetVerdictEnd(slot+2) - 1); len(certificates) > 0 {
+	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
 		t.Fatalf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
 	}
-	certificates, leaseEnd := f.takeCertificates(f.Now+1), 2*model.SlotDuration-f.layout.Timing.GetLeaseMargin()
-	if len(certificates) == 0 || certificates[0].Slot != slot+1 || !slices.Equal(certificates[0].Certificate.Toggles, roster.Set{silent}) || certificates[0].Certificate.NotBefore < leaseEnd {
+	certificates, leaseEnd := f.takeCertificates(f.layout.Timing.GetVerdictEnd(slot+2)), 2*model.SlotDuration-f.layout.Timing.GetLeaseMargin()
+	if len(certificates) == 0 || certificates[0].Slot != slot+1 || !slices.Equal(certificates[0].Certificate.Toggles, roster.Set{silent}) || certificates[0].Certificate.NotBefore < leaseEnd ||
+		certificates[0].Certificate.Levels != groupLevels {
 		t.Errorf("certificates=%+v, expected one for the next verdict, without controller=%d, from %v", certificates, silent, leaseEnd)
 	}
 }
@@ -154,8 +146,8 @@ func TestDraftDemotesASilentControllerAndListsOneThatAnswers(t *testing.T) {
 	const returnedID = 5
 	f, silent := newCertifier(roster.Set{returnedID}, nil), findLeafID()
 	f.acknowledgeGroups(0, silent)
-	if draft := f.takeDraft(); draft == nil || !slices.Equal(draft.Unlisted.Union(draft.Suspect), roster.Set{silent}) || draft.GetName().Anchor != slot {
-		t.Errorf("draft=%+v, expected only controller=%d as unlisted or suspect", draft, silent)
+	if draft := f.takeDraft(); draft == nil || !slices.Equal(draft.Unlisted, roster.Set{silent}) || draft.GetName().Anchor != slot {
+		t.Errorf("draft=%+v, expected only controller=%d as unlisted", draft, silent)
 	}
 }
 
@@ -212,13 +204,14 @@ func TestAcknowledgementsBeforeTheDecisionAreKept(t *testing.T) {
 	}
 }
 
-func TestSupersededSlotCountsNobodyOut(t *testing.T) {
+func TestSupersededNextSlotLeavesOnlyATimeoutCertificate(t *testing.T) {
 	f, silent := newCertifier(nil, nil), findLeafID()
 	f.acknowledgeGroups(0, silent)
 	f.RunUntil((slot + 1).GetStart(), f)
 	next := componenttest.NewDecide(slot+1, 200, f.NewRoster(slot, 1, roster.Roster{Unlisted: roster.Set{silent}}))
 	next.IsTimely = false
-	if f.StartRound(f.Learn(next)); len(f.takeCertificates((slot + 4).GetStart())) > 0 {
+	f.StartRound(f.Learn(next))
+	if certificates := f.takeCertificates((slot + 4).GetStart()); certificates[0].Certificate.Levels != (knowledge.Levels{1}) {
 		t.Error("a certificate relies on the roster of a slot from which later ones need not derive")
 	}
 }
@@ -226,7 +219,7 @@ func TestSupersededSlotCountsNobodyOut(t *testing.T) {
 func TestCertificateThatMissesBothVerdictsIsNotSent(t *testing.T) {
 	f, silent := newCertifier(nil, nil), findLeafID()
 	f.acknowledgeGroups(0, silent)
-	f.RunUntil((slot+2).GetStart()-f.layout.Timing.VerdictSpread, f)
+	f.SetTime((slot + 2).GetStart() - f.layout.Timing.VerdictSpread)
 	if f.HandleAck(silent, newAck()); len(f.takeCertificates(f.Now)) > 0 {
 		t.Error("a certificate was sent that cannot arrive everywhere before the boundary")
 	}

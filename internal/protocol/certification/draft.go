@@ -11,18 +11,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-const (
-	// maxPostponements is how many slots a draft waits while more controllers are missing than crashes explain.
-	maxPostponements = 2
-	// maxRosterAge is the age at which an unchanged roster gets a new ID, which keeps the ID short on the wire.
-	maxRosterAge = 4000
-)
+// maxRosterAge is the age at which an unchanged roster gets a new ID, which keeps the ID short on the wire.
+const maxRosterAge = 4000
 
 // drafting is a certifier's one draft of a later slot's roster.
 type drafting struct {
 	// target is the slot for which it drafts.
-	target        model.Slot
-	postponements int
+	target model.Slot
 	// draft is nil until the certifier has drafted. It is sent only if it changes the roster, or contradicts another's.
 	draft   *roster.Roster
 	hasSent bool
@@ -41,28 +36,25 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 	c.SetTimer(timerDraft, round.anchor.GetSlot(), min(round.target.GetStart()+offset, useful))
 }
 
-// getEvidence classifies a missing controller. It is silent early if a tolerated pause, begun when
-// its parent last expected it, ends before the verdict of the target slot would count it out.
-func (c *Certifier) getEvidence(round *certifierSlot, id model.NodeID) roster.Evidence {
-	index, timing := round.layout.GetIndex(id), &round.layout.Timing
-	position := &round.layout.Positions[index]
-	silentSince := round.announcedAt + position.Arrival + position.AckTimeout
-	if position.IsLeaf() && position.AckCopies == 0 {
-		silentSince += 2 * position.Hop
-	}
-	isPolled := round.polls[index].count > 0 && c.ctx.Now >= round.polls[index].firstAt+2*position.Hop
-	if !round.hasParentReported(index) {
-		if silentSince = round.polls[index].firstAt + position.Hop; !isPolled {
-			return roster.EvidenceNone
+// observeRound returns what the round has shown about the controllers.
+func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) roster.Observation {
+	statement, missing := round.tally.Merge(), round.listMissing()
+	observation := roster.Observation{Requests: statement.Requests, Slower: statement.Slower, Faster: statement.Faster, Damped: c.Flaps.ListDamped()}
+	// If more controllers are missing than crashes explain, they can be merely late, and keep their leases until they time out.
+	areCrashesLikely := len(missing)-len(base.Unlisted) <= max(c.schedule.Topology.Cluster.MaxFaults, 1)
+	for _, id := range missing {
+		// The second condition holds for a controller that a later round has listed again.
+		if statement.Returning.Contains(id) || base.Lists(id) && !round.anchor.Roster.Lists(id) {
+			continue
 		}
-	} else if !position.IsLeaf() && !isPolled {
-		// A parent polls only its leaves, so one lost datagram explains this silence.
-		return roster.EvidenceSilent
+		index := round.layout.GetIndex(id)
+		hasIgnoredPolls := c.ctx.Now >= round.getAnswerTime(index) && (round.hasParentReported(index) || round.polls[index].count > 1)
+		observation.Missing = append(observation.Missing, id)
+		if round.timedOut.Contains(id) || areCrashesLikely && hasIgnoredPolls {
+			observation.Failed = append(observation.Failed, id)
+		}
 	}
-	if silentSince+model.ToleratedPause+position.Hop <= timing.GetVerdictEnd(round.target+round.anchor.GetDueSlot()-round.anchor.GetSlot()) {
-		return roster.EvidenceSilentEarly
-	}
-	return roster.EvidenceSilent
+	return observation
 }
 
 // draftRoster derives a roster from the newest one and what the round has shown.
@@ -73,20 +65,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.decisions.MatchesSchedule(base) {
 		return
 	}
-	statement := round.tally.Merge()
-	observation := roster.Observation{
-		Missing:     slices.DeleteFunc(round.listOccupants(round.tally.ListMissing()), statement.Returning.Contains),
-		GetEvidence: func(id model.NodeID) roster.Evidence { return c.getEvidence(round, id) },
-		Requests:    statement.Requests, Slower: statement.Slower, Faster: statement.Faster, Damped: c.Flaps.ListDamped(),
-	}
-	// A later round has listed these again.
-	observation.Missing = slices.DeleteFunc(observation.Missing, func(id model.NodeID) bool { return base.Lists(id) && !round.anchor.Roster.Lists(id) })
-	isOverloaded := len(observation.Missing)-base.CountMissing() > max(cluster.MaxFaults, 1)
-	if isOverloaded && round.postponements < maxPostponements && observation.GetNetworkSlowdown(base.Network, cluster) == base.Network {
-		round.postponements++
-		c.scheduleDraft(round, c.ctx.Now+model.SlotDuration/2)
-		return
-	}
+	observation := c.observeRound(round, base)
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay}
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())

@@ -44,12 +44,10 @@ func (a *Acknowledger) pollLeaves(entry *decisions.Entry, role int, source *coll
 	layout, class := a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetClass(entry.GetSlot())
 	overdue, _ := source.listUnpolled(layout, a.ctx.Now)
 	isLoss := len(source.polled)+len(overdue) <= maxLostLeaves
-	if !isLoss && !source.isBackedOff && len(overdue) > 0 {
-		// If the links are slower than scheduled, polls in every slot would only add to the load.
-		if source.isBackedOff = true; a.lateSlot != entry.GetSlot()-1 {
-			a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+layout.Positions[source.position].AckTime)
-		}
-		a.lateSlot = entry.GetSlot()
+	// More silent leaves than loss explains are probably late. Polls would add to the load, so they wait until no more acknowledgements arrive.
+	if !isLoss && len(overdue) > 0 && len(overdue) != source.overdueCount {
+		source.overdueCount = len(overdue)
+		a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+layout.Positions[source.position].AckTime)
 		return
 	}
 	for _, index := range overdue {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
@@ -13,71 +14,90 @@ const reservedDatagrams = 8
 
 // polling is a certifier's direct requests to the controllers that are missing.
 type polling struct {
-	// pendingAckCount is how many acknowledgements can still arrive: from the heads, and as replies to polls.
+	// pendingAckCount is how many acknowledgements can still arrive in this slot: from the heads, and as replies to polls.
 	pendingAckCount int
-	pollRounds      int
-	polls           map[int]poll
+	// overflowCount is how often more polls were due than the budget allowed.
+	overflowCount int
+	// polls is indexed by position.
+	polls map[int]poll
+	// failedCollectors are the positions that had not reported when a child's answer to a poll covered the
+	// child. Such a position can have received the acknowledgements of its other children too, and crashed.
+	failedCollectors []int
 }
 
+// poll describes the polls that were sent to one position.
 type poll struct {
-	count   int
-	firstAt time.Duration
+	count           int
+	firstAt, lastAt time.Duration
 }
 
 func (r *certifierSlot) hasParentReported(index int) bool {
 	return r.tally.Covers(r.layout.Positions[index].Parent)
 }
 
-// pollMissing asks the awaited controllers, as many as one round trip and the budget allow.
+// getAnswerTime returns when the answer to the first poll of a position is overdue, or model.Never.
+func (r *certifierSlot) getAnswerTime(index int) time.Duration {
+	if sent := r.polls[index]; sent.count > 0 {
+		return sent.firstAt + 2*r.layout.Positions[index].Hop
+	}
+	return model.Never
+}
+
+// getPollTime returns the earliest time of the next poll of a missing position, or model.Never.
+func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
+	position, sent, scheduledCount := &round.layout.Positions[index], round.polls[index], 2*round.layout.Timing.RepairAttempts
+	switch {
+	case sent.count == 0 && !round.hasParentReported(index) && c.isAwaited(round, position.Parent):
+		// The parent's answer can cover the position.
+		return round.getAnswerTime(position.Parent)
+	case sent.count == 0 && !round.hasParentReported(index):
+		// The report of a head is due only now.
+		return round.announcedAt + round.layout.Timing.AckTimeout + round.layout.Timing.Hop
+	case sent.count < scheduledCount:
+		return sent.lastAt + 2*position.Hop
+	case sent.count == scheduledCount:
+		// A controller whose link was down, unlike a paused one, has lost the earlier polls.
+		return max(sent.lastAt+2*position.Hop, round.getTimeout(index)-2*position.Hop)
+	default:
+		return model.Never
+	}
+}
+
+// pollMissing polls the awaited controllers that are due, as many as one round trip and the budget allow.
 func (c *Certifier) pollMissing(round *certifierSlot) {
 	slot, layout, timing := round.anchor.GetSlot(), round.layout, &round.layout.Timing
-	missing := slices.DeleteFunc(round.tally.ListMissing(), func(index int) bool {
-		return layout.Positions[index].IsHead() || !c.isAwaited(slot, layout.GetOccupant(index))
-	})
-	if round.hasCertified || len(missing) == 0 {
+	awaited := c.listAwaited(round)
+	if len(awaited) == 0 || !isCurrent(c.ctx, c.schedule, round.anchor) {
 		return
 	}
-	// There is one round more than the schedule sets aside.
-	remainingRounds := 2*timing.RepairAttempts + 1 - round.pollRounds
-	if round.pollRounds++; remainingRounds > 1 {
-		c.SetTimer(timerPoll, slot, c.ctx.Now+timing.RoundTrip)
-	}
-	// A relay answers for many. A listed leaf whose parent has answered was already polled.
-	getPriority := func(index int) int {
-		switch {
-		case !layout.Positions[index].IsLeaf():
-			return 0
-		case round.hasParentReported(index) && layout.Roster.Lists(layout.GetOccupant(index)):
-			return 2
-		default:
-			return 1
-		}
-	}
-	missing = slices.DeleteFunc(missing, func(index int) bool { return round.isAnswerPending(index, c.ctx.Now) })
-	// If most leaves are silent, they are late, and their answers to polls would be as late.
-	if leaves := slices.DeleteFunc(slices.Clone(missing), func(index int) bool { return getPriority(index) == 0 }); c.schedule.Topology.Cluster.MaxExcluded < len(leaves) && len(layout.Positions) < 2*len(leaves) {
-		missing = slices.DeleteFunc(missing, func(index int) bool { return getPriority(index) > 0 })
-	}
-	slices.SortStableFunc(missing, func(a, b int) int {
-		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(getPriority(a), getPriority(b)))
+	due := slices.DeleteFunc(slices.Clone(awaited), func(index int) bool { return c.getPollTime(round, index) > c.ctx.Now })
+	// First polls precede repetitions. Among them, later timeouts are first: those that only a poll starts, then those of relays.
+	slices.SortStableFunc(due, func(a, b int) int {
+		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(round.getTimeout(b), round.getTimeout(a)))
 	})
 	class, request := c.schedule.GetClass(slot), buildPoll(round.anchor)
 	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - reservedDatagrams
-	quota := min(int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)), (remaining+remainingRounds-1)/min(2, remainingRounds))
-	if round.polls == nil {
-		round.polls = map[int]poll{}
+	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
+	if quota > remaining {
+		// Most of so many are merely late. The budget is kept for those that stay missing.
+		quota, resumeAt = max(0, remaining+3)/4, c.ctx.Now+timing.RoundTrip<<round.overflowCount
+		round.overflowCount++
 	}
-	for rank, index := range missing[:max(0, min(quota, len(missing)))] {
+	for _, index := range due[:min(quota, int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)))] {
 		sent := round.polls[index]
-		round.polls[index] = poll{sent.count + 1, cmp.Or(sent.firstAt, c.ctx.Now+time.Duration(rank)*timing.Core.SerializationDelay*3/2)}
+		round.polls[index] = poll{sent.count + 1, cmp.Or(sent.firstAt, sendTime), sendTime}
 		round.pendingAckCount++
 		c.ctx.Send(layout.GetOccupant(index), class, request)
+		// The answers are larger than the polls, and queue on the ingress.
+		sendTime += timing.Core.SerializationDelay * 3 / 2
 	}
-}
-
-// isAnswerPending reports whether the round trip of the polls to a position can still be under way.
-func (r *certifierSlot) isAnswerPending(index int, now time.Duration) bool {
-	sent := r.polls[index]
-	return sent.count > 0 && now+overlay.SkewAllowance < sent.firstAt+time.Duration(sent.count)*2*r.layout.Positions[index].Hop
+	nextAt := model.Never
+	for _, index := range awaited {
+		nextAt = min(nextAt, c.getPollTime(round, index))
+	}
+	if nextAt != model.Never {
+		c.SetTimer(timerPoll, slot, max(nextAt, sendTime, resumeAt))
+	}
+	c.tryCertify(round)
 }

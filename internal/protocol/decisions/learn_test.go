@@ -119,7 +119,7 @@ func TestPredecessorOutlastsTheWindowAndNeverComesFromALaterSlot(t *testing.T) {
 func TestRosterIsLearnedInFullOrFromAKnownBase(t *testing.T) {
 	sender := newFixture()
 	base := sender.NewRoster(slot-2, 1, roster.Roster{Unlisted: roster.Set{4}})
-	members := sender.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{4, 6}, Suspect: roster.Set{9}})
+	members := sender.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{4, 6}})
 	f := newFixture()
 	delta := decisions.DescribeRoster(members, base)
 	if f.Decisions.LearnRoster(delta) || !f.Decisions.LearnRoster(decisions.DescribeRoster(base, nil)) || !f.Decisions.LearnRoster(delta) || f.Decisions.LearnRoster(delta) {

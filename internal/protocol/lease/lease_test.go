@@ -63,6 +63,11 @@ func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
 // span is the time from start until end, on the committee's clocks.
 type span struct{ start, end time.Duration }
 
+// isNear reports whether s comes within the skew allowance of other, which can be empty.
+func (s span) isNear(other span) bool {
+	return other.start < other.end && s.start < other.end+overlay.SkewAllowance && s.end+overlay.SkewAllowance > other.start
+}
+
 // listLeases renews at each slot boundary and timer, and returns what each renewal grants. The
 // holder knows every decision from the outset. Its monotonic clock is the committee's time, which lies in frame.
 func (d decisionMasks) listLeases(frame clock.Interval, startSlot model.Slot) (leases []span) {
@@ -110,7 +115,7 @@ func TestNoLeaseOverlapsACertificateThatCountsItsHolderOut(t *testing.T) {
 		for d.unknown = 0; d.unknown < 1<<slotCount; d.unknown = max(1, 2*d.unknown) {
 			for _, used := range d.listCertificates() {
 				for _, held := range leases {
-					if pairCount++; used.start < used.end && held.start < used.end+overlay.SkewAllowance && held.end+overlay.SkewAllowance > used.start {
+					if pairCount++; held.isNear(used) {
 						t.Fatalf("decisions=%+v: lease=%v is within the skew allowance of certificate=%v", d, held, used)
 					}
 				}
@@ -119,6 +124,27 @@ func TestNoLeaseOverlapsACertificateThatCountsItsHolderOut(t *testing.T) {
 	}
 	if pairCount < 100_000 {
 		t.Errorf("pairCount=%d, expected at least 100,000", pairCount)
+	}
+}
+
+func TestNoLeaseWithoutTheAnchorOverlapsItsTimeoutCertificate(t *testing.T) {
+	leaseCount := 0
+	for slow := range 1 << slotCount {
+		_, slots := decisionMasks{slow: slow}.newTable()
+		for index := range slotCount {
+			anchor := slots.Load(firstSlot + model.Slot(index))
+			used := span{GetLastLeaseEnd(slots, anchor, roster.Set{holderID}), GetExpiry(anchor)}
+			for _, frame := range frames {
+				for _, held := range (decisionMasks{slow: slow, unknown: 1 << index}).listLeases(frame, firstSlot-1) {
+					if leaseCount++; held.isNear(used) {
+						t.Fatalf("slow=%b index=%d: lease=%v is within the skew allowance of certificate=%v", slow, index, held, used)
+					}
+				}
+			}
+		}
+	}
+	if leaseCount < 1000 {
+		t.Errorf("leaseCount=%d, expected at least 1,000", leaseCount)
 	}
 }
 

@@ -1,11 +1,14 @@
-// Package lease decides whether a controller is live. Its rules make sure that no
-// controller that a certificate counts out is live while the certificate is used.
+// Package lease decides whether a controller is live. Its rules make sure that a controller that
+// a certificate counts out is not live while the certificate is used, or else holds what the certificate states.
 //
 // Take a certificate of anchor a, which counts out a controller that is unlisted in u, where u is a or a+1:
 //
 //   - a lease from a slot before u has ended by the certificate's NotBefore;
 //   - a lease from a later slot needs an unbroken run of listings from some f > u, and starts
 //     only after every certificate with an anchor before f has expired.
+//
+// A timeout certificate also counts out controllers that a and a+1 list. By the same two rules for u = a, such a controller is live
+// only with a run that includes a. It holds every decision of its run, so the certificate states depth 1 of a, and nothing else.
 //
 // A run starts after the controller's own start, so no certificate holds an acknowledgement of an earlier process either.
 // All these times are the committee's. Each controller errs on the safe side by the uncertainty of its own

@@ -111,3 +111,8 @@ func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
 func (t *Timing) GetVerdictEnd(dueSlot model.Slot) time.Duration {
 	return dueSlot.GetStart() - t.VerdictTail
 }
+
+// GetSecondVerdictEnd is GetVerdictEnd for a second verdict, whose copy replaces one attempt of the repair.
+func (t *Timing) GetSecondVerdictEnd(dueSlot model.Slot) time.Duration {
+	return t.GetVerdictEnd(dueSlot) + t.RoundTrip + hostAllowance
+}

@@ -145,7 +145,11 @@ func (r *Roles) HasRootDuty(id model.NodeID) bool {
 
 // ListDuties returns the duties of slot under the roster that Status.Unlisted and Status.Weak describe.
 func (t *Topology) ListDuties(slot model.Slot, unlisted, weak []model.NodeID) []model.Duty {
-	members := &roster.Roster{Unlisted: unlisted, Suspect: weak}
+	members := &roster.Roster{Unlisted: unlisted}
+	for _, id := range weak {
+		// Each defect has the same effect on the roles.
+		members.Conditions = append(members.Conditions, roster.Entry{ID: id, Condition: roster.Condition{Defects: roster.DefectLoss}})
+	}
 	layout := t.buildLayout(int(slot/RotationSlots), members)
 	return t.buildRoles(slot, t.buildLayout(int((slot-1)/RotationSlots), members)).ListDuties(layout, t.buildRoles(slot+1, layout))
 }

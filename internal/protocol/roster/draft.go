@@ -23,23 +23,11 @@ func (r *Roster) GetRequest(id model.NodeID, measured Condition, clusterSize int
 	return measured, measured != current && (current != Condition{} || len(r.Conditions) < getEntryLimit(clusterSize))
 }
 
-// Evidence is what a certifier knows about a controller that has not acknowledged.
-type Evidence uint8
-
-const (
-	// EvidenceNone means that its answer is not due yet, or that a dead relay may have cut it off.
-	EvidenceNone Evidence = iota
-	// EvidenceSilent means that it was asked, and its answer is overdue.
-	EvidenceSilent
-	// EvidenceSilentEarly means that it fell silent so early that a tolerated pause ends before it can be counted out.
-	EvidenceSilentEarly
-)
-
 // Observation is what a certifier learned in one acknowledgement round.
 type Observation struct {
-	Missing     Set
-	GetEvidence func(model.NodeID) Evidence
-	Requests    Entries
+	// Missing have not acknowledged. Failed are those among them that have timed out, or have ignored repeated polls.
+	Missing, Failed Set
+	Requests        Entries
 	// Slower and Faster are the votes for a change of the network's slowdown.
 	Slower, Faster Votes
 	// Damped controllers flap, and stay unlisted although they acknowledged.
@@ -69,17 +57,14 @@ func Draft(base *Roster, cluster *model.Cluster, observation *Observation) *Rost
 	if len(draft.Conditions) > getEntryLimit(size) {
 		draft.Conditions = draft.Conditions[:getEntryLimit(size)]
 	}
-	// Silence proves nothing if the timeouts were too short for the network, or if the certifier is itself cut off.
-	if draft.Network.Exceeds(base.Network) || 2*len(observation.Missing) >= size {
-		draft.Unlisted, draft.Suspect = base.Unlisted, base.Suspect
+	// Silence proves nothing if the timeouts were too short for the network.
+	if draft.Network.Exceeds(base.Network) {
+		draft.Unlisted = base.Unlisted
 		return draft
 	}
 	for _, id := range observation.Missing {
-		switch evidence := observation.GetEvidence(id); {
-		case !base.Lists(id) || evidence == EvidenceSilentEarly || evidence == EvidenceSilent && base.Suspect.Contains(id):
+		if !base.Lists(id) || observation.Failed.Contains(id) {
 			draft.Unlisted = append(draft.Unlisted, id)
-		case evidence == EvidenceSilent || base.Suspect.Contains(id):
-			draft.Suspect = append(draft.Suspect, id)
 		}
 	}
 	damped := slices.DeleteFunc(slices.Clone(observation.Damped), base.Lists)

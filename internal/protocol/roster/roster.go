@@ -15,9 +15,7 @@ type Roster struct {
 	// with another schedule takes no role whose safety rests on that assignment.
 	Digest uint32
 	// Unlisted controllers get no lease from the slot that decides this roster.
-	Unlisted Set
-	// Suspect controllers missed the last acknowledgement round, but may have been silent only briefly.
-	Suspect    Set
+	Unlisted   Set
 	Conditions Entries
 	// Network is the slowdown of all links.
 	Network Slowdown
@@ -31,7 +29,7 @@ func (r *Roster) Lists(id model.NodeID) bool { return !r.Unlisted.Contains(id) }
 
 // IsPreferred reports whether id should get roles.
 func (r *Roster) IsPreferred(id model.NodeID) bool {
-	return r.Lists(id) && !r.Suspect.Contains(id) && r.Conditions.Find(id) == Condition{}
+	return r.Lists(id) && r.Conditions.Find(id) == Condition{}
 }
 
 // GetSlowdown returns the slowdown that the schedule assumes for id.
@@ -39,24 +37,22 @@ func (r *Roster) GetSlowdown(id model.NodeID) Slowdown {
 	return r.Network.Max(r.Conditions.Find(id).Slowdown)
 }
 
-// ListWeak returns the listed or unlisted controllers that are suspect or report a condition.
-func (r *Roster) ListWeak() Set {
-	ids := slices.Clone(r.Suspect)
+// ListWeak returns the listed or unlisted controllers that report a condition.
+func (r *Roster) ListWeak() (ids Set) {
 	for _, entry := range r.Conditions {
 		ids = append(ids, entry.ID)
 	}
-	return NewSet(ids)
+	return ids
 }
 
 // HasSameContent reports whether the rosters differ at most in their IDs.
 func (r *Roster) HasSameContent(other *Roster) bool {
-	return r.Network == other.Network && slices.Equal(r.Unlisted, other.Unlisted) && slices.Equal(r.Suspect, other.Suspect) && slices.Equal(r.Conditions, other.Conditions)
+	return r.Network == other.Network && slices.Equal(r.Unlisted, other.Unlisted) && slices.Equal(r.Conditions, other.Conditions)
 }
 
-// Delta is the difference between two rosters of one digest. It predicts that the
-// base's suspects become unlisted, so that a mass failure is spelled out only once.
+// Delta is the difference between two rosters of one digest.
 type Delta struct {
-	UnlistedToggles, Suspect Set
+	UnlistedToggles Set
 	// Changes holds the new conditions. A zero condition removes the entry.
 	Changes Entries
 	Network Slowdown
@@ -64,7 +60,7 @@ type Delta struct {
 
 // GetDelta returns the delta that turns base into r.
 func (r *Roster) GetDelta(base *Roster) Delta {
-	delta := Delta{UnlistedToggles: base.Unlisted.Toggle(base.Suspect).Toggle(r.Unlisted), Suspect: r.Suspect, Network: r.Network}
+	delta := Delta{UnlistedToggles: base.Unlisted.Toggle(r.Unlisted), Network: r.Network}
 	predicted := base.Conditions.normalize(r.Network)
 	for _, entry := range predicted.Override(r.Conditions) {
 		if condition := r.Conditions.Find(entry.ID); condition != predicted.Find(entry.ID) {
@@ -77,10 +73,10 @@ func (r *Roster) GetDelta(base *Roster) Delta {
 // ApplyDelta returns the roster, named id, that delta turns r into.
 func (r *Roster) ApplyDelta(id model.RosterID, delta Delta) *Roster {
 	return &Roster{
-		ID: id, Digest: r.Digest, Unlisted: r.Unlisted.Toggle(r.Suspect).Toggle(delta.UnlistedToggles), Suspect: delta.Suspect,
+		ID: id, Digest: r.Digest, Unlisted: r.Unlisted.Toggle(delta.UnlistedToggles),
 		Conditions: r.Conditions.Override(delta.Changes).normalize(delta.Network), Network: delta.Network,
 	}
 }
 
-// CountMissing returns the number of controllers that are unlisted or suspect.
-func (r *Roster) CountMissing() int { return len(r.Unlisted) + len(r.Suspect) }
+// CountMissing returns the number of unlisted controllers.
+func (r *Roster) CountMissing() int { return len(r.Unlisted) }

@@ -38,7 +38,7 @@ func TestDeltaTurnsAnyRosterIntoAnyOther(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawRoster := func() *Roster {
 		drawSlowdown := func() Slowdown { return Slowdown{uint8(10 * random.IntN(3)), uint8(10 * random.IntN(3))} }
-		drawn := &Roster{ID: 9, Digest: 7, Unlisted: convertMask(random.IntN(256)), Suspect: convertMask(random.IntN(256)), Network: drawSlowdown()}
+		drawn := &Roster{ID: 9, Digest: 7, Unlisted: convertMask(random.IntN(256)), Network: drawSlowdown()}
 		for _, id := range convertMask(random.IntN(256)) {
 			drawn.Conditions = append(drawn.Conditions, Entry{id, Condition{drawSlowdown(), Defects(random.IntN(3))}})
 		}
@@ -55,7 +55,7 @@ func TestDeltaTurnsAnyRosterIntoAnyOther(t *testing.T) {
 
 func TestDraft(t *testing.T) {
 	cluster := model.NewCluster(12, 2, 1)
-	const neverAsked, silentEarly = 10, 11
+	const neverAsked = 10
 	lossy, slow := Condition{Defects: DefectLoss}, Slowdown{Delay: 20}
 	listEntries := func(condition Condition, ids ...model.NodeID) (entries Entries) {
 		for _, id := range ids {
@@ -69,30 +69,20 @@ func TestDraft(t *testing.T) {
 		expected    Roster
 	}{
 		"nobody is missing":               {},
-		"first absence makes a suspect":   {observation: Observation{Missing: Set{1}}, expected: Roster{Suspect: Set{1}}},
-		"second absence unlists":          {Roster{Suspect: Set{1}}, Observation{Missing: Set{1}}, Roster{Unlisted: Set{1}}},
-		"long silence unlists at once":    {observation: Observation{Missing: Set{silentEarly}}, expected: Roster{Unlisted: Set{silentEarly}}},
+		"a failed one is unlisted":        {observation: Observation{Missing: Set{1}, Failed: Set{1}}, expected: Roster{Unlisted: Set{1}}},
 		"a dead relay hides its children": {observation: Observation{Missing: Set{neverAsked}}},
 		"absent stays unlisted":           {Roster{Unlisted: Set{neverAsked}}, Observation{Missing: Set{neverAsked}}, Roster{Unlisted: Set{neverAsked}}},
-		"acknowledging lists again":       {base: Roster{Unlisted: Set{1}, Suspect: Set{2}}},
-		"the certifier is cut off":        {observation: Observation{Missing: Set{0, 1, 2, 3, 4, silentEarly}}},
+		"acknowledging lists again":       {base: Roster{Unlisted: Set{1}}},
 		"damping keeps out":               {Roster{Unlisted: Set{1}}, Observation{Damped: Set{1, 2}}, Roster{Unlisted: Set{1}}},
 		"damping ends above t":            {base: Roster{Unlisted: Set{1, 2, 3}}, observation: Observation{Damped: Set{1, 2, 3}}},
-		"an unasked suspect stays one":    {Roster{Suspect: Set{neverAsked}}, Observation{Missing: Set{neverAsked}}, Roster{Suspect: Set{neverAsked}}},
 		"requests change conditions":      {Roster{Conditions: listEntries(lossy, 1, 2)}, Observation{Requests: Entries{{ID: 2}, {3, lossy}}}, Roster{Conditions: listEntries(lossy, 1, 3)}},
 		"at most a third has a condition": {observation: Observation{Requests: listEntries(lossy, 0, 1, 2, 3, 4)}, expected: Roster{Conditions: listEntries(lossy, 0, 1, 2, 3)}},
 		"a third cannot slow the network": {observation: Observation{Slower: Votes{Count: 4, Delay: 80}}},
 		"a slower network covers conditions and unlists nobody": {
-			Roster{Conditions: listEntries(Condition{Slowdown: slow}, 1)}, Observation{Slower: Votes{Count: 5, Delay: 100}, Missing: Set{silentEarly}}, Roster{Network: slow}},
+			Roster{Conditions: listEntries(Condition{Slowdown: slow}, 1)}, Observation{Slower: Votes{Count: 5, Delay: 100}, Missing: Set{1}, Failed: Set{1}}, Roster{Network: slow}},
 		"a bare majority cannot speed the network up": {Roster{Network: slow}, Observation{Faster: Votes{Count: 9}}, Roster{Network: slow}},
 		"nearly all speed the network up":             {base: Roster{Network: slow}, observation: Observation{Faster: Votes{Count: 10}}},
 	} {
-		test.observation.GetEvidence = func(id model.NodeID) Evidence {
-			if evidence, found := map[model.NodeID]Evidence{neverAsked: EvidenceNone, silentEarly: EvidenceSilentEarly}[id]; found {
-				return evidence
-			}
-			return EvidenceSilent
-		}
 		test.base.Digest = 7
 		if actual := Draft(&test.base, &cluster, &test.observation); !actual.HasSameContent(&test.expected) || actual.Digest != test.base.Digest {
 			t.Errorf("%s: draft=%+v, expected %+v with the digest of the base", name, actual, test.expected)

@@ -135,10 +135,10 @@ func (c *Coordinator) isSlowerThanScheduled(slot model.Slot, members *roster.Ros
 		c.schedule.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.Round > c.schedule.Topology.GetTree(slot, members).Timing.Round*3/2
 }
 
-// isSteady reports whether value changes neither the output nor the roster, and nobody is suspect.
+// isSteady reports whether value changes neither the output nor the roster.
 func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 	members := c.decisions.FindRoster(value.Roster)
-	return c.schedule.GetTiming().HasSlack && members != nil && members == c.decisions.GetDecidedRoster(slot-1) && len(members.Suspect) == 0 && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
+	return c.schedule.GetTiming().HasSlack && members != nil && members == c.decisions.GetDecidedRoster(slot-1) && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
 }
 
 // passOnRoster gives a roster that the previous slot did not have to those who announce the decision.

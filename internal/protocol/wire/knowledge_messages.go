@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
@@ -75,15 +76,17 @@ type Verdict struct {
 	Totals      []Total
 	// FollowsCertificate is set if the previous slot's verdict held that slot's certificate.
 	FollowsCertificate bool
+	// IsUrgent asks a head not to wait for a newer certificate, because the links are slower than scheduled.
+	IsUrgent bool
 }
 
 func (m *Verdict) code(c *coder) {
 	certificate := &m.Certificate
 	isOwn, isPrevious := certificate.Anchor == m.Slot, certificate.Anchor != 0 && certificate.Anchor == m.Slot-1
 	hasToggles, hasNotBefore, hasCensus := len(certificate.Toggles) > 0, certificate.NotBefore > 0, certificate.Census.IsPresent()
-	// Most verdicts have one total, that of the slot before the anchor, without toggles.
-	hasUsualTotal := len(m.Totals) == 1 && m.Totals[0].Slot == certificate.Anchor-1 && len(m.Totals[0].Toggles) == 0
-	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate, &hasCensus)
+	// Most verdicts have one total, that of the slot before the anchor, with the certificate's toggles.
+	hasUsualTotal := len(m.Totals) == 1 && m.Totals[0].Slot == certificate.Anchor-1 && slices.Equal(m.Totals[0].Toggles, certificate.Toggles)
+	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate, &hasCensus, &m.IsUrgent)
 	c.codeSlot(&m.Slot)
 	if c.isDecoding && isOwn {
 		certificate.Anchor = m.Slot
@@ -100,7 +103,7 @@ func (m *Verdict) code(c *coder) {
 	}
 	if hasUsualTotal {
 		if c.isDecoding {
-			m.Totals = []Total{{Slot: certificate.Anchor - 1}}
+			m.Totals = []Total{{Slot: certificate.Anchor - 1, Toggles: certificate.Toggles}}
 		}
 		c.require(certificate.Anchor > 0)
 		c.codeCounts(&m.Totals[0].Counts)
@@ -109,7 +112,10 @@ func (m *Verdict) code(c *coder) {
 	codeList(c, &m.Totals, MaxTotals, func(total *Total) {
 		c.codeSlot(&total.Slot)
 		c.codeCounts(&total.Counts)
-		c.codeMembers(&total.Toggles)
+		difference := total.Toggles.Toggle(certificate.Toggles)
+		if c.codeMembers(&difference); c.isDecoding && !slices.Equal(difference, certificate.Toggles) {
+			total.Toggles = difference.Toggle(certificate.Toggles)
+		}
 	})
 }
 
@@ -122,8 +128,8 @@ type Roster struct {
 
 func (m *Roster) code(c *coder) {
 	hasBase, hasTiming := m.BaseID != roster.UnknownID, hasRosterTiming(m.ID) || m.BaseID != roster.UnknownID && hasRosterTiming(m.BaseID)
-	hasToggles, hasSuspect, hasChanges, hasNetwork := len(m.UnlistedToggles) > 0, len(m.Suspect) > 0, len(m.Changes) > 0, m.Network != roster.Slowdown{}
-	c.codeFlags(&hasBase, &hasTiming, &hasToggles, &hasSuspect, &hasChanges, &hasNetwork)
+	hasToggles, hasChanges, hasNetwork := len(m.UnlistedToggles) > 0, len(m.Changes) > 0, m.Network != roster.Slowdown{}
+	c.codeFlags(&hasBase, &hasTiming, &hasToggles, &hasChanges, &hasNetwork)
 	c.codeRosterID(&m.ID, hasTiming)
 	if hasBase {
 		c.codeRosterID(&m.BaseID, hasTiming)
@@ -131,7 +137,6 @@ func (m *Roster) code(c *coder) {
 		c.codeUint32(&m.Digest)
 	}
 	codeOptional(hasToggles, &m.UnlistedToggles, c.codeMembers)
-	codeOptional(hasSuspect, &m.Suspect, c.codeMembers)
 	if hasChanges {
 		c.codeEntries(&m.Changes, 2*roster.MaxEntries)
 	}

@@ -29,6 +29,7 @@ const (
 	kindBatch
 	kindRecover
 	kindRecoverReply
+	kindTimeout
 	kindCount
 )
 
@@ -58,6 +59,7 @@ var messageTypes = [kindCount]messageType{
 	kindVerdict:      describeType[Verdict](),
 	kindRoster:       describeType[Roster](),
 	kindDraft:        describeType[Draft](),
+	kindTimeout:      describeType[Timeout](),
 	kindProbe:        describeType[Probe](),
 	kindProbeReply:   describeType[ProbeReply](),
 	kindLinkTest:     describeType[LinkTest](),
@@ -100,6 +102,8 @@ func GetSlot(message Message) (model.Slot, bool) {
 	case *Decide:
 		return m.Slot, true
 	case *Ack:
+		return m.Anchor, true
+	case *Timeout:
 		return m.Anchor, true
 	case *Verdict:
 		return m.Slot, true

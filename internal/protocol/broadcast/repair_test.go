@@ -1,0 +1,64 @@
+package broadcast_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+func TestRetriesDoubleTheirIntervalAndAskFewerPeersIfOthersLackTheDecision(t *testing.T) {
+	// Index i is the count of pulls i round trips after the first attempt.
+	for requestCount, expected := range map[int][]int{0: {2, 2, 0, 2, 0, 0, 0, 2}, 2: {2, 0, 0, 1, 0, 0, 0, 1}} {
+		f := newFixture(componenttest.FindLeaf)
+		for range requestCount {
+			f.HandlePull(199, &wire.Pull{Slot: slot})
+		}
+		var actual []int
+		for index := range time.Duration(len(expected)) {
+			actual = append(actual, len(f.takePulls(f.getDueTime(slot)+index*f.layout.Timing.RoundTrip, wire.ItemDecision).To))
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("requestCount=%d: pull counts=%v, expected %v", requestCount, actual, expected)
+		}
+	}
+}
+
+func TestPulledDecisionsDoNotDelayLaterPulls(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	for decided := slot; decided < slot+8; decided++ {
+		pulls := f.takePulls(f.getDueTime(decided), wire.ItemDecision)
+		if len(pulls.To) == 0 {
+			t.Fatalf("no pull at the due time after %d lost decisions", decided-slot)
+		}
+		f.RunUntil(f.Now+f.layout.Timing.RoundTrip-1, f)
+		f.Forward(pulls.To[0], f.Decide(decided, uint32(decided-slot)))
+	}
+}
+
+func TestHeadForwardsACertificateThatArrivesAfterTheBoundary(t *testing.T) {
+	f := newFixture(findHead)
+	f.Forward(0, f.Decide(slot, 200))
+	f.takePulls((slot+1).GetStart()+time.Millisecond, wire.ItemVerdict)
+	f.HandleCandidate(newVerdict(slot))
+	if verdicts := componenttest.TakeSent[*wire.Verdict](f.Fixture).Messages; len(verdicts) == 0 || verdicts[0].Certificate.Anchor != slot {
+		t.Errorf("verdicts=%+v, expected the certificate, which other groups can have used", verdicts)
+	}
+}
+
+func TestHeadIssuesAnUrgentCertificateAtOnceUnlessThePreviousVerdictHeldIt(t *testing.T) {
+	for previousAnchor, isIssued := range map[model.Slot]bool{0: true, slot - 1: false} {
+		f, urgent := newFixture(findHead), newVerdict(slot-1)
+		f.HandleVerdict(0, &wire.Verdict{Slot: slot - 1, Certificate: wire.Certificate{Anchor: previousAnchor}})
+		f.Forward(0, f.Decide(slot, 200))
+		componenttest.TakeSent[wire.Message](f.Fixture)
+		urgent.IsUrgent = true
+		f.HandleCandidate(urgent)
+		if to := componenttest.TakeSent[*wire.Verdict](f.Fixture).To; len(to) > 0 != isIssued {
+			t.Errorf("previousAnchor=%d: verdicts to %v, expected isIssued=%t", previousAnchor, to, isIssued)
+		}
+	}
+}

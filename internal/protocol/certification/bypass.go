@@ -1,0 +1,56 @@
+package certification
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// A parent that has not sent the decision has probably failed. Its children therefore also acknowledge to the
+// collector above it. The certifiers then need not poll them, and can count their timeouts from the decision.
+
+// bypassing is what a controller knows about how one slot's decision reached it.
+type bypassing struct {
+	// senders are the first controllers that sent the decision, and origin describes the first of them.
+	senders []model.NodeID
+	origin  broadcast.Origin
+	// deferredAck waits for timerBypass.
+	deferredAck *wire.Ack
+}
+
+// ObserveSender records a sender of the decision of an active slot.
+func (a *Acknowledger) ObserveSender(from model.NodeID, slot model.Slot, origin broadcast.Origin) {
+	state := a.slots.Get(slot)
+	if len(state.senders) == 0 {
+		state.origin = origin
+	}
+	if len(state.senders) < maxEarlyAcks {
+		state.senders = append(state.senders, from)
+	}
+}
+
+// scheduleBypass bypasses the parent of a leaf that had to pull the decision.
+func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
+	if state := a.slots.Get(ack.Anchor); state.origin == broadcast.OriginPull && !a.decisions.Load(ack.Anchor).IsSteady {
+		a.bypassParent(ack)
+	} else if state.origin != broadcast.OriginPush {
+		// A head's budget has room for most of its grandchildren only in the next slot, in which it has no role.
+		// All of them pull a steady decision that the head has not sent, because their relays get no copies.
+		state.deferredAck = ack
+		a.SetTimer(timerBypass, ack.Anchor, (ack.Anchor + 1).GetStart())
+	}
+}
+
+// bypassParent sends ack to the collector above the controller's parent, unless the parent has sent the decision.
+func (a *Acknowledger) bypassParent(ack *wire.Ack) {
+	slot, layout, class := ack.Anchor, a.schedule.GetLayout(ack.Anchor), a.schedule.GetClass(ack.Anchor)
+	switch parent := layout.GetPosition(a.ctx.ID).Parent; {
+	case slices.Contains(a.slots.Get(slot).senders, a.schedule.GetOccupant(slot, layout, parent)):
+	case layout.Positions[parent].IsHead():
+		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, ack)
+	default:
+		a.ctx.Send(a.schedule.GetOccupant(slot, layout, layout.Positions[parent].Parent), class, ack)
+	}
+}

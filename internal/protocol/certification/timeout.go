@@ -1,0 +1,126 @@
+package certification
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// A round waits for a missing controller until its timeout: the time by which its acknowledgement arrives even after a
+// pause of model.ToleratedPause. The next two rounds inherit the timeout, and later ones find the controller unlisted.
+
+// inheritingRoundCount is how many later rounds inherit a timeout.
+const inheritingRoundCount = 2
+
+// isAwaited reports whether the round waits for the occupant of a position.
+func (c *Certifier) isAwaited(round *certifierSlot, index int) bool {
+	id, previous := round.layout.GetOccupant(index), c.decisions.GetDecidedRoster(round.anchor.GetSlot()-1)
+	// A controller that only the anchor's roster unlists can still be within a tolerated pause.
+	return !round.layout.Positions[index].IsHead() && !round.timedOut.Contains(id) && (round.anchor.Roster.Lists(id) || previous == nil || previous.Lists(id))
+}
+
+// listAwaited returns the positions that have not acknowledged, and for which the round waits.
+func (c *Certifier) listAwaited(round *certifierSlot) []int {
+	return slices.DeleteFunc(round.tally.ListMissing(), func(index int) bool { return !c.isAwaited(round, index) })
+}
+
+// mayHaveLostAcks reports whether the children of a missing position can have acknowledged to it alone.
+func (r *certifierSlot) mayHaveLostAcks(index int) bool {
+	return r.anchor.IsSteady || slices.Contains(r.failedCollectors, index)
+}
+
+// isBypassed reports whether the children of a missing position acknowledge to the collector above it.
+func (r *certifierSlot) isBypassed(index int) bool {
+	return slices.ContainsFunc(r.layout.Positions[index].Children, r.tally.Covers) && !r.mayHaveLostAcks(index)
+}
+
+// getTimeout returns the timeout of a missing position. It is model.Never while no
+// path is known on which an acknowledgement of the position would have arrived.
+func (r *certifierSlot) getTimeout(index int) time.Duration {
+	position, sent := &r.layout.Positions[index], r.polls[index]
+	hasParentReported := r.hasParentReported(index)
+	if !hasParentReported && sent.count == 0 && !r.isBypassed(position.Parent) {
+		return model.Never
+	}
+	// askedAt is the last time at which a pause can begin before the acknowledgement has left.
+	askedAt := r.announcedAt + position.Arrival + max(position.AckTimeout, position.Hop)
+	switch {
+	case !hasParentReported && r.mayHaveLostAcks(position.Parent):
+		askedAt = sent.firstAt + position.Hop
+	case !hasParentReported && position.IsLeaf():
+		// The leaf pulls the decision, and acknowledges to its grandparent.
+		askedAt = r.announcedAt + max(position.Arrival, r.layout.Timing.Spread) + 2*position.Hop
+	}
+	return max(askedAt+model.ToleratedPause, sent.firstAt+position.Hop) + position.Hop
+}
+
+// findExpiry returns the awaited positions that have a timeout, and when the round stops waiting for them. That can be model.Never.
+func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt time.Duration) {
+	// Another certifier has heard from the missing controllers, or has reported their timeouts.
+	if round.anchor.Level > 0 {
+		return nil, model.Never
+	}
+	for _, index := range c.listAwaited(round) {
+		if timeout := round.getTimeout(index); timeout != model.Never {
+			silent, expiresAt = append(silent, index), max(expiresAt, timeout)
+		}
+	}
+	// If as many controllers are silent as have acknowledged, the certifier is probably cut off itself.
+	if len(silent) == 0 || len(silent) >= c.schedule.Topology.Cluster.GetSize()-len(round.listMissing()) {
+		return nil, model.Never
+	}
+	timing := &round.layout.Timing
+	if round.isSlow() {
+		// The missing acknowledgements can be in the same queues as those that are still arriving.
+		expiresAt = max(expiresAt, round.lastLateAckAt+timing.AckTime)
+	}
+	// Waiting until one hop before the verdict's end delays no action, and allows for a lost datagram.
+	if _, dueSlot, ok := c.selectVerdict(round, max(expiresAt, c.ctx.Now)); ok {
+		expiresAt = max(expiresAt, timing.GetVerdictEnd(dueSlot)-timing.CertificateHop)
+	}
+	return silent, expiresAt
+}
+
+// scheduleExpiry sets the timer of the round's timeouts. Only a timer lets them
+// expire, so that a certifier that was paused first reads the queued acknowledgements.
+func (c *Certifier) scheduleExpiry(round *certifierSlot) {
+	if _, expiresAt := c.findExpiry(round); expiresAt != model.Never {
+		c.SetTimer(timerExpiry, round.anchor.GetSlot(), expiresAt)
+	}
+}
+
+func (c *Certifier) expireTimeouts(round *certifierSlot) {
+	silent, expiresAt := c.findExpiry(round)
+	if c.ctx.Now < expiresAt {
+		c.scheduleExpiry(round)
+		return
+	}
+	round.timedOut = round.timedOut.Union(round.listOccupants(silent))
+	c.tryCertify(round)
+	c.sendTimeouts(round)
+}
+
+// sendTimeouts tells the certifiers of the inheriting rounds which missing controllers have timed out.
+func (c *Certifier) sendTimeouts(round *certifierSlot) {
+	slot, ids := round.anchor.GetSlot(), slices.DeleteFunc(round.listMissing(), func(id model.NodeID) bool { return !round.timedOut.Contains(id) })
+	for later := slot + 1; later <= slot+inheritingRoundCount; later++ {
+		c.ctx.SendToAll(c.schedule.GetRoles(later+1).GetCertifiers(), c.schedule.GetClass(later), &wire.Timeout{Anchor: later, IDs: ids})
+	}
+}
+
+// renewTimeouts passes inherited timeouts on for as long as the roster lists one of their controllers.
+func (c *Certifier) renewTimeouts(round *certifierSlot) {
+	if slices.ContainsFunc(round.listMissing(), func(id model.NodeID) bool { return round.timedOut.Contains(id) && round.anchor.Roster.Lists(id) }) {
+		c.sendTimeouts(round)
+	}
+}
+
+// HandleTimeout takes the timeouts that the round of an active anchor inherits.
+func (c *Certifier) HandleTimeout(timeout *wire.Timeout) {
+	round := c.slots.Get(timeout.Anchor)
+	if round.timedOut = round.timedOut.Union(timeout.IDs); round.anchor != nil {
+		c.tryCertify(round)
+	}
+}
