@@ -38,8 +38,6 @@ type process struct {
 func startProcess(files *workspace, id model.NodeID, settings labcontrol.Settings) (*process, error) {
 	command := &exec.Cmd{Path: files.getExecutablePath(), Args: []string{
 		"gridpact", "node", "--config", files.clusterPath, "--id", strconv.Itoa(int(id)), "--data-dir", files.getDataDirectory(id),
-		// The hand-over of each write delays decisions by about 10 ms where 50 controllers share a core.
-		"--background-writes=false",
 	}}
 	lab, err := labcontrol.Attach(command, settings)
 	if err != nil {
