@@ -53,6 +53,18 @@ func (i Interval) Widen(margin time.Duration) Interval {
 	return Interval{i.Low - margin, i.High + margin}
 }
 
+// FindAgreement is FindMajority for clocks that can be within a slot of each other. Any other interval says nothing about the time.
+func FindAgreement(samples []Interval, count int) (Interval, bool) {
+	interval, found := FindMajority(samples, count)
+	latestLow, earliestHigh := interval.Low, interval.High
+	for _, sample := range samples {
+		if interval.Contains(sample.Low) && interval.Contains(sample.High) {
+			latestLow, earliestHigh = max(latestLow, sample.Low), min(earliestHigh, sample.High)
+		}
+	}
+	return interval, found && latestLow-earliestHigh <= model.SlotDuration
+}
+
 // FindMajority returns the narrowest interval that contains count of samples.
 func FindMajority(samples []Interval, count int) (Interval, bool) {
 	byHigh := slices.SortedFunc(slices.Values(samples), func(a, b Interval) int { return cmp.Compare(a.High, b.High) })

@@ -40,6 +40,15 @@ func TestFindMajorityMatchesExhaustiveSearch(t *testing.T) {
 	}
 }
 
+func TestClocksThatAreOverASlotApartGiveNoFrame(t *testing.T) {
+	for distance, expected := range map[time.Duration]bool{-time.Second: true, model.SlotDuration: true, model.SlotDuration + 1: false} {
+		samples := []Interval{{-2 * time.Second, 0}, {distance, distance + 2*time.Second}, {time.Hour, time.Hour}}
+		if _, found := FindAgreement(samples, 2); found != expected {
+			t.Errorf("distance=%v: found=%t", distance, found)
+		}
+	}
+}
+
 func TestMeasureContainsTheTrueOffsetForAnyAsymmetry(t *testing.T) {
 	const offset, sentAt, roundTrip = time.Hour, time.Second, 20 * time.Millisecond
 	for outbound := time.Duration(0); outbound <= roundTrip; outbound += time.Millisecond {

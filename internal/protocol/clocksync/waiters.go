@@ -81,7 +81,7 @@ func (s *Synchronizer) serveWaiters() {
 
 func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	result, intervals, count := s.summarizeSamples(w.arrivedAt)
-	interval, found := clock.FindMajority(intervals, s.schedule.Topology.Quorums.Majority)
+	interval, found := clock.FindAgreement(intervals, s.schedule.Topology.Quorums.Majority)
 	if !found {
 		return false
 	}
