@@ -11,6 +11,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/record"
 )
 
+// maxImplicitSlotCount is a year of slots. A longer export needs an explicit --to.
+const maxImplicitSlotCount = 366 * 24 * 3600 * 4
+
 // slotRangeFlags holds the text of --from and --to, and the value of --last.
 type slotRangeFlags struct {
 	from, to  string
@@ -113,6 +116,9 @@ func (f slotRangeFlags) resolveRange(command *cobra.Command, first, last int64, 
 	if first < bounds.oldest || last > bounds.newest {
 		first, last = max(first, bounds.oldest), min(last, bounds.newest)
 		command.PrintErrf("gridpact: exporting slots %d to %d; the others are past retention or in the future\n", first, last)
+	}
+	if f.from != "" && f.to == "" && last-first > maxImplicitSlotCount {
+		return 0, 0, newUsageError(fmt.Errorf("the slots run from %s to %s, which is over a year and can come from a wrong clock; set --to", formatSlotStart(first), formatSlotStart(last)))
 	}
 	return first, last, nil
 }

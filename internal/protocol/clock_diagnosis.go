@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
-	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
@@ -16,7 +15,7 @@ func (e *Engine) explainUnverifiedClock(now model.Instant) string {
 	case !frame.Measured && e.transport.GetCounters().ReceivedDatagrams == 0:
 		return "no acceptor has answered; check the network, and that all controllers have the same key and configuration"
 	case !frame.IsCurrent(now):
-		return "no majority of the acceptors is reachable with clocks that agree, so the cluster may have no quorum" + e.explainWrongAcceptorClocks(now)
+		return "no majority of the acceptors is reachable with clocks that agree, so the cluster may have no quorum" + e.explainWrongAcceptorClocks()
 	case frame.Refutes(now, overlay.ClockTolerance):
 		limit = overlay.ClockTolerance
 	case step != 0:
@@ -26,13 +25,8 @@ func (e *Engine) explainUnverifiedClock(now model.Instant) string {
 		(now.Wall - frame.EstimateTime(now)).Round(time.Millisecond), (frame.GetWidth() / 2).Round(time.Millisecond), limit.Round(time.Millisecond))
 }
 
-func (e *Engine) explainWrongAcceptorClocks(now model.Instant) string {
-	var ids []model.NodeID
-	for _, problem := range e.peers.ListProblems(now.Monotonic) {
-		if problem.Reason == health.ProblemClock && e.schedule.Topology.IsAcceptor(problem.ID) {
-			ids = append(ids, problem.ID)
-		}
-	}
+func (e *Engine) explainWrongAcceptorClocks() string {
+	ids := e.clock.ListWrongClocks()
 	if len(ids) == 0 {
 		return ""
 	}

@@ -40,7 +40,7 @@ func (e *Engine) explainFence(now model.Instant) string {
 
 // explainStall names the causes for which nothing may be decided. A controller cannot exclude a lost quorum, so it always names that.
 func (e *Engine) explainStall(now model.Instant) string {
-	return "; this controller is cut off or was paused, or the cluster has no quorum" + e.explainWrongAcceptorClocks(now) + e.explainAcceptorDisks(now)
+	return "; this controller is cut off or was paused, or the cluster has no quorum" + e.explainWrongAcceptorClocks() + e.explainAcceptorDisks(now)
 }
 
 func (e *Engine) explainAcceptorDisks(now model.Instant) string {

@@ -36,7 +36,7 @@ func (h *history) GetRecord(slot model.Slot) (model.SlotRecord, bool) {
 func (h *history) ListRecords(first, last model.Slot) iter.Seq[model.SlotRecord] {
 	return func(yield func(model.SlotRecord) bool) {
 		var records []model.SlotRecord
-		for next := max(first, 0); next <= last; {
+		for next := max(first, 0); next <= last && next != noSlot; {
 			records, next = h.appendSpanRecords(records[:0], next, last)
 			for index := range records {
 				if !yield(records[index]) {
@@ -51,6 +51,9 @@ func (h *history) ListRecords(first, last model.Slot) iter.Seq[model.SlotRecord]
 func (h *history) appendSpanRecords(records []model.SlotRecord, first, last model.Slot) ([]model.SlotRecord, model.Slot) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if next := h.findNextCandidate(first); next > first {
+		return records, next
+	}
 	buffer := spanBuffers.Get().(*spanBuffer)
 	defer spanBuffers.Put(buffer)
 	end := min(last, first+maxSpanSlots-1, h.segments.getStart(first)+h.segments.segmentSlots-1) + 1
@@ -67,6 +70,22 @@ func (h *history) appendSpanRecords(records []model.SlotRecord, first, last mode
 		records = append(records, h.completeRecord(&cells[index], &cache))
 	}
 	return records, end
+}
+
+// findNextCandidate returns the first slot from first on that is buffered or lies in a segment, or noSlot. Wrong clocks can leave decades between two segments.
+func (h *history) findNextCandidate(first model.Slot) model.Slot {
+	next := noSlot
+	if index, found := slices.BinarySearch(h.segments.starts, h.segments.getStart(first)); found {
+		return first
+	} else if index < len(h.segments.starts) {
+		next = h.segments.starts[index]
+	}
+	for slot := range h.buffer {
+		if slot >= first {
+			next = min(next, slot)
+		}
+	}
+	return next
 }
 
 // completeRecord adds the lists. cache holds those that were read last from the same segment.

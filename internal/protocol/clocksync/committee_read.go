@@ -24,7 +24,7 @@ type sample struct {
 
 type member struct {
 	sample
-	hasAnswered bool
+	hasAnswered, hasWrongClock bool
 	// unansweredCount counts the probes since the member last replied, or sent a probe itself.
 	unansweredCount int
 	// probedAt is the time of the last probe, or 0 if the member has replied since.
@@ -157,13 +157,23 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 	}
 	read.members[index] = member{sample: answer, hasAnswered: true}
 	if !answer.hasClock || s.frame.IsCurrent(now) && (answer.interval.Low > s.frame.High+s.bound || answer.interval.High < s.frame.Low-s.bound) {
-		s.WrongClocks = append(s.WrongClocks, from)
+		read.members[index].hasWrongClock, s.WrongClocks = true, append(s.WrongClocks, from)
 	}
 	// The answer to a check shows that one of the two clocks is wrong, and only a read shows which.
 	if answer.sentAt == s.attemptedAt && answer.hasClock && !answer.interval.Widen(overlay.ClockTolerance).Contains(now.Wall-now.Monotonic) {
 		s.startOwnRead()
 	}
 	s.continueRead(s.getProbeInterval())
+}
+
+// ListWrongClocks returns the acceptors whose last answer to this one, if it is recent, had a wrong clock or withheld it.
+func (s *Synchronizer) ListWrongClocks() (ids []model.NodeID) {
+	for index, answer := range s.read.members {
+		if answer.hasWrongClock && s.ctx.Instant.Monotonic-answer.sentAt < clock.Validity {
+			ids = append(ids, s.schedule.Topology.Committee[index])
+		}
+	}
+	return ids
 }
 
 // continueRead serves the waiters that it can, and schedules the next probe for the others after delay.
