@@ -144,7 +144,7 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	if item == wire.ItemVerdict {
 		scheduledAttempts = layout.Timing.VerdictAttempts
 	}
-	subscriptionCount := 0
+	peerCount, subscriptionCount := b.ctx.Backoff.LimitCount(peersPerAttempt), 0
 	if state.attemptCount == 0 || state.attemptCount > scheduledAttempts {
 		subscriptionCount = 1
 	}
@@ -152,11 +152,11 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	switch {
 	case state.attemptCount > 0:
 		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
-		peers = b.choosePeers(layout, max(subscriptionCount, peersPerAttempt-state.requestCount))
+		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount))
 	case item == wire.ItemRoster:
 		peers = b.listRosterHolders(slot)
 	default:
-		peers = b.choosePeers(layout, peersPerAttempt)
+		peers = b.choosePeers(layout, peerCount)
 	}
 	for index, peer := range peers {
 		pull := request
@@ -166,7 +166,7 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	// From one slot after it is due, the item is left to catch-up.
 	if state.attemptCount++; state.attemptCount <= scheduledAttempts || b.ctx.Slot <= slot+layout.Timing.ActionDelay {
 		roundTrip := 2 * b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+roundTrip<<max(0, state.attemptCount-scheduledAttempts))
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+b.ctx.Backoff.GetDelay(roundTrip, max(0, state.attemptCount-scheduledAttempts)))
 	}
 }
 

@@ -23,7 +23,7 @@ func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (ove
 		if !child.IsLeaf() || c.tally.Covers(index) || slices.Contains(c.polled, index) || !layout.Roster.Lists(layout.GetOccupant(index)) {
 			continue
 		}
-		if dueAt := c.startedAt + child.Arrival - position.Arrival + child.Hop + layout.Timing.Core.SerializationDelay; dueAt <= now {
+		if dueAt := c.startedAt + child.Arrival - position.Arrival + child.AckTime + child.Hop + layout.Timing.Core.SerializationDelay; dueAt <= now {
 			overdue = append(overdue, index)
 		} else {
 			nextDue = min(nextDue, dueAt)
@@ -47,7 +47,7 @@ func (a *Acknowledger) pollLeaves(entry *decisions.Entry, role int, source *coll
 	// More silent leaves than loss explains are probably late. Polls would add to the load, so they wait until no more acknowledgements arrive.
 	if !isLoss && len(overdue) > 0 && len(overdue) != source.overdueCount {
 		source.overdueCount = len(overdue)
-		a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+layout.Positions[source.position].AckTime)
+		a.SetTimer(getPollTimer(role), entry.GetSlot(), a.ctx.Now+a.ctx.Backoff.GetDelay(layout.Positions[source.position].AckTime, 0))
 		return
 	}
 	for _, index := range overdue {

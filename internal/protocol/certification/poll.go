@@ -78,10 +78,11 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	class, request := c.schedule.GetClass(slot), buildPoll(round.anchor)
 	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
 	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - reservedDatagrams
+	remaining = c.ctx.Backoff.LimitCount(max(0, remaining))
 	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
 	if quota > remaining {
 		// Most of so many are merely late. The budget is kept for those that stay missing.
-		quota, resumeAt = max(0, remaining+3)/4, c.ctx.Now+timing.RoundTrip<<round.overflowCount
+		quota, resumeAt = (remaining+3)/4, c.ctx.Now+c.ctx.Backoff.GetDelay(timing.RoundTrip, round.overflowCount)
 		round.overflowCount++
 	}
 	for _, index := range due[:min(quota, int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)))] {
