@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,6 +33,11 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 	}
 }
 
+// isMoreComplete compares two totals of one slot. An uncounted controller can have sent no datagram.
+func isMoreComplete(total, other *wire.Total) bool {
+	return cmp.Or(cmp.Compare(total.Counts.Datagrams, other.Counts.Datagrams), len(other.Toggles)-len(total.Toggles)) > 0
+}
+
 // hasOwnCertificate reports whether the controller holds a verdict of slot with the certificate of that slot.
 func (b *Broadcast) hasOwnCertificate(slot model.Slot) bool {
 	state := b.slots.Find(slot)
@@ -51,7 +57,7 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 		index := slices.IndexFunc(candidate.Totals, func(other wire.Total) bool { return other.Slot == total.Slot })
 		if index < 0 && len(candidate.Totals) < wire.MaxTotals {
 			candidate.Totals = append(candidate.Totals, total)
-		} else if index >= 0 && total.Counts.Datagrams > candidate.Totals[index].Counts.Datagrams {
+		} else if index >= 0 && isMoreComplete(&total, &candidate.Totals[index]) {
 			candidate.Totals[index] = total
 		}
 	}

@@ -70,6 +70,9 @@ type receivedAck struct {
 
 type acknowledgerSlot struct {
 	hasStarted bool
+	// isSkipped is set while the controller holds a decision that it need not acknowledge. group is its index as a head, or -1.
+	isSkipped  bool
+	group      int
 	collectors [roleCount]*collector
 	// early arrived before the slot's layout was known.
 	early []receivedAck
@@ -127,8 +130,27 @@ func isCurrent(ctx *step.Context, slotSchedule *schedule.Schedule, anchor *decis
 	return ctx.Slot <= max(anchor.GetDueSlot(), anchor.GetSlot()+slotSchedule.GetTiming().ActionDelay)+1
 }
 
+// skipsRound reports whether a slot has no acknowledgement round. That holds for every second steady slot, and saves a fifth of the traffic.
+func skipsRound(entry *decisions.Entry) bool { return entry.IsSteady && entry.GetSlot()%2 == 1 }
+
 // StartRound begins the round of a slot whose decision and roster the controller holds. group is its index as a head, or -1.
 func (a *Acknowledger) StartRound(entry *decisions.Entry, group int) {
+	state := a.slots.Get(entry.GetSlot())
+	if state.isSkipped, state.group = skipsRound(entry), group; !state.isSkipped {
+		a.sendFirstAcks(entry)
+	}
+}
+
+// joinSkippedRound takes part in a round that other controllers run. They can disagree on whether a slot is steady, because no vote covers that.
+func (a *Acknowledger) joinSkippedRound(slot model.Slot) {
+	if state := a.slots.Get(slot); state.isSkipped {
+		state.isSkipped = false
+		a.sendFirstAcks(a.decisions.Load(slot))
+	}
+}
+
+// sendFirstAcks acknowledges as a leaf, and starts the controller's collectors.
+func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 	slot, layout, state := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.slots.Get(entry.GetSlot())
 	// A controller that cannot use certificates would hold up everyone's deeper marks, so it lets itself be unlisted.
 	if state.hasStarted || !isCurrent(a.ctx, a.schedule, entry) || !a.marker.CanMark() {
@@ -137,12 +159,12 @@ func (a *Acknowledger) StartRound(entry *decisions.Entry, group int) {
 	state.hasStarted = true
 	own, index := &wire.Ack{Anchor: slot, Statement: a.buildOwnStatement(entry)}, layout.GetIndex(a.ctx.ID)
 	// Under another schedule, the positions of a merged statement would name the wrong controllers.
-	isNative := a.decisions.MatchesSchedule(entry.Roster)
-	if isNative && group >= 0 {
+	matchesSchedule := a.decisions.MatchesSchedule(entry.Roster)
+	if matchesSchedule && state.group >= 0 {
 		neutral := knowledge.NewNeutralStatement()
-		a.startCollector(entry, roleHead, layout.Heads[group], &neutral)
+		a.startCollector(entry, roleHead, layout.Heads[state.group], &neutral)
 	}
-	if position := &layout.Positions[index]; position.IsLeaf() || !isNative {
+	if position := &layout.Positions[index]; position.IsLeaf() || !matchesSchedule {
 		parent, class := a.schedule.GetOccupant(slot, layout, position.Parent), a.schedule.GetClass(slot)
 		a.ctx.Reply(parent, class, own)
 		a.ctx.SendCopies(parent, class, own, position.AckCopies)
@@ -182,14 +204,7 @@ func (a *Acknowledger) buildOwnStatement(entry *decisions.Entry) (statement know
 	}
 	statement.Levels, statement.Census = a.decisions.GetLevels(anchor), a.reporter.GetCensus(entry)
 	a.addCondition(&statement, entry.Roster)
-	sent, isExact := a.reporter.GetSent(anchor - 1)
-	if !isExact {
-		statement.Sums, statement.Uncounted = knowledge.Sums{}, []uint16{0}
-		return statement
-	}
-	previous := a.decisions.Load(anchor - 1)
-	statement.Counts = sent
-	statement.Counts.Rounds, statement.Counts.Hops = previous.Record.Round, previous.Hops
+	a.addCounts(&statement, anchor)
 	return statement
 }
 
@@ -214,6 +229,7 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 
 // AnswerPoll states what the controller can: about its subtree if it is a relay, and else about itself.
 func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
+	a.joinSkippedRound(entry.GetSlot())
 	state := a.slots.Get(entry.GetSlot())
 	if a.ctx.Now > state.answeredAt+a.schedule.GetTiming().Hop {
 		state.answered, state.answeredAt = nil, a.ctx.Now
@@ -247,6 +263,9 @@ func getRange(layout *overlay.Layout, from model.NodeID, ack *wire.Ack) (first, 
 
 // HandleAck takes an acknowledgement for an active anchor. It is from a child, or from a grandchild that bypasses its parent.
 func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
+	if ack.ForSubtree {
+		a.joinSkippedRound(ack.Anchor)
+	}
 	state := a.slots.Get(ack.Anchor)
 	if !state.hasStarted {
 		if len(state.early) < maxEarlyAcks {

@@ -42,8 +42,8 @@ type certifierSlot struct {
 	// lateAckCount counts the acknowledgements that covered a position after the end of the anchor's verdict, the last of them at lastLateAckAt.
 	lateAckCount  int
 	lastLateAckAt time.Duration
-	// publishedTotal is the datagram count of the total that this certifier has offered.
-	publishedTotal uint32
+	// publishedSize is how many controllers the totals count that this certifier has offered.
+	publishedSize int
 	polling
 	drafting
 }
@@ -99,7 +99,7 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 		c.tryCertify(previous)
 	}
 	index := slices.Index(c.schedule.GetRoles(slot+1).GetCertifiers(), c.ctx.ID)
-	if index < 0 || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
+	if index < 0 || skipsRound(anchor) || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
 		return
 	}
 	round, layout := c.slots.Get(slot), c.schedule.GetLayout(slot)
@@ -230,29 +230,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		return
 	}
 	round.hasCertified = true
-	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: round.isSlow(), Totals: round.takeTotal(&statement), Certificate: certificate}
+	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: round.isSlow(), Totals: c.takeTotals(round, &statement), Certificate: certificate}
 	broadcast.LimitTotals(timing, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
-}
-
-// takeTotal returns the cost of the slot before the anchor, if it counts more than what was offered before.
-func (r *certifierSlot) takeTotal(statement *knowledge.Statement) []wire.Total {
-	if statement.Counts.Datagrams <= r.publishedTotal {
-		return nil
-	}
-	r.publishedTotal = statement.Counts.Datagrams
-	var positions []int
-	for _, offset := range slices.Concat(statement.Missing, statement.Uncounted) {
-		positions = append(positions, int(offset))
-	}
-	return []wire.Total{{Slot: r.anchor.GetSlot() - 1, Counts: statement.Counts, Toggles: r.anchor.Roster.Unlisted.Toggle(r.listOccupants(positions))}}
-}
-
-// publishFinalTotal offers a total that no certificate carried, or that late acknowledgements completed, for a later verdict.
-func (c *Certifier) publishFinalTotal(round *certifierSlot) {
-	statement := round.tally.Merge()
-	verdict := &wire.Verdict{Slot: c.ctx.Slot + 1, ToHead: true, Totals: round.takeTotal(&statement)}
-	if broadcast.LimitTotals(&round.layout.Timing, verdict); len(verdict.Totals) > 0 {
-		c.ctx.SendToAll(c.schedule.GetRoles(verdict.Slot).Heads, c.schedule.GetClass(verdict.Slot), verdict)
-	}
 }

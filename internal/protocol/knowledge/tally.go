@@ -30,15 +30,26 @@ type Statement struct {
 // Sums is the part of a statement that must include each controller exactly once.
 type Sums struct {
 	// Counts is the cost of the slot before the anchor. Complete is not used.
-	Counts         model.Counts
-	Slower, Faster roster.Votes
+	Counts model.Counts
+	// EarlierCounts is the cost of the slot before that. It is stated, with HasEarlierCounts, after a slot without an acknowledgement round.
+	EarlierCounts    model.Counts
+	HasEarlierCounts bool
+	Slower, Faster   roster.Votes
+}
+
+func addCounts(sum, other *model.Counts) {
+	sum.Datagrams += other.Datagrams
+	sum.Bytes += other.Bytes
+	sum.Calls += other.Calls
+	sum.Rounds, sum.Hops = max(sum.Rounds, other.Rounds), max(sum.Hops, other.Hops)
 }
 
 func (s *Sums) add(other *Sums) {
-	s.Counts.Datagrams += other.Counts.Datagrams
-	s.Counts.Bytes += other.Counts.Bytes
-	s.Counts.Calls += other.Counts.Calls
-	s.Counts.Rounds, s.Counts.Hops = max(s.Counts.Rounds, other.Counts.Rounds), max(s.Counts.Hops, other.Counts.Hops)
+	addCounts(&s.Counts, &other.Counts)
+	addCounts(&s.EarlierCounts, &other.EarlierCounts)
+	if s.HasEarlierCounts = s.HasEarlierCounts && other.HasEarlierCounts; !s.HasEarlierCounts {
+		s.EarlierCounts = model.Counts{}
+	}
 	s.Slower.Add(other.Slower)
 	s.Faster.Add(other.Faster)
 }
@@ -51,13 +62,14 @@ func NewNeutralStatement() (statement Statement) {
 	for index := range statement.Levels {
 		statement.Levels[index] = model.MaxDepth
 	}
+	statement.HasEarlierCounts = true
 	return statement
 }
 
 // NewReturningStatement returns the statement of a controller that covers nothing, and so lowers no level.
 func NewReturningStatement(id model.NodeID) Statement {
 	statement := NewNeutralStatement()
-	statement.Missing, statement.Returning = []uint16{0}, roster.Set{id}
+	statement.Missing, statement.Returning, statement.Sums = []uint16{0}, roster.Set{id}, Sums{}
 	return statement
 }
 
@@ -160,10 +172,11 @@ func (t *Tally) ListMissing() (positions []int) {
 // Merge returns one statement for the whole range. Its sums come from disjoint statements only.
 func (t *Tally) Merge() Statement {
 	merged := Statement{Levels: t.levels, Requests: t.requests, Returning: t.returning, Census: t.census}
+	merged.HasEarlierCounts = true
 	counted := bitset.New(t.covered.Len())
 	for index := range t.pieces {
 		part := &t.pieces[index]
-		if !part.visitCounted(func(position int) bool { return !counted.Test(uint(position - t.first)) }) {
+		if part.getCountedSize() == 0 || !part.visitCounted(func(position int) bool { return !counted.Test(uint(position - t.first)) }) {
 			continue
 		}
 		part.visitCounted(func(position int) bool {

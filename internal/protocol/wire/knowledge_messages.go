@@ -11,7 +11,7 @@ import (
 )
 
 // MaxTotals bounds the Totals in one message.
-const MaxTotals = 3
+const MaxTotals = 4
 
 // Ack is a statement about the sender, its subtree or its group, in the layout that Anchor decided.
 type Ack struct {
@@ -25,13 +25,14 @@ type Ack struct {
 func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Slower.Count+m.Faster.Count > 0
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
-	c.codeFlags(&m.ForSubtree, &m.ForGroup, &hasMissing, &hasUncounted, &hasVotes, &hasRequests, &hasCensus, &hasReturning)
+	c.codeFlags(&m.ForSubtree, &m.ForGroup, &m.HasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
 	}
 	c.codeLevels(&m.Levels)
 	c.codeCounts(&m.Counts)
+	codeOptional(m.HasEarlierCounts, &m.EarlierCounts, c.codeCounts)
 	codeOptional(hasMissing, &m.Missing, c.codeOffsets)
 	codeOptional(hasUncounted, &m.Uncounted, c.codeOffsets)
 	codeOptional(hasVotes, &m.Slower, c.codeVotes)

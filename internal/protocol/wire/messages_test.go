@@ -59,6 +59,7 @@ func listExamples() []Message {
 		&Pull{Slot: testSlot, Item: ItemRoster, Roster: value.Roster, Base: heldValue.Roster},
 		&Pull{Slot: testSlot - 1, Item: ItemVerdict, Subscribes: true},
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Levels: levels, Sums: knowledge.Sums{Counts: counts}}},
+		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Sums: knowledge.Sums{EarlierCounts: counts, HasEarlierCounts: true}}},
 		&Ack{Anchor: testSlot, ForSubtree: true, Statement: knowledge.Statement{Missing: []uint16{0, 17}, Uncounted: []uint16{4}, Requests: entries, Returning: roster.Set{8}}},
 		&Ack{Anchor: testSlot, ForGroup: true, Group: 7, Statement: knowledge.Statement{Sums: knowledge.Sums{
 			Counts: model.Counts{Rounds: 255, Hops: 255}, Slower: roster.Votes{Count: 2, Delay: 300, Serialization: 9}}}},

@@ -1,0 +1,62 @@
+package certification
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// An acknowledgement round sums the cost of the slot before its anchor. If that slot had no round, it sums the one before that too.
+
+// getCounts returns the controller's part of the cost of slot, and false unless it is exact and final.
+func (a *Acknowledger) getCounts(slot model.Slot) (model.Counts, bool) {
+	counts, isExact := a.reporter.GetSent(slot)
+	entry := a.decisions.Load(slot)
+	counts.Rounds, counts.Hops = entry.Record.Round, entry.Hops
+	return counts, isExact
+}
+
+// addCounts adds the controller's counts to its statement for anchor, or names it as uncounted.
+func (a *Acknowledger) addCounts(statement *knowledge.Statement, anchor model.Slot) {
+	var isExact bool
+	statement.Counts, isExact = a.getCounts(anchor - 1)
+	// A total of the earlier slot needs the part of every counted controller, so one that lacks the decision states it too.
+	if previous := a.decisions.Load(anchor - 1); isExact && (skipsRound(previous) || !previous.HasValue()) {
+		statement.HasEarlierCounts = true
+		statement.EarlierCounts, isExact = a.getCounts(anchor - 2)
+	}
+	if !isExact {
+		statement.Sums, statement.Uncounted = knowledge.Sums{}, []uint16{0}
+	}
+}
+
+// takeTotals returns the totals that statement sums, if they count more than what was offered before.
+func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statement) []wire.Total {
+	var positions []int
+	for _, offset := range slices.Concat(statement.Missing, statement.Uncounted) {
+		positions = append(positions, int(offset))
+	}
+	slot, uncounted := round.anchor.GetSlot(), round.listOccupants(positions)
+	countedSize := c.schedule.Topology.Cluster.GetSize() - len(uncounted)
+	if countedSize <= round.publishedSize || statement.Counts.Datagrams == 0 {
+		return nil
+	}
+	round.publishedSize = countedSize
+	totals := []wire.Total{{Slot: slot - 1, Counts: statement.Counts, Toggles: round.anchor.Roster.Unlisted.Toggle(uncounted)}}
+	if previous := c.decisions.GetDecidedRoster(slot - 1); previous != nil && statement.HasEarlierCounts {
+		totals = append(totals, wire.Total{Slot: slot - 2, Counts: statement.EarlierCounts, Toggles: previous.Unlisted.Toggle(uncounted)})
+	}
+	return totals
+}
+
+// publishFinalTotal offers a total that no certificate carried, or that late acknowledgements completed, for a later verdict.
+func (c *Certifier) publishFinalTotal(round *certifierSlot) {
+	statement := round.tally.Merge()
+	verdict := &wire.Verdict{Slot: c.ctx.Slot + 1, ToHead: true, Totals: c.takeTotals(round, &statement)}
+	if broadcast.LimitTotals(&round.layout.Timing, verdict); len(verdict.Totals) > 0 {
+		c.ctx.SendToAll(c.schedule.GetRoles(verdict.Slot).Heads, c.schedule.GetClass(verdict.Slot), verdict)
+	}
+}
