@@ -44,10 +44,15 @@ func addCounts(sum, other *model.Counts) {
 	sum.Rounds, sum.Hops = max(sum.Rounds, other.Rounds), max(sum.Hops, other.Hops)
 }
 
+// lacksEarlierCounts reports whether the sums include a controller that has not stated EarlierCounts.
+// Such a controller holds the decision before the anchor, so at least Counts.Rounds is above 0.
+func (s *Sums) lacksEarlierCounts() bool { return !s.HasEarlierCounts && s.Counts != model.Counts{} }
+
 func (s *Sums) add(other *Sums) {
+	s.HasEarlierCounts = (s.HasEarlierCounts || other.HasEarlierCounts) && !s.lacksEarlierCounts() && !other.lacksEarlierCounts()
 	addCounts(&s.Counts, &other.Counts)
 	addCounts(&s.EarlierCounts, &other.EarlierCounts)
-	if s.HasEarlierCounts = s.HasEarlierCounts && other.HasEarlierCounts; !s.HasEarlierCounts {
+	if !s.HasEarlierCounts {
 		s.EarlierCounts = model.Counts{}
 	}
 	s.Slower.Add(other.Slower)
@@ -62,14 +67,13 @@ func NewNeutralStatement() (statement Statement) {
 	for index := range statement.Levels {
 		statement.Levels[index] = model.MaxDepth
 	}
-	statement.HasEarlierCounts = true
 	return statement
 }
 
 // NewReturningStatement returns the statement of a controller that covers nothing, and so lowers no level.
 func NewReturningStatement(id model.NodeID) Statement {
 	statement := NewNeutralStatement()
-	statement.Missing, statement.Returning, statement.Sums = []uint16{0}, roster.Set{id}, Sums{}
+	statement.Missing, statement.Returning = []uint16{0}, roster.Set{id}
 	return statement
 }
 
@@ -172,11 +176,10 @@ func (t *Tally) ListMissing() (positions []int) {
 // Merge returns one statement for the whole range. Its sums come from disjoint statements only.
 func (t *Tally) Merge() Statement {
 	merged := Statement{Levels: t.levels, Requests: t.requests, Returning: t.returning, Census: t.census}
-	merged.HasEarlierCounts = true
 	counted := bitset.New(t.covered.Len())
 	for index := range t.pieces {
 		part := &t.pieces[index]
-		if part.getCountedSize() == 0 || !part.visitCounted(func(position int) bool { return !counted.Test(uint(position - t.first)) }) {
+		if !part.visitCounted(func(position int) bool { return !counted.Test(uint(position - t.first)) }) {
 			continue
 		}
 		part.visitCounted(func(position int) bool {
