@@ -32,17 +32,18 @@ func FormatFraction(fraction float64) string {
 	return strconv.FormatFloat(math.Floor(fraction*1e5+1e-6)/1e3, 'f', -1, 64) + "%"
 }
 
-// FormatDuration returns two or three significant digits.
+// FormatDuration is exact to a second or better below two hours, and to a minute above.
 func FormatDuration(duration time.Duration) string {
-	switch {
+	switch seconds := int64(duration.Round(time.Second).Seconds()); {
 	case duration < time.Second:
 		return fmt.Sprintf("%d ms", duration.Milliseconds())
 	case duration < 2*time.Minute:
 		return fmt.Sprintf("%g s", duration.Round(100*time.Millisecond).Seconds())
 	case duration < 2*time.Hour:
-		return fmt.Sprintf("%.0f min", duration.Minutes())
+		return strings.TrimSuffix(fmt.Sprintf("%d min %d s", seconds/60, seconds%60), " 0 s")
+	default:
+		return strings.TrimSuffix(fmt.Sprintf("%d h %d min", seconds/3600, seconds/60%60), " 0 min")
 	}
-	return fmt.Sprintf("%.1f h", duration.Hours())
 }
 
 // FormatTimeOfDay formats a Unix time.

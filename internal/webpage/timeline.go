@@ -2,6 +2,8 @@ package webpage
 
 import (
 	"encoding/json"
+	"fmt"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -84,6 +86,31 @@ type MissRun struct {
 
 // GetLength returns the number of slots.
 func (r MissRun) GetLength() int64 { return int64(r.LastSlot-r.FirstSlot) + 1 }
+
+// GetDuration returns the time from the start of FirstSlot to the end of LastSlot.
+func (r MissRun) GetDuration() time.Duration {
+	return time.Duration(r.GetLength()) * model.SlotDuration
+}
+
+// FormatLength returns the number of slots, with their duration if there are several.
+func (r MissRun) FormatLength() string {
+	if r.GetLength() == 1 {
+		return "1"
+	}
+	return fmt.Sprintf("%s (%s)", FormatNumber(r.GetLength()), FormatDuration(r.GetDuration()))
+}
+
+// FormatInterval returns the start and the end of the run. If it reaches endSlot, the first slot without data, the end is openEnd.
+func (r MissRun) FormatInterval(formatTime func(time.Duration) string, endSlot model.Slot, openEnd string) string {
+	switch start := formatTime(r.FirstSlot.GetStart()); {
+	case r.LastSlot+1 == endSlot:
+		return start + " to " + openEnd
+	case r.GetLength() == 1:
+		return start
+	default:
+		return start + " to " + formatTime((r.LastSlot + 1).GetStart())
+	}
+}
 
 // AppendMiss extends the last of runs, or appends a new one. Slots must be passed in ascending order.
 func AppendMiss(runs []MissRun, slot model.Slot, cause Cause) []MissRun {

@@ -101,5 +101,5 @@ func TestPageFollowsConfigurationChange(t *testing.T) {
 	cluster, page := openClusterPage(t, 10)
 	cluster.updateState(func() { cluster.snapshot = newTestSnapshot(60) })
 	page.WaitForText("#state-legend", "59 live")
-	page.WaitForText("#chart-calls", "bound for a slot alone: 174")
+	page.WaitForText("#chart-calls", "lower bound for gossip alone: 174")
 }

@@ -13,11 +13,16 @@ const (
 	roundsWithoutCrash = 2
 	// notableHostDelay is the host delay from which a slot's cause mentions it.
 	notableHostDelay = 20 * time.Millisecond
+
+	causeCommand = "Refused, because an operator's command ended the proposals"
 )
 
 // getCause names the step at which the slot failed or was slowest, and the conditions that the history shows during it.
 func (r *SlotResult) getCause() webpage.Cause {
 	cause := r.findSlowStep()
+	if cause.Summary == causeCommand {
+		return cause
+	}
 	var details []string
 	if cause.Detail != "" {
 		details = append(details, cause.Detail)
@@ -38,10 +43,17 @@ func (r *SlotResult) getCause() webpage.Cause {
 	return cause
 }
 
+func (r *SlotResult) isRefusedByCommand() bool {
+	return r.State == StateRefused && r.followsCommand && !r.isLate()
+}
+
 func (r *SlotResult) findSlowStep() webpage.Cause {
 	arrivals := fmt.Sprintf("first decision at %v, controller %d at %v", r.FirstDecisionMs, r.LastController, r.DecisionMs)
 	if r.Rounds > roundsWithoutCrash {
 		arrivals = fmt.Sprintf("%d rounds, %s", r.Rounds, arrivals)
+		if r.failedCount > 0 {
+			arrivals = fmt.Sprintf("%s failed over %s", webpage.FormatCount(r.failedCount, "controller"), arrivals)
+		}
 	}
 	isVoteSlower := r.FirstDecisionMs >= r.DecisionMs-r.FirstDecisionMs
 	switch {
@@ -51,11 +63,14 @@ func (r *SlotResult) findSlowStep() webpage.Cause {
 		return webpage.Cause{Summary: "No controller decided"}
 	case r.isRecovered:
 		return webpage.Cause{Summary: "Lost in an outage, and closed later by recovery"}
+	case r.isRefusedByCommand():
+		return webpage.Cause{Summary: causeCommand}
 	case r.State == StateRefused && r.HighestProposal.Present:
 		return webpage.Cause{Summary: "Refused, because no proposal reached the coordinators", Detail: fmt.Sprintf("controller %d had proposed", r.HighestProposal.Proposer)}
 	case r.State == StateRefused && r.hasRefusedProposal:
 		return webpage.Cause{Summary: "Refused, because no proposal reached the coordinators", Detail: "a healthy controller could not deliver its proposal"}
-	case r.isInterrupted:
+	// If the remaining controllers were late too, the interruption is a consequence of the delay and not its cause.
+	case r.isInterrupted && (!r.isLate() || !r.hasSample[0]):
 		return webpage.Cause{Summary: "A fault hit a controller that still lacked the decision"}
 	case !r.DecisionMs.IsFinite():
 		return webpage.Cause{Summary: "The decision did not reach a healthy controller", Detail: fmt.Sprint("controller ", r.LastController)}

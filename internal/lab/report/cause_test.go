@@ -23,7 +23,13 @@ func TestCauseNamesTheSlowStep(t *testing.T) {
 		},
 		"No controller decided":                                   func(r *SlotResult) { r.State = StatePending },
 		"Lost in an outage, and closed later by recovery":         func(r *SlotResult) { r.State, r.isRecovered = StateRefused, true },
-		"A fault hit a controller that still lacked the decision": func(r *SlotResult) { r.isInterrupted = true },
+		"A fault hit a controller that still lacked the decision": func(r *SlotResult) { r.isInterrupted, r.DecisionMs = true, 90 },
+		"Coordinators failed or were unreachable: 30 controllers failed over 11 rounds, first decision at 180.0 ms, controller 7 at 200.0 ms": func(r *SlotResult) {
+			r.isInterrupted, r.hasSample[0], r.Rounds, r.failedCount, r.FirstDecisionMs = true, true, 11, 30, 180
+		},
+		causeCommand: func(r *SlotResult) {
+			r.State, r.followsCommand, r.DecisionMs, r.LostDatagrams = StateRefused, true, 90, 1
+		},
 	} {
 		result := SlotResult{State: StateDecided, HealthyCount: 9, HighestProposal: model.Proposal{Present: true}, Rounds: 2, FirstDecisionMs: 60, DecisionMs: 200, LastController: 7}
 		alter(&result)

@@ -18,6 +18,8 @@ const (
 type controller struct {
 	faults                check.ActiveFaults
 	hasStarted, isRunning bool
+	// isOutputUnknown is set from a restart until the process reports its output, which it restores from its disk.
+	isOutputUnknown bool
 	// The controller is healthy in slots that start at or after unhealthyUntil,
 	// and may be counted out of those that start before excludableUntil.
 	unhealthyUntil, excludableUntil time.Duration
@@ -47,6 +49,8 @@ func (m *meter) updateController(record *history.Record) {
 		}
 	case history.KindLease:
 		controller.endWait(&controller.awaitsLease, &m.recovery.RestartToLive, record.At)
+	case history.KindApplied, history.KindOutputChanged:
+		controller.isOutputUnknown = false
 	case history.KindLinkChanged:
 		controller.budgetPerSlot = record.Link.BudgetPerSlot
 	case history.KindExited:
@@ -59,6 +63,7 @@ func (m *meter) updateController(record *history.Record) {
 		m.endFault(controller, record)
 		if controller.hasStarted {
 			m.recovery.Restarts++
+			controller.isOutputUnknown = true
 			hasNoHealthFault := !controller.hasHealthFault()
 			controller.restartedAt, controller.awaitsDecision, controller.awaitsLease = record.At, hasNoHealthFault, hasNoHealthFault
 		}
@@ -97,7 +102,10 @@ func (m *meter) endFault(controller *controller, record *history.Record) {
 	}
 }
 
+// endRecovery ends the waits that a new fault or the run's end cuts short.
 func (m *meter) endRecovery(controller *controller, at time.Duration) {
+	m.recovery.RestartsWithoutDecision += countFlag(controller.awaitsDecision)
+	m.recovery.RestartsWithoutLease += countFlag(controller.awaitsLease)
 	controller.endWait(&controller.awaitsDecision, &m.recovery.RestartToDecision, at)
 	controller.endWait(&controller.awaitsLease, &m.recovery.RestartToLive, at)
 }

@@ -90,7 +90,7 @@ func (r *Recorder) GetSnapshot() dashboard.Snapshot {
 	result := r.checker.GetResult()
 	return dashboard.Snapshot{Controllers: r.meter.listControllers(), Content: webpage.Content{
 		Notices:  append(listViolationNotices(&result), r.missLog.GetTargetNotice()),
-		Timeline: newTimeline(r.meter.header, r.meter.listRecentRows()), Tables: []webpage.Table{r.missLog.GetTable()},
+		Timeline: newTimeline(r.meter.header, r.meter.listRecentRows(), true), Tables: []webpage.Table{r.missLog.GetTable()},
 		Figures: []webpage.Figure{{
 			Label: "Broken promises", Value: webpage.FormatNumber(result.ViolationCount), Level: webpage.GetLevelIf(result.ViolationCount > 0, webpage.LevelAlarm),
 			Note: webpage.FormatCount(result.Coverage.Decisions, "decision") + " checked",
@@ -100,7 +100,7 @@ func (r *Recorder) GetSnapshot() dashboard.Snapshot {
 
 // publishSlot is the meter's callback.
 func (r *Recorder) publishSlot(result SlotResult) {
-	r.missLog.AddSlot(result.Slot, new(result.convertToPageSlot()))
+	r.missLog.AddSlot(result.Slot, new(result.convertToPageSlot(true)))
 	if r.options.OnSlot != nil {
 		r.options.OnSlot(result)
 	}

@@ -24,6 +24,12 @@ var faultNames = [history.FaultLimit]string{
 // faultCounts holds the number of controllers with each fault.
 type faultCounts [history.FaultLimit]int32
 
+func (c *faultCounts) keepHigher(other faultCounts) {
+	for fault, count := range other {
+		c[fault] = max(c[fault], count)
+	}
+}
+
 // faultEpisode is the faults of one kind and scheduled duration that started together.
 type faultEpisode struct {
 	fault       history.Fault
@@ -44,6 +50,8 @@ type faultTarget struct {
 	// recovering is the episode whose end, at repairedAt, left the controller without a fault. It is nil after the next lease.
 	recovering *faultEpisode
 	repairedAt time.Duration
+	// hitAt is the start of the last fault that affects health.
+	hitAt time.Duration
 }
 
 // faultLog groups the executed faults into episodes, and measures the recovery from each.
@@ -91,10 +99,10 @@ func (l *faultLog) startFault(record *history.Record, fault history.Fault) {
 	}
 	if !target.hasFault(fault) {
 		l.counts[fault]++
-		l.peakCounts[fault] = max(l.peakCounts[fault], l.counts[fault])
+		l.peakCounts.keepHigher(l.counts)
 	}
 	if fault.AffectsHealth() {
-		target.recovering = nil
+		target.recovering, target.hitAt = nil, record.At
 	}
 	episode := l.getOrCreateEpisode(record, fault)
 	episode.controllers = append(episode.controllers, record.Controller)
@@ -151,4 +159,14 @@ func (l *faultLog) takePeakCounts() faultCounts {
 	peakCounts := l.peakCounts
 	l.peakCounts = l.counts
 	return peakCounts
+}
+
+// countControllersHit counts the controllers whose last fault that affects health started in [from, until].
+func (l *faultLog) countControllersHit(from, until time.Duration) (controllerCount int) {
+	for index := range l.targets {
+		if hitAt := l.targets[index].hitAt; from <= hitAt && hitAt <= until {
+			controllerCount++
+		}
+	}
+	return controllerCount
 }

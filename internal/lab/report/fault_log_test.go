@@ -27,10 +27,10 @@ func TestOverlappingFaults(t *testing.T) {
 		rows = append(rows, row.Cells[:5])
 	}
 	testutil.RequireEqual(t, "rows", rows, [][]string{
-		{"0.00 s", "1 cut off", "0", "900 ms", "100 ms"},
-		{"0.10 s", "1 cut off", "0", "300 ms", "not before another fault or the run's end"},
-		{"0.20 s", "1 paused", "1", "100 ms", "not before another fault or the run's end"},
-		{"0.30 s", "1 killed", "1", "200 ms", "700 ms"},
+		{"0.00 s", "1 cut off", "0", "900 ms, until 0.90 s", "100 ms"},
+		{"0.10 s", "1 cut off", "0", "300 ms, until 0.40 s", "not before another fault or the run's end"},
+		{"0.20 s", "1 paused", "1", "100 ms, until 0.30 s", "not before another fault or the run's end"},
+		{"0.30 s", "1 killed", "1", "200 ms, until 0.50 s", "700 ms"},
 		{"0.60 s", "1 exited by itself", "2", "to the end", "–"},
 	})
 }

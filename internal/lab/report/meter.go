@@ -45,6 +45,8 @@ type meter struct {
 	initialOutput history.Record
 	// repairAt is the time of the present slot's first repair, or 0.
 	repairAt time.Duration
+	// commandSlot is the slot that decided the last command.
+	commandSlot model.Slot
 
 	// waitingRecords holds the records of slots that have not ended, by slot modulo its length.
 	waitingRecords [maxLeadSlots][]history.Record
@@ -84,6 +86,13 @@ func (m *meter) addRecord(record *history.Record) {
 		m.addAction(record)
 	}
 	switch record.Kind {
+	case history.KindCommandDone:
+		m.commandSlot = record.Slot
+		for _, slot := range []*openSlot{m.findOpenSlot(record.Slot), m.findOpenSlot(record.Slot + 1)} {
+			if slot != nil {
+				slot.result.followsCommand = true
+			}
+		}
 	case history.KindMeasurementStarted:
 		m.firstSlot = record.Slot
 	case history.KindProposed, history.KindProposalRefused, history.KindDecided, history.KindKnown, history.KindApplied, history.KindCounts, history.KindTraffic, history.KindStealTime:
@@ -162,6 +171,7 @@ func (m *meter) endSlot() {
 		}
 		slot.result.ValidMs, slot.result.MismatchMs = convertDuration(validTime), convertDuration(mismatchTime)
 		slot.result.sampledKilowatts, slot.result.faultCounts = m.outputSample.kilowatts, peakCounts
+		slot.result.followsCommand = m.presentSlot <= m.commandSlot+1
 		m.open = append(m.open, slot)
 		for index := range *waiting {
 			m.addSlotRecord(slot, &(*waiting)[index])
@@ -201,6 +211,10 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 		}
 		slot.addMark(record)
 	case history.KindDecided:
+		if result := &slot.result; result.State == StatePending && record.Decision.Round > roundsWithoutCrash {
+			result.failedCount = m.faults.countControllersHit(record.Slot.GetStart(), record.At)
+			result.faultCounts.keepHigher(m.faults.counts)
+		}
 		slot.addDecision(record)
 	case history.KindApplied:
 		slot.addArrival(record, &slot.action)

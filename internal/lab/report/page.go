@@ -7,7 +7,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/lab/report/htmlreport"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
@@ -21,7 +20,7 @@ func formatSeconds(offset time.Duration) string { return fmt.Sprintf("%.2f s", o
 
 // newPage returns the content of report.html.
 func (m *meter) newPage(summary *Summary, rows []SlotResult) *htmlreport.Report {
-	timeline := newTimeline(m.header, rows)
+	timeline := newTimeline(m.header, rows, false)
 	headline, evidence := summary.describeVerdict()
 	controllers := m.finalControllers
 	if controllers == nil {
@@ -35,8 +34,8 @@ func (m *meter) newPage(summary *Summary, rows []SlotResult) *htmlreport.Report 
 			Title: summary.Name, Subtitle: summary.describeRun(), Timeline: timeline, Figures: listPageFigures(summary, rows, &timeline),
 			Notices: []webpage.Notice{{Level: levelsByVerdict[summary.Verdict], Title: headline + ".", Text: strings.ToUpper(evidence[:1]) + evidence[1:] + "."}},
 			Tables: []webpage.Table{
-				newMissTable(&timeline), newSlowSlotTable(rows), newRecoveryTable(summary), newFaultTable(m.faults.episodes, m.firstSlot, rows),
-				problems, newLinkTable(summary.LinkClasses),
+				newMissTable(&timeline), newSlowSlotTable(rows), newRecoveryTable(summary, m.faults.episodes, rows), newFaultTable(m.faults.episodes, m.firstSlot, rows),
+				problems, newLinkTable(summary.LinkClasses, rows),
 			},
 		},
 	}
@@ -59,22 +58,20 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 			Label: "Decision, p99.9", Value: summary.DecisionMs.P999.String(), Level: webpage.GetLevelIf(summary.DecisionMs.P999 > deadlineMs, webpage.LevelAlarm),
 			Note: fmt.Sprintf("median %v, max %v", summary.DecisionMs.P50, summary.DecisionMs.Max),
 		},
-		{
-			Label: "Longest run of misses", Value: webpage.FormatCount(summary.LongestMissRun, "slot"),
-			Note: webpage.FormatDuration(time.Duration(summary.LongestMissRun)*model.SlotDuration) + "; " + webpage.FormatNumber(summary.MissedSlots) + " missed in all",
-		},
+		newLongestMissRunFigure(summary, timeline),
+		newLatencyFigure("Request to shedding, p99.9", summary.ShedMs, summary.RequestRises, "rise"),
+		newLatencyFigure("Outputs changed, p99.9", summary.ActionMs, summary.OutputChanges, "change"),
 		{
 			Label: fmt.Sprint("Known to depth ", timeline.Depth), Value: webpage.FormatFraction(summary.KnownFraction),
 			Note: webpage.FormatFraction(summary.AppliedFraction) + " applied at the slot's end",
 		},
-		newActionFigure(summary),
 		{
 			Label: "Outputs valid", Value: webpage.FormatFraction(summary.ValidFraction),
 			Note: fmt.Sprintf("of healthy time; they differed for %v", summary.OutputMismatchMs.Total),
 		},
 		{
 			Label: "Calls per slot", Value: webpage.FormatNumber(int64(summary.CallsPerSlot.Mean + 0.5)),
-			Note: fmt.Sprintf("bound for a slot alone %s; in %s", webpage.FormatNumber(timeline.CallBound), webpage.FormatCount(int64(summary.DatagramsPerSlot.Mean+0.5), "datagram")),
+			Note: fmt.Sprintf("lower bound for gossip alone %s; in %s", webpage.FormatNumber(timeline.CallBound), webpage.FormatCount(int64(summary.DatagramsPerSlot.Mean+0.5), "datagram")),
 		},
 		newBusiestLinkFigure(summary, rows),
 	}
@@ -93,12 +90,23 @@ func newBusiestLinkFigure(summary *Summary, rows []SlotResult) webpage.Figure {
 	return figure
 }
 
-func newActionFigure(summary *Summary) webpage.Figure {
-	if summary.OutputChanges == 0 {
-		return webpage.Figure{Label: "Outputs changed, p99.9", Value: "no change"}
+// newLatencyFigure shows the latency of eventCount events.
+func newLatencyFigure(label string, latency Percentiles, eventCount int64, eventName string) webpage.Figure {
+	if eventCount == 0 {
+		return webpage.Figure{Label: label, Value: "no " + eventName}
 	}
 	return webpage.Figure{
-		Label: "Outputs changed, p99.9", Value: summary.ActionMs.P999.String(),
-		Note: fmt.Sprintf("median %v, over %s", summary.ActionMs.P50, webpage.FormatCount(summary.OutputChanges, "change")),
+		Label: label, Value: latency.P999.String(), Level: webpage.GetLevelIf(!latency.Max.IsFinite(), webpage.LevelAlarm),
+		Note: fmt.Sprintf("median %v, max %v, over %s", latency.P50, latency.Max, webpage.FormatCount(eventCount, eventName)),
 	}
+}
+
+// newLongestMissRunFigure includes late slots without a proposal, which Summary.LongestMissRun skips, so that its value is the length of the outage.
+func newLongestMissRunFigure(summary *Summary, timeline *webpage.Timeline) webpage.Figure {
+	figure := webpage.Figure{Label: "Longest run of late slots", Value: "none", Note: webpage.FormatNumber(summary.MissedSlots) + " missed in all"}
+	runs := listMissRuns(timeline, func(*webpage.Slot) webpage.Cause { return webpage.Cause{} })
+	for _, run := range listHighest(runs, 1, (*webpage.MissRun).GetLength) {
+		figure.Value, figure.Note = webpage.FormatDuration(run.GetDuration()), "at "+formatMissInterval(run, timeline)+"; "+figure.Note
+	}
+	return figure
 }

@@ -30,16 +30,25 @@ func listHighest[Item any, Key cmp.Ordered](items []Item, count int, getKey func
 }
 
 func newSlotRow(index int64, cells ...string) webpage.Row {
-	return webpage.Row{Cells: append([]string{fmt.Sprint(index), formatSeconds(model.Slot(index).GetStart())}, cells...), SlotIndex: &index}
+	return webpage.Row{Cells: append([]string{fmt.Sprint(index)}, cells...), SlotIndex: &index}
+}
+
+// listMissRuns numbers the slots from 0. A change of the cause that getCause returns starts a new run.
+func listMissRuns(timeline *webpage.Timeline, getCause func(*webpage.Slot) webpage.Cause) (runs []webpage.MissRun) {
+	for index := range timeline.Slots {
+		if slot := &timeline.Slots[index]; slot.Outcome.IsLate() {
+			runs = webpage.AppendMiss(runs, model.Slot(index), getCause(slot))
+		}
+	}
+	return runs
+}
+
+func formatMissInterval(run webpage.MissRun, timeline *webpage.Timeline) string {
+	return run.FormatInterval(formatSeconds, model.Slot(len(timeline.Slots)), "the run's end")
 }
 
 func newMissTable(timeline *webpage.Timeline) webpage.Table {
-	var runs []webpage.MissRun
-	for index := range timeline.Slots {
-		if slot := &timeline.Slots[index]; slot.Outcome.IsLate() {
-			runs = webpage.AppendMiss(runs, model.Slot(index), slot.Cause)
-		}
-	}
+	runs := listMissRuns(timeline, func(slot *webpage.Slot) webpage.Cause { return slot.Cause })
 	table := webpage.Table{ID: "misses", Title: "Missed slots", Note: "Consecutive misses with one cause share a row. Late slots without a proposal are included.", Columns: []string{"First slot", "Time", "Slots", "Cause"}}
 	if len(runs) == 0 {
 		table.Note = "None."
@@ -47,7 +56,7 @@ func newMissTable(timeline *webpage.Timeline) webpage.Table {
 		table.Note += fmt.Sprintf(" These are the %d longest of %s rows; slots.csv has every slot.", maxTableRows, webpage.FormatNumber(len(runs)))
 	}
 	for _, run := range listHighest(runs, maxTableRows, (*webpage.MissRun).GetLength) {
-		table.Rows = append(table.Rows, newSlotRow(int64(run.FirstSlot), webpage.FormatNumber(run.GetLength()), run.Cause.String()))
+		table.Rows = append(table.Rows, newSlotRow(int64(run.FirstSlot), formatMissInterval(run, timeline), run.FormatLength(), run.Cause.String()))
 	}
 	return table
 }
@@ -62,52 +71,55 @@ func newSlowSlotTable(rows []SlotResult) webpage.Table {
 	isInMissRun := false
 	for index := range rows {
 		row := &rows[index]
-		isInMissRun = isInMissRun && row.isMiss()
+		isMissOrLate := row.isMiss() || row.isLate()
+		isInMissRun = isInMissRun && isMissOrLate
 		switch {
 		case !row.DecisionMs.IsFinite():
 		case !isInMissRun:
-			candidates, isInMissRun = append(candidates, row), row.isMiss()
+			candidates, isInMissRun = append(candidates, row), isMissOrLate
 		case row.DecisionMs > candidates[len(candidates)-1].DecisionMs:
 			candidates[len(candidates)-1] = row
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b *SlotResult) int { return cmp.Compare(b.DecisionMs, a.DecisionMs) })
 	for _, row := range candidates[:min(len(candidates), slowSlotCount)] {
-		pageRow := newSlotRow(row.Index, row.DecisionMs.String(), row.getCause().String())
+		pageRow := newSlotRow(row.Index, formatSeconds(model.Slot(row.Index).GetStart()), row.DecisionMs.String(), row.getCause().String())
 		pageRow.Level = webpage.GetLevelIf(row.isMiss(), webpage.LevelAlarm)
 		table.Rows = append(table.Rows, pageRow)
 	}
 	return table
 }
 
-func newLinkTable(classes []LinkClass) webpage.Table {
-	table := webpage.Table{
-		ID: "links", Title: "Links", Note: "Each row covers the controllers that start the run on that link.",
-		Columns: []string{"Link", "Controllers", "Within 150 ms", "Decision, p99.9", "Outputs valid", "Bytes per slot"},
+// countMissesOfClass counts the slots in which the class was late while another class was on time.
+func countMissesOfClass(rows []SlotResult, classIndex int) (slotCount int64) {
+	for index := range rows {
+		row := &rows[index]
+		if latency, hasSample := row.classes[classIndex].getLatency(row); hasSample && latency > deadlineMs {
+			slotCount += countFlag(slices.ContainsFunc(row.classes, func(other classProgress) bool {
+				latency, hasSample := other.getLatency(row)
+				return hasSample && latency <= deadlineMs
+			}))
+		}
 	}
-	for _, class := range classes {
-		table.Rows = append(table.Rows, webpage.Row{Cells: []string{
-			fmt.Sprintf("%g kbit/s, %g+%g ms, %g%% loss, budget %d", class.RateKbitPerSecond, class.DelayMs, class.JitterMs, class.LossPercent, class.BudgetPerSlot),
-			webpage.FormatNumber(class.Controllers), webpage.FormatFraction(class.OnTimeFraction), class.DecisionMs.P999.String(),
-			webpage.FormatFraction(class.ValidFraction), webpage.FormatNumber(int64(class.BytesPerSlot + 0.5)),
-		}})
-	}
-	return table
+	return slotCount
 }
 
-func newRecoveryTable(summary *Summary) webpage.Table {
-	recovery := &summary.Recovery
-	table := webpage.Table{ID: "recovery", Title: "Recovery times", Note: "No fault was repaired during the run.", Columns: []string{"From", "Until", "Longest"}}
-	addRow := func(cells ...string) {
-		table.Note, table.Rows = "A wait that a new fault or the run's end cut short counts up to there.", append(table.Rows, webpage.Row{Cells: cells})
+func newLinkTable(classes []LinkClass, rows []SlotResult) webpage.Table {
+	const targetFraction = 1 - 1.0/model.SlotsPerAllowedMiss
+	table := webpage.Table{
+		ID: "links", Title: "Links", Note: "Each row covers the controllers that start the run on that link.",
+		Columns: []string{"Link", "Controllers", "Within 150 ms", "Late while another link was on time", "Decision, p99.9", "Outputs valid", "Bytes per slot"},
 	}
-	if recovery.RepairToService > 0 {
-		addRow("A repair", "every healthy controller has depth 1 of a later slot", recovery.RepairToService.String())
-	}
-	if recovery.Restarts > 0 {
-		restarts := fmt.Sprintf("A restart (%s in all)", webpage.FormatNumber(recovery.Restarts))
-		addRow(restarts, "the controller has a current decision", recovery.RestartToDecision.String())
-		addRow(restarts, "the controller is live", recovery.RestartToLive.String())
+	for index, class := range classes {
+		onTime, isLate := webpage.FormatFraction(class.OnTimeFraction), class.OnTimeFraction < targetFraction && class.DecisionMs.Max > deadlineMs
+		if isLate {
+			onTime += ", late"
+		}
+		table.Rows = append(table.Rows, webpage.Row{Level: webpage.GetLevelIf(isLate, webpage.LevelAlarm), Cells: []string{
+			fmt.Sprintf("%g kbit/s, %g+%g ms, %g%% loss, budget %d", class.RateKbitPerSecond, class.DelayMs, class.JitterMs, class.LossPercent, class.BudgetPerSlot),
+			webpage.FormatNumber(class.Controllers), onTime, webpage.FormatCount(countMissesOfClass(rows, index), "slot"), class.DecisionMs.P999.String(),
+			webpage.FormatFraction(class.ValidFraction), webpage.FormatNumber(int64(class.BytesPerSlot + 0.5)),
+		}})
 	}
 	return table
 }
@@ -155,7 +167,7 @@ func newFaultTable(episodes []*faultEpisode, firstSlot model.Slot, rows []SlotRe
 	for _, episode := range listHighest(episodes, maxTableRows, getSeverity) {
 		duration := "to the end"
 		if episode.activeCount == 0 {
-			duration = webpage.FormatDuration(episode.end - episode.start)
+			duration = webpage.FormatDuration(episode.end-episode.start) + ", until " + formatSeconds(episode.end-firstSlot.GetStart())
 		}
 		row := webpage.Row{Cells: []string{
 			formatSeconds(episode.start - firstSlot.GetStart()), webpage.FormatNumber(len(episode.controllers)) + " " + faultNames[episode.fault],

@@ -45,7 +45,8 @@ func TestReportOfDeadClusterIsNoSuccess(t *testing.T) {
 	page.WaitForText("#notices .alarm", "Target of 99.9% missed. 10 of 20 slots missed")
 	page.WaitForText("#figures .alarm", "Within 150 ms\n50%")
 	page.WaitForText("#figures", "4 of 128")
-	page.WaitForText("#misses", "10\t2.50 s\t10\tNo controller was healthy")
+	page.WaitForText("#misses", "10\t2.50 s to the run's end\t10 (2.5 s)\tNo controller was healthy")
+	page.WaitForText("#recovery .warning", "The loss of service at 2.50 s", "not reached")
 	page.WaitForText("#faults", "2.50 s\t5 killed\t0–4\tto the end\t–\t10")
 	page.WaitForText("#problems", "0–4\tdown\tkilled at 2.50 s")
 	page.WaitForText("#promises", "Decisions never differ\tKept", "is saved\tPartly tested")
@@ -78,12 +79,14 @@ func TestRedDotsAreTheCountedMisses(t *testing.T) {
 		}
 	}
 	testutil.RequireEqual(t, "slots with a red dot", dotIndexes, []int{3, 6})
-	page.WaitForText("#figures", "2 missed in all", "Calls per slot\n15\nbound for a slot alone 9", "4 of 128")
+	page.WaitForText("#figures", "2 missed in all", "Calls per slot\n15\nlower bound for gossip alone 9", "4 of 128", "Request to shedding")
+	page.WaitForText("#chart-calls", "lower bound for gossip alone: 9")
+	testutil.RequireEqual(t, "pixels of a limit in the chart of calls", page.CountPixels("chart-calls", "warning", 0, 1), 0)
 	page.WaitForText("#title", browsertest.Markup)
-	page.WaitForText("#misses", "3\t0.75 s\t1\tCoordinators failed or were unreachable: 3 rounds, first decision at 80.0 ms, controller 2 at 160.0 ms; 2 paused",
+	page.WaitForText("#misses", "3\t0.75 s\t1\tCoordinators failed or were unreachable: 2 controllers failed over 3 rounds, first decision at 80.0 ms, controller 2 at 160.0 ms; 2 paused",
 		"6\t1.50 s\t1\tRefused, because no proposal reached the coordinators")
 	page.WaitForText("#slowest tbody tr", "3\t0.75 s\t160.0 ms")
-	page.WaitForText("#faults", "0.75 s\t2 paused\t0–1\t301 ms\t30 ms\t2")
+	page.WaitForText("#faults", "0.75 s\t2 paused\t0–1\t301 ms, until 1.05 s\t30 ms\t2")
 }
 
 func TestReportNamesTheBrokenPromise(t *testing.T) {

@@ -51,6 +51,10 @@ type SlotResult struct {
 	sampledKilowatts *int64
 	faultCounts      faultCounts
 	fullestLink      linkLoad
+	// failedCount counts the controllers that a fault hit from the slot's start to its first decision, if that needed an extra round.
+	failedCount int
+	// followsCommand is set if this slot or the previous one decided a command. A proposal is made a slot ahead, so a command can end those of both.
+	followsCommand bool
 	// isInterrupted is set if a fault hit a healthy controller before it had decided.
 	// isRecovered is set if the first decision came from background recovery.
 	isInterrupted, isRecovered bool

@@ -30,7 +30,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		summary.KnownMs[strconv.Itoa(depth)] = getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.KnownMs[depth-1], row.hasSample[depth] })
 	}
 	summary.OutputMismatchMs.Longest = convertDuration(m.outputs.longestMismatch)
-	summary.Recovery.RepairToService = getLongestRepair(rows)
+	summary.Recovery.measureRepairs(rows)
 	for index := range rows {
 		row := &rows[index]
 		summary.OutputMismatchMs.Total += row.MismatchMs
@@ -119,22 +119,4 @@ func getMeanAndMax(rows []SlotResult, getValue func(*SlotResult) (value int64, e
 		}
 	}
 	return MeanAndMax{Mean: float64(total) / float64(max(count, 1)), Max: highest}
-}
-
-// getLongestRepair returns the longest time from a repair until every healthy
-// controller has decided, and marked to depth 1, a slot that started after it.
-func getLongestRepair(rows []SlotResult) Milliseconds {
-	var longest Milliseconds
-	slotMs := convertDuration(model.SlotDuration)
-	// serviceMs counts from the start of the slot at index.
-	serviceMs := Milliseconds(0)
-	for index := len(rows) - 1; index >= 0; index-- {
-		row := &rows[index]
-		serviceMs += slotMs
-		if row.repairAt != 0 {
-			longest = max(longest, serviceMs-convertDuration(row.repairAt-row.Slot.GetStart()))
-		}
-		serviceMs = min(serviceMs, max(row.DecisionMs, row.KnownMs[0]))
-	}
-	return longest
 }

@@ -31,14 +31,6 @@ type Mismatch struct {
 	Longest Milliseconds `json:"longest"`
 }
 
-// Recovery holds the longest recovery times. One that the run's end cut short counts up to there.
-type Recovery struct {
-	Restarts          int64        `json:"restarts"`
-	RestartToDecision Milliseconds `json:"restart_to_decision_ms"`
-	RestartToLive     Milliseconds `json:"restart_to_live_ms"`
-	RepairToService   Milliseconds `json:"repair_to_service_ms"`
-}
-
 // Summary is the content of summary.json. docs/results.md defines each key.
 type Summary struct {
 	Name        string  `json:"name"`

@@ -64,7 +64,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	if recovery := s.Recovery; recovery != (Recovery{}) {
 		addLine("recovery", "%d restarts; longest to a decision %v, to live %v; repair to service %v",
-			recovery.Restarts, recovery.RestartToDecision, recovery.RestartToLive, recovery.RepairToService)
+			recovery.Restarts, formatLongestWait(recovery.RestartToDecision, recovery.RestartsWithoutDecision),
+			formatLongestWait(recovery.RestartToLive, recovery.RestartsWithoutLease), formatLongestWait(recovery.RepairToService, recovery.RepairsWithoutService))
 	}
 	if !s.Simulated {
 		addLine("host", "%.2f cores, %.1f MB per controller, %d UDP datagrams, %d unexpected exits",

@@ -10,7 +10,7 @@ import (
 // outputSample is the output of most running controllers in the middle of a slot, away from the boundaries at which it changes.
 type outputSample struct {
 	slot model.Slot
-	// kilowatts is nil if no controller ran.
+	// kilowatts is nil if no running controller has a known output.
 	kilowatts *int64
 }
 
@@ -22,7 +22,7 @@ func (m *meter) sampleOutput() {
 	m.outputSample = outputSample{slot: m.presentSlot}
 	countsByOutput, mostCommon := map[uint32]int{}, uint32(0)
 	for id := range m.controllers {
-		if kilowatts := m.outputs.outputs[id].Kilowatts; m.controllers[id].isRunning {
+		if kilowatts := m.outputs.outputs[id].Kilowatts; m.controllers[id].isRunning && !m.controllers[id].isOutputUnknown {
 			if countsByOutput[kilowatts]++; countsByOutput[kilowatts] > countsByOutput[mostCommon] {
 				mostCommon = kilowatts
 			}
@@ -33,12 +33,16 @@ func (m *meter) sampleOutput() {
 	}
 }
 
-func (r *SlotResult) convertToPageSlot() webpage.Slot {
+// convertToPageSlot follows summary.json, in which every refused slot with a proposal is a miss. If isLive,
+// a slot that a command refused on time does not count, as on a controller's own page.
+func (r *SlotResult) convertToPageSlot(isLive bool) webpage.Slot {
 	slot := webpage.Slot{
 		Outcome: webpage.OutcomeOnTime, OutputKilowatts: r.sampledKilowatts, KnownDepth: r.KnownDepth, Rounds: r.Rounds,
 		Calls: r.Calls, Datagrams: r.Datagrams, LinkDatagrams: r.fullestLink.datagrams, LinkBudget: r.fullestLink.budget,
 	}
 	switch {
+	case isLive && r.isRefusedByCommand():
+		slot.Outcome, slot.Cause = webpage.OutcomeNoProposal, r.getCause()
 	case r.isMiss():
 		slot.Outcome, slot.Cause = webpage.OutcomeMiss, r.getCause()
 	case r.isLate():
@@ -59,14 +63,14 @@ func (r *SlotResult) convertToPageSlot() webpage.Slot {
 }
 
 // newTimeline requires consecutive rows.
-func newTimeline(header *history.Header, rows []SlotResult) webpage.Timeline {
+func newTimeline(header *history.Header, rows []SlotResult, isLive bool) webpage.Timeline {
 	cluster := &header.Cluster
 	timeline := webpage.Timeline{
 		Slots: make([]webpage.Slot, len(rows)), ClusterWide: true, Depth: cluster.Depth, MaxFaults: cluster.MaxFaults,
 		CallBound: bounds.GetGossipCalls(cluster.GetSize(), cluster.Depth), FaultNames: faultNames[:],
 	}
 	for index := range rows {
-		timeline.Slots[index] = rows[index].convertToPageSlot()
+		timeline.Slots[index] = rows[index].convertToPageSlot(isLive)
 	}
 	if len(rows) > 0 {
 		timeline.FirstSlot = rows[0].Slot

@@ -20,16 +20,20 @@ function createLegendEntry(className, color, label) {
   return createElement("span", "", swatch, label);
 }
 
+/** A series belongs below a limit and above a lower bound, so the two must not look alike. */
+const referenceStyles = { limit: { color: "warning", dashes: [6, 4] }, "lower-bound": { color: "muted", dashes: [1.5, 3] } };
+
 /**
  * @param {uPlot} plot
- * @param {number} value
+ * @param {ReferenceLine} reference
  */
-function drawLimit(plot, value) {
+function drawReferenceLine(plot, { kind, value }) {
+  const { color, dashes } = referenceStyles[kind];
   const { ctx: context, bbox: box } = plot;
   const y = plot.valToPos(value, "y", true);
   context.save();
-  Object.assign(context, { strokeStyle: getColor("warning"), lineWidth: 1.5 * uPlot.pxRatio });
-  context.setLineDash([6 * uPlot.pxRatio, 4 * uPlot.pxRatio]);
+  Object.assign(context, { strokeStyle: getColor(color), lineWidth: 1.5 * uPlot.pxRatio });
+  context.setLineDash(dashes.map((length) => length * uPlot.pxRatio));
   context.beginPath();
   context.moveTo(box.left, y);
   context.lineTo(box.left + box.width, y);
@@ -44,14 +48,15 @@ class Chart {
    * @param {HTMLElement} parent
    */
   constructor(definition, view, parent) {
-    const { limit, series } = definition;
+    const { reference, series } = definition;
     this.definition = definition;
     this.view = view;
     this.readout = createElement("span", "readout note");
     this.container = createElement("div", "plot");
     this.highlight = createElement("div", "highlight");
     this.legendEntries = series.map(({ label, shape, color }) => Object.assign(createLegendEntry(shape, color, label ?? ""), { hidden: true }));
-    const legend = createElement("p", "note legend", definition.note, ...this.legendEntries, ...(limit ? [createLegendEntry("limit", "warning", limit.label)] : []));
+    const referenceEntries = reference ? [createLegendEntry(reference.kind, referenceStyles[reference.kind].color, reference.label)] : [];
+    const legend = createElement("p", "note legend", definition.note, ...this.legendEntries, ...referenceEntries);
     const heading = createElement("div", "chart-heading", createElement("h2", "", definition.title), this.readout);
     parent.append(Object.assign(createElement("section", definition.isWide ? "card wide" : "card", heading, legend, this.container), { id: `chart-${definition.id}` }));
 
@@ -66,9 +71,9 @@ class Chart {
   /** @returns {uPlot.Options} */
   getOptions() {
     const { definition, view } = this;
-    const { limit } = definition;
+    const { reference } = definition;
     const axis = { stroke: getColor("muted"), font: "11px system-ui, sans-serif", grid: { stroke: getColor("grid-line"), width: 1 }, ticks: { show: false } };
-    const minimumTop = limit?.value ?? definition.minimumTop ?? 0;
+    const minimumTop = reference?.value ?? definition.minimumTop ?? 0;
     return {
       width: this.container.clientWidth, height: this.container.clientHeight, padding: [8, 24, 0, 0], legend: { show: false },
       cursor: { x: false, y: false, points: { show: false }, drag: { x: view.isRecorded, setScale: false, dist: 4 }, bind: { dblclick: () => () => { view.resetRange(); return null; } } },
@@ -82,7 +87,7 @@ class Chart {
       ],
       series: [{}, ...definition.series.map(({ shape, color }) => ({ fill: getColor(color), width: 0, paths: pathBuilders[shape], points: { show: false } }))],
       hooks: {
-        draw: [(plot) => limit && drawLimit(plot, limit.value), () => this.renderSelection()],
+        draw: [(plot) => reference && drawReferenceLine(plot, reference), () => this.renderSelection()],
         setSelect: [(plot) => {
           const { left, width } = plot.select;
           if (width > 0) {

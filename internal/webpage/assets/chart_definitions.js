@@ -18,6 +18,8 @@ function decodeSlot([outcome, setpointKilowatts, outputKilowatts, decisionMs, kn
  * @property {(slot: Slot) => number | null} getValue
  */
 
+/** @typedef {{ kind: "limit" | "lower-bound", value: number, label: string }} ReferenceLine A horizontal line, which the y axis always includes. */
+
 /**
  * @typedef {object} ChartDefinition
  * @property {string} id
@@ -27,7 +29,7 @@ function decodeSlot([outcome, setpointKilowatts, outputKilowatts, decisionMs, kn
  * @property {(slot: Slot) => string} formatValue
  * @property {boolean} [isWide]
  * @property {boolean} [hasIntegerTicks]
- * @property {{ value: number, label: string }} [limit] A horizontal line, which the y axis always includes.
+ * @property {ReferenceLine} [reference]
  * @property {number} [minimumTop] The least upper end of the y axis.
  */
 
@@ -63,7 +65,7 @@ function listServiceCharts({ cluster_wide: isClusterWide }) {
         { label: "late, without a proposal", shape: "dots", color: "muted", getValue: (slot) => (slot.outcome === outcomes.lateWithoutProposal ? getCappedLatency(slot) : null) },
         { label: "miss", shape: "dots", color: "alarm", getValue: (slot) => (slot.outcome === outcomes.miss ? getCappedLatency(slot) : null) },
       ],
-      limit: { value: deadlineMs, label: `limit ${deadlineMs} ms` },
+      reference: { kind: "limit", value: deadlineMs, label: `limit ${deadlineMs} ms` },
       formatValue: (slot) => formatQuantity(slot.decisionMs, "ms", slot.outcome === outcomes.miss ? "miss" : "unknown"),
     },
   ];
@@ -81,7 +83,7 @@ function getFaultChart({ fault_names: names = [], max_faults: maxFaults }) {
       label, shape: "bars", color: `fault-${index}`,
       getValue: ({ faultCounts }) => (faultCounts?.[index] ? faultCounts.slice(index).reduce((sum, count) => sum + count) : null),
     })),
-    limit: { value: maxFaults, label: `tolerated: ${maxFaults}` },
+    reference: { kind: "limit", value: maxFaults, label: `tolerated: ${maxFaults}` },
     formatValue: ({ faultCounts = [] }) => faultCounts.flatMap((count, index) => (count > 0 ? [`${formatNumber(count)} ${names[index]}`] : [])).join(", ") || "none",
   };
 }
@@ -109,11 +111,12 @@ function listChartDefinitions(timeline) {
       series: [{ shape: "line", color: "good", getValue: (slot) => slot.knownDepth || (slot.outcome === outcomes.unknown ? null : 0) }], formatValue: (slot) => String(slot.knownDepth),
     },
     {
-      id: "calls", title: "Calls", note: "Whole cluster.", limit: { value: callBound, label: `bound for a slot alone: ${formatNumber(callBound)}` },
+      id: "calls", title: "Calls", note: "Whole cluster.",
+      reference: { kind: "lower-bound", value: callBound, label: `lower bound for gossip alone: ${formatNumber(callBound)}` },
       ...defineCountSeries((slot) => slot.calls), formatValue: (slot) => `${formatCount(slot.calls)}; datagrams ${formatCount(slot.datagrams)}`,
     },
     ...(isClusterWide ? [{
-      id: "link", title: "Busiest link, %", note: "Datagrams in one direction.", limit: { value: 100, label: "its budget" },
+      id: "link", title: "Busiest link, %", note: "Datagrams in one direction.", reference: { kind: "limit", value: 100, label: "its budget" },
       ...defineCountSeries((slot) => 100 * slot.linkDatagrams / slot.linkBudget),
       formatValue: (/** @type {Slot} */ slot) => (slot.linkBudget > 0 ? `${formatNumber(slot.linkDatagrams)} of ${formatNumber(slot.linkBudget)}` : "unknown"),
     }] : []),
