@@ -42,15 +42,24 @@ type Setpoint struct {
 	Proposer  Site  `json:"proposer"`
 }
 
-// Hold is a floor on the output that a decided proposal has left, or an operator's order.
+// Hold is a standing request or an operator's order that keeps the output up.
 type Hold struct {
 	Kilowatts int64 `json:"setpoint_kw"`
-	// Owner is the controller that took the proposal or order. It is nil for a hold that was merged from several.
+	// Owner is the controller that took the proposal or order. It is nil if the hold cannot be attributed to a site.
 	Owner *Site `json:"owner"`
+	// IsOwnerAbsent is true if Owner is down or cut off, so that its source cannot end the hold.
+	IsOwnerAbsent bool `json:"owner_absent,omitzero"`
 	// Interface is "http", "modbus", "iec104" or "lab". It is empty if Owner is nil.
 	Interface string `json:"interface,omitempty"`
 	// LastSlot is nil for a hold that lasts until it is lowered or released.
 	LastSlot *int64 `json:"last_slot"`
+}
+
+// UnservedRequest is a request of one site that the output has not reached.
+type UnservedRequest struct {
+	// Kilowatts is the least that the site has asked for since SinceSlot.
+	Kilowatts int64 `json:"setpoint_kw"`
+	SinceSlot int64 `json:"since_slot"`
 }
 
 // Link describes one direction of a controller's access link.
@@ -114,13 +123,24 @@ type Status struct {
 	// Roles holds any of "coordinator", "acceptor" and "relay".
 	Roles  []string `json:"roles"`
 	Output Output   `json:"output"`
-	// Setpoint, Holds, Order, Blocked and Restoring are the state behind the output. Setpoint is nil if Output.Slot was refused.
+	// IsSheddingStateUnknown is true from the start until a slot is applied. The state behind the
+	// output, which is the fields from Setpoint to AbsentGroups, is then empty whatever the cluster holds.
+	IsSheddingStateUnknown bool `json:"shedding_state_unknown"`
+	// Setpoint is nil if Output.Slot was refused.
 	Setpoint *Setpoint `json:"setpoint"`
 	Holds    []Hold    `json:"holds"`
 	Order    *Hold     `json:"order"`
 	Blocked  []Site    `json:"blocked"`
 	// Restoring is true while the restoration policy keeps the output above the setpoint and the holds.
 	Restoring bool `json:"restoring"`
+	// RetainedKilowatts is what a refused slot keeps of the last setpoint.
+	RetainedKilowatts int64 `json:"retained_kw"`
+	// IsFallPending is true while a hold whose requests have ended waits for word of every site.
+	IsFallPending bool `json:"fall_pending"`
+	// AbsentGroups lists the sites that prevent a fall, because they and all their replicas are absent.
+	AbsentGroups []Site `json:"absent_groups"`
+	// UnservedRequest is nil unless this site has asked for more than the output for a second longer than the action delay.
+	UnservedRequest *UnservedRequest `json:"unserved_request"`
 	// ActionDelaySlots is the agreed number of slot boundaries from a slot's start until it is due.
 	ActionDelaySlots int        `json:"action_delay_slots"`
 	Link             LinkStatus `json:"link"`
@@ -134,9 +154,11 @@ type Status struct {
 	// CountedOut lists the controllers that the newest mark counted out. They may not follow the output.
 	CountedOut []int `json:"counted_out"`
 	// CountedOutLoadKilowatts is their sheddable load. It is nil if the configuration lists none.
-	CountedOutLoadKilowatts *int64        `json:"counted_out_load_kw"`
-	PeerProblems            []PeerProblem `json:"peer_problems"`
-	Counters                Counters      `json:"counters"`
-	Host                    Host          `json:"host"`
-	Usage                   Usage         `json:"usage"`
+	CountedOutLoadKilowatts *int64 `json:"counted_out_load_kw"`
+	// CountedOutShareKilowatts is their part of the output that equipment sees. It is nil if CountedOutLoadKilowatts is.
+	CountedOutShareKilowatts *int64        `json:"counted_out_share_kw"`
+	PeerProblems             []PeerProblem `json:"peer_problems"`
+	Counters                 Counters      `json:"counters"`
+	Host                     Host          `json:"host"`
+	Usage                    Usage         `json:"usage"`
 }

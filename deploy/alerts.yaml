@@ -44,7 +44,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Every slot is refused because no proposal stands. The outputs keep their value.
+          summary: Every slot is refused, because proposals of too few sites reach the coordinators. gridpact status shows what keeps the output.
       - alert: GridpactLateDecisions
         expr: >
           sum by (job) (rate(gridpact_decision_latency_seconds_bucket{le="0.15"}[10m]))
@@ -53,6 +53,48 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than 0.1% of the controllers' decisions take longer than 150 ms.
+  # A fenced controller knows only the state from before its absence, so rules about that state require gridpact_live.
+  - name: gridpact-event
+    rules:
+      - alert: GridpactLoadShed
+        expr: max by (job) (gridpact_output_watts) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Load is being shed: the output is {{ $value | humanize }}W."
+      - alert: GridpactRequestNotServed
+        expr: gridpact_request_unserved_seconds > 5
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} asks for more than the output. It lacks confirmation, or the cluster cannot act."
+      - alert: GridpactSharesNotTaken
+        expr: max by (job) (gridpact_counted_out_share_watts and gridpact_live == 1) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize }}W of the output fall on sites that are out. No other site takes their shares."
+      - alert: GridpactHoldOfAbsentSite
+        expr: max by (job) (gridpact_absent_site_hold_watts and gridpact_live == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A site that is down or cut off holds the output up. gridpact status names it."
+      - alert: GridpactRestorationPrevented
+        expr: max by (job) (gridpact_absent_groups and gridpact_live == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The output cannot fall, because a site is absent with all its replicas. gridpact status names it."
+      - alert: GridpactBlockLeftOn
+        expr: max by (job) (gridpact_blocked_controllers and gridpact_live == 1) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A site's proposals have been blocked for an hour. gridpact status names it."
+      - alert: GridpactShadowModeLeftOn
+        expr: max by (job) (gridpact_shadow_mode) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Shadow mode has been on for an hour. Equipment sees 0 kW, so no load would be shed."
   - name: gridpact-controller
     rules:
       - alert: GridpactControllerDown

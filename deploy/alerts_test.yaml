@@ -35,7 +35,7 @@ tests:
         eval_time: 50m
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact}
-            exp_annotations: {summary: "Every slot is refused because no proposal stands. The outputs keep their value."}
+            exp_annotations: {summary: "Every slot is refused, because proposals of too few sites reach the coordinators. gridpact status shows what keeps the output."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_decision_latency_seconds_bucket{job="gridpact",instance="a",le="0.15"}', values: 0+240x20 5039+239x29}
@@ -190,3 +190,85 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact, instance: a, kind: clock_rate}
             exp_annotations: {summary: "a has the host problem clock_rate. gridpact status gives the remedy."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_output_watts{job="gridpact",instance="a"}', values: 0x20 90000000x29}
+    alert_rule_test:
+      - {alertname: GridpactLoadShed, eval_time: 20m}
+      - alertname: GridpactLoadShed
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "Load is being shed: the output is 90MW."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_request_unserved_seconds{job="gridpact",instance="a"}', values: 0x19 2 30+60x29}
+    alert_rule_test:
+      - {alertname: GridpactRequestNotServed, eval_time: 20m}
+      - alertname: GridpactRequestNotServed
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact, instance: a}
+            exp_annotations: {summary: "a asks for more than the output. It lacks confirmation, or the cluster cannot act."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_counted_out_share_watts{job="gridpact",instance="a"}', values: 0x20 17000000x29}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x90}
+      - {series: 'gridpact_counted_out_share_watts{job="gridpact",instance="fenced"}', values: 1x90}
+      - {series: 'gridpact_live{job="gridpact",instance="fenced"}', values: 0x90}
+    alert_rule_test:
+      - {alertname: GridpactSharesNotTaken, eval_time: 20m}
+      - alertname: GridpactSharesNotTaken
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "17MW of the output fall on sites that are out. No other site takes their shares."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_absent_site_hold_watts{job="gridpact",instance="a"}', values: 0x20 150000000x29}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x90}
+      - {series: 'gridpact_absent_site_hold_watts{job="gridpact",instance="fenced"}', values: 1x90}
+      - {series: 'gridpact_live{job="gridpact",instance="fenced"}', values: 0x90}
+    alert_rule_test:
+      - {alertname: GridpactHoldOfAbsentSite, eval_time: 21m}
+      - alertname: GridpactHoldOfAbsentSite
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "A site that is down or cut off holds the output up. gridpact status names it."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_absent_groups{job="gridpact",instance="a"}', values: 0x20 1x29}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x90}
+      - {series: 'gridpact_absent_groups{job="gridpact",instance="fenced"}', values: 1x90}
+      - {series: 'gridpact_live{job="gridpact",instance="fenced"}', values: 0x90}
+    alert_rule_test:
+      - {alertname: GridpactRestorationPrevented, eval_time: 21m}
+      - alertname: GridpactRestorationPrevented
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "The output cannot fall, because a site is absent with all its replicas. gridpact status names it."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_blocked_controllers{job="gridpact",instance="a"}', values: 0x20 1x70}
+      - {series: 'gridpact_live{job="gridpact",instance="a"}', values: 1x90}
+      - {series: 'gridpact_blocked_controllers{job="gridpact",instance="fenced"}', values: 1x90}
+      - {series: 'gridpact_live{job="gridpact",instance="fenced"}', values: 0x90}
+    alert_rule_test:
+      - {alertname: GridpactBlockLeftOn, eval_time: 80m}
+      - alertname: GridpactBlockLeftOn
+        eval_time: 81m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "A site's proposals have been blocked for an hour. gridpact status names it."}
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_shadow_mode{job="gridpact",instance="a"}', values: 0x20 1x70}
+    alert_rule_test:
+      - {alertname: GridpactShadowModeLeftOn, eval_time: 80m}
+      - alertname: GridpactShadowModeLeftOn
+        eval_time: 81m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "Shadow mode has been on for an hour. Equipment sees 0 kW, so no load would be shed."}

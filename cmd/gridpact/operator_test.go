@@ -93,7 +93,7 @@ Changed     2027-01-15T07:59:50.000Z
 Setpoint    100 kW, proposed by 2 (C)
 Order       700 kW from 1 (B) over http, through slot 7200000004 (1s left)
 Hold        600 kW from 0 (A) over modbus, until it is lowered or released
-Hold        500 kW from several controllers, through slot 7200000008 (2s left)
+Hold        500 kW from a site that is not known here, through slot 7200000008 (2s left)
 Restoring   the restoration policy keeps the output above the setpoint and the holds
 Blocked     3 (D)
 Slot        7200000000 in epoch 1; action delay 500ms; roles: relay

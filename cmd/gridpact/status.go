@@ -107,6 +107,13 @@ func formatOutput(output client.Output) string {
 }
 
 func (t *statusText) addShedding(status client.Status) {
+	if request := status.UnservedRequest; request != nil {
+		t.addLine("NOT SERVED", "this site has asked for at least %d kW since %s", request.Kilowatts, formatSlotStart(request.SinceSlot))
+	}
+	if status.IsSheddingStateUnknown {
+		t.addLine("Holds", "unknown, as are the order and the blocks: no slot has been applied since the start")
+		return
+	}
 	if setpoint := status.Setpoint; setpoint != nil {
 		t.addLine("Setpoint", "%d kW, proposed by %s", setpoint.Kilowatts, formatSite(setpoint.Proposer))
 	} else if output := status.Output.IntendedKilowatts; output != nil && *output > 0 {
@@ -116,7 +123,16 @@ func (t *statusText) addShedding(status client.Status) {
 		t.addLine("Order", "%s", formatHold(*status.Order, status.Slot, "until a release"))
 	}
 	for _, hold := range status.Holds {
-		t.addLine("Hold", "%s", formatHold(hold, status.Slot, "until it is lowered or released"))
+		text := formatHold(hold, status.Slot, "until it is lowered or released")
+		if hold.IsOwnerAbsent {
+			text += "; that site is down or cut off, and a block of it ends the hold"
+		} else if hold.Owner == nil && status.IsFallPending {
+			text = fmt.Sprintf("%d kW that no site confirms any more, until every site is accounted for", hold.Kilowatts)
+		}
+		t.addLine("Hold", "%s", text)
+	}
+	for _, site := range status.AbsentGroups {
+		t.addLine("No fall", "%s and all its replicas are absent, so its requests are unknown", formatSite(site))
 	}
 	if status.Restoring {
 		t.addLine("Restoring", "the restoration policy keeps the output above the setpoint and the holds")
@@ -128,7 +144,7 @@ func (t *statusText) addShedding(status client.Status) {
 
 // formatHold uses openEnd as the duration of a hold without a last slot.
 func formatHold(hold client.Hold, currentSlot int64, openEnd string) string {
-	owner, duration := "several controllers", openEnd
+	owner, duration := "a site that is not known here", openEnd
 	if hold.Owner != nil {
 		owner = fmt.Sprintf("%s over %s", formatSite(*hold.Owner), hold.Interface)
 	}
@@ -181,6 +197,9 @@ func (t *statusText) addPeers(status client.Status) {
 		load := ""
 		if status.CountedOutLoadKilowatts != nil {
 			load = fmt.Sprintf(", with %d kW of sheddable load", *status.CountedOutLoadKilowatts)
+		}
+		if share := status.CountedOutShareKilowatts; share != nil && *share > 0 {
+			t.addLine("NOT TAKEN", "%d kW of the output are shares of sites that are counted out", *share)
 		}
 		t.addLine("Counted out", "%s (may not follow the output%s)", formatIDList(status.CountedOut), load)
 	}

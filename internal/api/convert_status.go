@@ -10,32 +10,38 @@ import (
 func (s *service) convertStatus(status model.Status) client.Status {
 	configuration, countedOut := s.backend.GetConfiguration(), s.events.getCountedOut()
 	reply := client.Status{
-		ID:                      int(status.ID),
-		Name:                    configuration.GetName(status.ID),
-		Slot:                    int64(status.Slot),
-		Epoch:                   int64(status.Epoch),
-		Live:                    status.Live,
-		Armed:                   status.Output.Armed,
-		Reason:                  status.Reason,
-		VotingProblem:           status.VotingProblem,
-		Roles:                   []string{},
-		Output:                  convertOutput(configuration, status.Output, status.Slot),
-		Holds:                   []client.Hold{},
-		Blocked:                 []client.Site{},
-		Restoring:               status.Shedding.IsRestoring,
-		ActionDelaySlots:        status.ActionDelay,
-		Link:                    convertLinkStatus(status.Link),
-		ClockVerified:           status.ClockVerified,
-		ClockOffsetMilliseconds: convertToTruncatedMilliseconds(status.ClockOffset),
-		NewestDecidedSlot:       int64(status.NewestDecidedSlot),
-		Unlisted:                convertIDs(status.Unlisted),
-		Weak:                    convertIDs(status.Weak),
-		CountedOut:              convertIDs(countedOut),
-		CountedOutLoadKilowatts: sumSheddableLoad(&configuration.Cluster, countedOut),
-		PeerProblems:            []client.PeerProblem{},
-		Counters:                client.Counters(status.Counters),
-		Host:                    convertHost(status.Host),
-		Usage:                   convertUsage(status.Host.Usage),
+		ID:                       int(status.ID),
+		Name:                     configuration.GetName(status.ID),
+		Slot:                     int64(status.Slot),
+		Epoch:                    int64(status.Epoch),
+		Live:                     status.Live,
+		Armed:                    status.Output.Armed,
+		Reason:                   status.Reason,
+		VotingProblem:            status.VotingProblem,
+		Roles:                    []string{},
+		Output:                   convertOutput(configuration, status.Output, status.Slot),
+		Holds:                    []client.Hold{},
+		Blocked:                  convertSites(configuration, status.Shedding.Blocked),
+		AbsentGroups:             convertSites(configuration, status.Shedding.AbsentGroups),
+		IsSheddingStateUnknown:   status.Shedding.IsUnknown,
+		IsFallPending:            status.Shedding.IsFallPending,
+		RetainedKilowatts:        int64(status.Shedding.RetainedKilowatts),
+		UnservedRequest:          s.events.requests.findUnservedRequest(&status),
+		Restoring:                status.Shedding.IsRestoring,
+		ActionDelaySlots:         status.ActionDelay,
+		Link:                     convertLinkStatus(status.Link),
+		ClockVerified:            status.ClockVerified,
+		ClockOffsetMilliseconds:  convertToTruncatedMilliseconds(status.ClockOffset),
+		NewestDecidedSlot:        int64(status.NewestDecidedSlot),
+		Unlisted:                 convertIDs(status.Unlisted),
+		Weak:                     convertIDs(status.Weak),
+		CountedOut:               convertIDs(countedOut),
+		CountedOutLoadKilowatts:  sumSheddableLoad(&configuration.Cluster, countedOut),
+		CountedOutShareKilowatts: sumShares(&configuration.Cluster, countedOut, status.Output.Kilowatts),
+		PeerProblems:             []client.PeerProblem{},
+		Counters:                 client.Counters(status.Counters),
+		Host:                     convertHost(status.Host),
+		Usage:                    convertUsage(status.Host.Usage),
 	}
 	for _, role := range status.Roles {
 		reply.Roles = append(reply.Roles, string(role))
@@ -48,9 +54,6 @@ func (s *service) convertStatus(status model.Status) client.Status {
 	}
 	if status.Shedding.HasOrder {
 		reply.Order = new(convertHold(configuration, status.Shedding.Order))
-	}
-	for _, id := range status.Shedding.Blocked {
-		reply.Blocked = append(reply.Blocked, convertSite(configuration, id))
 	}
 	for _, problem := range status.PeerProblems {
 		reply.PeerProblems = append(reply.PeerProblems, client.PeerProblem{ID: int(problem.ID), Name: configuration.GetName(problem.ID), Reason: problem.Reason})
@@ -87,12 +90,33 @@ func sumSheddableLoad(cluster *model.Cluster, ids []model.NodeID) *int64 {
 	return new(backend.SumSheddableLoad(cluster, ids...))
 }
 
+// sumShares returns the part of outputKilowatts that the equipment of the controllers ids is to shed, or nil if cluster lists no sheddable load.
+func sumShares(cluster *model.Cluster, ids []model.NodeID, outputKilowatts uint32) *int64 {
+	if len(cluster.Policy.SheddableKilowatts) == 0 {
+		return nil
+	}
+	var sum int64
+	for _, id := range ids {
+		share, _ := shedding.GetShare(cluster, id, shedding.GetEquipmentKilowatts(cluster, outputKilowatts))
+		sum += int64(share)
+	}
+	return &sum
+}
+
+func convertSites(configuration *backend.Configuration, ids []model.NodeID) []client.Site {
+	sites := make([]client.Site, len(ids))
+	for index, id := range ids {
+		sites[index] = convertSite(configuration, id)
+	}
+	return sites
+}
+
 func convertSite(configuration *backend.Configuration, id model.NodeID) client.Site {
 	return client.Site{ID: int(id), Name: configuration.GetName(id)}
 }
 
 func convertHold(configuration *backend.Configuration, hold model.Hold) client.Hold {
-	reply := client.Hold{Kilowatts: int64(hold.Kilowatts)}
+	reply := client.Hold{Kilowatts: int64(hold.Kilowatts), IsOwnerAbsent: hold.IsOwnerAbsent}
 	if hold.HasOwner {
 		reply.Owner, reply.Interface = new(convertSite(configuration, hold.Owner)), hold.Interface.String()
 	}

@@ -19,6 +19,7 @@ type eventRing struct {
 	// idPrefix differs at each start, so that an event ID from before a restart never matches.
 	idPrefix string
 	metrics  *eventMetrics
+	requests requestMonitor
 
 	mutex sync.Mutex
 	// ring holds event number n, counted from 0, at index n%ringCapacity. At is a Unix time there.
@@ -35,6 +36,7 @@ func newEventRing() *eventRing {
 
 // addEvent is an observer of the backend's events. It never waits for a subscriber.
 func (r *eventRing) addEvent(event *model.Event) {
+	r.requests.addEvent(event)
 	if getEventType(event) == "" {
 		return
 	}

@@ -44,6 +44,23 @@ func TestMetricsDuringEmergencyInShadowMode(t *testing.T) {
 	runPromtool(t, metrics, "check", "metrics")
 }
 
+func TestMetricsOfEventAlerts(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.SetEmergency(false)
+	f.assertMetrics(nil, "request_unserved_seconds 0", "absent_site_hold_watts 0", "absent_groups 0", "counted_out_share_watts 350000")
+	f.backend.UpdateState(func(state *backendtest.State) {
+		state.Status.Shedding.Holds[0].IsOwnerAbsent, state.Status.Shedding.AbsentGroups = true, []model.NodeID{0}
+	})
+	for slot := currentSlot - 40; slot <= currentSlot; slot++ {
+		f.publishEvents(newProposedEvent(slot, 900))
+	}
+	f.assertMetrics(nil, "request_unserved_seconds 10", "absent_site_hold_watts 600000", "absent_groups 1")
+	f.backend.UpdateState(func(state *backendtest.State) { state.Status.Shedding = model.SheddingStatus{IsUnknown: true} })
+	if strings.Contains(f.assertMetrics(nil), "gridpact_holds") {
+		t.Error("gridpact_holds is reported although the state behind the output is unknown")
+	}
+}
+
 // assertMetrics takes lines without the prefix gridpact_, and returns all metrics.
 func (f *fixture) assertMetrics(headers []string, lines ...string) string {
 	f.Helper()

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/record"
 )
 
 // GetSnapshot implements dashboard.Source.
@@ -15,17 +17,11 @@ func (s *service) GetSnapshot(ctx context.Context) (dashboard.Snapshot, error) {
 		return dashboard.Snapshot{}, err
 	}
 	return s.dashboardView.GetSnapshot(new(s.convertStatus(status)), new(s.convertCluster(status)), func(first, slotCount model.Slot) ([]client.Slot, error) {
-		slots := make([]client.Slot, slotCount)
-		for index := range slots {
-			slot := first + model.Slot(index)
-			record, found, err := s.backend.GetRecord(ctx, slot)
-			if err != nil {
-				return nil, err
-			}
-			if slots[index] = newPendingSlot(slot); found {
-				slots[index] = s.convertRecord(record)
-			}
+		last := first + slotCount - 1
+		records, spans, err := s.backend.ListHistory(ctx, first, last)
+		if err != nil {
+			return nil, err
 		}
-		return slots, nil
+		return slices.Collect(record.NewHistory(s.backend.GetConfiguration(), first, last, slices.Values(records), spans).IterateSlots()), nil
 	})
 }

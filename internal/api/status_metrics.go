@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -52,14 +53,36 @@ func (s metricSink) addPower(name, help string, kilowatts *int64) {
 	}
 }
 
+// addShedding adds nothing while the state is unknown, because 0 would be a claim.
 func (s metricSink) addShedding(shedding model.SheddingStatus) {
+	if shedding.IsUnknown {
+		return
+	}
+	var absentHoldKilowatts int64
+	for _, hold := range shedding.Holds {
+		if hold.IsOwnerAbsent {
+			absentHoldKilowatts = max(absentHoldKilowatts, int64(hold.Kilowatts))
+		}
+	}
 	s.addGauge("holds", "Holds behind the output.", float64(len(shedding.Holds)))
+	s.addPower("absent_site_hold_watts", "Highest hold behind the output whose site is down or cut off.", &absentHoldKilowatts)
+	s.addGauge("absent_groups", "Sites that prevent a fall of the output, because they and all their replicas are absent.", float64(len(shedding.AbsentGroups)))
 	s.addGauge("blocked_controllers", "Controllers whose proposals an operator has blocked.", float64(len(shedding.Blocked)))
 	s.addFlag("order_active", "1 while an operator's order stands.", shedding.HasOrder, nil)
 	s.addFlag("restoring", "1 while the restoration policy keeps the output above the setpoint and the holds.", shedding.IsRestoring, nil)
 }
 
-func (s metricSink) addCountedOut(cluster *model.Cluster, countedOut []model.NodeID) {
+// addUnservedRequest takes nil if every request is being served.
+func (s metricSink) addUnservedRequest(request *client.UnservedRequest, currentSlot model.Slot) {
+	var waitingTime time.Duration
+	if request != nil {
+		waitingTime = currentSlot.GetStart() - model.Slot(request.SinceSlot).GetStart()
+	}
+	s.addGauge("request_unserved_seconds", "Time for which this site has asked for more than the output, or 0.", waitingTime.Seconds())
+}
+
+func (s metricSink) addCountedOut(cluster *model.Cluster, countedOut []model.NodeID, outputKilowatts uint32) {
+	s.addPower("counted_out_share_watts", "Part of the output that falls on the controllers that the newest mark counted out.", sumShares(cluster, countedOut, outputKilowatts))
 	s.addGauge("counted_out_controllers", "Controllers that the newest mark counted out.", float64(len(countedOut)))
 	s.addPower("counted_out_load_watts", "Sheddable load of the controllers that the newest mark counted out.", sumSheddableLoad(cluster, countedOut))
 }

@@ -32,6 +32,7 @@ func newController() *backendtest.Backend {
 		}
 		state.Status.Output = model.Actuation{Slot: presentSlot - 1, Kilowatts: shedKilowatts, Armed: true, Valid: true, ChangedAt: (presentSlot - 239).GetStart()}
 		state.Status.Shedding.Setpoint = decision.Proposal
+		state.OutputSpans = []model.OutputSpan{{From: (presentSlot - 245).GetStart(), Until: model.Never, State: model.RunStateRunning, Slot: presentSlot - 247, Kilowatts: shedKilowatts}}
 	})
 	return controller
 }
@@ -72,7 +73,7 @@ func TestPageShowsOutputThroughOutage(t *testing.T) {
 	page.WaitForText("#output", "38,799 kW", "invalid", "not armed", "Slot 7199999999, 100 s old.")
 	page.WaitForText("#figures", "In the roster\nunknown")
 	page.WaitForText("#cluster.outdated", "Outdated")
-	page.WaitForText("#misses", "7200000001\t08:00:00 UTC\t398\tNo decision reached this controller: no datagram for 100 s")
+	page.WaitForText("#misses", "7200000001\t08:00:00 to now\t398 (99.5 s)\tNo decision reached this controller: no datagram for 100 s")
 	page.WaitUntil(fmt.Sprintf("dashboard.timelineView.slots.every((slot) => slot.outputKilowatts === %d && slot.setpointKilowatts === null)", shedKilowatts))
 }
 
@@ -120,6 +121,36 @@ func TestPageExplainsOutputAndPeers(t *testing.T) {
 	controller.UpdateConfiguration(func(configuration *backend.Configuration) { configuration.Cluster.Policy.IsShadow = true })
 	page.WaitForText("#output", "shadow mode", "Without shadow mode the output would be 38,799 kW.")
 	page.WaitUntil(`document.getElementById("output-value").innerText === "0 kW"`)
+}
+
+func TestPageListsEveryOrderHoldAndBlock(t *testing.T) {
+	controller := newController()
+	setShedding := func(shedding model.SheddingStatus) {
+		controller.UpdateState(func(state *backendtest.State) { state.Status.Shedding = shedding })
+	}
+	order := model.Hold{Kilowatts: 9000, Owner: 0, HasOwner: true}
+	setShedding(model.SheddingStatus{
+		Holds: []model.Hold{{Kilowatts: shedKilowatts, Owner: 3, HasOwner: true, IsOwnerAbsent: true}}, Order: order, HasOrder: true,
+		Blocked: []model.NodeID{2}, AbsentGroups: []model.NodeID{3},
+	})
+	page := browsertest.OpenPage(t, startServer(t, controller))
+	page.WaitForText("#holds", "Order of 9,000 kW\tA (controller 0) over http", "Hold of 38,799 kW\tD (controller 3) over http, which is down or cut off",
+		"Blocked proposals\tC (controller 2)", "Unknown requests\tD (controller 3)", "release would end the order too")
+	page.WaitForText("#notices", "Load cannot be restored.")
+
+	order.Kilowatts = shedKilowatts
+	setShedding(model.SheddingStatus{Order: order, HasOrder: true})
+	page.WaitForText("#holds", "Order of 38,799 kW")
+	page.WaitUntil(`!/None|release (would|ends)/.test(document.getElementById("holds").innerText)`)
+
+	setShedding(model.SheddingStatus{IsUnknown: true})
+	page.WaitForText("#holds", "Unknown")
+	page.WaitForText("#output", "The last output before this controller's restart.")
+
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.Shedding.IsUnknown, state.Status.Output.Armed = false, false
+	})
+	page.WaitForText("#holds", "As of 07:59:59 UTC; later changes are unknown here.")
 }
 
 func BenchmarkSnapshotOfThousandControllers(b *testing.B) {

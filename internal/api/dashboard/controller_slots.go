@@ -11,18 +11,32 @@ import (
 )
 
 const (
-	causeAbsence     = "This controller was stopped or cut off, and caught up later"
+	causeAbsence     = "This controller was paused or cut off, and caught up later"
+	causeStartup     = "This controller was stopped or starting"
+	causeOutage      = "Lost in an outage, and closed later by recovery"
 	causeLateArrival = "No coordinator failed, but the decision arrived late"
 )
 
-// convertSlots converts a controller's records of consecutive slots that have ended. A pending slot is a miss only
-// after a decision, or if followsDecision, because the slots before a cluster's first start are pending too.
-func convertSlots(records []client.Slot, followsDecision bool) []webpage.Slot {
-	slots := make([]webpage.Slot, len(records))
+// startupSlots is the number of slots after a start in which a controller is not yet expected to be on time, as in the lab's definition of health.
+const startupSlots = 5
+
+// isInService is false while the controller did not run, and before it has ever applied a slot.
+func isInService(output *client.SiteOutput) bool {
+	return output != nil && output.State == client.RunStateRunning && output.AppliedSlot != 0
+}
+
+// convertSlots converts a controller's records of consecutive slots that have ended. A slot in which the controller
+// was out of service is a miss only if the whole cluster lost it after the controller's first start.
+func convertSlots(records []client.Slot) []webpage.Slot {
+	slots, serviceIndex := make([]webpage.Slot, len(records)), 0
 	for index := range records {
-		record := &records[index]
-		if followsDecision = followsDecision || record.State != client.StatePending; followsDecision {
-			slots[index] = convertSlot(record)
+		record, output := &records[index], records[index].SiteOutput
+		if slots[index] = convertSlot(record); !isInService(output) {
+			serviceIndex = index + 1 + startupSlots
+		}
+		wasCommissioned := output != nil && (output.State != client.RunStateRunning || output.AppliedSlot != 0)
+		if slot := &slots[index]; index < serviceIndex && slot.Outcome.IsLate() && (slot.Cause.Summary != causeOutage || !wasCommissioned) {
+			slot.Outcome, slot.DecisionMs, slot.Cause = webpage.OutcomeUnknown, nil, webpage.Cause{Summary: causeStartup}
 		}
 		// The last slots of an absence are less than a second late.
 		if index > 0 && slots[index-1].Cause.Summary == causeAbsence && slots[index].Cause.Summary == causeLateArrival {
@@ -36,6 +50,11 @@ func convertSlot(record *client.Slot) webpage.Slot {
 	slot := webpage.Slot{
 		SetpointKilowatts: record.SetpointKilowatts, KnownDepth: record.KnownDepth, Rounds: max(record.Round, record.Counts.Rounds),
 		Calls: record.Counts.Calls, Datagrams: record.Counts.Datagrams,
+	}
+	if output := record.SiteOutput; isInService(output) {
+		if slot.OutputKilowatts = &output.Kilowatts; output.IsShadow {
+			slot.OutputKilowatts = new(int64(0))
+		}
 	}
 	var latency time.Duration
 	if record.DecidedAt != nil {
@@ -55,7 +74,7 @@ func classifySlot(record *client.Slot, latency time.Duration) (webpage.Outcome, 
 	case record.State == client.StatePending:
 		return webpage.OutcomeMiss, webpage.Cause{Summary: "No decision reached this controller"}
 	case record.Round == 0:
-		return webpage.OutcomeMiss, webpage.Cause{Summary: "Lost in an outage, and closed later by recovery"}
+		return webpage.OutcomeMiss, webpage.Cause{Summary: causeOutage}
 	case latency > model.DecisionDeadline && record.Round > roundsWithoutCrash:
 		return webpage.OutcomeMiss, webpage.Cause{Summary: "Coordinators failed or were unreachable", Detail: detail}
 	case latency > time.Second:
@@ -68,29 +87,4 @@ func classifySlot(record *client.Slot, latency time.Duration) (webpage.Outcome, 
 		return webpage.OutcomeUnknown, webpage.Cause{}
 	}
 	return webpage.OutcomeOnTime, webpage.Cause{}
-}
-
-// setOutputs sets the output of each slot from the times at which records were applied.
-// Before the first of these, the output is known only if the present one dates from then.
-func setOutputs(slots []webpage.Slot, records []client.Slot, present *client.Output) {
-	var output *int64
-	if len(records) > 0 && present.Slot < records[0].Slot {
-		output = present.IntendedKilowatts
-	}
-	nextIndex := 0
-	for index := range slots {
-		middle := records[index].StartTime.Add(model.SlotDuration / 2)
-		for ; nextIndex < index && (records[nextIndex].AppliedAt == nil || records[nextIndex].AppliedAt.Before(middle)); nextIndex++ {
-			if applied := &records[nextIndex]; applied.AppliedAt != nil && applied.OutputKilowatts != nil {
-				output = applied.OutputKilowatts
-			}
-		}
-		slots[index].OutputKilowatts = output
-		if present.ChangedAt != nil && present.ChangedAt.Before(middle) {
-			slots[index].OutputKilowatts = present.IntendedKilowatts
-		}
-		if present.Shadow {
-			slots[index].OutputKilowatts = present.SetpointKilowatts
-		}
-	}
 }

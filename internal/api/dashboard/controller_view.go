@@ -28,8 +28,6 @@ type SlotReader func(first, slotCount model.Slot) ([]client.Slot, error)
 type ControllerView struct {
 	mutex   sync.Mutex
 	missLog MissLog
-	// oldestDecidedSlot is the oldest decision that a snapshot has seen, or 0.
-	oldestDecidedSlot int64
 }
 
 // GetSnapshot reads RecentSlotCount records, or those since the previous call if they are more, up to 10 minutes of them.
@@ -57,26 +55,24 @@ func (v *ControllerView) GetSnapshot(status *client.Status, cluster *client.Clus
 		Title: fmt.Sprint("Controller ", status.ID), Subtitle: status.Name, Timeline: timeline,
 		Notices: slices.Concat(ListClusterNotices(status, presentSlot), listControllerNotices(status), []webpage.Notice{v.missLog.GetTargetNotice()}),
 		Figures: append(ListSlotFigures(&timeline), rosterFigure, newLinkFigure(&status.Link)),
-		Tables:  []webpage.Table{NewProblemTable(controllers), v.missLog.GetTable(), NewHoldTable(status)},
+		Tables:  []webpage.Table{NewHoldTable(status), NewProblemTable(controllers), v.missLog.GetTable()},
 	}}, nil
 }
 
 // updateTimeline adds the new ones of records to the miss log, and returns the recent ones.
 func (v *ControllerView) updateTimeline(status *client.Status, records []client.Slot) webpage.Timeline {
-	if newest := status.NewestDecidedSlot; newest != 0 && (v.oldestDecidedSlot == 0 || newest < v.oldestDecidedSlot) {
-		v.oldestDecidedSlot = newest
-	}
-	if index := slices.IndexFunc(records, func(record client.Slot) bool { return record.State != client.StatePending }); index >= 0 {
-		v.oldestDecidedSlot = min(v.oldestDecidedSlot, records[index].Slot)
-	}
-	slots := convertSlots(records, v.oldestDecidedSlot != 0 && v.oldestDecidedSlot < records[0].Slot)
-	setOutputs(slots, records, &status.Output)
+	slots := convertSlots(records)
 	for index := range slots {
 		slot, number := &slots[index], model.Slot(records[index].Slot)
 		if slot.Outcome == webpage.OutcomeMiss && records[index].State == client.StatePending && int64(number) > status.NewestDecidedSlot {
 			slot.Cause.Detail = status.Reason
 		}
-		if number >= v.missLog.nextSlot && number <= model.Slot(status.Slot)-missLogDelaySlots {
+		if number < v.missLog.nextSlot {
+			// The first records may follow a start that is not among them.
+			if index >= startupSlots {
+				v.missLog.replaceUnknownSlot(number, slot)
+			}
+		} else if number <= model.Slot(status.Slot)-missLogDelaySlots {
 			v.missLog.AddSlot(number, slot)
 		}
 	}

@@ -3,6 +3,8 @@ package dashboard
 import (
 	"fmt"
 	"slices"
+	"sort"
+	"strings"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -31,9 +33,26 @@ func (l *MissLog) AddSlot(number model.Slot, slot *webpage.Slot) {
 	l.nextSlot = number + 1
 	l.outcomes = append(l.outcomes[max(len(l.outcomes)+1-targetWindowSlots, 0):], slot.Outcome)
 	if slot.Outcome.IsLate() {
-		l.runs = webpage.AppendMiss(l.runs, number, slot.Cause)
+		l.insertMiss(number, slot.Cause)
 	}
-	if len(l.runs) > maxMissRuns {
+}
+
+// replaceUnknownSlot takes a slot that was added before. It records a miss that was not known then, such as a slot that recovery has since closed.
+func (l *MissLog) replaceUnknownSlot(number model.Slot, slot *webpage.Slot) {
+	if index := len(l.outcomes) - int(l.nextSlot-number); index >= 0 && l.outcomes[index] == webpage.OutcomeUnknown && slot.Outcome.IsLate() {
+		l.outcomes[index] = slot.Outcome
+		l.insertMiss(number, slot.Cause)
+	}
+}
+
+// insertMiss keeps the runs ascending, and merges the slot with adjacent runs of its cause.
+func (l *MissLog) insertMiss(number model.Slot, cause webpage.Cause) {
+	index := sort.Search(len(l.runs), func(index int) bool { return l.runs[index].FirstSlot > number })
+	earlier, later := webpage.AppendMiss(slices.Clip(l.runs[:index]), number, cause), l.runs[index:]
+	if len(later) > 0 && later[0].FirstSlot == number+1 && later[0].Cause.Summary == cause.Summary {
+		earlier[len(earlier)-1].LastSlot, later = later[0].LastSlot, later[1:]
+	}
+	if l.runs = slices.Concat(earlier, later); len(l.runs) > maxMissRuns {
 		l.runs = l.runs[1:]
 		l.firstSlot = l.runs[0].FirstSlot
 	}
@@ -70,7 +89,7 @@ func (l *MissLog) GetTable() webpage.Table {
 	}
 	for _, run := range slices.Backward(l.runs) {
 		table.Rows = append(table.Rows, webpage.Row{Cells: []string{
-			fmt.Sprint(run.FirstSlot), webpage.FormatTimeOfDay(run.FirstSlot.GetStart()), webpage.FormatNumber(run.GetLength()), run.Cause.String(),
+			fmt.Sprint(run.FirstSlot), strings.Replace(run.FormatInterval(webpage.FormatTimeOfDay, l.nextSlot, "now"), " UTC to ", " to ", 1), run.FormatLength(), run.Cause.String(),
 		}})
 	}
 	return table

@@ -37,5 +37,17 @@ func TestMissLogIsBounded(t *testing.T) {
 	}
 	rows := log.GetTable().Rows
 	testutil.RequireEqual(t, "row count", len(rows), maxMissRuns)
-	testutil.RequireEqual(t, "newest row", rows[0].Cells, []string{"7200000999", "08:04:09 UTC", "1", "odd"})
+	testutil.RequireEqual(t, "newest row", rows[0].Cells, []string{"7200000999", "08:04:09 to now", "1", "odd"})
+}
+
+func TestSlotsThatRecoveryClosesLaterBecomeOneRun(t *testing.T) {
+	var log MissLog
+	for index := range model.Slot(8) {
+		log.AddSlot(testFirstSlot+index, &webpage.Slot{})
+	}
+	for _, index := range []model.Slot{3, 0, 2, 1, 1, -1} {
+		log.replaceUnknownSlot(testFirstSlot+index, &webpage.Slot{Outcome: webpage.OutcomeMiss, Cause: webpage.Cause{Summary: causeOutage}})
+	}
+	testutil.RequireEqual(t, "rows", log.GetTable().Rows, []webpage.Row{{Cells: []string{"7200000000", "08:00:00 to 08:00:01 UTC", "4 (1 s)", causeOutage}}})
+	testutil.RequireEqual(t, "title", log.GetTargetNotice().Title, "Target not met.")
 }

@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -32,16 +31,18 @@ func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage
 		addNotice(webpage.LevelAlarm, "No new decisions.", "The newest known decision is that of slot %d, %s ago. The output stays as it is.",
 			newest, formatAge(newest.GetStart(), presentSlot))
 	}
-	if load := status.CountedOutLoadKilowatts; load != nil && len(status.CountedOut) > 0 {
+	if share := status.CountedOutShareKilowatts; share != nil && *share > 0 {
+		addNotice(webpage.LevelAlarm, "Shares fall on sites that are out.", "%s of the output is the share of %s that may not follow it. No other site takes it.",
+			formatKilowatts(*share), webpage.FormatCount(len(status.CountedOut), "controller"))
+	} else if load := status.CountedOutLoadKilowatts; load != nil && len(status.CountedOut) > 0 {
 		addNotice(webpage.LevelWarning, "Counted out.", "%s with %s of sheddable load may not follow the output.",
 			webpage.FormatCount(len(status.CountedOut), "controller"), formatKilowatts(*load))
 	}
+	if len(status.AbsentGroups) > 0 {
+		addNotice(webpage.LevelWarning, "Load cannot be restored.", "The requests of %s are unknown, because each is absent with all its replicas.", webpage.FormatCount(len(status.AbsentGroups), "site"))
+	}
 	if len(status.Blocked) > 0 {
-		var sites []string
-		for _, site := range status.Blocked {
-			sites = append(sites, formatSite(site))
-		}
-		addNotice(webpage.LevelWarning, "Blocked.", "The proposals of %s are ignored.", strings.Join(sites, ", "))
+		addNotice(webpage.LevelWarning, "Blocked.", "The proposals of %s are ignored.", formatSites(status.Blocked))
 	}
 	return notices
 }
@@ -54,6 +55,10 @@ func listControllerNotices(status *client.Status) []webpage.Notice {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "This controller is fenced.", Text: status.Reason})
 	case !status.Armed:
 		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "This controller is not armed.", Text: status.Reason})
+	}
+	if request := status.UnservedRequest; request != nil {
+		notices = append(notices, webpage.Notice{Level: webpage.LevelAlarm, Title: "This site's request is not being served.", Text: fmt.Sprintf(
+			"It has asked for at least %s since %s.", formatKilowatts(request.Kilowatts), webpage.FormatTimeOfDay(model.Slot(request.SinceSlot).GetStart()))})
 	}
 	if status.VotingProblem != "" {
 		notices = append(notices, webpage.Notice{Level: webpage.LevelWarning, Title: "This controller does not vote.", Text: status.VotingProblem})

@@ -1,9 +1,9 @@
 package dashboard
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -32,6 +32,14 @@ func formatSite(site client.Site) string {
 		return fmt.Sprint("controller ", site.ID)
 	}
 	return fmt.Sprintf("%s (controller %d)", site.Name, site.ID)
+}
+
+func formatSites(sites []client.Site) string {
+	labels := make([]string, len(sites))
+	for index, site := range sites {
+		labels[index] = formatSite(site)
+	}
+	return strings.Join(labels, ", ")
 }
 
 // formatAge returns the time from instant, a Unix time, to the start of presentSlot.
@@ -82,43 +90,17 @@ func describeOrigin(status *client.Status) string {
 	kilowatts := *status.Output.IntendedKilowatts
 	holdIndex := slices.IndexFunc(status.Holds, func(hold client.Hold) bool { return hold.Kilowatts == kilowatts })
 	switch {
+	case status.IsSheddingStateUnknown:
+		return "The last output before this controller's restart."
 	case status.Order != nil && status.Order.Kilowatts == kilowatts:
-		return fmt.Sprintf("An operator's order from %s, until %s.", describeOwner(*status.Order), describeEnd(*status.Order, "a release"))
+		return fmt.Sprintf("An operator's order from %s, until %s.", describeOwner(*status.Order), describeEnd(*status.Order, orderEndCondition))
 	case status.Setpoint != nil && status.Setpoint.Kilowatts == kilowatts:
 		return fmt.Sprintf("Proposed by %s.", formatSite(status.Setpoint.Proposer))
 	case holdIndex >= 0:
-		return fmt.Sprintf("Held for %s, until %s.", describeOwner(status.Holds[holdIndex]), describeEnd(status.Holds[holdIndex], holdEndCondition))
+		owner, end := describeHold(status, status.Holds[holdIndex])
+		return fmt.Sprintf("Held for %s, until %s.", owner, end)
 	case status.Restoring:
 		return "Kept above the proposals by the restoration policy."
 	}
 	return "Kept from an earlier slot."
-}
-
-const holdEndCondition = "it is lowered or released"
-
-func describeOwner(hold client.Hold) string {
-	if hold.Owner == nil {
-		return "several proposers"
-	}
-	return fmt.Sprintf("%s over %s", formatSite(*hold.Owner), hold.Interface)
-}
-
-func describeEnd(hold client.Hold, condition string) string {
-	if hold.LastSlot == nil {
-		return condition
-	}
-	return time.Unix(0, int64(model.Slot(*hold.LastSlot+1).GetStart())).UTC().Format("2006-01-02 15:04:05 UTC")
-}
-
-// NewHoldTable lists the floors on the output that outlast the present slot, highest first.
-func NewHoldTable(status *client.Status) webpage.Table {
-	table := webpage.Table{ID: "holds", Title: "Holds", Note: "None.", Columns: []string{"At least", "For", "Until"}}
-	for _, hold := range slices.SortedStableFunc(slices.Values(status.Holds), func(a, b client.Hold) int { return cmp.Compare(b.Kilowatts, a.Kilowatts) }) {
-		if hold.LastSlot != nil && *hold.LastSlot <= status.Slot {
-			continue
-		}
-		table.Note = "They outlast their proposer. gridpact release ends them all."
-		table.Rows = append(table.Rows, webpage.Row{Cells: []string{formatKilowatts(hold.Kilowatts), describeOwner(hold), describeEnd(hold, holdEndCondition)}})
-	}
-	return table
 }

@@ -3,6 +3,7 @@ package launcher
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
+
+// maxStatusRequests bounds the concurrent requests of a statusObserver.
+const maxStatusRequests = 16
 
 // statusObserver reads what the records lack from the controllers' APIs: the state behind
 // the output, and the reasons for fencing. It is safe for concurrent use.
@@ -31,42 +35,59 @@ func newStatusObserver(cluster *localCluster) *statusObserver {
 }
 
 func (o *statusObserver) observeControllers(ctx context.Context) {
-	repeatEachSlot(ctx, rosterOffset, func(slot model.Slot) {
-		const requestTimeout = 100 * time.Millisecond
-		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		targets := o.listTargets(slot)
-		replies := make([]*client.Status, len(targets))
-		var requests sync.WaitGroup
-		for index, member := range targets {
-			requests.Go(func() {
-				if status, err := member.api.GetStatus(requestContext); err == nil {
-					replies[index] = &status
-				}
-			})
+	repeatEachSlot(ctx, rosterOffset, func(model.Slot) {
+		replies := readStatuses(ctx, o.listTargets())
+		// A fault can have hit the reference alone, so its invalid output is published only after others were asked.
+		if !slices.ContainsFunc(replies, hasValidOutput) {
+			replies = append(replies, readStatuses(ctx, o.drawReferenceCandidates())...)
 		}
-		requests.Wait()
-		o.addReplies(slices.DeleteFunc(replies, func(status *client.Status) bool { return status == nil }))
+		o.addReplies(replies)
 	})
 }
 
-// listTargets returns the reference controller first, and then a few of those without
-// a lease. While the reference has no valid output, any controller is a target.
-func (o *statusObserver) listTargets(slot model.Slot) []*controller {
-	const maxTargetCount = 16
-	reference, members, now := o.getReference(), o.cluster.controllers, timeutil.GetUnixTime()
-	needsReference := !reference.Output.Valid || model.Slot(reference.Slot) < slot-1 || !members[reference.ID].canAnswer()
-	var targets []*controller
-	if members[reference.ID].canAnswer() {
-		targets = append(targets, members[reference.ID])
+func hasValidOutput(status *client.Status) bool { return status.Output.Valid }
+
+// readStatuses returns the timely replies in the order of targets.
+func readStatuses(ctx context.Context, targets []*controller) []*client.Status {
+	const requestTimeout = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	replies := make([]*client.Status, len(targets))
+	var requests sync.WaitGroup
+	for index, member := range targets {
+		requests.Go(func() {
+			if status, err := member.api.GetStatus(ctx); err == nil {
+				replies[index] = &status
+			}
+		})
 	}
-	for count := 0; count < len(members) && len(targets) < maxTargetCount; count++ {
-		if member := members[o.nextIndex]; o.nextIndex != reference.ID && member.canAnswer() && (needsReference || !member.hasLease(now)) {
+	requests.Wait()
+	return slices.DeleteFunc(replies, func(status *client.Status) bool { return status == nil })
+}
+
+// listTargets returns the reference controller first, and then a few of those without a lease.
+func (o *statusObserver) listTargets() (targets []*controller) {
+	referenceID, members, now := o.getReference().ID, o.cluster.controllers, timeutil.GetUnixTime()
+	if members[referenceID].canAnswer() {
+		targets = append(targets, members[referenceID])
+	}
+	for count := 0; count < len(members) && len(targets) < maxStatusRequests; count++ {
+		if member := members[o.nextIndex]; o.nextIndex != referenceID && member.canAnswer() && !member.hasLease(now) {
 			targets = append(targets, member)
 		}
 		o.nextIndex = (o.nextIndex + 1) % len(members)
 	}
 	return targets
+}
+
+// drawReferenceCandidates draws at random, because neighbouring IDs share a zone, and so its faults.
+func (o *statusObserver) drawReferenceCandidates() (candidates []*controller) {
+	for _, index := range rand.Perm(len(o.cluster.controllers)) {
+		if member := o.cluster.controllers[index]; len(candidates) < maxStatusRequests && member.canAnswer() {
+			candidates = append(candidates, member)
+		}
+	}
+	return candidates
 }
 
 // addReplies takes the first reply with a valid output as the reference, or else the first with the newest output.
@@ -78,7 +99,7 @@ func (o *statusObserver) addReplies(replies []*client.Status) {
 		newestDecidedSlot = max(newestDecidedSlot, status.NewestDecidedSlot)
 		o.statusesByID[model.NodeID(status.ID)] = *status
 	}
-	if index := slices.IndexFunc(replies, func(status *client.Status) bool { return status.Output.Valid }); index >= 0 {
+	if index := slices.IndexFunc(replies, hasValidOutput); index >= 0 {
 		o.reference = *replies[index]
 	} else if len(replies) > 0 {
 		o.reference = *slices.MaxFunc(replies, func(a, b *client.Status) int { return cmp.Compare(a.Output.Slot, b.Output.Slot) })

@@ -30,7 +30,7 @@ func (b *demoBackend) GetSnapshot(context.Context) (dashboard.Snapshot, error) {
 	snapshot.Notices = append(dashboard.ListClusterNotices(&reference, presentSlot), snapshot.Notices...)
 	liveCount := dashboard.NewLiveCountFigure("Live controllers", snapshot.Controllers, b.cluster.cluster.MaxFaults)
 	snapshot.Figures = slices.Concat(dashboard.ListSlotFigures(&snapshot.Timeline), []webpage.Figure{liveCount}, snapshot.Figures)
-	snapshot.Tables = slices.Concat([]webpage.Table{dashboard.NewProblemTable(snapshot.Controllers)}, snapshot.Tables, []webpage.Table{dashboard.NewHoldTable(&reference)})
+	snapshot.Tables = append([]webpage.Table{dashboard.NewHoldTable(&reference), dashboard.NewProblemTable(snapshot.Controllers)}, snapshot.Tables...)
 	return snapshot, nil
 }
 

@@ -1,0 +1,87 @@
+package dashboard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/webpage"
+)
+
+const orderEndCondition = "another order or a release"
+
+func describeOwner(hold client.Hold) string {
+	if hold.Owner == nil {
+		return "a site that is not known here"
+	}
+	return fmt.Sprintf("%s over %s", formatSite(*hold.Owner), hold.Interface)
+}
+
+// describeEnd returns condition for a hold without a last slot.
+func describeEnd(hold client.Hold, condition string) string {
+	if hold.LastSlot == nil {
+		return condition
+	}
+	return time.Unix(0, int64(model.Slot(*hold.LastSlot+1).GetStart())).UTC().Format("2006-01-02 15:04:05 UTC")
+}
+
+// describeHold takes one of status.Holds.
+func describeHold(status *client.Status, hold client.Hold) (owner, end string) {
+	switch {
+	case hold.Owner == nil && status.IsFallPending:
+		return "a request that no site confirms any more", "every site is accounted for"
+	case hold.IsOwnerAbsent:
+		return describeOwner(hold) + ", which is down or cut off", describeEnd(hold, "the site returns and lowers it, or a block or release")
+	}
+	return describeOwner(hold), describeEnd(hold, "it is lowered or released")
+}
+
+// NewHoldTable lists the order, the holds, the sites that prevent a fall, and the blocks.
+func NewHoldTable(status *client.Status) webpage.Table {
+	table := webpage.Table{ID: "holds", Title: "Orders, holds and blocks", Columns: []string{"What", "From", "Until"}}
+	addRow := func(isWarning bool, cells ...string) {
+		table.Rows = append(table.Rows, webpage.Row{Cells: cells, Level: webpage.GetLevelIf(isWarning, webpage.LevelWarning)})
+	}
+	if order := status.Order; order != nil {
+		addRow(false, "Order of "+formatKilowatts(order.Kilowatts), describeOwner(*order), describeEnd(*order, orderEndCondition))
+	}
+	for _, hold := range status.Holds {
+		owner, end := describeHold(status, hold)
+		addRow(hold.IsOwnerAbsent, "Hold of "+formatKilowatts(hold.Kilowatts), owner, end)
+	}
+	if status.RetainedKilowatts > 0 {
+		addRow(false, "Last setpoint of "+formatKilowatts(status.RetainedKilowatts), "refused slots, which keep it", "a new setpoint, an order or a release")
+	}
+	if status.Restoring {
+		addRow(false, "Restoration", "the policy, which delays a fall", "the output reaches the demand")
+	}
+	if len(status.AbsentGroups) > 0 {
+		addRow(true, "Unknown requests", formatSites(status.AbsentGroups), "each site or one of its replicas returns, or a block or release")
+	}
+	if len(status.Blocked) > 0 {
+		addRow(true, "Blocked proposals", formatSites(status.Blocked), "gridpact unblock")
+	}
+	table.Note = describeHoldTable(status, len(table.Rows) > 0)
+	return table
+}
+
+func describeHoldTable(status *client.Status, hasRows bool) string {
+	var note string
+	switch {
+	case status.IsSheddingStateUnknown || status.Output.Slot == 0:
+		return "Unknown: this controller has applied no slot since its start."
+	case !hasRows:
+		note = "None."
+	case status.Order != nil && len(status.Holds) > 0:
+		note = "gridpact block SITE ends one site's hold and keeps the order. gridpact release would end the order too."
+	case slices.ContainsFunc(status.Holds, func(hold client.Hold) bool { return hold.Owner != nil }):
+		note = "gridpact block SITE ends one site's hold, and the next highest request takes over. gridpact release ends all."
+	}
+	if !status.Armed {
+		note = fmt.Sprintf("As of %s; later changes are unknown here. %s", webpage.FormatTimeOfDay(model.Slot(status.Output.Slot).GetStart()), note)
+	}
+	return strings.TrimSpace(note)
+}

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func newProposedEvent(slot model.Slot, kilowatts uint32) model.Event {
+	return model.Event{Kind: model.EventProposed, Slot: slot, Decision: model.Decision{Proposal: model.Proposal{Kilowatts: kilowatts, Present: true}}}
+}
+
+func TestOnlyOverdueRequestIsUnserved(t *testing.T) {
+	const firstSlot = 1000
+	for name, test := range map[string]struct {
+		slotCount, idleSlotCount model.Slot
+		isServed                 bool
+		expected                 *client.UnservedRequest
+	}{
+		"the output follows a rising request": {slotCount: 40, isServed: true},
+		"the output stays at 0":               {slotCount: 40, expected: &client.UnservedRequest{Kilowatts: firstSlot, SinceSlot: firstSlot}},
+		"the request is new":                  {slotCount: 6},
+		"the request has ended":               {slotCount: 40, idleSlotCount: maxProposalGapSlots},
+	} {
+		var monitor requestMonitor
+		status := model.Status{ActionDelay: 1}
+		for status.Slot = firstSlot; status.Slot < firstSlot+test.slotCount; status.Slot++ {
+			if test.isServed {
+				status.Output.Kilowatts = uint32(status.Slot - 2)
+				monitor.addEvent(&model.Event{Kind: model.EventOutputChanged, Output: status.Output})
+			}
+			monitor.addEvent(new(newProposedEvent(status.Slot, uint32(status.Slot))))
+		}
+		status.Slot += test.idleSlotCount
+		testutil.RequireEqual(t, name, monitor.findUnservedRequest(&status), test.expected)
+	}
+}
