@@ -78,8 +78,9 @@ func readAuditEntries(command *cobra.Command, controller *client.Client, query c
 	return entries, nil
 }
 
-func formatAuditEntry(entry client.AuditEntry) string {
-	text := fmt.Sprintf("%d %s %s:%s %s", entry.Sequence, entry.Time.Format(millisecondTimeLayout), entry.Interface, entry.Source, entry.Action)
+// formatAuditAction returns the action with its arguments.
+func formatAuditAction(entry client.AuditEntry) string {
+	text := string(entry.Action)
 	if entry.Controller != nil {
 		text += " " + formatSite(*entry.Controller)
 	}
@@ -91,7 +92,11 @@ func formatAuditEntry(entry client.AuditEntry) string {
 	} else if entry.SlotCount != 0 {
 		text += fmt.Sprintf(" for %v", time.Duration(entry.SlotCount)*model.SlotDuration)
 	}
-	text += ": " + string(entry.Outcome)
+	return text
+}
+
+func formatAuditEntry(entry client.AuditEntry) string {
+	text := fmt.Sprintf("%d %s %s:%s %s: %s", entry.Sequence, entry.Time.Format(millisecondTimeLayout), entry.Interface, entry.Source, formatAuditAction(entry), entry.Outcome)
 	if entry.Slot != 0 {
 		text += fmt.Sprintf(", slot %d", entry.Slot)
 	}

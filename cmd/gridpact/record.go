@@ -16,7 +16,7 @@ const maxRecordSlots = int64(24 * time.Hour / model.SlotDuration)
 func newRecordCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "record (--at TIME | --from TIME [--to TIME] [--out DIR]) [DATA_DIRECTORY...]",
-		Short: "Gather the record of many controllers: what each site output, and why a slot was late",
+		Short: "Report an event: who asked for what, what each site took, and why a slot was late",
 		Long: "Gather the record of the controllers of --config, of each --address, and of the data directories of stopped controllers.\n" +
 			"A directory replaces the API of its controller. TIME is a slot number, an RFC 3339 time, or the last local time such as 16:52:33.\n" +
 			"If a controller cannot be read, the others are still reported, and the exit status is 1.",
@@ -26,7 +26,7 @@ func newRecordCommand() *cobra.Command {
 	flags.addFlags(command)
 	set := command.Flags()
 	at := set.String("at", "", "show each site's output at TIME, and explain that slot")
-	from := set.String("from", "", "first slot of a range of at most 24 hours, whose late slots are listed")
+	from := set.String("from", "", "first slot of a range of at most 24 hours to report on")
 	to := set.String("to", "", "last slot of the range (default: the slot that ended last)")
 	outputDirectory := set.String("out", "", "new or empty directory for the range's CSV files")
 	command.MarkFlagsOneRequired("at", "from")

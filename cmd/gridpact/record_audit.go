@@ -7,7 +7,11 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/record"
 )
+
+// maxRequestsPerSite bounds the memory of a report in which every site changes its proposal in every slot. Commands are never omitted.
+const maxRequestsPerSite = 1000
 
 var auditColumns = []string{"time", "sequence", "interface", "source", "action", "outcome", "setpoint_kw", "slot", "description"}
 
@@ -17,10 +21,10 @@ type siteCommand struct {
 	client.AuditEntry
 }
 
-// gatherAudit adds the site's commands to the report and, unless outputDirectory is empty, writes all its requests in the range.
+// gatherAudit adds the site's requests in the range to the report and, unless outputDirectory is empty, writes their entries.
 func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site client.Site, outputDirectory string) error {
 	var entries []client.AuditEntry
-	query := client.AuditQuery{Count: client.MaxAuditEntries, CommandsOnly: outputDirectory == ""}
+	query := client.AuditQuery{Count: client.MaxAuditEntries}
 	isDamaged, err := visitAuditEntries(ctx, source, query, func(entry client.AuditEntry) bool {
 		slot := getSlotNumber(entry.Time)
 		if slot >= r.FirstSlot && slot <= r.LastSlot {
@@ -34,8 +38,15 @@ func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site 
 	slices.Reverse(entries)
 	r.mutex.Lock()
 	for _, entry := range entries {
-		if entry.Action != client.AuditPropose && entry.Action != client.AuditWithdraw {
+		if record.IsCommand(&entry) {
 			r.Commands = append(r.Commands, siteCommand{site, entry})
+		}
+	}
+	for index, request := range record.ListRequests(site, entries) {
+		if index < maxRequestsPerSite || record.IsCommand(&request.AuditEntry) {
+			r.Requests = append(r.Requests, request)
+		} else {
+			r.OmittedRequestCount++
 		}
 	}
 	r.mutex.Unlock()

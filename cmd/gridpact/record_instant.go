@@ -72,7 +72,7 @@ func (r *instantReport) formatText() string {
 		if site.Slot.State != client.StatePending {
 			round = strconv.Itoa(site.Slot.Round)
 		}
-		if site.Slot.DecidedAt != nil {
+		if record.HasArrivalTime(&site.Slot) {
 			latency = strconv.FormatInt(site.Slot.DecidedAt.Sub(site.Slot.StartTime).Milliseconds(), 10)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", formatSite(site.Site), output, site.Slot.State, round, latency, site.Slot.KnownDepth)

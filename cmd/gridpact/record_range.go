@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -14,9 +14,6 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/record"
 )
-
-// maxPrintedLateSlots bounds the text report. The JSON report and slots.csv have all.
-const maxPrintedLateSlots = 40
 
 // rangeReport is the JSON of `record --from`.
 type rangeReport struct {
@@ -26,10 +23,15 @@ type rangeReport struct {
 	LateSlots []lateSlot `json:"late_slots"`
 	// Commands is ascending by time.
 	Commands []siteCommand `json:"commands"`
+	// Requests is ascending by time. It lacks OmittedRequestCount proposals of sites with more than maxRequestsPerSite.
+	Requests            []record.Request      `json:"requests"`
+	OmittedRequestCount int                   `json:"omitted_request_count"`
+	Outputs             []record.OutputPeriod `json:"outputs"`
+	Sites               []record.SiteResult   `json:"sites"`
 
-	// mutex guards summaries, SiteCount and Commands while the sources are read.
-	mutex     sync.Mutex
-	summaries []record.SlotSummary
+	// mutex guards all other fields while the sources are read.
+	mutex sync.Mutex
+	event *record.Event
 }
 
 type lateSlot struct {
@@ -47,21 +49,16 @@ func reportRange(command *cobra.Command, sources *recordSources, first, last int
 			return newUsageError(err)
 		}
 	}
-	report := &rangeReport{FirstSlot: first, LastSlot: last, LateSlots: []lateSlot{}, Commands: []siteCommand{}, summaries: make([]record.SlotSummary, last-first+1)}
+	report := &rangeReport{FirstSlot: first, LastSlot: last, LateSlots: []lateSlot{}, Commands: []siteCommand{}, Requests: []record.Request{}, event: sources.newEvent(first, last)}
 	sources.readSources(func(source *recordSource) error {
 		return report.gatherSite(command.Context(), sources, source, outputDirectory)
 	})
 	if report.SiteCount == 0 {
 		return nil
 	}
-	slices.SortStableFunc(report.Commands, func(a, b siteCommand) int { return a.Time.Compare(b.Time) })
-	for offset := range report.summaries {
-		if problem := report.summaries[offset].DescribeProblem(); problem != "" {
-			report.LateSlots = append(report.LateSlots, lateSlot{first + int64(offset), problem})
-		}
-	}
+	report.computeResults()
 	if outputDirectory != "" {
-		if err := writeSummaryFile(outputDirectory, first, report.summaries); err != nil {
+		if err := writeSummaryFile(outputDirectory, first, report.event.Summaries); err != nil {
 			return err
 		}
 	}
@@ -104,23 +101,20 @@ func (r *rangeReport) addHistory(history *client.History, isNewSite bool) {
 	if isNewSite {
 		r.SiteCount++
 	}
-	for slot := range history.IterateSlots() {
-		r.summaries[slot.Slot-r.FirstSlot].AddSite(history.Controller.ID, &slot)
-	}
+	r.event.AddHistory(history)
 }
 
-func (r *rangeReport) formatText() string {
-	var text strings.Builder
-	for _, late := range r.LateSlots[:min(len(r.LateSlots), maxPrintedLateSlots)] {
-		fmt.Fprintf(&text, "%d %s: %s\n", late.Slot, formatSlotStart(late.Slot), late.Problem)
+// computeResults runs after all sources were read.
+func (r *rangeReport) computeResults() {
+	slices.SortStableFunc(r.Commands, func(a, b siteCommand) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(r.Requests, func(a, b record.Request) int { return cmp.Or(a.Time.Compare(b.Time), a.Site.ID-b.Site.ID) })
+	for index := range r.Requests {
+		r.event.SetEffect(&r.Requests[index])
 	}
-	if omittedCount := len(r.LateSlots) - maxPrintedLateSlots; omittedCount > 0 {
-		fmt.Fprintf(&text, "%d more; --out or --json lists all.\n", omittedCount)
+	for offset := range r.event.Summaries {
+		if problem := r.event.Summaries[offset].DescribeProblem(); problem != "" {
+			r.LateSlots = append(r.LateSlots, lateSlot{r.FirstSlot + int64(offset), problem})
+		}
 	}
-	for _, command := range r.Commands {
-		fmt.Fprintf(&text, "Command at site %s: %s\n", formatSite(command.Site), formatAuditEntry(command.AuditEntry))
-	}
-	fmt.Fprintf(&text, "%d of the %d slots from %s were late at one or more of %d sites. --at SLOT shows each site.",
-		len(r.LateSlots), len(r.summaries), formatSlotStart(r.FirstSlot), r.SiteCount)
-	return text.String()
+	r.Outputs, r.Sites = r.event.ListOutputPeriods(), r.event.ListSites()
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/record"
 )
 
@@ -35,6 +37,10 @@ type recordSource struct {
 
 type recordSources struct {
 	sources []*recordSource
+	// cluster, names and configuredIDs are empty without --config.
+	cluster       model.Cluster
+	names         []string
+	configuredIDs []int
 	// labelsBySite holds the source that first answered for each controller ID.
 	labelsBySite sync.Map
 }
@@ -55,18 +61,18 @@ func (f *recordSourceFlags) openSources(directories []string) (_ *recordSources,
 			opened.closeSources()
 		}
 	}()
-	var names []string
 	if f.configPath != "" {
 		if f.clusterConfig, err = config.Load(f.configPath); err != nil {
 			return nil, err
 		}
-		names, _ = f.clusterConfig.ListNames()
+		opened.cluster = f.clusterConfig.Cluster
+		opened.names, _ = f.clusterConfig.ListNames()
 	} else if len(f.ids) > 0 || len(f.addresses)+len(directories) == 0 {
 		return nil, errors.New("expected --config, --address or data directories; --ids needs --config")
 	}
 	hasDirectory := map[int]bool{}
 	for _, path := range directories {
-		directory, err := record.OpenDirectory(path, names)
+		directory, err := record.OpenDirectory(path, opened.names)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +88,8 @@ func (f *recordSourceFlags) openSources(directories []string) (_ *recordSources,
 			return nil, err
 		}
 	}
-	for _, id := range f.listConfiguredIDs() {
+	opened.configuredIDs = f.listConfiguredIDs()
+	for _, id := range opened.configuredIDs {
 		if f.id = id; !hasDirectory[id] {
 			if err := opened.addController(f.clientFlags, fmt.Sprint("controller ", id)); err != nil {
 				return nil, err
@@ -108,6 +115,15 @@ func (s *recordSources) addController(flags clientFlags, label string) error {
 		s.sources = append(s.sources, &recordSource{HistorySource: controller, auditSource: controller, label: label, controller: controller})
 	}
 	return err
+}
+
+// newEvent includes every configured site that is to be read, so that one which does not answer is still reported.
+func (s *recordSources) newEvent(first, last int64) *record.Event {
+	event, configuration := record.NewEvent(&s.cluster, first, last), backend.Configuration{Names: s.names}
+	for _, id := range s.configuredIDs {
+		event.AddSite(client.Site{ID: id, Name: configuration.GetName(model.NodeID(id))})
+	}
+	return event
 }
 
 // readSources calls read for the sources concurrently, and keeps its errors for reportFailures.

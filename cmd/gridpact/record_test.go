@@ -79,7 +79,7 @@ func TestRecordGathersARangeAndNamesWhatItCannotRead(t *testing.T) {
 	stopped := startFakeController(t, apitest.Credentials{})
 	stopped.server.Close()
 	arguments := fmt.Sprintf("record --from %d --to %d --out %s %s %s", recordStart, recordStart+client.MaxHistorySlots, outputDirectory, directory, writeSiteDirectory(t, 4, true))
-	runCommand(t, arguments+" "+stopped.address, exitFailure, "6400000039 2020-09-13T12:26:49.750Z: agreement was on time", "1 of 3 controllers could not be read", "connection refused")
+	runCommand(t, arguments+" "+stopped.address, exitFailure, "6400000000  2020-09-13T12:26:40.000Z  10s ", "agreement was on time", "1 of 3 controllers could not be read", "connection refused")
 	for name, expected := range map[string]string{
 		"site-0-outputs.csv": `from,until,site_state,site_output_kw,site_armed,site_valid,site_shadow
 2020-09-13T12:26:40.000Z,2020-09-13T12:26:40.250Z,running,0,false,false,false
@@ -125,7 +125,7 @@ func TestRecordIncludesTheRequestsOfItsRange(t *testing.T) {
 	}
 	arguments := fmt.Sprintf("record --from %d --to %d %s", first, first+1, controller.address)
 	for _, flags := range []string{"", " --out " + outputDirectory} {
-		runCommand(t, arguments+flags, 0, `Command at site 1 (B\x1b[2J): 8 2027-01-15T07:47:30.250Z http:local release: accepted`)
+		runCommand(t, arguments+flags, 0, `2027-01-15T07:47:30.250Z  1 (B\x1b[2J)  http:local   release`, "http:=relay  propose 5 kW for 250ms  NOT APPLIED")
 	}
 	contents, err := os.ReadFile(filepath.Join(outputDirectory, "site-1-audit.csv"))
 	testutil.RequireNoError(t, err)

@@ -1,15 +1,19 @@
 package node_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/record"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -54,4 +58,45 @@ func TestRecordSaysWhatACutOffAndAKilledSiteOutput(t *testing.T) {
 	if output := status.Output; err != nil || output.Valid || output.SetpointKilowatts == nil || *output.SetpointKilowatts != 120_000 {
 		t.Errorf("output=%+v error=%v, expected the last output of 120000 kW, invalid", output, err)
 	}
+}
+
+func TestEventReportAfterADeadSiteWasReplaced(t *testing.T) {
+	const replacedID = 4
+	cluster := newTestCluster(t, 5, 1)
+	cluster.config.Cluster.Policy.SheddableKilowatts = []uint32{50_000, 50_000, 50_000, 50_000, 100_000}
+	cluster.config.Cluster.MaxSetpointKilowatts = 300_000
+	var err error
+	cluster.configPath, err = config.WriteDirectory(t.TempDir(), cluster.config)
+	testutil.RequireNoError(t, err)
+	cluster.startAll(nil)
+	for id := range cluster.processes {
+		cluster.waitForLiveness(id, true)
+	}
+	cluster.processes[replacedID].stop(syscall.SIGKILL)
+	testutil.WaitUntil(t, conditionTimeout, "the dead site is counted out", func() bool { return len(cluster.getStatus(0).CountedOut) == 1 })
+	firstSlot := getCurrentSlot()
+	var lastSlot int64
+	for id := range replacedID {
+		lastSlot = cluster.waitForValidOutput(id, 120_000).Slot + 2
+	}
+	cluster.waitForOutcome(0, model.Slot(lastSlot+4))
+	testutil.RequireNoError(t, os.RemoveAll(cluster.getPath("data", replacedID)))
+	cluster.startController(replacedID, nil)
+	cluster.waitForLiveness(replacedID, true)
+	cluster.waitForOutcome(replacedID, firstSlot)
+
+	text := cluster.requireCommandOutput(0, "", "record", "--json", "--config", cluster.configPath, "--from", fmt.Sprint(firstSlot), "--to", fmt.Sprint(lastSlot))
+	if strings.Contains(text, fmt.Sprintf("site %d was last", replacedID)) {
+		t.Errorf("report=%s, expected no arrival time of the replaced site", text)
+	}
+	var report struct {
+		Requests []record.Request
+		Outputs  []record.OutputPeriod
+		Sites    []record.SiteResult
+	}
+	testutil.RequireNoError(t, json.Unmarshal([]byte(text), &report))
+	request, period, site := report.Requests[0], report.Outputs[len(report.Outputs)-1], report.Sites[replacedID]
+	testutil.RequireEqual(t, "output after the first request", request.OutputKilowatts, new(int64(120_000)))
+	testutil.RequireEqual(t, "untaken kW", period.UntakenKilowatts, new(int64(40_000)))
+	testutil.RequireEqual(t, "share and unknown slots", []int64{*site.ShareKilowatts, site.UnknownSlots}, []int64{40_000, lastSlot - int64(firstSlot) + 1})
 }

@@ -12,6 +12,8 @@ import (
 // faultFreeRound is the round in which the outcome of round 1's proposal is announced.
 const faultFreeRound = 2
 
+const latencyPlaceholder = "{latency}"
+
 // SlotSummary combines the records that the sites have of one slot. The zero value has no site.
 type SlotSummary struct {
 	// State is empty until a site has an outcome.
@@ -26,8 +28,11 @@ type SlotSummary struct {
 	// LateCount counts the sites that ran during the slot and learned the outcome after the deadline, or never.
 	// MissingCount of them never learned it, and UnarmedCount were not armed during the slot.
 	LateCount, MissingCount, UnarmedCount int
-	// DownCount of the SiteCount sites did not run.
-	DownCount, SiteCount int
+	// Of the SiteCount sites, DownCount did not run, ArmedCount were armed, and UnknownCount have no
+	// record of whether they ran, for example because the controller was replaced later.
+	DownCount, ArmedCount, UnknownCount, SiteCount int
+	// DisarmedCount counts the sites that ran and were not armed, late or not.
+	DisarmedCount int
 	// ExcludedCount is the length of the longest excluded list.
 	ExcludedCount int
 }
@@ -51,7 +56,18 @@ func (s *SlotSummary) AddSite(siteID int, slot *client.Slot) {
 		s.DownCount++
 		return
 	}
-	isLate := slot.State == client.StatePending && output != nil
+	switch {
+	case output == nil:
+		if !HasArrivalTime(slot) {
+			s.UnknownCount++
+			return
+		}
+	case output.Armed:
+		s.ArmedCount++
+	default:
+		s.DisarmedCount++
+	}
+	isLate := slot.State == client.StatePending
 	if isLate {
 		s.MissingCount++
 	}
@@ -70,6 +86,18 @@ func (s *SlotSummary) AddSite(siteID int, slot *client.Slot) {
 			s.UnarmedCount++
 		}
 	}
+}
+
+// HasArrivalTime reports whether slot.DecidedAt measures the delivery to a site that ran. Without a record of
+// the site's state, a late DecidedAt can be the time at which a new controller copied the history.
+func HasArrivalTime(slot *client.Slot) bool {
+	if slot.DecidedAt == nil {
+		return false
+	}
+	if slot.SiteOutput == nil {
+		return slot.DecidedAt.Sub(slot.StartTime) <= model.DecisionDeadline
+	}
+	return slot.SiteOutput.State == client.RunStateRunning
 }
 
 func (a Arrival) precedes(other Arrival) bool {
@@ -100,36 +128,45 @@ func areBothSetAndDifferent[Value comparable](a, b *Value) bool {
 	return a != nil && b != nil && *a != *b
 }
 
-// DescribeProblem says why the slot was late, as far as the records show it, or returns "" if they show no problem.
+// findCause returns the main finding, or "" if the records show no problem. It has
+// latencyPlaceholder for the first arrival, so that slots with one kind of cause have equal results.
+func (s *SlotSummary) findCause() string {
+	switch {
+	case s.HasConflict:
+		return "the sites have different outcomes, which violates agreement"
+	case s.UnknownCount == s.SiteCount && s.State != "":
+		return ""
+	case s.State == "":
+		return "no site has an outcome"
+	case s.DownCount+s.UnknownCount == s.SiteCount:
+		return "no site that was read ran during the slot"
+	case s.LateCount == 0 && s.DisarmedCount > 0 && s.DisarmedCount >= s.ArmedCount:
+		return "agreement was on time ({latency}), but half or more of the running sites were not armed, and could apply no setpoint"
+	case s.LateCount == 0:
+		return ""
+	case s.TimedCount == 0:
+		return "no site that ran during the slot has an arrival time"
+	case s.First.Round == 0:
+		return "no round reached a quorum of the committee; recovery closed the slot after {latency}"
+	case s.First.Round > faultFreeRound:
+		return fmt.Sprintf("agreement took %d rounds and {latency}: earlier coordinators were down, or their messages late or lost", s.First.Round)
+	case s.First.Latency > model.DecisionDeadline:
+		return "agreement needed no extra round, but took {latency}: the committee's links, disks or hosts were slow"
+	}
+	return "agreement was on time ({latency}), but delivery was not"
+}
+
+// DescribeProblem says why the slot was late or could not be applied, as far as the records show it, or returns "" if they show no problem.
 func (s *SlotSummary) DescribeProblem() string {
-	var findings []string
+	cause := strings.Replace(s.findCause(), latencyPlaceholder, fmt.Sprint(s.First.Latency.Milliseconds(), " ms"), 1)
+	if cause == "" || s.HasConflict {
+		return cause
+	}
+	findings := []string{cause}
 	addFinding := func(applies bool, format string, arguments ...any) {
 		if applies {
 			findings = append(findings, fmt.Sprintf(format, arguments...))
 		}
-	}
-	if s.HasConflict {
-		return "the sites have different outcomes, which violates agreement"
-	}
-	if s.LateCount == 0 && s.State != "" && s.DownCount < s.SiteCount {
-		return ""
-	}
-	first := s.First.Latency.Milliseconds()
-	switch {
-	case s.State == "":
-		findings = append(findings, "no site has an outcome")
-	case s.DownCount == s.SiteCount:
-		findings = append(findings, "no site that was read ran during the slot")
-	case s.TimedCount == 0:
-		findings = append(findings, "no site that ran during the slot has an arrival time")
-	case s.First.Round == 0:
-		addFinding(true, "no round reached a quorum of the committee; recovery closed the slot after %d ms", first)
-	case s.First.Round > faultFreeRound:
-		addFinding(true, "agreement took %d rounds and %d ms: earlier coordinators were down, or their messages late or lost", s.First.Round, first)
-	case s.First.Latency > model.DecisionDeadline:
-		addFinding(true, "agreement needed no extra round, but took %d ms: the committee's links, disks or hosts were slow", first)
-	default:
-		addFinding(true, "agreement was on time (%d ms), but delivery was not", first)
 	}
 	armedCount := s.LateCount - s.UnarmedCount
 	addFinding(s.UnarmedCount > 0, "late sites that were not armed (cut off, fenced or starting): %d", s.UnarmedCount)
@@ -138,6 +175,12 @@ func (s *SlotSummary) DescribeProblem() string {
 	addFinding(s.Last.Latency > model.DecisionDeadline, "site %d was last, at %d ms", s.Last.SiteID, s.Last.Latency.Milliseconds())
 	addFinding(s.MissingCount > 0 && s.State != "", "sites that ran and still lack the outcome: %d", s.MissingCount)
 	addFinding(s.DownCount > 0, "sites that did not run: %d", s.DownCount)
+	addFinding(s.UnknownCount > 0, "sites without a record of that time: %d", s.UnknownCount)
 	addFinding(s.ExcludedCount > 0, "controllers counted out: %d", s.ExcludedCount)
 	return strings.Join(findings, "; ")
+}
+
+// HasSameCause reports whether two slots have the same kind of problem.
+func (s *SlotSummary) HasSameCause(other *SlotSummary) bool {
+	return s.findCause() == other.findCause()
 }

@@ -44,6 +44,11 @@ func TestProblemNamesTheCauseInAnyOrderOfSites(t *testing.T) {
 		{[]client.Slot{makeDecidedSlot(0, 7000, armed)}, "no round reached a quorum of the committee; recovery closed the slot after 7000 ms; site 0 was last, at 7000 ms"},
 		{[]client.Slot{{State: client.StatePending, SiteOutput: crashed}}, "no site has an outcome; sites that did not run: 1"},
 		{[]client.Slot{makeDecidedSlot(0, 7000, crashed)}, "no site that was read ran during the slot; sites that did not run: 1"},
+		{[]client.Slot{timely, makeDecidedSlot(2, 60_000, nil)}, ""},
+		{[]client.Slot{makeDecidedSlot(2, 60_000, nil)}, ""},
+		{[]client.Slot{timely, timely, makeDecidedSlot(2, 90, unarmed)}, ""},
+		{[]client.Slot{makeDecidedSlot(2, 90, unarmed), makeDecidedSlot(2, 60_000, nil)},
+			"agreement was on time (90 ms), but half or more of the running sites were not armed, and could apply no setpoint; sites without a record of that time: 1"},
 		{[]client.Slot{timely, otherSetpoint}, conflict},
 		{[]client.Slot{timely, withOutput, otherOutput}, conflict},
 	} {

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// refreshInterval is how often an unchanged proposal above 0 kW is recorded again. That
+	// RefreshInterval is how often an unchanged proposal above 0 kW is recorded again. That
 	// shows for how long it stood, and that it was renewed after a release on another controller.
-	refreshInterval = time.Minute
+	RefreshInterval = time.Minute
 	// maxTrackedSources bounds the refreshFilter. Beyond it, refreshes are recorded.
 	maxTrackedSources = 1024
 	maxErrorLength    = 300
@@ -134,7 +134,7 @@ type lastRequest struct {
 func (f refreshFilter) observeRequest(request model.ProposalRequest, entry client.AuditEntry) (isRefresh bool) {
 	last, found := f[request.Source]
 	hasLapsed := !request.HoldsUntilLowered && entry.Slot > last.firstSlot+request.SlotCount
-	isRecent := entry.Time.Sub(last.recordedAt).Abs() < refreshInterval
+	isRecent := entry.Time.Sub(last.recordedAt).Abs() < RefreshInterval
 	isRefresh = found && last.request == request && last.outcome == entry.Outcome && (request.Kilowatts == 0 || isRecent && !hasLapsed)
 	if !isRefresh {
 		last = lastRequest{request: request, outcome: entry.Outcome, recordedAt: entry.Time}

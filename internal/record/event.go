@@ -1,0 +1,149 @@
+package record
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+// Event combines the sites' records of consecutive slots. It is not safe for concurrent use.
+type Event struct {
+	FirstSlot int64
+	// Summaries has an element for each slot from FirstSlot.
+	Summaries []SlotSummary
+
+	cluster       *model.Cluster
+	outputs       []slotOutputs
+	sites         map[int]*SiteResult
+	proposerNames map[int]string
+}
+
+// SiteResult is one site's part in an Event.
+type SiteResult struct {
+	client.Site
+	// ShareKilowatts is the site's share of the event's highest output, or nil without sheddable loads.
+	ShareKilowatts *int64 `json:"share_kw"`
+	// OutputKilowatts is the highest output that the site showed to its equipment, first at AppliedAt, and
+	// TakenKilowatts is its share of that. They are nil if the site has no record of a time at which it ran.
+	OutputKilowatts *int64     `json:"output_kw"`
+	TakenKilowatts  *int64     `json:"taken_kw"`
+	AppliedAt       *time.Time `json:"applied_at"`
+	// These count slots by the site's state at their midpoint. CountedOutSlots comes from the other sites' marks.
+	StoppedSlots    int64 `json:"stopped_slots"`
+	DisarmedSlots   int64 `json:"disarmed_slots"`
+	UnknownSlots    int64 `json:"unknown_slots"`
+	CountedOutSlots int64 `json:"counted_out_slots"`
+
+	// recordedRanges holds the ascending bounds of the half-open ranges of slots for which the site has a record.
+	recordedRanges []int64
+}
+
+// NewEvent takes the cluster for its sheddable loads. Its zero value gives an event without shares.
+func NewEvent(cluster *model.Cluster, first, last int64) *Event {
+	slotCount := last - first + 1
+	return &Event{
+		FirstSlot: first, Summaries: make([]SlotSummary, slotCount), cluster: cluster, outputs: make([]slotOutputs, slotCount),
+		sites: map[int]*SiteResult{}, proposerNames: map[int]string{},
+	}
+}
+
+// AddSite makes a site part of the event, also if its record cannot be read.
+func (e *Event) AddSite(site client.Site) {
+	if e.sites[site.ID] == nil {
+		e.sites[site.ID] = &SiteResult{Site: site, UnknownSlots: int64(len(e.outputs))}
+	}
+}
+
+// AddHistory takes a site's pages in ascending order. The order of the sites does not matter.
+func (e *Event) AddHistory(history *client.History) {
+	e.AddSite(history.Controller)
+	maps.Copy(e.proposerNames, history.ProposerNames)
+	site := e.sites[history.Controller.ID]
+	for slot := range history.IterateSlots() {
+		e.Summaries[slot.Slot-e.FirstSlot].AddSite(site.ID, &slot)
+		e.outputs[slot.Slot-e.FirstSlot].addSite(&slot, e.getLoad(site.ID))
+		site.addSlot(&slot)
+	}
+	for _, span := range history.Outputs {
+		if kilowatts := getEquipmentKilowatts(&span.SiteOutput); span.State == client.RunStateRunning && (site.OutputKilowatts == nil || kilowatts > *site.OutputKilowatts) {
+			site.OutputKilowatts, site.AppliedAt = &kilowatts, new(time.UnixMicro(span.From).UTC())
+		}
+	}
+}
+
+// getLoad returns 0 for a site without a sheddable load.
+func (e *Event) getLoad(id int) int64 {
+	if loads := e.cluster.Policy.SheddableKilowatts; id >= 0 && id < len(loads) {
+		return int64(loads[id])
+	}
+	return 0
+}
+
+// getShare returns nil if the site has no share.
+func (e *Event) getShare(id int, outputKilowatts int64) *int64 {
+	if share, hasShare := shedding.GetShare(e.cluster, model.NodeID(id), uint32(outputKilowatts)); hasShare {
+		return new(int64(share))
+	}
+	return nil
+}
+
+// getEquipmentKilowatts returns 0 for a site that did not run.
+func getEquipmentKilowatts(output *client.SiteOutput) int64 {
+	if output.IsShadow || output.State != client.RunStateRunning {
+		return 0
+	}
+	return output.Kilowatts
+}
+
+func (s *SiteResult) addSlot(slot *client.Slot) {
+	switch output := slot.SiteOutput; {
+	case output == nil:
+		return
+	case output.State != client.RunStateRunning:
+		s.StoppedSlots++
+	case !output.Armed:
+		s.DisarmedSlots++
+	}
+	s.UnknownSlots--
+	if last := len(s.recordedRanges) - 1; last >= 0 && s.recordedRanges[last] == slot.Slot {
+		s.recordedRanges[last]++
+	} else {
+		s.recordedRanges = append(s.recordedRanges, slot.Slot, slot.Slot+1)
+	}
+}
+
+// hasRecord accepts a nil site.
+func (s *SiteResult) hasRecord(slot int64) bool {
+	if s == nil {
+		return false
+	}
+	boundCount, _ := slices.BinarySearch(s.recordedRanges, slot+1)
+	return boundCount%2 == 1
+}
+
+// ListSites returns the sites in ascending order.
+func (e *Event) ListSites() []SiteResult {
+	var highestKilowatts int64
+	countedOutSlots := map[int]int64{}
+	for offset, countedOut := range e.iterateCountedOut() {
+		highestKilowatts = max(highestKilowatts, e.outputs[offset].kilowatts)
+		for _, id := range countedOut {
+			countedOutSlots[id]++
+		}
+	}
+	results := make([]SiteResult, 0, len(e.sites))
+	for id, site := range e.sites {
+		result := *site
+		if result.ShareKilowatts, result.CountedOutSlots = e.getShare(id, highestKilowatts), countedOutSlots[id]; site.OutputKilowatts != nil {
+			result.TakenKilowatts = e.getShare(id, *site.OutputKilowatts)
+		}
+		results = append(results, result)
+	}
+	slices.SortFunc(results, func(a, b SiteResult) int { return cmp.Compare(a.ID, b.ID) })
+	return results
+}

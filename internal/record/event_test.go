@@ -1,0 +1,106 @@
+package record
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// The cluster of these tests decides 90,000 kW from riseSlot on, and counts site 2 out.
+const (
+	firstSlot = model.Slot(6_400_000_000)
+	riseSlot  = firstSlot + 10
+	endSlot   = firstSlot + 40
+)
+
+func newSiteHistory(id model.NodeID, spans ...model.OutputSpan) *client.History {
+	var records []model.SlotRecord
+	for slot := firstSlot; slot < endSlot; slot++ {
+		record := model.SlotRecord{Slot: slot, Decision: model.Decision{HasOutput: true}, KnownDepth: 1, Excluded: []model.NodeID{2}, AppliedAt: (slot + 1).GetStart()}
+		if slot >= riseSlot {
+			record.OutputKilowatts = 90_000
+		}
+		records = append(records, record)
+	}
+	return NewHistory(&backend.Configuration{ID: id}, firstSlot, endSlot-1, slices.Values(records), spans)
+}
+
+var (
+	spanBeforeRise = model.OutputSpan{From: firstSlot.GetStart(), Until: (riseSlot + 1).GetStart(), State: model.RunStateRunning, Slot: firstSlot - 1}
+	spanAfterRise  = model.OutputSpan{From: (riseSlot + 1).GetStart(), Until: endSlot.GetStart(), State: model.RunStateRunning, Slot: riseSlot, Kilowatts: 90_000}
+)
+
+// newTestEvent has the record of site 0, which follows the output. The shares of 90,000 kW are 45,000, 27,000 and 18,000 kW.
+func newTestEvent() *Event {
+	event := NewEvent(&model.Cluster{Policy: model.Policy{SheddableKilowatts: []uint32{50_000, 30_000, 20_000}}}, int64(firstSlot), int64(endSlot-1))
+	event.AddHistory(newSiteHistory(0, spanBeforeRise, spanAfterRise))
+	return event
+}
+
+func TestUntakenAndUnconfirmedShares(t *testing.T) {
+	for name, test := range map[string]struct {
+		editSpan             func(*model.OutputSpan)
+		untaken, unconfirmed int64
+	}{
+		"site 1 follows":              {func(*model.OutputSpan) {}, 18_000, 0},
+		"site 1 has crashed":          {func(span *model.OutputSpan) { span.State = model.RunStateCrashed }, 45_000, 0},
+		"site 1 is in shadow mode":    {func(span *model.OutputSpan) { span.IsShadow = true }, 45_000, 0},
+		"site 1 keeps a lower output": {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 30_000 }, 36_000, 0},
+		"site 1 keeps a higher one":   {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 100_000 }, 18_000, 0},
+		"site 1 has no record":        {func(span *model.OutputSpan) { span.Until = span.From }, 18_000, 27_000},
+	} {
+		event, span := newTestEvent(), spanAfterRise
+		test.editSpan(&span)
+		event.AddHistory(newSiteHistory(1, spanBeforeRise, span))
+		periods := event.ListOutputPeriods()
+		testutil.RequireEqual(t, name+": period count", len(periods), 2)
+		testutil.RequireEqual(t, name+": first slot", periods[1].FirstSlot, int64(riseSlot+1))
+		testutil.RequireEqual(t, name, periods[1].OutputBalance, OutputBalance{new(int64(90_000)), &test.untaken, &test.unconfirmed})
+	}
+}
+
+func TestOwnRecordOfCountedOutSiteWins(t *testing.T) {
+	event := newTestEvent()
+	event.AddSite(client.Site{ID: 1})
+	event.AddHistory(newSiteHistory(2, spanBeforeRise, spanAfterRise))
+	testutil.RequireEqual(t, "untaken kW", *event.ListOutputPeriods()[1].UntakenKilowatts, 0)
+	sites := event.ListSites()
+	testutil.RequireEqual(t, "unread site", sites[1], SiteResult{Site: client.Site{ID: 1}, ShareKilowatts: new(int64(27_000)), UnknownSlots: 40})
+	testutil.RequireEqual(t, "taken kW, time and slots counted out", []int64{*sites[2].TakenKilowatts, sites[2].AppliedAt.UnixNano(), sites[2].CountedOutSlots},
+		[]int64{18_000, int64(spanAfterRise.From), 40})
+}
+
+func TestRequestsAreMergedAndMatchedWithTheOutput(t *testing.T) {
+	newEntry := func(offset model.Slot, source string, action client.AuditAction, outcome client.AuditOutcome, kilowatts int64) client.AuditEntry {
+		return client.AuditEntry{
+			Time: time.Unix(0, int64((firstSlot + offset - 1).GetStart())), Slot: int64(firstSlot + offset), Source: source, Action: action, Outcome: outcome, SetpointKilowatts: &kilowatts,
+		}
+	}
+	event := newTestEvent()
+	var results []string
+	for _, request := range ListRequests(client.Site{}, []client.AuditEntry{
+		newEntry(2, "standing", client.AuditPropose, client.AuditAccepted, 90_000),
+		newEntry(3, "standing", client.AuditPropose, client.AuditRefused, 999_000),
+		newEntry(4, "lowered", client.AuditPropose, client.AuditAccepted, 80_000),
+		newEntry(6, "lowered", client.AuditPropose, client.AuditAccepted, 0),
+		newEntry(20, "operator", client.AuditOrder, client.AuditAccepted, 50_000),
+		newEntry(21, "operator", client.AuditOrder, client.AuditDecided, 50_000),
+		newEntry(242, "standing", client.AuditPropose, client.AuditAccepted, 90_000),
+	}) {
+		result := fmt.Sprint(request.Source, " ", *request.SetpointKilowatts, " ", request.Outcome)
+		if event.SetEffect(&request); request.AppliedAt != nil {
+			result += fmt.Sprint(", applied after ", request.AppliedAt.Sub(request.Time))
+		}
+		results = append(results, result)
+	}
+	testutil.RequireEqual(t, "requests", results, []string{
+		"standing 90000 accepted, applied after 2.5s", "standing 999000 refused", "lowered 80000 accepted",
+		"lowered 0 accepted, applied after 500ms", "operator 50000 decided, applied after 750ms",
+	})
+}
