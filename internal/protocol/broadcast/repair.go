@@ -64,6 +64,16 @@ func (b *Broadcast) RequestDecision(slot model.Slot) {
 	}
 }
 
+// resumeRepairs schedules the repair of the decisions that are not due yet. A controller schedules none while it is absent.
+func (b *Broadcast) resumeRepairs(layout *overlay.Layout) {
+	offset := layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
+	for slot := b.ctx.Slot; slot > b.ctx.Slot-layout.Timing.ActionDelay && b.schedule.IsActive(slot); slot-- {
+		if !b.decisions.Load(slot).HasValue() {
+			b.scheduleRepair(slot, wire.ItemDecision, max(slot.GetStart()+offset, b.ctx.Now))
+		}
+	}
+}
+
 // Origin is how a decision reached a controller.
 type Origin uint8
 
@@ -166,7 +176,12 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	// From one slot after it is due, the item is left to catch-up.
 	if state.attemptCount++; state.attemptCount <= scheduledAttempts || b.ctx.Slot <= slot+layout.Timing.ActionDelay {
 		roundTrip := 2 * b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+b.ctx.Backoff.GetDelay(roundTrip, max(0, state.attemptCount-scheduledAttempts)))
+		retryCount := max(0, state.attemptCount-scheduledAttempts)
+		if retryCount > 1 {
+			// Two subscriptions stand. Further attempts gain little if others lack the item too.
+			retryCount += state.requestCount
+		}
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+b.ctx.Backoff.GetDelay(roundTrip, retryCount))
 	}
 }
 

@@ -28,6 +28,9 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 			b.issueVerdict(slot, state)
 		}
 	}
+	if entry.Roster != nil && !entry.Roster.Lists(b.ctx.ID) {
+		b.resumeRepairs(layout)
+	}
 	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
 		b.scheduleRepair(slot, wire.ItemVerdict, max(entry.GetDueSlot().GetStart()-timing.GetVerdictRepair(layout.GetPosition(b.ctx.ID)), b.ctx.Now+timing.Spread))
 	}
