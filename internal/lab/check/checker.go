@@ -32,8 +32,8 @@ type Checker struct {
 	outcomes        outcomeTable
 	bounds          *bounds.Model
 	untracedOutputs []untracedOutput
-	// newestAppliedSlot is the newest slot that any controller has applied.
-	newestAppliedSlot model.Slot
+	// newestAppliedSlot and newestMarkedSlot are the newest slots that any controller has applied and marked.
+	newestAppliedSlot, newestMarkedSlot model.Slot
 	// unappliedRun is the number of consecutive slots without a fault that nobody applied, up to the last closed one.
 	unappliedRun int
 	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.

@@ -55,6 +55,17 @@ func (c *Checker) observeRecord(record *history.Record) {
 	}
 }
 
+// observeExclusions ignores a mark that the certificate of a newer slot has granted. That slot's own mark has the same exclusions.
+func (c *Checker) observeExclusions(state *slotState, mark *history.Record) {
+	if mark.Depth > 1 || mark.Slot < c.newestMarkedSlot {
+		return
+	}
+	c.newestMarkedSlot = mark.Slot
+	for _, id := range mark.Excluded {
+		state.observation.Absent.Set(uint(id))
+	}
+}
+
 // checkOutputBounds must run for the slots in ascending order.
 func (c *Checker) checkOutputBounds(state *slotState) {
 	seen, entry := &state.observation, c.outcomes.getEntry(state.slot)

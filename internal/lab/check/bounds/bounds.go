@@ -130,7 +130,8 @@ func (m *Model) Advance(seen *Observation) Expectation {
 		demand.Low = max(demand.Low, present.proposed)
 	}
 	expected.Output = m.restoration.getOutputRange(&m.policy, seen.Slot, demand)
-	output := expected.Output
+	// The next slot continues either a slot without an output, or the one before that.
+	output := Range{min(expected.Output.Low, m.restoration.output.Low), max(expected.Output.High, m.restoration.output.High)}
 	if seen.Decision.HasOutput {
 		output = Range{seen.Decision.OutputKilowatts, seen.Decision.OutputKilowatts}
 		m.observeOutput(output.High, &expected)

@@ -222,6 +222,16 @@ func TestRestorationPolicyGivesExactBounds(t *testing.T) {
 	f.requireBounds(f.decideSlots(1, refused, 0), 0, 0)
 }
 
+func TestSlotWithoutAnOutputNeedNotRestoreAStep(t *testing.T) {
+	f := newFixture(t, model.Policy{RestoreStepKilowatts: 100, RestoreInterval: model.SlotDuration})
+	f.proposals[0] = model.Proposal{Kilowatts: 1000, Present: true}
+	f.decideSlots(1, 0, 1000)
+	f.proposals[0].Kilowatts = 0
+	f.decideSlots(1, 0, 900)
+	f.advance(model.Decision{}, true)
+	f.requireBounds(f.decideSlots(1, 0, 800), 700, 800)
+}
+
 func TestProposalOfASlotThatClosesAsRefusedNeverBecomesTheOutput(t *testing.T) {
 	const kilowatts = 5_000_000
 	for _, isDecided := range []bool{true, false} {

@@ -5,8 +5,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// replicationSlots is the time within which two armed controllers without a fault must have exchanged and stored their copies: 10 s.
-const replicationSlots = 40
+// replicationSlots is the time within which two armed controllers without a fault must have exchanged and stored their copies: 5 s.
+const replicationSlots = 20
 
 // levels holds, for one slot, the values that confirmation_count sites reach.
 type levels struct {
