@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -65,6 +66,7 @@ func TestEventReportAfterADeadSiteWasReplaced(t *testing.T) {
 	cluster := newTestCluster(t, 5, 1)
 	cluster.config.Cluster.Policy.SheddableKilowatts = []uint32{50_000, 50_000, 50_000, 50_000, 100_000}
 	cluster.config.Cluster.MaxSetpointKilowatts = 300_000
+	cluster.config.KeyFile = filepath.Base(cluster.config.KeyFile)
 	var err error
 	cluster.configPath, err = config.WriteDirectory(t.TempDir(), cluster.config)
 	testutil.RequireNoError(t, err)
@@ -75,9 +77,13 @@ func TestEventReportAfterADeadSiteWasReplaced(t *testing.T) {
 	cluster.processes[replacedID].stop(syscall.SIGKILL)
 	testutil.WaitUntil(t, conditionTimeout, "the dead site is counted out", func() bool { return len(cluster.getStatus(0).CountedOut) == 1 })
 	firstSlot := getCurrentSlot()
+	testutil.WaitUntil(t, conditionTimeout, "controller 1 accepts a proposal", func() bool {
+		_, err := cluster.getClient(1).SetProposal(t.Context(), 150_000, 1000)
+		return err == nil
+	})
 	var lastSlot int64
 	for id := range replacedID {
-		lastSlot = cluster.waitForValidOutput(id, 120_000).Slot + 2
+		lastSlot = cluster.waitForValidOutput(id, 150_000).Slot + 2
 	}
 	cluster.waitForOutcome(0, model.Slot(lastSlot+4))
 	testutil.RequireNoError(t, os.RemoveAll(cluster.getPath("data", replacedID)))
@@ -95,8 +101,8 @@ func TestEventReportAfterADeadSiteWasReplaced(t *testing.T) {
 		Sites    []record.SiteResult
 	}
 	testutil.RequireNoError(t, json.Unmarshal([]byte(text), &report))
-	request, period, site := report.Requests[0], report.Outputs[len(report.Outputs)-1], report.Sites[replacedID]
-	testutil.RequireEqual(t, "output after the first request", request.OutputKilowatts, new(int64(120_000)))
-	testutil.RequireEqual(t, "untaken kW", period.UntakenKilowatts, new(int64(40_000)))
-	testutil.RequireEqual(t, "share and unknown slots", []int64{*site.ShareKilowatts, site.UnknownSlots}, []int64{40_000, lastSlot - int64(firstSlot) + 1})
+	request, period, site := report.Requests[len(report.Requests)-1], report.Outputs[len(report.Outputs)-1], report.Sites[replacedID]
+	testutil.RequireEqual(t, "output after the last request", request.OutputKilowatts, new(int64(150_000)))
+	testutil.RequireEqual(t, "untaken kW", period.UntakenKilowatts, new(int64(50_000)))
+	testutil.RequireEqual(t, "share and unknown slots", []int64{*site.ShareKilowatts, site.UnknownSlots}, []int64{50_000, lastSlot - int64(firstSlot) + 1})
 }

@@ -62,6 +62,9 @@ func NewOutput(status *client.Status, presentSlot model.Slot) Output {
 		age += fmt.Sprintf(" Unchanged for %s.", formatAge(time.Duration(source.ChangedAt.UnixNano()), presentSlot))
 	}
 	output.Value, output.Lines = formatKilowatts(*source.SetpointKilowatts), []string{describeOrigin(status), age}
+	if status.Armed && !source.Valid {
+		output.Lines = append(output.Lines, "Invalid until a newer slot that is due has reached every live controller.")
+	}
 	if source.ShareKilowatts != nil {
 		output.Lines = append(output.Lines, fmt.Sprintf("This site's share is %s.", formatKilowatts(*source.ShareKilowatts)))
 	}

@@ -114,7 +114,12 @@ func serveDemo(ctx context.Context, backend *demoBackend, listener net.Listener,
 	}
 	defer startTasks(ctx, cluster.submitDemoProposals, backend.roster.followRoster, backend.observer.observeControllers)()
 	// A few slots of proposals make the outputs valid before the first printed slot.
-	cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: model.GetSlot(timeutil.GetUnixTime()) + 4})
+	firstSlot := model.GetSlot(timeutil.GetUnixTime()) + 4
+	cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: firstSlot})
+	// Until the recorder and the observer have seen the start, the page would report an outage.
+	if !sleepUntil(ctx, firstSlot.GetStart()) {
+		return context.Cause(ctx)
+	}
 
 	server := &http.Server{
 		Handler:     api.NewBrowserGuard(dashboard.NewHandler(backend, backend)),
