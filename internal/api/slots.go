@@ -74,12 +74,12 @@ func (s *service) readSlots(ctx context.Context, status model.Status, first, cou
 			return nil, err
 		case found:
 			slots = append(slots, s.convertRecord(record))
-		case slot >= status.Slot-retention:
+		case slot >= max(status.Slot-retention, status.PrunedEnd):
 			slots = append(slots, newPendingSlot(slot))
 		}
 	}
 	if len(slots) == 0 {
-		return nil, jsonreply.NewError(http.StatusGone, "slot=%d is past the retention of %d slots; the current slot is %d", first+count-1, retention, status.Slot)
+		return nil, jsonreply.NewError(http.StatusGone, "slot=%d is past the retention of %d slots, or was deleted under a shorter one; the current slot is %d", first+count-1, retention, status.Slot)
 	}
 	return slots, nil
 }

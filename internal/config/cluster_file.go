@@ -83,8 +83,8 @@ func FormatClusterFile(config *Config) ([]byte, error) {
 	return content.Bytes(), nil
 }
 
-// WriteDirectory creates directory if needed, writes the cluster file and a
-// fresh key into it, and returns the path of the cluster file. If either file
+// WriteDirectory creates directory if needed, writes the cluster file, a fresh key
+// and the first-start tokens into it, and returns the path of the cluster file. If either file
 // exists, it changes nothing and returns an error that wraps fs.ErrExist.
 func WriteDirectory(directory string, config *Config) (string, error) {
 	if err := config.Validate(); err != nil {
@@ -104,5 +104,5 @@ func WriteDirectory(directory string, config *Config) (string, error) {
 	if err := createFile(keyPath, Keys{Signing: generateKey()}.formatFile(), 0o600); err != nil {
 		return "", errors.Join(err, os.Remove(clusterPath))
 	}
-	return clusterPath, storage.OSFS{}.SyncDirectory(directory)
+	return clusterPath, errors.Join(writeFirstStartTokens(keyPath, config), storage.OSFS{}.SyncDirectory(directory))
 }

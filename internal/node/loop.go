@@ -130,6 +130,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	if output.SyncSequence != 0 {
 		diskError = n.queueVotes(output)
 	}
+	n.store.RaisePrunedEnd(output.PrunedEnd)
 	if output.RequestSequence != 0 {
 		n.queueRequests(output)
 	}

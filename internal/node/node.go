@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -54,6 +55,8 @@ type Node struct {
 	flushes                     *flushHandoff
 	files                       hostio.FS
 	diskMonitor                 diskMonitor
+	// firstStartToken, unless empty, must be removed before the first write to the vote log. Only runVoteSyncs changes it.
+	firstStartToken config.FirstStartToken
 	// hasDiskFailed changes only under the mutex.
 	hasDiskFailed atomic.Bool
 	// storedConflictCount counts the conflicts that the history found, and the engine did not.
@@ -111,9 +114,14 @@ func Open(options Options) (*Node, error) {
 	n.journaledKilowatts = recovered.LastOutput.Kilowatts
 	store.BufferShadowMode(startedAt, clusterConfig.Cluster.Policy.IsShadow)
 	n.loadUsage()
+	if token := clusterConfig.GetFirstStartToken(options.ID); recovered.Disk == model.DiskEmpty && slices.Contains(identity.Committee.Members, options.ID) {
+		if recovered.Disk = token.ClassifyEmptyDisk(); recovered.Disk == model.DiskUnused {
+			n.firstStartToken = token
+		}
+	}
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: options.ID, Topology: overlay.NewTopology(clusterConfig.Cluster), Authenticator: n.keyring,
-		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, Requests: recovered.Requests, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
+		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
 	}, n.readClock())
 	n.reportRecovery(recovered)
 	return n, nil

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -63,7 +64,9 @@ func (n *Node) syncPendingVotes(batch *voteBatch) (isSynced bool) {
 		return true
 	}
 	start := time.Now()
-	err := n.diskMonitor.observeOperation(func() error { return n.store.AppendVotes(batch.horizon, batch.votes) })
+	err := n.diskMonitor.observeOperation(func() error {
+		return errors.Join(n.removeFirstStartToken(), n.store.AppendVotes(batch.horizon, batch.votes))
+	})
 	duration := time.Since(start)
 	// The only error of callEngine is errStopped.
 	_ = n.callEngine(func(now model.Instant) {
@@ -75,6 +78,17 @@ func (n *Node) syncPendingVotes(batch *voteBatch) (isSynced bool) {
 		}
 	})
 	return err == nil
+}
+
+func (n *Node) removeFirstStartToken() error {
+	if n.firstStartToken == "" {
+		return nil
+	}
+	err := n.firstStartToken.RemoveFile()
+	if err == nil {
+		n.firstStartToken = ""
+	}
+	return err
 }
 
 // recoverDisk lets the engine vote again if every write that it has requested is durable.

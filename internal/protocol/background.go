@@ -38,6 +38,16 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 				e.finishSlot(slot)
 			}
 		}
+	case *wire.Pruned:
+		e.catchUp.HandlePruned(m)
+	case *wire.Adopt:
+		e.acceptor.HandleAdopt(m)
+	case *wire.StateRequest:
+		e.transfer.HandleRequest(from, m)
+	case *wire.StateReply:
+		e.transfer.HandleReply(from, m)
+	case *wire.Resume:
+		e.transfer.HandleResume(m)
 	case *wire.Recover:
 		e.recovery.HandleRequest(from, m)
 	case *wire.RecoverReply:

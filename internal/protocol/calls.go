@@ -104,6 +104,9 @@ func (e *Engine) WithdrawProposal(now model.Instant, source model.Source, effect
 // SubmitCommand starts an operator's command. EventCommandDone reports its end under the returned ID.
 func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects *Effects) (uint64, error) {
 	defer e.beginCall(now, effects).endCall()
+	if command.Kind == model.CommandResume {
+		return e.submitResume()
+	}
 	if err := e.checkDeliverable(); err != nil {
 		return 0, err
 	}

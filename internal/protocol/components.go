@@ -21,6 +21,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/statetransfer"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/transport"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
@@ -46,6 +47,8 @@ type Config struct {
 	Votes   []model.Vote
 	// Requests holds the newest stored record of each site, in any order.
 	Requests []model.RequestRecord
+	// Disk is the state of the vote log at the start. It is never model.DiskCurrent.
+	Disk model.DiskState
 	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
 	LastOutput model.Actuation
 	// Seed must be random, and different at each start.
@@ -79,8 +82,12 @@ type Engine struct {
 	clock     *clocksync.Synchronizer
 	catchUp   *catchup.CatchUp
 	recovery  *recovery.Recovery
+	transfer  *statetransfer.Transfer
 	linkMeter *health.LinkMeter
 	peers     *health.Peers
+
+	// isResumePending is set from a resume command until the next timely decision.
+	isResumePending bool
 
 	timed []timed
 	// nextDue is the protocol time of the earliest timer.
@@ -108,8 +115,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.transport = transport.New(config.ID, cluster.GetSize(), config.Authenticator, now.Monotonic)
 	e.decisions = decisions.New(ctx, topology, config.History)
 	e.schedule = schedule.New(ctx, e.decisions)
-	e.decisions.StartKilowatts = config.LastOutput.Kilowatts
-	e.log = votelog.New(ctx, acceptor, config.Horizon)
+	e.decisions.SetLastOutput(config.LastOutput)
+	e.log = votelog.New(ctx, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
 	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()
 
@@ -128,6 +135,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 
 	e.catchUp = catchup.New(ctx, e.schedule)
 	e.recovery = recovery.New(ctx, e.schedule, e.log, e.catchUp)
+	e.transfer = statetransfer.New(ctx, e.schedule, e.log)
 	e.linkMeter = health.NewLinkMeter(ctx, e.schedule)
 	e.peers = health.NewPeers(ctx, e.schedule, e.transport.ListRejectedPeers)
 
@@ -136,7 +144,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		{&e.broadcast.Timers, e.broadcast.HandleTimer}, {&e.acknowledger.Timers, e.acknowledger.HandleTimer}, {&e.certifier.Timers, e.certifier.HandleTimer},
 		{&e.marker.Timers, e.marker.HandleTimer}, {&e.lease.Timers, e.lease.HandleTimer}, {&e.clock.Timers, e.clock.HandleTimer},
 		{&e.catchUp.Timers, e.catchUp.HandleTimer}, {&e.recovery.Timers, e.recovery.HandleTimer}, {&e.linkMeter.Timers, e.linkMeter.HandleTimer},
-		{&e.peers.Timers, e.peers.HandleTimer},
+		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer},
 	}
 	return e
 }

@@ -23,6 +23,8 @@ func (e *Engine) explainFence(now model.Instant) string {
 		return e.explainFutureVotes(now)
 	case !e.clock.IsVerifiedAt(now):
 		return "the clock is not verified: " + e.explainUnverifiedClock(now)
+	case e.clock.IsWaitingForDisks():
+		return reasonWaitingForDisks
 	case e.clock.AwaitsFloor():
 		return fmt.Sprintf("the controller has started, and fewer than %d acceptors have reported their horizon since", e.schedule.Topology.Quorums.GetHorizonQuorum())
 	case e.decisions.NewestDecided == 0:
@@ -77,8 +79,10 @@ func (e *Engine) explainAbstention(now model.Instant, slot model.Slot) string {
 		return ""
 	case e.hasFutureVotes(now):
 		return e.explainFutureVotes(now)
+	case !e.log.GetDiskStatus().State.HasVoteLog():
+		return reasonCatchingUp
 	case !e.log.Guard.HasFloor():
-		return fmt.Sprintf("after a start, %d of the %d acceptors must answer before this one votes", topology.Quorums.GetHorizonQuorum(), len(topology.Committee))
+		return fmt.Sprintf("after a start, %d of the %d acceptors must answer before this one votes", topology.Quorums.Majority+topology.Quorums.GetOldDiskLimit(), len(topology.Committee))
 	case !e.log.Guard.IsAboveFloor(slot):
 		return "this controller may have voted in the current slot before its start, and waits for a later one"
 	default:

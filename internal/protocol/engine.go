@@ -41,6 +41,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 		e.catchUp.StartSlot()
 	}
 	e.recovery.StartSlot()
+	e.transfer.StartSlot()
 	if e.clock.IsFrameTooWide() {
 		e.linkMeter.RequestMeasurement(true)
 	}
@@ -129,6 +130,7 @@ func (e *Engine) learnValue(from model.NodeID, decide *wire.Decide) bool {
 		return false
 	}
 	e.log.ObserveHorizon(rounds.GetHorizon(decide.Slot, decide.Value))
+	e.observeDecidedState(decide)
 	e.finishSlot(decide.Slot)
 	if decide.IsTimely {
 		e.collection.ObserveValue(decide.Slot, decide.Value)

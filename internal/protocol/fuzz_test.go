@@ -18,6 +18,7 @@ import (
 var messagePrototypes = []any{
 	wire.Offer{}, wire.Propose{}, wire.Report{}, wire.Horizon{}, wire.Decide{}, wire.Pull{}, wire.Ack{}, wire.Verdict{}, wire.Roster{},
 	wire.Draft{}, wire.Probe{}, wire.ProbeReply{}, wire.LinkTest{}, wire.Fetch{}, wire.Batch{}, wire.Recover{}, wire.RecoverReply{},
+	wire.StateRequest{}, wire.StateReply{}, wire.Adopt{}, wire.Resume{}, wire.Pruned{},
 }
 
 // script turns bytes into actions on a cluster. Past its end, it reads zeros.

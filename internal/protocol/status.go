@@ -47,6 +47,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	if frame := e.clock.GetFrame(); frame.Measured {
 		status.ClockOffset = now.Wall - frame.EstimateTime(now)
 	}
+	status.PrunedEnd = e.decisions.History.GetPrunedEnd()
 	status.VotingProblem = e.explainAbstention(now, status.Slot)
 	roles := e.schedule.GetRoles(status.Slot)
 	status.Coordinators = slices.Concat(roles.Coordinators, roles.GetCoordinators(2))

@@ -14,7 +14,7 @@ import (
 //	0 version (1) | 1 payload | checksum (4)
 func encodeCheckedFile(name string, payload []byte) []byte {
 	block := make([]byte, 1+len(payload)+checksumSizeBytes)
-	block[0] = formatVersion
+	block[0] = layoutVersion
 	copy(block[1:], payload)
 	putChecksum(block, crc32.Checksum([]byte(name), checksumTable))
 	return bytes.Repeat(block, 2)
@@ -23,7 +23,7 @@ func encodeCheckedFile(name string, payload []byte) []byte {
 // decodeCheckedFile returns the payload of the first intact copy.
 func decodeCheckedFile(name string, contents []byte) ([]byte, bool) {
 	for _, block := range [][]byte{contents[:len(contents)/2], contents[len(contents)/2:]} {
-		if len(block) > checksumSizeBytes && block[0] == formatVersion && verifyChecksum(block, crc32.Checksum([]byte(name), checksumTable)) {
+		if len(block) > checksumSizeBytes && block[0] == layoutVersion && verifyChecksum(block, crc32.Checksum([]byte(name), checksumTable)) {
 			return block[1 : len(block)-checksumSizeBytes], true
 		}
 	}

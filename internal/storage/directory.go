@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // dataDirectory holds the small files of a data directory, each of which is replaced atomically.
@@ -55,7 +57,7 @@ func (d *dataDirectory) claimOwnership(expected Identity, retentionSlots int64) 
 	if d.header.version == 0 {
 		d.header = directoryHeader{
 			clusterID: expected.ClusterID, controllerID: expected.ControllerID, rewindSlot: expected.RewindSlot,
-			version: formatVersion, segmentSlots: chooseSegmentSlots(retentionSlots),
+			version: formatVersion, segmentSlots: chooseSegmentSlots(retentionSlots), retentionSlots: model.Slot(retentionSlots),
 		}
 		return d.writeHeader()
 	}

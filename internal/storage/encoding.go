@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// formatVersion covers every file of a data directory.
-	formatVersion = 2
-	// legacyFormatVersion is read, and migrated by Open.
+	// formatVersion covers every file of a data directory. Open migrates each earlier one.
+	formatVersion = 3
+	// layoutVersion is stored in history cells and checked files. It is the format version in which their layouts last changed.
+	layoutVersion = 2
+	// legacyFormatVersion has other history cells, and no committee file.
 	legacyFormatVersion = 1
 )
 

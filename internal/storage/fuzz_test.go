@@ -45,7 +45,7 @@ func FuzzVoteRecovery(f *testing.F) {
 }
 
 func FuzzHistoryCell(f *testing.F) {
-	f.Add([]byte{8: formatVersion, 52: 0x27, 63: 0}, int64(7), false)
+	f.Add([]byte{8: layoutVersion, 52: 0x27, 63: 0}, int64(7), false)
 	f.Add([]byte{6: 1, 8: legacyFormatVersion, 63: 0}, int64(7), true)
 	f.Fuzz(func(t *testing.T, input []byte, slot int64, isLegacy bool) {
 		cell, encoded := make([]byte, cellSizeBytes), make([]byte, cellSizeBytes)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -18,6 +19,8 @@ var spanBuffers = sync.Pool{New: func() any { return new(spanBuffer) }}
 // caches no written record: the page cache does.
 type history struct {
 	retentionSlots model.Slot
+	// prunedEnd is the result of GetPrunedEnd. That in the identity file can be lower, but is above every deleted segment.
+	prunedEnd atomic.Int64
 
 	// writeMutex is held across writes and removals of segments, and guards
 	// flushBatch. Reads never take it. It is locked before mutex.
@@ -44,6 +47,7 @@ type history struct {
 func openHistory(directory *dataDirectory, retentionSlots model.Slot) *history {
 	h := &history{retentionSlots: retentionSlots, buffer: map[model.Slot]bufferedRecord{}}
 	h.segments = newSegmentSet(directory.fs, directory.path, directory.names, model.Slot(directory.header.segmentSlots), &h.mutex)
+	h.prunedEnd.Store(int64(directory.header.prunedEnd))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.endSlot = h.findEndSlot()

@@ -34,7 +34,7 @@ type listReference struct {
 func encodeDecision(cell []byte, slot model.Slot, decision model.Decision) {
 	byteOrder.PutUint32(cell, decision.Kilowatts)
 	byteOrder.PutUint32(cell[4:], decision.OutputKilowatts)
-	cell[8], cell[9] = encodeBool(decision.HasOutput)<<5|encodeBool(decision.Present)<<4|formatVersion, decision.Round
+	cell[8], cell[9] = encodeBool(decision.HasOutput)<<5|encodeBool(decision.Present)<<4|layoutVersion, decision.Round
 	byteOrder.PutUint16(cell[10:], uint16(decision.Proposer))
 	putChecksum(cell[:decisionSizeBytes], uint32(slot))
 }
@@ -43,7 +43,7 @@ func decodeDecision(cell []byte, slot model.Slot) (model.Decision, bool) {
 	if !verifyChecksum(cell[:decisionSizeBytes], uint32(slot)) {
 		return model.Decision{}, false
 	}
-	if cell[8]&0x0f != formatVersion {
+	if cell[8]&0x0f != layoutVersion {
 		return decodeLegacyDecision(cell)
 	}
 	return model.Decision{

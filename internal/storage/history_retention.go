@@ -10,32 +10,48 @@ import (
 // range is not aligned to segments, and one for a slot from a wrong clock.
 const spareSegmentCount = 2
 
-// deleteExpiredSegments removes the oldest segments while both hold: there are
-// more than the retention needs, and the oldest is past retention at newestSlot.
-// The first condition means that a jump in slot numbers deletes nothing by
-// itself. It returns the slot after the last removed segment, or 0.
-func (h *history) deleteExpiredSegments(newestSlot model.Slot) (model.Slot, error) {
-	h.writeMutex.Lock()
-	defer h.writeMutex.Unlock()
-	retentionStart := model.Slot(0)
-	for {
-		start, expired, err := h.detachExpiredSegment(newestSlot)
-		if err == nil && expired {
-			err = removeIfPresent(h.segments.fs, h.segments.getPath(start))
-		}
-		if err != nil || !expired {
-			return retentionStart, err
-		}
-		retentionStart = max(retentionStart, start+h.segments.segmentSlots)
+// pruneHistory records which segments have expired at newestSlot, and then removes them. It
+// returns the slot after the last removed segment, or 0. It requires syncMutex.
+func (s *Store) pruneHistory(newestSlot model.Slot) (model.Slot, error) {
+	end := s.findExpiredEnd(newestSlot)
+	if err := s.savePrunedEnd(end); err != nil || end == 0 {
+		return 0, err
 	}
+	return end, s.deleteSegmentsBefore(end)
 }
 
-func (h *history) detachExpiredSegment(newestSlot model.Slot) (start model.Slot, expired bool, err error) {
+// findExpiredEnd returns the slot after the last expired segment, or 0. The oldest segment is expired if both hold: there are more
+// than the retention needs, and it is past retention at newestSlot. The first condition means that a jump in slot numbers deletes nothing by itself.
+func (h *history) findExpiredEnd(newestSlot model.Slot) (end model.Slot) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	segments := h.segments
 	maxSegmentCount := int((h.retentionSlots-1)/segments.segmentSlots) + 1 + spareSegmentCount
-	if len(segments.starts) <= maxSegmentCount || segments.starts[0]+segments.segmentSlots-1 > newestSlot-h.retentionSlots {
+	for starts := segments.starts; len(starts) > maxSegmentCount && starts[0]+segments.segmentSlots-1 <= newestSlot-h.retentionSlots; starts = starts[1:] {
+		end = starts[0] + segments.segmentSlots
+	}
+	return end
+}
+
+func (h *history) deleteSegmentsBefore(end model.Slot) error {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	for {
+		start, isDetached, err := h.detachSegmentBefore(end)
+		if err == nil && isDetached {
+			err = removeIfPresent(h.segments.fs, h.segments.getPath(start))
+		}
+		if err != nil || !isDetached {
+			return err
+		}
+	}
+}
+
+func (h *history) detachSegmentBefore(end model.Slot) (start model.Slot, isDetached bool, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	segments := h.segments
+	if len(segments.starts) == 0 || segments.starts[0] >= end {
 		return 0, false, nil
 	}
 	start = segments.starts[0]

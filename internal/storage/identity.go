@@ -41,6 +41,8 @@ type directoryHeader struct {
 	version      uint32
 	segmentSlots uint32
 	rewindSlot   model.Slot
+	// retentionSlots is that of the last Open, or 0 before format version 3. prunedEnd is model.History.GetPrunedEnd.
+	retentionSlots, prunedEnd model.Slot
 	// isRewinding is set while Rewind has changed only some files.
 	isRewinding bool
 }
@@ -50,7 +52,7 @@ type directoryHeader struct {
 //
 //	0 magic (8) | 8 version (4) | 12 slots per segment (4) | 16 controller ID (2)
 //	18 cluster ID length (1) | 19 cluster ID, zero padding
-//	499 is rewinding (1) | 500 rewind slot (8) | 508 checksum (4)
+//	483 retention slots (8) | 491 pruned end (8) | 499 is rewinding (1) | 500 rewind slot (8) | 508 checksum (4)
 func encodeIdentityFile(header directoryHeader) []byte {
 	block := make([]byte, identitySizeBytes)
 	copy(block, identityMagic)
@@ -59,6 +61,8 @@ func encodeIdentityFile(header directoryHeader) []byte {
 	byteOrder.PutUint16(block[16:], uint16(header.controllerID))
 	block[18] = byte(len(header.clusterID))
 	copy(block[19:], header.clusterID)
+	byteOrder.PutUint64(block[483:], uint64(header.retentionSlots))
+	byteOrder.PutUint64(block[491:], uint64(header.prunedEnd))
 	block[499] = encodeBool(header.isRewinding)
 	byteOrder.PutUint64(block[500:], uint64(header.rewindSlot))
 	putChecksum(block, 0)
@@ -72,15 +76,17 @@ func decodeIdentityFile(contents []byte) (directoryHeader, error) {
 			continue
 		}
 		header := directoryHeader{
-			clusterID:    string(block[19 : 19+int(block[18])]),
-			controllerID: model.NodeID(byteOrder.Uint16(block[16:])),
-			version:      byteOrder.Uint32(block[8:]),
-			segmentSlots: byteOrder.Uint32(block[12:]),
-			isRewinding:  block[499] != 0,
-			rewindSlot:   model.Slot(byteOrder.Uint64(block[500:])),
+			clusterID:      string(block[19 : 19+int(block[18])]),
+			controllerID:   model.NodeID(byteOrder.Uint16(block[16:])),
+			version:        byteOrder.Uint32(block[8:]),
+			segmentSlots:   byteOrder.Uint32(block[12:]),
+			retentionSlots: model.Slot(byteOrder.Uint64(block[483:])),
+			prunedEnd:      model.Slot(byteOrder.Uint64(block[491:])),
+			isRewinding:    block[499] != 0,
+			rewindSlot:     model.Slot(byteOrder.Uint64(block[500:])),
 		}
-		if header.version != formatVersion && header.version != legacyFormatVersion {
-			return header, fmt.Errorf("%w: version=%d, expected %d or %d; run the gridpact release that wrote it", ErrUnsupportedFormat, header.version, legacyFormatVersion, formatVersion)
+		if header.version < legacyFormatVersion || header.version > formatVersion {
+			return header, fmt.Errorf("%w: version=%d, expected %d to %d; run the gridpact release that wrote it", ErrUnsupportedFormat, header.version, legacyFormatVersion, formatVersion)
 		}
 		if header.segmentSlots >= minSegmentSlots && header.segmentSlots <= maxSegmentSlots {
 			return header, nil

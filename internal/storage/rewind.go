@@ -89,7 +89,7 @@ func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.
 			return report, err
 		}
 	}
-	d.header.isRewinding, d.header.rewindSlot = false, identity.RewindSlot
+	d.header.isRewinding, d.header.rewindSlot, d.header.prunedEnd = false, identity.RewindSlot, min(d.header.prunedEnd, report.FirstSlot)
 	return report, d.writeHeader()
 }
 
@@ -142,7 +142,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 		return err
 	}
 	first := report.FirstSlot
-	log.directory, log.generation, log.horizon = d.path, current.generation, min(log.horizon, first)
+	log.directory, log.generation, log.horizon, log.isCorrupt = d.path, current.generation, min(log.horizon, first), false
 	maps.DeleteFunc(log.votes, func(slot model.Slot, _ model.Vote) bool { return slot >= first })
 	report.PreviousHorizon, report.VoteCount = original.Horizon, len(original.Votes)-len(log.votes)
 	for _, vote := range original.Votes {

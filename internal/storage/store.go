@@ -43,6 +43,9 @@ type Recovered struct {
 	// Votes holds the last vote of each slot, in ascending slot order. It can include slots that are
 	// decided or past retention, and always includes the newest accepted vote that has an output state.
 	Votes []model.Vote
+	// Disk is model.DiskEmpty without a vote log, model.DiskLost with a corrupt one, and otherwise
+	// model.DiskUnconfirmed. Every Open reports the first two until AppendVotes has been called.
+	Disk model.DiskState
 	// Requests holds the newest record of each site that SaveRequests has stored, in ascending order of the sites.
 	Requests []model.RequestRecord
 	// LastOutput is the output before the start, neither armed nor valid, or zero.
@@ -143,6 +146,7 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	recovered.Requests = s.requests.listRecords()
 	s.directory.scheduleMigration()
 	s.history = openHistory(s.directory, model.Slot(retentionSlots))
+	s.scheduleRetentionChange()
 	var journalErr error
 	s.outputJournal, journalErr = openOutputJournal(s.directory, s.history)
 	recovered.LastOutput = s.newest.output

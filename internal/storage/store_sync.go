@@ -57,7 +57,7 @@ func (s *Store) syncAndRelease() error {
 	if err != nil {
 		return err
 	}
-	retentionStart, err := s.deleteExpiredSegments(newestSlot)
+	retentionStart, err := s.pruneHistory(newestSlot)
 	s.votes.releaseVotes(decidedSlots, retentionStart)
 	if retentionStart > 0 {
 		// The search reads a cold segment, so it must not be left to the event loop.

@@ -16,13 +16,15 @@ const (
 
 type entryKind uint8
 
-// Format version 1 has only the first two kinds, with the same layout.
+// Format version 1 has only the first two kinds, and version 2 the first four, with the same layout.
 const (
 	kindHorizon entryKind = iota + 2
 	kindVote
 	// kindVoteWithOutput is followed by the kindOutput entries that hold its output state.
 	kindVoteWithOutput
 	kindOutput
+	// kindAdoptedVote is a kindVoteWithOutput with model.Vote.IsAdopted.
+	kindAdoptedVote
 )
 
 // voteEntry is one record of the vote log. Its checksum is valid without its neighbours.
@@ -55,7 +57,7 @@ func decodeVoteEntry(block []byte, index uint32) (voteEntry, bool) {
 		index: index, generation: byteOrder.Uint32(block), batchStart: byteOrder.Uint32(block[4:]), batchEnd: byteOrder.Uint32(block[8:]),
 		kind: entryKind(block[59]), payload: [payloadSizeBytes]byte(block[12:]),
 	}
-	return entry, entry.kind >= kindHorizon && entry.kind <= kindOutput && entry.batchStart <= index && index < entry.batchEnd
+	return entry, entry.kind >= kindHorizon && entry.kind <= kindAdoptedVote && entry.batchStart <= index && index < entry.batchEnd
 }
 
 // appendVoteEntries appends the kinds and payloads of one batch. A batch without votes has one entry, for the horizon.
@@ -74,12 +76,16 @@ func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vo
 		byteOrder.PutUint64(entry.payload[24:], uint64(vote.Accepted))
 		byteOrder.PutUint64(entry.payload[32:], uint64(vote.Value.Roster))
 		encodeProposal(entry.payload[40:], vote.Value.Proposal)
-		if vote.Value.Output == (model.OutputState{}) {
+		switch {
+		case vote.IsAdopted:
+			entry.kind = kindAdoptedVote
+		case vote.Value.Output == model.OutputState{}:
 			entry.kind = kindVote
-			entries = append(entries, entry)
-		} else {
+		default:
 			entry.kind = kindVoteWithOutput
-			entries = appendOutputEntries(append(entries, entry), vote.Value.Output)
+		}
+		if entries = append(entries, entry); entry.kind != kindVote {
+			entries = appendOutputEntries(entries, vote.Value.Output)
 		}
 	}
 	return entries
@@ -115,7 +121,7 @@ func decodeVote(entries []voteEntry) (vote model.Vote, isComplete bool) {
 		Accepted: model.Ballot(byteOrder.Uint64(payload[24:])),
 		Value:    model.Value{Roster: model.RosterID(byteOrder.Uint64(payload[32:])), Proposal: decodeProposal(payload[40:])},
 	}
-	if entries[0].kind != kindVoteWithOutput {
+	if vote.IsAdopted = entries[0].kind == kindAdoptedVote; !vote.IsAdopted && entries[0].kind != kindVoteWithOutput {
 		return vote, entries[0].kind == kindVote
 	}
 	var output []byte

@@ -41,7 +41,9 @@ type voteLog struct {
 	buffer      []byte
 	// hasFiles is set once the log exists, or was to be created.
 	hasFiles bool
-	failure  error
+	// isCorrupt is set until the first append to a corrupt log. Its files stay as they are, so that a restart does not make them look complete.
+	isCorrupt bool
+	failure   error
 
 	// votesMutex is never held across I/O.
 	votesMutex sync.Mutex
@@ -63,7 +65,7 @@ func (l *voteLog) appendVotes(horizon model.Slot, votes []model.Vote) error {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	// The state of a failed log is kept too, for recoverLog.
-	l.horizon, l.hasFiles = max(l.horizon, horizon), true
+	l.horizon, l.hasFiles, l.isCorrupt = max(l.horizon, horizon), true, false
 	l.votesMutex.Lock()
 	for _, vote := range votes {
 		l.votes[vote.Slot] = vote
@@ -106,9 +108,9 @@ func (l *voteLog) recoverLog() error {
 	return l.rewriteLog()
 }
 
-// rewriteLog makes the state in memory durable, and removes torn and corrupt entries. It requires appendMutex, or exclusive access.
+// rewriteLog makes the state in memory durable, and removes torn entries. It requires appendMutex, or exclusive access.
 func (l *voteLog) rewriteLog() error {
-	if l.failure = nil; !l.hasFiles {
+	if l.failure = nil; !l.hasFiles || l.isCorrupt {
 		return nil
 	}
 	return l.recordFailure(l.replaceFiles())

@@ -146,8 +146,12 @@ func TestBitFlipInAnyByteIsCorruptionAndLosesOneVote(t *testing.T) {
 		expected := slices.Delete(slices.Clone(votes), offset/entrySizeBytes, offset/entrySizeBytes+1)
 		testutil.RequireEqual(t, "votes", recovered.Votes, expected)
 		disk.LosePower()
+		store, recovered := openStore(t, disk)
+		testutil.RequireEqual(t, "disk state before an append", recovered.Disk, model.DiskLost)
+		testutil.RequireNoError(t, store.AppendVotes(0, nil))
+		disk.LosePower()
 		_, recovered = openStore(t, disk)
-		testutil.RequireEqual(t, "second recovery", recovered, storage.Recovered{Horizon: baseSlot, Votes: expected})
+		testutil.RequireEqual(t, "recovery after an append", recovered, storage.Recovered{Horizon: baseSlot, Votes: expected})
 	}
 }
 
@@ -194,4 +198,19 @@ func TestNewestAcceptedOutputStateOutlivesItsDecisionAndRetention(t *testing.T) 
 		store, recovered = openStore(t, disk)
 		testutil.RequireEqual(t, "votes", recovered.Votes, votes[1:2])
 	}
+}
+
+func TestDiskCountsAsEmptyUntilTheFirstAppend(t *testing.T) {
+	disk, store := createStore(t)
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 4))
+	disk.LosePower()
+	store, recovered := openStore(t, disk)
+	testutil.RequireEqual(t, "disk state", recovered.Disk, model.DiskEmpty)
+	votes := makeOutputVotes(baseSlot+4, 2)
+	votes[0].IsAdopted = true
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes))
+	disk.LosePower()
+	_, recovered = openStore(t, disk)
+	testutil.RequireEqual(t, "disk state", recovered.Disk, model.DiskUnconfirmed)
+	testutil.RequireEqual(t, "votes", recovered.Votes, votes)
 }

@@ -64,9 +64,13 @@ func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
 		}
 	}
 	if !log.hasFiles {
-		return log, Recovered{}, nil
+		return log, Recovered{Disk: model.DiskEmpty}, nil
 	}
-	return log, log.replayFiles(contents), nil
+	recovered := log.replayFiles(contents)
+	if recovered.Corruption != nil {
+		recovered.Disk, log.isCorrupt = model.DiskLost, true
+	}
+	return log, recovered, nil
 }
 
 func (l *voteLog) replayFiles(contents [2][]byte) Recovered {

@@ -26,6 +26,8 @@ type disk struct {
 	extraSyncTime         time.Duration
 	isFull, isSyncFailing bool
 	hadBitFlips           bool
+	// hasUsedToken is set once the controller has removed its first-start token, which is on another disk.
+	hasUsedToken bool
 	// persistentFaultCount counts the disk faults whose effect lasts until the next start.
 	persistentFaultCount int
 	// startFault is that of the next KindStarted record.
@@ -80,7 +82,9 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 		return diskWriter{}, err
 	}
 	config.History, config.Horizon, config.Votes, config.LastOutput = store, recovered.Horizon, recovered.Votes, recovered.LastOutput
-	config.Requests = recovered.Requests
+	if config.Requests, config.Disk = recovered.Requests, recovered.Disk; !host.disk.hasUsedToken {
+		config.Disk = model.DiskUnused
+	}
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
@@ -96,6 +100,7 @@ func (s *shard) endDiskFaults(host *controller, faultCount *int) {
 // writeRecords leaves the records of a slow disk in the write buffer until the next history sync, so a kill loses them.
 func (s *shard) writeRecords(host *controller) {
 	store := host.process.writer.store
+	store.RaisePrunedEnd(s.output.PrunedEnd)
 	if len(s.output.Events) > 0 {
 		store.BufferOutputs(host.clock.getInstant(s.now), s.output.Events)
 	}
@@ -148,6 +153,7 @@ func (s *shard) reportDiskFailure(host *controller) {
 }
 
 func (s *shard) requestSync(host *controller) {
+	host.disk.hasUsedToken = true
 	waiting := &host.process.writer.waiting
 	waiting.sequence, waiting.horizon = s.output.SyncSequence, max(waiting.horizon, s.output.Horizon)
 	waiting.votes = append(waiting.votes, s.output.Votes...)

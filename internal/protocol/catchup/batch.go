@@ -8,7 +8,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// SendHistory sends the stored decisions among count slots from last downward, and reports whether there are any.
+// SendHistory sends the stored decisions among count slots from last downward, and states if the range reaches into pruned history.
+// It reports false only if this history has never held one of the slots.
 func (c *CatchUp) SendHistory(to model.NodeID, last model.Slot, count int) bool {
 	var runs []wire.DecisionRun
 	for slot := last; slot > max(0, last-model.Slot(count)); slot-- {
@@ -27,7 +28,19 @@ func (c *CatchUp) SendHistory(to model.NodeID, last model.Slot, count int) bool 
 	if len(runs) > 0 {
 		c.ctx.Reply(to, budget.Reply, &wire.Batch{Runs: runs})
 	}
-	return len(runs) > 0
+	prunedEnd := c.decisions.History.GetPrunedEnd()
+	isPruned := last-model.Slot(count)+1 < prunedEnd
+	if isPruned {
+		c.ctx.Reply(to, budget.Reply, &wire.Pruned{End: prunedEnd})
+	}
+	return len(runs) > 0 || isPruned
+}
+
+// HandlePruned stores up to where a peer has pruned, so that this outlives the replacement of all disks.
+func (c *CatchUp) HandlePruned(pruned *wire.Pruned) {
+	if pruned.End <= c.ctx.Slot {
+		c.ctx.Effects.PrunedEnd = max(c.ctx.Effects.PrunedEnd, pruned.End)
+	}
 }
 
 // HandleBatch stores past decisions, and returns the slots that are new.

@@ -24,6 +24,8 @@ const (
 	stalledFetchPeriod = 8
 	// minOpenAttempts is how often peers are asked for a gap before it counts as open.
 	minOpenAttempts = 2
+	// maxPrunedAttempts is how often peers are asked for slots that some controller has pruned. Recovery never closes those.
+	maxPrunedAttempts = 16
 )
 
 // Gap is a range of slots in which the history may lack decisions.
@@ -143,6 +145,9 @@ func (g *Gap) GetFetchCount() int { return int(min(g.Last-g.First+1, consensus.M
 func (c *CatchUp) narrowGap(index int) *Gap {
 	g := &c.gaps[index]
 	g.First = max(g.First, c.decisions.GetRetentionStart())
+	if g.attempts >= maxPrunedAttempts {
+		g.First = max(g.First, c.decisions.History.GetPrunedEnd())
+	}
 	if g.First > g.Last {
 		c.gaps = slices.Delete(c.gaps, index, index+1)
 		return nil

@@ -20,6 +20,7 @@ type sample struct {
 	hasClock        bool
 	interval        clock.Interval
 	horizon, origin model.Slot
+	disk            model.DiskStatus
 }
 
 type member struct {
@@ -38,6 +39,10 @@ func (m *member) isSilent() bool {
 
 // isProbeDue reports whether target lacks a sample from since on, and its last probe has timed out. A late reply is a valid sample too.
 func (s *Synchronizer) isProbeDue(target *member, since time.Duration) bool {
+	if !target.disk.State.HasVoteLog() {
+		// Its answer counts only once it has caught up.
+		since = max(since, s.ctx.Instant.Monotonic-model.SlotDuration)
+	}
 	if target.hasAnswered && target.sentAt >= since {
 		return false
 	}
@@ -64,7 +69,7 @@ func (s *Synchronizer) takeOwnSample() sample {
 	isRefuted := frame.IsCurrent(now) && frame.Refutes(now, s.GetBound())
 	// Also withhold one that starts before the stored votes. A majority of those would give the other controllers a time in which nobody may vote.
 	isBehindVotes := !frame.Measured && now.Wall+clock.MaxHorizonLead < s.log.Horizon.GetStart()
-	return sample{sentAt: now.Monotonic, hasClock: !isRefuted && !isBehindVotes, interval: clock.Interval{Low: offset, High: offset}, horizon: s.log.Horizon, origin: origin}
+	return sample{sentAt: now.Monotonic, hasClock: !isRefuted && !isBehindVotes, interval: clock.Interval{Low: offset, High: offset}, horizon: s.log.Horizon, origin: origin, disk: s.log.GetDiskStatus()}
 }
 
 // HandleProbe answers a probe, if the controller is an acceptor.
@@ -128,7 +133,7 @@ func (s *Synchronizer) isPreferredMember(index int) bool {
 func (s *Synchronizer) needsAllMembers() bool {
 	read, preferredCount := &s.read, 0
 	for index := range read.members {
-		if s.isPreferredMember(index) {
+		if s.isPreferredMember(index) && read.members[index].disk.State.HasVoteLog() {
 			preferredCount++
 		}
 	}

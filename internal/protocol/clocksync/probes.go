@@ -41,6 +41,7 @@ func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.
 func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
 	reply.Slowdown = s.schedule.GetRoundSlowdown()
+	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
 	s.ctx.Reply(to, budget.Reply, reply)
 }
 
@@ -58,8 +59,8 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)
 	if s.log.Acceptor != nil {
-		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin})
-	} else if reply.HasClock {
+		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
+	} else if s.isWaitingForDisks = reply.IsWaitingForDisks; reply.HasClock {
 		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
 		s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
 		s.finishAttempt()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -19,6 +20,7 @@ type reading struct {
 	frame           clock.Frame
 	hasHorizon      bool
 	horizon, origin model.Slot
+	disks           consensus.DiskTally
 }
 
 // DiskReport is what an acceptor last said about its disk.
@@ -54,6 +56,7 @@ type Synchronizer struct {
 	tokenSalt       uint64
 	// startedAt is the monotonic time of the start, and repliedAt that of the last reply.
 	startedAt, repliedAt time.Duration
+	isWaitingForDisks    bool
 	statements
 }
 

@@ -44,6 +44,7 @@ func (s *Synchronizer) addWaiter(added waiter) {
 func (s *Synchronizer) summarizeSamples(since time.Duration) (result reading, intervals []clock.Interval, count int) {
 	add := func(answer sample) {
 		count++
+		result.disks.AddAnswer(answer.disk)
 		if answer.hasClock {
 			intervals = append(intervals, answer.interval)
 		}
@@ -58,7 +59,7 @@ func (s *Synchronizer) summarizeSamples(since time.Duration) (result reading, in
 			add(answer.sample)
 		}
 	}
-	result.hasHorizon = count >= s.schedule.Topology.Quorums.GetHorizonQuorum()
+	result.hasHorizon = s.log.IsHorizonReadComplete(s.schedule.Topology.Quorums, &result.disks)
 	return result, intervals, count
 }
 
@@ -81,6 +82,7 @@ func (s *Synchronizer) serveWaiters() {
 
 func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	result, intervals, count := s.summarizeSamples(w.arrivedAt)
+	s.observeDisks(&result.disks, w.arrivedAt)
 	interval, found := clock.FindAgreement(intervals, s.schedule.Topology.Quorums.Majority)
 	if !found {
 		return false

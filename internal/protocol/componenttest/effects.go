@@ -43,6 +43,8 @@ func (f *Fixture) TakeEvents(kind model.EventKind) []model.Event {
 type History struct {
 	// IsCorrupt is the result of HasCorruption.
 	IsCorrupt bool
+	// PrunedEnd is the least result of GetPrunedEnd.
+	PrunedEnd model.Slot
 
 	effects *step.Effects
 	records map[model.Slot]model.SlotRecord
@@ -98,3 +100,6 @@ func (h *History) GetOldestSlot() (model.Slot, bool) {
 	}
 	return slices.Min(slices.Collect(maps.Keys(h.records))), true
 }
+
+// GetPrunedEnd implements model.History.
+func (h *History) GetPrunedEnd() model.Slot { return max(h.PrunedEnd, h.effects.PrunedEnd) }

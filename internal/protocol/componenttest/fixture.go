@@ -128,5 +128,5 @@ func (f *Fixture) NewLogWithoutFloor() *votelog.Log {
 	if f.Topology.IsAcceptor(f.ID) {
 		acceptor = consensus.NewAcceptor(f.Topology.PreparedSetSize, nil)
 	}
-	return votelog.New(f.Context, acceptor, 0)
+	return votelog.New(f.Context, acceptor, 0, model.DiskStatus{HasData: true})
 }

@@ -59,7 +59,7 @@ func (a *Acceptor) Promise(slot model.Slot, round int) (model.Vote, bool) {
 		return model.Vote{}, false
 	}
 	vote := &a.getInstance(slot).vote
-	if vote.Promised >= GetGatheredBallot(round) {
+	if vote.Promised >= GetGatheredBallot(round) || vote.IsAdopted {
 		return model.Vote{}, false
 	}
 	vote.Promised, a.newestBound = GetGatheredBallot(round), max(a.newestBound, slot)
@@ -94,13 +94,27 @@ func (a *Acceptor) HandleProposal(slot model.Slot, index int, ballot model.Ballo
 
 // Accept votes for the one value of ballot: a majority of its coordinators has proposed it, or another acceptor has accepted it.
 func (a *Acceptor) Accept(slot model.Slot, ballot model.Ballot, value model.Value) (model.Vote, bool) {
-	if slot <= a.retired || ballot < a.getInstance(slot).vote.Promised {
+	if slot <= a.retired || ballot < a.getInstance(slot).vote.Promised || a.instances[slot].vote.IsAdopted {
 		return model.Vote{}, false
 	}
 	vote := model.Vote{Slot: slot, Promised: GetGatheredBallot(GetRound(ballot) + 1), Accepted: ballot, Value: value}
 	a.instances[slot].vote, a.newestBound = vote, max(a.newestBound, slot)
 	return vote, true
 }
+
+// Adopt replaces the vote in the slot of predecessor by a copy of it, unless the own vote has the same or a higher ballot.
+// The copy ends the acceptor's part in the slot's rounds. Reporting it to recovery is safe, because no lower ballot has chosen another value.
+func (a *Acceptor) Adopt(predecessor Predecessor) (model.Vote, bool) {
+	if predecessor.Ballot == 0 || predecessor.Ballot <= a.getInstance(predecessor.Slot).vote.Accepted {
+		return model.Vote{}, false
+	}
+	vote := &a.instances[predecessor.Slot].vote
+	vote.Accepted, vote.Value, vote.IsAdopted = predecessor.Ballot, predecessor.Value, true
+	return *vote, true
+}
+
+// SupersedeBefore makes every further vote in a slot before slot late, as a promise for slot does.
+func (a *Acceptor) SupersedeBefore(slot model.Slot) { a.newestBound = max(a.newestBound, slot) }
 
 // IsLate reports whether a later slot may have been built without a vote that the acceptor casts in slot now.
 func (a *Acceptor) IsLate(slot model.Slot) bool { return a.newestBound > slot }

@@ -21,15 +21,15 @@ type Report struct {
 	IsLate bool
 	// Predecessor is set in a promise without a vote.
 	Predecessor Predecessor
-	// IsUninformed states that Predecessor is older than the acceptor's start, so that a lost disk may have taken a newer one.
+	// IsUninformed states that Predecessor is older than the acceptor's start, so that an old disk may lack a newer one.
 	IsUninformed bool
 }
 
 // Coordinator collects the reports of one slot and chooses what to broadcast.
 // The caller checks Guard.Permits before ProposePrepared and Propose.
 type Coordinator struct {
-	// Slack is how many lost disks the choice of a predecessor tolerates. Each uninformed promise raises its quorum, up to that.
-	Slack int
+	// OldDiskLimit is how many old disks the choice of a predecessor tolerates. Each uninformed promise raises its quorum, up to that.
+	OldDiskLimit int
 
 	uninformed  []model.NodeID
 	quorum      int
@@ -38,6 +38,8 @@ type Coordinator struct {
 	votes       []voteGroup
 	proposed    []model.Ballot
 	predecessor Predecessor
+	// holders are the acceptors that have reported predecessor.
+	holders []model.NodeID
 }
 
 type promiseGroup struct {
@@ -80,7 +82,7 @@ func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 	if !report.Binding || report.Index >= CoordinatorsPerRound {
 		return
 	}
-	if c.predecessor.Merge(report.Predecessor); report.IsUninformed {
+	if c.mergePredecessor(acceptor, report.Predecessor); report.IsUninformed {
 		c.uninformed = appendUnique(c.uninformed, acceptor)
 	}
 	index := slices.IndexFunc(c.promises, func(group promiseGroup) bool {
@@ -93,6 +95,16 @@ func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 	group.acceptors = appendUnique(group.acceptors, acceptor)
 	if report.Accepted > group.accepted {
 		group.accepted, group.value = report.Accepted, report.Value
+	}
+}
+
+func (c *Coordinator) mergePredecessor(acceptor model.NodeID, reported Predecessor) {
+	previous := c.predecessor
+	if c.predecessor.Merge(reported); c.predecessor != previous {
+		c.holders = nil
+	}
+	if reported == c.predecessor && reported.Slot != 0 {
+		c.holders = appendUnique(c.holders, acceptor)
 	}
 }
 
@@ -109,7 +121,7 @@ func (c *Coordinator) HasHorizon() bool { return len(c.reporters) >= c.quorum }
 func (c *Coordinator) GetChosen() (value model.Value, isTimely, isChosen bool) {
 	for _, group := range c.votes {
 		if len(group.acceptors) >= c.quorum {
-			return group.value, len(group.timely) >= c.quorum, true
+			return group.value, len(group.timely) >= c.quorum && group.value.Output.Present, true
 		}
 	}
 	return model.Value{}, false, false
@@ -131,6 +143,9 @@ func (c *Coordinator) HasUninformed() bool { return len(c.uninformed) > 0 }
 // GetPredecessor returns the newest predecessor of all promises.
 func (c *Coordinator) GetPredecessor() Predecessor { return c.predecessor }
 
+// IsPredecessorOnQuorum reports whether a quorum has reported the result of GetPredecessor, so that recovery of its slot finds it.
+func (c *Coordinator) IsPredecessorOnQuorum() bool { return len(c.holders) >= c.quorum }
+
 // IsVoteLeading reports whether most reporters have accepted in one ballot, so
 // that a few more reports are likely to show a chosen value.
 func (c *Coordinator) IsVoteLeading() bool {
@@ -150,7 +165,7 @@ func (c *Coordinator) Propose(round int, chooseValue func() (model.Value, bool))
 		if group.round != round || len(group.acceptors) < c.quorum {
 			continue
 		}
-		if value, isReady = group.value, group.accepted != 0; !isReady && len(group.acceptors) >= c.quorum+min(len(c.uninformed), c.Slack) {
+		if value, isReady = group.value, group.accepted != 0; !isReady && len(group.acceptors) >= c.quorum+min(len(c.uninformed), c.OldDiskLimit) {
 			value, isReady = chooseValue()
 		}
 		return value, group.index, isReady && c.claimBallot(GetGatheredBallot(round))

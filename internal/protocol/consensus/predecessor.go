@@ -13,6 +13,7 @@ const DecidedBallot model.Ballot = math.MaxUint64
 // Predecessor is the value from which a later slot's output state derives. Slots are
 // independent instances, so a promise carries the acceptor's newest earlier vote: any quorum
 // then shows each earlier value that a quorum accepted in time. The zero value is "none".
+// Ballot 0 marks an output that was applied, of which only the kilowatts are known. Any vote of its slot is newer.
 type Predecessor struct {
 	Slot   model.Slot
 	Ballot model.Ballot

@@ -33,7 +33,11 @@ func (q Quorums) GetPreparedSetSize() int {
 // GetSlack returns how many members beyond MaxFaults a majority can do without.
 func (q Quorums) GetSlack() int { return q.CommitteeSize - q.Majority - q.MaxFaults }
 
-// GetHorizonQuorum returns the replies that a horizon read needs: as many as
+// GetOldDiskLimit returns how many old disks the output chain survives. Without slack, the one costs availability:
+// while MaxFaults members are down, a further one that restarts stops the cluster.
+func (q Quorums) GetOldDiskLimit() int { return max(q.GetSlack(), 1) }
+
+// GetHorizonQuorum returns the replies that a horizon read needs at least: as many as
 // are available with t members down. It shares GetSlack()+1 members with every
 // majority, so it tolerates GetSlack() old or empty disks.
 func (q Quorums) GetHorizonQuorum() int { return q.CommitteeSize - q.MaxFaults }

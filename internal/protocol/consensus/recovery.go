@@ -22,6 +22,8 @@ type Run struct {
 	Count    int
 	Accepted model.Ballot
 	Value    model.Value
+	// IsAdopted is that of the votes.
+	IsAdopted bool
 }
 
 // compressVotes returns runs for a prefix of votes, within MaxRuns and maxRunStateBytes.
@@ -30,13 +32,13 @@ func compressVotes(votes []model.Vote) []Run {
 	stateBytes := 0
 	for _, vote := range votes {
 		switch last := len(runs) - 1; {
-		case last >= 0 && runs[last].Accepted == vote.Accepted && runs[last].Value == vote.Value:
+		case last >= 0 && runs[last].Accepted == vote.Accepted && runs[last].Value == vote.Value && runs[last].IsAdopted == vote.IsAdopted:
 			runs[last].Count++
 		case len(runs) == MaxRuns || stateBytes+len(vote.Value.Output.Encoded) > maxRunStateBytes:
 			return runs
 		default:
 			stateBytes += len(vote.Value.Output.Encoded)
-			runs = append(runs, Run{Count: 1, Accepted: vote.Accepted, Value: vote.Value})
+			runs = append(runs, Run{Count: 1, Accepted: vote.Accepted, Value: vote.Value, IsAdopted: vote.IsAdopted})
 		}
 	}
 	return runs
@@ -47,7 +49,7 @@ func ExpandRuns(first model.Slot, runs []Run) []model.Vote {
 	var votes []model.Vote
 	for _, run := range runs {
 		for range run.Count {
-			votes = append(votes, model.Vote{Slot: first + model.Slot(len(votes)), Accepted: run.Accepted, Value: run.Value})
+			votes = append(votes, model.Vote{Slot: first + model.Slot(len(votes)), Accepted: run.Accepted, Value: run.Value, IsAdopted: run.IsAdopted})
 		}
 	}
 	return votes
@@ -82,7 +84,7 @@ func (a *Acceptor) AcceptRange(first model.Slot, runs []Run, ballot model.Ballot
 		return nil, false
 	}
 	for index := range votes {
-		votes[index].Accepted, votes[index].Value = ballot, values[index].Value
+		votes[index].Accepted, votes[index].Value, votes[index].IsAdopted = ballot, values[index].Value, false
 		a.instances[votes[index].Slot].vote = votes[index]
 	}
 	return votes, true
@@ -144,7 +146,7 @@ func (c *RecoveryLeader) HandlePromise(acceptor model.NodeID, restarted bool, ru
 		if votes[index].Accepted > c.highest[index].Accepted {
 			c.highest[index], c.voteCounts[index] = votes[index], 0
 		}
-		if votes[index].Accepted != 0 && votes[index].Accepted == c.highest[index].Accepted {
+		if votes[index].Accepted != 0 && votes[index].Accepted == c.highest[index].Accepted && !votes[index].IsAdopted {
 			c.voteCounts[index]++
 		}
 	}

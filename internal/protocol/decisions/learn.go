@@ -34,6 +34,9 @@ func (t *Table) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged b
 		return false
 	}
 	entry.Value, entry.IsTimely, entry.IsSteady = *value, decide.IsTimely, decide.IsSteady
+	if decide.IsTimely {
+		t.NewestTimely = max(t.NewestTimely, decide.Slot)
+	}
 	if value.Output.Present {
 		t.newestValue.Merge(consensus.Predecessor{Slot: decide.Slot, Ballot: consensus.DecidedBallot, Value: *value})
 	}

@@ -68,10 +68,10 @@ type Table struct {
 	History  model.History
 	// NewestDecided is the newest slot that this run has learned.
 	NewestDecided model.Slot
+	// NewestTimely is the newest slot that this run has learned to be timely.
+	NewestTimely model.Slot
 	// ConflictCount counts the decisions that contradicted a known one.
 	ConflictCount uint64
-	// StartKilowatts is the controller's output before its start.
-	StartKilowatts uint32
 
 	ctx     *step.Context
 	entries [windowSlots]Entry
@@ -90,6 +90,14 @@ func New(ctx *step.Context, topology *overlay.Topology, history model.History) *
 	t := &Table{Topology: topology, History: history, ctx: ctx}
 	t.newest = topology.Initial
 	return t
+}
+
+// SetLastOutput makes the output from before the start a predecessor. It is the newest one
+// only if no vote holds the output state: after an upgrade from data format 1, or the loss of all votes.
+func (t *Table) SetLastOutput(output model.Actuation) {
+	if output.Slot != 0 {
+		t.newestValue.Merge(consensus.Predecessor{Slot: output.Slot, Value: model.Value{Output: model.OutputState{Present: true, Kilowatts: output.Kilowatts}}})
+	}
 }
 
 // IsInWindow reports whether Load may be called for slot.

@@ -52,6 +52,8 @@ type Vote struct {
 	Promised Ballot
 	Accepted Ballot
 	Value    Value
+	// IsAdopted marks a copy of another acceptor's vote. Recovery prefers its value like that of a vote, but it never counts toward a chosen value.
+	IsAdopted bool
 }
 
 // Decision is the outcome of a slot.
@@ -116,4 +118,6 @@ type History interface {
 	HasCorruption() bool
 	// GetOldestSlot returns false if nothing is stored.
 	GetOldestSlot() (Slot, bool)
+	// GetPrunedEnd returns the slot below which decisions and votes may have been deleted under any retention, or 0.
+	GetPrunedEnd() Slot
 }

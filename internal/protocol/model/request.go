@@ -45,6 +45,8 @@ const (
 	// CommandBlock ignores the proposals of Target and ends its holds, until CommandUnblock.
 	CommandBlock
 	CommandUnblock
+	// CommandResume ends the wait for acceptors with current disks. The cluster continues from the newest output state that it can reach.
+	CommandResume
 )
 
 // CommandLifetimeSlots is the number of slots, from Command.Slot on, in which a command can be applied: 4 s.

@@ -88,6 +88,8 @@ type Status struct {
 	// ClockOffset is the host clock minus the committee's clock, if measured.
 	ClockOffset       time.Duration
 	NewestDecidedSlot Slot
+	// PrunedEnd is History.GetPrunedEnd. A slot below it that is not stored is gone, not pending.
+	PrunedEnd Slot
 	// Unlisted and Weak are the ascending, immutable sets of the newest roster.
 	// Unlisted controllers get no lease; neither kind gets a heavy role.
 	Unlisted, Weak []NodeID

@@ -54,7 +54,7 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, c
 // StartSlot starts or continues an attempt.
 func (r *Recovery) StartSlot() {
 	slot := r.ctx.Slot
-	if r.attempt != nil && slot >= r.expiresAt {
+	if r.attempt != nil && (slot >= r.expiresAt || r.attempt.First < r.decisions.History.GetPrunedEnd()) {
 		r.attempt = nil
 	}
 	if r.attempt == nil && slot >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.schedule.GetRoles(slot).GetAcceptors()[0] == r.ctx.ID {
@@ -66,8 +66,11 @@ func (r *Recovery) StartSlot() {
 }
 
 func (r *Recovery) startAttempt() {
-	oldest, topology := r.decisions.GetRetentionStart()+2*retentionMarginSlots, r.schedule.Topology
-	candidates := slices.DeleteFunc(r.catchUp.ListOpenGaps(), func(g catchup.Gap) bool { return r.schedule.IsActive(g.Last) || g.Last < oldest })
+	oldest, topology := max(r.decisions.GetRetentionStart()+2*retentionMarginSlots, r.decisions.History.GetPrunedEnd()), r.schedule.Topology
+	// Until a later slot is timely, the output can still come to derive from a vote in the gap that this attempt would miss.
+	candidates := slices.DeleteFunc(r.catchUp.ListOpenGaps(), func(g catchup.Gap) bool {
+		return r.schedule.IsActive(g.Last) || g.Last < oldest || g.Last > r.decisions.NewestTimely
+	})
 	if len(candidates) == 0 {
 		return
 	}
@@ -116,7 +119,7 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 	// A search for witnesses asks every controller, with a quarter of the leader's budget.
 	searchSlots := model.Slot(5 * r.schedule.Topology.Cluster.GetSize() / r.schedule.Topology.Cluster.GetLink(from).BudgetPerSlot)
 	r.holdUntil, r.heldLast = r.ctx.Slot+holdSlots+searchSlots, first+model.Slot(count)-1
-	// A vote is dropped once its decision is stored, so the decision is the answer.
+	// A vote is dropped once its decision is stored, so the decision is the answer, or that it may have been pruned.
 	if r.catchUp.SendHistory(from, r.heldLast, count) {
 		r.holdUntil = r.ctx.Slot + holdSlots
 		return

@@ -158,10 +158,10 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		state.recordBinding(a.ctx.Now)
 		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
 		if state.unboundRound = 0; vote.Accepted == 0 {
-			report.Predecessor = a.log.Acceptor.GetPredecessor(slot)
+			report.Predecessor = a.log.GetPredecessor(slot)
 			report.Predecessor.Merge(a.decisions.GetPredecessor(slot))
 			report.Predecessor.Merge(state.unmatched)
-			report.IsUninformed = report.Predecessor.Slot < a.log.Guard.GetFloor()
+			report.IsUninformed = a.log.IsUninformed(report.Predecessor)
 		}
 	} else {
 		state.unboundRound = round

@@ -56,7 +56,7 @@ func (c *Coordinator) enterRound(slot model.Slot, round int) *coordinatorSlot {
 	state := c.slots.Get(slot)
 	if state.Coordinator == nil {
 		state.Coordinator = consensus.NewCoordinator(c.schedule.Topology.Quorums.Majority)
-		state.Slack = c.schedule.Topology.Quorums.GetSlack()
+		state.OldDiskLimit = c.schedule.Topology.Quorums.GetOldDiskLimit()
 	}
 	if round > state.round {
 		state.round = round

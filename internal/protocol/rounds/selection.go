@@ -28,7 +28,9 @@ type roundOffers struct {
 }
 
 type selection struct {
-	offers roundOffers
+	// adoptionRound is the last round in which the coordinator has asked the acceptors to adopt the predecessor.
+	adoptionRound int
+	offers        roundOffers
 	// draft is the best roster offered for the slot, from the acknowledgement round of draftAnchor.
 	draft       *roster.Roster
 	draftAnchor model.Slot
@@ -87,10 +89,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	if base.Slot == slot {
 		return base.Value, true
 	}
-	if base.Merge(c.decisions.GetPredecessor(slot)); !base.Value.Output.Present {
-		// After an upgrade or the loss of all votes, a start from 0 kW would restore load without a proposal.
-		base.Value.Output = model.OutputState{Present: true, Kilowatts: c.decisions.StartKilowatts}
-	}
+	base.Merge(c.decisions.GetPredecessor(slot))
 	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.schedule.GetRoles(slot).Heads)-1
 	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
 	// Silence right after a slot with proposals can be lateness, as on a starved host.
@@ -106,6 +105,10 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, base.Slot, base.Value.Roster)}
 	value.Proposal, value.Output = shedding.Decide(&c.schedule.Topology.Cluster, slot, shedding.Base{Slot: base.Slot, Value: base.Value}, &state.offers.content)
+	if c.inheritsUndecidedSetpoint(slot, base, value) && !state.IsPredecessorOnQuorum() {
+		value.Output = model.OutputState{}
+		return value, !c.awaitPredecessor(slot, state, base)
+	}
 	return value, true
 }
 
@@ -138,7 +141,7 @@ func (c *Coordinator) isSlowerThanScheduled(slot model.Slot, members *roster.Ros
 // isSteady reports whether value changes neither the output nor the roster.
 func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 	members := c.decisions.FindRoster(value.Roster)
-	return c.schedule.GetTiming().HasSlack && members != nil && members == c.decisions.GetDecidedRoster(slot-1) && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
+	return c.schedule.GetTiming().HasSlack && value.Output.Present && members != nil && members == c.decisions.GetDecidedRoster(slot-1) && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
 }
 
 // passOnRoster gives a roster that the previous slot did not have to those who announce the decision.

@@ -38,6 +38,8 @@ type Effects struct {
 	Records []model.SlotRecord
 	Events  []model.Event
 	Turns   []Turn
+	// PrunedEnd, unless 0, is a peer's History.GetPrunedEnd. The caller raises that of its history to it.
+	PrunedEnd model.Slot
 }
 
 // Reset empties the output and keeps its buffers.

@@ -15,7 +15,11 @@ type GuardReader interface {
 // CompleteHorizonRead sets the floor, unless an earlier read has. The floor is the highest of three bounds on the slots in which
 // an earlier process can have acted: the horizon of a quorum, that of this disk, and startSlot, which follows from the clock.
 func (l *Log) CompleteHorizonRead(quorumHorizon, startSlot model.Slot) {
-	l.guard.SetFloor(max(quorumHorizon, l.Horizon, startSlot))
+	if !l.guard.HasFloor() {
+		l.startFloor = max(quorumHorizon, l.Horizon, startSlot)
+		l.guard.SetFloor(l.startFloor)
+		l.updateDiskState()
+	}
 }
 
 // ObserveHorizon takes proof that a quorum has stored horizon.

@@ -2,6 +2,7 @@
 package votelog
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -39,6 +40,13 @@ type Log struct {
 	Failure error
 
 	guard consensus.Guard
+	// startFloor is the floor that the horizon read gave.
+	startFloor model.Slot
+	disk       model.DiskStatus
+	// newestState is the newest output state that this process knows to be decided, or has got while it caught up.
+	newestState consensus.Predecessor
+	// waivedThrough is the last slot in which a horizon read needs only a majority of current disks.
+	waivedThrough model.Slot
 	// corruptThrough is the newest slot whose vote or decision a disk fault may have removed.
 	corruptThrough    model.Slot
 	ctx               *step.Context
@@ -49,21 +57,26 @@ type Log struct {
 }
 
 // New returns a log that continues from a stored horizon. acceptor is nil outside the committee.
-func New(ctx *step.Context, acceptor *consensus.Acceptor, horizon model.Slot) *Log {
-	l := &Log{ctx: ctx, Acceptor: acceptor, Horizon: horizon}
+func New(ctx *step.Context, acceptor *consensus.Acceptor, horizon model.Slot, disk model.DiskStatus) *Log {
+	l := &Log{ctx: ctx, Acceptor: acceptor, Horizon: horizon, disk: disk}
 	l.Guard = &l.guard
 	return l
 }
 
-// CanVote reports whether the controller is an acceptor with a floor and a working disk.
+// CanVote reports whether the controller is an acceptor with a floor, a vote log and a working disk.
 func (l *Log) CanVote() bool {
-	return l.Acceptor != nil && l.Guard.HasFloor() && l.Failure == nil && !l.IsStalled(l.ctx.Instant.Monotonic)
+	return l.Acceptor != nil && l.Guard.HasFloor() && l.disk.State.HasVoteLog() && l.Failure == nil && !l.IsStalled(l.ctx.Instant.Monotonic)
 }
 
 // Persist writes votes and raises the stored horizon. It calls run once they, and all earlier writes, are synced.
 func (l *Log) Persist(horizon model.Slot, votes []model.Vote, run func()) {
+	// Any write creates a vote log, with which the acceptor would count for quorums after its next start.
+	if l.Acceptor == nil || !l.disk.State.HasVoteLog() {
+		panic(fmt.Sprintf("votelog: controller=%d with disk state=%d writes horizon=%d, expected an acceptor that has caught up", l.ctx.ID, l.disk.State, horizon))
+	}
 	if horizon > l.Horizon || len(votes) > 0 {
 		l.Horizon = max(l.Horizon, horizon)
+		l.disk.HasData = l.disk.HasData || len(votes) > 0
 		l.requested++
 		effects := l.ctx.Effects
 		effects.SyncSequence, effects.Horizon, effects.Votes = l.requested, l.Horizon, append(effects.Votes, votes...)
@@ -101,7 +114,7 @@ func (l *Log) HandleRecovery() {
 	l.Failure, l.held, l.synced, l.corruptThrough = nil, nil, l.requested, l.ctx.Slot+1
 	l.ExcludeThrough(l.ctx.Slot + 1)
 	// The stored horizon can lag too. The next report waits for this write.
-	if l.Acceptor != nil {
+	if l.Acceptor != nil && l.disk.State.HasVoteLog() {
 		l.Horizon--
 		l.Persist(l.Horizon+1, nil, func() {})
 	}

@@ -179,6 +179,7 @@ func (c *coder) codeRuns(runs *[]consensus.Run) {
 	slotCount := 0
 	codeList(c, runs, consensus.MaxRuns, func(run *consensus.Run) {
 		codeUnsigned(c, &run.Count, consensus.MaxRecoverySlots)
+		c.codeFlags(&run.IsAdopted)
 		c.codeBallot(&run.Accepted)
 		c.codeValue(&run.Value)
 		slotCount += run.Count

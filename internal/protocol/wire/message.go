@@ -30,6 +30,11 @@ const (
 	kindRecover
 	kindRecoverReply
 	kindTimeout
+	kindStateRequest
+	kindStateReply
+	kindAdopt
+	kindResume
+	kindPruned
 	kindCount
 )
 
@@ -67,6 +72,11 @@ var messageTypes = [kindCount]messageType{
 	kindBatch:        describeType[Batch](),
 	kindRecover:      describeType[Recover](),
 	kindRecoverReply: describeType[RecoverReply](),
+	kindStateRequest: describeType[StateRequest](),
+	kindStateReply:   describeType[StateReply](),
+	kindAdopt:        describeType[Adopt](),
+	kindResume:       describeType[Resume](),
+	kindPruned:       describeType[Pruned](),
 }
 
 func getKind(message Message) kind {

@@ -36,7 +36,7 @@ func listExamples() []Message {
 	initialID := roster.NewInitial(math.MaxUint32, roster.Slowdown{}, 1, roster.MaxActionDelay).ID
 	counts := model.Counts{Datagrams: 4550, Bytes: 280_000, Calls: 2700, Rounds: 2, Hops: 8}
 	recoveryBallot := consensus.GetRecoveryBallot(testSlot, 7)
-	runs := []consensus.Run{{Count: 1, Accepted: 3, Value: heldValue}, {Count: consensus.MaxRecoverySlots - 1}}
+	runs := []consensus.Run{{Count: 1, Accepted: 3, Value: heldValue, IsAdopted: true}, {Count: consensus.MaxRecoverySlots - 1}}
 	levels, dense := knowledge.Levels{1, 2, 2, 0, model.MaxDepth}, roster.Set{0, 1, 2, 3, 5, 8, 9, 10, 11, 15}
 	entries := roster.Entries{{ID: 8, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 200, Serialization: 7}}}, {ID: 999, Condition: roster.Condition{Defects: roster.DefectClock}}}
 	return []Message{
@@ -79,6 +79,13 @@ func listExamples() []Message {
 			{Last: testSlot - 50, Count: 2, Decision: model.Decision{Proposal: proposal, Round: 2, HasOutput: true, OutputKilowatts: 800_000}}, {Last: testSlot - 52, Count: 900}}},
 		&Recover{Ballot: recoveryBallot, First: testSlot - 2000, Count: consensus.MaxRecoverySlots, Runs: runs},
 		&RecoverReply{Ballot: recoveryBallot, Restarted: true, Runs: runs},
+		&ProbeReply{Disk: model.DiskStatus{State: model.DiskLost, HasData: true}, IsWaitingForDisks: true},
+		&StateRequest{Token: 5, Floor: testSlot - 1},
+		&StateReply{Token: 5, Disk: model.DiskStatus{State: model.DiskEmpty}},
+		&StateReply{Disk: model.DiskStatus{HasData: true}, Newest: consensus.Predecessor{Slot: testSlot - 9000, Ballot: consensus.DecidedBallot, Value: heldValue}},
+		&Adopt{Vote: consensus.Predecessor{Slot: testSlot - 52, Ballot: consensus.PreparedBallot, Value: heldValue}},
+		&Resume{Slot: testSlot},
+		&Pruned{End: testSlot - 1536},
 	}
 }
 

@@ -36,6 +36,9 @@ type ProbeReply struct {
 	// SyncDuration is that of the sender's last vote if it was slow, and else 0.
 	SyncDuration  time.Duration
 	HasDiskFailed bool
+	Disk          model.DiskStatus
+	// IsWaitingForDisks states that nothing is decided, and that too few of the acceptors that the sender reaches have current disks.
+	IsWaitingForDisks bool
 	// Slowdown is that of Report.
 	Slowdown roster.Slowdown
 }
@@ -52,6 +55,7 @@ func (m *ProbeReply) code(c *coder) {
 	c.codeSlot(&m.Horizon)
 	c.codeSlot(&m.Origin)
 	c.codeDuration(&m.SyncDuration)
+	c.codeDiskStatus(&m.Disk, &m.IsWaitingForDisks)
 }
 
 // MaxTrainLength bounds the replies to one LinkTest.

@@ -1,0 +1,45 @@
+package consensus
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// DiskTally counts the acceptors that have answered one read, by the states of their disks.
+type DiskTally struct {
+	counts  [model.DiskLost + 1]int
+	hasData bool
+}
+
+// AddAnswer counts one acceptor.
+func (t *DiskTally) AddAnswer(disk model.DiskStatus) {
+	t.counts[disk.State]++
+	t.hasData = t.hasData || disk.HasData
+}
+
+// CountAnswers returns how many acceptors have answered.
+func (t *DiskTally) CountAnswers() (answerCount int) {
+	for _, count := range t.counts {
+		answerCount += count
+	}
+	return answerCount
+}
+
+// HasCurrentMajority reports whether the current disks alone are a majority.
+func (t *DiskTally) HasCurrentMajority(q Quorums) bool {
+	return t.counts[model.DiskCurrent] >= q.Majority
+}
+
+// CoversEveryMajority reports whether the answers show all that any majority has stored.
+//
+// A disk without a vote log counts for nothing. Each unconfirmed one raises the quorum, up to the old disks that the slack covers
+// besides those, and at least by one. Once all acceptors have answered, no wait can reveal more, so a majority suffices.
+func (t *DiskTally) CoversEveryMajority(q Quorums) bool {
+	answerCount, logCount := t.CountAnswers(), t.counts[model.DiskCurrent]+t.counts[model.DiskUnconfirmed]
+	if answerCount == q.CommitteeSize {
+		return logCount >= q.Majority
+	}
+	return logCount >= q.Majority+min(t.counts[model.DiskUnconfirmed], max(q.GetSlack()-(answerCount-logCount), 1))
+}
+
+// ShowsFirstStart reports whether all but MaxFaults acceptors have evidence, a token or a vote log, that they have never voted.
+func (t *DiskTally) ShowsFirstStart(q Quorums) bool {
+	return !t.hasData && t.CountAnswers()-t.counts[model.DiskEmpty]-t.counts[model.DiskLost] >= q.GetHorizonQuorum()
+}

@@ -1,0 +1,45 @@
+package protocol
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// This file routes what lets an acceptor count for quorums again after a start.
+
+// resumeCommandID is the ID of every model.CommandResume. The first timely decision completes all of them.
+const resumeCommandID = math.MaxUint64
+
+const (
+	reasonWaitingForDisks = "nothing is decided, because too few of the running acceptors have a disk that is known to be current: they have restarted, or their disks are empty or corrupt. " +
+		"Start the missing controllers. If they cannot be started, or all are running, `gridpact resume` continues from the newest output that the running ones hold"
+	reasonCatchingUp = "the disk was empty or corrupt at the start, and this acceptor counts for no quorum until it has caught up from the others"
+)
+
+// getStartDiskStatus describes the disk with which a controller starts. acceptor is nil outside the committee.
+func getStartDiskStatus(config *Config, acceptor *consensus.Acceptor) model.DiskStatus {
+	_, hasHistory := config.History.GetOldestSlot()
+	return model.DiskStatus{State: config.Disk, HasData: hasHistory || config.LastOutput.Slot != 0 || acceptor != nil && acceptor.GetPredecessor(math.MaxInt64).Slot != 0}
+}
+
+// observeDecidedState ends the waits that a decision makes needless.
+func (e *Engine) observeDecidedState(decide *wire.Decide) {
+	e.log.ObserveState(consensus.Predecessor{Slot: decide.Slot, Ballot: consensus.DecidedBallot, Value: decide.Value})
+	if e.clock.EndDiskWait(); e.isResumePending && decide.IsTimely {
+		e.isResumePending = false
+		e.ctx.Emit(model.Event{Kind: model.EventCommandDone, Slot: decide.Slot, CommandID: resumeCommandID})
+	}
+}
+
+func (e *Engine) submitResume() (commandID uint64, err error) {
+	if !e.clock.IsWaitingForDisks() {
+		return 0, fmt.Errorf("%w: controller %d does not report that the cluster waits for acceptors with current disks; see its status", model.ErrRefused, e.ctx.ID)
+	}
+	e.isResumePending = true
+	e.transfer.SubmitResume()
+	return resumeCommandID, nil
+}

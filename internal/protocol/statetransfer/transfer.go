@@ -1,0 +1,197 @@
+// Package statetransfer reads the newest output state from the other controllers, for an acceptor whose
+// disk is empty or corrupt. While slots are decided, a decision does that, and this package sends nothing.
+//
+// A read ends in one of three ways:
+//
+//   - The answers cover every majority. The acceptor then counts like one that has restarted with its disk.
+//   - So many controllers have no data that the cluster cannot have applied an output: a first start without tokens.
+//   - An operator has given the resume command. The acceptor continues from the newest state that it has found.
+package statetransfer
+
+import (
+	"math"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const timerRequests step.TimerKind = 0
+
+const (
+	// startDelaySlots is how long after its start an acceptor waits for a decision before it reads.
+	startDelaySlots = 2
+	// requestsPerPeer is how often every acceptor is asked before a read ends without its answer.
+	requestsPerPeer = 4
+	// After eagerSlots, a read sends requests only in every slowPeriodSlots-th slot, because it can last for days on a metered link.
+	eagerSlots, slowPeriodSlots = 240, 4
+)
+
+// read is one attempt to collect the answers.
+type read struct {
+	request     *wire.StateRequest
+	startSlot   model.Slot
+	hasAnswered map[model.NodeID]bool
+	// tally counts the acceptors' answers, and noDataCount all answers that are evidence of a first start.
+	tally       consensus.DiskTally
+	noDataCount int
+	hasData     bool
+	newest      consensus.Predecessor
+	acceptors   sweep
+	others      sweep
+}
+
+// sweep sends a message to many receivers, over as many slots as the budget requires.
+type sweep struct{ cursor, completedCount int }
+
+// Transfer belongs to one controller.
+type Transfer struct {
+	step.Timers
+	ctx      *step.Context
+	schedule *schedule.Schedule
+	log      *votelog.Log
+	// slotCount counts the slots since the start.
+	slotCount int
+	// read is nil unless one is in progress.
+	read *read
+	// isResuming is set from a resume command until the disk is current.
+	isResuming bool
+	// command is nil unless this controller is passing a resume command to the acceptors.
+	command      *wire.Resume
+	commandSweep sweep
+}
+
+// New returns the transfer for the acceptor of log. Outside the committee it only answers, and passes commands on.
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Transfer {
+	return &Transfer{ctx: ctx, schedule: slotSchedule, log: log}
+}
+
+// StartSlot starts, continues or drops the read.
+func (t *Transfer) StartSlot() {
+	t.slotCount++
+	state, floor := t.log.GetDiskStatus().State, model.Slot(0)
+	if t.isResuming = t.isResuming && state != model.DiskCurrent; t.log.Guard.IsAboveFloor(t.ctx.Slot) {
+		floor = t.log.Guard.GetFloor()
+	}
+	switch {
+	case t.log.Acceptor == nil || state.HasVoteLog() && !t.isResuming || !t.schedule.IsStalled() || t.slotCount <= startDelaySlots:
+		t.read = nil
+	case state == model.DiskUnused && floor == 0 && !t.isResuming:
+		// The horizon read shows a first start with tokens, and needs the budget.
+	case t.read == nil || t.read.request.Floor != floor:
+		t.read = &read{request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, startSlot: t.ctx.Slot, hasAnswered: map[model.NodeID]bool{}}
+	default:
+		t.finishIfComplete()
+	}
+	if t.command != nil || t.read != nil && (t.ctx.Slot < t.read.startSlot+eagerSlots || t.ctx.Slot%slowPeriodSlots == 0) {
+		t.SetTimer(timerRequests, 0, t.schedule.DrawQuietTime())
+	}
+}
+
+// HandleTimer sends this slot's requests.
+func (t *Transfer) HandleTimer(step.Timer) {
+	topology := t.schedule.Topology
+	if t.command != nil {
+		t.continueSweep(&t.commandSweep, t.command, len(topology.Committee), func(index int) (model.NodeID, bool) { return topology.Committee[index], true })
+		if t.commandSweep.completedCount == requestsPerPeer {
+			t.command = nil
+		}
+	}
+	r := t.read
+	if r == nil {
+		return
+	}
+	// Each acceptor begins with another receiver, so that their requests do not exceed one receiver's budget together.
+	offset := int(r.request.Token % uint64(topology.Cluster.GetSize()))
+	// Without data on any acceptor, the other controllers are the evidence for or against a first start.
+	if !r.hasData && r.acceptors.completedCount > 0 || t.isResuming && r.others != (sweep{}) {
+		t.continueSweep(&r.others, r.request, topology.Cluster.GetSize(), func(index int) (model.NodeID, bool) {
+			id := model.NodeID((index + offset) % topology.Cluster.GetSize())
+			return id, !r.hasAnswered[id] && !topology.IsAcceptor(id)
+		})
+	}
+	t.continueSweep(&r.acceptors, r.request, len(topology.Committee), func(index int) (model.NodeID, bool) {
+		id := topology.Committee[(index+offset)%len(topology.Committee)]
+		return id, !r.hasAnswered[id]
+	})
+}
+
+// continueSweep sends message to the next receivers that need it, with at most an eighth of the slot's budget.
+func (t *Transfer) continueSweep(s *sweep, message wire.Message, receiverCount int, getReceiver func(index int) (id model.NodeID, isNeeded bool)) {
+	for remaining := t.schedule.GetOwnPath().Budget / 8; s.cursor < receiverCount; s.cursor++ {
+		if id, isNeeded := getReceiver(s.cursor); isNeeded {
+			if remaining--; remaining < 0 || !t.ctx.Send(id, budget.Recovery, message) {
+				return
+			}
+		}
+	}
+	*s = sweep{completedCount: s.completedCount + 1}
+}
+
+// HandleRequest answers with the newest state that the controller knows.
+func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) {
+	if request.Floor > t.ctx.Slot {
+		return
+	}
+	if t.log.Acceptor != nil {
+		// A vote of the sender's earlier process can still be counted. A timely vote after this reply could complete a majority that the sender never learns of.
+		t.log.Acceptor.SupersedeBefore(request.Floor + 1)
+	}
+	newest := t.log.GetPredecessor(math.MaxInt64)
+	newest.Merge(t.schedule.Decisions.GetPredecessor(math.MaxInt64))
+	t.ctx.Reply(from, budget.Reply, &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest})
+}
+
+// HandleReply counts an answer to the read in progress.
+func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
+	r := t.read
+	if r == nil || reply.Token != r.request.Token || r.hasAnswered[from] {
+		return
+	}
+	r.hasAnswered[from], r.hasData = true, r.hasData || reply.Disk.HasData
+	if r.newest.Merge(reply.Newest); t.schedule.Topology.IsAcceptor(from) {
+		r.tally.AddAnswer(reply.Disk)
+	}
+	if !reply.Disk.HasData && reply.Disk.State != model.DiskLost {
+		r.noDataCount++
+	}
+	t.finishIfComplete()
+}
+
+func (t *Transfer) finishIfComplete() {
+	r, topology, state := t.read, t.schedule.Topology, t.log.GetDiskStatus().State
+	hasAskedAll := len(r.hasAnswered) == topology.Cluster.GetSize() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= topology.Quorums.Majority
+	// All but max_excluded controllers have stored each applied slot. This many without data would mean more than max_faults lost disks.
+	witnessQuorum := min(topology.Cluster.MaxExcluded+topology.Cluster.MaxFaults+1, topology.Cluster.GetSize())
+	isFirstStart := !r.hasData && state != model.DiskLost && r.noDataCount >= witnessQuorum && r.tally.CountAnswers() >= topology.Quorums.GetHorizonQuorum()
+	switch {
+	case state == model.DiskCurrent:
+	case hasAskedAll && (t.isResuming || isFirstStart):
+		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
+	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(topology.Quorums):
+		t.log.FinishCatchUp(r.newest, model.DiskUnconfirmed)
+	default:
+		return
+	}
+	t.read = nil
+}
+
+// SubmitResume passes an operator's resume command to the acceptors.
+func (t *Transfer) SubmitResume() {
+	t.command, t.commandSweep = &wire.Resume{Slot: t.ctx.Slot}, sweep{}
+	t.SetTimer(timerRequests, 0, t.ctx.Now)
+}
+
+// HandleResume starts a read that needs only a majority of answers, whatever their disks. It ignores a command from before this process's start.
+func (t *Transfer) HandleResume(command *wire.Resume) {
+	if t.log.Acceptor == nil || command.Slot <= t.ctx.Slot-model.Slot(t.slotCount) {
+		return
+	}
+	if t.log.WaiveHorizonQuorum(); !t.isResuming && t.log.GetDiskStatus().State != model.DiskCurrent {
+		t.isResuming, t.read = true, nil
+	}
+}

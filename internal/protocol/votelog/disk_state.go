@@ -1,0 +1,70 @@
+package votelog
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// waiverSlots is for how long an operator's resume command lowers the quorum of a horizon read. It covers the retries of all other controllers.
+const waiverSlots = 240
+
+// GetDiskStatus returns what the controller states about its disk.
+func (l *Log) GetDiskStatus() model.DiskStatus { return l.disk }
+
+// ObserveState takes a value that was decided. One from the floor on derives from
+// every output for which an earlier process has voted, so it makes the disk current, even an empty one.
+func (l *Log) ObserveState(state consensus.Predecessor) {
+	if state.Value.Output.Present {
+		l.disk.HasData = true
+		l.newestState.Merge(state)
+		l.updateDiskState()
+	}
+}
+
+func (l *Log) updateDiskState() {
+	if l.disk.State != model.DiskCurrent && l.guard.HasFloor() && l.newestState.Slot >= l.startFloor {
+		l.FinishCatchUp(l.newestState, model.DiskCurrent)
+	}
+}
+
+// FinishCatchUp lets the acceptor count for quorums as one with diskState, and makes it report newest or a newer state.
+// An acceptor without a vote log stores newest, so that it need not catch up again after a restart.
+func (l *Log) FinishCatchUp(newest consensus.Predecessor, diskState model.DiskState) {
+	hadVoteLog := l.disk.State.HasVoteLog()
+	l.newestState.Merge(newest)
+	if l.disk.State, l.disk.HasData = diskState, l.disk.HasData || newest.Slot != 0; hadVoteLog || l.Acceptor == nil {
+		return
+	}
+	var votes []model.Vote
+	if vote, isAdopted := l.Acceptor.Adopt(newest); isAdopted {
+		votes = append(votes, vote)
+	}
+	// The horizon rises in any case, because only a write creates the vote log.
+	l.Persist(max(l.Horizon+1, l.startFloor), votes, func() {})
+}
+
+// GetPredecessor returns the newest state before slot that the controller has voted for, or has got while it caught up.
+func (l *Log) GetPredecessor(slot model.Slot) (newest consensus.Predecessor) {
+	if l.Acceptor != nil {
+		newest = l.Acceptor.GetPredecessor(slot)
+	}
+	if l.newestState.Slot < slot {
+		newest.Merge(l.newestState)
+	}
+	return newest
+}
+
+// IsUninformed reports whether an old disk may have lost a newer vote than predecessor.
+func (l *Log) IsUninformed(predecessor consensus.Predecessor) bool {
+	// After a first start or a resume command, the disk is current without a state from the floor on.
+	return predecessor.Slot < l.startFloor && (l.disk.State != model.DiskCurrent || predecessor.Slot < l.newestState.Slot)
+}
+
+// WaiveHorizonQuorum applies an operator's resume command to the horizon reads.
+func (l *Log) WaiveHorizonQuorum() { l.waivedThrough = l.ctx.Slot + waiverSlots }
+
+// IsHorizonReadComplete reports whether the answers in tally show every horizon that a majority has stored.
+func (l *Log) IsHorizonReadComplete(quorums consensus.Quorums, tally *consensus.DiskTally) bool {
+	hasQuorum := tally.CountAnswers() >= quorums.GetHorizonQuorum() || l.ctx.Slot <= l.waivedThrough
+	return hasQuorum && tally.CoversEveryMajority(quorums) || tally.ShowsFirstStart(quorums)
+}

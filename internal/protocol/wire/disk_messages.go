@@ -1,0 +1,70 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func (c *coder) codeDiskStatus(disk *model.DiskStatus, flags ...*bool) {
+	state := int(disk.State)
+	if c.codeIndexAndFlags(&state, append(flags, &disk.HasData)...); c.isDecoding {
+		c.require(state <= int(model.DiskLost))
+		disk.State = model.DiskState(state)
+	}
+}
+
+// codePredecessor codes a predecessor, or none.
+func (c *coder) codePredecessor(predecessor *consensus.Predecessor) {
+	if c.codeSlot(&predecessor.Slot); predecessor.Slot == 0 {
+		return
+	}
+	c.codeBallot(&predecessor.Ballot)
+	c.codeValue(&predecessor.Value)
+	c.require(predecessor.Value.Output.Present)
+}
+
+// StateRequest asks any controller for the newest output state that it knows.
+type StateRequest struct {
+	// Token is returned in the reply. It is unique to one read.
+	Token uint64
+	// Floor is that of the sender, or 0. An acceptor's further votes in the slots up to it are late.
+	Floor model.Slot
+}
+
+func (m *StateRequest) code(c *coder) {
+	codeUnsigned(c, &m.Token, math.MaxUint64)
+	c.codeSlot(&m.Floor)
+}
+
+// StateReply answers a StateRequest.
+type StateReply struct {
+	Token  uint64
+	Disk   model.DiskStatus
+	Newest consensus.Predecessor
+}
+
+func (m *StateReply) code(c *coder) {
+	codeUnsigned(c, &m.Token, math.MaxUint64)
+	c.codeDiskStatus(&m.Disk)
+	c.codePredecessor(&m.Newest)
+}
+
+// Adopt asks an acceptor to store a copy of a vote from which a later slot's output is about to derive.
+type Adopt struct{ Vote consensus.Predecessor }
+
+func (m *Adopt) code(c *coder) { c.codePredecessor(&m.Vote) }
+
+// Resume passes model.CommandResume to an acceptor.
+type Resume struct {
+	// Slot is the slot in which the operator gave the command.
+	Slot model.Slot
+}
+
+func (m *Resume) code(c *coder) { c.codeSlot(&m.Slot) }
+
+// Pruned answers a Fetch or a Recover that reaches below End, which is the sender's model.History.GetPrunedEnd.
+type Pruned struct{ End model.Slot }
+
+func (m *Pruned) code(c *coder) { c.codeSlot(&m.End) }
