@@ -17,6 +17,7 @@ type AuditAction string
 const (
 	AuditPropose  AuditAction = "propose"
 	AuditWithdraw AuditAction = "withdraw"
+	AuditResume   AuditAction = "resume"
 	AuditRelease  AuditAction = "release"
 	AuditOrder    AuditAction = "order"
 	AuditBlock    AuditAction = "block"

@@ -40,6 +40,12 @@ func (c *Client) ReleaseHolds(ctx context.Context) (CommandResult, error) {
 	return c.executeCommand(ctx, http.MethodPost, "/v1/release", nil)
 }
 
+// ResumeCluster ends the cluster's wait for acceptors with current disks. It continues from the newest
+// output that the running controllers hold, and loses what only the missing ones have stored.
+func (c *Client) ResumeCluster(ctx context.Context) (CommandResult, error) {
+	return c.executeCommand(ctx, http.MethodPost, "/v1/resume", nil)
+}
+
 // OrderSetpoint sets the output for slotCount slots, or until a release if slotCount is 0.
 // It succeeds only once the controller has applied the order.
 func (c *Client) OrderSetpoint(ctx context.Context, kilowatts, slotCount int64) (CommandResult, error) {

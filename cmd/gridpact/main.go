@@ -28,6 +28,7 @@ func listCommands() []*cobra.Command {
 		newOrderCommand(),
 		newBlockCommand(),
 		newUnblockCommand(),
+		newResumeCommand(),
 		newStatusCommand(),
 		newWatchCommand(),
 		newAuditCommand(),

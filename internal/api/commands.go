@@ -15,11 +15,14 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-func (s *service) releaseHolds(request *http.Request) (client.CommandResult, error) {
-	if err := readBody(request); err != nil {
-		return client.CommandResult{}, err
-	}
-	return s.executeCommand(request, model.Command{Kind: model.CommandRelease})
+// newCommandHandler serves kind, which has no parameters.
+func (s *service) newCommandHandler(kind model.CommandKind) http.HandlerFunc {
+	return jsonreply.NewHandler(func(request *http.Request) (client.CommandResult, error) {
+		if err := readBody(request); err != nil {
+			return client.CommandResult{}, err
+		}
+		return s.executeCommand(request, model.Command{Kind: kind})
+	})
 }
 
 func (s *service) orderSetpoint(request *http.Request) (client.CommandResult, error) {

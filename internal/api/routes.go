@@ -57,7 +57,8 @@ func (s *service) newHandler() http.Handler {
 		http.MethodPut:    s.requireRole(tokens.RolePropose, jsonreply.NewHandler(s.setProposal)),
 		http.MethodDelete: s.requireRole(tokens.RolePropose, jsonreply.NewHandler(s.withdrawProposal)),
 	})
-	mux.Handle("/v1/release", handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.releaseHolds))})
+	mux.Handle("/v1/release", handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, s.newCommandHandler(model.CommandRelease))})
+	mux.Handle("/v1/resume", handlersByMethod{http.MethodPost: s.requireRole(tokens.RoleAdmin, s.newCommandHandler(model.CommandResume))})
 	mux.Handle("/v1/order", handlersByMethod{http.MethodPut: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.orderSetpoint))})
 	mux.Handle("/v1/blocked/{controller}", handlersByMethod{
 		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandBlock)),

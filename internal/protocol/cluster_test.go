@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const (
@@ -22,7 +23,11 @@ const (
 )
 
 type member struct {
-	engine    *protocol.Engine
+	// engine is nil while the controller is stopped.
+	engine *protocol.Engine
+	files  *memfs.FS
+	// emptyDisk is the state of a disk without a vote log.
+	emptyDisk model.DiskState
 	topology  *overlay.Topology
 	store     *storage.Store
 	clockStep time.Duration
@@ -36,6 +41,7 @@ type cluster struct {
 	t       *testing.T
 	keyring *wire.Keyring
 	members []member
+	seed    uint64
 	elapsed time.Duration
 	output  protocol.Effects
 	// isLost, if it is set, decides whether the network loses a datagram.
@@ -44,19 +50,38 @@ type cluster struct {
 
 // newCluster returns a cluster that has not run yet, with one controller for each of topologies.
 func newCluster(t *testing.T, topologies []*overlay.Topology, seed uint64) *cluster {
-	parameters := topologies[0].Cluster
-	c := &cluster{t: t, keyring: wire.NewKeyring(parameters), members: make([]member, len(topologies))}
+	c := &cluster{t: t, keyring: wire.NewKeyring(topologies[0].Cluster), members: make([]member, len(topologies)), seed: seed}
 	c.keyring.SetKeys([]byte("test key"))
 	for index, topology := range topologies {
-		id := model.NodeID(index)
-		store, _, err := storage.Open(memfs.New(), "data", storage.Identity{ClusterID: "test", ControllerID: id}, parameters.RetentionSlots)
-		if err != nil {
-			t.Fatal(err)
-		}
-		config := protocol.Config{ID: id, Topology: topology, Authenticator: c.keyring, History: store, Seed: seed}
-		c.members[id] = member{engine: protocol.NewEngine(config, c.getInstant(id)), topology: topology, store: store}
+		c.members[index] = member{topology: topology, files: memfs.New(), emptyDisk: model.DiskUnused}
+		c.startMembers(model.NodeID(index))
 	}
 	return c
+}
+
+func (c *cluster) startMembers(ids ...model.NodeID) {
+	for _, id := range ids {
+		started := &c.members[id]
+		store, recovered, err := storage.Open(started.files, "data", storage.Identity{ClusterID: "test", ControllerID: id}, started.topology.Cluster.RetentionSlots)
+		testutil.RequireNoError(c.t, err)
+		if recovered.Disk == model.DiskEmpty {
+			recovered.Disk = started.emptyDisk
+		}
+		started.store, started.inbox, started.unconfirmedSync = store, nil, 0
+		started.engine = protocol.NewEngine(protocol.Config{
+			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Seed: c.seed + uint64(c.elapsed),
+			Horizon: recovered.Horizon, Votes: recovered.Votes, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput,
+		}, c.getInstant(id))
+	}
+}
+
+// stopMembers stops the controllers cleanly.
+func (c *cluster) stopMembers(ids ...model.NodeID) {
+	for _, id := range ids {
+		stopped := &c.members[id]
+		testutil.RequireNoError(c.t, errors.Join(stopped.store.SyncHistory(), stopped.store.Close()))
+		stopped.engine = nil
+	}
 }
 
 // startCluster returns a cluster whose controllers are all live.
@@ -84,6 +109,11 @@ func (c *cluster) getStatus(id model.NodeID) model.Status {
 }
 
 func (c *cluster) applyOutput(id model.NodeID) {
+	store := c.members[id].store
+	store.BufferOutputs(c.getInstant(id), c.output.Events)
+	if store.RaisePrunedEnd(c.output.PrunedEnd); c.output.SyncSequence != 0 {
+		testutil.RequireNoError(c.t, store.AppendVotes(c.output.Horizon, c.output.Votes))
+	}
 	// An injected message can state a false decision.
 	if err := c.members[id].store.WriteRecords(c.output.Records); err != nil && !errors.Is(err, storage.ErrConflictingDecision) {
 		c.t.Fatalf("controller=%d: records=%+v: %v", id, c.output.Records, err)
@@ -92,7 +122,7 @@ func (c *cluster) applyOutput(id model.NodeID) {
 		if datagram.To == id || len(datagram.Payload) > wire.MaxDatagramBytes {
 			c.t.Fatalf("controller=%d sent %d bytes to controller=%d", id, len(datagram.Payload), datagram.To)
 		}
-		if c.isLost == nil || !c.isLost(id, datagram) {
+		if (c.isLost == nil || !c.isLost(id, datagram)) && c.members[datagram.To].engine != nil {
 			c.members[datagram.To].inbox = append(c.members[datagram.To].inbox, datagram.Payload)
 		}
 	}
@@ -109,7 +139,9 @@ func (c *cluster) runFor(duration time.Duration) {
 	for end := c.elapsed + duration; c.elapsed < end; {
 		c.elapsed += stepDuration
 		for id := range model.NodeID(len(c.members)) {
-			c.stepMember(id)
+			if c.members[id].engine != nil {
+				c.stepMember(id)
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 
 var actionsByCommandKind = map[model.CommandKind]client.AuditAction{
 	model.CommandRelease: client.AuditRelease, model.CommandOrder: client.AuditOrder,
-	model.CommandBlock: client.AuditBlock, model.CommandUnblock: client.AuditUnblock,
+	model.CommandBlock: client.AuditBlock, model.CommandUnblock: client.AuditUnblock, model.CommandResume: client.AuditResume,
 }
 
 // newEntry has the outcome AuditAccepted, or AuditRefused if err is not nil. at is a Unix time.
