@@ -38,19 +38,20 @@ type member struct {
 
 // cluster runs real engines, keys and stores in steps. Unlike the simulator, it lets a test call the engines.
 type cluster struct {
-	t       *testing.T
-	keyring *wire.Keyring
-	members []member
-	seed    uint64
-	elapsed time.Duration
-	output  protocol.Effects
+	t         *testing.T
+	keyring   *wire.Keyring
+	members   []member
+	clusterID string
+	seed      uint64
+	elapsed   time.Duration
+	output    protocol.Effects
 	// isLost, if it is set, decides whether the network loses a datagram.
 	isLost func(from model.NodeID, datagram protocol.Datagram) bool
 }
 
 // newCluster returns a cluster that has not run yet, with one controller for each of topologies.
 func newCluster(t *testing.T, topologies []*overlay.Topology, seed uint64) *cluster {
-	c := &cluster{t: t, keyring: wire.NewKeyring(topologies[0].Cluster), members: make([]member, len(topologies)), seed: seed}
+	c := &cluster{t: t, keyring: wire.NewKeyring(topologies[0].Cluster), members: make([]member, len(topologies)), clusterID: "test", seed: seed}
 	c.keyring.SetKeys([]byte("test key"))
 	for index, topology := range topologies {
 		c.members[index] = member{topology: topology, files: memfs.New(), emptyDisk: model.DiskUnused}
@@ -62,7 +63,7 @@ func newCluster(t *testing.T, topologies []*overlay.Topology, seed uint64) *clus
 func (c *cluster) startMembers(ids ...model.NodeID) {
 	for _, id := range ids {
 		started := &c.members[id]
-		store, recovered, err := storage.Open(started.files, "data", storage.Identity{ClusterID: "test", ControllerID: id}, started.topology.Cluster.RetentionSlots)
+		store, recovered, err := storage.Open(started.files, "data", storage.Identity{ClusterID: c.clusterID, ControllerID: id}, started.topology.Cluster.RetentionSlots)
 		testutil.RequireNoError(c.t, err)
 		if recovered.Disk == model.DiskEmpty {
 			recovered.Disk = started.emptyDisk

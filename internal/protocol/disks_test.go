@@ -99,7 +99,7 @@ func (c *cluster) submitResume(id model.NodeID) error {
 // loseMessages makes the network lose each datagram that has a message for which isLost returns true.
 func (c *cluster) loseMessages(isLost func(from, to model.NodeID, message wire.Message) bool) {
 	c.isLost = func(from model.NodeID, datagram protocol.Datagram) bool {
-		messages, err := wire.Decode(datagram.Payload, c.getInstant(from).Wall)
+		messages, err := wire.Decode(datagram.Payload, datagram.Slot.GetStart())
 		testutil.RequireNoError(c.t, err)
 		return slices.ContainsFunc(messages, func(message wire.Message) bool { return isLost(from, datagram.To, message) })
 	}

@@ -172,3 +172,14 @@ func TestVersion2DirectoryOpensWhole(t *testing.T) {
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
 	requireSpans(t, store, -10, 20, "-5..1 running 0 kW", "1..10 running 60000 kW armed valid", "10..20 stopped 60000 kW")
 }
+
+// Formats 1 and 2 record neither their retention nor their deletions.
+func TestMigrationTakesSlotsBeforeTheHistoryForPruned(t *testing.T) {
+	for _, version := range []string{"v1", "v2"} {
+		disk := loadGoldenDisk(t, version)
+		openBoundStore(t, disk, testCommittee)
+		disk.LosePower()
+		store, _ := openBoundStore(t, disk, testCommittee)
+		testutil.RequireEqual(t, "pruned end of "+version, store.GetPrunedEnd(), baseSlot+40-model.MinRetentionSlots)
+	}
+}

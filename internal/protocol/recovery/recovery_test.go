@@ -28,10 +28,11 @@ type member struct {
 
 // cluster is 9 controllers with max_faults=1, of which 5 are acceptors. Only recovery's messages are delivered.
 type cluster struct {
-	members     []member
-	committee   []model.NodeID
-	cutOff      []model.NodeID
-	changeReply func(*wire.RecoverReply)
+	members      []member
+	committee    []model.NodeID
+	cutOff       []model.NodeID
+	areSlotsLate bool
+	changeReply  func(*wire.RecoverReply)
 }
 
 // newCluster restarts the first restartedCount acceptors after openSlot.
@@ -86,7 +87,9 @@ func (c *cluster) recoverSlot() (model.Decision, bool) {
 		for index := range c.members {
 			m := &c.members[index]
 			if m.SetTime(m.Now + 10*time.Millisecond) {
-				m.Decide(m.Slot-1, 100)
+				decide := componenttest.NewDecide(m.Slot-1, 100, m.Topology.Initial)
+				decide.IsTimely = !c.areSlotsLate
+				m.Learn(decide)
 				m.catchUp.StartSlot()
 				m.recovery.StartSlot()
 			}
@@ -183,6 +186,45 @@ func TestRepliesToAnotherBallotDoNotCount(t *testing.T) {
 func TestCorruptionThatTheEngineHasNotSeenYetCountsAsALostVote(t *testing.T) {
 	c := newCluster(0)
 	c.cutOff, c.members[c.committee[0]].History.IsCorrupt = c.committee[3:], true
+	if decision, found := c.recoverSlot(); found {
+		t.Errorf("decision=%+v, expected a pending slot", decision)
+	}
+}
+
+func TestBothPhasesAreAnsweredOnlyAfterTheirVotesAreSynced(t *testing.T) {
+	c := newCluster(0)
+	acceptor, ballot := &c.members[c.committee[0]], consensus.GetRecoveryBallot(componenttest.Slot, c.committee[1])
+	value := model.Value{Proposal: model.Proposal{Kilowatts: 700, Present: true}}
+	for _, phase := range []struct {
+		runs     []consensus.Run
+		expected model.Vote
+	}{
+		{nil, model.Vote{Slot: openSlot, Promised: ballot}},
+		{[]consensus.Run{{Count: 1, Value: value}}, model.Vote{Slot: openSlot, Promised: ballot, Accepted: ballot, Value: value}},
+	} {
+		acceptor.Effects.Reset()
+		acceptor.recovery.HandleRequest(c.committee[1], &wire.Recover{Ballot: ballot, First: openSlot, Count: 1, Runs: phase.runs})
+		if !slices.Equal(acceptor.Effects.Votes, []model.Vote{phase.expected}) || len(acceptor.Outbox) > 0 {
+			t.Fatalf("votes=%+v and %d datagrams before the sync, expected %+v and none", acceptor.Effects.Votes, len(acceptor.Outbox), phase.expected)
+		}
+		acceptor.log.HandleSync(acceptor.Effects.SyncSequence)
+		if replies := componenttest.TakeSent[*wire.RecoverReply](acceptor.Fixture); len(replies.Messages) != 1 {
+			t.Errorf("replies=%+v after the sync, expected one", replies.Messages)
+		}
+	}
+}
+
+func TestSlotThatOneReplierHasPrunedIsNotRecovered(t *testing.T) {
+	c := newCluster(0)
+	c.cutOff, c.members[c.committee[2]].History.PrunedEnd = c.committee[3:], openSlot+1
+	if decision, found := c.recoverSlot(); found {
+		t.Errorf("decision=%+v, expected none", decision)
+	}
+}
+
+func TestRecoveryWaitsForALaterTimelySlot(t *testing.T) {
+	c := newCluster(0)
+	c.areSlotsLate = true
 	if decision, found := c.recoverSlot(); found {
 		t.Errorf("decision=%+v, expected a pending slot", decision)
 	}
