@@ -147,7 +147,7 @@ func TestBitFlipInAnyByteIsCorruptionAndLosesOneVote(t *testing.T) {
 		testutil.RequireEqual(t, "votes", recovered.Votes, expected)
 		disk.LosePower()
 		store, recovered := openStore(t, disk)
-		testutil.RequireEqual(t, "disk state before an append", recovered.Disk, model.DiskLost)
+		testutil.RequireEqual(t, "disk is lost before an append", recovered.Disk == model.DiskLost, offset/entrySizeBytes < len(votes)-1)
 		testutil.RequireNoError(t, store.AppendVotes(0, nil))
 		disk.LosePower()
 		_, recovered = openStore(t, disk)

@@ -9,6 +9,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// maxTornEntries is the longest append, in entries, that counts as torn if none of its entries is intact. It fits one vote.
+const maxTornEntries = 8
+
 // voteFileScan is the newest generation in one file.
 type voteFileScan struct {
 	generation uint32
@@ -18,6 +21,8 @@ type voteFileScan struct {
 	corruptCount int
 	// isTorn reports that the last append lacks entries, whose indexes hold older contents.
 	isTorn bool
+	// isDamagedBeforeTail reports corruption that no write which tore inside a sector explains.
+	isDamagedBeforeTail bool
 }
 
 // scanVoteFile relies on entries being written atomically: an interrupted
@@ -40,6 +45,7 @@ func scanVoteFile(contents []byte) voteFileScan {
 	}
 	scan.corruptCount = len(corruptIndexes)
 	if len(scan.entries) == 0 {
+		scan.isDamagedBeforeTail = scan.corruptCount > 0
 		return scan
 	}
 	last := scan.entries[len(scan.entries)-1]
@@ -47,6 +53,8 @@ func scanVoteFile(contents []byte) voteFileScan {
 	corruptBeforeStart, _ := slices.BinarySearch(corruptIndexes, last.batchStart)
 	corruptBeforeEnd, _ := slices.BinarySearch(corruptIndexes, last.batchEnd)
 	scan.corruptCount += max(int(last.batchStart)-earlierCount-corruptBeforeStart, 0)
+	corruptBeforeTailEnd, _ := slices.BinarySearch(corruptIndexes, last.batchEnd+maxTornEntries)
+	scan.isDamagedBeforeTail = scan.corruptCount > corruptBeforeTailEnd-corruptBeforeStart
 	scan.isTorn = uint32(len(scan.entries)-earlierCount+corruptBeforeEnd-corruptBeforeStart) < last.batchEnd-last.batchStart
 	return scan
 }
@@ -67,9 +75,7 @@ func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
 		return log, Recovered{Disk: model.DiskEmpty}, nil
 	}
 	recovered := log.replayFiles(contents)
-	if recovered.Corruption != nil {
-		recovered.Disk, log.isCorrupt = model.DiskLost, true
-	}
+	log.isCorrupt = recovered.Disk == model.DiskLost
 	return log, recovered, nil
 }
 
@@ -82,8 +88,13 @@ func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
 		if scan.corruptCount > 0 {
 			recovered.Corruption = errors.Join(recovered.Corruption, fmt.Errorf("vote log %s: corrupt entries=%d", path, scan.corruptCount))
 		}
+		// One power cut can tear the last append of every acceptor. Such a log is at worst an old one.
+		if scan.isDamagedBeforeTail {
+			recovered.Disk = model.DiskLost
+		}
 		// Generation 1 creates votes-1 first, so a crash can leave it without votes-0.
 		if size := len(contents[parity]); size < minVoteFileEntries*entrySizeBytes && (parity == 1 || l.generation != 1) {
+			recovered.Disk = model.DiskLost
 			recovered.Corruption = errors.Join(recovered.Corruption,
 				fmt.Errorf("vote log %s: size=%d bytes, expected at least %d", path, size, minVoteFileEntries*entrySizeBytes))
 		}

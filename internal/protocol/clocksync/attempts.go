@@ -133,7 +133,7 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 
 // isRenewalDue reports whether a controller that is not searching should attempt to get a better frame.
 func (s *Synchronizer) isRenewalDue() bool {
-	if s.isStatementReadDue {
+	if s.isStatementReadDue || s.isDiskReadDue() {
 		return true
 	}
 	if s.isSufficient(&s.frame) {

@@ -88,6 +88,9 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 		if index := slices.Index(s.schedule.Topology.Committee, from); index >= 0 && s.read.members != nil {
 			s.read.members[index].unansweredCount = 0
 		}
+		if probe.IsWaitingForDisks {
+			s.reportedDiskWaitUntil = s.ctx.Instant.Monotonic + diskWaitValidity
+		}
 		own := s.takeOwnSample()
 		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Horizon: own.horizon, Origin: own.origin})
 	}
@@ -149,7 +152,7 @@ func (s *Synchronizer) probeNextMember(isEligible func(index int) bool) bool {
 		if id != s.ctx.ID && s.isProbeDue(target, read.waiters[0].arrivedAt) && isEligible(read.cursor) {
 			target.unansweredCount++
 			target.probedAt = s.ctx.Instant.Monotonic
-			return s.ctx.Send(id, budget.Probe, &wire.Probe{Token: s.createToken()})
+			return s.ctx.Send(id, budget.Probe, &wire.Probe{Token: s.createToken(), IsWaitingForDisks: s.hasObservedDiskWait()})
 		}
 	}
 	return false

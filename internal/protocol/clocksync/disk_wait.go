@@ -7,21 +7,49 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// An acceptor whose disk is not current sees in its reads whether the cluster waits for disks.
+// Its probes tell the other acceptors, and their replies tell the remaining controllers.
+
+const (
+	// diskReadPeriod is the time between the reads of such an acceptor, once it has a floor.
+	diskReadPeriod = probeTimeout
+	// diskWaitValidity is for how long one observation of the wait holds. It outlasts two reads.
+	diskWaitValidity = 4 * probeTimeout
+)
+
 // observeDisks takes the answers so far of the acceptor's own read, which began at the monotonic time since.
 func (s *Synchronizer) observeDisks(tally *consensus.DiskTally, since time.Duration) {
-	quorums := s.schedule.Topology.Quorums
+	quorums, monotonic := s.schedule.Topology.Quorums, s.ctx.Instant.Monotonic
 	if s.log.GetDiskStatus().State == model.DiskUnused && tally.ShowsFirstStart(quorums) {
 		s.log.FinishCatchUp(consensus.Predecessor{}, model.DiskCurrent)
 	}
-	if s.log.IsHorizonReadComplete(quorums, tally) || tally.HasCurrentMajority(quorums) {
-		s.isWaitingForDisks = false
-	} else if s.ctx.Instant.Monotonic-since >= model.SlotDuration || tally.CountAnswers() == quorums.CommitteeSize {
-		s.isWaitingForDisks = tally.CountAnswers() >= quorums.Majority
+	switch answerCount := tally.CountAnswers(); {
+	case s.log.IsHorizonReadComplete(quorums, tally) || tally.HasCurrentMajority(quorums):
+		s.EndDiskWait()
+	case answerCount == quorums.CommitteeSize || answerCount >= quorums.Majority && monotonic-since >= model.SlotDuration:
+		s.observedDiskWaitUntil = monotonic + diskWaitValidity
+	}
+}
+
+func (s *Synchronizer) isDiskReadDue() bool {
+	return s.log.Acceptor != nil && s.log.GetDiskStatus().State != model.DiskCurrent && s.schedule.IsStalled() && s.ctx.Instant.Monotonic-s.attemptedAt >= diskReadPeriod
+}
+
+func (s *Synchronizer) hasObservedDiskWait() bool {
+	return s.ctx.Instant.Monotonic < s.observedDiskWaitUntil
+}
+
+// adoptDiskWait takes over what an acceptor's reply states, until the next reply.
+func (s *Synchronizer) adoptDiskWait(isWaiting bool) {
+	if s.reportedDiskWaitUntil = 0; isWaiting {
+		s.reportedDiskWaitUntil = model.Never
 	}
 }
 
 // IsWaitingForDisks reports whether nothing is decided although a majority of the acceptors answers, because too few of their disks are known to be current.
-func (s *Synchronizer) IsWaitingForDisks() bool { return s.isWaitingForDisks && s.schedule.IsStalled() }
+func (s *Synchronizer) IsWaitingForDisks() bool {
+	return s.schedule.IsStalled() && (s.hasObservedDiskWait() || s.ctx.Instant.Monotonic < s.reportedDiskWaitUntil)
+}
 
-// EndDiskWait records that a slot was decided.
-func (s *Synchronizer) EndDiskWait() { s.isWaitingForDisks = false }
+// EndDiskWait records that enough disks are current, as any decision shows.
+func (s *Synchronizer) EndDiskWait() { s.observedDiskWaitUntil, s.reportedDiskWaitUntil = 0, 0 }

@@ -60,7 +60,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)
 	if s.log.Acceptor != nil {
 		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
-	} else if s.isWaitingForDisks = reply.IsWaitingForDisks; reply.HasClock {
+	} else if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock {
 		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
 		s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
 		s.finishAttempt()

@@ -56,7 +56,8 @@ type Synchronizer struct {
 	tokenSalt       uint64
 	// startedAt is the monotonic time of the start, and repliedAt that of the last reply.
 	startedAt, repliedAt time.Duration
-	isWaitingForDisks    bool
+	// These monotonic times end the wait for disks that the own reads, and that other acceptors, have shown.
+	observedDiskWaitUntil, reportedDiskWaitUntil time.Duration
 	statements
 }
 

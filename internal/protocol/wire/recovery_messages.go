@@ -15,10 +15,12 @@ type Probe struct {
 	Token uint64
 	// ForCommittee asks for what a majority holds. RequestsFloor also asks for a horizon read that starts after this probe.
 	ForCommittee, RequestsFloor bool
+	// IsWaitingForDisks is that of ProbeReply, as the sender's own reads have shown it.
+	IsWaitingForDisks bool
 }
 
 func (m *Probe) code(c *coder) {
-	c.codeFlags(&m.ForCommittee, &m.RequestsFloor)
+	c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks)
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 }
 
