@@ -91,7 +91,7 @@ func (c *Checker) checkMark(mark *history.Record) {
 	if !required.isChecked || !slices.Equal(required.checkedExcluded, mark.Excluded) {
 		required.isChecked, required.checkedExcluded = true, mark.Excluded
 		c.checkIncludedHolders(mark, required)
-		c.observeExclusions(state, mark)
+		c.observeMark(state, mark)
 	}
 	c.addLevel(mark, int(mark.Depth))
 }

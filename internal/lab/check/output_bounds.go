@@ -55,8 +55,11 @@ func (c *Checker) observeRecord(record *history.Record) {
 	}
 }
 
-// observeExclusions ignores a mark that the certificate of a newer slot has granted. That slot's own mark has the same exclusions.
-func (c *Checker) observeExclusions(state *slotState, mark *history.Record) {
+// observeMark ignores the exclusions of a mark that the certificate of a newer slot has granted. That slot's own mark has the same exclusions.
+func (c *Checker) observeMark(state *slotState, mark *history.Record) {
+	if seen := &state.observation; seen.MarkDelay == 0 {
+		seen.MarkDelay = max(1, int(model.GetSlot(mark.At)-mark.Slot)+1)
+	}
 	if mark.Depth > 1 || mark.Slot < c.newestMarkedSlot {
 		return
 	}
@@ -69,7 +72,7 @@ func (c *Checker) observeExclusions(state *slotState, mark *history.Record) {
 // checkOutputBounds must run for the slots in ascending order.
 func (c *Checker) checkOutputBounds(state *slotState) {
 	seen, entry := &state.observation, c.outcomes.getEntry(state.slot)
-	seen.IsDecided, seen.IsMarked = entry.isDecided, state.levels[1].allHolders.Any()
+	seen.IsDecided = entry.isDecided
 	seen.Decision = model.Decision{Proposal: entry.decision, HasOutput: entry.hasOutput, OutputKilowatts: entry.outputKilowatts}
 	seen.IsFaultFree = c.isMeasured(state.slot) && state.slot < c.presentSlot-1 && !c.header.HasSlowLinks && !state.hasDisturbance && state.downAtStart.None() &&
 		state.cost.hostDelay <= model.SlotDuration/10

@@ -46,9 +46,8 @@ type Observation struct {
 	// Decision is the zero value unless IsDecided. A slot without an output can still have passed its state on to later ones.
 	Decision  model.Decision
 	IsDecided bool
-	IsMarked  bool
-	// ActionDelay is the number of slots after which the slot was first applied, or 0.
-	ActionDelay int
+	// MarkDelay and ActionDelay count the boundaries from the slot's start until it was first marked and first applied. 0 means never.
+	MarkDelay, ActionDelay int
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared. IsLossless adds that no datagram was lost or late.
 	IsFaultFree, IsLossless bool
 	// Proposals holds each controller's proposal for the slot.
@@ -92,7 +91,7 @@ type Model struct {
 	commands commandLog
 	// recent holds the last recentSlotCount slots, oldest first.
 	recent []slotSummary
-	// markedRun is the number of consecutive slots, up to the newest, that have an output and a mark.
+	// markedRun is the number of consecutive slots, up to the newest, that have an output and a timely mark.
 	// completeRun is the number of those in which also a running controller could state the requests of each site.
 	// faultFreeRun is the number of consecutive slots with IsFaultFree.
 	markedRun, completeRun, faultFreeRun int
@@ -113,11 +112,15 @@ func NewModel(policy model.Policy, replicaGroups [][]model.NodeID) *Model {
 
 // Advance takes the slots in ascending order, and returns the bounds of each. They apply only to a slot with an output.
 func (m *Model) Advance(seen *Observation) Expectation {
-	m.requests.beginSlot(seen)
+	// A steady slot can be marked two slots later than others. A later mark comes after a time without certificates.
+	isMarked := seen.Decision.HasOutput && seen.MarkDelay != 0 && seen.MarkDelay <= m.getActionDelay()+2
+	if m.requests.beginSlot(seen); isMarked && seen.Decision.Present {
+		m.requests.adoptConfirmingRequests(seen)
+	}
 	m.applyCommands(seen)
 	present := m.requests.getLevels(seen)
 	m.recent = append(m.recent[max(0, len(m.recent)+1-recentSlotCount):], slotSummary{present, min(seen.ActionDelay, maxActionDelay)})
-	m.markedRun = extendRun(m.markedRun, seen.Decision.HasOutput && seen.IsMarked && !m.commands.isPending(seen.Slot))
+	m.markedRun = extendRun(m.markedRun, isMarked && !m.commands.isPending(seen.Slot))
 	m.completeRun = extendRun(m.completeRun, m.markedRun > 0 && m.requests.canStateAllSites(seen))
 	m.faultFreeRun = extendRun(m.faultFreeRun, seen.IsFaultFree && !m.commands.isPending(seen.Slot))
 
@@ -149,8 +152,15 @@ func extendRun(length int, isExtended bool) int {
 
 // getResponseSlots returns the number of marked slots within which the floor must follow the standing requests. With the
 // action delay L, two rounds of acknowledgements take 2L+2 slots. The rest allows for one more round, after a lost certificate.
-func (m *Model) getResponseSlots() int {
-	return 3*slices.MaxFunc(m.recent, func(a, b slotSummary) int { return a.actionDelay - b.actionDelay }).actionDelay + 6
+func (m *Model) getResponseSlots() int { return 3*m.getActionDelay() + 6 }
+
+// getActionDelay returns the longest of the recent slots.
+func (m *Model) getActionDelay() int {
+	delay := 1
+	for index := range m.recent {
+		delay = max(delay, m.recent[index].actionDelay)
+	}
+	return delay
 }
 
 // getExtremes returns the highest active and possible levels of the slots, and their lowest running and armed ones.

@@ -25,6 +25,7 @@ type fixture struct {
 	// proposals are those of each site in the next slots, and absent lists the sites that are counted out of them.
 	proposals [siteCount]model.Proposal
 	absent    []uint
+	markDelay int
 }
 
 func newFixture(t *testing.T, policy model.Policy) *fixture {
@@ -34,7 +35,7 @@ func newFixture(t *testing.T, policy model.Policy) *fixture {
 			groups[id] = append(groups[id], model.NodeID((id+index)%siteCount))
 		}
 	}
-	return &fixture{t: t, model: NewModel(policy, groups), slot: 1000}
+	return &fixture{t: t, model: NewModel(policy, groups), slot: 1000, markDelay: 1}
 }
 
 func (f *fixture) getSubmissionTime() time.Duration { return f.slot.GetStart() - 100*time.Millisecond }
@@ -69,7 +70,7 @@ func (f *fixture) executeCommand(command model.Command) {
 
 func (f *fixture) advance(decision model.Decision, isDecided bool) Expectation {
 	seen := NewObservation(f.slot, siteCount)
-	seen.Decision, seen.IsDecided, seen.IsMarked, seen.ActionDelay = decision, isDecided, decision.HasOutput, 1
+	seen.Decision, seen.IsDecided, seen.MarkDelay, seen.ActionDelay = decision, isDecided, f.markDelay, 1
 	copy(seen.Proposals, f.proposals[:])
 	for _, id := range f.absent {
 		seen.Absent.Set(id)
@@ -124,6 +125,15 @@ func TestLoweredRequestMustRestoreLoad(t *testing.T) {
 		f.requireBounds(f.decideSlots(responseSlots-1, proposer, 80_000), 60_000, 80_000)
 		f.requireBounds(f.decideSlots(1, proposer, 60_000), 60_000, 60_000)
 	}
+}
+
+func TestNoFallIsRequiredWithoutCertificates(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	f.writeRequest(0, 80_000, daySlots)
+	f.decideSlots(1, 0, 80_000)
+	f.writeRequest(0, 0, daySlots)
+	f.markDelay = 30
+	f.requireBounds(f.decideSlots(30, 0, 80_000), 0, 80_000)
 }
 
 func TestRunnerUpKeepsTheFloorOnceItIsReplicated(t *testing.T) {

@@ -76,9 +76,6 @@ func (l *requestLog) beginSlot(seen *Observation) {
 			l.updateCopies(owner, seen)
 		}
 	}
-	if seen.IsMarked && seen.Decision.HasOutput && seen.Decision.Present {
-		l.adoptConfirmingRequests(seen)
-	}
 }
 
 func (l *requestLog) updateReplicas(seen *Observation) {
