@@ -11,18 +11,19 @@ import (
 	"github.com/mistral-grid/gridpact/internal/webpage/browsertest"
 )
 
-// openSimulatedReport simulates 12 controllers with the further scenario keys in yamlText.
-func openSimulatedReport(t *testing.T, yamlText string) *browsertest.Browser {
+const smallClusterKeys = "controllers: 12\nmax_faults: 3\n"
+
+func openSimulatedReport(t *testing.T, scenarioText string) *browsertest.Browser {
 	t.Helper()
 	directory := t.TempDir()
 	scenarioPath := filepath.Join(directory, "scenario.yaml")
-	testutil.RequireNoError(t, os.WriteFile(scenarioPath, []byte("controllers: 12\nmax_faults: 3\n"+yamlText), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(scenarioPath, []byte(scenarioText), 0o600))
 	runCommand(t, fmt.Sprintf("sim %s --out %s", scenarioPath, directory), 0)
 	return browsertest.OpenPage(t, "file://"+filepath.Join(directory, report.ReportFileName))
 }
 
 func TestReportShowsNoRecoveryFromPermanentOutage(t *testing.T) {
-	page := openSimulatedReport(t, `slots: 60
+	page := openSimulatedReport(t, smallClusterKeys+`slots: 60
 faults:
   - {at_slot: 10, action: pause, target: {ids: [11]}, duration_ms: 12000}
   - {at_slot: 20, action: kill, target: {ids: [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]}}`)
@@ -31,7 +32,7 @@ faults:
 }
 
 func TestReportGivesWholeOutageAlthoughFewSlotsHadProposals(t *testing.T) {
-	page := openSimulatedReport(t, `slots: 700
+	page := openSimulatedReport(t, smallClusterKeys+`slots: 700
 proposals: {pattern: single}
 faults: [{at_slot: 20, action: kill, target: {ids: [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]}, duration_ms: 152000}]`)
 	page.WaitForText("#figures", "Longest run of late slots\n2 min 3", "at 5.00 s to 1")
@@ -39,7 +40,7 @@ faults: [{at_slot: 20, action: kill, target: {ids: [0, 1, 2, 3, 4, 5, 6, 7, 8, 9
 }
 
 func TestReportMarksLateLinkAndRepairedLinkFault(t *testing.T) {
-	page := openSimulatedReport(t, `slots: 80
+	page := openSimulatedReport(t, smallClusterKeys+`slots: 80
 link_overrides: [{target: {ids: [11]}, declared: true, delay_ms: 100, jitter_ms: 20, rate_kbit_s: 64}]
 faults: [{at_slot: 20, action: link_change, target: {ids: [3]}, link: {loss_percent: 50}, duration_ms: 1000}]`)
 	page.WaitForText("#recovery", "The repair of a link or disk")
@@ -47,8 +48,18 @@ faults: [{at_slot: 20, action: link_change, target: {ids: [3]}, link: {loss_perc
 }
 
 func TestOutputChartDoesNotDropWhenAllRestart(t *testing.T) {
-	page := openSimulatedReport(t, `slots: 60
+	page := openSimulatedReport(t, smallClusterKeys+`slots: 60
 proposals: {pattern: stages, per_slot: 1, stage_count: 2, mean_hold_slots: 1000, min_kw: 150000, max_kw: 150001}
 faults: [{at_slot: 30, offset_ms: 100, action: kill, target: {all: true}, duration_ms: 2000}]`)
 	page.WaitUntil("timelineView.slots.slice(10).every((slot) => (slot.outputKilowatts ?? Infinity) >= 150000) && timelineView.slots[59].outputKilowatts > 0")
+}
+
+func TestReportCountsWholeChainOfCoordinators(t *testing.T) {
+	page := openSimulatedReport(t, `controllers: 40
+max_faults: 9
+slots: 30
+link: {delay_ms: 25, loss_percent: 0}
+faults: [{at_slot: 10, action: coordinator_chain, count: 9}]`)
+	page.WaitForText("#slowest tbody tr", "Coordinators failed or were unreachable: 9 controllers failed over")
+	page.WaitUntil("timelineView.slots[10].faultCounts[1] < 9")
 }

@@ -27,7 +27,9 @@ func (r *SlotResult) getCause() webpage.Cause {
 	if cause.Detail != "" {
 		details = append(details, cause.Detail)
 	}
-	if faults := r.faultCounts.String(); faults != "" {
+	peakCounts := r.faultCounts
+	peakCounts.keepHigher(r.faultCountsAtDecision)
+	if faults := peakCounts.String(); faults != "" {
 		details = append(details, faults)
 	}
 	if link := r.fullestLink; r.OverBudget {

@@ -213,7 +213,7 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 	case history.KindDecided:
 		if result := &slot.result; result.State == StatePending && record.Decision.Round > roundsWithoutCrash {
 			result.failedCount = m.faults.countControllersHit(record.Slot.GetStart(), record.At)
-			result.faultCounts.keepHigher(m.faults.counts)
+			result.faultCountsAtDecision = m.faults.counts
 		}
 		slot.addDecision(record)
 	case history.KindApplied:

@@ -52,7 +52,9 @@ type SlotResult struct {
 	faultCounts      faultCounts
 	fullestLink      linkLoad
 	// failedCount counts the controllers that a fault hit from the slot's start to its first decision, if that needed an extra round.
-	failedCount int
+	// faultCountsAtDecision is set in the same case.
+	failedCount           int
+	faultCountsAtDecision faultCounts
 	// followsCommand is set if this slot or the previous one decided a command. A proposal is made a slot ahead, so a command can end those of both.
 	followsCommand bool
 	// isInterrupted is set if a fault hit a healthy controller before it had decided.
