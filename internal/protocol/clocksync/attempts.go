@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -30,8 +31,8 @@ const (
 type attempts struct {
 	// renewalMargin is for how much longer a frame must verify the clock, or else it is renewed.
 	renewalMargin time.Duration
-	// attemptedAt is the monotonic time of the last probe to one acceptor, or of the end of the last read.
-	attemptedAt time.Duration
+	// attemptedAt is the monotonic time of the last attempt, and probedAt that of the last probe outside a read.
+	attemptedAt, probedAt time.Duration
 	// retryCount counts the attempts in a row whose frame did not suffice, and unansweredCount the probes since the last frame.
 	retryCount, unansweredCount int
 	// lastWidth is the width of the last frame, adopted or not.
@@ -172,9 +173,11 @@ func (s *Synchronizer) isCheckDue() bool {
 // ObserveTimestamp starts checks when decisions keep arriving before they were sent, or long after.
 // That exposes an oscillator that drifts far more than assumed, which the local clocks alone cannot show.
 func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
-	age, tolerance := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.bound/3
+	age, hop := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.getRoundTrip()/2+s.schedule.GetLayout(s.ctx.Slot).GetLastHop(s.ctx.ID)
+	// The roster can state a delay that has ended, and a narrow frame shows that.
+	limit := s.frame.GetWidth() + 2*overlay.ClockTolerance
 	s.implausibleTimestampCount++
-	if !s.frame.Measured || age > -tolerance && age < s.getRoundTrip()/2+s.schedule.GetLayout(s.ctx.Slot).GetLastHop(s.ctx.ID)+tolerance {
+	if !s.frame.Measured || -age < min(s.bound/3, limit/2) && age < min(hop+s.bound/3, limit) {
 		// A sender whose oscillator has the same fault must not reset the count.
 		s.implausibleTimestampCount /= 2
 	}

@@ -168,7 +168,7 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 		read.members[index].hasWrongClock, s.WrongClocks = true, append(s.WrongClocks, from)
 	}
 	// The answer to a check shows that one of the two clocks is wrong, and only a read shows which.
-	if answer.sentAt == s.attemptedAt && answer.hasClock && !answer.interval.Widen(overlay.ClockTolerance).Contains(now.Wall-now.Monotonic) {
+	if answer.sentAt == s.probedAt && answer.hasClock && !answer.interval.Widen(overlay.ClockTolerance).Contains(s.ctx.Now-now.Monotonic) {
 		s.startOwnRead()
 	}
 	s.continueRead(s.getProbeInterval())

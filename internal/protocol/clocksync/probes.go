@@ -12,7 +12,9 @@ import (
 
 // probeAcceptor sends one probe to a random acceptor. A dependent asks for the committee's result, and an acceptor for that member's clock.
 func (s *Synchronizer) probeAcceptor() {
-	s.attemptedAt, s.isCheckPending = s.ctx.Instant.Monotonic, false
+	if s.probedAt, s.isCheckPending = s.ctx.Instant.Monotonic, false; s.log.Acceptor == nil {
+		s.attemptedAt = s.probedAt
+	}
 	s.unansweredCount++
 	s.ctx.Send(s.chooseAcceptor(), budget.Probe, &wire.Probe{Token: s.createToken(), ForCommittee: s.log.Acceptor == nil, RequestsFloor: !s.log.Guard.HasFloor()})
 }

@@ -225,6 +225,19 @@ func TestLateOrMissingRepliesLowerTheProbeRate(t *testing.T) {
 	}
 }
 
+func TestChecksDoNotPostponeTheReadsOfAnUnverifiedAcceptor(t *testing.T) {
+	f := newFixture(true)
+	f.roundTrip = 150 * time.Millisecond
+	f.runFor(20 * time.Second)
+	f.roundTrip = 10 * time.Millisecond
+	for end := f.Now + 5*time.Second; f.Now < end; f.runFor(model.SlotDuration) {
+		f.ObserveTimestamp(f.Now - time.Second)
+	}
+	if !f.IsVerifiedAt(f.Instant) {
+		t.Error("not verified 5 s after the round trips became short")
+	}
+}
+
 func TestSearchAsksNoAcceptorTwiceBeforeTheOthers(t *testing.T) {
 	f, askedIDs := newFixture(false), []model.NodeID{}
 	f.getReply = func(from model.NodeID, _ time.Duration) *wire.ProbeReply {

@@ -43,14 +43,15 @@ func (v *verifier) getVerifiedUntil(frame *clock.Frame, now model.Instant, bound
 
 // observeFrame takes a new frame. bound is the agreed clock bound, and targetBound a smaller one that the frame should meet if it can.
 func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, targetBound time.Duration) {
-	if v.isBetterFrame(frame, now, bound, targetBound) {
-		v.frame, v.bound = *frame, bound
-	}
 	offset, hasStepped := now.Wall-now.Monotonic, v.hasStepped(now)
 	if v.correctionCount++; !hasStepped || 2*(offset-frame.GetMiddle()).Abs() >= (v.expected.GetMiddle()-frame.GetMiddle()).Abs() {
 		v.correctionCount = 0
 	}
-	isObsolete := !v.expected.Measured || excludesMiddle(frame, &v.expected) || v.correctionCount >= correctionFrameCount
+	isCorrected := v.correctionCount >= correctionFrameCount
+	if isCorrected || v.isBetterFrame(frame, now, bound, targetBound) {
+		v.frame, v.bound = *frame, bound
+	}
+	isObsolete := !v.expected.Measured || excludesMiddle(frame, &v.expected) || isCorrected
 	// A step within the tolerance leaves expected as it is, so that several such steps add up.
 	switch isRefuted := frame.Refutes(now, overlay.ClockTolerance); {
 	case isRefuted && (isObsolete || !hasStepped):

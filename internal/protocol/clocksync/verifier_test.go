@@ -91,6 +91,18 @@ func TestCorrectingStepIsVerified(t *testing.T) {
 	}
 }
 
+func TestCorrectionReplacesANarrowFrameThatTheOscillatorHasMoved(t *testing.T) {
+	host := verifiedHost{now: model.Instant{Wall: 50 * ms}}
+	host.observe(57*ms, -43*ms)
+	host.now.Wall -= 50 * ms
+	for range correctionFrameCount {
+		host.observe(100*ms, 100*ms)
+	}
+	if !host.isVerified() {
+		t.Errorf("frame=%+v, expected a verified clock", host.frame)
+	}
+}
+
 func TestFrameOfAFaultyAcceptorFencesOnlyUntilTheNextFrame(t *testing.T) {
 	var host verifiedHost
 	host.observe(14*ms, 14*ms)
