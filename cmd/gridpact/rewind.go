@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
@@ -17,6 +18,7 @@ import (
 
 const rewindProcedure = `After a majority's clocks ran ahead and were corrected, nobody votes until the stored horizon has passed.
 A rewind ends that wait. It sets aside the future slots, deletes nothing, and keeps the output and the holds.
+Clocks that are behind cause the same wait, and need no rewind: set them.
 
   1. Correct the clocks, and stop every controller.
   2. Once, on a host with a correct clock: gridpact rewind prepare --config FILE
@@ -47,13 +49,16 @@ func newRewindPrepareCommand() *cobra.Command {
 			return err
 		}
 		first := model.GetSlot(timeutil.GetUnixTime())
+		if first.GetStart() < clock.EarliestSetTime {
+			return fmt.Errorf("this host's clock reads %s; set it first, and note that controllers whose clocks are behind need no rewind", formatSlotStart(int64(first)))
+		}
 		if keys, err = keys.AddRewind(first); err != nil {
 			return fmt.Errorf("%s: %w", clusterConfig.KeyFile, err)
 		}
 		if err := config.ReplaceKeys(clusterConfig.KeyFile, keys); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%s: %s\nThe rewind sets aside the slots from %d (%s). If that is not the present, correct this host's clock and prepare it again.\n"+
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s: %s\nThe rewind sets aside the slots from %d (%s). If that is not the present, delete the key file's last rewind line, correct this host's clock, and prepare it again.\n"+
 			"Copy the key file to every controller, and run `gridpact rewind apply` there.\n", clusterConfig.KeyFile, keys, first, formatSlotStart(int64(first)))
 		return err
 	}
@@ -65,6 +70,7 @@ func newRewindApplyCommand() *cobra.Command {
 	configPath := addClusterFileFlag(command)
 	idFlag := command.Flags().Int("id", 0, "controller ID")
 	dataDirectory := command.Flags().String("data-dir", "", "the controller's data directory")
+	isTimeConfirmed := command.Flags().Bool("confirm-time", false, "rewind although the history shows no jump of the clocks; check the start of the rewind first")
 	command.MarkFlagsOneRequired("data-dir")
 	command.MarkFlagsRequiredTogether("id", "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -83,10 +89,14 @@ func newRewindApplyCommand() *cobra.Command {
 			return newUsageError(err)
 		}
 		identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: id, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
-		report, err := storage.Rewind(storage.OSFS{}, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()))
-		if errors.Is(err, storage.ErrLocked) {
+		report, err := storage.Rewind(storage.OSFS{}, *dataDirectory, identity, keys.ListRewindSlots(), model.GetSlot(timeutil.GetUnixTime()), *isTimeConfirmed)
+		switch {
+		case errors.Is(err, storage.ErrLocked):
 			return fmt.Errorf("%w; stop the controller first", err)
-		} else if err != nil {
+		case errors.Is(err, storage.ErrUnprovenRewind):
+			return fmt.Errorf("%w; if that was the true time of `rewind prepare`, add --confirm-time; "+
+				"otherwise its clock was behind: set the clocks, and delete the last rewind line of the key file on every controller", err)
+		case err != nil:
 			return err
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), formatRewindReport(report))

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -32,6 +33,21 @@ func (c *testCluster) waitForValidOutput(id int, kilowatts int64) (status client
 		return status.Output.Valid && *status.Output.SetpointKilowatts == kilowatts
 	})
 	return status
+}
+
+func TestRewindPreparedOnAClockThatWasBehindIsRefused(t *testing.T) {
+	cluster := newTestCluster(t, 3, 1)
+	cluster.startAll(nil)
+	decidedSlot := model.Slot(cluster.waitForValidOutput(0, 120_000).Output.Slot)
+	cluster.processes[0].stop(syscall.SIGTERM)
+	original, err := os.ReadFile(cluster.config.KeyFile)
+	testutil.RequireNoError(t, err)
+	arguments := []string{"rewind", "apply", "--config", cluster.configPath, "--id", "0", "--data-dir", cluster.getPath("data", 0)}
+	for _, first := range []model.Slot{120, decidedSlot} {
+		testutil.RequireNoError(t, os.WriteFile(cluster.config.KeyFile, fmt.Appendf(nil, "%srewind %d\n", original, first), 0o600))
+		cluster.requireCommandOutput(1, "may set aside true history", arguments...)
+	}
+	cluster.requireCommandOutput(0, "Set aside", append(arguments, "--confirm-time")...)
 }
 
 func TestRewindResumesVotingAfterTheClocksRanAhead(t *testing.T) {

@@ -21,6 +21,8 @@ type history struct {
 	retentionSlots model.Slot
 	// prunedEnd is the result of GetPrunedEnd. That in the identity file can be lower, but is above every deleted segment.
 	prunedEnd atomic.Int64
+	// isOutageSegment caches the results of countOutageSegments by the start of each segment.
+	isOutageSegment map[model.Slot]bool
 
 	// writeMutex is held across writes and removals of segments, and guards
 	// flushBatch. Reads never take it. It is locked before mutex.

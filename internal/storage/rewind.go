@@ -32,12 +32,12 @@ type RewindReport struct {
 //
 // rewindSlots lists the rewinds of the cluster in order of preparation, and ends with identity.RewindSlot. The directory
 // is rewound to the lowest one that it has not had, unless that is after currentSlot. An interrupted call leaves a directory that
-// Open refuses, and can be repeated.
-func Rewind(fs FS, directory string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot) (RewindReport, error) {
+// Open refuses, and can be repeated. Unless isTimeConfirmed, the history must show that the clocks jumped over that slot.
+func Rewind(fs FS, directory string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool) (RewindReport, error) {
 	lock, err := fs.LockDirectory(directory)
 	var report RewindReport
 	if err == nil {
-		report, err = rewindDirectory(fs, directory, identity, rewindSlots, currentSlot)
+		report, err = rewindDirectory(fs, directory, identity, rewindSlots, currentSlot, isTimeConfirmed)
 		err = errors.Join(err, lock.Close())
 	}
 	if err != nil {
@@ -46,7 +46,7 @@ func Rewind(fs FS, directory string, identity Identity, rewindSlots []model.Slot
 	return report, nil
 }
 
-func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot) (report RewindReport, err error) {
+func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool) (report RewindReport, err error) {
 	d, err := readExistingDirectory(fs, path)
 	if err != nil {
 		return report, err
@@ -65,6 +65,11 @@ func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.
 	if report.FirstSlot > currentSlot {
 		return report, fmt.Errorf("the rewind starts at slot %d, but this host's clock is in slot %d; correct the clocks of this host "+
 			"and of the one that prepared the rewind, and prepare it again if that one was ahead", report.FirstSlot, currentSlot)
+	}
+	if !isTimeConfirmed && !d.header.isRewinding {
+		if err := d.checkClockJump(report.FirstSlot); err != nil {
+			return report, err
+		}
 	}
 	report.ArchivePath = filepath.Join(path, fmt.Sprint("rewound-", report.FirstSlot))
 	if _, err := d.loadCommittee(identity); err != nil {

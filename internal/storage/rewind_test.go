@@ -45,7 +45,7 @@ func createFutureDisk(t *testing.T, lastSlot model.Slot) *memfs.FS {
 }
 
 func rewindDisk(disk *memfs.FS, slots ...model.Slot) (storage.RewindReport, error) {
-	return storage.Rewind(disk, dataDirectory, getRewoundIdentity(slots[len(slots)-1]), slots, baseSlot+1000)
+	return storage.Rewind(disk, dataDirectory, getRewoundIdentity(slots[len(slots)-1]), slots, baseSlot+1000, true)
 }
 
 func requireRewoundContents(t *testing.T, disk *memfs.FS, lastRewindSlot model.Slot) model.Vote {
