@@ -1,0 +1,74 @@
+# Checks that see a failure to shed, to restore or to recover
+
+## Problem
+
+b1f4541 failed its main job in an emergency while every check passed.
+
+- The checker saw only a fall below a hold that had been decided, and only without confirmation. An output that never rose, or stayed up for good, was correct.
+- `action_ms` starts at a slot that changed the output. In `emergency/step` it was 500 ms while load was shed after 8,250 ms.
+- The recovery check wanted all controllers live at one instant. `one-slow-acceptor` passed, although its outputs were valid for a quarter of the time.
+- The campaign drew a network again if the real links could not carry the configured committee, and rarely drew a large cluster.
+
+## Bounds of the output
+
+| Option | Result |
+|---|---|
+| Recompute each output with the engine's own `Decide` | Not built. It would repeat the engine's mistakes, and needs the offers and certificates, which no client sees |
+| Extend the list of holds to confirmation | Not built. A decision names one proposer, and a list of decided holds cannot say that a request was never decided |
+| Track a range for the floor, the last setpoint, the order and the restoration policy | Chosen. Each uncertainty, such as a command without a reply or an undecided slot, widens a range instead of turning a check off |
+
+The slot-level specification that this follows knows which replicas have confirmed a copy, and whether a slot is healthy. A history shows neither, so both are inferred:
+
+- A member has a copy once the request is a marked setpoint, or after 5 s in which both ends were armed and free of faults.
+- A slot is healthy if it has an output and a timely mark. The fault schedule is not used for this, because then a permanent link change, as in `reroute`, would end the check for good.
+- The floor must follow within 3L+6 such slots, not 2L+2. That leaves room for one lost certificate and for steady slots.
+
+The bounds are equal in 75% of the campaign's slots with an output.
+
+### Wrong guesses
+
+| Version | What refuted it | Now |
+|---|---|---|
+| Bounds only while slots are marked | `restore` and `outage` lock up on b1f4541, so no slot is marked, and neither had a violation of the bounds | Without a fault, some slot must be applied in each 10 s, and the floor must follow within that time |
+| Any one-slot proposal keeps a setpoint from raising the lower bound | Seven of the earlier checker's test cases were no longer caught | Only one that reaches the setpoint does |
+| A slot without an output takes a restoration step | 2 false alarms in 500 runs: the next slot may also skip it | Its range includes the previous output |
+| Any mark makes a slot healthy | 6 false alarms in 2,500 runs. The first certificate after an outage marks up to 64 earlier slots, none of which had a census | The mark must come within L+2 slots |
+| A controller is absent in every slot whose marks count it out | The same certificate made a controller absent six slots before its crash, which only weakened the bound | Only the newest marked slot counts |
+
+## The checks on the engine of b1f4541
+
+Simulated, with the new lab code around the old engine.
+
+| Scenario, seed | `shed_ms` max | Violations of the new checks |
+|---|--:|---|
+| step, 1 | 8,250 | Too little load from slot 51 |
+| rise, 1 | 10,000 | The same |
+| reroute, 1 | never | The same |
+| outage, 1 | 7,750 | None: it sheds late, but within the 10 s |
+| outage, 2 and 3 | never | No slot applied for 10 s |
+| restore, 1 to 3 | 26,750 to 35,750 | The same |
+| one-slow-acceptor | | Disarmed for 1,414 of 2,937 ms |
+
+| Campaign, seeds 1 to 400, up to 32 controllers | Failed runs |
+|---|--:|
+| Only the new recovery check and networks | 4 |
+| Also the bounds, emergencies and commands | 72 |
+| of which: too little load | 23 |
+| too much load | 18 |
+| armed with an outdated output | 30 |
+| no recovery | 1 |
+
+## Recovery check
+
+A single lost verdict makes a changing output invalid for a slot, which is 8% of the 12 recovery slots. So a limit of 0 would fail on chance, and a limit of 10% would
+pass a broken cluster. The check is sequential instead: after a lapse the workload goes on, until the controller has been valid for 99% of the time or cannot reach that within 2 minutes.
+Being armed has no such allowance. Three runs that failed on it were extended to 2,000 slots: two were valid for only 95% and 97% of the time, and one, with 50 ms outages on every link, for 99.5%.
+
+A network is out of scope only if `init` would refuse its final links, with a committee of its own choice. Such a run keeps those links until slot 279.
+
+## Two false alarms
+
+- **Round bound.** When no record came for over 64 s, the checker skipped to the present. Slots in the gap were later closed by recovery, and looked as if no controller had been down. It now steps through the slots of its window.
+- **Valid outputs.** They were allowed to differ only near a true boundary. When all clocks step by 300 ms, the cluster's boundaries are 50 ms earlier. The history now has each step's size, and the boundaries move with a step that a majority of the acceptors share. Those controllers get the clock error of a true clock, 5 ms, instead of 41 ms.
+
+A step that a running process saw had the allowance of the real round trip, which once accepted 121 ms. It now has 25 ms on every link.
