@@ -29,6 +29,8 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 		e.clock.HandleProbeReply(from, m)
 	case *wire.LinkTest:
 		e.linkMeter.HandleTest(from, m)
+	case *wire.Replicate:
+		e.replicator.HandleMessage(from, m)
 	case *wire.Fetch:
 		e.catchUp.SendHistory(from, m.Last, m.Count)
 	case *wire.Batch:

@@ -101,7 +101,7 @@ func (e *Engine) WithdrawProposal(now model.Instant, source model.Source, effect
 	return e.collection.WithdrawProposal(source)
 }
 
-// SubmitCommand starts an operator's command. EventCommandDone reports its end under the returned ID.
+// SubmitCommand starts an operator's command. EventCommandDone or EventCommandFailed reports its end under the returned ID.
 func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects *Effects) (uint64, error) {
 	defer e.beginCall(now, effects).endCall()
 	if command.Kind == model.CommandResume {
@@ -110,7 +110,7 @@ func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects
 	if err := e.checkDeliverable(); err != nil {
 		return 0, err
 	}
-	return e.collection.SubmitCommand(command)
+	return e.requests.SubmitCommand(command, e.ctx.Slot)
 }
 
 // GetNextWake returns the monotonic time of the next HandleTimer call. Any call can change it.
@@ -196,6 +196,7 @@ func (e *Engine) endCall() {
 		e.hasOutputNews = false
 		e.actuation.Update(e.ctx.Now, e.getStanding(e.ctx.Instant))
 	}
+	e.replicator.FlushWrites()
 	e.transport.Flush(&e.ctx)
 	_, e.nextDue = e.findEarliestTimer()
 }

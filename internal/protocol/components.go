@@ -18,9 +18,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/recovery"
+	"github.com/mistral-grid/gridpact/internal/protocol/requests"
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/statetransfer"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/transport"
@@ -69,6 +69,8 @@ type Engine struct {
 	schedule  *schedule.Schedule
 	log       *votelog.Log
 
+	requests     *requests.Registry
+	replicator   *requests.Replicator
 	collection   *collection.Collection
 	coordinator  *rounds.Coordinator
 	acceptor     *rounds.Acceptor
@@ -120,16 +122,19 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()
 
-	e.collection = collection.New(ctx, e.schedule)
+	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, FindAnchor: e.findAnchor})
+	e.replicator = requests.NewReplicator(ctx, e.schedule, e.requests.Replicas)
+	e.collection = collection.New(ctx, e.schedule, e.requests)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)
 	e.broadcast = broadcast.New(ctx, e.schedule)
 	e.marker = certification.NewMarker(ctx, e.schedule, frame)
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
-		GetCensus: func(*decisions.Entry) shedding.Census { return shedding.Census{} },
+		GetCensus: e.getCensus,
 		GetSent:   func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
 	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log)
+	e.certifier.CertifyCensus, e.coordinator.GetEvidence = e.certifyCensus, e.requests.GetEvidence
 	e.lease = lease.New(ctx, e.decisions, e.clock, func() string { return e.explainFence(ctx.Instant) })
 	e.actuation = actuation.New(ctx, e.decisions, config.LastOutput)
 
@@ -144,7 +149,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		{&e.broadcast.Timers, e.broadcast.HandleTimer}, {&e.acknowledger.Timers, e.acknowledger.HandleTimer}, {&e.certifier.Timers, e.certifier.HandleTimer},
 		{&e.marker.Timers, e.marker.HandleTimer}, {&e.lease.Timers, e.lease.HandleTimer}, {&e.clock.Timers, e.clock.HandleTimer},
 		{&e.catchUp.Timers, e.catchUp.HandleTimer}, {&e.recovery.Timers, e.recovery.HandleTimer}, {&e.linkMeter.Timers, e.linkMeter.HandleTimer},
-		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer},
+		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer}, {&e.replicator.Timers, e.replicator.HandleTimer},
 	}
 	return e
 }

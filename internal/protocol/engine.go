@@ -47,6 +47,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	}
 	e.linkMeter.StartSlot(e.clock.GetFrame().Measured)
 	e.peers.StartSlot()
+	e.replicator.StartSlot()
 	e.log.RetireVotes(e.schedule)
 }
 
@@ -132,9 +133,7 @@ func (e *Engine) learnValue(from model.NodeID, decide *wire.Decide) bool {
 	e.log.ObserveHorizon(rounds.GetHorizon(decide.Slot, decide.Value))
 	e.observeDecidedState(decide)
 	e.finishSlot(decide.Slot)
-	if decide.IsTimely {
-		e.collection.ObserveValue(decide.Slot, decide.Value)
-	}
+	e.observeValue(decide)
 	e.resolveRoster(e.decisions.Load(decide.Slot))
 	return true
 }
@@ -191,6 +190,7 @@ func (e *Engine) handleVerdict(from model.NodeID, verdict *wire.Verdict) {
 		e.broadcast.RequestDecision(verdict.Slot)
 		e.broadcast.RequestDecision(verdict.Certificate.Anchor)
 		e.marker.HandleVerdict(verdict)
+		e.observeCertificate(&verdict.Certificate)
 		e.hasOutputNews = true
 	}
 }

@@ -1,11 +1,55 @@
 package protocol
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/requests"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// This file connects the registry of requests to the other components.
 
 // HandleRequestSync confirms the writes up to an Effects.RequestSequence.
-func (e *Engine) HandleRequestSync(now model.Instant, _ uint64, effects *Effects) {
-	e.beginCall(now, effects).endCall()
+func (e *Engine) HandleRequestSync(now model.Instant, sequence uint64, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	e.requests.Replicas.HandleSync(sequence)
 }
 
 // CancelCommand stops offering a command whose client has gone. An offer that was already sent can still be applied.
-func (e *Engine) CancelCommand(commandID uint64) { e.collection.CancelCommand(commandID) }
+func (e *Engine) CancelCommand(commandID uint64) { e.requests.CancelCommand(commandID) }
+
+func (e *Engine) findAnchor(slot model.Slot) requests.Anchor {
+	if entry := e.decisions.FindDecided(slot); entry != nil {
+		return requests.Anchor{Slot: slot, Value: entry.Value, Roster: entry.Roster}
+	}
+	return requests.Anchor{}
+}
+
+// observeValue must precede the acknowledgement of a decision, because replicas adopt the requests that it names.
+func (e *Engine) observeValue(decide *wire.Decide) {
+	for _, result := range e.requests.ObserveValue(decide.Slot, decide.Value, decide.IsTimely) {
+		event := model.Event{Kind: model.EventCommandDone, Slot: decide.Slot, CommandID: result.ID, CommandError: result.Error}
+		if result.Error != nil {
+			event.Kind = model.EventCommandFailed
+		}
+		e.ctx.Emit(event)
+	}
+}
+
+func (e *Engine) getCensus(anchor *decisions.Entry) shedding.Census {
+	return e.requests.GetCensus(e.findAnchor(anchor.GetSlot()))
+}
+
+func (e *Engine) certifyCensus(anchor *decisions.Entry, merged shedding.Census) shedding.Census {
+	return e.requests.CertifyCensus(e.findAnchor(anchor.GetSlot()), merged)
+}
+
+func (e *Engine) observeCertificate(certificate *wire.Certificate) {
+	e.requests.ObserveCertificate(requests.Certificate{Anchor: certificate.Anchor, Toggles: certificate.Toggles, Census: certificate.Census})
+}
+
+func (e *Engine) describeShedding() model.SheddingStatus {
+	slot, value := e.actuation.GetApplied()
+	return e.requests.Describe(requests.Anchor{Slot: slot, Value: value}, e.ctx.Slot)
+}

@@ -33,7 +33,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	status := model.Status{
 		ID: e.ctx.ID, Epoch: 1, Slot: model.GetSlot(e.clock.GetProtocolTime(now)),
 		Live: e.lease.IsLiveAt(now), ClockVerified: e.clock.IsVerifiedAt(now),
-		Output: e.GetOutput(now), Shedding: e.actuation.Describe(), ActionDelay: int(e.decisions.GetActionDelay()), Link: e.linkMeter.GetStatus(),
+		Output: e.GetOutput(now), Shedding: e.describeShedding(), ActionDelay: int(e.decisions.GetActionDelay()), Link: e.linkMeter.GetStatus(),
 		NewestDecidedSlot: e.decisions.NewestDecided, Unlisted: members.Unlisted, Weak: members.ListWeak(),
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}

@@ -24,7 +24,7 @@ var (
 	levelsPattern    = regexp.MustCompile(`Levels:\[(\d \d \d)[ \d]*\]`)
 	slotPattern      = regexp.MustCompile(`\b\d{10}\b`)
 	rosterPattern    = regexp.MustCompile(`(Roster|ID|Base):\d{12,}`)
-	offerPattern     = regexp.MustCompile(`Content:\{highest:\{extent:\{kilowatts:(\d+)\} (owner:\{controller:\d+\} )?kind:1\}\}`)
+	offerPattern     = regexp.MustCompile(`Content:\{candidates:\[\{(?:Site:\d+ )?kW:(\d+)\}\]\}`)
 )
 
 // abbreviateMessage drops zero fields, and writes slot numbers relative to slot.

@@ -57,8 +57,9 @@ func requireRewoundContents(t *testing.T, disk *memfs.FS, lastRewindSlot model.S
 	testutil.RequireEqual(t, "last output", recovered.LastOutput, model.Actuation{Slot: rewindSlot, Kilowatts: 60_000, KnownDepth: 1})
 	testutil.RequireEqual(t, "earlier votes", recovered.Votes[:len(recovered.Votes)-1], makeVotes(rewindSlot-2, 2))
 	carried := recovered.Votes[2]
-	testutil.RequireEqual(t, "carried state", shedding.Describe(carried.Slot, carried.Value),
-		model.SheddingStatus{Holds: []model.Hold{{Kilowatts: 60_000, Owner: 3, HasOwner: true, LastSlot: rewindSlot + 99}}})
+	state := shedding.DecodeState(carried.Slot, carried.Value)
+	testutil.RequireEqual(t, "carried floor", state.GetFloor(), 60_000)
+	testutil.RequireEqual(t, "carried holds", state.ListUnreplicated(), []shedding.Request{{Site: 3, Source: 1, Kilowatts: 60_000, First: rewindSlot, Last: rewindSlot + 99}})
 	testutil.RequireEqual(t, "records", slices.Collect(store.ListRecords(baseSlot, futureSlot+100)), append(makeRecords(baseSlot, 98), model.SlotRecord{Slot: rewindSlot}))
 
 	archive, err := storage.OpenReader(disk, fmt.Sprint(dataDirectory, "/rewound-", rewindSlot))

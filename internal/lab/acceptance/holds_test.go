@@ -66,7 +66,8 @@ func TestHoldEndsWithTheLastSlotOfADeadProposer(t *testing.T) {
 	result := runSimulation(t, parseScenario(t, smallCluster+withoutLoss+"%sfaults: [{at_slot: %d, action: kill, target: {ids: [%d]}}]",
 		writeHold(t, fmt.Sprint(", slot_count: ", holdSlotCount), slotCount), holdFaultSlot, holderID), sim.Options{})
 	result.checkSlots(holdSlot, holdSlot+holdSlotCount, "the held output", func(slot *slotRow) bool { return slot.OutputKilowatts == heldKilowatts })
-	result.checkSlots(holdSlot+holdSlotCount, slotCount, "no shed load", func(slot *slotRow) bool { return slot.OutputKilowatts == 0 })
+	// Every second steady slot has a census, which reaches the coordinators two slots later.
+	result.checkSlots(holdSlot+holdSlotCount+3, slotCount, "no shed load", func(slot *slotRow) bool { return slot.OutputKilowatts == 0 })
 }
 
 func TestHoldSurvivesARestartOfTheWholeCluster(t *testing.T) {

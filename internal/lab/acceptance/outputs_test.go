@@ -38,12 +38,18 @@ func (r *runResult) checkValidOutputs(first, end int, kilowatts uint32) {
 func TestOutputIsInvalidWhileTheCertificateOfADueChangeIsMissing(t *testing.T) {
 	t.Parallel()
 	const slotCount = 60
+	var rows []string
+	for slot := range slotCount {
+		for _, id := range []int{7, 41, 83} {
+			rows = append(rows, fmt.Sprintf("%d,%d,%d", slot, id, 100+slot%2*100))
+		}
+	}
 	for _, delayMs := range []int{5, 19, 40} {
 		t.Run(fmt.Sprint("delay_ms=", delayMs), func(t *testing.T) {
 			t.Parallel()
 			result := runSimulationWithStatuses(t, parseScenario(t, mediumCluster+`slots: %d
 link: {loss_percent: 0, delay_ms: %d}
-proposals: {pattern: stages, per_slot: 3, stage_count: 2, mean_hold_slots: 1, min_kw: 100, max_kw: 200}`, slotCount, delayMs), sim.Options{
+%s`, slotCount, delayMs, writeProposals(t, "", rows...)), sim.Options{
 				DropDatagram: func(datagram sim.TracedDatagram) bool {
 					verdict, isVerdict := findMessage[*wire.Verdict](&datagram)
 					return isVerdict && !datagram.SentAt.IsWarmUp && datagram.To == learnerID && !verdict.ToHead && verdict.Slot%5 < 2

@@ -7,7 +7,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -108,8 +107,8 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	return output
 }
 
-// Describe returns the state behind the output.
-func (a *Actuation) Describe() model.SheddingStatus { return shedding.Describe(a.output.Slot, a.value) }
+// GetApplied returns the slot of the output and its value, which is zero until this process has applied a slot.
+func (a *Actuation) GetApplied() (model.Slot, model.Value) { return a.output.Slot, a.value }
 
 // Update applies what has become due, and reports changes as of the protocol time since. Every read
 // calls it first, so a change at a slot boundary is visible from the boundary on, however late the process wakes.

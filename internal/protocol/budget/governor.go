@@ -15,14 +15,16 @@ const (
 	CatchUp
 	// Recovery is requests that decide abandoned slots.
 	Recovery
-	// Reply is answers to Probe, CatchUp and Recovery requests.
+	// Replication is the exchange of request records.
+	Replication
+	// Reply is answers to Probe, CatchUp, Recovery and Replication requests.
 	Reply
 	classCount
 )
 
 // capSixteenths is each class's largest share of the budget. The caps on
 // requests also bound the replies, which arrive on the sender's ingress.
-var capSixteenths = [classCount]int{Current: 16, Old: 10, Probe: 5, CatchUp: 1, Recovery: 4, Reply: 8}
+var capSixteenths = [classCount]int{Current: 16, Old: 10, Probe: 5, CatchUp: 1, Recovery: 4, Replication: 1, Reply: 8}
 
 // Governor admits or refuses each datagram of a slot.
 type Governor struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/requests"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -32,8 +33,8 @@ type merger struct {
 	// hasNews is set while content holds something that was not forwarded.
 	hasNews   bool
 	sentCount int
-	// sent is the highest proposal of the last offer.
-	sent model.Proposal
+	// sent is the content of the last offer.
+	sent shedding.Offer
 	// queueTime is for how long the received offers have occupied the ingress.
 	queueTime       time.Duration
 	completeSenders []model.NodeID
@@ -53,16 +54,16 @@ type Collection struct {
 	ctx       *step.Context
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
-	proposer  *shedding.Proposer
+	requests  *requests.Registry
 	slots     step.SlotStates[slotState]
 	// offeredSlot is the slot of the last cut-off, and lastProposal what the controller proposed for it.
 	offeredSlot  model.Slot
 	lastProposal model.Proposal
 }
 
-// New returns a collection without proposals.
-func New(ctx *step.Context, slotSchedule *schedule.Schedule) *Collection {
-	return &Collection{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, proposer: shedding.NewProposer(&slotSchedule.Topology.Cluster, ctx.ID)}
+// New returns a collection that offers the requests of registry.
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, registry *requests.Registry) *Collection {
+	return &Collection{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, requests: registry}
 }
 
 // StartSlot passes the cut-off of the new slot, and schedules the next one if it is early.
@@ -109,12 +110,14 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	}
 	state.group = slices.Index(c.schedule.GetRoles(slot-1).Heads, c.ctx.ID)
 	c.forwardAsHead(slot, state)
+	c.offerOverdue(slot)
 }
 
 // HandleOffer takes an offer to a relay or a head, for an active slot.
 func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	entry, state := c.decisions.Load(offer.Slot), c.slots.Get(offer.Slot)
-	if entry.IsDecided {
+	// A standing request that has missed the decision still goes up to its head, which offers it for the next slot.
+	if _, isOverdue := offer.Content.GetOverdue(c.requests.GetObserved()); entry.IsDecided && !isOverdue {
 		return
 	}
 	entry.ObserveHops(offer.Hops)
@@ -123,7 +126,7 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 		target, forward = &state.head, c.forwardAsHead
 	}
 	content := offer.Content
-	c.proposer.RemoveInadmissible(&content)
+	content.RemoveInadmissible(&c.schedule.Topology.Cluster, c.requests.GetObserved())
 	target.hasNews = target.content.Merge(&content, &c.schedule.Topology.Cluster) || target.hasNews
 	target.queueTime += c.schedule.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
 	if offer.Complete && !slices.Contains(target.completeSenders, from) {
@@ -142,15 +145,20 @@ func (m *merger) isComplete(layout *overlay.Layout, position *overlay.Position) 
 	})
 }
 
+// getDeadline returns the offset at which position stops waiting. Each offer that has arrived can have delayed the next on the ingress.
+func (m *merger) getDeadline(timing *overlay.Timing, position *overlay.Position) time.Duration {
+	if !position.IsHead() {
+		return position.OfferDeadline + m.queueTime
+	}
+	// A head allows for clock offsets too. But the coordinators' deadline does not move, and they refuse the slot if no offer meets it.
+	latest := max(timing.Collect-timing.Hop, position.OfferDeadline+overlay.SkewAllowance)
+	return min(latest, position.OfferDeadline+max(m.queueTime*7/8, m.queueTime/3+overlay.SkewAllowance))
+}
+
 // takeMerged returns the offer of position once its subtree is complete or its deadline has come, and else sets the timer.
 func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, position *overlay.Position, source *merger, kind step.TimerKind) *wire.Offer {
 	isComplete := source.isComplete(layout, position)
-	// Each offer that has arrived can have delayed the next on the ingress. A head allows for clock offsets too.
-	queueTime := source.queueTime
-	if position.IsHead() {
-		queueTime = max(queueTime*7/8, queueTime/3+overlay.SkewAllowance)
-	}
-	deadline, isLast := slot.GetStart()+position.OfferDeadline+queueTime, source.sentCount == maxOffers-1
+	deadline, isLast := slot.GetStart()+source.getDeadline(&layout.Timing, position), source.sentCount == maxOffers-1
 	// On a clock that is ahead, the children's offers arrive after the deadline. The last offer waits for all of them.
 	if isLast {
 		deadline += overlay.SkewAllowance
@@ -160,7 +168,7 @@ func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, positio
 		return nil
 	}
 	c.CancelTimer(kind, slot)
-	source.hasNews, source.sent = false, source.content.GetHighest()
+	source.hasNews, source.sent = false, source.content
 	source.sentCount++
 	return &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: source.content, Complete: isComplete}
 }
@@ -190,15 +198,27 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 		group = wire.MaxIndex
 	}
 	// A second offer can divide the coordinators, so only a higher setpoint is worth it.
-	highest := head.content.GetHighest()
-	isRaised := highest.Present && (!head.sent.Present || highest.Kilowatts > head.sent.Kilowatts)
-	if !isRaised && (head.sentCount > 0 || state.group < 0 && !head.hasNews) || head.sentCount == maxOffers {
+	isRaised := head.content.CanRaiseSetpoint(&head.sent)
+	if !isRaised && (head.sentCount > 0 || state.group < 0 && !head.hasNews) || head.sentCount == maxOffers || c.decisions.Load(slot).IsDecided {
 		return
 	}
 	position := &state.layout.Positions[state.layout.Heads[min(group, len(state.layout.Heads)-1)]]
 	if offer := c.takeMerged(slot, state.layout, position, head, timerHead); offer != nil {
 		offer.Target, offer.Group, offer.Round = wire.ToCoordinator, group, 1
 		c.offerToCoordinators(offer, c.schedule.GetRoles(slot).Coordinators)
+	}
+}
+
+// offerOverdue gives the coordinators of slot the standing requests that this controller collected as a head
+// for the slot before, and that exceed the floor. So a request whose offers are always late acts one slot later.
+func (c *Collection) offerOverdue(slot model.Slot) {
+	previous := c.slots.Find(slot - 1)
+	if previous == nil {
+		return
+	}
+	if overdue, hasRequests := previous.head.content.GetOverdue(c.requests.GetObserved()); hasRequests {
+		offer := &wire.Offer{Slot: slot, Hops: 1, Content: overdue, Target: wire.ToCoordinator, Group: wire.MaxIndex, Round: 1}
+		c.ctx.SendToAll(c.schedule.GetRoles(slot).Coordinators, c.schedule.GetClass(slot), offer)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/requests"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -20,13 +21,15 @@ const next = componenttest.Slot + 1
 type fixture struct {
 	*componenttest.Fixture
 	*collection.Collection
-	layout *overlay.Layout
+	layout   *overlay.Layout
+	registry *requests.Registry
 }
 
 func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
-	f.Collection = collection.New(f.Context, f.Schedule)
+	f.registry = requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, Groups: topology.ReplicaGroups})
+	f.Collection = collection.New(f.Context, f.Schedule, f.registry)
 	f.Decide(next-1, 500)
 	return f
 }

@@ -16,47 +16,30 @@ func (c *Collection) getFirstSlot() model.Slot {
 // SetProposal replaces a source's proposal from the next cut-off.
 func (c *Collection) SetProposal(request model.ProposalRequest) (first, last model.Slot, err error) {
 	first = c.getFirstSlot()
-	last = first + model.Slot(request.SlotCount) - 1
-	return first, last, c.proposer.Set(request, first, last)
+	return first, first + model.Slot(request.SlotCount) - 1, c.requests.SetProposal(request, first)
 }
 
-// WithdrawProposal ends a source's proposal and holds from the next cut-off, and returns the last slot for which one can stand.
+// WithdrawProposal ends a source's proposal from the next cut-off, and returns the last slot for which it can stand.
 func (c *Collection) WithdrawProposal(source model.Source) model.Slot {
-	c.proposer.Withdraw(source, c.getFirstSlot())
+	c.requests.WithdrawProposal(source, c.getFirstSlot())
 	return c.getFirstSlot() - 1
 }
 
-// SubmitCommand offers an operator's command from the next cut-off.
-func (c *Collection) SubmitCommand(command model.Command) (uint64, error) {
-	return c.proposer.Submit(command, c.getFirstSlot())
-}
-
-// ObserveValue shows the proposer a decided value from which all later slots derive.
-func (c *Collection) ObserveValue(slot model.Slot, value model.Value) {
-	for _, id := range c.proposer.Observe(slot, value) {
-		c.ctx.Emit(model.Event{Kind: model.EventCommandDone, Slot: slot, CommandID: id})
-	}
-}
-
 // takeOffer passes the cut-off of slot. It returns the controller's own offer, and whether that needs a second path.
-// One that does not comes from a controller that proposed in the last slot too, and either has changed to
-// less than the last winner or ties with it. That is the bulk of a busy slot, and it seldom matters.
+// One that does not comes from a controller that proposed in the last slot too, and either is one of many below the
+// last setpoint, has changed to less than that, or ties with it. That is the bulk of a busy slot, and it seldom matters.
 func (c *Collection) takeOffer(slot model.Slot) (offer shedding.Offer, needsBackup bool) {
-	offer = c.proposer.BuildOffer(slot)
-	proposal, previous := offer.GetHighest(), c.lastProposal
+	previous := c.lastProposal
 	if c.offeredSlot != slot-1 {
 		previous = model.Proposal{}
 	}
-	c.offeredSlot, c.lastProposal = slot, proposal
-	if !proposal.Present {
-		return offer, offer.HasNotices()
+	submission := c.requests.PassCutOff(slot, previous, c.decisions.GetActionDelay()+1)
+	offer, proposal := submission.Offer, submission.Proposal
+	if c.offeredSlot, c.lastProposal = slot, proposal; proposal.Present {
+		c.ctx.Emit(model.Event{Kind: model.EventProposed, Slot: slot, Decision: model.Decision{Proposal: proposal}})
 	}
-	c.ctx.Emit(model.Event{Kind: model.EventProposed, Slot: slot, Decision: model.Decision{Proposal: proposal}})
 	winner := c.decisions.GetPredecessor(slot).Value.Proposal
-	isRunnerUp := winner.Present && winner.Proposer != c.ctx.ID &&
-		(proposal.Kilowatts < winner.Kilowatts && proposal != previous || proposal.Kilowatts == winner.Kilowatts && c.schedule.Topology.Cluster.Policy.ConfirmationCount <= 1)
-	return offer, !previous.Present || !isRunnerUp || offer.HasNotices()
+	isRunnerUp := submission.IsSuppressible || winner.Present && winner.Proposer != c.ctx.ID &&
+		(proposal.Kilowatts < winner.Kilowatts && proposal != previous || proposal.Kilowatts == winner.Kilowatts && c.schedule.Topology.Cluster.GetConfirmationCount() == 1)
+	return offer, offer.HasCommand() || proposal.Present && (!previous.Present || !isRunnerUp)
 }
-
-// CancelCommand stops offering a command.
-func (c *Collection) CancelCommand(id uint64) { c.proposer.Cancel(id) }

@@ -24,6 +24,9 @@ type Policy struct {
 // MaxConfirmationCount bounds Policy.ConfirmationCount, and so the size of an offer.
 const MaxConfirmationCount = 8
 
+// GetConfirmationCount returns the number of sites that must ask for a value.
+func (c *Cluster) GetConfirmationCount() int { return max(c.Policy.ConfirmationCount, 1) }
+
 // GetProposalCap returns the highest proposal that a controller may make.
 func (c *Cluster) GetProposalCap(id NodeID) uint32 {
 	if len(c.Policy.ProposalCaps) == 0 {

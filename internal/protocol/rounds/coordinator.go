@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -44,11 +45,14 @@ type Coordinator struct {
 	slots step.SlotStates[coordinatorSlot]
 	// Announcements holds the decisions found since the caller last emptied it.
 	Announcements []Announcement
+	// GetEvidence returns what the certificates show about the standing requests, for the value of a slot. By default they show nothing.
+	GetEvidence func(model.Slot) *shedding.Evidence
 }
 
 // NewCoordinator returns a coordinator that acts within the guard of log.
 func NewCoordinator(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, frame *clock.Frame) *Coordinator {
-	return &Coordinator{participant: participant{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, frame: frame}}
+	return &Coordinator{participant: participant{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, frame: frame},
+		GetEvidence: func(model.Slot) *shedding.Evidence { return &shedding.Evidence{} }}
 }
 
 // enterRound returns the state of slot. A higher round discards the offers of the last.

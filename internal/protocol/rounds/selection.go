@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -92,6 +93,10 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	base.Merge(c.decisions.GetPredecessor(slot))
 	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.schedule.GetRoles(slot).Heads)-1
 	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
+	// Every head offers, if only nothing. Heads that are silent may be late with the slot's only proposals.
+	if state.offers.content.IsEmpty() && !isComplete && state.round == 1 {
+		deadline += c.schedule.GetTiming().Hop
+	}
 	// Silence right after a slot with proposals can be lateness, as on a starved host.
 	if state.offers.content.IsEmpty() && base.Slot == slot-1 && base.Value.Present {
 		isComplete = false
@@ -104,7 +109,8 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		return model.Value{}, false
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, base.Slot, base.Value.Roster)}
-	value.Proposal, value.Output = shedding.Decide(&c.schedule.Topology.Cluster, slot, shedding.Base{Slot: base.Slot, Value: base.Value}, &state.offers.content)
+	value.Proposal, value.Output = shedding.Decide(&c.schedule.Topology.Cluster, slot,
+		shedding.Base{Slot: base.Slot, Value: base.Value, IsDecided: base.Ballot == consensus.DecidedBallot}, state.offers.content, c.GetEvidence(slot))
 	if c.inheritsUndecidedSetpoint(slot, base, value) && !state.IsPredecessorOnQuorum() {
 		value.Output = model.OutputState{}
 		return value, !c.awaitPredecessor(slot, state, base)
@@ -138,8 +144,11 @@ func (c *Coordinator) isSlowerThanScheduled(slot model.Slot, members *roster.Ros
 		c.schedule.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.Round > c.schedule.Topology.GetTree(slot, members).Timing.Round*3/2
 }
 
-// isSteady reports whether value changes neither the output nor the roster.
+// isSteady reports whether value changes neither the output nor the roster, and no fall waits for its census.
 func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
+	if state := shedding.DecodeState(slot, value); state.IsAwaitingCensus() {
+		return false
+	}
 	members := c.decisions.FindRoster(value.Roster)
 	return c.schedule.GetTiming().HasSlack && value.Output.Present && members != nil && members == c.decisions.GetDecidedRoster(slot-1) && c.decisions.HasSteadyOutput(slot, value.Output.Kilowatts)
 }

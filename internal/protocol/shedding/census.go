@@ -15,9 +15,6 @@ type Census struct {
 	unverifiedSite model.NodeID
 }
 
-// NewCensus returns a census without requests that keeps the highest limit sites.
-func NewCensus(limit int) Census { return Census{limit: limit} }
-
 // IsPresent reports whether c differs from the zero value.
 func (c *Census) IsPresent() bool { return c.limit > 0 }
 
@@ -42,9 +39,9 @@ const (
 	censusHasStandingRequest = 1 << 4
 	censusHasUnverified      = 1 << 5
 
-	requestInterfaceMask = 3
-	requestHasSource     = 1 << 2
-	requestHasSuccessor  = 1 << 3
+	interfaceMask       = 3
+	requestHasSource    = 1 << 2
+	requestHasSuccessor = 1 << 3
 )
 
 // Append encodes a census of anchor that is present.
@@ -75,11 +72,10 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	}
 	for hasNext := header&censusHasRequests != 0; hasNext; {
 		site, flags := reader.readSiteAndFlags()
-		request := Request{Site: site, Source: newInterfaceTag(model.Interface(flags & requestInterfaceMask))}
+		request := Request{Site: site, Source: newInterfaceTag(model.Interface(flags & interfaceMask))}
 		request.Kilowatts, request.Last = reader.readKilowatts(), reader.readLifetime()
 		if flags&requestHasSource != 0 {
 			request.Source, request.First = reader.readTag(), reader.readAge(maxAge)
-			reader.requireTrue(request.HasSource())
 		}
 		census.requests, hasNext = append(census.requests, request), flags&requestHasSuccessor != 0
 		reader.requireTrue(len(census.requests) <= census.limit)

@@ -2,30 +2,29 @@ package shedding
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const (
-	// CommandTimeoutSlots is the number of slots in which a command is offered: 10 s.
-	CommandTimeoutSlots = 40
-	// receiptLifetimeSlots exceeds the timeout, so that the origin can see the receipt of a last attempt.
-	receiptLifetimeSlots = CommandTimeoutSlots + 8
-	// maxReceipts bounds the controllers with recent commands. The commands of others wait.
-	maxReceipts = 8
-	// MaxBlockedControllers bounds the block list.
+	// receiptLifetimeSlots exceeds the lifetime of a command, so that its origin can see the receipt of a last attempt.
+	receiptLifetimeSlots = model.CommandLifetimeSlots + 8
+	// MaxBlockedControllers bounds State.blocked and State.unblocked together.
 	MaxBlockedControllers = 32
+	// An unblock is forgotten once it is an hour old and its site, which has then deleted the ended
+	// requests, acknowledges. That of a site that never returns is forgotten after two years.
+	minUnblockAge, maxUnblockAge = 3600 * 4, 1 << 28
+	// maxWaivedSites is twice the expected number of absent groups if half of 1,000 controllers are down.
+	maxWaivedSites = 128
 )
 
-// receipt identifies a command. In a state, it says that the commands of origin up to the one
-// issued in that slot must not be applied again. An origin issues at most one command per slot.
+// receipt identifies a command. issued is its model.Command.Slot.
 type receipt struct {
 	origin model.NodeID
 	issued model.Slot
 }
-
-func compareOrigins(a, b receipt) int { return cmp.Compare(a.origin, b.origin) }
 
 // command is a model.Command in an offer. The fields that its kind does not use are 0.
 type command struct {
@@ -44,56 +43,74 @@ func compareCommands(a, b command) int {
 		cmp.Compare(a.kilowatts, b.kilowatts), cmp.Compare(a.slotCount, b.slotCount))
 }
 
-func (r receipt) isOfferedIn(slot model.Slot) bool {
-	return r.issued <= slot && slot < r.issued+CommandTimeoutSlots
-}
-
-func (r receipt) isExpiredIn(slot model.Slot) bool { return slot >= r.issued+receiptLifetimeSlots }
-
-// hasApplied reports whether the state has the receipt r, or a later one of the same origin.
-func (s *state) hasApplied(r receipt) bool {
-	index, isPresent := slices.BinarySearchFunc(s.receipts, r, compareOrigins)
-	return isPresent && s.receipts[index].issued >= r.issued
-}
-
-func (s *state) isBlocked(id model.NodeID) bool { return slices.Contains(s.blocked, id) }
-
-func (s *state) canBlock(id model.NodeID) bool {
-	return len(s.blocked) < MaxBlockedControllers || s.isBlocked(id)
-}
-
-// applyCommand applies c at most once. It returns false, and leaves no receipt, if c is a repetition or cannot be applied now.
-func (s *state) applyCommand(cluster *model.Cluster, slot model.Slot, c command) bool {
-	index, hasReceipt := slices.BinarySearchFunc(s.receipts, c.receipt, compareOrigins)
-	if !c.isOfferedIn(slot) || s.hasApplied(c.receipt) || !hasReceipt && len(s.receipts) == maxReceipts {
-		return false
+// checkCommand returns why slot cannot apply c to s, or nil.
+func (s *State) checkCommand(cluster *model.Cluster, slot model.Slot, c command) error {
+	switch {
+	case slot >= c.issued+model.CommandLifetimeSlots:
+		return fmt.Errorf("%w: slot=%d, and a command lasts %d slots", model.ErrCommandExpired, c.issued, model.CommandLifetimeSlots)
+	case c.issued <= s.lastCommand.issued:
+		return fmt.Errorf("%w: slot=%d, expected more than %d, that of a command through controller %d",
+			model.ErrCommandSuperseded, c.issued, s.lastCommand.issued, s.lastCommand.origin)
+	case c.kind == model.CommandOrder && c.kilowatts > cluster.MaxSetpointKilowatts:
+		return fmt.Errorf("%w: setpoint_kw=%d, expected at most %d", model.ErrRefused, c.kilowatts, cluster.MaxSetpointKilowatts)
+	case c.kind == model.CommandOrder && s.IsBlocked(c.origin):
+		return fmt.Errorf("%w: an operator has blocked controller %d; give the order through another one", model.ErrRefused, c.origin)
+	case c.kind == model.CommandBlock && len(s.blocked) == MaxBlockedControllers && !s.IsBlocked(c.target):
+		return fmt.Errorf("%w: %d controllers are blocked, which is the limit", model.ErrRefused, MaxBlockedControllers)
+	default:
+		return nil
 	}
+}
+
+// applyOldestCommand applies at most one of commands, so that each applied command is the lastCommand of one slot.
+func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, evidence *Evidence) {
+	index := slices.IndexFunc(commands, func(c command) bool { return s.checkCommand(cluster, s.slot, c) == nil })
+	if index < 0 {
+		return
+	}
+	c := commands[index]
+	s.lastCommand, s.isPinned = c.receipt, false
 	switch c.kind {
 	case model.CommandRelease:
-		s.holds, s.order, s.release = nil, order{}, releaseMarker{isPresent: true, through: slot}
+		s.endAllRequests()
+		s.waived = slices.Clone(evidence.Unstated[:min(len(evidence.Unstated), maxWaivedSites)])
+		s.authorizeFall()
 	case model.CommandOrder:
-		if c.kilowatts > cluster.MaxSetpointKilowatts {
-			return false
-		}
-		s.order = order{extent: extent{c.kilowatts, Forever}, origin: c.origin, sourceInterface: c.sourceInterface, isPresent: true}
+		s.order, s.retained = order{kilowatts: c.kilowatts, last: Forever, origin: c.origin, sourceInterface: c.sourceInterface, hasOrigin: true}, 0
 		if c.slotCount > 0 {
-			s.order.last = slot + c.slotCount - 1
+			s.order.last = s.slot + c.slotCount - 1
 		}
+		s.authorizeFall()
 	case model.CommandBlock:
-		if !s.canBlock(c.target) {
-			return false
-		}
-		s.blocked = append(s.blocked, c.target)
-		slices.Sort(s.blocked)
-		s.blocked = slices.Compact(s.blocked)
-		s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return h.controller == c.target })
+		s.blockSite(c.target)
 	case model.CommandUnblock:
-		s.blocked = slices.DeleteFunc(s.blocked, func(id model.NodeID) bool { return id == c.target })
+		s.unblockSite(c.target)
 	}
-	if hasReceipt {
-		s.receipts[index] = c.receipt
-	} else {
-		s.receipts = slices.Insert(s.receipts, index, c.receipt)
+}
+
+// endAllRequests ends the order, and every request whose first slot is at most that of s.
+func (s *State) endAllRequests() {
+	s.floor, s.retained, s.order, s.releasedThrough, s.unblocked = 0, 0, order{}, s.slot, nil
+	s.discardEarlierCensuses()
+}
+
+func (s *State) blockSite(site model.NodeID) {
+	index, isBlocked := slices.BinarySearch(s.blocked, site)
+	if isBlocked {
+		return
 	}
-	return true
+	s.blocked = slices.Insert(s.blocked, index, site)
+	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return u.site == site })
+	if len(s.blocked)+len(s.unblocked) > MaxBlockedControllers {
+		oldest := slices.MinFunc(s.unblocked, func(a, b unblock) int { return cmp.Compare(a.through, b.through) })
+		s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return u == oldest })
+	}
+	s.discardEarlierCensuses()
+}
+
+func (s *State) unblockSite(site model.NodeID) {
+	if index, isBlocked := slices.BinarySearch(s.blocked, site); isBlocked {
+		s.blocked, s.unblocked = slices.Delete(s.blocked, index, index+1), append(s.unblocked, unblock{site, s.slot})
+		slices.SortFunc(s.unblocked, compareUnblocks)
+	}
 }

@@ -1,75 +1,78 @@
 package shedding
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// MaxPendingCommands bounds the commands of one controller that wait for a decision.
-const MaxPendingCommands = 8
+const (
+	// MaxPendingCommands bounds the commands of one controller that wait for a decision.
+	MaxPendingCommands = 8
+	// maxCommandLead is how far a command's slot may be ahead, because its client has read it from another controller.
+	maxCommandLead = 2
+)
 
 type queuedCommand struct {
 	command
-	id     uint64
-	isDone bool
+	id         uint64
+	isCanceled bool
+	// lastOffered is the last slot for which the command was offered, or 0. No slot up to checkedThrough has applied it.
+	lastOffered, checkedThrough model.Slot
 }
 
-// commandQueue offers one command at a time, in the order of submission, so that one receipt covers all of them.
-type commandQueue struct {
-	// entries is ascending by issued slot. A done command stays until its receipt expires.
+// CommandResult is the outcome of a command. Error is nil if it was applied.
+type CommandResult struct {
+	ID    uint64
+	Error error
+}
+
+// CommandQueue holds one controller's commands until they are applied or fail. The zero value is empty.
+type CommandQueue struct {
+	// entries is in the order of compareCommands.
 	entries []queuedCommand
 	lastID  uint64
 }
 
-// Submit queues a command from slot first on, and returns the ID under which Observe reports it.
-// It is offered for CommandTimeoutSlots and applied at most once. An error wraps model.ErrRefused.
-func (p *Proposer) Submit(request model.Command, first model.Slot) (id uint64, err error) {
-	next, err := p.convertCommand(request)
+// Submit queues a command that controller origin takes during slot, and returns the ID of its result.
+func (q *CommandQueue) Submit(cluster *model.Cluster, observed *State, origin model.NodeID, slot model.Slot, request model.Command) (id uint64, err error) {
+	next, err := convertCommand(cluster, origin, slot, request)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}
-	queue := &p.commands
-	queue.removeExpired(first - CommandTimeoutSlots)
-	next.receipt = receipt{p.id, first}
-	pendingCount := 0
-	for _, entry := range queue.entries {
-		next.issued = max(next.issued, entry.issued+1)
-		if !entry.isDone && first < entry.issued+CommandTimeoutSlots {
-			pendingCount++
-		}
+	if err := observed.checkCommand(cluster, slot+1, next); err != nil {
+		return 0, err
 	}
-	if pendingCount >= MaxPendingCommands {
-		return 0, fmt.Errorf("%w: %d commands are pending on controller %d, which is the limit", model.ErrRefused, pendingCount, p.id)
+	q.entries = slices.DeleteFunc(q.entries, func(entry queuedCommand) bool { return slot >= entry.issued+receiptLifetimeSlots })
+	index, isTaken := slices.BinarySearchFunc(q.entries, next.issued, func(entry queuedCommand, issued model.Slot) int { return int(entry.issued - issued) })
+	if isTaken {
+		return 0, fmt.Errorf("%w: a command with slot=%d is already pending on controller %d", model.ErrCommandSuperseded, next.issued, origin)
 	}
-	// A receipt from before a restart must not cover the new command.
-	for p.observed.hasApplied(next.receipt) {
-		next.issued++
+	if len(q.entries) >= MaxPendingCommands {
+		return 0, fmt.Errorf("%w: %d commands are pending on controller %d, which is the limit", model.ErrRefused, len(q.entries), origin)
 	}
-	queue.lastID++
-	queue.entries = append(queue.entries, queuedCommand{command: next, id: queue.lastID})
-	return queue.lastID, nil
+	q.lastID++
+	q.entries = slices.Insert(q.entries, index, queuedCommand{command: next, id: q.lastID, checkedThrough: slot})
+	return q.lastID, nil
 }
 
-func (p *Proposer) convertCommand(request model.Command) (command, error) {
-	result := command{kind: request.Kind}
+func convertCommand(cluster *model.Cluster, origin model.NodeID, slot model.Slot, request model.Command) (command, error) {
+	result := command{receipt: receipt{origin, cmp.Or(request.Slot, slot)}, kind: request.Kind}
+	if result.issued > slot+maxCommandLead {
+		return result, fmt.Errorf("slot=%d, expected at most the current slot, %d", result.issued, slot)
+	}
 	switch request.Kind {
 	case model.CommandRelease:
 	case model.CommandOrder:
-		if request.Kilowatts > p.cluster.MaxSetpointKilowatts {
-			return result, fmt.Errorf("setpoint_kw=%d, expected at most %d", request.Kilowatts, p.cluster.MaxSetpointKilowatts)
-		}
 		if request.SlotCount < 0 || request.SlotCount > MaxStandingSlots {
 			return result, fmt.Errorf("slot_count=%d, expected 0 to %d", request.SlotCount, MaxStandingSlots)
 		}
 		result.sourceInterface, result.kilowatts, result.slotCount = request.Source.Interface, request.Kilowatts, model.Slot(request.SlotCount)
 	case model.CommandBlock, model.CommandUnblock:
-		if int(request.Target) >= p.cluster.GetSize() {
-			return result, fmt.Errorf("controller=%d, expected 0 to %d", request.Target, p.cluster.GetSize()-1)
-		}
-		if request.Kind == model.CommandBlock && !p.observed.canBlock(request.Target) {
-			return result, fmt.Errorf("%d controllers are blocked, which is the limit", MaxBlockedControllers)
+		if int(request.Target) >= cluster.GetSize() {
+			return result, fmt.Errorf("controller=%d, expected 0 to %d", request.Target, cluster.GetSize()-1)
 		}
 		result.target = request.Target
 	default:
@@ -78,34 +81,44 @@ func (p *Proposer) convertCommand(request model.Command) (command, error) {
 	return result, nil
 }
 
-func (q *commandQueue) removeExpired(slot model.Slot) {
-	q.entries = slices.DeleteFunc(q.entries, func(entry queuedCommand) bool { return entry.isExpiredIn(slot) })
+// Cancel stops offering the command id. An offer that was already sent can still be applied.
+// The entry stays, so that no other command of this controller gets the same receipt.
+func (q *CommandQueue) Cancel(id uint64) {
+	for index := range q.entries {
+		q.entries[index].isCanceled = q.entries[index].isCanceled || q.entries[index].id == id
+	}
 }
 
-// findNext returns the oldest command that is offered in slot and has no receipt in observed.
-func (q *commandQueue) findNext(slot model.Slot, observed *state) (command, bool) {
+// AddOldest adds to offer, the offer for slot, the oldest command that observed does not rule out.
+func (q *CommandQueue) AddOldest(cluster *model.Cluster, observed *State, slot model.Slot, offer *Offer) {
+	for index := range q.entries {
+		if entry := &q.entries[index]; !entry.isCanceled && entry.issued <= slot && observed.checkCommand(cluster, slot, entry.command) == nil {
+			if entry.lastOffered <= entry.checkedThrough {
+				entry.checkedThrough = slot - 1
+			}
+			entry.lastOffered, offer.commands = slot, []command{entry.command}
+			return
+		}
+	}
+}
+
+// CollectResults returns the outcomes that observed, the state of a slot from which all later ones derive, establishes.
+// A command that a missed slot may have applied, and that a later one has superseded, is dropped without a result.
+func (q *CommandQueue) CollectResults(cluster *model.Cluster, observed *State) (results []CommandResult) {
+	slot, pending := observed.slot, q.entries[:0]
 	for _, entry := range q.entries {
-		if entry.isOfferedIn(slot) && !observed.hasApplied(entry.receipt) {
-			return entry.command, true
+		if entry.checkedThrough == slot-1 || observed.lastCommand.issued <= entry.issued && slot < entry.issued+receiptLifetimeSlots {
+			entry.checkedThrough = max(entry.checkedThrough, slot)
+		}
+		switch err := observed.checkCommand(cluster, slot+1, entry.command); {
+		case observed.lastCommand == entry.receipt && entry.lastOffered != 0:
+			results = append(results, CommandResult{ID: entry.id})
+		case err == nil || slot < entry.lastOffered:
+			pending = append(pending, entry)
+		case entry.checkedThrough >= entry.lastOffered:
+			results = append(results, CommandResult{entry.id, err})
 		}
 	}
-	return command{}, false
-}
-
-// collectDone returns the commands that observed, the state of slot, is the first to reflect.
-func (q *commandQueue) collectDone(slot model.Slot, observed *state) (doneIDs []uint64) {
-	for index, entry := range q.entries {
-		// A later receipt proves nothing, since a command that timed out is passed over.
-		if !entry.isDone && slices.Contains(observed.receipts, entry.receipt) {
-			q.entries[index].isDone = true
-			doneIDs = append(doneIDs, entry.id)
-		}
-	}
-	q.removeExpired(slot)
-	return doneIDs
-}
-
-// Cancel stops offering the command id.
-func (p *Proposer) Cancel(id uint64) {
-	p.commands.entries = slices.DeleteFunc(p.commands.entries, func(entry queuedCommand) bool { return entry.id == id })
+	q.entries = pending
+	return results
 }

@@ -1,54 +1,107 @@
 package shedding
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // Base is the newest earlier slot whose value has an output state. The zero value is "none ever".
 type Base struct {
 	Slot  model.Slot
 	Value model.Value
+	// IsDecided is false if Value is only known to have votes, so that it may never have been broadcast.
+	IsDecided bool
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
 // which is always present. It is deterministic. base.Slot must be less than slot.
-//
-// Only a decided setpoint, an order or a release changes the demand. So a refused slot keeps the
-// output even if the last hold ends in it: the offers of other proposers may merely be lost.
-func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer *Offer) (model.Proposal, model.OutputState) {
-	s := decodeState(base.Slot, &base.Value, nil)
-	for _, n := range offer.notices {
-		s.holds.applyNotice(n)
+func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
+	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
+	s.adoptConfiguration(cluster)
+	s.advanceTo(slot)
+	// A recent certificate shows that the broadcast of base has reached the replicas.
+	if evidence.isUsableIn(slot) && base.IsDecided {
+		s.unreplicated = nil
 	}
-	s.removeExpired(slot)
-	isCommanded := false
-	for _, c := range offer.commands {
-		if s.applyCommand(cluster, slot, c) && (c.kind == model.CommandRelease || c.kind == model.CommandOrder) {
-			isCommanded = true
-			s.authorize()
+	s.applyOldestCommand(cluster, offer.commands, evidence)
+	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool { return r.Last < slot || s.HasEnded(r) })
+
+	offer.RemoveInadmissible(cluster, &s)
+	confirming := offer.candidates[:min(len(offer.candidates), confirmationCount)]
+	if len(confirming) == confirmationCount {
+		s.setpoint = confirming[confirmationCount-1].GetProposal()
+		s.retained, s.isPinned = s.setpoint.Kilowatts, false
+		s.isStanding = !slices.ContainsFunc(confirming, func(r Request) bool { return !r.IsStanding() })
+		s.hasSpares = s.isStanding && offer.hasEnoughSpares(cluster)
+	}
+	if evidence.isUsableIn(slot) {
+		s.applyEvidence(evidence, confirmationCount)
+	}
+	s.raiseFloor(offer.overdue, confirmationCount)
+	if s.isStanding {
+		s.raiseFloor(confirming, confirmationCount)
+		s.peak = max(s.peak, s.setpoint.Kilowatts)
+		s.addUnreplicated(confirming)
+	}
+	s.output = s.advanceOutput(&cluster.Policy, slot, s.output, s.getDemand())
+	return s.setpoint, s.encode()
+}
+
+// adoptConfiguration keeps a configuration that differs from that of the state from moving the output that equipment sees.
+func (s *State) adoptConfiguration(cluster *model.Cluster) {
+	// Equipment has seen 0 kW, and the requests and orders so far were tests.
+	if s.isShadow && !cluster.Policy.IsShadow {
+		s.endAllRequests()
+		s.output, s.restoration, s.isPinned = 0, restoration{}, false
+	}
+	checksum := computePolicyChecksum(&cluster.Policy)
+	if s.policyChecksum != 0 && s.policyChecksum != checksum {
+		s.retained, s.isPinned = s.output, true
+	}
+	s.isShadow, s.policyChecksum = cluster.Policy.IsShadow, checksum
+	// A floor needs no more sites than confirmed it.
+	s.confirmationCount = min(s.confirmationCount, cluster.GetConfirmationCount())
+}
+
+// advanceTo makes s the state of a later, refused slot.
+func (s *State) advanceTo(slot model.Slot) {
+	s.slot, s.setpoint, s.isStanding, s.hasSpares = slot, model.Proposal{}, false, false
+	if s.order.last < slot {
+		s.order = order{}
+	}
+	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
+		s.lastCommand = receipt{}
+	}
+	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return slot-u.through >= maxUnblockAge })
+}
+
+// raiseFloor raises the floor to what requests confirm. They must be standing, and have been active in one slot.
+func (s *State) raiseFloor(requests ranking, confirmationCount int) {
+	if confirmed := requests.getConfirmed(confirmationCount); confirmed > s.floor {
+		s.floor, s.confirmationCount = confirmed, confirmationCount
+		s.discardEarlierCensuses()
+		s.addUnreplicated(requests[:confirmationCount])
+	}
+}
+
+// discardEarlierCensuses lets only a census of this slot or a later one lower the floor.
+func (s *State) discardEarlierCensuses() { s.censusFrom, s.peak = s.slot, 0 }
+
+// addUnreplicated names those of the confirming requests that have a source, at the value that they confirm.
+// They displace lower ones, so that the value does not grow while slots go without certificates.
+func (s *State) addUnreplicated(confirming ranking) {
+	limit := max(len(s.unreplicated), len(confirming))
+	for _, request := range confirming {
+		if request.Kilowatts = confirming.getConfirmed(len(confirming)); !request.HasSource() || request.Kilowatts == 0 || request.Last < s.slot {
+			continue
+		}
+		if index := slices.IndexFunc(s.unreplicated, request.hasSameSource); index < 0 {
+			s.unreplicated = append(s.unreplicated, request)
+		} else if request.supersedes(s.unreplicated[index]) {
+			s.unreplicated[index] = request
 		}
 	}
-
-	confirmationCount := getConfirmationCount(cluster)
-	var storage [model.MaxConfirmationCount]candidate
-	var setpoint model.Proposal
-	var confirming []candidate
-	if admissible := s.appendAdmissible(storage[:0], cluster, offer); len(admissible) >= confirmationCount {
-		confirming = admissible[:confirmationCount]
-		setpoint = confirming[confirmationCount-1].getProposal()
-	}
-	if setpoint.Present || isCommanded {
-		floor := s.holds.getFloor(confirming, confirmationCount)
-		s.demand = max(floor, s.order.kilowatts)
-		for _, c := range confirming {
-			if c.kind != kindOneSlot {
-				s.holds.add(c, floor)
-			}
-		}
-	}
-	// The base can stem from a configuration with a higher maximum.
-	s.demand = min(s.demand, cluster.MaxSetpointKilowatts)
-	s.output = s.advanceOutput(&cluster.Policy, slot, s.output, s.demand)
-
-	s.removeExpired(slot + 1)
-	s.holds.mergeLevels(slot, confirmationCount)
-	return setpoint, s.encode(slot, setpoint)
+	slices.SortFunc(s.unreplicated, CompareRequests)
+	s.unreplicated = s.unreplicated[:min(len(s.unreplicated), limit)]
 }

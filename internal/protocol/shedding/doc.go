@@ -1,7 +1,6 @@
-// Package shedding turns proposals and operators' commands into the agreed output.
+// Package shedding defines the voted output state, and the offers and censuses from which Decide computes it.
 // It is pure: it has no clocks, goroutines or I/O. docs/policy.md describes the behavior.
 //
-// In each slot, every controller's Proposer builds an Offer, relays merge the offers, and the
-// coordinators call Decide with the merged offer and the previous state. Each Proposer then
-// observes the decided state, and repeats whatever the state does not reflect yet.
+// The state does not list the standing requests. It has one floor, which k requests raise at once, and which
+// only a census of all sites lowers. Package requests stores the requests, and states them in the census.
 package shedding

@@ -1,25 +1,43 @@
 package shedding
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Offers and states share these fields:
+// Offers, censuses, records and states share these fields, each relative to one slot:
 //
 //	varint    unsigned LEB128
 //	tag       2 bytes, high byte first
 //	age       varint: the slot minus an earlier or equal slot
-//	lifetime  varint: 0 for "forever", else the number of slots from the slot to the last one, inclusive
+//	lifetime  varint: 0 for Forever, else the number of slots from the slot to the last one, inclusive
+//	sites     count, then each ascending site as a varint above the previous one
+
+// maxAge bounds an age, at 272 years.
+const maxAge = 1 << 35
+
+// packBit returns bit if isSet, else 0.
+func packBit(isSet bool, bit uint64) uint64 {
+	if isSet {
+		return bit
+	}
+	return 0
+}
 
 func appendVarint[T ~int | ~int64 | ~uint16 | ~uint32 | ~uint64](buffer []byte, value T) []byte {
 	return binary.AppendUvarint(buffer, uint64(value))
 }
 
-func appendOwner(buffer []byte, o owner) []byte {
-	return binary.BigEndian.AppendUint16(appendVarint(buffer, o.controller), uint16(o.tag))
+func appendTag(buffer []byte, tag SourceTag) []byte {
+	return binary.BigEndian.AppendUint16(buffer, uint16(tag))
+}
+
+// appendSiteAndFlags packs 4 bits of flags below the site. That takes 2 bytes in a cluster of up to 1,024.
+func appendSiteAndFlags(buffer []byte, site model.NodeID, flags uint64) []byte {
+	return appendVarint(buffer, uint64(site)<<4|flags)
 }
 
 func appendLifetime(buffer []byte, slot, last model.Slot) []byte {
@@ -27,6 +45,25 @@ func appendLifetime(buffer []byte, slot, last model.Slot) []byte {
 		return append(buffer, 0)
 	}
 	return appendVarint(buffer, last-slot+1)
+}
+
+// appendList writes nothing for an empty list, whose absence a flag states.
+func appendList[T any](buffer []byte, list []T, appendElement func([]byte, T) []byte) []byte {
+	if len(list) > 0 {
+		buffer = appendVarint(buffer, len(list))
+	}
+	for _, element := range list {
+		buffer = appendElement(buffer, element)
+	}
+	return buffer
+}
+
+func appendSites(buffer []byte, sites []model.NodeID) []byte {
+	var previous model.NodeID
+	return appendList(buffer, sites, func(buffer []byte, site model.NodeID) []byte {
+		buffer, previous = appendVarint(buffer, site-previous), site
+		return buffer
+	})
 }
 
 // fieldReader decodes the fields of one slot. After the first error, every read returns a zero field.
@@ -42,6 +79,9 @@ func (r *fieldReader) requireTrue(condition bool) {
 		r.buffer, r.hasFailed = nil, true
 	}
 }
+
+// isComplete reports whether all input was read without an error.
+func (r *fieldReader) isComplete() bool { return !r.hasFailed && len(r.buffer) == 0 }
 
 func (r *fieldReader) readVarint(limit uint64) uint64 {
 	value, length := binary.Uvarint(r.buffer)
@@ -70,19 +110,45 @@ func (r *fieldReader) readCount(limit int) int {
 	return count
 }
 
+// readSortedList reads a count of 1 to limit, and that many strictly ascending elements.
+func readSortedList[T any](reader *fieldReader, limit int, readElement func() T, compare func(a, b T) int) []T {
+	list := make([]T, reader.readCount(limit))
+	for index := range list {
+		list[index] = readElement()
+		reader.requireTrue(index == 0 || compare(list[index-1], list[index]) < 0)
+	}
+	return list
+}
+
 func (r *fieldReader) readKilowatts() uint32 { return uint32(r.readVarint(math.MaxUint32)) }
 
 func (r *fieldReader) readController() model.NodeID {
-	id := r.readVarint(math.MaxUint16)
-	r.requireTrue(int(id) < r.clusterSize)
-	return model.NodeID(id)
+	return model.NodeID(r.readVarint(uint64(r.clusterSize - 1)))
 }
 
+func (r *fieldReader) readSites(limit int) []model.NodeID {
+	var site model.NodeID
+	return readSortedList(r, limit, func() model.NodeID {
+		site += model.NodeID(r.readVarint(uint64(r.clusterSize - 1 - int(site))))
+		return site
+	}, cmp.Compare)
+}
+
+func (r *fieldReader) readSiteAndFlags() (site model.NodeID, flags uint64) {
+	packed := r.readVarint(uint64(r.clusterSize)<<4 - 1)
+	return model.NodeID(packed >> 4), packed & 15
+}
+
+func (r *fieldReader) readInterface() model.Interface {
+	return model.Interface(r.readVarint(uint64(model.InterfaceLab)))
+}
+
+// readTag reads a tag that identifies a source.
 func (r *fieldReader) readTag() SourceTag {
-	return SourceTag(r.readByte())<<8 | SourceTag(r.readByte())
+	high, low := r.readByte(), r.readByte()
+	r.requireTrue(low != 0)
+	return SourceTag(high)<<8 | SourceTag(low)
 }
-
-func (r *fieldReader) readOwner() owner { return owner{r.readController(), r.readTag()} }
 
 // readAge returns the earlier slot, which is less than limit slots old.
 func (r *fieldReader) readAge(limit uint64) model.Slot {
@@ -91,25 +157,8 @@ func (r *fieldReader) readAge(limit uint64) model.Slot {
 
 // readLifetime returns the last slot.
 func (r *fieldReader) readLifetime() model.Slot {
-	if slotCount := r.readVarint(MaxStandingSlots); slotCount > 0 {
+	if slotCount := r.readVarint(maxAge); slotCount > 0 {
 		return r.slot + model.Slot(slotCount) - 1
 	}
 	return Forever
-}
-
-// maxAge bounds an age, at 272 years.
-const maxAge = 1 << 35
-
-func appendTag(buffer []byte, tag SourceTag) []byte {
-	return binary.BigEndian.AppendUint16(buffer, uint16(tag))
-}
-
-// appendSiteAndFlags packs 4 bits of flags below the site. That takes 2 bytes in a cluster of up to 1,024.
-func appendSiteAndFlags(buffer []byte, site model.NodeID, flags uint64) []byte {
-	return appendVarint(buffer, uint64(site)<<4|flags)
-}
-
-func (r *fieldReader) readSiteAndFlags() (site model.NodeID, flags uint64) {
-	packed := r.readVarint(uint64(r.clusterSize)<<4 - 1)
-	return model.NodeID(packed >> 4), packed & 15
 }

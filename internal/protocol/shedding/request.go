@@ -2,9 +2,17 @@ package shedding
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// MaxStandingSlots bounds the slot count of a proposal or an order: 24 hours.
+	MaxStandingSlots = 24 * 3600 * 4
+	// Forever is the last slot of a request or an order that only a later request or command ends.
+	Forever model.Slot = math.MaxInt64
 )
 
 // Request is what one source of one site asks for, from slot First through slot Last.
@@ -24,10 +32,13 @@ func (r Request) IsStanding() bool { return r.Last > r.First }
 // HasSource reports whether Source identifies the source, and not only its interface.
 func (r Request) HasSource() bool { return r.Source&0xff != 0 }
 
-// OmitSource returns the request with only the interface of its source.
-func (r Request) OmitSource() Request {
-	r.Source = newInterfaceTag(r.Source.GetInterface())
-	return r
+func (r Request) hasSameSource(other Request) bool {
+	return r.Site == other.Site && r.Source == other.Source
+}
+
+// supersedes orders the requests of one source. A decision names a request at the confirmed value, which can be below its own.
+func (r Request) supersedes(other Request) bool {
+	return cmp.Or(cmp.Compare(other.First, r.First), CompareRequests(r, other)) < 0
 }
 
 // GetProposal returns the rank of the request: its value, then its site.
@@ -67,6 +78,14 @@ func (r *ranking) merge(other ranking, limit int) (hasChanged bool) {
 	return hasChanged
 }
 
+// removeFunc returns the ranking without the requests for which isRemoved holds.
+func (r ranking) removeFunc(isRemoved func(Request) bool) ranking {
+	if !slices.ContainsFunc(r, isRemoved) {
+		return r
+	}
+	return slices.DeleteFunc(slices.Clone(r), isRemoved)
+}
+
 func (r ranking) containsSite(site model.NodeID) bool {
 	return slices.ContainsFunc(r, func(request Request) bool { return request.Site == site })
 }
@@ -87,8 +106,4 @@ func (r ranking) isNormalized() bool {
 		}
 	}
 	return true
-}
-
-func newInterfaceTag(sourceInterface model.Interface) SourceTag {
-	return SourceTag(sourceInterface) << 14
 }

@@ -1,6 +1,8 @@
 package shedding
 
 import (
+	"fmt"
+	"hash/crc32"
 	"math"
 	"time"
 
@@ -13,6 +15,14 @@ type restoration struct {
 	minHoldEnd, stepEnd model.Slot
 	// isAuthorized means that a release or an order has allowed the fall that is under way.
 	isAuthorized bool
+	// policyChecksum identifies the policy under which the output is above the demand. It is 0 otherwise, or if the policy is unknown.
+	policyChecksum uint16
+}
+
+// computePolicyChecksum returns a checksum, never 0, of the settings that delay a fall.
+func computePolicyChecksum(policy *model.Policy) uint16 {
+	settings := fmt.Append(nil, int64(policy.MinHold), policy.RestoreStepKilowatts, int64(policy.RestoreInterval), policy.RestoresOnlyOnRelease)
+	return uint16(crc32.ChecksumIEEE(settings)%math.MaxUint16) + 1
 }
 
 // maxTimerSlots bounds the minimum hold and the step interval, at 34 years.
@@ -26,8 +36,8 @@ func countSlots(duration time.Duration) model.Slot {
 	return min(model.Slot((duration-1)/model.SlotDuration)+1, maxTimerSlots)
 }
 
-// authorize lifts the minimum hold and the wait for a release. The steps still apply.
-func (r *restoration) authorize() { r.minHoldEnd, r.isAuthorized = 0, true }
+// authorizeFall lifts the minimum hold and the wait for a release. The steps still apply.
+func (r *restoration) authorizeFall() { r.minHoldEnd, r.isAuthorized = 0, true }
 
 // advanceOutput returns the output of slot. It rises to demand at once, and falls as policy allows.
 // After a gap in the slots it still falls by one step only.

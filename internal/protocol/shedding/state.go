@@ -6,84 +6,110 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// order is an operator's floor on the output. It needs no confirmation.
+// settledAge is the age of State.censusFrom from which it excludes no usable census, and is no longer encoded.
+const settledAge = 18
+
+// order is an operator's floor on the output. It needs no confirmation. The zero value is "none".
 type order struct {
-	extent
+	kilowatts       uint32
+	last            model.Slot
 	origin          model.NodeID
 	sourceInterface model.Interface
-	isPresent       bool
+	// hasOrigin is false for an order that replaces the holds of an earlier format, or an unreadable state.
+	hasOrigin bool
 }
 
-// releaseMarker ends the proposals whose first slot is at most through.
-type releaseMarker struct {
-	through   model.Slot
-	isPresent bool
+func (o order) isPresent() bool { return o.last != 0 }
+
+// unblock keeps the requests of a site ended whose first slot is at most through.
+type unblock struct {
+	site    model.NodeID
+	through model.Slot
 }
 
-func (m releaseMarker) ends(first model.Slot) bool { return m.isPresent && first <= m.through }
+// State is the decoded value of one slot, in absolute slots. Its size does not depend on the number of requests.
+type State struct {
+	slot     model.Slot
+	setpoint model.Proposal
+	// isStanding means that every request that confirms the setpoint is standing. hasSpares implies it; see Suppresses.
+	isStanding, hasSpares bool
+	output                uint32
 
-// state is a decoded model.OutputState, in absolute slots.
-type state struct {
-	output uint32
-	// demand is what the output would be without a restoration policy. It never exceeds output.
-	demand uint32
+	// floor is a value that confirmationCount sites have asked for in standing requests. It falls only by a census or a release.
+	floor             uint32
+	confirmationCount int
+	// A census may lower the floor if its anchor is at least censusFrom, but not below
+	// peak, the highest standing setpoint from that slot on, whose requests it may not include.
+	censusFrom model.Slot
+	peak       uint32
+	// unreplicated holds decided requests that their replicas may lack, in the order of CompareRequests.
+	unreplicated []Request
+	// waived holds the ascending sites that were absent with their replicas at the last release and ever since.
+	waived []model.NodeID
+
+	// retained is the last setpoint, which refused slots keep. If isPinned, it is the
+	// output from before a change of the configuration, and no census ends it.
+	retained uint32
+	isPinned bool
+	isShadow bool
 	restoration
-	holds   holdTable
-	order   order
-	release releaseMarker
-	// blocked is ascending, and receipts is ascending by origin.
-	blocked  []model.NodeID
-	receipts []receipt
+
+	order order
+	// releasedThrough is the slot of the last release, or 0.
+	releasedThrough model.Slot
+	// blocked and unblocked are ascending by site, and disjoint.
+	blocked   []model.NodeID
+	unblocked []unblock
+	// lastCommand is zero once every older command has expired.
+	lastCommand receipt
 }
 
-// removeExpired removes what has no effect on slot or a later one.
-func (s *state) removeExpired(slot model.Slot) {
-	s.holds.removeExpired(slot)
-	if s.order.last < slot {
-		s.order = order{}
-	}
-	if slot >= s.release.through+MaxStandingSlots {
-		s.release = releaseMarker{}
-	}
-	s.receipts = slices.DeleteFunc(s.receipts, func(r receipt) bool { return r.isExpiredIn(slot) })
+// GetSlot returns the slot of the state.
+func (s *State) GetSlot() model.Slot { return s.slot }
+
+// GetFloor returns the value below which the standing requests keep the output from falling.
+func (s *State) GetFloor() uint32 { return s.floor }
+
+// ListUnreplicated returns the requests that the members of their replica groups must adopt before they acknowledge the slot.
+func (s *State) ListUnreplicated() []Request { return s.unreplicated }
+
+// IsBlocked reports whether an operator has blocked site.
+func (s *State) IsBlocked(site model.NodeID) bool { return slices.Contains(s.blocked, site) }
+
+// HasEnded reports whether a release or a block has ended request.
+func (s *State) HasEnded(request Request) bool {
+	return request.First <= s.getEndedThrough(request.Site)
 }
 
-// appendAdmissible appends the proposals of offer that no cap, block or release excludes, to an empty slice.
-func (s *state) appendAdmissible(candidates []candidate, cluster *model.Cluster, offer *Offer) []candidate {
-	return slices.DeleteFunc(offer.appendCandidates(candidates), func(c candidate) bool {
-		return int(c.controller) >= cluster.GetSize() || c.kilowatts > cluster.GetProposalCap(c.controller) ||
-			s.isBlocked(c.controller) || c.kind != kindOneSlot && s.release.ends(c.first)
-	})
+// getEndedThrough returns the latest first slot of a request of site that a command has ended.
+func (s *State) getEndedThrough(site model.NodeID) model.Slot {
+	if s.IsBlocked(site) {
+		return Forever
+	}
+	if index := slices.IndexFunc(s.unblocked, func(u unblock) bool { return u.site == site }); index >= 0 {
+		return s.unblocked[index].through
+	}
+	return s.releasedThrough
 }
 
-// Describe returns the state that value, the value of slot, leaves for the next slot. The highest hold comes first.
-func Describe(slot model.Slot, value model.Value) model.SheddingStatus {
-	s := decodeState(slot, &value, nil)
-	convertHold := func(e extent, id model.NodeID, sourceInterface model.Interface) model.Hold {
-		if e.last == Forever {
-			e.last = 0
-		}
-		return model.Hold{Kilowatts: e.kilowatts, Owner: id, Interface: sourceInterface, HasOwner: true, LastSlot: e.last}
-	}
-	status := model.SheddingStatus{Setpoint: value.Proposal, Blocked: s.blocked, HasOrder: s.order.isPresent, IsRestoring: s.output > s.demand}
-	if s.order.isPresent {
-		status.Order = convertHold(s.order.extent, s.order.origin, s.order.sourceInterface)
-	}
-	slices.SortStableFunc(s.holds, func(a, b hold) int { return compareExtents(b.extent, a.extent) })
-	for _, h := range s.holds {
-		described := convertHold(h.extent, h.controller, h.tag.GetInterface())
-		if h.owner == noOwner {
-			described.Owner, described.HasOwner = 0, false
-		}
-		status.Holds = append(status.Holds, described)
-	}
-	return status
+// getStandingSetpoint returns the setpoint if it is standing, and else 0.
+func (s *State) getStandingSetpoint() uint32 {
+	return uint32(packBit(s.isStanding, uint64(s.setpoint.Kilowatts)))
 }
+
+// getDemand returns what the output would be without a restoration policy.
+func (s *State) getDemand() uint32 { return max(s.floor, s.retained, s.order.kilowatts) }
+
+// CanFloorFall reports whether the floor exceeds what the offers of the slot have confirmed.
+func (s *State) CanFloorFall() bool { return s.floor > s.getStandingSetpoint() }
+
+// IsAwaitingCensus reports whether the floor has recently lost its confirmation, so that a census is likely to lower it.
+func (s *State) IsAwaitingCensus() bool { return s.CanFloorFall() && s.slot-s.censusFrom < settledAge }
 
 // DetachState returns the output state of value, the value of slot, for use in a refused slot. Every
-// lifetime and age is relative, so the holds last as long after that slot as they did after this one.
+// lifetime and age is relative, so an order lasts as long after that slot as it did after this one.
 func DetachState(slot model.Slot, value model.Value) model.OutputState {
-	s := decodeState(slot, &value, nil)
-	s.holds.normalize()
-	return s.encode(slot, model.Proposal{})
+	s := DecodeState(slot, value)
+	s.setpoint, s.isStanding, s.hasSpares, s.censusFrom = model.Proposal{}, false, false, slot
+	return s.encode()
 }

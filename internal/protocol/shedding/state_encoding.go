@@ -2,203 +2,206 @@ package shedding
 
 import (
 	"cmp"
-	"encoding/binary"
-	"slices"
+	"math"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// OutputState.Encoded is empty if no flag is set. Otherwise it is a varint of flags, followed by
-// the section of each set flag, in this order, with the fields of fields.go. A later format must
-// use a new flag, which this decoder rejects.
+// OutputState.Encoded is empty if the output is the last setpoint and nothing else is set. Otherwise it is
+// a varint of flags, followed by the section of each set flag, in this order, with the fields of fields.go.
+// The flags of a floor that the slot's setpoint confirms take one byte, and have no section.
 const (
-	// flagSoleHold: tag, lifetime. The only hold has the value and the proposer of the slot's setpoint.
-	flagSoleHold = 1 << iota
-	// flagHoldTable: count, level..., count, owner...
-	//
-	//	level  kW above the previous level, lifetime; ascending
-	//	owner  varint(controller above the previous owner's * level count + level index), tag; ascending
-	//
-	// Two bit masks over the levels follow the levels: those that are merged, and those with a hold without an owner.
-	flagHoldTable
-	// flagRelease: the age of the release marker.
+	// formatMarker is a combination of bits that no state of legacy_state.go has.
+	formatMarker = 3
+	flagStanding = 1 << 2
+	flagSpares   = 1 << 3
+	// Bits 6-4 hold the floor's confirmation count minus 1.
+	confirmationShift, confirmationMask = 4, 7
+)
+
+const (
+	// flagFloor and flagPeak: kW. Each defaults to the standing setpoint.
+	flagFloor = 1 << (7 + iota)
+	flagPeak
+	// flagCensusFrom: age. It defaults to settledAge.
+	flagCensusFrom
+	// flagUnreplicated: count, (site and the flags below, tag, [kW], [age of the first slot], [lifetime])...
+	flagUnreplicated
+	// flagRetained: kW. It defaults to the setpoint.
+	flagRetained
+	// flagRelease: age.
 	flagRelease
-	// flagRestoring: the demand in kW, which is below the output.
+	// flagRestoring: the checksum of the policy that keeps the output above the demand.
 	flagRestoring
 	// flagMinHold and flagStep: the slots until the timer ends.
 	flagMinHold
 	flagStep
-	// flagBlocked: count, controller...
-	flagBlocked
-	// flagOrder: origin, interface, kW, lifetime.
+	// flagOrder: origin and flags (the interface, orderHasOrigin), kW, lifetime.
 	flagOrder
-	// flagReceipts: count, (origin, age)...
-	flagReceipts
-	// flagAuthorized has no section.
+	// flagCommand: origin, age.
+	flagCommand
+	// flagBlocked and flagWaived: sites.
+	flagBlocked
 	flagAuthorized
-	// flagShortTags has no section. The tags of the hold table have 1 byte.
-	flagShortTags
-	allFlags = 1<<iota - 1
+	flagShadow
+	flagWaived
+	// flagUnblocked: count, (site, age)...
+	flagUnblocked
+	flagPinned
+	allFlags = 1<<(7+iota) - 1
 )
 
-// encode returns the state after slot, whose setpoint is given. The holds must be normalized and
-// have at most maxLevels levels. It shrinks the hold table until the encoding fits.
-func (s *state) encode(slot model.Slot, setpoint model.Proposal) model.OutputState {
-	var storage [2 * model.MaxOutputStateBytes]byte
-	encoded := s.appendSections(storage[:0], slot, setpoint)
-	for len(encoded) > model.MaxOutputStateBytes && s.holds.shrink() {
-		encoded = s.appendSections(storage[:0], slot, setpoint)
+// Flags beside a site. A request defaults to the value of the setpoint, from the state's slot on, until it is lowered.
+const (
+	requestHasKilowatts, requestHasAge, requestHasLifetime = 1, 2, 4
+	orderHasOrigin                                         = 4
+)
+
+// encode returns the state. Beside a long block list, it omits unreplicated requests and then waivers until the encoding fits.
+func (s *State) encode() model.OutputState {
+	var storage [model.MaxOutputStateBytes]byte
+	encoded := s.appendSections(storage[:0])
+	for ; len(encoded) > model.MaxOutputStateBytes; encoded = s.appendSections(storage[:0]) {
+		if count := len(s.unreplicated); count > 0 {
+			s.unreplicated = s.unreplicated[:count-1]
+		} else {
+			s.waived = s.waived[:len(s.waived)-1]
+		}
 	}
 	return model.OutputState{Present: true, Kilowatts: s.output, Encoded: string(encoded)}
 }
 
-func (s *state) getFlags(slot model.Slot, setpoint model.Proposal) uint64 {
-	isSoleHold := len(s.holds) == 1 && s.holds[0].isExact() &&
-		setpoint == model.Proposal{Kilowatts: s.holds[0].kilowatts, Proposer: s.holds[0].controller, Present: true}
-	return packBit(isSoleHold, flagSoleHold) | packBit(len(s.holds) > 0 && !isSoleHold, flagHoldTable) |
-		packBit(s.release.isPresent, flagRelease) | packBit(s.demand < s.output, flagRestoring) |
-		packBit(s.minHoldEnd > slot+1, flagMinHold) | packBit(s.stepEnd > slot+1, flagStep) |
-		packBit(len(s.blocked) > 0, flagBlocked) | packBit(s.order.isPresent, flagOrder) |
-		packBit(len(s.receipts) > 0, flagReceipts) | packBit(s.isAuthorized, flagAuthorized) |
-		packBit(s.holds.hasShortTags(), flagShortTags)
+func (s *State) getFlags() uint64 {
+	standing := s.getStandingSetpoint()
+	return packBit(standing > 0 || s.hasSpares, flagStanding) | packBit(s.hasSpares, flagSpares) |
+		packBit(s.floor > 0, uint64(s.confirmationCount-1)<<confirmationShift) |
+		packBit(s.CanFloorFall(), flagFloor) | packBit(s.CanFloorFall() && s.peak > standing, flagPeak) | packBit(s.IsAwaitingCensus(), flagCensusFrom) |
+		packBit(len(s.unreplicated) > 0, flagUnreplicated) | packBit(s.retained != s.setpoint.Kilowatts, flagRetained) |
+		packBit(s.releasedThrough != 0, flagRelease) | packBit(s.output > s.getDemand(), flagRestoring) |
+		packBit(s.minHoldEnd > s.slot+1, flagMinHold) | packBit(s.stepEnd > s.slot+1, flagStep) |
+		packBit(s.order.isPresent(), flagOrder) | packBit(s.lastCommand != receipt{}, flagCommand) |
+		packBit(len(s.blocked) > 0, flagBlocked) | packBit(s.isAuthorized, flagAuthorized) | packBit(s.isShadow, flagShadow) |
+		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned)
 }
 
-func (s *state) appendSections(buffer []byte, slot model.Slot, setpoint model.Proposal) []byte {
-	flags := s.getFlags(slot, setpoint)
-	if flags == 0 {
+func (s *State) appendSections(buffer []byte) []byte {
+	flags := s.getFlags()
+	if flags&^flagRetained == 0 {
 		return buffer
 	}
-	buffer = appendVarint(buffer, flags)
-	if flags&flagSoleHold != 0 {
-		buffer = appendLifetime(binary.BigEndian.AppendUint16(buffer, uint16(s.holds[0].tag)), slot, s.holds[0].last)
+	buffer = appendVarint(buffer, flags|formatMarker)
+	appendIfSet := func(flag uint64, value int64) {
+		if flags&flag != 0 {
+			buffer = appendVarint(buffer, value)
+		}
 	}
-	if flags&flagHoldTable != 0 {
-		buffer = appendHoldTable(buffer, slot, s.holds)
-	}
-	if flags&flagRelease != 0 {
-		buffer = appendVarint(buffer, slot-s.release.through)
-	}
-	if flags&flagRestoring != 0 {
-		buffer = appendVarint(buffer, s.demand)
-	}
-	if flags&flagMinHold != 0 {
-		buffer = appendVarint(buffer, s.minHoldEnd-slot)
-	}
-	if flags&flagStep != 0 {
-		buffer = appendVarint(buffer, s.stepEnd-slot)
-	}
-	buffer = appendList(buffer, s.blocked, appendVarint)
+	appendIfSet(flagFloor, int64(s.floor))
+	appendIfSet(flagPeak, int64(s.peak))
+	appendIfSet(flagCensusFrom, int64(s.slot-s.censusFrom))
+	buffer = appendList(buffer, s.unreplicated, s.appendUnreplicated)
+	appendIfSet(flagRetained, int64(s.retained))
+	appendIfSet(flagRelease, int64(s.slot-s.releasedThrough))
+	appendIfSet(flagRestoring, int64(s.policyChecksum))
+	appendIfSet(flagMinHold, int64(s.minHoldEnd-s.slot))
+	appendIfSet(flagStep, int64(s.stepEnd-s.slot))
 	if flags&flagOrder != 0 {
-		buffer = append(appendVarint(buffer, s.order.origin), byte(s.order.sourceInterface))
-		buffer = appendLifetime(appendVarint(buffer, s.order.kilowatts), slot, s.order.last)
+		buffer = appendSiteAndFlags(buffer, s.order.origin, uint64(s.order.sourceInterface)|packBit(s.order.hasOrigin, orderHasOrigin))
+		buffer = appendLifetime(appendVarint(buffer, s.order.kilowatts), s.slot, s.order.last)
 	}
-	return appendList(buffer, s.receipts, func(buffer []byte, r receipt) []byte {
-		return appendVarint(appendVarint(buffer, r.origin), slot-r.issued)
+	appendIfSet(flagCommand, int64(s.lastCommand.origin))
+	appendIfSet(flagCommand, int64(s.slot-s.lastCommand.issued))
+	return appendList(appendSites(appendSites(buffer, s.blocked), s.waived), s.unblocked, func(buffer []byte, u unblock) []byte {
+		return appendVarint(appendVarint(buffer, u.site), s.slot-u.through)
 	})
 }
 
-func appendHoldTable(buffer []byte, slot model.Slot, table holdTable) []byte {
-	var storage [maxLevels]level
-	levels := table.appendLevels(storage[:0])
-	buffer = appendVarint(buffer, len(levels))
-	var previousKilowatts uint32
-	var mergedMask, ownerlessMask uint64
-	for index, l := range levels {
-		buffer = appendLifetime(appendVarint(buffer, l.kilowatts-previousKilowatts), slot, l.last)
-		previousKilowatts = l.kilowatts
-		mergedMask |= packBit(l.isMerged, 1<<index)
+func (s *State) appendUnreplicated(buffer []byte, r Request) []byte {
+	flags := packBit(r.Kilowatts != s.setpoint.Kilowatts, requestHasKilowatts) | packBit(r.First != s.slot, requestHasAge) | packBit(r.Last != Forever, requestHasLifetime)
+	buffer = appendTag(appendSiteAndFlags(buffer, r.Site, flags), r.Source)
+	if flags&requestHasKilowatts != 0 {
+		buffer = appendVarint(buffer, r.Kilowatts)
 	}
-	for len(table) > 0 && table[len(table)-1].owner == noOwner {
-		ownerlessMask |= 1 << slices.Index(levels, table[len(table)-1].level)
-		table = table[:len(table)-1]
+	if flags&requestHasAge != 0 {
+		buffer = appendVarint(buffer, s.slot-r.First)
 	}
-	buffer = appendVarint(append(buffer, byte(mergedMask), byte(ownerlessMask)), len(table))
-	var previousController model.NodeID
-	for _, h := range table {
-		buffer = append(appendVarint(buffer, int(h.controller-previousController)*len(levels)+slices.Index(levels, h.level)), byte(h.tag>>8))
-		if !h.tag.isShort() {
-			buffer = append(buffer, byte(h.tag))
-		}
-		previousController = h.controller
+	if flags&requestHasLifetime != 0 {
+		buffer = appendLifetime(buffer, s.slot, r.Last)
 	}
 	return buffer
 }
 
-// decodeState returns the state in value, the value of slot. It reuses the array of holdStorage.
-// An unreadable state must not restore load, so it becomes one hold at the output, which only a release ends.
-func decodeState(slot model.Slot, value *model.Value, holdStorage holdTable) state {
-	output := value.Output.Kilowatts
-	s := state{output: output, demand: output, holds: holdStorage[:0]}
-	encoded := value.Output.Encoded
-	if encoded == "" || len(encoded) <= model.MaxOutputStateBytes && s.readSections(encoded, slot, value.Proposal) {
-		return s
+// DecodeState returns the state in value, the value of slot. An unreadable
+// state must not restore load, so it becomes an order of the output, which only a command ends.
+func DecodeState(slot model.Slot, value model.Value) State {
+	output, encoded := value.Output.Kilowatts, value.Output.Encoded
+	plain := State{slot: slot, setpoint: value.Proposal, output: output, retained: output, confirmationCount: 1, censusFrom: slot + 1}
+	if encoded == "" {
+		return plain
 	}
-	return state{output: output, demand: output, holds: holdTable{{level{extent{output, Forever}, true}, noOwner}}}
+	s, reader := plain, &fieldReader{buffer: []byte(encoded), slot: slot, clusterSize: model.MaxControllers}
+	if flags := reader.readVarint(allFlags); flags&formatMarker == formatMarker {
+		s.readFloorSections(reader, flags)
+		s.readCommandSections(reader, flags)
+	} else {
+		s.readLegacySections(reader, flags)
+	}
+	if !reader.isComplete() || s.getDemand() > output {
+		plain.order = order{kilowatts: output, last: Forever}
+		return plain
+	}
+	return s
 }
 
-func (s *state) readSections(encoded string, slot model.Slot, setpoint model.Proposal) (ok bool) {
-	r := &fieldReader{buffer: []byte(encoded), slot: slot, clusterSize: int(noOwner.controller)}
-	flags := r.readVarint(allFlags)
-	if flags&flagSoleHold != 0 {
-		sole := hold{owner: owner{setpoint.Proposer, r.readTag()}, level: level{extent: extent{setpoint.Kilowatts, r.readLifetime()}}}
-		r.requireTrue(sole.isExact() && setpoint.Present && int(sole.controller) < r.clusterSize && flags&flagHoldTable == 0)
-		s.holds = append(s.holds, sole)
+// readIfSet reads a varint of at most limit if flags has flag, and else returns defaultValue.
+func readIfSet[T ~int64 | ~uint16 | ~uint32](r *fieldReader, flags, flag, limit uint64, defaultValue T) T {
+	if flags&flag == 0 {
+		return defaultValue
 	}
-	if flags&flagHoldTable != 0 {
-		s.holds = r.readHoldTable(s.holds, flags&flagShortTags != 0)
+	return T(r.readVarint(limit))
+}
+
+func (s *State) readFloorSections(r *fieldReader, flags uint64) {
+	s.isStanding, s.hasSpares, s.confirmationCount = flags&flagStanding != 0, flags&flagSpares != 0, int(flags>>confirmationShift&confirmationMask)+1
+	if s.floor = readIfSet(r, flags, flagFloor, math.MaxUint32, s.getStandingSetpoint()); s.CanFloorFall() {
+		s.peak = readIfSet(r, flags, flagPeak, uint64(s.floor), s.getStandingSetpoint())
+		s.censusFrom = s.slot - readIfSet[model.Slot](r, flags, flagCensusFrom, settledAge, settledAge)
 	}
-	if flags&flagRelease != 0 {
-		s.release = releaseMarker{through: r.readAge(MaxStandingSlots), isPresent: true}
+	if flags&flagUnreplicated != 0 {
+		s.unreplicated = readSortedList(r, model.MaxConfirmationCount, func() Request {
+			site, requestFlags := r.readSiteAndFlags()
+			request := Request{Site: site, Source: r.readTag(), Last: Forever}
+			request.Kilowatts = readIfSet(r, requestFlags, requestHasKilowatts, math.MaxUint32, s.setpoint.Kilowatts)
+			if request.First = s.slot - readIfSet[model.Slot](r, requestFlags, requestHasAge, uint64(s.slot), 0); requestFlags&requestHasLifetime != 0 {
+				request.Last = r.readLifetime()
+			}
+			return request
+		}, CompareRequests)
 	}
-	if flags&flagRestoring != 0 {
-		s.demand = uint32(r.readVarint(uint64(s.output)))
+	s.retained, s.isPinned = readIfSet(r, flags, flagRetained, math.MaxUint32, s.setpoint.Kilowatts), flags&flagPinned != 0
+}
+
+func (s *State) readCommandSections(r *fieldReader, flags uint64) {
+	s.releasedThrough = s.slot - readIfSet(r, flags, flagRelease, uint64(s.slot), s.slot)
+	s.policyChecksum = readIfSet[uint16](r, flags, flagRestoring, math.MaxUint16, 0)
+	s.minHoldEnd = s.slot + readIfSet[model.Slot](r, flags, flagMinHold, maxTimerSlots, 0)
+	s.stepEnd = s.slot + readIfSet[model.Slot](r, flags, flagStep, maxTimerSlots, 0)
+	s.isAuthorized, s.isShadow = flags&flagAuthorized != 0, flags&flagShadow != 0
+	if flags&flagOrder != 0 {
+		origin, orderFlags := r.readSiteAndFlags()
+		s.order = order{r.readKilowatts(), r.readLifetime(), origin, model.Interface(orderFlags & interfaceMask), orderFlags&orderHasOrigin != 0}
 	}
-	if flags&flagMinHold != 0 {
-		s.minHoldEnd = slot + model.Slot(r.readVarint(maxTimerSlots))
-	}
-	if flags&flagStep != 0 {
-		s.stepEnd = slot + model.Slot(r.readVarint(maxTimerSlots))
+	if flags&flagCommand != 0 {
+		s.lastCommand = receipt{r.readController(), r.readAge(receiptLifetimeSlots)}
 	}
 	if flags&flagBlocked != 0 {
-		s.blocked = readSortedList(r, MaxBlockedControllers, r.readController, cmp.Compare)
+		s.blocked = r.readSites(MaxBlockedControllers)
 	}
-	if flags&flagOrder != 0 {
-		s.order = order{origin: r.readController(), sourceInterface: r.readInterface(), extent: extent{r.readKilowatts(), r.readLifetime()}, isPresent: true}
+	if flags&flagWaived != 0 {
+		s.waived = r.readSites(maxWaivedSites)
 	}
-	if flags&flagReceipts != 0 {
-		s.receipts = readSortedList(r, maxReceipts, func() receipt { return receipt{r.readController(), r.readAge(receiptLifetimeSlots)} }, compareOrigins)
+	if flags&flagUnblocked != 0 {
+		s.unblocked = readSortedList(r, MaxBlockedControllers-len(s.blocked), func() unblock { return unblock{r.readController(), r.readAge(maxUnblockAge)} }, compareUnblocks)
 	}
-	s.isAuthorized = flags&flagAuthorized != 0
-	return !r.hasFailed && len(r.buffer) == 0
 }
 
-func (r *fieldReader) readHoldTable(table holdTable, hasShortTags bool) holdTable {
-	var storage [maxLevels]level
-	levels := storage[:r.readCount(maxLevels)]
-	var kilowatts uint32
-	for index := range levels {
-		kilowatts += uint32(r.readVarint(uint64(^kilowatts)))
-		levels[index].extent = extent{kilowatts, r.readLifetime()}
-	}
-	mergedMask, ownerlessMask := r.readByte(), r.readByte()
-	for index := range levels {
-		levels[index].isMerged = mergedMask>>index&1 != 0
-	}
-	controller := 0
-	for range r.readVarint(model.MaxOutputStateBytes / 2) {
-		packed := int(r.readVarint(uint64(r.clusterSize * maxLevels)))
-		controller += packed / len(levels)
-		tag := SourceTag(r.readByte()) << 8
-		if !hasShortTags {
-			tag |= SourceTag(r.readByte())
-		}
-		r.requireTrue(controller < r.clusterSize && tag.isShort() == hasShortTags)
-		table = append(table, hold{levels[packed%len(levels)], owner{model.NodeID(controller), tag}})
-	}
-	for index, l := range levels {
-		if ownerlessMask>>index&1 != 0 {
-			table = append(table, hold{l, noOwner})
-		}
-	}
-	return table
-}
+func compareUnblocks(a, b unblock) int { return cmp.Compare(a.site, b.site) }

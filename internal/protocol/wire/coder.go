@@ -97,7 +97,12 @@ func (c *coder) codeIndexAndFlags(index *int, flags ...*bool) {
 // codeString codes a length, then the bytes.
 func (c *coder) codeString(text *string, limit int) {
 	length := len(*text)
-	if codeUnsigned(c, &length, uint64(limit)); !c.isDecoding {
+	codeUnsigned(c, &length, uint64(limit))
+	c.codeFixedString(text, length)
+}
+
+func (c *coder) codeFixedString(text *string, length int) {
+	if !c.isDecoding {
 		c.buffer = append(c.buffer, *text...)
 	} else if c.require(length <= len(c.buffer)); !c.hasFailed {
 		*text, c.buffer = string(c.buffer[:length]), c.buffer[length:]

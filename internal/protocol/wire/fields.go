@@ -92,11 +92,15 @@ func (c *coder) codeCensus(census *shedding.Census, anchor model.Slot) {
 func (c *coder) codeValue(value *model.Value) {
 	output := &value.Output
 	followsSetpoint, hasEncoded, hasTiming := output.Kilowatts == value.Kilowatts, output.Encoded != "", hasRosterTiming(value.Roster)
-	c.codeFlags(&value.Present, &output.Present, &followsSetpoint, &hasEncoded, &hasTiming)
+	// The state of a standing setpoint is one byte, which needs no length.
+	isOneByte := len(output.Encoded) == 1
+	c.codeFlags(&value.Present, &output.Present, &followsSetpoint, &hasEncoded, &hasTiming, &isOneByte)
 	codeOptional(value.Present, &value.Proposal, c.codeSetpoint)
 	c.codeRosterID(&value.Roster, hasTiming)
 	codeDefault(c, followsSetpoint, &output.Kilowatts, value.Kilowatts, c.codeUint32)
-	if hasEncoded {
+	if isOneByte {
+		c.codeFixedString(&output.Encoded, 1)
+	} else if hasEncoded {
 		c.codeString(&output.Encoded, model.MaxOutputStateBytes)
 	}
 }

@@ -35,6 +35,7 @@ const (
 	kindAdopt
 	kindResume
 	kindPruned
+	kindReplicate
 	kindCount
 )
 
@@ -77,6 +78,7 @@ var messageTypes = [kindCount]messageType{
 	kindAdopt:        describeType[Adopt](),
 	kindResume:       describeType[Resume](),
 	kindPruned:       describeType[Pruned](),
+	kindReplicate:    describeType[Replicate](),
 }
 
 func getKind(message Message) kind {

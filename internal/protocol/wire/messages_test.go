@@ -33,6 +33,7 @@ func listExamples() []Message {
 	proposal := model.Proposal{Kilowatts: 750_000, Proposer: 999, Present: true}
 	value := model.Value{Proposal: proposal, Roster: newRosterID(3, 2, 1, 1), Output: model.OutputState{Present: true, Kilowatts: 750_000}}
 	heldValue := model.Value{Roster: newRosterID(9000, 0, 2, 3), Output: model.OutputState{Present: true, Kilowatts: 60_000, Encoded: "\x01\x02\x03"}}
+	census, _, _ := shedding.ParseCensus([]byte("\x08\x31\x64\x00"), testSlot, testClusterSize)
 	initialID := roster.NewInitial(math.MaxUint32, roster.Slowdown{}, 1, roster.MaxActionDelay).ID
 	counts := model.Counts{Datagrams: 4550, Bytes: 280_000, Calls: 2700, Rounds: 2, Hops: 8}
 	recoveryBallot := consensus.GetRecoveryBallot(testSlot, 7)
@@ -54,6 +55,10 @@ func listExamples() []Message {
 		&Report{Slot: testSlot, Slowdown: roster.Slowdown{Delay: 90}, Report: consensus.Report{
 			Round: 1, Binding: true, IsUninformed: true, Predecessor: consensus.Predecessor{Slot: testSlot - 1, Ballot: 2, Value: value}}},
 		&Horizon{Slot: testSlot + 2},
+		&Replicate{Copies: []Copy{{Site: 999, HasRecord: true, Record: "\x07", IsSynced: true, IsQuery: true}, {Site: 3, Checksum: math.MaxUint32}}},
+		&Decide{Slot: testSlot, Value: model.Value{Proposal: proposal, Roster: value.Roster, Output: model.OutputState{Present: true, Kilowatts: 750_000, Encoded: "\x07"}}, Round: 2},
+		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Levels: levels, Census: census}},
+		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Levels: levels, Census: census}},
 		&Decide{Slot: testSlot, Hops: 6, Value: value, Round: 2, IsTimely: true, IsSteady: true},
 		&Decide{Slot: testSlot, Value: model.Value{Proposal: model.Proposal{Kilowatts: model.MaxKilowatts, Present: true}, Roster: initialID}, Round: 3, IsPoll: true},
 		&Pull{Slot: testSlot, Item: ItemRoster, Roster: value.Roster, Base: heldValue.Roster},

@@ -1,0 +1,155 @@
+package requests
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+const (
+	// keptRounds covers the anchors whose rounds can still run, or whose certificates are still evidence.
+	keptRounds = roster.MaxActionDelay + 4
+	// refreshSlots is how often a certificate repeats an unchanged census, for the status of controllers that have missed it.
+	refreshSlots = 8
+)
+
+// Certificate is the part of a certificate that concerns the requests.
+type Certificate struct {
+	Anchor model.Slot
+	// Toggles turns the unlisted of the anchor's roster into the excluded.
+	Toggles roster.Set
+	Census  shedding.Census
+}
+
+type statement struct {
+	anchor model.Slot
+	census shedding.Census
+}
+
+// censuses holds the recent acknowledgement rounds, each at the index of its anchor modulo keptRounds.
+type censuses struct {
+	statements   [keptRounds]statement
+	certificates [keptRounds]Certificate
+	// newestWithCensus is the newest certificate whose census is present.
+	newestWithCensus Certificate
+}
+
+func getRoundIndex(anchor model.Slot) uint64 { return uint64(anchor) % keptRounds }
+
+// needsReplicaStatement reports whether the replicas of site state their copies in the census of the anchor.
+//
+// A copy can be a few slots old, and would delay a fall. So they normally do only for an unlisted site. But while the roster keeps
+// changing, a listed site can be missing from every round. In every second slot they then state all copies.
+func (a *Anchor) needsReplicaStatement(site model.NodeID) bool {
+	if a.Roster == nil || !a.Roster.Lists(site) {
+		return true
+	}
+	name := a.Roster.GetName()
+	return a.Slot%2 == 1 && !name.IsInitial() && a.Slot-name.Anchor <= 2*name.ActionDelay+2
+}
+
+// GetCensus returns what the controller states in its acknowledgement of anchor.
+// It never changes for one anchor, so that all certifiers arrive at the same census.
+func (r *Registry) GetCensus(anchor Anchor) shedding.Census {
+	cached := &r.statements[getRoundIndex(anchor.Slot)]
+	if cached.anchor != anchor.Slot {
+		*cached = statement{anchor.Slot, r.buildCensus(&anchor)}
+	}
+	return cached.census
+}
+
+func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
+	state := shedding.DecodeState(anchor.Slot, anchor.Value)
+	stated := shedding.NewStatement(r.config.Cluster, &state)
+	for _, request := range r.sources.listActive(anchor.Slot, &state) {
+		if request.IsStanding() {
+			stated.AddActive(request, r.Replicas.isReplicated(request))
+		}
+	}
+	// No fall waits for an unlisted controller, whose copies can be stale.
+	if anchor.Roster != nil && !anchor.Roster.Lists(r.config.ID) {
+		return stated.GetCensus()
+	}
+	for _, held := range r.Replicas.copies {
+		recorded := held.record.Requests
+		if held.site == r.config.ID {
+			recorded = r.sources.listStanding(recorded, anchor.Slot, &state)
+		} else if !anchor.needsReplicaStatement(held.site) {
+			continue
+		}
+		if !held.isVerified {
+			stated.AddUnverified(held.site)
+		}
+		for _, request := range recorded {
+			stated.AddRecorded(request)
+		}
+	}
+	return stated.GetCensus()
+}
+
+// CertifyCensus returns the census for a certificate of anchor, given the merged statements.
+func (r *Registry) CertifyCensus(anchor Anchor, merged shedding.Census) shedding.Census {
+	state, recent := shedding.DecodeState(anchor.Slot, anchor.Value), shedding.Census{}
+	if anchor.Slot-r.newestWithCensus.Anchor < refreshSlots {
+		recent = r.newestWithCensus.Census
+	}
+	return shedding.CertifyCensus(r.config.Cluster, &state, merged, recent)
+}
+
+// ObserveCertificate takes the certificate of a verdict.
+func (r *Registry) ObserveCertificate(certificate Certificate) {
+	if kept := &r.certificates[getRoundIndex(certificate.Anchor)]; certificate.Anchor > kept.Anchor {
+		*kept = certificate
+	}
+	if certificate.Census.IsPresent() && certificate.Anchor > r.newestWithCensus.Anchor {
+		r.newestWithCensus = certificate
+	}
+	r.Replicas.deleteFormerCopies(func(site model.NodeID) bool {
+		members := r.config.FindAnchor(certificate.Anchor).Roster
+		return members != nil && members.Lists(site) && !certificate.Toggles.Contains(site)
+	})
+}
+
+// GetEvidence returns what the newest certificate whose anchor is due by slot shows.
+func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
+	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
+		certificate, anchor := &r.certificates[getRoundIndex(earlier)], r.config.FindAnchor(earlier)
+		if certificate.Anchor != earlier || anchor.Roster == nil || earlier+anchor.Roster.GetName().ActionDelay > slot {
+			continue
+		}
+		excluded := anchor.Roster.Unlisted.Toggle(certificate.Toggles)
+		return &shedding.Evidence{
+			Anchor: earlier, DueSlot: earlier + anchor.Roster.GetName().ActionDelay, AnchorFloor: anchor.getFloor(),
+			Census: certificate.Census, Excluded: excluded, Unstated: r.listUnstated(&anchor, excluded),
+		}
+	}
+	return &shedding.Evidence{}
+}
+
+func (a *Anchor) getFloor() uint32 {
+	state := shedding.DecodeState(a.Slot, a.Value)
+	return state.GetFloor()
+}
+
+// listUnstated returns the sites whose recorded requests are not in a census of anchor that lacks the excluded controllers.
+func (r *Registry) listUnstated(anchor *Anchor, excluded roster.Set) []model.NodeID {
+	silent := excluded.Union(anchor.Roster.Unlisted)
+	return slices.DeleteFunc(slices.Clone(silent), func(site model.NodeID) bool {
+		return anchor.needsReplicaStatement(site) && slices.ContainsFunc(r.config.Groups[site], func(id model.NodeID) bool { return !silent.Contains(id) })
+	})
+}
+
+// Describe names what keeps the output of applied up, during slot.
+func (r *Registry) Describe(applied Anchor, slot model.Slot) model.SheddingStatus {
+	if !applied.Value.Output.Present {
+		return model.SheddingStatus{IsUnknown: true}
+	}
+	state, evidence := shedding.DecodeState(applied.Slot, applied.Value), r.GetEvidence(slot)
+	if newest := &r.newestWithCensus; applied.Slot-newest.Anchor < keptRounds {
+		anchor := r.config.FindAnchor(newest.Anchor)
+		evidence.Census, evidence.AnchorFloor = newest.Census, anchor.getFloor()
+	}
+	return state.Describe(evidence)
+}

@@ -1,0 +1,156 @@
+// Package requests keeps a controller's part of the standing requests: what its own clients have written, and its
+// copies of the records of the sites that it replicates. It states both in offers and in the census, and turns
+// certificates into the evidence by which shedding.Decide lowers the output. docs/architecture.md has the rules.
+package requests
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+// Anchor is a decided slot. Roster is nil while the list that Value names is unknown.
+type Anchor struct {
+	Slot   model.Slot
+	Value  model.Value
+	Roster *roster.Roster
+}
+
+// Config holds what a Registry needs to start.
+type Config struct {
+	Cluster *model.Cluster
+	ID      model.NodeID
+	// Groups is the result of membership.GetReplicaGroups.
+	Groups [][]model.NodeID
+	Stored []model.RequestRecord
+	// FindAnchor returns a recent decided slot, or the zero value.
+	FindAnchor func(model.Slot) Anchor
+}
+
+// Registry belongs to one controller. It has no timers, and sends nothing itself.
+type Registry struct {
+	// Replicas holds the records.
+	Replicas *Replicas
+
+	config   Config
+	sources  sources
+	commands shedding.CommandQueue
+	// observed is the newest state from which all later slots derive.
+	observed shedding.State
+	// hasAcceptedStanding and hasPublished say whether this process has taken a standing request, and published a record.
+	hasAcceptedStanding, hasPublished bool
+	censuses
+}
+
+// NewRegistry returns a registry without active requests.
+func NewRegistry(config Config) *Registry {
+	return &Registry{config: config, Replicas: newReplicas(config.ID, config.Groups, config.Stored)}
+}
+
+// GetObserved returns the newest state from which all later slots derive.
+func (r *Registry) GetObserved() *shedding.State { return &r.observed }
+
+// SetProposal replaces the proposal of request.Source from slot first on.
+// An error wraps model.ErrRefused, and leaves the previous proposal in force.
+func (r *Registry) SetProposal(request model.ProposalRequest, first model.Slot) error {
+	id := r.config.ID
+	if limit := r.config.Cluster.GetProposalCap(id); request.Kilowatts > limit {
+		return fmt.Errorf("%w: setpoint_kw=%d exceeds the cap of controller %d, %d kW", model.ErrRefused, request.Kilowatts, id, limit)
+	}
+	if request.SlotCount < 1 || request.SlotCount > shedding.MaxStandingSlots {
+		return fmt.Errorf("%w: slot_count=%d, expected 1 to %d", model.ErrRefused, request.SlotCount, shedding.MaxStandingSlots)
+	}
+	if r.observed.IsBlocked(id) {
+		return fmt.Errorf("%w: an operator has blocked the proposals of controller %d", model.ErrRefused, id)
+	}
+	if err := r.sources.checkLimit(request.Source, first, &r.observed); err != nil {
+		return err
+	}
+	next := write{from: first, activeLast: first + model.Slot(request.SlotCount) - 1}
+	next.request = shedding.Request{Site: id, Source: shedding.ComputeSourceTag(request.Source), Kilowatts: request.Kilowatts, First: first, Last: next.activeLast}
+	if request.HoldsUntilLowered {
+		next.request.Last = shedding.Forever
+	}
+	r.hasAcceptedStanding = r.hasAcceptedStanding || next.request.IsStanding()
+	r.sources.addWrite(request.Source, next, &r.observed)
+	return nil
+}
+
+// WithdrawProposal ends the request of source from slot first on, also one from before a restart.
+func (r *Registry) WithdrawProposal(source model.Source, first model.Slot) {
+	withdrawal := write{request: shedding.Request{Site: r.config.ID, Source: shedding.ComputeSourceTag(source)}, from: first, activeLast: first - 1}
+	r.sources.addWrite(source, withdrawal, &r.observed)
+}
+
+// SubmitCommand queues a command that arrives during slot, and returns the ID under which ObserveValue reports its outcome.
+func (r *Registry) SubmitCommand(command model.Command, slot model.Slot) (uint64, error) {
+	return r.commands.Submit(r.config.Cluster, &r.observed, r.config.ID, slot, command)
+}
+
+// CancelCommand stops offering a command.
+func (r *Registry) CancelCommand(id uint64) { r.commands.Cancel(id) }
+
+// ObserveValue takes the decided value of slot, and returns the outcomes of commands that it establishes.
+// isTimely states that every later slot derives from it.
+func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely bool) []shedding.CommandResult {
+	state := shedding.DecodeState(slot, value)
+	for _, request := range state.ListUnreplicated() {
+		r.Replicas.adoptRequest(request)
+	}
+	if !isTimely || !value.Output.Present || slot <= r.observed.GetSlot() {
+		return nil
+	}
+	// The state can forget an unblock, so the site itself deletes what the block has ended.
+	r.observed = state
+	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
+		newest, _ := known.findWrite(shedding.Forever, &state)
+		return state.HasEnded(newest.request)
+	})
+	return r.commands.CollectResults(r.config.Cluster, &r.observed)
+}
+
+// Submission is what a controller contributes to one slot.
+type Submission struct {
+	// Proposal is its highest active request, whether or not Offer has it.
+	Proposal model.Proposal
+	Offer    shedding.Offer
+	// IsSuppressible means that the slot will most likely have a higher setpoint without Proposal.
+	IsSuppressible bool
+}
+
+// PassCutOff publishes the site's record, and returns its submission for slot. previous is the Proposal
+// for the slot before. An unchanged proposal is suppressed by a state that is at most maxStateAge slots old.
+func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxStateAge model.Slot) (submission Submission) {
+	r.publishRecord(slot)
+	if active := r.sources.listActive(slot, &r.observed); len(active) > 0 {
+		highest := active[0]
+		submission = Submission{
+			Proposal: highest.GetProposal(), Offer: shedding.NewRequestOffer(r.config.Cluster, slot, highest, r.Replicas.isReplicated(highest)),
+			IsSuppressible: r.observed.Suppresses(highest) && slot-r.observed.GetSlot() <= maxStateAge,
+		}
+		if submission.IsSuppressible && submission.Proposal == previous && !submission.Offer.HasSpare() {
+			submission.Offer = shedding.Offer{}
+		}
+	}
+	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
+	return submission
+}
+
+// publishRecord makes the standing requests of slot the site's record. It waits until the stored
+// record is verified, because a new version would end the requests that an old or empty disk lacks.
+func (r *Registry) publishRecord(slot model.Slot) {
+	own := r.Replicas.getOwn()
+	if !own.isVerified || !r.hasAcceptedStanding && own.encoded == "" {
+		return
+	}
+	next := shedding.NewRecord(max(slot, own.record.Version+1), r.sources.listStanding(own.record.Requests, slot, &r.observed))
+	unexpired := slices.DeleteFunc(slices.Clone(own.record.Requests), func(request shedding.Request) bool { return request.Last < slot })
+	// The first version of a process also supersedes whatever a replica that was absent during the verification holds.
+	if !r.hasPublished || !slices.Equal(next.Requests, unexpired) {
+		r.hasPublished = true
+		r.Replicas.storeRecord(own, next)
+	}
+}

@@ -1,0 +1,64 @@
+package requests
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const timerSend step.TimerKind = 0
+
+// Replicator connects Replicas to the network and the disk. It sends between two decisions, from spare budget.
+type Replicator struct {
+	step.Timers
+	ctx      *step.Context
+	schedule *schedule.Schedule
+	replicas *Replicas
+}
+
+// NewReplicator returns the replicator of replicas.
+func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas *Replicas) *Replicator {
+	return &Replicator{ctx: ctx, schedule: slotSchedule, replicas: replicas}
+}
+
+// StartSlot schedules the slot's messages. While slots are late, each level of the backoff halves their rate.
+func (r *Replicator) StartSlot() {
+	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%(1<<r.ctx.Backoff.GetLevel()) == 0 {
+		r.SetTimer(timerSend, 0, r.schedule.DrawQuietTime())
+	}
+}
+
+// observeRoster reports false if no roster is current. An old one must verify no copy, and a stalled cluster needs its links.
+func (r *Replicator) observeRoster() bool {
+	source := r.schedule.FindRoundSource(r.ctx.Slot + 1)
+	if source != nil {
+		r.replicas.ObserveRoster(source.Roster)
+	}
+	return source != nil
+}
+
+// HandleTimer runs a timer that is due.
+func (r *Replicator) HandleTimer(step.Timer) {
+	r.replicas.SendMessages(r.ctx.Slot, r.ctx.Governor.GetRemaining(budget.Replication), func(to model.NodeID, message *wire.Replicate) {
+		r.ctx.Send(to, budget.Replication, message)
+	})
+}
+
+// HandleMessage takes a peer's records.
+func (r *Replicator) HandleMessage(from model.NodeID, message *wire.Replicate) {
+	if r.replicas.HandleMessage(from, message) && r.ctx.Governor.GetRemaining(budget.Reply) > 0 {
+		if answer := r.replicas.BuildMessage(from, r.ctx.Slot); answer != nil {
+			r.ctx.Reply(from, budget.Reply, answer)
+		}
+	}
+	r.observeRoster()
+}
+
+// FlushWrites moves the changed records into the effects.
+func (r *Replicator) FlushWrites() {
+	if writes, sequence := r.replicas.TakeWrites(); len(writes) > 0 {
+		r.ctx.Effects.Requests, r.ctx.Effects.RequestSequence = append(r.ctx.Effects.Requests, writes...), sequence
+	}
+}

@@ -1,0 +1,89 @@
+package shedding
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// maxRecordedRequests bounds a record, which keeps the highest requests.
+	maxRecordedRequests = 32
+	// maxRecordSlot keeps slot arithmetic far from overflow.
+	maxRecordSlot = 1<<42 - 1
+)
+
+// Record holds the standing requests of one site, at most one for each source. It is immutable. The zero value is empty.
+type Record struct {
+	// Version is the slot in which the site published the record. A request that began by then and is not in the record has ended.
+	// A counter would not do, because a site that restarts with an old disk would reuse its values.
+	Version model.Slot
+	// Requests is ascending by source. Those that began after Version were adopted from decisions.
+	Requests []Request
+}
+
+func compareSources(a, b Request) int { return cmp.Compare(a.Source, b.Source) }
+
+// NewRecord returns the record of requests, which must be of distinct sources. It takes over their array.
+func NewRecord(version model.Slot, requests []Request) Record {
+	if len(requests) > maxRecordedRequests {
+		slices.SortFunc(requests, CompareRequests)
+		requests = requests[:maxRecordedRequests]
+	}
+	slices.SortFunc(requests, compareSources)
+	return Record{version, requests}
+}
+
+// Merge returns the newer of two records of one site, with those requests of the other that it cannot know of.
+// It is commutative and idempotent, so copies that are exchanged converge.
+func (r Record) Merge(other Record) Record {
+	if other.Version > r.Version {
+		r, other = other, r
+	}
+	requests := slices.Clone(r.Requests)
+	for _, request := range other.Requests {
+		switch index := slices.IndexFunc(requests, request.hasSameSource); {
+		case request.First <= r.Version && other.Version < r.Version:
+		case index < 0:
+			requests = append(requests, request)
+		case request.supersedes(requests[index]):
+			requests[index] = request
+		}
+	}
+	return NewRecord(r.Version, requests)
+}
+
+// Encode returns the form of the record on the wire and on disk. It is empty for the zero value, and else has the fields of fields.go:
+//
+//	record   version, [count, request...]
+//	request  tag, kW, first slot, lifetime from the first slot
+func (r Record) Encode() string {
+	if r.Version == 0 && len(r.Requests) == 0 {
+		return ""
+	}
+	return string(appendList(appendVarint(nil, r.Version), r.Requests, func(buffer []byte, request Request) []byte {
+		buffer = appendVarint(appendVarint(appendTag(buffer, request.Source), request.Kilowatts), request.First)
+		return appendLifetime(buffer, request.First, request.Last)
+	}))
+}
+
+// ParseRecord decodes a record of site. ok is false for malformed input.
+func ParseRecord(site model.NodeID, encoded string) (record Record, ok bool) {
+	if encoded == "" {
+		return Record{}, true
+	}
+	reader := &fieldReader{buffer: []byte(encoded)}
+	if record.Version = model.Slot(reader.readVarint(maxRecordSlot)); len(reader.buffer) > 0 {
+		record.Requests = readSortedList(reader, maxRecordedRequests, func() Request {
+			request := Request{Site: site, Source: reader.readTag(), Kilowatts: reader.readKilowatts(), First: model.Slot(reader.readVarint(maxRecordSlot))}
+			reader.slot = request.First
+			request.Last = reader.readLifetime()
+			return request
+		}, compareSources)
+	}
+	if !reader.isComplete() {
+		return Record{}, false
+	}
+	return record, true
+}

@@ -1,0 +1,73 @@
+package shedding
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// Statement builds one controller's census of an anchor. It leaves out whatever cannot move the
+// output or name a hold, so that nearly every acknowledgement of a slot without a fall has no census.
+type Statement struct {
+	anchor *State
+	census Census
+}
+
+// NewStatement returns an empty statement about anchor.
+func NewStatement(cluster *model.Cluster, anchor *State) Statement {
+	return Statement{anchor: anchor, census: Census{limit: cluster.GetConfirmationCount()}}
+}
+
+// AddActive states a standing request that the running process offers in the anchor. It can raise the floor.
+func (s *Statement) AddActive(request Request, isReplicated bool) {
+	anchor := s.anchor
+	if request.Last < anchor.slot || anchor.HasEnded(request) {
+		return
+	}
+	if !anchor.setpoint.Present && anchor.retained > 0 && !anchor.isPinned {
+		s.census.hasStandingRequest = true
+	}
+	// State.peak keeps the floor from falling below a standing setpoint, so the requests below that do not matter.
+	if request.Kilowatts == 0 || anchor.isStanding && anchor.setpoint.Exceeds(request.GetProposal()) {
+		return
+	}
+	if isReplicated || request.Kilowatts <= anchor.floor {
+		request.Source, request.First = newInterfaceTag(request.Source.GetInterface()), 0
+	}
+	s.census.requests.merge(ranking{request}, s.census.limit)
+}
+
+// AddRecorded states a request on record, whose lifetime may have lapsed or whose controller may be down.
+// It can keep the floor, but never confirms a rise.
+func (s *Statement) AddRecorded(request Request) {
+	request.Kilowatts = min(request.Kilowatts, s.anchor.floor)
+	s.AddActive(request, true)
+}
+
+// AddUnverified states that the controller's record of site may be stale, which prevents a fall.
+func (s *Statement) AddUnverified(site model.NodeID) {
+	if s.anchor.CanFloorFall() && !s.anchor.IsBlocked(site) {
+		s.census.Merge(&Census{hasUnverified: true, unverifiedSite: site})
+	}
+}
+
+// GetCensus returns the statement.
+func (s *Statement) GetCensus() Census {
+	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnverified {
+		return Census{}
+	}
+	return s.census
+}
+
+// CertifyCensus returns the census for a certificate of anchor, given the merged statements. One that cannot change the state
+// only names the holds in the status. So it is left out if there is no floor, or if it equals recent, which everyone has received.
+func CertifyCensus(cluster *model.Cluster, anchor *State, merged, recent Census) Census {
+	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
+	hasEffect := merged.hasStandingRequest || merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
+		anchor.CanFloorFall() && (merged.requests.getConfirmed(anchor.confirmationCount) < anchor.floor || anchor.peak > anchor.getStandingSetpoint())
+	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && merged.hasUnverified == recent.hasUnverified
+	if !hasEffect && (anchor.floor == 0 || isRepetition) {
+		return Census{}
+	}
+	return merged
+}

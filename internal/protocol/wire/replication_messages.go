@@ -1,0 +1,30 @@
+package wire
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// MaxCopies bounds the Copies in one message.
+const MaxCopies = 16
+
+// Copy states the sender's record of Site: in full, or else by the Checksum of what the sender has synced.
+type Copy struct {
+	Site      model.NodeID
+	HasRecord bool
+	Record    string
+	Checksum  uint32
+	// IsSynced states that Record is on the sender's disk. IsQuery asks for the receiver's record.
+	IsSynced, IsQuery bool
+}
+
+// Replicate carries records between two members of their replica groups.
+type Replicate struct{ Copies []Copy }
+
+func (m *Replicate) code(c *coder) {
+	codeList(c, &m.Copies, MaxCopies, func(stated *Copy) {
+		c.codeFlags(&stated.HasRecord, &stated.IsSynced, &stated.IsQuery)
+		if c.codeNode(&stated.Site); stated.HasRecord {
+			c.codeString(&stated.Record, model.MaxRequestRecordBytes)
+		} else {
+			c.codeUint32(&stated.Checksum)
+		}
+	})
+}
