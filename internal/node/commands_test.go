@@ -59,6 +59,9 @@ func TestOperatorCommandsChangeOutputEverywhere(t *testing.T) {
 	if _, err := c.getClient(2).SetProposal(t.Context(), 1, 1); !client.HasStatusCode(err, http.StatusConflict) || !strings.Contains(err.Error(), "blocked") {
 		t.Errorf("error=%v, expected status 409 that names the block", err)
 	}
+	if output := c.runClientCommand(2, 1, "order", "900000"); !strings.Contains(output, "HTTP 409") || !strings.Contains(output, "blocked") {
+		t.Errorf("output=%s, expected status 409 that names the block", output)
+	}
 	c.runClientCommand(1, 0, "unblock", "2")
 	c.waitForSheddingState(survivors, 5000, func(status client.Status) bool { return len(status.Blocked) == 0 })
 	c.propose(2)
