@@ -51,7 +51,7 @@ func (r *certifierSlot) getTimeout(index int) time.Duration {
 		askedAt = sent.firstAt + position.Hop
 	case !hasParentReported && position.IsLeaf():
 		// The leaf pulls the decision, and acknowledges to its grandparent.
-		askedAt = r.announcedAt + max(position.Arrival, r.layout.Timing.Spread) + 2*position.Hop
+		askedAt = r.announcedAt + r.layout.Timing.GetPullOffset(position) - r.layout.Timing.Announce + 2*position.Hop
 	}
 	return max(askedAt+model.ToleratedPause, sent.firstAt+position.Hop) + position.Hop
 }

@@ -89,7 +89,7 @@ func (b *builder) deriveActionDelay() {
 	timing.VerdictTail += timing.CertificateHop
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
-	verdictTime := timing.Announce + timing.AckTimeout + polls + timing.VerdictTail
+	verdictTime := timing.Announce + timing.getQueueAllowance() + timing.AckTimeout + polls + timing.VerdictTail
 	timing.ActionDelay = min(countSlots(max(verdictTime, leaseTime+timing.GetLeaseMargin())), roster.MaxActionDelay)
 	// Half of the time that is left goes to the certifiers, and half to the repair.
 	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*timing.SlowestHop)))
@@ -99,7 +99,16 @@ func (b *builder) deriveActionDelay() {
 
 // GetPullOffset returns the offset at which the occupant of position asks its peers for the decision.
 func (t *Timing) GetPullOffset(position *Position) time.Duration {
-	return t.Announce + max(position.Arrival, t.Spread)
+	return t.Announce + max(position.Arrival, t.Spread) + t.getQueueAllowance()
+}
+
+// getQueueAllowance returns how long a broadcast can wait behind one other on links that are too slow for
+// model.DecisionDeadline. There the phases of several slots overlap, and an early repair gains nothing.
+func (t *Timing) getQueueAllowance() time.Duration {
+	if t.Announce+t.Spread <= model.DecisionDeadline {
+		return 0
+	}
+	return t.Core.getBurst(t.serializations)
 }
 
 // GetVerdictRepair returns how long before a slot is due the occupant of position asks its peers for the verdict.
