@@ -186,6 +186,7 @@ func (e *Engine) acknowledgeDecisions() {
 func (e *Engine) handleVerdict(from model.NodeID, verdict *wire.Verdict) {
 	if verdict.ToHead {
 		e.broadcast.HandleCandidate(verdict)
+		e.certifier.HandleCandidate(verdict)
 	} else if e.broadcast.HandleVerdict(from, verdict) {
 		e.broadcast.RequestDecision(verdict.Slot)
 		e.broadcast.RequestDecision(verdict.Certificate.Anchor)

@@ -32,7 +32,13 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 		b.resumeRepairs(layout)
 	}
 	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
-		b.scheduleRepair(slot, wire.ItemVerdict, max(entry.GetDueSlot().GetStart()-timing.GetVerdictRepair(layout.GetPosition(b.ctx.ID)), b.ctx.Now+timing.Spread))
+		position := layout.GetPosition(b.ctx.ID)
+		dueAt := entry.GetDueSlot().GetStart() - timing.GetVerdictRepair(position)
+		// A parent that has not sent the decision will probably not send the verdict either, so the repair gets one more attempt.
+		if b.GetOrigin(state.sender, slot) == OriginPull {
+			dueAt -= 2 * position.Hop
+		}
+		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
 	}
 }
 

@@ -37,6 +37,8 @@ type certifierSlot struct {
 	// announcedAt estimates when the heads announced the decision, plus the delay that a large roster adds.
 	announcedAt  time.Duration
 	hasCertified bool
+	// isVerdictIssued is set if the heads have issued the anchor's verdict with an earlier certificate.
+	isVerdictIssued bool
 	// timedOut are the controllers whose timeout has expired, in this round or in one from which it inherits.
 	timedOut roster.Set
 	// lateAckCount counts the acknowledgements that covered a position after the end of the anchor's verdict, the last of them at lastLateAckAt.
@@ -176,7 +178,7 @@ func (c *Certifier) findNextEntry(round *certifierSlot) *decisions.Entry {
 func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) (slot, dueSlot model.Slot, ok bool) {
 	slot, dueSlot = round.anchor.GetSlot(), round.anchor.GetDueSlot()
 	timing := &round.layout.Timing
-	if !round.anchor.IsSteady && sendTime <= timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance/2 {
+	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance/2 {
 		return slot, dueSlot, true
 	}
 	dueSlot++
@@ -230,7 +232,18 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		return
 	}
 	round.hasCertified = true
-	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: round.isSlow(), Totals: c.takeTotals(round, &statement), Certificate: certificate}
+	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: round.isSlow() && slot > anchor.GetSlot(), Totals: c.takeTotals(round, &statement), Certificate: certificate}
 	broadcast.LimitTotals(timing, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
+	if verdict.IsUrgent {
+		c.ctx.SendToAll(c.schedule.GetRoles(slot+1).GetCertifiers(), c.schedule.GetClass(slot), verdict)
+	}
+}
+
+// HandleCandidate takes what another certifier has offered to the heads of an active slot. They issue an urgent certificate at once. The slot's
+// own would then be a second verdict, whose loss no controller can notice, so it goes into the next slot's verdict instead.
+func (c *Certifier) HandleCandidate(offered *wire.Verdict) {
+	if previous := c.decisions.FindDecided(offered.Slot - 1); offered.IsUrgent && (previous == nil || previous.Level == 0) {
+		c.slots.Get(offered.Slot).isVerdictIssued = true
+	}
 }

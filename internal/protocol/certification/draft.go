@@ -42,6 +42,8 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 	observation := roster.Observation{Requests: statement.Requests, Slower: statement.Slower, Faster: statement.Faster, Damped: c.Flaps.ListDamped()}
 	// If more controllers are missing than crashes explain, they can be merely late, and keep their leases until they time out.
 	areCrashesLikely := len(missing)-len(base.Unlisted) <= max(c.schedule.Topology.Cluster.MaxFaults, 1)
+	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
+	unlistsBeforeTimeout := areCrashesLikely && round.target == round.anchor.GetSlot()+1
 	for _, id := range missing {
 		// The second condition holds for a controller that a later round has listed again.
 		if statement.Returning.Contains(id) || base.Lists(id) && !round.anchor.Roster.Lists(id) {
@@ -50,7 +52,7 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		index := round.layout.GetIndex(id)
 		hasIgnoredPolls := c.ctx.Now >= round.getAnswerTime(index) && (round.hasParentReported(index) || round.polls[index].count > 1)
 		observation.Missing = append(observation.Missing, id)
-		if round.timedOut.Contains(id) || areCrashesLikely && hasIgnoredPolls {
+		if round.timedOut.Contains(id) || unlistsBeforeTimeout && hasIgnoredPolls {
 			observation.Failed = append(observation.Failed, id)
 		}
 	}

@@ -97,6 +97,15 @@ func TestPausedCertifierReadsQueuedAcknowledgementsBeforeATimeoutExpires(t *test
 	}
 }
 
+func TestCertificateFollowsInTheNextVerdictIfAnUrgentOneTookItsOwn(t *testing.T) {
+	f := newCertifier(nil, nil)
+	f.HandleCandidate(&wire.Verdict{Slot: slot, ToHead: true, IsUrgent: true, Certificate: wire.Certificate{Anchor: slot - 1}})
+	f.acknowledgeGroups(0)
+	if certificates := f.takeCertificates(f.Now); len(certificates) == 0 || certificates[0].Slot != slot+1 || certificates[0].IsUrgent {
+		t.Errorf("certificates=%+v, expected one for the next verdict that is not urgent", certificates)
+	}
+}
+
 func TestCertifierThatHearsNobodyReportsNoTimeout(t *testing.T) {
 	f := newCertifier(nil, nil)
 	if f.RunUntil((slot + 4).GetStart(), f); len(componenttest.TakeSent[*wire.Timeout](f.Fixture).To) > 0 {
