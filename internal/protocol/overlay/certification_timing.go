@@ -86,7 +86,8 @@ func (b *builder) deriveActionDelay() {
 		leaseTime = max(leaseTime, timing.GetPullOffset(position)+2*position.Hop+uncertainty)
 	}
 	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + SkewAllowance
-	timing.VerdictTail += timing.CertificateHop
+	// A verdict has no fixed phase within the slot, so it waits for half of another broadcast on average.
+	timing.VerdictTail += timing.CertificateHop + timing.getQueueAllowance()/2
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
 	verdictTime := timing.Announce + timing.getQueueAllowance() + timing.AckTimeout + polls + timing.VerdictTail
@@ -123,5 +124,5 @@ func (t *Timing) GetVerdictEnd(dueSlot model.Slot) time.Duration {
 
 // GetSecondVerdictEnd is GetVerdictEnd for a second verdict, whose copy replaces one attempt of the repair.
 func (t *Timing) GetSecondVerdictEnd(dueSlot model.Slot) time.Duration {
-	return t.GetVerdictEnd(dueSlot) + t.RoundTrip + hostAllowance
+	return t.GetVerdictEnd(dueSlot) + max(0, t.RoundTrip-t.getQueueAllowance()) + hostAllowance
 }
