@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -95,6 +96,15 @@ func (a *Actuation) isCurrent(slot model.Slot) bool {
 	return true
 }
 
+// getLastCurrentSlot returns the last slot in which no slot after the applied one is due. A later rise of the action delay does not extend it.
+func (a *Actuation) getLastCurrentSlot() model.Slot {
+	actionDelay := roster.ParseID(a.value.Roster).ActionDelay
+	if next := a.decisions.FindDecided(a.output.Slot + 1); next != nil && next.HasValue() {
+		actionDelay = roster.ParseID(next.Value.Roster).ActionDelay
+	}
+	return a.output.Slot + actionDelay
+}
+
 // Read returns the output during slot. It changes no state. ValidUntil is not set.
 func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	output := a.output
@@ -102,7 +112,7 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 		output.KnownDepth = entry.Record.KnownDepth
 	}
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
-	output.Armed = standing.IsLive && a.hasApplied() && slot <= min(standing.NewestAnchor, a.output.Slot)+a.decisions.GetActionDelay()+armedSlots
+	output.Armed = standing.IsLive && a.hasApplied() && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+armedSlots
 	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot)
 	return output
 }

@@ -219,3 +219,13 @@ func TestEachChangeOfTheValueOrAFlagIsReported(t *testing.T) {
 	f.standing.IsLive = false
 	checkReport(slot + 3)
 }
+
+func TestLaterRiseOfTheActionDelayDoesNotArmAnOutdatedOutput(t *testing.T) {
+	f := newFixture(t)
+	f.readOutput(slot + 8)
+	f.decide(slot+8, 200, 12)
+	f.certify(slot+8, slot+20)
+	if output := f.readOutput(slot + 9); output.Armed {
+		t.Errorf("output=%+v, expected a disarmed one, because it was due 8 slots ago", output)
+	}
+}
