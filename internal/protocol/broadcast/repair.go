@@ -192,20 +192,33 @@ func (b *Broadcast) HandlePull(from model.NodeID, pull *wire.Pull) {
 		return
 	}
 	state := &b.slots.Get(pull.Slot).repairs[pull.Item]
-	if state.requestCount++; !b.SendItem(from, pull.Slot, pull.Item) && pull.Subscribes && len(state.subscribers) < maxSubscribers {
-		state.subscribers = append(state.subscribers, from)
+	if state.requestCount++; !b.SendItem(from, pull.Slot, pull.Item) && pull.Subscribes {
+		state.addSubscriber(from)
 	}
+}
+
+func (r *repair) addSubscriber(id model.NodeID) {
+	if len(r.subscribers) < maxSubscribers && !slices.Contains(r.subscribers, id) {
+		r.subscribers = append(r.subscribers, id)
+	}
+}
+
+// replyWithVerdict subscribes the receiver to a second verdict too, which its parent would probably not deliver either.
+func (b *Broadcast) replyWithVerdict(to model.NodeID, verdict *wire.Verdict) {
+	b.ctx.Reply(to, b.schedule.GetClass(b.ctx.Slot), verdict)
+	b.slots.Get(verdict.Slot).repairs[wire.ItemVerdict].addSubscriber(to)
 }
 
 func (b *Broadcast) serveSubscribers(slot model.Slot, item wire.Item) {
 	state := &b.slots.Get(slot).repairs[item]
-	for _, id := range state.subscribers {
+	subscribers := state.subscribers
+	state.subscribers = nil
+	for _, id := range subscribers {
 		// A child has just been sent the item.
 		if layout := b.schedule.GetLayout(slot); item == wire.ItemRoster || layout.GetPosition(id).Parent != layout.GetIndex(b.ctx.ID) {
 			b.SendItem(id, slot, item)
 		}
 	}
-	state.subscribers = nil
 }
 
 // SendItem replies with an item of an active slot, and reports false if the controller lacks it.
@@ -217,10 +230,10 @@ func (b *Broadcast) SendItem(to model.NodeID, slot model.Slot, item wire.Item) b
 			b.ctx.Reply(to, class, members)
 		}
 		if b.ctx.Reply(to, class, BuildDecide(entry)); verdict != nil {
-			b.ctx.Reply(to, class, verdict)
+			b.replyWithVerdict(to, verdict)
 		}
 	case item == wire.ItemVerdict && verdict != nil:
-		b.ctx.Reply(to, class, verdict)
+		b.replyWithVerdict(to, verdict)
 	case item == wire.ItemRoster && b.describeRoster(entry) != nil:
 		b.ctx.Reply(to, class, b.describeRoster(entry))
 	default:

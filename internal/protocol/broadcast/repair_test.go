@@ -62,3 +62,14 @@ func TestHeadIssuesAnUrgentCertificateAtOnceUnlessThePreviousVerdictHeldIt(t *te
 		}
 	}
 }
+
+func TestControllerThatPulledAVerdictGetsTheSecondOneToo(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	f.HandleVerdict(0, newVerdict(0))
+	f.HandlePull(199, &wire.Pull{Slot: slot, Item: wire.ItemVerdict})
+	componenttest.TakeSent[wire.Message](f.Fixture)
+	f.HandleVerdict(0, newVerdict(slot))
+	if sent := componenttest.TakeSent[*wire.Verdict](f.Fixture); !slices.Equal(sent.To, []model.NodeID{199}) || sent.Messages[0].Certificate.Anchor != slot {
+		t.Errorf("verdicts to %v, expected the certificate to controller=199", sent.To)
+	}
+}
