@@ -1,0 +1,81 @@
+# Acting without waiting for the roster
+
+All figures are simulated, with 1,000 controllers unless a scenario says otherwise. The intermediate ones are single seeds.
+
+## Problem
+
+A certificate could count out only controllers that a decided roster unlisted. On 50 ms links a roster takes four slots to learn of a crash, so one crash per
+slot blocked every certificate: in `recovery/crash-every-slot` no output changed for 12 s. In `emergency/zone` the draft was postponed because more than t
+were missing, and the load was shed after 0.75 to 1.5 s.
+
+## The certificate
+
+A lease needs an unbroken run of decisions. So between the end of the leases from before slot a and the expiry of a's certificate, every live controller holds a,
+whether it acknowledged or not. A certificate may therefore count out anybody, if it states only that. Acknowledgements still decide *when* to act, and enforce `max_excluded`.
+
+`leases.pml` holds with the new rule. It fails if the certificate states any other level, if it is used before the earlier leases end, or if a run may skip a
+missing decision. The last variant passes with `TIMEOUTS=0`: nothing depended on that property before.
+
+If the next roster has unlisted the missing controllers by then, the certificate still keeps all levels. Without that, one crash per slot would stop depth 2 on the
+reference link too.
+
+## Who has waited long enough
+
+Each slot has other certifiers, so the 300 ms must be remembered somewhere.
+
+| Option | Result |
+|---|---|
+| In the roster, as before: *unlisted* if the pause will have ended by the next verdict, else *suspect* | A prediction. It was wrong for a narrow link that drains its queue after the pause, and for every undeclared slow link |
+| Timeouts passed to the next certifiers, and suspects kept to move roles away | Slow controllers changed the suspects in every slot. The large rosters delayed the acknowledgements, which made more suspects: the storm at 128 kbit/s was valid 2% of the time, against 43% |
+| Timeouts passed on, and no suspects | **Chosen.** 40% at once. Up to t controllers that ignore their polls are still unlisted for the next slot; more keep their roles until they time out |
+
+The timeout starts when a controller is first asked. Below a dead relay that used to be the certifier's poll, at 150 to 180 ms, and 300 ms later the next verdict has left.
+So the children of a silent parent also acknowledge to the grandparent, and their timeout counts from their own pull. A relay that dies *after* sending the decision takes
+acknowledgements with it. The certifier sees that when only a poll reaches one of its children, and then counts from the poll. If all of that relay's live children pause
+within the same 50 ms, it does not see it.
+
+## Soon against together
+
+| Design | `zone-lte` with one-slot requests: action | Outputs differ, two seeds |
+|---|---|---|
+| A late certificate waits at the heads until their deadline, in case a newer one comes | 750 ms | 1,229 and 425 ms |
+| If several acknowledgements were late, the heads send it at once (measured together with the removal of suspects) | 750 ms | 64 and 25 ms |
+
+The certificates had been ready 150 ms before the deadline, and the slow sites needed exactly that time. More copies of their verdicts were not needed.
+Sending *every* late certificate at once would add a second verdict, 2,000 datagrams, to each pause (reasoned, not measured).
+
+| Design, storm at 128 kbit/s | Action delay | Valid | Outputs differ, three seeds |
+|---|--:|--:|---|
+| The verdict's time assumes idle links | 3 | 56% to 66% | 1.3% to 4.3% |
+| It allows for half of another broadcast | 4 | 95% | 0.11% to 0.66% |
+
+Together won both times.
+
+## What each change gained
+
+| Change | Before | After |
+|---|---|---|
+| The timeout certificate: `crash-every-slot`, slowest action | 12,000 ms | 1,500 ms |
+| The same: storm at 50 ms, valid; outputs differ | 53%; 8.4% | 98%; 1.9% |
+| The same, with one answer to queued polls: `pause-on-narrow-link`, slots with a healthy controller counted out | 3 | 0 |
+| A pulled item is no sample of lateness (with the removal of suspects): `crash-every-slot` and storm at 50 ms, outputs differ | 4.5% and 1.9% | 0.04% |
+| A returning controller pulls the slots that are not due yet: `crash-every-slot`, outputs differ | 509 ms | 9 ms |
+| Pulls allow for a queue where the deadline is missed anyway: storm at 128 and 256 kbit/s, datagrams per slot | 6,221 and 4,416 | 5,040 and 4,130 |
+| No unlisting before the timeout unless it is for the next slot: storm at 256 kbit/s, slots with a healthy controller counted out | 66 | 0 |
+| Whoever pulled a verdict also gets the second one: `zone`, shed; outputs differ | 750 ms; 251 ms | 500 ms; 1 ms |
+
+## What we got wrong
+
+- **A paused certifier** found its timeouts expired while it read the first queued acknowledgement, and counted out five controllers whose answers were next in the queue.
+  Only a timer expires timeouts now, and timers run after the queue.
+- **One certifier's blind spot became everyone's.** With one-way loss to a single certifier, its timeout made the next round unlist a healthy controller.
+  A certifier reports no timeout once the slot is marked.
+- **The bypass overran the heads.** In a partition, 43 extra acknowledgements took a head to 147 datagrams of 128. When many controllers need a repair, the bypass now
+  waits for the next slot, in which the head is idle.
+- **A second verdict cannot be repaired**, because its receiver misses nothing. Three separate lags of a whole slot came from that: a relay that died between an urgent
+  verdict and the next, a dead relay's leaves that had pulled the first, and a head that dropped a certificate as too late which the other heads had sent.
+- **Polls went to the late instead of the lost.** With 300 acknowledgements merely late, the first round of polls used up the budget. It now takes a quarter.
+
+## The price
+
+On long links, depth 2 waits for a round without a listed absentee. In the storm at 50 ms its p99 was 5.5 and 11.2 s on two seeds, against 4.8 and 6.0 s.
