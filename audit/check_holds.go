@@ -1,44 +1,15 @@
 package main
 
 import (
-	"net/http"
 	"slices"
 	"time"
 )
 
 const (
 	noLastSlot = Slot(never / slotLength)
-	// commandLifetime is the time for which a controller offers a command that no decision has reflected.
-	commandLifetime = 10 * time.Second
+	// disturbedFallSlots is the time within which the output must fall while other controllers fail or recover.
+	disturbedFallSlots = Slot(5 * time.Second / slotLength)
 )
-
-// getPeriod returns the slots that can have reflected the release. They are none if it was refused.
-func (r Release) getPeriod() slotRange {
-	switch r.StatusCode {
-	case http.StatusOK:
-		return slotRange{getSlot(r.Sent), r.Slot}
-	case 0, http.StatusGatewayTimeout:
-		return slotRange{getSlot(r.Sent), getSlot(r.Received + commandLifetime)}
-	}
-	return slotRange{noLastSlot, 0}
-}
-
-func (c *checker) mayRelease(slot Slot) bool {
-	return slices.ContainsFunc(c.Releases, func(release Release) bool {
-		return release.getPeriod().first <= slot && slot <= release.getPeriod().last
-	})
-}
-
-// getLastUnreleasedSlot returns the last slot in which no release can have ended the proposal.
-func (c *checker) getLastUnreleasedSlot(proposal *request) Slot {
-	last := noLastSlot
-	for _, release := range c.Releases {
-		if period := release.getPeriod(); getSlot(proposal.Sent) < period.last {
-			last = min(last, period.first-1)
-		}
-	}
-	return last
-}
 
 func (r *request) getExpirySlot() Slot {
 	if r.Modbus || !r.Answered {
@@ -49,7 +20,8 @@ func (r *request) getExpirySlot() Slot {
 
 // getLastCertainHoldSlot returns the last slot before anything that can end the hold of a decided proposal.
 func (c *checker) getLastCertainHoldSlot(proposal *request) Slot {
-	last := min(proposal.getExpirySlot(), c.getLastUnreleasedSlot(proposal))
+	last, _ := c.getLastUncommandedSlots(proposal)
+	last = min(last, proposal.getExpirySlot())
 	if !proposal.Answered && !proposal.Modbus {
 		last = min(last, getSlot(proposal.Sent)+Slot(proposal.SlotCount))
 	}
@@ -61,87 +33,86 @@ func (c *checker) getLastCertainHoldSlot(proposal *request) Slot {
 	return last
 }
 
-// getLastPossibleHoldSlot returns the slot after which the proposal has expired, or its source has lowered or withdrawn
-// it and has had 2 s without a fault to say so. A hold that the cluster merged needs the same 2 s after its expiry.
-func (c *checker) getLastPossibleHoldSlot(proposal *request) Slot {
-	isDelivered := func(slot Slot) bool {
-		period := interval{slot.getStart(), (slot + recoverySlots).getStart()}
-		return !c.hasFault(proposal.process.Controller, period, false) && !c.hasOutage(period)
+// getFallDeadline returns the last slot whose output can still reflect a request that ended in slot.
+func (c *checker) getFallDeadline(slot Slot) Slot {
+	if c.isFaultFree(getRecoveryPeriod(slot, recoveryLimit)) {
+		return slot + recoverySlots
 	}
-	last := proposal.getExpirySlot()
+	for c.hasOutage(interval{slot.getStart(), (slot + disturbedFallSlots).getStart()}) {
+		slot++
+	}
+	return slot + disturbedFallSlots
+}
+
+// getLastPossibleHoldSlot returns the fall deadline after the proposal's expiry, its block, or its replacement at a
+// controller that then had 2 s without a fault.
+func (c *checker) getLastPossibleHoldSlot(proposal *request) Slot {
+	_, last := c.getLastUncommandedSlots(proposal)
+	last = min(last, proposal.getExpirySlot())
 	for next := proposal.next; next != nil && getSlot(next.Sent) < last; next = next.next {
-		if next.Answered && (next.Withdrawal || next.SetpointKilowatts < proposal.SetpointKilowatts) && isDelivered(getSlot(next.Received)) {
+		period := interval{next.Sent, next.Received + recoveryLimit}
+		if next.Answered && !c.hasFault(proposal.process.Controller, period, false) && !c.hasOutage(period) {
 			last = getSlot(next.Received)
 		}
 	}
-	return last + recoverySlots
+	if last == noLastSlot {
+		return last
+	}
+	return c.getFallDeadline(last)
 }
 
-// checkHolds checks that silence never restores load, and that nothing but a hold keeps the output above the setpoint.
+// checkHolds checks that an applied setpoint stays a floor until one of the requests behind it ends. Unlike the lower
+// bound, it allows no fault to erase such a request.
 func (c *checker) checkHolds(standing map[Slot][]standingProposal) {
-	type hold struct {
-		*request
-		last Slot
-	}
-	var certain []hold
-	// winners has, by value, the proposals that can have been the setpoint so far.
-	winners := map[int64][]*request{}
+	lastSlots := map[Outcome]Slot{}
 	for _, slot := range c.listSlots() {
-		certain = slices.DeleteFunc(certain, func(held hold) bool { return held.last < slot })
-		// The decision names no source, so its hold is certain only as long as that of every matching proposal.
-		added := hold{last: noLastSlot}
-		for _, proposal := range standing[slot] {
-			if proposal.getOutcome() != c.outcomes[slot] {
-				continue
-			}
-			if !slices.Contains(winners[proposal.SetpointKilowatts], proposal.request) {
-				winners[proposal.SetpointKilowatts] = append(winners[proposal.SetpointKilowatts], proposal.request)
-			}
-			added = hold{proposal.request, min(added.last, c.getLastCertainHoldSlot(proposal.request))}
-		}
 		if c.appliedAt[slot] == 0 {
 			continue
 		}
-		for _, held := range certain {
-			if !c.verify(holdCheck, c.outputs[slot] >= held.SetpointKilowatts) {
-				c.addFinding(holdCheck, slot, "the output fell to %d kW, and controller %d holds %d kW from slot %d (Modbus: %t)",
-					c.outputs[slot], held.process.Controller, held.SetpointKilowatts, held.FirstSlot, held.Modbus)
+		for held, last := range lastSlots {
+			if last < slot {
+				delete(lastSlots, held)
+			} else if !c.verify(holdCheck, c.outputs[slot] >= held.SetpointKilowatts) {
+				c.addFinding(holdCheck, slot, "the output fell to %d kW, and controller %d holds %d kW", c.outputs[slot], held.Proposer, held.SetpointKilowatts)
 			}
 		}
-		if added.request != nil && !slices.Contains(certain, added) {
-			certain = append(certain, added)
+		// The decision names no source and only one site, so the floor is certain only as long as every request that can be behind it.
+		var candidates []Slot
+		outcome := c.outcomes[slot]
+		for _, proposal := range standing[slot] {
+			if proposal.getOutcome() == outcome || outcome.Decided && c.ConfirmationCount > 1 && proposal.SetpointKilowatts >= outcome.SetpointKilowatts {
+				candidates = append(candidates, c.getLastCertainHoldSlot(proposal.request))
+			}
 		}
-		c.checkOutputOrigin(slot, winners[c.outputs[slot]])
+		if len(candidates) > 0 {
+			lastSlots[outcome] = max(lastSlots[outcome], slices.Min(candidates))
+		}
 	}
 }
 
-// checkOutputOrigin checks an applied slot against winners, the proposals of its output's value that can have left a hold.
-func (c *checker) checkOutputOrigin(slot Slot, winners []*request) {
-	output, outcome := c.outputs[slot], c.outcomes[slot]
-	if outcome.Refused && c.appliedAt[slot-1] != 0 && !c.mayRelease(slot) && !c.verify(holdCheck, output >= c.outputs[slot-1]) {
-		c.addFinding(holdCheck, slot, "the output fell from %d to %d kW in a refused slot", c.outputs[slot-1], output)
+// checkOutputOrigins checks that each applied output is the value of an order, or of a request that has not ended long before.
+func (c *checker) checkOutputOrigins(requests []*request) {
+	requestsByValue := map[int64][]*request{}
+	for _, sent := range requests {
+		requestsByValue[sent.SetpointKilowatts] = append(requestsByValue[sent.SetpointKilowatts], sent)
 	}
-	if output == 0 {
-		return
-	}
-	for _, release := range c.Releases {
-		isNewer := func(winner *request) bool { return getSlot(winner.Received)+1 >= getSlot(release.Sent) }
-		if release.Slot != 0 && release.Slot <= slot && !c.verify(releaseCheck, slices.ContainsFunc(winners, isNewer)) {
-			c.addFinding(releaseCheck, slot, "the output is %d kW, which nobody has proposed since the release in slot %d", output, release.Slot)
+	for _, slot := range c.listSlots() {
+		output, outcome := c.outputs[slot], c.outcomes[slot]
+		// The bounds are exact for an order.
+		if c.appliedAt[slot] == 0 || output == 0 || slices.ContainsFunc(c.Commands, func(command Command) bool { return command.SetpointKilowatts == output }) {
+			continue
 		}
-	}
-	isHeld := func(winner *request) bool { return slot <= c.getLastPossibleHoldSlot(winner) }
-	if outcome.Decided && output > outcome.SetpointKilowatts && !c.verify(holdEndCheck, slices.ContainsFunc(winners, isHeld)) {
-		c.addFinding(holdEndCheck, slot, "the output is %d kW and the setpoint %d kW; the holds of all %d decided proposals of that value ended over 2 s before",
-			output, outcome.SetpointKilowatts, len(winners))
-	}
-}
-
-// checkReleases checks that a release, which the audit sends only while a quorum is up, names a slot of its request.
-func (c *checker) checkReleases() {
-	for _, release := range c.Releases {
-		if !c.verify(releaseReplyCheck, getSlot(release.Sent) <= release.Slot && release.Slot <= getSlot(release.Received)) {
-			c.addFinding(releaseReplyCheck, getSlot(release.Received), "a release at %s got status %d and slot %d", formatTime(release.Sent), release.StatusCode, release.Slot)
+		origins := slices.DeleteFunc(slices.Clone(requestsByValue[output]), func(sent *request) bool { return sent.getFirstSlots().first > slot })
+		for _, release := range c.Commands {
+			isNewer := func(sent *request) bool { return getSlot(sent.Received)+1 >= getSlot(release.Sent) }
+			if release.Kind == commandRelease && release.Slot != 0 && release.Slot <= slot && !c.verify(releaseCheck, slices.ContainsFunc(origins, isNewer)) {
+				c.addFinding(releaseCheck, slot, "the output is %d kW, which nobody has proposed since the release in slot %d", output, release.Slot)
+			}
+		}
+		isHeld := func(sent *request) bool { return sent.isStanding() && slot <= c.getLastPossibleHoldSlot(sent) }
+		if outcome.Decided && output > outcome.SetpointKilowatts && !c.verify(holdEndCheck, slices.ContainsFunc(origins, isHeld)) {
+			c.addFinding(holdEndCheck, slot, "the output is %d kW and the setpoint %d kW; all %d requests of that value are past their fall deadlines",
+				output, outcome.SetpointKilowatts, len(origins))
 		}
 	}
 }

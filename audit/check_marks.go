@@ -58,7 +58,7 @@ func (c *checker) checkMarks() {
 	for index, process := range c.Processes {
 		liveIntervals[index] = listLiveIntervals(process)
 	}
-	for key, set := range c.groupMarks() {
+	for key, set := range c.marks {
 		for excluded, earliest := range set.earliest {
 			c.checkIncluded(key, earliest, c.ExcludedLists[excluded])
 			c.checkExcluded(key, earliest, c.ExcludedLists[excluded], set.instants)

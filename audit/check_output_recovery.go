@@ -59,17 +59,22 @@ func (c *checker) checkKeptOutput(process *Process) {
 	}
 }
 
-// checkCatchUp checks that a process that has been live for 2 s has an output that the cluster had in those 2 s.
+// checkCatchUp checks that a process that is armed, or has been live for 2 s, has an output that the cluster had in the last 2 s.
 func (c *checker) checkCatchUp(process *Process, newestApplied map[Slot]Slot) {
 	liveIntervals := listLiveIntervals(process)
 	for _, status := range process.Statuses {
 		period := interval{status.Earliest - recoveryLimit, status.Received}
 		oldest := newestApplied[getSlot(period.start)]
 		isLive := slices.ContainsFunc(liveIntervals, func(live interval) bool { return live.start <= period.start && period.end <= live.end })
-		if status.Source == sourceHealth || oldest == 0 || !status.Live || !isLive || c.hasOutage(period) {
+		if status.Source == sourceHealth || oldest == 0 || !status.Live {
 			continue
 		}
-		if !c.verify(catchUpCheck, status.HasOutput && c.hasOutputBetween(oldest, getSlot(status.Received), status.SetpointKilowatts)) {
+		isCurrent := status.HasOutput && c.hasOutputBetween(oldest, getSlot(status.Received), status.SetpointKilowatts)
+		if status.Armed && status.HasOutput && !c.verify(armedCurrentCheck, isCurrent) {
+			c.addFinding(armedCurrentCheck, getSlot(status.Earliest), "controller %d (%s disk) was armed with %d kW of slot %d; the cluster had %d kW 2 s before",
+				process.Controller, process.Disk, status.SetpointKilowatts, status.OutputSlot, c.outputs[oldest])
+		}
+		if isLive && !c.hasOutage(period) && !c.verify(catchUpCheck, isCurrent) {
 			c.addFinding(catchUpCheck, getSlot(status.Earliest), "controller %d answered %s with %d kW (has an output: %t) after 2 s of being live; the cluster had %d kW 2 s before",
 				process.Controller, status.Source, status.SetpointKilowatts, status.HasOutput, c.outputs[oldest])
 		}

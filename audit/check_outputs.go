@@ -58,18 +58,18 @@ func (c *checker) indexOutputs() {
 	}
 }
 
-// indexActionDelays spreads each reported delay over 2 s each way, because it changes between reads.
+// indexActionDelays spreads each reported delay over its own length and one slot each way, because a slot can be applied under the delay of another.
 func (c *checker) indexActionDelays() {
 	c.actionDelays = map[Slot]slotRange{}
 	seen := map[[2]Slot]bool{}
 	for _, process := range c.Processes {
 		for _, status := range process.Statuses {
 			key := [2]Slot{getSlot(status.Received), status.ActionDelay}
-			if status.ActionDelay == 0 || !status.Armed || seen[key] {
+			if status.ActionDelay == 0 || !status.Live || seen[key] {
 				continue
 			}
 			seen[key] = true
-			for slot := key[0] - recoverySlots; slot <= key[0]+recoverySlots; slot++ {
+			for slot := key[0] - status.ActionDelay - 1; slot <= key[0]+status.ActionDelay+1; slot++ {
 				delays := c.actionDelays[slot]
 				c.actionDelays[slot] = slotRange{min(cmp.Or(delays.first, status.ActionDelay), status.ActionDelay), max(delays.last, status.ActionDelay)}
 			}
@@ -93,14 +93,11 @@ func (c *checker) getOutputAfter(slot Slot) (kilowatts int64, found bool) {
 }
 
 // checkFaultFreeOutputs checks that, without faults, a process stays live, applies each change of the output when it
-// is due, and answers valid.
+// is due and any other slot at most one slot later, and answers valid. A newer slot can take the place of either.
 func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot) {
-	appliedAt, fencedIn := map[Slot]Instant{}, map[Slot]bool{}
+	applied, fencedIn := listAppliedEvents(process), map[Slot]bool{}
 	for _, event := range process.Events {
-		switch event.Type {
-		case eventApplied:
-			appliedAt[event.Slot] = event.At
-		case eventFenced:
+		if event.Type == eventFenced {
 			fencedIn[getSlot(event.At)] = true
 		}
 	}
@@ -114,16 +111,16 @@ func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot)
 		if slot <= getSlot(process.Started) || slot > getSlot(process.Killed) {
 			continue
 		}
-		delays := c.getActionDelays(slot)
-		due := slot + delays.last
+		due := slot + c.getActionDelays(slot).last
+		deadline := due.getStart() + eventTimeTolerance
 		previous, _ := c.getOutputAfter(slot - 1)
-		output, _ := c.getOutputAfter(slot)
-		delay := cmp.Or(appliedAt[slot], never) - due.getStart()
-		// While the action delay falls, a newer slot can be applied instead.
-		isApplied := delay <= eventTimeTolerance || output == previous || delays.first != delays.last
-		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && isApplied && !invalidIn[due]) {
-			c.addFinding(outputOnTimeCheck, slot, "controller %d applied the slot %s after it was due; fenced during it: %t; invalid when due: %t",
-				process.Controller, formatDuration(delay), fencedIn[slot], invalidIn[due])
+		if output, _ := c.getOutputAfter(slot); output == previous {
+			deadline += slotLength
+		}
+		newest := applied.getLastBefore(deadline).Slot
+		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && newest >= slot && !invalidIn[due]) {
+			c.addFinding(outputOnTimeCheck, slot, "controller %d had applied slot %d at %s; fenced during the slot: %t; invalid when due: %t",
+				process.Controller, newest, formatTime(deadline), fencedIn[slot], invalidIn[due])
 		}
 	}
 }

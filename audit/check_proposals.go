@@ -23,6 +23,8 @@ type standingProposal struct {
 	isCertain bool
 }
 
+func (r *request) isStanding() bool { return r.Modbus || r.SlotCount > 1 }
+
 func (r *request) getOutcome() Outcome {
 	return Outcome{Decided: true, SetpointKilowatts: r.SetpointKilowatts, Proposer: r.process.Controller}
 }
@@ -55,15 +57,16 @@ func (c *checker) listRequests() (requests []*request) {
 
 // checkProposals checks the first half of promise 2, and that the highest proposal wins. It returns the proposals that
 // may have stood for each slot.
-func (c *checker) checkProposals() map[Slot][]standingProposal {
+func (c *checker) checkProposals(requests []*request) map[Slot][]standingProposal {
 	standing := map[Slot][]standingProposal{}
-	for _, sent := range c.listRequests() {
+	for _, sent := range requests {
 		c.checkProposalReply(sent)
 		if sent.Withdrawal {
 			continue
 		}
 		first, last, lastCertain := sent.getStandingRange()
-		lastCertain = min(lastCertain, c.getLastUnreleasedSlot(sent))
+		certainLimit, possibleLimit := c.getLastUncommandedSlots(sent)
+		last, lastCertain = min(last, possibleLimit), min(lastCertain, certainLimit)
 		for slot := first; slot <= min(last, getSlot(c.End+historyTimeout+time.Minute)); slot++ {
 			standing[slot] = append(standing[slot], standingProposal{sent, slot >= first+sent.uncertainty && slot <= lastCertain})
 		}
@@ -86,6 +89,17 @@ func (c *checker) checkProposals() map[Slot][]standingProposal {
 		c.checkHighestProposal(slot, standing[slot], standing[slot-1])
 	}
 	return standing
+}
+
+// getFirstSlots returns the slots from which the request can have replaced the previous one of its source.
+func (r *request) getFirstSlots() slotRange {
+	switch {
+	case !r.Answered:
+		return slotRange{getSlot(r.Sent) + 1, getSlot(min(r.process.Exited, r.Received+time.Minute)) + 1 + r.lead}
+	case r.Withdrawal:
+		return slotRange{r.LastSlot + 1, r.LastSlot + 1}
+	}
+	return slotRange{r.FirstSlot, r.FirstSlot + r.uncertainty}
 }
 
 // getStandingRange returns the slots for which the proposal may have stood, and the last that is certain.
@@ -128,8 +142,9 @@ func (c *checker) checkProposalReply(sent *request) {
 func (c *checker) checkRefusals(process *Process) {
 	for index, proposal := range slices.Concat(process.Proposals, process.RefusedProposals) {
 		period, isRefused := interval{proposal.Sent - recoveryLimit, proposal.Received}, index >= len(process.Proposals)
-		// In a larger partition, the controller's side can have a quorum.
-		isCutOff := !proposal.Withdrawal && !c.hasOutage(period) && c.hasFaultThroughout(process.Controller, interval{period.start, period.end + slotLength}, faultCut)
+		isCutOff := slices.ContainsFunc(c.faultsByController[process.Controller], func(fault Fault) bool {
+			return fault.Kind == faultCut && !fault.HasQuorum && fault.Start <= period.start && period.end+slotLength <= fault.End
+		})
 		// Writing 0 can only end a hold, as a withdrawal does.
 		if isCutOff && proposal.SetpointKilowatts > 0 && !c.verify(undeliverableCheck, !proposal.Answered) {
 			c.addFinding(undeliverableCheck, getSlot(proposal.Sent), "controller %d accepted %+v after 2 s without a link", process.Controller, proposal)
@@ -144,22 +159,23 @@ func (c *checker) checkRefusals(process *Process) {
 // one faulty controller and that proposal stood in the previous slot too. It only counts other such slots.
 func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standingProposal) {
 	period := getRecoveryPeriod(slot, slotLength)
-	var highest Outcome
-	for _, proposal := range proposals {
-		if proposal.isCertain && proposal.SetpointKilowatts >= highest.SetpointKilowatts && !c.hasFault(proposal.process.Controller, period, false) {
-			highest = proposal.getOutcome()
-		}
-	}
-	if !highest.Decided || c.hasOutage(period) || c.mayRelease(slot) {
+	isHealthy := func(sent *request) bool { return !c.hasFault(sent.process.Controller, period, false) }
+	highest, found := c.getConfirmedLevel(proposals, isHealthy)
+	if !found || c.hasOutage(period) || c.mayEndRequests(slot) {
 		return
 	}
 	outcome := c.outcomes[slot]
-	isHighest := outcome.Decided && outcome.SetpointKilowatts >= highest.SetpointKilowatts
+	isHighest := outcome.Decided && outcome.SetpointKilowatts >= highest
 	if !isHighest {
 		c.totals["slots below the highest healthy proposal, step "+c.getStepName(slot)]++
 	}
-	isStanding := slices.ContainsFunc(previous, func(proposal standingProposal) bool { return proposal.isCertain && proposal.getOutcome() == highest })
+	previousOutcomes := map[Outcome]bool{}
+	for _, proposal := range previous {
+		previousOutcomes[proposal.getOutcome()] = previousOutcomes[proposal.getOutcome()] || proposal.isCertain
+	}
+	unchanged, found := c.getConfirmedLevel(proposals, func(sent *request) bool { return isHealthy(sent) && previousOutcomes[sent.getOutcome()] })
+	isStanding := found && unchanged == highest
 	if (c.isFaultFree(period) || isStanding && period.start >= c.Start && len(c.listFaultyControllers(period)) == 1) && !c.verify(highestCheck, isHighest) {
-		c.addFinding(highestCheck, slot, "outcome %+v, expected at least %+v", outcome, highest)
+		c.addFinding(highestCheck, slot, "outcome %+v, expected at least %d kW", outcome, highest)
 	}
 }

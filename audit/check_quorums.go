@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // checkQuorums checks that a slot has no outcome while a majority of the acceptors is down, and has one while a majority is up.
 func (c *checker) checkQuorums() {
@@ -11,14 +14,14 @@ func (c *checker) checkQuorums() {
 }
 
 // hasMajority reports whether matches is true of a majority of the acceptors.
-func (c *checker) hasMajority(matches func(acceptor int) bool) bool {
+func (r *Record) hasMajority(matches func(acceptor int) bool) bool {
 	count := 0
-	for _, acceptor := range c.Acceptors {
+	for _, acceptor := range r.Acceptors {
 		if matches(acceptor) {
 			count++
 		}
 	}
-	return count > len(c.Acceptors)/2
+	return count > len(r.Acceptors)/2
 }
 
 // checkNoQuorum extends its periods by a slot at each end, because a Fault includes the delays of its signals.
@@ -39,11 +42,22 @@ func (c *checker) checkNoQuorum(slot Slot) {
 	}
 }
 
+// hasLostDiskInOutage reports whether controller has started without its disk in an outage that lasts until at.
+// It counts for no quorum until it has caught up.
+func (c *checker) hasLostDiskInOutage(controller int, at Instant) bool {
+	return slices.ContainsFunc(c.processesByController[controller], func(index int) bool {
+		process := c.Processes[index]
+		return process.Disk != diskKept && process.Started <= at &&
+			slices.ContainsFunc(c.outages, func(outage interval) bool { return outage.start <= process.Started && at <= outage.end })
+	})
+}
+
 // checkQuorumDecides covers the slots with more than t controllers down, which the deadline check leaves out.
 func (c *checker) checkQuorumDecides(slot Slot) {
 	period := getRecoveryPeriod(slot, recoveryLimit)
 	isUp := func(controller int) bool { return !c.hasFault(controller, period, false) }
-	if !c.hasOutage(getRecoveryPeriod(slot, slotLength)) || !c.hasMajority(isUp) {
+	canVote := func(acceptor int) bool { return isUp(acceptor) && !c.hasLostDiskInOutage(acceptor, slot.getStart()) }
+	if !c.hasOutage(getRecoveryPeriod(slot, slotLength)) || !c.hasMajority(canVote) {
 		return
 	}
 	var latency time.Duration

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -79,14 +78,7 @@ func (c *checker) checkStatusesAgainstEvents(process *Process) {
 		return
 	}
 	liveIntervals := listLiveIntervals(process)
-	applied := slices.DeleteFunc(slices.Clone(process.Events), func(event Event) bool { return event.Type != eventApplied })
-	getOutputSlot := func(at Instant) Slot {
-		count, _ := slices.BinarySearchFunc(applied, at, func(event Event, at Instant) int { return cmp.Compare(event.At, at) })
-		if count == 0 {
-			return 0
-		}
-		return applied[count-1].Slot
-	}
+	applied := listAppliedEvents(process)
 	for _, status := range process.Statuses {
 		period := interval{status.Earliest - eventTimeTolerance, status.Received + eventTimeTolerance}
 		if period.end >= process.Events[len(process.Events)-1].At {
@@ -94,7 +86,7 @@ func (c *checker) checkStatusesAgainstEvents(process *Process) {
 		}
 		canBeLive := slices.ContainsFunc(liveIntervals, period.overlaps)
 		mustBeLive := slices.ContainsFunc(liveIntervals, func(live interval) bool { return live.start <= period.start && period.end <= live.end })
-		oldest, newest := getOutputSlot(period.start), getOutputSlot(period.end)
+		oldest, newest := applied.getLastBefore(period.start).Slot, applied.getLastBefore(period.end).Slot
 		// Before its first applied event, a process shows the output from its data directory, which output-kept checks.
 		hasExpectedOutput := status.Source == sourceHealth || oldest == 0 && process.Parent != noProcess || oldest <= status.OutputSlot && status.OutputSlot <= newest
 		if !c.verify(statusEventsCheck, hasExpectedOutput && (status.Live && canBeLive || !status.Live && !mustBeLive)) {

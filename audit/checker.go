@@ -44,8 +44,9 @@ type checker struct {
 	levels                []map[Slot]levelTimes
 	processesByController [][]int
 	faultsByController    [][]Fault
-	// outages are the periods with more than t controllers down.
-	outages []interval
+	// outages are the periods with more than t controllers down, and faultPeriods those with any fault.
+	outages, faultPeriods []interval
+	marks                 map[markKey]*markSet
 	// outputs has the output that each slot leaves, and appliedAt the first applied event of any controller.
 	outputs   map[Slot]int64
 	appliedAt map[Slot]Instant
@@ -74,8 +75,14 @@ func checkRecord(record *Record) *Report {
 	c.checkOutcomes()
 	c.indexOutputs()
 	c.indexActionDelays()
-	c.checkHolds(c.checkProposals())
-	c.checkReleases()
+	c.marks = c.groupMarks()
+	requests := c.listRequests()
+	standing := c.checkProposals(requests)
+	c.checkHolds(standing)
+	c.checkOutputOrigins(requests)
+	c.checkBounds(requests, standing)
+	c.checkShedTime(standing)
+	c.checkCommands()
 	c.checkStoredOutcomes()
 	c.checkMarks()
 	c.checkOutputs()
@@ -136,22 +143,28 @@ func (c *checker) getFirstReport(controller int, slot Slot, level int) Instant {
 
 func (c *checker) indexFaults() {
 	type change struct {
-		at    Instant
-		delta int
+		at                Instant
+		controller, delta int
 	}
 	var changes []change
 	for _, fault := range c.Faults {
 		c.faultsByController[fault.Controller] = append(c.faultsByController[fault.Controller], fault)
-		changes = append(changes, change{fault.Start, 1}, change{fault.End, -1})
+		changes = append(changes, change{fault.Start, fault.Controller, 1}, change{fault.End, fault.Controller, -1})
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 	// An outage ends with the last restart or SIGCONT of the batch that leaves at most t controllers down.
 	const batchGap = 500 * time.Millisecond
-	downCount, start := 0, never
+	faultCounts, start := map[int]int{}, never
 	for index, change := range changes {
-		downCount += change.delta
+		if len(faultCounts) == 0 {
+			c.faultPeriods = append(c.faultPeriods, interval{start: change.at})
+		}
+		c.faultPeriods[len(c.faultPeriods)-1].end = change.at
+		if faultCounts[change.controller] += change.delta; faultCounts[change.controller] == 0 {
+			delete(faultCounts, change.controller)
+		}
 		endsBatch := index+1 == len(changes) || changes[index+1].at-change.at > batchGap
-		if downCount > c.MaxFaults {
+		if len(faultCounts) > c.MaxFaults {
 			start = min(start, change.at)
 		} else if endsBatch && start != never {
 			c.outages, start = append(c.outages, interval{start, change.at}), never
@@ -232,7 +245,5 @@ func (c *checker) hasOutage(period interval) bool {
 
 // isFaultFree reports whether no controller has a fault or its first start in period.
 func (c *checker) isFaultFree(period interval) bool {
-	return period.start >= c.Start && !slices.ContainsFunc(c.Faults, func(fault Fault) bool {
-		return period.overlaps(interval{fault.Start, fault.End})
-	})
+	return period.start >= c.Start && !slices.ContainsFunc(c.faultPeriods, period.overlaps)
 }

@@ -164,11 +164,12 @@ var badRecords = []badRecord{
 
 func TestChecksRejectBadRecords(t *testing.T) {
 	tested := map[Check]bool{}
-	for _, test := range slices.Concat(badRecords, badOutputRecords) {
+	for _, test := range slices.Concat(badRecords, badOutputRecords, badBoundRecords) {
 		tested[test.expected] = true
 		t.Run(test.name, func(t *testing.T) {
 			record := newCorrectRecord()
 			test.change(record)
+			record.ReplicaGroups = createTestGroups(record.ControllerCount)
 			if report := checkRecord(record); len(report.findings[test.expected]) == 0 || report.getExitStatus() != exitFailed {
 				t.Fatalf("expected a finding of %s:\n%s", test.expected.Name, report.formatText(3))
 			}
@@ -181,8 +182,19 @@ func TestChecksRejectBadRecords(t *testing.T) {
 	}
 }
 
+func requireNoFindings(t *testing.T, changes map[string]func(*Record)) {
+	t.Helper()
+	for name, change := range changes {
+		record := newCorrectRecord()
+		change(record)
+		if report := checkRecord(record); report.getExitStatus() != 0 {
+			t.Errorf("%s: expected no finding:\n%s", name, report.formatText(3))
+		}
+	}
+}
+
 func TestChecksAcceptCorrectRecords(t *testing.T) {
-	for name, change := range map[string]func(*Record){
+	requireNoFindings(t, map[string]func(*Record){
 		"no fault":                           func(*Record) {},
 		"301 ms pause excluded":              func(r *Record) { excludePausedController(r, 301) },
 		"fresh proposal lost with one fault": func(r *Record) { addLosingProposal(r, 1); pauseTestControllers(r, 2) },
@@ -191,13 +203,7 @@ func TestChecksAcceptCorrectRecords(t *testing.T) {
 			restartTestProcess(r, 1, diskKept, time.Second)
 			restartTestProcess(r, 2, diskCorrupt, recoveryLimit)
 		},
-	} {
-		record := newCorrectRecord()
-		change(record)
-		if report := checkRecord(record); report.getExitStatus() != 0 {
-			t.Errorf("%s: expected no finding:\n%s", name, report.formatText(3))
-		}
-	}
+	})
 }
 
 func TestHostLagAffectsOnlyTimingChecks(t *testing.T) {

@@ -57,8 +57,12 @@ var (
 	holdEndCheck          = Check{"hold-end", alarmLagLimit}
 	catchUpCheck          = Check{"output-catch-up", alarmLagLimit}
 	validInTimeCheck      = Check{"valid-in-time", alarmLagLimit}
-	releaseReplyCheck     = Check{"release-reply", alarmLagLimit}
+	commandReplyCheck     = Check{"command-reply", alarmLagLimit}
 	proposalAcceptedCheck = Check{"proposal-accepted", roundLagLimit}
+	armedCurrentCheck     = Check{"armed-current", never}
+	lowerBoundCheck       = Check{"lower-bound", never}
+	upperBoundCheck       = Check{"upper-bound", never}
+	shedTimeCheck         = Check{"shed-time", alarmLagLimit}
 	historyFilledCheck    = Check{"history-filled", never}
 
 	allChecks = []Check{
@@ -69,7 +73,7 @@ var (
 		countsEqualCheck, countsKernelCheck, countsFlagCheck, countsUncountedCheck, countsRoundsCheck, budgetCheck, noQuorumCheck,
 		countsPresentCheck, countsLinearCheck, roundsCheck, deadlineCheck, quorumDecidesCheck, outputOnTimeCheck,
 		highestCheck, stragglersCheck, healthyIncludedCheck, restartTimeCheck, repairTimeCheck, historyFilledCheck,
-		holdEndCheck, catchUpCheck, validInTimeCheck, releaseReplyCheck, proposalAcceptedCheck,
+		armedCurrentCheck, lowerBoundCheck, upperBoundCheck, shedTimeCheck, holdEndCheck, catchUpCheck, validInTimeCheck, commandReplyCheck, proposalAcceptedCheck,
 	}
 )
 

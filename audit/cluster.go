@@ -62,32 +62,29 @@ type node struct {
 	clockSettings  []clockSetting
 }
 
-func createCluster(options options) (*cluster, error) {
+func createCluster(options options, network *network) (*cluster, error) {
 	created := &cluster{
 		options:         options,
+		network:         network,
 		nodes:           make([]*node, options.controllerCount),
 		excludedIndexes: map[string]int{"": 0, "[]": 0},
 		record: &Record{
-			Version: recordVersion, Seed: options.seed, ControllerCount: options.controllerCount, MaxFaults: options.maxFaults,
+			Version: recordVersion, Seed: options.seed, ControllerCount: options.controllerCount, MaxFaults: options.maxFaults, ConfirmationCount: options.confirmationCount,
 			ExcludedLists: [][]int{{}}, Coordinators: map[Slot][]int{}, HostLag: map[Slot]time.Duration{},
 		},
 	}
-	var slowLinks []*impairment
-	if options.mixedLinks {
-		slowLinks = listSlowLinks(options.controllerCount)
-	}
+	slowLinks := options.listSlowLinks()
 	err := created.writeClusterFile(slowLinks)
 	if err != nil {
 		return nil, err
 	}
-	if created.network, err = openNetwork(basePort, options.controllerCount); err != nil {
+	if created.record.ReplicaGroups, err = readReplicaGroups(created.getConfigPath()); err != nil {
 		return nil, err
 	}
 	for _, link := range slowLinks {
 		created.record.SlowControllers = append(created.record.SlowControllers, link.group.listControllers()...)
-		err = errors.Join(err, created.network.addImpairment(link))
 	}
-	return created, err
+	return created, nil
 }
 
 func (c *cluster) writeClusterFile(slowLinks []*impairment) error {
@@ -96,11 +93,12 @@ func (c *cluster) writeClusterFile(slowLinks []*impairment) error {
 	if err := errors.Join(os.MkdirAll(directory, 0o755), os.Mkdir(filepath.Join(directory, "logs"), 0o755)); err != nil {
 		return err
 	}
-	if err := os.WriteFile(inventoryPath, formatInventory(count, min(20, count), basePort, slowLinks), 0o644); err != nil {
+	if err := os.WriteFile(inventoryPath, formatInventory(count, basePort, slowLinks), 0o644); err != nil {
 		return err
 	}
 	output, err := exec.Command(c.options.binary, "init", "--dir", directory, "--inventory", inventoryPath,
-		"--max-faults", strconv.Itoa(c.options.maxFaults), "--depth", strconv.Itoa(knowledgeDepth)).CombinedOutput()
+		"--max-faults", strconv.Itoa(c.options.maxFaults), "--depth", strconv.Itoa(knowledgeDepth),
+		"--confirmation-count", strconv.Itoa(c.options.confirmationCount)).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("gridpact init: %w: %s", err, output)
 	}

@@ -9,7 +9,11 @@ import (
 )
 
 // listSlowLinks returns the links of --mixed-links: the last 4% of the controllers, half narrow and half cellular.
-func listSlowLinks(controllerCount int) []*impairment {
+func (o options) listSlowLinks() []*impairment {
+	if !o.mixedLinks {
+		return nil
+	}
+	controllerCount := o.controllerCount
 	count := max(1, controllerCount/50)
 	narrow, cellular := idRange{controllerCount - 2*count, controllerCount - count - 1}, idRange{controllerCount - count, controllerCount - 1}
 	return []*impairment{
@@ -18,8 +22,14 @@ func listSlowLinks(controllerCount int) []*impairment {
 	}
 }
 
+func getZoneCount(controllerCount int) int { return min(20, controllerCount) }
+
+func getZone(controller, controllerCount int) int {
+	return controller * getZoneCount(controllerCount) / controllerCount
+}
+
 // formatInventory declares slowLinks. The other controllers have the default link.
-func formatInventory(controllerCount, zoneCount, basePort int, slowLinks []*impairment) []byte {
+func formatInventory(controllerCount, basePort int, slowLinks []*impairment) []byte {
 	var text strings.Builder
 	text.WriteString("name,address,zone,rate_kbit_s,delay_ms,jitter_ms\n")
 	for controller := range controllerCount {
@@ -29,7 +39,7 @@ func formatInventory(controllerCount, zoneCount, basePort int, slowLinks []*impa
 				cells = fmt.Sprintf("%d,%d,%d", link.rateKilobits, link.delay.Milliseconds(), link.jitter.Milliseconds())
 			}
 		}
-		fmt.Fprintf(&text, "site-%d,127.0.0.1:%d,zone-%d,%s\n", controller, basePort+controller, controller*zoneCount/controllerCount, cells)
+		fmt.Fprintf(&text, "site-%d,127.0.0.1:%d,zone-%d,%s\n", controller, basePort+controller, getZone(controller, controllerCount), cells)
 	}
 	return []byte(text.String())
 }

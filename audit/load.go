@@ -48,7 +48,7 @@ func (c *cluster) createSetpoint(rank int64) int64 {
 
 func (c *cluster) generateLoad(ctx context.Context) {
 	random := rand.New(rand.NewPCG(c.options.seed, 1<<32))
-	g := loadGenerator{cluster: c, random: random, masters: random.Perm(len(c.nodes))[:modbusMasterCount], stageHolders: random.Perm(len(c.nodes))[:stageProposers]}
+	g := loadGenerator{cluster: c, random: random, masters: random.Perm(len(c.nodes))[:modbusMasterCount], stageHolders: random.Perm(len(c.nodes))[:max(stageProposers, c.options.confirmationCount)]}
 	for previous := patternCycle; ctx.Err() == nil; {
 		sleepUntil((getSlot(getNow()) + 1).getStart())
 		pattern := loadPattern(c.loadPattern.Load())

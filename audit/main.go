@@ -1,8 +1,9 @@
 // Command audit runs a gridpact cluster under load and faults, records what its clients see, and checks the record
-// against the documented promises. It shares no code with gridpact. See README.md in this directory.
+// against the documented promises. See README.md in this directory.
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -14,6 +15,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -23,6 +25,7 @@ const (
 	exitFailed       = 1
 	exitUsage        = 2
 	exitInconclusive = 3
+	recordName       = "record.gob.gz"
 	// historyTimeout is how long controllers get after the last step to fill in their histories.
 	historyTimeout = 30 * time.Second
 )
@@ -30,12 +33,15 @@ const (
 type options struct {
 	binary, outputDirectory    string
 	controllerCount, maxFaults int
-	seed                       uint64
-	duration                   time.Duration
-	stepNames, nodeFlags       []string
-	recheck, mixedLinks        bool
-	declaredDelayMilliseconds  int
-	dumpSlot                   int64
+	// confirmationCount is that of one cluster. The audit runs a cluster for each of confirmationCounts.
+	confirmationCount         int
+	confirmationCounts        []int
+	seed                      uint64
+	duration                  time.Duration
+	stepNames, nodeFlags      []string
+	recheck, mixedLinks       bool
+	declaredDelayMilliseconds int
+	dumpSlot                  int64
 }
 
 func parseOptions() (options, error) {
@@ -48,9 +54,10 @@ func parseOptions() (options, error) {
 	flag.DurationVar(&parsed.duration, "duration", 0, "time after which no fault step starts (default: one pass through the steps)")
 	flag.BoolVar(&parsed.mixedLinks, "mixed-links", false, "declare and emulate narrow and cellular links for 4% of the controllers")
 	flag.IntVar(&parsed.declaredDelayMilliseconds, "declared-delay-ms", defaultDelayMilliseconds, "delay_ms of the default link; it is not emulated")
-	flag.BoolVar(&parsed.recheck, "recheck", false, "check the record in --out again, without running a cluster")
+	flag.BoolVar(&parsed.recheck, "recheck", false, "check the records in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
+	counts := flag.String("confirmation-counts", "1,3", "confirmation count of each cluster; the steps are divided among them")
 	nodeFlags := flag.String("node-flags", "", "further flags of gridpact node, separated by spaces")
 	flag.Parse()
 	parsed.stepNames, parsed.nodeFlags = strings.Split(*steps, ","), strings.Fields(*nodeFlags)
@@ -58,12 +65,19 @@ func parseOptions() (options, error) {
 		parsed.maxFaults = min(30, max(1, parsed.controllerCount/5))
 	}
 	for _, name := range parsed.stepNames {
-		if faultSteps[name] == nil {
+		if faultSteps[name].run == nil {
 			return parsed, fmt.Errorf("--steps: unknown step %q", name)
 		}
 	}
 	if parsed.controllerCount < 5 || parsed.controllerCount > 10000 {
 		return parsed, fmt.Errorf("--controllers=%d, expected 5 to 10000", parsed.controllerCount)
+	}
+	for text := range strings.SplitSeq(*counts, ",") {
+		count, err := strconv.Atoi(text)
+		if limit := min(8, parsed.controllerCount/2); err != nil || count < 1 || count > limit || slices.Contains(parsed.confirmationCounts, count) {
+			return parsed, fmt.Errorf("--confirmation-counts=%s, expected distinct integers from 1 to %d", *counts, limit)
+		}
+		parsed.confirmationCounts = append(parsed.confirmationCounts, count)
 	}
 	if parsed.outputDirectory == "" || parsed.binary == "" && !parsed.recheck {
 		return parsed, errors.New("--binary and --out are required")
@@ -85,31 +99,78 @@ func main() {
 	os.Exit(exitStatus)
 }
 
+// runAudit records one cluster after another, and checks the records only afterwards, so that checking disturbs no cluster.
 func runAudit(parsed options) (exitStatus int, err error) {
-	var record *Record
-	recordPath := filepath.Join(parsed.outputDirectory, "record.gob.gz")
-	if parsed.recheck {
-		record, err = readRecord(recordPath)
-	} else if record, err = recordRun(parsed); err == nil {
-		err = writeRecord(recordPath, record)
+	if !parsed.recheck {
+		if err := recordClusters(parsed); err != nil {
+			return 0, err
+		}
 	}
-	if err != nil {
-		return 0, err
+	unusedSteps := maps.Clone(faultSteps)
+	for _, count := range parsed.confirmationCounts {
+		directory := parsed.getClusterDirectory(count)
+		record, err := readRecord(filepath.Join(directory, recordName))
+		if err != nil {
+			return 0, err
+		}
+		if parsed.dumpSlot != 0 {
+			fmt.Print(formatSlot(record, Slot(parsed.dumpSlot)))
+			continue
+		}
+		report := checkRecord(record)
+		fmt.Println(report.formatText(4))
+		if err := os.WriteFile(filepath.Join(directory, "report.txt"), []byte(report.formatText(500)), 0o644); err != nil {
+			return 0, err
+		}
+		if exitStatus != exitFailed {
+			exitStatus = cmp.Or(report.getExitStatus(), exitStatus)
+		}
+		for _, step := range record.Steps {
+			delete(unusedSteps, step.Name)
+		}
 	}
-	if parsed.dumpSlot != 0 {
-		fmt.Print(formatSlot(record, Slot(parsed.dumpSlot)))
-		return 0, nil
+	if parsed.dumpSlot == 0 {
+		fmt.Printf("steps not run: %v\naudit: %s\n", slices.Sorted(maps.Keys(unusedSteps)), verdicts[exitStatus])
 	}
-	report := checkRecord(record)
-	fmt.Print(report.formatText(4))
-	return report.getExitStatus(), os.WriteFile(filepath.Join(parsed.outputDirectory, "report.txt"), []byte(report.formatText(500)), 0o644)
+	return exitStatus, nil
 }
 
-func recordRun(parsed options) (*Record, error) {
+func (o options) getClusterDirectory(confirmationCount int) string {
+	return filepath.Join(o.outputDirectory, fmt.Sprintf("confirmation-%d", confirmationCount))
+}
+
+func recordClusters(parsed options) error {
 	if err := requirePrivateNetwork(); err != nil {
-		return nil, err
+		return err
 	}
-	cluster, err := createCluster(parsed)
+	network, err := openNetwork(basePort, parsed.controllerCount)
+	if err != nil {
+		return err
+	}
+	defer network.tunnel.Close()
+	go network.forwardPackets(rand.New(rand.NewPCG(parsed.seed, 3<<32)))
+	for _, link := range parsed.listSlowLinks() {
+		if err := network.addImpairment(link); err != nil {
+			return err
+		}
+	}
+	for index, stepNames := range assignSteps(parsed.stepNames, parsed.confirmationCounts, rand.New(rand.NewPCG(parsed.seed, 4<<32))) {
+		single, count := parsed, parsed.confirmationCounts[index]
+		single.confirmationCount, single.stepNames, single.outputDirectory = count, stepNames, parsed.getClusterDirectory(count)
+		log.Printf("starting the cluster with confirmation count %d", count)
+		record, err := recordRun(single, network)
+		if err != nil {
+			return err
+		}
+		if err := writeRecord(filepath.Join(single.outputDirectory, recordName), record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func recordRun(parsed options, network *network) (*Record, error) {
+	cluster, err := createCluster(parsed, network)
 	if err != nil {
 		return nil, err
 	}
@@ -117,12 +178,10 @@ func recordRun(parsed options) (*Record, error) {
 	defer func() {
 		cancel()
 		cluster.killNodes(cluster.listControllers())
-		cluster.network.tunnel.Close()
 		cluster.observers.Wait()
 	}()
 	cluster.observers.Go(func() { cluster.sampleHostLag(ctx) })
 	cluster.observers.Go(func() { cluster.sampleKernel(ctx) })
-	cluster.observers.Go(func() { cluster.network.forwardPackets(rand.New(rand.NewPCG(parsed.seed, 3<<32))) })
 	for _, controller := range cluster.listControllers() {
 		if err := cluster.startNode(controller, diskEmpty, noProcess, nil); err != nil {
 			return nil, err
@@ -131,8 +190,12 @@ func recordRun(parsed options) (*Record, error) {
 	if fenced := cluster.waitUntilLive(30 * time.Second); len(fenced) > 0 {
 		return nil, fmt.Errorf("%d controllers are not live 30 s after the start, such as %d", len(fenced), fenced[0])
 	}
+	holders, err := cluster.getNode(0).getRoleHolders(requestTimeout)
+	if err != nil {
+		return nil, err
+	}
 	record := cluster.record
-	record.Start = getNow()
+	record.Acceptors, record.Start = holders["acceptor"], getNow()
 	cluster.observers.Go(func() { cluster.generateLoad(ctx) })
 	cluster.observers.Go(func() { cluster.sampleRoles(ctx) })
 	faults := injector{cluster: cluster, random: rand.New(rand.NewPCG(parsed.seed, 2<<32)), backupParents: map[int]int{}}

@@ -9,11 +9,22 @@ import (
 )
 
 // modbusProposalSlots is the lifetime of a Modbus proposal with which the audit starts each controller.
-const modbusProposalSlots = 4
+const modbusProposalSlots = 6
 
-// exchangeModbus sends one protocol data unit (PDU) on a new connection and returns that of the reply. A frame is:
+// encodeModbusFrame returns the frame of a protocol data unit (PDU):
 //
 //	0-1 transaction ID | 2-3 protocol ID | 4-5 length of the rest | 6 unit ID | PDU
+func encodeModbusFrame(request []byte) []byte {
+	return append([]byte{0, 1, 0, 0, 0, byte(1 + len(request)), 1}, request...)
+}
+
+// encodeModbusWrite returns the PDU that writes a proposal to the holding registers.
+func encodeModbusWrite(kilowatts int64) []byte {
+	const function, registerCount = 16, 2
+	return binary.BigEndian.AppendUint32([]byte{function, 0, 0, 0, registerCount, 2 * registerCount}, uint32(kilowatts))
+}
+
+// exchangeModbus sends one PDU on a new connection and returns that of the reply.
 func (n *node) exchangeModbus(request []byte) ([]byte, error) {
 	connection, err := net.DialTimeout("tcp", n.modbusAddress, requestTimeout)
 	if err != nil {
@@ -21,8 +32,8 @@ func (n *node) exchangeModbus(request []byte) ([]byte, error) {
 	}
 	defer connection.Close()
 	_ = connection.SetDeadline(time.Now().Add(requestTimeout))
-	header := []byte{0, 1, 0, 0, 0, byte(1 + len(request)), 1}
-	if _, err := connection.Write(append(header, request...)); err != nil {
+	header := encodeModbusFrame(nil)
+	if _, err := connection.Write(encodeModbusFrame(request)); err != nil {
 		return nil, err
 	}
 	if _, err := io.ReadFull(connection, header); err != nil {
@@ -69,12 +80,12 @@ func (n *node) readInputRegisters() *Status {
 
 // writeHoldingRegisters reports whether the controller answered with an exception.
 func (n *node) writeHoldingRegisters(proposal *Proposal) (isRefused bool) {
-	const function, exceptionFlag, registerCount = 16, 0x80, 2
-	request := binary.BigEndian.AppendUint32([]byte{function, 0, 0, 0, registerCount, 2 * registerCount}, uint32(proposal.SetpointKilowatts))
+	const exceptionFlag = 0x80
+	request := encodeModbusWrite(proposal.SetpointKilowatts)
 	proposal.Sent = getNow()
 	reply, err := n.exchangeModbus(request)
 	proposal.Received, proposal.Answered = getNow(), err == nil && bytes.Equal(reply, request[:5])
 	proposal.FirstSlot, proposal.LastSlot = getSlot(proposal.Sent)+1, getSlot(proposal.Sent)+modbusProposalSlots
 	proposal.SlotCount = modbusProposalSlots
-	return err == nil && bytes.HasPrefix(reply, []byte{function | exceptionFlag})
+	return err == nil && bytes.HasPrefix(reply, []byte{request[0] | exceptionFlag})
 }

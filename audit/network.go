@@ -36,8 +36,10 @@ func (r idRange) listControllers() (controllers []int) {
 type impairment struct {
 	group             idRange
 	inbound, outbound bool
-	lossFraction      float64
-	delay, jitter     time.Duration
+	// isClusterWide selects the datagrams within group too, which must then have all controllers.
+	isClusterWide bool
+	lossFraction  float64
+	delay, jitter time.Duration
 	// rateKilobits limits each direction of each controller in group. 0 is unlimited.
 	rateKilobits int
 	// matches selects datagrams by their UDP payload. nil selects all.
@@ -60,7 +62,7 @@ func (i *impairment) getDelay(sender, receiver int, packet, payload []byte, now 
 		link.controller = receiver
 	}
 	isSelected := link.isInbound && i.inbound || !link.isInbound && i.outbound
-	if i.group.contains(sender) == link.isInbound || !isSelected || i.matches != nil && !i.matches(payload) {
+	if i.group.contains(sender) == link.isInbound && !i.isClusterWide || !isSelected || i.matches != nil && !i.matches(payload) {
 		return 0
 	}
 	i.matchCount++
@@ -120,8 +122,12 @@ func openNetwork(basePort, controllerCount int) (*network, error) {
 // changeRules applies action, add or del, to the rules that divert the datagrams of changed.
 func (n *network) changeRules(action string, changed *impairment) error {
 	var commands []string
-	for _, others := range []idRange{{0, changed.group.first - 1}, {changed.group.last + 1, n.controllerCount - 1}} {
-		for _, ends := range [][2]idRange{{changed.group, others}, {others, changed.group}} {
+	peers := []idRange{{0, changed.group.first - 1}, {changed.group.last + 1, n.controllerCount - 1}}
+	if changed.isClusterWide {
+		peers = []idRange{changed.group}
+	}
+	for _, others := range peers {
+		for _, ends := range slices.Compact([][2]idRange{{changed.group, others}, {others, changed.group}}) {
 			if others.first <= others.last {
 				commands = append(commands, fmt.Sprintf("rule %s pref 10 iif lo ipproto udp sport %d-%d dport %d-%d lookup 7", action,
 					n.basePort+ends[0].first, n.basePort+ends[0].last, n.basePort+ends[1].first, n.basePort+ends[1].last))

@@ -54,7 +54,7 @@ func addZeroWrite(record *Record, slot Slot, isModbus bool) {
 }
 
 func addTestRelease(record *Record, slot Slot) {
-	record.Releases = []Release{{Sent: slot.getStart() - 100*time.Millisecond, Received: slot.getStart() + 30*time.Millisecond, StatusCode: http.StatusOK, Slot: slot}}
+	record.Commands = []Command{newTestCommand(Command{Kind: commandRelease}, slot)}
 }
 
 // invalidateReads makes process answer invalid from testSlot to last, after applying change to each reply.
@@ -99,7 +99,7 @@ var badOutputRecords = []badRecord{
 		proposal.Modbus, proposal.SlotCount, proposal.LastSlot = false, daySlots, testSlot+Slot(daySlots)-1
 		r.Processes[1].Killed, r.Processes[1].Exited = getTestInstant(200), getTestInstant(200)
 	}},
-	{"refused slot restores load", holdCheck, func(r *Record) {
+	{"refused slot restores load", lowerBoundCheck, func(r *Record) {
 		setTestOutcome(r, Outcome{Refused: true})
 		setTestOutputs(r, testSlot, testSlot, 0)
 	}},
@@ -110,11 +110,12 @@ var badOutputRecords = []badRecord{
 		addTestRelease(r, laterSlot)
 		setTestOutputs(r, laterSlot+4, laterSlot+4, heldKilowatts)
 	}},
-	{"release times out", releaseReplyCheck, func(r *Record) {
-		r.Releases = []Release{{Sent: getTestInstant(0), Received: getTestInstant(5000), StatusCode: http.StatusGatewayTimeout}}
+	{"release times out", commandReplyCheck, func(r *Record) {
+		r.Commands = []Command{{Kind: commandRelease, ExpectedStatus: http.StatusOK, Sent: getTestInstant(0), Received: getTestInstant(5000), StatusCode: http.StatusGatewayTimeout}}
 	}},
 	{"no output after a restart", outputKeptCheck, func(r *Record) { readAfterRestart(r, 0) }},
 	{"older output after a restart", outputKeptCheck, func(r *Record) { readAfterRestart(r, testSlot-2) }},
+	{"armed with an output from 3 s before", armedCurrentCheck, func(r *Record) { getTestStatus(r.Processes[1]).SetpointKilowatts -= 12 }},
 	{"valid while cut off", disarmedCheck, func(r *Record) { addTestFaults(r, faultCut, -2000, 500, 1) }},
 	{"valid without inbound datagrams", disarmedCheck, func(r *Record) { addTestFaults(r, faultInboundCut, -2000, 500, 1) }},
 	{"valid with a wrong clock", disarmedCheck, func(r *Record) { addTestFaults(r, faultClock, -200, 500, 1) }},
@@ -129,7 +130,7 @@ var badOutputRecords = []badRecord{
 }
 
 func TestOutputChecksAcceptCorrectRecords(t *testing.T) {
-	for name, change := range map[string]func(*Record){
+	requireNoFindings(t, map[string]func(*Record){
 		"hold to the end":             func(r *Record) { addTestHold(r, lastTestSlot) },
 		"hold ended by a lower write": func(r *Record) { addTestHold(r, laterSlot-1); addZeroWrite(r, laterSlot, true) },
 		"hold ended by a release":     func(r *Record) { addTestHold(r, laterSlot-1); addTestRelease(r, laterSlot) },
@@ -141,11 +142,5 @@ func TestOutputChecksAcceptCorrectRecords(t *testing.T) {
 		"Modbus write beside an HTTP proposal": func(r *Record) {
 			r.Processes[0].Proposals = slices.Insert(r.Processes[0].Proposals, int(testSlot-firstTestSlot)+1, newTestProposal(testSlot, 0, true))
 		},
-	} {
-		record := newCorrectRecord()
-		change(record)
-		if report := checkRecord(record); report.getExitStatus() != 0 {
-			t.Errorf("%s: expected no finding:\n%s", name, report.formatText(3))
-		}
-	}
+	})
 }

@@ -59,7 +59,7 @@ func (c *cluster) sampleRoles(ctx context.Context) {
 		sleepUntil(slot.getStart() + 100*time.Millisecond)
 		for ; getSlot(getNow()+50*time.Millisecond) == slot; time.Sleep(time.Millisecond) {
 			if holders, err := c.getNode(source).getRoleHolders(30 * time.Millisecond); err == nil && getSlot(getNow()) == slot {
-				c.record.Coordinators[slot], c.record.Acceptors = holders["coordinator"], holders["acceptor"]
+				c.record.Coordinators[slot] = holders["coordinator"]
 				break
 			}
 			source = (source + 1) % len(c.nodes)

@@ -44,17 +44,3 @@ func (n *node) sendProposal(proposal *Proposal) (isRefused bool) {
 	proposal.Received, proposal.FirstSlot, proposal.LastSlot = getNow(), reply.FirstSlot, reply.LastSlot
 	return statusCode == http.StatusServiceUnavailable || statusCode == http.StatusConflict
 }
-
-// releaseHolds sends an operator's release to controller.
-func (c *cluster) releaseHolds(controller int) {
-	release := Release{Sent: getNow()}
-	statusCode, content, err := c.getNode(controller).fetchReply(http.MethodPost, "/v1/release", "", requestTimeout)
-	var reply struct{ Slot Slot }
-	if err == nil && statusCode == http.StatusOK {
-		_ = json.Unmarshal(content, &reply) // The release-reply check rejects slot 0.
-	}
-	release.Received, release.StatusCode, release.Slot = getNow(), statusCode, reply.Slot
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.record.Releases = append(c.record.Releases, release)
-}

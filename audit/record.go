@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // Instant is the host's wall clock as an offset from the Unix epoch. A controller shares that clock, except during a faultClock.
@@ -19,7 +21,7 @@ type Slot int64
 const (
 	slotLength     = 250 * time.Millisecond
 	knowledgeDepth = 2
-	recordVersion  = 3
+	recordVersion  = 4
 	never          = Instant(math.MaxInt64 / 2) // Halved so that adding a duration cannot overflow.
 	noProcess      = -1
 )
@@ -32,11 +34,14 @@ func formatTime(at Instant) string { return time.Unix(0, int64(at)).UTC().Format
 
 // Record holds what the audit did and what the controllers replied. The checks read nothing else.
 type Record struct {
-	Version         int
-	Seed            uint64
-	ControllerCount int
-	MaxFaults       int
-	Acceptors       []int
+	Version           int
+	Seed              uint64
+	ControllerCount   int
+	MaxFaults         int
+	ConfirmationCount int
+	Acceptors         []int
+	// ReplicaGroups has, for each site, the controllers that keep a copy of its requests.
+	ReplicaGroups [][]model.NodeID
 	// SlowControllers have a declared slow link throughout.
 	SlowControllers []int
 	// Start and End bound the time under load. Start is the instant at which every controller was first live.
@@ -44,7 +49,7 @@ type Record struct {
 	Steps      []Step
 	Processes  []*Process
 	Faults     []Fault
-	Releases   []Release
+	Commands   []Command
 	// ExcludedLists has each distinct list of excluded or uncounted controllers.
 	ExcludedLists [][]int
 	KernelSamples []KernelSample
@@ -58,13 +63,6 @@ type Record struct {
 
 // getMaxExcluded returns the default of max_excluded.
 func (r *Record) getMaxExcluded() int { return min(2*r.MaxFaults, (r.ControllerCount-1)/2) }
-
-// Release is a POST of /v1/release. StatusCode is 0 without a reply, and Slot is 0 unless a decision reflected it.
-type Release struct {
-	Sent, Received Instant
-	StatusCode     int
-	Slot           Slot
-}
 
 // Step is one executed entry of the fault schedule.
 type Step struct {
@@ -213,6 +211,9 @@ type Fault struct {
 	Controller int
 	Kind       FaultKind
 	Start, End Instant
+	// HasQuorum means that a majority of the acceptors is on the controller's side of a cut.
+	// IsClusterWide means that the cut separates every controller from every other.
+	HasQuorum, IsClusterWide bool
 }
 
 // KernelSample is UDP OutDatagrams at the start of Slot, taken while no controller was sending.

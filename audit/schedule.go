@@ -13,45 +13,6 @@ const (
 	stepInterval = recoveryLimit + 2*slotLength
 )
 
-// faultSteps each return with every controller running.
-var faultSteps = map[string]func(*injector){
-	"kill-coordinators":    (*injector).killCoordinators,
-	"kill-acceptors":       func(i *injector) { i.killRole("acceptor", diskKept) },
-	"kill-relays":          func(i *injector) { i.killRole("relay", diskEmpty) },
-	"empty-disks":          func(i *injector) { i.killRole("acceptor", diskEmpty) },
-	"corrupt-disks":        func(i *injector) { i.killRole("acceptor", diskCorrupt) },
-	"single-kills":         (*injector).killSingleControllers,
-	"rotate-key":           (*injector).rotateKey,
-	"old-disks":            (*injector).restoreOldDisks,
-	"quick-restarts":       (*injector).restartQuickly,
-	"short-pauses":         (*injector).pauseBriefly,
-	"long-pauses":          (*injector).pauseLong,
-	"storm":                (*injector).runStorm,
-	"kill-30-percent":      (*injector).killThirtyPercent,
-	"pause-quorum":         (*injector).pauseQuorum,
-	"kill-cluster":         func(i *injector) { i.killCluster(0, 0) },
-	"kill-cluster-disks":   func(i *injector) { i.killCluster(i.options.maxFaults, 0) },
-	"kill-cluster-partial": func(i *injector) { i.killCluster(i.options.maxFaults, 3*time.Second) },
-
-	"late-certificates":  (*injector).delayCertificates,
-	"slow-links":         (*injector).slowDownLinks,
-	"one-way-cuts":       (*injector).cutOneWay,
-	"partition-minority": func(i *injector) { i.partitionCluster(i.options.maxFaults) },
-	"partition-halves":   func(i *injector) { i.partitionCluster(i.options.controllerCount / 2) },
-	"wrong-clocks":       (*injector).setWrongClocks,
-
-	"dead-proposer":       (*injector).killProposer,
-	"silent-master":       (*injector).silenceMaster,
-	"absent-proposer":     (*injector).releaseAbsentProposer,
-	"one-slot-crash":      (*injector).crashDuringOneSlotProposal,
-	"long-gap":            (*injector).returnAfterGap,
-	"beyond-max-excluded": (*injector).exceedMaxExcluded,
-
-	"two-sources":         (*injector).overwriteWithZero,
-	"edited-cluster-file": (*injector).editMaxFaults,
-	"duplicate-id":        (*injector).duplicateController,
-}
-
 // runSchedule runs a fault-free step, and then the fault steps in shuffled passes until the duration has elapsed.
 // Without a duration it runs one pass.
 func (i *injector) runSchedule(ctx context.Context) {
@@ -69,14 +30,14 @@ func (i *injector) runSchedule(ctx context.Context) {
 				return
 			}
 			beginStep(name)
-			faultSteps[name](i)
+			faultSteps[name].run(i)
 			time.Sleep(stepInterval)
 			if fenced := i.waitUntilLive(20 * time.Second); len(fenced) > 0 {
 				i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
 				return
 			}
 		}
-		if i.options.duration == 0 {
+		if i.options.duration == 0 || len(names) == 0 {
 			return
 		}
 	}
@@ -111,22 +72,6 @@ func (i *injector) killSingleControllers() {
 		i.restartNodes(targets, useDisk(diskKept))
 		time.Sleep(recoveryLimit)
 	}
-}
-
-func (i *injector) restoreOldDisks() {
-	targets := i.drawTargets("acceptor", i.options.maxFaults, nil)
-	i.killNodes(targets)
-	for _, controller := range targets {
-		i.backupParents[controller] = i.getNode(controller).index
-		if err := backUpDirectory(i.getDataDirectory(controller)); err != nil {
-			i.addError("back up controller %d: %v", controller, err)
-		}
-	}
-	i.restartNodes(targets, useDisk(diskKept))
-	time.Sleep(3 * time.Second)
-	i.waitForFirstOutcome()
-	i.killNodes(targets)
-	i.restartNodes(targets, useDisk(diskOld))
 }
 
 // restartQuickly restarts controllers within the slot in which they were killed, while their leases still run.

@@ -23,8 +23,9 @@ func (i *injector) runImpaired(kind FaultKind, applied *impairment, action func(
 		i.addError("%v", err)
 	}
 	end := getNow() + applied.delay + applied.jitter
+	hasQuorum := !applied.isClusterWide && i.record.hasMajority(applied.group.contains)
 	for _, controller := range applied.group.listControllers() {
-		i.addFault(Fault{Controller: controller, Kind: kind, Start: start, End: end})
+		i.addFault(Fault{Controller: controller, Kind: kind, Start: start, End: end, HasQuorum: hasQuorum, IsClusterWide: applied.isClusterWide})
 	}
 }
 
@@ -70,13 +71,13 @@ func (i *injector) partitionCluster(groupSize int) {
 	i.runImpaired(faultCut, newCut(i.drawRange(groupSize)), newSleep(4*time.Second))
 }
 
-// setWrongClocks restarts three acceptors, one with its clock a minute ahead, and steps the clocks of the other two.
+// setWrongClocks restarts four acceptors, one with its clock a minute ahead, and steps the clocks of the others.
 // Each gets proposals as soon as it answers. The steps exceed the delay of an event, which convertToHostTime relies on.
 func (i *injector) setWrongClocks() {
-	targets := i.drawTargets("acceptor", min(3, i.options.maxFaults), nil)
+	targets := i.drawTargets("acceptor", min(4, i.options.maxFaults), nil)
 	offsets := map[int]time.Duration{}
 	for index, controller := range targets {
-		offsets[controller] = []time.Duration{time.Minute, -5 * time.Second, 700 * time.Millisecond}[index]
+		offsets[controller] = []time.Duration{time.Minute, -5 * time.Second, 700 * time.Millisecond, -60 * time.Millisecond}[index]
 	}
 	i.killNodes(targets)
 	runConcurrently(targets, len(targets), func(controller int) {

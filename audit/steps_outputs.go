@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/http"
 	"slices"
 	"time"
 )
@@ -129,14 +130,15 @@ func (i *injector) returnAfterGap() {
 // exceedMaxExcluded kills more controllers than a mark may count out, acceptors last, while the setpoint stays the same.
 func (i *injector) exceedMaxExcluded() {
 	defer i.setLoadPattern(patternNone)()
-	acceptors := i.listRoleHolders("acceptor", nil)
-	others := slices.DeleteFunc(i.listControllers(), func(controller int) bool { return slices.Contains(acceptors, controller) })
-	candidates := append(i.drawControllers(others, len(others)), acceptors...)
+	candidates := i.listAcceptorsLast()
 	targets, proposer := candidates[:i.record.getMaxExcluded()+1], candidates[len(candidates)-1]
 	i.establishOutput(proposer, Proposal{SetpointKilowatts: i.createSetpoint(50), SlotCount: daySlots})
 	i.killNodes(targets)
-	time.Sleep(observationLength)
+	time.Sleep(observationLength - 2*time.Second)
+	// A disarmed cluster must refuse an order, and must not apply it later.
+	i.sendCommand(Command{Kind: commandOrder, Controller: proposer, SetpointKilowatts: i.createSetpoint(99)}, http.StatusServiceUnavailable, requestTimeout)
+	time.Sleep(time.Second)
 	i.restartNodes(targets, useDisk(diskKept))
 	time.Sleep(recoveryLimit)
-	i.submitProposal(proposer, Proposal{Withdrawal: true})
+	i.releaseHolds(proposer)
 }

@@ -37,6 +37,10 @@ type Range struct{ Low, High uint32 }
 
 func (r Range) String() string { return fmt.Sprintf("%d to %d kW", r.Low, r.High) }
 
+func (r Range) getMaximum(other Range) Range {
+	return Range{max(r.Low, other.Low), max(r.High, other.High)}
+}
+
 // slotRange holds the slots in which something can have happened.
 type slotRange struct{ earliest, latest model.Slot }
 

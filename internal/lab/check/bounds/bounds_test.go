@@ -264,7 +264,22 @@ func TestWritesOfOneSiteAreBounded(t *testing.T) {
 		f.writeRequest(0, kilowatts, daySlots)
 		f.decideSlots(1, 0, kilowatts)
 	}
-	if count := len(f.model.requests.sites[0].writes); count > maxWrites {
+	if count := len(f.model.requests.sites[0][0].writes); count > maxWrites {
 		t.Errorf("writes=%d, expected at most %d", count, maxWrites)
 	}
+}
+
+func TestZeroFromAnotherSourceEndsNoRequest(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	writeSource := func(sourceIndex int, kilowatts uint32) {
+		f.model.AddClientRequest(ClientRequest{
+			SourceIndex: sourceIndex, Kilowatts: kilowatts, EarliestSlot: f.slot, LatestSlot: f.slot + 1, SlotCount: daySlots, HoldsUntilLowered: true,
+		})
+	}
+	writeSource(1, 5000)
+	writeSource(0, 0)
+	f.requireBounds(f.decideSlots(responseSlots+1, refused, 5000), 5000, 5000)
+	writeSource(1, 0)
+	f.requireBounds(f.decideSlots(responseSlots, refused, 5000), 0, 5000)
+	f.requireBounds(f.decideSlots(1, refused, 0), 0, 0)
 }

@@ -88,7 +88,9 @@ func (m *Model) applyCommands(seen *Observation) {
 	}
 	for _, c := range log.inForce {
 		if c.request.Command == model.CommandBlock {
-			m.requests.sites[c.request.Peer].allowEnd(slot)
+			for _, owner := range m.requests.sites[c.request.Peer] {
+				owner.allowEnd(slot)
+			}
 		}
 	}
 	for _, c := range log.pending {
@@ -107,8 +109,8 @@ func (m *Model) allowReset(c *command, seen *Observation) {
 	m.restoration.authorizeFall(c.hasSucceeded && c.applied.earliest == c.applied.latest)
 	if c.request.Command == model.CommandRelease {
 		m.floor.Low = 0
-		for id := range m.requests.sites {
-			m.requests.sites[id].allowEnd(seen.Slot)
+		for _, owner := range m.requests.sources {
+			owner.allowEnd(seen.Slot)
 		}
 	}
 }
@@ -124,10 +126,12 @@ func (m *Model) completeCommand(c *command) {
 	}
 	switch c.request.Command {
 	case model.CommandBlock:
-		m.requests.sites[c.request.Peer].endWrites(c.applied)
+		for _, owner := range m.requests.sites[c.request.Peer] {
+			owner.endWrites(c.applied)
+		}
 	case model.CommandRelease:
-		for id := range m.requests.sites {
-			m.requests.sites[id].endWrites(c.applied)
+		for _, owner := range m.requests.sources {
+			owner.endWrites(c.applied)
 		}
 		if m.requests.newestFirstSlot <= c.applied.earliest {
 			m.floor.High = 0

@@ -1,6 +1,8 @@
 package bounds
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -32,8 +34,10 @@ type replica struct {
 // requestLog follows each site's requests, and which members of its replica group must have them.
 type requestLog struct {
 	confirmationCount int
-	sites             []site
-	replicas          []replica
+	// sites holds the sources of each controller, and sources those of all.
+	sites    [][]*source
+	sources  []*source
+	replicas []replica
 	// slot is the present slot. No write that has begun by then has a first slot after newestFirstSlot.
 	slot, newestFirstSlot model.Slot
 	// disturbedSlot is the last slot in which a listed controller was not reliable.
@@ -41,24 +45,59 @@ type requestLog struct {
 }
 
 func newRequestLog(groups [][]model.NodeID, confirmationCount int) requestLog {
-	log := requestLog{confirmationCount: max(confirmationCount, 1), sites: make([]site, len(groups)), replicas: make([]replica, len(groups))}
+	log := requestLog{confirmationCount: max(confirmationCount, 1), sites: make([][]*source, len(groups)), replicas: make([]replica, len(groups))}
 	for id, group := range groups {
-		log.sites[id].group = group
+		log.addSource(model.NodeID(id), group)
 	}
 	return log
 }
 
-// AddRequest takes a KindRequested record.
+func (l *requestLog) addSource(id model.NodeID, group []model.NodeID) {
+	added := &source{group: group}
+	l.sites[id], l.sources = append(l.sites[id], added), append(l.sources, added)
+}
+
+// AddRequest takes a KindRequested record. All those of a controller have one source.
 func (m *Model) AddRequest(record *history.Record) {
-	owner := &m.requests.sites[record.Controller]
+	owner := m.requests.sites[record.Controller][0]
 	owner.upcoming = append(owner.upcoming, newWrite(record))
+}
+
+// ClientRequest is a proposal or withdrawal as its client knows it.
+type ClientRequest struct {
+	Controller model.NodeID
+	// SourceIndex numbers the clients of the controller from 0.
+	SourceIndex int
+	Kilowatts   uint32
+	// EarliestSlot and LatestSlot bound the first slot of the request.
+	EarliestSlot, LatestSlot model.Slot
+	// SlotCount is the lifetime, or 0 for a withdrawal.
+	SlotCount         model.Slot
+	HoldsUntilLowered bool
+}
+
+// AddClientRequest takes the requests of each source in the order in which they were sent.
+func (m *Model) AddClientRequest(request ClientRequest) {
+	log, id := &m.requests, request.Controller
+	for len(log.sites[id]) <= request.SourceIndex {
+		log.addSource(id, log.sites[id][0].group)
+	}
+	added := write{
+		kilowatts: Range{request.Kilowatts, request.Kilowatts}, first: slotRange{request.EarliestSlot, request.LatestSlot},
+		activeEnd: slotRange{request.EarliestSlot + request.SlotCount, request.LatestSlot + request.SlotCount}, crashSlot: noSlot,
+	}
+	added.setHoldEnd(int64(request.SlotCount), request.HoldsUntilLowered)
+	owner := log.sites[id][request.SourceIndex]
+	owner.upcoming = append(owner.upcoming, added)
 }
 
 // AddCrash takes the end of a controller's process.
 func (m *Model) AddCrash(id model.NodeID, slot model.Slot) {
-	for _, writes := range [][]write{m.requests.sites[id].writes, m.requests.sites[id].upcoming} {
-		for index := range writes {
-			writes[index].crashSlot = min(writes[index].crashSlot, slot)
+	for _, owner := range m.requests.sites[id] {
+		for _, writes := range [][]write{owner.writes, owner.upcoming} {
+			for index := range writes {
+				writes[index].crashSlot = min(writes[index].crashSlot, slot)
+			}
 		}
 	}
 }
@@ -66,8 +105,7 @@ func (m *Model) AddCrash(id model.NodeID, slot model.Slot) {
 func (l *requestLog) beginSlot(seen *Observation) {
 	l.slot = seen.Slot
 	l.updateReplicas(seen)
-	for id := range l.sites {
-		owner := &l.sites[id]
+	for _, owner := range l.sources {
 		for len(owner.upcoming) > 0 && owner.upcoming[0].first.earliest <= l.slot {
 			l.newestFirstSlot = max(l.newestFirstSlot, owner.upcoming[0].first.latest)
 			owner.writes, owner.upcoming = append(owner.writes, owner.upcoming[0]), owner.upcoming[1:]
@@ -91,7 +129,7 @@ func (l *requestLog) updateReplicas(seen *Observation) {
 	}
 }
 
-func (l *requestLog) updateCopies(owner *site, seen *Observation) {
+func (l *requestLog) updateCopies(owner *source, seen *Observation) {
 	absent, diskLost := owner.selectMembers(seen.Absent.Test), owner.selectMembers(seen.DiskLost.Test)
 	reliable := owner.selectMembers(func(id uint) bool {
 		return l.slot-l.replicas[id].reliableSince >= replicationSlots && !l.replicas[id].isUnverified
@@ -120,17 +158,44 @@ func (l *requestLog) adoptConfirmingRequests(seen *Observation) {
 		}
 	}
 	for _, id := range candidates {
-		owner := &l.sites[id]
+		owner := l.findOnlySource(id, seen.Decision.Kilowatts)
+		if owner == nil {
+			continue
+		}
 		if current := owner.findCurrentWrite(l.slot); current != nil && (id == seen.Decision.Proposer || len(candidates) == l.confirmationCount) {
 			current.continuous |= owner.getAllMembers() &^ owner.selectMembers(seen.Absent.Test)
 		}
 	}
 }
 
+// findOnlySource returns the source of controller id that has proposed at least kilowatts, or nil if several can have.
+func (l *requestLog) findOnlySource(id model.NodeID, kilowatts uint32) (found *source) {
+	for _, owner := range l.sites[id] {
+		if slices.ContainsFunc(owner.writes, func(w write) bool { return w.kilowatts.High >= kilowatts && l.slot < w.activeEnd.latest }) || len(l.sites[id]) == 1 {
+			if found != nil {
+				return nil
+			}
+			found = owner
+		}
+	}
+	return found
+}
+
+// getSiteRequests returns the highest active and the highest recorded request among the sources of controller id.
+func (l *requestLog) getSiteRequests(id int) (active Range, recorded recordedRequest) {
+	for _, owner := range l.sites[id] {
+		other := owner.getRecordedRequest(l.slot)
+		active = active.getMaximum(owner.getActiveLevel(l.slot))
+		recorded = recordedRequest{recorded.kilowatts.getMaximum(other.kilowatts), recorded.mayExist || other.mayExist, recorded.exists || other.exists}
+	}
+	return active, recorded
+}
+
 func (l *requestLog) getLevels(seen *Observation) (present levels) {
 	var proposed, active, running, armed, certain, possible ConfirmedLevel
 	for id := range l.sites {
-		activeLevel, recorded, proposal := l.sites[id].getActiveLevel(l.slot), l.sites[id].getRecordedRequest(l.slot), seen.Proposals[id]
+		activeLevel, recorded := l.getSiteRequests(id)
+		proposal := seen.Proposals[id]
 		proposed.AddSite(proposal.Kilowatts)
 		active.AddSite(activeLevel.High)
 		running.AddSite(activeLevel.Low)
@@ -154,7 +219,7 @@ func (l *requestLog) getLevels(seen *Observation) (present levels) {
 // canStateAllSites reports whether each replica group has a listed member, and no listed controller can have an unverified copy.
 func (l *requestLog) canStateAllSites(seen *Observation) bool {
 	for id := range l.sites {
-		owner := &l.sites[id]
+		owner := l.sites[id][0]
 		if owner.selectMembers(seen.Absent.Test) == owner.getAllMembers() || l.replicas[id].isUnverified && !seen.Absent.Test(uint(id)) {
 			return false
 		}

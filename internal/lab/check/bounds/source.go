@@ -8,7 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maxWrites bounds the writes of one site that are told apart. Older ones are merged, which only widens the bounds.
+// maxWrites bounds the writes of one source that are told apart. Older ones are merged, which only widens the bounds.
 const maxWrites = 64
 
 // memberSet has bit i for member i of a replica group. Bit 0 is the site itself.
@@ -33,15 +33,20 @@ func newWrite(record *history.Record) write {
 	created := write{kilowatts: Range{kilowatts, kilowatts}, first: slotRange{min(record.Slot, nextSlot), max(record.Slot, nextSlot)}, crashSlot: noSlot}
 	lifetimeEnd := record.Slot + model.Slot(record.SlotCount)
 	created.activeEnd = slotRange{lifetimeEnd, lifetimeEnd}
-	switch {
-	case record.Until == model.Never && record.SlotCount == 0:
-		created.activeEnd.latest, created.holdEnd = noSlot, slotRange{noSlot, noSlot}
-	case record.Until == model.Never:
-		created.holdEnd = slotRange{noSlot, noSlot}
-	case record.SlotCount > 1:
-		created.holdEnd = created.activeEnd
+	if record.Until == model.Never && record.SlotCount == 0 {
+		created.activeEnd.latest = noSlot
 	}
+	created.setHoldEnd(record.SlotCount, record.Until == model.Never)
 	return created
+}
+
+// setHoldEnd requires activeEnd.
+func (w *write) setHoldEnd(slotCount int64, holdsUntilLowered bool) {
+	if holdsUntilLowered {
+		w.holdEnd = slotRange{noSlot, noSlot}
+	} else if slotCount > 1 {
+		w.holdEnd = w.activeEnd
+	}
 }
 
 // mergeNewer makes w stand for both writes. It keeps the copies of w, because a member with the newer write counts as having the older.
@@ -51,17 +56,17 @@ func (w *write) mergeNewer(newer *write) {
 	w.first.latest, w.activeEnd = max(w.first.latest, newer.first.latest), slotRange{}
 }
 
-// site holds the requests that one controller has accepted. They all have one source, as in every lab run.
-type site struct {
+// source holds the requests that one controller has accepted from one client.
+type source struct {
 	group []model.NodeID
 	// writes holds those that can have begun, oldest first, and upcoming those of later slots.
 	writes, upcoming []write
 }
 
-func (s *site) getAllMembers() memberSet { return 1<<len(s.group) - 1 }
+func (s *source) getAllMembers() memberSet { return 1<<len(s.group) - 1 }
 
 // selectMembers returns the members of the replica group for which isSelected is true.
-func (s *site) selectMembers(isSelected func(id uint) bool) (members memberSet) {
+func (s *source) selectMembers(isSelected func(id uint) bool) (members memberSet) {
 	for index, id := range s.group {
 		if isSelected(uint(id)) {
 			members |= 1 << index
@@ -71,7 +76,7 @@ func (s *site) selectMembers(isSelected func(id uint) bool) (members memberSet) 
 }
 
 // compactWrites merges the writes that every member has replaced, and those beyond maxWrites.
-func (s *site) compactWrites() {
+func (s *source) compactWrites() {
 	for len(s.writes) > maxWrites || len(s.writes) > 2 && s.writes[2].stored == s.getAllMembers() {
 		s.writes[0].mergeNewer(&s.writes[1])
 		s.writes = slices.Delete(s.writes, 1, 2)
@@ -79,7 +84,7 @@ func (s *site) compactWrites() {
 }
 
 // allowEnd takes a release or a block that can have ended the writes in slot.
-func (s *site) allowEnd(slot model.Slot) {
+func (s *source) allowEnd(slot model.Slot) {
 	for index := range s.writes {
 		end := &s.writes[index].holdEnd
 		end.earliest = min(end.earliest, slot)
@@ -87,7 +92,7 @@ func (s *site) allowEnd(slot model.Slot) {
 }
 
 // endWrites takes a release or a block that one of the slots has certainly applied.
-func (s *site) endWrites(applied slotRange) {
+func (s *source) endWrites(applied slotRange) {
 	for index := range s.writes {
 		if w := &s.writes[index]; w.first.latest <= applied.earliest {
 			w.holdEnd.latest = min(w.holdEnd.latest, applied.latest)
@@ -96,7 +101,7 @@ func (s *site) endWrites(applied slotRange) {
 }
 
 // findCurrentWrite returns the write that is certainly the newest in slot, and whose process runs throughout it, or nil.
-func (s *site) findCurrentWrite(slot model.Slot) *write {
+func (s *source) findCurrentWrite(slot model.Slot) *write {
 	if len(s.writes) == 0 {
 		return nil
 	}
@@ -106,8 +111,8 @@ func (s *site) findCurrentWrite(slot model.Slot) *write {
 	return nil
 }
 
-// getActiveLevel returns the site's active standing request.
-func (s *site) getActiveLevel(slot model.Slot) (level Range) {
+// getActiveLevel returns the source's active standing request.
+func (s *source) getActiveLevel(slot model.Slot) (level Range) {
 	if current := s.findCurrentWrite(slot); current != nil && slot < min(current.activeEnd.earliest, current.holdEnd.earliest) {
 		level.Low = current.kilowatts.Low
 	}
@@ -124,14 +129,14 @@ func (s *site) getActiveLevel(slot model.Slot) (level Range) {
 	return level
 }
 
-// recordedRequest is the standing request of a site, active or not, as any member of its group that speaks for it has it.
+// recordedRequest is the standing request of a source, active or not, as any member of its group that speaks for it has it.
 type recordedRequest struct {
 	kilowatts        Range
 	mayExist, exists bool
 }
 
 // getRecordedRequest considers the newest write that no fault so far can have erased, and all later ones.
-func (s *site) getRecordedRequest(slot model.Slot) recordedRequest {
+func (s *source) getRecordedRequest(slot model.Slot) recordedRequest {
 	request := recordedRequest{kilowatts: Range{Low: math.MaxUint32}, exists: true}
 	for index := len(s.writes) - 1; index >= 0; index-- {
 		w := &s.writes[index]

@@ -1,0 +1,181 @@
+package main
+
+import (
+	"cmp"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/lab/check/bounds"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+var modelCommandKinds = map[CommandKind]model.CommandKind{
+	commandRelease: model.CommandRelease, commandOrder: model.CommandOrder, commandBlock: model.CommandBlock, commandUnblock: model.CommandUnblock,
+}
+
+// readReplicaGroups returns the one input of the reference specification that no reply has.
+func readReplicaGroups(configPath string) ([][]model.NodeID, error) {
+	loaded, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return membership.GetReplicaGroups(&loaded.Cluster), nil
+}
+
+// checkBounds holds the output of each slot between the bounds of the reference specification.
+func (c *checker) checkBounds(requests []*request, standing map[Slot][]standingProposal) {
+	reference := bounds.NewModel(model.Policy{ConfirmationCount: c.ConfirmationCount}, c.ReplicaGroups)
+	addRequests(reference, requests)
+	addCommands(reference, c.Commands)
+	for _, seen := range c.listObservations(standing) {
+		slot, expected := Slot(seen.Slot), reference.Advance(&seen)
+		if !c.verify(validityCheck, seen.Decision.Kilowatts <= expected.MaxSetpointKilowatts) {
+			c.addFinding(validityCheck, slot, "the setpoint is %d kW, and %d sites proposed only %d kW", seen.Decision.Kilowatts, c.ConfirmationCount, expected.MaxSetpointKilowatts)
+		}
+		if !seen.Decision.HasOutput {
+			continue
+		}
+		if expected.Output.Low == expected.Output.High {
+			c.totals["slots whose bounds allow one output"]++
+		}
+		if expected.Output.Low > seen.Decision.Kilowatts {
+			c.totals["slots whose lower bound exceeds the setpoint"]++
+		}
+		output := seen.Decision.OutputKilowatts
+		for check, holds := range map[Check]bool{lowerBoundCheck: output >= expected.Output.Low, upperBoundCheck: output <= expected.Output.High} {
+			if !c.verify(check, holds) {
+				c.addFinding(check, slot, "the output is %d kW, expected %v; the standing requests give %v, the last setpoint %v and the order %v",
+					output, expected.Output, expected.Floor, expected.LastSetpoint, expected.Order)
+			}
+		}
+	}
+}
+
+// addRequests requires the order of listRequests, in which those of one process are adjacent.
+func addRequests(reference *bounds.Model, requests []*request) {
+	for index, sent := range requests {
+		added := bounds.ClientRequest{
+			Controller: model.NodeID(sent.process.Controller), Kilowatts: uint32(sent.SetpointKilowatts),
+			SlotCount: model.Slot(sent.SlotCount), HoldsUntilLowered: sent.Modbus,
+		}
+		if sent.Modbus {
+			added.SourceIndex = 1
+		}
+		first := sent.getFirstSlots()
+		added.EarliestSlot, added.LatestSlot = model.Slot(first.first), model.Slot(first.last)
+		reference.AddClientRequest(added)
+		if isLast := index+1 == len(requests) || requests[index+1].process != sent.process; isLast && sent.process.Killed != never {
+			reference.AddCrash(added.Controller, model.Slot(getSlot(sent.process.Killed)))
+		}
+	}
+}
+
+// addCommands leaves out the refused commands, so that any effect of one violates a bound.
+func addCommands(reference *bounds.Model, commands []Command) {
+	var successes []history.Record
+	for _, command := range commands {
+		if command.getPeriod().first == noLastSlot {
+			continue
+		}
+		record := history.NewCommandRecord(&model.Command{
+			Kind: modelCommandKinds[command.Kind], Target: model.NodeID(command.Target), Kilowatts: uint32(command.SetpointKilowatts),
+			SlotCount: int64(command.SlotCount), Slot: model.Slot(getSlot(command.Sent)),
+		})
+		record.At, record.Controller = command.Sent, model.NodeID(command.Controller)
+		reference.AddCommand(&record, 0)
+		if command.Slot != 0 {
+			successes = append(successes, history.NewCommandSuccessRecord(&record, model.Slot(command.Slot)))
+		}
+	}
+	for index := range successes {
+		reference.AddCommandSuccess(&successes[index])
+	}
+}
+
+// observations holds consecutive slots.
+type observations []bounds.Observation
+
+// markPeriod adds controller to one set of each slot that overlaps period.
+func (o observations) markPeriod(controller int, period interval, getSet func(*bounds.Observation) *bitset.BitSet) {
+	first := Slot(o[0].Slot)
+	for index := max(0, getSlot(period.start)-first); index <= min(Slot(len(o)-1), getSlot(period.end)-first); index++ {
+		getSet(&o[index]).Set(uint(controller))
+	}
+}
+
+func getAbsent(seen *bounds.Observation) *bitset.BitSet   { return seen.Absent }
+func getDisarmed(seen *bounds.Observation) *bitset.BitSet { return seen.Disarmed }
+func getImpaired(seen *bounds.Observation) *bitset.BitSet { return seen.Impaired }
+func getStarted(seen *bounds.Observation) *bitset.BitSet  { return seen.Started }
+func getDiskLost(seen *bounds.Observation) *bitset.BitSet { return seen.DiskLost }
+
+func (c *checker) listObservations(standing map[Slot][]standingProposal) (all observations) {
+	for _, slot := range c.listSlots() {
+		all = append(all, c.createObservation(slot, standing[slot]))
+	}
+	for _, process := range c.Processes {
+		all.addProcess(process)
+	}
+	for _, fault := range c.Faults {
+		all.markPeriod(fault.Controller, interval{fault.Start, fault.End}, getImpaired)
+		switch {
+		case fault.Kind == faultKill:
+			all.markPeriod(fault.Controller, interval{fault.Start, fault.End}, getAbsent)
+		case fault.End-fault.Start > catchUpLimit && !fault.IsClusterWide:
+			// A roster can unlist the controller although no mark shows it.
+			all.markPeriod(fault.Controller, interval{fault.Start + catchUpLimit, fault.End}, getAbsent)
+		}
+	}
+	return all
+}
+
+func (c *checker) createObservation(slot Slot, proposals []standingProposal) bounds.Observation {
+	seen, outcome := bounds.NewObservation(model.Slot(slot), uint(c.ControllerCount)), c.outcomes[slot]
+	output, hasOutput := c.outputs[slot]
+	seen.IsDecided, seen.Decision = outcome.isKnown(), model.Decision{Proposal: convertOutcome(outcome), HasOutput: hasOutput, OutputKilowatts: uint32(output)}
+	seen.IsFaultFree = c.isFaultFree(getRecoveryPeriod(slot, slotLength)) && c.HostLag[slot] <= recoveryLagLimit
+	if c.appliedAt[slot] != 0 {
+		seen.ActionDelay = int(getSlot(c.appliedAt[slot]+eventTimeTolerance) - slot)
+	}
+	if marks := c.marks[markKey{slot, 1}]; marks != nil {
+		for excluded, made := range marks.earliest {
+			delay := max(1, int(getSlot(made.at)-slot)+1)
+			seen.MarkDelay = min(cmp.Or(seen.MarkDelay, delay), delay)
+			for _, controller := range c.ExcludedLists[excluded] {
+				seen.Absent.Set(uint(controller))
+			}
+		}
+	}
+	for _, proposal := range proposals {
+		if highest := &seen.Proposals[proposal.process.Controller]; uint32(proposal.SetpointKilowatts) >= highest.Kilowatts {
+			*highest = convertOutcome(proposal.getOutcome())
+		}
+	}
+	return seen
+}
+
+func convertOutcome(outcome Outcome) model.Proposal {
+	return model.Proposal{Kilowatts: uint32(outcome.SetpointKilowatts), Proposer: model.NodeID(outcome.Proposer), Present: outcome.Decided}
+}
+
+func (o observations) addProcess(process *Process) {
+	controller, start := process.Controller, interval{process.Started, process.Started}
+	o.markPeriod(controller, start, getStarted)
+	if process.Disk != diskKept {
+		o.markPeriod(controller, start, getDiskLost)
+	}
+	fencedSince := process.Started
+	for _, live := range listLiveIntervals(process) {
+		o.markPeriod(controller, interval{fencedSince, live.start}, getDisarmed)
+		fencedSince = live.end
+	}
+	o.markPeriod(controller, interval{fencedSince, process.Exited}, getDisarmed)
+	for _, status := range process.Statuses {
+		if status.Source != sourceHealth && !status.Armed {
+			o.markPeriod(controller, status.getPeriod(), getDisarmed)
+		}
+	}
+}
