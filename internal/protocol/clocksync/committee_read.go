@@ -26,6 +26,8 @@ type sample struct {
 type member struct {
 	sample
 	hasAnswered, hasWrongClock bool
+	// conflict is the member's last clock reading that refuted this controller's wall clock.
+	conflict clock.Frame
 	// unansweredCount counts the probes since the member last replied, or sent a probe itself.
 	unansweredCount int
 	// probedAt is the time of the last probe, or 0 if the member has replied since.
@@ -163,7 +165,8 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 	if index < 0 || read.members == nil || read.members[index].hasAnswered && read.members[index].sentAt > answer.sentAt {
 		return
 	}
-	read.members[index] = member{sample: answer, hasAnswered: true}
+	read.members[index] = member{sample: answer, hasAnswered: true, conflict: read.members[index].conflict}
+	s.recordConflict(&read.members[index])
 	if !answer.hasClock || s.frame.IsCurrent(now) && (answer.interval.Low > s.frame.High+s.bound || answer.interval.High < s.frame.Low-s.bound) {
 		read.members[index].hasWrongClock, s.WrongClocks = true, append(s.WrongClocks, from)
 	}
@@ -172,6 +175,26 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 		s.startOwnRead()
 	}
 	s.continueRead(s.getProbeInterval())
+}
+
+// recordConflict fences the controller once so many members have refuted its wall clock that no majority agrees with
+// it. Under reordering that happens long before a frame does, which needs fast answers from a majority in one read.
+func (s *Synchronizer) recordConflict(source *member) {
+	now, reading := s.ctx.Instant, clock.Frame{Interval: source.interval, Measured: source.hasClock, UpdatedAt: source.sentAt, ExpiresAt: source.sentAt + 2*probeTimeout}
+	if !reading.Refutes(now, overlay.ClockTolerance) || s.hasStepped(now) {
+		return
+	}
+	source.conflict = reading
+	s.implausibleTimestampCount, s.isCheckPending = implausibleTimestampLimit, true
+	agreeingCount := 0
+	for index := range s.read.members {
+		if conflict := &s.read.members[index].conflict; !conflict.IsCurrent(now) || !conflict.Refutes(now, overlay.ClockTolerance) {
+			agreeingCount++
+		}
+	}
+	if agreeingCount < s.schedule.Topology.Quorums.Majority {
+		s.expected, s.HasUnhandledReading = reading, true
+	}
 }
 
 // ListWrongClocks returns the acceptors whose last answer to this one, if it is recent, had a wrong clock or withheld it.

@@ -238,6 +238,27 @@ func TestChecksDoNotPostponeTheReadsOfAnUnverifiedAcceptor(t *testing.T) {
 	}
 }
 
+func TestConflictsFromSeveralReadsFenceAnAcceptor(t *testing.T) {
+	for offset, expected := range map[time.Duration]bool{0: true, 40 * time.Millisecond: false} {
+		f := newFixture(true)
+		f.runFor(time.Second)
+		// Only every third answer is fast enough on the way back to show the offset, so no frame does.
+		f.roundTrip = 200 * time.Millisecond
+		f.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
+			if f.Random.IntN(3) == 0 {
+				now += 95 * time.Millisecond
+			}
+			return newReply(now + offset)
+		}
+		for end := f.Now + 10*time.Second; f.Now < end && f.IsVerifiedAt(f.Instant); f.runFor(model.SlotDuration) {
+			f.ObserveTimestamp(f.Now - time.Second)
+		}
+		if f.IsVerifiedAt(f.Instant) != expected || !f.GetFrame().Verifies(f.Instant, f.GetBound()) {
+			t.Errorf("offset=%v: isVerified=%t frame=%+v, expected %t with the first frame", offset, f.IsVerifiedAt(f.Instant), f.GetFrame(), expected)
+		}
+	}
+}
+
 func TestSearchAsksNoAcceptorTwiceBeforeTheOthers(t *testing.T) {
 	f, askedIDs := newFixture(false), []model.NodeID{}
 	f.getReply = func(from model.NodeID, _ time.Duration) *wire.ProbeReply {

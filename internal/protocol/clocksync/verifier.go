@@ -22,7 +22,7 @@ type verifier struct {
 	frame clock.Frame
 	// bound is the largest agreed clock bound since frame was adopted. A frame from a slower link thus lasts until it is replaced.
 	bound time.Duration
-	// expected is where the wall clock lies unless it has stepped, or else the frame that has refuted it. It never expires.
+	// expected is where the wall clock lies unless it has stepped, or else the reading that has refuted it. It never expires.
 	expected clock.Frame
 	// correctionCount counts the last frames in a row that were centered on a clock that expected refutes.
 	correctionCount int
