@@ -116,8 +116,8 @@ func (t *statusText) addShedding(status client.Status) {
 	}
 	if setpoint := status.Setpoint; setpoint != nil {
 		t.addLine("Setpoint", "%d kW, proposed by %s", setpoint.Kilowatts, formatSite(setpoint.Proposer))
-	} else if output := status.Output.IntendedKilowatts; output != nil && *output > 0 {
-		t.addLine("Setpoint", "none: the slot was refused, which keeps the output; to restore load, propose less or release")
+	} else if status.RetainedKilowatts > 0 {
+		t.addLine("Setpoint", "none: the slot was refused, which keeps the last setpoint of %d kW until a new one, an order or a release", status.RetainedKilowatts)
 	}
 	if status.Order != nil {
 		t.addLine("Order", "%s", formatHold(*status.Order, status.Slot, "until a release"))

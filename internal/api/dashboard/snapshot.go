@@ -4,6 +4,7 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -70,6 +71,9 @@ func NewLiveCountFigure(label string, controllers []Controller, maxFaults int) w
 	}
 }
 
+// elapsedTimePattern matches a time.Duration in a reason. It differs between controllers that were asked at different times.
+var elapsedTimePattern = regexp.MustCompile(`for \d[\d.hm]*s\b`)
+
 // NewProblemTable lists the controllers that are not live or have a problem. Those with the same state and reason share a row.
 func NewProblemTable(controllers []Controller) webpage.Table {
 	type problem struct {
@@ -79,7 +83,7 @@ func NewProblemTable(controllers []Controller) webpage.Table {
 	var problems []problem
 	controllersByProblem := map[problem][]Controller{}
 	for _, controller := range controllers {
-		if key := (problem{controller.State, controller.Detail}); key != (problem{state: StateLive}) {
+		if key := (problem{controller.State, elapsedTimePattern.ReplaceAllString(controller.Detail, "_")}); key != (problem{state: StateLive}) {
 			if controllersByProblem[key] == nil {
 				problems = append(problems, key)
 			}
@@ -92,7 +96,7 @@ func NewProblemTable(controllers []Controller) webpage.Table {
 	}
 	for _, key := range problems {
 		table.Rows = append(table.Rows, webpage.Row{Cells: []string{
-			formatControllers(controllersByProblem[key]), strings.ReplaceAll(string(key.state), "_", " "), key.detail,
+			formatControllers(controllersByProblem[key]), strings.ReplaceAll(string(key.state), "_", " "), controllersByProblem[key][0].Detail,
 		}})
 	}
 	return table

@@ -35,21 +35,23 @@ func newStatusObserver(cluster *localCluster) *statusObserver {
 }
 
 func (o *statusObserver) observeControllers(ctx context.Context) {
-	repeatEachSlot(ctx, rosterOffset, func(model.Slot) {
-		replies := readStatuses(ctx, o.listTargets())
-		// A fault can have hit the reference alone, so its invalid output is published only after others were asked.
-		if !slices.ContainsFunc(replies, hasValidOutput) {
-			replies = append(replies, readStatuses(ctx, o.drawReferenceCandidates())...)
-		}
-		o.addReplies(replies)
-	})
+	const statusTimeout = 100 * time.Millisecond
+	repeatEachSlot(ctx, rosterOffset, func(model.Slot) { o.updateStatuses(ctx, statusTimeout) })
+}
+
+func (o *statusObserver) updateStatuses(ctx context.Context, requestTimeout time.Duration) {
+	replies := readStatuses(ctx, o.listTargets(), requestTimeout)
+	// A fault can have hit the reference alone, so its invalid output is published only after others were asked.
+	if !slices.ContainsFunc(replies, hasValidOutput) {
+		replies = append(replies, readStatuses(ctx, o.drawReferenceCandidates(), requestTimeout)...)
+	}
+	o.addReplies(replies)
 }
 
 func hasValidOutput(status *client.Status) bool { return status.Output.Valid }
 
 // readStatuses returns the timely replies in the order of targets.
-func readStatuses(ctx context.Context, targets []*controller) []*client.Status {
-	const requestTimeout = 100 * time.Millisecond
+func readStatuses(ctx context.Context, targets []*controller, requestTimeout time.Duration) []*client.Status {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	replies := make([]*client.Status, len(targets))

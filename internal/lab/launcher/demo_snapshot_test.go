@@ -1,7 +1,11 @@
 package launcher
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
@@ -38,4 +42,24 @@ func TestDemoGivesEachControllerItsReason(t *testing.T) {
 	testutil.RequireEqual(t, "controllers", controllers, []dashboard.Controller{
 		{ID: 0, State: dashboard.StateFenced, Detail: "wrong clock"}, {ID: 1, State: dashboard.StateWeak, Detail: "slow disk"}, {ID: 2, State: dashboard.StateDown, Detail: "killed"},
 	})
+}
+
+func TestDemoNeverShowsTheInvalidOutputOfACutOffReference(t *testing.T) {
+	var cluster localCluster
+	for id := range 2 {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(writer).Encode(newObservedStatus(id, 99, id != 0))
+		}))
+		t.Cleanup(server.Close)
+		api, err := client.New(server.URL, client.Options{})
+		testutil.RequireNoError(t, err)
+		member := &controller{api: api}
+		member.isRunning.Store(true)
+		member.records.observation.leaseEnd = model.Never
+		cluster.controllers = append(cluster.controllers, member)
+	}
+	observer := newStatusObserver(&cluster)
+	observer.addReplies([]*client.Status{newObservedStatus(0, 98, true)})
+	observer.updateStatuses(t.Context(), time.Minute)
+	testutil.RequireEqual(t, "reference", observer.getReference().ID, 1)
 }

@@ -3,6 +3,8 @@ package report
 import (
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/lab/history/historytest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -55,4 +57,17 @@ func TestSlowestSlotsHaveOneRowPerOutage(t *testing.T) {
 		slots = append(slots, row.Cells[0])
 	}
 	testutil.RequireEqual(t, "slots", slots, []string{"3", "7", "0", "6"})
+}
+
+func TestSlotThatACommandRefusedIsAMissOnlyInTheSummary(t *testing.T) {
+	released := historytest.NewRun(controllerCount, 1, slotCount)
+	released.Edit(matchRecords(history.KindDecided, targetIndex), func(record *record) { record.Decision = model.Decision{Round: 2} })
+	released.Add(record{Kind: history.KindCommandDone, Slot: historytest.FirstSlot + targetIndex, At: getTime(targetIndex, 100*ms)})
+	recorder, err := NewRecorder(Options{Header: released.Header})
+	testutil.RequireNoError(t, err)
+	recorder.Add(released.GetSorted()...)
+	summary, err := recorder.Close(history.Resources{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "missed slots", summary.MissedSlots, 1)
+	testutil.RequireEqual(t, "live banner", recorder.missLog.GetTargetNotice().Title, "Target met.")
 }

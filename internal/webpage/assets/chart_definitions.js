@@ -96,6 +96,13 @@ function defineCountSeries(getCount) {
   return { series: [{ shape: "line", color: "series", getValue: (slot) => getCount(slot) || null }], formatValue: (slot) => formatCount(getCount(slot)), hasIntegerTicks: true };
 }
 
+/** @type {ChartDefinition} */
+const linkChart = {
+  id: "link", title: "Busiest link, %", note: "Datagrams in one direction.", reference: { kind: "limit", value: 100, label: "its budget" },
+  ...defineCountSeries((slot) => 100 * slot.linkDatagrams / slot.linkBudget),
+  formatValue: (slot) => (slot.linkBudget > 0 ? `${formatNumber(slot.linkDatagrams)} of ${formatNumber(slot.linkBudget)}` : "unknown"),
+};
+
 /**
  * @param {Timeline} timeline
  * @returns {ChartDefinition[]}
@@ -115,10 +122,6 @@ function listChartDefinitions(timeline) {
       reference: { kind: "lower-bound", value: callBound, label: `lower bound for gossip alone: ${formatNumber(callBound)}` },
       ...defineCountSeries((slot) => slot.calls), formatValue: (slot) => `${formatCount(slot.calls)}; datagrams ${formatCount(slot.datagrams)}`,
     },
-    ...(isClusterWide ? [{
-      id: "link", title: "Busiest link, %", note: "Datagrams in one direction.", reference: { kind: "limit", value: 100, label: "its budget" },
-      ...defineCountSeries((slot) => 100 * slot.linkDatagrams / slot.linkBudget),
-      formatValue: (/** @type {Slot} */ slot) => (slot.linkBudget > 0 ? `${formatNumber(slot.linkDatagrams)} of ${formatNumber(slot.linkBudget)}` : "unknown"),
-    }] : []),
+    ...(isClusterWide ? [linkChart] : []),
   ];
 }
