@@ -55,7 +55,7 @@ func TestDemoNeverShowsTheInvalidOutputOfACutOffReference(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		member := &controller{api: api}
 		member.isRunning.Store(true)
-		member.records.observation.leaseEnd = model.Never
+		member.records.observed.leaseEnd = model.Never
 		cluster.controllers = append(cluster.controllers, member)
 	}
 	observer := newStatusObserver(&cluster)
