@@ -23,6 +23,11 @@ monotonic clocks a common rate error plus an oscillator error of random sign. 20
 | **`smoothtime 400 0.000256`** | Peaks at 16 ppm, which leaves 30 ppm and 50 ppm for the oscillator |
 | `makestep` without a limit | Would repair a wrong clock quickly, but one wrong server would step all controllers together |
 
+`maxslewrate` was wrongly taken to bound all of chrony's corrections; the frequency estimate is separate. chronyd 4.3 ran for 90 s without a drift file and without control of
+the clock (`-x`), against three mock servers with 5 to 7 ms each way. Its estimate exceeded 100 ppm in 6 of 54 starts, up to 227 ppm. With `maxdrift 50`, none of 54 exceeded 50.
+
+The unit wants `chrony-wait.service` instead of requiring it: with the time servers down, a controller then starts after 3 minutes and can still vote. That ordering was not tried in a boot.
+
 chronyd 4.3 parses both files. Neither was run through a leap second.
 
 The first plan was to read the slew from `adjtimex`. Its `freq` and `tick` leave out the offset correction of the kernel's PLL, which ntpd and

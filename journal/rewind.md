@@ -24,6 +24,16 @@ It becomes a refusal with the same state, and every rewound controller stores th
 
 Recovery ballots contain the slot of their attempt. A promise made under the wrong clock for an old slot cannot be lowered safely, so that slot waits.
 
+## A clock that is behind
+
+A controller cannot tell whether its clock is behind or its votes are ahead, and a rewind on a clock in 1970 set aside everything.
+
+| Option | Assessment |
+|---|---|
+| Always ask the operator for the time | Safe, but breaks the documented commands |
+| Ask the kernel whether the clock is synchronized | Says nothing about a wrong server, and refuses hosts whose time service does not set the flag |
+| **Require a gap in the decided slots around the rewind, or `--confirm-time`** | The usual jump needs no flag. A wrong time that falls into an earlier outage still passes |
+
 ## Evidence
 
 A crash at each operation of a rewind is followed by a second run, with the same result. On 5 real processes, one of them missed and still running, the cluster voted again and kept its hold.

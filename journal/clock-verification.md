@@ -1,0 +1,70 @@
+# Clock bounds, steps and probes
+
+All runs are simulated unless they say otherwise. "Before" is b1f4541.
+
+## A bound that followed the noise
+
+The bound grew with the round trips behind a frame, and a controller that was fenced adopted any new frame. Under reordering it probed until a frame was wide enough to
+verify a step of -60 ms. `valid-outputs-differ` failed on 17 of 20 seeds, and now on none.
+
+| Option | Assessment |
+|---|---|
+| The declared link's bound alone | Fences every site on an undeclared slow link |
+| The roster's bound alone | Accepts a step of 100 ms on a long link, and noise can reach the roster |
+| Keep the intersection of all frames as a reference | By reasoning, one frame from a faulty acceptor leaves a sliver that fences a true clock for minutes |
+| Keep the narrowest frame | Misses steps that are smaller than a slow link's round trip |
+| **The roster's bound, and the wall clock's own earlier offset as a reference** | Sees a step of 17 to 25 ms on any link |
+
+A step can also be a correction. A frame that excludes the earlier offset proves that. On a slow link none does, so eight frames in a row that are centered on the new offset count too.
+A lasting asymmetry of the size of the step passes that test; the bound still holds then.
+
+## An oscillator beyond the assumption
+
+Campaign seed 101419: an oscillator gained 48 ms while no quorum could renew the frame. The corrected clock looked like a step, so the fenced controller applied slots early by its frame.
+
+| Option | Seeds that fail, of 20 |
+|---|---|
+| Before: two acceptors must refute a clock that has not stepped | 6 |
+| Also ignore the frame if most answers agree with the clock | 3: a decision arrives before the answers, and two faulty acceptors confirm each other |
+| The earlier of both times for everything | Not run. A clock that is 100 ms behind would miss every cut-off |
+| **The output waits for both times, and the rule of two acceptors is deleted** | 0 |
+
+## Clocks that are decades off
+
+| Cause | Fix |
+|---|---|
+| The search for a lease ran from the newest roster down to the present | It starts at the present |
+| A majority in 1970 took the others with it, and their frames outlasted the correction | An acceptor withholds a clock that starts before its stored votes. Service is back 0.4 s after the correction; with empty disks, which have no votes, after 79 s |
+| `ListRecords` and `slots --from` visited every slot up to a stored one | The first skips to the next segment, and the second needs `--to` beyond a year |
+| Recovery closes up to a whole retention of skipped slots, and their segments pushed out the true ones | Segments without a slot that its rounds decided do not count. Disk use can double until they expire |
+
+Recovery still closes those slots, at its usual pace, because a jump looks like a long outage.
+
+Wrong guess: the limit on a frame's width looked redundant. Without it, a majority of one true and two wrong clocks put the floor 30 years ahead. The limit is now on the proven distance of the clocks, so slow replies no longer hit it.
+
+## Probes
+
+| | Before | Now |
+|---|--:|--:|
+| Rules that set the time of the next probe | 14 | 5: search, held probe, renewal, last renewal, check |
+| Named constants in `clocksync` | 14 | 9, and 2 more in `clock` |
+| Lines of `clocksync`, without tests | 685 | About 840 for the same jobs; the step rule and the conflicts are new |
+| `probe-overload` | Fenced for good | Passes on 20 seeds |
+| `restart-probes-dead-acceptor`: restart to live; outputs differ | 2,743 ms; 3,138 ms | 1,108 ms; 17 ms |
+
+In `probe-overload` an acceptor repeated its probes in every slot, at the pace of its declared link. The interval between probes now doubles after each read that fails.
+A search was paced as if all controllers had restarted; with a recent roster, only the unlisted ones count. Late timestamps start one probe instead of a read of the committee.
+Over 110 s, longer than a frame lasts, no clock was unverified in `hurricane`, `zone-lte`, `combined` or `slow-hosts` (one seed each).
+
+| Tried and failed | Evidence | Replaced by |
+|---|---|---|
+| Double the search's delay after 4 probes | 1 of 970 controllers was late after a staggered restart | 8 probes, and the acceptors in turn |
+| Check a random acceptor after 3 late timestamps in a row | `fast-oscillator` failed on 12 of 20 seeds: a relay with the same fault reset the count. With the check latched, 2: it kept choosing faulty acceptors | The acceptors in turn, a count that is halved, and a lower threshold: 0 of 40 |
+| One timestamp for checks and reads | Checks postponed an acceptor's reads without end | Two |
+| Refute a clock only by a frame | Two scenarios with 1% of drift under heavy reordering failed on 22 of 40 seeds; before, on 7 | Members' answers add up across reads: 4 of 40 |
+
+## Generated runs
+
+Each run had 3 to 30 controllers, at least one step or drift of a minority, and up to five more faults among those, reordering, restarts, isolation and longer links.
+Of the last 1,000, two had valid outputs that differed beyond the checker's allowance, by 0.3 and 3.4 ms. Both had an oscillator far beyond 100 ppm.
+b1f4541 had one such run in 942, so these runs find the regressions above, but do not show the gain: that needs a step during long reordering.
