@@ -56,6 +56,9 @@ func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
 		}
 		generator.addFault(drawChoice(random, actions...), slot)
 	}
+	if random.IntN(4) == 0 {
+		generator.addCommandRace()
+	}
 }
 
 // drawIDs returns count controllers or, in half of the calls, up to count acceptors.
@@ -65,15 +68,6 @@ func (g *faultGenerator) drawIDs(count int) []int {
 		ids = slices.DeleteFunc(ids, func(id int) bool { return !slices.Contains(g.committee, model.NodeID(id)) })
 	}
 	return ids[:min(count, len(ids))]
-}
-
-// drawBlockedIDs returns up to two of the sites that propose first, so that blocks and unblocks meet.
-func (g *faultGenerator) drawBlockedIDs() (ids []int) {
-	proposals := g.scenario.NewProposalSource().ListProposals(0, nil)
-	for range min(2, g.scenario.Controllers-max(1, g.scenario.Policy.ConfirmationCount)) {
-		ids = append(ids, int(drawChoice(g.random, proposals...).Proposer))
-	}
-	return ids
 }
 
 // drawEventSlot returns the slot in which an emergency starts or ends, the one before it, in which the sites write, or the one after it.
@@ -133,22 +127,6 @@ func (g *faultGenerator) addFault(action scenario.Action, slot int) {
 // requiresRestart reports whether the repair of a fault includes a restart, which is then the next fault in the list.
 func requiresRestart(action scenario.Action) bool {
 	return action == scenario.ActionFsyncError || action == scenario.ActionDiskFull
-}
-
-// drawCommand sends half of the commands to a fixed controller, which can be paused or cut off.
-func (g *faultGenerator) drawCommand(fault *scenario.Fault) {
-	random := g.random
-	fault.Target, fault.DurationMs = drawChoice(random, &scenario.Target{Random: new(1)}, &scenario.Target{IDs: g.drawIDs(1)}), nil
-	switch {
-	case fault.Action == scenario.ActionRelease:
-	case fault.Action == scenario.ActionOrder:
-		fault.SetpointKilowatts = new(drawChoice(random, 0, random.IntN(g.scenario.Proposals.MaxKilowatts), random.IntN(2*g.scenario.Proposals.MaxKilowatts)))
-		fault.SlotCount = drawChoice(random, 0, drawBetween(random, 1, 8), drawBetween(random, 8, 80))
-	case len(g.blockedIDs) == 0:
-		fault.Target = nil
-	default:
-		fault.Site = new(drawChoice(random, g.blockedIDs...))
-	}
 }
 
 func (g *faultGenerator) drawParameters(fault *scenario.Fault) {
