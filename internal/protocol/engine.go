@@ -67,6 +67,10 @@ func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
 		if e.acceptor.HandlePropose(from, m) {
 			e.catchUp.ExtendHistory(m.Slot)
 		}
+	case *wire.PairVote:
+		if e.acceptor.HandlePairVote(from, m) {
+			e.catchUp.ExtendHistory(m.Slot)
+		}
 	case *wire.Report:
 		e.handleReport(from, m)
 	case *wire.Roster:

@@ -214,6 +214,7 @@ func TestLeafBypassesOnlyAParentThatHasNotSentTheDecision(t *testing.T) {
 			f.ObserveSender(componenttest.FindRelay(f.Topology), slot, broadcast.OriginPush)
 		}
 		f.StartRound(f.Decide(slot, 200), -1)
+		f.RunUntil(f.Now+3*f.position.Hop, f)
 		ackCount := len(f.takeAcks().To)
 		f.RunUntil((slot + 1).GetStart(), f)
 		if nextSlotAckCount := len(f.takeAcks().To); ackCount != test.ackCount || nextSlotAckCount != test.nextSlotAckCount {

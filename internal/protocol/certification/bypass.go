@@ -34,7 +34,10 @@ func (a *Acknowledger) ObserveSender(from model.NodeID, slot model.Slot, origin 
 // scheduleBypass bypasses the parent of a leaf that had to pull the decision.
 func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
 	if state := a.slots.Get(ack.Anchor); state.origin == broadcast.OriginPull && !a.decisions.Load(ack.Anchor).IsSteady {
-		a.bypassParent(ack)
+		// A parent that had to pull the decision too forwards it one hop later.
+		layout := a.schedule.GetLayout(ack.Anchor)
+		state.deferredAck = ack
+		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
 	} else if state.origin != broadcast.OriginPush {
 		// A head's budget has room for most of its grandchildren only in the next slot, in which it has no role.
 		// All of them pull a steady decision that the head has not sent, because their relays get no copies.

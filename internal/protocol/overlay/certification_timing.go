@@ -100,7 +100,7 @@ func (b *builder) deriveActionDelay() {
 
 // GetPullOffset returns the offset at which the occupant of position asks its peers for the decision.
 func (t *Timing) GetPullOffset(position *Position) time.Duration {
-	return t.Announce + max(position.Arrival, t.Spread) + t.getQueueAllowance()
+	return max(t.Announce+max(position.Arrival, t.Spread)+t.getQueueAllowance(), position.pullFloor)
 }
 
 // getQueueAllowance returns how long a broadcast can wait behind one other on links that are too slow for

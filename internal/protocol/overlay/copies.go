@@ -1,8 +1,8 @@
 package overlay
 
 import (
+	"container/heap"
 	"slices"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -12,6 +12,7 @@ const (
 	lossyPercent = 0.3
 	// minCopyBudget is the budget that two copies in each direction need.
 	minCopyBudget = 24
+	maxCopies     = 2
 )
 
 // deriveArrivals sets each position's Hop and Arrival from the send orders, and Timing.Spread.
@@ -37,70 +38,108 @@ func (b *builder) deriveArrivals() {
 	}
 }
 
-// countCopies returns how many copies of the decision a position gets from other groups. A relay gets one,
-// so that no loss delays a subtree by a round trip. A leaf gets some only where a repair would be too late.
+// countCopies returns how many copies of the decision a position gets from other groups. A leaf gets some only where a repair would
+// be too late. A relay's loss makes its whole subtree ask, and one of those attempts may fail, so it needs time for a second attempt.
 func (b *builder) countCopies(index int) int {
 	position, path, timing := &b.Positions[index], b.getPathAt(index), &b.Timing
-	arrival := timing.Announce + position.Arrival
+	arrival, repairEnd := timing.Announce+position.Arrival, timing.GetPullOffset(position)+2*position.Hop
+	isLossy := path.LossPercent >= lossyPercent
 	switch {
-	case position.IsHead():
+	case position.IsHead() || !position.IsLeaf() && !isLossy && repairEnd+2*position.Hop <= model.DecisionDeadline:
 		return 0
 	case !position.IsLeaf():
 		return 1
-	case timing.GetPullOffset(position)+2*position.Hop <= model.DecisionDeadline || !position.IsSlow && arrival > model.DecisionDeadline:
+	case repairEnd <= model.DecisionDeadline || !position.IsSlow && arrival > model.DecisionDeadline:
 		return 0
-	case path.Budget < minCopyBudget:
-		return 1
-	case position.IsSlow && path.LossPercent < lossyPercent && b.links.IsPreferred(b.occupants[index]):
+	case path.Budget < minCopyBudget || position.IsSlow && !isLossy && b.links.IsPreferred(b.occupants[index]):
 		return 1
 	default:
-		return 2
+		return maxCopies
 	}
 }
 
-// addCopies gives each copy to the sender that can send it first, at the level of the receiver's parent.
-// Slow leaves are served before all others, and the other copies after the sender's children.
+// copyRequest is one copy that a position needs. groups holds those from which the position already gets the decision.
+type copyRequest struct {
+	receiver int
+	groups   *[]int
+}
+
+// addCopies serves the slow leaves before all others, from the level of their parents. The other copies
+// follow the sender's children, and early leaves send them too: first the relays' copies, then the leaves' first, then their second.
 func (b *builder) addCopies() {
-	depths, sendersByDepth := make([]int, len(b.Positions)), map[int][]int{}
-	slowCounts := make([]int, len(b.Positions))
+	depths := make([]int, len(b.Positions))
+	var senders []int
+	var requests [1 + maxCopies][]copyRequest
+	relaysByDepth, slowRequestsByDepth := map[int][]int{}, map[int][]copyRequest{}
 	for index := range b.Positions {
-		position := &b.Positions[index]
+		position, copyCount := &b.Positions[index], b.countCopies(index)
 		if !position.IsHead() {
 			depths[index] = depths[position.Parent] + 1
 		}
-		if position.IsSlow {
-			slowCounts[position.Parent]++
-		} else if !position.IsLeaf() {
-			sendersByDepth[depths[index]] = append(sendersByDepth[depths[index]], index)
+		if !position.IsLeaf() {
+			relaysByDepth[depths[index]] = append(relaysByDepth[depths[index]], index)
 		}
-	}
-	for index := range b.Positions {
-		position, copyCount := &b.Positions[index], b.countCopies(index)
 		if position.IsSlow {
 			position.AckCopies = copyCount
+		} else {
+			senders = append(senders, index)
 		}
-		usedGroups := []int{position.Group}
-		for range copyCount {
-			best, bestTime, bestRank := -1, model.Never, 0
-			for _, candidate := range sendersByDepth[depths[index]-1] {
-				sender, path := &b.Positions[candidate], b.getPathAt(candidate)
-				rank := len(sender.Receivers)
-				if position.IsSlow {
-					rank = slowCounts[candidate]
-				}
-				sendTime := sender.Arrival + time.Duration(rank)*path.SerializationDelay
-				if sendTime < bestTime && len(sender.Receivers) < path.Budget/2 && !slices.Contains(usedGroups, sender.Group) {
-					best, bestTime, bestRank = candidate, sendTime, rank
-				}
+		if copyCount == 0 {
+			continue
+		}
+		// The leaf's repair would miss the deadline. An earlier request would only delay the broadcast of a slot that is slightly late.
+		if position.IsLeaf() && !position.IsSlow {
+			position.pullFloor = model.DecisionDeadline
+		}
+		request := copyRequest{index, &[]int{position.Group}}
+		for rank := range copyCount {
+			switch {
+			case position.IsSlow:
+				slowRequestsByDepth[depths[index]-1] = append(slowRequestsByDepth[depths[index]-1], request)
+			case position.IsLeaf():
+				requests[1+rank] = append(requests[1+rank], request)
+			default:
+				requests[0] = append(requests[0], request)
 			}
-			if best < 0 {
+		}
+	}
+	for depth := range len(relaysByDepth) {
+		b.assignCopies(slowRequestsByDepth[depth], relaysByDepth[depth], true)
+	}
+	b.assignCopies(slices.Concat(requests[:]...), senders, false)
+}
+
+// assignCopies gives each request to the sender whose copy arrives first, within half of its budget. It goes before or after the sender's present receivers.
+func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst bool) {
+	if len(requests) == 0 {
+		return
+	}
+	queue, ranks := make(senderQueue, len(senders)), make([]int, len(b.Positions))
+	for rank, index := range senders {
+		position, path := &b.Positions[index], b.getPathAt(index)
+		if !goesFirst {
+			ranks[index] = len(position.Receivers)
+		}
+		queue[rank] = &sender{sequence: index, nextArrival: position.Arrival + path.getBurst(ranks[index]) + path.GetLatency(b.core), gap: path.SerializationDelay, fanOutLimit: path.Budget / 2}
+	}
+	heap.Init(&queue)
+	var popped []*sender
+	for _, request := range requests {
+		for popped = popped[:0]; len(queue) > 0; {
+			next := heap.Pop(&queue).(*sender)
+			position := &b.Positions[next.sequence]
+			if len(position.Receivers) >= next.fanOutLimit {
+				continue
+			}
+			if popped = append(popped, next); !slices.Contains(*request.groups, position.Group) {
+				position.Receivers, *request.groups = slices.Insert(position.Receivers, ranks[next.sequence], request.receiver), append(*request.groups, position.Group)
+				ranks[next.sequence]++
+				next.nextArrival += next.gap
 				break
 			}
-			sender := &b.Positions[best]
-			sender.Receivers, usedGroups = slices.Insert(sender.Receivers, bestRank, index), append(usedGroups, sender.Group)
-			if position.IsSlow {
-				slowCounts[best]++
-			}
+		}
+		for _, candidate := range popped {
+			heap.Push(&queue, candidate)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package overlay_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -236,5 +237,23 @@ func TestRelaysRotateAndDigestsTellSchedulesApart(t *testing.T) {
 	}
 	if digest := topology.Initial.Digest; digest == overlay.NewTopologyWithStride(topology.Cluster, 5).Initial.Digest || digest != componenttest.NewTopology().Initial.Digest {
 		t.Errorf("digest=%x, expected the same for the same schedule, and another for another stride", digest)
+	}
+}
+
+// The plan's monthly traffic of a controller is the mean of those with its link, inside or outside the committee.
+func TestControllersWithEqualLinksRelayEquallyOften(t *testing.T) {
+	topology := overlay.NewTopology(model.NewCluster(140, 3, 5))
+	otherCount := topology.Cluster.GetSize() - len(topology.Committee)
+	childCounts := map[model.NodeID]int{}
+	for rotation := range model.Slot(otherCount) {
+		layout := topology.GetLayout(slot+rotation*overlay.RotationSlots, topology.Initial)
+		for id := range model.NodeID(topology.Cluster.GetSize()) {
+			if !topology.IsAcceptor(id) {
+				childCounts[id] += len(layout.GetPosition(id).Children)
+			}
+		}
+	}
+	if counts := slices.Compact(slices.Sorted(maps.Values(childCounts))); len(counts) != 1 || counts[0] == 0 {
+		t.Errorf("distinct sums of children=%v over %d rotations, expected one above 0", counts, otherCount)
 	}
 }

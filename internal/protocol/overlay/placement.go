@@ -29,6 +29,31 @@ func (b *builder) compareCost(first, second model.NodeID) int {
 	return cmp.Compare(b.paths[first].getCost(), b.paths[second].getCost())
 }
 
+// hashID is injective. Its multiplier is that of Fibonacci hashing.
+func hashID(id model.NodeID) uint32 {
+	const multiplier = 0x9e3779b1
+	hash := uint32(id) * multiplier
+	return (hash ^ hash>>15) * multiplier
+}
+
+// countEqualLinks returns how many of ids, from the first on, have the cost of the first.
+func (b *builder) countEqualLinks(ids []model.NodeID) (count int) {
+	for count < len(ids) && b.compareCost(ids[0], ids[count]) == 0 {
+		count++
+	}
+	return count
+}
+
+// rotateEqualLinks sorts ids by cost, and rotates each run of equal cost so that its controllers take every rank equally often.
+func (b *builder) rotateEqualLinks(ids []model.NodeID) (order []model.NodeID) {
+	for ids = slices.SortedStableFunc(slices.Values(ids), b.compareCost); len(ids) > 0; {
+		count := b.countEqualLinks(ids)
+		start := getRingStart(uint64(b.rotation), rotationStride, count)
+		order, ids = append(append(order, ids[start:count]...), ids[:start]...), ids[count:]
+	}
+	return order
+}
+
 // rankControllers orders the controllers by their fitness to relay. Among equal links, acceptors come last and neighbors are in different zones.
 func (b *builder) rankControllers() []model.NodeID {
 	var others []model.NodeID
@@ -37,11 +62,9 @@ func (b *builder) rankControllers() []model.NodeID {
 			others = append(others, model.NodeID(id))
 		}
 	}
-	rotate := func(ids []model.NodeID) []model.NodeID {
-		start := b.rotation % max(1, len(ids)) * rotationStride % max(1, len(ids))
-		return slices.Concat(ids[start:], ids[:start])
-	}
-	order := append(rotate(membership.InterleaveZones(others, b.Cluster.Zones)), rotate(b.Committee)...)
+	// Sites whose ids follow a pattern often share a supplier or a power source, so neighbors must not have evenly spaced ids.
+	slices.SortFunc(others, func(first, second model.NodeID) int { return cmp.Compare(hashID(first), hashID(second)) })
+	order := append(b.rotateEqualLinks(membership.InterleaveZones(others, b.Cluster.Zones)), b.rotateEqualLinks(b.Committee)...)
 	slices.SortStableFunc(order, b.compareCost)
 	return order
 }
@@ -58,9 +81,7 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	for _, id := range capable {
 		b.core = b.core.getWorst(b.paths[id])
 	}
-	majority := b.Quorums.Majority
-	b.Timing.GatherFanOut = min(len(b.Committee), max(majority, b.core.Budget*3/4))
-	b.Timing.ProposeFanOut = min(b.Timing.GatherFanOut, majority+1+majority/8, max(majority, b.core.Budget-rootBudgetMargin))
+	b.Timing.GatherFanOut = min(len(b.Committee), max(b.Quorums.Majority, b.core.Budget*3/4))
 	return capable
 }
 
@@ -71,7 +92,7 @@ type sender struct {
 	// nextArrival is when its next child would get a broadcast, and gap the time between its sends.
 	nextArrival, gap time.Duration
 	fanOutLimit      int
-	sequence         int
+	sequence, depth  int
 }
 
 type senderQueue []*sender
@@ -89,15 +110,26 @@ func (q *senderQueue) Pop() any {
 	return last
 }
 
-// growTree builds the fastest broadcast forest in the postal model (Bar-Noy and Kipnis), within
-// the budgets: each controller in order goes to the informed position whose next send arrives first.
-func (b *builder) growTree(order []model.NodeID) {
+// forest is a candidate for the tree.
+type forest struct {
+	heads []*sender
+	// depth is the most hops below a head. duration is the time of one collection and one broadcast.
+	depth    int
+	duration time.Duration
+}
+
+// growForest builds the fastest broadcast forest in the postal model (Bar-Noy and Kipnis), within the budgets and maxDepth: each
+// controller in order goes to the informed position whose next send arrives first. If they do not fit, the duration is model.Never.
+func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) {
 	var queue senderQueue
-	addSender := func(id model.NodeID, path Path, arrival time.Duration, fanOutLimit int) *sender {
+	senders := make([]sender, 0, len(order)+maxHeadCount)
+	addSender := func(id model.NodeID, path Path, arrival time.Duration, depth, fanOutLimit int) *sender {
 		latency := max(path.GetLatency(b.core)-path.Jitter/2, minHop/3)
-		added := &sender{id: id, nextArrival: arrival + latency + relayPenalty, gap: path.SerializationDelay, fanOutLimit: min(fanOutLimit, maxFanOut), sequence: len(b.occupants)}
-		b.occupants = append(b.occupants, id)
-		heap.Push(&queue, added)
+		senders = append(senders, sender{id: id, nextArrival: arrival + latency + relayPenalty, gap: path.SerializationDelay, fanOutLimit: min(fanOutLimit, maxFanOut), sequence: len(senders), depth: depth})
+		added := &senders[len(senders)-1]
+		if grown.depth, grown.duration = max(grown.depth, depth), max(grown.duration, arrival); depth < maxDepth {
+			heap.Push(&queue, added)
+		}
 		return added
 	}
 	acceptorBudget := math.MaxInt
@@ -105,11 +137,13 @@ func (b *builder) growTree(order []model.NodeID) {
 		acceptorBudget = min(acceptorBudget, b.paths[id].Budget)
 	}
 	// An acceptor votes to the heads one after another.
-	heads := make([]*sender, max(minHeadCount, min(int(math.Round(math.Sqrt(float64(len(order)))/4)), maxHeadCount, acceptorBudget/4)))
-	for group := range heads {
-		heads[group] = addSender(0, b.core, b.core.getBurst(group), max(2, min(b.core.Budget/5, (b.core.Budget-b.Timing.ProposeFanOut-8)/2)))
+	for group := range max(minHeadCount, min(int(math.Round(math.Sqrt(float64(len(order)))/4)), maxHeadCount, acceptorBudget/4)) {
+		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, max(2, min(b.core.Budget/5, (b.core.Budget-b.getMinFanOut()-8)/2))))
 	}
 	for _, id := range order {
+		if len(queue) == 0 {
+			return forest{duration: model.Never}
+		}
 		parent := queue[0]
 		if len(parent.children) == 0 {
 			parent.nextArrival -= relayPenalty
@@ -121,10 +155,25 @@ func (b *builder) growTree(order []model.NodeID) {
 			heap.Pop(&queue)
 		}
 		// A relay receives up to two offers and one acknowledgement per child, besides repairs.
-		parent.children = append(parent.children, addSender(id, b.paths[id], arrival, b.paths[id].Budget/5))
+		parent.children = append(parent.children, addSender(id, b.paths[id], arrival, parent.depth+1, b.paths[id].Budget/5))
 	}
-	b.Positions, b.occupants = make([]Position, 0, len(b.occupants)), b.occupants[:0]
-	for group, head := range heads {
+	grown.duration += time.Duration(grown.depth) * b.core.GetLatency(b.core)
+	return grown
+}
+
+// growTree removes levels from the fastest broadcast forest as long as the collection gains more than the broadcast loses.
+func (b *builder) growTree(order []model.NodeID) {
+	best := b.growForest(order, math.MaxInt)
+	for {
+		flatter := b.growForest(order, best.depth-1)
+		if flatter.duration >= best.duration {
+			break
+		}
+		best = flatter
+	}
+	positionCount := len(order) + len(best.heads)
+	b.Positions, b.occupants = make([]Position, 0, positionCount), make([]model.NodeID, 0, positionCount)
+	for group, head := range best.heads {
 		b.Heads = append(b.Heads, b.appendPosition(head, NoParent, group))
 	}
 	positions := b.indexPositions(b.occupants)
@@ -189,10 +238,7 @@ func (b *builder) placeLeaves() {
 	slices.SortStableFunc(leaves, func(first, second int) int { return cmp.Compare(sendTimes[first], sendTimes[second]) })
 	slices.SortStableFunc(ids, func(first, second model.NodeID) int { return b.compareCost(second, first) })
 	for len(ids) > 0 {
-		count := 1
-		for count < len(ids) && b.compareCost(ids[0], ids[count]) == 0 {
-			count++
-		}
+		count := b.countEqualLinks(ids)
 		b.assignByZone(leaves[:count], ids[:count])
 		leaves, ids = leaves[count:], ids[count:]
 	}
@@ -218,20 +264,6 @@ func (b *builder) assignByZone(leaves []int, ids []model.NodeID) {
 	for _, leaf := range leaves {
 		if !isFilled[leaf] {
 			b.occupants[leaf], remote = ids[remote[0]], remote[1:]
-		}
-	}
-}
-
-func (b *builder) rankAcceptors() {
-	b.acceptors = slices.SortedStableFunc(slices.Values(b.Committee), b.compareCost)
-	limit := b.paths[b.acceptors[b.Timing.ProposeFanOut-1]].getCost()
-	b.voter, b.lastVoter = b.paths[b.acceptors[0]], b.core
-	for rank, id := range b.acceptors {
-		if rank < b.Quorums.Majority+b.Quorums.MaxFaults {
-			b.lastVoter = b.lastVoter.getWorst(b.paths[id])
-		}
-		if b.paths[id].getCost() <= limit {
-			b.voter, b.fastAcceptorCount = b.voter.getWorst(b.paths[id]), b.fastAcceptorCount+1
 		}
 	}
 }

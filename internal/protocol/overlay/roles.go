@@ -25,7 +25,9 @@ type Roles struct {
 	certifiers []model.NodeID
 	topology   *Topology
 	ringStart  int
-	acceptors  []model.NodeID
+	// The first pairCount of acceptors have the next pairCount as their partners.
+	acceptors []model.NodeID
+	pairCount int
 }
 
 func computeGCD(a, b int) int {
@@ -35,12 +37,16 @@ func computeGCD(a, b int) int {
 	return a
 }
 
-func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
-	stride := t.stride
-	for computeGCD(stride, len(source.ring)) != 1 {
+// getRingStart returns the index after stepCount steps around a ring of length. A step is the first one from stride on that visits every index.
+func getRingStart(stepCount uint64, stride, length int) int {
+	for computeGCD(stride, length) != 1 {
 		stride++
 	}
-	roles := &Roles{Slot: slot, Source: source, topology: t, ringStart: int(uint64(slot) % uint64(len(source.ring)) * uint64(stride) % uint64(len(source.ring)))}
+	return int(stepCount % uint64(length) * uint64(stride) % uint64(length))
+}
+
+func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
+	roles := &Roles{Slot: slot, Source: source, topology: t, ringStart: getRingStart(uint64(slot), t.stride, len(source.ring))}
 	headsEnd := t.PreparedSetSize + len(source.Heads)
 	candidates := roles.listCandidates(roles.getFirstRoundsCount())
 	for index := 0; len(candidates) < roles.getFirstRoundsCount(); index++ {
@@ -114,28 +120,6 @@ func (r *Roles) GetOrdinal(round, index int) int {
 		return index
 	}
 	return len(r.Coordinators) + (round-2)*consensus.CoordinatorsPerRound + index
-}
-
-// GetAcceptors returns the order in which coordinators address the committee: preferred members on fast links first.
-func (r *Roles) GetAcceptors() []model.NodeID {
-	if r.acceptors == nil {
-		source, members := r.Source, r.Source.Roster
-		start := int(uint64(r.Slot) * defaultStride % uint64(source.fastAcceptorCount))
-		order := slices.Concat(source.acceptors[start:source.fastAcceptorCount], source.acceptors[:start], source.acceptors[source.fastAcceptorCount:])
-		var groups [3][]model.NodeID
-		for _, id := range order {
-			switch {
-			case members.IsPreferred(id):
-				groups[0] = append(groups[0], id)
-			case members.Lists(id):
-				groups[1] = append(groups[1], id)
-			default:
-				groups[2] = append(groups[2], id)
-			}
-		}
-		r.acceptors = slices.Concat(groups[:]...)
-	}
-	return r.acceptors
 }
 
 // HasRootDuty reports whether id is a coordinator of round 1, a head, or a certifier of the previous slot.

@@ -30,6 +30,9 @@ type Timing struct {
 	ProposeFanOut, GatherFanOut int
 	// VoteHop is the hop to the slowest acceptor that a quorum can need.
 	VoteHop time.Duration
+	// VoteTime is the time from the prepared ballot's first proposal until a head has a quorum. It includes PartnerHop, which is 0
+	// unless acceptors vote in pairs, and SyncTime, which is 0 unless the quorum needs slow disks.
+	VoteTime, PartnerHop, SyncTime time.Duration
 	// Collect is the offset at which round 1's coordinators stop waiting for a silent head.
 	Collect time.Duration
 	// Reoffer and Gather are the times from the start of a later round until its offers and its reports have arrived.
@@ -89,8 +92,7 @@ func (b *builder) deriveCollection() {
 		typicalCollect = b.deriveOfferDeadlines(timing.Hop+spare) + lastHop
 	}
 	timing.Collect = max(typicalCollect+SkewAllowance+b.core.Jitter/2, timing.RoundTrip)
-	// Votes leave while the proposals are still being sent, so the two bursts overlap.
-	timing.Announce = typicalCollect + 2*b.core.GetLatency(b.voter) - b.voter.Jitter + b.core.getBurst(b.Quorums.Majority) + hostAllowance
+	timing.Announce = typicalCollect + timing.VoteTime
 }
 
 // deriveOfferDeadlines gives a leaf whose hop exceeds hopLimit a lead. It returns when the heads typically offer.
@@ -99,7 +101,8 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 		position, path := &b.Positions[index], b.getPathAt(index)
 		position.OfferDeadline, position.Lead = 0, 0
 		if position.IsSlow && position.Hop > hopLimit {
-			position.Lead = min(position.Hop-b.Timing.Hop, maxLead)
+			// The offer can queue behind the leaf's acknowledgement and its copies.
+			position.Lead = min(position.Hop-b.Timing.Hop+path.getBurst(1+maxCopies), maxLead)
 		}
 		for _, childIndex := range position.Children {
 			child := &b.Positions[childIndex]
@@ -122,7 +125,7 @@ func (b *builder) deriveRounds() {
 	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + hostAllowance + SkewAllowance
 	// A promise carries the acceptor's previous vote.
 	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + hostAllowance + SkewAllowance
-	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + hostAllowance
+	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + hostAllowance + timing.SyncTime
 	// Either cycle must fit into a slot: from one proposal to the next, or from the promises to the votes.
 	preparedCycle := timing.Announce - timing.Collect + timing.Hop + b.core.getBurst(2*b.PreparedSetSize)
 	// Both are compared without faults, which need no slower acceptor than the quorum's.

@@ -81,6 +81,11 @@ func (t *Topology) computeDigest(layout *Layout) uint32 {
 // IsAcceptor reports whether id is in the committee.
 func (t *Topology) IsAcceptor(id model.NodeID) bool { return t.isAcceptor[id] }
 
+// FindCommitteeIndex returns the index of id in Committee.
+func (t *Topology) FindCommitteeIndex(id model.NodeID) (index int, found bool) {
+	return slices.Index(t.Committee, id), t.isAcceptor[id]
+}
+
 // getCached returns the item of cache that matches, or builds it and drops the least recently built one.
 func getCached[T any](cache *[]*T, capacity int, matches func(*T) bool, build func() *T) *T {
 	for _, item := range slices.Backward(*cache) {
@@ -108,11 +113,14 @@ func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
 			slow = append(slow, roster.Entry{ID: entry.ID, Condition: roster.Condition{Slowdown: entry.Slowdown}})
 		}
 	}
+	hasSlowDisks := t.needsSlowDisks(members)
 	return getCached(&t.trees, cachedTrees,
 		func(tree *Tree) bool {
-			return tree.rotation == rotation && tree.links.Network == members.Network && slices.Equal(tree.links.Conditions, slow)
+			return tree.rotation == rotation && tree.hasSlowDisks == hasSlowDisks && tree.links.Network == members.Network && slices.Equal(tree.links.Conditions, slow)
 		},
-		func() *Tree { return t.buildTree(rotation, roster.Roster{Network: members.Network, Conditions: slow}) })
+		func() *Tree {
+			return t.buildTree(rotation, roster.Roster{Network: members.Network, Conditions: slow}, hasSlowDisks)
+		})
 }
 
 // GetLayout returns the layout of slot under members.

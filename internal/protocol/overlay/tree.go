@@ -32,6 +32,8 @@ type Position struct {
 	Lead time.Duration
 	// IsSlow is set for a leaf whose link is far slower than its parent's.
 	IsSlow bool
+	// pullFloor is the earliest offset at which the occupant asks its peers for the decision.
+	pullFloor time.Duration
 	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.
 	AckCopies int
 }
@@ -51,8 +53,9 @@ type Tree struct {
 
 	rotation int
 	// links holds the slowdowns for which the tree was built.
-	links     roster.Roster
-	occupants []model.NodeID
+	links        roster.Roster
+	hasSlowDisks bool
+	occupants    []model.NodeID
 	// relays holds the positions with children, other than the heads, in order of arrival.
 	relays []int
 	// ring holds the candidates for the rotating roles, and reserve those that follow once it is used up.
@@ -64,9 +67,7 @@ type Tree struct {
 	idleSpareCount int
 	// budgets is indexed by controller.
 	budgets []int
-	// acceptors is the committee, fastest first. The first fastAcceptorCount are equally fit.
-	acceptors         []model.NodeID
-	fastAcceptorCount int
+	votePlan
 }
 
 // builder holds the state of one call of buildTree.
@@ -79,8 +80,8 @@ type builder struct {
 	core, voter, lastVoter Path
 }
 
-func (t *Topology) buildTree(rotation int, links roster.Roster) *Tree {
-	b := &builder{Topology: t, Tree: &Tree{rotation: rotation, links: links}, paths: make([]Path, t.Cluster.GetSize())}
+func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
+	b := &builder{Topology: t, Tree: &Tree{rotation: rotation, links: links, hasSlowDisks: hasSlowDisks}, paths: make([]Path, t.Cluster.GetSize())}
 	for id := range b.paths {
 		b.paths[id] = t.GetPath(model.NodeID(id), links.Network)
 		b.budgets = append(b.budgets, b.paths[id].Budget)
@@ -96,6 +97,7 @@ func (t *Topology) buildTree(rotation int, links roster.Roster) *Tree {
 	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), links.IsPreferred)
 	b.placeLeaves()
 	b.rankAcceptors()
+	b.planVotes()
 	b.deriveTiming()
 	return b.Tree
 }

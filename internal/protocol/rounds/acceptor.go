@@ -30,6 +30,8 @@ type acceptorSlot struct {
 	vote consensus.Report
 	// isRunning is set if the acceptor has scheduled the slot's rounds.
 	isSteady, isRunning bool
+	// isPaired is set while the report of vote is left to a pair.
+	isPaired bool
 	// unboundRound is the round of the last report if that was no promise, or else 0.
 	unboundRound int
 	// firstBoundAt and lastBoundAt are when the acceptor first and last promised or voted, and firstProposalAt when it first saw a proposal, or 0.
@@ -109,6 +111,7 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 	case timerRound:
 		a.startCurrentRound(timer.Slot)
 	case timerUnmatched:
+		a.sendToPartner(timer.Slot, wire.PairUnmatched, a.slots.Get(timer.Slot).unmatched.Value)
 		a.openRound(timer.Slot, 2)
 	case timerPromise:
 		// Close to the next round, that round's report is the promise.
@@ -133,6 +136,9 @@ func (a *Acceptor) startCurrentRound(slot model.Slot) {
 		a.SetTimer(timerRound, slot, a.schedule.GetTiming().GetRoundStart(slot, round+1))
 	}
 	timing := a.schedule.GetTiming()
+	if round == 2 {
+		a.reportAlone(slot)
+	}
 	// An attempt that began late in its window gets the time that it needs.
 	if state.vote.Round < round && a.ctx.Now >= state.lastBoundAt+timing.Gather {
 		a.openRound(slot, round)
@@ -140,7 +146,7 @@ func (a *Acceptor) startCurrentRound(slot model.Slot) {
 		// The vote went to the heads, which may all be dead. The next round's coordinators can announce it too.
 		repeated := state.vote
 		repeated.Round, repeated.Binding = round+1, false
-		a.log.Persist(0, nil, func() { a.sendReport(slot, repeated) })
+		a.log.Persist(0, nil, func() { a.sendReport(slot, repeated, 0) })
 	}
 }
 
@@ -169,7 +175,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 	a.log.Persist(slot, nil, func() {
 		// After a slow sync, the round can be over.
 		if a.getCurrentRound(slot) <= round {
-			a.sendReport(slot, report)
+			a.sendReport(slot, report, 0)
 		}
 	})
 }
@@ -190,6 +196,15 @@ func (a *Acceptor) HandleHorizon(slot model.Slot) {
 
 // HandlePropose takes a proposal for an active slot, and reports whether the acceptor has voted for it.
 func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasVoted bool) {
+	// A coordinator endorses only to acceptors whose votes it lacks.
+	if propose.IsEndorsed {
+		a.reportAlone(propose.Slot)
+	}
+	return a.handleProposal(from, propose, false)
+}
+
+// handleProposal counts a proposal, and reports whether it has led to a vote. isPartner leaves the report of that to HandlePairVote.
+func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPartner bool) (hasVoted bool) {
 	slot, acceptor := propose.Slot, a.log.Acceptor
 	// A coordinator proposes only below a horizon that a quorum has stored.
 	if a.log.ObserveHorizon(slot); !a.log.CanVote() || !a.mayActIn(slot) || !a.hasRole(from, propose) {
@@ -210,7 +225,16 @@ func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasV
 		state.vote, state.isSteady = report, propose.IsSteady
 		state.recordBinding(a.ctx.Now)
 		a.CancelTimer(timerUnmatched, slot)
-		a.log.Persist(GetHorizon(slot, vote.Value), []model.Vote{vote}, func() { a.sendReport(slot, report) })
+		hasPartner := propose.Ballot == consensus.PreparedBallot && !propose.IsEndorsed && a.sendToPartner(slot, wire.PairAccepted, vote.Value)
+		isPaired := isPartner || hasPartner && !isLate
+		state.isPaired = isPaired
+		a.log.Persist(GetHorizon(slot, vote.Value), []model.Vote{vote}, func() {
+			if !isPaired {
+				a.sendReport(slot, report, 0)
+			} else if !isPartner {
+				a.sendToPartner(slot, wire.PairSynced, vote.Value)
+			}
+		})
 	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsEndorsed && state.vote.Accepted == 0 && !entry.IsDecided {
 		a.awaitMatch(state, propose)
 	}
@@ -231,14 +255,15 @@ func (a *Acceptor) hasRole(from model.NodeID, propose *wire.Propose) bool {
 func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
 	slot, timing := propose.Slot, a.schedule.GetTiming()
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
-	sendIndex := slices.Index(a.schedule.GetRoles(slot).GetAcceptors(), a.ctx.ID)
+	sendIndex := slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID)
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
 	dueAt := slot.GetStart() + timing.Collect + hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
 	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
 }
 
 // sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.
-func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report) {
+// addressee is wire.Report.Addressee.
+func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addressee int) {
 	if !a.schedule.IsActive(slot) {
 		return
 	}
@@ -256,7 +281,7 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report) {
 		// needs. If that made it late too, the same collision would repeat in every slot.
 		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || !a.schedule.IsBusyRoot(id) {
 			report.Index = index
-			a.ctx.Send(id, a.schedule.GetClass(slot), &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Slowdown: slowdown, IsSteady: isSteady})
+			a.ctx.Send(id, a.schedule.GetClass(slot), &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Slowdown: slowdown, IsSteady: isSteady, Addressee: addressee})
 		}
 	}
 }

@@ -28,8 +28,11 @@ type acceptorFixture struct {
 // newAcceptor returns the first acceptor that the coordinators address, at the start of slot.
 func newAcceptor(hasPrevious bool) *acceptorFixture {
 	topology := componenttest.NewTopology()
-	roles := componenttest.GetRoles(topology, slot)
-	f := &acceptorFixture{Fixture: componenttest.New(topology, roles.GetAcceptors()[0]), roles: roles}
+	return newAcceptorOf(topology, componenttest.GetRoles(topology, slot).GetAcceptors()[0], hasPrevious)
+}
+
+func newAcceptorOf(topology *overlay.Topology, id model.NodeID, hasPrevious bool) *acceptorFixture {
+	f := &acceptorFixture{Fixture: componenttest.New(topology, id), roles: componenttest.GetRoles(topology, slot)}
 	f.log = f.NewLog()
 	if f.Acceptor = rounds.NewAcceptor(f.Context, f.Schedule, f.log, &f.Frame); hasPrevious {
 		f.Decide(slot-1, 100).Record.DecidedAt -= model.SlotDuration / 2

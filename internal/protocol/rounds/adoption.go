@@ -40,7 +40,7 @@ func (c *Coordinator) awaitPredecessor(slot model.Slot, state *coordinatorSlot, 
 	}
 	if state.adoptionRound < state.round {
 		state.adoptionRound = state.round
-		c.broadcastToAcceptors(slot, state, timing.GatherFanOut, &wire.Adopt{Vote: base})
+		c.broadcastToAcceptors(slot, state, &wire.Adopt{Vote: base})
 	}
 	return true
 }

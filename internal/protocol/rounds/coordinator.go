@@ -124,6 +124,10 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		c.schedule.ObserveRoundSlowdown(from, report.Slowdown)
 	}
 	state.HandleReport(from, report.Report)
+	if committee := c.schedule.Topology.Committee; report.Addressee > 0 && report.Addressee <= len(committee) && report.Accepted == consensus.PreparedBallot {
+		// A forwarded vote is no promise, because the addressee has not named this controller as its coordinator.
+		state.HandleReport(committee[report.Addressee-1], consensus.Report{Round: report.Round, Accepted: report.Accepted, Value: report.Value})
+	}
 	if state.lastReport, state.lastReportAt = report, c.ctx.Now; report.Round == 1 {
 		state.firstRoundReportCount++
 	}
@@ -166,11 +170,14 @@ func (c *Coordinator) announce(slot model.Slot, state *coordinatorSlot) {
 func (c *Coordinator) endorse(slot model.Slot, state *coordinatorSlot) {
 	if value, isAccepted := state.FindAccepted(consensus.PreparedBallot); isAccepted && state.proposedRound < 2 {
 		state.hasEndorsed = true
-		silent := slices.DeleteFunc(slices.Clone(c.schedule.GetRoles(slot).GetAcceptors()), state.HasReported)
-		// Those that were never addressed are the most likely to be up.
-		start := max(0, min(len(silent), c.schedule.GetTiming().ProposeFanOut-(len(c.schedule.Topology.Committee)-len(silent))))
+		roles := c.schedule.GetRoles(slot)
+		silent, addressees := slices.DeleteFunc(slices.Clone(roles.GetAcceptors()), state.HasReported), roles.ListAddressees(state.lastReport.IsSteady)
+		// Listed acceptors that were never addressed are the most likely to be up.
+		isDoubtful := func(id model.NodeID) bool { return slices.Contains(addressees, id) || !roles.Source.Roster.Lists(id) }
+		receivers := slices.DeleteFunc(slices.Clone(silent), isDoubtful)
+		receivers = append(receivers, slices.DeleteFunc(silent, func(id model.NodeID) bool { return !isDoubtful(id) })...)
 		propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsEndorsed: true}
-		c.ctx.SendToAll(slices.Concat(silent[start:], silent[:start]), c.schedule.GetClass(slot), propose)
+		c.ctx.SendToAll(receivers, c.schedule.GetClass(slot), propose)
 		c.recordTurn(slot, 2, state.lastReport.Index)
 	}
 }
@@ -199,13 +206,12 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 		c.SetTimer(timerPropose, slot, readyAt)
 		return
 	}
-	timing := c.schedule.GetTiming()
-	propose, fanOut := wire.Propose{Slot: slot, Ballot: consensus.GetGatheredBallot(state.round)}, timing.GatherFanOut
+	propose := wire.Propose{Slot: slot, Ballot: consensus.GetGatheredBallot(state.round)}
 	var isReady bool
 	propose.Value, propose.Index, isReady = state.Propose(state.round, func() (model.Value, bool) { return c.selectValueOrWait(slot, state) })
 	if index := slices.Index(c.findPreparedCoordinators(slot), c.ctx.ID); !isReady && index >= 0 && state.round == 1 && c.isPreparedBallotOpen(slot) {
 		propose.Value, isReady = c.selectValueOrWait(slot, state)
-		propose.Ballot, propose.Index, fanOut, isReady = consensus.PreparedBallot, index, timing.ProposeFanOut, isReady && state.ProposePrepared()
+		propose.Ballot, propose.Index, isReady = consensus.PreparedBallot, index, isReady && state.ProposePrepared()
 	}
 	if !isReady {
 		return
@@ -213,7 +219,11 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	state.proposedRound = state.round
 	c.CancelTimer(timerPropose, slot)
 	propose.Hops, propose.IsSteady = c.decisions.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
-	c.broadcastToAcceptors(slot, state, fanOut, &propose)
+	if propose.Ballot == consensus.PreparedBallot {
+		c.ctx.SendToAll(c.schedule.GetRoles(slot).ListAddressees(propose.IsSteady), c.schedule.GetClass(slot), &propose)
+	} else {
+		c.broadcastToAcceptors(slot, state, &propose)
+	}
 	c.passOnRoster(slot, state, &propose)
 	c.recordTurn(slot, state.round, propose.Index)
 }
@@ -230,13 +240,13 @@ func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
 func (c *Coordinator) announceHorizon(slot model.Slot, state *coordinatorSlot) {
 	if state.HasHorizon() && max(state.proposedRound, state.horizonRound) < state.round {
 		state.horizonRound = state.round
-		c.broadcastToAcceptors(slot, state, c.schedule.GetTiming().GatherFanOut, &wire.Horizon{Slot: slot})
+		c.broadcastToAcceptors(slot, state, &wire.Horizon{Slot: slot})
 	}
 }
 
-// broadcastToAcceptors addresses fanOut acceptors. If a quorum has reported and not all can be addressed, the reporters come first: the others may be down.
-func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSlot, fanOut int, message wire.Message) {
-	acceptors, class := c.schedule.GetRoles(slot).GetAcceptors(), c.schedule.GetClass(slot)
+// broadcastToAcceptors addresses as many acceptors as the budget allows. If a quorum has reported and not all can be addressed, the reporters come first: the others may be down.
+func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSlot, message wire.Message) {
+	acceptors, class, fanOut := c.schedule.GetRoles(slot).GetAcceptors(), c.schedule.GetClass(slot), c.schedule.GetTiming().GatherFanOut
 	if state.HasHorizon() && min(fanOut, c.ctx.Governor.GetRemaining(class)) < len(acceptors) {
 		reporters := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !state.HasReported(id) })
 		acceptors = append(reporters, slices.DeleteFunc(slices.Clone(acceptors), state.HasReported)...)

@@ -82,13 +82,19 @@ type Report struct {
 	Slowdown roster.Slowdown
 	// IsSteady repeats that of the proposal.
 	IsSteady bool
+	// Addressee is 0, or 1 plus the committee index of an acceptor that has synced the same vote of the prepared ballot, and not late.
+	Addressee int
 }
 
 func (m *Report) code(c *coder) {
 	// The vote of a fault-free slot needs no round or ballot.
 	isFirstVote := m.Round == 2 && m.Accepted == consensus.PreparedBallot && m.Binding && !m.IsLate
-	c.codeIndexAndFlags(&m.Index, &isFirstVote, &m.IsSteady)
+	hasAddressee := m.Addressee != 0
+	c.codeIndexAndFlags(&m.Index, &isFirstVote, &m.IsSteady, &hasAddressee)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
+	if hasAddressee {
+		codeUnsigned(c, &m.Addressee, uint64(c.clusterSize))
+	}
 	if !isFirstVote {
 		hasPredecessor := m.Predecessor.Slot != 0 && m.Accepted == 0
 		isDecided := m.Predecessor.Ballot == consensus.DecidedBallot

@@ -36,6 +36,7 @@ const (
 	kindResume
 	kindPruned
 	kindReplicate
+	kindPairVote
 	kindCount
 )
 
@@ -57,6 +58,7 @@ func describeType[T any, P interface {
 var messageTypes = [kindCount]messageType{
 	kindOffer:        describeType[Offer](),
 	kindPropose:      describeType[Propose](),
+	kindPairVote:     describeType[PairVote](),
 	kindReport:       describeType[Report](),
 	kindHorizon:      describeType[Horizon](),
 	kindDecide:       describeType[Decide](),
@@ -108,6 +110,8 @@ func GetSlot(message Message) (model.Slot, bool) {
 	case *Offer:
 		return m.Slot, true
 	case *Propose:
+		return m.Slot, true
+	case *PairVote:
 		return m.Slot, true
 	case *Report:
 		return m.Slot, true

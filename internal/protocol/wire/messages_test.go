@@ -47,6 +47,8 @@ func listExamples() []Message {
 		&Offer{Slot: testSlot + 1, Hops: 255, Content: shedding.NewOffer(model.Proposal{Present: true}), Target: ToCoordinator, Group: MaxIndex, Round: consensus.MaxRound},
 		&Propose{Slot: testSlot, Hops: 4, Index: 4, Ballot: consensus.PreparedBallot, Value: value, IsSteady: true},
 		&Propose{Slot: testSlot, Hops: 15, Ballot: consensus.GetGatheredBallot(3), Value: heldValue, IsEndorsed: true},
+		&PairVote{Slot: testSlot, Hops: 5, Stage: PairSynced, Value: value, IsSteady: true},
+		&Report{Slot: testSlot, Addressee: 67, Report: consensus.Report{Round: 2, Binding: true, Accepted: consensus.PreparedBallot, Value: value}},
 		&Report{Slot: testSlot, Hops: 5, Report: consensus.Report{Round: 2, Index: MaxIndex, Binding: true, Accepted: consensus.PreparedBallot, Value: value}, IsSteady: true},
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 2, Binding: true, Accepted: consensus.PreparedBallot, Value: value, IsLate: true}},
 		&Report{Slot: testSlot - 2, Report: consensus.Report{Round: 9, Index: 1, Accepted: 4, Value: value}},

@@ -1,0 +1,61 @@
+# A slot for narrower links and slower hosts
+
+All figures are simulated storms with 1,000 controllers, unless a line says otherwise.
+
+## The problem
+
+At b1f4541 the storm met 99.9% down to 576 kbit/s and up to 10 ms. A trace of 100 slots (seed 1) showed three causes.
+
+| Link | Late | Median: last head's offer, third proposal, first decision, 95% decided (ms) | The late slots |
+|---|---|---|---|
+| Reference | 0 | 22, 31, 61, 83 | The costliest took 10,185 datagrams, after ten acceptors died |
+| 448 kbit/s | 11 | 36, 48, 98, 129 | Any slot with a new roster or a repair |
+| 12 ms | 2 | 36, 52, 96, 132 | Both after ten acceptors died |
+
+1. Five spare acceptors do not cover a mass failure. The heads then endorse, which takes 25 to 40 ms, and meanwhile all 1,000 controllers pull.
+   The pulls, not the endorsement, were the costliest slot.
+2. A head's ingress needs 32 ms for 34 votes at 448 kbit/s.
+3. The tree was the fastest for the broadcast alone. On narrow links that has a third level, which costs the collection a hop too.
+
+## What each change gains
+
+Each was switched off alone by a temporary patch: 160 slots, seed 71001, one run each, before the new request mechanism. The slowest and the costliest slot are single samples.
+
+| Link | Variant | Late | p50 | Slowest | Datagrams, mean and costliest |
+|---|---|--:|--:|--:|---|
+| Reference | All changes | 0 | 96.0 | 121.5 | 3,762 and 5,276 |
+| | Single votes | 0 | 96.2 | 121.5 | 3,941 and 5,439 |
+| | 5 spare reports instead of 13 | 0 | 97.6 | 121.5 | 3,695 and 7,793 |
+| | Copies for relays | 0 | 96.6 | 105.9 | 3,849 and 5,117 |
+| 384 kbit/s | All changes | 4 | 126.3 | 161.7 | 5,661 and 9,052 |
+| | Single votes | 69 | 139.5 | 259.2 | 5,914 and 10,787 |
+| | 5 spare reports | 10 | 126.5 | 191.8 | 5,611 and 10,872 |
+| | The tree of the fastest broadcast | 7 | 133.2 | 167.1 | 5,512 and 9,807 |
+| | Only relays send copies | 3 | 131.6 | 160.7 | 5,650 and 11,297 |
+| 13 ms | All changes | 1 | 140.0 | 159.9 | 5,804 and 9,004 |
+| | 5 spare reports | 2 | 140.0 | 194.2 | 5,732 and 9,987 |
+| | Only relays send copies | 2 | 140.9 | 162.3 | 5,803 and 9,015 |
+
+- **Pairs** were meant for narrow links. On the reference link their hop costs as much as they save, but they pay for the 13 spares: 30 pairs take 450 datagrams,
+  and 39 single votes took 507. So they are used wherever they cost at most 3 ms. Partners share a zone, so that a zone's failure breaks half as many pairs.
+- **The flatter tree** gains 7 ms in the storm and 2 ms when all propose (calm at 384 kbit/s: 127.1 against 129.1). Its slowest calm slot was 5 ms slower,
+  because a head then receives 25 offers.
+- **Copies for relays** cost 87 datagrams. Without them one slot in that run needed 121 ms. They stay on lossy links, and where a second repair would miss the deadline.
+- **Slow disks.** With syncs of 30 ms the schedule was 40 ms too tight, so every slot ended in pulls and some in a second round. The roster already names slow disks.
+  If a quorum needs them, the schedule now allows 35 ms, and the coordinators address 64 acceptors, who vote alone: the slower of two syncs would cost 9 ms more, by calculation.
+  In `emergency/slow-hosts` (seed 1) the median first decision went from 112 to 101 ms, and the median slot from 154 to 136.
+
+## What went wrong
+
+- Without copies for relays, all leaves below a dead head pulled, took their parents for dead, and sent their acknowledgements to that head: 133 datagrams against
+  a budget of 64. A leaf now gives its parent one hop to forward a decision that it had to pull too. The busiest link had 54 afterwards.
+- Where leaves get copies, a slot that was 10 ms late made up to 1,400 pulls, which delayed the tail of its own broadcast beyond 150 ms. No repair can be on time there, so those leaves now ask at the deadline.
+- Neighbors in the ring had the ids k, k+50, k+100. The loss of every fifth id took all coordinators, heads and certifiers of 40% of the slots together. The order within a zone is now hashed.
+- The relays rotated by 131 places, so with 131, 262 or 917 controllers outside the committee some never relayed and others too often. On mixed links the rotation was
+  not uniform within a class either. `plan` reports a class's mean as each member's monthly traffic, which is true only now.
+
+## Not built
+
+- Groups of three or more votes need a second extra hop. At 448 kbit/s they would take 27 ms against 24 for pairs and 32 for single votes, by calculation.
+- One message per pair, sent after the addressee's sync, would save 30 datagrams and put two syncs in series.
+- A standby for each relay, which forwards to its leaves if the relay is silent, would make pulls rare. It costs the 92 datagrams that the copies did, and the spares removed the need.
