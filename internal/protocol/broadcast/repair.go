@@ -32,20 +32,18 @@ type repair struct {
 
 // latenessEstimator keeps a schedule that is too tight, or a clock that is ahead, from causing a repair in every slot.
 type latenessEstimator struct {
-	// samples holds how long after they were due the tree delivered the last items.
-	samples   [3]time.Duration
-	nextIndex int
+	// newest and previous are how long after they were due the tree delivered the last two items.
+	newest, previous time.Duration
 }
 
 func (e *latenessEstimator) addSample(lateness time.Duration) {
-	e.samples[e.nextIndex], e.nextIndex = min(lateness, 2*model.SlotDuration), (e.nextIndex+1)%len(e.samples)
+	e.newest, e.previous = min(lateness, 2*model.SlotDuration), e.newest
 }
 
-// getDelay returns how long after an item is due the first attempt is made. One late item does not change it.
+// getDelay returns how long after an item is due the first attempt is made. One late item does not start the delay, and one on time ends it.
 func (e *latenessEstimator) getDelay(hop time.Duration) time.Duration {
-	sorted := e.samples
-	if slices.Sort(sorted[:]); sorted[1] > 0 {
-		return sorted[1] + hop
+	if lateness := min(e.newest, e.previous); lateness > 0 {
+		return lateness + hop
 	}
 	return 0
 }
