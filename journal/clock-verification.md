@@ -61,10 +61,12 @@ Over 110 s, longer than a frame lasts, no clock was unverified in `hurricane`, `
 | Double the search's delay after 4 probes | 1 of 970 controllers was late after a staggered restart | 8 probes, and the acceptors in turn |
 | Check a random acceptor after 3 late timestamps in a row | `fast-oscillator` failed on 12 of 20 seeds: a relay with the same fault reset the count. With the check latched, 2: it kept choosing faulty acceptors | The acceptors in turn, a count that is halved, and a lower threshold: 0 of 40 |
 | One timestamp for checks and reads | Checks postponed an acceptor's reads without end | Two |
+| A period of checks that grows linearly | Each change moved the controller's turn, so it could skip many. Two scenarios failed on 10 of 40 seeds | A period that doubles: 3 of 40 |
 | Refute a clock only by a frame | Two scenarios with 1% of drift under heavy reordering failed on 22 of 40 seeds; before, on 7 | Members' answers add up across reads: 4 of 40 |
 
 ## Generated runs
 
 Each run had 3 to 30 controllers, at least one step or drift of a minority, and up to five more faults among those, reordering, restarts, isolation and longer links.
-Of the last 1,000, two had valid outputs that differed beyond the checker's allowance, by 0.3 and 3.4 ms. Both had an oscillator far beyond 100 ppm.
+Of the last 1,000, two had valid outputs that differed 2 to 3 ms beyond the checker's allowance. Both had about 1% of drift during reordering, which is not covered and still fails.
+In a third, a controller applied a slot 14 ms early when it returned from its frame's time to its own; the output now compares the clock with the slot's start.
 b1f4541 had one such run in 942, so these runs find the regressions above, but do not show the gain: that needs a step during long reordering.

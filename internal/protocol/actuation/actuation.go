@@ -54,7 +54,7 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 	}
 	// A frame that is slightly ahead of the wall clock can come from a fast oscillator, so a slot must then be due by both.
 	currentSlot := a.ctx.Slot
-	if lead := a.ctx.Now - a.ctx.Instant.Wall; lead > 0 && lead < time.Second {
+	if lead := a.ctx.Slot.GetStart() - a.ctx.Instant.Wall; lead > 0 && lead < time.Second {
 		currentSlot = model.GetSlot(a.ctx.Instant.Wall)
 	}
 	for slot := currentSlot - 1; slot > oldest; slot-- {

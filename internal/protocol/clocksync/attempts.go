@@ -1,6 +1,7 @@
 package clocksync
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
@@ -161,8 +162,8 @@ func (s *Synchronizer) finishAttempt() {
 func (s *Synchronizer) isCheckDue() bool {
 	period := maxCheckPeriod
 	if s.isCheckPending {
-		// A longer delay has the same symptom, so the period grows with the time for which it has lasted.
-		period = min(period, max(minCheckPeriod, model.Slot(s.implausibleTimestampCount)/minCheckPeriod))
+		// A longer delay has the same symptom, so the period doubles as it lasts. Other factors would move the controller's turn.
+		period = min(period, minCheckPeriod<<bits.Len(uint(s.implausibleTimestampCount)/uint(maxCheckPeriod)))
 	}
 	if s.log.Acceptor != nil {
 		period /= minCheckPeriod
