@@ -37,13 +37,14 @@ func TestFindingsSeparatePhysicsProtocolAndBudget(t *testing.T) {
 		cluster := model.NewCluster(40, 4, 4)
 		test.changeLink(&cluster.Link)
 		var actual []FindingCode
-		for _, finding := range predictShortRun(t, cluster).Findings {
+		findings := predictShortRun(t, cluster).Findings
+		for _, finding := range findings {
 			if finding.Code != FindingLateDepth1 {
 				actual = append(actual, finding.Code)
 			}
 		}
 		if !slices.Equal(actual, test.expected) {
-			t.Errorf("%s: findings=%v, expected %v", name, actual, test.expected)
+			t.Errorf("%s: findings=%v, expected %v", name, findings, test.expected)
 		}
 	}
 }

@@ -21,6 +21,7 @@ const (
 	timerRound
 	timerUnmatched
 	timerPromise
+	timerPair
 )
 
 type acceptorSlot struct {
@@ -110,6 +111,8 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 		a.gather(timer.Slot)
 	case timerRound:
 		a.startCurrentRound(timer.Slot)
+	case timerPair:
+		a.reportAlone(timer.Slot)
 	case timerUnmatched:
 		a.sendToPartner(timer.Slot, wire.PairUnmatched, a.slots.Get(timer.Slot).unmatched.Value)
 		a.openRound(timer.Slot, 2)
@@ -136,9 +139,6 @@ func (a *Acceptor) startCurrentRound(slot model.Slot) {
 		a.SetTimer(timerRound, slot, a.schedule.GetTiming().GetRoundStart(slot, round+1))
 	}
 	timing := a.schedule.GetTiming()
-	if round == 2 {
-		a.reportAlone(slot)
-	}
 	// An attempt that began late in its window gets the time that it needs.
 	if state.vote.Round < round && a.ctx.Now >= state.lastBoundAt+timing.Gather {
 		a.openRound(slot, round)
@@ -227,7 +227,9 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		a.CancelTimer(timerUnmatched, slot)
 		hasPartner := propose.Ballot == consensus.PreparedBallot && !propose.IsEndorsed && a.sendToPartner(slot, wire.PairAccepted, vote.Value)
 		isPaired := isPartner || hasPartner && !isLate
-		state.isPaired = isPaired
+		if state.isPaired = isPaired; isPaired {
+			a.setPairTimeout(slot)
+		}
 		a.log.Persist(GetHorizon(slot, vote.Value), []model.Vote{vote}, func() {
 			if !isPaired {
 				a.sendReport(slot, report, 0)

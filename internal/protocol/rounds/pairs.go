@@ -30,6 +30,7 @@ func (a *Acceptor) HandlePairVote(from model.NodeID, pair *wire.PairVote) (hasVo
 	case pair.Stage != wire.PairUnmatched:
 		hasVoted = a.handleProposal(from, &wire.Propose{Slot: slot, Hops: pair.Hops, Ballot: consensus.PreparedBallot, Value: pair.Value, IsEndorsed: true, IsSteady: pair.IsSteady}, true)
 		if report := state.vote; pair.Stage == wire.PairSynced && a.log.CanVote() && report.Accepted == consensus.PreparedBallot && report.Value == pair.Value {
+			state.isPaired = false
 			a.log.Persist(0, nil, func() { a.sendReport(slot, report, committeeIndex+1) })
 		}
 	case state.vote.Accepted == 0 && a.schedule.RunsRounds(slot):
@@ -37,6 +38,12 @@ func (a *Acceptor) HandlePairVote(from model.NodeID, pair *wire.PairVote) (hasVo
 		a.openRound(slot, 2)
 	}
 	return hasVoted
+}
+
+// setPairTimeout schedules reportAlone for round 2, or for when the decision is overdue if the vote was cast too late for that.
+func (a *Acceptor) setPairTimeout(slot model.Slot) {
+	timing := a.schedule.GetTiming()
+	a.SetTimer(timerPair, slot, max(timing.GetRoundStart(slot, 2), a.ctx.Now+timing.VoteTime+timing.Spread))
 }
 
 // reportAlone reports a vote that was cast in a pair, once, because the other member may have failed.
