@@ -89,11 +89,7 @@ func (c *checker) checkIncluded(key markKey, made mark, excluded []int) {
 func (c *checker) mayHaveLostEvent(controller int, slot Slot, deadline Instant) bool {
 	return slices.ContainsFunc(c.processesByController[controller], func(index int) bool {
 		process := c.Processes[index]
-		lastSeen := process.Started
-		if len(process.Events) > 0 {
-			lastSeen = process.Events[len(process.Events)-1].At
-		}
-		return process.Exited != never && process.Exited >= slot.getStart() && lastSeen <= deadline
+		return process.Exited != never && process.Exited >= slot.getStart() && process.getLastEventTime() <= deadline
 	})
 }
 

@@ -128,6 +128,9 @@ func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot)
 // checkOutputSlot checks that a slot that is the output at an instant is due, is known to depth 1, and leaves that output.
 func (c *checker) checkOutputSlot(processIndex int, slot Slot, kilowatts int64, at Instant) {
 	marked, due := c.getLevels(processIndex, slot)[1], (slot + c.getActionDelays(slot).first).getStart()
+	if process := c.Processes[processIndex]; process.Exited != never && process.getLastEventTime() < at {
+		marked = min(marked, at) // The kill can have dropped the event. status-fields checks the depth in the reply itself.
+	}
 	output, hasOutput := c.outputs[slot]
 	tolerance := max(eventTimeTolerance, c.getClockTolerance(c.Processes[processIndex].Controller, interval{at, at}))
 	if !c.verify(outputDepthCheck, marked <= at && due <= at+tolerance && hasOutput && output == kilowatts) {

@@ -58,7 +58,10 @@ func (c *checker) listRequests() (requests []*request) {
 // checkProposals checks the first half of promise 2, and that the highest proposal wins. It returns the proposals that
 // may have stood for each slot.
 func (c *checker) checkProposals(requests []*request) map[Slot][]standingProposal {
-	standing := map[Slot][]standingProposal{}
+	standing, newestOutcome := map[Slot][]standingProposal{}, getSlot(c.End)
+	for slot := range c.outcomes {
+		newestOutcome = max(newestOutcome, slot)
+	}
 	for _, sent := range requests {
 		c.checkProposalReply(sent)
 		if sent.Withdrawal {
@@ -67,7 +70,7 @@ func (c *checker) checkProposals(requests []*request) map[Slot][]standingProposa
 		first, last, lastCertain := sent.getStandingRange()
 		certainLimit, possibleLimit := c.getLastUncommandedSlots(sent)
 		last, lastCertain = min(last, possibleLimit), min(lastCertain, certainLimit)
-		for slot := first; slot <= min(last, getSlot(c.End+historyTimeout+time.Minute)); slot++ {
+		for slot := first; slot <= min(last, newestOutcome); slot++ {
 			standing[slot] = append(standing[slot], standingProposal{sent, slot >= first+sent.uncertainty && slot <= lastCertain})
 		}
 	}

@@ -65,6 +65,7 @@ func (c *checker) checkStatusFields(process *Process, status Status) {
 	if status.Source == sourceStatus {
 		holds = holds && status.HasReason != status.Armed && status.Valid == (status.ValidUntil != 0)
 	}
+	holds = holds && (!status.HasOutput || status.OutputDepth >= 1 || isRestoredOutput(process, status))
 	holds = holds && (status.Live || !status.Armed) && (status.Armed || !status.Valid)
 	if !c.verify(statusFieldsCheck, holds) {
 		c.addFinding(statusFieldsCheck, getSlot(status.Earliest), "controller %d answered after %s with %+v", process.Controller, formatTime(status.Earliest), status)

@@ -160,10 +160,11 @@ func (c *cluster) startNode(controller int, disk Disk, parent int, clockOffset *
 	command.Stderr = logFile
 	var clock *wallClock
 	var clockSettings []clockSetting
+	startTime := getNow()
 	if clockOffset == nil {
 		err = command.Start()
 	} else {
-		clockSettings = []clockSetting{{getNow(), *clockOffset}}
+		clockSettings = []clockSetting{{startTime, *clockOffset}}
 		clock, err = startWithWallClock(command, *clockOffset)
 	}
 	if err != nil {
@@ -171,7 +172,7 @@ func (c *cluster) startNode(controller int, disk Disk, parent int, clockOffset *
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	started := &node{
-		Process:       &Process{Controller: controller, Disk: disk, Parent: parent, Started: getNow(), Killed: never, Exited: never},
+		Process:       &Process{Controller: controller, Disk: disk, Parent: parent, Started: startTime, Killed: never, Exited: never},
 		url:           fmt.Sprintf("http://127.0.0.1:%d", basePort+controller),
 		client:        &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 3, DisableCompression: true}},
 		command:       command,

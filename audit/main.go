@@ -14,6 +14,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -143,6 +145,9 @@ func recordClusters(parsed options) error {
 	if err := requirePrivateNetwork(); err != nil {
 		return err
 	}
+	// Idle scheduler threads and frequent collections would take CPU time from the controllers.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 3+parsed.controllerCount/125)))
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	network, err := openNetwork(basePort, parsed.controllerCount)
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func (n *node) readInputRegisters() *Status {
 	return &Status{
 		Source: sourceModbus, Earliest: sent, Received: getNow(), Live: registers.Live == 1, Armed: registers.Armed == 1, Valid: registers.Valid == 1,
 		HasOutput: registers.Slot != 0, Slot: registers.Slot + Slot(registers.AgeSlots), OutputSlot: registers.Slot,
-		SetpointKilowatts: int64(registers.Kilowatts),
+		SetpointKilowatts: int64(registers.Kilowatts), OutputDepth: int(registers.Depth),
 	}
 }
 

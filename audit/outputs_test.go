@@ -79,6 +79,7 @@ func readAfterRestart(record *Record, outputSlot Slot) {
 var badOutputRecords = []badRecord{
 	{"two outputs for a slot", outputAgreementCheck, func(r *Record) { getTestRead(r.Processes[1]).OutputKilowatts++ }},
 	{"output below the setpoint", outputAgreementCheck, func(r *Record) { setTestOutputs(r, testSlot, testSlot, int64(testSlot)-1) }},
+	{"output without a mark", statusFieldsCheck, func(r *Record) { getTestStatus(r.Processes[1]).OutputDepth = 0 }},
 	{"two valid outputs", validEqualCheck, func(r *Record) { getTestStatus(r.Processes[1]).SetpointKilowatts++ }},
 	{"valid_until covers another output", validEqualCheck, func(r *Record) { getTestStatus(r.Processes[1]).ValidUntil += slotLength }},
 	{"valid at the next output with a wrong clock", validEqualCheck, func(r *Record) {

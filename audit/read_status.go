@@ -33,6 +33,7 @@ func (n *node) getStatus() *Status {
 		Output        struct {
 			Slot       Slot
 			Setpoint   *int64 `json:"setpoint_kw"`
+			Depth      int    `json:"known_depth"`
 			Valid      bool
 			ValidUntil *time.Time `json:"valid_until"`
 		}
@@ -43,7 +44,8 @@ func (n *node) getStatus() *Status {
 	}
 	status := &Status{
 		Source: sourceStatus, Earliest: sent, Received: getNow(), Slot: reply.Slot, Live: reply.Live, HasReason: reply.Reason != "",
-		Valid: reply.Output.Valid, NewestDecided: reply.NewestDecided, OutputSlot: reply.Output.Slot, SentDatagrams: reply.Counters.SentDatagrams,
+		Valid: reply.Output.Valid, NewestDecided: reply.NewestDecided, OutputSlot: reply.Output.Slot, OutputDepth: reply.Output.Depth,
+		SentDatagrams: reply.Counters.SentDatagrams,
 	}
 	// A release without these fields acts whenever it is live, at the first boundary.
 	status.Armed, status.ActionDelay = reply.Live, max(1, reply.ActionDelay)

@@ -86,7 +86,7 @@ type Process struct {
 	Disk       Disk
 	// Parent indexes the process that last wrote the data directory, or is noProcess.
 	Parent int
-	// Killed precedes the SIGKILL, and Exited follows the exit. Both are never while the process runs.
+	// Started precedes the start, Killed precedes the SIGKILL, and Exited follows the exit. The last two are never while the process runs.
 	Started, Killed, Exited Instant
 	Events                  []Event
 	Statuses                []Status
@@ -95,6 +95,14 @@ type Process struct {
 	Proposals, RefusedProposals []Proposal
 	// BadRequests, Resumptions and Mistakes have the requests whose replies the documentation fixes.
 	BadRequests, Resumptions, Mistakes []Probe
+}
+
+// getLastEventTime returns Started if the process sent no event.
+func (p *Process) getLastEventTime() Instant {
+	if len(p.Events) == 0 {
+		return p.Started
+	}
+	return p.Events[len(p.Events)-1].At
 }
 
 // Outcome is the result of a slot. The zero value is pending.
@@ -144,6 +152,7 @@ type Status struct {
 	Armed, Valid, HasOutput bool
 	Slot, OutputSlot        Slot
 	SetpointKilowatts       int64
+	OutputDepth             int
 	// Only sourceStatus reports these fields.
 	HasReason bool
 	// IsSlowed means that the cluster schedules the controller's link as slower than declared.
@@ -206,7 +215,7 @@ const (
 	faultDuplicate FaultKind = "duplicate"
 )
 
-// Fault lasts from before its injection until after its repair, such as the restart or SIGCONT.
+// Fault lasts from before its injection until its repair, such as the restart or SIGCONT.
 type Fault struct {
 	Controller int
 	Kind       FaultKind

@@ -61,7 +61,7 @@ func appendSlot(process *Process, slot Slot) {
 	if at := start + 100*time.Millisecond; slot > firstTestSlot {
 		process.Statuses = append(process.Statuses, Status{
 			Source: sourceStatus, Earliest: at, Received: at, Slot: slot, ActionDelay: 1, Live: true, Armed: true, Valid: true, HasOutput: true, NewestDecided: slot,
-			OutputSlot: slot - 1, SetpointKilowatts: int64(slot - 1), ValidUntil: start + slotLength,
+			OutputSlot: slot - 1, OutputDepth: 2, SetpointKilowatts: int64(slot - 1), ValidUntil: start + slotLength,
 		})
 	}
 	end := (lastTestSlot + 40).getStart()
