@@ -81,6 +81,10 @@ var badBoundRecords = []badRecord{
 		addTestHold(r, lastTestSlot)
 		removeAppliedEvents(r.Processes[1], laterSlot, laterSlot+1)
 	}},
+	{"uncounted although another clock jumped", countsPresentCheck, func(r *Record) {
+		addTestFaults(r, faultClock, -5000, -4900, 2)
+		forEachProcess(func(p *Process) { getTestRead(p).Counts.Complete, getTestRead(p).Uncounted = false, 1 })(r)
+	}},
 	{"minority beyond t accepts a proposal", undeliverableCheck, func(r *Record) { addTestFaults(r, faultCut, -3000, 500, 0, 1) }},
 }
 

@@ -1,6 +1,12 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// uncountedAfterClockJump is the time for which counts can name a controller whose clock has jumped back.
+const uncountedAfterClockJump = 32 * time.Second
 
 type uncountedKey struct {
 	slot       Slot
@@ -33,7 +39,11 @@ func (c *checker) checkCounts() {
 			continue
 		}
 		counts := complete[slot]
-		if !c.verify(countsPresentCheck, counts.Complete) {
+		hasSteadyClock := func(controller int) bool {
+			return !c.hasWrongClock(controller, interval{slot.getStart() - uncountedAfterClockJump, slot.getStart()})
+		}
+		lacksOnlyJumpedClocks := uncounted[slot] != 0 && !slices.ContainsFunc(c.ExcludedLists[uncounted[slot]], hasSteadyClock)
+		if !c.verify(countsPresentCheck, counts.Complete || lacksOnlyJumpedClocks) {
 			c.addFinding(countsPresentCheck, slot, "no controller has complete counts for a fault-free slot; uncounted=%v", c.ExcludedLists[uncounted[slot]])
 		} else if !c.verify(countsLinearCheck, counts.Datagrams <= limit) {
 			c.addFinding(countsLinearCheck, slot, "datagrams=%d in a fault-free slot, expected at most %d", counts.Datagrams, limit)

@@ -34,7 +34,9 @@ func (c *checker) getLastCertainHoldSlot(proposal *request) Slot {
 }
 
 // getFallDeadline returns the last slot whose output can still reflect a request that ended in slot.
+// A fall takes two action delays, and the limits are those for a delay of 1.
 func (c *checker) getFallDeadline(slot Slot) Slot {
+	slot += 2 * (c.getActionDelays(slot).last - 1)
 	if c.isFaultFree(getRecoveryPeriod(slot, recoveryLimit)) {
 		return slot + recoverySlots
 	}

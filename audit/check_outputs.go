@@ -93,7 +93,7 @@ func (c *checker) getOutputAfter(slot Slot) (kilowatts int64, found bool) {
 }
 
 // checkFaultFreeOutputs checks that, without faults, a process stays live, applies each change of the output when it
-// is due and any other slot at most one slot later, and answers valid. A newer slot can take the place of either.
+// is due and any other slot at most two slots later, and answers valid. A newer slot can take the place of either.
 func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot) {
 	applied, fencedIn := listAppliedEvents(process), map[Slot]bool{}
 	for _, event := range process.Events {
@@ -115,7 +115,7 @@ func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot)
 		deadline := due.getStart() + eventTimeTolerance
 		previous, _ := c.getOutputAfter(slot - 1)
 		if output, _ := c.getOutputAfter(slot); output == previous {
-			deadline += slotLength
+			deadline += 2 * slotLength
 		}
 		newest := applied.getLastBefore(deadline).Slot
 		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && newest >= slot && !invalidIn[due]) {

@@ -136,6 +136,16 @@ func (c *cluster) addFault(fault Fault) {
 	c.record.Faults = append(c.record.Faults, fault)
 }
 
+// getLastRepairTime returns 0 before the first fault.
+func (c *cluster) getLastRepairTime() (last Instant) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, fault := range c.record.Faults {
+		last = max(last, fault.End)
+	}
+	return last
+}
+
 // createCommand returns a gridpact node command, which is killed when ctx or the audit ends.
 func (c *cluster) createCommand(ctx context.Context, configPath string, controller int, dataDirectory string, flags ...string) *exec.Cmd {
 	arguments := []string{"node", "--config", configPath, "--id", strconv.Itoa(controller), "--data-dir", dataDirectory}

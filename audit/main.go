@@ -209,6 +209,7 @@ func recordRun(parsed options, network *network) (*Record, error) {
 	if ctx.Err() != nil {
 		return nil, errors.New("interrupted")
 	}
+	cluster.loadPattern.Store(int32(patternNone))
 	log.Print("reading the histories")
 	time.Sleep(markLimit)
 	cluster.readFinalHistory(getSlot(record.Start)+1, getSlot(record.End), historyTimeout)

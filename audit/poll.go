@@ -70,7 +70,7 @@ func (c *cluster) sampleRoles(ctx context.Context) {
 // readFinalHistory reads every slot of the run from every controller. It repeats a read with a pending slot until timeout.
 func (c *cluster) readFinalHistory(first, last Slot, timeout time.Duration) {
 	deadline := getNow() + timeout
-	runConcurrently(c.listControllers(), 4, func(controller int) {
+	runConcurrently(c.listControllers(), 8, func(controller int) {
 		target := c.getNode(controller)
 		for ; ; time.Sleep(time.Second) {
 			reads, err := c.getSlots(target, first, last)

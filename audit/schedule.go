@@ -9,7 +9,7 @@ import (
 
 const (
 	faultFreeLength = 8 * time.Second
-	// stepInterval separates the steps by more than the documented recovery time.
+	// stepInterval separates a step from the last repair by more than the documented recovery time.
 	stepInterval = recoveryLimit + 2*slotLength
 )
 
@@ -31,7 +31,7 @@ func (i *injector) runSchedule(ctx context.Context) {
 			}
 			beginStep(name)
 			faultSteps[name].run(i)
-			time.Sleep(stepInterval)
+			sleepUntil(max(getNow()+2*slotLength, i.getLastRepairTime()+stepInterval))
 			if fenced := i.waitUntilLive(20 * time.Second); len(fenced) > 0 {
 				i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
 				return
