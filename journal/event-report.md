@@ -14,6 +14,9 @@ b1f4541, on real processes or in the simulator, and then repeated.
 | 10 of 12 dead for good (simulated) | "Recovery" in 500 ms | "Not reached" |
 | Chain of 30 coordinators (simulated) | "A fault hit a controller: 8 killed" | "30 controllers failed over 11 rounds" |
 
+With the request records in place, a Prometheus that scraped three of the 12 processes raised five of the seven new alerts; the waits of a minute and an hour
+were cut to 1 s for that. Killing a whole replica group of 20 processes set `absent_groups` to 4.
+
 ## The kW that no site took
 
 The sites that matter are dead, so their records cannot be read.
