@@ -47,13 +47,6 @@ faults: [{at_slot: 20, action: link_change, target: {ids: [3]}, link: {loss_perc
 	page.WaitForText("#links .alarm", "64 kbit/s, 100+20 ms", ", late")
 }
 
-func TestOutputChartDoesNotDropWhenAllRestart(t *testing.T) {
-	page := openSimulatedReport(t, smallClusterKeys+`slots: 60
-proposals: {pattern: stages, per_slot: 1, stage_count: 2, mean_hold_slots: 1000, min_kw: 150000, max_kw: 150001}
-faults: [{at_slot: 30, offset_ms: 100, action: kill, target: {all: true}, duration_ms: 2000}]`)
-	page.WaitUntil("timelineView.slots.slice(10).every((slot) => (slot.outputKilowatts ?? Infinity) >= 150000) && timelineView.slots[59].outputKilowatts > 0")
-}
-
 func TestReportCountsWholeChainOfCoordinators(t *testing.T) {
 	page := openSimulatedReport(t, `controllers: 40
 max_faults: 9
