@@ -77,9 +77,9 @@ var badBoundRecords = []badRecord{
 		getTestStatus(r.Processes[2]).ActionDelay = 2
 		removeAppliedEvents(r.Processes[1], testSlot, testSlot+1)
 	}},
-	{"two unchanged slots are not applied", outputOnTimeCheck, func(r *Record) {
+	{"three unchanged slots are not applied", outputOnTimeCheck, func(r *Record) {
 		addTestHold(r, lastTestSlot)
-		removeAppliedEvents(r.Processes[1], laterSlot, laterSlot+1)
+		removeAppliedEvents(r.Processes[1], laterSlot, laterSlot+1, laterSlot+2)
 	}},
 	{"uncounted although another clock jumped", countsPresentCheck, func(r *Record) {
 		addTestFaults(r, faultClock, -5000, -4900, 2)
