@@ -29,6 +29,9 @@ Campaign seed 101419: an oscillator gained 48 ms while no quorum could renew the
 | The earlier of both times for everything | Not run. A clock that is 100 ms behind would miss every cut-off |
 | **The output waits for both times, and the rule of two acceptors is deleted** | 0 |
 
+The same fault on links of 100 ms left a narrow frame 17 ms ahead, and a certificate was used 7 ms before a lease had ended, on 15 of 20 seeds.
+Keeping the narrowest frame makes that last longer. Leases and marks therefore use a frame that also covers the wall clock.
+
 ## Clocks that are decades off
 
 | Cause | Fix |

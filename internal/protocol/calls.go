@@ -142,6 +142,7 @@ func (e *Engine) observeTime(now model.Instant) {
 	ctx := &e.ctx
 	previous, elapsed, wasLive := ctx.Now, now.Monotonic-ctx.Instant.Monotonic, e.lease.IsLiveAt(ctx.Instant)
 	ctx.Instant, ctx.Now = now, e.clock.GetProtocolTime(now)
+	e.clock.UpdateLeaseFrame()
 	slot, step := model.GetSlot(ctx.Now), (ctx.Now - previous - elapsed).Abs()
 	// A small step back across a boundary leaves the slot as it is.
 	hasGoneBack := slot < ctx.Slot-1

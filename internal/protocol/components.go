@@ -128,7 +128,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)
 	e.broadcast = broadcast.New(ctx, e.schedule)
-	e.marker = certification.NewMarker(ctx, e.schedule, frame)
+	e.marker = certification.NewMarker(ctx, e.schedule, e.clock.GetLeaseFrame())
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
 		GetCensus: e.getCensus,
 		GetSent:   func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,

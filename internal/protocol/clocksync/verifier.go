@@ -19,7 +19,7 @@ const correctionFrameCount = 8
 //
 // Slow or reordered replies widen a frame. That can only fail the first condition, and does not change the second.
 type verifier struct {
-	frame clock.Frame
+	frame, leaseFrame clock.Frame
 	// bound is the largest agreed clock bound since frame was adopted. A frame from a slower link thus lasts until it is replaced.
 	bound time.Duration
 	// expected is where the wall clock lies unless it has stepped, or else the reading that has refuted it. It never expires.

@@ -22,7 +22,7 @@ type Clock interface {
 	IsVerifiedAt(now model.Instant) bool
 	// GetStartSlot returns the last slot that an earlier process of this controller can have seen decided, or 0 if it may take no lease yet.
 	GetStartSlot() model.Slot
-	GetFrame() *clock.Frame
+	GetLeaseFrame() *clock.Frame
 }
 
 // Lease belongs to one controller.
@@ -70,7 +70,7 @@ func (l *Lease) findListing(slot model.Slot) *decisions.Entry {
 // Renew takes the lease from the newest slot that grants one.
 func (l *Lease) Renew() {
 	defer l.Update()
-	frame := l.clock.GetFrame()
+	frame := l.clock.GetLeaseFrame()
 	if l.clock.GetStartSlot() == 0 || !frame.IsCurrent(l.ctx.Instant) {
 		return
 	}

@@ -33,7 +33,7 @@ type fixedClock struct {
 
 func (*fixedClock) IsVerifiedAt(model.Instant) bool { return true }
 func (c *fixedClock) GetStartSlot() model.Slot      { return c.startSlot }
-func (c *fixedClock) GetFrame() *clock.Frame        { return &c.frame }
+func (c *fixedClock) GetLeaseFrame() *clock.Frame   { return &c.frame }
 
 // decisionMasks describes the slots from firstSlot on. Bit i of each mask is about firstSlot+i.
 type decisionMasks struct{ unlisted, slow, late, unknown int }

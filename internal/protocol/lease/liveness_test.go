@@ -22,7 +22,7 @@ type fixture struct {
 
 func (f *fixture) IsVerifiedAt(model.Instant) bool { return f.isVerified }
 func (*fixture) GetStartSlot() model.Slot          { return slot - 10 }
-func (f *fixture) GetFrame() *clock.Frame          { return &f.Frame }
+func (f *fixture) GetLeaseFrame() *clock.Frame     { return &f.Frame }
 
 // newFixture returns a controller that the last slots up to slot list, under a schedule whose digest differs from its own by digestChange.
 func newFixture(digestChange uint32) *fixture {
