@@ -51,7 +51,7 @@ Wrong guess: the limit on a frame's width looked redundant. Without it, a majori
 |---|--:|--:|
 | Rules that set the time of the next probe | 14 | 5: search, held probe, renewal, last renewal, check |
 | Named constants in `clocksync` | 14 | 9, and 2 more in `clock` |
-| Lines of `clocksync`, without tests | 685 | About 840 for the same jobs; the step rule and the conflicts are new |
+| Lines of `clocksync`, without tests | 685 | 862 for the same jobs; the step rule and the conflicts are new |
 | `probe-overload` | Fenced for good | Passes on 20 seeds |
 | `restart-probes-dead-acceptor`: restart to live; outputs differ | 2,743 ms; 3,138 ms | 1,108 ms; 17 ms |
 
