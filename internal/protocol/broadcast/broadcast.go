@@ -41,7 +41,10 @@ type Broadcast struct {
 	schedule  *schedule.Schedule
 	slots     step.SlotStates[slotState]
 	lateness  [wire.ItemCount]latenessEstimator
-	withheld  []withheldVerdict
+	// repairingPeer answered the last successful pull, in repairedSlot.
+	repairingPeer model.NodeID
+	repairedSlot  model.Slot
+	withheld      []withheldVerdict
 }
 
 // New returns a broadcast that has forwarded nothing.

@@ -106,6 +106,9 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 	if item == wire.ItemRoster || slices.Contains(state.peers, from) {
 		lateness = 0
 	}
+	if slices.Contains(state.peers, from) {
+		b.repairingPeer, b.repairedSlot = from, b.ctx.Slot
+	}
 	b.lateness[item].addSample(lateness)
 	state.dueAt = model.Never
 	b.CancelTimer(step.TimerKind(item), slot)
@@ -164,7 +167,10 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	case item == wire.ItemRoster:
 		peers = b.listRosterHolders(slot)
 	default:
-		peers = b.choosePeers(layout, peerCount)
+		// Until the roster shows a mass failure, a random peer is often dead.
+		if peers = b.choosePeers(layout, peerCount); b.ctx.Slot <= b.repairedSlot+b.schedule.GetStaleAge() && !slices.Contains(peers, b.repairingPeer) {
+			peers[0] = b.repairingPeer
+		}
 	}
 	for index, peer := range peers {
 		pull := request

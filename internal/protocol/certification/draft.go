@@ -32,7 +32,8 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 	offset := timing.GetDraftEnd() - 2*timing.Hop - overlay.SkewAllowance
 	round.target = max(round.anchor.GetSlot(), model.GetSlot(max(earliest, c.ctx.Now)-offset)) + 1
 	// On a narrow link, the answers to the polls of the parent and of the certifiers queue behind each other.
-	useful := max(earliest+time.Duration(4*timing.RepairAttempts)*timing.SlowestHop, timing.GetVerdictEnd(round.anchor.GetDueSlot()))
+	// A link that has just become slower answers after the verdict's end.
+	useful := max(earliest+time.Duration(4*timing.RepairAttempts)*timing.SlowestHop, round.anchor.GetDueSlot().GetStart()-timing.Hop)
 	c.SetTimer(timerDraft, round.anchor.GetSlot(), min(round.target.GetStart()+offset, useful))
 }
 

@@ -9,10 +9,10 @@ import (
 )
 
 // A round waits for a missing controller until its timeout: the time by which its acknowledgement arrives even after a
-// pause of model.ToleratedPause. The next two rounds inherit the timeout, and later ones find the controller unlisted.
+// pause of model.ToleratedPause. The next rounds inherit the timeout, and later ones find the controller unlisted.
 
-// inheritingRoundCount is how many later rounds inherit a timeout.
-const inheritingRoundCount = 2
+// expiryBatchTime is how far apart the timeouts can be that expire together. A few late polls must not delay the report of a mass failure.
+const expiryBatchTime = model.SlotDuration / 4
 
 // isAwaited reports whether the round waits for the occupant of a position.
 func (c *Certifier) isAwaited(round *certifierSlot, index int) bool {
@@ -56,19 +56,23 @@ func (r *certifierSlot) getTimeout(index int) time.Duration {
 	return max(askedAt+model.ToleratedPause, sent.firstAt+position.Hop) + position.Hop
 }
 
-// findExpiry returns the awaited positions that have a timeout, and when the round stops waiting for them. That can be model.Never.
+// findExpiry returns the awaited positions whose timeouts expire next, and when the round stops waiting for them. That can be model.Never.
 func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt time.Duration) {
 	// Another certifier has heard from the missing controllers, or has reported their timeouts.
 	if round.anchor.Level > 0 {
 		return nil, model.Never
 	}
-	for _, index := range c.listAwaited(round) {
-		if timeout := round.getTimeout(index); timeout != model.Never {
+	awaited, earliest := c.listAwaited(round), model.Never
+	for _, index := range awaited {
+		earliest = min(earliest, round.getTimeout(index))
+	}
+	for _, index := range awaited {
+		if timeout := round.getTimeout(index); timeout != model.Never && timeout <= max(earliest+expiryBatchTime, c.ctx.Now) {
 			silent, expiresAt = append(silent, index), max(expiresAt, timeout)
 		}
 	}
-	// If as many controllers are silent as have acknowledged, the certifier is probably cut off itself.
-	if len(silent) == 0 || len(silent) >= c.schedule.Topology.Cluster.GetSize()-len(round.listMissing()) {
+	// If twice as many controllers are silent as have acknowledged, the certifier is probably cut off itself.
+	if len(silent) == 0 || len(silent) >= 2*(c.schedule.Topology.Cluster.GetSize()-len(round.listMissing())) {
 		return nil, model.Never
 	}
 	timing := &round.layout.Timing
@@ -102,10 +106,10 @@ func (c *Certifier) expireTimeouts(round *certifierSlot) {
 	c.sendTimeouts(round)
 }
 
-// sendTimeouts tells the certifiers of the inheriting rounds which missing controllers have timed out.
+// sendTimeouts tells the certifiers of the later rounds that are running, and of the next slot, which missing controllers have timed out.
 func (c *Certifier) sendTimeouts(round *certifierSlot) {
 	slot, ids := round.anchor.GetSlot(), slices.DeleteFunc(round.listMissing(), func(id model.NodeID) bool { return !round.timedOut.Contains(id) })
-	for later := slot + 1; later <= slot+inheritingRoundCount; later++ {
+	for later := max(slot+1, c.ctx.Slot-round.layout.Timing.ActionDelay); later <= c.ctx.Slot+1; later++ {
 		c.ctx.SendToAll(c.schedule.GetRoles(later+1).GetCertifiers(), c.schedule.GetClass(later), &wire.Timeout{Anchor: later, IDs: ids})
 	}
 }
