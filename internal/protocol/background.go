@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -27,8 +26,6 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 		e.clock.HandleProbe(from, m)
 	case *wire.ProbeReply:
 		e.clock.HandleProbeReply(from, m)
-	case *wire.LinkTest:
-		e.linkMeter.HandleTest(from, m)
 	case *wire.Replicate:
 		e.replicator.HandleMessage(from, m)
 	case *wire.Fetch:
@@ -86,42 +83,22 @@ func (e *Engine) resolveRoster(entry *decisions.Entry) bool {
 		for _, id := range e.certifier.Flaps.Observe(entry.GetSlot(), previous, entry.Roster) {
 			e.peers.Report(id, health.ProblemFlapping)
 		}
-		// Without a new measurement, the controller would vote to undo a slowdown that only the acceptors' reads have shown.
-		if network := entry.Roster.Network; network.Exceeds(previous.Network) && network.Exceeds(e.linkMeter.GetSlowdown()) {
-			e.linkMeter.RequestMeasurement(false)
-		}
-		if previous.Lists(e.ctx.ID) && !entry.Roster.Lists(e.ctx.ID) && previousSlot == entry.GetSlot()-1 && e.clock.HasBeenUpFor(model.SlotDuration*8) {
-			e.linkMeter.RequestMeasurement(true)
-		}
+		e.linkMeter.AdoptRoster(entry.Roster)
 	}
 	return true
 }
 
-// observeArrival compares a new decision's arrival with the schedule, and fetches what a returning controller has missed.
-func (e *Engine) observeArrival(entry *decisions.Entry) {
-	slot, layout := entry.GetSlot(), e.schedule.GetLayout(entry.GetSlot())
-	if entry.Record.Round == 2 {
-		position, lastHop := layout.GetPosition(e.ctx.ID), layout.GetLastHop(e.ctx.ID)
-		// A decision that was sent late says nothing about this controller's link.
-		lateness := e.ctx.Now - max(slot.GetStart()+layout.Timing.Announce+position.Arrival, e.decisionSentAt+lastHop)
-		if lateness > 0 {
-			lateness -= 3 * broadcast.GetExtraDelay(e.schedule, entry)
-		}
-		if entry.IsSteady {
-			lateness -= layout.Timing.Hop + layout.Timing.Hop/2
-		}
-		e.linkMeter.ObserveDecision(slot, lateness)
-		e.linkMeter.ObserveTransit(e.ctx.Now - e.decisionSentAt)
-	}
-	if e.acknowledger.IsReturning(entry) && !e.decisions.Load(slot-1).IsDecided {
+// fetchMissedSlots fetches what a returning controller has missed before a new decision.
+func (e *Engine) fetchMissedSlots(entry *decisions.Entry) {
+	if slot := entry.GetSlot(); e.acknowledger.IsReturning(entry) && !e.decisions.Load(slot-1).IsDecided {
 		e.catchUp.FetchRecent(slot)
 	}
 }
 
 func (e *Engine) answerPoll(request poll) {
 	slot, layout := request.entry.GetSlot(), e.schedule.GetLayout(request.entry.GetSlot())
-	if request.from == e.schedule.GetOccupant(slot, layout, layout.GetPosition(e.ctx.ID).Parent) {
-		e.linkMeter.ObservePoll(slot, request.isFirst)
+	if request.isFirst && request.from == e.schedule.GetOccupant(slot, layout, layout.GetPosition(e.ctx.ID).Parent) {
+		e.lossMeter.ObserveLostDecision()
 	}
 	e.acknowledger.AnswerPoll(request.from, request.entry)
 }
@@ -130,7 +107,7 @@ func (e *Engine) answerPoll(request poll) {
 func (e *Engine) getCondition() roster.Condition {
 	condition := roster.Condition{Slowdown: e.linkMeter.GetSlowdown()}
 	for index, isPresent := range []bool{
-		e.linkMeter.IsLossy(), e.log.GetSlowSync(e.ctx.Instant.Monotonic) > 0, e.log.Failure != nil, e.clock.GetFrame().Refutes(e.ctx.Instant, e.clock.GetBound()),
+		e.lossMeter.IsLossy(), e.log.GetSlowSync(e.ctx.Instant.Monotonic) > 0, e.log.Failure != nil, e.clock.GetFrame().Refutes(e.ctx.Instant, e.clock.GetBound()),
 	} {
 		if isPresent {
 			condition.Defects |= 1 << index

@@ -18,15 +18,16 @@ const undeliveredSlots = 4
 func (e *Engine) HandleDatagram(now model.Instant, payload []byte, effects *Effects) (sender model.NodeID, isAuthentic bool) {
 	defer e.beginCall(now, effects).endCall()
 	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
+	if isAuthentic {
+		e.linkMeter.ObserveDatagram(&received, len(payload))
+	} else {
+		e.linkMeter.ObserveRejected()
+	}
 	for _, message := range received.Messages {
 		if _, isDecide := message.(*wire.Decide); isDecide {
-			e.decisionSentAt = received.SentAt
 			e.clock.ObserveTimestamp(received.SentAt)
 		}
 		e.dispatch(received.Sender, message)
-	}
-	if isAuthentic {
-		e.schedule.ObserveTransit(received.Sender, e.ctx.Now-received.SentAt)
 	}
 	return received.Sender, isAuthentic
 }
@@ -198,6 +199,6 @@ func (e *Engine) endCall() {
 		e.actuation.Update(e.ctx.Now, e.getStanding(e.ctx.Instant))
 	}
 	e.replicator.FlushWrites()
-	e.transport.Flush(&e.ctx)
+	e.transport.Flush(&e.ctx, e.linkMeter)
 	_, e.nextDue = e.findEarliestTimer()
 }

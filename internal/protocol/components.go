@@ -86,6 +86,7 @@ type Engine struct {
 	recovery  *recovery.Recovery
 	transfer  *statetransfer.Transfer
 	linkMeter *health.LinkMeter
+	lossMeter *health.LossMeter
 	peers     *health.Peers
 
 	// isResumePending is set from a resume command until the next timely decision.
@@ -96,8 +97,6 @@ type Engine struct {
 	nextDue time.Duration
 	// These hold work that waits for the end of the call in progress.
 	unacknowledged []*decisions.Entry
-	// decisionSentAt is the timestamp of the last datagram with a decision.
-	decisionSentAt time.Duration
 	polls          []poll
 	hasOutputNews  bool
 }
@@ -142,6 +141,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.recovery = recovery.New(ctx, e.schedule, e.log, e.catchUp)
 	e.transfer = statetransfer.New(ctx, e.schedule, e.log)
 	e.linkMeter = health.NewLinkMeter(ctx, e.schedule)
+	e.lossMeter = health.NewLossMeter(ctx, e.schedule)
 	e.peers = health.NewPeers(ctx, e.schedule, e.transport.ListRejectedPeers)
 
 	e.timed = []timed{

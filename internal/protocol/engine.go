@@ -23,7 +23,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.ctx.Slot = slot
 	e.schedule.StartSlot()
 	e.decisions.StartSlot()
-	e.ctx.Governor.SetBudget(e.schedule.TakeSendLimit())
+	e.ctx.Governor.SetBudget(e.schedule.GetSendLimit())
 	e.ctx.Governor.StartSlot(e.estimateDutyDatagrams())
 	e.lease.StartSlot()
 	e.actuation.Update(enteredAt, e.getStanding(e.ctx.Instant))
@@ -42,10 +42,8 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	}
 	e.recovery.StartSlot()
 	e.transfer.StartSlot()
-	if e.clock.IsFrameTooWide() {
-		e.linkMeter.RequestMeasurement(true)
-	}
-	e.linkMeter.StartSlot(e.clock.GetFrame().Measured)
+	e.linkMeter.StartSlot()
+	e.lossMeter.StartSlot()
 	e.peers.StartSlot()
 	e.replicator.StartSlot()
 	e.log.RetireVotes(e.schedule)
@@ -80,6 +78,7 @@ func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
 	case *wire.Ack:
 		e.acknowledger.HandleAck(from, m)
 		e.certifier.HandleAck(from, m)
+		e.lossMeter.ObserveAck(from, m.Anchor)
 	case *wire.Timeout:
 		e.certifier.HandleTimeout(m)
 	case *wire.Verdict:
@@ -121,7 +120,7 @@ func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 	e.acknowledger.ObserveSender(from, decide.Slot, e.broadcast.GetOrigin(from, decide.Slot))
 	if e.learnValue(from, decide) {
 		if e.advanceSlot(from, entry); isNew {
-			e.observeArrival(entry)
+			e.fetchMissedSlots(entry)
 		}
 	}
 	if decide.IsPoll && entry.HasValue() {

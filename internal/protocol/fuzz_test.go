@@ -17,7 +17,7 @@ import (
 
 var messagePrototypes = []any{
 	wire.Offer{}, wire.Propose{}, wire.Report{}, wire.Horizon{}, wire.Decide{}, wire.Pull{}, wire.Ack{}, wire.Verdict{}, wire.Roster{},
-	wire.Draft{}, wire.Probe{}, wire.ProbeReply{}, wire.LinkTest{}, wire.Fetch{}, wire.Batch{}, wire.Recover{}, wire.RecoverReply{},
+	wire.Draft{}, wire.Probe{}, wire.ProbeReply{}, wire.Echo{}, wire.Fetch{}, wire.Batch{}, wire.Recover{}, wire.RecoverReply{},
 	wire.StateRequest{}, wire.StateReply{}, wire.Adopt{}, wire.Resume{}, wire.Pruned{},
 }
 

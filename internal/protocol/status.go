@@ -33,7 +33,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	status := model.Status{
 		ID: e.ctx.ID, Epoch: 1, Slot: model.GetSlot(e.clock.GetProtocolTime(now)),
 		Live: e.lease.IsLiveAt(now), ClockVerified: e.clock.IsVerifiedAt(now),
-		Output: e.GetOutput(now), Shedding: e.describeShedding(), ActionDelay: int(e.decisions.GetActionDelay()), Link: e.linkMeter.GetStatus(),
+		Output: e.GetOutput(now), Shedding: e.describeShedding(), ActionDelay: int(e.decisions.GetActionDelay()), Link: e.linkMeter.GetStatus(e.clock.LastRoundTrip),
 		NewestDecidedSlot: e.decisions.NewestDecided, Unlisted: members.Unlisted, Weak: members.ListWeak(),
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
@@ -48,6 +48,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		status.ClockOffset = now.Wall - frame.EstimateTime(now)
 	}
 	status.PrunedEnd = e.decisions.History.GetPrunedEnd()
+	status.Link.MeasuredLossPercent = e.lossMeter.GetLossPercent()
 	status.VotingProblem = e.explainAbstention(now, status.Slot)
 	roles := e.schedule.GetRoles(status.Slot)
 	status.Coordinators = slices.Concat(roles.Coordinators, roles.GetCoordinators(2))

@@ -3,7 +3,6 @@
 package backoff
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -14,27 +13,49 @@ const (
 	MaxLevel = 4
 	// MaxDelay bounds how far GetDelay stretches a timeout. No answer arrives later, because receivers drop datagrams of that age.
 	MaxDelay = 2 * time.Second
-	// lastLevelWithoutDrain lets an outage of under 2 s end without a wait for the next attempt.
+	// lateSlotsPerLevel exceeds the slots that crashes make late until the roster has unlisted them. A backoff would only prolong that.
+	lateSlotsPerLevel = 4
+	// lastLevelWithoutDrain lets an outage of under 3 s end without a wait for the next attempt.
 	lastLevelWithoutDrain = 2
 )
 
 // Backoff belongs to one controller. The zero value is at level 0.
 type Backoff struct {
 	// lateCount rises by 1 with each late slot, and is halved by each slot that is on time.
-	lateCount uint
+	lateCount int
+	// roundLevel rises by 1 with each SlotLateOnSlowLinks, and is halved by each slot that is on time.
+	roundLevel int
 }
 
+// Outcome is how a slot has ended.
+type Outcome uint8
+
+const (
+	// SlotOnTime was decided in time for its certificate.
+	SlotOnTime Outcome = iota
+	// SlotLate was not, although the links are fast enough for the rounds. Crashes or losses are the likely cause.
+	SlotLate
+	// SlotLateOnSlowLinks was late on links where one round can still be under way when the next starts.
+	SlotLateOnSlowLinks
+)
+
 // ObserveSlot takes the outcome of one slot.
-func (b *Backoff) ObserveSlot(isOnTime bool) {
-	if isOnTime {
-		b.lateCount /= 2
-	} else {
-		b.lateCount = min(b.lateCount+1, 1<<MaxLevel)
+func (b *Backoff) ObserveSlot(outcome Outcome) {
+	if outcome == SlotOnTime {
+		*b = Backoff{lateCount: b.lateCount / 2, roundLevel: b.roundLevel / 2}
+		return
+	}
+	if b.lateCount = min(b.lateCount+1, MaxLevel*lateSlotsPerLevel); outcome == SlotLateOnSlowLinks {
+		b.roundLevel = min(b.roundLevel+1, MaxLevel)
 	}
 }
 
-// GetLevel returns the exponent of the backoff. It is k after 2^k late slots in a row, so a single late slot leaves it at 0.
-func (b *Backoff) GetLevel() int { return max(0, bits.Len(b.lateCount)-1) }
+// GetRoundFactor returns the power of two by which the timeouts of rounds are stretched. It grows
+// only on slow links, because a longer wait for a crashed coordinator gains nothing.
+func (b *Backoff) GetRoundFactor() int { return 1 << b.roundLevel }
+
+// GetLevel returns the exponent of the backoff.
+func (b *Backoff) GetLevel() int { return max(b.lateCount/lateSlotsPerLevel, b.roundLevel) }
 
 // GetDelay returns how long to wait for an answer before the next attempt: timeout,
 // doubled for each level and for each of the retryCount retries so far, up to MaxDelay.
@@ -51,7 +72,9 @@ func (b *Backoff) LimitCount(count int) int { return (count + 1<<b.GetLevel() - 
 
 // GetPeriod returns the distance between the slots in which attempts start. It is a
 // power of two, so controllers at different levels have both attempts and drain intervals in common.
-func (b *Backoff) GetPeriod() model.Slot { return 1 << max(0, b.GetLevel()-lastLevelWithoutDrain) }
+func (b *Backoff) GetPeriod() model.Slot {
+	return 1 << max(0, min(b.roundLevel, b.lateCount/lateSlotsPerLevel)-lastLevelWithoutDrain)
+}
 
 // IsDraining reports whether slot starts no attempt, so that the queues of all links empty at the same time.
 func (b *Backoff) IsDraining(slot model.Slot) bool { return slot%b.GetPeriod() != 0 }

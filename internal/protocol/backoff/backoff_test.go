@@ -8,26 +8,26 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-func buildBackoff(lateSlotCount int) *backoff.Backoff {
+func buildBackoff(outcome backoff.Outcome, lateSlotCount int) *backoff.Backoff {
 	var result backoff.Backoff
 	for range lateSlotCount {
-		result.ObserveSlot(false)
+		result.ObserveSlot(outcome)
 	}
 	return &result
 }
 
-func TestLevelIsTheLogarithmOfTheLateSlots(t *testing.T) {
-	for lateSlotCount, expected := range map[int]int{0: 0, 1: 0, 2: 1, 3: 1, 4: 2, 8: 3, 15: 3, 16: 4, 1000: backoff.MaxLevel} {
-		if actual := buildBackoff(lateSlotCount).GetLevel(); actual != expected {
+func TestLevelRisesWithEachSecondOfLateSlots(t *testing.T) {
+	for lateSlotCount, expected := range map[int]int{0: 0, 3: 0, 4: 1, 8: 2, 15: 3, 16: 4, 1000: backoff.MaxLevel} {
+		if actual := buildBackoff(backoff.SlotLate, lateSlotCount).GetLevel(); actual != expected {
 			t.Errorf("lateSlotCount=%d: level=%d, expected %d", lateSlotCount, actual, expected)
 		}
 	}
 }
 
-func TestEachSlotOnTimeLowersTheLevelByOne(t *testing.T) {
-	policy := buildBackoff(1000)
-	for expected := backoff.MaxLevel - 1; expected >= 0; expected-- {
-		if policy.ObserveSlot(true); policy.GetLevel() != expected {
+func TestEachSlotOnTimeHalvesTheLevel(t *testing.T) {
+	policy := buildBackoff(backoff.SlotLate, 1000)
+	for _, expected := range []int{2, 1, 0} {
+		if policy.ObserveSlot(backoff.SlotOnTime); policy.GetLevel() != expected {
 			t.Fatalf("level=%d, expected %d", policy.GetLevel(), expected)
 		}
 	}
@@ -39,10 +39,10 @@ func TestDelayDoublesUpToTheLimit(t *testing.T) {
 		lateSlotCount, retryCount int
 		timeout, expected         time.Duration
 	}{
-		{0, 0, timeout, timeout}, {0, 2, timeout, 4 * timeout}, {4, 1, timeout, 8 * timeout},
+		{0, 0, timeout, timeout}, {0, 2, timeout, 4 * timeout}, {8, 1, timeout, 8 * timeout},
 		{16, 1000, timeout, backoff.MaxDelay}, {16, 1, time.Minute, time.Minute},
 	} {
-		if actual := buildBackoff(test.lateSlotCount).GetDelay(test.timeout, test.retryCount); actual != test.expected {
+		if actual := buildBackoff(backoff.SlotLate, test.lateSlotCount).GetDelay(test.timeout, test.retryCount); actual != test.expected {
 			t.Errorf("%+v: delay=%v", test, actual)
 		}
 	}
@@ -50,21 +50,29 @@ func TestDelayDoublesUpToTheLimit(t *testing.T) {
 
 func TestLimitedCountIsZeroOnlyForZero(t *testing.T) {
 	for count, expected := range map[int]int{0: 0, 1: 1, 4: 1, 5: 2, 40: 10} {
-		if actual := buildBackoff(4).LimitCount(count); actual != expected {
+		if actual := buildBackoff(backoff.SlotLate, 8).LimitCount(count); actual != expected {
 			t.Errorf("count=%d: limit=%d at level 2, expected %d", count, actual, expected)
 		}
 	}
 }
 
+func TestRoundsAreStretchedOnlyOnSlowLinks(t *testing.T) {
+	for outcome, expected := range map[backoff.Outcome]int{backoff.SlotLate: 1, backoff.SlotLateOnSlowLinks: 8} {
+		if actual := buildBackoff(outcome, 3).GetRoundFactor(); actual != expected {
+			t.Errorf("outcome=%d: factor=%d, expected %d", outcome, actual, expected)
+		}
+	}
+}
+
 func TestAllLevelsShareTheAttemptsOfTheHighest(t *testing.T) {
-	highest, attemptCount := buildBackoff(1000), 0
+	highest, attemptCount := buildBackoff(backoff.SlotLateOnSlowLinks, 1000), 0
 	for slot := range model.Slot(16) {
 		if highest.IsDraining(slot) {
 			continue
 		}
 		attemptCount++
 		for lateSlotCount := range 16 {
-			if buildBackoff(lateSlotCount).IsDraining(slot) {
+			if buildBackoff(backoff.SlotLateOnSlowLinks, lateSlotCount).IsDraining(slot) {
 				t.Errorf("lateSlotCount=%d: slot=%d drains, expected an attempt", lateSlotCount, slot)
 			}
 		}

@@ -11,7 +11,7 @@ const (
 	Old
 	// Probe is requests for clock readings and horizons.
 	Probe
-	// CatchUp is requests for history, and link tests.
+	// CatchUp is requests for history.
 	CatchUp
 	// Recovery is requests that decide abandoned slots.
 	Recovery

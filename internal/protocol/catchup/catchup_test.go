@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -26,6 +27,7 @@ func newFixture(id model.NodeID) *fixture {
 // StartSlot decides each slot at once, so that the cluster is not stalled.
 func (f *fixture) StartSlot() {
 	f.Decide(f.Slot-1, 100)
+	f.Backoff.ObserveSlot(backoff.SlotOnTime)
 	f.CatchUp.StartSlot()
 }
 

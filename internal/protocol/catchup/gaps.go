@@ -20,8 +20,6 @@ const (
 	// A gap is fetched in every slot at first, and one slot less often after each attemptsPerBackoff failures.
 	attemptsPerBackoff = 16
 	maxBackoffSlots    = 64
-	// stalledFetchPeriod is the period of fetches while decisions are overdue.
-	stalledFetchPeriod = 8
 	// minOpenAttempts is how often peers are asked for a gap before it counts as open.
 	minOpenAttempts = 2
 	// maxPrunedAttempts is how often peers are asked for slots that some controller has pruned. Recovery never closes those.
@@ -105,7 +103,7 @@ func (c *CatchUp) StartSlot() {
 		return
 	}
 	c.trackEndedSlots()
-	if len(c.gaps) > 0 && (!c.schedule.IsBehind() || (c.ctx.Slot+model.Slot(c.ctx.ID))%stalledFetchPeriod == 0) {
+	if len(c.gaps) > 0 && (c.ctx.Slot+model.Slot(c.ctx.ID))%model.GetSlot(c.ctx.Backoff.GetDelay(model.SlotDuration, 0)) == 0 {
 		c.SetTimer(timerFetch, 0, c.schedule.DrawQuietTime())
 	}
 }

@@ -102,7 +102,7 @@ func NewAcknowledger(ctx *step.Context, slotSchedule *schedule.Schedule, marker 
 func (a *Acknowledger) StartSlot() {
 	a.slots.Retain(a.schedule.IsActive)
 	members, _ := a.decisions.GetNewestRoster()
-	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || (a.ctx.Slot+model.Slot(a.ctx.ID))%2 == 0 {
+	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || a.ctx.Slot%2 != 0 {
 		return
 	}
 	ack := &wire.Ack{Anchor: a.ctx.Slot, Statement: knowledge.NewReturningStatement(a.ctx.ID)}
@@ -217,13 +217,8 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 	if request, isNeeded := members.GetRequest(a.ctx.ID, measured, a.schedule.Topology.Cluster.GetSize()); isNeeded {
 		statement.Requests = roster.Entries{{ID: a.ctx.ID, Condition: request}}
 	}
-	if len(statement.Returning) > 0 {
-		return
-	}
-	if measured.Slowdown.Exceeds(members.Network) {
-		statement.Slower = roster.NewVote(measured.Slowdown)
-	} else if members.Network.Exceeds(measured.Slowdown) {
-		statement.Faster = roster.NewVote(measured.Slowdown)
+	if len(statement.Returning) == 0 {
+		statement.Votes = roster.NewVote(measured.Slowdown, members.Network, a.schedule.Topology.IsAcceptor(a.ctx.ID))
 	}
 }
 

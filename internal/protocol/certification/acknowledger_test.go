@@ -232,7 +232,7 @@ func TestSlowdownIsVotedOnOnlyIfItDiffersFromTheNetworks(t *testing.T) {
 		f.condition.Slowdown.Delay = test.measured
 		entry := f.Learn(componenttest.NewDecide(slot, 200, f.NewRoster(slot-1, 1, roster.Roster{Network: roster.Slowdown{Delay: 30}})))
 		f.AnswerPoll(0, entry)
-		if ack := f.takeAcks().Messages[0]; ack.Slower.Count != test.slowerCount || ack.Faster.Count != test.fasterCount {
+		if ack := f.takeAcks().Messages[0]; ack.Votes.Delay.Slower.Count != test.slowerCount || ack.Votes.Delay.Faster.Count != test.fasterCount {
 			t.Errorf("%+v: ack=%+v", test, ack)
 		}
 	}

@@ -36,8 +36,6 @@ type attempts struct {
 	attemptedAt, probedAt time.Duration
 	// retryCount counts the attempts in a row whose frame did not suffice, and unansweredCount the probes since the last frame.
 	retryCount, unansweredCount int
-	// lastWidth is the width of the last frame, adopted or not.
-	lastWidth time.Duration
 	// implausibleTimestampCount rises with each decision whose age does not fit the schedule, and is halved by any other.
 	implausibleTimestampCount int
 	isCheckPending            bool
@@ -87,7 +85,6 @@ func (s *Synchronizer) isOwnTurn(minPeriod model.Slot) bool {
 func (s *Synchronizer) StartSlot() {
 	bound, _ := s.getAgreedBounds()
 	s.bound = max(s.bound, bound)
-	s.updateStatements()
 	switch {
 	case s.isSearching() || len(s.read.waiters) > 0:
 		if !s.HasTimer(timerProbe, 0) {
@@ -135,7 +132,7 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 
 // isRenewalDue reports whether a controller that is not searching should attempt to get a better frame.
 func (s *Synchronizer) isRenewalDue() bool {
-	if s.isStatementReadDue || s.isDiskReadDue() {
+	if s.isDiskReadDue() {
 		return true
 	}
 	if s.isSufficient(&s.frame) {
@@ -168,7 +165,7 @@ func (s *Synchronizer) isCheckDue() bool {
 	if s.log.Acceptor != nil {
 		period /= minCheckPeriod
 	}
-	return (s.isCheckPending || s.schedule.IsStalled()) && s.isOwnTurn(period)
+	return (s.isCheckPending || s.schedule.IsStalled() || s.ctx.Backoff.GetLevel() == backoff.MaxLevel) && s.isOwnTurn(period)
 }
 
 // ObserveTimestamp starts checks when decisions keep arriving before they were sent, or long after.

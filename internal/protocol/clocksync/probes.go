@@ -42,7 +42,6 @@ func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.
 
 func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
-	reply.Slowdown = s.schedule.GetRoundSlowdown()
 	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
 	s.ctx.Reply(to, budget.Reply, reply)
 }
@@ -56,7 +55,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	if s.repliedAt = monotonic; reply.SyncDuration > 0 || reply.HasDiskFailed {
 		s.LastDiskReport = DiskReport{from, reply.SyncDuration, reply.HasDiskFailed, monotonic}
 	}
-	s.schedule.ObserveRoundSlowdown(from, reply.Slowdown)
+	s.LastRoundTrip = monotonic - sentAt - reply.Hold
 	// The wire rounds Time and Width down to microseconds.
 	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)

@@ -41,6 +41,8 @@ type Synchronizer struct {
 	Origin              model.Slot
 	WrongClocks         []model.NodeID
 	LastDiskReport      DiskReport
+	// LastRoundTrip is that of the last probe that was answered.
+	LastRoundTrip time.Duration
 
 	ctx       *step.Context
 	decisions *decisions.Table
@@ -58,7 +60,6 @@ type Synchronizer struct {
 	startedAt, repliedAt time.Duration
 	// These monotonic times end the wait for disks that the own reads, and that other acceptors, have shown.
 	observedDiskWaitUntil, reportedDiskWaitUntil time.Duration
-	statements
 }
 
 // New returns a synchronizer whose first probe is due at once.
@@ -120,16 +121,6 @@ func (s *Synchronizer) HasRecentReply() bool {
 	return s.repliedAt != 0 && s.ctx.Instant.Monotonic-s.repliedAt < time.Second
 }
 
-// HasBeenUpFor reports whether the controller started at least duration ago.
-func (s *Synchronizer) HasBeenUpFor(duration time.Duration) bool {
-	return s.ctx.Instant.Monotonic-s.startedAt >= duration
-}
-
-// IsFrameTooWide reports whether repeated round trips were too slow to verify even a perfect clock for long.
-func (s *Synchronizer) IsFrameTooWide() bool {
-	return s.retryCount > 1 && s.lastWidth/2 > s.bound-overlay.ClockTolerance
-}
-
 // GetProtocolTime returns the wall clock, or the committee's time if the wall clock is proven
 // wrong. So a controller with a bad clock is fenced, but still learns, relays and votes on schedule.
 func (s *Synchronizer) GetProtocolTime(now model.Instant) time.Duration {
@@ -153,5 +144,5 @@ func (s *Synchronizer) adoptReading(result *reading) {
 	if result.hasHorizon {
 		s.log.CompleteHorizonRead(result.horizon, startSlot)
 	}
-	s.HasUnhandledReading, s.Origin, s.lastWidth = true, result.origin, result.frame.GetWidth()
+	s.HasUnhandledReading, s.Origin = true, result.origin
 }

@@ -91,14 +91,13 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	// More answers can narrow the frame, until each member has had the time to answer.
 	monotonic, memberCount := s.ctx.Instant.Monotonic, len(s.read.members)
 	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), probeTimeout/2) + maxSearchDelay
-	isFinal := s.isSufficient(&result.frame) && (result.hasHorizon || !s.isStatementReadDue) || count == memberCount || monotonic-w.arrivedAt > timeout
+	isFinal := s.isSufficient(&result.frame) || count == memberCount || monotonic-w.arrivedAt > timeout
 	if isFinal || s.isSearching() {
 		s.adoptReading(&result)
 	}
 	if isDone = isFinal && s.log.Guard.HasFloor(); isDone {
 		s.attemptedAt = monotonic
 		s.finishAttempt()
-		s.recordRoundTrip(intervals)
 	}
 	return isDone
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -226,14 +225,14 @@ func (c *Collection) offerToCoordinators(offer *wire.Offer, coordinators []model
 	timing := c.schedule.GetTiming()
 	c.ctx.SendToAll(coordinators, c.schedule.GetClass(offer.Slot), offer)
 	// The next round's offer arrives ahead of the acceptors' reports, or it would queue behind them.
-	c.SetTimer(timerReoffer, offer.Slot, timing.GetRoundStart(offer.Slot, offer.Round+1)-timing.Hop/2)
+	c.SetTimer(timerReoffer, offer.Slot, c.schedule.GetRoundEnd(offer.Slot, offer.Round)-timing.Hop/2)
 }
 
 // repeatOffer gives a head's result to the coordinators of a later round.
 func (c *Collection) repeatOffer(slot model.Slot, state *slotState) {
 	timing := c.schedule.GetTiming()
-	round := timing.GetRound(slot, c.ctx.Now+timing.Hop)
-	if c.schedule.RunsRounds(slot) && round > 1 && round < consensus.MaxRound && !state.head.content.IsEmpty() {
+	round := c.schedule.GetRound(slot, c.ctx.Now+timing.Hop)
+	if c.schedule.RunsRounds(slot) && round > 1 && !state.head.content.IsEmpty() {
 		offer := &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: state.head.content, Target: wire.ToCoordinator, Group: max(state.group, 0), Round: round}
 		c.offerToCoordinators(offer, c.schedule.GetRoles(slot).GetCoordinators(round))
 	}

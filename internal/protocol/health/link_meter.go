@@ -2,12 +2,11 @@
 package health
 
 import (
-	"slices"
-	"strings"
+	"maps"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
-	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -16,250 +15,210 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-const timerTest step.TimerKind = 0
+const timerRateCheck step.TimerKind = 0
 
-const (
-	// samplesPerMeasurement tests, with different peers, make one measurement. The best of them shows the own link.
-	samplesPerMeasurement = 3
-	// The periods are in slots: between the tests of a measurement, and of the checks on a link that is as declared or slower.
-	testPeriod, urgentTestPeriod = 4, 2
-	healthyPeriod, slowPeriod    = 1200, 64
-	// confirmationPeriod is the period in slots after a measurement that changed the result.
-	confirmationPeriod = 16
-	// stalledSlots is how long nothing is decided before that starts a measurement.
-	stalledSlots = 10
-	// lossMemorySlots is the time constant of the score of lost decisions.
-	lossMemorySlots     = 1024
-	minLossyScore       = 6
-	quantizationDivisor = 5
-	// queuedDatagrams is the queue at each end that a test can meet without showing a longer delay.
-	queuedDatagrams = 3
-	// maxExtraDelay bounds what one link can add to the schedule. A controller on a slower one is counted out.
-	maxExtraDelay = 130 * time.Millisecond
-	// testBodyBytes is the size of a reply's body without padding.
-	testBodyBytes = 4
-)
-
-var padding = strings.Repeat(" ", overlay.TypicalPayloadBytes-wire.MinDatagramBytes-testBodyBytes)
-
-// test is one request for a train of replies. Its times are monotonic.
-type test struct {
-	sequence       uint8
-	peer           model.NodeID
-	sentAt, lastAt time.Duration
-	replyCount     int
-	// spacing is the shortest time between two replies: the transmission time on the slower link.
-	spacing time.Duration
+// peerRecord is what the last datagrams to and from one peer have shown.
+type peerRecord struct {
+	// sentSlot and receivedSlot are the slots of the last datagram in each direction, or 0.
+	sentSlot, receivedSlot model.Slot
+	// delay is the one-way delay of the peer's last datagram, including the offset between the two clocks.
+	delay time.Duration
+	// isEchoed is set while each datagram to the peer carries delay.
+	isEchoed bool
 }
 
-// LinkMeter measures the controller's link when its slots run later than the schedule, and now and then otherwise.
+// LinkMeter derives the slowdown of the controller's link from the datagrams that it exchanges anyway.
+//
+// The delay comes from their timestamps. A controller echoes a delay that the declared links do not explain, and the
+// mean of both directions is free of clock offsets. The rate comes from the spacing of datagrams that arrive back to back.
+// Queues count toward neither: a timestamp is the time of leaving the sender's queue, and a wait in the receiver's is deducted.
+//
+// The roster is the only lasting record. Without evidence the meter agrees with it, so a restart changes nothing.
 type LinkMeter struct {
 	step.Timers
-	ctx       *step.Context
-	decisions *decisions.Table
-	schedule  *schedule.Schedule
+	ctx      *step.Context
+	schedule *schedule.Schedule
 
-	running test
-	dueSlot model.Slot
-	// samples belong to the measurement in progress.
-	samples            []roster.Slowdown
-	slowdown           roster.Slowdown
-	roundTrip, spacing time.Duration
-	isUrgent           bool
-
-	// lateness holds how much later than scheduled the last decisions came, and measuredLateness their least at the last measurement.
-	lateness         [3]time.Duration
-	measuredLateness time.Duration
-	// stalledCount counts the last slots without a decision, and fastRun those whose decision was faster than scheduled.
-	stalledCount, fastRun int
-	// lossScore is a decaying count of the slots whose decision was lost, and pollRun counts the last polled slots in a row.
-	lossScore  float64
-	pollRun    int
-	polledSlot model.Slot
-	isLossy    bool
+	// measured is the result, and agreed the slowdown in the newest roster.
+	measured, agreed roster.Slowdown
+	delay            delayEstimator
+	rate             rateEstimator
+	peers            map[model.NodeID]peerRecord
+	// egressFreeAt is the monotonic time at which the link will have transmitted all that was sent.
+	egressFreeAt time.Duration
+	// lastArrival is the monotonic arrival time of the last datagram, lastSentAt its timestamp and lastDelay its one-way delay.
+	lastArrival, lastSentAt, lastDelay time.Duration
+	roundTrip                          time.Duration
 }
 
-// NewLinkMeter returns a meter that takes the link to be as declared.
+// NewLinkMeter returns a meter without evidence.
 func NewLinkMeter(ctx *step.Context, slotSchedule *schedule.Schedule) *LinkMeter {
-	return &LinkMeter{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, samples: make([]roster.Slowdown, 0, samplesPerMeasurement)}
+	return &LinkMeter{ctx: ctx, schedule: slotSchedule, peers: map[model.NodeID]peerRecord{}}
 }
 
-// GetSlowdown returns how much slower than declared the link was found.
-func (m *LinkMeter) GetSlowdown() roster.Slowdown { return m.slowdown }
+// GetSlowdown returns how much slower than declared the link is.
+func (m *LinkMeter) GetSlowdown() roster.Slowdown { return m.measured }
 
-// IsLossy reports whether the link loses three times as much as declared.
-func (m *LinkMeter) IsLossy() bool { return m.isLossy }
-
-// GetStatus returns the declared, scheduled and measured figures.
-func (m *LinkMeter) GetStatus() model.LinkStatus {
-	members, _ := m.decisions.GetNewestRoster()
-	status := model.LinkStatus{
-		Declared: m.schedule.Topology.Cluster.GetLink(m.ctx.ID), Scheduled: m.schedule.Topology.GetScheduledLink(m.ctx.ID, members.GetSlowdown(m.ctx.ID)),
-		MeasuredRoundTrip: m.roundTrip, MeasuredLossPercent: 100 * m.lossScore / lossMemorySlots,
+// GetStatus returns the declared, scheduled and measured figures, without the loss.
+// Nobody echoes delays on a link that is as declared, so its round trip is probeRoundTrip, that of the last clock probe.
+func (m *LinkMeter) GetStatus(probeRoundTrip time.Duration) model.LinkStatus {
+	topology := m.schedule.Topology
+	status := model.LinkStatus{Declared: topology.Cluster.GetLink(m.ctx.ID), Scheduled: topology.GetScheduledLink(m.ctx.ID, m.agreed), MeasuredRoundTrip: probeRoundTrip}
+	if m.measured.Delay > 0 && m.roundTrip > 0 {
+		status.MeasuredRoundTrip = m.roundTrip
 	}
-	if m.spacing > 0 {
-		status.MeasuredRateKbitPerSecond = status.Declared.RateKbitPerSecond * float64(status.Declared.GetSerializationTime(overlay.TypicalPayloadBytes)) / float64(m.spacing)
+	if spacing := m.rate.confirmed; spacing > 0 {
+		status.MeasuredRateKbitPerSecond = status.Declared.RateKbitPerSecond * float64(status.Declared.GetSerializationTime(model.TypicalPayloadBytes)) / float64(spacing)
 	}
 	return status
 }
 
-// RequestMeasurement starts a measurement, unless one is running. An urgent one is for a controller that is fenced meanwhile.
-func (m *LinkMeter) RequestMeasurement(isUrgent bool) {
-	m.isUrgent = m.isUrgent || isUrgent
-	if len(m.samples) == 0 && m.running.sentAt == 0 {
-		m.dueSlot = min(m.dueSlot, m.ctx.Slot+model.Slot(m.ctx.Random.IntN(m.getTestPeriod())))
-	}
+func (m *LinkMeter) setSlowdown(measured roster.Slowdown) {
+	m.measured = measured
+	m.schedule.SetMeasuredSlowdown(measured)
 }
 
-func (m *LinkMeter) getTestPeriod() int {
-	if m.isUrgent {
-		return urgentTestPeriod
-	}
-	return testPeriod
+func (m *LinkMeter) setDelay(delay uint8) {
+	m.setSlowdown(roster.Slowdown{Delay: delay, Serialization: m.measured.Serialization})
 }
 
-// ObserveDecision takes the time by which a decision arrived after its schedule. A lasting rise starts a measurement.
-func (m *LinkMeter) ObserveDecision(slot model.Slot, lateness time.Duration) {
-	m.lateness[uint64(slot)%uint64(len(m.lateness))] = lateness
-	least := slices.Min(m.lateness[:])
-	if least > 2*m.measuredLateness+m.schedule.GetTiming().Hop {
-		m.measuredLateness = least
-		m.RequestMeasurement(false)
-	} else if greatest := slices.Max(m.lateness[:]); greatest < m.measuredLateness/2 {
-		m.measuredLateness = max(0, greatest)
+// AdoptRoster takes the newest roster. A slowdown that it adds is taken over. One that it removes stays only while the evidence for it is fresh.
+func (m *LinkMeter) AdoptRoster(members *roster.Roster) {
+	agreed, measured := members.GetSlowdown(m.ctx.ID), m.measured
+	if agreed.Delay > m.agreed.Delay {
+		measured.Delay, m.delay.declaredCount = agreed.Delay, 0
+	} else if agreed.Delay < m.agreed.Delay {
+		measured.Delay = max(agreed.Delay, min(measured.Delay, m.quantizeDelay(m.delay.latest)))
 	}
+	isRateStale := m.ctx.Slot-m.rate.confirmedSlot > schedule.EvidenceSlots
+	if agreed.Serialization > m.agreed.Serialization || agreed.Serialization < m.agreed.Serialization && isRateStale {
+		measured.Serialization = agreed.Serialization
+	}
+	m.agreed = agreed
+	m.setSlowdown(measured)
 }
 
-// ObserveTransit takes the time that a decision took from its sender. A link that is
-// much faster than scheduled in several slots in a row has recovered, or was measured behind a queue.
-func (m *LinkMeter) ObserveTransit(transit time.Duration) {
-	if m.fastRun++; m.slowdown.Delay == 0 || transit > m.schedule.GetOwnPath().Delay/3 {
-		m.fastRun = 0
-	} else if isPowerOfTwoRun(m.fastRun) {
-		m.RequestMeasurement(false)
-	}
-}
-
-// isPowerOfTwoRun holds for the lengths 4, 8, 16 and so on, which keeps a cause that no measurement finds from being measured for ever.
-func isPowerOfTwoRun(length int) bool { return length >= 4 && length&(length-1) == 0 }
-
-// ObservePoll records that the controller's parent asked for its acknowledgement of slot. A poll that
-// is the first to bring the decision shows a loss. Many polls in a row show a slow way up, which no decision reveals.
-func (m *LinkMeter) ObservePoll(slot model.Slot, isFirst bool) {
-	if slot <= m.polledSlot {
-		return
-	}
-	if m.pollRun++; slot > m.polledSlot+1 {
-		m.pollRun = 1
-	}
-	if isFirst {
-		m.lossScore++
-	}
-	if m.polledSlot = slot; isPowerOfTwoRun(m.pollRun) {
-		m.RequestMeasurement(false)
-	}
-}
-
-// StartSlot evaluates a test that is over, and schedules one that is due. canSend is false while the controller's time is unknown.
-func (m *LinkMeter) StartSlot(canSend bool) {
-	threshold := max(minLossyScore, 3*lossMemorySlots*max(m.schedule.GetOwnPath().LossPercent, m.schedule.GetTiming().Core.LossPercent)/100)
-	m.lossScore *= 1 - 1.0/lossMemorySlots
-	m.isLossy = m.lossScore >= threshold || m.isLossy && m.lossScore >= threshold/2
-
-	if m.dueSlot == 0 || m.dueSlot > m.ctx.Slot+2*healthyPeriod {
-		m.dueSlot = m.ctx.Slot + 1 + model.Slot(m.ctx.Random.IntN(healthyPeriod))
-	}
-	if !canSend {
-		return
-	}
-	if m.stalledCount++; !m.schedule.IsBehind() {
-		m.stalledCount = 0
-	} else if m.stalledCount%(8*stalledSlots) == stalledSlots {
-		m.RequestMeasurement(false)
-	}
-	if age := m.ctx.Instant.Monotonic - m.running.sentAt; m.running.sentAt != 0 && (m.running.replyCount == wire.MaxTrainLength || age > 3*model.SlotDuration) {
-		m.finishTest()
-	}
-	if m.running.sentAt == 0 && m.ctx.Slot >= m.dueSlot {
-		m.SetTimer(timerTest, 0, m.schedule.DrawQuietTime())
-	}
-}
-
-// HandleTimer starts a test.
-func (m *LinkMeter) HandleTimer(step.Timer) {
-	started := test{sequence: m.running.sequence + 1, peer: m.schedule.ChooseIdlePeer(), sentAt: m.ctx.Instant.Monotonic, spacing: model.Never}
-	if m.ctx.Send(started.peer, budget.CatchUp, &wire.LinkTest{Sequence: started.sequence, ReplyCount: wire.MaxTrainLength, Padding: padding}) {
-		m.running, m.dueSlot = started, m.ctx.Slot+model.Slot(m.getTestPeriod())
-	}
-}
-
-// HandleTest answers a request, or records a reply.
-func (m *LinkMeter) HandleTest(from model.NodeID, message *wire.LinkTest) {
-	for index := range message.ReplyCount {
-		m.ctx.Reply(from, budget.Reply, &wire.LinkTest{Sequence: message.Sequence, Index: index, Padding: padding})
-	}
-	running, monotonic := &m.running, m.ctx.Instant.Monotonic
-	if message.ReplyCount > 0 || running.sentAt == 0 || from != running.peer || message.Sequence != running.sequence {
-		return
-	}
-	if running.replyCount > 0 {
-		running.spacing = min(running.spacing, monotonic-running.lastAt)
-	}
-	running.replyCount, running.lastAt = running.replyCount+1, monotonic
-}
-
-// estimateSlowdown compares a test with the declared links of both ends. It returns the round trip of one datagram too.
-func (m *LinkMeter) estimateSlowdown(result *test) (slowdown roster.Slowdown, roundTrip time.Duration) {
-	own, peer := m.schedule.Topology.GetPath(m.ctx.ID, roster.Slowdown{}), m.schedule.Topology.GetPath(result.peer, roster.Slowdown{})
-	spacing := max(own.SerializationDelay, peer.SerializationDelay)
-	if result.spacing > spacing*5/4+roster.SerializationUnit {
-		slowdown.Serialization, spacing = roster.Quantize(result.spacing-own.SerializationDelay-roster.SerializationUnit/2, roster.SerializationUnit, quantizationDivisor), result.spacing
-	}
-	roundTrip = result.lastAt - result.sentAt - time.Duration(result.replyCount-1)*min(spacing, result.spacing)
-	// A round trip shows the typical delay, and the schedule needs the worst.
-	own.SerializationDelay = max(own.SerializationDelay, spacing)
-	if excess := roundTrip/2 - own.GetHop(peer); excess > own.GetHop(peer)/4+queuedDatagrams*own.SerializationDelay {
-		slowdown.Delay = roster.Quantize(min(excess*4/3, maxExtraDelay), roster.DelayUnit, quantizationDivisor)
-	}
-	// Jitter spreads the replies too, and an undeclared delay comes with undeclared jitter. Each false change would make every controller rebuild the tree.
-	if result.spacing < max(own.Jitter/4, peer.Jitter/4, time.Duration(slowdown.Delay)*roster.DelayUnit/8) {
-		slowdown.Serialization = 0
-	}
-	return slowdown, roundTrip
-}
-
-// finishTest ends a measurement at the first sample that confirms a link as declared or as known, and else after samplesPerMeasurement.
-func (m *LinkMeter) finishTest() {
-	result := m.running
-	if m.running.sentAt = 0; result.replyCount < 2 {
-		// A controller that is cut off tries less often.
-		if m.schedule.IsStalled() {
-			m.dueSlot = m.ctx.Slot + 2*testPeriod
+// StartSlot ends the measurements of the last slot.
+func (m *LinkMeter) StartSlot() {
+	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
+		age := m.ctx.Slot - max(peer.sentSlot, peer.receivedSlot)
+		return age < 0 || age > schedule.EvidenceSlots
+	})
+	if mean, isComplete := m.delay.finishSlot(); isComplete {
+		if lower := (roster.Slowdown{Delay: m.quantizeDelay(mean), Serialization: m.measured.Serialization}); m.measured.Exceeds(lower) {
+			m.setSlowdown(lower)
 		}
+	}
+	members, _ := m.schedule.Decisions.GetNewestRoster()
+	if members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && m.ctx.Backoff.GetLevel() == 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%schedule.RateCheckPeriod == 0 {
+		m.SetTimer(timerRateCheck, 0, m.schedule.DrawQuietTime())
+	}
+}
+
+// HandleTimer pulls a decision several times at once. A controller that has lost its roles
+// for a low rate receives no other bursts, and could not otherwise notice that the rate has recovered.
+func (m *LinkMeter) HandleTimer(step.Timer) {
+	pull := &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
+	m.ctx.SendCopies(m.schedule.ChooseIdlePeer(), budget.Probe, pull, min(minQueuedGaps, m.ctx.Governor.GetRemaining(budget.Probe)))
+}
+
+// Stamp gives a datagram that is about to be sealed its time in the egress queue, and the echo that its receiver needs.
+func (m *LinkMeter) Stamp(bundle *step.Bundle) {
+	bundle.QueueTime = max(0, m.egressFreeAt-m.ctx.Instant.Monotonic)
+	peer := m.peers[bundle.To]
+	if peer.isEchoed && m.ctx.Slot-peer.receivedSlot <= schedule.EvidenceSlots {
+		bundle.AppendEcho(&wire.Echo{Delay: peer.delay})
+	}
+	peer.sentSlot = m.ctx.Slot
+	m.peers[bundle.To] = peer
+}
+
+// ObserveSent appends a sealed datagram to the egress queue.
+func (m *LinkMeter) ObserveSent(payloadBytes int) {
+	m.egressFreeAt = max(m.egressFreeAt, m.ctx.Instant.Monotonic) + m.schedule.Topology.GetScheduledLink(m.ctx.ID, m.measured).GetSerializationTime(payloadBytes)
+}
+
+// ObserveRejected takes a datagram that was dropped on arrival. The next one can have waited behind it.
+func (m *LinkMeter) ObserveRejected() { m.lastArrival = m.ctx.Instant.Monotonic }
+
+// ObserveDatagram takes each authentic datagram, before its messages are handled.
+func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int) {
+	topology := m.schedule.Topology
+	members, _ := m.schedule.Decisions.GetNewestRoster()
+	own, sender := topology.GetPath(m.ctx.ID, m.measured), topology.GetPath(received.Sender, members.GetSlowdown(received.Sender))
+	transit := m.ctx.Now - received.SentAt
+	if transit.Abs() > backoff.MaxDelay {
+		// Only a probe to or from a wrong clock has such a timestamp.
 		return
 	}
-	sample, roundTrip := m.estimateSlowdown(&result)
-	m.samples, m.roundTrip, m.spacing = append(m.samples, sample), roundTrip, result.spacing
-	isConfirmed := len(m.samples) == 1 && !sample.Exceeds(m.slowdown) && !m.slowdown.Exceeds(sample)
-	if !isConfirmed && sample != (roster.Slowdown{}) && len(m.samples) < samplesPerMeasurement {
-		// The controller keeps its roles until the measurement ends.
-		m.isUrgent, m.dueSlot = true, min(m.dueSlot, m.ctx.Slot+1)
+	overhead := own.GetOverhead(sender, payloadBytes) + wire.TimestampUnit/2
+	delay := transit - overhead
+	isQueued := m.observeGap(received.SentAt, payloadBytes, own)
+	if isQueued {
+		// It has waited for an unknown time, so the datagram ahead of it is the better sample.
+		delay = min(delay, m.lastDelay)
+	}
+	m.lastDelay = delay
+
+	peer, mean := m.peers[received.Sender], delay
+	echo, hasEcho := received.Messages[len(received.Messages)-1].(*wire.Echo)
+	if hasEcho {
+		mean = (delay + echo.Delay) / 2
+		m.roundTrip = 2 * (mean + overhead)
+	}
+	ownLink, senderLink := topology.Cluster.GetLink(m.ctx.ID), topology.Cluster.GetLink(received.Sender)
+	declared := max(ownLink.Delay, senderLink.Delay) + max(ownLink.Jitter, senderLink.Jitter)
+	peer.isEchoed = max(delay, mean) > declared+wire.TimestampUnit || sender.Delay > senderLink.Delay
+	peer.delay, peer.receivedSlot = delay, m.ctx.Slot
+	m.peers[received.Sender] = peer
+
+	sample := delaySample{
+		peer: received.Sender, delay: mean, arrivedAt: m.ctx.Instant.Monotonic,
+		declaredLimit: ownLink.Delay + ownLink.Jitter + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
+	}
+	// A peer that was sent a datagram and echoes nothing has found that one on time.
+	sample.isRoundTrip = hasEcho || peer.sentSlot != 0 && delay <= sample.declaredLimit
+	if isQueued && mean > sample.ownLimit {
 		return
 	}
-	for _, other := range m.samples {
-		sample = roster.Slowdown{Delay: min(sample.Delay, other.Delay), Serialization: min(sample.Serialization, other.Serialization)}
+	if shortest, isSlower := m.delay.observeSample(&sample); isSlower {
+		m.setDelay(m.quantizeDelay(shortest))
+	} else if m.delay.isAsDeclared() {
+		m.setDelay(0)
 	}
-	if !isConfirmed {
-		m.slowdown = sample
-		m.schedule.SetMeasuredSlowdown(sample)
+}
+
+// quantizeDelay returns the slowdown that allows for a one-way delay, with a margin of a quarter for the jitter that comes with it.
+func (m *LinkMeter) quantizeDelay(delay time.Duration) uint8 {
+	link := m.schedule.Topology.Cluster.GetLink(m.ctx.ID)
+	if delay <= link.Delay+link.Jitter {
+		return 0
 	}
-	period := slowPeriod
-	// A new slowdown was measured behind the queue that the old schedule caused.
-	if !isConfirmed {
-		period = confirmationPeriod
+	return roster.Quantize(min(delay*5/4-link.Delay-link.Jitter, schedule.MaxExtraDelay), roster.DelayUnit)
+}
+
+// observeGap passes the time since the last datagram to the rate estimator, and reports whether this one has waited behind that.
+func (m *LinkMeter) observeGap(sentAt time.Duration, payloadBytes int, own overlay.Path) (isQueued bool) {
+	link, now := m.schedule.Topology.Cluster.GetLink(m.ctx.ID), m.ctx.Instant.Monotonic
+	gap, sendGap := now-m.lastArrival, sentAt-m.lastSentAt
+	m.lastArrival, m.lastSentAt = now, sentAt
+	if gap > model.SlotDuration {
+		return false
 	}
-	if members, _ := m.decisions.GetNewestRoster(); m.slowdown == (roster.Slowdown{}) && members.GetSlowdown(m.ctx.ID) == m.slowdown {
-		period = healthyPeriod
+	headerBytes, declared := model.HeaderOverheadBytes+link.OverheadBytes, link.GetSerializationTime(model.TypicalPayloadBytes)
+	spacing := gap * time.Duration(model.TypicalPayloadBytes+headerBytes) / time.Duration(payloadBytes+headerBytes)
+	if spacing > declared+roster.MaxSerialization {
+		return false
 	}
-	m.samples, m.isUrgent, m.dueSlot = m.samples[:0], false, m.ctx.Slot+model.Slot(period/2+m.ctx.Random.IntN(period))
+	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap}, m.ctx.Slot); isComplete {
+		quantize := func(spacing time.Duration) roster.Slowdown {
+			return roster.Slowdown{Delay: m.measured.Delay, Serialization: roster.Quantize(spacing-declared-roster.SerializationUnit/2, roster.SerializationUnit)}
+		}
+		if low > own.SerializationDelay*9/8 {
+			m.setSlowdown(quantize(low))
+		} else if m.measured.Exceeds(quantize(high)) {
+			m.setSlowdown(quantize(high))
+		}
+	}
+	return spacing <= own.SerializationDelay*5/4
 }

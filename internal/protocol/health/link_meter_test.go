@@ -1,158 +1,126 @@
 package health_test
 
 import (
-	"math"
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 const slot = componenttest.Slot
 
-// meterFixture answers a meter's tests as a peer at the other end of link would.
+const referenceDelay, cellularDelay = 6 * time.Millisecond, 40 * time.Millisecond
+
 type meterFixture struct {
 	*componenttest.Fixture
 	*health.LinkMeter
-	link      model.Link
-	testCount int
 }
 
 func newMeter() *meterFixture {
-	f := &meterFixture{Fixture: componenttest.New(componenttest.NewTopology(), 0), link: model.GetReferenceLink()}
-	f.LinkMeter = health.NewLinkMeter(f.Context, f.Schedule)
-	f.StartSlot()
-	return f
+	f := componenttest.New(componenttest.NewTopology(), 100)
+	return &meterFixture{f, health.NewLinkMeter(f.Context, f.Schedule)}
 }
 
-func (f *meterFixture) StartSlot() {
-	f.Decide(f.Slot, 100)
-	f.LinkMeter.StartSlot(true)
+// receive delivers a typical datagram gap after the last, whose timestamp is transit old.
+func (f *meterFixture) receive(from model.NodeID, gap, transit time.Duration, last wire.Message) {
+	if f.SetTime(f.Now + gap) {
+		f.StartSlot()
+	}
+	f.ObserveDatagram(&wire.Received{Sender: from, SentAt: (f.Now - transit).Truncate(wire.TimestampUnit), Messages: []wire.Message{last}}, model.TypicalPayloadBytes)
 }
 
-func (f *meterFixture) runFor(duration time.Duration) {
-	for end := f.Now + duration; f.Now < end; {
-		f.RunUntil(min(end, f.GetNextDue(), (f.Slot+1).GetStart()), f)
-		sent, spacing := componenttest.TakeSent[*wire.LinkTest](f.Fixture), f.link.GetSerializationTime(overlay.TypicalPayloadBytes)
-		for index, request := range sent.Messages {
-			f.testCount++
-			f.RunUntil(f.Now+2*f.link.Delay+f.link.Jitter+spacing, f)
-			for rank := range request.ReplyCount {
-				f.RunUntil(f.Now+spacing, f)
-				f.HandleTest(sent.To[index], &wire.LinkTest{Sequence: request.Sequence, Index: rank})
-			}
-		}
+// exchange completes count round trips, two in each slot, with peers in turn.
+func (f *meterFixture) exchange(count int, inbound, outbound time.Duration, peers ...model.NodeID) {
+	for index := range count {
+		f.receive(peers[index%len(peers)], model.SlotDuration/2, inbound, &wire.Echo{Delay: outbound})
 	}
 }
 
-func TestMeterFindsASlowerLinkAndItsRecovery(t *testing.T) {
-	for name, slowDown := range map[string]func(*model.Link){
-		"delay": func(link *model.Link) { link.Delay = 40 * time.Millisecond },
-		"rate":  func(link *model.Link) { link.RateKbitPerSecond = 64 },
-	} {
-		f := newMeter()
-		slowDown(&f.link)
-		f.RequestMeasurement(false)
-		f.runFor(5 * time.Second)
-		scheduled, status := f.Topology.GetScheduledLink(0, f.GetSlowdown()), f.GetStatus()
-		if delayRatio, rateRatio := float64(scheduled.Delay)/float64(f.link.Delay), f.link.RateKbitPerSecond/scheduled.RateKbitPerSecond; min(delayRatio, rateRatio) < 0.95 || max(delayRatio, rateRatio) > 2 {
-			t.Errorf("%s: scheduled=%+v, expected 1 to 2 times as slow as %+v", name, scheduled, f.link)
-		}
-		if math.Abs(status.MeasuredRateKbitPerSecond/f.link.RateKbitPerSecond-1) > 0.01 || status.MeasuredRoundTrip < 2*f.link.Delay {
-			t.Errorf("%s: status=%+v, expected the figures of %+v", name, status, f.link)
-		}
-		f.link = model.GetReferenceLink()
-		if f.runFor(40 * time.Second); f.GetSlowdown() != (roster.Slowdown{}) {
-			t.Errorf("%s: slowdown=%+v after the recovery, expected none", name, f.GetSlowdown())
-		}
+// receiveBurst delivers datagrams of different peers gap apart, which were sent sendGap apart.
+func (f *meterFixture) receiveBurst(count int, gap, sendGap time.Duration) {
+	f.SetTime(f.Now + model.SlotDuration/2)
+	for index := range count {
+		f.receive(model.NodeID(index%50), gap, referenceDelay+time.Duration(index)*(gap-sendGap), &wire.Echo{Delay: referenceDelay})
 	}
 }
 
-func TestOneSlowPeerIsNotTakenForTheOwnLink(t *testing.T) {
-	f := newMeter()
-	f.link.Delay = 40 * time.Millisecond
-	for f.RequestMeasurement(false); f.testCount == 0; {
-		f.runFor(model.SlotDuration)
-	}
-	f.link = model.GetReferenceLink()
-	if f.runFor(5 * time.Second); f.GetSlowdown() != (roster.Slowdown{}) || f.testCount < 2 {
-		t.Errorf("slowdown=%+v after %d tests, expected none after a second test", f.GetSlowdown(), f.testCount)
-	}
-}
-
-func TestOnlyALastingSignStartsAMeasurement(t *testing.T) {
-	for name, observe := range map[string]func(*meterFixture){
-		"late decisions": func(f *meterFixture) { f.ObserveDecision(f.Slot, 30*time.Millisecond) },
-		"polls":          func(f *meterFixture) { f.ObservePoll(f.Slot, false) },
-	} {
-		for period, isMeasured := range map[model.Slot]bool{1: true, 5: false} {
-			f := newMeter()
-			f.RequestMeasurement(true)
-			f.runFor(2 * time.Second)
-			for f.testCount = 0; f.Slot < slot+40; f.runFor(model.SlotDuration) {
-				if f.Slot%period == 0 {
-					observe(f)
-				} else {
-					f.ObserveDecision(f.Slot, 0)
-				}
-			}
-			if f.testCount > 0 != isMeasured || f.testCount > 8 {
-				t.Errorf("%s every %d slots: %d tests, expected isMeasured=%t, and few", name, period, f.testCount, isMeasured)
-			}
-		}
-	}
-}
-
-func TestLinkIsLossyAtManyTimesTheDeclaredLoss(t *testing.T) {
-	f := newMeter()
+func TestMeterFindsALongerDelayAndItsRecovery(t *testing.T) {
 	for _, test := range []struct {
-		period  model.Slot
-		isLossy bool
-	}{{1000, false}, {20, true}, {1000, false}} {
-		for range 5000 {
-			if f.runFor(model.SlotDuration); f.Slot%test.period == 0 {
-				f.ObservePoll(f.Slot, true)
-			}
+		inbound, outbound time.Duration
+		roundTripCount    int
+	}{{cellularDelay, cellularDelay, 2}, {11 * time.Millisecond, 11 * time.Millisecond, 8}, {referenceDelay, 2 * cellularDelay, 9}} {
+		f := newMeter()
+		f.exchange(test.roundTripCount, test.inbound, test.outbound, 1, 2)
+		path, actual := f.Schedule.GetOwnPath(), (test.inbound+test.outbound)/2
+		if scheduled := path.Delay + path.Jitter; scheduled < actual || scheduled > actual*3/2 {
+			t.Errorf("%+v: delay=%v, expected %v to %v", test, scheduled, actual, actual*3/2)
 		}
-		if f.IsLossy() != test.isLossy {
-			t.Errorf("%+v: status=%+v", test, f.GetStatus())
+		if f.exchange(4, referenceDelay, referenceDelay, 1); f.GetSlowdown() != (roster.Slowdown{}) {
+			t.Errorf("%+v: slowdown=%+v after the recovery, expected none", test, f.GetSlowdown())
 		}
 	}
 }
 
-func TestLinkTestIsAnsweredWithSeparateTypicalDatagrams(t *testing.T) {
+func TestMeterFollowsAPartialRecovery(t *testing.T) {
 	f := newMeter()
-	f.HandleTest(5, &wire.LinkTest{Sequence: 9, ReplyCount: wire.MaxTrainLength})
-	datagramCount, replies := len(f.Outbox), componenttest.TakeSent[*wire.LinkTest](f.Fixture).Messages
-	if datagramCount != wire.MaxTrainLength || replies[0].ReplyCount != 0 || wire.MinDatagramBytes+wire.MeasureBody(slot, replies[1]) != overlay.TypicalPayloadBytes {
-		t.Errorf("%d datagrams, first %+v; expected %d replies of %d bytes", datagramCount, replies[0], wire.MaxTrainLength, overlay.TypicalPayloadBytes)
+	f.exchange(2, 100*time.Millisecond, 100*time.Millisecond, 1, 2)
+	if f.exchange(40, cellularDelay, cellularDelay, 1); f.GetSlowdown().Delay < 33 || f.GetSlowdown().Delay > 53 {
+		t.Errorf("slowdown=%+v, expected a delay of 33 to 53 ms", f.GetSlowdown())
 	}
 }
 
-func TestRepliesToAnotherTestMeasureNothing(t *testing.T) {
-	for name, change := range map[string]func(*model.NodeID, *wire.LinkTest){
-		"another peer":     func(from *model.NodeID, _ *wire.LinkTest) { *from++ },
-		"another sequence": func(_ *model.NodeID, reply *wire.LinkTest) { reply.Sequence-- },
-		"a request":        func(_ *model.NodeID, reply *wire.LinkTest) { reply.ReplyCount = 1 },
+func TestMeterDoesNotBlameTheOwnLinkForOtherCauses(t *testing.T) {
+	serialization := model.GetReferenceLink().GetSerializationTime(model.TypicalPayloadBytes)
+	for name, run := range map[string]func(*meterFixture){
+		"a clock offset": func(f *meterFixture) {
+			f.exchange(40, referenceDelay+cellularDelay, referenceDelay-cellularDelay, 1, 2)
+		},
+		"late datagrams, no echoes": func(f *meterFixture) {
+			for peer := range model.NodeID(40) {
+				f.receive(peer, model.SlotDuration/2, cellularDelay, &wire.Horizon{})
+			}
+		},
+		"one slow peer":     func(f *meterFixture) { f.exchange(7, cellularDelay, cellularDelay, 1) },
+		"a queue of 400 ms": func(f *meterFixture) { f.receiveBurst(1000, serialization, 0) },
+		"paced senders":     func(f *meterFixture) { f.receiveBurst(100, 5*time.Millisecond, 5*time.Millisecond) },
 	} {
 		f := newMeter()
-		for f.RequestMeasurement(true); len(f.Outbox) == 0; {
-			f.RunUntil(f.Now+time.Millisecond, f)
+		if run(f); f.GetSlowdown() != (roster.Slowdown{}) {
+			t.Errorf("%s: slowdown=%+v, expected none", name, f.GetSlowdown())
 		}
-		sent := componenttest.TakeSent[*wire.LinkTest](f.Fixture)
-		reply := &wire.LinkTest{Sequence: sent.Messages[0].Sequence}
-		change(&sent.To[0], reply)
-		for range wire.MaxTrainLength {
-			f.RunUntil(f.Now+10*time.Millisecond, f)
-			f.HandleTest(sent.To[0], reply)
+	}
+}
+
+func TestMeterFindsTheRateFromAQueue(t *testing.T) {
+	f := newMeter()
+	for _, rate := range []float64{500, 64, 256, 1000} {
+		f.receiveBurst(50, model.Link{RateKbitPerSecond: rate}.GetSerializationTime(model.TypicalPayloadBytes), 0)
+		if actual := f.Topology.GetScheduledLink(f.ID, f.GetSlowdown()).RateKbitPerSecond; actual < rate*0.8 || actual > rate*1.1 {
+			t.Errorf("rate_kbit_s=%.0f, expected about %.0f", actual, rate)
 		}
-		if f.RunUntil(f.Now+2*time.Second, f); f.GetStatus().MeasuredRoundTrip != 0 {
-			t.Errorf("%s: status=%+v, expected no measurement", name, f.GetStatus())
+	}
+}
+
+func TestRestartedMeterKeepsTheRecordedSlowdown(t *testing.T) {
+	f, recorded := newMeter(), roster.Slowdown{Delay: 44, Serialization: 15}
+	f.AdoptRoster(&roster.Roster{Conditions: roster.Entries{{ID: f.ID, Condition: roster.Condition{Slowdown: recorded}}}})
+	if f.exchange(40, cellularDelay, cellularDelay, 1); f.GetSlowdown() != recorded {
+		t.Errorf("slowdown=%+v, expected %+v", f.GetSlowdown(), recorded)
+	}
+}
+
+func TestOnlyALateDatagramIsEchoed(t *testing.T) {
+	for transit, expectedCount := range map[time.Duration]int{referenceDelay: 1, cellularDelay: 2} {
+		f := newMeter()
+		f.receive(1, model.SlotDuration/2, transit, &wire.Horizon{})
+		f.Send(1, budget.Current, &wire.Horizon{})
+		if f.Stamp(&f.Outbox[0]); len(f.Outbox[0].GetMessages()) != expectedCount {
+			t.Errorf("transit=%v: messages=%v, expected %d", transit, f.Outbox[0].GetMessages(), expectedCount)
 		}
 	}
 }

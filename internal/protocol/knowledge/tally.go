@@ -34,7 +34,7 @@ type Sums struct {
 	// EarlierCounts is the cost of the slot before that. It is stated, with HasEarlierCounts, after a slot without an acknowledgement round.
 	EarlierCounts    model.Counts
 	HasEarlierCounts bool
-	Slower, Faster   roster.Votes
+	Votes            roster.Votes
 }
 
 func addCounts(sum, other *model.Counts) {
@@ -55,12 +55,16 @@ func (s *Sums) add(other *Sums) {
 	if !s.HasEarlierCounts {
 		s.EarlierCounts = model.Counts{}
 	}
-	s.Slower.Add(other.Slower)
-	s.Faster.Add(other.Faster)
+	s.Votes.Add(&other.Votes)
 }
 
-// MaxRequests bounds the changes of conditions in one round, and so the size of acknowledgements and deltas.
-const MaxRequests = 12
+// minRequestLimit lets all controllers of a small range change their conditions in one round.
+const minRequestLimit = 12
+
+// getRequestLimit bounds the size of a statement. If more than half of the controllers are slower, their votes state that in a few bytes.
+func (t *Tally) getRequestLimit() int {
+	return min(max(minRequestLimit, (t.end-t.first)/2), roster.MaxRequests)
+}
 
 // NewNeutralStatement returns the statement of a position without an occupant. It lowers no level.
 func NewNeutralStatement() (statement Statement) {
@@ -138,7 +142,7 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	t.levels.Intersect(&statement.Levels)
 	t.census.Merge(&statement.Census)
 	t.requests = t.requests.Override(statement.Requests)
-	t.requests = t.requests[:min(len(t.requests), MaxRequests)]
+	t.requests = t.requests[:min(len(t.requests), t.getRequestLimit())]
 	hasGained = hasGained || !t.returning.Includes(statement.Returning)
 	t.returning = t.returning.Union(statement.Returning)
 

@@ -20,7 +20,7 @@ func newStatement(first, end int, mask uint32) *Statement {
 		} else {
 			statement.Counts.Datagrams += 1 << position
 			statement.Counts.Calls++
-			statement.Slower.Count++
+			statement.Votes.Delay.Slower.Count++
 		}
 	}
 	return statement
@@ -48,7 +48,7 @@ func TestTallyOfOverlappingStatementsMatchesBitMasks(t *testing.T) {
 			stated := statement.Counts.Datagrams
 			if random.IntN(8) == 0 {
 				statement.Uncounted = []uint16{0}
-				statement.Counts.Datagrams, statement.Counts.Calls, statement.Slower.Count = stated-1<<first, statement.Counts.Calls-1, statement.Slower.Count-1
+				statement.Counts.Datagrams, statement.Counts.Calls, statement.Votes.Delay.Slower.Count = stated-1<<first, statement.Counts.Calls-1, statement.Votes.Delay.Slower.Count-1
 			}
 			if hasGained := tally.Add(first, end, statement); hasGained != (stated&^covered != 0) {
 				t.Fatalf("seed=%d: hasGained=%t for %b after %b", seed, hasGained, stated, covered)
@@ -60,7 +60,7 @@ func TestTallyOfOverlappingStatementsMatchesBitMasks(t *testing.T) {
 			t.Fatalf("seed=%d: merged=%+v, expected missing=%v level=%d requests=%v", seed, merged, expected.Missing, lowestLevel, requests)
 		}
 		counts, uncounted := merged.Counts, getMask(tallyFirst, merged.Uncounted)
-		if counts.Datagrams != covered^uncounted || uncounted&^covered != 0 || bits.OnesCount32(counts.Datagrams) != int(counts.Calls) || merged.Slower.Count != counts.Calls {
+		if counts.Datagrams != covered^uncounted || uncounted&^covered != 0 || bits.OnesCount32(counts.Datagrams) != int(counts.Calls) || merged.Votes.Delay.Slower.Count != counts.Calls {
 			t.Fatalf("seed=%d: sums=%+v uncounted=%b, expected each other position of %b exactly once", seed, merged.Sums, uncounted, covered)
 		}
 		if uncounted == 0 {
@@ -108,11 +108,11 @@ func TestReturningControllerIsNamedButNeitherCoveredNorLowersALevel(t *testing.T
 }
 
 func TestTallyBoundsItsRequests(t *testing.T) {
-	tally := NewTally(0, 2*MaxRequests)
-	for position := range 2 * MaxRequests {
+	tally := NewTally(0, 2*roster.MaxRequests)
+	for position := range 2 * roster.MaxRequests {
 		tally.Add(position, position+1, &Statement{Requests: roster.Entries{{ID: model.NodeID(position)}}})
 	}
-	if requests := tally.Merge().Requests; len(requests) != MaxRequests {
-		t.Errorf("requests=%v, expected %d", requests, MaxRequests)
+	if requests := tally.Merge().Requests; len(requests) != roster.MaxRequests {
+		t.Errorf("requests=%v, expected %d", requests, roster.MaxRequests)
 	}
 }

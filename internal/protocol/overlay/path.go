@@ -70,7 +70,12 @@ func (t *Topology) GetScheduledLink(id model.NodeID, slowdown roster.Slowdown) m
 
 // GetLatency returns the longest time from a send on an idle link to its handling at other.
 func (p Path) GetLatency(other Path) time.Duration {
-	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + p.SerializationDelay + other.SerializationDelay + 3*p.trunkDelay + handlingAllowance
+	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + p.GetOverhead(other, TypicalPayloadBytes)
+}
+
+// GetOverhead returns the part of a datagram's latency that is not propagation delay.
+func (p Path) GetOverhead(other Path, payloadBytes int) time.Duration {
+	return p.GetSerializationTime(payloadBytes) + other.GetSerializationTime(payloadBytes) + 3*p.trunkDelay + handlingAllowance
 }
 
 // GetHop is GetLatency for use in a timeout.

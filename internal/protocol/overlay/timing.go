@@ -13,10 +13,6 @@ const (
 	maxLeadFreeCollect = 38 * time.Millisecond
 	// maxLead keeps the cut-off of a slow leaf within the slot before.
 	maxLead = model.SlotDuration * 9 / 10
-	// treeDatagrams is the mean count that a controller receives in a late slot, besides those of the rounds.
-	treeDatagrams = 8
-	// Up to freeUtilization of a link, the margins of the timeouts cover its queue. maxUtilization bounds the allowance for more.
-	freeUtilization, maxUtilization = 0.1, 0.7
 )
 
 // Timing holds the schedule of a slot. Offsets count from the slot start.
@@ -133,18 +129,6 @@ func (b *builder) deriveRounds() {
 	timing.AlwaysGathers = preparedCycle > model.SlotDuration*9/10 && gatheredCycle < preparedCycle
 	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
 	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.Round)
-	// A round that starts while the last one is still queued supersedes it, and lengthens the queue. Round 1 has twice the hops of a later one, and acknowledgements between them.
-	queueFactor := b.estimateQueueFactor()
-	timing.Round += time.Duration(float64(timing.Round) * queueFactor / 2)
-	timing.SecondRound += time.Duration(float64(timing.SecondRound) * queueFactor * 3 / 2)
-}
-
-// estimateQueueFactor returns the time that a datagram of a gathered slot waits behind other roles' datagrams, relative to the time on idle links.
-func (b *builder) estimateQueueFactor() float64 {
-	// Each coordinator or head exchanges a report, a proposal and a vote with each acceptor, and offers with the others.
-	rootDatagrams := 3 * consensus.CoordinatorsPerRound * (len(b.Committee) + consensus.CoordinatorsPerRound)
-	utilization := float64(b.core.getBurst(treeDatagrams+rootDatagrams/len(b.paths))) / float64(model.SlotDuration)
-	return max(0, (1-freeUtilization)/(1-min(utilization, maxUtilization))-1)
 }
 
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.

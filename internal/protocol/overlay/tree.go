@@ -86,14 +86,21 @@ func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks boo
 		b.paths[id] = t.GetPath(model.NodeID(id), links.Network)
 		b.budgets = append(b.budgets, b.paths[id].Budget)
 	}
-	// Individual slowdowns move only the controllers that have them, so the other roles stay where they are.
+	applySlowdowns := func() {
+		for _, entry := range links.Conditions {
+			b.paths[entry.ID] = t.GetPath(entry.ID, links.GetSlowdown(entry.ID))
+		}
+	}
+	// A few slowdowns move only the controllers that have them, so the other roles stay where they are.
+	// Many count like declared links, because the rest may be too few for the roles.
+	if 3*len(links.Conditions) >= len(b.paths) {
+		applySlowdowns()
+	}
 	order := b.rankControllers()
 	capable := b.findCore(order)
 	b.growTree(order)
 	b.chooseRing(order, capable)
-	for _, entry := range links.Conditions {
-		b.paths[entry.ID] = t.GetPath(entry.ID, links.GetSlowdown(entry.ID))
-	}
+	applySlowdowns()
 	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), links.IsPreferred)
 	b.placeLeaves()
 	b.rankAcceptors()

@@ -106,7 +106,7 @@ func (r *Recovery) HandleTimer(step.Timer) {
 			sentCount++
 		}
 	}
-	r.SetTimer(timerRequests, 0, r.ctx.Now+r.schedule.GetTiming().Hop)
+	r.SetTimer(timerRequests, 0, r.ctx.Now+r.ctx.Backoff.GetDelay(r.schedule.GetTiming().Hop, 0))
 }
 
 // HandleRequest answers a leader: as an acceptor, or else as a witness.

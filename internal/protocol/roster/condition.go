@@ -13,6 +13,8 @@ import (
 const (
 	DelayUnit         = time.Millisecond
 	SerializationUnit = 100 * time.Microsecond
+	// MaxSerialization is the most that a Slowdown can add to the transmission time.
+	MaxSerialization = math.MaxUint8 * SerializationUnit
 )
 
 // Slowdown is how much slower than declared a link is. The zero value is "as declared".
@@ -26,24 +28,32 @@ func (s Slowdown) Max(other Slowdown) Slowdown {
 	return Slowdown{max(s.Delay, other.Delay), max(s.Serialization, other.Serialization)}
 }
 
-// Exceeds reports whether a component is clearly above that of other. The margin is the hysteresis of discovery.
-func (s Slowdown) Exceeds(other Slowdown) bool {
-	isAbove := func(value, reference uint8) bool { return int(value) > int(reference)*4/3+1 }
-	return isAbove(s.Delay, other.Delay) || isAbove(s.Serialization, other.Serialization)
+// isClearlyAbove holds if value exceeds reference by more than the margin of a quarter and the rounding that a measured reference includes.
+func isClearlyAbove(value, reference uint8) bool {
+	return int(value) > int(reference)*5/4+min(1, int(reference))
 }
 
-// Quantize rounds duration up to a multiple of unit, in steps of about 1/divisor, so that equal links give few distinct values.
-func Quantize(duration, unit time.Duration, divisor int) uint8 {
+// Exceeds reports whether a component is clearly above that of other.
+func (s Slowdown) Exceeds(other Slowdown) bool { return s.removeCovered(other) != Slowdown{} }
+
+// removeCovered sets each component to 0 that is not clearly above that of other.
+func (s Slowdown) removeCovered(other Slowdown) (rest Slowdown) {
+	if isClearlyAbove(s.Delay, other.Delay) {
+		rest.Delay = s.Delay
+	}
+	if isClearlyAbove(s.Serialization, other.Serialization) {
+		rest.Serialization = s.Serialization
+	}
+	return rest
+}
+
+// Quantize rounds duration up to a multiple of unit, in steps of about a sixth, so that equal links give few distinct values.
+func Quantize(duration, unit time.Duration) uint8 {
 	steps := 0
 	for time.Duration(steps)*unit < duration && steps < math.MaxUint8 {
-		steps += 1 + steps/divisor
+		steps += 1 + steps/6
 	}
 	return uint8(min(steps, math.MaxUint8))
-}
-
-// Coarsen rounds each component up so far that controllers on similar links mostly get one result.
-func (s Slowdown) Coarsen() Slowdown {
-	return Slowdown{Quantize(time.Duration(s.Delay), 1, 3), Quantize(time.Duration(s.Serialization), 1, 3)}
 }
 
 // GetMedian returns the median of each component.
@@ -70,7 +80,7 @@ const (
 
 // Condition is what a controller reports about itself. The zero value is "healthy".
 type Condition struct {
-	// Slowdown is 0 unless it exceeds that of the whole network.
+	// Each component of Slowdown is 0 unless it exceeds that of the whole network.
 	Slowdown Slowdown
 	Defects  Defects
 }
@@ -105,30 +115,27 @@ func (e Entries) Override(changes Entries) Entries {
 // normalize drops the slowdowns that network covers, and the entries that state nothing.
 func (e Entries) normalize(network Slowdown) (normalized Entries) {
 	for _, entry := range e {
-		if !entry.Slowdown.Exceeds(network) {
-			entry.Slowdown = Slowdown{}
-		}
-		if entry.Condition != (Condition{}) {
+		if entry.Slowdown = entry.Slowdown.removeCovered(network); entry.Condition != (Condition{}) {
 			normalized = append(normalized, entry)
 		}
 	}
 	return normalized
 }
 
-// Votes sums the measured slowdowns of the controllers that disagree with the network's in one direction.
-type Votes struct{ Count, Delay, Serialization uint32 }
-
-// NewVote returns the vote of one controller.
-func NewVote(measured Slowdown) Votes {
-	return Votes{1, uint32(measured.Delay), uint32(measured.Serialization)}
+// Class is the controllers that have one condition.
+type Class struct {
+	Condition
+	Members Set
 }
 
-// Add adds the votes of other controllers.
-func (v *Votes) Add(other Votes) {
-	*v = Votes{v.Count + other.Count, v.Delay + other.Delay, v.Serialization + other.Serialization}
-}
-
-func (v Votes) getMean() Slowdown {
-	divide := func(sum uint32) uint8 { return uint8(min((sum+v.Count/2)/v.Count, 255)) }
-	return Slowdown{divide(v.Delay), divide(v.Serialization)}
+// ListClasses groups the entries by their conditions.
+func (e Entries) ListClasses() (classes []Class) {
+	for _, entry := range e {
+		index := slices.IndexFunc(classes, func(class Class) bool { return class.Condition == entry.Condition })
+		if index < 0 {
+			index, classes = len(classes), append(classes, Class{Condition: entry.Condition})
+		}
+		classes[index].Members = append(classes[index].Members, entry.ID)
+	}
+	return classes
 }

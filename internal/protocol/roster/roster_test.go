@@ -63,6 +63,7 @@ func TestDraft(t *testing.T) {
 		}
 		return entries
 	}
+	reportDelay := func(votes ComponentVotes) LinkReports { return LinkReports{Votes: Votes{Delay: votes}} }
 	for name, test := range map[string]struct {
 		base        Roster
 		observation Observation
@@ -75,17 +76,39 @@ func TestDraft(t *testing.T) {
 		"acknowledging lists again":       {base: Roster{Unlisted: Set{1}}},
 		"damping keeps out":               {Roster{Unlisted: Set{1}}, Observation{Damped: Set{1, 2}}, Roster{Unlisted: Set{1}}},
 		"damping ends above t":            {base: Roster{Unlisted: Set{1, 2, 3}}, observation: Observation{Damped: Set{1, 2, 3}}},
-		"requests change conditions":      {Roster{Conditions: listEntries(lossy, 1, 2)}, Observation{Requests: Entries{{ID: 2}, {3, lossy}}}, Roster{Conditions: listEntries(lossy, 1, 3)}},
-		"at most a third has a condition": {observation: Observation{Requests: listEntries(lossy, 0, 1, 2, 3, 4)}, expected: Roster{Conditions: listEntries(lossy, 0, 1, 2, 3)}},
-		"a third cannot slow the network": {observation: Observation{Slower: Votes{Count: 4, Delay: 80}}},
+		"requests change conditions":      {Roster{Conditions: listEntries(lossy, 1, 2)}, Observation{LinkReports: LinkReports{Requests: Entries{{ID: 2}, {3, lossy}}}}, Roster{Conditions: listEntries(lossy, 1, 3)}},
+		"half cannot slow the network":    {observation: Observation{LinkReports: reportDelay(ComponentVotes{Slower: VoteGroup{6, 120}})}},
 		"a slower network covers conditions and unlists nobody": {
-			Roster{Conditions: listEntries(Condition{Slowdown: slow}, 1)}, Observation{Slower: Votes{Count: 5, Delay: 100}, Missing: Set{1}, Failed: Set{1}}, Roster{Network: slow}},
-		"a bare majority cannot speed the network up": {Roster{Network: slow}, Observation{Faster: Votes{Count: 9}}, Roster{Network: slow}},
-		"nearly all speed the network up":             {base: Roster{Network: slow}, observation: Observation{Faster: Votes{Count: 10}}},
+			Roster{Conditions: listEntries(Condition{Slowdown: slow}, 1)},
+			Observation{LinkReports: reportDelay(ComponentVotes{Slower: VoteGroup{7, 140}}), Missing: Set{1}, Failed: Set{1}}, Roster{Network: slow}},
+		"a bare majority cannot speed the network up": {Roster{Network: slow}, Observation{LinkReports: reportDelay(ComponentVotes{Faster: VoteGroup{Count: 7}})}, Roster{Network: slow}},
+		"two thirds speed the network up":             {base: Roster{Network: slow}, observation: Observation{LinkReports: reportDelay(ComponentVotes{Faster: VoteGroup{Count: 8}})}},
+		"a majority of the committee lowers the rate": {
+			observation: Observation{LinkReports: LinkReports{Votes: Votes{Serialization: ComponentVotes{Slower: VoteGroup{2, 10}}}, Committee: Set{0, 1, 2}}},
+			expected:    Roster{Network: Slowdown{Serialization: 5}}},
 	} {
 		test.base.Digest = 7
 		if actual := Draft(&test.base, &cluster, &test.observation); !actual.HasSameContent(&test.expected) || actual.Digest != test.base.Digest {
 			t.Errorf("%s: draft=%+v, expected %+v with the digest of the base", name, actual, test.expected)
+		}
+	}
+}
+
+func TestDraftCoversAnyNumberOfSlowLinksWithinOneDatagram(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, size := range []int{5, 1000, 3000} {
+		cluster, observation := model.NewCluster(size, 1, 1), Observation{}
+		for id := range model.NodeID(size * 4 / 5) {
+			observation.Requests = append(observation.Requests, Entry{id, Condition{Slowdown: Slowdown{uint8(1 + 12*random.IntN(10)), uint8(15 * random.IntN(3))}}})
+		}
+		draft := Draft(&Roster{}, &cluster, &observation)
+		if byteCount := draft.Conditions.boundBytes(size); byteCount > maxConditionBytes {
+			t.Errorf("size=%d: byteCount=%d, expected at most %d", size, byteCount, maxConditionBytes)
+		}
+		for _, request := range observation.Requests {
+			if _, isNeeded := draft.GetRequest(request.ID, request.Condition, size); isNeeded || request.Slowdown.Exceeds(draft.GetSlowdown(request.ID)) {
+				t.Fatalf("size=%d: slowdown=%v, expected one that covers request=%+v", size, draft.GetSlowdown(request.ID), request)
+			}
 		}
 	}
 }

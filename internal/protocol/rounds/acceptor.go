@@ -61,7 +61,7 @@ func (a *Acceptor) StartSlot() {
 		return
 	}
 	a.slots.Get(slot).isRunning = true
-	if a.SetTimer(timerRound, slot, timing.GetRoundStart(slot, 2)); timing.AlwaysGathers {
+	if a.SetTimer(timerRound, slot, a.schedule.GetRoundEnd(slot, 1)); timing.AlwaysGathers {
 		// A promise before the vote for the previous slot would make that vote late.
 		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration
 		a.SetTimer(timerGather, slot, slot.GetStart()+timing.Collect+max(-timing.Gather, previousVote))
@@ -74,19 +74,19 @@ func (a *Acceptor) StartSlot() {
 // follows the previous decision, which may be late. A promise would supersede that decision and make this slot as late.
 func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
-	attemptTime := timing.Round*4/5 + timing.Spread + timing.Hop
+	attemptTime := a.stretchTimeout(timing.Round*4/5 + timing.Spread + timing.Hop)
 	switch decided := a.decisions.FindDecided(slot - 1); {
 	case timing.AlwaysGathers || a.schedule.IsStalled() || a.slots.Get(slot).firstBoundAt != 0:
 		return 0
 	case decided != nil && a.findPreparedCoordinators(slot) != nil:
-		return decided.Record.DecidedAt + timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
+		return decided.Record.DecidedAt + a.stretchTimeout(timing.Announce-timing.Collect+2*timing.Spread+timing.RoundTrip)
 	case decided != nil:
-		return decided.Record.DecidedAt + 2*timing.Spread + 2*timing.RoundTrip
+		return decided.Record.DecidedAt + a.stretchTimeout(2*timing.Spread+2*timing.RoundTrip)
 	case previous.firstBoundAt != 0:
 		// After a gather, the proposal can have waited for the offers, and it need not address this acceptor.
 		announceAt := max((slot-1).GetStart()+timing.Announce, previous.firstProposalAt+timing.Gather)
 		return max(previous.firstBoundAt+attemptTime, announceAt+timing.Spread+timing.Hop)
-	case !previous.isRunning:
+	case !previous.isRunning && !a.ctx.Backoff.IsDraining(slot-1):
 		return 0
 	default:
 		// The previous slot is held too.
@@ -118,7 +118,7 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 		a.openRound(timer.Slot, 2)
 	case timerPromise:
 		// Close to the next round, that round's report is the promise.
-		if round := a.slots.Get(timer.Slot).unboundRound; a.mayActIn(timer.Slot) && a.ctx.Now+a.schedule.GetTiming().Gather < a.schedule.GetTiming().GetRoundStart(timer.Slot, round+1) && round != 0 {
+		if round := a.slots.Get(timer.Slot).unboundRound; a.mayActIn(timer.Slot) && a.ctx.Now+a.schedule.GetTiming().Gather < a.schedule.GetRoundEnd(timer.Slot, round) && round != 0 {
 			a.openRound(timer.Slot, round)
 		}
 	}
@@ -135,8 +135,8 @@ func (a *Acceptor) gather(slot model.Slot) {
 
 func (a *Acceptor) startCurrentRound(slot model.Slot) {
 	round, state := a.getCurrentRound(slot), a.slots.Get(slot)
-	if round < consensus.MaxRound-2 {
-		a.SetTimer(timerRound, slot, a.schedule.GetTiming().GetRoundStart(slot, round+1))
+	if end := a.schedule.GetRoundEnd(slot, round); end > a.ctx.Now {
+		a.SetTimer(timerRound, slot, end)
 	}
 	timing := a.schedule.GetTiming()
 	// An attempt that began late in its window gets the time that it needs.
@@ -260,7 +260,7 @@ func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
 	sendIndex := slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID)
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
 	dueAt := slot.GetStart() + timing.Collect + hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
+	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+a.stretchTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay)))
 }
 
 // sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.
@@ -276,7 +276,7 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addresse
 	}
 	slowdown := roster.Slowdown{}
 	if report.Accepted == 0 {
-		slowdown = a.schedule.GetRoundSlowdown()
+		slowdown = a.schedule.GetMeasuredSlowdown()
 	}
 	for index, id := range receivers {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot

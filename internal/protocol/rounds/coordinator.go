@@ -120,9 +120,6 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	if report.Accepted == 0 && !state.HasReported(from) {
 		state.slowdowns = append(state.slowdowns, report.Slowdown)
 	}
-	if report.Accepted == 0 {
-		c.schedule.ObserveRoundSlowdown(from, report.Slowdown)
-	}
 	state.HandleReport(from, report.Report)
 	if committee := c.schedule.Topology.Committee; report.Addressee > 0 && report.Addressee <= len(committee) && report.Accepted == consensus.PreparedBallot {
 		// A forwarded vote is no promise, because the addressee has not named this controller as its coordinator.
@@ -151,7 +148,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	if !report.Binding {
 		c.SetTimer(timerHorizon, slot, max(timing.GetRoundStart(slot, report.Round)+timing.Gather, c.ctx.Now))
 	} else if report.Round == 2 && report.Accepted == consensus.PreparedBallot && !state.hasEndorsed {
-		c.SetTimer(timerEndorse, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+timing.Hop/2+4*timing.Core.SerializationDelay))
+		c.SetTimer(timerEndorse, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+c.stretchTimeout(timing.Hop/2+4*timing.Core.SerializationDelay)))
 	}
 }
 
@@ -191,7 +188,7 @@ func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time
 		return timing.GetRoundStart(slot, state.round) + timing.Gather
 	case state.IsVoteLeading():
 		// A proposal would occupy the link just when the next vote allows the decision.
-		return state.lastReportAt + 2*timing.VoteHop - timing.Hop*3/2 + 2*timing.Core.SerializationDelay
+		return state.lastReportAt + c.stretchTimeout(2*timing.VoteHop-timing.Hop*3/2+2*timing.Core.SerializationDelay)
 	default:
 		return 0
 	}

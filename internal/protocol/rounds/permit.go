@@ -3,8 +3,9 @@
 package rounds
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
-	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -36,7 +37,7 @@ func (p *participant) mayActIn(slot model.Slot) bool {
 
 // getCurrentRound returns the round whose window contains the present.
 func (p *participant) getCurrentRound(slot model.Slot) int {
-	return min(p.schedule.GetTiming().GetRound(slot, p.ctx.Now), consensus.MaxRound-2)
+	return p.schedule.GetRound(slot, p.ctx.Now)
 }
 
 // findPreparedCoordinators returns the coordinators that the previous decision fixes for the prepared ballot, or nil.
@@ -46,4 +47,9 @@ func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
 		return p.schedule.Topology.GetRoles(slot, members).Coordinators
 	}
 	return nil
+}
+
+// stretchTimeout applies the backoff to a timeout of the rounds.
+func (p *participant) stretchTimeout(timeout time.Duration) time.Duration {
+	return timeout * time.Duration(p.ctx.Backoff.GetRoundFactor())
 }

@@ -12,38 +12,34 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
-const (
-	// staleSlots, with the action delay, is the age of the newest decision from which the cluster counts as stalled.
-	staleSlots = 4
-	// After longStallSlots, the schedule may be what prevents decisions, and only every longStallPeriod-th slot runs rounds.
-	longStallSlots, longStallPeriod = 24, 4
-	// peerDraws bounds the search for a suitable peer.
-	peerDraws = 16
-)
+// peerDraws bounds the search for a suitable peer.
+const peerDraws = 16
 
 // Schedule belongs to one controller.
 type Schedule struct {
 	Decisions *decisions.Table
 	Topology  *overlay.Topology
 
-	ctx       *step.Context
-	firstSlot model.Slot
+	ctx *step.Context
 	// oldestActive keeps a slower schedule from activating a slot again, because the components have dropped its state.
 	oldestActive model.Slot
 	// newest is the newest decided roster.
 	newest *roster.Roster
-	slowdowns
+	timing *overlay.Timing
+	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
+	measured roster.Slowdown
 }
 
 // New returns the schedule under the initial roster.
 func New(ctx *step.Context, table *decisions.Table) *Schedule {
-	s := &Schedule{Decisions: table, Topology: table.Topology, ctx: ctx, firstSlot: model.GetSlot(ctx.Now), newest: table.Topology.Initial}
-	s.timing = &s.Topology.GetTree(s.firstSlot, s.newest).Timing
+	s := &Schedule{Decisions: table, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
+	s.timing = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing
 	return s
 }
 
-// StartSlot chooses the timing and the active slots.
+// StartSlot updates the backoff, and chooses the timing and the active slots.
 func (s *Schedule) StartSlot() {
+	s.ctx.Backoff.ObserveSlot(s.getDueSlotOutcome())
 	if s.updateTiming(); s.oldestActive >= s.ctx.Slot {
 		// The time has gone back. The guard excludes the slots in which the controller has acted.
 		s.oldestActive = 0
@@ -78,6 +74,17 @@ func (s *Schedule) GetTiming() *overlay.Timing { return s.timing }
 // GetOwnPath returns the slower of the controller's scheduled and measured link.
 func (s *Schedule) GetOwnPath() overlay.Path {
 	return s.Topology.GetPath(s.ctx.ID, s.newest.GetSlowdown(s.ctx.ID).Max(s.measured))
+}
+
+// SetMeasuredSlowdown takes the slowdown of the controller's own link, agreed or not.
+func (s *Schedule) SetMeasuredSlowdown(measured roster.Slowdown) { s.measured = measured }
+
+// GetMeasuredSlowdown returns the last argument of SetMeasuredSlowdown.
+func (s *Schedule) GetMeasuredSlowdown() roster.Slowdown { return s.measured }
+
+// GetSendLimit returns how many datagrams the controller may send in a slot.
+func (s *Schedule) GetSendLimit() int {
+	return s.GetOwnPath().GetSendLimit(s.Topology.Cluster.GetLink(s.ctx.ID))
 }
 
 // FindRoundSource returns the nearest earlier slot whose roster is known, or nil after a stall.
@@ -178,40 +185,4 @@ func (s *Schedule) ChooseAcceptor() (acceptor model.NodeID) {
 func (s *Schedule) DrawQuietTime() time.Duration {
 	offset := s.timing.Announce + s.timing.Spread + 2*s.timing.RoundTrip + s.ctx.DrawDuration(model.SlotDuration/5)
 	return s.ctx.Slot.GetStart() + offset%model.SlotDuration
-}
-
-// getAttemptPeriod returns the distance of the slots that run rounds while the cluster is stalled. Where an
-// attempt takes several slots, overlapping ones would fill the links and supersede each other. It is a power of two,
-// so that controllers with different timings have attempts in common.
-func (s *Schedule) getAttemptPeriod() model.Slot {
-	if !s.IsStalled() {
-		return 1
-	}
-	period := model.Slot(1)
-	if s.ctx.Slot-max(s.Decisions.NewestDecided, s.firstSlot) > longStallSlots {
-		period = longStallPeriod
-	}
-	for period.GetStart() < s.timing.SecondRound+s.timing.Round || period > 1 && period.GetStart() < s.timing.SecondRound+2*s.timing.Round {
-		period *= 2
-	}
-	return period
-}
-
-// RunsRounds reports whether a slot gets further rounds. Open slots must not fill the
-// links, so one that is followed by more than those of one attempt is left to recovery.
-func (s *Schedule) RunsRounds(slot model.Slot) bool {
-	if !s.IsActive(slot) || s.Decisions.FindDecided(slot) != nil {
-		return false
-	}
-	attemptSlots, period := 1+model.GetSlot(s.timing.SecondRound+s.timing.Round), s.getAttemptPeriod()
-	if s.IsStalled() {
-		return slot%period == 0 && slot >= s.ctx.Slot-max(period-1, attemptSlots)
-	}
-	openCount := model.Slot(0)
-	for later := slot + 1; later < s.ctx.Slot-model.GetSlot(s.timing.Announce+s.timing.Spread); later++ {
-		if s.Decisions.FindDecided(later) == nil {
-			openCount++
-		}
-	}
-	return openCount <= attemptSlots+1
 }

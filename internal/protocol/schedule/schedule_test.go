@@ -12,7 +12,7 @@ import (
 func TestSlowerScheduleDoesNotActivateASlotAgain(t *testing.T) {
 	f := componenttest.New(overlay.NewTopology(model.NewCluster(8, 1, 2)), 0)
 	oldest := componenttest.Slot - f.Schedule.GetTiming().ActiveSlots
-	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Delay: 200})
+	f.Learn(componenttest.NewDecide(f.Slot, 0, f.NewRoster(f.Slot-1, 1, roster.Roster{Network: roster.Slowdown{Delay: 200}})))
 	if f.SetTime((componenttest.Slot + 1).GetStart()); componenttest.Slot+1-f.Schedule.GetTiming().ActiveSlots >= oldest {
 		t.Fatalf("activeSlots=%d, expected a schedule that reaches before slot=%d", f.Schedule.GetTiming().ActiveSlots, oldest)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// maxBundleLength bounds the messages of one datagram.
+// maxBundleLength bounds the messages of one datagram, besides an echo.
 const maxBundleLength = 4
 
 // Bundle is the content of one datagram.
@@ -22,13 +22,20 @@ type Bundle struct {
 	IsReply bool
 	// CopyIndex is above 0 for a repetition, which must differ from the original to pass the replay filter.
 	CopyIndex int
-	messages  [maxBundleLength]wire.Message
+	// QueueTime is how long the datagram is expected to wait for the link. Its timestamp includes that.
+	QueueTime time.Duration
+	messages  [maxBundleLength + 1]wire.Message
 	length    int
 	isClosed  bool
 }
 
 // GetMessages returns the messages in order.
 func (b *Bundle) GetMessages() []wire.Message { return b.messages[:b.length] }
+
+// AppendEcho adds the last message.
+func (b *Bundle) AppendEcho(echo *wire.Echo) {
+	b.messages[b.length], b.length, b.isClosed = echo, b.length+1, true
+}
 
 // Context belongs to one controller. The engine updates it before each call of a component.
 type Context struct {
@@ -39,7 +46,7 @@ type Context struct {
 	Slot     model.Slot
 	Random   *rand.Rand
 	Governor budget.Governor
-	// Backoff is the retry policy of all components. Only the schedule updates it.
+	// Backoff is the retry policy of all components.
 	Backoff backoff.Backoff
 	Effects *Effects
 	// Outbox holds the datagrams of the call in progress. Messages to one receiver share a datagram.
@@ -86,7 +93,7 @@ func (c *Context) SplitBundle(index int) bool {
 		return false
 	}
 	for rank, message := range bundle.GetMessages() {
-		c.Outbox = append(c.Outbox, Bundle{To: bundle.To, IsReply: bundle.IsReply || rank > 0, messages: [maxBundleLength]wire.Message{message}, length: 1})
+		c.Outbox = append(c.Outbox, Bundle{To: bundle.To, IsReply: bundle.IsReply || rank > 0, messages: [maxBundleLength + 1]wire.Message{message}, length: 1})
 	}
 	return true
 }

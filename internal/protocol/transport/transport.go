@@ -63,17 +63,26 @@ func (t *Transport) Receive(ctx *step.Context, payload []byte, isTimeKnown bool)
 	return received, err == nil
 }
 
+// Meter observes the datagrams that leave.
+type Meter interface {
+	// Stamp may add to a bundle just before it is sealed.
+	Stamp(bundle *step.Bundle)
+	ObserveSent(payloadBytes int)
+}
+
 // Flush seals the outbox into the effects.
-func (t *Transport) Flush(ctx *step.Context) {
+func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 	for index := 0; index < len(ctx.Outbox); index++ {
 		bundle := &ctx.Outbox[index]
-		payload := t.endpoint.Seal(bundle.To, ctx.Now+time.Duration(bundle.CopyIndex)*time.Millisecond, bundle.GetMessages()...)
+		meter.Stamp(bundle)
+		payload := t.endpoint.Seal(bundle.To, ctx.Now+bundle.QueueTime+time.Duration(bundle.CopyIndex)*time.Millisecond, bundle.GetMessages()...)
 		if len(payload) > wire.MaxDatagramBytes {
 			if !ctx.SplitBundle(index) {
 				t.counters.ThrottledDatagrams++
 			}
 			continue
 		}
+		meter.ObserveSent(len(payload))
 		counts, byteCount := &t.counts[uint64(ctx.Slot)%countedSlots], len(payload)+model.HeaderOverheadBytes
 		if counts.slot != ctx.Slot {
 			*counts = slotCounts{slot: ctx.Slot}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -18,8 +19,8 @@ func TestMessagesThatExceedOneDatagramAreSentSeparatelyAndCounted(t *testing.T) 
 	keyring := wire.NewKeyring(model.NewCluster(clusterSize, 30, 20))
 	keyring.SetKeys([]byte("test key"))
 	members := &wire.Roster{ID: roster.Name{Anchor: slot, ActionDelay: 1, Lookback: 1}.GetID()}
-	for id := range model.NodeID(roster.MaxEntries) {
-		members.Changes = append(members.Changes, roster.Entry{ID: 500 + id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 200, Serialization: 200}}})
+	for id := range model.NodeID(160) {
+		members.Changes = append(members.Changes, roster.Entry{ID: 500 + id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: uint8(90 + id), Serialization: 200}}})
 	}
 	output := model.OutputState{Present: true, Encoded: strings.Repeat("x", model.MaxOutputStateBytes)}
 	expected := []wire.Message{members, &wire.Decide{Slot: slot, Value: model.Value{Roster: members.ID, Output: output}}}
@@ -29,7 +30,7 @@ func TestMessagesThatExceedOneDatagramAreSentSeparatelyAndCounted(t *testing.T) 
 		ctx.Send(1, budget.Current, message)
 	}
 	sender, receiver := New(0, clusterSize, keyring, 0), New(1, clusterSize, keyring, 0)
-	sender.Flush(ctx)
+	sender.Flush(ctx, componenttest.NullMeter{})
 
 	var actual []wire.Message
 	for _, datagram := range ctx.Effects.Datagrams {

@@ -78,7 +78,7 @@ type Report struct {
 	Slot model.Slot
 	Hops uint8
 	consensus.Report
-	// Slowdown is what an acceptor without a vote has measured of its own link and of the committee.
+	// Slowdown is what an acceptor without a vote has measured of its own link. It enters only the roster that the coordinator proposes.
 	Slowdown roster.Slowdown
 	// IsSteady repeats that of the proposal.
 	IsSteady bool

@@ -113,28 +113,6 @@ func (c *coder) codeDecision(decision *model.Decision) {
 	codeDefault(c, followsSetpoint, &decision.OutputKilowatts, decision.Kilowatts, c.codeUint32)
 }
 
-func (c *coder) codeSlowdown(slowdown *roster.Slowdown) {
-	c.codeByte(&slowdown.Delay)
-	c.codeByte(&slowdown.Serialization)
-}
-
-func (c *coder) codeEntries(entries *roster.Entries, limit int) {
-	previous := -1
-	codeList(c, (*[]roster.Entry)(entries), limit, func(entry *roster.Entry) {
-		c.codeNode(&entry.ID)
-		c.require(int(entry.ID) > previous)
-		previous = int(entry.ID)
-		c.codeSlowdown(&entry.Slowdown)
-		codeUnsigned(c, &entry.Defects, math.MaxInt8)
-	})
-}
-
-func (c *coder) codeVotes(votes *roster.Votes) {
-	codeUnsigned(c, &votes.Count, model.MaxControllers)
-	codeOptional(votes.Count > 0, &votes.Delay, c.codeUint32)
-	codeOptional(votes.Count > 0, &votes.Serialization, c.codeUint32)
-}
-
 func (c *coder) codeBallot(ballot *model.Ballot) { codeUnsigned(c, ballot, math.MaxUint64) }
 
 // codeRound codes a round from 1 to consensus.MaxRound.

@@ -23,7 +23,7 @@ type Ack struct {
 }
 
 func (m *Ack) code(c *coder) {
-	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Slower.Count+m.Faster.Count > 0
+	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Votes != roster.Votes{}
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
 	c.codeFlags(&m.ForSubtree, &m.ForGroup, &m.HasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning)
 	c.codeSlot(&m.Anchor)
@@ -35,11 +35,8 @@ func (m *Ack) code(c *coder) {
 	codeOptional(m.HasEarlierCounts, &m.EarlierCounts, c.codeCounts)
 	codeOptional(hasMissing, &m.Missing, c.codeOffsets)
 	codeOptional(hasUncounted, &m.Uncounted, c.codeOffsets)
-	codeOptional(hasVotes, &m.Slower, c.codeVotes)
-	codeOptional(hasVotes, &m.Faster, c.codeVotes)
-	if hasRequests {
-		c.codeEntries(&m.Requests, knowledge.MaxRequests)
-	}
+	codeOptional(hasVotes, &m.Votes, c.codeVotes)
+	codeOptional(hasRequests, &m.Requests, c.codeEntries)
 	codeOptional(hasReturning, &m.Returning, c.codeMembers)
 	if hasCensus {
 		c.codeCensus(&m.Census, m.Anchor)
@@ -138,9 +135,7 @@ func (m *Roster) code(c *coder) {
 		c.codeUint32(&m.Digest)
 	}
 	codeOptional(hasToggles, &m.UnlistedToggles, c.codeMembers)
-	if hasChanges {
-		c.codeEntries(&m.Changes, 2*roster.MaxEntries)
-	}
+	codeOptional(hasChanges, &m.Changes, c.codeEntries)
 	codeOptional(hasNetwork, &m.Network, c.codeSlowdown)
 }
 

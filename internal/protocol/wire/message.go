@@ -24,7 +24,7 @@ const (
 	kindDraft
 	kindProbe
 	kindProbeReply
-	kindLinkTest
+	kindEcho
 	kindFetch
 	kindBatch
 	kindRecover
@@ -70,7 +70,7 @@ var messageTypes = [kindCount]messageType{
 	kindTimeout:      describeType[Timeout](),
 	kindProbe:        describeType[Probe](),
 	kindProbeReply:   describeType[ProbeReply](),
-	kindLinkTest:     describeType[LinkTest](),
+	kindEcho:         describeType[Echo](),
 	kindFetch:        describeType[Fetch](),
 	kindBatch:        describeType[Batch](),
 	kindRecover:      describeType[Recover](),
@@ -94,10 +94,10 @@ func getKind(message Message) kind {
 // hasFullTimestamp reports whether the kind must be readable at any clock offset.
 func (k kind) hasFullTimestamp() bool { return k == kindProbe || k == kindProbeReply }
 
-// CanBundle reports whether message may share a datagram with others. Messages that measure time travel alone.
+// CanBundle reports whether message may share a datagram with others. Messages that measure time travel alone, but for an Echo.
 func CanBundle(message Message) bool {
 	switch message.(type) {
-	case *Probe, *ProbeReply, *LinkTest:
+	case *Probe, *ProbeReply:
 		return false
 	default:
 		return true

@@ -69,7 +69,7 @@ func listExamples() []Message {
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Sums: knowledge.Sums{EarlierCounts: counts, HasEarlierCounts: true}}},
 		&Ack{Anchor: testSlot, ForSubtree: true, Statement: knowledge.Statement{Missing: []uint16{0, 17}, Uncounted: []uint16{4}, Requests: entries, Returning: roster.Set{8}}},
 		&Ack{Anchor: testSlot, ForGroup: true, Group: 7, Statement: knowledge.Statement{Sums: knowledge.Sums{
-			Counts: model.Counts{Rounds: 255, Hops: 255}, Slower: roster.Votes{Count: 2, Delay: 300, Serialization: 9}}}},
+			Counts: model.Counts{Rounds: 255, Hops: 255}, Votes: roster.Votes{Delay: roster.ComponentVotes{Slower: roster.VoteGroup{Count: 2, Sum: 300}}}}}},
 		&Verdict{Slot: testSlot},
 		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Levels: levels}, Totals: []Total{{Slot: testSlot - 1, Counts: counts}}},
 		&Verdict{Slot: testSlot, ToHead: true, Certificate: Certificate{Anchor: testSlot - 1, Levels: levels, Toggles: roster.Set{12}, NotBefore: 478 * time.Millisecond},
@@ -80,7 +80,7 @@ func listExamples() []Message {
 		&Draft{Slot: testSlot + 1, Anchor: testSlot, ID: heldValue.Roster},
 		&Probe{Token: math.MaxUint64, ForCommittee: true},
 		&ProbeReply{Token: 5, Hold: time.Millisecond, HasClock: true, Time: testNow.Wall, Width: 9 * time.Millisecond, Validity: time.Minute, Horizon: testSlot + 2},
-		&LinkTest{Sequence: 255, ReplyCount: MaxTrainLength, Index: 1, Padding: "\x00\x00"},
+		&Echo{Delay: -70 * time.Millisecond},
 		&Fetch{Last: testSlot - 100_000, Count: consensus.MaxRecoverySlots},
 		&Batch{Runs: []DecisionRun{
 			{Last: testSlot - 50, Count: 2, Decision: model.Decision{Proposal: proposal, Round: 2, HasOutput: true, OutputKilowatts: 800_000}}, {Last: testSlot - 52, Count: 900}}},
@@ -230,7 +230,7 @@ func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 1, Predecessor: consensus.Predecessor{Slot: testSlot + 1}}},
 		&Decide{Slot: testSlot, Value: model.Value{Output: model.OutputState{Encoded: strings.Repeat("x", model.MaxOutputStateBytes+1)}}},
 		&Pull{Item: ItemCount},
-		&Ack{Statement: knowledge.Statement{Requests: roster.Entries{{ID: 2}, {ID: 2}}}},
+		&Ack{Statement: knowledge.Statement{Requests: roster.Entries{{ID: 2}, {ID: 2, Condition: roster.Condition{Defects: roster.DefectLoss}}}}},
 		&Horizon{Slot: -1},
 		&Propose{Slot: testSlot, Ballot: 0},
 		&Propose{Slot: testSlot, Ballot: consensus.GetRecoveryBallot(testSlot, 1)},
@@ -242,8 +242,6 @@ func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 		&Batch{Runs: []DecisionRun{{Last: 3, Count: 4}}},
 		&Recover{Ballot: consensus.PreparedBallot},
 		&RecoverReply{Runs: []consensus.Run{{Count: consensus.MaxRecoverySlots}, {Count: 1}}},
-		&LinkTest{Padding: strings.Repeat("x", math.MaxInt8+1)},
-		&LinkTest{ReplyCount: MaxTrainLength + 1},
 	} {
 		if _, err := sendMessages(message); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%T%+v: error=%v, expected %v", message, message, err, ErrMalformed)

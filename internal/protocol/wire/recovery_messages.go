@@ -6,7 +6,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // Probe asks an acceptor for its clock and its horizon. It is accepted at any clock offset.
@@ -41,14 +40,10 @@ type ProbeReply struct {
 	Disk          model.DiskStatus
 	// IsWaitingForDisks states that nothing is decided, and that too few of the acceptors that the sender reaches have current disks.
 	IsWaitingForDisks bool
-	// Slowdown is that of Report.
-	Slowdown roster.Slowdown
 }
 
 func (m *ProbeReply) code(c *coder) {
-	hasSlowdown := m.Slowdown != roster.Slowdown{}
-	c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasSlowdown)
-	codeOptional(hasSlowdown, &m.Slowdown, c.codeSlowdown)
+	c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed)
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	c.codeDuration(&m.Hold)
 	c.codeDuration(&m.Time)
@@ -58,26 +53,6 @@ func (m *ProbeReply) code(c *coder) {
 	c.codeSlot(&m.Origin)
 	c.codeDuration(&m.SyncDuration)
 	c.codeDiskStatus(&m.Disk, &m.IsWaitingForDisks)
-}
-
-// MaxTrainLength bounds the replies to one LinkTest.
-const MaxTrainLength = 4
-
-// LinkTest asks for ReplyCount replies, back to back. Their round trip shows the
-// delay of the sender's link, and their spacing its rate. A reply has ReplyCount 0.
-type LinkTest struct {
-	Sequence   uint8
-	ReplyCount int
-	// Index makes the replies differ. Padding gives them the size of a typical datagram.
-	Index   int
-	Padding string
-}
-
-func (m *LinkTest) code(c *coder) {
-	c.codeByte(&m.Sequence)
-	codeUnsigned(c, &m.ReplyCount, MaxTrainLength)
-	codeUnsigned(c, &m.Index, MaxTrainLength)
-	c.codeString(&m.Padding, math.MaxInt8)
 }
 
 // Fetch asks a peer for its decisions of Count slots, from Last downward.

@@ -1,0 +1,89 @@
+package health
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+)
+
+// delaySample is a one-way delay between the controller and a peer. It shows the slower of the two links.
+type delaySample struct {
+	peer             model.NodeID
+	delay, arrivedAt time.Duration
+	// isRoundTrip is set if delay is the mean of both directions. Otherwise it includes the offset between the clocks.
+	isRoundTrip bool
+	// These are the longest delays of the own link as declared, of the own link as measured so far, and of both links.
+	declaredLimit, ownLimit, pathLimit time.Duration
+}
+
+// lateRun summarizes the late samples since the last round trip that was on time.
+type lateRun struct {
+	totalExcess time.Duration
+	// firstRoundTripAt is the monotonic time of the first round trip, or 0, and shortest the least delay of the round trips.
+	firstRoundTripAt, shortest time.Duration
+	// peerChanges counts the late samples of another peer than lastPeer, since any datagram was on time.
+	lastPeer    model.NodeID
+	peerChanges int
+}
+
+// delayEstimator attributes late round trips to the controller's own link, and notices when that has recovered.
+type delayEstimator struct {
+	run      lateRun
+	onTimeAt time.Duration
+	// latest is the last round-trip sample, and declaredCount counts the last ones in a row that the declared link explains.
+	latest        time.Duration
+	declaredCount int
+	// sum and sampleCount cover the round trips of the last windowSlots slots, except those that the peer's link explains.
+	sum                      time.Duration
+	sampleCount, windowSlots int
+}
+
+// observeSample reports whether the own link is now proven to be slower than believed, and its shortest delay meanwhile.
+func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Duration, isSlower bool) {
+	run := &e.run
+	if sample.isRoundTrip && (sample.delay <= sample.ownLimit || sample.pathLimit == sample.ownLimit) {
+		e.latest, e.sum, e.sampleCount = sample.delay, e.sum+sample.delay, e.sampleCount+1
+		if e.declaredCount++; sample.delay > sample.declaredLimit {
+			e.declaredCount = 0
+		}
+	}
+	if sample.delay <= sample.ownLimit {
+		if e.onTimeAt, run.peerChanges = sample.arrivedAt, 0; sample.isRoundTrip {
+			*run = lateRun{}
+		}
+	}
+	if sample.delay <= sample.pathLimit {
+		return 0, false
+	}
+	// A datagram that one on time has overtaken was slow because of its sender.
+	if sample.arrivedAt-2*sample.delay > e.onTimeAt && (run.peerChanges == 0 || sample.peer != run.lastPeer) {
+		run.lastPeer, run.peerChanges = sample.peer, run.peerChanges+1
+	}
+	if sample.isRoundTrip {
+		run.firstRoundTripAt, run.shortest = cmp.Or(run.firstRoundTripAt, sample.arrivedAt), min(cmp.Or(run.shortest, sample.delay), sample.delay)
+		run.totalExcess += sample.delay - sample.ownLimit
+	}
+	// A single peer, such as a leaf's parent, has many peers itself, and would have reported its own link by now.
+	isOwnLink := run.peerChanges > 1 || model.GetSlot(sample.arrivedAt-run.firstRoundTripAt) >= schedule.EvidenceSlots
+	if shortest, isSlower = run.shortest, isOwnLink && run.totalExcess >= schedule.MinTotalLateness; isSlower {
+		*e = delayEstimator{latest: shortest}
+	}
+	return shortest, isSlower
+}
+
+// isAsDeclared reports whether the last round trips need no slowdown at all.
+func (e *delayEstimator) isAsDeclared() bool {
+	return e.declaredCount >= schedule.MinRecoveredRoundTrips
+}
+
+// finishSlot returns the mean delay of a window of slots, if that is complete.
+func (e *delayEstimator) finishSlot() (mean time.Duration, isComplete bool) {
+	if e.windowSlots++; min(e.windowSlots, e.sampleCount) < 2*schedule.EvidenceSlots {
+		return 0, false
+	}
+	mean = e.sum / time.Duration(e.sampleCount)
+	e.sum, e.sampleCount, e.windowSlots = 0, 0, 0
+	return mean, true
+}

@@ -1,0 +1,57 @@
+package health_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/health"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+func TestLinkIsLossyAtManyTimesTheDeclaredLoss(t *testing.T) {
+	for lossPeriod, expected := range map[int]bool{50: true, 500: false} {
+		f := componenttest.New(componenttest.NewTopology(), 100)
+		meter := health.NewLossMeter(f.Context, f.Schedule)
+		for index := range 2000 {
+			if index%lossPeriod == 0 {
+				meter.ObserveLostDecision()
+			}
+			meter.StartSlot()
+		}
+		if meter.IsLossy() != expected {
+			t.Errorf("lossPeriod=%d: isLossy=%t, expected %t", lossPeriod, meter.IsLossy(), expected)
+		}
+	}
+}
+
+func TestRelayIsLossyIfItKeepsMissingSeveralChildrenThatAreUp(t *testing.T) {
+	for _, test := range []struct {
+		silentCount       int
+		roundCount        model.Slot
+		areDown, expected bool
+	}{{3, 3, false, true}, {3, 2, false, false}, {1, 8, false, false}, {3, 8, true, false}} {
+		topology := componenttest.NewTopology()
+		f := componenttest.New(topology, componenttest.FindRelay(topology))
+		meter, layout := health.NewLossMeter(f.Context, f.Schedule), topology.GetLayout(slot, topology.Initial)
+		for anchor := slot; anchor < slot+test.roundCount+2; anchor++ {
+			f.SetTime(anchor.GetStart())
+			meter.StartSlot()
+			f.Decide(anchor, 0)
+			var excluded []model.NodeID
+			for rank, child := range layout.GetPosition(f.ID).Children {
+				if rank >= test.silentCount || anchor >= slot+test.roundCount {
+					meter.ObserveAck(layout.GetOccupant(child), anchor)
+				} else if test.areDown {
+					excluded = append(excluded, layout.GetOccupant(child))
+				}
+			}
+			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, roster.NewSet(excluded), anchor+1)
+		}
+		if meter.IsLossy() != test.expected {
+			t.Errorf("%+v: isLossy=%t", test, meter.IsLossy())
+		}
+	}
+}

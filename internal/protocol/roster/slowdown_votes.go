@@ -1,0 +1,131 @@
+package roster
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// A roster states the slowdown of most links as Network, and has an entry for each link that is slower still.
+
+const (
+	// ClassBytes is what a distinct condition takes on the wire, without its members.
+	ClassBytes = 5
+	// maxConditionBytes leaves a third of a datagram to the rest of a roster.
+	maxConditionBytes = 950
+	// MaxRequests entries of 30 classes fit maxConditionBytes in a cluster of any size.
+	MaxRequests = 400
+)
+
+// VoteGroup sums one component of the slowdowns of Count controllers.
+type VoteGroup struct{ Count, Sum uint32 }
+
+func (g VoteGroup) getMean() uint8 { return uint8(min((g.Sum+g.Count/2)/g.Count, math.MaxUint8)) }
+
+// ComponentVotes holds the controllers that measure clearly more or less of one component than Network states.
+type ComponentVotes struct{ Slower, Faster VoteGroup }
+
+// Votes holds the votes on both components of Network.
+type Votes struct{ Delay, Serialization ComponentVotes }
+
+func newComponentVote(measured, network uint8) (vote ComponentVotes) {
+	if isClearlyAbove(measured, network) {
+		vote.Slower = VoteGroup{1, uint32(measured)}
+	} else if isClearlyAbove(network, measured) {
+		vote.Faster = VoteGroup{1, uint32(measured)}
+	}
+	return vote
+}
+
+// NewVote returns the vote of one controller. Only acceptors vote on the rate, because only they receive a burst in each slot.
+func NewVote(measured, network Slowdown, isAcceptor bool) Votes {
+	vote := Votes{Delay: newComponentVote(measured.Delay, network.Delay)}
+	if isAcceptor {
+		vote.Serialization = newComponentVote(measured.Serialization, network.Serialization)
+	}
+	return vote
+}
+
+// ListGroups returns the four groups, in the order of the wire format.
+func (v *Votes) ListGroups() [4]*VoteGroup {
+	return [...]*VoteGroup{&v.Delay.Slower, &v.Delay.Faster, &v.Serialization.Slower, &v.Serialization.Faster}
+}
+
+// Add adds the votes of other controllers.
+func (v *Votes) Add(other *Votes) {
+	added := other.ListGroups()
+	for index, group := range v.ListGroups() {
+		*group = VoteGroup{group.Count + added[index].Count, group.Sum + added[index].Sum}
+	}
+}
+
+// selectValue returns the component of Network that voterCount controllers call for. A majority raises it.
+// Lowering takes three fifths, so that no split of the links makes it alternate, and room for the entries of the others.
+func (v ComponentVotes) selectValue(current uint8, voterCount, clusterSize int) uint8 {
+	switch fasterCount := int(v.Faster.Count); {
+	case 2*int(v.Slower.Count) > voterCount:
+		return v.Slower.getMean()
+	case 5*fasterCount > 3*voterCount && (voterCount-fasterCount)*clusterSize <= MaxRequests*voterCount:
+		return v.Faster.getMean()
+	default:
+		return current
+	}
+}
+
+// LinkReports is what the acknowledgements of one round state about the links.
+type LinkReports struct {
+	Requests Entries
+	Votes    Votes
+	// Committee holds the controllers that vote on the rate.
+	Committee []model.NodeID
+}
+
+// GetRequest returns the condition that id must ask for, and false if the roster needs no change.
+func (r *Roster) GetRequest(id model.NodeID, measured Condition, clusterSize int) (Condition, bool) {
+	current := r.Conditions.Find(id)
+	measured.Slowdown = measured.Slowdown.removeCovered(r.Network)
+	// A defect only keeps roles away. Once a third of the controllers have one, the rest must share the roles anyway.
+	if measured.Defects != 0 && current == (Condition{}) && r.Conditions.countDefects() >= max(clusterSize/3, 1) {
+		measured.Defects = 0
+	}
+	return measured, measured != current
+}
+
+func (e Entries) countDefects() (count int) {
+	for _, entry := range e {
+		if entry.Defects != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// boundBytes returns at least the encoded size of the entries. A class is a bitmap, or a byte per member and one more for each gap of 128 IDs.
+func (e Entries) boundBytes(clusterSize int) (byteCount int) {
+	for _, class := range e.ListClasses() {
+		count := len(class.Members)
+		byteCount += ClassBytes + min(clusterSize/8+1, count+min(count, clusterSize/128))
+	}
+	return byteCount
+}
+
+// draftLinks returns the Network and the Conditions of the successor of base. No slowdown is ever
+// dropped for lack of room: while the entries exceed a datagram, Network rises to cover the smallest of them.
+func draftLinks(base *Roster, clusterSize int, reports *LinkReports) (Slowdown, Entries) {
+	listedAcceptors := slices.DeleteFunc(slices.Clone(reports.Committee), base.Unlisted.Contains)
+	network := Slowdown{
+		reports.Votes.Delay.selectValue(base.Network.Delay, clusterSize-len(base.Unlisted), clusterSize),
+		reports.Votes.Serialization.selectValue(base.Network.Serialization, len(listedAcceptors), clusterSize),
+	}
+	conditions := base.Conditions.Override(reports.Requests).normalize(network)
+	for conditions.boundBytes(clusterSize) > maxConditionBytes {
+		smallest := slices.MinFunc(conditions, func(a, b Entry) int {
+			return cmp.Compare(int(a.Slowdown.Delay)+int(a.Slowdown.Serialization), int(b.Slowdown.Delay)+int(b.Slowdown.Serialization))
+		})
+		network = network.Max(smallest.Slowdown)
+		conditions = slices.DeleteFunc(conditions.normalize(network), func(entry Entry) bool { return entry.ID == smallest.ID })
+	}
+	return network, conditions
+}

@@ -1,0 +1,76 @@
+package schedule
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// The rounds of a slot follow the configuration, the agreed roster and the backoff. No measurement enters them.
+
+// getDueSlotOutcome classifies the slot that has just become due.
+func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
+	if entry := s.Decisions.FindDecided(s.ctx.Slot - s.Decisions.GetActionDelay()); entry != nil && entry.IsTimely && entry.Roster != nil {
+		layout := s.GetLayout(entry.GetSlot())
+		if entry.Record.DecidedAt-layout.GetPosition(s.ctx.ID).Arrival+layout.Timing.AckTime <= layout.Timing.GetVerdictEnd(entry.GetDueSlot()) {
+			return backoff.SlotOnTime
+		}
+	}
+	// A round is a hop and a datagram for each acceptor, in each direction.
+	own, core := s.GetOwnPath(), s.timing.Core
+	if 2*(own.GetHop(core)+time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay)) > min(s.timing.Round, maxFastRound) {
+		return backoff.SlotLateOnSlowLinks
+	}
+	return backoff.SlotLate
+}
+
+// updateTiming follows the newest roster. In a stall it follows the configuration alone, because the controllers can hold different rosters.
+func (s *Schedule) updateTiming() {
+	members := s.newest
+	if s.IsStalled() {
+		members = s.Topology.Initial
+	}
+	s.timing = &s.Topology.GetTree(s.ctx.Slot, members).Timing
+	if s.timing.Round <= 0 || s.timing.SecondRound < s.timing.Round || s.timing.ActiveSlots <= s.timing.ActionDelay {
+		panic(fmt.Sprintf("schedule: round=%v secondRound=%v activeSlots=%d actionDelay=%d, expected 0 < round <= secondRound and activeSlots > actionDelay",
+			s.timing.Round, s.timing.SecondRound, s.timing.ActiveSlots, s.timing.ActionDelay))
+	}
+}
+
+// getRoundStride returns the distance between the rounds that a timeout starts. The windows stay where they are and
+// the stride is a power of two, so acceptors at different levels of the backoff have the rounds of the highest in common.
+func (s *Schedule) getRoundStride() int { return s.ctx.Backoff.GetRoundFactor() }
+
+// GetRound returns the last round of slot that a timeout starts by unixTime.
+func (s *Schedule) GetRound(slot model.Slot, unixTime time.Duration) int {
+	round := min(s.timing.GetRound(slot, unixTime), consensus.MaxRound-2)
+	return round - (round-1)%s.getRoundStride()
+}
+
+// GetRoundEnd returns when a timeout starts the next round of slot after round.
+func (s *Schedule) GetRoundEnd(slot model.Slot, round int) time.Duration {
+	stride := s.getRoundStride()
+	return s.timing.GetRoundStart(slot, round-(round-1)%stride+stride)
+}
+
+// RunsRounds reports whether a slot gets further rounds. Open slots must not fill the
+// links, so one that is followed by more than those of one attempt is left to recovery.
+func (s *Schedule) RunsRounds(slot model.Slot) bool {
+	if !s.IsActive(slot) || s.Decisions.FindDecided(slot) != nil {
+		return false
+	}
+	attemptSlots := 1 + model.GetSlot(s.timing.SecondRound+s.timing.Round)
+	if s.IsStalled() {
+		return !s.ctx.Backoff.IsDraining(slot) && slot >= s.ctx.Slot-max(s.ctx.Backoff.GetPeriod()-1, attemptSlots)
+	}
+	openCount := model.Slot(0)
+	for later := slot + 1; later < s.ctx.Slot-model.GetSlot(s.timing.Announce+s.timing.Spread); later++ {
+		if s.Decisions.FindDecided(later) == nil {
+			openCount++
+		}
+	}
+	return openCount <= attemptSlots+1
+}
