@@ -42,13 +42,13 @@ func (c *checker) checkNoQuorum(slot Slot) {
 	}
 }
 
-// hasLostDiskInOutage reports whether controller has started without its disk in an outage that lasts until at.
+// hasLostDiskInOutage reports whether controller has started without its disk in an outage whose recovery lasts until at.
 // It counts for no quorum until it has caught up.
 func (c *checker) hasLostDiskInOutage(controller int, at Instant) bool {
 	return slices.ContainsFunc(c.processesByController[controller], func(index int) bool {
 		process := c.Processes[index]
 		return process.Disk != diskKept && process.Started <= at &&
-			slices.ContainsFunc(c.outages, func(outage interval) bool { return outage.start <= process.Started && at <= outage.end })
+			slices.ContainsFunc(c.outages, func(outage interval) bool { return outage.start <= process.Started && at <= outage.end+recoveryLimit })
 	})
 }
 
