@@ -118,7 +118,8 @@ func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot)
 			deadline += 2 * slotLength
 		}
 		newest := applied.getLastBefore(deadline).Slot
-		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && newest >= slot && !invalidIn[due]) {
+		isApplied := newest >= slot || !c.isFaultFree(interval{slot.getStart(), deadline})
+		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && isApplied && !invalidIn[due]) {
 			c.addFinding(outputOnTimeCheck, slot, "controller %d had applied slot %d at %s; fenced during the slot: %t; invalid when due: %t",
 				process.Controller, newest, formatTime(deadline), fencedIn[slot], invalidIn[due])
 		}
