@@ -83,7 +83,7 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 	// Only a simulation is certain to record the proposals of a process that is killed.
 	if entry.decision.Kilowatts > expected.MaxSetpointKilowatts && (c.header.Simulated || seen.Absent.None() && !c.hasCrashAfter(state.slot)) {
 		c.addViolation(newViolation(PromiseValidity, state.slot, listIDs(entry.decision.Proposer),
-			"the setpoint is %s, but confirmation_count sites proposed only %d kW", formatProposal(entry.decision), expected.MaxSetpointKilowatts))
+			"the setpoint is %s, but confirmation_count sites proposed only %d kW, apart from ended requests", formatProposal(entry.decision), expected.MaxSetpointKilowatts))
 	}
 	if entry.hasOutput {
 		c.compareOutput(state.slot, entry, &expected)

@@ -75,7 +75,7 @@ func NewObservation(slot model.Slot, size uint) Observation {
 // Expectation holds the bounds of one slot.
 type Expectation struct {
 	Output, Floor, LastSetpoint, Order Range
-	// MaxSetpointKilowatts is the highest proposal that confirmation_count sites have reached.
+	// MaxSetpointKilowatts is the highest value that confirmation_count sites have proposed, without requests that a command has ended.
 	MaxSetpointKilowatts uint32
 	// If OpenSince is not 0, the output is within its bound only if a slot from OpenSince on, undecided so far, gets a setpoint that high.
 	OpenSince model.Slot

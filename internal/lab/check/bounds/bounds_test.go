@@ -190,6 +190,21 @@ func TestRequestStaysEndedAfterAnUnblock(t *testing.T) {
 	f.requireBounds(f.decideSlots(20, 1, 5000), 5000, 5000)
 }
 
+func TestEndedRequestThatIsStillOfferedIsNoSetpoint(t *testing.T) {
+	for _, kinds := range [][]model.CommandKind{{model.CommandRelease}, {model.CommandBlock}, {model.CommandBlock, model.CommandUnblock}} {
+		f := newFixture(t, model.Policy{})
+		f.writeRequest(0, 900_000, daySlots)
+		f.writeRequest(1, 0, daySlots)
+		for _, kind := range kinds {
+			f.executeCommand(model.Command{Kind: kind})
+			f.decideSlots(2, refused, 0)
+		}
+		if limit := f.advance(model.Decision{}, true).MaxSetpointKilowatts; limit != 0 {
+			t.Errorf("commands=%v: highest setpoint=%d kW, expected 0", kinds, limit)
+		}
+	}
+}
+
 func TestReleaseEndsRequestsAndTheOrderAtOnce(t *testing.T) {
 	f := newFixture(t, model.Policy{})
 	f.writeRequest(0, 60_000, daySlots)

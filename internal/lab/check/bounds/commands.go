@@ -86,19 +86,32 @@ func (m *Model) applyCommands(seen *Observation) {
 			log.inForce = append(log.inForce, c)
 		}
 	}
-	for _, c := range log.inForce {
-		if c.request.Command == model.CommandBlock {
-			for _, owner := range m.requests.sites[c.request.Peer] {
-				owner.allowEnd(slot)
-			}
-		}
-	}
+	m.applyBlocks(slot)
 	for _, c := range log.pending {
 		if c.applied.earliest <= slot && c.replacesOrder() {
 			m.allowReset(c, seen)
 		}
 		if c.hasSucceeded && c.applied.latest == slot {
 			m.completeCommand(c)
+		}
+	}
+}
+
+// applyBlocks ends the writes of each site that can be blocked in slot, or certainly is.
+func (m *Model) applyBlocks(slot model.Slot) {
+	for _, c := range m.commands.inForce {
+		if c.request.Command != model.CommandBlock {
+			continue
+		}
+		isUnblock := func(other *command) bool {
+			return other.request.Command == model.CommandUnblock && other.request.Peer == c.request.Peer
+		}
+		isCertain := c.hasSucceeded && c.applied.latest <= slot && !slices.ContainsFunc(m.commands.inForce, isUnblock)
+		for _, owner := range m.requests.sites[c.request.Peer] {
+			if owner.allowEnd(slot); isCertain {
+				owner.endWrites(slotRange{slot, slot})
+				owner.blockedSlot = slot
+			}
 		}
 	}
 }

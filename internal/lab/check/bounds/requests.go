@@ -12,7 +12,7 @@ const replicationSlots = 20
 
 // levels holds, for one slot, the values that confirmation_count sites reach.
 type levels struct {
-	// proposed counts every proposal for the slot. active counts the standing requests that can be active,
+	// proposed counts the slot's proposals that no command has ended. active counts the standing requests that can be active,
 	// running those that certainly are, and armed those of them whose controllers are armed and listed.
 	proposed, active, running, armed uint32
 	// certain and possible bound the standing requests on record, active or not.
@@ -196,7 +196,9 @@ func (l *requestLog) getLevels(seen *Observation) (present levels) {
 	for id := range l.sites {
 		activeLevel, recorded := l.getSiteRequests(id)
 		proposal := seen.Proposals[id]
-		proposed.AddSite(proposal.Kilowatts)
+		if slices.ContainsFunc(l.sites[id], func(owner *source) bool { return owner.mayPropose(l.slot) }) {
+			proposed.AddSite(proposal.Kilowatts)
+		}
 		active.AddSite(activeLevel.High)
 		running.AddSite(activeLevel.Low)
 		certain.AddSite(recorded.kilowatts.Low)
@@ -224,5 +226,6 @@ func (l *requestLog) canStateAllSites(seen *Observation) bool {
 			return false
 		}
 	}
-	return true
+	// A controller that restarts quickly is absent in the slot, and yet listed.
+	return seen.Started.None()
 }

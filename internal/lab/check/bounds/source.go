@@ -22,6 +22,8 @@ type write struct {
 	first, activeEnd, holdEnd slotRange
 	// crashSlot is the slot in which the process that accepted it ended.
 	crashSlot model.Slot
+	// isEnded is set once a command has certainly ended it.
+	isEnded bool
 	// stored holds the members that have it on a disk that they have kept.
 	// continuous holds those that have it, and have been running and listed since.
 	stored, continuous memberSet
@@ -61,6 +63,8 @@ type source struct {
 	group []model.NodeID
 	// writes holds those that can have begun, oldest first, and upcoming those of later slots.
 	writes, upcoming []write
+	// blockedSlot is the last slot in which its site was certainly blocked.
+	blockedSlot model.Slot
 }
 
 func (s *source) getAllMembers() memberSet { return 1<<len(s.group) - 1 }
@@ -95,7 +99,7 @@ func (s *source) allowEnd(slot model.Slot) {
 func (s *source) endWrites(applied slotRange) {
 	for index := range s.writes {
 		if w := &s.writes[index]; w.first.latest <= applied.earliest {
-			w.holdEnd.latest = min(w.holdEnd.latest, applied.latest)
+			w.holdEnd.latest, w.isEnded = min(w.holdEnd.latest, applied.latest), true
 		}
 	}
 }
@@ -109,6 +113,12 @@ func (s *source) findCurrentWrite(slot model.Slot) *write {
 		return newest
 	}
 	return nil
+}
+
+// mayPropose is false if the site is blocked or a command has ended the source's present request. A controller that is cut off can still offer that request.
+func (s *source) mayPropose(slot model.Slot) bool {
+	current := s.findCurrentWrite(slot)
+	return slot != s.blockedSlot && (current == nil || !current.isEnded || slot >= current.activeEnd.earliest)
 }
 
 // getActiveLevel returns the source's active standing request.
