@@ -195,6 +195,7 @@ func TestEndedRequestThatIsStillOfferedIsNoSetpoint(t *testing.T) {
 		f := newFixture(t, model.Policy{})
 		f.writeRequest(0, 900_000, daySlots)
 		f.writeRequest(1, 0, daySlots)
+		f.decideSlots(1, refused, 0)
 		for _, kind := range kinds {
 			f.executeCommand(model.Command{Kind: kind})
 			f.decideSlots(2, refused, 0)

@@ -22,7 +22,7 @@ type write struct {
 	first, activeEnd, holdEnd slotRange
 	// crashSlot is the slot in which the process that accepted it ended.
 	crashSlot model.Slot
-	// isEnded is set once a command has certainly ended it.
+	// isEnded is set once a command has certainly ended it. One that begins in the slot of a command can still be that slot's setpoint.
 	isEnded bool
 	// stored holds the members that have it on a disk that they have kept.
 	// continuous holds those that have it, and have been running and listed since.
@@ -99,7 +99,7 @@ func (s *source) allowEnd(slot model.Slot) {
 func (s *source) endWrites(applied slotRange) {
 	for index := range s.writes {
 		if w := &s.writes[index]; w.first.latest <= applied.earliest {
-			w.holdEnd.latest, w.isEnded = min(w.holdEnd.latest, applied.latest), true
+			w.holdEnd.latest, w.isEnded = min(w.holdEnd.latest, applied.latest), w.isEnded || w.first.latest < applied.earliest
 		}
 	}
 }
