@@ -100,7 +100,7 @@ func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration
 	clock, clockError := &c.controllers[id].clock, TimingError+c.header.ClockTolerance
 	undetectableOffset := verificationMargin + max(clock.roundTrip, c.committee.roundTrip)
 	switch {
-	case at >= clock.faultUntil || !clock.hasUnseenFault && clock.step == c.committee.step:
+	case at >= clock.faultUntil || !clock.hasUnseenFault && clock.step != 0 && clock.step == c.committee.step:
 		return clockError + min(c.header.ClockOffset/2, undetectableOffset)
 	case !clock.hasUnseenFault:
 		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM)
