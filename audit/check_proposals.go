@@ -145,9 +145,7 @@ func (c *checker) checkProposalReply(sent *request) {
 func (c *checker) checkRefusals(process *Process) {
 	for index, proposal := range slices.Concat(process.Proposals, process.RefusedProposals) {
 		period, isRefused := interval{proposal.Sent - recoveryLimit, proposal.Received}, index >= len(process.Proposals)
-		isCutOff := slices.ContainsFunc(c.faultsByController[process.Controller], func(fault Fault) bool {
-			return fault.Kind == faultCut && !fault.HasQuorum && fault.Start <= period.start && period.end+slotLength <= fault.End
-		})
+		isCutOff := c.hasFaultThroughout(process.Controller, interval{period.start, period.end + slotLength}, faultCut)
 		// Writing 0 can only end a hold, as a withdrawal does.
 		if isCutOff && proposal.SetpointKilowatts > 0 && !c.verify(undeliverableCheck, !proposal.Answered) {
 			c.addFinding(undeliverableCheck, getSlot(proposal.Sent), "controller %d accepted %+v after 2 s without a link", process.Controller, proposal)
@@ -167,18 +165,23 @@ func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standing
 	if !found || c.hasOutage(period) || c.mayEndRequests(slot) {
 		return
 	}
-	outcome := c.outcomes[slot]
-	isHighest := outcome.Decided && outcome.SetpointKilowatts >= highest
-	if !isHighest {
-		c.totals["slots below the highest healthy proposal, step "+c.getStepName(slot)]++
-	}
 	previousOutcomes := map[Outcome]bool{}
 	for _, proposal := range previous {
 		previousOutcomes[proposal.getOutcome()] = previousOutcomes[proposal.getOutcome()] || proposal.isCertain
 	}
+	// An unchanged standing request below the previous setpoint need not be offered again, but the output must cover it.
+	offered, hasOffers := c.getConfirmedLevel(proposals, func(sent *request) bool {
+		_, mayBeUnchanged := previousOutcomes[sent.getOutcome()]
+		return isHealthy(sent) && (!sent.isStanding() || !mayBeUnchanged || sent.SetpointKilowatts >= c.outcomes[slot-1].SetpointKilowatts)
+	})
+	outcome := c.outcomes[slot]
+	isHighest := (outcome.Decided || !hasOffers) && outcome.SetpointKilowatts >= offered && max(outcome.SetpointKilowatts, c.outputs[slot]) >= highest
+	if !isHighest {
+		c.totals["slots below the highest healthy proposal, step "+c.getStepName(slot)]++
+	}
 	unchanged, found := c.getConfirmedLevel(proposals, func(sent *request) bool { return isHealthy(sent) && previousOutcomes[sent.getOutcome()] })
 	isStanding := found && unchanged == highest
 	if (c.isFaultFree(period) || isStanding && period.start >= c.Start && len(c.listFaultyControllers(period)) == 1) && !c.verify(highestCheck, isHighest) {
-		c.addFinding(highestCheck, slot, "outcome %+v, expected at least %d kW", outcome, highest)
+		c.addFinding(highestCheck, slot, "outcome %+v and output %d kW, expected at least %d and %d kW", outcome, c.outputs[slot], offered, highest)
 	}
 }

@@ -42,14 +42,21 @@ func (c *cluster) sampleKernel(ctx context.Context) {
 	for ctx.Err() == nil {
 		slot := getSlot(getNow()+20*time.Millisecond) + 1
 		sleepUntil(slot.getStart() - 13*time.Millisecond)
-		before, beforeErr := readKernelDatagrams()
-		time.Sleep(10 * time.Millisecond)
-		after, afterErr := readKernelDatagrams()
-		if err := errors.Join(beforeErr, afterErr); err != nil {
+		before, err := readKernelDatagrams()
+		sleepUntil(slot.getStart() - 2*time.Millisecond)
+		// A timer is too coarse for the last datagrams of a slot, so the counter is polled until the boundary.
+		after, readTime := before, Instant(0)
+		for now := getNow(); err == nil && now < slot.getStart(); now = getNow() {
+			var current int64
+			if current, err = readKernelDatagrams(); getNow() < slot.getStart() {
+				after, readTime = current, now
+			}
+		}
+		if err != nil {
 			c.addError("%v", err)
 			return
 		}
-		if before == after && getNow() < slot.getStart() {
+		if before == after && slot.getStart()-readTime < 500*time.Microsecond {
 			c.record.KernelSamples = append(c.record.KernelSamples, KernelSample{Slot: slot, Datagrams: after})
 		}
 	}

@@ -220,9 +220,8 @@ type Fault struct {
 	Controller int
 	Kind       FaultKind
 	Start, End Instant
-	// HasQuorum means that a majority of the acceptors is on the controller's side of a cut.
 	// IsClusterWide means that the cut separates every controller from every other.
-	HasQuorum, IsClusterWide bool
+	IsClusterWide bool
 }
 
 // KernelSample is UDP OutDatagrams at the start of Slot, taken while no controller was sending.

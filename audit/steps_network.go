@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The low bits of a datagram's first byte are its kind. This is all that the audit knows of the wire format.
 const kindMask, certificateKind = 0x1f, 8
@@ -12,6 +15,7 @@ func (i *injector) drawRange(count int) idRange {
 }
 
 // runImpaired calls action while applied is in force, and records a fault of kind for each controller of its group.
+// If a cut leaves the quorum with that group, the fault is that of the other controllers.
 func (i *injector) runImpaired(kind FaultKind, applied *impairment, action func()) {
 	start := getNow()
 	if err := i.network.addImpairment(applied); err != nil {
@@ -23,9 +27,12 @@ func (i *injector) runImpaired(kind FaultKind, applied *impairment, action func(
 		i.addError("%v", err)
 	}
 	end := getNow() + applied.delay + applied.jitter
-	hasQuorum := !applied.isClusterWide && i.record.hasMajority(applied.group.contains)
-	for _, controller := range applied.group.listControllers() {
-		i.addFault(Fault{Controller: controller, Kind: kind, Start: start, End: end, HasQuorum: hasQuorum, IsClusterWide: applied.isClusterWide})
+	affected := applied.group.listControllers()
+	if kind == faultCut && !applied.isClusterWide && i.record.hasMajority(applied.group.contains) {
+		affected = slices.DeleteFunc(i.listControllers(), applied.group.contains)
+	}
+	for _, controller := range affected {
+		i.addFault(Fault{Controller: controller, Kind: kind, Start: start, End: end, IsClusterWide: applied.isClusterWide})
 	}
 }
 
