@@ -34,6 +34,8 @@ The bounds are equal in 75% of the campaign's slots with an output.
 | A slot without an output takes a restoration step | 2 false alarms in 500 runs: the next slot may also skip it | Its range includes the previous output |
 | Any mark makes a slot healthy | 6 false alarms in 2,500 runs. The first certificate after an outage marks up to 64 earlier slots, none of which had a census | The mark must come within L+2 slots |
 | A controller is absent in every slot whose marks count it out | The same certificate made a controller absent six slots before its crash, which only weakened the bound | Only the newest marked slot counts |
+| A controller that crashes in a slot cannot block a fall | 2 false alarms in 3,000 runs. One that restarts in every slot stays listed, with unverified copies | No slot with a start counts toward a fall |
+| A controller's record of its own proposal justifies a setpoint | An engine that revives a request at an unblock passed | A request that a command has ended justifies none |
 
 ## The checks on the engine of b1f4541
 
@@ -57,6 +59,27 @@ Simulated, with the new lab code around the old engine.
 | too much load | 18 |
 | armed with an outdated output | 30 |
 | no recovery | 1 |
+
+## Broken variants of the engine with replicated requests
+
+Each variant changes one line. The campaign ran 300 seeds with up to 8 controllers.
+
+| Variant | Runs that violate promise 2 |
+|---|--:|
+| A dead or lapsed request confirms a rise | 25 |
+| Replicas state nothing for an absent site | 16 |
+| A census from before the last rise lowers the floor | 15 |
+| An absent group or an unverified copy blocks no fall | 5 |
+| A fall ignores the setpoints since its census | 3 |
+| Refused slots keep the last setpoint for good | 2 |
+| Copies are not read from the disk | 1 |
+| Replicas do not adopt a decided request | 1 |
+| An unverified copy blocks no fall | 0, and 2 of 1,000 |
+| An older command overrides a newer one | 0; 8 once commands were drawn to race with an absent site |
+| An unblock revives earlier requests | 0, also with those races; 3 once the checker rejected ended requests |
+
+The unchanged engine had a defect of this kind too, in 2 of 3,000 runs: a decision named its confirming requests at the confirmed value, so replicas replaced a
+higher copy by it, and the floor fell when that site went silent.
 
 ## Recovery check
 
