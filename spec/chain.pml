@@ -11,9 +11,19 @@
  * Only a promise for a later slot makes a vote late here. The engine flags more votes, which
  * only removes outputs. A promise whose reply is lost does the same, so it has no step.
  *
- * Parameters: ACCEPTORS, MAX_FAULTS, SLOTS, GATHERED_BALLOTS, RECOVERED_SLOTS (a mask), LOST_DISKS (not with RECOVERED_SLOTS).
+ * With ADOPTION, every state inherits its base's setpoint. A gathered ballot then proposes a state only
+ * if its base is decided or reported by a quorum, acceptors can copy votes, and recovery waits for a later
+ * output. Second property: the slot of an output's ancestor decides that value, or one from a later ballot.
+ * WITHOUT_LATER_BALLOTS drops that exception, and fails.
+ *
+ * Parameters: ACCEPTORS, MAX_FAULTS, SLOTS, GATHERED_BALLOTS, RECOVERED_SLOTS (a mask). LOST_DISKS are old ones, which
+ * nobody notices, and EMPTY_DISKS those whose acceptors catch up. Neither is combined with RECOVERED_SLOTS.
  * Each BROKEN_ macro removes one rule.
  */
+#ifndef EMPTY_DISKS
+#define EMPTY_DISKS 0
+#endif
+
 #if RECOVERED_SLOTS
 #define BALLOTS (GATHERED_BALLOTS + 2)
 #else
@@ -34,9 +44,15 @@
 /* Fields of an acceptor. */
 #define FIRST_TIMELY_SLOT 0 /* votes for earlier slots are late */
 #define FIRST_USABLE_SLOT 1 /* the restart floor */
-#define PROMISED(slot) (2 + 2 * (slot))
-#define VOTED_ROUND(slot) (3 + 2 * (slot))
-#define FIELDS (2 + 2 * SLOTS)
+#define DISK 2              /* one of the three constants below */
+#define HAS_ANSWERED 3      /* the state read in progress */
+#define PROMISED(slot) (4 + 2 * (slot))
+#define VOTED_ROUND(slot) (5 + 2 * (slot))
+#define FIELDS (4 + 2 * SLOTS)
+
+#define HAS_LOG 0
+#define EMPTY 1
+#define READING 2
 
 #include "committee.h"
 
@@ -45,7 +61,11 @@ int ancestors[ROUNDS]; /* by value: mask of values */
 byte promise_count[ROUNDS], uninformed_count[ROUNDS], highest_vote[ROUNDS], newest_earlier[ROUNDS]; /* 0 once the round has a value */
 byte vote_count[ROUNDS], timely_vote_count[ROUNDS];
 byte slots_with_output; /* mask */
-byte lost_disk_count;
+byte holder_count[ROUNDS]; /* promises that report newest_earlier */
+byte lost_disk_count, empty_disk_count;
+/* One state read runs at a time. These are 0 between reads. */
+bool is_reading;
+byte read_floor, read_newest, read_answer_count, read_log_count, read_unconfirmed_count;
 
 /* Step arguments and temporaries. They are 0 between steps. */
 byte acceptor, slot, ballot, round, report;
@@ -82,6 +102,37 @@ hidden byte slot_index, other;
 #define IS_UNINFORMED (FIELD(acceptor, FIRST_USABLE_SLOT) > 0 && report < ROUND(FIELD(acceptor, FIRST_USABLE_SLOT) - 1, 0))
 #endif
 
+#if defined(ADOPTION) && !defined(BROKEN_MINORITY_VOTE_INHERITED)
+#define IS_BASE_SAFE (newest_earlier[round] == 0 || newest_earlier[round] == DECISION(SLOT_OF(newest_earlier[round])) || holder_count[round] >= QUORUM)
+#else
+#define IS_BASE_SAFE true
+#endif
+
+#if defined(ADOPTION) && !defined(BROKEN_EARLY_RECOVERY)
+#define MAY_RECOVER (HAS(RECOVERED_SLOTS, slot) && (slots_with_output >> (slot + 1)) != 0)
+#else
+#define MAY_RECOVER HAS(RECOVERED_SLOTS, slot)
+#endif
+
+#ifdef BROKEN_PROMISES_RAISED_BY_SLACK_ONLY
+#define MAX_RAISE SLACK
+#else
+#define MAX_RAISE OLD_DISK_LIMIT
+#endif
+
+#if defined(BROKEN_EMPTY_DISK_ANSWERS_COUNT)
+#define IS_READ_COMPLETE (read_answer_count >= QUORUM + OLD_DISK_LIMIT)
+#else
+#define READ_RAISE MIN(read_unconfirmed_count, MAX(SLACK - (read_answer_count - read_log_count), 1))
+#define IS_READ_COMPLETE (read_log_count >= QUORUM + (read_answer_count == ACCEPTORS -> 0 : READ_RAISE))
+#endif
+
+#ifdef BROKEN_EMPTY_DISK_REPLIES
+#define COUNTS_FOR_QUORUMS true
+#else
+#define COUNTS_FOR_QUORUMS (FIELD(acceptor, DISK) == HAS_LOG)
+#endif
+
 /* Raises result to the newest vote with a state that reporter has for a slot below limit. */
 inline find_newest_vote(result, reporter, limit) {
 	for (slot_index : 0 .. limit - 1) {
@@ -104,9 +155,13 @@ inline propose_after_gather() {
 	:: IS_RECOVERY && highest_vote[round] == 0 -> value_of[round] = STATELESS
 	:: highest_vote[round] != 0 -> value_of[round] = value_of[highest_vote[round]]
 #endif
-	:: else -> propose_new_state(newest_earlier[round])
+	:: else ->
+		if
+		:: IS_BASE_SAFE -> propose_new_state(newest_earlier[round])
+		:: else -> value_of[round] = STATELESS
+		fi
 	fi;
-	promise_count[round] = 0; uninformed_count[round] = 0; highest_vote[round] = 0; newest_earlier[round] = 0
+	holder_count[round] = 0; promise_count[round] = 0; uninformed_count[round] = 0; highest_vote[round] = 0; newest_earlier[round] = 0
 }
 
 /* report holds an earlier decision that the acceptor has learned, or 0. */
@@ -124,7 +179,10 @@ inline send_promise() {
 #elif !defined(BROKEN_ONLY_DECISIONS_REPORTED)
 		find_newest_vote(report, acceptor, slot);
 #endif
-		uninformed_count[round] = MIN(uninformed_count[round] + IS_UNINFORMED, SLACK);
+		uninformed_count[round] = MIN(uninformed_count[round] + IS_UNINFORMED, MAX_RAISE);
+#ifdef ADOPTION
+		holder_count[round] = (IS_NEWER(report, newest_earlier[round]) -> 1 : holder_count[round] + (report == newest_earlier[round]));
+#endif
 		newest_earlier[round] = (IS_NEWER(report, newest_earlier[round]) -> report : newest_earlier[round])
 	:: else
 	fi;
@@ -149,7 +207,7 @@ inline send_vote() {
 	FIELD(acceptor, PROMISED(slot)) = ballot;
 	FIELD(acceptor, VOTED_ROUND(slot)) = round;
 	vote_count[round] = MIN(vote_count[round] + 1, QUORUM);
-	timely_vote_count[round] = MIN(timely_vote_count[round] + (IS_TIMELY && !IS_RECOVERY), QUORUM);
+	timely_vote_count[round] = MIN(timely_vote_count[round] + (IS_TIMELY && !IS_RECOVERY && HAS_STATE(round)), QUORUM);
 	if
 	:: vote_count[round] == QUORUM && value_of[DECISION(slot)] == 0 -> value_of[DECISION(slot)] = value_of[round]
 	:: else
@@ -161,15 +219,61 @@ inline send_vote() {
 	discard_unused_counts()
 }
 
-/* The acceptor restarts with an empty disk. Its floor covers every slot in which it has acted, which horizon.pml establishes. */
-inline restart_with_empty_disk() {
-	lost_disk_count++;
+/* The acceptor restarts without its votes. Its floor covers every slot in which it has acted, which horizon.pml establishes. */
+inline restart_without_votes() {
 	for (slot_index : 0 .. SLOTS - 1) {
 		report = (FIELD(acceptor, PROMISED(slot_index)) + FIELD(acceptor, VOTED_ROUND(slot_index)) > 0 -> slot_index + 1 : report);
 		FIELD(acceptor, PROMISED(slot_index)) = 0;
 		FIELD(acceptor, VOTED_ROUND(slot_index)) = 0
 	}
 	FIELD(acceptor, FIRST_USABLE_SLOT) = MAX(FIELD(acceptor, FIRST_USABLE_SLOT), report)
+}
+
+/* The copy ends the acceptor's promises in the slot's rounds. */
+inline adopt_vote(adopted_round) {
+	if
+	:: adopted_round > FIELD(acceptor, VOTED_ROUND(SLOT_OF(adopted_round))) ->
+		FIELD(acceptor, VOTED_ROUND(SLOT_OF(adopted_round))) = adopted_round;
+		FIELD(acceptor, PROMISED(SLOT_OF(adopted_round))) = MAX(FIELD(acceptor, PROMISED(SLOT_OF(adopted_round))), GATHERED_BALLOTS)
+	:: else
+	fi
+}
+
+inline answer_read() {
+	FIELD(acceptor, HAS_ANSWERED) = true;
+#ifndef BROKEN_TIMELY_VOTE_AFTER_READ
+	FIELD(acceptor, FIRST_TIMELY_SLOT) = MAX(FIELD(acceptor, FIRST_TIMELY_SLOT), read_floor);
+#endif
+	find_newest_vote(report, acceptor, SLOTS);
+	read_newest = MAX(read_newest, report);
+	read_answer_count++;
+	read_log_count = read_log_count + (FIELD(acceptor, DISK) == HAS_LOG);
+	read_unconfirmed_count = read_unconfirmed_count + (FIELD(acceptor, DISK) == HAS_LOG && IS_UNINFORMED)
+}
+
+inline finish_read() {
+	adopt_vote(read_newest);
+	FIELD(acceptor, DISK) = HAS_LOG;
+	for (other : 0 .. ACCEPTORS - 1) {
+		FIELD(other, HAS_ANSWERED) = false
+	}
+	is_reading = false; read_floor = 0; read_newest = 0; read_answer_count = 0; read_log_count = 0; read_unconfirmed_count = 0
+}
+
+#ifdef WITHOUT_LATER_BALLOTS
+#define IS_TRACEABLE(decided, ancestor) ((decided) == 0 || (decided) == (ancestor))
+#else
+#define IS_TRACEABLE(decided, ancestor) ((decided) == 0 || ((decided) >= (ancestor) && (decided) != STATELESS))
+#endif
+
+inline check_traceability() {
+	for (slot_index : 1 .. SLOTS - 1) {
+		for (other : 1 .. ROUND(slot_index, 0) - 1) {
+			assert(!HAS(slots_with_output, slot_index) || !HAS(ancestors[value_of[DECISION(slot_index)]], other) ||
+				IS_TRACEABLE(value_of[DECISION(SLOT_OF(other))], other))
+		}
+	}
+	skip
 }
 
 inline check_inheritance() {
@@ -187,14 +291,14 @@ inline check_inheritance() {
 }
 
 /* Votes in the last slot cannot affect any base, unless a promise reveals them to an earlier slot. */
-#if defined(BROKEN_ONLY_NEWEST_VOTE_KEPT) || defined(BROKEN_BASE_FROM_LATER_SLOT)
+#if defined(BROKEN_ONLY_NEWEST_VOTE_KEPT) || defined(BROKEN_BASE_FROM_LATER_SLOT) || defined(ADOPTION)
 #define HAS_VOTES true
 #else
 #define HAS_VOTES (slot < SLOTS - 1)
 #endif
 
-#define MAY_REPLY (slot >= FIELD(acceptor, FIRST_USABLE_SLOT) && ballot >= FIELD(acceptor, PROMISED(slot)))
-#define MAY_PROMISE (MAY_REPLY && ballot > FIELD(acceptor, PROMISED(slot)) && value_of[round] == 0 && (!IS_RECOVERY || HAS(RECOVERED_SLOTS, slot)))
+#define MAY_REPLY (COUNTS_FOR_QUORUMS && slot >= FIELD(acceptor, FIRST_USABLE_SLOT) && ballot >= FIELD(acceptor, PROMISED(slot)))
+#define MAY_PROMISE (MAY_REPLY && ballot > FIELD(acceptor, PROMISED(slot)) && value_of[round] == 0 && (!IS_RECOVERY || MAY_RECOVER))
 #define MAY_VOTE (MAY_REPLY && HAS_VOTES && value_of[round] != 0 && FIELD(acceptor, VOTED_ROUND(slot)) < round)
 #define MAY_PREPARE (ballot == 0 && value_of[round] == 0)
 
@@ -220,11 +324,23 @@ active proctype run_slots() {
 			report = (report > 0 && HAS_STATE(DECISION(report - 1)) -> DECISION(report - 1) : 0);
 			d_step { send_promise() }
 		:: MAY_VOTE -> d_step { send_vote() }
-		:: round == 1 && lost_disk_count < LOST_DISKS -> d_step { restart_with_empty_disk() }
+		:: round == 1 && lost_disk_count < LOST_DISKS -> d_step { lost_disk_count++; restart_without_votes() }
+		:: round == 1 && empty_disk_count < EMPTY_DISKS && FIELD(acceptor, DISK) == HAS_LOG ->
+			d_step { empty_disk_count++; restart_without_votes(); FIELD(acceptor, DISK) = EMPTY }
+		:: round == 1 && !is_reading && FIELD(acceptor, DISK) == EMPTY ->
+			is_reading = true; read_floor = FIELD(acceptor, FIRST_USABLE_SLOT); FIELD(acceptor, DISK) = READING
+		:: round == 1 && is_reading && !FIELD(acceptor, HAS_ANSWERED) -> d_step { answer_read() }
+		:: round == 1 && FIELD(acceptor, DISK) == READING && IS_READ_COMPLETE -> d_step { finish_read() }
+#ifdef ADOPTION
+		:: slot < SLOTS - 1 && HAS_STATE(round) -> d_step { adopt_vote(round) }
+#endif
 		:: else
 		fi;
 		d_step {
 			check_inheritance();
+#ifdef ADOPTION
+			check_traceability();
+#endif
 			acceptor = 0; slot = 0; ballot = 0; round = 0; report = 0;
 			sort_acceptors()
 		}

@@ -7,6 +7,7 @@
 
 #define QUORUM (ACCEPTORS / 2 + 1)
 #define SLACK (ACCEPTORS - QUORUM - MAX_FAULTS)
+#define OLD_DISK_LIMIT MAX(SLACK, 1)
 
 /* The extra row belongs to a controller that is not an acceptor. */
 short table[(ACCEPTORS + 1) * FIELDS];

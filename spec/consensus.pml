@@ -12,7 +12,9 @@
  *
  * Parameters: ACCEPTORS, MAX_FAULTS, ROUND_BALLOTS, RECOVERY_BALLOTS, LOST_DISKS,
  * FIRST_COORDINATORS. With WITNESSES, more than t controllers outside the committee store a value that
- * the rounds choose. With RIVAL_FIRST_SETS, ballot 0 has two sets of coordinators. Each BROKEN_ macro removes one rule.
+ * the rounds choose. With RIVAL_FIRST_SETS, ballot 0 has two sets of coordinators.
+ * With ADOPTION, an acceptor can copy a higher vote of another. One that has pruned the slot never replies, so it needs
+ * no step. Each BROKEN_ macro removes one rule.
  */
 #ifndef FIRST_COORDINATORS
 #define FIRST_COORDINATORS 3
@@ -37,8 +39,9 @@
 #define RESTARTED 2
 #define SENT_VOTES 3              /* mask of votes */
 #define SENT_FLAGGED_VOTES 4      /* recovery votes first sent after a restart */
-#define SENT_REPORT(ballot) (4 + (ballot)) /* 0 if none; ballot 0 has none */
-#define FIELDS (4 + BALLOTS)
+#define HAS_ADOPTED 5
+#define SENT_REPORT(ballot) (5 + (ballot)) /* 0 if none; ballot 0 has none */
+#define FIELDS (5 + BALLOTS)
 
 #include "committee.h"
 
@@ -119,7 +122,7 @@ byte acceptor, ballot, set, value, vote, old_promise, reply_count, restarted_cou
 #else
 #define REPLIES_AFTER_RESTART IS_RECOVERY
 #endif
-#define MAY_REPLY (REPLIES_AFTER_RESTART || !FIELD(acceptor, RESTARTED))
+#define MAY_REPLY (REPLIES_AFTER_RESTART || !(FIELD(acceptor, RESTARTED) || FIELD(acceptor, HAS_ADOPTED)))
 
 /* A correct coordinator never proposes again in a ballot, so its restart needs no step. */
 #if defined(BROKEN_NO_COORDINATOR_FLOOR)
@@ -236,6 +239,23 @@ inline restart_and_reply() {
 	fi
 }
 
+#define MAY_ADOPT (HAS(sent_votes, vote) && FIELD(acceptor, LAST_VOTE) < VOTE(ballot, 0))
+
+/* An adoption ignores the acceptor's promise, so the copy must not count as a vote. */
+inline adopt_vote() {
+	select(value : 0 .. 1);
+	vote = VOTE(ballot, value);
+	if
+	:: MAY_ADOPT ->
+		FIELD(acceptor, LAST_VOTE) = vote;
+		FIELD(acceptor, HAS_ADOPTED) = true;
+#ifdef BROKEN_ADOPTED_VOTE_COUNTS
+		send_vote(value)
+#endif
+	:: else
+	fi
+}
+
 /* Merges states that differ only in reports to a recovery leader that has already proposed. */
 inline discard_unreadable_reports() {
 	if
@@ -256,6 +276,12 @@ active proctype run_slot() {
 			if
 			:: send_reply()
 			:: REPLIES_AFTER_RESTART -> restart_and_reply()
+#ifdef ADOPTION
+			:: adopt_vote()
+#endif
+#ifdef BROKEN_PRUNED_SLOT_ANSWERED
+			:: decided_values != 0 -> FIELD(acceptor, LAST_VOTE) = 0; FIELD(acceptor, RESTARTED) = true
+#endif
 			:: else
 			fi
 		:: if

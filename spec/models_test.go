@@ -50,6 +50,11 @@ func listModelSizes() []modelSize {
 		{name: "recovery_3_acceptors_2_leaders", file: consensus, parameters: formatConsensus(3, 1, 1, 1, 2), variants: []string{
 			"BROKEN_PLAIN_PROMISE_QUORUM", "BROKEN_PLAIN_VOTE_QUORUM",
 		}},
+		{name: "recovery_3_acceptors_adoption", file: consensus, parameters: formatConsensus(3, 1, 0, 2, 1) + " ADOPTION", large: true, variants: []string{
+			"BROKEN_ADOPTED_VOTE_COUNTS", "BROKEN_PRUNED_SLOT_ANSWERED",
+		}},
+		{name: "recovery_3_acceptors_adoption_1_ballot", file: consensus, parameters: formatConsensus(3, 1, 1, 1, 1) + " ADOPTION"},
+		{name: "recovery_3_acceptors_adoption_lost_disk", file: consensus, parameters: formatConsensus(3, 1, 1, 1, 2) + " ADOPTION", large: true},
 		{name: "recovery_5_acceptors_2_lost_disks", file: consensus, parameters: formatConsensus(5, 2, 2, 1, 1)},
 		{name: "recovery_3_acceptors_after_2_ballots", file: consensus, parameters: formatConsensus(3, 1, 1, 2, 1), large: true},
 		{name: "recovery_5_acceptors_2_leaders", file: consensus, parameters: formatConsensus(5, 1, 1, 1, 2), large: true},
@@ -61,6 +66,7 @@ func listModelSizes() []modelSize {
 			"BROKEN_NO_REWRITE_AFTER_FAILURE", "BROKEN_FORGOTTEN_SLOT_NOT_EXCLUDED",
 		}},
 		{name: "horizon_3_acceptors_clock_guard", file: horizon, parameters: formatHorizon(3, 1, 3, 3) + " CLOCK_GUARD", variants: []string{"BROKEN_ACTING_BEFORE_SLOT"}},
+		{name: "horizon_3_controllers_1_lost_disk", file: horizon, parameters: formatHorizon(3, 1, 3, 1) + " ONLY_ACCEPTORS", variants: []string{"BROKEN_NO_RAISE_WITHOUT_SLACK"}},
 		{name: "horizon_5_acceptors_1_lost_disk", file: horizon, parameters: formatHorizon(5, 1, 2, 1), variants: []string{
 			"BROKEN_PLAIN_READ_QUORUM", "BROKEN_QUORUM_RAISED_BY_RECOVERING",
 		}},
@@ -87,6 +93,13 @@ func listModelSizes() []modelSize {
 		{name: "chain_2_slots_2_gathers", file: chain, parameters: formatChain(3, 2, 2, 0, 0)},
 		{name: "chain_2_slots_first_recovered", file: chain, parameters: formatChain(3, 2, 1, 0b1, 0), variants: []string{"BROKEN_RECOVERY_DROPS_STATE"}},
 		{name: "chain_2_slots_1_lost_disk", file: chain, parameters: formatChain(5, 2, 1, 0, 1), variants: []string{"BROKEN_UNINFORMED_PROMISE_COUNTS"}},
+		{name: "chain_2_slots_1_lost_disk_without_slack", file: chain, parameters: formatChain(3, 2, 1, 0, 1), variants: []string{"BROKEN_PROMISES_RAISED_BY_SLACK_ONLY"}},
+		{name: "chain_2_slots_3_empty_disks", file: chain, parameters: formatChain(3, 2, 1, 0, 0) + " EMPTY_DISKS=3", variants: []string{
+			"BROKEN_EMPTY_DISK_REPLIES", "BROKEN_EMPTY_DISK_ANSWERS_COUNT", "BROKEN_TIMELY_VOTE_AFTER_READ",
+		}},
+		{name: "chain_2_slots_adoption", file: chain, parameters: formatChain(3, 2, 1, 0b1, 0) + " ADOPTION", variants: []string{
+			"BROKEN_MINORITY_VOTE_INHERITED", "BROKEN_EARLY_RECOVERY",
+		}},
 		{name: "chain_3_slots_first_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b01, 0), large: true},
 		{name: "chain_3_slots_second_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b10, 0), large: true, variants: []string{"BROKEN_STATELESS_VOTE_HIDES_EARLIER"}},
 
@@ -149,7 +162,11 @@ func TestAssumptionsAreNecessary(t *testing.T) {
 	t.Parallel()
 	t.Run("horizon_without_slack_or_clock", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(3, 1, 2, 1)) })
 	t.Run("horizon_beyond_slack", func(t *testing.T) { expectViolation(t, "horizon.pml", formatHorizon(5, 1, 2, 2)) })
-	t.Run("chain_without_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 1)) })
+	t.Run("chain_without_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 2)) })
+	t.Run("chain_old_and_empty_majority", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0, 1)+" EMPTY_DISKS=1") })
+	t.Run("chain_two_values_in_one_slot", func(t *testing.T) {
+		expectViolation(t, "chain.pml", formatChain(3, 2, 1, 0b1, 0)+" ADOPTION WITHOUT_LATER_BALLOTS")
+	})
 	t.Run("chain_beyond_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(5, 2, 1, 0, 2)) })
 	t.Run("leases_beyond_skew_allowance", func(t *testing.T) { expectViolation(t, "leases.pml", "SLOTS=3 MAX_DELAY=1 RESTARTS=0 FRAME_SKEW=2") })
 	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
