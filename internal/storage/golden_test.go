@@ -183,3 +183,12 @@ func TestMigrationTakesSlotsBeforeTheHistoryForPruned(t *testing.T) {
 		testutil.RequireEqual(t, "pruned end of "+version, store.GetPrunedEnd(), baseSlot+40-model.MinRetentionSlots)
 	}
 }
+
+func TestVersion3DirectoryOpensWhole(t *testing.T) {
+	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v3"), testCommittee)
+	votes := makeOutputVotes(baseSlot+40, 2)
+	votes[1].IsAdopted = true
+	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot + 43, Votes: votes, Requests: makeRequests(1), Committee: testCommittee})
+	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), baseSlot-20)
+	requireRecords(t, store, makeRecords(baseSlot-20, 60))
+}

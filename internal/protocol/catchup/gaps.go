@@ -2,6 +2,7 @@
 package catchup
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
@@ -103,8 +104,17 @@ func (c *CatchUp) StartSlot() {
 		return
 	}
 	c.trackEndedSlots()
+	c.assertGapsAscend()
 	if len(c.gaps) > 0 && (c.ctx.Slot+model.Slot(c.ctx.ID))%model.GetSlot(c.ctx.Backoff.GetDelay(model.SlotDuration, 0)) == 0 {
 		c.SetTimer(timerFetch, 0, c.schedule.DrawQuietTime())
+	}
+}
+
+func (c *CatchUp) assertGapsAscend() {
+	for index, g := range c.gaps {
+		if g.First > g.Last || index > 0 && g.First <= c.gaps[index-1].Last {
+			panic(fmt.Sprintf("catchup: gaps=%+v, expected ascending, disjoint ranges", c.gaps))
+		}
 	}
 }
 

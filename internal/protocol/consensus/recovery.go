@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -111,6 +112,9 @@ type RecoveryLeader struct {
 
 // NewRecoveryLeader starts the prepare phase for count slots from first.
 func NewRecoveryLeader(quorums Quorums, clusterSize int, ballot model.Ballot, first model.Slot, count int) *RecoveryLeader {
+	if !IsRecoveryBallot(ballot) || count < 1 || count > MaxRecoverySlots {
+		panic(fmt.Sprintf("consensus: attempt with ballot=%d count=%d, expected a recovery ballot and 1 to %d slots", ballot, count, MaxRecoverySlots))
+	}
 	return &RecoveryLeader{Ballot: ballot, First: first, quorums: quorums, highest: make([]model.Vote, count), voteCounts: make([]int, count),
 		witnesses: map[model.NodeID]bool{}, witnessQuorum: clusterSize - quorums.MaxFaults}
 }

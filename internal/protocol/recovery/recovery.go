@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
@@ -69,13 +70,16 @@ func (r *Recovery) startAttempt() {
 	oldest, topology := max(r.decisions.GetRetentionStart()+2*retentionMarginSlots, r.decisions.History.GetPrunedEnd()), r.schedule.Topology
 	// Until a later slot is timely, the output can still come to derive from a vote in the gap that this attempt would miss.
 	candidates := slices.DeleteFunc(r.catchUp.ListOpenGaps(), func(g catchup.Gap) bool {
-		return r.schedule.IsActive(g.Last) || g.Last < oldest || g.Last > r.decisions.NewestTimely
+		return r.schedule.IsActive(g.Last) || g.Last < oldest || g.Last > min(r.decisions.NewestTimely, r.ctx.Slot)
 	})
 	if len(candidates) == 0 {
 		return
 	}
 	chosen := candidates[r.ctx.Random.IntN(len(candidates))]
 	chosen.First = max(chosen.First, oldest)
+	if chosen.Last >= r.ctx.Slot {
+		panic(fmt.Sprintf("recovery: gap=%+v, expected one that ends before the current slot %d", chosen, r.ctx.Slot))
+	}
 	count := chosen.GetFetchCount()
 	r.attempt = consensus.NewRecoveryLeader(topology.Quorums, topology.Cluster.GetSize(), consensus.GetRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
 	r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots

@@ -70,10 +70,7 @@ func (l *Log) CanVote() bool {
 
 // Persist writes votes and raises the stored horizon. It calls run once they, and all earlier writes, are synced.
 func (l *Log) Persist(horizon model.Slot, votes []model.Vote, run func()) {
-	// Any write creates a vote log, with which the acceptor would count for quorums after its next start.
-	if l.Acceptor == nil || !l.disk.State.HasVoteLog() {
-		panic(fmt.Sprintf("votelog: controller=%d with disk state=%d writes horizon=%d, expected an acceptor that has caught up", l.ctx.ID, l.disk.State, horizon))
-	}
+	l.assertWritable(votes)
 	if horizon > l.Horizon || len(votes) > 0 {
 		l.Horizon = max(l.Horizon, horizon)
 		l.disk.HasData = l.disk.HasData || len(votes) > 0
@@ -88,8 +85,23 @@ func (l *Log) Persist(horizon model.Slot, votes []model.Vote, run func()) {
 	}
 }
 
+func (l *Log) assertWritable(votes []model.Vote) {
+	// Any write creates a vote log, with which the acceptor would count for quorums after its next start.
+	if l.Acceptor == nil || !l.disk.State.HasVoteLog() {
+		panic(fmt.Sprintf("votelog: controller=%d writes with disk state=%d, expected an acceptor that has caught up", l.ctx.ID, l.disk.State))
+	}
+	for _, vote := range votes {
+		if isRoundVote := vote.Accepted != 0 && !vote.IsAdopted && !consensus.IsRecoveryBallot(vote.Promised); isRoundVote && !l.guard.Permits(vote.Slot) {
+			panic(fmt.Sprintf("votelog: controller=%d casts vote=%+v, expected a slot that guard=%+v permits", l.ctx.ID, vote, l.guard))
+		}
+	}
+}
+
 // HandleSync confirms the writes up to an Effects.SyncSequence.
 func (l *Log) HandleSync(sequence uint64) {
+	if sequence > l.requested {
+		panic(fmt.Sprintf("votelog: sync sequence=%d, expected at most the requested %d", sequence, l.requested))
+	}
 	monotonic := l.ctx.Instant.Monotonic
 	// The oldest action has waited for the whole sync.
 	if l.synced = max(l.synced, sequence); len(l.held) > 0 && l.held[0].sequence <= l.synced && monotonic-l.held[0].heldAt >= slowSync {
