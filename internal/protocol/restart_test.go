@@ -125,7 +125,8 @@ func TestNobodyActsInASlotAgainAfterAllClocksGoBack(t *testing.T) {
 			if report, isReport := message.(*wire.Report); isReport && report.Slot <= lastSlot {
 				t.Fatalf("restarts=%t: controller=%d sent %+v, expected no report up to slot %d", restarts, from, *report, lastSlot)
 			}
-			return false
+			_, isPropose := message.(*wire.Propose)
+			return isPropose
 		})
 		c.runFor(2 * clock.Validity)
 		propose := &wire.Propose{Slot: c.getStatus(0).Slot, Ballot: consensus.GetGatheredBallot(100), IsEndorsed: true, Value: model.Value{Roster: c.members[0].topology.Initial.ID}}

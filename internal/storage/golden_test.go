@@ -188,7 +188,10 @@ func TestVersion3DirectoryOpensWhole(t *testing.T) {
 	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v3"), testCommittee)
 	votes := makeOutputVotes(baseSlot+40, 2)
 	votes[1].IsAdopted = true
-	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{Horizon: baseSlot + 43, Votes: votes, Requests: makeRequests(1), Committee: testCommittee})
+	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
+		Horizon: baseSlot + 43, Votes: votes, Requests: makeRequests(1), Committee: testCommittee,
+		LastOutput: model.Actuation{Slot: baseSlot + 39, Kilowatts: makeRecord(baseSlot + 39).OutputKilowatts, KnownDepth: 2},
+	})
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), baseSlot-20)
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
 }

@@ -1,0 +1,52 @@
+# Results that changed afterwards
+
+## Pruned slots
+
+A pruned slot reads like an open one. Five real controllers ran for 700 s with a retention of 1,024 and one acceptor down, and restarted with 100,000.
+Recovery then refused 1,471 of 2,814 reported slots. Now none changes and those 1,471 give 410, also when b1f4541 wrote the directories.
+
+| Option | Verdict |
+|---|---|
+| Never answer below the own oldest slot | The returning acceptor hands out older slots, and the pruned ones become a hole |
+| Store the clock's slot minus the retention | A wrong clock would close true history for good |
+| Store the end of the deleted segments before deleting, and pass it on | **Chosen.** Passing it on outlives the replacement of all disks |
+
+Old formats recorded nothing, and a replaced disk has deleted nothing yet. So a rise of the retention also marks what lies before the oldest stored slot.
+That can be too high on a disk that is still fetching, which is why the mark stops recovery at once, but fetching only after 16 attempts.
+
+## The upgrade from format 1
+
+Its votes have no output state, and the first coordinators used their own last output. With 10 of 30 real controllers behind, 5 of 12 upgrades took the older value.
+The last output is now a predecessor with ballot 0, so the quorum of promises finds the newest, and any real vote outranks it: 0 of 24.
+
+## A minority's vote
+
+A slot must continue the newest reported vote, which can have been applied. Recovery, with another quorum, could then refuse that vote's slot.
+
+| Option | Verdict |
+|---|---|
+| Recover the slot first | After a power cut that needs 64 of 67 acceptors, and service must resume with 37 |
+| Inherit only decisions, and sync them before applying | With an action delay above 1, the next slot's promises precede the decision |
+| A promise closes all earlier slots | Every boundary would interrupt the rounds of a coordinator chain |
+| Roll back when the slot is decided otherwise | The wrong output has been applied by then |
+| Write the vote back to a quorum, and let recovery wait for a later timely slot | **Chosen**, only where the new output depends on that setpoint |
+
+Wrong guess: while the earlier slot's rounds run, the later one can wait for them. In a chain of 28 coordinators that stalled the cluster, and the chain's slot
+was left to recovery on all of 10 seeds. The later slot is now decided without an output state.
+
+A copy must not count as a vote, because it ignores promises; Spin splits the slot otherwise. For the same reason it cannot outrank a later ballot's other value, which
+may have been chosen if t disks are old. That case remains, and `chain.pml` shows it with `WITHOUT_LATER_BALLOTS`.
+
+## Rules without a test
+
+| Removed | Fails now |
+|---|---|
+| Recovery's votes are synced | `TestBothPhasesAreAnsweredOnlyAfterTheirVotesAreSynced` |
+| Uninformed promises raise the quorum | `TestRestartedAcceptorsPromiseDoesNotCompleteAMajority` |
+| A late vote stays late | `TestLateVoteIsReportedAsLateInEveryRound` |
+| The floor after time goes back; the stored horizon | `TestNobodyActsInASlotAgainAfterAllClocksGoBack` |
+| Corruption counts as a lost vote | `TestAcceptorThatHasFoundCorruptionDoesNotCompleteARecoveryQuorum` |
+| A decision's horizon, removed or one too high | `TestDecisionPermitsExactlyTheSlotsUpToItsHorizon` |
+| The stored output | `TestUpgradeFromFormat1ContinuesTheNewestOutputWhoeverCoordinates` |
+
+The first test of the floor passed without the rule: later slots were decided, and retired votes blocked the old ones too.
