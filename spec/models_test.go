@@ -59,14 +59,14 @@ func listModelSizes() []modelSize {
 		{name: "recovery_3_acceptors_after_2_ballots", file: consensus, parameters: formatConsensus(3, 1, 1, 2, 1), large: true},
 		{name: "recovery_5_acceptors_2_leaders", file: consensus, parameters: formatConsensus(5, 1, 1, 1, 2), large: true},
 
-		{name: "horizon_3_acceptors_kept_disks", file: horizon, parameters: formatHorizon(3, 1, 3, 0), variants: []string{
-			"BROKEN_BINDING_ABOVE_HORIZON", "BROKEN_REPORT_BEFORE_SYNC",
-		}},
+		{name: "horizon_3_acceptors_kept_disks", file: horizon, parameters: formatHorizon(3, 1, 3, 0), variants: []string{"BROKEN_REPORT_BEFORE_SYNC"}},
 		{name: "horizon_3_acceptors_faults_without_restart", file: horizon, parameters: formatHorizon(3, 1, 3, 0) + " FAULTS_WITHOUT_RESTART", variants: []string{
 			"BROKEN_NO_REWRITE_AFTER_FAILURE", "BROKEN_FORGOTTEN_SLOT_NOT_EXCLUDED",
 		}},
 		{name: "horizon_3_acceptors_clock_guard", file: horizon, parameters: formatHorizon(3, 1, 3, 3) + " CLOCK_GUARD", variants: []string{"BROKEN_ACTING_BEFORE_SLOT"}},
-		{name: "horizon_3_controllers_1_lost_disk", file: horizon, parameters: formatHorizon(3, 1, 3, 1) + " ONLY_ACCEPTORS", variants: []string{"BROKEN_NO_RAISE_WITHOUT_SLACK"}},
+		{name: "horizon_3_controllers_1_lost_disk", file: horizon, parameters: formatHorizon(3, 1, 3, 1) + " ONLY_ACCEPTORS", variants: []string{
+			"BROKEN_BINDING_ABOVE_HORIZON", "BROKEN_NO_RAISE_WITHOUT_SLACK",
+		}},
 		{name: "horizon_5_acceptors_1_lost_disk", file: horizon, parameters: formatHorizon(5, 1, 2, 1), variants: []string{
 			"BROKEN_PLAIN_READ_QUORUM", "BROKEN_QUORUM_RAISED_BY_RECOVERING",
 		}},
