@@ -24,8 +24,12 @@ func TestCalmScenarioStaysWithinItsCost(t *testing.T) {
 	t.Parallel()
 	result := runSimulation(t, loadScenario(t, "calm"), sim.Options{})
 	result.checkFaultFree()
-	if result.CallsPerSlot.Mean == 0 || result.DatagramsPerSlot.Mean > 4750 || result.BytesPerSlot.Mean > 320_000 || result.CallsPerSlot.Mean > 3750 {
-		t.Errorf("datagrams=%+v bytes=%+v calls=%+v, expected means of at most 4,750, 320 kB and 3,750", result.DatagramsPerSlot, result.BytesPerSlot, result.CallsPerSlot)
+	if result.DatagramsPerSlot.Mean > 4700 || result.BytesPerSlot.Mean > 320_000 {
+		t.Errorf("datagrams=%+v bytes=%+v, expected means of at most 4,700 and 320 kB", result.DatagramsPerSlot, result.BytesPerSlot)
+	}
+	gossipBound := float64((result.source.Depth + 1) * (result.Controllers - 2))
+	if calls := result.GossipCallsPerSlot; calls.Mean == 0 || calls.Mean > gossipBound || result.CallsPerSlot.Mean > 3750 {
+		t.Errorf("gossip_calls=%+v offers=%+v, expected a mean of at most %.0f, and of 3,750 with the offers", calls, result.OffersPerSlot, gossipBound)
 	}
 }
 
