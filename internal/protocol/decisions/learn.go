@@ -1,6 +1,7 @@
 package decisions
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
@@ -84,6 +85,9 @@ func (t *Table) recordDecision(entry *Entry, decision model.Decision) {
 	}
 	entry.IsDecided, record.Decision, t.NewestDecided = true, decision, max(t.NewestDecided, record.Slot)
 	t.depths[uint64(record.Slot)%windowSlots] = entry.Level + 1
+	if record.Counts.Datagrams > 0 && record.Counts.Rounds == 0 {
+		t.reportCounts(record)
+	}
 	t.ctx.Effects.Records = append(t.ctx.Effects.Records, *record)
 	event := model.Event{Kind: model.EventDecided, Slot: record.Slot, Decision: decision, Hops: entry.Hops}
 	if members := t.FindRoster(entry.Value.Roster); members != nil {
@@ -141,6 +145,12 @@ func (t *Table) RecordTotal(total *wire.Total) {
 			t.markDirty(entry)
 		}
 		record.Counts.Complete = len(uncounted) == 0
-		t.ctx.Emit(model.Event{Kind: model.EventCounts, Slot: total.Slot, Counts: record.Counts, Excluded: uncounted})
+		t.reportCounts(record)
 	}
+}
+
+// reportCounts emits the counts of record. A total that was summed before any controller had the decision takes its rounds from the decision.
+func (t *Table) reportCounts(record *model.SlotRecord) {
+	record.Counts.Rounds = cmp.Or(record.Counts.Rounds, record.Round)
+	t.ctx.Emit(model.Event{Kind: model.EventCounts, Slot: record.Slot, Counts: record.Counts, Excluded: record.Uncounted})
 }
