@@ -49,12 +49,27 @@ func lowerTestHold(record *Record, kilowatts int64) {
 	setTestOutputs(record, laterSlot, lastTestSlot, kilowatts)
 }
 
+// loseRunnerUp gives controller 1 a Modbus request below that of controller 2, and then kills controller 1 and ends the
+// higher request. Controller 3 marks the earlier slots only afterwards, without controller 1.
+func loseRunnerUp(record *Record) {
+	const first = firstTestSlot + 2
+	winner := newTestProposal(first, heldKilowatts, false)
+	winner.SlotCount, winner.LastSlot = int(laterSlot-first)+1, laterSlot
+	record.Processes[1].Proposals, record.Processes[2].Proposals = []Proposal{newTestProposal(first, heldKilowatts/2, true)}, []Proposal{winner}
+	setTestOutputs(record, first, laterSlot, heldKilowatts)
+	addTestFaults(record, faultKill, 3000, 9000, 1)
+	for slot := first; slot < laterSlot; slot++ {
+		record.Processes[3].Events = append(record.Processes[3].Events, Event{Type: eventKnown, At: record.End, Slot: slot, Depth: 1, Excluded: 1})
+	}
+}
+
 func removeAppliedEvents(process *Process, slots ...Slot) {
 	process.Events = slices.DeleteFunc(process.Events, func(event Event) bool { return event.Type == eventApplied && slices.Contains(slots, event.Slot) })
 }
 
 var badBoundRecords = []badRecord{
 	{"lowered request restores all load", lowerBoundCheck, func(r *Record) { lowerTestHold(r, int64(lastTestSlot)) }},
+	{"dead runner-up restores load", lowerBoundCheck, loseRunnerUp},
 	{"confirmed request is not shed", lowerBoundCheck, func(r *Record) { confirmTestProposals(r); addIgnoredRequests(r, 1, 2) }},
 	{"request is not shed during a fault", shedTimeCheck, func(r *Record) { addIgnoredRequests(r, 1); addTestFaults(r, faultKill, 0, 9000, 2) }},
 	{"old release ends a newer order", lowerBoundCheck, func(r *Record) { addTimedOutRelease(r); addTestOrder(r, 0, testSlot+2) }},

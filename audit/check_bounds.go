@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -141,12 +143,11 @@ func (c *checker) createObservation(slot Slot, proposals []standingProposal) bou
 		seen.ActionDelay = int(getSlot(c.appliedAt[slot]+eventTimeTolerance) - slot)
 	}
 	if marks := c.marks[markKey{slot, 1}]; marks != nil {
-		for excluded, made := range marks.earliest {
-			delay := max(1, int(getSlot(made.at)-slot)+1)
-			seen.MarkDelay = min(cmp.Or(seen.MarkDelay, delay), delay)
-			for _, controller := range c.ExcludedLists[excluded] {
-				seen.Absent.Set(uint(controller))
-			}
+		// A later mark, as after a restart, can have the exclusions of a much newer slot.
+		excluded := slices.MinFunc(slices.Sorted(maps.Keys(marks.earliest)), func(a, b int) int { return cmp.Compare(marks.earliest[a].at, marks.earliest[b].at) })
+		seen.MarkDelay = max(1, int(getSlot(marks.earliest[excluded].at)-slot)+1)
+		for _, controller := range c.ExcludedLists[excluded] {
+			seen.Absent.Set(uint(controller))
 		}
 	}
 	for _, proposal := range proposals {

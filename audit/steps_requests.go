@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// replicationLength exceeds the 10 s after which the reference specification requires a copy of a request.
-const replicationLength = 11 * time.Second
+// replicationLength exceeds the 5 s after which the reference specification requires a copy of a request.
+const replicationLength = 6 * time.Second
 
 // drawOrdinaryControllers returns count distinct controllers on ordinary links.
 func (i *injector) drawOrdinaryControllers(count int) []int {

@@ -22,6 +22,7 @@ Replica groups are the one input that no reply has. The bounds allow exactly one
 |---|--:|---|---|
 | `lower-while-cut` | 15 | `lower-bound` 13 | The output fell below the master's new request |
 | `lost-offer` | 15 | `lower-bound` 2 | 0 instead of 60 GW for one slot, in both attempts |
+| `dead-runner-up` | 9 | `lower-bound` 26 | 0 instead of 60 GW, in both attempts |
 | `superseded-writes` | 15 | `lower-bound` 13, `hold` 11, `shed-time` 3 | 0 instead of 50 GW |
 | `misfire`, confirmation 3 | 15 | `upper-bound` 5 | A dead site's 90 GW instead of 0 |
 | `block-absent-site` | 15 | `validity` | The site's old request was decided again after the unblock |
@@ -32,8 +33,9 @@ Replica groups are the one input that no reply has. The bounds allow exactly one
 | `lost-quorum-disk` | 7, t = 3 | `lower-bound` 46 | 0 instead of 50 GW. At 20 controllers the committee has slack, and the step passed |
 | `emergency-restart`, confirmation 3 | 1,000 | `shed-time` 27, `upper-bound` 5 | 0 although 47 GW stood. The disk was overloaded (below), so this row proves little |
 
-Three things were not reproduced. The first version of the emergencies passed at 100 controllers: a third of the sites shared the highest value, so one
-hold served throughout. Values are now drawn again at each change. `dead-runner-up` and `minority-vote` passed too.
+Three steps passed at first. The first version of the emergencies passed at 100 controllers: a third of the sites shared the highest value, so one
+hold served throughout. Values are now drawn again at each change. In `dead-runner-up` the output fell to 0 unnoticed: later marks of the old slots
+excluded the dead site, and the audit took that for an absence at the time. Now only a slot's first mark counts. `minority-vote` still passes, in 3 of 3 attempts.
 
 ## Review of the tolerances that the previous audit loosened
 
