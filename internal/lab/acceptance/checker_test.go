@@ -27,6 +27,17 @@ simulator: {recovery_slots: 40}
 faults: [{at_slot: 8, action: clock_step, target: {all: true}, step_ms: 300}]`), sim.Options{})
 }
 
+// A step back repeats slots, and a step ahead decides slots that have not started in true time.
+func TestClocksThatStepTogetherBySecondsBreakNoPromise(t *testing.T) {
+	t.Parallel()
+	for _, stepMs := range []int{-3000, 5000} {
+		runSimulation(t, parseScenario(t, `controllers: 20
+max_faults: 2
+slots: 400
+faults: [{at_slot: 10, action: clock_step, target: {all: true}, step_ms: %d}]`, stepMs), sim.Options{})
+	}
+}
+
 func TestOperatorCommandsOfAScenarioMoveTheOutput(t *testing.T) {
 	t.Parallel()
 	result := runSimulation(t, parseScenario(t, withoutLoss+`controllers: 7

@@ -25,10 +25,10 @@ const (
 type clockState struct {
 	// step is the sum of the active clock steps, and steppedAt the time since which it has not been 0.
 	step, steppedAt time.Duration
-	// faultUntil is settlingTime after the end of the last clock fault. hasUnseenFault is set if the present process cannot
-	// have seen all of them against its monotonic clock, which shows neither drift nor a step before the process's start.
-	faultUntil     time.Duration
-	hasUnseenFault bool
+	// faultSince and faultUntil bound the newest run of clock faults, plus settlingTime. hasUnseenFault is set if the present process cannot
+	// have seen all of them against its monotonic clock, which shows neither a drift above assumedDriftPPM nor a step before the process's start.
+	faultSince, faultUntil time.Duration
+	hasUnseenFault         bool
 	// roundTrip is that of the slowest of its own declared link, the acceptors' declared links, and each real link that it has had.
 	roundTrip time.Duration
 }
@@ -81,7 +81,11 @@ func (c *Checker) updateClock(record *history.Record) {
 	controller := &c.controllers[record.Controller]
 	clock := &controller.clock
 	c.flushValidTime(record.Controller, record.At)
-	clock.hasUnseenFault = clock.hasUnseenFault && record.At < clock.faultUntil || record.ClockStep == 0
+	if record.At >= clock.faultUntil {
+		clock.faultSince, clock.hasUnseenFault = record.At, false
+	}
+	isDriftAssumed := c.header.ClockDriftPPM > 0 && c.header.ClockDriftPPM <= assumedDriftPPM
+	clock.hasUnseenFault = clock.hasUnseenFault || record.ClockStep == 0 && !isDriftAssumed
 	clock.faultUntil = getSettlingEnd(clock.faultUntil, record.At, controller.faults[history.FaultClock] > 0)
 	if clock.step == 0 {
 		clock.steppedAt = record.At
@@ -99,11 +103,16 @@ func (c *Checker) updateClock(record *history.Record) {
 func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration {
 	clock, clockError := &c.controllers[id].clock, TimingError+c.header.ClockTolerance
 	undetectableOffset := verificationMargin + max(clock.roundTrip, c.committee.roundTrip)
-	switch {
-	case at >= clock.faultUntil || !clock.hasUnseenFault && clock.step != 0 && clock.step == c.committee.step:
-		return clockError + min(c.header.ClockOffset/2, undetectableOffset)
-	case !clock.hasUnseenFault:
-		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM)
+	getDrift := func(duration time.Duration) time.Duration {
+		return time.Duration(c.header.ClockDriftPPM / 1e6 * float64(duration))
 	}
-	return clockError + undetectableOffset + time.Duration(c.header.ClockDriftPPM/1e6*float64(driftDetectionTime))
+	switch {
+	case at >= clock.faultUntil:
+		return clockError + min(c.header.ClockOffset/2, undetectableOffset)
+	case !clock.hasUnseenFault && clock.step != 0 && clock.step == c.committee.step:
+		return clockError + min(c.header.ClockOffset/2, undetectableOffset) + getDrift(at-clock.faultSince)
+	case !clock.hasUnseenFault:
+		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM) + getDrift(at-clock.faultSince)
+	}
+	return clockError + undetectableOffset + getDrift(driftDetectionTime)
 }

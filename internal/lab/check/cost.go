@@ -85,7 +85,8 @@ func (c *Checker) addCounts(record *history.Record) {
 
 // checkCounts compares each in-band total with what the counted controllers sent and decided.
 func (c *Checker) checkCounts(state *slotState) {
-	if state.hasClockFault {
+	// Only clocks that are ahead can count a slot that has not started.
+	if state.hasClockFault || state.slot > c.presentSlot {
 		return
 	}
 	hasExactTotal := false

@@ -39,7 +39,8 @@ func (c *Checker) observeRecord(record *history.Record) {
 	case history.KindCommandSucceeded:
 		c.bounds.AddCommandSuccess(record)
 	case history.KindProposed:
-		if state := c.getOrCreateSlot(record.Slot); state != nil {
+		// After its clock has gone back, a controller can propose twice for one slot.
+		if state := c.getOrCreateSlot(record.Slot); state != nil && record.Decision.Kilowatts >= state.observation.Proposals[id].Kilowatts {
 			state.observation.Proposals[id] = model.Proposal{Kilowatts: record.Decision.Kilowatts, Proposer: id, Present: true}
 		}
 	case history.KindStarted, history.KindExited, history.KindFaultStarted, history.KindOutputChanged:

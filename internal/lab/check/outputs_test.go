@@ -146,6 +146,11 @@ func TestValidOutputsAreEqual(t *testing.T) {
 		}), mismatch},
 		{"largest step that a process may tolerate", stepClock(2, maxSeenStep+TimingError, func(r *run) { setClockSteps(r, -maxSeenStep) }), ""},
 		{"larger step", stepClock(2, maxSeenStep+TimingError+ms, func(r *run) { setClockSteps(r, -maxSeenStep-ms) }), mismatch},
+		{"larger step of a clock that drifts within the assumed rate", stepClock(2, maxSeenStep+TimingError+ms, func(r *run) {
+			setClockSteps(r, -maxSeenStep-ms)
+			r.Header.ClockDriftPPM = assumedDriftPPM
+			r.AddFault(history.FaultClock, 2, getTime(0, 0), model.Never)
+		}), mismatch},
 		{"all clocks step together", stepAllClocks(TimingError), ""},
 		{"late change after all clocks have stepped together", stepAllClocks(TimingError + ms), mismatch},
 		{"clock fault after a link change", stepClock(2, 80*ms, func(r *run) {
