@@ -10,6 +10,7 @@ from gateways import Gateway, Reading
 # The relay asks for the load of the first stage whose threshold the frequency is below. It has no hysteresis.
 STAGES = ((48.9, 90_000), (49.1, 60_000), (49.3, 30_000))
 RECONNECT_INTERVAL_SECONDS = 0.1
+ARMING_TIMEOUT_SECONDS = 2.0
 
 
 def compute_proposal(frequency_hertz: float) -> int:
@@ -50,15 +51,17 @@ class Equipment(threading.Thread):
     def _follow_output(self, gateway: Gateway) -> None:
         """Proposes again on each connection, because a controller forgets its proposals when it restarts."""
         accepted_kilowatts, repeat_time, was_armed = None, 0.0, False
+        arming_deadline = time.monotonic() + ARMING_TIMEOUT_SECONDS
         while not self.is_stopping:
             kilowatts = compute_proposal(self.frequency_hertz)
             is_due = kilowatts != accepted_kilowatts or time.monotonic() >= repeat_time
             if self.site.has_relay and is_due and gateway.set_proposal(kilowatts):
                 accepted_kilowatts, repeat_time = kilowatts, time.monotonic() + gateway.repeat_interval_seconds
             if reading := gateway.read_output():
-                # A restarted controller can show an old output until it is armed, which must not restore load.
+                # A restarted controller can show an old output until it is armed. One that stays unarmed may only shed more.
                 was_armed = was_armed or reading.is_armed
-                if was_armed or reading.share_kilowatts >= self._shed_kilowatts:
+                rise_kilowatts = reading.share_kilowatts - self._shed_kilowatts
+                if was_armed or rise_kilowatts == 0 or (rise_kilowatts > 0 and time.monotonic() >= arming_deadline):
                     self._shed_kilowatts = reading.share_kilowatts
                     self._record_reading(reading)
 
