@@ -2,11 +2,24 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
+
+const (
+	// requestSyncIdleFactor keeps the syncs of request records to a tenth of the time, so that they cannot saturate a slow disk.
+	requestSyncIdleFactor = 9
+	// maxRequestSyncIdleTime bounds for how long that delays a record.
+	maxRequestSyncIdleTime = 2 * time.Second
+)
+
+// getRequestSyncDelay returns the time from unixTime until the first instant after idleTime that lies between the votes of two slots.
+func getRequestSyncDelay(id model.NodeID, unixTime, idleTime time.Duration) time.Duration {
+	return idleTime + model.SlotDuration - (unixTime+idleTime-getHistorySyncOffset(id))%model.SlotDuration
+}
 
 // queueRequests hands the request records of output to runRequestSyncs.
 func (n *Node) queueRequests(output *protocol.Effects) {
@@ -14,13 +27,18 @@ func (n *Node) queueRequests(output *protocol.Effects) {
 	sendSignal(n.requestsQueued)
 }
 
-// runRequestSyncs has its own goroutine, so that no vote waits for a sync of request records. It repeats a failed write until it succeeds.
+// runRequestSyncs has its own goroutine, and syncs at most once in a slot, so that no vote waits for it on the disk either.
+// It repeats a failed write until it succeeds.
 func (n *Node) runRequestSyncs(ctx context.Context) {
+	var idleUntil time.Time
 	for hasFailed := false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.requestsQueued:
+		}
+		if !timeutil.SleepUnlessDone(ctx, getRequestSyncDelay(n.options.ID, timeutil.GetUnixTime(), max(0, time.Until(idleUntil)))) {
+			return
 		}
 		n.mutex.Lock()
 		batch := n.pendingRequests
@@ -29,7 +47,9 @@ func (n *Node) runRequestSyncs(ctx context.Context) {
 		if len(batch.Records) == 0 && !hasFailed {
 			continue
 		}
+		start := time.Now()
 		err := n.diskMonitor.observeOperation(func() error { return n.store.SaveRequests(batch.Records) })
+		idleUntil = time.Now().Add(min(requestSyncIdleFactor*time.Since(start), maxRequestSyncIdleTime))
 		if err != nil && !hasFailed {
 			n.logger.Warn("cannot save the request records; trying again", "data_directory", n.options.DataDirectory, "error", err)
 		}
