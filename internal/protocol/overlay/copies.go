@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"container/heap"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -58,17 +57,16 @@ func (b *builder) countCopies(index int) int {
 	}
 }
 
-// copyRequest is one copy that a position needs. groups holds those from which the position already gets the decision.
+// copyRequest is one copy that a position needs. groups has a bit for each group from which the position already gets the decision.
 type copyRequest struct {
 	receiver int
-	groups   *[]int
+	groups   *uint
 }
 
 // addCopies serves the slow leaves before all others, from the level of their parents. The other copies
 // follow the sender's children, and early leaves send them too: first the relays' copies, then the leaves' first, then their second.
 func (b *builder) addCopies() {
-	depths := make([]int, len(b.Positions))
-	var senders []int
+	depths, groups, senders := make([]int, len(b.Positions)), make([]uint, len(b.Positions)), make([]int, 0, len(b.Positions))
 	var requests [1 + maxCopies][]copyRequest
 	relaysByDepth, slowRequestsByDepth := map[int][]int{}, map[int][]copyRequest{}
 	for index := range b.Positions {
@@ -91,7 +89,8 @@ func (b *builder) addCopies() {
 		if position.IsLeaf() && !position.IsSlow {
 			position.pullFloor = model.DecisionDeadline
 		}
-		request := copyRequest{index, &[]int{position.Group}}
+		groups[index] = 1 << position.Group
+		request := copyRequest{index, &groups[index]}
 		for rank := range copyCount {
 			switch {
 			case position.IsSlow:
@@ -114,32 +113,30 @@ func (b *builder) assignCopies(requests []copyRequest, senders []int, goesFirst 
 	if len(requests) == 0 {
 		return
 	}
-	queue, ranks := make(senderQueue, len(senders)), make([]int, len(b.Positions))
-	for rank, index := range senders {
+	queues, ranks := make([]senderQueue, len(b.Heads)), make([]int, len(b.Positions))
+	isFull := func(index int) bool { return len(b.Positions[index].Receivers) >= b.getPathAt(index).Budget/2 }
+	for _, index := range senders {
 		position, path := &b.Positions[index], b.getPathAt(index)
 		if !goesFirst {
 			ranks[index] = len(position.Receivers)
 		}
-		queue[rank] = &sender{sequence: index, nextArrival: position.Arrival + path.getBurst(ranks[index]) + path.GetLatency(b.core), gap: path.SerializationDelay, fanOutLimit: path.Budget / 2}
+		if !isFull(index) {
+			queues[position.Group].addSender(position.Arrival+path.getBurst(ranks[index])+path.GetLatency(b.core), index)
+		}
 	}
-	heap.Init(&queue)
-	var popped []*sender
 	for _, request := range requests {
-		for popped = popped[:0]; len(queue) > 0; {
-			next := heap.Pop(&queue).(*sender)
-			position := &b.Positions[next.sequence]
-			if len(position.Receivers) >= next.fanOutLimit {
-				continue
-			}
-			if popped = append(popped, next); !slices.Contains(*request.groups, position.Group) {
-				position.Receivers, *request.groups = slices.Insert(position.Receivers, ranks[next.sequence], request.receiver), append(*request.groups, position.Group)
-				ranks[next.sequence]++
-				next.nextArrival += next.gap
-				break
+		best := -1
+		for group, queue := range queues {
+			if *request.groups>>group&1 == 0 && len(queue) > 0 && (best < 0 || queue[0] < queues[best][0]) {
+				best = group
 			}
 		}
-		for _, candidate := range popped {
-			heap.Push(&queue, candidate)
+		if best >= 0 {
+			index, arrival := queues[best][0].getIndex(), queues[best][0].getDuration()
+			b.Positions[index].Receivers = slices.Insert(b.Positions[index].Receivers, ranks[index], request.receiver)
+			ranks[index]++
+			*request.groups |= 1 << best
+			queues[best].advanceFirst(arrival+b.getPathAt(index).SerializationDelay, isFull(index))
 		}
 	}
 }

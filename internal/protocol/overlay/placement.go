@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"cmp"
-	"container/heap"
 	"math"
 	"slices"
 	"time"
@@ -25,9 +24,7 @@ const (
 	relayPenalty = time.Millisecond
 )
 
-func (b *builder) compareCost(first, second model.NodeID) int {
-	return cmp.Compare(b.paths[first].getCost(), b.paths[second].getCost())
-}
+func (b *builder) getCost(id model.NodeID) time.Duration { return b.paths[id].getCost() }
 
 // hashID is injective. Its multiplier is that of Fibonacci hashing.
 func hashID(id model.NodeID) uint32 {
@@ -38,7 +35,7 @@ func hashID(id model.NodeID) uint32 {
 
 // countEqualLinks returns how many of ids, from the first on, have the cost of the first.
 func (b *builder) countEqualLinks(ids []model.NodeID) (count int) {
-	for count < len(ids) && b.compareCost(ids[0], ids[count]) == 0 {
+	for count < len(ids) && b.getCost(ids[0]) == b.getCost(ids[count]) {
 		count++
 	}
 	return count
@@ -46,7 +43,7 @@ func (b *builder) countEqualLinks(ids []model.NodeID) (count int) {
 
 // rotateEqualLinks sorts ids by cost, and rotates each run of equal cost so that its controllers take every rank equally often.
 func (b *builder) rotateEqualLinks(ids []model.NodeID) (order []model.NodeID) {
-	for ids = slices.SortedStableFunc(slices.Values(ids), b.compareCost); len(ids) > 0; {
+	for ids = sortByDuration(ids, b.getCost); len(ids) > 0; {
 		count := b.countEqualLinks(ids)
 		start := getRingStart(uint64(b.rotation), rotationStride, count)
 		order, ids = append(append(order, ids[start:count]...), ids[:start]...), ids[count:]
@@ -54,19 +51,21 @@ func (b *builder) rotateEqualLinks(ids []model.NodeID) (order []model.NodeID) {
 	return order
 }
 
-// rankControllers orders the controllers by their fitness to relay. Among equal links, acceptors come last and neighbors are in different zones.
-func (b *builder) rankControllers() []model.NodeID {
-	var others []model.NodeID
-	for id, isAcceptor := range b.isAcceptor {
+// listNonAcceptors returns the controllers outside the committee, with neighbors in different zones.
+func (t *Topology) listNonAcceptors() (ids []model.NodeID) {
+	for id, isAcceptor := range t.isAcceptor {
 		if !isAcceptor {
-			others = append(others, model.NodeID(id))
+			ids = append(ids, model.NodeID(id))
 		}
 	}
 	// Sites whose ids follow a pattern often share a supplier or a power source, so neighbors must not have evenly spaced ids.
-	slices.SortFunc(others, func(first, second model.NodeID) int { return cmp.Compare(hashID(first), hashID(second)) })
-	order := append(b.rotateEqualLinks(membership.InterleaveZones(others, b.Cluster.Zones)), b.rotateEqualLinks(b.Committee)...)
-	slices.SortStableFunc(order, b.compareCost)
-	return order
+	slices.SortFunc(ids, func(first, second model.NodeID) int { return cmp.Compare(hashID(first), hashID(second)) })
+	return membership.InterleaveZones(ids, t.Cluster.Zones)
+}
+
+// rankControllers orders the controllers by their fitness to relay. Among equal links, acceptors come last.
+func (b *builder) rankControllers() []model.NodeID {
+	return sortByDuration(append(b.rotateEqualLinks(b.nonAcceptors), b.rotateEqualLinks(b.Committee)...), b.getCost)
 }
 
 // findCore sets b.core, and returns the controllers whose links are fit for the rotating roles, best first.
@@ -89,25 +88,9 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 type sender struct {
 	id       model.NodeID
 	children []*sender
-	// nextArrival is when its next child would get a broadcast, and gap the time between its sends.
-	nextArrival, gap time.Duration
-	fanOutLimit      int
-	sequence, depth  int
-}
-
-type senderQueue []*sender
-
-func (q senderQueue) Len() int      { return len(q) }
-func (q senderQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *senderQueue) Push(s any)   { *q = append(*q, s.(*sender)) }
-func (q senderQueue) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(q[i].nextArrival, q[j].nextArrival), cmp.Compare(q[i].sequence, q[j].sequence)) < 0
-}
-
-func (q *senderQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
+	// gap is the time between its sends.
+	gap                time.Duration
+	fanOutLimit, depth int
 }
 
 // forest is a candidate for the tree.
@@ -121,16 +104,15 @@ type forest struct {
 // growForest builds the fastest broadcast forest in the postal model (Bar-Noy and Kipnis), within the budgets and maxDepth: each
 // controller in order goes to the informed position whose next send arrives first. If they do not fit, the duration is model.Never.
 func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) {
-	var queue senderQueue
+	queue := make(senderQueue, 0, len(order)+maxHeadCount)
 	senders := make([]sender, 0, len(order)+maxHeadCount)
 	addSender := func(id model.NodeID, path Path, arrival time.Duration, depth, fanOutLimit int) *sender {
 		latency := max(path.GetLatency(b.core)-path.Jitter/2, minHop/3)
-		senders = append(senders, sender{id: id, nextArrival: arrival + latency + relayPenalty, gap: path.SerializationDelay, fanOutLimit: min(fanOutLimit, maxFanOut), sequence: len(senders), depth: depth})
-		added := &senders[len(senders)-1]
+		senders = append(senders, sender{id: id, gap: path.SerializationDelay, fanOutLimit: min(fanOutLimit, maxFanOut), depth: depth})
 		if grown.depth, grown.duration = max(grown.depth, depth), max(grown.duration, arrival); depth < maxDepth {
-			heap.Push(&queue, added)
+			queue.addSender(arrival+latency+relayPenalty, len(senders)-1)
 		}
-		return added
+		return &senders[len(senders)-1]
 	}
 	acceptorBudget := math.MaxInt
 	for _, id := range b.Committee {
@@ -144,16 +126,11 @@ func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) 
 		if len(queue) == 0 {
 			return forest{duration: model.Never}
 		}
-		parent := queue[0]
+		parent, arrival := &senders[queue[0].getIndex()], queue[0].getDuration()
 		if len(parent.children) == 0 {
-			parent.nextArrival -= relayPenalty
+			arrival -= relayPenalty
 		}
-		arrival := parent.nextArrival
-		if parent.nextArrival += parent.gap; len(parent.children)+1 < parent.fanOutLimit {
-			heap.Fix(&queue, 0)
-		} else {
-			heap.Pop(&queue)
-		}
+		queue.advanceFirst(arrival+parent.gap, len(parent.children)+1 >= parent.fanOutLimit)
 		// A relay receives up to two offers and one acknowledgement per child, besides repairs.
 		parent.children = append(parent.children, addSender(id, b.paths[id], arrival, parent.depth+1, b.paths[id].Budget/5))
 	}
@@ -223,8 +200,7 @@ func (b *builder) chooseRing(order, capable []model.NodeID) {
 
 // placeLeaves gives the earliest sends to the slowest leaves. Among equal links, a leaf goes to a relay of its own zone.
 func (b *builder) placeLeaves() {
-	var leaves []int
-	var ids []model.NodeID
+	leaves, ids, maxCost := make([]int, 0, len(b.Positions)), make([]model.NodeID, 0, len(b.Positions)), time.Duration(0)
 	sendTimes := make([]time.Duration, len(b.Positions))
 	for index := range b.Positions {
 		position, path := &b.Positions[index], b.getPathAt(index)
@@ -232,11 +208,11 @@ func (b *builder) placeLeaves() {
 			sendTimes[child] = sendTimes[index] + path.getBurst(rank) + path.GetLatency(b.core)
 		}
 		if position.IsLeaf() {
-			leaves, ids = append(leaves, index), append(ids, b.occupants[index])
+			leaves, ids, maxCost = append(leaves, index), append(ids, b.occupants[index]), max(maxCost, path.getCost())
 		}
 	}
-	slices.SortStableFunc(leaves, func(first, second int) int { return cmp.Compare(sendTimes[first], sendTimes[second]) })
-	slices.SortStableFunc(ids, func(first, second model.NodeID) int { return b.compareCost(second, first) })
+	leaves = sortByDuration(leaves, func(index int) time.Duration { return sendTimes[index] })
+	ids = sortByDuration(ids, func(id model.NodeID) time.Duration { return maxCost - b.getCost(id) })
 	for len(ids) > 0 {
 		count := b.countEqualLinks(ids)
 		b.assignByZone(leaves[:count], ids[:count])
@@ -253,7 +229,7 @@ func (b *builder) assignByZone(leaves []int, ids []model.NodeID) {
 			vacancies[zone] = append(vacancies[zone], leaf)
 		}
 	}
-	isFilled := make(map[int]bool, len(leaves))
+	isFilled := make([]bool, len(b.Positions))
 	for rank, id := range ids {
 		if local := vacancies[zones[id]]; len(local) > 0 {
 			b.occupants[local[0]], isFilled[local[0]], vacancies[zones[id]] = id, true, local[1:]

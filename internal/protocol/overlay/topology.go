@@ -22,7 +22,7 @@ const (
 	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the lease margin. The digest samples only one roster.
 	scheduleVersion = 3
 
-	cachedTrees, cachedLayouts, cachedRoles = 6, 8, 16
+	cachedShapes, cachedTrees, cachedLayouts, cachedRoles = 2, 6, 8, 16
 )
 
 // Topology holds a cluster and caches its schedules. It is not safe for concurrent use.
@@ -37,11 +37,13 @@ type Topology struct {
 	// Initial lists every controller. Its Digest identifies this build's assignment of roles.
 	Initial *roster.Roster
 
-	isAcceptor []bool
-	stride     int
-	trees      []*Tree
-	layouts    []*Layout
-	roles      []*Roles
+	isAcceptor   []bool
+	nonAcceptors []model.NodeID
+	stride       int
+	shapes       []*builder
+	trees        []*Tree
+	layouts      []*Layout
+	roles        []*Roles
 }
 
 // NewTopology requires a validated cluster.
@@ -59,6 +61,7 @@ func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
 	for _, id := range t.Committee {
 		t.isAcceptor[id] = true
 	}
+	t.nonAcceptors = t.listNonAcceptors()
 	sample := t.buildLayout(1, &roster.Roster{})
 	delay := sample.Timing.ActionDelay
 	t.Initial = roster.NewInitial(t.computeDigest(sample), roster.Slowdown{}, delay, delay)

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -80,27 +81,43 @@ type builder struct {
 	core, voter, lastVoter Path
 }
 
-func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
-	b := &builder{Topology: t, Tree: &Tree{rotation: rotation, links: links, hasSlowDisks: hasSlowDisks}, paths: make([]Path, t.Cluster.GetSize())}
+// buildShape returns a builder that has the positions and the ring for links, and no schedule yet.
+func (t *Topology) buildShape(rotation int, links roster.Roster) *builder {
+	b := &builder{Topology: t, Tree: &Tree{rotation: rotation, links: links, budgets: make([]int, t.Cluster.GetSize())}, paths: make([]Path, t.Cluster.GetSize())}
 	for id := range b.paths {
 		b.paths[id] = t.GetPath(model.NodeID(id), links.Network)
-		b.budgets = append(b.budgets, b.paths[id].Budget)
+		b.budgets[id] = b.paths[id].Budget
 	}
-	applySlowdowns := func() {
-		for _, entry := range links.Conditions {
-			b.paths[entry.ID] = t.GetPath(entry.ID, links.GetSlowdown(entry.ID))
-		}
-	}
-	// A few slowdowns move only the controllers that have them, so the other roles stay where they are.
-	// Many count like declared links, because the rest may be too few for the roles.
-	if 3*len(links.Conditions) >= len(b.paths) {
-		applySlowdowns()
-	}
+	b.applySlowdowns()
 	order := b.rankControllers()
 	capable := b.findCore(order)
 	b.growTree(order)
 	b.chooseRing(order, capable)
-	applySlowdowns()
+	return b
+}
+
+func (b *builder) applySlowdowns() {
+	for _, entry := range b.links.Conditions {
+		b.paths[entry.ID] = b.GetPath(entry.ID, b.links.GetSlowdown(entry.ID))
+	}
+}
+
+// getShape leaves out a few slowdowns, which then move only the controllers that have them, so that the other roles stay where they are.
+// Many count like declared links, because the rest may be too few for the roles.
+func (t *Topology) getShape(rotation int, links roster.Roster) *builder {
+	if 3*len(links.Conditions) >= t.Cluster.GetSize() {
+		return t.buildShape(rotation, links)
+	}
+	return getCached(&t.shapes, cachedShapes,
+		func(shape *builder) bool { return shape.rotation == rotation && shape.links.Network == links.Network },
+		func() *builder { return t.buildShape(rotation, roster.Roster{Network: links.Network}) })
+}
+
+func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
+	b := *t.getShape(rotation, links)
+	b.Tree, b.paths = new(*b.Tree), slices.Clone(b.paths)
+	b.links, b.hasSlowDisks, b.Positions, b.occupants = links, hasSlowDisks, slices.Clone(b.Positions), slices.Clone(b.occupants)
+	b.applySlowdowns()
 	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), links.IsPreferred)
 	b.placeLeaves()
 	b.rankAcceptors()

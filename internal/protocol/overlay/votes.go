@@ -55,7 +55,7 @@ func (b *builder) getMinFanOut() int {
 }
 
 func (b *builder) rankAcceptors() {
-	b.acceptors = slices.SortedStableFunc(slices.Values(b.Committee), b.compareCost)
+	b.acceptors = sortByDuration(b.Committee, b.getCost)
 	limit := b.paths[b.acceptors[b.getMinFanOut()-1]].getCost()
 	b.voter, b.lastVoter = b.paths[b.acceptors[0]], b.core
 	for rank, id := range b.acceptors {
