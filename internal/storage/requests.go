@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // Generation g is in requestFileNames[g%2].
@@ -144,4 +145,18 @@ func (s *Store) SaveRequests(records []model.RequestRecord) error {
 		return fmt.Errorf("write request records in %s: %w", table.directory, err)
 	}
 	return nil
+}
+
+// rewindRequests moves the requests from after the first slot to that slot, because no release would end them before their time.
+func (d *dataDirectory) rewindRequests(report *RewindReport) error {
+	table := readRequestTable(d.fs, d.path)
+	if len(table.encoded) == 0 {
+		return nil
+	}
+	for site, encoded := range table.encoded {
+		if record, ok := shedding.ParseRecord(site, encoded); ok {
+			table.encoded[site] = record.Rewind(report.FirstSlot).Encode()
+		}
+	}
+	return table.writeGeneration()
 }

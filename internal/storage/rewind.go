@@ -89,7 +89,7 @@ func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.
 		}
 	}
 	// These steps read the archive, so that a repeated call has the same result.
-	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindHistory} {
+	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindRequests, d.rewindHistory} {
 		if err := step(&report); err != nil {
 			return report, err
 		}

@@ -2,6 +2,7 @@
 package testutil
 
 import (
+	"flag"
 	"reflect"
 	"testing"
 	"time"
@@ -32,4 +33,12 @@ func WaitUntil(t testing.TB, timeout time.Duration, description string, isMet fu
 			t.Fatalf("timeout after %v: %s", timeout, description)
 		}
 	}
+}
+
+// RunWithFixedSeed runs the tests of a package that has rapid's property tests. The flag -rapid.seed overrides their seed.
+func RunWithFixedSeed(m *testing.M) {
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+	m.Run()
 }

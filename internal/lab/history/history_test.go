@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"flag"
 	"reflect"
 	"slices"
 	"strings"
@@ -15,17 +14,12 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const testSize = 5
 
-// TestMain fixes the seed of the property tests. The flag -rapid.seed overrides it.
-func TestMain(m *testing.M) {
-	if err := flag.Set("rapid.seed", "1"); err != nil {
-		panic(err)
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { testutil.RunWithFixedSeed(m) }
 
 func newTestHeader() *Header {
 	return &Header{Name: "test", Cluster: model.NewCluster(testSize, 1, 1), SlotCount: 10}

@@ -151,7 +151,7 @@ func (m *merger) getDeadline(timing *overlay.Timing, position *overlay.Position)
 	}
 	// A head allows for clock offsets too. But the coordinators' deadline does not move, and they refuse the slot if no offer meets it.
 	latest := max(timing.Collect-timing.Hop, position.OfferDeadline+overlay.SkewAllowance)
-	return min(latest, position.OfferDeadline+max(m.queueTime*7/8, m.queueTime/3+overlay.SkewAllowance))
+	return min(latest, position.OfferDeadline+max(m.queueTime, m.queueTime/3+overlay.SkewAllowance))
 }
 
 // takeMerged returns the offer of position once its subtree is complete or its deadline has come, and else sets the timer.
@@ -212,7 +212,8 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 // for the slot before, and that exceed the floor. So a request whose offers are always late acts one slot later.
 func (c *Collection) offerOverdue(slot model.Slot) {
 	previous := c.slots.Find(slot - 1)
-	if previous == nil {
+	// While that slot is open, it will probably reflect an offer that was sent on schedule.
+	if previous == nil || !c.decisions.Load(slot-1).IsDecided && previous.head.sentCount == 1 && !previous.head.hasNews {
 		return
 	}
 	if overdue, hasRequests := previous.head.content.GetOverdue(c.requests.GetObserved()); hasRequests {

@@ -21,15 +21,14 @@ const next = componenttest.Slot + 1
 type fixture struct {
 	*componenttest.Fixture
 	*collection.Collection
-	layout   *overlay.Layout
-	registry *requests.Registry
+	layout *overlay.Layout
 }
 
 func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
-	f.registry = requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, Groups: topology.ReplicaGroups})
-	f.Collection = collection.New(f.Context, f.Schedule, f.registry)
+	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, Groups: topology.ReplicaGroups})
+	f.Collection = collection.New(f.Context, f.Schedule, registry)
 	f.Decide(next-1, 500)
 	return f
 }
@@ -139,5 +138,32 @@ func TestSlowLeafHasAnEarlierCutOffThatItsFirstSlotStates(t *testing.T) {
 	before, sent := f.propose(t, 900), f.takeOffers(cutOff)
 	if after := f.propose(t, 800); before != next+1 || after != next+2 || len(sent.To) == 0 || sent.Messages[0].Slot != next+1 || f.Slot != next {
 		t.Errorf("first slots=%d,%d and offers=%+v, expected %d, %d and an offer before the boundary", before, after, sent.Messages, next+1, next+2)
+	}
+}
+
+func TestHeadOffersAStandingRequestThatMissedTheDecisionForTheNextSlot(t *testing.T) {
+	f := newFixture(findHead)
+	cluster := &f.Topology.Cluster
+	f.takeOffers(next.GetStart() + f.layout.Timing.Announce)
+	f.Decide(next, 0)
+	f.FinishSlot(next)
+	late := shedding.Request{Site: 199, Source: 1, Kilowatts: 700, First: next, Last: shedding.Forever}
+	f.HandleOffer(late.Site, &wire.Offer{Slot: next, Target: wire.ToHead, Content: shedding.NewRequestOffer(cluster, next, late, false)})
+	sent := f.takeOffers((next + 1).GetStart())
+	if !slices.Equal(sent.To, f.Schedule.GetRoles(next+1).Coordinators) {
+		t.Fatalf("offers=%+v to %v, expected one to each coordinator of the next slot", sent.Messages, sent.To)
+	}
+	if setpoint, output := shedding.Decide(cluster, next+1, shedding.Base{}, sent.Messages[0].Content, &shedding.Evidence{}); setpoint.Present || output.Kilowatts != 700 {
+		t.Errorf("setpoint=%+v output=%d, expected a refused slot with an output of 700 kW", setpoint, output.Kilowatts)
+	}
+}
+
+func TestHeadWithALongQueueOffersBeforeTheCoordinatorsDeadline(t *testing.T) {
+	f := newFixture(findHead)
+	for kilowatts := range uint32(200) {
+		f.receiveOffer(199, kilowatts, wire.ToHead)
+	}
+	if sent := f.takeOffers(next.GetStart() + f.layout.Timing.Collect - f.layout.Timing.Hop); len(sent.To) != f.Topology.PreparedSetSize {
+		t.Errorf("offers to %v, expected one to each coordinator", sent.To)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -96,7 +97,7 @@ func New(ctx *step.Context, topology *overlay.Topology, history model.History) *
 // only if no vote holds the output state: after an upgrade from data format 1, or the loss of all votes.
 func (t *Table) SetLastOutput(output model.Actuation) {
 	if output.Slot != 0 {
-		t.newestValue.Merge(consensus.Predecessor{Slot: output.Slot, Value: model.Value{Output: model.OutputState{Present: true, Kilowatts: output.Kilowatts}}})
+		t.newestValue.Merge(consensus.Predecessor{Slot: output.Slot, Value: model.Value{Output: shedding.NewRecoveredState(output.Slot, output.Kilowatts)}})
 	}
 }
 

@@ -64,9 +64,7 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 	state := shedding.DecodeState(anchor.Slot, anchor.Value)
 	stated := shedding.NewStatement(r.config.Cluster, &state)
 	for _, request := range r.sources.listActive(anchor.Slot, &state) {
-		if request.IsStanding() {
-			stated.AddActive(request, r.Replicas.isReplicated(request))
-		}
+		stated.AddActive(request, r.Replicas.isReplicated(request))
 	}
 	// No fall waits for an unlisted controller, whose copies can be stale.
 	if anchor.Roster != nil && !anchor.Roster.Lists(r.config.ID) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// retrySlots is the time in which a peer syncs a record and has had a turn to confirm it. It doubles up to maxRetryDoublings times.
-	retrySlots, maxRetryDoublings = membership.ReplicaGroupSize + 1, 4
+	retrySlots, maxRetryDoublings = membership.ReplicaGroupSize + 1, 2
 	// maxRecordBytes is the size from which a message takes no further record, so that it delays a slot's datagrams only briefly.
 	maxRecordBytes = 160
 )

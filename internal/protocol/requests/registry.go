@@ -40,8 +40,8 @@ type Registry struct {
 	commands shedding.CommandQueue
 	// observed is the newest state from which all later slots derive.
 	observed shedding.State
-	// hasAcceptedStanding and hasPublished say whether this process has taken a standing request, and published a record.
-	hasAcceptedStanding, hasPublished bool
+	// hasPublished is set once this process has published a record.
+	hasPublished bool
 	censuses
 }
 
@@ -74,7 +74,6 @@ func (r *Registry) SetProposal(request model.ProposalRequest, first model.Slot) 
 	if request.HoldsUntilLowered {
 		next.request.Last = shedding.Forever
 	}
-	r.hasAcceptedStanding = r.hasAcceptedStanding || next.request.IsStanding()
 	r.sources.addWrite(request.Source, next, &r.observed)
 	return nil
 }
@@ -139,17 +138,18 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 	return submission
 }
 
-// publishRecord makes the standing requests of slot the site's record. It waits until the stored
-// record is verified, because a new version would end the requests that an old or empty disk lacks.
+// publishRecord makes the standing requests of slot the site's record. A new version would end the requests
+// that an old or empty disk lacks. So until the record is verified, the writes are added to it one by one.
 func (r *Registry) publishRecord(slot model.Slot) {
 	own := r.Replicas.getOwn()
-	if !own.isVerified || !r.hasAcceptedStanding && own.encoded == "" {
+	if !own.isVerified {
+		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: r.sources.listChanges(own.record.Requests, slot, &r.observed)}))
 		return
 	}
 	next := shedding.NewRecord(max(slot, own.record.Version+1), r.sources.listStanding(own.record.Requests, slot, &r.observed))
 	unexpired := slices.DeleteFunc(slices.Clone(own.record.Requests), func(request shedding.Request) bool { return request.Last < slot })
 	// The first version of a process also supersedes whatever a replica that was absent during the verification holds.
-	if !r.hasPublished || !slices.Equal(next.Requests, unexpired) {
+	if !r.hasPublished && own.encoded != "" || !slices.Equal(next.Requests, unexpired) {
 		r.hasPublished = true
 		r.Replicas.storeRecord(own, next)
 	}

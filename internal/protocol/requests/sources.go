@@ -84,7 +84,7 @@ func (s *sources) addWrite(name model.Source, next write, state *shedding.State)
 	}
 	writer.writes = slices.DeleteFunc(writer.writes, func(replaced write) bool { return replaced.from >= next.from })
 	// An identical rewrite only extends the lifetime, so it needs no replication.
-	if previous, isPresent := writer.findWrite(next.from, state); isPresent && previous.activeLast >= next.from-1 &&
+	if previous, isPresent := writer.findWrite(next.from, state); isPresent && next.request.IsStanding() && previous.activeLast >= next.from-1 &&
 		previous.request.Kilowatts == next.request.Kilowatts && previous.request.Last == next.request.Last {
 		next.request.First = previous.request.First
 	}
@@ -124,4 +124,19 @@ func (s sources) listStanding(recorded []shedding.Request, slot model.Slot, stat
 	standing := slices.DeleteFunc(append(written, recorded...), func(r shedding.Request) bool { return r.Last < slot || state.HasEnded(r) })
 	slices.SortFunc(standing, func(a, b shedding.Request) int { return cmp.Or(cmp.Compare(a.Source, b.Source), compareExtents(a, b)) })
 	return slices.CompactFunc(standing, func(a, b shedding.Request) bool { return a.Source == b.Source })
+}
+
+// listChanges returns the sources' standing requests in slot, and a request of one slot for each of recorded that a write has ended.
+func (s sources) listChanges(recorded []shedding.Request, slot model.Slot, state *shedding.State) []shedding.Request {
+	changes := s.listStanding(nil, slot, state)
+	for index := range s {
+		found, isPresent := s[index].findWrite(slot, state)
+		isStandingOfSource := func(r shedding.Request) bool {
+			return r.Source == found.request.Source && r.IsStanding() && r.Last >= slot
+		}
+		if isPresent && slices.ContainsFunc(recorded, isStandingOfSource) && !slices.ContainsFunc(changes, isStandingOfSource) {
+			changes = append(changes, shedding.Request{Site: found.request.Site, Source: found.request.Source, First: found.from, Last: found.from})
+		}
+	}
+	return changes
 }

@@ -93,12 +93,13 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	base.Merge(c.decisions.GetPredecessor(slot))
 	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.schedule.GetRoles(slot).Heads)-1
 	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
+	isRefusal := !state.offers.content.HasSetpoint(&c.schedule.Topology.Cluster)
 	// Every head offers, if only nothing. Heads that are silent may be late with the slot's only proposals.
-	if state.offers.content.IsEmpty() && !isComplete && state.round == 1 {
+	if isRefusal && !isComplete && state.round == 1 {
 		deadline += c.schedule.GetTiming().Hop
 	}
 	// Silence right after a slot with proposals can be lateness, as on a starved host.
-	if state.offers.content.IsEmpty() && base.Slot == slot-1 && base.Value.Present {
+	if isRefusal && base.Slot == slot-1 && base.Value.Present {
 		isComplete = false
 	}
 	if isComplete {

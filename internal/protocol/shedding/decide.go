@@ -88,20 +88,22 @@ func (s *State) raiseFloor(requests ranking, confirmationCount int) {
 // discardEarlierCensuses lets only a census of this slot or a later one lower the floor.
 func (s *State) discardEarlierCensuses() { s.censusFrom, s.peak = s.slot, 0 }
 
-// addUnreplicated names those of the confirming requests that have a source, at the value that they confirm.
-// They displace lower ones, so that the value does not grow while slots go without certificates.
+// addUnreplicated names those of the confirming requests that have a source. They displace the
+// lowest earlier ones, so that the value does not grow while slots go without certificates, but not those of a higher floor.
 func (s *State) addUnreplicated(confirming ranking) {
-	limit := max(len(s.unreplicated), len(confirming))
+	var added []Request
+	confirmed, limit := confirming.getConfirmed(len(confirming)), len(s.unreplicated)
 	for _, request := range confirming {
-		if request.Kilowatts = confirming.getConfirmed(len(confirming)); !request.HasSource() || request.Kilowatts == 0 || request.Last < s.slot {
+		if !request.HasSource() || confirmed == 0 || request.Last < s.slot {
 			continue
 		}
-		if index := slices.IndexFunc(s.unreplicated, request.hasSameSource); index < 0 {
-			s.unreplicated = append(s.unreplicated, request)
-		} else if request.supersedes(s.unreplicated[index]) {
-			s.unreplicated[index] = request
+		if index := slices.IndexFunc(s.unreplicated, request.hasSameSource); index < 0 || request.supersedes(s.unreplicated[index]) {
+			added, s.unreplicated = append(added, request), slices.DeleteFunc(s.unreplicated, request.hasSameSource)
 		}
 	}
+	if limit = max(limit, len(confirming)); confirmed < s.floor {
+		limit = min(max(limit, 2*len(confirming)), model.MaxConfirmationCount)
+	}
+	s.unreplicated = append(added, s.unreplicated[:min(len(s.unreplicated), limit-len(added))]...)
 	slices.SortFunc(s.unreplicated, CompareRequests)
-	s.unreplicated = s.unreplicated[:min(len(s.unreplicated), limit)]
 }

@@ -46,6 +46,11 @@ func NewRequestOffer(cluster *model.Cluster, slot model.Slot, request Request, i
 // IsEmpty reports whether the offer has no proposal for its slot and no command.
 func (o *Offer) IsEmpty() bool { return len(o.candidates) == 0 && !o.HasCommand() }
 
+// HasSetpoint reports whether enough sites propose for the slot not to be refused.
+func (o *Offer) HasSetpoint(cluster *model.Cluster) bool {
+	return len(o.candidates) >= cluster.GetConfirmationCount()
+}
+
 // HasCommand reports whether the offer has a command.
 func (o *Offer) HasCommand() bool { return len(o.commands) > 0 }
 

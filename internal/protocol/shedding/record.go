@@ -54,6 +54,19 @@ func (r Record) Merge(other Record) Record {
 	return NewRecord(r.Version, requests)
 }
 
+// Rewind returns the record for a cluster whose time goes back to slot. A request from a later slot begins in slot instead, with its whole duration.
+func (r Record) Rewind(slot model.Slot) Record {
+	requests := slices.Clone(r.Requests)
+	for index := range requests {
+		request := &requests[index]
+		shift := max(0, request.First-slot)
+		if request.First -= shift; request.Last != Forever {
+			request.Last -= shift
+		}
+	}
+	return Record{min(r.Version, slot), requests}
+}
+
 // Encode returns the form of the record on the wire and on disk. It is empty for the zero value, and else has the fields of fields.go:
 //
 //	record   version, [count, request...]

@@ -36,7 +36,7 @@ func (r Request) hasSameSource(other Request) bool {
 	return r.Site == other.Site && r.Source == other.Source
 }
 
-// supersedes orders the requests of one source. A decision names a request at the confirmed value, which can be below its own.
+// supersedes orders the requests of one source. Of two with the same first slot, the higher wins.
 func (r Request) supersedes(other Request) bool {
 	return cmp.Or(cmp.Compare(other.First, r.First), CompareRequests(r, other)) < 0
 }

@@ -113,3 +113,10 @@ func DetachState(slot model.Slot, value model.Value) model.OutputState {
 	s.setpoint, s.isStanding, s.hasSpares, s.censusFrom = model.Proposal{}, false, false, slot
 	return s.encode()
 }
+
+// NewRecoveredState returns the state to continue from if only the output is known. Any site's
+// request on record can be its cause, so it stays until a new setpoint or a command, and until a census.
+func NewRecoveredState(slot model.Slot, kilowatts uint32) model.OutputState {
+	s := State{slot: slot, output: kilowatts, floor: kilowatts, confirmationCount: 1, censusFrom: slot, retained: kilowatts, isPinned: kilowatts > 0}
+	return s.encode()
+}

@@ -25,7 +25,7 @@ const (
 	flagPeak
 	// flagCensusFrom: age. It defaults to settledAge.
 	flagCensusFrom
-	// flagUnreplicated: count, (site and the flags below, tag, [kW], [age of the first slot], [lifetime])...
+	// flagUnreplicated: count, (site and the flags below, tag, [kW XOR the setpoint], [age of the first slot], [lifetime])...
 	flagUnreplicated
 	// flagRetained: kW. It defaults to the setpoint.
 	flagRetained
@@ -119,7 +119,7 @@ func (s *State) appendUnreplicated(buffer []byte, r Request) []byte {
 	flags := packBit(r.Kilowatts != s.setpoint.Kilowatts, requestHasKilowatts) | packBit(r.First != s.slot, requestHasAge) | packBit(r.Last != Forever, requestHasLifetime)
 	buffer = appendTag(appendSiteAndFlags(buffer, r.Site, flags), r.Source)
 	if flags&requestHasKilowatts != 0 {
-		buffer = appendVarint(buffer, r.Kilowatts)
+		buffer = appendVarint(buffer, r.Kilowatts^s.setpoint.Kilowatts)
 	}
 	if flags&requestHasAge != 0 {
 		buffer = appendVarint(buffer, s.slot-r.First)
@@ -170,7 +170,7 @@ func (s *State) readFloorSections(r *fieldReader, flags uint64) {
 		s.unreplicated = readSortedList(r, model.MaxConfirmationCount, func() Request {
 			site, requestFlags := r.readSiteAndFlags()
 			request := Request{Site: site, Source: r.readTag(), Last: Forever}
-			request.Kilowatts = readIfSet(r, requestFlags, requestHasKilowatts, math.MaxUint32, s.setpoint.Kilowatts)
+			request.Kilowatts = s.setpoint.Kilowatts ^ readIfSet[uint32](r, requestFlags, requestHasKilowatts, math.MaxUint32, 0)
 			if request.First = s.slot - readIfSet[model.Slot](r, requestFlags, requestHasAge, uint64(s.slot), 0); requestFlags&requestHasLifetime != 0 {
 				request.Last = r.readLifetime()
 			}

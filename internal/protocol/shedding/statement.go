@@ -18,10 +18,10 @@ func NewStatement(cluster *model.Cluster, anchor *State) Statement {
 	return Statement{anchor: anchor, census: Census{limit: cluster.GetConfirmationCount()}}
 }
 
-// AddActive states a standing request that the running process offers in the anchor. It can raise the floor.
+// AddActive states a request that the running process offers in the anchor. If it is standing, it can raise the floor.
 func (s *Statement) AddActive(request Request, isReplicated bool) {
 	anchor := s.anchor
-	if request.Last < anchor.slot || anchor.HasEnded(request) {
+	if !request.IsStanding() || request.Last < anchor.slot || anchor.HasEnded(request) {
 		return
 	}
 	if !anchor.setpoint.Present && anchor.retained > 0 && !anchor.isPinned {

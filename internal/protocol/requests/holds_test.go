@@ -1,0 +1,199 @@
+package requests_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestDecidedRequestOutlastsItsControllerWithoutAnyReplication(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.proposeLoad(1, 60_000, 20)
+	g.isLost = func() bool { return g.slot == firstTestSlot }
+	g.requireOutput(1, 60_000)
+	g.controllers[1].isDown = true
+	g.requireOutput(5, 60_000)
+	testutil.RequireEqual(t, "holds", g.getStatus().Holds, []model.Hold{{Kilowatts: 60_000, Owner: 1, HasOwner: true, IsOwnerAbsent: true, LastSlot: firstTestSlot + 19}})
+	g.proposeLoad(2, 90_000, 1)
+	g.requireOutput(1, 90_000)
+	g.requireOutput(13, 60_000)
+	g.requireFall(0)
+}
+
+func TestOnlyTheSameSourceEndsAHoldAfterARestartWithAnEmptyDisk(t *testing.T) {
+	for name, endHold := range map[string]func(*grid){
+		"lower value": func(g *grid) { g.writeRegister(1, 0) },
+		"withdrawal":  func(g *grid) { g.controllers[1].WithdrawProposal(relay, g.slot) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGridWithZeroProposer(t, model.Policy{})
+			g.writeRegister(1, 60_000)
+			g.requireOutput(1, 60_000)
+			clear(g.controllers[1].disk)
+			g.restartController(1)
+			g.proposeLoad(1, 0, 100)
+			g.requireOutput(30, 60_000)
+			endHold(g)
+			g.requireFall(0)
+		})
+	}
+}
+
+func TestWriteBeforeTheVerificationSurvivesAnotherRestart(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.writeRegister(1, 60_000)
+	g.proposeLoad(1, 50_000, 1000)
+	g.requireOutput(10, 60_000)
+	g.restartController(1)
+	g.controllers[1].isCutOff = true
+	g.writeRegister(1, 100)
+	g.controllers[1].WithdrawProposal(operator, g.slot)
+	g.requireOutput(2, 60_000)
+	g.restartController(1)
+	g.runSlots(8)
+	g.requireOutput(10, 100)
+}
+
+func TestRefusedSlotKeepsTheSetpointUnlessARequestIsOnRecord(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{})
+	g.proposeLoad(1, 700, 3)
+	g.requireOutput(30, 700)
+	testutil.RequireEqual(t, "status", g.getStatus(), model.SheddingStatus{RetainedKilowatts: 700})
+	g.writeRegister(2, 0)
+	g.requireOutput(20, 0)
+	g.proposeLoad(1, 700, 3)
+	g.requireOutput(3, 700)
+	g.requireFall(0)
+}
+
+func TestAbsentGroupPreventsAFallUntilAReleaseWaivesIt(t *testing.T) {
+	g := newGrid(t, 12, model.Policy{})
+	absent := roster.NewSet(append([]model.NodeID(nil), g.groups[0]...))
+	setDown := func(isDown bool) {
+		for _, id := range absent {
+			g.controllers[id].isDown = isDown
+		}
+	}
+	setDown(true)
+	writer := g.listLearners()[0]
+	raiseAndLower := func() {
+		g.writeRegister(writer, 500)
+		g.requireOutput(5, 500)
+		g.writeRegister(writer, 0)
+	}
+	raiseAndLower()
+	g.requireOutput(30, 500)
+	testutil.RequireEqual(t, "status", g.getStatus(), model.SheddingStatus{Holds: []model.Hold{{Kilowatts: 500}}, IsFallPending: true, AbsentGroups: absent})
+	g.submitCommand(writer, releaseCommand)
+	g.requireOutput(2, 0)
+	raiseAndLower()
+	g.requireFall(0)
+
+	setDown(false)
+	g.runSlots(2)
+	setDown(true)
+	raiseAndLower()
+	g.requireOutput(30, 500)
+}
+
+func TestFloorFallsAlthoughEveryRoundLacksAnotherListedSite(t *testing.T) {
+	g := newGrid(t, 12, model.Policy{})
+	g.writeRegister(0, 500)
+	g.isListed = func(id model.NodeID) bool { return id != model.NodeID(1+(g.slot-1)%11) }
+	for index := range 20 {
+		if index == 8 {
+			g.writeRegister(0, 0)
+		}
+		absent := &g.controllers[1+g.slot%11]
+		absent.isCutOff = true
+		g.runSlots(1)
+		absent.isCutOff = false
+	}
+	testutil.RequireEqual(t, "output", g.getOutput(), 0)
+}
+
+func TestCensusRaisesTheFloorIfAllOffersAreLost(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{ConfirmationCount: 2})
+	for id := range model.NodeID(2) {
+		g.controllers[id].losesOffers = true
+		g.writeRegister(id, 500+uint32(id))
+	}
+	g.requireOutput(1, 0)
+	g.requireOutput(20, 500)
+}
+
+func TestStatusHasAHoldWithoutAnOwnerUntilACensusArrives(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{})
+	g.proposeLoad(1, 500, 100)
+	g.runSlots(2)
+	g.restartController(3)
+	g.runSlots(1)
+	status := g.getStatusOf(3)
+	testutil.RequireEqual(t, "holds and AreOwnersUnknown", []any{status.Holds, status.AreOwnersUnknown}, []any{[]model.Hold{{Kilowatts: 500}}, true})
+	g.runSlots(8)
+	testutil.RequireEqual(t, "holds", g.getStatusOf(3).Holds, []model.Hold{{Kilowatts: 500, Owner: 1, HasOwner: true, LastSlot: firstTestSlot + 99}})
+}
+
+func TestUnchangedRequestsAreSuppressedAndSparesReplaceTheHighest(t *testing.T) {
+	const size = 400
+	for _, confirmationCount := range []int{1, 3, model.MaxConfirmationCount} {
+		g := newGrid(t, size, model.Policy{ConfirmationCount: confirmationCount})
+		for id := range model.NodeID(size) {
+			g.proposeLoad(id, 300_000, shedding.MaxStandingSlots)
+		}
+		g.requireOutput(8, 300_000)
+		if stateBytes := len(g.base.Value.Output.Encoded); g.offerCount > 50 || stateBytes != 1 {
+			t.Errorf("k=%d: %d sites offer, and the state has %d bytes, expected at most 50 and 1", confirmationCount, g.offerCount, stateBytes)
+		}
+		for id := size * 4 / 5; id < size; id++ {
+			g.controllers[id].isDown = true
+		}
+		for range 4 {
+			g.runSlots(1)
+			testutil.RequireEqual(t, "setpoint", g.base.Value.Kilowatts, 300_000)
+		}
+	}
+}
+
+func TestIdenticalRewritesAndOneSlotProposalsAreNotReplicated(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{})
+	for index := range 30 {
+		g.writeRegister(1, 500)
+		g.proposeLoad(2, uint32(index), 1)
+		g.collectOffers()
+		for id := range g.controllers {
+			if index > 5 && g.controllers[id].Replicas.HasPendingMessages(g.slot) {
+				t.Fatalf("slot=%d: controller=%d has a message to send", index, id)
+			}
+		}
+		g.runSlots(1)
+	}
+}
+
+func TestRecoveredOutputStaysWhileARequestIsOnRecord(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{})
+	g.writeRegister(1, 500)
+	g.runSlots(10)
+	g.base.Value = model.Value{Output: shedding.NewRecoveredState(g.base.Slot, 500)}
+	g.restartCluster()
+	g.proposeLoad(2, 0, 100)
+	g.requireOutput(20, 500)
+	g.writeRegister(1, 0)
+	g.requireFall(0)
+}
+
+func TestConfirmingRequestIsAdoptedAtItsOwnValue(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{ConfirmationCount: 2})
+	g.writeRegister(1, 900)
+	g.writeRegister(2, 300)
+	g.requireOutput(12, 300)
+	g.writeRegister(1, 900)
+	g.writeRegister(3, 200)
+	g.isLost = func() bool { return g.slot == firstTestSlot+12 }
+	g.requireOutput(1, 300)
+	g.controllers[1].isDown = true
+	g.requireOutput(20, 300)
+}

@@ -1,0 +1,89 @@
+package requests_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// The encoded states of this file were written by the release that has data format 2.
+
+// newUpgradedGrid returns a grid that has just started without request records, from a vote for the given value.
+func newUpgradedGrid(t *testing.T, policy model.Policy, setpoint model.Proposal, kilowatts uint32, encodedHex string) *grid {
+	encoded, err := hex.DecodeString(encodedHex)
+	testutil.RequireNoError(t, err)
+	g := newGrid(t, 80, policy)
+	g.restartCluster()
+	g.base = shedding.Base{Slot: g.slot - 1, Value: model.Value{Proposal: setpoint, Output: model.OutputState{Present: true, Kilowatts: kilowatts, Encoded: string(encoded)}}}
+	g.proposeLoad(79, 0, shedding.MaxStandingSlots)
+	return g
+}
+
+// endLegacyHold writes 0 kW as the master that left the hold of a site.
+func (g *grid) endLegacyHold(id model.NodeID) {
+	master := model.Source{Interface: model.InterfaceModbus, Name: fmt.Sprintf("10.0.%d.7", id)}
+	g.requireNoError(g.setRequest(id, model.ProposalRequest{Source: master, SlotCount: 8, HoldsUntilLowered: true}))
+}
+
+func TestUpgradeKeepsAHoldOfADeadSite(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{ConfirmationCount: 2}, model.Proposal{Kilowatts: 60_000, Proposer: 1, Present: true}, 60_000, "0151f300")
+	g.controllers[1].isDown = true
+	g.requireOutput(20, 60_000)
+	g.restartController(1)
+	g.requireOutput(10, 60_000)
+	g.endLegacyHold(1)
+	g.requireFall(0)
+}
+
+func TestUpgradeKeepsEachHoldWithItsSource(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 80_000, "0202e0d40300a09c01dd070000020251f303019b")
+	g.requireOutput(20, 80_000)
+	testutil.RequireEqual(t, "holds", g.getStatus().Holds, []model.Hold{{Kilowatts: 80_000, Owner: 2, HasOwner: true, LastSlot: firstTestSlot + 987}})
+	g.controllers[2].WithdrawProposal(operator, g.slot)
+	g.requireFall(60_000)
+	g.endLegacyHold(1)
+	g.requireFall(0)
+}
+
+func TestUpgradeKeepsOrdersBlocksAndTheMinimumHold(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{MinHold: time.Minute}, model.Proposal{Proposer: 2, Present: true}, 900, "dc0307ac02ef0101050100ac02610200050103")
+	g.requireOutput(20, 900)
+	testutil.RequireEqual(t, "status", g.getStatus(), model.SheddingStatus{
+		Setpoint: model.Proposal{Proposer: 79, Present: true}, Blocked: []model.NodeID{5}, IsRestoring: true,
+		HasOrder: true, Order: model.Hold{Kilowatts: 300, Owner: 1, HasOwner: true, LastSlot: firstTestSlot + 95},
+	})
+	g.requireOutput(218, 900)
+	g.requireOutput(1, 0)
+}
+
+func TestUpgradeTurnsTheHoldsBeyondTheHighestEightIntoAnOrder(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{Kilowatts: 10_000, Proposer: 9, Present: true}, 10_000,
+		"0206d00f00d00f00d00f00d00f00e80700e807000f000a00664a0651f307485e077f16087aaa084d1d0954d00963410a5e170b69b2")
+	g.requireOutput(20, 10_000)
+	for id := range model.NodeID(10) {
+		g.endLegacyHold(id)
+	}
+	g.requireFall(2000)
+	testutil.RequireEqual(t, "order", g.getStatus().Order, model.Hold{Kilowatts: 2000})
+}
+
+func TestStateWithoutKnownSourcesBecomesAnOrder(t *testing.T) {
+	for name, encodedHex := range map[string]string{
+		"unreadable": "ffffffff7f",
+		"80 holds with short tags": "820806c03e00c03e00807d00807d0098f20100e807001f0050006606510648067f067a064d06540663075e0769077c074b0752076507600757084e0879084408" +
+			"7308520865087c084b084e087908600857086a085d087708400959096e096b095c09450972094f0978094e09790960095709520965097c094b0a760a410a6b0a5c0a450a720a770a40" +
+			"0a590a6e0a530a640a450a720a6b0a5c0a590a6e0a770a400a7d0a4a0a600a570a4e0a790a7c0a4b0a520a650a580b6f",
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newUpgradedGrid(t, model.Policy{}, model.Proposal{Kilowatts: 80_000, Proposer: 79, Present: true}, 80_000, encodedHex)
+			g.requireOutput(20, 80_000)
+			g.submitCommand(0, releaseCommand)
+			g.requireOutput(2, 0)
+		})
+	}
+}
