@@ -50,5 +50,6 @@ Two of three sites with read-only files and empty disks are the same state for a
 
 ## Tests
 
-2,000 simulated runs of 3 to 100 controllers had 2 to 10 faults each, 45% of them restarts of the whole cluster, with up to t empty disks and one old one.
-None broke a promise or failed to recover.
+3,400 simulated runs of 3 to 100 controllers had 2 to 10 faults each, 45% of them restarts of the whole cluster, with up to t empty disks and one old one.
+None broke a promise. One never recovered: with 15 of 31 disks empty, their repeated probes took all turns, and the read never reached the whole committee.
+They now share the turns with the others, and the last 1,000 runs, that one included, pass.

@@ -126,11 +126,12 @@ func (s *Synchronizer) probeCommittee() {
 	s.SetTimer(timerProbe, 0, s.ctx.Now+interval)
 }
 
-// isPreferredMember reports whether the member at index is neither busy nor probably down.
+// isPreferredMember reports whether the member at index is neither busy nor probably down, and has a vote log.
+// One without is probed again in every slot, which must not keep the others from their turn.
 func (s *Synchronizer) isPreferredMember(index int) bool {
 	id := s.schedule.Topology.Committee[index]
 	members, _ := s.decisions.GetNewestRoster()
-	return id == s.ctx.ID || !s.read.members[index].isSilent() && members.Lists(id) && !s.schedule.IsBusyRoot(id)
+	return id == s.ctx.ID || !s.read.members[index].isSilent() && s.read.members[index].disk.State.HasVoteLog() && members.Lists(id) && !s.schedule.IsBusyRoot(id)
 }
 
 // needsAllMembers reports whether the preferred members are too few, or may not
@@ -138,7 +139,7 @@ func (s *Synchronizer) isPreferredMember(index int) bool {
 func (s *Synchronizer) needsAllMembers() bool {
 	read, preferredCount := &s.read, 0
 	for index := range read.members {
-		if s.isPreferredMember(index) && read.members[index].disk.State.HasVoteLog() {
+		if s.isPreferredMember(index) {
 			preferredCount++
 		}
 	}
