@@ -40,7 +40,7 @@ type Broadcast struct {
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
 	slots     step.SlotStates[slotState]
-	lateness  [wire.ItemCount]latenessEstimator
+	lateness  latenessEstimator
 	// repairingPeer answered the last successful pull, in repairedSlot.
 	repairingPeer model.NodeID
 	repairedSlot  model.Slot

@@ -32,7 +32,7 @@ type repair struct {
 
 // latenessEstimator keeps a schedule that is too tight, or a clock that is ahead, from causing a repair in every slot.
 type latenessEstimator struct {
-	// newest and previous are how long after they were due the tree delivered the last two items.
+	// newest and previous are how long after they were due the tree delivered the last two decisions.
 	newest, previous time.Duration
 }
 
@@ -40,7 +40,7 @@ func (e *latenessEstimator) addSample(lateness time.Duration) {
 	e.newest, e.previous = min(lateness, 2*model.SlotDuration), e.newest
 }
 
-// getDelay returns how long after an item is due the first attempt is made. One late item does not start the delay, and one on time ends it.
+// getDelay returns how long after a decision is due the first attempt is made. One late decision does not start the delay, and one on time ends it.
 func (e *latenessEstimator) getDelay(hop time.Duration) time.Duration {
 	if lateness := min(e.newest, e.previous); lateness > 0 {
 		return lateness + hop
@@ -51,7 +51,11 @@ func (e *latenessEstimator) getDelay(hop time.Duration) time.Duration {
 func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.Duration) {
 	if state := &b.slots.Get(slot).repairs[item]; state.dueAt == 0 {
 		state.dueAt = dueAt
-		b.SetTimer(step.TimerKind(item), slot, dueAt+b.lateness[item].getDelay(b.schedule.GetTiming().Hop))
+		// A later repair of the verdict would make the outputs differ.
+		if item == wire.ItemDecision {
+			dueAt += b.lateness.getDelay(b.schedule.GetTiming().Hop)
+		}
+		b.SetTimer(step.TimerKind(item), slot, dueAt)
 	}
 }
 
@@ -103,13 +107,12 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 	}
 	lateness := b.ctx.Now - state.dueAt
 	// The lateness of a pulled item includes the delay of the pull, which would then grow with each loss.
-	if item == wire.ItemRoster || slices.Contains(state.peers, from) {
-		lateness = 0
-	}
 	if slices.Contains(state.peers, from) {
-		b.repairingPeer, b.repairedSlot = from, b.ctx.Slot
+		lateness, b.repairingPeer, b.repairedSlot = 0, from, b.ctx.Slot
 	}
-	b.lateness[item].addSample(lateness)
+	if item == wire.ItemDecision {
+		b.lateness.addSample(lateness)
+	}
 	state.dueAt = model.Never
 	b.CancelTimer(step.TimerKind(item), slot)
 }

@@ -84,7 +84,6 @@ func (c *Certifier) HandleTimer(timer step.Timer) {
 		c.pollMissing(round)
 	case timerDraft:
 		c.draftRoster(round)
-		c.renewTimeouts(round)
 	case timerExpiry:
 		c.expireTimeouts(round)
 	case timerCertify:
@@ -100,6 +99,7 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 	if previous := c.slots.Find(slot - 1); previous != nil && previous.anchor != nil {
 		c.tryCertify(previous)
 	}
+	c.passOnTimeouts(anchor)
 	index := slices.Index(c.schedule.GetRoles(slot+1).GetCertifiers(), c.ctx.ID)
 	if index < 0 || skipsRound(anchor) || !c.decisions.MatchesSchedule(anchor.Roster) || !isCurrent(c.ctx, c.schedule, anchor) || c.slots.Get(slot).anchor != nil {
 		return
@@ -173,31 +173,42 @@ func (c *Certifier) findNextEntry(round *certifierSlot) *decisions.Entry {
 	return nil
 }
 
-// selectVerdict returns the slot whose verdict carries a certificate that is sent at sendTime, and when that slot is due. It is the
-// anchor while there is time. Otherwise, and for a steady anchor, it is the next slot. ok is false if sendTime is too late for both.
-func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) (slot, dueSlot model.Slot, ok bool) {
-	slot, dueSlot = round.anchor.GetSlot(), round.anchor.GetDueSlot()
-	timing := &round.layout.Timing
-	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance/2 {
-		return slot, dueSlot, true
+// verdictTarget is the verdict that carries a certificate.
+type verdictTarget struct {
+	slot, dueSlot model.Slot
+	timing        *overlay.Timing
+}
+
+func (v verdictTarget) getEnd() time.Duration { return v.timing.GetVerdictEnd(v.dueSlot) }
+
+// selectVerdict returns the verdict for a certificate that is sent at sendTime. It is the anchor's while there
+// is time. Otherwise, and for a steady anchor, it is the next slot's. ok is false if sendTime is too late for both.
+func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) (target verdictTarget, ok bool) {
+	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueSlot(), &round.layout.Timing}
+	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+overlay.SkewAllowance/2 {
+		return target, true
 	}
-	dueSlot++
+	target.slot, target.dueSlot = target.slot+1, target.dueSlot+1
 	if next := c.findNextEntry(round); next != nil {
-		dueSlot = next.GetDueSlot()
+		target.dueSlot, target.timing = next.GetDueSlot(), &c.schedule.GetLayout(target.slot).Timing
 	}
-	return slot + 1, dueSlot, sendTime <= timing.GetSecondVerdictEnd(dueSlot)
+	// Links that are slower than scheduled would not carry a second verdict in time.
+	if round.isSlow() {
+		return target, sendTime <= target.getEnd()
+	}
+	return target, sendTime <= target.timing.GetSecondVerdictEnd(target.dueSlot)
 }
 
 // buildCertificate returns the strongest certificate that counts out the missing controllers. It returns false if some controllers
-// could use that only after the start of dueSlot, which would divide the outputs.
-func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.Statement, verdictSlot, dueSlot model.Slot) (wire.Certificate, bool) {
+// could use that only after target is due, which would divide the outputs.
+func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.Statement, target verdictTarget) (wire.Certificate, bool) {
 	anchor, missing := round.anchor, round.listMissing()
 	certificate := wire.Certificate{Anchor: anchor.GetSlot(), Levels: statement.Levels, Toggles: anchor.Roster.Unlisted.Toggle(missing)}
 	certificate.Census = c.CertifyCensus(anchor, statement.Census)
-	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), dueSlot.GetStart()-round.layout.Timing.Uncertainty
+	notBefore, limit := lease.GetLastLeaseEnd(c.decisions, anchor, missing), target.dueSlot.GetStart()-round.layout.Timing.Uncertainty
 	if listed := slices.DeleteFunc(slices.Clone(missing), anchor.Roster.Unlisted.Contains); len(listed) > 0 {
 		next := c.findNextEntry(round)
-		if verdictSlot > anchor.GetSlot() && next != nil && next.Roster.Unlisted.Includes(listed) && lease.GetLastLeaseEnd(c.decisions, next, listed) <= limit {
+		if target.slot > anchor.GetSlot() && next != nil && next.Roster.Unlisted.Includes(listed) && lease.GetLastLeaseEnd(c.decisions, next, listed) <= limit {
 			notBefore = max(notBefore, lease.GetLastLeaseEnd(c.decisions, next, listed))
 		} else {
 			// This is a timeout certificate. A listed controller can be live, but only if it holds the anchor's decision.
@@ -218,16 +229,17 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		return
 	}
 	anchor, timing := round.anchor, &round.layout.Timing
-	slot, dueSlot, ok := c.selectVerdict(round, c.ctx.Now)
+	target, ok := c.selectVerdict(round, c.ctx.Now)
+	slot := target.slot
 	// Only a timely anchor is certain to be covered by the lookback of later slots.
 	if !ok || !anchor.IsTimely || len(round.listMissing()) > c.schedule.Topology.Cluster.MaxExcluded {
 		return
 	}
 	statement := round.tally.Merge()
-	certificate, ok := c.buildCertificate(round, &statement, slot, dueSlot)
+	certificate, ok := c.buildCertificate(round, &statement, target)
 	if !ok {
 		if slot == anchor.GetSlot() {
-			c.SetTimer(timerCertify, slot, timing.GetVerdictEnd(dueSlot)+overlay.SkewAllowance)
+			c.SetTimer(timerCertify, slot, target.getEnd()+overlay.SkewAllowance)
 		}
 		return
 	}

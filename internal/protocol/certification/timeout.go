@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -14,11 +15,16 @@ import (
 // expiryBatchTime is how far apart the timeouts can be that expire together. A few late polls must not delay the report of a mass failure.
 const expiryBatchTime = model.SlotDuration / 4
 
+// isRecentlyListed reports whether the roster of slot or the one before can list id. A controller that was only just unlisted can still be within a tolerated pause.
+func (c *Certifier) isRecentlyListed(slot model.Slot, id model.NodeID) bool {
+	members, previous := c.decisions.GetDecidedRoster(slot), c.decisions.GetDecidedRoster(slot-1)
+	return members == nil || previous == nil || members.Lists(id) || previous.Lists(id)
+}
+
 // isAwaited reports whether the round waits for the occupant of a position.
 func (c *Certifier) isAwaited(round *certifierSlot, index int) bool {
-	id, previous := round.layout.GetOccupant(index), c.decisions.GetDecidedRoster(round.anchor.GetSlot()-1)
-	// A controller that only the anchor's roster unlists can still be within a tolerated pause.
-	return !round.layout.Positions[index].IsHead() && !round.timedOut.Contains(id) && (round.anchor.Roster.Lists(id) || previous == nil || previous.Lists(id))
+	id := round.layout.GetOccupant(index)
+	return !round.layout.Positions[index].IsHead() && !round.timedOut.Contains(id) && c.isRecentlyListed(round.anchor.GetSlot(), id)
 }
 
 // listAwaited returns the positions that have not acknowledged, and for which the round waits.
@@ -80,9 +86,9 @@ func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt ti
 		// The missing acknowledgements can be in the same queues as those that are still arriving.
 		expiresAt = max(expiresAt, round.lastLateAckAt+timing.AckTime)
 	}
-	// Waiting until one hop before the verdict's end delays no action, and allows for a lost datagram.
-	if _, dueSlot, ok := c.selectVerdict(round, max(expiresAt, c.ctx.Now)); ok {
-		expiresAt = max(expiresAt, timing.GetVerdictEnd(dueSlot)-timing.CertificateHop)
+	// One more round trip allows for a lost datagram. It is cut short where it would make the next round miss its verdict.
+	if target, ok := c.selectVerdict(round, max(expiresAt, c.ctx.Now)); ok {
+		expiresAt = max(expiresAt, min(expiresAt+2*timing.SlowestHop, target.getEnd()-timing.CertificateHop))
 	}
 	return silent, expiresAt
 }
@@ -103,21 +109,30 @@ func (c *Certifier) expireTimeouts(round *certifierSlot) {
 	}
 	round.timedOut = round.timedOut.Union(round.listOccupants(silent))
 	c.tryCertify(round)
-	c.sendTimeouts(round)
+	for later := round.anchor.GetSlot() + 1; later <= c.ctx.Slot; later++ {
+		if entry := c.decisions.FindDecided(later); entry != nil && entry.Roster != nil && isCurrent(c.ctx, c.schedule, entry) {
+			c.sendTimeouts(round, later)
+		}
+	}
 }
 
-// sendTimeouts tells the certifiers of the later rounds that are running, and of the next slot, which missing controllers have timed out.
-func (c *Certifier) sendTimeouts(round *certifierSlot) {
-	slot, ids := round.anchor.GetSlot(), slices.DeleteFunc(round.listMissing(), func(id model.NodeID) bool { return !round.timedOut.Contains(id) })
-	for later := max(slot+1, c.ctx.Slot-round.layout.Timing.ActionDelay); later <= c.ctx.Slot+1; later++ {
+// sendTimeouts tells the certifiers of a later slot which of the controllers that they would wait for have timed out.
+func (c *Certifier) sendTimeouts(round *certifierSlot, later model.Slot) {
+	ids := slices.DeleteFunc(slices.Clone(round.timedOut), func(id model.NodeID) bool {
+		return round.tally.Covers(round.layout.GetIndex(id)) || !c.isRecentlyListed(later, id)
+	})
+	if len(ids) > 0 {
 		c.ctx.SendToAll(c.schedule.GetRoles(later+1).GetCertifiers(), c.schedule.GetClass(later), &wire.Timeout{Anchor: later, IDs: ids})
 	}
 }
 
-// renewTimeouts passes inherited timeouts on for as long as the roster lists one of their controllers.
-func (c *Certifier) renewTimeouts(round *certifierSlot) {
-	if slices.ContainsFunc(round.listMissing(), func(id model.NodeID) bool { return round.timedOut.Contains(id) && round.anchor.Roster.Lists(id) }) {
-		c.sendTimeouts(round)
+// passOnTimeouts sends the timeouts of the controller's recent rounds to the certifiers of anchor, whom only its roster names.
+func (c *Certifier) passOnTimeouts(anchor *decisions.Entry) {
+	for slot := anchor.GetSlot() - c.schedule.GetTiming().ActionDelay - 1; slot < anchor.GetSlot(); slot++ {
+		// Until its acknowledgements are due, a round cannot tell who has returned.
+		if round := c.slots.Find(slot); round != nil && round.anchor != nil && c.ctx.Now >= round.announcedAt+round.layout.Timing.AckTimeout {
+			c.sendTimeouts(round, anchor.GetSlot())
+		}
 	}
 }
 

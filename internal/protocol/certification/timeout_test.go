@@ -50,6 +50,8 @@ func TestLastPollFollowsAnOutageOfTheToleratedLength(t *testing.T) {
 func TestTimeoutIsSentToTheCertifiersOfTheNextRound(t *testing.T) {
 	f, silent := newCertifier(nil, nil), findLeafID()
 	f.acknowledgeGroups(0, silent)
+	f.RunUntil((slot+1).GetStart()+f.layout.Timing.Announce, f)
+	f.StartRound(f.Learn(componenttest.NewDecide(slot+1, 200, f.layout.Roster)))
 	f.RunUntil(f.layout.Timing.GetVerdictEnd(slot+2)-f.layout.Timing.Hop, f)
 	sent := componenttest.TakeSent[*wire.Timeout](f.Fixture)
 	if !roster.NewSet(sent.To).Includes(f.Schedule.GetRoles(slot+2).GetCertifiers()) || sent.Messages[0].Anchor != slot+1 || !slices.Equal(sent.Messages[0].IDs, roster.Set{silent}) {
