@@ -90,10 +90,20 @@ hidden byte first, granting;
 #endif
 
 #ifdef BROKEN_LATE_EXPIRY
-#define EXPIRY START(anchor + delay[anchor] + 3)
+#define ANCHOR_EXPIRY START(anchor + delay[anchor] + 3)
 #else
-#define EXPIRY START(anchor + delay[anchor] + 2)
+#define ANCHOR_EXPIRY START(anchor + delay[anchor] + 2)
 #endif
+
+/* In the verdict of a timely next slot, a certificate lasts until one slot after that is due. */
+#if defined(BROKEN_EXPIRY_BY_LATE_SLOT)
+#define VERDICT_EXPIRY (anchor + 1 < SLOTS -> START(anchor + delay[anchor + 1] + 2) : 0)
+#elif defined(BROKEN_LATE_VERDICT_EXPIRY)
+#define VERDICT_EXPIRY (anchor + 1 < SLOTS && anchor + 1 != late_slot -> START(anchor + delay[anchor + 1] + 3) : 0)
+#else
+#define VERDICT_EXPIRY (anchor + 1 < SLOTS && anchor + 1 != late_slot -> START(anchor + delay[anchor + 1] + 2) : 0)
+#endif
+#define EXPIRY MAX(ANCHOR_EXPIRY, VERDICT_EXPIRY)
 
 #ifdef BROKEN_EARLY_LEASE_START
 #define LEASE_START(slot) LOOKBACK_END(slot)

@@ -162,6 +162,10 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	if state.attemptCount == 0 || state.attemptCount > scheduledAttempts {
 		subscriptionCount = 1
 	}
+	// The schedule can rely on copies of the verdict for a long link.
+	if state.attemptCount == 0 && item == wire.ItemVerdict && layout.GetPosition(b.ctx.ID).AckCopies > 0 {
+		peerCount, subscriptionCount = peersPerAttempt, peersPerAttempt
+	}
 	var peers []model.NodeID
 	switch {
 	case state.attemptCount > 0:

@@ -32,8 +32,10 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 		b.resumeRepairs(layout)
 	}
 	if state.verdict == nil && b.ctx.Slot <= entry.GetDueSlot() {
-		position := layout.GetPosition(b.ctx.ID)
-		dueAt := entry.GetDueSlot().GetStart() - timing.GetVerdictRepair(position)
+		// The slot's roster can lack a slowdown that the controller has already measured.
+		position := *layout.GetPosition(b.ctx.ID)
+		position.Hop = max(position.Hop, b.schedule.GetOwnPath().GetHop(timing.Core))
+		dueAt := entry.GetDueSlot().GetStart() - timing.GetVerdictRepair(&position)
 		// A parent that has not sent the decision will probably not send the verdict either, so the repair gets one more attempt.
 		if b.GetOrigin(state.sender, slot) == OriginPull {
 			dueAt -= 2 * position.Hop

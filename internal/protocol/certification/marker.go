@@ -73,7 +73,7 @@ func (m *Marker) UsePending(slot model.Slot) {
 		return
 	}
 	followsCertificate := state.pending.FollowsCertificate
-	if state.pending = nil; bounds.High >= lease.GetExpiry(anchor) {
+	if state.pending = nil; bounds.High >= lease.GetVerdictExpiry(anchor, entry) {
 		return
 	}
 	m.decisions.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())

@@ -93,7 +93,7 @@ func (d decisionMasks) listCertificates() (certificates []span) {
 		if unlisting := slots.Load(slot); unlisting.Roster != nil && !unlisting.Roster.Lists(holderID) {
 			end := GetExpiry(unlisting)
 			if previous := slots.FindDecided(slot - 1); previous != nil {
-				end = max(end, GetExpiry(previous))
+				end = max(end, GetVerdictExpiry(previous, unlisting))
 			}
 			certificates = append(certificates, span{GetLastLeaseEnd(slots, unlisting, roster.Set{holderID}), end})
 		}
@@ -133,7 +133,7 @@ func TestNoLeaseWithoutTheAnchorOverlapsItsTimeoutCertificate(t *testing.T) {
 		_, slots := decisionMasks{slow: slow}.newTable()
 		for index := range slotCount {
 			anchor := slots.Load(firstSlot + model.Slot(index))
-			used := span{GetLastLeaseEnd(slots, anchor, roster.Set{holderID}), GetExpiry(anchor)}
+			used := span{GetLastLeaseEnd(slots, anchor, roster.Set{holderID}), GetVerdictExpiry(anchor, slots.Load(anchor.GetSlot()+1))}
 			for _, frame := range frames {
 				for _, held := range (decisionMasks{slow: slow, unknown: 1 << index}).listLeases(frame, firstSlot-1) {
 					if leaseCount++; held.isNear(used) {

@@ -26,6 +26,15 @@ import (
 // GetExpiry returns the time from which a certificate of anchor must not be used.
 func GetExpiry(anchor *decisions.Entry) time.Duration { return (anchor.GetDueSlot() + 2).GetStart() }
 
+// GetVerdictExpiry is GetExpiry for a certificate in the verdict of carrier, which is anchor or the slot after
+// it. A longer action delay of that slot also delays the start of every run from it on.
+func GetVerdictExpiry(anchor, carrier *decisions.Entry) time.Duration {
+	if !carrier.IsTimely {
+		return GetExpiry(anchor)
+	}
+	return max(GetExpiry(anchor), (carrier.GetDueSlot() + 1).GetStart())
+}
+
 // getLookbackEnd returns a time by which the leases from all slots before entry have ended. Their certificates expire one slot later.
 func getLookbackEnd(entry *decisions.Entry) time.Duration {
 	return (entry.GetSlot() + roster.ParseID(entry.Value.Roster).Lookback).GetStart()

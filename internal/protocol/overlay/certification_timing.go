@@ -75,23 +75,32 @@ func (b *builder) deriveActionDelay() {
 		failure *= attemptFailure
 	}
 	timing.VerdictAttempts = timing.RepairAttempts
-	var leaseTime time.Duration
+	var leaseTime, minTail time.Duration
 	for index := range b.Positions {
 		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
 		arrival := position.Arrival*9/8 + b.getPathAt(index).SerializationDelay/2
 		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.GetVerdictRepair(position))
+		// On a long link, requests that leave before the verdict exists bring copies one hop after the peers have it.
+		if position.AckCopies > 0 {
+			minTail = max(minTail, arrival, timing.Spread*9/8+position.Hop*5/4+hostAllowance)
+		} else {
+			minTail = max(minTail, arrival+timing.GetVerdictRepair(position))
+		}
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
 		timing.SlowestHop = max(timing.SlowestHop, position.Hop)
 		leaseTime = max(leaseTime, timing.GetPullOffset(position)+2*position.Hop+uncertainty)
 	}
 	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + SkewAllowance
+	maxOverlap := max(0, timing.VerdictTail-minTail)
 	// A verdict has no fixed phase within the slot, so it waits for half of another broadcast on average.
 	timing.VerdictTail += timing.CertificateHop + timing.getQueueAllowance()/2
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
 	verdictTime := timing.Announce + timing.getQueueAllowance() + timing.AckTimeout + polls + timing.VerdictTail
-	timing.ActionDelay = min(countSlots(max(verdictTime, leaseTime+timing.GetLeaseMargin())), roster.MaxActionDelay)
+	timing.ActionDelay = min(countSlots(max(verdictTime-maxOverlap, leaseTime+timing.GetLeaseMargin())), roster.MaxActionDelay)
+	// The repair overlaps the broadcast only as far as that saves a slot.
+	timing.VerdictTail -= min(maxOverlap, max(0, verdictTime-timing.ActionDelay.GetStart()))
 	// Half of the time that is left goes to the certifiers, and half to the repair.
 	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*timing.SlowestHop)))
 	timing.VerdictAttempts += int(spareAttempts)
