@@ -200,8 +200,8 @@ func TestDecisionDoesNotWaitForItsRoster(t *testing.T) {
 	entry := f.Learn(componenttest.NewDecide(slot, 200, members))
 	f.Forward(senderID, entry)
 	receivers := componenttest.TakeSent[*wire.Decide](f.Fixture).To
-	if pulls := f.takePulls((slot + 1).GetStart(), wire.ItemRoster); len(receivers) == 0 || len(pulls.To) == 0 || pulls.To[0] != senderID || pulls.Messages[0].Roster != members.ID {
-		t.Fatalf("decisions to %v and roster pulls to %v, expected both, and the first pull to the sender", receivers, pulls.To)
+	if pulls := f.takePulls((slot + 1).GetStart(), wire.ItemRoster); len(receivers) == 0 || len(pulls.To) == 0 || pulls.To[0] == senderID || pulls.Messages[0].Roster != members.ID {
+		t.Fatalf("decisions to %v and roster pulls to %v, expected both, and the first pull to another peer than the sender, whose link may be congested", receivers, pulls.To)
 	}
 	f.Decisions.RememberRoster(members)
 	f.Decisions.ResolveRoster(entry)

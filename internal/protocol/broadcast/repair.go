@@ -131,11 +131,8 @@ func (b *Broadcast) choosePeers(layout *overlay.Layout, count int) (peers []mode
 	return slices.Compact(peers)
 }
 
-// listRosterHolders returns the controllers that have the roster of a decided slot, or will get it.
+// listRosterHolders returns the controllers that have the roster of a slot that this one has announced.
 func (b *Broadcast) listRosterHolders(slot model.Slot) []model.NodeID {
-	if sender := b.slots.Get(slot).sender; sender != b.ctx.ID {
-		return []model.NodeID{sender}
-	}
 	roles, round := b.schedule.GetRoles(slot), int(b.decisions.Load(slot).Record.Round)
 	proposers := roles.GetCoordinators(max(1, round-1))
 	holders := []model.NodeID{proposers[0], proposers[2]}
@@ -171,7 +168,7 @@ func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
 	case state.attemptCount > 0:
 		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
 		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount))
-	case item == wire.ItemRoster:
+	case item == wire.ItemRoster && b.slots.Get(slot).sender == b.ctx.ID:
 		peers = b.listRosterHolders(slot)
 	default:
 		// Until the roster shows a mass failure, a random peer is often dead.
