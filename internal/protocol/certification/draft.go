@@ -60,6 +60,17 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 	return observation
 }
 
+// chooseActionDelay returns the action delay of draft. It is one slot longer than scheduled from a round
+// that misses a quarter of the controllers until one that misses at most max_faults, because discovery takes several slots.
+func (c *Certifier) chooseActionDelay(round *certifierSlot, base, draft *roster.Roster) model.Slot {
+	scheduled, awaitedCount := c.schedule.Topology.GetTree(round.anchor.GetSlot(), draft).Timing.ActionDelay, len(c.listAwaited(round))
+	cluster := &c.schedule.Topology.Cluster
+	if awaitedCount > max(cluster.GetSize()/4, cluster.MaxFaults) || base.GetName().ActionDelay > scheduled && awaitedCount > cluster.MaxFaults {
+		return min(scheduled+1, roster.MaxActionDelay)
+	}
+	return scheduled
+}
+
 // draftRoster derives a roster from the newest one and what the round has shown.
 func (c *Certifier) draftRoster(round *certifierSlot) {
 	slot, cluster := round.anchor.GetSlot(), &c.schedule.Topology.Cluster
@@ -70,7 +81,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	}
 	observation := c.observeRound(round, base)
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
-	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.schedule.Topology.GetTree(slot, draft).Timing.ActionDelay}
+	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft = name.GetID(), draft
 	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback

@@ -88,3 +88,16 @@ func TestCertificateWaitsForItsAnchorsRoster(t *testing.T) {
 		t.Errorf("entry=%+v, expected depth 1, from the boundary at which the verdict's slot is due", *anchor)
 	}
 }
+
+func TestCertificateLastsUntilTheTimelySlotOfItsVerdictIsDue(t *testing.T) {
+	for _, isTimely := range []bool{true, false} {
+		f, marker := newMarker()
+		anchor, verdict := f.Decide(slot, 100), newVerdict(0)
+		next := componenttest.NewDecide(slot+1, 100, f.NewRoster(slot, 3, roster.Roster{}))
+		next.IsTimely, verdict.Slot = isTimely, slot+1
+		f.SetTime(f.Learn(next).GetDueSlot().GetStart())
+		if marker.HandleVerdict(verdict); anchor.Level > 0 != isTimely {
+			t.Errorf("isTimely=%t: level=%d, expected a mark only with a timely slot", isTimely, anchor.Level)
+		}
+	}
+}

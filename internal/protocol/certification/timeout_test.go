@@ -114,3 +114,11 @@ func TestCertifierThatHearsNobodyReportsNoTimeout(t *testing.T) {
 		t.Error("a certifier that is cut off has reported timeouts")
 	}
 }
+
+func TestRoundThatMissesAQuarterOfTheControllersDraftsALongerActionDelay(t *testing.T) {
+	f := newCertifier(nil, nil)
+	f.acknowledgeGroups(len(f.layout.Heads) / 2)
+	if draft := f.takeDraft(); draft == nil || draft.GetName().ActionDelay != 2 || len(draft.Unlisted) > 0 {
+		t.Errorf("draft=%+v, expected an action delay of 2, with every controller listed", draft)
+	}
+}
