@@ -22,9 +22,10 @@ type requestRise struct {
 	kilowatts uint32
 	// endSlot is the first later slot with a lower confirmed request, or 0.
 	slot, endSlot model.Slot
-	// waiting holds the healthy controllers that have not applied kilowatts, and latency is that of the last one to leave it.
+	// waiting holds the healthy controllers that have not applied kilowatts.
 	waiting *bitset.BitSet
-	latency Milliseconds
+	// latency is that of the last one to apply it, and interruptedWait the longest wait that a fault has ended.
+	latency, interruptedWait Milliseconds
 }
 
 // shedMeter measures shed_ms. It takes the requests from the clients' records, so that a request counts although the engine never offers it.
@@ -64,20 +65,28 @@ func (m *shedMeter) addRecord(record *history.Record) {
 // addRecord takes an applied output, or a fault that makes the controller unhealthy.
 func (r *requestRise) addRecord(record *history.Record) {
 	isServed := record.Decision.OutputKilowatts >= r.kilowatts && record.Slot >= r.slot && (r.endSlot == 0 || record.Slot < r.endSlot)
-	if id := uint(record.Controller); r.waiting.Test(id) && (isServed || record.Kind == history.KindFaultStarted) {
+	id, wait := uint(record.Controller), convertDuration(record.At-r.slot.GetStart())
+	switch {
+	case !r.waiting.Test(id):
+	case record.Kind == history.KindFaultStarted:
 		r.waiting.Clear(id)
-		r.latency = max(r.latency, convertDuration(record.At-r.slot.GetStart()))
+		r.interruptedWait = max(r.interruptedWait, wait)
+	case isServed:
+		r.waiting.Clear(id)
+		r.latency = max(r.latency, wait)
 	}
 }
 
+// getSample counts a controller that was not served until its fault or the request's end, whichever came first.
 func (r *requestRise) getSample() Milliseconds {
-	switch {
-	case r.waiting.None():
-		return r.latency
-	case r.endSlot == 0:
-		return never
+	unservedWait := r.interruptedWait
+	if r.waiting.Any() {
+		unservedWait = never
 	}
-	return max(r.latency, convertDuration(r.endSlot.GetStart()-r.slot.GetStart()))
+	if r.endSlot != 0 {
+		unservedWait = min(unservedWait, convertDuration(r.endSlot.GetStart()-r.slot.GetStart()))
+	}
+	return max(r.latency, unservedWait)
 }
 
 // endSlot reports whether the confirmed request has risen in the slot. records holds the slot's KindProposed

@@ -32,6 +32,10 @@ func TestShedTimeFollowsTheClientsRequests(t *testing.T) {
 			r.Remove(matchRecords(history.KindApplied, targetIndex+3, 0))
 		}, 1250},
 		{"ends unserved", func(r *run) { addRequest(r, subjectID, unservedKilowatts, 6) }, 1500},
+		{"a fault after the end does not prolong it", func(r *run) {
+			addRequest(r, subjectID, unservedKilowatts, 2)
+			r.AddFault(history.FaultPause, 0, getTime(targetIndex+8, 0), model.Never)
+		}, 500},
 		{"cut short by the run's end", func(r *run) { addRequest(r, subjectID, unservedKilowatts, 100) }, never},
 		{"unhealthy requester", func(r *run) {
 			addRequest(r, subjectID, unservedKilowatts, 100)
