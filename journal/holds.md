@@ -1,5 +1,7 @@
 # Holds, commands and the output state
 
+This design has been replaced; see requests.md.
+
 ## Problem
 
 At 9b27cf8 the output was the newest setpoint. When the site that asked for 60,000 kW died while another proposed 0, load came back.

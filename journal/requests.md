@@ -1,0 +1,69 @@
+# Requests: replicated records and a census
+
+## Problem
+
+At b1f4541 the voted value held a table of the winners' holds. With 950 of 1,000 sites asking, the table filled, votes of 245 bytes no longer fitted a round,
+and 67 to 79 of 80 slots were refused. A request that never won left no hold, so silence could restore load. Figures here are simulated unless they say otherwise.
+
+## Final rules
+
+k is the confirmation count and L the action delay. A request is (site, source, kW, first, last). It is *active* within its lifetime, in the process that accepted it.
+It is *ended* if first is at most the slot of the last release or of its site's unblock, or if its site is blocked.
+
+**Records** (`shedding/record.go`, `requests/{registry,replicas,exchange}.go`)
+
+1. A record is (version, requests). Merge takes the higher version, and adds each request of the other whose first slot is above that version. Per source, the later first slot wins.
+2. At a cut-off a verified site publishes, with that slot as the version, if its requests have changed, and once after each start. An unverified site only merges its writes in.
+3. A copy is verified once every other listed member has sent its own copy to this process.
+4. The site sends until each listed replica confirms the synced checksum. Replicas send to each other only while the site is unlisted, or to correct an older copy.
+5. Members merge the requests that a decided value names, before they acknowledge it.
+
+**Census of anchor a** (`shedding/statement.go`, `requests/census.go`)
+
+6. Any controller states its active standing requests. A listed one also states min(floor, recorded) for itself and for each unlisted site that it replicates, and
+   whether one of these copies is unverified. In an odd slot within 2L+2 of a roster's draft, it does so for all its sites.
+7. Ended requests, and those that rank below a's standing setpoint, are left out. The statement is frozen per anchor.
+8. A site is *unstated* if it is unlisted or excluded, unless its replicas had to speak and one of them is listed and not excluded. Receivers compute this from the certificate.
+
+**Decide(slot)** (`shedding/{decide,evidence,command}.go`), with the newest certificate whose anchor is due, for three slots from its due slot:
+
+    apply the oldest command that is unexpired and newer than the last applied one
+      release: floor = peak = retained = order = 0; censusFrom = releasedThrough = slot; waived = unstated
+      order:   retained = 0          block: peak = 0; censusFrom = slot
+    if k sites offer: retained = setpoint
+    waived = waived and unstated
+    if anchor >= censusFrom, nothing is unverified, and every unstated site is blocked or waived:
+        floor = min(floor, max(census, peak)); peak = 0; censusFrom = slot
+    if the slot is refused and the census has a standing request, 0 included: retained = 0
+    for the census above the anchor's floor, the previous slot's late offers, and a standing setpoint:
+        if its k-th value > floor: floor = that; peak = 0; censusFrom = slot
+    peak = max(peak, standing setpoint); if that setpoint equals the floor: peak = 0; censusFrom = slot + 1
+    name the confirming requests that are not replicated
+    demand = max(floor, retained, order)
+
+The floor remembers the k that confirmed it, so a raised `confirmation_count` ends no hold.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Groups | Cliques of four. A controller has 3 peers, so one datagram carries a record and a confirmation, and a start needs 3 queries | Independent groups: 12 peers, so 3 s of verification at one datagram per slot, and a storm restarts a controller every 2 s. Offsets of n/4: a fault of every fifth ID takes whole groups |
+| Who speaks | The site, and replicas only when needed | Always all four: each fall would wait for the replication of 950 records |
+| When to state | Whatever is not below the setpoint | A census on request, which needs a second mode for rises and for the status |
+| Names in the value | Only unreplicated requests: 1 byte of state once they stand | Always all k: 12 to 30 bytes at k = 3 in about 1,500 datagrams per slot |
+| Holds in the status | From the census, repeated every 8 slots | From the value, for the same reason. The price is that lower holds are not listed |
+| Spares | A sample by ID range, with a bit mask in the offer that shows whether enough of them ask | A blind sample: with 25 of 1,000 sites asking, 46% of the samples of 32 are empty. The next ranks: longer offers in the critical slot, and equal values put them all into one zone |
+| Late offers | The heads pass them on, and they raise only the floor | As the next setpoint, which breaks promise 2. An earlier cut-off. Mixing them with the next slot's offers, which confirms requests that were never active together |
+| Upgrade | The highest 8 holds are named, and so adopted; the rest become an order | All as an order: a master's 0 would restore nothing. All named: the long votes again |
+
+## Failures and wrong guesses
+
+- The prototype's deadline for heads, the clock allowance alone, lost the highest proposal in fault-free slots of `calm`, and `rise` took 500 ms.
+  Capping the old deadline one hop before the coordinators' fixed both, but `reroute` then refused 118 to 120 of 120 slots on 3 of 4 seeds.
+  The coordinators now wait one more hop if they would refuse and a head is silent.
+- Requests were first named at the confirmed value, to save 3 bytes each. A rewrite after a lapse has a later first slot, so it lowered the replicas' copy, and a crash in that slot
+  restored load. The campaign found it.
+- Earlier, higher names could displace new ones from the bounded list. The slot-level property test found it.
+- An unverified site first kept its writes in memory only. Two restarts during an outage then brought a lowered hold back.
+- Retries doubled up to 80 slots, and an unverified copy prevents falls for as long. The limit is 20.
+- An output that is recovered without votes had no floor, so the census ended it because a hold was on record.
