@@ -38,7 +38,12 @@ func (c *checker) getLastUncommandedSlots(proposal *request) (certain, possible 
 		if period := command.getPeriod(); command.endsRequestsOf(proposal.process.Controller) && getSlot(proposal.Sent) < period.last {
 			certain = min(certain, period.first-1)
 			if command.Slot != 0 && getSlot(proposal.Received)+proposal.lead < command.Slot {
-				possible = min(possible, command.Slot)
+				last := command.Slot
+				if proposal.SetpointKilowatts == 0 {
+					// It sheds nothing, and its controller can offer it until it has the command's slot.
+					last = max(last, getSlot(c.getFirstReport(proposal.process.Controller, command.Slot, 0))+proposal.lead)
+				}
+				possible = min(possible, last)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -59,25 +60,32 @@ func (c *checker) indexOutputs() {
 }
 
 // indexActionDelays spreads each reported delay over its own length and one slot each way, because a slot can be applied under the delay of another.
+// Across slots in which no live controller reported one, it also reaches the neighbouring reports.
 func (c *checker) indexActionDelays() {
-	c.actionDelays = map[Slot]slotRange{}
-	seen := map[[2]Slot]bool{}
+	reported := map[Slot]slotRange{}
 	for _, process := range c.Processes {
 		for _, status := range process.Statuses {
-			key := [2]Slot{getSlot(status.Received), status.ActionDelay}
-			if status.ActionDelay == 0 || !status.Live || seen[key] {
-				continue
+			if slot := getSlot(status.Received); status.ActionDelay != 0 && status.Live {
+				reported[slot] = mergeDelays(reported[slot], slotRange{status.ActionDelay, status.ActionDelay})
 			}
-			seen[key] = true
-			for slot := key[0] - status.ActionDelay - 1; slot <= key[0]+status.ActionDelay+1; slot++ {
-				delays := c.actionDelays[slot]
-				c.actionDelays[slot] = slotRange{min(cmp.Or(delays.first, status.ActionDelay), status.ActionDelay), max(delays.last, status.ActionDelay)}
-			}
+		}
+	}
+	c.actionDelays = map[Slot]slotRange{}
+	slots := slices.Sorted(maps.Keys(reported))
+	for index, reportSlot := range slots {
+		delays := reported[reportSlot]
+		for slot := slots[max(0, index-1)] - delays.last; slot <= slots[min(index+1, len(slots)-1)]+delays.last; slot++ {
+			c.actionDelays[slot] = mergeDelays(c.actionDelays[slot], delays)
 		}
 	}
 	for _, slot := range c.listSlots() {
 		c.totals[fmt.Sprintf("slots with an action delay of up to %d", c.getActionDelays(slot).last)]++
 	}
+}
+
+// mergeDelays accepts the zero value for known.
+func mergeDelays(known, added slotRange) slotRange {
+	return slotRange{min(cmp.Or(known.first, added.first), added.first), max(known.last, added.last)}
 }
 
 func (c *checker) getActionDelays(slot Slot) slotRange {
@@ -118,7 +126,7 @@ func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot)
 			deadline += 2 * slotLength
 		}
 		newest := applied.getLastBefore(deadline).Slot
-		isApplied := newest >= slot || !c.isFaultFree(interval{slot.getStart(), deadline})
+		isApplied := newest >= slot || !c.isFaultFree(interval{slot.getStart(), deadline + slotLength})
 		if !c.verify(outputOnTimeCheck, !fencedIn[slot] && isApplied && !invalidIn[due]) {
 			c.addFinding(outputOnTimeCheck, slot, "controller %d had applied slot %d at %s; fenced during the slot: %t; invalid when due: %t",
 				process.Controller, newest, formatTime(deadline), fencedIn[slot], invalidIn[due])
