@@ -14,8 +14,6 @@ import (
 type poll struct {
 	from  model.NodeID
 	entry *decisions.Entry
-	// isFirst is set if the poll brought the decision.
-	isFirst bool
 }
 
 func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
@@ -93,14 +91,6 @@ func (e *Engine) fetchMissedSlots(entry *decisions.Entry) {
 	if slot := entry.GetSlot(); e.acknowledger.IsReturning(entry) && !e.decisions.Load(slot-1).IsDecided {
 		e.catchUp.FetchRecent(slot)
 	}
-}
-
-func (e *Engine) answerPoll(request poll) {
-	slot, layout := request.entry.GetSlot(), e.schedule.GetLayout(request.entry.GetSlot())
-	if request.isFirst && request.from == e.schedule.GetOccupant(slot, layout, layout.GetPosition(e.ctx.ID).Parent) {
-		e.lossMeter.ObserveLostDecision()
-	}
-	e.acknowledger.AnswerPoll(request.from, request.entry)
 }
 
 // getCondition returns the reasons for which the roster should keep roles away from this controller.

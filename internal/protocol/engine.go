@@ -78,7 +78,7 @@ func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
 	case *wire.Ack:
 		e.acknowledger.HandleAck(from, m)
 		e.certifier.HandleAck(from, m)
-		e.lossMeter.ObserveAck(from, m.Anchor)
+		e.lossMeter.ObserveSender(from, m.Anchor)
 	case *wire.Timeout:
 		e.certifier.HandleTimeout(m)
 	case *wire.Verdict:
@@ -123,8 +123,10 @@ func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 			e.fetchMissedSlots(entry)
 		}
 	}
-	if decide.IsPoll && entry.HasValue() {
-		e.polls = append(e.polls, poll{from, entry, isNew})
+	if !decide.IsPoll {
+		e.lossMeter.ObserveSender(from, decide.Slot)
+	} else if entry.HasValue() {
+		e.polls = append(e.polls, poll{from, entry})
 	}
 }
 
@@ -181,7 +183,7 @@ func (e *Engine) acknowledgeDecisions() {
 		e.acknowledger.StartRound(entry, e.broadcast.GetGroup(entry.GetSlot()))
 	}
 	for _, request := range e.polls {
-		e.answerPoll(request)
+		e.acknowledger.AnswerPoll(request.from, request.entry)
 	}
 	e.unacknowledged, e.polls = e.unacknowledged[:0], e.polls[:0]
 }

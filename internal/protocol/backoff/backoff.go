@@ -3,16 +3,19 @@
 package backoff
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const (
-	// MaxLevel stretches the shortest round, 75 ms, beyond the four hops of a gathered ballot on the slowest link that a roster can state.
+	// MaxLevel stretches a timeout of the reference link as far as a link with a sixteenth of its rate, 64 kbit/s, needs.
 	MaxLevel = 4
 	// MaxDelay bounds how far GetDelay stretches a timeout. No answer arrives later, because receivers drop datagrams of that age.
 	MaxDelay = 2 * time.Second
+	// maxStretch covers the four hops of a gathered ballot on the slowest link that a roster can state.
+	maxStretch = 2 * model.SlotDuration
 	// lateSlotsPerLevel exceeds the slots that crashes make late until the roster has unlisted them. A backoff would only prolong that.
 	lateSlotsPerLevel = 4
 	// lastLevelWithoutDrain lets an outage of under 3 s end without a wait for the next attempt.
@@ -23,7 +26,7 @@ const (
 type Backoff struct {
 	// lateCount rises by 1 with each late slot, and is halved by each slot that is on time.
 	lateCount int
-	// roundLevel rises by 1 with each SlotLateOnSlowLinks, and is halved by each slot that is on time.
+	// roundLevel rises by 1 with each SlotLateOnSlowLinks, is halved by each SlotOnTime, and is reset by a SlotLate.
 	roundLevel int
 }
 
@@ -47,12 +50,22 @@ func (b *Backoff) ObserveSlot(outcome Outcome) {
 	}
 	if b.lateCount = min(b.lateCount+1, MaxLevel*lateSlotsPerLevel); outcome == SlotLateOnSlowLinks {
 		b.roundLevel = min(b.roundLevel+1, MaxLevel)
+	} else {
+		b.roundLevel = 0
 	}
 }
 
-// GetRoundFactor returns the power of two by which the timeouts of rounds are stretched. It grows
-// only on slow links, because a longer wait for a crashed coordinator gains nothing.
-func (b *Backoff) GetRoundFactor() int { return 1 << b.roundLevel }
+// StretchRoundTimeout returns a timeout of the rounds under the backoff. It grows only on
+// slow links, because a longer wait for a crashed coordinator gains nothing.
+func (b *Backoff) StretchRoundTimeout(timeout time.Duration) time.Duration {
+	return min(timeout<<b.roundLevel, timeout+maxStretch)
+}
+
+// GetRoundStride returns the distance between the rounds that timeouts start, if a window has roundLength. It is
+// a power of two, so acceptors at different levels have the rounds of the highest in common.
+func (b *Backoff) GetRoundStride(roundLength time.Duration) int {
+	return 1 << bits.Len(uint((b.StretchRoundTimeout(roundLength)-1)/roundLength))
+}
 
 // GetLevel returns the exponent of the backoff.
 func (b *Backoff) GetLevel() int { return max(b.lateCount/lateSlotsPerLevel, b.roundLevel) }

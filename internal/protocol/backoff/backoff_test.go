@@ -58,8 +58,8 @@ func TestLimitedCountIsZeroOnlyForZero(t *testing.T) {
 
 func TestRoundsAreStretchedOnlyOnSlowLinks(t *testing.T) {
 	for outcome, expected := range map[backoff.Outcome]int{backoff.SlotLate: 1, backoff.SlotLateOnSlowLinks: 8} {
-		if actual := buildBackoff(outcome, 3).GetRoundFactor(); actual != expected {
-			t.Errorf("outcome=%d: factor=%d, expected %d", outcome, actual, expected)
+		if actual := buildBackoff(outcome, 3).GetRoundStride(75 * time.Millisecond); actual != expected {
+			t.Errorf("outcome=%d: stride=%d, expected %d", outcome, actual, expected)
 		}
 	}
 }

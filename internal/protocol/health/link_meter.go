@@ -15,7 +15,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-const timerRateCheck step.TimerKind = 0
+const (
+	timerRateCheck step.TimerKind = iota
+	timerDelayCheck
+)
 
 // peerRecord is what the last datagrams to and from one peer have shown.
 type peerRecord struct {
@@ -110,16 +113,22 @@ func (m *LinkMeter) StartSlot() {
 		}
 	}
 	members, _ := m.schedule.Decisions.GetNewestRoster()
-	if members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && m.ctx.Backoff.GetLevel() == 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%schedule.RateCheckPeriod == 0 {
+	switch {
+	case m.ctx.Backoff.GetLevel() > 0 || m.schedule.IsStalled():
+	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%schedule.RateCheckPeriod == 0:
 		m.SetTimer(timerRateCheck, 0, m.schedule.DrawQuietTime())
+	case !members.Lists(m.ctx.ID):
+		m.SetTimer(timerDelayCheck, 0, m.schedule.DrawQuietTime())
 	}
 }
 
-// HandleTimer pulls a decision several times at once. A controller that has lost its roles
-// for a low rate receives no other bursts, and could not otherwise notice that the rate has recovered.
-func (m *LinkMeter) HandleTimer(step.Timer) {
-	pull := &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
-	m.ctx.SendCopies(m.schedule.ChooseIdlePeer(), budget.Probe, pull, min(minQueuedGaps, m.ctx.Governor.GetRemaining(budget.Probe)))
+// HandleTimer pulls a decision, for the two cases in which no traffic is left to measure. Nobody
+// answers a controller that is unlisted, and one that has lost its roles for a low rate receives no bursts.
+func (m *LinkMeter) HandleTimer(timer step.Timer) {
+	peer, pull := m.schedule.ChooseIdlePeer(), &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
+	if m.ctx.Send(peer, budget.Probe, pull); timer.Kind == timerRateCheck {
+		m.ctx.SendCopies(peer, budget.Probe, pull, min(minQueuedGaps-1, m.ctx.Governor.GetRemaining(budget.Probe)))
+	}
 }
 
 // Stamp gives a datagram that is about to be sealed its time in the egress queue, and the echo that its receiver needs.
@@ -176,8 +185,8 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int) {
 		peer: received.Sender, delay: mean, arrivedAt: m.ctx.Instant.Monotonic,
 		declaredLimit: ownLink.Delay + ownLink.Jitter + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
 	}
-	// A peer that was sent a datagram and echoes nothing has found that one on time.
-	sample.isRoundTrip = hasEcho || peer.sentSlot != 0 && delay <= sample.declaredLimit
+	// A peer that was sent a datagram and echoes nothing has found that one on time. If this controller is unlisted, it may not have arrived.
+	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < schedule.EvidenceSlots && delay <= sample.declaredLimit
 	if isQueued && mean > sample.ownLimit {
 		return
 	}

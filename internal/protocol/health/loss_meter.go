@@ -3,6 +3,7 @@ package health
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -30,8 +31,8 @@ type LossMeter struct {
 	// score is a decaying count of the slots whose decision was lost.
 	score   float64
 	isLossy bool
-	// ackSenders holds the controllers from which an acknowledgement of each anchor has arrived.
-	ackSenders step.SlotStates[[]model.NodeID]
+	// senders holds the arguments of ObserveSender.
+	senders step.SlotStates[[]model.NodeID]
 	// silences holds the recent acknowledgements of children that were up, but never reached this relay.
 	silences []silence
 }
@@ -47,12 +48,9 @@ func (m *LossMeter) IsLossy() bool { return m.isLossy }
 // GetLossPercent returns the share of the recent decisions that were lost on the last hop.
 func (m *LossMeter) GetLossPercent() float64 { return 100 * m.score / lossMemorySlots }
 
-// ObserveLostDecision records that a poll from the controller's parent was the first to bring a decision.
-func (m *LossMeter) ObserveLostDecision() { m.score++ }
-
-// ObserveAck records an acknowledgement for an active anchor.
-func (m *LossMeter) ObserveAck(from model.NodeID, anchor model.Slot) {
-	senders := m.ackSenders.Get(anchor)
+// ObserveSender records a decision of an active anchor that was no poll, or an acknowledgement.
+func (m *LossMeter) ObserveSender(from model.NodeID, anchor model.Slot) {
+	senders := m.senders.Get(anchor)
 	if !slices.Contains(*senders, from) {
 		*senders = append(*senders, from)
 	}
@@ -61,25 +59,42 @@ func (m *LossMeter) ObserveAck(from model.NodeID, anchor model.Slot) {
 // StartSlot updates the result.
 func (m *LossMeter) StartSlot() {
 	threshold := max(minLossyScore, 3*lossMemorySlots*max(m.schedule.GetOwnPath().LossPercent, m.schedule.GetTiming().Core.LossPercent)/100)
-	if m.score *= 1 - 1.0/lossMemorySlots; m.isLossyRelay(m.ctx.Slot - m.schedule.Decisions.GetActionDelay() - 1) {
-		m.score = max(m.score, threshold)
+	m.score *= 1 - 1.0/lossMemorySlots
+	if entry := m.schedule.Decisions.FindDecided(m.ctx.Slot - m.schedule.Decisions.GetActionDelay() - 1); entry != nil && entry.Roster != nil && entry.Level > 0 {
+		if m.hasLostDecision(entry) {
+			m.score++
+		}
+		if m.isLossyRelay(entry) {
+			m.score = max(m.score, threshold)
+		}
 	}
 	m.isLossy = m.score >= threshold || m.isLossy && m.score >= threshold/2
-	m.ackSenders.Retain(m.schedule.IsActive)
+	m.senders.Retain(m.schedule.IsActive)
 }
 
-// isLossyRelay adds the silences of the round of anchor, and reports whether the recent ones have no common cause but the own link.
-func (m *LossMeter) isLossyRelay(anchor model.Slot) bool {
-	senders, entry := m.ackSenders.Find(anchor), m.schedule.Decisions.FindDecided(anchor)
-	if senders == nil || entry == nil || entry.Roster == nil || entry.Level == 0 {
+// wasSilent reports whether nothing of a marked slot has come from id. The mark proves that id was up, unless it counts id out.
+func (m *LossMeter) wasSilent(entry *decisions.Entry, id model.NodeID) bool {
+	return id != m.ctx.ID && !slices.Contains(*m.senders.Get(entry.GetSlot()), id) && entry.Roster.IsPreferred(id) && !slices.Contains(entry.Record.Excluded, id)
+}
+
+// hasLostDecision reports whether the decision of a marked slot has taken the usual tree, and has not come from the parent.
+func (m *LossMeter) hasLostDecision(entry *decisions.Entry) bool {
+	slot, layout := entry.GetSlot(), m.schedule.GetLayout(entry.GetSlot())
+	return entry.Record.Round == 2 && entry.Roster == m.schedule.Decisions.GetDecidedRoster(slot-1) &&
+		m.wasSilent(entry, m.schedule.GetOccupant(slot, layout, layout.GetPosition(m.ctx.ID).Parent))
+}
+
+// isLossyRelay adds the silences of a marked slot, and reports whether the recent ones have no common cause but the own link.
+func (m *LossMeter) isLossyRelay(entry *decisions.Entry) bool {
+	anchor, layout := entry.GetSlot(), m.schedule.GetLayout(entry.GetSlot())
+	children := layout.GetPosition(m.ctx.ID).Children
+	// Some steady slots have no acknowledgement round.
+	if !slices.ContainsFunc(children, func(child int) bool { return slices.Contains(*m.senders.Get(anchor), layout.GetOccupant(child)) }) {
 		return false
 	}
 	m.silences = slices.DeleteFunc(m.silences, func(old silence) bool { return old.anchor < anchor-2*schedule.EvidenceSlots || old.anchor >= anchor })
-	layout := m.schedule.GetLayout(anchor)
-	children := layout.GetPosition(m.ctx.ID).Children
 	for _, child := range children {
-		// The mark proves that a child that it does not count out has reached a certifier.
-		if id := layout.GetOccupant(child); !slices.Contains(*senders, id) && layout.Roster.IsPreferred(id) && !slices.Contains(entry.Record.Excluded, id) {
+		if id := layout.GetOccupant(child); m.wasSilent(entry, id) {
 			m.silences = append(m.silences, silence{id, anchor})
 		}
 	}

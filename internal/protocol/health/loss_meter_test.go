@@ -16,10 +16,14 @@ func TestLinkIsLossyAtManyTimesTheDeclaredLoss(t *testing.T) {
 		f := componenttest.New(componenttest.NewTopology(), 100)
 		meter := health.NewLossMeter(f.Context, f.Schedule)
 		for index := range 2000 {
-			if index%lossPeriod == 0 {
-				meter.ObserveLostDecision()
-			}
+			anchor := slot + model.Slot(index)
+			f.SetTime(anchor.GetStart())
 			meter.StartSlot()
+			f.Decide(anchor, 0)
+			if layout := f.Schedule.GetLayout(anchor); index%lossPeriod != 0 {
+				meter.ObserveSender(f.Schedule.GetOccupant(anchor, layout, layout.GetPosition(f.ID).Parent), anchor)
+			}
+			f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, anchor+1)
 		}
 		if meter.IsLossy() != expected {
 			t.Errorf("lossPeriod=%d: isLossy=%t, expected %t", lossPeriod, meter.IsLossy(), expected)
@@ -43,7 +47,7 @@ func TestRelayIsLossyIfItKeepsMissingSeveralChildrenThatAreUp(t *testing.T) {
 			var excluded []model.NodeID
 			for rank, child := range layout.GetPosition(f.ID).Children {
 				if rank >= test.silentCount || anchor >= slot+test.roundCount {
-					meter.ObserveAck(layout.GetOccupant(child), anchor)
+					meter.ObserveSender(layout.GetOccupant(child), anchor)
 				} else if test.areDown {
 					excluded = append(excluded, layout.GetOccupant(child))
 				}

@@ -148,7 +148,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	if !report.Binding {
 		c.SetTimer(timerHorizon, slot, max(timing.GetRoundStart(slot, report.Round)+timing.Gather, c.ctx.Now))
 	} else if report.Round == 2 && report.Accepted == consensus.PreparedBallot && !state.hasEndorsed {
-		c.SetTimer(timerEndorse, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+c.stretchTimeout(timing.Hop/2+4*timing.Core.SerializationDelay)))
+		c.SetTimer(timerEndorse, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+c.schedule.GetRoundTimeout(timing.Hop/2+4*timing.Core.SerializationDelay)))
 	}
 }
 
@@ -188,7 +188,7 @@ func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time
 		return timing.GetRoundStart(slot, state.round) + timing.Gather
 	case state.IsVoteLeading():
 		// A proposal would occupy the link just when the next vote allows the decision.
-		return state.lastReportAt + c.stretchTimeout(2*timing.VoteHop-timing.Hop*3/2+2*timing.Core.SerializationDelay)
+		return state.lastReportAt + c.schedule.GetRoundTimeout(2*timing.VoteHop-timing.Hop*3/2+2*timing.Core.SerializationDelay)
 	default:
 		return 0
 	}
@@ -206,14 +206,17 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	propose := wire.Propose{Slot: slot, Ballot: consensus.GetGatheredBallot(state.round)}
 	var isReady bool
 	propose.Value, propose.Index, isReady = state.Propose(state.round, func() (model.Value, bool) { return c.selectValueOrWait(slot, state) })
-	if index := slices.Index(c.findPreparedCoordinators(slot), c.ctx.ID); !isReady && index >= 0 && state.round == 1 && c.isPreparedBallotOpen(slot) {
+	if index := slices.Index(c.findPreparedCoordinators(slot), c.ctx.ID); !isReady && index >= 0 && state.round == 1 && !state.HasHorizon() && c.isPreparedBallotOpen(slot) {
 		propose.Value, isReady = c.selectValueOrWait(slot, state)
 		propose.Ballot, propose.Index, isReady = consensus.PreparedBallot, index, isReady && state.ProposePrepared()
 	}
 	if !isReady {
 		return
 	}
-	state.proposedRound = state.round
+	// If a quorum has promised round 1, the prepared ballot is refused, and the gathered one must still follow.
+	if propose.Ballot != consensus.PreparedBallot {
+		state.proposedRound = state.round
+	}
 	c.CancelTimer(timerPropose, slot)
 	propose.Hops, propose.IsSteady = c.decisions.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
 	if propose.Ballot == consensus.PreparedBallot {

@@ -3,8 +3,6 @@
 package rounds
 
 import (
-	"time"
-
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -47,9 +45,4 @@ func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
 		return p.schedule.Topology.GetRoles(slot, members).Coordinators
 	}
 	return nil
-}
-
-// stretchTimeout applies the backoff to a timeout of the rounds.
-func (p *participant) stretchTimeout(timeout time.Duration) time.Duration {
-	return timeout * time.Duration(p.ctx.Backoff.GetRoundFactor())
 }

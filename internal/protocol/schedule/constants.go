@@ -9,6 +9,10 @@ const (
 	staleSlots = 4
 	// maxFastRound is the longest round of which two fit into a slot after the collection. Longer ones delay the next slot.
 	maxFastRound = 100 * time.Millisecond
+	// otherRoleDatagrams share a coordinator's link with a round: an offer, a decision, an acknowledgement and a verdict.
+	otherRoleDatagrams = 4
+	// trialSlots lets the backoff rise to its limit, a full queue of 2 s drain, and one attempt of 1 s succeed.
+	trialSlots = 16
 
 	// EvidenceSlots is how long a datagram is evidence about a link. It equals the longest distance between the attempts of a
 	// stalled cluster, and lets a slow peer measure, acknowledge, and have its slowdown drafted and decided, in one slot each.

@@ -21,7 +21,10 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	}
 	// A round is a hop and a datagram for each acceptor, in each direction.
 	own, core := s.GetOwnPath(), s.timing.Core
-	if 2*(own.GetHop(core)+time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay)) > min(s.timing.Round, maxFastRound) {
+	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee)+otherRoleDatagrams)*max(own.SerializationDelay, core.SerializationDelay))
+	// Links can be slow without this controller's knowledge. If lateness lasts, all controllers assume that in the same intervals.
+	isTrialInterval := s.ctx.Backoff.GetLevel() == backoff.MaxLevel && s.ctx.Slot/trialSlots%2 == 1
+	if roundTime > min(s.timing.Round, maxFastRound) || isTrialInterval {
 		return backoff.SlotLateOnSlowLinks
 	}
 	return backoff.SlotLate
@@ -40,19 +43,20 @@ func (s *Schedule) updateTiming() {
 	}
 }
 
-// getRoundStride returns the distance between the rounds that a timeout starts. The windows stay where they are and
-// the stride is a power of two, so acceptors at different levels of the backoff have the rounds of the highest in common.
-func (s *Schedule) getRoundStride() int { return s.ctx.Backoff.GetRoundFactor() }
+// GetRoundTimeout returns how long to wait for a step of a round that takes duration on idle links.
+func (s *Schedule) GetRoundTimeout(duration time.Duration) time.Duration {
+	return s.ctx.Backoff.StretchRoundTimeout(duration + s.timing.SharedLinkDelay)
+}
 
 // GetRound returns the last round of slot that a timeout starts by unixTime.
 func (s *Schedule) GetRound(slot model.Slot, unixTime time.Duration) int {
 	round := min(s.timing.GetRound(slot, unixTime), consensus.MaxRound-2)
-	return round - (round-1)%s.getRoundStride()
+	return round - (round-1)%s.ctx.Backoff.GetRoundStride(s.timing.Round)
 }
 
 // GetRoundEnd returns when a timeout starts the next round of slot after round.
 func (s *Schedule) GetRoundEnd(slot model.Slot, round int) time.Duration {
-	stride := s.getRoundStride()
+	stride := s.ctx.Backoff.GetRoundStride(s.timing.Round)
 	return s.timing.GetRoundStart(slot, round-(round-1)%stride+stride)
 }
 
