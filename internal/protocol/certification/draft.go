@@ -40,7 +40,7 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 // observeRound returns what the round has shown about the controllers.
 func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) roster.Observation {
 	statement, missing := round.tally.Merge(), round.listMissing()
-	observation := roster.Observation{LinkReports: roster.LinkReports{Requests: statement.Requests, Votes: statement.Votes, Committee: c.schedule.Topology.Committee}, Damped: c.Flaps.ListDamped()}
+	observation := roster.Observation{LinkReports: roster.LinkReports{Requests: c.schedule.SelectRequests(round.anchor.GetSlot(), statement.Requests), Votes: statement.Votes, Committee: c.schedule.Topology.Committee}, Damped: c.Flaps.ListDamped()}
 	// If more controllers are missing than crashes explain, they can be merely late, and keep their leases until they time out.
 	areCrashesLikely := len(missing)-len(base.Unlisted) <= max(c.schedule.Topology.Cluster.MaxFaults, 1)
 	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.

@@ -16,6 +16,8 @@ type delaySample struct {
 	isRoundTrip bool
 	// These are the longest delays of the own link as declared, of the own link as measured so far, and of both links.
 	declaredLimit, ownLimit, pathLimit time.Duration
+	// hostDelay is what a busy host adds, when it sends and when it receives.
+	hostDelay time.Duration
 }
 
 // lateRun summarizes the late samples since the last round trip that was on time.
@@ -54,7 +56,7 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 			*run = lateRun{}
 		}
 	}
-	if sample.delay <= sample.pathLimit {
+	if sample.delay <= sample.pathLimit+2*sample.hostDelay {
 		return 0, false
 	}
 	// A datagram that one on time has overtaken was slow because of its sender.

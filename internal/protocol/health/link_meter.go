@@ -52,6 +52,8 @@ type LinkMeter struct {
 	// lastArrival is the monotonic arrival time of the last datagram, lastSentAt its timestamp and lastDelay its one-way delay.
 	lastArrival, lastSentAt, lastDelay time.Duration
 	roundTrip                          time.Duration
+	// hostDelay is the moving mean of how late the process has woken for a slot. It reads datagrams as late.
+	hostDelay time.Duration
 }
 
 // NewLinkMeter returns a meter without evidence.
@@ -103,6 +105,8 @@ func (m *LinkMeter) AdoptRoster(members *roster.Roster) {
 
 // StartSlot ends the measurements of the last slot.
 func (m *LinkMeter) StartSlot() {
+	// The limit keeps a single pause from hiding a slow link.
+	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*overlay.SkewAllowance) - m.hostDelay) / schedule.EvidenceSlots
 	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
 		age := m.ctx.Slot - max(peer.sentSlot, peer.receivedSlot)
 		return age < 0 || age > schedule.EvidenceSlots
@@ -184,6 +188,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int) {
 	sample := delaySample{
 		peer: received.Sender, delay: mean, arrivedAt: m.ctx.Instant.Monotonic,
 		declaredLimit: ownLink.Delay + ownLink.Jitter + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
+		hostDelay: m.hostDelay,
 	}
 	// A peer that was sent a datagram and echoes nothing has found that one on time. If this controller is unlisted, it may not have arrived.
 	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < schedule.EvidenceSlots && delay <= sample.declaredLimit

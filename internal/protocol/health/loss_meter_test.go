@@ -44,6 +44,7 @@ func TestRelayIsLossyIfItKeepsMissingSeveralChildrenThatAreUp(t *testing.T) {
 			f.SetTime(anchor.GetStart())
 			meter.StartSlot()
 			f.Decide(anchor, 0)
+			meter.ObserveSender(f.Schedule.GetOccupant(anchor, layout, layout.GetPosition(f.ID).Parent), anchor)
 			var excluded []model.NodeID
 			for rank, child := range layout.GetPosition(f.ID).Children {
 				if rank >= test.silentCount || anchor >= slot+test.roundCount {

@@ -47,6 +47,8 @@ type Timing struct {
 	AlwaysGathers bool
 	// SecondRound is the offset at which round 2 starts, and Round the length of each later window.
 	SecondRound, Round time.Duration
+	// SharedLinkDelay is how long a datagram of a round can wait behind those of the tree, if the cluster is too small to separate the roles.
+	SharedLinkDelay time.Duration
 	CertificationTiming
 	// Uncertainty bounds the distance of any controller's clock frame from the committee's time.
 	Uncertainty time.Duration

@@ -76,8 +76,11 @@ func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
 	attemptTime := a.schedule.GetRoundTimeout(timing.Round*4/5 + timing.Spread + timing.Hop)
 	switch decided := a.decisions.FindDecided(slot - 1); {
-	case timing.AlwaysGathers || a.schedule.IsStalled() || a.slots.Get(slot).firstBoundAt != 0:
+	case a.schedule.IsStalled() || a.slots.Get(slot).firstBoundAt != 0 || timing.AlwaysGathers && (decided != nil || previous.vote.Accepted != 0):
 		return 0
+	case timing.AlwaysGathers:
+		// A promise would make the outstanding vote for the previous slot late.
+		return min(a.ctx.Now+overlay.SkewAllowance, previous.firstBoundAt+timing.Round)
 	case decided != nil && a.findPreparedCoordinators(slot) != nil:
 		return decided.Record.DecidedAt + a.schedule.GetRoundTimeout(timing.Announce-timing.Collect+2*timing.Spread+timing.RoundTrip)
 	case decided != nil:

@@ -23,6 +23,10 @@ const (
 	// MinRecoveredRoundTrips in a row within the declared delay end a slowdown. A leaf has as many in two slots.
 	// A link that delays half of its datagrams passes once in 256 attempts.
 	MinRecoveredRoundTrips = 4
+	// conditionPeriod is the period in slots of the drafts that adopt all requests. It is even, because odd slots can lack a round.
+	conditionPeriod = 16
+	// maxConditionChanges within two such periods allow for their two regular drafts, and for the EvidenceSlots and two more in which one event is reported.
+	maxConditionChanges = 8
 	// MaxExtraDelay bounds the delay that one link can add to the schedule, so that the action delay stays within roster.MaxActionDelay.
 	MaxExtraDelay = 130 * time.Millisecond
 	// RateCheckPeriod is the period in slots of the bursts that a controller requests while the roster records a low rate for it.
