@@ -14,6 +14,8 @@ type modelSize struct {
 	large                  bool
 	// variants must each violate the property. A variant's macros are appended to parameters.
 	variants []string
+	// goals must each be reachable. See goals.h.
+	goals []string
 }
 
 func formatConsensus(acceptors, maxFaults, lostDisks, roundBallots, recoveryBallots int) string {
@@ -33,8 +35,8 @@ func formatChain(acceptors, slots, gatheredBallots, recoveredSlotMask, lostDisks
 
 func listModelSizes() []modelSize {
 	const consensus, horizon, leases = "consensus.pml", "horizon.pml", "leases.pml"
-	const chain, holds, validity = "chain.pml", "holds.pml", "validity.pml"
-	return []modelSize{
+	const chain, validity = "chain.pml", "validity.pml"
+	return append([]modelSize{
 		{name: "rounds_3_acceptors_2_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 2, 0), variants: []string{
 			"BROKEN_ONE_OF_THREE", "RIVAL_FIRST_SETS", "BROKEN_IGNORED_PROMISE", "BROKEN_IGNORED_VOTES",
 			"BROKEN_NO_ACCEPTOR_FLOOR", "BROKEN_NO_COORDINATOR_FLOOR",
@@ -103,13 +105,6 @@ func listModelSizes() []modelSize {
 		{name: "chain_3_slots_first_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b01, 0), large: true},
 		{name: "chain_3_slots_second_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b10, 0), large: true, variants: []string{"BROKEN_STATELESS_VOTE_HIDES_EARLIER"}},
 
-		{name: "holds_2_loads", file: holds, parameters: "MAX_LOAD=2", variants: []string{
-			"BROKEN_SINGLE_HOLD", "BROKEN_RESTART_ENDS_HOLDS", "BROKEN_HOLD_OWNED_BY_CONTROLLER", "BROKEN_PERSISTED_PROPOSAL",
-			"BROKEN_NOTICE_BEHIND_MAXIMUM", "BROKEN_NOTICE_SENT_ONCE", "BROKEN_NOTICE_WITHOUT_CEILING", "BROKEN_MERGED_HOLD_ENDED",
-			"BROKEN_HIGHER_HOLD_AS_SUBSTITUTE", "BROKEN_STALE_OFFER_ACCEPTED", "BROKEN_RELEASED_PROPOSAL_OFFERED", "BROKEN_NO_RECEIPT",
-			"BROKEN_BASE_OLDER_THAN_OUTPUT", "BROKEN_UNAPPLIED_SLOT_OBSERVED",
-		}},
-
 		{name: "validity_3_slots", file: validity, parameters: "SLOTS=3 MAX_DELAY=3 LEASE_SLOTS=4", variants: []string{
 			"BROKEN_ONLY_NEWEST_DUE_SLOT", "BROKEN_CACHED_VALIDITY", "BROKEN_UNKNOWN_SLOT_SKIPPED", "BROKEN_SLOT_WITHOUT_OUTPUT_SKIPPED",
 			"BROKEN_ASSUMED_DELAY_IN_GAP", "BROKEN_ASSUMED_DELAY_OF_RECOVERED_SLOT", "BROKEN_VALID_WITHOUT_LEASE", "BROKEN_OLD_LEASE_AFTER_RESTART",
@@ -117,7 +112,7 @@ func listModelSizes() []modelSize {
 		}},
 		{name: "validity_4_slots", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=3", large: true},
 		{name: "validity_4_slots_short_lease", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=2", large: true},
-	}
+	}, listRequestModelSizes()...)
 }
 
 func TestModelsHold(t *testing.T) {
@@ -156,7 +151,18 @@ func TestBrokenVariantsFail(t *testing.T) {
 	}
 }
 
+func TestGoalsAreReachable(t *testing.T) {
+	skipWithoutSpin(t)
+	t.Parallel()
+	for _, size := range listModelSizes() {
+		for _, goal := range size.goals {
+			t.Run(goal, func(t *testing.T) { expectViolation(t, size.file, size.parameters+" GOAL="+goal) })
+		}
+	}
+}
+
 // TestAssumptionsAreNecessary exceeds each documented limit on lost disks by one, and the allowance for skew between two frames.
+// It also drops each assumption about a replica group.
 func TestAssumptionsAreNecessary(t *testing.T) {
 	skipWithoutSpin(t)
 	t.Parallel()
@@ -169,5 +175,12 @@ func TestAssumptionsAreNecessary(t *testing.T) {
 	})
 	t.Run("chain_beyond_slack", func(t *testing.T) { expectViolation(t, "chain.pml", formatChain(5, 2, 1, 0, 2)) })
 	t.Run("leases_beyond_skew_allowance", func(t *testing.T) { expectViolation(t, "leases.pml", "SLOTS=3 MAX_DELAY=1 RESTARTS=0 FRAME_SKEW=2") })
+	t.Run("requests_with_unlisted_replica", func(t *testing.T) {
+		expectViolation(t, "requests.pml", formatRequests(1, 1, 1, 1, 1, 1)+" UNLISTED_REPLICA")
+	})
+	t.Run("records_without_intact_member", func(t *testing.T) { expectViolation(t, "records.pml", formatRecords(2, 1, 1, 2)+" NO_INTACT_MEMBER") })
+	t.Run("records_with_stale_replica", func(t *testing.T) {
+		expectViolation(t, "records.pml", formatRecords(2, 1, 1, 0)+" STALE_REPLICA_ALONE")
+	})
 	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
 }

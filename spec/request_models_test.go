@@ -1,0 +1,51 @@
+package spec
+
+import "fmt"
+
+func formatRequests(sites, confirmations, maxLoad, writes, delay, lifetime int) string {
+	return fmt.Sprintf("SITES=%d CONFIRMATIONS=%d MAX_LOAD=%d WRITES=%d DELAY=%d LIFETIME=%d", sites, confirmations, maxLoad, writes, delay, lifetime)
+}
+
+func formatRecords(members, maxLoad, writes, restarts int) string {
+	return fmt.Sprintf("MEMBERS=%d MAX_LOAD=%d WRITES=%d RESTARTS=%d", members, maxLoad, writes, restarts)
+}
+
+func listRequestModelSizes() []modelSize {
+	const requests, records, commands = "requests.pml", "records.pml", "commands.pml"
+	const allOptions = " RIVAL OVERDUE RELEASES BLOCKS ORDERS"
+	return []modelSize{
+		{name: "requests_action_delay_2", file: requests, parameters: formatRequests(1, 1, 2, 3, 2, 1), variants: []string{
+			"BROKEN_NO_ADOPTION", "BROKEN_NAME_DROPPED_BY_ANY_CERTIFICATE", "BROKEN_LAPSED_REQUEST_OMITTED", "BROKEN_ABSENT_GROUP_IGNORED",
+			"BROKEN_TIMEOUT_WITHOUT_STATEMENT", "BROKEN_CENSUS_FROM_BEFORE_RISE", "BROKEN_NO_PEAK", "BROKEN_RECORD_ABOVE_FLOOR",
+			"BROKEN_ONLY_SITE_STATES", "BROKEN_PEAK_NEVER_RESET", "BROKEN_LAST_SETPOINT_KEPT", "BROKEN_RISE_TO_ANCHOR_FLOOR",
+		}, goals: []string{"FALL_BY_REPLICA", "HOLD_BY_REPLICA", "RISE_BY_CENSUS"}},
+		{name: "requests_evidence_for_3_slots", file: requests, parameters: formatRequests(1, 1, 1, 2, 1, 3), variants: []string{"BROKEN_RISE_FROM_SUPERSEDED_CENSUS"}},
+		{name: "requests_commands", file: requests, parameters: formatRequests(1, 1, 1, 2, 1, 1) + allOptions, variants: []string{
+			"BROKEN_NO_RELEASE_MARKER", "BROKEN_UNBLOCK_WITHOUT_MARKER", "BROKEN_ENDED_OFFER_ACCEPTED", "BROKEN_ENDED_OVERDUE_ACCEPTED",
+			"BROKEN_ENDED_REQUEST_STATED", "BROKEN_RISE_FROM_BEFORE_COMMAND", "BROKEN_ORDER_REPLACES_FLOOR", "BROKEN_NO_WAIVER",
+			"BROKEN_WAIVER_OUTLASTS_REQUEST", "BROKEN_BLOCKED_SITE_AWAITED",
+		}, goals: []string{"RISE_BY_OVERDUE", "FALL_BY_WAIVER", "RISE_AFTER_COMMAND"}},
+		{name: "requests_commands_2_loads", file: requests, parameters: formatRequests(1, 1, 2, 3, 1, 1) + allOptions, large: true},
+		{name: "requests_commands_evidence_for_2_slots", file: requests, parameters: formatRequests(1, 1, 1, 2, 1, 2) + allOptions, large: true},
+		{name: "requests_2_sites", file: requests, parameters: formatRequests(2, 1, 1, 2, 1, 1) + " BLOCKS"},
+		{name: "requests_2_confirmations", file: requests, parameters: formatRequests(2, 2, 1, 3, 1, 1) + " RELEASES"},
+		{name: "requests_2_confirmations_2_loads", file: requests, parameters: formatRequests(2, 2, 2, 3, 1, 1) + " RIVAL", large: true, variants: []string{
+			"BROKEN_NAMED_AT_CONFIRMED_VALUE",
+		}},
+
+		{name: "records_2_members", file: records, parameters: formatRecords(2, 2, 2, 2), variants: []string{
+			"BROKEN_UNVERIFIED_COPY_COUNTS", "BROKEN_PUBLISHED_BEFORE_VERIFICATION", "BROKEN_COUNTER_AS_VERSION",
+			"BROKEN_ADOPTED_REQUEST_DROPPED", "BROKEN_ENDED_REQUEST_MERGED",
+		}, goals: []string{"RECORD_RESTORED", "STATED_AFTER_ADOPTION", "WITHDRAWAL_BEFORE_VERIFICATION"}},
+		{name: "records_3_members", file: records, parameters: formatRecords(3, 1, 2, 1), variants: []string{"BROKEN_VERIFIED_BY_ONE_ANSWER"}},
+		{name: "records_4_members", file: records, parameters: formatRecords(4, 1, 1, 1)},
+		{name: "records_3_members_2_restarts", file: records, parameters: formatRecords(3, 1, 2, 2), large: true},
+		{name: "records_2_members_3_restarts", file: records, parameters: formatRecords(2, 2, 3, 3), large: true},
+
+		{name: "commands_2_origins", file: commands, parameters: "ORIGINS=2 SLOTS=6 LIFETIME=3", variants: []string{
+			"BROKEN_ORDER_OF_ARRIVAL", "BROKEN_EQUAL_SLOT_ACCEPTED", "BROKEN_NO_EXPIRY", "BROKEN_SHORT_RECEIPT",
+			"BROKEN_RECEIPT_WITHOUT_ORIGIN", "BROKEN_FAILURE_BEFORE_LAST_OFFER", "BROKEN_MISSED_SLOT_IGNORED",
+		}, goals: []string{"ALL_DONE", "SUPERSEDED", "APPLIED_WITHOUT_RESULT"}},
+		{name: "commands_3_origins", file: commands, parameters: "ORIGINS=3 SLOTS=5 LIFETIME=2", large: true},
+	}
+}
