@@ -120,7 +120,7 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 		excluded := anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 		return &shedding.Evidence{
 			Anchor: earlier, DueSlot: earlier + anchor.Roster.GetName().ActionDelay, AnchorFloor: anchor.getFloor(),
-			Census: certificate.Census, Excluded: excluded, Unstated: r.listUnstated(&anchor, excluded),
+			Census: certificate.Census, Excluded: excluded, Unstated: r.listUnstated(&anchor, excluded), Adopted: r.listAdopted(&anchor, excluded),
 		}
 	}
 	return &shedding.Evidence{}
@@ -136,6 +136,19 @@ func (r *Registry) listUnstated(anchor *Anchor, excluded roster.Set) []model.Nod
 	silent := excluded.Union(anchor.Roster.Unlisted)
 	return slices.DeleteFunc(slices.Clone(silent), func(site model.NodeID) bool {
 		return anchor.needsReplicaStatement(site) && slices.ContainsFunc(r.config.Groups[site], func(id model.NodeID) bool { return !silent.Contains(id) })
+	})
+}
+
+// listAdopted returns shedding.Evidence.Adopted for a certificate of anchor that lacks the excluded controllers.
+func (r *Registry) listAdopted(anchor *Anchor, excluded roster.Set) []shedding.Request {
+	state := shedding.DecodeState(anchor.Slot, anchor.Value)
+	return slices.DeleteFunc(state.ListUnreplicated(), func(request shedding.Request) bool {
+		// A stored state can name a site that the configuration no longer has.
+		if int(request.Site) >= len(r.config.Groups) {
+			return false
+		}
+		listed := slices.DeleteFunc(slices.Clone(r.config.Groups[request.Site][1:]), anchor.Roster.Unlisted.Contains)
+		return len(listed) == 0 || slices.ContainsFunc(listed, excluded.Contains)
 	})
 }
 

@@ -176,7 +176,7 @@ func (g *grid) decideValue(coordinator model.NodeID) requests.Anchor {
 	}
 	value := model.Value{Roster: g.members.ID}
 	value.Proposal, value.Output = shedding.Decide(g.cluster, g.slot, g.base, g.offer, g.controllers[coordinator].GetEvidence(g.slot))
-	g.base, g.anchors[g.slot] = shedding.Base{Slot: g.slot, Value: value, IsDecided: true}, requests.Anchor{Slot: g.slot, Value: value, Roster: g.members}
+	g.base, g.anchors[g.slot] = shedding.Base{Slot: g.slot, Value: value}, requests.Anchor{Slot: g.slot, Value: value, Roster: g.members}
 	return g.anchors[g.slot]
 }
 

@@ -118,10 +118,10 @@ func (r *Replicas) adoptRequest(request shedding.Request) {
 	}
 }
 
-// isReplicated reports whether every listed replica has synced a request of this controller.
+// isReplicated reports whether the listed replicas, at least one, have all synced a request of this controller.
 func (r *Replicas) isReplicated(request shedding.Request) bool {
 	own := r.getOwn()
-	return slices.Contains(own.record.Requests, request) &&
+	return slices.Contains(own.record.Requests, request) && slices.ContainsFunc(own.members, func(peer member) bool { return r.members.Lists(peer.id) }) &&
 		!slices.ContainsFunc(own.members, func(peer member) bool { return peer.syncedChecksum != own.checksum && r.members.Lists(peer.id) })
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -111,7 +110,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, base.Slot, base.Value.Roster)}
 	value.Proposal, value.Output = shedding.Decide(&c.schedule.Topology.Cluster, slot,
-		shedding.Base{Slot: base.Slot, Value: base.Value, IsDecided: base.Ballot == consensus.DecidedBallot}, state.offers.content, c.GetEvidence(slot))
+		shedding.Base{Slot: base.Slot, Value: base.Value}, state.offers.content, c.GetEvidence(slot))
 	if c.inheritsUndecidedSetpoint(slot, base, value) && !state.IsPredecessorOnQuorum() {
 		value.Output = model.OutputState{}
 		return value, !c.awaitPredecessor(slot, state, base)

@@ -10,8 +10,6 @@ import (
 type Base struct {
 	Slot  model.Slot
 	Value model.Value
-	// IsDecided is false if Value is only known to have votes, so that it may never have been broadcast.
-	IsDecided bool
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -20,12 +18,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
 	s.adoptConfiguration(cluster)
 	s.advanceTo(slot)
-	// A recent certificate shows that the broadcast of base has reached the replicas.
-	if evidence.isUsableIn(slot) && base.IsDecided {
-		s.unreplicated = nil
-	}
 	s.applyOldestCommand(cluster, offer.commands, evidence)
-	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool { return r.Last < slot || s.HasEnded(r) })
+	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool {
+		return r.Last < slot || s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
+	})
 
 	offer.RemoveInadmissible(cluster, &s)
 	confirming := offer.candidates[:min(len(offer.candidates), confirmationCount)]
@@ -42,7 +38,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if s.isStanding {
 		s.raiseFloor(confirming, confirmationCount)
 		s.peak = max(s.peak, s.setpoint.Kilowatts)
-		s.addUnreplicated(confirming)
+		s.protectRequests(confirming)
 	}
 	s.output = s.advanceOutput(&cluster.Policy, slot, s.output, s.getDemand())
 	return s.setpoint, s.encode()
@@ -81,18 +77,20 @@ func (s *State) raiseFloor(requests ranking, confirmationCount int) {
 	if confirmed := requests.getConfirmed(confirmationCount); confirmed > s.floor {
 		s.floor, s.confirmationCount = confirmed, confirmationCount
 		s.discardEarlierCensuses()
-		s.addUnreplicated(requests[:confirmationCount])
+		s.protectRequests(requests[:confirmationCount])
 	}
 }
 
 // discardEarlierCensuses lets only a census of this slot or a later one lower the floor.
 func (s *State) discardEarlierCensuses() { s.censusFrom, s.peak = s.slot, 0 }
 
-// addUnreplicated names those of the confirming requests that have a source. They displace the
+// protectRequests names those of the confirming requests that have a source. They displace the
 // lowest earlier ones, so that the value does not grow while slots go without certificates, but not those of a higher floor.
-func (s *State) addUnreplicated(confirming ranking) {
+func (s *State) protectRequests(confirming ranking) {
 	var added []Request
 	confirmed, limit := confirming.getConfirmed(len(confirming)), len(s.unreplicated)
+	// The release that waived a site has not ended this request.
+	s.waived = slices.DeleteFunc(s.waived, func(site model.NodeID) bool { return confirmed > 0 && confirming.containsSite(site) })
 	for _, request := range confirming {
 		if !request.HasSource() || confirmed == 0 || request.Last < s.slot {
 			continue

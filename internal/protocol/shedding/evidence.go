@@ -20,6 +20,8 @@ type Evidence struct {
 	Excluded []model.NodeID
 	// Unstated holds the ascending sites whose requests neither they nor a replica have stated in Census.
 	Unstated []model.NodeID
+	// Adopted holds the requests that the anchor names, and whose listed replicas, at least one, have all acknowledged it.
+	Adopted []Request
 }
 
 func (e *Evidence) isUsableIn(slot model.Slot) bool {
@@ -56,6 +58,10 @@ func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	}
 	if census.hasStandingRequest && !s.setpoint.Present && !s.isPinned {
 		s.retained = 0
+	}
+	// After its due slot, a newer census may have lowered the floor.
+	if s.slot > evidence.DueSlot && evidence.Anchor < s.censusFrom {
+		return
 	}
 	s.raiseFloor(census.requests.removeFunc(func(r Request) bool {
 		return r.Kilowatts <= evidence.AnchorFloor || s.getEndedThrough(r.Site) > evidence.Anchor
