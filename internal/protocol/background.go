@@ -67,6 +67,7 @@ func (e *Engine) adoptClockReading() {
 	// A frame can change the protocol's time.
 	e.observeTime(e.ctx.Instant)
 	e.lease.Renew()
+	e.marker.UseAllPending()
 	e.hasOutputNews = true
 }
 

@@ -64,8 +64,10 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 // that misses a quarter of the controllers until one that misses at most max_faults, because discovery takes several slots.
 func (c *Certifier) chooseActionDelay(round *certifierSlot, base, draft *roster.Roster) model.Slot {
 	scheduled, awaitedCount := c.schedule.Topology.GetTree(round.anchor.GetSlot(), draft).Timing.ActionDelay, len(c.listAwaited(round))
-	cluster := &c.schedule.Topology.Cluster
-	if awaitedCount > max(cluster.GetSize()/4, cluster.MaxFaults) || base.GetName().ActionDelay > scheduled && awaitedCount > cluster.MaxFaults {
+	cluster, timing := &c.schedule.Topology.Cluster, &round.layout.Timing
+	// On long links a draft precedes the answers to the polls, which can cover a whole group.
+	arePollsOver := c.ctx.Now >= round.anchor.GetSlot().GetStart()+timing.Announce+timing.AckTimeout+timing.RoundTrip+timing.Hop
+	if arePollsOver && awaitedCount > cluster.MaxFaults && (awaitedCount > cluster.GetSize()/4 || base.GetName().ActionDelay > scheduled) {
 		return min(scheduled+1, roster.MaxActionDelay)
 	}
 	return scheduled

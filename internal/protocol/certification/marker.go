@@ -52,6 +52,13 @@ func (m *Marker) HandleVerdict(verdict *wire.Verdict) {
 	m.UsePending(verdict.Slot)
 }
 
+// UseAllPending is UsePending for every active slot. A restarted controller receives verdicts before its first frame.
+func (m *Marker) UseAllPending() {
+	for slot := m.ctx.Slot - m.schedule.GetTiming().ActiveSlots; slot <= m.ctx.Slot; slot++ {
+		m.UsePending(slot)
+	}
+}
+
 // UsePending marks the slots that the verdict of slot covers, once the controller holds what
 // it refers to, and every controller that it counts out is certain to be without a lease.
 func (m *Marker) UsePending(slot model.Slot) {

@@ -68,6 +68,10 @@ func TestNoMarkWithoutTheCommitteesTime(t *testing.T) {
 	if marker.HandleVerdict(newVerdict(0)); entry.Level != 0 {
 		t.Errorf("level=%d with an expired frame, expected 0", entry.Level)
 	}
+	f.Frame.ExpiresAt = model.Never
+	if marker.UseAllPending(); entry.Level != 1 {
+		t.Errorf("level=%d after a new frame, expected 1", entry.Level)
+	}
 }
 
 func TestCertificateWaitsForItsAnchorsRoster(t *testing.T) {
