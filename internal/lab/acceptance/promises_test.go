@@ -58,3 +58,32 @@ faults: [{at_slot: %d, action: coordinator_chain, count: 20}]`, chainSlot), sim.
 		}
 	}
 }
+
+// The replica misses the request, or loses it with its disk, and returns while the rest of the group is dead.
+func TestStaleReplicaThatReturnsAloneRestoresNoLoad(t *testing.T) {
+	t.Parallel()
+	const header, siteID, kilowatts, requestSlot, releaseSlot, slotCount = "controllers: 60\nmax_faults: 4\nzones: 4\nslots: 100\n", 7, 90_000, 4, 70, 100
+	group := getTopology(parseScenario(t, header)).ReplicaGroups[siteID]
+	otherID := model.NodeID(0)
+	for slices.Contains(group, otherID) {
+		otherID++
+	}
+	proposals := writeProposals(t, ", slot_count: 10000", fmt.Sprintf("0,%d,0", otherID), fmt.Sprintf("%d,%d,%d", requestSlot, siteID, kilowatts),
+		fmt.Sprintf("%d,%d,500", releaseSlot+6, otherID), fmt.Sprintf("%d,%d,0", releaseSlot+12, otherID))
+	for name, absence := range map[string]string{
+		"restart":    "at_slot: 0, action: kill, duration_ms: 12000",
+		"cut":        "at_slot: 0, action: isolate, duration_ms: 12000",
+		"empty disk": "at_slot: 44, action: kill, disk: empty, duration_ms: 10",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := runSimulation(t, parseScenario(t, header+`%sfaults:
+  - {%s, target: {ids: [%d]}}
+  - {at_slot: 36, action: kill, target: {ids: %s}}
+  - {at_slot: %d, action: release, target: {ids: [%d]}}`, proposals, absence, group[3], formatIDs(group[:3]), releaseSlot, otherID), sim.Options{})
+			result.checkSlots(requestSlot, releaseSlot, "the held output", func(slot *slotRow) bool { return slot.OutputKilowatts == kilowatts })
+			result.checkSlots(releaseSlot+6, releaseSlot+12, "the next request", func(slot *slotRow) bool { return slot.OutputKilowatts == 500 })
+			result.checkSlots(releaseSlot+18, slotCount, "a fall without another release", func(slot *slotRow) bool { return slot.OutputKilowatts == 0 })
+		})
+	}
+}

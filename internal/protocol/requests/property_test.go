@@ -31,6 +31,8 @@ type trial struct {
 	lastCommandSlot                                 model.Slot
 	isBlocked                                       [siteCount]bool
 	violation                                       error
+	// isCompared is set for a controller that has had time to compare its copies with others since its last absence.
+	isCompared [siteCount]bool
 }
 
 func (r *trial) drawBool(probability float64) bool { return r.random.Float64() < probability }
@@ -69,6 +71,7 @@ func (r *trial) startPhase() {
 }
 
 func (r *trial) recordAbsence(id model.NodeID, isDiskLost bool) {
+	r.isCompared[id] = false
 	for site := range model.NodeID(siteCount) {
 		r.visitWrites(site, func(written *clientWrite) {
 			written.holders = slices.DeleteFunc(written.holders, func(holder model.NodeID) bool { return holder == id })
@@ -224,11 +227,12 @@ func (r *trial) observeRoster(slot model.Slot) {
 		if !r.members.Lists(site) {
 			r.recordAbsence(site, false)
 		}
-		if !r.isCalm || len(r.listPresentMembers(site)) == 0 {
+		if present := r.listPresentMembers(site); !r.isCalm || len(present) == 0 || len(present) == 1 && !r.isCompared[present[0]] {
 			r.healthySlotCount = 0
 		}
 	}
 	for site := range model.NodeID(siteCount) {
+		r.isCompared[site] = r.isCompared[site] || r.members.Lists(site) && r.healthySlotCount >= r.repairSlots
 		for _, history := range r.writes[site] {
 			if len(history) == 0 || r.healthySlotCount < r.repairSlots {
 				continue

@@ -4,6 +4,7 @@
 package requests
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -102,6 +103,7 @@ func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely boo
 	if !isTimely || !value.Output.Present || slot <= r.observed.GetSlot() {
 		return nil
 	}
+	r.Replicas.hasSeenRelease = r.Replicas.hasSeenRelease || state.GetReleaseSlot() > cmp.Or(r.observed.GetSlot(), slot-1)
 	// The state can forget an unblock, so the site itself deletes what the block has ended.
 	r.observed = state
 	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
@@ -142,7 +144,7 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 // that an old or empty disk lacks. So until the record is verified, the writes are added to it one by one.
 func (r *Registry) publishRecord(slot model.Slot) {
 	own := r.Replicas.getOwn()
-	if !own.isVerified {
+	if !own.isCompared {
 		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: r.sources.listChanges(own.record.Requests, slot, &r.observed)}))
 		return
 	}

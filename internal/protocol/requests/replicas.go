@@ -17,8 +17,9 @@ type recordCopy struct {
 	checksum uint32
 	// sequence is that of the write that stores the record.
 	sequence uint64
-	// isVerified is set once every other listed member has sent its copy to this process. Until then the disk may be old or empty.
-	isVerified bool
+	// isCompared is set once every other listed member has sent its copy to this process. Until then the disk may be old or empty.
+	// isVerified adds that the copy has not been the group's only one since the controller's last absence, in which it can have missed a request.
+	isCompared, isVerified bool
 	// members holds the other members of the site's group. It is empty for a stored copy of a group that a new configuration has changed.
 	members []member
 }
@@ -33,6 +34,8 @@ type Replicas struct {
 	nextPeer int
 	// members is the newest roster that the caller has passed.
 	members *roster.Roster
+	// hasSeenRelease is set if a release has ended the requests that the controller missed in its last absence.
+	hasSeenRelease bool
 	// writes holds the records that the caller has not taken yet. It confirms them by their sequence.
 	writes                          []model.RequestRecord
 	writtenSequence, syncedSequence uint64
@@ -125,11 +128,22 @@ func (r *Replicas) isReplicated(request shedding.Request) bool {
 		!slices.ContainsFunc(own.members, func(peer member) bool { return peer.syncedChecksum != own.checksum && r.members.Lists(peer.id) })
 }
 
-// ObserveRoster takes a current roster, and verifies the copies whose listed members have all answered.
+// ObserveRoster takes a current roster, and verifies the copies. A controller that it lists again asks the other members again.
 func (r *Replicas) ObserveRoster(members *roster.Roster) {
-	r.members = members
+	hasReturned := members.Lists(r.id) && !r.members.Lists(r.id)
+	r.members, r.hasSeenRelease = members, r.hasSeenRelease && !hasReturned
 	for _, held := range r.copies {
-		held.isVerified = held.isVerified || !slices.ContainsFunc(held.members, func(peer member) bool { return !peer.hasAnswered && members.Lists(peer.id) })
+		listedCount := 0
+		for index := range held.members {
+			peer := &held.members[index]
+			if peer.hasAnswered = peer.hasAnswered && (!hasReturned || !held.isCompared); members.Lists(peer.id) {
+				listedCount++
+			}
+		}
+		held.isCompared = held.isCompared || !slices.ContainsFunc(held.members, func(peer member) bool { return !peer.hasAnswered && members.Lists(peer.id) })
+		isCurrent := r.hasSeenRelease || len(held.members) == 0 || slices.ContainsFunc(held.members, func(peer member) bool { return peer.hasAnswered })
+		// Of two other listed members, one states its copy even if the other has just crashed, so no fall waits for their answers.
+		held.isVerified = held.isCompared && (isCurrent && members.Lists(r.id) || listedCount >= 2)
 	}
 }
 

@@ -67,6 +67,9 @@ type State struct {
 // GetSlot returns the slot of the state.
 func (s *State) GetSlot() model.Slot { return s.slot }
 
+// GetReleaseSlot returns the slot of the last release, or 0.
+func (s *State) GetReleaseSlot() model.Slot { return s.releasedThrough }
+
 // GetFloor returns the value below which the standing requests keep the output from falling.
 func (s *State) GetFloor() uint32 { return s.floor }
 

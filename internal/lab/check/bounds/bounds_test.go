@@ -136,6 +136,16 @@ func TestNoFallIsRequiredWithoutCertificates(t *testing.T) {
 	f.requireBounds(f.decideSlots(30, 0, 80_000), 0, 80_000)
 }
 
+func TestMarkedSetpointSurvivesAnImmediateRestartOfItsGroup(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	f.writeRequest(0, 80_000, daySlots)
+	f.decideSlots(1, 0, 80_000)
+	f.killSites(0, 1, 2, 3)
+	f.decideSlots(1, refused, 80_000)
+	f.absent = nil
+	f.requireBounds(f.decideSlots(100, refused, 80_000), 80_000, 80_000)
+}
+
 func TestRunnerUpKeepsTheFloorOnceItIsReplicated(t *testing.T) {
 	for standingSlots, expectedLow := range map[int]uint32{2: 0, replicationSlots + 1: 50_000} {
 		f := newFixture(t, model.Policy{})
@@ -148,7 +158,7 @@ func TestRunnerUpKeepsTheFloorOnceItIsReplicated(t *testing.T) {
 	}
 }
 
-func TestDecidedRequestIsLostOnlyWithItsWholeGroup(t *testing.T) {
+func TestDecidedRequestOutlastsItsWholeGroup(t *testing.T) {
 	f := newFixture(t, model.Policy{})
 	f.writeRequest(0, 60_000, daySlots)
 	f.writeRequest(7, 0, daySlots)
@@ -156,7 +166,7 @@ func TestDecidedRequestIsLostOnlyWithItsWholeGroup(t *testing.T) {
 	f.killSites(0, 1, 2)
 	f.requireBounds(f.decideSlots(100, 7, 60_000), 60_000, 60_000)
 	f.killSites(3)
-	f.requireBounds(f.decideSlots(1, 7, 60_000), 0, 60_000)
+	f.requireBounds(f.decideSlots(1, 7, 60_000), 60_000, 60_000)
 }
 
 func TestDeadOrLapsedRequestConfirmsNoRise(t *testing.T) {

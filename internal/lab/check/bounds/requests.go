@@ -29,6 +29,8 @@ type replica struct {
 	reliableSince model.Slot
 	// isUnverified is set from a start until it must have compared its copies with those of the other members.
 	isUnverified bool
+	// compared holds the members of this controller's own group that must have had an answer from another since their last absence.
+	compared memberSet
 }
 
 // requestLog follows each site's requests, and which members of its replica group must have them.
@@ -126,14 +128,21 @@ func (l *requestLog) updateReplicas(seen *Observation) {
 		member := &l.replicas[id]
 		isVerified := l.slot-max(member.reliableSince, l.disturbedSlot) >= replicationSlots
 		member.isUnverified = seen.Started.Test(uint(id)) || member.isUnverified && !isVerified
+		owner := l.sites[id][0]
+		member.compared &^= owner.selectMembers(seen.Absent.Test)
+		if reliable := owner.selectMembers(l.isLongReliable); reliable.getSize() >= 2 {
+			member.compared |= reliable
+		}
 	}
+}
+
+func (l *requestLog) isLongReliable(id uint) bool {
+	return l.slot-l.replicas[id].reliableSince >= replicationSlots
 }
 
 func (l *requestLog) updateCopies(owner *source, seen *Observation) {
 	absent, diskLost := owner.selectMembers(seen.Absent.Test), owner.selectMembers(seen.DiskLost.Test)
-	reliable := owner.selectMembers(func(id uint) bool {
-		return l.slot-l.replicas[id].reliableSince >= replicationSlots && !l.replicas[id].isUnverified
-	})
+	reliable := owner.selectMembers(func(id uint) bool { return l.isLongReliable(id) && !l.replicas[id].isUnverified })
 	var replicated memberSet
 	for index := len(owner.writes) - 1; index >= 0; index-- {
 		w := &owner.writes[index]
@@ -163,7 +172,8 @@ func (l *requestLog) adoptConfirmingRequests(seen *Observation) {
 			continue
 		}
 		if current := owner.findCurrentWrite(l.slot); current != nil && (id == seen.Decision.Proposer || len(candidates) == l.confirmationCount) {
-			current.continuous |= owner.getAllMembers() &^ owner.selectMembers(seen.Absent.Test)
+			holders := owner.getAllMembers() &^ owner.selectMembers(seen.Absent.Test)
+			current.stored, current.continuous = current.stored|holders, current.continuous|holders
 		}
 	}
 }
@@ -222,7 +232,8 @@ func (l *requestLog) getLevels(seen *Observation) (present levels) {
 func (l *requestLog) canStateAllSites(seen *Observation) bool {
 	for id := range l.sites {
 		owner := l.sites[id][0]
-		if owner.selectMembers(seen.Absent.Test) == owner.getAllMembers() || l.replicas[id].isUnverified && !seen.Absent.Test(uint(id)) {
+		present := owner.getAllMembers() &^ owner.selectMembers(seen.Absent.Test)
+		if present == 0 || present.getSize() <= 2 && present&^l.replicas[id].compared != 0 || l.replicas[id].isUnverified && !seen.Absent.Test(uint(id)) {
 			return false
 		}
 	}

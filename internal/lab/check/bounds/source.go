@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
@@ -13,6 +14,8 @@ const maxWrites = 64
 
 // memberSet has bit i for member i of a replica group. Bit 0 is the site itself.
 type memberSet uint8
+
+func (s memberSet) getSize() int { return bits.OnesCount8(uint8(s)) }
 
 // write is one accepted proposal or withdrawal, or several that were merged.
 type write struct {
