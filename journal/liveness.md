@@ -1,5 +1,7 @@
 # What "live" means
 
+Suspects were later replaced by timeouts; see `timeout-certificate.md`.
+
 ## Problem
 
 A mark says that every live controller holds a level. A paused controller looks crashed, must not be counted out within 300 ms,

@@ -41,7 +41,7 @@ within the same 50 ms, it does not see it.
 | A late certificate waits at the heads until their deadline, in case a newer one comes | 750 ms | 1,229 and 425 ms |
 | If several acknowledgements were late, the heads send it at once (measured together with the removal of suspects) | 750 ms | 64 and 25 ms |
 
-The certificates had been ready 150 ms before the deadline, and the slow sites needed exactly that time. More copies of their verdicts were not needed.
+The certificates had been ready 150 ms before the deadline, and the slow sites needed exactly that time.
 Sending *every* late certificate at once would add a second verdict, 2,000 datagrams, to each pause (reasoned, not measured).
 
 | Design, storm at 128 kbit/s | Action delay | Valid | Outputs differ, three seeds |
@@ -49,7 +49,23 @@ Sending *every* late certificate at once would add a second verdict, 2,000 datag
 | The verdict's time assumes idle links | 3 | 56% to 66% | 1.3% to 4.3% |
 | It allows for half of another broadcast | 4 | 95% | 0.11% to 0.66% |
 
-Together won both times.
+Together won both times. A later, faster tree brought the delay at 128 kbit/s back to 3, with outputs that differ 0.03% to 0.19% of the time.
+
+## While the action delay rises
+
+Once links were discovered within a slot or two, the delay rose in the middle of an emergency, and `zone-lte` got *worse*. Each row adds one change; four seeds each.
+
+| Change | `zone-lte`: shed; outputs differ, ms | `combined` |
+|---|---|---|
+| None | 1,055 to 1,250; 361 to 558 | 1,551 to 2,500; 51 to 2,328 |
+| A late certificate follows the deadline of the verdict that carries it, and timeouts wait for the roster that names their receivers | 1,000 to 1,250; 313 to 751 | 1,596 to 2,250; 95 to 1,276 |
+| It expires a slot after that verdict is due, and a slow site's repair may overlap the broadcast | 796 to 1,000; 47 to 180 | 1,500 to 1,750; 61 to 189 |
+| A site times the repair by its measured link | 750 to 1,000; 1 | 1,271 to 2,250; 0 to 1,029 |
+| An overdue roster is pulled from idle peers, not from the congested sender (eight seeds) | | 1,250 to 2,500; 0 to 1,388 |
+| The delay is one slot longer while a quarter of the acknowledgements is late (eight seeds) | | 1,250 to 1,750; 2 to 751 |
+
+`combined` is chaotic: rosters of 300 to 600 bytes pass through relays that have just congested, and queue there for up to 500 ms.
+A certificate for the verdict two slots later was rejected without a trial: it would expire just before its boundary, so a repaired verdict would be useless.
 
 ## What each change gained
 
@@ -62,6 +78,8 @@ Together won both times.
 | A returning controller pulls the slots that are not due yet: `crash-every-slot`, outputs differ | 509 ms | 9 ms |
 | Pulls allow for a queue where the deadline is missed anyway: storm at 128 and 256 kbit/s, datagrams per slot | 6,221 and 4,416 | 5,040 and 4,130 |
 | No unlisting before the timeout unless it is for the next slot: storm at 256 kbit/s, slots with a healthy controller counted out | 66 | 0 |
+| Timeouts expire in batches, and pulls go to a peer that has answered: 80 of 200 die, six seeds, slowest action; outputs differ | 1,250 to 2,750 ms; 252 to 965 ms | 750 to 2,250 ms; 1 to 70 ms |
+| Verdicts are used when the first frame arrives: storm at 50 ms, outputs differ | 2.5% | 0.04% |
 | Whoever pulled a verdict also gets the second one: `zone`, shed; outputs differ | 750 ms; 251 ms | 500 ms; 1 ms |
 
 ## What we got wrong
@@ -79,3 +97,8 @@ Together won both times.
 ## The price
 
 On long links, depth 2 waits for a round without a listed absentee. In the storm at 50 ms its p99 was 5.5 and 11.2 s on two seeds, against 4.8 and 6.0 s.
+
+About one run of `zone` in six sheds at 750 ms instead of 500: only polls reach the live leaves of a dead relay, so the timeouts of its dead leaves start late.
+
+Suspects, three grades of evidence, postponed drafts and three rules that limited polls and acknowledgements are gone. Inherited timeouts, the bypass, urgent verdicts and two
+allowances in the schedule are new. The named constants went from 19 to 18, and the code is longer than before.
