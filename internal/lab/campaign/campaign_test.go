@@ -43,7 +43,8 @@ func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 	}
 	result, err := runScenarios(t.Context(), options, func(seed int64, maxControllers int) *scenario.Scenario {
 		generated := GenerateScenario(seed, maxControllers)
-		generated.Faults = append(generated.Faults, dataLoss)
+		// The data loss would also undo a command, which is a failure of another kind.
+		generated.Faults = append(slices.DeleteFunc(generated.Faults, func(fault scenario.Fault) bool { return fault.Action.IsCommand() }), dataLoss)
 		return generated
 	})
 	if err != nil || len(result.Failures) != runCount {
