@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 )
 
@@ -44,19 +45,20 @@ type delayEstimator struct {
 
 // observeSample reports whether the own link is now proven to be slower than believed, and its shortest delay meanwhile.
 func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Duration, isSlower bool) {
-	run := &e.run
+	// The schedule's margin covers a delay up to toleratedLimit, so only the mean of a window can tell that from jitter.
+	run, toleratedLimit := &e.run, sample.ownLimit+overlay.SkewAllowance
 	if sample.isRoundTrip && (sample.delay <= sample.ownLimit || sample.pathLimit == sample.ownLimit) {
-		e.latest, e.sum, e.sampleCount = sample.delay, e.sum+sample.delay, e.sampleCount+1
+		e.latest, e.sum, e.sampleCount = sample.delay, e.sum+min(sample.delay, toleratedLimit), e.sampleCount+1
 		if e.declaredCount++; sample.delay > sample.declaredLimit {
 			e.declaredCount = 0
 		}
 	}
-	if sample.delay <= sample.ownLimit {
+	if sample.delay <= toleratedLimit {
 		if e.onTimeAt, run.peerChanges = sample.arrivedAt, 0; sample.isRoundTrip {
 			*run = lateRun{}
 		}
 	}
-	if sample.delay <= sample.pathLimit+2*sample.hostDelay {
+	if sample.delay <= sample.pathLimit+overlay.SkewAllowance+2*sample.hostDelay {
 		return 0, false
 	}
 	// A datagram that one on time has overtaken was slow because of its sender.

@@ -112,8 +112,8 @@ func (m *LinkMeter) StartSlot() {
 		return age < 0 || age > schedule.EvidenceSlots
 	})
 	if mean, isComplete := m.delay.finishSlot(); isComplete {
-		if lower := (roster.Slowdown{Delay: m.quantizeDelay(mean), Serialization: m.measured.Serialization}); m.measured.Exceeds(lower) {
-			m.setSlowdown(lower)
+		if next := (roster.Slowdown{Delay: m.quantizeDelay(mean - 2*m.hostDelay), Serialization: m.measured.Serialization}); m.measured.Exceeds(next) || next.Exceeds(m.measured) {
+			m.setSlowdown(next)
 		}
 	}
 	members, _ := m.schedule.Decisions.GetNewestRoster()

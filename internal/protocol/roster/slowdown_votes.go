@@ -17,6 +17,9 @@ const (
 	maxConditionBytes = 950
 	// MaxRequests entries of 30 classes fit maxConditionBytes in a cluster of any size.
 	MaxRequests = 400
+	// toleratedDelay is how much slower than Network a single link may be without an entry: the schedule's margin of
+	// 4 ms, and the quarter that a measurement adds. Such a link still votes, so a small delay of most links is recorded.
+	toleratedDelay = 5
 )
 
 // VoteGroup sums one component of the slowdowns of Count controllers.
@@ -85,7 +88,9 @@ type LinkReports struct {
 // GetRequest returns the condition that id must ask for, and false if the roster needs no change.
 func (r *Roster) GetRequest(id model.NodeID, measured Condition, clusterSize int) (Condition, bool) {
 	current := r.Conditions.Find(id)
-	measured.Slowdown = measured.Slowdown.removeCovered(r.Network)
+	if measured.Slowdown = measured.Slowdown.removeCovered(r.Network); measured.Slowdown.Serialization == 0 && int(measured.Slowdown.Delay) <= int(r.Network.Delay)+toleratedDelay {
+		measured.Slowdown.Delay = 0
+	}
 	// A defect only keeps roles away. Once a third of the controllers have one, the rest must share the roles anyway.
 	if measured.Defects != 0 && current == (Condition{}) && r.Conditions.countDefects() >= max(clusterSize/3, 1) {
 		measured.Defects = 0
