@@ -16,6 +16,8 @@ const (
 	// slowSync is the sync duration from which the disk counts as slow, for slowDiskDuration.
 	slowSync         = 20 * time.Millisecond
 	slowDiskDuration = 10 * time.Second
+	// maxSlowScore is how many fast syncs in a row make any disk count as fast again.
+	maxSlowScore = 8
 	// StalledSync is the age of an unconfirmed sync at which voting stops. It bounds Log.held.
 	StalledSync = time.Second
 	// retirePeriodSlots is how often an acceptor drops the votes of decided slots.
@@ -52,8 +54,10 @@ type Log struct {
 	ctx               *step.Context
 	requested, synced uint64
 	held              []heldAction
-	slowDuration      time.Duration
-	slowUntil         time.Duration
+	// slowScore rises by 2 with each slow sync, and falls by 1 with each fast one.
+	slowScore    int
+	slowDuration time.Duration
+	slowUntil    time.Duration
 }
 
 // New returns a log that continues from a stored horizon. acceptor is nil outside the committee.
@@ -104,8 +108,12 @@ func (l *Log) HandleSync(sequence uint64) {
 	}
 	monotonic := l.ctx.Instant.Monotonic
 	// The oldest action has waited for the whole sync.
-	if l.synced = max(l.synced, sequence); len(l.held) > 0 && l.held[0].sequence <= l.synced && monotonic-l.held[0].heldAt >= slowSync {
-		l.slowDuration, l.slowUntil = monotonic-l.held[0].heldAt, monotonic+slowDiskDuration
+	if l.synced = max(l.synced, sequence); len(l.held) > 0 && l.held[0].sequence <= l.synced {
+		if duration := monotonic - l.held[0].heldAt; duration >= slowSync {
+			l.slowDuration, l.slowUntil, l.slowScore = duration, monotonic+slowDiskDuration, min(l.slowScore+2, maxSlowScore)
+		} else {
+			l.slowScore = max(l.slowScore-1, 0)
+		}
 	}
 	for len(l.held) > 0 && l.held[0].sequence <= l.synced {
 		action := l.held[0]
@@ -142,7 +150,7 @@ func (l *Log) GetSlowSync(monotonic time.Duration) time.Duration {
 	switch {
 	case l.IsStalled(monotonic):
 		return monotonic - l.held[0].heldAt
-	case monotonic < l.slowUntil:
+	case monotonic < l.slowUntil && l.slowScore > 0:
 		return l.slowDuration
 	default:
 		return 0
