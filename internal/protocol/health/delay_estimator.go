@@ -7,7 +7,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
+
+// toleratedExcess is the lateness that the schedule's margin covers, less the resolution of a timestamp.
+const toleratedExcess = overlay.SkewAllowance - wire.TimestampUnit
 
 // delaySample is a one-way delay between the controller and a peer. It shows the slower of the two links.
 type delaySample struct {
@@ -45,8 +49,8 @@ type delayEstimator struct {
 
 // observeSample reports whether the own link is now proven to be slower than believed, and its shortest delay meanwhile.
 func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Duration, isSlower bool) {
-	// The schedule's margin covers a delay up to toleratedLimit, so only the mean of a window can tell that from jitter.
-	run, toleratedLimit := &e.run, sample.ownLimit+overlay.SkewAllowance
+	// Only the mean of a window can tell a delay up to toleratedLimit from jitter.
+	run, toleratedLimit := &e.run, sample.ownLimit+toleratedExcess
 	if sample.isRoundTrip && (sample.delay <= sample.ownLimit || sample.pathLimit == sample.ownLimit) {
 		e.latest, e.sum, e.sampleCount = sample.delay, e.sum+min(sample.delay, toleratedLimit), e.sampleCount+1
 		if e.declaredCount++; sample.delay > sample.declaredLimit {
@@ -58,7 +62,7 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 			*run = lateRun{}
 		}
 	}
-	if sample.delay <= sample.pathLimit+overlay.SkewAllowance+2*sample.hostDelay {
+	if sample.delay <= sample.pathLimit+toleratedExcess+2*sample.hostDelay {
 		return 0, false
 	}
 	// A datagram that one on time has overtaken was slow because of its sender.
