@@ -15,7 +15,7 @@ type uncountedKey struct {
 }
 
 // checkCounts checks promise 5.
-func (c *checker) checkCounts() {
+func (c *checker) checkCounts(standing map[Slot][]standingProposal) {
 	complete, uncounted := map[Slot]Counts{}, map[Slot]int{}
 	for _, process := range c.Processes {
 		for _, read := range process.Reads {
@@ -33,12 +33,19 @@ func (c *checker) checkCounts() {
 		}
 	}
 	// The target is 7,000 datagrams for 1,000 controllers. Small clusters also have a fixed cost for the committee.
-	limit := int64(max(7*c.ControllerCount, 4*c.ControllerCount+600))
+	baseLimit := max(7*c.ControllerCount, 4*c.ControllerCount+600)
 	for _, slot := range c.listSlots() {
 		if !c.isFaultFree(getRecoveryPeriod(slot, 4*slotLength)) {
 			continue
 		}
-		counts := complete[slot]
+		// Replication adds one datagram for each site with a standing request.
+		sites := map[int]bool{}
+		for _, proposal := range standing[slot] {
+			if proposal.isStanding() {
+				sites[proposal.process.Controller] = true
+			}
+		}
+		counts, limit := complete[slot], int64(baseLimit+len(sites))
 		hasSteadyClock := func(controller int) bool {
 			return !c.hasWrongClock(controller, interval{slot.getStart() - uncountedAfterClockJump, slot.getStart()})
 		}

@@ -107,7 +107,12 @@ func (c *checker) checkExcluded(key markKey, made mark, excluded []int, eventIns
 	if period.start < c.Start {
 		return
 	}
-	unexpected := slices.DeleteFunc(slices.Clone(excluded), func(controller int) bool { return c.hasFault(controller, period, true) })
+	unexpected := slices.DeleteFunc(slices.Clone(excluded), func(controller int) bool {
+		// A controller that restarted without a quorum is down until it is first live, which repair-time limits.
+		restarted := c.findRestartInOutage(controller, made.at)
+		hasBeenLive := func(event Event) bool { return event.Type == eventLive && event.At < made.at }
+		return c.hasFault(controller, period, true) || restarted != nil && !slices.ContainsFunc(restarted.Events, hasBeenLive)
+	})
 	if !c.verify(healthyIncludedCheck, len(unexpected) == 0) {
 		c.addFinding(healthyIncludedCheck, key.slot, "the depth %d mark at %s excluded %d controllers without a fault over 300 ms, such as %d with faults %s",
 			key.depth, formatTime(made.at), len(unexpected), unexpected[0], c.formatFaults(unexpected[0], period))

@@ -60,12 +60,12 @@ func (c *checker) indexOutputs() {
 }
 
 // indexActionDelays spreads each reported delay over its own length and one slot each way, because a slot can be applied under the delay of another.
-// Across slots in which no live controller reported one, it also reaches the neighbouring reports.
+// Across slots in which no controller with a current decision reported one, it also reaches the neighbouring reports.
 func (c *checker) indexActionDelays() {
 	reported := map[Slot]slotRange{}
 	for _, process := range c.Processes {
 		for _, status := range process.Statuses {
-			if slot := getSlot(status.Received); status.ActionDelay != 0 && status.Live {
+			if slot := getSlot(status.Received); status.ActionDelay != 0 && (status.Live || status.NewestDecided+status.ActionDelay >= slot) {
 				reported[slot] = mergeDelays(reported[slot], slotRange{status.ActionDelay, status.ActionDelay})
 			}
 		}

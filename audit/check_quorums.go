@@ -42,21 +42,26 @@ func (c *checker) checkNoQuorum(slot Slot) {
 	}
 }
 
-// hasLostDiskInOutage reports whether controller has started without its disk in an outage whose recovery lasts until at.
-// It counts for no quorum until it has caught up.
-func (c *checker) hasLostDiskInOutage(controller int, at Instant) bool {
-	return slices.ContainsFunc(c.processesByController[controller], func(index int) bool {
+// findRestartInOutage returns the process of controller that has started in an outage whose recovery lasts until at, or nil.
+func (c *checker) findRestartInOutage(controller int, at Instant) (found *Process) {
+	for _, index := range c.processesByController[controller] {
 		process := c.Processes[index]
-		return process.Disk != diskKept && process.Started <= at &&
-			slices.ContainsFunc(c.outages, func(outage interval) bool { return outage.start <= process.Started && at <= outage.end+recoveryLimit })
-	})
+		if process.Started <= at && slices.ContainsFunc(c.outages, func(outage interval) bool { return outage.start <= process.Started && at <= outage.end+recoveryLimit }) {
+			found = process
+		}
+	}
+	return found
 }
 
 // checkQuorumDecides covers the slots with more than t controllers down, which the deadline check leaves out.
 func (c *checker) checkQuorumDecides(slot Slot) {
 	period := getRecoveryPeriod(slot, recoveryLimit)
 	isUp := func(controller int) bool { return !c.hasFault(controller, period, false) }
-	canVote := func(acceptor int) bool { return isUp(acceptor) && !c.hasLostDiskInOutage(acceptor, slot.getStart()) }
+	// A lost disk counts for no quorum until it has caught up.
+	canVote := func(acceptor int) bool {
+		restarted := c.findRestartInOutage(acceptor, slot.getStart())
+		return isUp(acceptor) && (restarted == nil || restarted.Disk == diskKept)
+	}
 	if !c.hasOutage(getRecoveryPeriod(slot, slotLength)) || !c.hasMajority(canVote) {
 		return
 	}

@@ -90,7 +90,7 @@ func checkRecord(record *Record) *Report {
 	c.checkOutputRecovery()
 	c.checkReplies()
 	c.checkQuorums()
-	c.checkCounts()
+	c.checkCounts(standing)
 	c.checkSlotTiming()
 	c.checkRecovery()
 	for _, slot := range c.listSlots() {

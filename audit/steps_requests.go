@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // replicationLength exceeds the 5 s after which the reference specification requires a copy of a request.
@@ -83,6 +85,14 @@ func (i *injector) misfireAfterEvent() {
 	i.restartNodes(sites[:1], useDisk(diskKept))
 }
 
+// sendFinalSegment closes connection, and sends data in the segment that has the FIN. Host lag cannot separate the two.
+func sendFinalSegment(connection *net.TCPConn, data []byte) {
+	defer connection.Close()
+	if socket, err := connection.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { _ = unix.Send(int(descriptor), data, unix.MSG_MORE|unix.MSG_NOSIGNAL) })
+	}
+}
+
 // deliverSupersededWrites delays the end of a write of 0, as a TCP retransmission does, until its client has closed the
 // connection and written a higher value on another. The write of 0 is not recorded, so any effect of it fails a check.
 func (i *injector) deliverSupersededWrites() {
@@ -103,8 +113,7 @@ func (i *injector) deliverSupersededWrites() {
 		// A write fails only if the controller has closed the connection, which also drops the request.
 		_, _ = connection.Write(message[:1])
 		i.establishOutput(target.Controller, Proposal{SetpointKilowatts: i.createSetpoint(int64(50 + index)), SlotCount: daySlots, Modbus: isModbus})
-		_, _ = connection.Write(message[1:])
-		connection.Close()
+		sendFinalSegment(connection.(*net.TCPConn), message[1:])
 		time.Sleep(time.Second + 2*slotLength)
 	}
 	i.releaseHolds(target.Controller)

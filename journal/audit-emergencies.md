@@ -64,6 +64,11 @@ reported delay covers only its own length and one slot each way.
 | `healthy-included` in `partition-halves` | The fault was charged to the side with the quorum | The other side |
 | `counts-flag` with 536 ms of host lag | A start was stamped after the process ran | Before it, which makes `restart-time` stricter |
 | `output-depth` in a reply just before a kill | The kill dropped the `known` event | There, the reply's own `known_depth` counts, which is now checked in every reply |
+| `counts-linear`, 17 of 543 slots at 1,000, up to 8,445 datagrams | The limit of 7n predates replication, which the design allows about n more | One more for each site with a standing request |
+| `healthy-included`, 10 acceptors 1.1 s after `lost-quorum-disk` | They had restarted without a quorum, and the guarantees count them as down | Until first live, and at most 2 s after the outage |
+| `validity`, a released request of 0 kW in the next slot | The release was decided after that slot's cut-off | Only 0 kW may follow, until its controller has the decision |
+| `output-depth` while all were fenced | The narrower window missed delays that no live controller reported | Reports bridge such gaps |
+| A superseded HTTP write ran, once, at 1,000 | Probably 28 ms of host lag between the audit's write and its close; the controller waits 20 ms. Not proved | Data and FIN share a segment. 64 of 64 were then refused on one overloaded core, and b1f4541 still fails |
 | `counts-kernel`, 21 datagrams in the wrong slot | The sample was taken 3 ms before the boundary | Within 0.5 ms |
 
 ## 1,000 processes
@@ -71,3 +76,7 @@ reported delay covers only its own length and one slot each way.
 With the data on the host's one disk, an emergency overloaded it, since every controller syncs its requests in every slot. The load average reached 1,300,
 an unrelated cluster of 25 reported slow disks, and the restarted cluster did not become live. The audit does not test fsync, so it belongs on a tmpfs.
 There, service was back 0.43 s after `emergency-outage` instead of 4.1 s. Limiting the audit's scheduler threads and collections took it from 1.6 to 0.9 cores (one sample each).
+
+Two later runs were starved by other work, because `nice` has no effect between sessions under `sched_autogroup`. In one, with a median host lag of 168 ms,
+the action delay rose to 13 and a standing request stayed unshed for 28 s. With priority, 753770d ran 29 steps and 1,389 slots in 399 s, checks included, at a
+median host lag of 8 to 11 ms. Its only wrong output followed the superseded write above. `deadline` failed in 2 slots, at 156 and 158 ms, during host lag.
