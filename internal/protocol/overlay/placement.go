@@ -74,12 +74,20 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	if len(capable) < max(b.PreparedSetSize, minHeadCount) {
 		capable = slices.Clone(order)
 	}
+	// The smallest budgets get no rotating role, unless that would concentrate the roles on a few controllers.
+	if large := slices.DeleteFunc(slices.Clone(capable), func(id model.NodeID) bool { return b.paths[id].Budget < minRootBudget }); len(large) >= max(b.PreparedSetSize, min(minCoreCount, len(capable)/2)) {
+		capable = large
+	}
 	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.Cluster.MaxFaults+b.PreparedSetSize))-1]].getCost()
 	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
 	b.core = b.paths[capable[0]]
+	nonAcceptorCount := 0
 	for _, id := range capable {
-		b.core = b.core.getWorst(b.paths[id])
+		if b.core = b.core.getWorst(b.paths[id]); !b.isAcceptor[id] {
+			nonAcceptorCount++
+		}
 	}
+	b.hasSmallCore = nonAcceptorCount < minIdleRingSize
 	b.Timing.GatherFanOut = min(len(b.Committee), max(b.Quorums.Majority, b.core.Budget*3/4))
 	return capable
 }
@@ -120,7 +128,7 @@ func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) 
 	}
 	// An acceptor votes to the heads one after another.
 	for group := range max(minHeadCount, min(int(math.Round(math.Sqrt(float64(len(order)))/4)), maxHeadCount, acceptorBudget/4)) {
-		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, max(2, min(b.core.Budget/5, (b.core.Budget-b.getMinFanOut()-8)/2))))
+		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, b.getHeadFanOutLimit()))
 	}
 	for _, id := range order {
 		if len(queue) == 0 {

@@ -25,6 +25,8 @@ type Roles struct {
 	certifiers []model.NodeID
 	topology   *Topology
 	ringStart  int
+	// balanced precedes the ring if its members have other roles.
+	balanced []model.NodeID
 	// The first pairCount of acceptors have the next pairCount as their partners.
 	acceptors []model.NodeID
 	pairCount int
@@ -47,6 +49,9 @@ func getRingStart(stepCount uint64, stride, length int) int {
 
 func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
 	roles := &Roles{Slot: slot, Source: source, topology: t, ringStart: getRingStart(uint64(slot), t.stride, len(source.ring))}
+	if !source.isRingIdle {
+		roles.balanced = t.balanceCandidates(slot, source)
+	}
 	headsEnd := t.PreparedSetSize + len(source.Heads)
 	candidates := roles.listCandidates(roles.getFirstRoundsCount())
 	for index := 0; len(candidates) < roles.getFirstRoundsCount(); index++ {
@@ -64,7 +69,7 @@ func (r *Roles) getFirstRoundsCount() int {
 func (r *Roles) listCandidates(count int) []model.NodeID {
 	source, members := r.Source, r.Source.Roster
 	candidates := make([]model.NodeID, 0, count)
-	lists := [][]model.NodeID{source.ring[r.ringStart:], source.ring[:r.ringStart]}
+	lists := [][]model.NodeID{r.balanced, source.ring[r.ringStart:], source.ring[:r.ringStart]}
 	appendEligible := func(limit int, isEligible func(model.NodeID) bool) {
 		for _, ids := range lists {
 			for index := 0; index < len(ids) && len(candidates) < limit; index++ {

@@ -79,6 +79,8 @@ type builder struct {
 	paths []Path
 	// lastVoter is the worst that a quorum needs with t acceptors down.
 	core, voter, lastVoter Path
+	// hasSmallCore is set if the rotating roles need the acceptors.
+	hasSmallCore bool
 }
 
 // buildShape returns a builder that has the positions and the ring for links, and no schedule yet.

@@ -84,7 +84,7 @@ func (b *builder) planVotes() {
 		timing.PartnerHop, reportCount = partnerHop, (majority+1)/2
 		timing.VoteTime += pairingDelay
 	}
-	timing.ProposeFanOut = min(timing.GatherFanOut, reportCount+max(spareCount, b.getMinSpareReports()), max(b.getMinFanOut(), maxReportCount))
+	timing.ProposeFanOut = min(timing.GatherFanOut, reportCount+max(spareCount, b.getMinSpareReports()), max(b.getMinFanOut(), min(maxReportCount, b.getReportLimit())))
 	if b.spareReports, b.steadySpareReports = timing.ProposeFanOut-reportCount, timing.ProposeFanOut-reportCount; !b.hasSlowDisks {
 		b.steadySpareReports = min(b.spareReports, b.getMinSpareReports())
 	}
