@@ -59,36 +59,13 @@ func (b *builder) getReportLimit() int {
 	return b.core.Budget - fixedLoad - perChildLoad*childCount
 }
 
-// balancer reorders a slot's candidates so that each rotating role goes to a controller whose budget has room for it.
-type balancer struct {
-	candidates []model.NodeID
-	// spareBudgets holds what each candidate's other duties leave of its budget, and roleLoads the load of the roles at each rank.
-	spareBudgets, roleLoads []int
-	// isFixed marks the ranks whose candidate is final.
-	isFixed []bool
-}
-
-// newBalancer returns the preferred members of the ring from ringStart on, with the heads fixed.
-func (t *Topology) newBalancer(source *Layout, ringStart int) *balancer {
-	b := &balancer{}
-	for _, id := range slices.Concat(source.ring[ringStart:], source.ring[:ringStart]) {
-		if source.Roster.IsPreferred(id) {
-			load := leafLoad + childLoad*len(source.GetPosition(id).Children)
-			if t.isAcceptor[id] {
-				load += t.PreparedSetSize
-			}
-			b.candidates, b.spareBudgets = append(b.candidates, id), append(b.spareBudgets, source.budgets[id]-load)
-		}
+// getUnassignedBudget returns what the position of id and its role as an acceptor leave of its budget.
+func (t *Topology) getUnassignedBudget(source *Layout, id model.NodeID) int {
+	load := leafLoad + childLoad*len(source.GetPosition(id).Children)
+	if t.isAcceptor[id] {
+		load += t.PreparedSetSize
 	}
-	if len(b.candidates) == 0 {
-		return b
-	}
-	b.roleLoads, b.isFixed = make([]int, len(b.candidates)), make([]bool, len(b.candidates))
-	for rank, load := range t.listRoleLoads(source) {
-		b.roleLoads[rank%len(b.candidates)] += load
-	}
-	b.fixRanks(t.PreparedSetSize, len(source.Heads))
-	return b
+	return source.budgets[id] - load
 }
 
 // listRoleLoads returns the load of each coordinator of round 1, each head and each certifier, in that order.
@@ -105,49 +82,26 @@ func (t *Topology) listRoleLoads(source *Layout) []int {
 	return append(loads, slices.Repeat([]int{len(source.Heads)}, CertifierCount)...)
 }
 
-// getExcess returns by how much the candidate at index would exceed its budget with the roles at rank.
-func (b *balancer) getExcess(index, rank int) int {
-	return max(0, b.roleLoads[rank]-b.spareBudgets[index])
+// getPreviousHeadLoad returns the load of the previous slot's head of group, which collects this slot's offers.
+func (t *Topology) getPreviousHeadLoad(source *Layout, group int) int {
+	load := childOfferLoad * len(source.Positions[source.Heads[group]].Children)
+	// On slow links, the datagrams of its own slot arrive in this slot too.
+	if source.Timing.Announce+source.Timing.RoundTrip > model.SlotDuration {
+		load += t.listRoleLoads(source)[t.PreparedSetSize+group]
+	}
+	return load
 }
 
-// fixRanks finalizes count ranks from first on. An overloaded candidate swaps with the next one that minimizes the larger excess of the two.
-func (b *balancer) fixRanks(first, count int) {
-	size := len(b.candidates)
-	for offset := range count {
-		rank := (first + offset) % size
-		best, bestGain := rank, 0
-		for distance := 1; distance < size && !b.isFixed[rank] && bestGain < b.getExcess(rank, rank); distance++ {
-			other := (rank + distance) % size
-			excess := b.getExcess(other, rank)
-			if b.roleLoads[other] > 0 {
-				excess = max(excess, b.getExcess(rank, other))
-			}
-			if gain := b.getExcess(rank, rank) - excess; gain > bestGain && !b.isFixed[other] {
-				best, bestGain = other, gain
-			}
+// GetSpareBudget returns what all duties of id in the slot leave of its budget. It can be negative. previous holds the roles of the slot before.
+func (r *Roles) GetSpareBudget(id model.NodeID, previous *Roles) int {
+	spare, loads := r.topology.getUnassignedBudget(r.Source, id), r.topology.listRoleLoads(r.Source)
+	for rank, holder := range slices.Concat(r.Coordinators, r.Heads, r.certifiers) {
+		if holder == id {
+			spare -= loads[rank]
 		}
-		b.candidates[rank], b.candidates[best] = b.candidates[best], b.candidates[rank]
-		b.spareBudgets[rank], b.spareBudgets[best] = b.spareBudgets[best], b.spareBudgets[rank]
-		b.isFixed[rank] = true
 	}
-}
-
-// balanceCandidates returns the preferred members of the ring in the order in which they take the roles of slot.
-// The heads do not depend on the previous slot's roles, so that the computation needs no recursion.
-func (t *Topology) balanceCandidates(slot model.Slot, source *Layout) []model.NodeID {
-	current := t.newBalancer(source, getRingStart(uint64(slot), t.stride, len(source.ring)))
-	if len(current.candidates) == 0 {
-		return nil
+	if group := slices.Index(previous.Heads, id); group >= 0 && group < len(r.Source.Heads) {
+		spare -= r.topology.getPreviousHeadLoad(r.Source, group)
 	}
-	previous, roleLoads := t.newBalancer(source, getRingStart(uint64(slot-1), t.stride, len(source.ring))), t.listRoleLoads(source)
-	for group, head := range source.Heads {
-		// A head of the previous slot collects this slot's offers. On slow links it gets its own slot's datagrams now too.
-		rank, load := t.PreparedSetSize+group, childOfferLoad*len(source.Positions[head].Children)
-		if source.Timing.Announce+source.Timing.RoundTrip > model.SlotDuration {
-			load += roleLoads[rank]
-		}
-		current.spareBudgets[slices.Index(current.candidates, previous.candidates[rank%len(previous.candidates)])] -= load
-	}
-	current.fixRanks(0, len(roleLoads))
-	return current.candidates
+	return spare
 }

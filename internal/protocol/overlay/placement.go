@@ -87,7 +87,7 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 			nonAcceptorCount++
 		}
 	}
-	b.hasSmallCore = nonAcceptorCount < minIdleRingSize
+	b.hasSmallCore = nonAcceptorCount < 2*minIdleRingSize
 	b.Timing.GatherFanOut = min(len(b.Committee), max(b.Quorums.Majority, b.core.Budget*3/4))
 	return capable
 }

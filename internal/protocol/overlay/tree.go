@@ -79,7 +79,7 @@ type builder struct {
 	paths []Path
 	// lastVoter is the worst that a quorum needs with t acceptors down.
 	core, voter, lastVoter Path
-	// hasSmallCore is set if the rotating roles need the acceptors.
+	// hasSmallCore is set if the rotating roles can need the acceptors, because relays take up to half of the others.
 	hasSmallCore bool
 }
 

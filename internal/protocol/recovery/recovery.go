@@ -43,6 +43,8 @@ type Recovery struct {
 	expiresAt model.Slot
 	// cursor runs through the committee, or through all controllers while the attempt needs witnesses.
 	cursor int
+	// requestQuota is how many more requests this slot allows.
+	requestQuota int
 	// holdUntil is when this acceptor may start an attempt, after another's for the slots up to heldLast.
 	holdUntil, heldLast model.Slot
 }
@@ -62,6 +64,8 @@ func (r *Recovery) StartSlot() {
 		r.startAttempt()
 	}
 	if r.attempt != nil {
+		// The replies to two slots' requests can arrive in one. A leader without spare budget must still make progress.
+		r.requestQuota = max(1, r.schedule.GetSpareBudget(r.ctx.ID)/2)
 		r.SetTimer(timerRequests, 0, r.schedule.DrawQuietTime())
 	}
 }
@@ -103,11 +107,12 @@ func (r *Recovery) HandleTimer(step.Timer) {
 			return
 		}
 		if id, isNeeded := getReceiver(); isNeeded {
-			if r.ctx.Governor.GetRemaining(budget.Recovery) == 0 {
+			if r.requestQuota == 0 || r.ctx.Governor.GetRemaining(budget.Recovery) == 0 {
 				return
 			}
 			r.ctx.Send(id, budget.Recovery, request)
 			sentCount++
+			r.requestQuota--
 		}
 	}
 	r.SetTimer(timerRequests, 0, r.ctx.Now+r.ctx.Backoff.GetDelay(r.schedule.GetTiming().Hop, 0))

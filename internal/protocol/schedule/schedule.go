@@ -152,12 +152,13 @@ func (s *Schedule) IsBusyRoot(id model.NodeID) bool {
 func (s *Schedule) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
 	roles := s.GetRoles(s.ctx.Slot)
 	peer := model.NodeID((int(s.ctx.ID) + 1) % s.Topology.Cluster.GetSize())
-	for draw := range 2 * peerDraws {
+	for draw := range 3 * peerDraws {
 		candidate := roles.Source.GetServer(s.ctx.Random.IntN(roles.Source.GetServerCount()))
 		if candidate == s.ctx.ID {
 			continue
 		}
-		if peer = candidate; s.newest.IsPreferred(peer) && (draw >= peerDraws || !roles.HasRootDuty(peer) && isSuitable(peer)) {
+		if peer = candidate; s.newest.IsPreferred(peer) && (draw >= peerDraws || !roles.HasRootDuty(peer) && isSuitable(peer)) &&
+			(draw >= 2*peerDraws || s.HasSpareBudget(peer)) {
 			break
 		}
 	}
@@ -170,11 +171,11 @@ func (s *Schedule) ChooseIdlePeer() model.NodeID {
 	return s.ChoosePeer(func(peer model.NodeID) bool { return layout.GetPosition(peer).IsLeaf() && !s.Topology.IsAcceptor(peer) })
 }
 
-// ChooseAcceptor returns a random member of the committee, preferably a healthy one.
+// ChooseAcceptor returns a random member of the committee, preferably a healthy one with spare budget.
 func (s *Schedule) ChooseAcceptor() (acceptor model.NodeID) {
-	for range peerDraws {
+	for draw := range 2 * peerDraws {
 		acceptor = s.Topology.Committee[s.ctx.Random.IntN(len(s.Topology.Committee))]
-		if acceptor != s.ctx.ID && s.newest.IsPreferred(acceptor) {
+		if acceptor != s.ctx.ID && s.newest.IsPreferred(acceptor) && (draw >= peerDraws || s.HasSpareBudget(acceptor)) {
 			break
 		}
 	}

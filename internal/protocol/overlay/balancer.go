@@ -1,0 +1,91 @@
+package overlay
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// balancer reorders a slot's candidates so that each rotating role goes to a controller whose budget has room for it.
+type balancer struct {
+	candidates []model.NodeID
+	// spareBudgets holds what each candidate's other duties leave of its budget, and roleLoads the load of the roles at each rank.
+	spareBudgets, roleLoads []int
+	// isFixed marks the ranks whose candidate is final.
+	isFixed []bool
+}
+
+// newBalancer returns the preferred members of the ring from ringStart on, with the heads fixed.
+func (t *Topology) newBalancer(source *Layout, ringStart int) *balancer {
+	b := &balancer{}
+	for _, id := range slices.Concat(source.ring[ringStart:], source.ring[:ringStart]) {
+		if source.Roster.IsPreferred(id) {
+			b.candidates, b.spareBudgets = append(b.candidates, id), append(b.spareBudgets, t.getUnassignedBudget(source, id))
+		}
+	}
+	if len(b.candidates) == 0 {
+		return b
+	}
+	b.roleLoads, b.isFixed = make([]int, len(b.candidates)), make([]bool, len(b.candidates))
+	roleLoads := t.listRoleLoads(source)
+	// A head needs room for the offers too, in case it was a head of the previous slot.
+	paddedLoads := slices.Clone(roleLoads)
+	for group, head := range source.Heads {
+		paddedLoads[t.PreparedSetSize+group] += childOfferLoad * len(source.Positions[head].Children)
+	}
+	b.setRoleLoads(paddedLoads)
+	b.fixRanks(t.PreparedSetSize, len(source.Heads))
+	b.setRoleLoads(roleLoads)
+	return b
+}
+
+// setRoleLoads wraps around if there are more roles than candidates.
+func (b *balancer) setRoleLoads(loads []int) {
+	clear(b.roleLoads)
+	for rank, load := range loads {
+		b.roleLoads[rank%len(b.candidates)] += load
+	}
+}
+
+// getExcess returns by how much the candidate at index would exceed its budget with the roles at rank.
+func (b *balancer) getExcess(index, rank int) int {
+	return max(0, b.roleLoads[rank]-b.spareBudgets[index])
+}
+
+// fixRanks finalizes count ranks from first on. An overloaded candidate swaps with the next one that minimizes the larger excess of the two.
+func (b *balancer) fixRanks(first, count int) {
+	size := len(b.candidates)
+	for offset := range count {
+		rank := (first + offset) % size
+		best, bestGain := rank, 0
+		for distance := 1; distance < size && !b.isFixed[rank] && bestGain < b.getExcess(rank, rank); distance++ {
+			other := (rank + distance) % size
+			excess := b.getExcess(other, rank)
+			if b.roleLoads[other] > 0 {
+				excess = max(excess, b.getExcess(rank, other))
+			}
+			if gain := b.getExcess(rank, rank) - excess; gain > bestGain && !b.isFixed[other] {
+				best, bestGain = other, gain
+			}
+		}
+		b.candidates[rank], b.candidates[best] = b.candidates[best], b.candidates[rank]
+		b.spareBudgets[rank], b.spareBudgets[best] = b.spareBudgets[best], b.spareBudgets[rank]
+		b.isFixed[rank] = true
+	}
+}
+
+// balanceCandidates returns the preferred members of the ring in the order in which they take the roles of slot.
+// The heads do not depend on the previous slot's roles, so that the computation needs no recursion.
+func (t *Topology) balanceCandidates(slot model.Slot, source *Layout) []model.NodeID {
+	current := t.newBalancer(source, getRingStart(uint64(slot), t.stride, len(source.ring)))
+	if len(current.candidates) == 0 {
+		return nil
+	}
+	previous := t.newBalancer(source, getRingStart(uint64(slot-1), t.stride, len(source.ring))).candidates
+	for group := range source.Heads {
+		head := previous[(t.PreparedSetSize+group)%len(previous)]
+		current.spareBudgets[slices.Index(current.candidates, head)] -= t.getPreviousHeadLoad(source, group)
+	}
+	current.fixRanks(0, t.PreparedSetSize+len(source.Heads)+CertifierCount)
+	return current.candidates
+}
