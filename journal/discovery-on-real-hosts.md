@@ -11,6 +11,7 @@ One run each; the weak controllers were sampled during the first 15 s after a st
 and left it two slots later. A majority was never slow at once, so the network's slowdown stayed 0, but the schedule followed the slowest entry.
 
 The margin that was kept is 3 ms, so that 6 ms more are still found within eight round trips. It is no dead band: a smaller delay of most links is still voted into the roster.
+With it, 9 to 35 controllers stayed weak and the action delay stayed 2 in `emergency/step`, so a single link now gets an entry only from 5 ms.
 
 Three more causes showed up in the same runs.
 

@@ -17,9 +17,9 @@ const (
 	maxConditionBytes = 950
 	// MaxRequests entries of 30 classes fit maxConditionBytes in a cluster of any size.
 	MaxRequests = 400
-	// toleratedDelay is how much slower than Network a single link may be without an entry: the schedule's margin of
-	// 4 ms, and the quarter that a measurement adds. Such a link still votes, so a small delay of most links is recorded.
-	toleratedDelay = 5
+	// toleratedDelay is how much slower than Network a single link may be without an entry, which would delay everyone's action: 5 ms, which
+	// the schedule's margins cover, and the quarter that a measurement adds. Such a link still votes, so a small delay of most links is recorded.
+	toleratedDelay = 8
 )
 
 // VoteGroup sums one component of the slowdowns of Count controllers.
