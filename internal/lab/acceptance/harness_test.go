@@ -131,8 +131,7 @@ func (r *runResult) checkNoOpenSlot() {
 
 func (r *runResult) checkWithinBudget() {
 	r.t.Helper()
-	budget := r.source.GetCluster().Link.BudgetPerSlot
-	r.checkSlots(0, len(r.slots), "every link within its budget", func(slot *slotRow) bool { return slot.BusiestLinkDatagrams <= budget })
+	r.checkSlots(0, len(r.slots), "every link within its budget", func(slot *slotRow) bool { return !slot.IsOverBudget })
 }
 
 func (r *runResult) checkLatency(name string, actual report.Milliseconds, limit time.Duration) {
