@@ -12,6 +12,8 @@ import (
 const (
 	// TypicalPayloadBytes is the UDP payload of the datagrams on the critical path.
 	TypicalPayloadBytes = model.TypicalPayloadBytes
+	// otherRoleDatagrams can share a link with a round: an offer, a decision, an acknowledgement and a verdict.
+	otherRoleDatagrams = 4
 	// minBudget gives every relay a fan-out of 2, whatever its link.
 	minBudget = 10
 	// handlingAllowance is the time from a datagram's arrival to the first send that it causes.
@@ -36,6 +38,8 @@ type Path struct {
 	Budget int
 	// trunkDelay is the transmission time on one trunk.
 	trunkDelay time.Duration
+	// queueDelay is how long a datagram waits behind those of the controller's other roles.
+	queueDelay time.Duration
 }
 
 // GetPath returns the declared link of id, made slower by slowdown.
@@ -49,6 +53,10 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 		path.trunkDelay = model.Link{RateKbitPerSecond: rate, OverheadBytes: link.OverheadBytes}.GetSerializationTime(TypicalPayloadBytes)
 		// The zone's other controllers use the trunk too.
 		path.SerializationDelay = max(path.SerializationDelay, 2*path.trunkDelay)
+	}
+	// In a small cluster, each controller has several roles at once. The allowances of the timeouts cover a short queue.
+	if t.Cluster.GetSize() < minIdleRingSize {
+		path.queueDelay = max(0, path.getBurst(otherRoleDatagrams)-SkewAllowance)
 	}
 	path.Budget = max(minBudget, model.GetCapacity(path.Budget, path.SerializationDelay))
 	return path
@@ -68,9 +76,9 @@ func (t *Topology) GetScheduledLink(id model.NodeID, slowdown roster.Slowdown) m
 	return link
 }
 
-// GetLatency returns the longest time from a send on an idle link to its handling at other.
+// GetLatency returns the longest time from a send to its handling at other. Of two unequal links, only the faster has further roles.
 func (p Path) GetLatency(other Path) time.Duration {
-	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + p.GetOverhead(other, TypicalPayloadBytes)
+	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + p.GetOverhead(other, TypicalPayloadBytes) + min(p.queueDelay, other.queueDelay)
 }
 
 // GetOverhead returns the part of a datagram's latency that is not propagation delay.
@@ -89,7 +97,7 @@ func (p Path) getCost() time.Duration {
 func (p Path) getWorst(other Path) Path {
 	return Path{
 		max(p.SerializationDelay, other.SerializationDelay), max(p.Delay, other.Delay), max(p.Jitter, other.Jitter),
-		max(p.LossPercent, other.LossPercent), min(p.Budget, other.Budget), max(p.trunkDelay, other.trunkDelay),
+		max(p.LossPercent, other.LossPercent), min(p.Budget, other.Budget), max(p.trunkDelay, other.trunkDelay), max(p.queueDelay, other.queueDelay),
 	}
 }
 
@@ -104,5 +112,7 @@ func (p Path) getBurst(count int) time.Duration { return time.Duration(count) * 
 // getUncertainty bounds how far the ends of a controller's clock frame lie from the committee's time. The
 // frame comes through one acceptor: two round trips, each uncertain by half its length. Probes are larger than typical datagrams.
 func (p Path) getUncertainty(core Path) time.Duration {
+	// A probe that has waited in a queue is repeated.
+	core.queueDelay = 0
 	return core.GetHop(core) + p.GetHop(core) + p.SerializationDelay/2 + clock.MaxDrift
 }

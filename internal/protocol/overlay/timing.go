@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// treeDatagrams is the mean count that a controller receives in a slot with repairs, besides those of the rounds.
-	treeDatagrams = 8
 	// maxLeadFreeCollect is how long the collection may take to spare slow leaves a cut-off of their own.
 	maxLeadFreeCollect = 38 * time.Millisecond
 	// maxLead keeps the cut-off of a slow leaf within the slot before.
@@ -47,8 +45,6 @@ type Timing struct {
 	AlwaysGathers bool
 	// SecondRound is the offset at which round 2 starts, and Round the length of each later window.
 	SecondRound, Round time.Duration
-	// SharedLinkDelay is how long a datagram of a round can wait behind those of the tree, if the cluster is too small to separate the roles.
-	SharedLinkDelay time.Duration
 	CertificationTiming
 	// Uncertainty bounds the distance of any controller's clock frame from the committee's time.
 	Uncertainty time.Duration
@@ -133,10 +129,6 @@ func (b *builder) deriveRounds() {
 	timing.AlwaysGathers = preparedCycle > model.SlotDuration*9/10 && gatheredCycle < preparedCycle
 	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
 	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.Round)
-	if !b.isRingIdle {
-		timing.SharedLinkDelay = b.core.getBurst(treeDatagrams)
-	}
-	timing.SecondRound, timing.Round = timing.SecondRound+timing.SharedLinkDelay, timing.Round+timing.SharedLinkDelay
 }
 
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.

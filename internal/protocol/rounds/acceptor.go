@@ -74,7 +74,7 @@ func (a *Acceptor) StartSlot() {
 // follows the previous decision, which may be late. A promise would supersede that decision and make this slot as late.
 func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
-	attemptTime := a.schedule.GetRoundTimeout(timing.Round*4/5 + timing.Spread + timing.Hop)
+	attemptTime := a.ctx.Backoff.StretchRoundTimeout(timing.Round*4/5 + timing.Spread + timing.Hop)
 	switch decided := a.decisions.FindDecided(slot - 1); {
 	case a.schedule.IsStalled() || a.slots.Get(slot).firstBoundAt != 0 || timing.AlwaysGathers && (decided != nil || previous.vote.Accepted != 0):
 		return 0
@@ -82,9 +82,9 @@ func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 		// A promise would make the outstanding vote for the previous slot late.
 		return min(a.ctx.Now+overlay.SkewAllowance, previous.firstBoundAt+timing.Round)
 	case decided != nil && a.findPreparedCoordinators(slot) != nil:
-		return decided.Record.DecidedAt + a.schedule.GetRoundTimeout(timing.Announce-timing.Collect+2*timing.Spread+timing.RoundTrip)
+		return decided.Record.DecidedAt + a.ctx.Backoff.StretchRoundTimeout(timing.Announce-timing.Collect+2*timing.Spread+timing.RoundTrip)
 	case decided != nil:
-		return decided.Record.DecidedAt + a.schedule.GetRoundTimeout(2*timing.Spread+2*timing.RoundTrip)
+		return decided.Record.DecidedAt + a.ctx.Backoff.StretchRoundTimeout(2*timing.Spread+2*timing.RoundTrip)
 	case previous.firstBoundAt != 0:
 		// After a gather, the proposal can have waited for the offers, and it need not address this acceptor.
 		announceAt := max((slot-1).GetStart()+timing.Announce, previous.firstProposalAt+timing.Gather)
@@ -145,7 +145,7 @@ func (a *Acceptor) startCurrentRound(slot model.Slot) {
 	// An attempt that began late in its window gets the time that it needs.
 	if state.vote.Round < round && a.ctx.Now >= state.lastBoundAt+timing.Gather {
 		a.openRound(slot, round)
-	} else if a.log.CanVote() && round == 2 && state.vote.Round == 2 && a.ctx.Now >= state.lastBoundAt+a.schedule.GetRoundTimeout(timing.Spread+timing.RoundTrip) {
+	} else if a.log.CanVote() && round == 2 && state.vote.Round == 2 && a.ctx.Now >= state.lastBoundAt+a.ctx.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip) {
 		// The vote went to the heads, which may all be dead. The next round's coordinators can announce it too.
 		repeated := state.vote
 		repeated.Round, repeated.Binding = round+1, false
@@ -263,7 +263,7 @@ func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
 	sendIndex := slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID)
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
 	dueAt := slot.GetStart() + timing.Collect + hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+a.schedule.GetRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay)))
+	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+a.ctx.Backoff.StretchRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay)))
 }
 
 // sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.

@@ -148,7 +148,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	if !report.Binding {
 		c.SetTimer(timerHorizon, slot, max(timing.GetRoundStart(slot, report.Round)+timing.Gather, c.ctx.Now))
 	} else if report.Round == 2 && report.Accepted == consensus.PreparedBallot && !state.hasEndorsed {
-		c.SetTimer(timerEndorse, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+c.schedule.GetRoundTimeout(timing.Hop/2+4*timing.Core.SerializationDelay)))
+		c.SetTimer(timerEndorse, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.Hop/2+4*timing.Core.SerializationDelay)))
 	}
 }
 
@@ -188,7 +188,7 @@ func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time
 		return timing.GetRoundStart(slot, state.round) + timing.Gather
 	case state.IsVoteLeading():
 		// A proposal would occupy the link just when the next vote allows the decision.
-		return state.lastReportAt + c.schedule.GetRoundTimeout(2*timing.VoteHop-timing.Hop*3/2+2*timing.Core.SerializationDelay)
+		return state.lastReportAt + c.ctx.Backoff.StretchRoundTimeout(2*timing.VoteHop-timing.Hop*3/2+2*timing.Core.SerializationDelay)
 	default:
 		return 0
 	}

@@ -9,8 +9,6 @@ const (
 	staleSlots = 4
 	// maxFastRound is the longest round of which two fit into a slot after the collection. Longer ones delay the next slot.
 	maxFastRound = 100 * time.Millisecond
-	// otherRoleDatagrams share a coordinator's link with a round: an offer, a decision, an acknowledgement and a verdict.
-	otherRoleDatagrams = 4
 	// trialSlots lets the backoff rise to its limit, a full queue of 2 s drain, and one attempt of 1 s succeed.
 	trialSlots = 16
 

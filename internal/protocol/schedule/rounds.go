@@ -21,7 +21,7 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	}
 	// A round is a hop and a datagram for each acceptor, in each direction.
 	own, core := s.GetOwnPath(), s.timing.Core
-	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee)+otherRoleDatagrams)*max(own.SerializationDelay, core.SerializationDelay))
+	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay))
 	// Links can be slow without this controller's knowledge. If lateness lasts, all controllers assume that in the same intervals.
 	isTrialInterval := s.ctx.Backoff.GetLevel() == backoff.MaxLevel && s.ctx.Slot/trialSlots%2 == 1
 	if roundTime > min(s.timing.Round, maxFastRound) || isTrialInterval {
@@ -43,10 +43,6 @@ func (s *Schedule) updateTiming() {
 	}
 }
 
-// GetRoundTimeout returns how long to wait for a step of a round that takes duration on idle links.
-func (s *Schedule) GetRoundTimeout(duration time.Duration) time.Duration {
-	return s.ctx.Backoff.StretchRoundTimeout(duration + s.timing.SharedLinkDelay)
-}
 
 // GetRound returns the last round of slot that a timeout starts by unixTime.
 func (s *Schedule) GetRound(slot model.Slot, unixTime time.Duration) int {
