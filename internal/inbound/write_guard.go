@@ -46,9 +46,15 @@ func (w Write) CheckClient() error {
 }
 
 // canPrecede reports whether the client can have sent w before other, although other ran first.
+// The kernel's times cannot order other and the opening of w's connection within kernelTick. A current w then counts
+// as the later write, so that a client with one connection per write is not probed.
 func (w Write) canPrecede(other sourceState) bool {
+	margin := -kernelTick
+	if w.IsCurrent() {
+		margin = kernelTick
+	}
 	return other.acceptEvent > w.Connection.acceptEvent ||
-		other.acceptEvent < w.Connection.acceptEvent && other.receivedAt.After(w.Connection.openedAt.Add(kernelTick))
+		other.acceptEvent != 0 && other.acceptEvent < w.Connection.acceptEvent && other.receivedAt.After(w.Connection.openedAt.Add(margin))
 }
 
 // sourceState describes the last write of a source. It is the zero value before the first one.

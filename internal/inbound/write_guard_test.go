@@ -102,6 +102,15 @@ func TestPooledConnectionsAlternateAndOnlySwitchIsProbed(t *testing.T) {
 	testutil.RequireEqual(t, "probed writes", probedIndexes, []int{2, 4})
 }
 
+func TestDelayedWriteIsProbedIfPooledConnectionWroteAsItOpened(t *testing.T) {
+	f := newGuardFixture(t)
+	_, pooled := f.openConnection()
+	_, delayed := f.openConnection()
+	delayed.openedAt = time.Now().Add(-concurrencyWindow)
+	f.requireResult("a", newWrite(pooled, delayed.openedAt), "")
+	f.requireResult("a", Write{Connection: delayed, ReceivedAt: time.Now(), ProbeClient: func() error { return net.ErrClosed }}, "closed its connection")
+}
+
 func TestOrderOfArrivalDecidesBetweenOpenConnections(t *testing.T) {
 	f := newGuardFixture(t)
 	_, first := f.openConnection()
