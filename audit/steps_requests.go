@@ -6,12 +6,13 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // replicationLength exceeds the 5 s after which the reference specification requires a copy of a request.
 const replicationLength = 6 * time.Second
+
+// After a network failure, a FIN follows the retransmitted data by a round trip, closeDelay. A controller waits closeWaitLimit for it.
+const closeDelay, closeWaitLimit = 3 * time.Millisecond, 20 * time.Millisecond
 
 // drawOrdinaryControllers returns count distinct controllers on ordinary links.
 func (i *injector) drawOrdinaryControllers(count int) []int {
@@ -85,19 +86,11 @@ func (i *injector) misfireAfterEvent() {
 	i.restartNodes(sites[:1], useDisk(diskKept))
 }
 
-// sendFinalSegment closes connection, and sends data in the segment that has the FIN. Host lag cannot separate the two.
-func sendFinalSegment(connection *net.TCPConn, data []byte) {
-	defer connection.Close()
-	if socket, err := connection.SyscallConn(); err == nil {
-		_ = socket.Control(func(descriptor uintptr) { _ = unix.Send(int(descriptor), data, unix.MSG_MORE|unix.MSG_NOSIGNAL) })
-	}
-}
-
 // deliverSupersededWrites delays the end of a write of 0, as a TCP retransmission does, until its client has closed the
 // connection and written a higher value on another. The write of 0 is not recorded, so any effect of it fails a check.
 func (i *injector) deliverSupersededWrites() {
 	defer i.setLoadPattern(patternNone)()
-	const body = `{"setpoint_kw": 0, "slot_count": 40}`
+	body := fmt.Sprintf(`{"setpoint_kw": 0, "slot_count": %d}`, emergencySlotCount)
 	target := i.getNode(i.drawRange(1).first)
 	for index, isModbus := range []bool{true, false} {
 		address, message := target.modbusAddress, encodeModbusFrame(encodeModbusWrite(0))
@@ -113,7 +106,16 @@ func (i *injector) deliverSupersededWrites() {
 		// A write fails only if the controller has closed the connection, which also drops the request.
 		_, _ = connection.Write(message[:1])
 		i.establishOutput(target.Controller, Proposal{SetpointKilowatts: i.createSetpoint(int64(50 + index)), SlotCount: daySlots, Modbus: isModbus})
-		sendFinalSegment(connection.(*net.TCPConn), message[1:])
+		sent := getNow()
+		_, _ = connection.Write(message[1:])
+		time.Sleep(closeDelay)
+		connection.Close()
+		if closed := getNow(); closed-sent > closeWaitLimit {
+			// Host lag has delayed the close, so the write may run.
+			target.mutex.Lock()
+			target.Proposals = append(target.Proposals, Proposal{Sent: sent, Received: closed, Modbus: isModbus, SlotCount: emergencySlotCount})
+			target.mutex.Unlock()
+		}
 		time.Sleep(time.Second + 2*slotLength)
 	}
 	i.releaseHolds(target.Controller)

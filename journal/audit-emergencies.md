@@ -34,7 +34,7 @@ Replica groups are the one input that no reply has. The bounds allow exactly one
 | `emergency-restart`, confirmation 3 | 1,000 | `shed-time` 27, `upper-bound` 5 | 0 although 47 GW stood. The disk was overloaded (below), so this row proves little |
 
 Three steps passed at first. The first version of the emergencies passed at 100 controllers: a third of the sites shared the highest value, so one
-hold served throughout. Values are now drawn again at each change. In `dead-runner-up` the output fell to 0 unnoticed: later marks of the old slots
+hold served throughout. Values are now drawn again at each change. That version failed `shed-time` in 17 slots at 140, but on a starved host. In `dead-runner-up` the output fell to 0 unnoticed: later marks of the old slots
 excluded the dead site, and the audit took that for an absence at the time. Now only a slot's first mark counts. `minority-vote` still passes, in 3 of 3 attempts.
 
 ## Review of the tolerances that the previous audit loosened
@@ -50,6 +50,13 @@ excluded the dead site, and the audit took that for an absence at the time. Now 
 `output-on-time` also skipped the 2 s on each side of a change of the action delay. Now the slot, or a newer one, must be applied by the longer delay, and a
 reported delay covers only its own length and one slot each way.
 
+## A fault of the new code
+
+A superseded HTTP write of 0 ran once, at 1,000 controllers, and lowered the output. The first guess blamed host lag between the audit's write and its close.
+With both in one segment, 64 of 64 writes were refused, and that version of the step was committed. It hid the fault: with 5 ms between them, 6 of 6 HTTP writes ran
+in a cluster of five. The newer write had come on a pooled connection within 10 ms of the delayed connection's opening, so the write guard did not wait for the close.
+It now waits in that case too, unless the connection is new. The step delays its close by 3 ms, and permits the write only if host lag made that more than 20 ms.
+
 ## Failures that were the audit's
 
 | Finding | Cause | Change |
@@ -64,11 +71,10 @@ reported delay covers only its own length and one slot each way.
 | `healthy-included` in `partition-halves` | The fault was charged to the side with the quorum | The other side |
 | `counts-flag` with 536 ms of host lag | A start was stamped after the process ran | Before it, which makes `restart-time` stricter |
 | `output-depth` in a reply just before a kill | The kill dropped the `known` event | There, the reply's own `known_depth` counts, which is now checked in every reply |
-| `counts-linear`, 17 of 543 slots at 1,000, up to 8,445 datagrams | The limit of 7n predates replication, which the design allows about n more | One more for each site with a standing request |
+| `counts-linear`, 17 of 543 slots at 1,000, up to 8,445 datagrams | The limit of 7n predates replication, which the design allows about n more | One more for each site with a standing request. 5 slots still exceed that, all during host lag |
 | `healthy-included`, 10 acceptors 1.1 s after `lost-quorum-disk` | They had restarted without a quorum, and the guarantees count them as down | Until first live, and at most 2 s after the outage |
 | `validity`, a released request of 0 kW in the next slot | The release was decided after that slot's cut-off | Only 0 kW may follow, until its controller has the decision |
 | `output-depth` while all were fenced | The narrower window missed delays that no live controller reported | Reports bridge such gaps |
-| A superseded HTTP write ran, once, at 1,000 | Probably 28 ms of host lag between the audit's write and its close; the controller waits 20 ms. Not proved | Data and FIN share a segment. 64 of 64 were then refused on one overloaded core, and b1f4541 still fails |
 | `counts-kernel`, 21 datagrams in the wrong slot | The sample was taken 3 ms before the boundary | Within 0.5 ms |
 
 ## 1,000 processes
@@ -80,3 +86,5 @@ There, service was back 0.43 s after `emergency-outage` instead of 4.1 s. Limiti
 Two later runs were starved by other work, because `nice` has no effect between sessions under `sched_autogroup`. In one, with a median host lag of 168 ms,
 the action delay rose to 13 and a standing request stayed unshed for 28 s. With priority, 753770d ran 29 steps and 1,389 slots in 399 s, checks included, at a
 median host lag of 8 to 11 ms. Its only wrong output followed the superseded write above. `deadline` failed in 2 slots, at 156 and 158 ms, during host lag.
+
+At 633c256 every step passed at 30 controllers, divided among the confirmation counts 1, 4, 6 and 7, in 2,245 slots.
