@@ -151,6 +151,11 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 // isSlow reports whether more acknowledgements were late than losses and a pause explain.
 func (r *certifierSlot) isSlow() bool { return r.lateAckCount > maxLostLeaves }
 
+// expectsSlowRound reports whether the next round will be late too. After several pauses, unlike on slow links, it will not.
+func (c *Certifier) expectsSlowRound(round *certifierSlot, statement *knowledge.Statement) bool {
+	return round.isSlow() && (len(statement.Requests) > 0 || round.lateAckCount > c.schedule.Topology.Cluster.MaxFaults/2)
+}
+
 // listMissing returns the controllers that have not acknowledged.
 func (r *certifierSlot) listMissing() roster.Set { return r.listOccupants(r.tally.ListMissing()) }
 
@@ -244,7 +249,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		return
 	}
 	round.hasCertified = true
-	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: round.isSlow() && slot > anchor.GetSlot(), Totals: c.takeTotals(round, &statement), Certificate: certificate}
+	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: slot > anchor.GetSlot() && c.expectsSlowRound(round, &statement), Totals: c.takeTotals(round, &statement), Certificate: certificate}
 	broadcast.LimitTotals(timing, verdict)
 	c.ctx.SendToAll(c.schedule.GetRoles(slot).Heads, c.schedule.GetClass(slot), verdict)
 	if verdict.IsUrgent {
