@@ -136,8 +136,11 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 		}
 		return
 	}
-	round.pendingAckCount = max(0, round.pendingAckCount-1)
-	if first, end := getRange(round.layout, from, ack); round.tally.Add(first, end, &ack.Statement) {
+	first, end := getRange(round.layout, from, ack)
+	if ack.ForGroup || round.polls[first].count > 0 {
+		round.pendingAckCount = max(0, round.pendingAckCount-1)
+	}
+	if round.tally.Add(first, end, &ack.Statement) {
 		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot()) {
 			round.lateAckCount, round.lastLateAckAt = round.lateAckCount+1, c.ctx.Now
 		}

@@ -35,6 +35,14 @@ func (r *certifierSlot) hasParentReported(index int) bool {
 	return r.tally.Covers(r.layout.Positions[index].Parent)
 }
 
+// countExpectedAcks returns how many acknowledgements a polled position can send. The child of a silent head also bypasses it.
+func (r *certifierSlot) countExpectedAcks(index int) int {
+	if r.layout.Positions[r.layout.Positions[index].Parent].IsHead() && !r.hasParentReported(index) && r.polls[index].count == 0 {
+		return 2
+	}
+	return 1
+}
+
 // getAnswerTime returns when the answer to the first poll of a position is overdue, or model.Never.
 func (r *certifierSlot) getAnswerTime(index int) time.Duration {
 	if sent := r.polls[index]; sent.count > 0 {
@@ -86,9 +94,14 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 		round.overflowCount++
 	}
 	for _, index := range due[:min(quota, int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)))] {
+		ackCount := round.countExpectedAcks(index)
+		if remaining -= ackCount; remaining < 0 {
+			resumeAt = max(resumeAt, c.ctx.Now+timing.RoundTrip)
+			break
+		}
 		sent := round.polls[index]
 		round.polls[index] = poll{sent.count + 1, cmp.Or(sent.firstAt, sendTime), sendTime}
-		round.pendingAckCount++
+		round.pendingAckCount += ackCount
 		c.ctx.Send(layout.GetOccupant(index), class, request)
 		// The answers are larger than the polls, and queue on the ingress.
 		sendTime += timing.Core.SerializationDelay * 3 / 2
