@@ -92,6 +92,8 @@ A certificate for the verdict two slots later was rejected without a trial: it w
   waits for the next slot, in which the head is idle.
 - **A second verdict cannot be repaired**, because its receiver misses nothing. Three separate lags of a whole slot came from that: a relay that died between an urgent
   verdict and the next, a dead relay's leaves that had pulled the first, and a head that dropped a certificate as too late which the other heads had sent.
+- **Three pauses looked like slow links.** Their certificate took the next verdict, and `pauses.yaml` applied 57% of its slots on time instead of 76%. A certificate is now
+  urgent only if a link is reported slow or many acknowledgements were late: 72%.
 - **Polls went to the late instead of the lost.** With 300 acknowledgements merely late, the first round of polls used up the budget. It now takes a quarter.
 
 ## The price
