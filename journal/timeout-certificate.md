@@ -100,7 +100,17 @@ A certificate for the verdict two slots later was rejected without a trial: it w
 
 On long links, depth 2 waits for a round without a listed absentee. In the storm at 50 ms its p99 was 5.5 and 11.2 s on two seeds, against 4.8 and 6.0 s.
 
-About one run of `zone` in six sheds at 750 ms instead of 500: only polls reach the live leaves of a dead relay, so the timeouts of its dead leaves start late.
+On seeds that no change was tried on:
+
+| Scenario | Shed, ms | Outputs differ, ms |
+|---|---|---|
+| `zone` | 500, 500, 500, 517, 750, 750 | 1 to 18 |
+| `zone-lte` | 750, four times 1,000, 1,250 | 1 to 11 |
+| `combined` | five from 1,250 to 1,500, and 2,000 | 0 to 319 |
+| `hurricane` | 1,028, 1,250, 1,750, 2,000 | 1 to 1,023 |
+
+`zone` takes a slot more when the timeouts end after 455 ms, probably because they start with a poll. `zone-lte` does when a certificate is late just as the action
+delay rises to 3, or when a slot's setpoint lacks a slow site's offer.
 
 Suspects, three grades of evidence, postponed drafts and three rules that limited polls and acknowledgements are gone. Inherited timeouts, the bypass, urgent verdicts and two
 allowances in the schedule are new. The named constants went from 19 to 18, and the code is longer than before.
