@@ -13,8 +13,9 @@ It is *ended* if first is at most the slot of the last release or of its site's 
 **Records** (`shedding/record.go`, `requests/{registry,replicas,exchange}.go`)
 
 1. A record is (version, requests). Merge takes the higher version, and adds each request of the other whose first slot is above that version. Per source, the later first slot wins.
-2. At a cut-off a verified site publishes, with that slot as the version, if its requests have changed, and once after each start. An unverified site only merges its writes in.
-3. A copy is verified once every other listed member has sent its own copy to this process.
+2. At a cut-off a site that has compared its record with a replica's publishes, with that slot as the version, if its requests have changed, and once after each start. Until then it only merges its writes in.
+3. A copy is verified once every other listed member has sent its own copy to this process, and at least one member has, unless there was a release.
+   A replica that is listed again needs a new answer, or two other listed members.
 4. The site sends until each listed replica confirms the synced checksum. Replicas send to each other only while the site is unlisted, or to correct an older copy.
 5. Members merge the requests that a decided value names, before they acknowledge it.
 
@@ -35,10 +36,10 @@ It is *ended* if first is at most the slot of the last release or of its site's 
     if anchor >= censusFrom, nothing is unverified, and every unstated site is blocked or waived:
         floor = min(floor, max(census, peak)); peak = 0; censusFrom = slot
     if the slot is refused and the census has a standing request, 0 included: retained = 0
-    for the census above the anchor's floor, the previous slot's late offers, and a standing setpoint:
+    for the census above every floor since its anchor, the previous slot's late offers, and a standing setpoint:
         if its k-th value > floor: floor = that; peak = 0; censusFrom = slot
     peak = max(peak, standing setpoint); if that setpoint equals the floor: peak = 0; censusFrom = slot + 1
-    name the confirming requests that are not replicated
+    name the confirming requests that are not replicated, until their listed replicas have acknowledged; their sites are not waived
     demand = max(floor, retained, order)
 
 The floor remembers the k that confirmed it, so a raised `confirmation_count` ends no hold.

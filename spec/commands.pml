@@ -9,7 +9,8 @@
  * 2. No command applies after its lifetime.
  * 3. A command that is reported as done was applied, and one that is reported as failed never is.
  *
- * Parameters: ORIGINS, SLOTS, LIFETIME. Each BROKEN_ macro removes one rule.
+ * Parameters: ORIGINS, SLOTS, LIFETIME. With RESTART, origins 0 and 1 are successive processes of one controller.
+ * Each BROKEN_ macro removes one rule.
  */
 #include "bits.h"
 #include "goals.h"
@@ -39,6 +40,11 @@ bool is_blocked;
 byte issued[ORIGINS], last_offered[ORIGINS], checked_through[ORIGINS], pending;
 byte offers[ORIGINS]; /* bit i is set if the command was offered for slot + i */
 
+/* The first slot for which the restarted process can offer, or 0 before the restart. */
+byte restart_slot;
+byte observed_receipt_slot;
+bool has_observed_restart_slot;
+
 /* History variables. */
 byte applied, done, failed, newest_applied_slot;
 
@@ -61,7 +67,19 @@ byte origin, chosen_slot;
 
 #define IS_APPLICABLE(in_slot) (!IS_EXPIRED(in_slot) && !IS_SUPERSEDED && !(is_blocked && origin == 0))
 
-#ifdef BROKEN_RECEIPT_WITHOUT_ORIGIN
+#ifdef RESTART
+#define IS_RUNNING (origin == (restart_slot != 0))
+#else
+#define IS_RUNNING true
+#endif
+
+#ifdef BROKEN_AMBIGUOUS_RECEIPT
+#define IS_RECEIPT_AMBIGUOUS false
+#else
+#define IS_RECEIPT_AMBIGUOUS (issued[origin] <= restart_slot && !has_observed_restart_slot)
+#endif
+
+#if defined(BROKEN_RECEIPT_WITHOUT_ORIGIN) || defined(RESTART)
 #define HAS_RECEIPT (receipt_slot == issued[origin])
 #else
 #define HAS_RECEIPT (receipt_slot == issued[origin] && receipt_origin == origin)
@@ -77,7 +95,7 @@ byte origin, chosen_slot;
 inline offer_command() {
 	select(chosen_slot : slot + 1 .. slot + 2);
 	if
-	:: chosen_slot > last_offered[origin] && !IS_EXPIRED(chosen_slot) ->
+	:: chosen_slot > last_offered[origin] && chosen_slot >= MAX(issued[origin], restart_slot) && !IS_EXPIRED(chosen_slot) && !IS_RECEIPT_AMBIGUOUS ->
 		checked_through[origin] = (last_offered[origin] <= checked_through[origin] -> chosen_slot - 1 : checked_through[origin]);
 		last_offered[origin] = chosen_slot; SET_BIT(offers[origin], chosen_slot - slot)
 	:: else
@@ -132,17 +150,31 @@ inline collect_result() {
 	fi
 }
 
+/* A command that is submitted later is checked against the observed state. */
+inline observe_slot() {
+	observed_receipt_slot = receipt_slot;
+	if
+	:: HAS(pending, origin) -> collect_result()
+	:: else
+	fi
+}
+
 active proctype run_cluster() {
 	do
 	:: atomic {
 		if
 		:: slot < SLOTS -> advance_slot(); is_decided = true; decide_slot()
 		:: slot < SLOTS -> advance_slot(); is_decided = false
+#ifdef RESTART
+		:: restart_slot == 0 -> restart_slot = MAX(slot + 1, last_offered[0]); pending = 0
+		:: restart_slot != 0 && slot >= restart_slot && is_decided -> has_observed_restart_slot = true; origin = 1; observe_slot()
+#endif
 		:: select(origin : 0 .. ORIGINS - 1);
 			if
-			:: issued[origin] == 0 ->
+			:: IS_RUNNING && issued[origin] == 0 ->
 				select(chosen_slot : 1 .. slot + 1);
-				issued[origin] = chosen_slot; checked_through[origin] = slot; SET_BIT(pending, origin)
+				issued[origin] = chosen_slot; checked_through[origin] = slot;
+				pending = pending | (chosen_slot > observed_receipt_slot) << origin
 			:: HAS(pending, origin) -> offer_command()
 			:: HAS(pending, origin) && is_decided -> collect_result()
 			:: skip

@@ -10,6 +10,8 @@
  * Assumptions, each dropped by a macro:
  * - NO_INTACT_MEMBER: one member that has the protected write stays listed, and keeps its disk.
  * - STALE_REPLICA_ALONE: a census does not consist only of replicas that were unlisted when the write became protected.
+ * With ANY_ROSTER two others replace them: at most LACKING_MEMBERS members have missed or lost the protected
+ * write, and a certificate excludes at most EXCLUDED_MEMBERS listed members. Both default to 1.
  *
  * Only writes and publications advance the slot. A crash before a sync is a restart with an old disk.
  *
@@ -24,6 +26,7 @@
 
 #define SITE 0
 #define ALL_MEMBERS (BIT(MEMBERS) - 1)
+#define COUNT_MEMBERS(mask) (HAS(mask, 0) + HAS(mask, 1) + HAS(mask, 2) + HAS(mask, 3))
 #define FOR_MEMBERS(index) for (index : 0 .. MEMBERS - 1)
 
 /* first is 0 if the record has no request. A load of 0 stands for a withdrawal. */
@@ -35,8 +38,10 @@ typedef Record { byte version, first, load }
 #define OWN copies[SITE]
 
 Record copies[MEMBERS], old_disk;
-byte answered[MEMBERS]; /* mask of the members that have sent their copy to this process */
-byte listed = ALL_MEMBERS, verified = ALL_MEMBERS;
+byte listed = ALL_MEMBERS, compared = ALL_MEMBERS;
+
+/* answered has the senders of a copy from a member's start until its comparison. informed has the members that got one since their last start or return. */
+byte answered[MEMBERS], informed = ALL_MEMBERS;
 
 /* The site's process. write_first is 0 until it accepts a write. */
 byte write_first, write_load;
@@ -49,7 +54,7 @@ byte min_load, max_load, intact = ALL_MEMBERS, stale;
 
 /* Step arguments and temporaries. They are 0 between steps. */
 Record received, swapped;
-byte member, peer, acknowledging, stated_load;
+byte member, peer, verified, acknowledging, stated_load;
 bool is_replicated;
 
 #ifdef BROKEN_COUNTER_AS_VERSION
@@ -58,10 +63,29 @@ bool is_replicated;
 #define NEXT_VERSION (slot + 1)
 #endif
 
-#ifdef NO_INTACT_MEMBER
-#define MAY_FAIL(index) true
+#ifndef LACKING_MEMBERS
+#define LACKING_MEMBERS 1
+#endif
+#ifndef EXCLUDED_MEMBERS
+#define EXCLUDED_MEMBERS 1
+#endif
+
+#if defined(ANY_ROSTER)
+#define MIN_INTACT (MEMBERS - LACKING_MEMBERS)
+#elif defined(NO_INTACT_MEMBER)
+#define MIN_INTACT 0
 #else
-#define MAY_FAIL(index) ((intact & ~BIT(index)) != 0)
+#define MIN_INTACT 1
+#endif
+#define MAY_FAIL(index) (COUNT_MEMBERS(intact & ~BIT(index)) >= MIN_INTACT)
+#define MAY_PROTECT (COUNT_MEMBERS(listed) >= MAX(1, MIN_INTACT))
+
+#ifdef BROKEN_SOLE_MEMBER_VERIFIED
+#define IS_VERIFIED(index) HAS(compared, index)
+#elif defined(BROKEN_SITE_RELIES_ON_REPLICAS)
+#define IS_VERIFIED(index) (HAS(compared, index) && (HAS(informed, index) || COUNT_MEMBERS(listed & ~BIT(index)) >= 2))
+#else
+#define IS_VERIFIED(index) (HAS(compared, index) && (HAS(informed, index) || index != SITE && COUNT_MEMBERS(listed & ~BIT(index)) >= 2))
 #endif
 
 /* Record.Merge of received into a member's copy. */
@@ -84,29 +108,32 @@ inline merge_received(index) {
 
 inline send_copy(sender, receiver) {
 	COPY(received, copies[sender]); merge_received(receiver);
-	answered[receiver] = (HAS(verified, receiver) -> 0 : answered[receiver] | BIT(sender))
+	SET_BIT(informed, receiver);
+	answered[receiver] = (HAS(compared, receiver) -> 0 : answered[receiver] | BIT(sender))
 }
 
 /* Replicas.ObserveRoster. */
-inline verify_copy(index) {
+inline compare_copy(index) {
 	if
 #ifdef BROKEN_VERIFIED_BY_ONE_ANSWER
 	:: answered[index] != 0 ->
 #else
 	:: (listed & ~answered[index] & ~BIT(index)) == 0 ->
 #endif
-		SET_BIT(verified, index); answered[index] = 0
+		SET_BIT(compared, index); answered[index] = 0
 	:: else
 	fi
 }
 
 #ifdef BROKEN_PUBLISHED_BEFORE_VERIFICATION
 #define MAY_PUBLISH true
+#elif defined(BROKEN_PUBLISHED_WITHOUT_ANSWER)
+#define MAY_PUBLISH HAS(compared, SITE)
 #else
-#define MAY_PUBLISH HAS(verified, SITE)
+#define MAY_PUBLISH (HAS(compared, SITE) && HAS(informed, SITE))
 #endif
 
-/* Registry.publishRecord. Until the verification, a write is merged into the record without a new version. */
+/* Registry.publishRecord. Until the comparison with a replica, a write is merged into the record without a new version. */
 inline publish_record() {
 	if
 	:: MAY_PUBLISH ->
@@ -147,7 +174,7 @@ inline protect_if_replicated() {
 }
 
 inline restart_member() {
-	restart_count++; CLEAR_BIT(verified, member); answered[member] = 0;
+	restart_count++; CLEAR_BIT(compared, member); CLEAR_BIT(informed, member); answered[member] = 0;
 	if
 	:: member == SITE -> write_first = 0; write_load = 0; has_published = false
 	:: else
@@ -165,6 +192,7 @@ inline restart_member() {
 
 /* Property 1, for every set of listed members whose statements a certificate can hold. */
 inline check_censuses() {
+	FOR_MEMBERS(member) { verified = verified | IS_VERIFIED(member) << member }
 	for (acknowledging : 1 .. ALL_MEMBERS) {
 		stated_load = 0;
 		FOR_MEMBERS(member) {
@@ -176,7 +204,10 @@ inline check_censuses() {
 #ifndef BROKEN_UNVERIFIED_COPY_COUNTS
 		:: (acknowledging & ~verified) != 0
 #endif
-#ifndef STALE_REPLICA_ALONE
+#if defined(ANY_ROSTER)
+		/* The replicas of a listed site need not state their copies. */
+		:: !HAS(acknowledging, SITE) && COUNT_MEMBERS(listed & ~acknowledging) > EXCLUDED_MEMBERS
+#elif !defined(STALE_REPLICA_ALONE)
 		:: !HAS(acknowledging, SITE) && (acknowledging & ~stale) == 0
 #endif
 		:: else ->
@@ -192,11 +223,11 @@ inline check_convergence() {
 	listed = ALL_MEMBERS;
 	FOR_MEMBERS(member) {
 		FOR_MEMBERS(peer) { send_copy(peer, member) }
-		verify_copy(member)
+		compare_copy(member)
 	}
 	publish_record();
-	FOR_MEMBERS(member) { send_copy(SITE, member); assert(IS_EQUAL(copies[member], OWN)) }
-	assert(verified == ALL_MEMBERS && min_load <= OWN.load && OWN.load <= max_load);
+	FOR_MEMBERS(member) { send_copy(SITE, member); assert(IS_VERIFIED(member) && IS_EQUAL(copies[member], OWN)) }
+	assert(min_load <= OWN.load && OWN.load <= max_load);
 	assert(write_first == 0 || OWN.load == write_load);
 
 	FOR_MEMBERS(member) { SET_RECORD(copies[member], 0, 0, 0) }
@@ -214,15 +245,26 @@ active proctype run_group() {
 			write_first = NEXT_VERSION; slot++; write_count++;
 			min_load = MIN(min_load, write_load); max_load = MAX(max_load, write_load)
 		:: d_step { publish_record() }
-		:: d_step { write_load > 0 && listed != 0 -> adopt_write() }
-		:: d_step { write_first > 0 && listed != 0 -> protect_if_replicated() }
+		:: d_step { write_load > 0 && MAY_PROTECT -> adopt_write() }
+		:: d_step { write_first > 0 && MAY_PROTECT -> protect_if_replicated() }
 		:: d_step { check_convergence() }
 		:: select(member : 0 .. MEMBERS - 1);
 			if
 			:: select(peer : 1 .. MEMBERS - 1); peer = (member + peer) % MEMBERS; d_step { send_copy(peer, member) }
-			:: !HAS(verified, member) -> verify_copy(member)
-			:: !HAS(listed, member) -> SET_BIT(listed, member)
+			:: !HAS(compared, member) -> compare_copy(member)
+			:: member == SITE -> SET_BIT(listed, SITE)
+			:: member != SITE && !HAS(listed, member) ->
+#ifdef BROKEN_ANSWER_FROM_BEFORE_RETURN
+				informed = informed & ~(compared & BIT(member));
+#else
+				CLEAR_BIT(informed, member); answered[member] = 0;
+#endif
+				SET_BIT(listed, member)
+#ifdef ANY_ROSTER
+			:: CLEAR_BIT(listed, member)
+#else
 			:: HAS(listed, member) && MAY_FAIL(member) -> CLEAR_BIT(listed, member); CLEAR_BIT(intact, member)
+#endif
 			:: restart_count < RESTARTS -> COPY(old_disk, copies[member])
 			:: restart_count < RESTARTS -> restart_member()
 			fi
@@ -231,7 +273,7 @@ active proctype run_group() {
 		d_step {
 			check_censuses();
 			SET_RECORD(received, 0, 0, 0); SET_RECORD(swapped, 0, 0, 0);
-			member = 0; peer = 0; acknowledging = 0; stated_load = 0; is_replicated = false
+			member = 0; peer = 0; verified = 0; acknowledging = 0; stated_load = 0; is_replicated = false
 		}
 	}
 	od

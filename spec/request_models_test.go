@@ -37,15 +37,18 @@ func listRequestModelSizes() []modelSize {
 			"BROKEN_UNVERIFIED_COPY_COUNTS", "BROKEN_PUBLISHED_BEFORE_VERIFICATION", "BROKEN_COUNTER_AS_VERSION",
 			"BROKEN_ADOPTED_REQUEST_DROPPED", "BROKEN_ENDED_REQUEST_MERGED",
 		}, goals: []string{"RECORD_RESTORED", "STATED_AFTER_ADOPTION", "WITHDRAWAL_BEFORE_VERIFICATION"}},
-		{name: "records_3_members", file: records, parameters: formatRecords(3, 1, 2, 1), variants: []string{"BROKEN_VERIFIED_BY_ONE_ANSWER"}},
-		{name: "records_4_members", file: records, parameters: formatRecords(4, 1, 1, 1)},
-		{name: "records_3_members_2_restarts", file: records, parameters: formatRecords(3, 1, 2, 2), large: true},
-		{name: "records_2_members_3_restarts", file: records, parameters: formatRecords(2, 2, 3, 3), large: true},
+		{name: "records_3_members", file: records, parameters: formatRecords(3, 1, 1, 2), variants: []string{"BROKEN_VERIFIED_BY_ONE_ANSWER"}},
+		{name: "records_3_members_any_roster", file: records, parameters: formatRecords(3, 1, 2, 1) + " ANY_ROSTER", variants: []string{
+			"BROKEN_SOLE_MEMBER_VERIFIED", "BROKEN_ANSWER_FROM_BEFORE_RETURN", "BROKEN_PUBLISHED_WITHOUT_ANSWER", "BROKEN_SITE_RELIES_ON_REPLICAS",
+		}},
+		{name: "records_3_members_2_writes", file: records, parameters: formatRecords(3, 1, 2, 1), large: true},
+		{name: "records_4_members_any_roster", file: records, parameters: formatRecords(4, 1, 1, 1) + " ANY_ROSTER", large: true},
 
 		{name: "commands_2_origins", file: commands, parameters: "ORIGINS=2 SLOTS=6 LIFETIME=3", variants: []string{
 			"BROKEN_ORDER_OF_ARRIVAL", "BROKEN_EQUAL_SLOT_ACCEPTED", "BROKEN_NO_EXPIRY", "BROKEN_SHORT_RECEIPT",
 			"BROKEN_RECEIPT_WITHOUT_ORIGIN", "BROKEN_FAILURE_BEFORE_LAST_OFFER", "BROKEN_MISSED_SLOT_IGNORED",
 		}, goals: []string{"ALL_DONE", "SUPERSEDED", "APPLIED_WITHOUT_RESULT"}},
+		{name: "commands_restart", file: commands, parameters: "ORIGINS=2 SLOTS=6 LIFETIME=3 RESTART", variants: []string{"BROKEN_AMBIGUOUS_RECEIPT"}},
 		{name: "commands_3_origins", file: commands, parameters: "ORIGINS=3 SLOTS=5 LIFETIME=2", large: true},
 	}
 }

@@ -8,7 +8,7 @@
  * 1. Silence never restores load: the output is at least every value that was confirmed, for as long as
  *    CONFIRMATIONS sites have decided requests of that value that no write or command has ended.
  * 2. Only requests that were active in one slot confirm a rise: no dead, lapsed or ended one,
- *    and none from a census older than one that has lowered the floor.
+ *    and no older census undoes a fall.
  * 3. From every state, SETTLING_SLOTS slots without loss lower the output to what is still requested.
  *
  * The number of a site's write stands for the request's first slot, and certificates are indexed by age.
@@ -43,7 +43,8 @@ typedef Ranking {
 
 typedef Certificate {
 	bool is_present, has_census, has_standing_request;
-	byte anchor_floor, unstated;
+	byte max_floor; /* the highest floor from the anchor on */
+	byte unstated;
 	byte ended; /* mask of the sites whose requests a command has ended after the anchor */
 	Ranking requests
 }
@@ -51,8 +52,8 @@ typedef Certificate {
 /* The sites' newest writes, and the replicas' copies. */
 byte request_first[SITES], request_load[SITES], active_sites, copy_first[SITES], copy_load[SITES], write_count;
 
-/* shedding.State. census_age is the age of censusFrom, and named_* is the list of unreplicated requests. */
-byte floor, peak, census_age = MAX_AGE, retained, order_load, waived, blocked, ended_through[SITES], named_first[SITES], named_load[SITES];
+/* shedding.State. usable_ages is 1 + the age of censusFrom, and named_* is the list of unreplicated requests. */
+byte floor, peak, usable_ages = MAX_AGE + 1, retained, order_load, waived, blocked, ended_through[SITES], named_first[SITES], named_load[SITES];
 
 /* The part of the state that only the slot's own acknowledgements read. */
 bool has_setpoint;
@@ -73,7 +74,7 @@ mtype command;
 Ranking offer, scratch;
 byte argument, delivered, evidence_age, rival_load, site, other, age, count, confirmed, confirming, offered, stated_load;
 byte present_sites, replicated_sites, iteration, initial_floor;
-bool has_rival, is_rival_standing, has_overdue, is_standing, is_listed, has_site_ack, has_replica_ack, is_copy_stated, is_lost, is_refreshed, may_raise;
+bool has_rival, is_rival_standing, has_overdue, is_standing, is_listed, has_site_ack, has_replica_ack, is_copy_stated, is_lost, is_refreshed;
 
 #define EVIDENCE certificates[evidence_age]
 #define NEWEST certificates[0]
@@ -89,9 +90,9 @@ bool has_rival, is_rival_standing, has_overdue, is_standing, is_listed, has_site
 #endif
 
 #ifdef BROKEN_RISE_TO_ANCHOR_FLOOR
-#define WAS_ACTIVE(load, anchor_floor) true
+#define WAS_ACTIVE(load, max_floor) true
 #else
-#define WAS_ACTIVE(load, anchor_floor) ((load) > (anchor_floor))
+#define WAS_ACTIVE(load, max_floor) ((load) > (max_floor))
 #endif
 
 inline clear_ranking(target) {
@@ -106,7 +107,7 @@ inline copy_ranking(target, source) {
 
 inline clear_certificate(index) {
 	certificates[index].is_present = false; certificates[index].has_census = false; certificates[index].has_standing_request = false;
-	certificates[index].anchor_floor = 0; certificates[index].unstated = 0; certificates[index].ended = 0;
+	certificates[index].max_floor = 0; certificates[index].unstated = 0; certificates[index].ended = 0;
 	clear_ranking(certificates[index].requests)
 }
 
@@ -123,7 +124,7 @@ inline rank_requests(ranked, candidates) {
 	}
 }
 
-inline discard_earlier_censuses() { census_age = 0; peak = 0 }
+inline discard_earlier_censuses() { usable_ages = 1; peak = 0 }
 
 /* Names the confirming requests in the decision, and makes them owed. */
 inline name_confirming(decided) {
@@ -261,8 +262,10 @@ inline lower_floor() {
 	if
 	:: confirmed < floor ->
 		CHECK_GOAL(FALL_BY_WAIVER, (EVIDENCE.unstated & waived) != 0);
-		floor = confirmed; discard_earlier_censuses();
-		for (age : evidence_age + 1 .. MAX_AGE) { certificates[age].requests.admissible = 0 }
+		for (age : evidence_age + 1 .. MAX_AGE) {
+			FOR_SITES { certificates[age].requests.admissible = certificates[age].requests.admissible & ~((certificates[age].requests.load[site] <= floor) << site) }
+		}
+		floor = confirmed; discard_earlier_censuses()
 	:: confirmed >= floor && IS_PEAK_STALE -> discard_earlier_censuses()
 	:: else
 	fi
@@ -271,7 +274,7 @@ inline lower_floor() {
 inline apply_evidence() {
 	waived = waived & EVIDENCE.unstated;
 	if
-	:: EVIDENCE.has_census && evidence_age <= census_age && FALL_BLOCKERS == 0 -> lower_floor()
+	:: EVIDENCE.has_census && evidence_age < usable_ages && FALL_BLOCKERS == 0 -> lower_floor()
 	:: else
 	fi;
 #ifndef BROKEN_LAST_SETPOINT_KEPT
@@ -279,7 +282,7 @@ inline apply_evidence() {
 #endif
 	copy_ranking(scratch, EVIDENCE.requests);
 	FOR_SITES {
-		scratch.load[site] = (may_raise && WAS_ACTIVE(scratch.load[site], EVIDENCE.anchor_floor) && !HAS(EVIDENCE.ended, site) -> scratch.load[site] : 0)
+		scratch.load[site] = (WAS_ACTIVE(scratch.load[site], EVIDENCE.max_floor) && !HAS(EVIDENCE.ended, site) -> scratch.load[site] : 0)
 	}
 	raise_floor(scratch);
 	CHECK_GOAL(RISE_BY_CENSUS, confirmed > 0)
@@ -290,11 +293,11 @@ inline age_certificates() {
 		age = MAX_AGE - other;
 		certificates[age + 1].is_present = certificates[age].is_present; certificates[age + 1].has_census = certificates[age].has_census;
 		certificates[age + 1].has_standing_request = certificates[age].has_standing_request; certificates[age + 1].ended = certificates[age].ended;
-		certificates[age + 1].anchor_floor = certificates[age].anchor_floor; certificates[age + 1].unstated = certificates[age].unstated;
+		certificates[age + 1].max_floor = certificates[age].max_floor; certificates[age + 1].unstated = certificates[age].unstated;
 		copy_ranking(certificates[age + 1].requests, certificates[age].requests)
 	}
 	clear_certificate(0);
-	census_age = MIN(census_age + 1, MAX_AGE)
+	usable_ages = MIN(usable_ages, MAX_AGE) + 1
 }
 
 /* If has_overdue, the offers that missed this slot and exceed the floor count in the next one. */
@@ -313,11 +316,6 @@ inline collect_overdue() {
 
 inline decide_slot() {
 	collect_offers(); apply_command(); remove_ended_requests();
-#ifdef BROKEN_RISE_FROM_SUPERSEDED_CENSUS
-	may_raise = true;
-#else
-	may_raise = evidence_age == DELAY || evidence_age <= census_age;
-#endif
 
 	rank_requests(offer, offered);
 	count = 0;
@@ -345,6 +343,13 @@ inline decide_slot() {
 		rank_requests(offer, offered); name_confirming(offer)
 	:: else
 	fi;
+	/* The encoding of a state whose setpoint confirms the floor discards all censuses, including the slot's own. */
+	if
+#ifndef BROKEN_PEAK_NEVER_RESET
+	:: floor == standing_setpoint -> usable_ages = 0; peak = 0
+#endif
+	:: else
+	fi;
 
 	clear_ranking(scratch);
 	FOR_SITES { scratch.load[site] = owed_load[site] }
@@ -352,6 +357,9 @@ inline decide_slot() {
 	owed_output = MIN(owed_output, confirmed);
 	assert(OUTPUT >= owed_output); /* property 1 */
 
+#ifndef BROKEN_RISE_FROM_SUPERSEDED_CENSUS
+	for (age : 1 .. MAX_AGE) { certificates[age].max_floor = (certificates[age].has_census -> MAX(certificates[age].max_floor, floor) : 0) }
+#endif
 	collect_overdue(); clear_certificate(MAX_AGE)
 }
 
@@ -436,7 +444,7 @@ inline certify_slot() {
 	if
 	:: is_lost -> clear_certificate(0)
 	:: !is_lost && !NEWEST.has_census -> clear_ranking(NEWEST.requests)
-	:: else -> NEWEST.anchor_floor = floor
+	:: else -> NEWEST.max_floor = floor
 	fi;
 	has_setpoint = false; standing_setpoint = 0; proposer = 0;
 	age_certificates()
@@ -455,7 +463,7 @@ inline clear_temporaries() {
 	clear_ranking(offer); clear_ranking(scratch);
 	command = 0; argument = 0; delivered = 0; evidence_age = 0; rival_load = 0; site = 0; other = 0; age = 0; count = 0;
 	confirmed = 0; confirming = 0; offered = 0; stated_load = 0;
-	has_rival = false; is_rival_standing = false; has_overdue = false; is_standing = false; may_raise = false; is_listed = false;
+	has_rival = false; is_rival_standing = false; has_overdue = false; is_standing = false; is_listed = false;
 	has_site_ack = false; has_replica_ack = false; is_copy_stated = false; is_lost = false; is_refreshed = false
 }
 
@@ -496,7 +504,7 @@ inline clear_state() {
 		ended_through[site] = 0; named_first[site] = 0; named_load[site] = 0; owed_load[site] = 0
 	}
 	for (age : 1 .. MAX_AGE) { clear_certificate(age) }
-	active_sites = 0; write_count = 0; floor = 0; peak = 0; census_age = MAX_AGE; retained = 0; order_load = 0; waived = 0; blocked = 0;
+	active_sites = 0; write_count = 0; floor = 0; peak = 0; usable_ages = MAX_AGE + 1; retained = 0; order_load = 0; waived = 0; blocked = 0;
 	owed_output = 0; ended_sites = 0; present_sites = 0; replicated_sites = 0; iteration = 0; initial_floor = 0
 }
 

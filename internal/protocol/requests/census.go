@@ -112,14 +112,16 @@ func (r *Registry) ObserveCertificate(certificate Certificate) {
 
 // GetEvidence returns what the newest certificate whose anchor is due by slot shows.
 func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
+	var maxLaterFloor uint32
 	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
 		certificate, anchor := &r.certificates[getRoundIndex(earlier)], r.config.FindAnchor(earlier)
 		if certificate.Anchor != earlier || anchor.Roster == nil || earlier+anchor.Roster.GetName().ActionDelay > slot {
+			maxLaterFloor = max(maxLaterFloor, anchor.getFloor())
 			continue
 		}
 		excluded := anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 		return &shedding.Evidence{
-			Anchor: earlier, DueSlot: earlier + anchor.Roster.GetName().ActionDelay, AnchorFloor: anchor.getFloor(),
+			Anchor: earlier, DueSlot: earlier + anchor.Roster.GetName().ActionDelay, AnchorFloor: anchor.getFloor(), MaxLaterFloor: maxLaterFloor,
 			Census: certificate.Census, Excluded: excluded, Unstated: r.listUnstated(&anchor, excluded), Adopted: r.listAdopted(&anchor, excluded),
 		}
 	}

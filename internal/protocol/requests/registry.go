@@ -141,10 +141,10 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 }
 
 // publishRecord makes the standing requests of slot the site's record. A new version would end the requests
-// that an old or empty disk lacks. So until the record is verified, the writes are added to it one by one.
+// that an old or empty disk lacks. So until the record is compared with a replica's, the writes are added to it one by one.
 func (r *Registry) publishRecord(slot model.Slot) {
 	own := r.Replicas.getOwn()
-	if !own.isCompared {
+	if !own.isCompared || !own.hasAnswer() {
 		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: r.sources.listChanges(own.record.Requests, slot, &r.observed)}))
 		return
 	}

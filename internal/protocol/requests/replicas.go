@@ -24,6 +24,10 @@ type recordCopy struct {
 	members []member
 }
 
+func (c *recordCopy) hasAnswer() bool {
+	return slices.ContainsFunc(c.members, func(peer member) bool { return peer.hasAnswered })
+}
+
 // Replicas holds a controller's copies of records, and keeps them equal to those of the other members of each group.
 type Replicas struct {
 	id model.NodeID
@@ -133,17 +137,18 @@ func (r *Replicas) ObserveRoster(members *roster.Roster) {
 	hasReturned := members.Lists(r.id) && !r.members.Lists(r.id)
 	r.members, r.hasSeenRelease = members, r.hasSeenRelease && !hasReturned
 	for _, held := range r.copies {
-		listedCount := 0
+		// A site misses none of its own requests while it is away, and no replica states them while it is listed.
+		isOwn, listedCount := held.site == r.id, 0
 		for index := range held.members {
 			peer := &held.members[index]
-			if peer.hasAnswered = peer.hasAnswered && (!hasReturned || !held.isCompared); members.Lists(peer.id) {
+			if peer.hasAnswered = peer.hasAnswered && (isOwn || !hasReturned); members.Lists(peer.id) {
 				listedCount++
 			}
 		}
 		held.isCompared = held.isCompared || !slices.ContainsFunc(held.members, func(peer member) bool { return !peer.hasAnswered && members.Lists(peer.id) })
-		isCurrent := r.hasSeenRelease || len(held.members) == 0 || slices.ContainsFunc(held.members, func(peer member) bool { return peer.hasAnswered })
+		isCurrent := r.hasSeenRelease || len(held.members) == 0 || held.hasAnswer()
 		// Of two other listed members, one states its copy even if the other has just crashed, so no fall waits for their answers.
-		held.isVerified = held.isCompared && (isCurrent && members.Lists(r.id) || listedCount >= 2)
+		held.isVerified = held.isCompared && (isCurrent && members.Lists(r.id) || !isOwn && listedCount >= 2)
 	}
 }
 

@@ -34,6 +34,8 @@ type CommandQueue struct {
 	// entries is in the order of compareCommands.
 	entries []queuedCommand
 	lastID  uint64
+	// firstSlot is that of this process's first offer. An earlier process has offered for no later slot.
+	firstSlot model.Slot
 }
 
 // Submit queues a command that controller origin takes during slot, and returns the ID of its result.
@@ -91,8 +93,12 @@ func (q *CommandQueue) Cancel(id uint64) {
 
 // AddOldest adds to offer, the offer for slot, the oldest command that observed does not rule out.
 func (q *CommandQueue) AddOldest(cluster *model.Cluster, observed *State, slot model.Slot, offer *Offer) {
+	q.firstSlot = cmp.Or(q.firstSlot, slot)
 	for index := range q.entries {
-		if entry := &q.entries[index]; !entry.isCanceled && entry.issued <= slot && observed.checkCommand(cluster, slot, entry.command) == nil {
+		entry := &q.entries[index]
+		// A command of an earlier process can have the same receipt, so its outcome must be known first.
+		isReceiptAmbiguous := entry.issued <= q.firstSlot && observed.slot < q.firstSlot
+		if !entry.isCanceled && !isReceiptAmbiguous && entry.issued <= slot && observed.checkCommand(cluster, slot, entry.command) == nil {
 			if entry.lastOffered <= entry.checkedThrough {
 				entry.checkedThrough = slot - 1
 			}

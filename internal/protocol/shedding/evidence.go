@@ -15,7 +15,9 @@ type Evidence struct {
 	Anchor, DueSlot model.Slot
 	// AnchorFloor is the floor of the anchor. A request in Census that exceeds it was active in that slot.
 	AnchorFloor uint32
-	Census      Census
+	// MaxLaterFloor is the highest floor decided since. If the floor is lower now, a newer census or a release has lowered it.
+	MaxLaterFloor uint32
+	Census        Census
 	// Excluded holds the ascending controllers that have not acknowledged the anchor.
 	Excluded []model.NodeID
 	// Unstated holds the ascending sites whose requests neither they nor a replica have stated in Census.
@@ -59,11 +61,7 @@ func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	if census.hasStandingRequest && !s.setpoint.Present && !s.isPinned {
 		s.retained = 0
 	}
-	// After its due slot, a newer census may have lowered the floor.
-	if s.slot > evidence.DueSlot && evidence.Anchor < s.censusFrom {
-		return
-	}
 	s.raiseFloor(census.requests.removeFunc(func(r Request) bool {
-		return r.Kilowatts <= evidence.AnchorFloor || s.getEndedThrough(r.Site) > evidence.Anchor
+		return r.Kilowatts <= max(evidence.AnchorFloor, evidence.MaxLaterFloor) || s.getEndedThrough(r.Site) > evidence.Anchor
 	}), confirmationCount)
 }
