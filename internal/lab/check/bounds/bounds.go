@@ -211,7 +211,7 @@ func (m *Model) advanceLastSetpoint(seen *Observation, window []slotSummary) {
 		*last, m.lastSetpointSlot = Range{decision.Kilowatts, decision.Kilowatts}, seen.Slot
 	case decision.Present:
 		*last, m.lastSetpointSlot = Range{0, max(last.High, decision.Kilowatts)}, seen.Slot
-	case !decision.HasOutput && present.hasProposal:
+	case !seen.IsDecided && present.hasProposal:
 		// The next slot can continue a minority's votes in this one, which can have any lower setpoint.
 		last.Low = 0
 	}

@@ -146,6 +146,16 @@ func TestMarkedSetpointSurvivesAnImmediateRestartOfItsGroup(t *testing.T) {
 	f.requireBounds(f.decideSlots(100, refused, 80_000), 80_000, 80_000)
 }
 
+func TestProposalOfASlotThatRecoveryRefusedRestoresNoLoad(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	f.proposals[0] = model.Proposal{Kilowatts: 80_000, Present: true}
+	f.decideSlots(1, 0, 80_000)
+	f.proposals[0].Kilowatts = 0
+	f.advance(model.Decision{}, true)
+	f.proposals[0] = model.Proposal{}
+	f.requireBounds(f.decideSlots(1, refused, 80_000), 80_000, 80_000)
+}
+
 func TestRunnerUpKeepsTheFloorOnceItIsReplicated(t *testing.T) {
 	for standingSlots, expectedLow := range map[int]uint32{2: 0, replicationSlots + 1: 50_000} {
 		f := newFixture(t, model.Policy{})
