@@ -1,0 +1,74 @@
+# Review of test limits, checker rules and caveats
+
+A model-labelled review of what changed since 9b27cf8, by a model that wrote none of those changes. It read the diffs of the checker, the campaign, the
+acceptance tests and the audit, and the removed assertions of the engine's, storage's and servers' tests. The audit's changes before b1f4541 were reviewed
+separately ([audit](audit.md)). All runs are simulated. The fixes marked † are the reviewer's own, so this review does not cover them.
+
+## Changes that hid a fault, or could have
+
+| Change | What passed | Now |
+|---|---|---|
+| The bounds protected a request through a restart of its group only after 5 s | An engine that ignores its stored records fell from 90,000 to 0 kW after a restart of all controllers | † Protected from its first mark |
+| The bounds allowed any output once no member of a group had run throughout | **A real fault.** With a site and two replicas dead, the return of the third, stale or with an empty disk, restored 90,000 kW. b1f4541 held it | † A member that returns needs another's answer, or a release |
+| A refused slot may continue a slot without an output | Upward: the lasting 5,000,000 kW of a minority's vote, since fixed. Downward, the allowance was still there | † Only an undecided slot lowers the bound. No alarm in 1,500 runs |
+| The clock error followed the real round trip | A step of 121 ms. After the correction to 25 ms, still a step of 60 ms if the clock also drifted by 5 ppm | † Drift up to 100 ppm keeps the limit. A run with a faster drift anywhere still has the wide one for every drifting clock |
+| `TestDecisionsResumeAfterAllLinksTurnNarrow`: one marked slot in 40 | A cluster that never recovered | Every slot, and the recovery check |
+| Networks and permanent link changes only where the configured committee fits | Failures to recover on links that `init` accepts | Only links that `init` refuses end, at slot 279 |
+| Rounds compared only for decisions within the slot (already at 9b27cf8) | `rounds: 0` in a complete total of a slot that took 8 | † The decision's round replaces 0. `hops` stays 0 |
+
+The replica's fix has a price: both references now require no fall while such a member is its group's only one. Requiring two answers would also
+cover two stale members. It was not built: after a restart of 1,000 controllers with 30 down, 1.3 groups are expected to lack two members, and would block every fall.
+
+## Changes that hid nothing
+
+| Change | Reason |
+|---|---|
+| Calm test: 4,700 to 4,750 datagrams, 3,300 to 3,750 calls | At 9b27cf8 an offer was a reply, and no call. Restored: 4,700 (measured 4,557), and 2,994 for the calls without offers (2,505) |
+| Round bound after all controllers were dead | It adds the controllers that were down, and exempts no slot |
+| All clocks step together | Stricter than before: 5 ms around the moved boundary. An engine that is always valid still fails. † Steps of seconds gave two more false alarms, now removed |
+| A step's error lasts 2 s after it is undone | 30 ms, against 41 ms before |
+| Promise 4 under the timeout certificate | The rule is unchanged. But no whole-engine test reached it; see below |
+| Bounds: 3L+6 marked slots to follow a request | A fall that waits for every 16th slot fails half of the runs |
+| Recovery check: valid for 99% | It was one instant of liveness. After its first 12 slots, a disarmed output counts only as invalid |
+| Shares add up to min(output, total load) | The old sum gave a site more than its load. The new test also bounds each share |
+| `TestStepAfterASlowRoundTrip…`, deleted | `TestStepFencesAtOnceOnASlowLink` requires 17 ms instead of 39 |
+| `TestVerifiedClockIsReplacedOnly…`, deleted | One acceptor's frame can now move a controller's schedule. That controller is fenced until the next frame |
+| `TestLeafBypassesOnlyAParent…` waits three hops | The bypass now waits for a parent that pulled too. All counts are unchanged |
+| `TestHoldEndsWithTheLastSlotOfADeadProposer`: three slots later | The documented price of the census |
+| `TestOutputIsInvalidWhileTheCertificate…`: one-slot proposals | Standing ones that alternate in every slot no longer lower the output on long links, so the test saw no change |
+| Audit: an unchanged slot may be applied two slots late; a suppressed request binds only the output; a lost disk counts for no quorum | Each follows a documented rule, and none allows another output |
+| Deleted tests of holds, link tests, suspects and the analytic plan | The mechanisms are gone, and what clients see has new tests. `TestCommonPathDoesNotAllocate` has no successor |
+
+## Broken engines
+
+Each ran the campaign's seeds 1 to 150 with up to 16 controllers, until 12 runs had failed. The failure of the intact engine is subtracted.
+
+| Defect | Failed runs | Otherwise caught by |
+|---|--:|---|
+| No replication | 12 of 17 | |
+| A fall only in every 16th slot | 12 of 23 | |
+| A certificate is used before the leases end | 11 of 88 | |
+| Valid without the due slots | 11 of 103 | |
+| A dead site confirms a rise | 11 of 108 | |
+| Armed with an old output | 8 | |
+| A lease without a run of decisions | 7 | |
+| An older command applies | 3 | |
+| A fall although a group is absent | 2 | |
+| Replicas adopt nothing | 1 | |
+| Stored records are ignored | 0 | `protocol/requests` |
+| Unverified copies count | 0 | `protocol/requests` |
+| An unblock revives requests | 0 | `protocol` |
+| Steps are ignored | 0 | `protocol/clocksync` |
+| A timeout certificate grants every level | 0 for promise 4 | † `TestTimeoutCertificateClaimsNoMarkOfALiveController` |
+
+The checker reports each of the last five in a scenario written for it. So the quick campaign is too short for them, but not blind.
+
+## Caveats
+
+| Caveat | Verdict |
+|---|---|
+| Follow a restarted controller's higher share at once | A fault: equipment would shed an old disk's load for a second (reasoned, not run). Equipment now waits 2 s for `armed` |
+| A minority's value becomes the output; every acceptor has an empty disk; merged holds; the test value after shadow mode | Fixed in this round |
+| A late write on a connection that its client left open | Still wrong until the next write. It cannot be told from a pool's ([superseded writes](superseded-writes.md)) |
+| A one-slot proposal can be lost; a refused slot keeps the last setpoint; no action beyond `max_excluded` | Specified behavior |
+| Oscillators beyond 100 ppm | The campaign draws up to 16,000. One run in 2,600 marked 30 ms early at 15,362 ppm. The checker has no exemption for it |
