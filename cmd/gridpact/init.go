@@ -12,8 +12,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/csvtable"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 type initOptions struct {
@@ -121,7 +121,7 @@ func (o *initOptions) buildConfig(command *cobra.Command) (clusterConfig *config
 	if err := clusterConfig.Validate(); err != nil {
 		return nil, nil, err
 	}
-	if err := membership.CheckCapacity(cluster); err != nil {
+	if err := overlay.CheckCapacity(cluster); err != nil {
 		return nil, nil, fmt.Errorf("the links cannot carry a committee: %w", err)
 	}
 	// A local cluster without --zones has no zones to warn about.

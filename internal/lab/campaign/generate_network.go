@@ -5,8 +5,8 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
 // minTrunkKbitPerSite is about three times what a controller sends in a slot without faults.
@@ -29,7 +29,7 @@ func generateNetwork(random *rand.Rand, generated *scenario.Scenario) {
 }
 
 // hasCapacity reports whether `init` accepts the cluster's links.
-func hasCapacity(cluster model.Cluster) bool { return membership.CheckCapacity(&cluster) == nil }
+func hasCapacity(cluster model.Cluster) bool { return overlay.CheckCapacity(&cluster) == nil }
 
 // getFinalCluster returns the cluster that declares the real links as they are after the last fault.
 // No permanent link change may have a target that depends on the course of the run.

@@ -14,21 +14,14 @@ const (
 	MaxLevel = 4
 	// MaxDelay bounds how far GetDelay stretches a timeout. No answer arrives later, because receivers drop datagrams of that age.
 	MaxDelay = 2 * time.Second
-	// maxStretch covers the four hops of a gathered ballot on the slowest link that a roster can state.
+	// maxStretch covers the four hops of a gathered ballot on the longest link that a roster can state.
 	maxStretch = 2 * model.SlotDuration
 	// lateSlotsPerLevel exceeds the slots that crashes make late until the roster has unlisted them. A backoff would only prolong that.
 	lateSlotsPerLevel = 4
-	// lastLevelWithoutDrain lets an outage of under 3 s end without a wait for the next attempt.
-	lastLevelWithoutDrain = 2
+	maxLateCount      = MaxLevel * lateSlotsPerLevel
+	// drainSlots empty any queue whose datagrams are still accepted. drainPeriod leaves three times as long for slots to be on time again.
+	drainSlots, drainPeriod = model.Slot(MaxDelay / model.SlotDuration), 4 * model.Slot(MaxDelay/model.SlotDuration)
 )
-
-// Backoff belongs to one controller. The zero value is at level 0.
-type Backoff struct {
-	// lateCount rises by 1 with each late slot, and is halved by each slot that is on time.
-	lateCount int
-	// roundLevel rises by 1 with each SlotLateOnSlowLinks, is halved by each SlotOnTime, and is reset by a SlotLate.
-	roundLevel int
-}
 
 // Outcome is how a slot has ended.
 type Outcome uint8
@@ -42,33 +35,32 @@ const (
 	SlotLateOnSlowLinks
 )
 
+// Backoff belongs to one controller. The zero value is at level 0.
+type Backoff struct {
+	// lateCount counts the late slots, and slowCount the last ones in a row on slow links. Each slot on time halves both.
+	lateCount, slowCount int
+}
+
 // ObserveSlot takes the outcome of one slot.
 func (b *Backoff) ObserveSlot(outcome Outcome) {
-	if outcome == SlotOnTime {
-		*b = Backoff{lateCount: b.lateCount / 2, roundLevel: b.roundLevel / 2}
-		return
+	switch lateCount := min(b.lateCount+1, maxLateCount); outcome {
+	case SlotOnTime:
+		*b = Backoff{b.lateCount / 2, b.slowCount / 2}
+	case SlotLate:
+		*b = Backoff{lateCount: lateCount}
+	case SlotLateOnSlowLinks:
+		// The limit keeps a single slot on time from cancelling a drain interval.
+		*b = Backoff{lateCount, min(b.slowCount+1, 2*maxLateCount)}
 	}
-	if b.lateCount = min(b.lateCount+1, MaxLevel*lateSlotsPerLevel); outcome == SlotLateOnSlowLinks {
-		b.roundLevel = min(b.roundLevel+1, MaxLevel)
-	} else {
-		b.roundLevel = 0
-	}
-}
-
-// StretchRoundTimeout returns a timeout of the rounds under the backoff. It grows only on
-// slow links, because a longer wait for a crashed coordinator gains nothing.
-func (b *Backoff) StretchRoundTimeout(timeout time.Duration) time.Duration {
-	return min(timeout<<b.roundLevel, timeout+maxStretch)
-}
-
-// GetRoundStride returns the distance between the rounds that timeouts start, if a window has roundLength. It is
-// a power of two, so acceptors at different levels have the rounds of the highest in common.
-func (b *Backoff) GetRoundStride(roundLength time.Duration) int {
-	return 1 << bits.Len(uint((b.StretchRoundTimeout(roundLength)-1)/roundLength))
 }
 
 // GetLevel returns the exponent of the backoff.
-func (b *Backoff) GetLevel() int { return max(b.lateCount/lateSlotsPerLevel, b.roundLevel) }
+func (b *Backoff) GetLevel() int {
+	return max(b.lateCount/lateSlotsPerLevel, min(b.slowCount, MaxLevel))
+}
+
+// IsCongested reports whether slow links have raised the level to its limit.
+func (b *Backoff) IsCongested() bool { return b.slowCount >= MaxLevel }
 
 // GetDelay returns how long to wait for an answer before the next attempt: timeout,
 // doubled for each level and for each of the retryCount retries so far, up to MaxDelay.
@@ -83,11 +75,29 @@ func (b *Backoff) GetDelay(timeout time.Duration, retryCount int) time.Duration 
 // LimitCount returns how many of count requests to send at once. It halves count for each level, and rounds up.
 func (b *Backoff) LimitCount(count int) int { return (count + 1<<b.GetLevel() - 1) >> b.GetLevel() }
 
-// GetPeriod returns the distance between the slots in which attempts start. It is a
-// power of two, so controllers at different levels have both attempts and drain intervals in common.
-func (b *Backoff) GetPeriod() model.Slot {
-	return 1 << max(0, min(b.roundLevel, b.lateCount/lateSlotsPerLevel)-lastLevelWithoutDrain)
+// StretchRoundTimeout returns a timeout of the rounds under the backoff. It grows only on
+// slow links, because a longer wait for a crashed coordinator gains nothing.
+func (b *Backoff) StretchRoundTimeout(timeout time.Duration) time.Duration {
+	return min(timeout<<min(b.slowCount, MaxLevel), timeout+maxStretch)
 }
 
-// IsDraining reports whether slot starts no attempt, so that the queues of all links empty at the same time.
-func (b *Backoff) IsDraining(slot model.Slot) bool { return slot%b.GetPeriod() != 0 }
+// GetRoundStride returns the distance between the rounds that timeouts start, if a window has roundLength. It is
+// a power of two, so acceptors at different levels have the rounds of the highest in common.
+func (b *Backoff) GetRoundStride(roundLength time.Duration) int {
+	return 1 << bits.Len(uint((b.StretchRoundTimeout(roundLength)-1)/roundLength))
+}
+
+// GetDrainEnd returns the first slot that may run rounds during currentSlot, or 0 if all may. While slots stay
+// late on slow links, each period starts with an interval without rounds, in which the queues of all links empty together.
+func (b *Backoff) GetDrainEnd(currentSlot model.Slot) model.Slot {
+	if b.slowCount < maxLateCount {
+		return 0
+	}
+	return currentSlot - currentSlot%drainPeriod + drainSlots
+}
+
+// PresumesSlowLinks reports whether a late slot counts as SlotLateOnSlowLinks without evidence. Links can be slow
+// unknown to some controllers, so while slots stay late, all of them presume that in the same half of each period.
+func (b *Backoff) PresumesSlowLinks(currentSlot model.Slot) bool {
+	return b.lateCount == maxLateCount && currentSlot%drainPeriod > drainPeriod/2
+}

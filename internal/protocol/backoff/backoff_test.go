@@ -64,20 +64,21 @@ func TestRoundsAreStretchedOnlyOnSlowLinks(t *testing.T) {
 	}
 }
 
-func TestAllLevelsShareTheAttemptsOfTheHighest(t *testing.T) {
-	highest, attemptCount := buildBackoff(backoff.SlotLateOnSlowLinks, 1000), 0
-	for slot := range model.Slot(16) {
-		if highest.IsDraining(slot) {
-			continue
+func TestDrainIntervalsDependOnlyOnTheSlotNumber(t *testing.T) {
+	drainCount := 0
+	for slot := model.Slot(64); slot < 128; slot++ {
+		end := buildBackoff(backoff.SlotLateOnSlowLinks, 1000).GetDrainEnd(slot)
+		if other := buildBackoff(backoff.SlotLateOnSlowLinks, 16).GetDrainEnd(slot); other != end {
+			t.Errorf("slot=%d: drainEnd=%d, expected %d", slot, other, end)
 		}
-		attemptCount++
-		for lateSlotCount := range 16 {
-			if buildBackoff(backoff.SlotLateOnSlowLinks, lateSlotCount).IsDraining(slot) {
-				t.Errorf("lateSlotCount=%d: slot=%d drains, expected an attempt", lateSlotCount, slot)
-			}
+		if other := buildBackoff(backoff.SlotLate, 1000).GetDrainEnd(slot); other != 0 {
+			t.Errorf("slot=%d: drainEnd=%d on fast links, expected 0", slot, other)
+		}
+		if slot < end {
+			drainCount++
 		}
 	}
-	if attemptCount != 4 {
-		t.Errorf("attemptCount=%d in 16 slots, expected 4", attemptCount)
+	if drainCount != 16 {
+		t.Errorf("drainCount=%d in 64 slots, expected 16", drainCount)
 	}
 }

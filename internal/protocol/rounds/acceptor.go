@@ -89,7 +89,7 @@ func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 		// After a gather, the proposal can have waited for the offers, and it need not address this acceptor.
 		announceAt := max((slot-1).GetStart()+timing.Announce, previous.firstProposalAt+timing.Gather)
 		return max(previous.firstBoundAt+attemptTime, announceAt+timing.Spread+timing.Hop)
-	case !previous.isRunning && !a.ctx.Backoff.IsDraining(slot-1):
+	case !previous.isRunning:
 		return 0
 	default:
 		// The previous slot is held too.

@@ -233,7 +233,7 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
 	timing := c.schedule.GetTiming()
 	// A chain of prepared ballots from a stale slot would load the links for longer than a gather takes.
-	return !timing.AlwaysGathers && slot >= c.ctx.Slot-c.schedule.GetStaleAge() && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.decisions.Load(slot-1).Record.DecidedAt+timing.Spread)
+	return !timing.AlwaysGathers && !c.schedule.IsAbandoned(slot) && slot >= c.ctx.Slot-c.schedule.GetStaleAge() && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.decisions.Load(slot-1).Record.DecidedAt+timing.Spread)
 }
 
 // announceHorizon lets acceptors that know no recent decision give binding promises.

@@ -79,7 +79,7 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot) 
 	}
 	// In a gathered round 1, the offers queue behind the acceptors' reports.
 	queueTime := time.Duration(min(state.firstRoundReportCount, len(c.schedule.Topology.Committee))) * timing.Core.SerializationDelay * 5 / 4
-	return max(slot.GetStart()+max(timing.Collect, timing.Reoffer+queueTime), state.offers.lastAt+getOfferGrace(timing))
+	return max(slot.GetStart()+max(timing.Collect, timing.Reoffer+queueTime), max(state.offers.lastAt, state.lastReportAt)+getOfferGrace(timing))
 }
 
 // selectValueOrWait returns what to propose if no vote forces a value, or false while offers can still arrive.

@@ -9,11 +9,9 @@ const (
 	staleSlots = 4
 	// maxFastRound is the longest round of which two fit into a slot after the collection. Longer ones delay the next slot.
 	maxFastRound = 100 * time.Millisecond
-	// trialSlots lets the backoff rise to its limit, a full queue of 2 s drain, and one attempt of 1 s succeed.
-	trialSlots = 16
 
-	// EvidenceSlots is how long a datagram is evidence about a link. It equals the longest distance between the attempts of a
-	// stalled cluster, and lets a slow peer measure, acknowledge, and have its slowdown drafted and decided, in one slot each.
+	// EvidenceSlots is how long a datagram is evidence about a link. It
+	// lets a slow peer measure, acknowledge, and have its slowdown drafted and decided, in one slot each.
 	EvidenceSlots = 4
 	// MinTotalLateness is by how much the round trips of a run must be late in all before they count as a slower link. One round trip
 	// on a cellular link reaches it. A busy host's 2 ms reach it only if ten round trips in a row have them.

@@ -22,9 +22,7 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	// A round is a hop and a datagram for each acceptor, in each direction.
 	own, core := s.GetOwnPath(), s.timing.Core
 	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay))
-	// Links can be slow without this controller's knowledge. If lateness lasts, all controllers assume that in the same intervals.
-	isTrialInterval := s.ctx.Backoff.GetLevel() == backoff.MaxLevel && s.ctx.Slot/trialSlots%2 == 1
-	if roundTime > min(s.timing.Round, maxFastRound) || isTrialInterval {
+	if roundTime > min(s.timing.Round, maxFastRound) || s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
 		return backoff.SlotLateOnSlowLinks
 	}
 	return backoff.SlotLate
@@ -43,7 +41,6 @@ func (s *Schedule) updateTiming() {
 	}
 }
 
-
 // GetRound returns the last round of slot that a timeout starts by unixTime.
 func (s *Schedule) GetRound(slot model.Slot, unixTime time.Duration) int {
 	round := min(s.timing.GetRound(slot, unixTime), consensus.MaxRound-2)
@@ -56,15 +53,20 @@ func (s *Schedule) GetRoundEnd(slot model.Slot, round int) time.Duration {
 	return s.timing.GetRoundStart(slot, round-(round-1)%stride+stride)
 }
 
+// IsAbandoned reports whether the backoff leaves an open slot to recovery. One that precedes a decided slot can no longer get an output.
+func (s *Schedule) IsAbandoned(slot model.Slot) bool {
+	return slot < s.ctx.Backoff.GetDrainEnd(s.ctx.Slot) || s.ctx.Backoff.IsCongested() && slot < s.Decisions.NewestDecided
+}
+
 // RunsRounds reports whether a slot gets further rounds. Open slots must not fill the
 // links, so one that is followed by more than those of one attempt is left to recovery.
 func (s *Schedule) RunsRounds(slot model.Slot) bool {
-	if !s.IsActive(slot) || s.Decisions.FindDecided(slot) != nil {
+	if !s.IsActive(slot) || s.Decisions.FindDecided(slot) != nil || s.IsAbandoned(slot) {
 		return false
 	}
 	attemptSlots := 1 + model.GetSlot(s.timing.SecondRound+s.timing.Round)
 	if s.IsStalled() {
-		return !s.ctx.Backoff.IsDraining(slot) && slot >= s.ctx.Slot-max(s.ctx.Backoff.GetPeriod()-1, attemptSlots)
+		return slot >= s.ctx.Slot-attemptSlots
 	}
 	openCount := model.Slot(0)
 	for later := slot + 1; later < s.ctx.Slot-model.GetSlot(s.timing.Announce+s.timing.Spread); later++ {
