@@ -34,7 +34,8 @@ Replica groups are the one input that no reply has. The bounds allow exactly one
 | `emergency-restart`, confirmation 3 | 1,000 | `shed-time` 27, `upper-bound` 5 | 0 although 47 GW stood. The disk was overloaded (below), so this row proves little |
 
 Three steps passed at first. The first version of the emergencies passed at 100 controllers: a third of the sites shared the highest value, so one
-hold served throughout. Values are now drawn again at each change. That version failed `shed-time` in 17 slots at 140, but on a starved host. In `dead-runner-up` the output fell to 0 unnoticed: later marks of the old slots
+hold served throughout. Values are now drawn again at each change. That version still passes at 70. It failed `shed-time` in 17 slots at 140, and
+`armed-current` in 1 at 150, both on a starved host. Loopback has no rate limit, so it cannot show the lock-up by long votes. In `dead-runner-up` the output fell to 0 unnoticed: later marks of the old slots
 excluded the dead site, and the audit took that for an absence at the time. Now only a slot's first mark counts. `minority-vote` still passes, in 3 of 3 attempts.
 
 ## Review of the tolerances that the previous audit loosened
@@ -88,3 +89,4 @@ the action delay rose to 13 and a standing request stayed unshed for 28 s. With 
 median host lag of 8 to 11 ms. Its only wrong output followed the superseded write above. `deadline` failed in 2 slots, at 156 and 158 ms, during host lag.
 
 At 633c256 every step passed at 30 controllers, divided among the confirmation counts 1, 4, 6 and 7, in 2,245 slots.
+At cdc4850, with 26 controllers and the counts 1, 2, 5 and 8, only `highest` failed, in 1 of 2,250 slots, during 14 ms of host lag.
