@@ -12,7 +12,7 @@
  *
  * Parameters: ACCEPTORS, MAX_FAULTS, ROUND_BALLOTS, RECOVERY_BALLOTS, LOST_DISKS,
  * FIRST_COORDINATORS. With WITNESSES, more than t controllers outside the committee store a value that
- * the rounds choose. With RIVAL_FIRST_SETS, ballot 0 has two sets of coordinators.
+ * the rounds choose. With COMPETING_FIRST_SETS, ballot 0 has two sets of coordinators.
  * With ADOPTION, an acceptor can copy a higher vote of another. One that has pruned the slot never replies, so it needs
  * no step. Each BROKEN_ macro removes one rule.
  */
@@ -99,7 +99,7 @@ byte acceptor, ballot, set, value, vote, old_promise, reply_count, restarted_cou
 #define NAMES_SET(report) (IS_RECOVERY || set == SHARED_SET || REPORTED_TAG(report) == set)
 #endif
 
-#ifdef RIVAL_FIRST_SETS
+#ifdef COMPETING_FIRST_SETS
 #define HAS_RIVAL_SET (!IS_RECOVERY)
 #else
 #define HAS_RIVAL_SET (!IS_RECOVERY && ballot > 0)

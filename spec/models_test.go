@@ -38,7 +38,7 @@ func listModelSizes() []modelSize {
 	const chain, validity = "chain.pml", "validity.pml"
 	return append([]modelSize{
 		{name: "rounds_3_acceptors_2_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 2, 0), variants: []string{
-			"BROKEN_ONE_OF_THREE", "RIVAL_FIRST_SETS", "BROKEN_IGNORED_PROMISE", "BROKEN_IGNORED_VOTES",
+			"BROKEN_ONE_OF_THREE", "COMPETING_FIRST_SETS", "BROKEN_IGNORED_PROMISE", "BROKEN_IGNORED_VOTES",
 			"BROKEN_NO_ACCEPTOR_FLOOR", "BROKEN_NO_COORDINATOR_FLOOR",
 		}},
 		{name: "rounds_3_acceptors_3_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 3, 0), variants: []string{
@@ -46,7 +46,7 @@ func listModelSizes() []modelSize {
 			"BROKEN_ENDORSED_IN_LATER_BALLOT", "BROKEN_BINDING_REPEATED_VOTE",
 		}},
 		{name: "rounds_5_acceptors_5_first_coordinators", file: consensus, parameters: formatConsensus(5, 2, 5, 2, 0) + " FIRST_COORDINATORS=5", variants: []string{"BROKEN_TWO_OF_FIVE"}},
-		{name: "rounds_2_values_in_1_ballot", file: consensus, parameters: formatConsensus(3, 1, 3, 1, 0) + " RIVAL_FIRST_SETS", variants: []string{"BROKEN_VOTES_GROUPED_BY_BALLOT"}},
+		{name: "rounds_2_values_in_1_ballot", file: consensus, parameters: formatConsensus(3, 1, 3, 1, 0) + " COMPETING_FIRST_SETS", variants: []string{"BROKEN_VOTES_GROUPED_BY_BALLOT"}},
 		{name: "recovery_5_acceptors_witnesses", file: consensus, parameters: formatConsensus(5, 1, 5, 1, 1) + " WITNESSES", variants: []string{"BROKEN_WITNESSES_NOT_ASKED"}},
 		{name: "recovery_3_acceptors_kept_disks", file: consensus, parameters: formatConsensus(3, 1, 0, 1, 2), variants: []string{"BROKEN_REUSED_RECOVERY_BALLOT"}},
 		{name: "recovery_3_acceptors_2_leaders", file: consensus, parameters: formatConsensus(3, 1, 1, 1, 2), variants: []string{

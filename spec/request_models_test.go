@@ -12,7 +12,7 @@ func formatRecords(members, maxLoad, writes, restarts int) string {
 
 func listRequestModelSizes() []modelSize {
 	const requests, records, commands = "requests.pml", "records.pml", "commands.pml"
-	const allOptions = " RIVAL OVERDUE RELEASES BLOCKS ORDERS"
+	const allOptions = " EXTRA_SITE OVERDUE RELEASES BLOCKS ORDERS"
 	return []modelSize{
 		{name: "requests_action_delay_2", file: requests, parameters: formatRequests(1, 1, 2, 3, 2, 1), variants: []string{
 			"BROKEN_NO_ADOPTION", "BROKEN_NAME_DROPPED_BY_ANY_CERTIFICATE", "BROKEN_LAPSED_REQUEST_OMITTED", "BROKEN_ABSENT_GROUP_IGNORED",
@@ -29,7 +29,7 @@ func listRequestModelSizes() []modelSize {
 		{name: "requests_commands_evidence_for_2_slots", file: requests, parameters: formatRequests(1, 1, 1, 2, 1, 2) + allOptions, large: true},
 		{name: "requests_2_sites", file: requests, parameters: formatRequests(2, 1, 1, 2, 1, 1) + " BLOCKS"},
 		{name: "requests_2_confirmations", file: requests, parameters: formatRequests(2, 2, 1, 3, 1, 1) + " RELEASES"},
-		{name: "requests_2_confirmations_2_loads", file: requests, parameters: formatRequests(2, 2, 2, 3, 1, 1) + " RIVAL", large: true, variants: []string{
+		{name: "requests_2_confirmations_2_loads", file: requests, parameters: formatRequests(2, 2, 2, 3, 1, 1) + " EXTRA_SITE", large: true, variants: []string{
 			"BROKEN_NAMED_AT_CONFIRMED_VALUE",
 		}},
 

@@ -14,7 +14,7 @@
  * The number of a site's write stands for the request's first slot, and certificates are indexed by age.
  *
  * Parameters: SITES, CONFIRMATIONS, MAX_LOAD, WRITES (of all sites), DELAY (the action delay), LIFETIME (of evidence).
- * Options: RIVAL adds a site that offers anything and has no record. OVERDUE adds offers
+ * Options: EXTRA_SITE adds a site that offers anything and has no record. OVERDUE adds offers
  * that count a slot late, and RELEASES, BLOCKS and ORDERS add commands.
  * UNLISTED_REPLICA drops an assumption. Each BROKEN_ macro removes one rule.
  */
@@ -33,7 +33,7 @@
 #define ALL_SITES (BIT(SITES) - 1)
 #define FOR_SITES for (site : 0 .. SITES - 1)
 
-/* The requests of an offer or a census. Index SITES is the rival's. */
+/* The requests of an offer or a census. Index SITES is the extra site's. */
 typedef Ranking {
 	byte load[SITES + 1];
 	byte first[SITES];  /* 0 unless the request has its source, so that a replica can adopt it */
@@ -72,9 +72,9 @@ byte phase;
 mtype = { RELEASE, ORDER, BLOCK, UNBLOCK };
 mtype command;
 Ranking offer, scratch;
-byte argument, delivered, evidence_age, rival_load, site, other, age, count, confirmed, confirming, offered, stated_load;
+byte argument, delivered, evidence_age, extra_site_load, site, other, age, count, confirmed, confirming, offered, stated_load;
 byte present_sites, replicated_sites, iteration, initial_floor;
-bool has_rival, is_rival_standing, has_overdue, is_standing, is_listed, has_site_ack, has_replica_ack, is_copy_stated, is_lost, is_refreshed;
+bool has_extra_site, is_extra_site_standing, has_overdue, is_standing, is_listed, has_site_ack, has_replica_ack, is_copy_stated, is_lost, is_refreshed;
 
 #define EVIDENCE certificates[evidence_age]
 #define NEWEST certificates[0]
@@ -217,7 +217,7 @@ inline collect_offers() {
 		:: else
 		fi
 	}
-	offered = offered | has_rival << SITES; offer.load[SITES] = rival_load; SET_BIT(offer.admissible, SITES)
+	offered = offered | has_extra_site << SITES; offer.load[SITES] = extra_site_load; SET_BIT(offer.admissible, SITES)
 }
 
 inline remove_ended_requests() {
@@ -302,7 +302,7 @@ inline age_certificates() {
 
 /* If has_overdue, the offers that missed this slot and exceed the floor count in the next one. */
 inline collect_overdue() {
-	delivered = (has_overdue -> ALL_SITES : 0); has_rival = false; rival_load = 0;
+	delivered = (has_overdue -> ALL_SITES : 0); has_extra_site = false; extra_site_load = 0;
 	clear_ranking(offer); clear_ranking(overdue); collect_offers();
 	FOR_SITES {
 		if
@@ -321,7 +321,7 @@ inline decide_slot() {
 	count = 0;
 	for (site : 0 .. SITES) { count = count + HAS(confirming, site) }
 	has_setpoint = count == CONFIRMATIONS;
-	is_standing = has_setpoint && (is_rival_standing || !HAS(confirming, SITES));
+	is_standing = has_setpoint && (is_extra_site_standing || !HAS(confirming, SITES));
 	retained = (has_setpoint -> confirmed : retained);
 	standing_setpoint = (is_standing -> confirmed : 0);
 	for (other : 0 .. SITES) {
@@ -461,9 +461,9 @@ inline write_request(index) {
 
 inline clear_temporaries() {
 	clear_ranking(offer); clear_ranking(scratch);
-	command = 0; argument = 0; delivered = 0; evidence_age = 0; rival_load = 0; site = 0; other = 0; age = 0; count = 0;
+	command = 0; argument = 0; delivered = 0; evidence_age = 0; extra_site_load = 0; site = 0; other = 0; age = 0; count = 0;
 	confirmed = 0; confirming = 0; offered = 0; stated_load = 0;
-	has_rival = false; is_rival_standing = false; has_overdue = false; is_standing = false; is_listed = false;
+	has_extra_site = false; is_extra_site_standing = false; has_overdue = false; is_standing = false; is_listed = false;
 	has_site_ack = false; has_replica_ack = false; is_copy_stated = false; is_lost = false; is_refreshed = false
 }
 
@@ -524,8 +524,8 @@ inline choose_slot_inputs() {
 	if :: delivered != active_sites -> has_overdue = true :: skip fi;
 #endif
 	for (age : DELAY .. MAX_AGE) { if :: evidence_age == 0 && certificates[age].is_present -> evidence_age = age :: skip fi }
-#ifdef RIVAL
-	if :: has_rival = true; select(rival_load : 0 .. MAX_LOAD); CHOOSE(is_rival_standing) :: skip fi;
+#ifdef EXTRA_SITE
+	if :: has_extra_site = true; select(extra_site_load : 0 .. MAX_LOAD); CHOOSE(is_extra_site_standing) :: skip fi;
 #endif
 	if
 	:: skip

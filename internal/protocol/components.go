@@ -32,7 +32,6 @@ import (
 type (
 	Effects  = step.Effects
 	Datagram = step.Datagram
-	Turn     = step.Turn
 )
 
 // Config holds what an Engine needs to start.

@@ -53,11 +53,11 @@ func (r *runResult) checkStatuses(first, end int, expected string, isExpected fu
 	}
 }
 
-// checkNoFence requires that no controller but the excused is fenced. The events must have been recorded.
-func (r *runResult) checkNoFence(excused ...model.NodeID) {
+// checkNoFence requires that no controller but those in exemptIDs is fenced. The events must have been recorded.
+func (r *runResult) checkNoFence(exemptIDs ...model.NodeID) {
 	r.t.Helper()
 	for _, traced := range r.events {
-		if traced.Event.Kind == model.EventFenced && !slices.Contains(excused, traced.Controller) {
+		if traced.Event.Kind == model.EventFenced && !slices.Contains(exemptIDs, traced.Controller) {
 			r.t.Errorf("%v: controller=%d is fenced: %s", traced.Time, traced.Controller, traced.Event.Reason)
 			return
 		}

@@ -49,7 +49,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		s.scheduleStatusSamples()
 		s.traceStatuses()
 		for _, shard := range s.shards {
-			shard.votes.expire(slot)
+			shard.votes.expireVotes(slot)
 		}
 		// A long run reads each slot back before the retention deletes it.
 		s.readBackSlots(int(int64(index) - s.cluster.RetentionSlots/2))

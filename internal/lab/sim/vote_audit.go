@@ -35,7 +35,7 @@ func (a *voteAudit) add(acceptor model.NodeID, vote model.Vote) (model.Value, bo
 	return earlier, !isKnown || earlier == vote.Value
 }
 
-func (a *voteAudit) expire(slot model.Slot) {
+func (a *voteAudit) expireVotes(slot model.Slot) {
 	if slot%voteMemorySlots == 0 {
 		clear(a.previous)
 		a.current, a.previous = a.previous, a.current

@@ -12,7 +12,7 @@ func TestVoteAuditRejectsTwoValuesInOneBallot(t *testing.T) {
 	otherValue := model.Vote{Slot: 5, Accepted: 1, Value: model.Value{Roster: 2}}
 	otherBallot := model.Vote{Slot: 5, Accepted: 2, Value: model.Value{Roster: 2}}
 	audit.add(0, vote)
-	audit.expire(voteMemorySlots)
+	audit.expireVotes(voteMemorySlots)
 	if _, isConsistent := audit.add(0, otherBallot); !isConsistent {
 		t.Error("a new ballot was rejected")
 	}

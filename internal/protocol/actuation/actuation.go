@@ -128,7 +128,7 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 	if end := min(a.currentUntil, standing.LeaseEnd); a.reported.Valid && end < at-time.Millisecond {
 		lapsed := a.reported
 		lapsed.Valid, lapsed.Armed = false, standing.LeaseEnd > at
-		a.report(end, lapsed)
+		a.reportOutput(end, lapsed)
 	}
 	hasApplied := a.applyNewest(since)
 	output := a.Read(ctx.Slot, standing)
@@ -142,10 +142,10 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 			ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: at})
 		}
 	}
-	a.report(at, output)
+	a.reportOutput(at, output)
 }
 
-func (a *Actuation) report(at time.Duration, output model.Actuation) {
+func (a *Actuation) reportOutput(at time.Duration, output model.Actuation) {
 	if last := &a.reported; !a.hasReported || last.Kilowatts != output.Kilowatts || last.Armed != output.Armed || last.Valid != output.Valid {
 		a.hasReported, a.reported = true, output
 		a.ctx.Emit(model.Event{Kind: model.EventOutputChanged, At: at, Slot: output.Slot, Output: output})

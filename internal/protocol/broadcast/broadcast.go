@@ -78,7 +78,7 @@ func (b *Broadcast) HandleTimer(timer step.Timer) {
 	case timer.Kind == timerVerdictDeadline:
 		b.issueVerdict(timer.Slot, b.slots.Get(timer.Slot))
 	default:
-		b.pull(timer.Slot, wire.Item(timer.Kind))
+		b.pullItem(timer.Slot, wire.Item(timer.Kind))
 	}
 }
 

@@ -143,9 +143,9 @@ func (b *Broadcast) listRosterHolders(slot model.Slot) []model.NodeID {
 	return holders
 }
 
-// pull makes one attempt to get an item, and schedules the next. One peer of the first attempt is asked to send the item later. So is
+// pullItem makes one attempt to get an item, and schedules the next. One peer of the first attempt is asked to send the item later. So is
 // one of each attempt after the intervals have begun to double, in case that peer has failed.
-func (b *Broadcast) pull(slot model.Slot, item wire.Item) {
+func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	layout, state, request := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item], wire.Pull{Slot: slot, Item: item}
 	if item == wire.ItemRoster {
 		base, _ := b.decisions.GetNewestRoster()

@@ -184,7 +184,7 @@ func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, o
 	a.slots.Get(entry.GetSlot()).collectors[role] = started
 	started.tally.Add(index, index+1, own)
 	a.schedulePoll(entry, role, started)
-	a.advance(entry, role, started)
+	a.advanceCollector(entry, role, started)
 }
 
 // IsReturning reports whether the controller is back after an absence for which no round waits.
@@ -272,14 +272,14 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 	first, end := getRange(layout, from, ack)
 	for role, target := range state.collectors {
 		if target != nil && !ack.ForGroup && first > target.position && target.tally.Add(first, end, &ack.Statement) {
-			a.advance(entry, role, target)
+			a.advanceCollector(entry, role, target)
 		}
 	}
 }
 
-// advance acknowledges as soon as every listed controller below has, and otherwise at the deadline. Later acknowledgements
+// advanceCollector acknowledges as soon as every listed controller below has, and otherwise at the deadline. Later acknowledgements
 // are forwarded in batches, which bounds the load on the parent.
-func (a *Acknowledger) advance(entry *decisions.Entry, role int, source *collector) {
+func (a *Acknowledger) advanceCollector(entry *decisions.Entry, role int, source *collector) {
 	slot, layout := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot())
 	switch {
 	case !source.isComplete && !source.tally.IsMissing(func(index int) bool { return layout.Roster.Lists(layout.GetOccupant(index)) }):

@@ -21,8 +21,8 @@ type drafting struct {
 	// draft is nil until the certifier has drafted. It is sent only if it changes the roster, or contradicts another's.
 	draft   *roster.Roster
 	hasSent bool
-	// rivalMissing is the most controllers that another certifier's draft leaves out.
-	rivalMissing int
+	// competingMissing is the most controllers that another certifier's draft leaves out.
+	competingMissing int
 }
 
 // scheduleDraft drafts for the first slot whose coordinators the draft can reach from earliest on, as late as helps.
@@ -87,7 +87,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft = name.GetID(), draft
 	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback
-	if !draft.HasSameContent(base) || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.rivalMissing > draft.CountMissing() {
+	if !draft.HasSameContent(base) || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.competingMissing > draft.CountMissing() {
 		c.sendDraft(round)
 	}
 }
@@ -108,13 +108,13 @@ func (c *Certifier) sendDraft(round *certifierSlot) {
 
 // HandleDraft contradicts another certifier's draft that leaves out controllers from which this one has heard.
 func (c *Certifier) HandleDraft(draft *wire.Draft) {
-	round, rival := c.slots.Find(draft.Anchor), c.decisions.FindRoster(draft.ID)
-	if round == nil || rival == nil {
+	round, competing := c.slots.Find(draft.Anchor), c.decisions.FindRoster(draft.ID)
+	if round == nil || competing == nil {
 		return
 	}
-	// A rival that was postponed is for a later slot, whose coordinators have not seen this draft.
-	round.rivalMissing = max(round.rivalMissing, rival.CountMissing())
-	if round.draft != nil && (!round.hasSent || draft.Slot > round.target) && rival.CountMissing() > round.draft.CountMissing() {
+	// A competing draft that was postponed is for a later slot, whose coordinators have not seen this draft.
+	round.competingMissing = max(round.competingMissing, competing.CountMissing())
+	if round.draft != nil && (!round.hasSent || draft.Slot > round.target) && competing.CountMissing() > round.draft.CountMissing() {
 		round.target = max(round.target, draft.Slot)
 		c.sendDraft(round)
 	}

@@ -29,8 +29,8 @@ const (
 // merger merges the offers that one position receives.
 type merger struct {
 	content shedding.Offer
-	// hasNews is set while content holds something that was not forwarded.
-	hasNews   bool
+	// isDirty is set while content holds something that was not forwarded.
+	isDirty   bool
 	sentCount int
 	// sent is the content of the last offer.
 	sent shedding.Offer
@@ -102,7 +102,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	if !c.schedule.RunsRounds(slot) {
 		return
 	}
-	state.relay.hasNews = state.relay.content.Merge(&own, &c.schedule.Topology.Cluster) || state.relay.hasNews
+	state.relay.isDirty = state.relay.content.Merge(&own, &c.schedule.Topology.Cluster) || state.relay.isDirty
 	c.forwardAsRelay(slot, state)
 	if needsBackup {
 		c.sendUp(slot, state.layout, state.layout.GetBackupParent(state.layout.GetIndex(c.ctx.ID)), &wire.Offer{Slot: slot, Hops: 1, Content: own})
@@ -126,7 +126,7 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	}
 	content := offer.Content
 	content.RemoveInadmissible(&c.schedule.Topology.Cluster, c.requests.GetObserved())
-	target.hasNews = target.content.Merge(&content, &c.schedule.Topology.Cluster) || target.hasNews
+	target.isDirty = target.content.Merge(&content, &c.schedule.Topology.Cluster) || target.isDirty
 	target.queueTime += c.schedule.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
 	if offer.Complete && !slices.Contains(target.completeSenders, from) {
 		target.completeSenders = append(target.completeSenders, from)
@@ -167,13 +167,13 @@ func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, positio
 		return nil
 	}
 	c.CancelTimer(kind, slot)
-	source.hasNews, source.sent = false, source.content
+	source.isDirty, source.sent = false, source.content
 	source.sentCount++
 	return &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: source.content, Complete: isComplete}
 }
 
 func (c *Collection) forwardAsRelay(slot model.Slot, state *slotState) {
-	if !state.relay.hasNews || state.relay.sentCount == maxOffers {
+	if !state.relay.isDirty || state.relay.sentCount == maxOffers {
 		return
 	}
 	position := state.layout.GetPosition(c.ctx.ID)
@@ -198,7 +198,7 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 	}
 	// A second offer can divide the coordinators, so only a higher setpoint is worth it.
 	isRaised := head.content.CanRaiseSetpoint(&head.sent)
-	if !isRaised && (head.sentCount > 0 || state.group < 0 && !head.hasNews) || head.sentCount == maxOffers || c.decisions.Load(slot).IsDecided {
+	if !isRaised && (head.sentCount > 0 || state.group < 0 && !head.isDirty) || head.sentCount == maxOffers || c.decisions.Load(slot).IsDecided {
 		return
 	}
 	position := &state.layout.Positions[state.layout.Heads[min(group, len(state.layout.Heads)-1)]]
@@ -213,7 +213,7 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 func (c *Collection) offerOverdue(slot model.Slot) {
 	previous := c.slots.Find(slot - 1)
 	// While that slot is open, it will probably reflect an offer that was sent on schedule.
-	if previous == nil || !c.decisions.Load(slot-1).IsDecided && previous.head.sentCount == 1 && !previous.head.hasNews {
+	if previous == nil || !c.decisions.Load(slot-1).IsDecided && previous.head.sentCount == 1 && !previous.head.isDirty {
 		return
 	}
 	if overdue, hasRequests := previous.head.content.GetOverdue(c.requests.GetObserved()); hasRequests {

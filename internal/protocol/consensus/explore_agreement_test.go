@@ -28,8 +28,8 @@ const (
 type schedule [consensus.CoordinatorsPerRound]int
 
 var (
-	// rivalSchedules are symmetric in the indexes 1 and 2.
-	rivalSchedules = []schedule{{0, 1, 2}, {0, 3, 4}}
+	// competingSchedules are symmetric in the indexes 1 and 2.
+	competingSchedules = []schedule{{0, 1, 2}, {0, 3, 4}}
 	// permutedSchedules name four controllers twice each, under different indexes.
 	permutedSchedules = []schedule{{0, 1, 2}, {1, 0, 3}, {2, 3, 4}}
 )
@@ -45,7 +45,7 @@ const (
 	defectTwoOfFive             defect = "two_of_five"
 	defectAnnouncersCoordinate  defect = "announcers_coordinate"
 	defectMixedIndexes          defect = "quorum_of_mixed_indexes"
-	defectRivalPreparedSets     defect = "rival_prepared_sets"
+	defectCompetingPreparedSets defect = "competing_prepared_sets"
 	defectVotesGroupedByBallot  defect = "votes_grouped_by_ballot"
 	defectEndorsedWithoutVote   defect = "endorsed_without_a_vote"
 	defectEndorsedInLaterBallot defect = "endorsed_in_a_later_ballot"
@@ -67,16 +67,16 @@ type agreementConfig struct {
 	// restartLimit bounds the acceptors that restart, once each, and lostDiskLimit those with an old or empty disk.
 	restartLimit, lostDiskLimit int
 	// witnessCount controllers outside the committee store a value that the rounds choose, before recovery starts.
-	witnessCount                                                int
-	hasFivePrepared, hasRivalPreparedSets, hasPermutedSchedules bool
-	defect                                                      defect
+	witnessCount                                                    int
+	hasFivePrepared, hasCompetingPreparedSets, hasPermutedSchedules bool
+	defect                                                          defect
 }
 
 func (c *agreementConfig) getSchedules() []schedule {
 	if c.hasPermutedSchedules {
 		return permutedSchedules
 	}
-	return rivalSchedules
+	return competingSchedules
 }
 
 // getSetSize returns the number of coordinator indexes of ballot.
@@ -245,7 +245,7 @@ func TestExploreAgreement(t *testing.T) {
 		"two_recovery_leaders":          {ballots: []model.Ballot{preparedBallot, recoveryBallot1, recoveryBallot2}, restartLimit: 1, lostDiskLimit: 1},
 		"five_prepared_coordinators":    {ballots: []model.Ballot{preparedBallot, round2Ballot}, hasFivePrepared: true, restartLimit: 3, lostDiskLimit: 3},
 		"permuted_schedules":            {ballots: []model.Ballot{round1Ballot, round2Ballot}, hasPermutedSchedules: true},
-		"two_values_in_one_ballot":      {ballots: []model.Ballot{preparedBallot}, hasRivalPreparedSets: true},
+		"two_values_in_one_ballot":      {ballots: []model.Ballot{preparedBallot}, hasCompetingPreparedSets: true},
 		"all_disks_lost_with_witnesses": {ballots: []model.Ballot{preparedBallot, recoveryBallot1}, restartLimit: 3, lostDiskLimit: 3, witnessCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -268,8 +268,8 @@ func TestExploreAgreementRejectsDefects(t *testing.T) {
 		{defect: defectTwoOfFive, ballots: twoRounds, hasFivePrepared: true},
 		{defect: defectAnnouncersCoordinate, ballots: []model.Ballot{round1Ballot, round2Ballot}},
 		{defect: defectMixedIndexes, ballots: []model.Ballot{round1Ballot, round2Ballot}, hasPermutedSchedules: true},
-		{defect: defectRivalPreparedSets, ballots: twoRounds, hasRivalPreparedSets: true},
-		{defect: defectVotesGroupedByBallot, ballots: []model.Ballot{preparedBallot}, hasRivalPreparedSets: true},
+		{defect: defectCompetingPreparedSets, ballots: twoRounds, hasCompetingPreparedSets: true},
+		{defect: defectVotesGroupedByBallot, ballots: []model.Ballot{preparedBallot}, hasCompetingPreparedSets: true},
 		{defect: defectEndorsedWithoutVote, ballots: twoRounds},
 		{defect: defectEndorsedInLaterBallot, ballots: []model.Ballot{preparedBallot, round2Ballot, round3Ballot}},
 		{defect: defectRepeatedVoteBinding, ballots: []model.Ballot{preparedBallot, round2Ballot, round3Ballot}},

@@ -186,7 +186,7 @@ func (m *coordinatorModel) newCoordinator(id int, sequence []receivedReply) *con
 		report := received.report
 		switch report.Index = slices.Index(m.config.getSchedules()[received.scheduleIndex][:], id); {
 		case report.Index < 0 && m.config.defect == defectAnnouncersCoordinate:
-			report.Index = getRivalIndex(id)
+			report.Index = getCompetingIndex(id)
 		case report.Index < 0:
 			report.Index = consensus.CoordinatorsPerRound
 		case firstIndex < 0:
@@ -203,9 +203,9 @@ func (m *coordinatorModel) newCoordinator(id int, sequence []receivedReply) *con
 	return coordinator
 }
 
-// getRivalIndex returns the index that a controller has in the rivalSchedules that name it.
-func getRivalIndex(id int) int {
-	return max(slices.Index(rivalSchedules[0][:], id), slices.Index(rivalSchedules[1][:], id))
+// getCompetingIndex returns the index that a controller has in the competingSchedules that name it.
+func getCompetingIndex(id int) int {
+	return max(slices.Index(competingSchedules[0][:], id), slices.Index(competingSchedules[1][:], id))
 }
 
 // proposeOnce returns what a controller proposes, and checks that a second attempt is refused.
@@ -215,8 +215,8 @@ func (m *coordinatorModel) proposeOnce(ballot model.Ballot, id, freeValueIndex i
 		switch {
 		case ballot != consensus.PreparedBallot:
 			return coordinator.Propose(consensus.GetRound(ballot), func() (model.Value, bool) { return freeValue, true })
-		case m.config.hasRivalPreparedSets:
-			return freeValue, getRivalIndex(id), coordinator.ProposePrepared()
+		case m.config.hasCompetingPreparedSets:
+			return freeValue, getCompetingIndex(id), coordinator.ProposePrepared()
 		default:
 			return freeValue, id, id < m.config.getSetSize(ballot) && coordinator.ProposePrepared()
 		}

@@ -17,8 +17,8 @@ import (
 const (
 	// windowSlots is how many slots are kept in memory. It holds the window of any active anchor.
 	windowSlots = 2 * knowledge.WindowSlots
-	// settleSlots is the age at which a slot's marks and counts are normally final.
-	settleSlots = 2
+	// finalAgeSlots is the age at which a slot's marks and counts are normally final.
+	finalAgeSlots = 2
 )
 
 // Entry is what the controller knows about one slot. Only the table changes it.
@@ -177,13 +177,13 @@ func (t *Table) flushRecord(entry *Entry) {
 	}
 }
 
-// StartSlot stores the settled records.
+// StartSlot stores the records that are final.
 func (t *Table) StartSlot() {
 	t.dirty = slices.DeleteFunc(t.dirty, func(slot model.Slot) bool {
-		if slot <= t.ctx.Slot-settleSlots {
+		if slot <= t.ctx.Slot-finalAgeSlots {
 			t.flushRecord(&t.entries[uint64(slot)%windowSlots])
 		}
-		return slot <= t.ctx.Slot-settleSlots || slot > t.ctx.Slot+1
+		return slot <= t.ctx.Slot-finalAgeSlots || slot > t.ctx.Slot+1
 	})
 }
 

@@ -183,15 +183,15 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 		}
 	}
 	if len(runs) > 0 {
-		r.announce(&wire.Batch{Runs: runs})
+		r.announceBatch(&wire.Batch{Runs: runs})
 	} else if isPrepared {
 		r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
 		r.SetTimer(timerRequests, 0, r.ctx.Now)
 	}
 }
 
-// announce ends the attempt, and gives the chosen values to this controller and some acceptors. All others fetch them.
-func (r *Recovery) announce(batch *wire.Batch) {
+// announceBatch ends the attempt, and gives the chosen values to this controller and some acceptors. All others fetch them.
+func (r *Recovery) announceBatch(batch *wire.Batch) {
 	r.attempt = nil
 	r.ctx.Send(r.ctx.ID, budget.Reply, batch)
 	for _, id := range r.schedule.GetRoles(r.ctx.Slot).GetAcceptors() {

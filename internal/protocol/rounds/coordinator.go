@@ -101,7 +101,7 @@ func (c *Coordinator) HandleTimer(timer step.Timer) {
 	case timerEndorse:
 		c.endorse(timer.Slot, state)
 	case timerAnnounce:
-		c.announce(timer.Slot, state)
+		c.announceDecision(timer.Slot, state)
 	}
 }
 
@@ -129,7 +129,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		state.firstRoundReportCount++
 	}
 	if _, isTimely, isChosen := state.GetChosen(); isTimely {
-		c.announce(slot, state)
+		c.announceDecision(slot, state)
 		return
 	} else if isChosen {
 		// Further votes can make up for the late ones.
@@ -152,7 +152,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	}
 }
 
-func (c *Coordinator) announce(slot model.Slot, state *coordinatorSlot) {
+func (c *Coordinator) announceDecision(slot model.Slot, state *coordinatorSlot) {
 	value, isTimely, _ := state.GetChosen()
 	report := state.lastReport
 	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(report.Round), IsTimely: isTimely, IsSteady: report.IsSteady}
@@ -255,5 +255,5 @@ func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSl
 }
 
 func (c *Coordinator) recordTurn(slot model.Slot, round, index int) {
-	c.ctx.Effects.Turns = append(c.ctx.Effects.Turns, step.Turn{Slot: slot, Round: round, Ordinal: c.schedule.GetRoles(slot).GetOrdinal(round, index)})
+	c.ctx.Effects.Turns = append(c.ctx.Effects.Turns, step.Turn{Slot: slot, Ordinal: c.schedule.GetRoles(slot).GetOrdinal(round, index)})
 }

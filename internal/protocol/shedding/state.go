@@ -6,8 +6,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// settledAge is the age of State.censusFrom from which it excludes no usable census, and is no longer encoded.
-const settledAge = 18
+// maxCensusFromAge is the age of State.censusFrom from which it excludes no usable census, and is no longer encoded.
+const maxCensusFromAge = 18
 
 // order is an operator's floor on the output. It needs no confirmation. The zero value is "none".
 type order struct {
@@ -107,7 +107,9 @@ func (s *State) getDemand() uint32 { return max(s.floor, s.retained, s.order.kil
 func (s *State) CanFloorFall() bool { return s.floor > s.getStandingSetpoint() }
 
 // IsAwaitingCensus reports whether the floor has recently lost its confirmation, so that a census is likely to lower it.
-func (s *State) IsAwaitingCensus() bool { return s.CanFloorFall() && s.slot-s.censusFrom < settledAge }
+func (s *State) IsAwaitingCensus() bool {
+	return s.CanFloorFall() && s.slot-s.censusFrom < maxCensusFromAge
+}
 
 // DetachState returns the output state of value, the value of slot, for use in a refused slot. Every
 // lifetime and age is relative, so an order lasts as long after that slot as it did after this one.

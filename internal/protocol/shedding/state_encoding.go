@@ -23,7 +23,7 @@ const (
 	// flagFloor and flagPeak: kW. Each defaults to the standing setpoint.
 	flagFloor = 1 << (7 + iota)
 	flagPeak
-	// flagCensusFrom: age. It defaults to settledAge.
+	// flagCensusFrom: age. It defaults to maxCensusFromAge.
 	flagCensusFrom
 	// flagUnreplicated: count, (site and the flags below, tag, [kW XOR the setpoint], [age of the first slot], [lifetime])...
 	flagUnreplicated
@@ -164,7 +164,7 @@ func (s *State) readFloorSections(r *fieldReader, flags uint64) {
 	s.isStanding, s.hasSpares, s.confirmationCount = flags&flagStanding != 0, flags&flagSpares != 0, int(flags>>confirmationShift&confirmationMask)+1
 	if s.floor = readIfSet(r, flags, flagFloor, math.MaxUint32, s.getStandingSetpoint()); s.CanFloorFall() {
 		s.peak = readIfSet(r, flags, flagPeak, uint64(s.floor), s.getStandingSetpoint())
-		s.censusFrom = s.slot - readIfSet[model.Slot](r, flags, flagCensusFrom, settledAge, settledAge)
+		s.censusFrom = s.slot - readIfSet[model.Slot](r, flags, flagCensusFrom, maxCensusFromAge, maxCensusFromAge)
 	}
 	if flags&flagUnreplicated != 0 {
 		s.unreplicated = readSortedList(r, model.MaxConfirmationCount, func() Request {

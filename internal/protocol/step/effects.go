@@ -12,8 +12,7 @@ type Datagram struct {
 
 // Turn reports that the Datagrams of an Effects include a coordinator's broadcast.
 type Turn struct {
-	Slot  model.Slot
-	Round int
+	Slot model.Slot
 	// Ordinal counts the slot's coordinators from 0, through round 1, round 2 and so on.
 	Ordinal int
 }

@@ -143,7 +143,7 @@ func (m *Model) Advance(seen *Observation) Expectation {
 		output = Range{seen.Decision.OutputKilowatts, seen.Decision.OutputKilowatts}
 		m.observeOutput(output.High, &expected)
 	}
-	m.restoration.advance(&m.policy, seen.Slot, demand, output)
+	m.restoration.advanceSlot(&m.policy, seen.Slot, demand, output)
 	return expected
 }
 

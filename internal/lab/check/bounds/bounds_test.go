@@ -68,7 +68,7 @@ func (f *fixture) executeCommand(command model.Command) {
 	f.model.AddCommandSuccess(new(history.NewCommandSuccessRecord(new(f.sendCommand(command)), f.slot)))
 }
 
-func (f *fixture) advance(decision model.Decision, isDecided bool) Expectation {
+func (f *fixture) advanceSlot(decision model.Decision, isDecided bool) Expectation {
 	seen := NewObservation(f.slot, siteCount)
 	seen.Decision, seen.IsDecided, seen.MarkDelay, seen.ActionDelay = decision, isDecided, f.markDelay, 1
 	copy(seen.Proposals, f.proposals[:])
@@ -90,7 +90,7 @@ func (f *fixture) decideSlots(slotCount, proposer int, outputKilowatts uint32) (
 		decision.Proposal = f.proposals[proposer]
 	}
 	for index := range slotCount {
-		if bounds = f.advance(decision, true).Output; outputKilowatts < bounds.Low || outputKilowatts > bounds.High {
+		if bounds = f.advanceSlot(decision, true).Output; outputKilowatts < bounds.Low || outputKilowatts > bounds.High {
 			f.t.Fatalf("slot %d of %d: bounds=%v, expected them to allow %d kW", index, slotCount, bounds, outputKilowatts)
 		}
 	}
@@ -151,7 +151,7 @@ func TestProposalOfASlotThatRecoveryRefusedRestoresNoLoad(t *testing.T) {
 	f.proposals[0] = model.Proposal{Kilowatts: 80_000, Present: true}
 	f.decideSlots(1, 0, 80_000)
 	f.proposals[0].Kilowatts = 0
-	f.advance(model.Decision{}, true)
+	f.advanceSlot(model.Decision{}, true)
 	f.proposals[0] = model.Proposal{}
 	f.requireBounds(f.decideSlots(1, refused, 80_000), 80_000, 80_000)
 }
@@ -220,7 +220,7 @@ func TestEndedRequestThatIsStillOfferedIsNoSetpoint(t *testing.T) {
 			f.executeCommand(model.Command{Kind: kind})
 			f.decideSlots(2, refused, 0)
 		}
-		if limit := f.advance(model.Decision{}, true).MaxSetpointKilowatts; limit != 0 {
+		if limit := f.advanceSlot(model.Decision{}, true).MaxSetpointKilowatts; limit != 0 {
 			t.Errorf("commands=%v: highest setpoint=%d kW, expected 0", kinds, limit)
 		}
 	}
@@ -274,7 +274,7 @@ func TestSlotWithoutAnOutputNeedNotRestoreAStep(t *testing.T) {
 	f.decideSlots(1, 0, 1000)
 	f.proposals[0].Kilowatts = 0
 	f.decideSlots(1, 0, 900)
-	f.advance(model.Decision{}, true)
+	f.advanceSlot(model.Decision{}, true)
 	f.requireBounds(f.decideSlots(1, 0, 800), 700, 800)
 }
 
@@ -284,9 +284,9 @@ func TestProposalOfASlotThatClosesAsRefusedNeverBecomesTheOutput(t *testing.T) {
 		f := newFixture(t, model.Policy{})
 		f.proposals[0] = model.Proposal{Kilowatts: kilowatts, Present: true}
 		openSlot := f.slot
-		f.advance(model.Decision{}, isDecided)
+		f.advanceSlot(model.Decision{}, isDecided)
 		f.proposals[0] = model.Proposal{}
-		expected := f.advance(model.Decision{HasOutput: true, OutputKilowatts: kilowatts}, true)
+		expected := f.advanceSlot(model.Decision{HasOutput: true, OutputKilowatts: kilowatts}, true)
 		if isDecided && expected.Output.High != 0 || !isDecided && expected.OpenSince != openSlot {
 			t.Errorf("isDecided=%t: expectation=%+v, expected a bound of 0 kW, or a reference to the open slot %d", isDecided, expected, openSlot)
 		}

@@ -47,8 +47,8 @@ func (r *restoration) getOutputRange(policy *model.Policy, slot model.Slot, dema
 	return Range{max(demand.Low, getLimit(r.output.Low, mayFall)), max(demand.High, getLimit(r.output.High, mustFall))}
 }
 
-// advance takes the slot's output, which is a range only if the decision has none.
-func (r *restoration) advance(policy *model.Policy, slot model.Slot, demand, output Range) {
+// advanceSlot takes the slot's output, which is a range only if the decision has none.
+func (r *restoration) advanceSlot(policy *model.Policy, slot model.Slot, demand, output Range) {
 	startTimer := func(end *slotRange, duration time.Duration, isPossible, isCertain bool) {
 		if isPossible {
 			end.latest = slot + countSlots(duration)
