@@ -72,7 +72,7 @@ func (n *Node) deliverDatagram(now model.Instant, packet *hostio.Packet) {
 		n.host.duplicateIDCount++
 		return
 	}
-	if sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, &n.output); isAuthentic {
+	if sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, max(0, now.Wall-packet.ReceivedAt), &n.output); isAuthentic {
 		n.sources.ObserveDatagram(now.Monotonic, sender, n.options.Config.Controllers[sender].Address, packet.From)
 	}
 	n.applyOutput(now)

@@ -15,13 +15,14 @@ import (
 const undeliveredSlots = 4
 
 // HandleDatagram processes one UDP payload, and does not retain it. It returns the sender of an authentic, fresh datagram.
-func (e *Engine) HandleDatagram(now model.Instant, payload []byte, effects *Effects) (sender model.NodeID, isAuthentic bool) {
+// socketWait is how long before now the datagram arrived at the host.
+func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait time.Duration, effects *Effects) (sender model.NodeID, isAuthentic bool) {
 	defer e.beginCall(now, effects).endCall()
 	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
 	if isAuthentic {
-		e.linkMeter.ObserveDatagram(&received, len(payload))
+		e.linkMeter.ObserveDatagram(&received, len(payload), socketWait)
 	} else {
-		e.linkMeter.ObserveRejected()
+		e.linkMeter.ObserveRejected(socketWait)
 	}
 	for _, message := range received.Messages {
 		if _, isDecide := message.(*wire.Decide); isDecide {

@@ -123,7 +123,7 @@ func (l *emulatedLink) takeOutgoing(now model.Instant) (datagram heldDatagram, i
 	return l.removeDue(now, &l.egress)
 }
 
-// interceptPacket takes a packet from the socket, and returns false if the engine is to get it now.
+// interceptPacket takes a packet from the socket, and returns false if the engine is to get it now, with the time at which it left the ingress.
 // It uses the kernel's receive time, so that a paused or late process does not change what its link did.
 func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet) bool {
 	from, isController := l.idsByAddress[packet.From]
@@ -144,6 +144,7 @@ func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet)
 	} else {
 		l.advanceTrunkExits(now, held.due)
 		if fate = l.passIngress(now, &held); fate == linkmodel.FateForwarded && held.due <= now.Monotonic && l.ingress.getNextDue() == model.Never {
+			packet.ReceivedAt = now.Wall - (now.Monotonic - held.due)
 			return false
 		}
 	}

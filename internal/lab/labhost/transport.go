@@ -62,10 +62,11 @@ func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	received, hasMore := t.inner.ReceiveBatch()
-	now := t.clock.trueClock.ReadInstant()
+	now, step := t.clock.trueClock.ReadInstant(), time.Duration(t.clock.step.Load())
 	t.packets = t.packets[:0]
 	for index := range received {
 		if !t.link.interceptPacket(now, &received[index]) {
+			received[index].ReceivedAt += step
 			t.packets = append(t.packets, received[index])
 		}
 	}
@@ -74,7 +75,7 @@ func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
 		if !isDue {
 			return t.packets, hasMore
 		}
-		t.packets = append(t.packets, hostio.Packet{From: datagram.peer, Payload: datagram.payload, ReceivedAt: now.Wall})
+		t.packets = append(t.packets, hostio.Packet{From: datagram.peer, Payload: datagram.payload, ReceivedAt: now.Wall + step - (now.Monotonic - datagram.due)})
 	}
 }
 

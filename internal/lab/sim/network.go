@@ -127,7 +127,7 @@ func (s *shard) handleDelivery(receiver *controller, index uint32) {
 
 func (s *shard) deliverPacket(receiver *controller, delivered *packet) {
 	s.tracePacket(delivered, FateDelivered)
-	receiver.process.engine.HandleDatagram(receiver.clock.getInstant(s.now), delivered.payload, &s.output)
+	receiver.process.engine.HandleDatagram(receiver.clock.getInstant(s.now), delivered.payload, 0, &s.output)
 	s.applyOutput(receiver)
 }
 

@@ -52,7 +52,7 @@ type LinkMeter struct {
 	// lastArrival is the monotonic arrival time of the last datagram, lastSentAt its timestamp and lastDelay its one-way delay.
 	lastArrival, lastSentAt, lastDelay time.Duration
 	roundTrip                          time.Duration
-	// hostDelay is the moving mean of how late the process has woken for a slot. It reads datagrams as late.
+	// hostDelay is the moving mean of how late the process has woken for a slot. It can send datagrams as late.
 	hostDelay time.Duration
 }
 
@@ -152,21 +152,24 @@ func (m *LinkMeter) ObserveSent(payloadBytes int) {
 }
 
 // ObserveRejected takes a datagram that was dropped on arrival. The next one can have waited behind it.
-func (m *LinkMeter) ObserveRejected() { m.lastArrival = m.ctx.Instant.Monotonic }
+func (m *LinkMeter) ObserveRejected(socketWait time.Duration) {
+	m.lastArrival = m.ctx.Instant.Monotonic - socketWait
+}
 
 // ObserveDatagram takes each authentic datagram, before its messages are handled.
-func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int) {
+// socketWait is the time since its arrival, which is due to the host and not to the link.
+func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, socketWait time.Duration) {
 	topology := m.schedule.Topology
 	members, _ := m.schedule.Decisions.GetNewestRoster()
 	own, sender := topology.GetPath(m.ctx.ID, m.measured), topology.GetPath(received.Sender, members.GetSlowdown(received.Sender))
-	transit := m.ctx.Now - received.SentAt
+	arrivedAt, transit := m.ctx.Instant.Monotonic-socketWait, m.ctx.Now-socketWait-received.SentAt
 	if transit.Abs() > backoff.MaxDelay {
 		// Only a probe to or from a wrong clock has such a timestamp.
 		return
 	}
 	overhead := own.GetOverhead(sender, payloadBytes) + wire.TimestampUnit/2
 	delay := transit - overhead
-	isQueued := m.observeGap(received.SentAt, payloadBytes, own)
+	isQueued := m.observeGap(arrivedAt, received.SentAt, payloadBytes, own)
 	if isQueued {
 		// It has waited for an unknown time, so the datagram ahead of it is the better sample.
 		delay = min(delay, m.lastDelay)
@@ -186,7 +189,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int) {
 	m.peers[received.Sender] = peer
 
 	sample := delaySample{
-		peer: received.Sender, delay: mean, arrivedAt: m.ctx.Instant.Monotonic,
+		peer: received.Sender, delay: mean, arrivedAt: arrivedAt,
 		declaredLimit: ownLink.Delay + ownLink.Jitter + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
 		hostDelay: m.hostDelay,
 	}
@@ -212,10 +215,10 @@ func (m *LinkMeter) quantizeDelay(delay time.Duration) uint8 {
 }
 
 // observeGap passes the time since the last datagram to the rate estimator, and reports whether this one has waited behind that.
-func (m *LinkMeter) observeGap(sentAt time.Duration, payloadBytes int, own overlay.Path) (isQueued bool) {
-	link, now := m.schedule.Topology.Cluster.GetLink(m.ctx.ID), m.ctx.Instant.Monotonic
-	gap, sendGap := now-m.lastArrival, sentAt-m.lastSentAt
-	m.lastArrival, m.lastSentAt = now, sentAt
+func (m *LinkMeter) observeGap(arrivedAt, sentAt time.Duration, payloadBytes int, own overlay.Path) (isQueued bool) {
+	link := m.schedule.Topology.Cluster.GetLink(m.ctx.ID)
+	gap, sendGap := max(0, arrivedAt-m.lastArrival), sentAt-m.lastSentAt
+	m.lastArrival, m.lastSentAt = arrivedAt, sentAt
 	if gap > model.SlotDuration {
 		return false
 	}

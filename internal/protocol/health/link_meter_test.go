@@ -19,11 +19,13 @@ const referenceDelay, cellularDelay = 6 * time.Millisecond, 40 * time.Millisecon
 type meterFixture struct {
 	*componenttest.Fixture
 	*health.LinkMeter
+	// socketWait is how long each datagram has waited for the process.
+	socketWait time.Duration
 }
 
 func newMeter() *meterFixture {
 	f := componenttest.New(componenttest.NewTopology(), 100)
-	return &meterFixture{f, health.NewLinkMeter(f.Context, f.Schedule)}
+	return &meterFixture{Fixture: f, LinkMeter: health.NewLinkMeter(f.Context, f.Schedule)}
 }
 
 // receive delivers a typical datagram gap after the last, whose timestamp is transit old.
@@ -31,7 +33,7 @@ func (f *meterFixture) receive(from model.NodeID, gap, transit time.Duration, la
 	if f.SetTime(f.Now + gap) {
 		f.StartSlot()
 	}
-	f.ObserveDatagram(&wire.Received{Sender: from, SentAt: (f.Now - transit).Truncate(wire.TimestampUnit), Messages: []wire.Message{last}}, model.TypicalPayloadBytes)
+	f.ObserveDatagram(&wire.Received{Sender: from, SentAt: (f.Now - transit).Truncate(wire.TimestampUnit), Messages: []wire.Message{last}}, model.TypicalPayloadBytes, f.socketWait)
 }
 
 // exchange completes count round trips, two in each slot, with peers in turn.
@@ -63,6 +65,17 @@ func TestMeterFindsALongerDelayAndItsRecovery(t *testing.T) {
 		if f.exchange(4, referenceDelay, referenceDelay, 1); f.GetSlowdown() != (roster.Slowdown{}) {
 			t.Errorf("%+v: slowdown=%+v after the recovery, expected none", test, f.GetSlowdown())
 		}
+	}
+}
+
+func TestMeterDeductsTheWaitInTheSocket(t *testing.T) {
+	f := newMeter()
+	f.socketWait = 30 * time.Millisecond
+	if f.exchange(40, referenceDelay+f.socketWait, referenceDelay, 1, 2); f.GetSlowdown() != (roster.Slowdown{}) {
+		t.Errorf("slowdown=%+v on a busy host, expected none", f.GetSlowdown())
+	}
+	if f.exchange(8, 100*time.Millisecond+f.socketWait, 100*time.Millisecond, 1, 2); f.GetSlowdown().Delay == 0 {
+		t.Error("no slowdown for a delay of 100 ms on a busy host, expected one")
 	}
 }
 
