@@ -55,11 +55,19 @@ func (r *Replicas) HasPendingMessages(slot model.Slot) bool {
 	})
 }
 
-// SendMessages passes the messages of slot to send. Each peer gets a turn at least every third
-// slot, so a controller of a uniform cluster sends one datagram per slot however many records change.
+// IsVerifying reports whether a copy waits for the first answers after the start, which can prevent every fall.
+func (r *Replicas) IsVerifying() bool {
+	return slices.ContainsFunc(r.copies, func(held *recordCopy) bool { return !held.isCompared })
+}
+
+// SendMessages passes at most maxCount messages of slot to send. Each peer gets a turn at least every third slot, so
+// a controller of a uniform cluster sends one datagram per slot however many records change. A verification asks all peers at once.
 func (r *Replicas) SendMessages(slot model.Slot, maxCount int, send func(to model.NodeID, message *wire.Replicate)) {
 	const turnSlots = membership.ReplicaGroupSize - 1
 	remainingCount := min(maxCount, (len(r.peers)+turnSlots-1)/turnSlots)
+	if r.IsVerifying() {
+		remainingCount = maxCount
+	}
 	for visitedCount := 0; visitedCount < len(r.peers) && remainingCount > 0; visitedCount++ {
 		peer := r.peers[r.nextPeer]
 		r.nextPeer = (r.nextPeer + 1) % len(r.peers)

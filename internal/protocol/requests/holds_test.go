@@ -197,3 +197,24 @@ func TestConfirmingRequestIsAdoptedAtItsOwnValue(t *testing.T) {
 	g.controllers[1].isDown = true
 	g.requireOutput(20, 300)
 }
+
+func TestReplicasPassOnTheLastWriteOfADeadSite(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.writeRegister(1, 900)
+	g.requireOutput(10, 900)
+	g.writeRegister(1, 0)
+	g.runSlot(false)
+	g.controllers[1].isDown = true
+	g.runSlots(8)
+	g.requireOutput(4, 0)
+}
+
+func TestRestartDelaysAFallByOneSlot(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.writeRegister(1, 900)
+	g.requireOutput(10, 900)
+	g.restartController(2)
+	g.writeRegister(1, 0)
+	g.requireOutput(1, 900)
+	g.requireFall(0)
+}

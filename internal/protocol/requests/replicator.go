@@ -23,9 +23,9 @@ func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas 
 	return &Replicator{ctx: ctx, schedule: slotSchedule, replicas: replicas}
 }
 
-// StartSlot schedules the slot's messages. While slots are late, each level of the backoff halves their rate.
+// StartSlot schedules the slot's messages. While slots are late, each level of the backoff halves their rate, except in a verification.
 func (r *Replicator) StartSlot() {
-	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%(1<<r.ctx.Backoff.GetLevel()) == 0 {
+	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && (r.ctx.Slot%(1<<r.ctx.Backoff.GetLevel()) == 0 || r.replicas.IsVerifying()) {
 		r.SetTimer(timerSend, 0, r.schedule.DrawQuietTime())
 	}
 }
