@@ -57,8 +57,27 @@ The floor remembers the k that confirmed it, so a raised `confirmation_count` en
 | Late offers | The heads pass them on, and they raise only the floor | As the next setpoint, which breaks promise 2. An earlier cut-off. Mixing them with the next slot's offers, which confirms requests that were never active together |
 | Upgrade | The highest 8 holds are named, and so adopted; the rest become an order | All as an order: a master's 0 would restore nothing. All named: the long votes again |
 
+## What each part gains
+
+`step`, `rise`, `reroute`, `outage` and `restore` shed in 250 ms. Only the 8 slots of the outage are refused, and the output is 0 two slots after the last 0. With one part switched off, on one seed:
+
+| Off | Run | With it | Without |
+|---|---|---|---|
+| Suppression | `step`, median datagrams and decision | 2,362, 103 ms | 4,268, 112 ms |
+| Late offers | 100 controllers; the only site that asks moves to a 100 ms link in that slot | Shed in 797 ms | 2,500 ms |
+| The heads' cap | `step`, `reroute` | None refused | None refused, since the coordinators wait and the tree is flatter. It remains a bound on the heads' lateness |
+
+The slot-level property test catches 8 of 9 mutations within 600 seeds: a trusted disk, no check for unstated sites, a census from before a rise, no peak, a recorded request that
+raises, no adoption, a forgotten unblock, and unordered commands. The ninth, no exchange between replicas, has a test of its own.
+
+Seven real processes of b1f4541 with two holds, an order and a block were upgraded while the higher holder stayed down. All four were kept, and each source then ended its hold.
+
+Open: the schedule assumes offers of one proposal. With a high k on 512 kbit/s, or on 64 kbit/s, a head's last offer can miss the coordinators without any fault, and then acts a slot late.
+
 ## Failures and wrong guesses
 
+- Verification was paced like replication: one peer per slot, and less under the backoff. With a restart in every slot some copy was always unverified, and 3 of 9 seeds did not
+  restore within 5 s. With all peers asked at once, the fall is decided within 7 slots on all 9.
 - The prototype's deadline for heads, the clock allowance alone, lost the highest proposal in fault-free slots of `calm`, and `rise` took 500 ms.
   Capping the old deadline one hop before the coordinators' fixed both, but `reroute` then refused 118 to 120 of 120 slots on 3 of 4 seeds.
   The coordinators now wait one more hop if they would refuse and a head is silent.

@@ -120,8 +120,8 @@ func (r *trial) injectFaults() {
 func (r *trial) submitWrite() {
 	site, sourceIndex := model.NodeID(r.random.IntN(r.confirmationCount+2)), r.random.IntN(4)/3
 	request := model.ProposalRequest{Source: []model.Source{relay, operator}[sourceIndex], Kilowatts: uint32(max(0, r.random.IntN(5)-1))}
-	kind := r.random.IntN(6)
-	request.SlotCount, request.HoldsUntilLowered = []int64{0, 1, 2 + r.random.Int64N(20), 5, 1000, 1000}[kind], kind >= 3
+	kind := r.random.IntN(8)
+	request.SlotCount, request.HoldsUntilLowered = []int64{0, 1, 2 + r.random.Int64N(20), 1, 3, 5, 1000, 1000}[kind], kind >= 3
 	switch c := r.controllers[site]; {
 	case c.isDown:
 		return
