@@ -76,6 +76,7 @@ Open: the schedule assumes offers of one proposal. With a high k on 512 kbit/s, 
 
 ## Failures and wrong guesses
 
+- Replication first followed only the backoff, which stays low while late slots keep being decided. On 64 kbit/s it added a datagram per link and slot to queues that were 4 slots long.
 - Verification was paced like replication: one peer per slot, and less under the backoff. With a restart in every slot some copy was always unverified, and 3 of 9 seeds did not
   restore within 5 s. With all peers asked at once, the fall is decided within 7 slots on all 9.
 - The prototype's deadline for heads, the clock allowance alone, lost the highest proposal in fault-free slots of `calm`, and `rise` took 500 ms.

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
@@ -23,11 +24,22 @@ func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas 
 	return &Replicator{ctx: ctx, schedule: slotSchedule, replicas: replicas}
 }
 
-// StartSlot schedules the slot's messages. While slots are late, each level of the backoff halves their rate, except in a verification.
+// StartSlot schedules the slot's messages.
 func (r *Replicator) StartSlot() {
-	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && (r.ctx.Slot%(1<<r.ctx.Backoff.GetLevel()) == 0 || r.replicas.IsVerifying()) {
+	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%r.getPeriod() == 0 {
 		r.SetTimer(timerSend, 0, r.schedule.DrawQuietTime())
 	}
+}
+
+// getPeriod returns the distance between the slots with messages. The links have no spare capacity while decisions are late,
+// so it doubles with each overdue slot and each level of the backoff. A verification pauses only while the links drain.
+func (r *Replicator) getPeriod() model.Slot {
+	if r.replicas.IsVerifying() {
+		return r.ctx.Backoff.GetPeriod()
+	}
+	layout := r.schedule.GetLayout(r.ctx.Slot)
+	overdueSlots := max(0, model.GetSlot(r.ctx.Now-layout.Timing.GetPullOffset(layout.GetPosition(r.ctx.ID)))-r.schedule.Decisions.NewestDecided)
+	return 1 << min(int(overdueSlots)+r.ctx.Backoff.GetLevel(), backoff.MaxLevel)
 }
 
 // observeRoster reports false if no roster is current. An old one must verify no copy, and a stalled cluster needs its links.
