@@ -43,9 +43,10 @@ func getRoundIndex(anchor model.Slot) uint64 { return uint64(anchor) % keptRound
 // A copy can be a few slots old, and would delay a fall. So they normally do only for an unlisted site. But while the roster keeps
 // changing, a listed site can be missing from every round. In every second slot they then state all copies.
 func (a *Anchor) needsReplicaStatement(site model.NodeID) bool {
-	if a.Roster == nil || !a.Roster.Lists(site) {
-		return true
-	}
+	return a.Roster == nil || !a.Roster.Lists(site) || a.needsAllCopies()
+}
+
+func (a *Anchor) needsAllCopies() bool {
 	name := a.Roster.GetName()
 	return a.Slot%2 == 1 && !name.IsInitial() && a.Slot-name.Anchor <= 2*name.ActionDelay+2
 }
@@ -122,7 +123,7 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 		excluded := anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 		return &shedding.Evidence{
 			Anchor: earlier, DueSlot: earlier + anchor.Roster.GetName().ActionDelay, AnchorFloor: anchor.getFloor(), MaxLaterFloor: maxLaterFloor,
-			Census: certificate.Census, Excluded: excluded, Unstated: r.listUnstated(&anchor, excluded), Adopted: r.listAdopted(&anchor, excluded),
+			Census: certificate.Census, HasAllCopies: anchor.needsAllCopies(), Excluded: excluded, Unstated: r.listUnstated(&anchor, excluded), Adopted: r.listAdopted(&anchor, excluded),
 		}
 	}
 	return &shedding.Evidence{}

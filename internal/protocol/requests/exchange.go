@@ -55,9 +55,11 @@ func (r *Replicas) HasPendingMessages(slot model.Slot) bool {
 	})
 }
 
-// IsVerifying reports whether a copy waits for the first answers after the start, which can prevent every fall.
+// IsVerifying reports whether an unverified copy, which can prevent every fall, waits for the answer of a listed member.
 func (r *Replicas) IsVerifying() bool {
-	return slices.ContainsFunc(r.copies, func(held *recordCopy) bool { return !held.isCompared })
+	return slices.ContainsFunc(r.copies, func(held *recordCopy) bool {
+		return !held.isVerified && slices.ContainsFunc(held.members, func(peer member) bool { return !peer.hasAnswered && r.members.Lists(peer.id) })
+	})
 }
 
 // SendMessages passes at most maxCount messages of slot to send. Each peer gets a turn at least every third slot, so

@@ -24,18 +24,18 @@ func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas 
 	return &Replicator{ctx: ctx, schedule: slotSchedule, replicas: replicas}
 }
 
-// StartSlot schedules the slot's messages.
+// StartSlot schedules the slot's messages, unless the links are draining.
 func (r *Replicator) StartSlot() {
-	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%r.getPeriod() == 0 {
+	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%r.getPeriod() == 0 && r.ctx.Slot >= r.ctx.Backoff.GetDrainEnd(r.ctx.Slot) {
 		r.SetTimer(timerSend, 0, r.schedule.DrawQuietTime())
 	}
 }
 
 // getPeriod returns the distance between the slots with messages. The links have no spare capacity while decisions are late,
-// so it doubles with each overdue slot and each level of the backoff. A verification pauses only while the links drain.
+// so it doubles with each overdue slot and each level of the backoff. A verification does not wait, because falls wait for it.
 func (r *Replicator) getPeriod() model.Slot {
 	if r.replicas.IsVerifying() {
-		return r.ctx.Backoff.GetPeriod()
+		return 1
 	}
 	layout := r.schedule.GetLayout(r.ctx.Slot)
 	overdueSlots := max(0, model.GetSlot(r.ctx.Now-layout.Timing.GetPullOffset(layout.GetPosition(r.ctx.ID)))-r.schedule.Decisions.NewestDecided)

@@ -18,6 +18,8 @@ type Evidence struct {
 	// MaxLaterFloor is the highest floor decided since. If the floor is lower now, a newer census or a release has lowered it.
 	MaxLaterFloor uint32
 	Census        Census
+	// HasAllCopies is set if replicas have stated their copies of listed sites too, which can be a few slots old.
+	HasAllCopies bool
 	// Excluded holds the ascending controllers that have not acknowledged the anchor.
 	Excluded []model.NodeID
 	// Unstated holds the ascending sites whose requests neither they nor a replica have stated in Census.
@@ -53,7 +55,8 @@ func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	})
 	if census.IsPresent() && evidence.Anchor >= s.censusFrom && len(s.listFallBlockers(evidence)) == 0 {
 		// A census without an effect leaves the state as it is, so that a coordinator that lacks it proposes the same value.
-		if confirmed := max(census.requests.getConfirmed(s.confirmationCount), s.peak); confirmed < s.floor || s.peak > s.getStandingSetpoint() {
+		// If stale copies keep the floor, the next slot's census must stay usable.
+		if confirmed := max(census.requests.getConfirmed(s.confirmationCount), s.peak); confirmed < s.floor || s.peak > s.getStandingSetpoint() && !evidence.HasAllCopies {
 			s.floor = min(s.floor, confirmed)
 			s.discardEarlierCensuses()
 		}
