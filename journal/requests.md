@@ -77,8 +77,10 @@ Open: the schedule assumes offers of one proposal. With a high k on 512 kbit/s, 
 ## Failures and wrong guesses
 
 - Replication first followed only the backoff, which stays low while late slots keep being decided. On 64 kbit/s it added a datagram per link and slot to queues that were 4 slots long.
+- Any complete census restarted `censusFrom`, to clear the peak. With an even L, each census that was used then had an odd anchor, and so stale copies, and no fall came while
+  the roster changed. A census with all copies now restarts it only if the floor falls.
 - Verification was paced like replication: one peer per slot, and less under the backoff. With a restart in every slot some copy was always unverified, and 3 of 9 seeds did not
-  restore within 5 s. With all peers asked at once, the fall is decided within 7 slots on all 9.
+  restore within 5 s. With all peers asked at once, the fall is decided within 12 slots on all 9.
 - The prototype's deadline for heads, the clock allowance alone, lost the highest proposal in fault-free slots of `calm`, and `rise` took 500 ms.
   Capping the old deadline one hop before the coordinators' fixed both, but `reroute` then refused 118 to 120 of 120 slots on 3 of 4 seeds.
   The coordinators now wait one more hop if they would refuse and a head is silent.
