@@ -25,13 +25,13 @@ func (c *testCluster) listAuditSummaries(id int) (summaries []string) {
 func TestAuditLogSurvivesRestart(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	c.startAll(nil)
-	c.propose(0)
+	c.submitProposal(0)
 	c.waitForOutcome(0, getCurrentSlot()+8) // A withdrawal before the cut-off would supersede the proposal's entry.
 	_, err := c.getClient(0).WithdrawProposal(t.Context())
 	testutil.RequireNoError(t, err)
 	c.processes[0].stop(syscall.SIGTERM)
 	c.startController(0, nil)
 	c.waitForLiveness(0, true)
-	c.propose(0)
+	c.submitProposal(0)
 	testutil.RequireEqual(t, "entries", c.listAuditSummaries(0), []string{"local propose accepted", "local withdraw accepted", "local propose accepted"})
 }

@@ -186,7 +186,7 @@ func (c *testCluster) startAll(settings *labcontrol.Settings) {
 	for id := range c.processes {
 		c.waitForLiveness(id, true)
 	}
-	c.propose(0)
+	c.submitProposal(0)
 }
 
 func (c *testCluster) getClient(id int) *client.Client {
@@ -213,8 +213,8 @@ func (c *testCluster) getStatus(id int) client.Status {
 	return status
 }
 
-// propose repeats the request while the controller cannot deliver it.
-func (c *testCluster) propose(id int) {
+// submitProposal repeats the request while the controller cannot deliver it.
+func (c *testCluster) submitProposal(id int) {
 	c.t.Helper()
 	apiClient := c.getClient(id)
 	testutil.WaitUntil(c.t, conditionTimeout, fmt.Sprintf("controller %d accepts a proposal", id), func() bool {

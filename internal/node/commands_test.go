@@ -49,7 +49,7 @@ func TestOperatorCommandsChangeOutputEverywhere(t *testing.T) {
 	c.runClientCommand(1, 0, "order", "5000")
 	isOrdered := func(status client.Status) bool { return status.Order != nil && status.Order.Owner.ID == 1 }
 	c.waitForSheddingState(survivors, 5000, isOrdered)
-	c.propose(2)
+	c.submitProposal(2)
 	c.waitForSheddingState(survivors, 120_000, isOrdered)
 
 	// Without a lower proposal the slots after the block are refused, which keeps the output.
@@ -64,7 +64,7 @@ func TestOperatorCommandsChangeOutputEverywhere(t *testing.T) {
 	}
 	c.runClientCommand(1, 0, "unblock", "2")
 	c.waitForSheddingState(survivors, 5000, func(status client.Status) bool { return len(status.Blocked) == 0 })
-	c.propose(2)
+	c.submitProposal(2)
 	c.waitForSheddingState(survivors, 120_000, isOrdered)
 
 	reply, err := c.getClient(4).GetOutput(t.Context())

@@ -169,7 +169,7 @@ func TestControllerVotesAgainAfterDiskFaultEnds(t *testing.T) {
 				setFault(disk, false)
 				controller.waitForStatus("votes", func(status model.Status) bool { return status.VotingProblem == "" })
 			}
-			cluster.propose(0)
+			cluster.submitProposal(0)
 			// From here on, each quorum needs the vote of controller 2.
 			cluster.processes[1].stop(syscall.SIGKILL)
 			controller.waitForRecord(getCurrentSlot() + 4)

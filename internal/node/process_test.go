@@ -73,7 +73,7 @@ func TestKeyRotationMissesNoSlotWhileAControllerIsDown(t *testing.T) {
 	cluster.startAll(nil)
 	// On a starved host a single proposal can be late, and the slot is then refused.
 	for id := range runningCount {
-		cluster.propose(id)
+		cluster.submitProposal(id)
 	}
 	cluster.processes[runningCount].stop(syscall.SIGKILL)
 	oldKeys, err := config.LoadKeys(cluster.config.KeyFile)

@@ -39,7 +39,7 @@ func (e *Engine) HandleTimer(now model.Instant, effects *Effects) {
 	for due, at := e.findEarliestTimer(); at <= e.ctx.Now; due, at = e.findEarliestTimer() {
 		due.handle(due.PopTimer())
 		e.hasOutputNews = e.hasOutputNews || due.Timers == &e.marker.Timers || due.Timers == &e.lease.Timers
-		e.settle()
+		e.drainPendingWork()
 	}
 }
 
@@ -166,12 +166,12 @@ func (e *Engine) observeTime(now model.Instant) {
 			enteredAt = max(slot.GetStart(), ctx.Now-elapsed)
 		}
 		e.startSlot(slot, enteredAt)
-		e.settle()
+		e.drainPendingWork()
 	}
 }
 
-// settle does the work that the last input has left: messages to the controller itself, and what waits for the end of a datagram.
-func (e *Engine) settle() {
+// drainPendingWork does the work that the last input has left: messages to the controller itself, and what waits for the end of a datagram.
+func (e *Engine) drainPendingWork() {
 	for {
 		switch {
 		case len(e.coordinator.Announcements) > 0:
@@ -191,7 +191,7 @@ func (e *Engine) settle() {
 }
 
 func (e *Engine) endCall() {
-	e.settle()
+	e.drainPendingWork()
 	for _, id := range e.clock.WrongClocks {
 		e.peers.Report(id, health.ProblemClock)
 	}

@@ -75,8 +75,8 @@ func (l *emulatedLink) getNextDeliveryTime() time.Duration {
 	return min(l.trunkExits.getNextDue(), l.ingress.getNextDue())
 }
 
-// hold counts the datagram as lost in its slot if fate or a full queue says so.
-func (l *emulatedLink) hold(queue *delayQueue, datagram heldDatagram, fate linkmodel.Fate) {
+// enqueueDatagram counts the datagram as lost in its slot if fate or a full queue says so.
+func (l *emulatedLink) enqueueDatagram(queue *delayQueue, datagram heldDatagram, fate linkmodel.Fate) {
 	if fate != linkmodel.FateForwarded || !queue.insertDatagram(datagram) {
 		l.recorder.getTraffic(datagram.slot).LostDatagrams++
 	}
@@ -103,10 +103,10 @@ func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, d
 		held := heldDatagram{slot: datagram.Slot, peer: address, payload: datagram.Payload}
 		if l.usesTrunks(datagram.To) {
 			held.due, held.delay = transmission.Departure, arrival-transmission.Departure
-			l.hold(&l.departures, held, linkmodel.FateForwarded)
+			l.enqueueDatagram(&l.departures, held, linkmodel.FateForwarded)
 		} else {
 			held.due = arrival + l.profiles[datagram.To].GetSerializationTime(size)
-			l.hold(&l.egress, held, linkmodel.FateForwarded)
+			l.enqueueDatagram(&l.egress, held, linkmodel.FateForwarded)
 		}
 	}
 }
@@ -118,7 +118,7 @@ func (l *emulatedLink) takeOutgoing(now model.Instant) (datagram heldDatagram, i
 		outbound, _ := l.network.GetTrunks(l.zones[l.id])
 		wait, fate := l.passTrunk(now, outbound, held.due, len(held.payload))
 		held.due += wait + held.delay
-		l.hold(&l.egress, held, fate)
+		l.enqueueDatagram(&l.egress, held, fate)
 	}
 	return l.removeDue(now, &l.egress)
 }
@@ -149,7 +149,7 @@ func (l *emulatedLink) interceptPacket(now model.Instant, packet *hostio.Packet)
 		}
 	}
 	held.payload = bytes.Clone(held.payload)
-	l.hold(queue, held, fate)
+	l.enqueueDatagram(queue, held, fate)
 	return true
 }
 
@@ -169,7 +169,7 @@ func (l *emulatedLink) advanceTrunkExits(now model.Instant, until time.Duration)
 	for l.trunkExits.getNextDue() <= until {
 		held := l.trunkExits.removeFirst()
 		fate := l.passIngress(now, &held)
-		l.hold(&l.ingress, held, fate)
+		l.enqueueDatagram(&l.ingress, held, fate)
 	}
 }
 

@@ -24,8 +24,8 @@ type fixture struct {
 // newFixture returns a live controller in slot+1, which has applied 100 kW from slot.
 func newFixture(t *testing.T) *fixture {
 	f := newRestartedFixture(t, model.Actuation{})
-	f.decide(slot, 100, 1)
-	f.certify(slot, slot+1)
+	f.decideSlot(slot, 100, 1)
+	f.certifySlot(slot, slot+1)
 	f.checkOutput(slot+1, 100, true)
 	return f
 }
@@ -36,12 +36,12 @@ func newRestartedFixture(t *testing.T, lastOutput model.Actuation) *fixture {
 	return f
 }
 
-func (f *fixture) decide(decided model.Slot, kilowatts uint32, actionDelay model.Slot) {
+func (f *fixture) decideSlot(decided model.Slot, kilowatts uint32, actionDelay model.Slot) {
 	f.Learn(componenttest.NewDecide(decided, kilowatts, f.NewRoster(decided-1, actionDelay, roster.Roster{})))
 }
 
-// certify marks only anchor, for use from actSlot.
-func (f *fixture) certify(anchor, actSlot model.Slot) {
+// certifySlot marks only anchor, for use from actSlot.
+func (f *fixture) certifySlot(anchor, actSlot model.Slot) {
 	f.Decisions.Mark(&wire.Certificate{Anchor: anchor, Levels: knowledge.Levels{1}}, nil, actSlot)
 	f.standing.NewestAnchor = max(f.standing.NewestAnchor, anchor)
 }
@@ -62,8 +62,8 @@ func (f *fixture) checkOutput(during model.Slot, kilowatts uint32, isValid bool)
 func TestSlotIsAppliedAtTheLaterOfItsDueBoundaryAndItsCertificates(t *testing.T) {
 	for _, test := range []struct{ actionDelay, actAge model.Slot }{{1, 1}, {3, 1}, {1, 3}, {2, 3}} {
 		f := newFixture(t)
-		f.decide(slot+1, 200, test.actionDelay)
-		f.certify(slot+1, slot+1+test.actAge)
+		f.decideSlot(slot+1, 200, test.actionDelay)
+		f.certifySlot(slot+1, slot+1+test.actAge)
 		appliedAge := max(test.actionDelay, test.actAge)
 		for age := range appliedAge {
 			f.checkOutput(slot+1+age, 100, age < test.actionDelay)
@@ -76,44 +76,44 @@ func TestSlotIsAppliedAtTheLaterOfItsDueBoundaryAndItsCertificates(t *testing.T)
 
 func TestHeldOutputIsInvalidWhileADifferentOneIsDue(t *testing.T) {
 	f := newFixture(t)
-	f.decide(slot+1, 200, 2)
+	f.decideSlot(slot+1, 200, 2)
 	f.checkOutput(slot+2, 100, true)
-	f.decide(slot+2, 100, 2)
+	f.decideSlot(slot+2, 100, 2)
 	f.checkOutput(slot+3, 100, false)
-	f.decide(slot+3, 100, 2)
+	f.decideSlot(slot+3, 100, 2)
 	// The newest due slot has the held value, but others may still show slot+1.
 	f.checkOutput(slot+4, 100, false)
-	f.certify(slot+1, slot+3)
+	f.certifySlot(slot+1, slot+3)
 	f.checkOutput(slot+4, 200, false)
-	f.certify(slot+2, slot+4)
+	f.certifySlot(slot+2, slot+4)
 	f.checkOutput(slot+4, 100, true)
 }
 
 func TestNewerSlotThatIsDueFirstIsNotUndoneWhenTheActionDelayFalls(t *testing.T) {
 	f := newFixture(t)
-	f.decide(slot+1, 200, 3)
-	f.decide(slot+2, 300, 1)
+	f.decideSlot(slot+1, 200, 3)
+	f.decideSlot(slot+2, 300, 1)
 	f.checkOutput(slot+3, 100, false)
-	f.certify(slot+1, slot+4)
-	f.certify(slot+2, slot+3)
+	f.certifySlot(slot+1, slot+4)
+	f.certifySlot(slot+2, slot+3)
 	f.checkOutput(slot+3, 300, true)
-	f.decide(slot+3, 300, 1)
+	f.decideSlot(slot+3, 300, 1)
 	f.checkOutput(slot+4, 300, true)
 }
 
 func TestOutputIsInvalidAcrossAGap(t *testing.T) {
 	f := newFixture(t)
 	f.checkOutput(slot+2, 100, false)
-	f.decide(slot+2, 100, 3)
+	f.decideSlot(slot+2, 100, 3)
 	f.checkOutput(slot+2, 100, false)
-	f.decide(slot+1, 100, 3)
+	f.decideSlot(slot+1, 100, 3)
 	f.checkOutput(slot+2, 100, true)
 }
 
 func TestDueSlotOfUnknownOutputInvalidatesButIsNeverApplied(t *testing.T) {
 	f := newFixture(t)
 	f.Decisions.LearnOutcome(1, slot+1, model.Decision{Proposal: model.Proposal{Kilowatts: 100, Present: true}})
-	f.certify(slot+1, slot+2)
+	f.certifySlot(slot+1, slot+2)
 	f.checkOutput(slot+2, 100, false)
 }
 
@@ -122,7 +122,7 @@ func TestSupersededSlotIsNeverApplied(t *testing.T) {
 		f, late := newFixture(t), componenttest.NewDecide(slot+1, kilowatts, componenttest.NewTopology().Initial)
 		late.IsTimely = false
 		f.Learn(late)
-		f.certify(slot+1, slot+2)
+		f.certifySlot(slot+1, slot+2)
 		f.checkOutput(slot+2, 100, isValid)
 	}
 }
@@ -130,13 +130,13 @@ func TestSupersededSlotIsNeverApplied(t *testing.T) {
 func TestControllerIsDisarmedWithoutRecentCertificatesOrALease(t *testing.T) {
 	f := newFixture(t)
 	for later := slot + 1; later < slot+12; later++ {
-		f.decide(later, 100, 1)
+		f.decideSlot(later, 100, 1)
 		// About four slots without a certificate are tolerated.
 		if output, age := f.readOutput(later+1), later-slot; output.Valid != output.Armed || age <= 3 && !output.Armed || age > 5 && output.Armed {
 			t.Errorf("age=%d: output=%+v", age, output)
 		}
 	}
-	f.certify(slot+11, slot+12)
+	f.certifySlot(slot+11, slot+12)
 	f.checkOutput(slot+12, 100, true)
 	f.standing.IsLive = false
 	f.checkOutput(slot+12, 100, false)
@@ -146,8 +146,8 @@ func TestOutputFromBeforeTheStartIsShownButNeverValid(t *testing.T) {
 	f := newRestartedFixture(t, model.Actuation{Slot: slot - 1, Kilowatts: 700, Armed: true, Valid: true, ChangedAt: time.Hour})
 	f.standing.NewestAnchor = slot - 1
 	f.checkOutput(slot, 700, false)
-	f.decide(slot, 700, 1)
-	f.certify(slot, slot+1)
+	f.decideSlot(slot, 700, 1)
+	f.certifySlot(slot, slot+1)
 	if output := f.readOutput(slot + 1); !output.Valid || output.ChangedAt != time.Hour || output.KnownDepth != 1 {
 		t.Errorf("output=%+v, expected a valid one of depth 1 with the earlier ChangedAt", output)
 	}
@@ -180,8 +180,8 @@ func TestNoSlotIsAppliedTwiceOrValidAfterTheTimeHasGoneBack(t *testing.T) {
 	if f.readOutput(slot + 1); len(f.Effects.Events) > 0 {
 		t.Errorf("events=%+v without any change, expected none", f.Effects.Events)
 	}
-	f.decide(slot-1, 50, 1)
-	f.certify(slot-1, slot)
+	f.decideSlot(slot-1, 50, 1)
+	f.certifySlot(slot-1, slot)
 	f.SetTime(slot.GetStart())
 	f.checkOutput(slot, 100, false)
 }
@@ -189,15 +189,15 @@ func TestNoSlotIsAppliedTwiceOrValidAfterTheTimeHasGoneBack(t *testing.T) {
 func TestStoredSlotWithoutItsValueIsNotApplied(t *testing.T) {
 	f := newFixture(t)
 	f.Decisions.LearnOutcome(1, slot+1, model.Decision{HasOutput: true, OutputKilowatts: 200})
-	f.certify(slot+1, slot+2)
+	f.certifySlot(slot+1, slot+2)
 	f.checkOutput(slot+2, 100, false)
 }
 
 // A slot without a known output must not count as one of 0 kW.
 func TestRefusalFromAHistoryInvalidatesAnOutputOfZero(t *testing.T) {
 	f := newFixture(t)
-	f.decide(slot+1, 0, 1)
-	f.certify(slot+1, slot+2)
+	f.decideSlot(slot+1, 0, 1)
+	f.certifySlot(slot+1, slot+2)
 	f.checkOutput(slot+2, 0, true)
 	f.Decisions.LearnOutcome(1, slot+2, model.Decision{})
 	f.checkOutput(slot+3, 0, false)
@@ -212,8 +212,8 @@ func TestEachChangeOfTheValueOrAFlagIsReported(t *testing.T) {
 			t.Errorf("slot+%d: events=%+v, expected one with %+v", during-slot, events, output)
 		}
 	}
-	f.decide(slot+1, 200, 1)
-	f.certify(slot+1, slot+2)
+	f.decideSlot(slot+1, 200, 1)
+	f.certifySlot(slot+1, slot+2)
 	checkReport(slot + 2)
 	checkReport(slot + 3)
 	f.standing.IsLive = false
@@ -223,8 +223,8 @@ func TestEachChangeOfTheValueOrAFlagIsReported(t *testing.T) {
 func TestLaterRiseOfTheActionDelayDoesNotArmAnOutdatedOutput(t *testing.T) {
 	f := newFixture(t)
 	f.readOutput(slot + 8)
-	f.decide(slot+8, 200, 12)
-	f.certify(slot+8, slot+20)
+	f.decideSlot(slot+8, 200, 12)
+	f.certifySlot(slot+8, slot+20)
 	if output := f.readOutput(slot + 9); output.Armed {
 		t.Errorf("output=%+v, expected a disarmed one, because it was due 8 slots ago", output)
 	}

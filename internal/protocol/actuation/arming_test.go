@@ -14,8 +14,8 @@ func TestOutdatedOutputIsNotArmedByACertificateThatIsNotDue(t *testing.T) {
 		"after absence": newFixture(t),
 	} {
 		f.readOutput(returnSlot)
-		f.decide(returnSlot, 90_000, 1)
-		f.certify(returnSlot, returnSlot+1)
+		f.decideSlot(returnSlot, 90_000, 1)
+		f.certifySlot(returnSlot, returnSlot+1)
 		if before, after := f.readOutput(returnSlot), f.readOutput(returnSlot+1); before.Armed || !after.Armed || after.Kilowatts != 90_000 {
 			t.Errorf("%s: output=%+v before the boundary and %+v after it, expected armed only with 90000 kW", name, before, after)
 		}

@@ -8,8 +8,8 @@ import (
 func TestSlotWaitsForAWallClockThatIsSlightlyBehindTheFrame(t *testing.T) {
 	for lag, expected := range map[time.Duration]uint32{0: 200, 48 * time.Millisecond: 100, -48 * time.Millisecond: 200, time.Hour: 200} {
 		f := newFixture(t)
-		f.decide(slot+1, 200, 1)
-		f.certify(slot+1, slot+2)
+		f.decideSlot(slot+1, 200, 1)
+		f.certifySlot(slot+1, slot+2)
 		f.SetTime((slot + 2).GetStart())
 		f.Instant.Wall -= lag
 		f.subject.Update(f.Now, f.standing)

@@ -21,8 +21,8 @@ type verifiedHost struct {
 	now model.Instant
 }
 
-// observe advances by a slot, and takes the frame of a round trip with the given delays.
-func (h *verifiedHost) observe(outbound, inbound time.Duration) {
+// observeRoundTrip advances by a slot, and takes the frame of a round trip with the given delays.
+func (h *verifiedHost) observeRoundTrip(outbound, inbound time.Duration) {
 	h.now = model.Instant{Wall: h.now.Wall + model.SlotDuration, Monotonic: h.now.Monotonic + model.SlotDuration}
 	frame := clock.Frame{Interval: clock.Interval{Low: -inbound, High: outbound}, Measured: true, UpdatedAt: h.now.Monotonic, ExpiresAt: h.now.Monotonic + clock.Validity}
 	h.observeFrame(&frame, h.now, wideBound, wideBound)
@@ -35,7 +35,7 @@ func (h *verifiedHost) isVerified() bool {
 func TestStepFencesAtOnceOnASlowLink(t *testing.T) {
 	for step, expected := range map[time.Duration]bool{16 * ms: true, -16 * ms: true, 17 * ms: false, -17 * ms: false} {
 		var host verifiedHost
-		host.observe(100*ms, 100*ms)
+		host.observeRoundTrip(100*ms, 100*ms)
 		if host.now.Wall += step; host.isVerified() != expected {
 			t.Errorf("step=%v: isVerified=%t", step, host.isVerified())
 		}
@@ -48,10 +48,10 @@ func TestStepFencesAtOnceOnASlowLink(t *testing.T) {
 func TestSmallStepsAddUpAcrossFrames(t *testing.T) {
 	var host verifiedHost
 	for range 2 {
-		host.observe(100*ms, 100*ms)
+		host.observeRoundTrip(100*ms, 100*ms)
 		host.now.Wall += 10 * ms
 	}
-	if host.observe(100*ms, 100*ms); host.isVerified() {
+	if host.observeRoundTrip(100*ms, 100*ms); host.isVerified() {
 		t.Error("verified after two steps of 10 ms")
 	}
 }
@@ -63,10 +63,10 @@ func TestReorderedRepliesDoNotVerifyAStepOrARefutedClock(t *testing.T) {
 		var host verifiedHost
 		// With an odd seed, the process starts with the wrong clock.
 		host.now.Wall = time.Duration(seed%2) * -60 * ms
-		host.observe(7*ms, 7*ms)
+		host.observeRoundTrip(7*ms, 7*ms)
 		host.now.Wall = host.now.Monotonic - 60*ms
 		for index := range 200 {
-			if host.observe(drawDelay(), drawDelay()); host.isVerified() {
+			if host.observeRoundTrip(drawDelay(), drawDelay()); host.isVerified() {
 				t.Fatalf("seed=%d: frame %d verified a clock that is 60 ms behind: %+v", seed, index, host.frame)
 			}
 		}
@@ -79,11 +79,11 @@ func TestCorrectingStepIsVerified(t *testing.T) {
 		expectedFrameCount int
 	}{{7 * ms, 1}, {100 * ms, correctionFrameCount}} {
 		host := verifiedHost{now: model.Instant{Wall: 60 * ms}}
-		host.observe(100*ms, 100*ms)
+		host.observeRoundTrip(100*ms, 100*ms)
 		host.now.Wall -= 60 * ms
 		frameCount := 0
 		for ; !host.isVerified() && frameCount < 100; frameCount++ {
-			host.observe(test.delay, test.delay)
+			host.observeRoundTrip(test.delay, test.delay)
 		}
 		if frameCount != test.expectedFrameCount {
 			t.Errorf("delay=%v: verified after %d frames, expected %d", test.delay, frameCount, test.expectedFrameCount)
@@ -93,10 +93,10 @@ func TestCorrectingStepIsVerified(t *testing.T) {
 
 func TestCorrectionReplacesANarrowFrameThatTheOscillatorHasMoved(t *testing.T) {
 	host := verifiedHost{now: model.Instant{Wall: 50 * ms}}
-	host.observe(57*ms, -43*ms)
+	host.observeRoundTrip(57*ms, -43*ms)
 	host.now.Wall -= 50 * ms
 	for range correctionFrameCount {
-		host.observe(100*ms, 100*ms)
+		host.observeRoundTrip(100*ms, 100*ms)
 	}
 	if !host.isVerified() {
 		t.Errorf("frame=%+v, expected a verified clock", host.frame)
@@ -105,11 +105,11 @@ func TestCorrectionReplacesANarrowFrameThatTheOscillatorHasMoved(t *testing.T) {
 
 func TestFrameOfAFaultyAcceptorFencesOnlyUntilTheNextFrame(t *testing.T) {
 	var host verifiedHost
-	host.observe(14*ms, 14*ms)
-	if host.observe(41*ms, -13*ms); host.isVerified() {
+	host.observeRoundTrip(14*ms, 14*ms)
+	if host.observeRoundTrip(41*ms, -13*ms); host.isVerified() {
 		t.Error("verified by a frame that is 13 ms away")
 	}
-	if host.observe(15*ms, 15*ms); !host.isVerified() {
+	if host.observeRoundTrip(15*ms, 15*ms); !host.isVerified() {
 		t.Error("not verified by the next frame")
 	}
 }

@@ -33,7 +33,7 @@ func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	return f
 }
 
-func (f *fixture) propose(t *testing.T, kilowatts uint32) model.Slot {
+func (f *fixture) submitProposal(t *testing.T, kilowatts uint32) model.Slot {
 	first, _, err := f.SetProposal(model.ProposalRequest{Kilowatts: kilowatts, SlotCount: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -58,7 +58,7 @@ func TestLeafSendsASecondCopyUnlessItIsARunnerUp(t *testing.T) {
 		offerCount int
 	}{{100, 2}, {200, 1}, {200, 2}, {500, 1}, {600, 2}, {0, 0}, {100, 2}} {
 		if test.offerCount > 0 {
-			f.propose(t, test.kilowatts)
+			f.submitProposal(t, test.kilowatts)
 		}
 		sent := f.takeOffers((f.Slot + 1).GetStart())
 		if len(sent.To) != test.offerCount || test.offerCount > 0 && sent.To[0] != f.layout.GetOccupant(f.layout.GetPosition(f.ID).Parent) {
@@ -135,8 +135,8 @@ func TestSlowLeafHasAnEarlierCutOffThatItsFirstSlotStates(t *testing.T) {
 	f.Learn(componenttest.NewDecide(next, 500, members))
 	cutOff := (next + 1).GetStart() - f.Schedule.GetLayout(next).GetPosition(f.ID).Lead
 	f.takeOffers(cutOff - 1)
-	before, sent := f.propose(t, 900), f.takeOffers(cutOff)
-	if after := f.propose(t, 800); before != next+1 || after != next+2 || len(sent.To) == 0 || sent.Messages[0].Slot != next+1 || f.Slot != next {
+	before, sent := f.submitProposal(t, 900), f.takeOffers(cutOff)
+	if after := f.submitProposal(t, 800); before != next+1 || after != next+2 || len(sent.To) == 0 || sent.Messages[0].Slot != next+1 || f.Slot != next {
 		t.Errorf("first slots=%d,%d and offers=%+v, expected %d, %d and an offer before the boundary", before, after, sent.Messages, next+1, next+2)
 	}
 }
