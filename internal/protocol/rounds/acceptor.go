@@ -25,8 +25,9 @@ const (
 )
 
 type acceptorSlot struct {
-	// unmatched is the best proposal of the prepared ballot that arrived before a vote.
-	unmatched consensus.Predecessor
+	// unmatched is the best proposal of the prepared ballot that arrived before a vote. The wait for a match ends at unmatchedAt.
+	unmatched   consensus.Predecessor
+	unmatchedAt time.Duration
 	// vote is the report of the last vote. Its Accepted is 0 without one.
 	vote consensus.Report
 	// isRunning is set if the acceptor has scheduled the slot's rounds.
@@ -241,7 +242,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 			}
 		})
 	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsEndorsed && state.vote.Accepted == 0 && !entry.IsDecided {
-		a.awaitMatch(state, propose)
+		a.awaitMatch(from, state, propose)
 	}
 	return hasVoted
 }
@@ -257,13 +258,24 @@ func (a *Acceptor) hasRole(from model.NodeID, propose *wire.Propose) bool {
 
 // awaitMatch ends round 1 early if a proposal stays unmatched after the others were due.
 // Round 2 then needs no collection, because the report passes the proposal on.
-func (a *Acceptor) awaitMatch(state *acceptorSlot, propose *wire.Propose) {
+func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *wire.Propose) {
 	slot, timing := propose.Slot, a.schedule.GetTiming()
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
-	sendIndex := slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID)
+	sendIndex := max(0, slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID))
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
-	dueAt := slot.GetStart() + timing.Collect + hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	a.SetTimer(timerUnmatched, slot, max(dueAt+max(hop/2, getOfferGrace(timing)), a.ctx.Now+a.ctx.Backoff.StretchRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay)))
+	transitTime := hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
+	dueAt, arrivedAt := slot.GetStart()+timing.Collect+transitTime, a.ctx.Now
+	// A coordinator without a setpoint waits one more hop for a silent head.
+	if !propose.Value.Present {
+		dueAt += timing.Hop
+	}
+	// The controller's own proposal has crossed no link, unlike those that the other coordinators send at the same time.
+	if from == a.ctx.ID {
+		arrivedAt += transitTime
+	}
+	state.unmatchedAt = max(state.unmatchedAt, dueAt+max(hop/2, getOfferGrace(timing))+overlay.SkewAllowance,
+		arrivedAt+a.ctx.Backoff.StretchRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
+	a.SetTimer(timerUnmatched, slot, state.unmatchedAt)
 }
 
 // sendReport addresses the coordinators of the report's round. A vote of round 1 goes to all heads, unless the slot is steady.
