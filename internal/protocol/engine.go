@@ -96,6 +96,7 @@ func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
 func (e *Engine) handleReport(from model.NodeID, report *wire.Report) {
 	entry := e.decisions.Load(report.Slot)
 	if !entry.IsDecided {
+		e.acceptor.ObserveReport(report)
 		e.coordinator.HandleReport(from, report)
 	} else if report.Round > int(entry.Record.Round) {
 		// A report for a later round than the deciding one comes from an acceptor that missed the decision.

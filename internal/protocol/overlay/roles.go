@@ -119,6 +119,20 @@ func (r *Roles) GetCoordinators(round int) []model.NodeID {
 	}
 }
 
+// ListAnnouncers returns the receivers of the votes of the round before round, which is at least 3. They are round's coordinators. Once the rotation
+// has wrapped around, all of them can have crashed in an earlier turn, so the coordinators that have just proposed follow them.
+func (r *Roles) ListAnnouncers(round int) []model.NodeID {
+	announcers := r.GetCoordinators(round)
+	if r.topology.Cluster.MaxFaults >= len(announcers) && r.GetOrdinal(round+1, 0) > len(r.Source.ring) {
+		for _, id := range r.GetCoordinators(round - 1) {
+			if !slices.Contains(announcers, id) {
+				announcers = append(announcers, id)
+			}
+		}
+	}
+	return announcers
+}
+
 // GetOrdinal returns how many coordinators precede the one with index in round.
 func (r *Roles) GetOrdinal(round, index int) int {
 	if round == 1 {

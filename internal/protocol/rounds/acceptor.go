@@ -34,6 +34,8 @@ type acceptorSlot struct {
 	isSteady, isRunning bool
 	// isPaired is set while the report of vote is left to a pair.
 	isPaired bool
+	// isHeld is set once getHoldEnd has deferred a promise.
+	isHeld bool
 	// unboundRound is the round of the last report if that was no promise, or else 0.
 	unboundRound int
 	// firstBoundAt and lastBoundAt are when the acceptor first and last promised or voted, and firstProposalAt when it first saw a proposal, or 0.
@@ -74,10 +76,10 @@ func (a *Acceptor) StartSlot() {
 // getHoldEnd returns until when the acceptor makes no promise for slot, to give the prepared ballot its chance. That ballot
 // follows the previous decision, which may be late. A promise would supersede that decision and make this slot as late.
 func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
-	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
+	timing, state, previous := a.schedule.GetTiming(), a.slots.Get(slot), a.slots.Get(slot-1)
 	attemptTime := a.ctx.Backoff.StretchRoundTimeout(timing.Round*4/5 + timing.Spread + timing.Hop)
 	switch decided := a.decisions.FindDecided(slot - 1); {
-	case a.schedule.IsStalled() || a.slots.Get(slot).firstBoundAt != 0 || timing.AlwaysGathers && (decided != nil || previous.vote.Accepted != 0):
+	case a.schedule.IsStalled() || state.firstBoundAt != 0 || timing.AlwaysGathers && (decided != nil || previous.vote.Accepted != 0):
 		return 0
 	case timing.AlwaysGathers:
 		// A promise would make the outstanding vote for the previous slot late.
@@ -98,6 +100,18 @@ func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
 	}
 }
 
+// ObserveReport ends the hold if report is a promise without a vote. Its sender refuses the prepared ballot, so
+// acceptors that kept waiting for that ballot could leave both it and the gathered ones short of a quorum.
+func (a *Acceptor) ObserveReport(report *wire.Report) {
+	state := a.slots.Find(report.Slot)
+	if state != nil && state.isHeld && state.firstBoundAt == 0 && report.Binding && report.Accepted == 0 && a.schedule.RunsRounds(report.Slot) {
+		round := max(report.Round, a.getCurrentRound(report.Slot))
+		state.isHeld = false
+		a.SetTimer(timerRound, report.Slot, a.schedule.GetRoundEnd(report.Slot, round))
+		a.openRound(report.Slot, round)
+	}
+}
+
 // FinishSlot stops the rounds of a slot that is decided.
 func (a *Acceptor) FinishSlot(slot model.Slot) { a.CancelSlotTimers(slot) }
 
@@ -107,6 +121,7 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 		return
 	}
 	if holdEnd := a.getHoldEnd(timer.Slot); (timer.Kind == timerGather || timer.Kind == timerRound) && a.ctx.Now < holdEnd {
+		a.slots.Get(timer.Slot).isHeld = true
 		a.SetTimer(timer.Kind, timer.Slot, holdEnd)
 		return
 	}
@@ -288,6 +303,8 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addresse
 	receivers := roles.GetCoordinators(report.Round)
 	if report.Round == 2 && report.Accepted != 0 && !isSteady {
 		receivers = roles.Heads
+	} else if report.Round > 2 && consensus.GetRound(report.Accepted) == report.Round-1 {
+		receivers = roles.ListAnnouncers(report.Round)
 	}
 	slowdown := roster.Slowdown{}
 	if report.Accepted == 0 {

@@ -1,0 +1,53 @@
+package rounds_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// newSmallTopology has 7 acceptors, all of which coordinate too.
+func newSmallTopology() *overlay.Topology { return overlay.NewTopology(model.NewCluster(7, 3, 1)) }
+
+func TestOwnLateProposalIsMatchedByOneThatIsSentAHopLater(t *testing.T) {
+	topology := newSmallTopology()
+	f := newAcceptorOf(topology, componenttest.GetRoles(topology, slot).Coordinators[0], true)
+	timing := f.Schedule.GetTiming()
+	f.RunUntil(slot.GetStart()+timing.Collect+timing.Hop, f)
+	f.receiveProposal(f.ID, 0, 200)
+	if f.RunUntil(f.Now+2*timing.Hop, f); !f.receiveProposal(f.roles.Coordinators[1], 1, 200) {
+		t.Error("the acceptor has ended round 1, expected a vote")
+	}
+}
+
+func TestHeldAcceptorJoinsTheRoundThatAnotherHasPromised(t *testing.T) {
+	for _, isBinding := range []bool{false, true} {
+		f := newAcceptor(true)
+		roundStart := f.Schedule.GetTiming().GetRoundStart(slot, 2)
+		f.Decisions.Load(slot - 1).Record.DecidedAt = roundStart
+		if sent := f.takeReports(roundStart); len(sent.To) > 0 {
+			t.Fatalf("reports=%+v, expected a hold after a late previous decision", sent.Messages)
+		}
+		f.ObserveReport(&wire.Report{Slot: slot, Report: consensus.Report{Round: 3, Binding: isBinding}})
+		if sent := f.takeReports(f.Now); slices.Equal(sent.To, f.roles.GetCoordinators(3)) != isBinding {
+			t.Errorf("isBinding=%t: reports to %v, expected those of round 3 only after a promise", isBinding, sent.To)
+		}
+	}
+}
+
+func TestVoteOfALaterRoundReachesItsProposersOnlyInASmallCluster(t *testing.T) {
+	for topology, expectedCount := range map[*overlay.Topology]int{newSmallTopology(): 6, componenttest.NewTopology(): 3} {
+		f := newAcceptorOf(topology, topology.Committee[0], true)
+		for index, id := range f.roles.GetCoordinators(3) {
+			f.HandlePropose(id, &wire.Propose{Slot: slot, Index: index, Ballot: consensus.GetGatheredBallot(3), Value: componenttest.NewDecide(slot, 200, topology.Initial).Value})
+		}
+		if sent, expected := f.takeReports(f.Now), slices.Concat(f.roles.GetCoordinators(4), f.roles.GetCoordinators(3))[:expectedCount]; !slices.Equal(sent.To, expected) {
+			t.Errorf("controllers=%d: reports to %v, expected %v", topology.Cluster.GetSize(), sent.To, expected)
+		}
+	}
+}
