@@ -68,7 +68,7 @@ func (e *Engine) adoptClockReading() {
 	e.observeTime(e.ctx.Instant)
 	e.lease.Renew()
 	e.marker.UseAllPending()
-	e.hasOutputNews = true
+	e.isOutputDirty = true
 }
 
 // resolveRoster reports whether the roster of a decided slot has just become known.

@@ -28,7 +28,7 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 		if _, isDecide := message.(*wire.Decide); isDecide {
 			e.clock.ObserveTimestamp(received.SentAt)
 		}
-		e.dispatch(received.Sender, message)
+		e.dispatchMessage(received.Sender, message)
 	}
 	return received.Sender, isAuthentic
 }
@@ -38,7 +38,7 @@ func (e *Engine) HandleTimer(now model.Instant, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()
 	for due, at := e.findEarliestTimer(); at <= e.ctx.Now; due, at = e.findEarliestTimer() {
 		due.handle(due.PopTimer())
-		e.hasOutputNews = e.hasOutputNews || due.Timers == &e.marker.Timers || due.Timers == &e.lease.Timers
+		e.isOutputDirty = e.isOutputDirty || due.Timers == &e.marker.Timers || due.Timers == &e.lease.Timers
 		e.drainPendingWork()
 	}
 }
@@ -158,7 +158,7 @@ func (e *Engine) observeTime(now model.Instant) {
 		e.transport.InvalidateCounts(ctx.Slot, slot)
 	}
 	e.lease.Update()
-	e.hasOutputNews = e.hasOutputNews || wasLive != e.lease.IsLiveAt(now) || step >= time.Millisecond || previous < ctx.Slot.GetStart()
+	e.isOutputDirty = e.isOutputDirty || wasLive != e.lease.IsLiveAt(now) || step >= time.Millisecond || previous < ctx.Slot.GetStart()
 	if slot > ctx.Slot || hasGoneBack {
 		// After a step, the instant at which the clock passed the boundary is unknown.
 		enteredAt := ctx.Now
@@ -179,7 +179,7 @@ func (e *Engine) drainPendingWork() {
 		case len(e.ctx.Loopback) > 0:
 			message := e.ctx.Loopback[0]
 			e.ctx.Loopback = e.ctx.Loopback[1:]
-			e.dispatch(e.ctx.ID, message)
+			e.dispatchMessage(e.ctx.ID, message)
 		case len(e.unacknowledged)+len(e.polls) > 0:
 			e.acknowledgeDecisions()
 		case e.clock.HasUnhandledReading:
@@ -195,8 +195,8 @@ func (e *Engine) endCall() {
 	for _, id := range e.clock.WrongClocks {
 		e.peers.Report(id, health.ProblemClock)
 	}
-	if e.clock.WrongClocks = nil; e.hasOutputNews {
-		e.hasOutputNews = false
+	if e.clock.WrongClocks = nil; e.isOutputDirty {
+		e.isOutputDirty = false
 		e.actuation.Update(e.ctx.Now, e.getStanding(e.ctx.Instant))
 	}
 	e.replicator.FlushWrites()

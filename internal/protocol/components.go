@@ -97,7 +97,7 @@ type Engine struct {
 	// These hold work that waits for the end of the call in progress.
 	unacknowledged []*decisions.Entry
 	polls          []poll
-	hasOutputNews  bool
+	isOutputDirty  bool
 }
 
 // NewEngine returns an engine whose first timer is due at once.

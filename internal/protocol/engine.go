@@ -3,7 +3,7 @@
 // node and the simulator drive the same Engine.
 //
 // This file holds one slot from top to bottom: startSlot passes the cut-off, and the cases of
-// dispatch follow in the order of the slot's messages. calls.go holds the driver's entry points.
+// dispatchMessage follow in the order of the slot's messages. calls.go holds the driver's entry points.
 package protocol
 
 import (
@@ -49,8 +49,8 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.log.RetireVotes(e.schedule)
 }
 
-// dispatch routes one message. Those of a slot that is not active are ignored.
-func (e *Engine) dispatch(from model.NodeID, message wire.Message) {
+// dispatchMessage routes one message. Those of a slot that is not active are ignored.
+func (e *Engine) dispatchMessage(from model.NodeID, message wire.Message) {
 	if slot, hasSlot := wire.GetSlot(message); hasSlot && !e.schedule.IsActive(slot) {
 		return
 	}
@@ -150,7 +150,7 @@ func (e *Engine) finishSlot(slot model.Slot) {
 	e.acceptor.FinishSlot(slot)
 	e.recovery.FinishSlot(slot)
 	e.catchUp.ExtendHistory(slot)
-	e.hasOutputNews = true
+	e.isOutputDirty = true
 }
 
 // handleRoster continues the slots that were decided before their roster arrived.
@@ -173,7 +173,7 @@ func (e *Engine) advanceSlot(from model.NodeID, entry *decisions.Entry) {
 		e.coordinator.StartPreparedBallot(entry.GetSlot() + 1)
 		e.marker.UsePending(entry.GetSlot())
 		e.marker.UsePending(entry.GetSlot() + 1)
-		e.unacknowledged, e.hasOutputNews = append(e.unacknowledged, entry), true
+		e.unacknowledged, e.isOutputDirty = append(e.unacknowledged, entry), true
 	}
 }
 
@@ -198,7 +198,7 @@ func (e *Engine) handleVerdict(from model.NodeID, verdict *wire.Verdict) {
 		e.broadcast.RequestDecision(verdict.Certificate.Anchor)
 		e.marker.HandleVerdict(verdict)
 		e.observeCertificate(&verdict.Certificate)
-		e.hasOutputNews = true
+		e.isOutputDirty = true
 	}
 }
 

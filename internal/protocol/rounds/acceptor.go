@@ -127,7 +127,7 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 	}
 	switch timer.Kind {
 	case timerGather:
-		a.gather(timer.Slot)
+		a.openFirstRound(timer.Slot)
 	case timerRound:
 		a.startCurrentRound(timer.Slot)
 	case timerPair:
@@ -143,7 +143,7 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 	}
 }
 
-func (a *Acceptor) gather(slot model.Slot) {
+func (a *Acceptor) openFirstRound(slot model.Slot) {
 	timing := a.schedule.GetTiming()
 	// Under a small budget, the reports of the whole committee would crowd out round 1's offers.
 	if (timing.AlwaysGathers || a.findPreparedCoordinators(slot) == nil) && a.getCurrentRound(slot) == 1 &&
@@ -215,8 +215,8 @@ func (a *Acceptor) HandleHorizon(slot model.Slot) {
 
 // HandlePropose takes a proposal for an active slot, and reports whether the acceptor has voted for it.
 func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasVoted bool) {
-	// A coordinator endorses only to acceptors whose votes it lacks.
-	if propose.IsEndorsed {
+	// A coordinator forwards a vote only to acceptors whose votes it lacks.
+	if propose.IsForwardedVote {
 		a.reportAlone(propose.Slot)
 	}
 	return a.handleProposal(from, propose, false)
@@ -234,7 +234,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 	state.firstProposalAt = cmp.Or(state.firstProposalAt, a.ctx.Now)
 	isLate := acceptor.IsLate(slot) || a.decisions.NewestDecided > slot
 	var vote model.Vote
-	if propose.IsEndorsed {
+	if propose.IsForwardedVote {
 		vote, hasVoted = acceptor.Accept(slot, propose.Ballot, propose.Value)
 	} else {
 		vote, hasVoted = acceptor.HandleProposal(slot, propose.Index, propose.Ballot, propose.Value)
@@ -244,7 +244,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		state.vote, state.isSteady = report, propose.IsSteady
 		state.recordBinding(a.ctx.Now)
 		a.CancelTimer(timerUnmatched, slot)
-		hasPartner := propose.Ballot == consensus.PreparedBallot && !propose.IsEndorsed && a.sendToPartner(slot, wire.PairAccepted, vote.Value)
+		hasPartner := propose.Ballot == consensus.PreparedBallot && !propose.IsForwardedVote && a.sendToPartner(slot, wire.PairAccepted, vote.Value)
 		isPaired := isPartner || hasPartner && !isLate
 		if state.isPaired = isPaired; isPaired {
 			a.setPairTimeout(slot)
@@ -256,7 +256,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 				a.sendToPartner(slot, wire.PairSynced, vote.Value)
 			}
 		})
-	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsEndorsed && state.vote.Accepted == 0 && !entry.IsDecided {
+	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsForwardedVote && state.vote.Accepted == 0 && !entry.IsDecided {
 		a.awaitMatch(from, state, propose)
 	}
 	return hasVoted
@@ -264,7 +264,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 
 // hasRole reports false if the sender is known not to be the coordinator of the prepared ballot that it claims to be.
 func (a *Acceptor) hasRole(from model.NodeID, propose *wire.Propose) bool {
-	if propose.Ballot != consensus.PreparedBallot || propose.IsEndorsed {
+	if propose.Ballot != consensus.PreparedBallot || propose.IsForwardedVote {
 		return true
 	}
 	coordinators := a.findPreparedCoordinators(propose.Slot)
