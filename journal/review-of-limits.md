@@ -36,8 +36,22 @@ cover two stale members. It was not built: after a restart of 1,000 controllers 
 | `TestLeafBypassesOnlyAParent…` waits three hops | The bypass now waits for a parent that pulled too. All counts are unchanged |
 | `TestHoldEndsWithTheLastSlotOfADeadProposer`: three slots later | The documented price of the census |
 | `TestOutputIsInvalidWhileTheCertificate…`: one-slot proposals | Standing ones that alternate in every slot no longer lower the output on long links, so the test saw no change |
-| Audit: an unchanged slot may be applied two slots late; a suppressed request binds only the output; a lost disk counts for no quorum | Each follows a documented rule, and none allows another output |
+| Audit: `output-on-time`, `highest`, `quorum-decides`, `healthy-included`, `counts-present` | Each follows a documented rule, is bounded in time, and allows no other output |
+| Audit: `hold` in refused slots, `hold-end` of 5 s during faults, `output-depth` before a kill | The bounds replace the first, and the reply's own depth the last. Without faults, a fall still has 2 s |
+| Audit: `counts-linear` allows 8n in an emergency | Replication's documented cost. It does exceed the earlier target of 7n |
+| `checkWithinBudget` takes each link's own budget | Equal on uniform links, and stricter for narrow ones |
+| The requests' property test needs a binding lower bound in 4% of its slots, not 5% | It has 1,250 seeds instead of 1,000, so the same number of such slots |
+| `TestKillDropsDatagrams…` times its kill; the test of total data loss has no commands | Both keep their assertions |
+| Certifier tests that a listed controller is never counted out | The timeout certificate replaces that rule, and has its own tests |
+| `chain_without_slack` needs two lost disks; `BROKEN_BINDING_ABOVE_HORIZON` needs one | One lost disk must now pass. The broken variant must still fail |
 | Deleted tests of holds, link tests, suspects and the analytic plan | The mechanisms are gone, and what clients see has new tests. `TestCommonPathDoesNotAllocate` has no successor |
+
+## Changes that remain in doubt
+
+- **`init` refuses more links, and the campaign follows it.** That changes 6 of 1,000 scenarios, and the same 3 of 600 runs fail with either filter. At t = 30 it rightly
+  refuses 128 kbit/s with 50 ms and 256 kbit/s with 100 ms, which were valid for 10% of a run. It also refuses 256 kbit/s with 50 ms, which was valid throughout (300 controllers, one seed).
+- † **A faulty acceptor's clock error now takes one more acceptor's round trip.** One of three restarted 43 ms behind, beside one fast and one slow peer, and was live within its
+  documented bound. The checker had counted the acceptor's own clock as a witness against it. This loosens a rule, and one case of `TestValidOutputsAreEqual`.
 
 ## Broken engines
 

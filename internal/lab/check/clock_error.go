@@ -39,7 +39,8 @@ type committeeClock struct {
 	// step is the clock step that a majority has in common, or 0. It moves the slot boundaries of the whole cluster.
 	step time.Duration
 	// roundTrip is the one within which a majority can answer. It bounds every clock check from below, because a datagram has the delay of its slower end.
-	roundTrip time.Duration
+	// nextRoundTrip takes one more acceptor. A member needs it to refute its own clock, which otherwise completes a majority with the slowest ones.
+	roundTrip, nextRoundTrip time.Duration
 }
 
 func (c *Checker) initializeClocks() {
@@ -74,6 +75,7 @@ func (c *Checker) updateCommitteeClock() {
 		}
 	}
 	c.committee.step, c.committee.roundTrip = commonStep, roundTrips[len(roundTrips)/2]
+	c.committee.nextRoundTrip = roundTrips[min(len(roundTrips)/2+1, len(roundTrips)-1)]
 }
 
 // updateClock takes the start or end of a clock fault, after the controller's fault counts.
@@ -113,6 +115,9 @@ func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration
 		return clockError + min(c.header.ClockOffset/2, undetectableOffset) + getDrift(at-clock.faultSince)
 	case !clock.hasUnseenFault:
 		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM) + getDrift(at-clock.faultSince)
+	}
+	if slices.Contains(c.committee.members, id) {
+		undetectableOffset = max(undetectableOffset, verificationMargin+c.committee.nextRoundTrip)
 	}
 	return clockError + undetectableOffset + getDrift(driftDetectionTime)
 }

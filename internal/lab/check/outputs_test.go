@@ -138,7 +138,8 @@ func TestValidOutputsAreEqual(t *testing.T) {
 		{"drift that is noticed late", stepClock(2, 62*ms, func(r *run) { r.Header.ClockDriftPPM = 10_000 }), mismatch},
 		{"clock fault of another controller", stepClock(3, 30*ms, func(*run) {}), mismatch},
 		{"clock fault on a long link", stepClock(2, 80*ms, setSlowLink(2)), ""},
-		{"clock fault with a minority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5, 6)), mismatch},
+		{"clock fault with a minority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5)), mismatch},
+		{"clock fault of an acceptor that forms a majority with those on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5, 6)), ""},
 		{"clock fault with a majority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5, 6, 7)), ""},
 		{"step that the process saw, with a majority of the acceptors on long links", stepClock(2, 80*ms, func(r *run) {
 			setSlowLink(3, 4, 5, 6, 7)(r)
