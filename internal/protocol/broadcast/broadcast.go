@@ -16,7 +16,10 @@ import (
 )
 
 // The timers of the repairs have the kinds of their items.
-const timerVerdictDeadline = step.TimerKind(wire.ItemCount)
+const (
+	timerVerdictDeadline = step.TimerKind(wire.ItemCount) + iota
+	timerWithheld
+)
 
 type slotState struct {
 	// isHead is set once the controller has sent the decision to group.
@@ -45,6 +48,8 @@ type Broadcast struct {
 	repairingPeer model.NodeID
 	repairedSlot  model.Slot
 	withheld      []withheldVerdict
+	// withheldUntil is when timerWithheld expires.
+	withheldUntil time.Duration
 }
 
 // New returns a broadcast that has forwarded nothing.
@@ -75,6 +80,8 @@ func (b *Broadcast) StartSlot() {
 func (b *Broadcast) HandleTimer(timer step.Timer) {
 	switch {
 	case !b.schedule.IsActive(timer.Slot):
+	case timer.Kind == timerWithheld:
+		b.sendWithheld()
 	case timer.Kind == timerVerdictDeadline:
 		b.issueVerdict(timer.Slot, b.slots.Get(timer.Slot))
 	default:

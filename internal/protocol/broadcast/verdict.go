@@ -110,9 +110,14 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 			children = append(children, layout.GetOccupant(child))
 		}
 	}
-	class := b.schedule.GetClass(verdict.Slot)
+	class, sendAt := b.schedule.GetClass(verdict.Slot), b.getVerdictSendTime(layout, &layout.Positions[sender], verdict.Slot)
+	isDeferred := sendAt > b.ctx.Now && !isSecond
+	if isDeferred {
+		b.withheldUntil = sendAt
+		b.SetTimer(timerWithheld, verdict.Slot, sendAt)
+	}
 	for _, id := range children {
-		if !b.ctx.Send(id, class, verdict) {
+		if isDeferred || !b.ctx.Send(id, class, verdict) {
 			b.withheld = append(b.withheld, withheldVerdict{id, verdict})
 		}
 	}
@@ -121,7 +126,19 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 	}
 }
 
-// withheldVerdict is a send for which the slot's budget had no room: the verdicts of two slots can fall into one.
+// getVerdictSendTime returns the present, unless a relay's next offer would queue behind the verdict of slot
+// and miss its head's deadline. Then it returns the time after that offer, if the verdict still arrives before it is due.
+func (b *Broadcast) getVerdictSendTime(layout *overlay.Layout, sender *overlay.Position, slot model.Slot) time.Duration {
+	burstTime := time.Duration(len(sender.Children)) * layout.Timing.Core.SerializationDelay
+	offerAt := model.GetSlot(b.ctx.Now+burstTime-sender.OfferDeadline).GetStart() + sender.OfferDeadline
+	sendAt := offerAt + burstTime + overlay.SkewAllowance
+	if entry := b.decisions.FindDecided(slot); sender.IsHead() || len(sender.Children) == 0 || entry == nil || sendAt > layout.Timing.GetVerdictEnd(entry.GetDueSlot()) {
+		return b.ctx.Now
+	}
+	return max(sendAt, b.ctx.Now)
+}
+
+// withheldVerdict is a send that waits for an offer, or for which the slot's budget had no room: the verdicts of two slots can fall into one.
 type withheldVerdict struct {
 	to      model.NodeID
 	verdict *wire.Verdict
@@ -129,6 +146,9 @@ type withheldVerdict struct {
 
 // sendWithheld sends those that can still arrive before they are due.
 func (b *Broadcast) sendWithheld() {
+	if b.ctx.Now < b.withheldUntil && model.GetSlot(b.withheldUntil) == b.ctx.Slot {
+		return
+	}
 	for _, send := range b.withheld {
 		if entry := b.decisions.FindDecided(send.verdict.Slot); entry != nil && b.ctx.Slot < entry.GetDueSlot() {
 			b.ctx.Send(send.to, b.schedule.GetClass(send.verdict.Slot), send.verdict)
