@@ -103,7 +103,12 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 func (s *Synchronizer) getProbeInterval() time.Duration {
 	timing := s.schedule.GetTiming()
 	interval := max(timing.Hop/5, 4*timing.Core.SerializationDelay, 4*s.schedule.GetOwnPath().SerializationDelay)
-	return max(interval, min(s.ctx.Backoff.GetDelay(interval, s.retryCount), probeTimeout/time.Duration(2*len(s.schedule.Topology.Committee))))
+	stretched := s.ctx.Backoff.GetDelay(interval, s.retryCount)
+	// A controller that is in service has duties, and the replies must fit into the budget that these leave.
+	if s.log.Guard.HasFloor() && s.IsVerifiedAt(s.ctx.Instant) && !s.schedule.IsStalled() {
+		stretched = max(stretched, model.SlotDuration/time.Duration(max(1, s.schedule.GetSpareBudget(s.ctx.ID))))
+	}
+	return max(interval, min(stretched, probeTimeout/time.Duration(2*len(s.schedule.Topology.Committee))))
 }
 
 // probeCommittee sends the next probe to a member that has not answered since the oldest waiter arrived.
