@@ -104,7 +104,9 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 		}
 		for _, childIndex := range position.Children {
 			child := &b.Positions[childIndex]
-			position.OfferDeadline = max(position.OfferDeadline, child.OfferDeadline-child.Lead+path.GetLatency(b.getPathAt(childIndex)))
+			// Each position extends its deadline by the time that its offers have queued, so a child with a longer queue would be late.
+			queueExcess := max(0, b.getPathAt(childIndex).getBurst(len(child.Children))-path.getBurst(len(position.Children)))
+			position.OfferDeadline = max(position.OfferDeadline, child.OfferDeadline+queueExcess-child.Lead+path.GetLatency(b.getPathAt(childIndex)))
 		}
 		if position.IsHead() {
 			queueTime := path.getBurst(len(position.Children))
