@@ -118,6 +118,13 @@ func (c *CatchUp) assertGapsAscend() {
 	}
 }
 
+// mayAskAcceptor draws a sample of the other controllers whose fetches take at most a quarter of the committee's budgets.
+func (c *CatchUp) mayAskAcceptor() bool {
+	topology := c.schedule.Topology
+	size, capacity := topology.Cluster.GetSize(), len(topology.Committee)*c.schedule.GetTiming().Core.Budget/4
+	return topology.IsAcceptor(c.ctx.ID) || size <= capacity || c.ctx.Random.IntN(size) < capacity
+}
+
 // HandleTimer asks one peer for the gap that has waited longest, the newest first among equals.
 func (c *CatchUp) HandleTimer(step.Timer) {
 	for range 4 {
@@ -133,7 +140,7 @@ func (c *CatchUp) HandleTimer(step.Timer) {
 		if g := c.narrowGap(index); g != nil {
 			// Acceptors are the first to hold a slot that was closed.
 			peer := c.schedule.ChooseIdlePeer()
-			if g.attempts%2 == 1 {
+			if g.attempts%2 == 1 && c.mayAskAcceptor() {
 				peer = c.schedule.ChooseAcceptor()
 			}
 			if c.ctx.Send(peer, budget.CatchUp, &wire.Fetch{Last: g.Last, Count: g.GetFetchCount()}) {

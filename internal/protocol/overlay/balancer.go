@@ -31,7 +31,7 @@ func (t *Topology) newBalancer(source *Layout, ringStart int) *balancer {
 	// A head needs room for the offers too, in case it was a head of the previous slot.
 	paddedLoads := slices.Clone(roleLoads)
 	for group, head := range source.Heads {
-		paddedLoads[t.PreparedSetSize+group] += childOfferLoad * len(source.Positions[head].Children)
+		paddedLoads[t.PreparedSetSize+group] = source.getGroupLoad(group) + childOfferLoad*len(source.Positions[head].Children)
 	}
 	b.setRoleLoads(paddedLoads)
 	b.fixRanks(t.PreparedSetSize, len(source.Heads))

@@ -68,16 +68,26 @@ func (t *Topology) getUnassignedBudget(source *Layout, id model.NodeID) int {
 	return source.budgets[id] - load
 }
 
+// getGroupLoad returns the reports, acknowledgements and certificates that the head of group receives for its slot.
+func (t *Tree) getGroupLoad(group int) int {
+	reportCount := t.Timing.ProposeFanOut
+	if t.Timing.AlwaysGathers {
+		reportCount = t.Timing.GatherFanOut
+	}
+	return reportCount + len(t.Positions[t.Heads[group]].Children) + CertifierCount
+}
+
 // listRoleLoads returns the load of each coordinator of round 1, each head and each certifier, in that order.
 func (t *Topology) listRoleLoads(source *Layout) []int {
 	// A coordinator gets two offers from each head, and a draft from each certifier.
-	coordinatorLoad, reportCount := 2*len(source.Heads)+CertifierCount, source.Timing.ProposeFanOut
+	coordinatorLoad := 2*len(source.Heads) + CertifierCount
 	if source.Timing.AlwaysGathers {
-		coordinatorLoad, reportCount = coordinatorLoad+len(t.Committee), source.Timing.GatherFanOut
+		coordinatorLoad += len(t.Committee)
 	}
-	loads := slices.Repeat([]int{coordinatorLoad}, t.PreparedSetSize)
-	for _, head := range source.Heads {
-		loads = append(loads, reportCount+len(source.Positions[head].Children)+CertifierCount)
+	loads := append(slices.Repeat([]int{coordinatorLoad}, t.PreparedSetSize), make([]int, len(source.Heads))...)
+	// If the votes arrive after the slot, only getPreviousHeadLoad counts them.
+	for group := 0; group < len(source.Heads) && source.Timing.Announce-source.Timing.Hop/2 < model.SlotDuration; group++ {
+		loads[t.PreparedSetSize+group] = source.getGroupLoad(group)
 	}
 	return append(loads, slices.Repeat([]int{len(source.Heads)}, CertifierCount)...)
 }
@@ -87,7 +97,7 @@ func (t *Topology) getPreviousHeadLoad(source *Layout, group int) int {
 	load := childOfferLoad * len(source.Positions[source.Heads[group]].Children)
 	// On slow links, the datagrams of its own slot arrive in this slot too.
 	if source.Timing.Announce+source.Timing.RoundTrip > model.SlotDuration {
-		load += t.listRoleLoads(source)[t.PreparedSetSize+group]
+		load += source.getGroupLoad(group)
 	}
 	return load
 }

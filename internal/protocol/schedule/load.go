@@ -1,6 +1,11 @@
 package schedule
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // serverSpareDatagrams is the spare budget from which a controller has room for the background requests of several peers.
 const serverSpareDatagrams = 6
@@ -15,4 +20,16 @@ func (s *Schedule) GetSpareBudget(id model.NodeID) int {
 // HasSpareBudget reports whether the duties of id leave room for background requests.
 func (s *Schedule) HasSpareBudget(id model.NodeID) bool {
 	return s.GetSpareBudget(id) >= serverSpareDatagrams
+}
+
+// limitOpenSlots returns how many later open slots still let a slot run rounds, if one attempt spans attemptSlots.
+// In a small cluster, the rounds of several slots can exceed the sum of all budgets. The drops then keep every new slot open too.
+func (s *Schedule) limitOpenSlots(attemptSlots model.Slot) model.Slot {
+	if s.ctx.Backoff.GetLevel() == 0 {
+		return attemptSlots + 1
+	}
+	// A round is a report and a proposal between each coordinator and each acceptor. The rounds may use half of the budgets.
+	roundLoad := 2 * consensus.CoordinatorsPerRound * len(s.Topology.Committee)
+	capacity := model.GetSlot(s.timing.Round * time.Duration(s.Topology.Cluster.GetSize()*s.timing.Core.Budget) / time.Duration(2*roundLoad))
+	return min(attemptSlots+1, max(0, attemptSlots-2, capacity-1))
 }

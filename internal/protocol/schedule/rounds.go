@@ -74,5 +74,5 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 			openCount++
 		}
 	}
-	return openCount <= attemptSlots+1
+	return openCount <= s.limitOpenSlots(attemptSlots)
 }
