@@ -59,9 +59,17 @@ func (b *builder) getReportLimit() int {
 	return b.core.Budget - fixedLoad - perChildLoad*childCount
 }
 
+// countAcks returns how many acknowledgements the position at index receives from its children.
+func (t *Tree) countAcks(index int) (count int) {
+	for _, child := range t.Positions[index].Children {
+		count += 1 + t.Positions[child].AckCopies
+	}
+	return count
+}
+
 // getUnassignedBudget returns what the position of id and its role as an acceptor leave of its budget.
 func (t *Topology) getUnassignedBudget(source *Layout, id model.NodeID) int {
-	load := leafLoad + childLoad*len(source.GetPosition(id).Children)
+	load := leafLoad + childOfferLoad*len(source.GetPosition(id).Children) + source.countAcks(source.GetIndex(id))
 	if t.isAcceptor[id] {
 		load += t.PreparedSetSize
 	}
@@ -74,7 +82,7 @@ func (t *Tree) getGroupLoad(group int) int {
 	if t.Timing.AlwaysGathers {
 		reportCount = t.Timing.GatherFanOut
 	}
-	return reportCount + len(t.Positions[t.Heads[group]].Children) + CertifierCount
+	return reportCount + t.countAcks(t.Heads[group]) + CertifierCount
 }
 
 // listRoleLoads returns the load of each coordinator of round 1, each head and each certifier, in that order.
