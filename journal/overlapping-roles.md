@@ -22,7 +22,7 @@ A sender's governor limits only its egress. The ingress is the sum over all role
 - The heads' fan-out and the spare reports.
 - The order of a slot's candidates (`balancer.go`): one without room for its roles swaps with the next that has room. Heads are chosen first and without
   regard to the previous slot, so the other roles can avoid the previous heads without recursion. A ring of idle leaves is not reordered.
-- The spare budget of each controller (`schedule/load.go`). It paces recovery and clock reads, and steers fetches.
+- The spare budget of each controller (`schedule/load.go`). It paces recovery and clock reads, steers fetches, and limits the reports of old slots.
 - How many open slots run rounds under backoff. With 19 acceptors of budget 32, four open slots exceeded the sum of all budgets, and the drops kept each new slot open.
 
 Budgets below 24 get no rotating role if enough others remain. Only a sample of a large cluster fetches from the committee. `init` refuses no further network.

@@ -313,7 +313,7 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addresse
 	for index, id := range receivers {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
 		// needs. If that made it late too, the same collision would repeat in every slot.
-		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || !a.schedule.IsBusyRoot(id) {
+		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || a.schedule.HasRoomForReport(id) {
 			report.Index = index
 			a.ctx.Send(id, a.schedule.GetClass(slot), &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Slowdown: slowdown, IsSteady: isSteady, Addressee: addressee})
 		}

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
@@ -32,4 +33,11 @@ func (s *Schedule) limitOpenSlots(attemptSlots model.Slot) model.Slot {
 	roundLoad := 2 * consensus.CoordinatorsPerRound * len(s.Topology.Committee)
 	capacity := model.GetSlot(s.timing.Round * time.Duration(s.Topology.Cluster.GetSize()*s.timing.Core.Budget) / time.Duration(2*roundLoad))
 	return min(attemptSlots+1, max(0, attemptSlots-2, capacity-1))
+}
+
+// HasRoomForReport reports whether this acceptor may send id a report of an old slot. The first acceptors of
+// the current slot share the spare budget of id, but a quorum and a third of a budget are always allowed.
+func (s *Schedule) HasRoomForReport(id model.NodeID) bool {
+	reportCount := max(s.Topology.Quorums.Majority, s.timing.Core.Budget/3, s.GetSpareBudget(id)-serverSpareDatagrams)
+	return !s.IsBusyRoot(id) && slices.Index(s.GetRoles(s.ctx.Slot).GetAcceptors(), s.ctx.ID) < reportCount
 }
