@@ -12,14 +12,14 @@ func TestCapacityNeedsRoomForEverySlot(t *testing.T) {
 	for _, test := range []struct {
 		size, maxFaults int
 		rate            float64
-		delayMs         time.Duration
+		delayMs         int
 		hasRoom         bool
 	}{
 		{1000, 30, 128, 5, true}, {1000, 30, 1000, 100, true}, {12, 3, 64, 5, true}, {40, 15, 128, 5, true},
 		{1000, 30, 128, 50, false}, {1000, 30, 256, 100, false}, {60, 12, 64, 5, false}, {5, 1, 1000, 130, false},
 	} {
 		cluster := model.NewCluster(test.size, test.maxFaults, 1)
-		cluster.Link.RateKbitPerSecond, cluster.Link.Delay = test.rate, test.delayMs*time.Millisecond
+		cluster.Link.RateKbitPerSecond, cluster.Link.Delay = test.rate, time.Duration(test.delayMs)*time.Millisecond
 		if err := CheckCapacity(&cluster); test.hasRoom != (err == nil) || err != nil && !strings.Contains(err.Error(), "ms per slot") {
 			t.Errorf("%+v: err=%v", test, err)
 		}
