@@ -54,6 +54,8 @@ type LinkMeter struct {
 	roundTrip                          time.Duration
 	// hostDelay is the moving mean of how late the process has woken for a slot. It can send datagrams as late.
 	hostDelay time.Duration
+	// peakSocketWait is the longest wait of a datagram for the process. It halves in each slot.
+	peakSocketWait time.Duration
 }
 
 // NewLinkMeter returns a meter without evidence.
@@ -107,6 +109,7 @@ func (m *LinkMeter) AdoptRoster(members *roster.Roster) {
 func (m *LinkMeter) StartSlot() {
 	// The limit keeps a single pause from hiding a slow link.
 	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*overlay.SkewAllowance) - m.hostDelay) / schedule.EvidenceSlots
+	m.peakSocketWait /= 2
 	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
 		age := m.ctx.Slot - max(peer.sentSlot, peer.receivedSlot)
 		return age < 0 || age > schedule.EvidenceSlots
@@ -167,6 +170,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 		// Only a probe to or from a wrong clock has such a timestamp.
 		return
 	}
+	m.peakSocketWait = max(m.peakSocketWait, min(socketWait, model.SlotDuration))
 	overhead := own.GetOverhead(sender, payloadBytes) + wire.TimestampUnit/2
 	delay := transit - overhead
 	isQueued := m.observeGap(arrivedAt, received.SentAt, payloadBytes, own)
@@ -191,7 +195,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	sample := delaySample{
 		peer: received.Sender, delay: mean, arrivedAt: arrivedAt,
 		declaredLimit: ownLink.Delay + ownLink.Jitter + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
-		hostDelay: m.hostDelay,
+		hostDelay: max(m.hostDelay, m.peakSocketWait),
 	}
 	// A peer that was sent a datagram and echoes nothing has found that one on time. If this controller is unlisted, it may not have arrived.
 	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < schedule.EvidenceSlots && delay <= sample.declaredLimit
