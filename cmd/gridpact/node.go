@@ -104,7 +104,7 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 	reloadSignals := make(chan os.Signal, 1)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
 	signal.Ignore(syscall.SIGPIPE)
-	node.LimitParallelism()
+	parallelism := node.LimitParallelism()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var labServer *labcontrol.Server
@@ -117,6 +117,7 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 	if err != nil {
 		return newUsageError(err)
 	}
+	options.Parallelism = parallelism
 	// The socket comes first, so that a wrong --id that collides with a running controller does not claim a directory.
 	options.Host, err = node.OpenHost(node.HostOptions{Address: options.Config.Controllers[options.ID].Address, ListenAddress: o.listenAddress, DSCP: o.dscp})
 	if err != nil {

@@ -37,6 +37,7 @@ func (n *Node) handleWake(bool) (done bool) {
 		n.applyOutput(now)
 	}
 	n.checkHost(now)
+	n.options.Parallelism.updateLimit(now.Monotonic)
 	if n.loopReached != nil {
 		close(n.loopReached)
 		n.loopReached = nil

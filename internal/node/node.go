@@ -41,6 +41,8 @@ type Options struct {
 	// core. It is off because the first write to a disk that turns slow then blocks the loop.
 	// Turn it on where many controllers share a host. See journal/write-buffer.md.
 	InlineWrites bool
+	// Parallelism is updated by the event loop. It can be nil.
+	Parallelism *ParallelismLimiter
 }
 
 // Node is one controller.

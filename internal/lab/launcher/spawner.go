@@ -4,7 +4,14 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+// timerSlack is inherited by the controllers. It lengthens the sleeps of the runtime's monitor thread, which
+// otherwise polls every 70 µs while its process waits for a core. It does not affect the event loop's timerfd.
+const timerSlack = time.Millisecond
 
 // spawner starts processes that cannot outlive the launcher. The kernel sends
 // the parent-death signal when the spawning thread ends, not the process, so
@@ -20,6 +27,8 @@ func newSpawner() *spawner {
 	for range min(maxThreadCount, max(1, runtime.GOMAXPROCS(0)/2)) {
 		go func() {
 			runtime.LockOSThread()
+			// A failure only costs CPU time.
+			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack.Nanoseconds()), 0, 0, 0)
 			for request := range created.requests {
 				request()
 			}
