@@ -1,8 +1,8 @@
 # Review of test limits, checker rules and caveats
 
-A model-labelled review of what changed since 9b27cf8, by a model that wrote none of those changes. It read the diffs of the checker, the campaign, the
+A model-labelled review of what changed from 9b27cf8 to df5a70f, by a model that wrote none of those changes. It read the diffs of the checker, the campaign, the
 acceptance tests and the audit, and the removed assertions of the engine's, storage's and servers' tests. The audit's changes before b1f4541 were reviewed
-separately ([audit](audit.md)). All runs are simulated. The fixes marked † are the reviewer's own, so this review does not cover them.
+separately ([audit](audit-emergencies.md)). All runs are simulated. The fixes marked † are the reviewer's own, so this review does not cover them.
 
 ## Changes that hid a fault, or could have
 
