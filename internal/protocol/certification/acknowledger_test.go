@@ -223,6 +223,21 @@ func TestLeafBypassesOnlyAParentThatHasNotSentTheDecision(t *testing.T) {
 	}
 }
 
+func TestHeadBypassesOnlyAParentThatHasNotSentTheDecision(t *testing.T) {
+	for _, hasParentSent := range []bool{false, true} {
+		f := newAcknowledger(func(topology *overlay.Topology) model.NodeID {
+			return componenttest.ListOccupants(topology, componenttest.GetLayout(topology).GetPosition(componenttest.FindRelay(topology)).Children...)[0]
+		})
+		if f.StartRound(f.Decide(slot, 200), 0); hasParentSent {
+			f.ObserveSender(componenttest.FindRelay(f.Topology), slot, broadcast.OriginPush)
+		}
+		f.RunUntil((slot + 1).GetStart(), f)
+		if hasBypassed := slices.ContainsFunc(f.takeAcks().Messages, func(ack *wire.Ack) bool { return ack.IsBypass }); hasBypassed == hasParentSent {
+			t.Errorf("hasBypassed=%t with hasParentSent=%t", hasBypassed, hasParentSent)
+		}
+	}
+}
+
 func TestSlowdownIsVotedOnOnlyIfItDiffersFromTheNetworks(t *testing.T) {
 	for _, test := range []struct {
 		measured                 uint8

@@ -31,29 +31,34 @@ func (a *Acknowledger) ObserveSender(from model.NodeID, slot model.Slot, origin 
 	}
 }
 
-// scheduleBypass bypasses the parent of a leaf that had to pull the decision.
+// scheduleBypass bypasses the parent of a leaf that had to pull the decision, or that has it as a head.
 func (a *Acknowledger) scheduleBypass(ack *wire.Ack) {
-	if state := a.slots.Get(ack.Anchor); state.origin == broadcast.OriginPull && !a.decisions.Load(ack.Anchor).IsSteady {
+	state, layout, isSteady := a.slots.Get(ack.Anchor), a.schedule.GetLayout(ack.Anchor), a.decisions.Load(ack.Anchor).IsSteady
+	switch state.deferredAck = ack; {
+	case state.origin == broadcast.OriginPull && !isSteady:
 		// A parent that had to pull the decision too forwards it one hop later.
-		layout := a.schedule.GetLayout(ack.Anchor)
-		state.deferredAck = ack
 		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.GetLastHop(a.ctx.ID)+layout.Timing.Hop)
-	} else if state.origin != broadcast.OriginPush {
+	case state.origin != broadcast.OriginPush:
 		// A head's budget has room for most of its grandchildren only in the next slot, in which it has no role.
 		// All of them pull a steady decision that the head has not sent, because their relays get no copies.
-		state.deferredAck = ack
 		a.SetTimer(timerBypass, ack.Anchor, (ack.Anchor + 1).GetStart())
+	case state.group >= 0 && !isSteady:
+		// A head has the decision before its parent and never pulls it, so it bypasses when its siblings would.
+		position := layout.GetPosition(a.ctx.ID)
+		a.SetTimer(timerBypass, ack.Anchor, a.ctx.Now+layout.Timing.GetPullOffset(position)-layout.Timing.Announce+2*position.Hop)
 	}
 }
 
 // bypassParent sends ack to the collector above the controller's parent, unless the parent has sent the decision.
 func (a *Acknowledger) bypassParent(ack *wire.Ack) {
 	slot, layout, class := ack.Anchor, a.schedule.GetLayout(ack.Anchor), a.schedule.GetClass(ack.Anchor)
+	bypass := *ack
+	bypass.IsBypass = true
 	switch parent := layout.GetPosition(a.ctx.ID).Parent; {
 	case slices.Contains(a.slots.Get(slot).senders, a.schedule.GetOccupant(slot, layout, parent)):
 	case layout.Positions[parent].IsHead():
-		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, ack)
+		a.ctx.SendToAll(a.schedule.GetRoles(slot+1).GetCertifiers(), class, &bypass)
 	default:
-		a.ctx.Send(a.schedule.GetOccupant(slot, layout, layout.Positions[parent].Parent), class, ack)
+		a.ctx.Send(a.schedule.GetOccupant(slot, layout, layout.Positions[parent].Parent), class, &bypass)
 	}
 }

@@ -144,10 +144,25 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot()) {
 			round.lateAckCount, round.lastLateAckAt = round.lateAckCount+1, c.ctx.Now
 		}
-		if round.polls[first].count > 0 && !round.hasParentReported(first) {
+		if ack.ForGroup {
+			round.limitAnnouncedAt(c.ctx.Now, first)
+		}
+		// A bypass that has crossed a poll is no answer to it.
+		if round.polls[first].count > 0 && !ack.IsBypass && !round.hasParentReported(first) {
 			round.failedCollectors = append(round.failedCollectors, round.layout.Positions[first].Parent)
 		}
 		c.tryCertify(round)
+	}
+}
+
+// limitAnnouncedAt corrects announcedAt, which is too late if a repair brought the decision. The position head
+// has reported at now. If it lacks a listed controller, it has waited for its AckTimeout.
+func (r *certifierSlot) limitAnnouncedAt(now time.Duration, head int) {
+	isListedBelow := func(index int) bool {
+		return index > head && index < r.layout.Positions[head].End && r.layout.Roster.Lists(r.layout.GetOccupant(index))
+	}
+	if r.tally.IsMissing(isListedBelow) {
+		r.announcedAt = min(r.announcedAt, max(now-r.layout.Positions[head].AckTimeout, r.anchor.GetSlot().GetStart()+r.layout.Timing.Announce))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/certification"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -68,8 +69,9 @@ func TestInheritedTimeoutLetsTheAnchorsOwnVerdictCountOut(t *testing.T) {
 	}
 }
 
-func TestTimeoutStartsWithThePollBelowARelayThatLostAcknowledgements(t *testing.T) {
-	f := newCertifier(nil, nil)
+// pollBelowSilentRelay reports a relay and its children as missing, runs until two of the children are polled, and returns the children.
+func (f *certifierFixture) pollBelowSilentRelay(t *testing.T) []model.NodeID {
+	t.Helper()
 	relay := componenttest.FindRelay(f.Topology)
 	children := componenttest.ListOccupants(f.Topology, f.layout.GetPosition(relay).Children...)
 	f.acknowledgeGroups(0, append([]model.NodeID{relay}, children...)...)
@@ -78,6 +80,38 @@ func TestTimeoutStartsWithThePollBelowARelayThatLostAcknowledgements(t *testing.
 			t.Fatalf("polls to %v, expected to the children of the relay", polled)
 		}
 	}
+	return children
+}
+
+func TestBypassThatCrossesAPollDoesNotDelayTheTimeoutsOfItsSiblings(t *testing.T) {
+	f, bypass := newCertifier(nil, nil), newAck()
+	bypass.IsBypass = true
+	for _, id := range f.pollBelowSilentRelay(t)[1:] {
+		f.HandleAck(id, bypass)
+	}
+	if len(f.takeCertificates(f.Now+model.ToleratedPause)) == 0 {
+		t.Error("no certificate within ToleratedPause of the poll, expected the timeout to start with the pull")
+	}
+}
+
+func TestRepairedDecisionDoesNotMakeTheTimeoutCertificateMissTheNextVerdict(t *testing.T) {
+	f, silent := newCertifier(nil, nil), findLeafID()
+	timing := &f.layout.Timing
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.log)
+	f.SetTime(slot.GetStart() + timing.Announce + timing.AckTimeout)
+	f.StartRound(f.Decisions.Load(slot))
+	f.acknowledgeGroups(0, silent)
+	if certificates := f.takeCertificates(f.getPauseEnd(silent)); len(certificates) > 0 {
+		t.Fatalf("certificate=%+v, expected none while the controller may only be paused", certificates[0])
+	}
+	if len(f.takeCertificates(timing.GetVerdictEnd(slot+2)-timing.CertificateHop)) == 0 {
+		t.Error("no certificate by the end of the next verdict")
+	}
+}
+
+func TestTimeoutStartsWithThePollBelowARelayThatLostAcknowledgements(t *testing.T) {
+	f := newCertifier(nil, nil)
+	children := f.pollBelowSilentRelay(t)
 	for _, id := range children[1:] {
 		f.HandleAck(id, newAck())
 	}

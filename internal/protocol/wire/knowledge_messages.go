@@ -19,13 +19,15 @@ type Ack struct {
 	// ForGroup makes it the statement of the head of Group.
 	ForSubtree, ForGroup bool
 	Group                int
+	// IsBypass is set if the sender passes over its parent, because that has not sent the decision.
+	IsBypass bool
 	knowledge.Statement
 }
 
 func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Votes != roster.Votes{}
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
-	c.codeFlags(&m.ForSubtree, &m.ForGroup, &m.HasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning)
+	c.codeFlags(&m.ForSubtree, &m.ForGroup, &m.HasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
