@@ -100,7 +100,7 @@ A certificate for the verdict two slots later was rejected without a trial: it w
 
 On long links, depth 2 waits for a round without a listed absentee. In the storm at 50 ms its p99 was 5.5 and 11.2 s on two seeds, against 4.8 and 6.0 s.
 
-On seeds that no change was tried on:
+On seeds that no change was tried on, before the changes of the last section:
 
 | Scenario | Shed, ms | Outputs differ, ms |
 |---|---|---|
@@ -109,8 +109,48 @@ On seeds that no change was tried on:
 | `combined` | five from 1,250 to 1,500, and 2,000 | 0 to 319 |
 | `hurricane` | 1,028, 1,250, 1,750, 2,000 | 1 to 1,023 |
 
-`zone` takes a slot more when the timeouts end after 455 ms, probably because they start with a poll. `zone-lte` does when a certificate is late just as the action
+`zone` takes a slot more when the timeouts end after 455 ms. `zone-lte` does when a certificate is late just as the action
 delay rises to 3, or when a slot's setpoint lacks a slow site's offer.
 
 Suspects, three grades of evidence, postponed drafts and three rules that limited polls and acknowledgements are gone. Inherited timeouts, the bypass, urgent verdicts and two
 allowances in the schedule are new. The named constants went from 19 to 18, and the code is longer than before.
+
+## Timeouts that ended after the next verdict
+
+The first guess was that the slow seeds of `zone` start their timeouts with a poll. Traces showed four causes, three of them of that kind.
+
+| Cause | Timeouts ended, ms | Change |
+|---|--:|---|
+| A bypass arrived just after its sender had been polled, and counted as the answer. The dead head then seemed to have lost acknowledgements | 471 | A bypass has a flag |
+| A head is a leaf too, and never pulls the decision, so it never bypassed its dead parent | 495 to 510 | It bypasses when its siblings would |
+| A certifier that had pulled the decision dated the announcement 20 ms too late | 460 | A head that reports a listed controller as missing has waited for its timeout, which bounds the date |
+| A single request from another controller made a leaf presume a mass failure, and defer its bypass to the next slot | 478 to 495 | It takes two requests |
+
+| `zone`: seeds that take 750 ms | Before | First three changes | All four |
+|---|--:|--:|--:|
+| 1 to 14 and 8400, which were traced for the first three | 4 of 15 | 0 | |
+| 101 to 120 | 5 of 20 | 5 | 2 |
+| 201 to 240, run once at the end | 11 of 40 | | 1 |
+
+The other seeds take 500 to 521 ms. The first three changes seemed sufficient on the traced seeds, and gained nothing on the next twenty.
+Among the seeds that still take 750 ms, a bypass was sent but not reported (103), or a relay answered its poll before it bypassed (114). On seed 17, with three changes, every action took at most 500 ms but the full amount 750.
+
+The other emergencies did not change beyond their spread. Seeds 201 to 206, before and after:
+
+| Scenario | Shed, ms | Outputs differ at most, ms | Slots with a healthy controller counted out, all seeds |
+|---|---|---|---|
+| `zone-lte` | 769 to 1,250; 750 to 1,250 | 20; 1 | 12; 11 |
+| `combined` | 1,250 to 1,769; 1,250 to 2,000 | 251; 760 | 8; 13 |
+| `hurricane` | 1,296 to 2,250; 1,295 to 2,002 | 1,000; 811 | 5; 7 |
+
+On seeds 101 to 104, the first three changes moved `combined` the other way: from 500 to 312 ms, and from 32 slots to 16.
+Two requests instead of one did not overrun more budgets in the partition of `blackout`: 7 slots before and 4 after, on 11 seeds.
+
+A leaf's timeout counts from its pull, but its bypass leaves about 25 ms later. If its parent is dead, it pauses for 300 ms in between, and all its siblings bypass,
+it can be counted out (reasoned, not measured). The false evidence above used to hide that in some rounds.
+
+## Leases on narrow links
+
+Healthy controllers lost their leases in five runs of the campaign, and the suspected cause was a roster that lowers the action delay too early. A delayed lowering was not built:
+after other changes, four of the runs recover, and in the fifth, seed 707562, the action delay and the slowdowns are constant.
+There a decision of 98 bytes takes 16 ms on a link of 64 kbit/s. One late decision brought 13 copies, from pulls and from polls, which delayed the next slot's until the controller was unlisted.

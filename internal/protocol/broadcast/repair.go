@@ -84,7 +84,7 @@ const (
 	OriginPush Origin = iota
 	// OriginPull is a peer of the first attempt of a repair.
 	OriginPull
-	// OriginMassPull is a peer of a repair that many controllers need: the first attempt failed, or others have asked too.
+	// OriginMassPull is a peer of a repair that many controllers need: the first attempt failed, or several others have asked too.
 	OriginMassPull
 )
 
@@ -93,7 +93,7 @@ func (b *Broadcast) GetOrigin(sender model.NodeID, slot model.Slot) Origin {
 	switch state := &b.slots.Get(slot).repairs[wire.ItemDecision]; {
 	case !slices.Contains(state.peers, sender):
 		return OriginPush
-	case state.attemptCount == 1 && state.requestCount == 0:
+	case state.attemptCount == 1 && state.requestCount <= 1:
 		return OriginPull
 	default:
 		return OriginMassPull
