@@ -162,11 +162,21 @@ func (a *Acceptor) startCurrentRound(slot model.Slot) {
 	if state.vote.Round < round && a.ctx.Now >= state.lastBoundAt+timing.Gather {
 		a.openRound(slot, round)
 	} else if a.log.CanVote() && round == 2 && state.vote.Round == 2 && a.ctx.Now >= state.lastBoundAt+a.ctx.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip) {
-		// The vote went to the heads, which may all be dead. The next round's coordinators can announce it too.
-		repeated := state.vote
-		repeated.Round, repeated.Binding = round+1, false
-		a.log.Persist(0, nil, func() { a.sendReport(slot, repeated, 0) })
+		a.repeatVote(slot, state)
 	}
+}
+
+// repeatVote reports a vote of round 1 to round 3's coordinators, because the heads may all be dead. After a late proposal, it
+// first waits for the heads' decision, which the repeated votes would delay on the receivers' links.
+func (a *Acceptor) repeatVote(slot model.Slot, state *acceptorSlot) {
+	timing := a.schedule.GetTiming()
+	if dueAt := state.firstProposalAt + timing.VoteTime + timing.Spread + timing.Hop; a.ctx.Now < dueAt && dueAt < a.schedule.GetRoundEnd(slot, 2) {
+		a.SetTimer(timerRound, slot, dueAt)
+		return
+	}
+	repeated := state.vote
+	repeated.Round, repeated.Binding = 3, false
+	a.log.Persist(0, nil, func() { a.sendReport(slot, repeated, 0) })
 }
 
 // openRound reports to the coordinators of round.

@@ -51,3 +51,17 @@ func TestVoteOfALaterRoundReachesItsProposersOnlyInASmallCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestVoteIsRepeatedOnlyOnceItsDecisionIsOverdue(t *testing.T) {
+	f := newAcceptor(true)
+	timing := f.Schedule.GetTiming()
+	f.RunUntil(timing.GetRoundStart(slot, 2)-timing.Spread-timing.RoundTrip, f)
+	f.receiveMatchingProposals()
+	dueAt := f.Now + timing.VoteTime + timing.Spread + timing.Hop
+	if sent := f.takeReports(dueAt - 1); !slices.Equal(sent.To, f.roles.Heads) {
+		t.Errorf("reports to %v before the decision is due, expected only the heads %v", sent.To, f.roles.Heads)
+	}
+	if sent := f.takeReports(dueAt); !slices.Equal(sent.To, f.roles.GetCoordinators(3)) {
+		t.Errorf("reports to %v, expected round 3's coordinators %v", sent.To, f.roles.GetCoordinators(3))
+	}
+}
