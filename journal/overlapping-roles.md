@@ -24,6 +24,7 @@ A sender's governor limits only its egress. The ingress is the sum over all role
   regard to the previous slot, so the other roles can avoid the previous heads without recursion. A ring of idle leaves is not reordered.
 - The spare budget of each controller (`schedule/load.go`). It paces recovery and clock reads, steers fetches, and limits the reports of old slots.
 - How many open slots run rounds under backoff. With 19 acceptors of budget 32, four open slots exceeded the sum of all budgets, and the drops kept each new slot open.
+  Where a gather takes over half a budget, a stale slot is left to recovery (20, 9, 32: 0 of 40 seeds fail, against 2).
 
 Budgets below 24 get no rotating role if enough others remain. Only a sample of a large cluster fetches from the committee. `init` refuses no further network.
 

@@ -23,16 +23,20 @@ func (s *Schedule) HasSpareBudget(id model.NodeID) bool {
 	return s.GetSpareBudget(id) >= serverSpareDatagrams
 }
 
-// limitOpenSlots returns how many later open slots still let a slot run rounds, if one attempt spans attemptSlots.
+// hasRoomForRounds reports whether slot may run rounds beside openCount later open slots, if one attempt spans attemptSlots.
 // In a small cluster, the rounds of several slots can exceed the sum of all budgets. The drops then keep every new slot open too.
-func (s *Schedule) limitOpenSlots(attemptSlots model.Slot) model.Slot {
-	if s.ctx.Backoff.GetLevel() == 0 {
-		return attemptSlots + 1
-	}
+func (s *Schedule) hasRoomForRounds(slot, openCount, attemptSlots model.Slot) bool {
 	// A round is a report and a proposal between each coordinator and each acceptor. The rounds may use half of the budgets.
-	roundLoad := 2 * consensus.CoordinatorsPerRound * len(s.Topology.Committee)
-	capacity := model.GetSlot(s.timing.Round * time.Duration(s.Topology.Cluster.GetSize()*s.timing.Core.Budget) / time.Duration(2*roundLoad))
-	return min(attemptSlots+1, max(0, attemptSlots-2, capacity-1))
+	roundLoad, totalBudget := 2*consensus.CoordinatorsPerRound*len(s.Topology.Committee), s.Topology.Cluster.GetSize()*s.timing.Core.Budget
+	limit := attemptSlots + 1
+	if s.ctx.Backoff.GetLevel() > 0 {
+		capacity := model.GetSlot(s.timing.Round * time.Duration(totalBudget) / time.Duration(2*roundLoad))
+		limit = min(limit, max(0, attemptSlots-2, capacity-1))
+	}
+	// Where one round is a large share of the budgets, a stale slot that can get no output is left to recovery, which is paced.
+	isObsolete := slot < s.Decisions.NewestTimely && slot < s.ctx.Slot-s.GetStaleAge()
+	isRoundCheap := roundLoad <= totalBudget/10 || 2*len(s.Topology.Committee) <= s.Topology.Cluster.GetLink(s.ctx.ID).BudgetPerSlot
+	return openCount <= limit && (!isObsolete || isRoundCheap)
 }
 
 // HasRoomForReport reports whether this acceptor may send id a report of an old slot. The first acceptors of

@@ -74,5 +74,5 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 			openCount++
 		}
 	}
-	return openCount <= s.limitOpenSlots(attemptSlots)
+	return s.hasRoomForRounds(slot, openCount, attemptSlots)
 }
