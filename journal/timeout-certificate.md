@@ -154,3 +154,12 @@ it can be counted out (reasoned, not measured). The false evidence above used to
 Healthy controllers lost their leases in five runs of the campaign, and the suspected cause was a roster that lowers the action delay too early. A delayed lowering was not built:
 after other changes, four of the runs recover, and in the fifth, seed 707562, the action delay and the slowdowns are constant.
 There a decision of 98 bytes takes 16 ms on a link of 64 kbit/s. One late decision brought 13 copies, from pulls and from polls, which delayed the next slot's until the controller was unlisted.
+
+| Option | Seeds 1 to 12 of that scenario that do not recover |
+|---|--:|
+| None | 4 |
+| A controller with a recorded slowdown stays listed until its timeout | 7 |
+| A slower link gets half of the scheduled polls | 1 |
+
+The last was chosen, for links that take longer than a hop to receive a poll from each certifier. On seeds 21 to 44, 1 does not recover, against 8.
+Of 250 runs of the campaign with up to 20 controllers, the same two fail with and without it. The pulls are unchanged, and their interval still assumes a decision of typical size.

@@ -246,3 +246,19 @@ func TestCertificateThatIsUsableOnlyAfterTheBoundaryWaitsForTheNextVerdict(t *te
 		t.Errorf("certificates=%+v, expected one for the next slot's verdict, from the anchor's boundary", certificates)
 	}
 }
+
+func TestNarrowLinkGetsHalfOfTheScheduledPolls(t *testing.T) {
+	for serialization, pollsPerAttempt := range map[uint8]int{0: 2, 72: 1} {
+		f, silent := newCertifier(nil, nil), findLeafID()
+		members := f.NewRoster(slot-1, 2, roster.Roster{Conditions: roster.Entries{{ID: silent, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 1, Serialization: serialization}}}}})
+		f.Fixture, f.layout = componenttest.New(f.Topology, f.Topology.GetRoles(slot+1, members).GetCertifiers()[0]), f.Topology.GetLayout(slot, members)
+		f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.NewLog())
+		f.Decisions.RememberRoster(members)
+		f.StartRound(f.Learn(componenttest.NewDecide(slot, 200, members)))
+		f.acknowledgeGroups(0, silent)
+		f.RunUntil(f.getPauseEnd(silent)-2*f.layout.GetPosition(silent).Hop, f)
+		if pollCount, expected := len(componenttest.TakeSent[*wire.Decide](f.Fixture).To), pollsPerAttempt*f.layout.Timing.RepairAttempts; pollCount != expected {
+			t.Errorf("pollCount=%d with serialization=%d, expected %d", pollCount, serialization, expected)
+		}
+	}
+}

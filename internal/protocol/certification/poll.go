@@ -51,9 +51,19 @@ func (r *certifierSlot) getAnswerTime(index int) time.Duration {
 	return model.Never
 }
 
+// countScheduledPolls returns how many polls a missing position gets a round trip apart. A link that takes longer than a hop
+// to receive one from each certifier gets half as many, because they would queue ahead of the next slot's decision.
+func (c *Certifier) countScheduledPolls(round *certifierSlot, index int) int {
+	layout, id := round.layout, round.layout.GetOccupant(index)
+	if overlay.CertifierCount*c.schedule.Topology.GetPath(id, layout.Roster.GetSlowdown(id)).SerializationDelay > layout.Positions[index].Hop {
+		return layout.Timing.RepairAttempts
+	}
+	return 2 * layout.Timing.RepairAttempts
+}
+
 // getPollTime returns the earliest time of the next poll of a missing position, or model.Never.
 func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
-	position, sent, scheduledCount := &round.layout.Positions[index], round.polls[index], 2*round.layout.Timing.RepairAttempts
+	position, sent, scheduledCount := &round.layout.Positions[index], round.polls[index], c.countScheduledPolls(round, index)
 	switch {
 	case sent.count == 0 && !round.hasParentReported(index) && c.isAwaited(round, position.Parent):
 		// The parent's answer can cover the position.
