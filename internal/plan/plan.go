@@ -9,8 +9,8 @@ import (
 	"sync"
 
 	"github.com/mistral-grid/gridpact/internal/plan/bounds"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -80,7 +80,7 @@ func Predict(ctx context.Context, cluster model.Cluster, options Options) (*Plan
 		Findings: []Finding{},
 	}
 	isWithinRoofline := plan.checkRoofline()
-	if err := membership.CheckCapacity(&cluster); err != nil {
+	if err := overlay.CheckCapacity(&cluster); err != nil {
 		plan.addFinding(FindingBudgetTooSmall, "The links cannot carry the committee: %v.", err)
 		return plan, nil
 	}

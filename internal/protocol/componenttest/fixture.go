@@ -106,6 +106,8 @@ func (f *Fixture) Learn(decide *wire.Decide) *decisions.Entry {
 	entry := f.Decisions.Load(decide.Slot)
 	f.Decisions.ResolveRoster(entry)
 	f.Schedule.AdoptNewestRoster()
+	newest, _ := f.Decisions.GetNewestRoster()
+	f.Schedule.SetMeasuredSlowdown(newest.GetSlowdown(f.ID))
 	return entry
 }
 

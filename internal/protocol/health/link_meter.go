@@ -194,8 +194,12 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 
 	sample := delaySample{
 		peer: received.Sender, delay: mean, arrivedAt: arrivedAt,
-		declaredLimit: ownLink.Delay + ownLink.Jitter + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
+		declaredLimit: declared + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
 		hostDelay: max(m.hostDelay, m.peakSocketWait),
+	}
+	// A slowdown of the whole network explains nothing, or a controller that had once retracted it would never measure it again.
+	if agreed := topology.GetPath(m.ctx.ID, m.agreed); sample.pathLimit <= agreed.Delay+agreed.Jitter {
+		sample.pathLimit = sample.ownLimit
 	}
 	// A peer that was sent a datagram and echoes nothing has found that one on time. If this controller is unlisted, it may not have arrived.
 	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < schedule.EvidenceSlots && delay <= sample.declaredLimit

@@ -56,13 +56,13 @@ func Quantize(duration, unit time.Duration) uint8 {
 	return uint8(min(steps, math.MaxUint8))
 }
 
-// GetMedian returns the median of each component.
+// GetMedian returns the lower median of each component.
 func GetMedian(samples []Slowdown) Slowdown {
 	if len(samples) == 0 {
 		return Slowdown{}
 	}
 	getMedian := func(getComponent func(Slowdown) uint8) uint8 {
-		return getComponent(slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })[len(samples)/2])
+		return getComponent(slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })[(len(samples)-1)/2])
 	}
 	return Slowdown{getMedian(func(s Slowdown) uint8 { return s.Delay }), getMedian(func(s Slowdown) uint8 { return s.Serialization })}
 }

@@ -131,17 +131,20 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, base
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
 	measured := roster.GetMedian(state.slowdowns)
-	if members != nil && c.decisions.MatchesSchedule(members) && !c.isSlowerThanScheduled(slot, members, measured) {
+	if members != nil && c.decisions.MatchesSchedule(members) && (len(state.slowdowns) == 0 || !c.isScheduleWrong(slot, members, measured)) {
 		return baseID
 	}
 	initial := &roster.Roster{Network: measured}
 	return roster.NewInitial(c.schedule.Topology.Initial.Digest, measured, c.schedule.Topology.GetTree(slot, initial).Timing.ActionDelay, max(lookback, 0)).ID
 }
 
-// isSlowerThanScheduled reports whether a slowdown of all links makes the rounds much longer than members has them.
-func (c *Coordinator) isSlowerThanScheduled(slot model.Slot, members *roster.Roster, measured roster.Slowdown) bool {
-	return measured.Exceeds(members.Network) &&
-		c.schedule.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.Round > c.schedule.Topology.GetTree(slot, members).Timing.Round*3/2
+// isScheduleWrong reports whether a slowdown of all links makes the rounds much longer than members has them or, while slots are late, much shorter.
+func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, measured roster.Slowdown) bool {
+	getRound := func(links *roster.Roster) time.Duration { return c.schedule.Topology.GetTree(slot, links).Timing.Round }
+	if measured.Exceeds(members.Network) {
+		return getRound(&roster.Roster{Network: measured}) > getRound(members)*3/2
+	}
+	return c.ctx.Backoff.IsCongested() && members.Network.Exceeds(measured) && getRound(&roster.Roster{Network: members.Network}) > 2*getRound(&roster.Roster{Network: measured})
 }
 
 // isSteady reports whether value changes neither the output nor the roster, and no fall waits for its census.

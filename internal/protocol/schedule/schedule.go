@@ -71,9 +71,9 @@ func (s *Schedule) IsStalled() bool { return s.Decisions.NewestDecided < s.ctx.S
 // GetTiming returns the schedule for the rounds and for background work. Other timeouts come from a slot's layout.
 func (s *Schedule) GetTiming() *overlay.Timing { return s.timing }
 
-// GetOwnPath returns the slower of the controller's scheduled and measured link.
+// GetOwnPath returns the controller's link as measured. Without a measurement, that is the scheduled one.
 func (s *Schedule) GetOwnPath() overlay.Path {
-	return s.Topology.GetPath(s.ctx.ID, s.newest.GetSlowdown(s.ctx.ID).Max(s.measured))
+	return s.Topology.GetPath(s.ctx.ID, s.measured)
 }
 
 // SetMeasuredSlowdown takes the slowdown of the controller's own link, agreed or not.
@@ -137,7 +137,8 @@ func (s *Schedule) GetOccupant(slot model.Slot, layout *overlay.Layout, index in
 
 // GetClass returns the budget class of a slot's consensus and gossip.
 func (s *Schedule) GetClass(slot model.Slot) budget.Class {
-	if slot > s.ctx.Slot-s.Decisions.GetActionDelay() {
+	// In a stall on slow links, an attempt outlasts the action delay of a roster that does not state them yet.
+	if slot > s.ctx.Slot-s.Decisions.GetActionDelay() || s.ctx.Backoff.IsCongested() && s.IsStalled() {
 		return budget.Current
 	}
 	return budget.Old
