@@ -83,6 +83,7 @@ func (e *Engine) resolveRoster(entry *decisions.Entry) bool {
 			e.peers.Report(id, health.ProblemFlapping)
 		}
 		e.linkMeter.AdoptRoster(entry.Roster)
+		e.collection.ScheduleCutOff()
 	}
 	return true
 }

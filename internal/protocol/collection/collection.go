@@ -70,6 +70,12 @@ func (c *Collection) StartSlot() {
 	slot := c.ctx.Slot
 	c.slots.Retain(c.schedule.IsActive)
 	c.passCutOff(slot)
+	c.ScheduleCutOff()
+}
+
+// ScheduleCutOff sets the timer of the next cut-off, if that is early. It is called again once the current slot's roster, which fixes it, has arrived.
+func (c *Collection) ScheduleCutOff() {
+	slot := c.ctx.Slot
 	if lead := c.schedule.GetLayout(slot).GetPosition(c.ctx.ID).Lead; lead > 0 {
 		c.SetTimer(timerCutOff, slot+1, (slot+1).GetStart()-lead)
 	}
