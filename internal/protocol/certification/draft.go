@@ -81,6 +81,10 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.decisions.MatchesSchedule(base) {
 		return
 	}
+	// If the schedule has become faster since the anchor, the draft would reach only some of the target's coordinators in time.
+	if timing := c.schedule.GetTiming(); c.ctx.Now+timing.Hop > round.target.GetStart()+timing.GetDraftEnd() {
+		round.target++
+	}
 	observation := c.observeRound(round, base)
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
