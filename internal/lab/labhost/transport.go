@@ -62,12 +62,11 @@ func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	received, hasMore := t.inner.ReceiveBatch()
-	now, step := t.clock.trueClock.ReadInstant(), time.Duration(t.clock.step.Load())
+	now := t.clock.trueClock.ReadInstant()
 	t.packets = t.packets[:0]
 	for index := range received {
 		if !t.link.interceptPacket(now, &received[index]) {
-			received[index].ReceivedAt += step
-			t.packets = append(t.packets, received[index])
+			t.appendPacket(received[index])
 		}
 	}
 	for {
@@ -75,8 +74,15 @@ func (t *emulatedTransport) ReceiveBatch() ([]hostio.Packet, bool) {
 		if !isDue {
 			return t.packets, hasMore
 		}
-		t.packets = append(t.packets, hostio.Packet{From: datagram.peer, Payload: datagram.payload, ReceivedAt: now.Wall + step - (now.Monotonic - datagram.due)})
+		t.appendPacket(hostio.Packet{From: datagram.peer, Payload: datagram.payload, ReceivedAt: now.Wall - (now.Monotonic - datagram.due)})
 	}
+}
+
+// appendPacket converts the arrival time to the stepped clock. It deducts the lateness of
+// the sending process, because a real link needs no process to deliver what it has accepted.
+func (t *emulatedTransport) appendPacket(packet hostio.Packet) {
+	packet.ReceivedAt += time.Duration(t.clock.step.Load()) - t.link.network.GetSendLateness(packet.Payload)
+	t.packets = append(t.packets, packet)
 }
 
 func (t *emulatedTransport) Send(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) (isAccepted bool) {
@@ -108,6 +114,7 @@ func (t *emulatedTransport) sendDueDatagrams() model.Instant {
 		if !isDue {
 			return now
 		}
+		t.link.network.SetSendLateness(datagram.payload, now.Monotonic-datagram.due)
 		// Counting first keeps the count exact if SIGKILL arrives during the system call.
 		t.sentDatagrams.Add(1)
 		if !t.inner.Send(now, datagram.peer, &protocol.Datagram{Payload: datagram.payload}) {
