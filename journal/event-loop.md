@@ -24,7 +24,8 @@ Runtime timers round up to 1 ms, so the first two would need 8 to 12 cores and a
 an ordinary system call wakes the runtime's monitor thread, and a raw one does not.
 
 Wrong guess: that one P is cheapest. It gains nothing, because the loop never readies another goroutine. In the real controller it was
-worse (one run each, 1,000 processes: p99 host delay 29 ms against 19 ms, 6.2 cores both), so the controller uses two.
+worse (one run each, 1,000 processes: p99 host delay 29 ms against 19 ms, 6.2 cores both), so the controller used two.
+With background writes, one became [much cheaper](discovery-on-real-hosts.md), and only a busy process now gets the second.
 
 API requests and sync completions take a mutex and call the engine directly. A channel into the loop would add a thread hand-over to each.
 
