@@ -130,8 +130,9 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, base
 		return baseID
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
-	measured := roster.GetMedian(state.slowdowns)
-	if members != nil && c.decisions.MatchesSchedule(members) && (len(state.slowdowns) == 0 || !c.isScheduleWrong(slot, members, measured)) {
+	// The few promises that reach a prepared ballot come from the slowest acceptors, and say nothing about the rest.
+	measured, hasQuorum := roster.GetMedian(state.slowdowns), len(state.slowdowns) >= c.schedule.Topology.Quorums.Majority
+	if members != nil && c.decisions.MatchesSchedule(members) && (!hasQuorum || !c.isScheduleWrong(slot, members, measured)) {
 		return baseID
 	}
 	initial := &roster.Roster{Network: measured}
