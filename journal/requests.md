@@ -74,6 +74,29 @@ Seven real processes of b1f4541 with two holds, an order and a block were upgrad
 
 Open: the schedule assumes offers of one proposal. With a high k on 512 kbit/s, or on 64 kbit/s, a head's last offer can miss the coordinators without any fault, and then acts a slot late.
 
+## Late offers without a fault
+
+Traces of slots that missed their highest proposal without any loss showed three causes.
+
+1. A head's only offer arrives after the coordinators' deadline, because its clock is behind or the previous slot's verdicts occupy its egress.
+2. With k > 1 most arrivals raise a head's offer. On 128 kbit/s each raise takes 25 ms of its egress, so the last one queues behind those that it supersedes.
+3. A child's offer queues past its head's deadline. The coordinators propose once every head has offered, and the raise is too late. This one is open.
+
+The table counts violations of promise 2 in simulations without loss or faults, over seeds 1 to 3. Skewed: 168 controllers that all propose, 512 kbit/s, `clock_offset_ms` 4, 300 slots per seed.
+Rising: 29 controllers, 128 kbit/s, k = 4, all rising for 15 of every 48 slots, 3,000 slots. Sparse: 25 proposals per slot among 40 controllers, 128 kbit/s, 3,600 slots.
+
+| Option | Skewed | Rising | Sparse | Cost |
+|---|---|---|---|---|
+| Before | 9 | 443 | 4 | |
+| A: the coordinators add a hop to their deadline for a silent head | 0 (2 seeds) | 341 | 4 (2 seeds) | A restarted head's late offer moved the proposal into round 2, which broke promise 3 |
+| B: A, and a head coalesces raises until its last offer has left its egress | 0 (2 seeds) | 226 | 5 | As A |
+| B, and an incomplete head waits until `Collect - Hop` where 150 ms is out of reach | 0 (1 seed) | 195 | 0 | Every sparse slot: p50 from 213 to 238 ms, `narrow` from 249 to 289 ms |
+| Kept: B with the hop counted from `Collect`, which the acceptors allow for too | 0 | 213 | 2 | A hop while a head is dead: p99 of 80 slots of `zone-failure` from 107 to 115 ms |
+
+`storm` keeps p50 97 ms and p99 106 ms over 100 slots, and `rise` still sheds in 250 ms. Waiting until `Collect - Hop` left the median time to shed unchanged,
+but was not measured under faults. Waiting while offers arrive back to back fixed Sparse on one seed of two. Moving the heads' latest deadline by half a hop as well made Rising worse under B,
+and raised p99 of `rise` from 123 to 129 ms.
+
 ## Failures and wrong guesses
 
 - Replication first followed only the backoff, which stays low while late slots keep being decided. On 64 kbit/s it added a datagram per link and slot to queues that were 4 slots long.

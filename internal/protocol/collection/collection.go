@@ -34,6 +34,8 @@ type merger struct {
 	sentCount int
 	// sent is the content of the last offer.
 	sent shedding.Offer
+	// transmittedAt is when a head's last offer will have left its egress for the last coordinator.
+	transmittedAt time.Duration
 	// queueTime is for how long the received offers have occupied the ingress.
 	queueTime       time.Duration
 	completeSenders []model.NodeID
@@ -133,13 +135,18 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	content := offer.Content
 	content.RemoveInadmissible(&c.schedule.Topology.Cluster, c.requests.GetObserved())
 	target.isDirty = target.content.Merge(&content, &c.schedule.Topology.Cluster) || target.isDirty
-	target.queueTime += c.schedule.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
+	target.queueTime += c.getSerializationTime(offer)
 	if offer.Complete && !slices.Contains(target.completeSenders, from) {
 		target.completeSenders = append(target.completeSenders, from)
 	}
 	if state.layout != nil {
 		forward(offer.Slot, state)
 	}
+}
+
+// getSerializationTime returns for how long offer occupies this controller's link.
+func (c *Collection) getSerializationTime(offer *wire.Offer) time.Duration {
+	return c.schedule.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
 }
 
 // isComplete reports whether every listed child of position has sent a complete offer.
@@ -207,10 +214,17 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 	if !isRaised && (head.sentCount > 0 || state.group < 0 && !head.isDirty) || head.sentCount == maxOffers || c.decisions.Load(slot).IsDecided {
 		return
 	}
+	// An offer that is sent earlier would only queue, ahead of those that supersede it.
+	if c.ctx.Now < head.transmittedAt {
+		c.SetTimer(timerHead, slot, head.transmittedAt)
+		return
+	}
 	position := &state.layout.Positions[state.layout.Heads[min(group, len(state.layout.Heads)-1)]]
 	if offer := c.takeMerged(slot, state.layout, position, head, timerHead); offer != nil {
 		offer.Target, offer.Group, offer.Round = wire.ToCoordinator, group, 1
-		c.offerToCoordinators(offer, c.schedule.GetRoles(slot).Coordinators)
+		coordinators := c.schedule.GetRoles(slot).Coordinators
+		head.transmittedAt = c.ctx.Now + time.Duration(len(coordinators))*c.getSerializationTime(offer)
+		c.offerToCoordinators(offer, coordinators)
 	}
 }
 

@@ -167,3 +167,18 @@ func TestHeadWithALongQueueOffersBeforeTheCoordinatorsDeadline(t *testing.T) {
 		t.Errorf("offers to %v, expected one to each coordinator", sent.To)
 	}
 }
+
+func TestHeadCoalescesRaisesWhileItsLastOfferOccupiesTheEgress(t *testing.T) {
+	f := newFixture(findHead)
+	f.takeOffers(next.GetStart() + f.layout.Timing.Collect + f.layout.Timing.Hop)
+	for _, kilowatts := range []uint32{100, 200, 300} {
+		f.receiveOffer(199, kilowatts, wire.ToHead)
+	}
+	var actual []uint32
+	for _, offer := range f.takeOffers(f.Now + f.layout.Timing.Hop).Messages {
+		actual = append(actual, offer.Content.GetHighest().Kilowatts)
+	}
+	if actual = slices.Compact(slices.Sorted(slices.Values(actual))); !slices.Equal(actual, []uint32{100, 300}) {
+		t.Errorf("offers=%v kW, expected 100 and 300", actual)
+	}
+}

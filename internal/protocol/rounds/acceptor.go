@@ -289,11 +289,8 @@ func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *w
 	sendIndex := max(0, slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID))
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
 	transitTime := hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	dueAt, arrivedAt := slot.GetStart()+timing.Collect+transitTime, a.ctx.Now
-	// A coordinator without a setpoint waits one more hop for a silent head.
-	if !propose.Value.Present {
-		dueAt += timing.Hop
-	}
+	// A coordinator waits one more hop for a silent head.
+	dueAt, arrivedAt := slot.GetStart()+timing.Collect+timing.Hop+transitTime, a.ctx.Now
 	// The controller's own proposal has crossed no link, unlike those that the other coordinators send at the same time.
 	if from == a.ctx.ID {
 		arrivedAt += transitTime

@@ -75,13 +75,23 @@ func TestCoordinatorProposesOnceAfterTheLastOfferOrItsDeadline(t *testing.T) {
 		if isWaiting := len(f.Outbox) == 0; isWaiting != (firstGroup == 1) {
 			t.Errorf("firstGroup=%d: isWaiting=%t", firstGroup, isWaiting)
 		}
-		sent := f.takeProposals(slot.GetStart() + timing.Collect)
+		sent := f.takeProposals(slot.GetStart() + timing.Collect + timing.Hop)
 		if len(sent.To) != timing.ProposeFanOut || sent.Messages[0].Ballot != consensus.PreparedBallot || sent.Messages[0].Value.Output.Kilowatts != highest {
 			t.Fatalf("firstGroup=%d: proposals=%+v, expected %d of %d kW", firstGroup, sent.Messages, timing.ProposeFanOut, highest)
 		}
 		if f.receiveOffers(1, 0); len(f.Outbox) > 0 {
 			t.Errorf("firstGroup=%d: the coordinator has proposed twice", firstGroup)
 		}
+	}
+}
+
+func TestCoordinatorIncludesTheOfferOfAHeadThatIsLessThanAHopLate(t *testing.T) {
+	f := newCoordinator(1)
+	expected, timing := f.receiveOffers(1, 1)+1, f.Schedule.GetTiming()
+	f.RunUntil(slot.GetStart()+timing.Collect+timing.Hop-1, f)
+	f.HandleOffer(&wire.Offer{Slot: slot, Round: 1, Content: shedding.NewOffer(model.Proposal{Kilowatts: expected, Present: true})})
+	if sent := f.takeProposals(f.Now); len(sent.To) == 0 || sent.Messages[0].Value.Output.Kilowatts != expected {
+		t.Errorf("proposals=%+v, expected %d kW", sent.Messages, expected)
 	}
 }
 

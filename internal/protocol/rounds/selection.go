@@ -96,6 +96,9 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	// Every head offers, if only nothing. Heads that are silent may be late with the slot's only proposals.
 	if isRefusal && !isComplete && state.round == 1 {
 		deadline += c.schedule.GetTiming().Hop
+	} else if timing := c.schedule.GetTiming(); state.round == 1 {
+		// Or with the highest one, because their clock is behind or their egress has a queue.
+		deadline = max(deadline, slot.GetStart()+timing.Collect+timing.Hop)
 	}
 	// Silence right after a slot with proposals can be lateness, as on a starved host.
 	if isRefusal && base.Slot == slot-1 && base.Value.Present {
