@@ -32,6 +32,10 @@ type Actuation struct {
 	// output has no flags. value is that of its slot, or zero for the output from before the start.
 	output model.Actuation
 	value  model.Value
+	// lastSlot is the slot of the last Update. isOutputStale is set from a step back to an earlier slot until the
+	// next slot is applied, because controllers that step back at different times have applied different slots.
+	lastSlot      model.Slot
+	isOutputStale bool
 	// reported and currentUntil, a monotonic time, are what the last events said.
 	reported     model.Actuation
 	hasReported  bool
@@ -112,7 +116,7 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 		output.KnownDepth = entry.Record.KnownDepth
 	}
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
-	output.Armed = standing.IsLive && a.hasApplied() && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+armedSlots
+	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+armedSlots
 	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot)
 	return output
 }
@@ -131,6 +135,7 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 		a.reportOutput(end, lapsed)
 	}
 	hasApplied := a.applyNewest(since)
+	a.isOutputStale, a.lastSlot = !hasApplied && (a.isOutputStale || ctx.Slot < a.lastSlot), ctx.Slot
 	output := a.Read(ctx.Slot, standing)
 	// A step of the clock within its bound moves the boundary.
 	if until := ctx.ConvertToMonotonic((ctx.Slot + 1).GetStart()); output.Valid && (hasApplied || a.currentSlot != ctx.Slot || (until-a.currentUntil).Abs() >= time.Millisecond) {

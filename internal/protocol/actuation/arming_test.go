@@ -21,3 +21,16 @@ func TestOutdatedOutputIsNotArmedByACertificateThatIsNotDue(t *testing.T) {
 		}
 	}
 }
+
+func TestOutputFromBeforeAStepBackIsNotArmed(t *testing.T) {
+	f := newFixture(t)
+	f.Slot, f.Now = slot-6, (slot - 6).GetStart()
+	for currentSlot := slot - 6; currentSlot <= slot+1; currentSlot++ {
+		if output := f.readOutput(currentSlot); output.Armed {
+			t.Errorf("slot%+d: output=%+v, expected armed=false", currentSlot-slot, output)
+		}
+	}
+	f.decideSlot(slot+1, 200, 1)
+	f.certifySlot(slot+1, slot+2)
+	f.checkOutput(slot+2, 200, true)
+}
