@@ -173,10 +173,10 @@ inline send_proposal() {
 	proposal_count[VOTE(ballot, value)]++
 }
 
-#ifdef BROKEN_FORWARDED_IN_LATER_BALLOT
-#define IS_FORWARDED(value) HAS(sent_votes, VOTE(0, value))
+#ifdef BROKEN_REPROPOSED_IN_LATER_BALLOT
+#define IS_REPROPOSED(value) HAS(sent_votes, VOTE(0, value))
 #else
-#define IS_FORWARDED(value) (ballot == 0 && HAS(sent_votes, VOTE(0, value)))
+#define IS_REPROPOSED(value) (ballot == 0 && HAS(sent_votes, VOTE(0, value)))
 #endif
 
 #ifdef BROKEN_VOTES_GROUPED_BY_BALLOT
@@ -185,7 +185,7 @@ inline send_proposal() {
 #define HAS_SENT(row, vote) HAS(FIELD(row, SENT_VOTES), vote)
 #endif
 
-#define HAS_PROPOSALS(value) (proposal_count[VOTE(ballot, value)] >= REQUIRED_PROPOSALS || IS_FORWARDED(value))
+#define HAS_PROPOSALS(value) (proposal_count[VOTE(ballot, value)] >= REQUIRED_PROPOSALS || IS_REPROPOSED(value))
 #define MAY_VOTE(value) (MAY_REPLY && KEEPS_PROMISE && FIELD(acceptor, LAST_VOTE) < VOTE(ballot, 0) && HAS_PROPOSALS(value))
 
 inline send_vote(voted_value) {

@@ -43,7 +43,7 @@ func listModelSizes() []modelSize {
 		}},
 		{name: "rounds_3_acceptors_3_ballots", file: consensus, parameters: formatConsensus(3, 1, 3, 3, 0), variants: []string{
 			"BROKEN_INDEX_WITHOUT_QUORUM FIRST_COORDINATORS=0", // Without proposals in ballot 0, the search finds the violation sooner.
-			"BROKEN_FORWARDED_IN_LATER_BALLOT", "BROKEN_BINDING_REPEATED_VOTE",
+			"BROKEN_REPROPOSED_IN_LATER_BALLOT", "BROKEN_BINDING_REPEATED_VOTE",
 		}},
 		{name: "rounds_5_acceptors_5_first_coordinators", file: consensus, parameters: formatConsensus(5, 2, 5, 2, 0) + " FIRST_COORDINATORS=5", variants: []string{"BROKEN_TWO_OF_FIVE"}},
 		{name: "rounds_2_values_in_1_ballot", file: consensus, parameters: formatConsensus(3, 1, 3, 1, 0) + " COMPETING_FIRST_SETS", variants: []string{"BROKEN_VOTES_GROUPED_BY_BALLOT"}},

@@ -129,7 +129,7 @@ func TestNobodyActsInASlotAgainAfterAllClocksGoBack(t *testing.T) {
 			return isPropose
 		})
 		c.runFor(2 * clock.Validity)
-		propose := &wire.Propose{Slot: c.getStatus(0).Slot, Ballot: consensus.GetGatheredBallot(100), IsForwardedVote: true, Value: model.Value{Roster: c.members[0].topology.Initial.ID}}
+		propose := &wire.Propose{Slot: c.getStatus(0).Slot, Ballot: consensus.GetGatheredBallot(100), IsReproposal: true, Value: model.Value{Roster: c.members[0].topology.Initial.ID}}
 		c.deliverDatagram(0, wire.NewEndpoint(1, size, c.keyring, 0, 0).Seal(0, c.getInstant(1).Wall, propose))
 		c.runFor(time.Second)
 		if status := c.getStatus(0); status.Slot > lastSlot || status.VotingProblem == "" {

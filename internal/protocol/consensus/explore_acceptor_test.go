@@ -138,7 +138,7 @@ func (m *acceptorModel) newPromiseRequest(ballot model.Ballot, scheduleIndex int
 func (m *acceptorModel) newDelivery(delivered proposal, scheduleIndex int) acceptorInput {
 	ballot, value := m.config.ballots[delivered.ballotIndex], exploredValues[delivered.valueIndex]
 	nextRound, index := consensus.GetRound(ballot)+1, delivered.index
-	isForwardedVote := index == forwardedVoteIndex || m.config.defect == defectOneOfThree
+	isReproposal := index == reproposalIndex || m.config.defect == defectOneOfThree
 	if m.config.defect == defectTwoOfFive {
 		index %= consensus.CoordinatorsPerRound
 	}
@@ -157,7 +157,7 @@ func (m *acceptorModel) newDelivery(delivered proposal, scheduleIndex int) accep
 		var hasVoted bool
 		switch {
 		case !p.guard.Permits(exploredSlot):
-		case isForwardedVote:
+		case isReproposal:
 			vote, hasVoted = p.acceptor.Accept(exploredSlot, ballot, value)
 		default:
 			vote, hasVoted = p.acceptor.HandleProposal(exploredSlot, index, ballot, value)
@@ -231,7 +231,7 @@ func listDeliverySequences(config agreementConfig) (sequences [][]proposal) {
 			sequences = append(sequences, assignment, slices.Concat(assignment[:1], assignment))
 		}
 		if !consensus.IsRecoveryBallot(ballot) {
-			sequences = append(sequences, []proposal{{ballotIndex, forwardedVoteIndex, 0}}, []proposal{{ballotIndex, forwardedVoteIndex, 1}})
+			sequences = append(sequences, []proposal{{ballotIndex, reproposalIndex, 0}}, []proposal{{ballotIndex, reproposalIndex, 1}})
 		}
 	}
 	for _, first := range singles {

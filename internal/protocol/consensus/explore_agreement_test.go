@@ -18,10 +18,10 @@ const (
 	exploredSlot  = model.Slot(100)
 	// coordinatorCount is the number of controllers that the schedules name. Controller 0 also leads recovery.
 	coordinatorCount = 5
-	// forwardedVoteIndex stands for a forwarded vote, whose sender needs no index.
-	forwardedVoteIndex = coordinatorCount
-	indexCount         = forwardedVoteIndex + 1
-	maxBallots         = 3
+	// reproposalIndex stands for a reproposal, whose sender needs no index.
+	reproposalIndex = coordinatorCount
+	indexCount      = reproposalIndex + 1
+	maxBallots      = 3
 )
 
 // schedule holds the controller that has each index in a round.
@@ -41,24 +41,24 @@ var exploredValues = [2]model.Value{{}, {Proposal: model.Proposal{Kilowatts: 500
 type defect string
 
 const (
-	defectOneOfThree             defect = "one_of_three"
-	defectTwoOfFive              defect = "two_of_five"
-	defectAnnouncersCoordinate   defect = "announcers_coordinate"
-	defectMixedIndexes           defect = "quorum_of_mixed_indexes"
-	defectCompetingPreparedSets  defect = "competing_prepared_sets"
-	defectVotesGroupedByBallot   defect = "votes_grouped_by_ballot"
-	defectForwardedWithoutVote   defect = "forwarded_without_a_vote"
-	defectForwardedInLaterBallot defect = "forwarded_in_a_later_ballot"
-	defectMinorityQuorum         defect = "minority_quorum"
-	defectAllReportsBinding      defect = "all_reports_binding"
-	defectRepeatedVoteBinding    defect = "repeated_vote_binding"
-	defectNoAcceptorFloor        defect = "no_acceptor_floor"
-	defectNoCoordinatorFloor     defect = "no_coordinator_floor"
-	defectPlainRecoveryQuorum    defect = "plain_recovery_quorum"
-	defectReusedRecovery         defect = "reused_recovery_ballot"
-	defectUnsyncedRecovery       defect = "unsynced_recovery_promise"
-	defectTooManyLostDisks       defect = "too_many_lost_disks"
-	defectWitnessesNotAsked      defect = "witnesses_not_asked"
+	defectOneOfThree              defect = "one_of_three"
+	defectTwoOfFive               defect = "two_of_five"
+	defectAnnouncersCoordinate    defect = "announcers_coordinate"
+	defectMixedIndexes            defect = "quorum_of_mixed_indexes"
+	defectCompetingPreparedSets   defect = "competing_prepared_sets"
+	defectVotesGroupedByBallot    defect = "votes_grouped_by_ballot"
+	defectReproposedWithoutVote   defect = "reproposed_without_a_vote"
+	defectReproposedInLaterBallot defect = "reproposed_in_a_later_ballot"
+	defectMinorityQuorum          defect = "minority_quorum"
+	defectAllReportsBinding       defect = "all_reports_binding"
+	defectRepeatedVoteBinding     defect = "repeated_vote_binding"
+	defectNoAcceptorFloor         defect = "no_acceptor_floor"
+	defectNoCoordinatorFloor      defect = "no_coordinator_floor"
+	defectPlainRecoveryQuorum     defect = "plain_recovery_quorum"
+	defectReusedRecovery          defect = "reused_recovery_ballot"
+	defectUnsyncedRecovery        defect = "unsynced_recovery_promise"
+	defectTooManyLostDisks        defect = "too_many_lost_disks"
+	defectWitnessesNotAsked       defect = "witnesses_not_asked"
 )
 
 type agreementConfig struct {
@@ -157,9 +157,9 @@ func (s *agreementSearch) sendProposals(state clusterState, unsent proposalSet, 
 		return
 	}
 	sent, rest := unsent.getFirst(), unsent&(unsent-1)
-	if sent.index == forwardedVoteIndex {
-		// Any controller may forward a vote any number of times, so a forwarded vote changes no state.
-		if possible.forwardedVotes&sent.getBit() != 0 {
+	if sent.index == reproposalIndex {
+		// Any controller may repropose a value any number of times, so a reproposal changes no state.
+		if possible.reproposals&sent.getBit() != 0 {
 			s.sendProposals(state, rest, possible, visit)
 		}
 		return
@@ -182,7 +182,7 @@ func (s *agreementSearch) sendProposals(state clusterState, unsent proposalSet, 
 // visitSuccessors sends a proposal in the step that first delivers it. That loses
 // no behavior, because the set of possible proposals only grows.
 func (s *agreementSearch) visitSuccessors(state clusterState, possible *outcome, visit func(clusterState)) {
-	available := state.proposals | possible.forwardedVotes
+	available := state.proposals | possible.reproposals
 	for _, proposals := range possible.proposals {
 		available |= proposals
 	}
@@ -270,8 +270,8 @@ func TestExploreAgreementRejectsDefects(t *testing.T) {
 		{defect: defectMixedIndexes, ballots: []model.Ballot{round1Ballot, round2Ballot}, hasPermutedSchedules: true},
 		{defect: defectCompetingPreparedSets, ballots: twoRounds, hasCompetingPreparedSets: true},
 		{defect: defectVotesGroupedByBallot, ballots: []model.Ballot{preparedBallot}, hasCompetingPreparedSets: true},
-		{defect: defectForwardedWithoutVote, ballots: twoRounds},
-		{defect: defectForwardedInLaterBallot, ballots: []model.Ballot{preparedBallot, round2Ballot, round3Ballot}},
+		{defect: defectReproposedWithoutVote, ballots: twoRounds},
+		{defect: defectReproposedInLaterBallot, ballots: []model.Ballot{preparedBallot, round2Ballot, round3Ballot}},
 		{defect: defectRepeatedVoteBinding, ballots: []model.Ballot{preparedBallot, round2Ballot, round3Ballot}},
 		{defect: defectWitnessesNotAsked, ballots: oneLeader, restartLimit: 3, lostDiskLimit: 3, witnessCount: 2},
 		{defect: defectMinorityQuorum, ballots: twoRounds},

@@ -16,9 +16,9 @@ const allValues valueSet = 1<<len(exploredValues) - 1
 
 // outcome is everything that coordinators and recovery leaders can do with a set of replies.
 type outcome struct {
-	proposals      [coordinatorCount]proposalSet
-	forwardedVotes proposalSet
-	decided        valueSet
+	proposals   [coordinatorCount]proposalSet
+	reproposals proposalSet
+	decided     valueSet
 	// witnessed is what the recovery leader can propose if the witnesses lack the decision.
 	witnessed proposalSet
 	// isChosenInRound is set if a quorum has voted in one ballot of the rounds.
@@ -29,7 +29,7 @@ func (o *outcome) add(other outcome) {
 	for id, proposals := range other.proposals {
 		o.proposals[id] |= proposals
 	}
-	o.forwardedVotes |= other.forwardedVotes
+	o.reproposals |= other.reproposals
 	o.decided |= other.decided
 	o.witnessed |= other.witnessed
 	o.isChosenInRound = o.isChosenInRound || other.isChosenInRound
@@ -150,7 +150,7 @@ func (m *coordinatorModel) evaluateSequence(sequence []receivedReply) (result ou
 			m.evaluateRecovery(ballotIndex, sequence, &result)
 			continue
 		}
-		result.forwardedVotes |= m.listForwardedVotes(ballotIndex, announcer)
+		result.reproposals |= m.listReproposals(ballotIndex, announcer)
 		for id := range coordinatorCount {
 			for valueIndex := range exploredValues {
 				if value, index, ok := m.proposeOnce(ballot, id, valueIndex, sequence); ok {
@@ -162,16 +162,16 @@ func (m *coordinatorModel) evaluateSequence(sequence []receivedReply) (result ou
 	return result
 }
 
-func (m *coordinatorModel) listForwardedVotes(ballotIndex int, announcer *consensus.Coordinator) proposalSet {
+func (m *coordinatorModel) listReproposals(ballotIndex int, announcer *consensus.Coordinator) proposalSet {
 	ballot := m.config.ballots[ballotIndex]
-	if m.config.defect == defectForwardedWithoutVote && ballot == consensus.PreparedBallot {
-		return proposal{ballotIndex, forwardedVoteIndex, 0}.getBit() | proposal{ballotIndex, forwardedVoteIndex, 1}.getBit()
+	if m.config.defect == defectReproposedWithoutVote && ballot == consensus.PreparedBallot {
+		return proposal{ballotIndex, reproposalIndex, 0}.getBit() | proposal{ballotIndex, reproposalIndex, 1}.getBit()
 	}
-	if m.config.defect == defectForwardedInLaterBallot {
+	if m.config.defect == defectReproposedInLaterBallot {
 		ballot = consensus.PreparedBallot
 	}
 	if value, isAccepted := announcer.FindAccepted(ballot); isAccepted {
-		return proposal{ballotIndex, forwardedVoteIndex, m.getValueIndex(value)}.getBit()
+		return proposal{ballotIndex, reproposalIndex, m.getValueIndex(value)}.getBit()
 	}
 	return 0
 }

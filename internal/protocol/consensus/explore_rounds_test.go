@@ -286,7 +286,7 @@ func (s *roundSearch) runCoordinator(state roundState, index int) {
 }
 
 // listNextVotes returns the votes that an acceptor can hold after it misses any of the crashed coordinators'
-// proposals. A forwarded vote gives it another acceptor's vote, which is one of them.
+// proposals. A reproposal gives it another acceptor's vote, which is one of them.
 func (s *roundSearch) listNextVotes(state *roundState, id int) (votes []compactVote) {
 	ballot := consensus.GetGatheredBallot(int(state.round))
 	if state.round == 1 {

@@ -225,8 +225,8 @@ func (a *Acceptor) HandleHorizon(slot model.Slot) {
 
 // HandlePropose takes a proposal for an active slot, and reports whether the acceptor has voted for it.
 func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasVoted bool) {
-	// A coordinator forwards a vote only to acceptors whose votes it lacks.
-	if propose.IsForwardedVote {
+	// A coordinator reproposes only to acceptors whose votes it lacks.
+	if propose.IsReproposal {
 		a.reportAlone(propose.Slot)
 	}
 	return a.handleProposal(from, propose, false)
@@ -244,7 +244,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 	state.firstProposalAt = cmp.Or(state.firstProposalAt, a.ctx.Now)
 	isLate := acceptor.IsLate(slot) || a.decisions.NewestDecided > slot
 	var vote model.Vote
-	if propose.IsForwardedVote {
+	if propose.IsReproposal {
 		vote, hasVoted = acceptor.Accept(slot, propose.Ballot, propose.Value)
 	} else {
 		vote, hasVoted = acceptor.HandleProposal(slot, propose.Index, propose.Ballot, propose.Value)
@@ -254,7 +254,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		state.vote, state.isSteady = report, propose.IsSteady
 		state.recordBinding(a.ctx.Now)
 		a.CancelTimer(timerUnmatched, slot)
-		hasPartner := propose.Ballot == consensus.PreparedBallot && !propose.IsForwardedVote && a.sendToPartner(slot, wire.PairAccepted, vote.Value)
+		hasPartner := propose.Ballot == consensus.PreparedBallot && !propose.IsReproposal && a.sendToPartner(slot, wire.PairAccepted, vote.Value)
 		isPaired := isPartner || hasPartner && !isLate
 		if state.isPaired = isPaired; isPaired {
 			a.setPairTimeout(slot)
@@ -266,7 +266,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 				a.sendToPartner(slot, wire.PairSynced, vote.Value)
 			}
 		})
-	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsForwardedVote && state.vote.Accepted == 0 && !entry.IsDecided {
+	} else if propose.Ballot == consensus.PreparedBallot && !propose.IsReproposal && state.vote.Accepted == 0 && !entry.IsDecided {
 		a.awaitMatch(from, state, propose)
 	}
 	return hasVoted
@@ -274,7 +274,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 
 // hasRole reports false if the sender is known not to be the coordinator of the prepared ballot that it claims to be.
 func (a *Acceptor) hasRole(from model.NodeID, propose *wire.Propose) bool {
-	if propose.Ballot != consensus.PreparedBallot || propose.IsForwardedVote {
+	if propose.Ballot != consensus.PreparedBallot || propose.IsReproposal {
 		return true
 	}
 	coordinators := a.findPreparedCoordinators(propose.Slot)

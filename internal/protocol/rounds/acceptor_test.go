@@ -139,9 +139,9 @@ func TestVoteAfterAPromiseForALaterSlotIsLate(t *testing.T) {
 	}
 }
 
-func TestOneForwardedVoteFromAnySenderSuffices(t *testing.T) {
+func TestOneReproposalFromAnySenderSuffices(t *testing.T) {
 	f := newAcceptor(true)
-	propose := &wire.Propose{Slot: slot, Ballot: consensus.PreparedBallot, Value: componenttest.NewDecide(slot, 200, f.Topology.Initial).Value, IsForwardedVote: true, IsSteady: true}
+	propose := &wire.Propose{Slot: slot, Ballot: consensus.PreparedBallot, Value: componenttest.NewDecide(slot, 200, f.Topology.Initial).Value, IsReproposal: true, IsSteady: true}
 	if hasVoted, sent := f.HandlePropose(f.roles.Heads[0], propose), f.takeReports(f.Now); !hasVoted || !slices.Equal(sent.To, f.roles.GetCoordinators(2)) {
 		t.Errorf("hasVoted=%t, reports to %v; expected a steady vote to round 2's coordinators alone", hasVoted, sent.To)
 	}

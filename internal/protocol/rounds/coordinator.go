@@ -17,7 +17,7 @@ import (
 const (
 	timerPropose step.TimerKind = iota
 	timerHorizon
-	timerForwardVote
+	timerRepropose
 	timerAnnounce
 )
 
@@ -33,9 +33,9 @@ type coordinatorSlot struct {
 	round, proposedRound, horizonRound int
 	firstRoundReportCount              int
 	// lastReport arrived at lastReportAt.
-	lastReport       *wire.Report
-	lastReportAt     time.Duration
-	hasForwardedVote bool
+	lastReport    *wire.Report
+	lastReportAt  time.Duration
+	hasReproposed bool
 	selection
 }
 
@@ -98,8 +98,8 @@ func (c *Coordinator) HandleTimer(timer step.Timer) {
 		c.tryPropose(timer.Slot, state)
 	case timerHorizon:
 		c.announceHorizon(timer.Slot, state)
-	case timerForwardVote:
-		c.forwardVote(timer.Slot, state)
+	case timerRepropose:
+		c.reproposeValue(timer.Slot, state)
 	case timerAnnounce:
 		c.announceDecision(timer.Slot, state)
 	}
@@ -147,8 +147,8 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	}
 	if !report.Binding {
 		c.SetTimer(timerHorizon, slot, max(timing.GetRoundStart(slot, report.Round)+timing.Gather, c.ctx.Now))
-	} else if report.Round == 2 && report.Accepted == consensus.PreparedBallot && !state.hasForwardedVote {
-		c.SetTimer(timerForwardVote, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.Hop/2+4*timing.Core.SerializationDelay)))
+	} else if report.Round == 2 && report.Accepted == consensus.PreparedBallot && !state.hasReproposed {
+		c.SetTimer(timerRepropose, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.Hop/2+4*timing.Core.SerializationDelay)))
 	}
 }
 
@@ -162,18 +162,18 @@ func (c *Coordinator) announceDecision(slot model.Slot, state *coordinatorSlot) 
 	}
 }
 
-// forwardVote passes the value of the prepared ballot to the acceptors that have not voted, once the votes
+// reproposeValue passes the value of the prepared ballot to the acceptors that have not voted, once the votes
 // have stopped short of a quorum. Too many of those addressed are down, or the coordinators died while they sent.
-func (c *Coordinator) forwardVote(slot model.Slot, state *coordinatorSlot) {
+func (c *Coordinator) reproposeValue(slot model.Slot, state *coordinatorSlot) {
 	if value, isAccepted := state.FindAccepted(consensus.PreparedBallot); isAccepted && state.proposedRound < 2 {
-		state.hasForwardedVote = true
+		state.hasReproposed = true
 		roles := c.schedule.GetRoles(slot)
 		silent, addressees := slices.DeleteFunc(slices.Clone(roles.GetAcceptors()), state.HasReported), roles.ListAddressees(state.lastReport.IsSteady)
 		// Listed acceptors that were never addressed are the most likely to be up.
 		isDoubtful := func(id model.NodeID) bool { return slices.Contains(addressees, id) || !roles.Source.Roster.Lists(id) }
 		receivers := slices.DeleteFunc(slices.Clone(silent), isDoubtful)
 		receivers = append(receivers, slices.DeleteFunc(silent, func(id model.NodeID) bool { return !isDoubtful(id) })...)
-		propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsForwardedVote: true}
+		propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsReproposal: true}
 		c.ctx.SendToAll(receivers, c.schedule.GetClass(slot), propose)
 		c.recordTurn(slot, 2, state.lastReport.Index)
 	}

@@ -143,13 +143,13 @@ func TestQuorumWithALateVoteDecidesWithoutAnOutput(t *testing.T) {
 	}
 }
 
-func TestVotesShortOfAQuorumAreForwardedToTheSilentAcceptors(t *testing.T) {
+func TestVotesShortOfAQuorumAreReproposedToTheSilentAcceptors(t *testing.T) {
 	f := newCoordinator(2)
 	voters := f.getQuorum()[1:]
 	f.receiveReports(voters, f.newVote(2, 200))
 	sent := f.takeProposals(f.Schedule.GetTiming().GetRoundStart(slot, 2) - 1)
-	if len(sent.To) != len(f.Topology.Committee)-len(voters) || slices.Contains(sent.To, voters[0]) || !sent.Messages[0].IsForwardedVote || sent.Messages[0].Value.Kilowatts != 200 {
-		t.Errorf("proposals=%+v to %v, expected the forwarded vote to all but %v", sent.Messages, sent.To, voters)
+	if len(sent.To) != len(f.Topology.Committee)-len(voters) || slices.Contains(sent.To, voters[0]) || !sent.Messages[0].IsReproposal || sent.Messages[0].Value.Kilowatts != 200 {
+		t.Errorf("proposals=%+v to %v, expected the reproposal to all but %v", sent.Messages, sent.To, voters)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // In the prepared ballot, an addressee passes the value to its partner, both sync, and the partner reports both votes. The partner
-// votes as it would after a forwarded vote, and a vote is reported only after its own sync. So agreement does not rest on who is paired.
+// votes as it would after a reproposal, and a vote is reported only after its own sync. So agreement does not rest on who is paired.
 
 // sendToPartner reports false if the acceptor has no partner in slot.
 func (a *Acceptor) sendToPartner(slot model.Slot, stage wire.PairStage, value model.Value) bool {
@@ -28,7 +28,7 @@ func (a *Acceptor) HandlePairVote(from model.NodeID, pair *wire.PairVote) (hasVo
 	switch {
 	case !isAcceptor:
 	case pair.Stage != wire.PairUnmatched:
-		hasVoted = a.handleProposal(from, &wire.Propose{Slot: slot, Hops: pair.Hops, Ballot: consensus.PreparedBallot, Value: pair.Value, IsForwardedVote: true, IsSteady: pair.IsSteady}, true)
+		hasVoted = a.handleProposal(from, &wire.Propose{Slot: slot, Hops: pair.Hops, Ballot: consensus.PreparedBallot, Value: pair.Value, IsReproposal: true, IsSteady: pair.IsSteady}, true)
 		if report := state.vote; pair.Stage == wire.PairSynced && a.log.CanVote() && report.Accepted == consensus.PreparedBallot && report.Value == pair.Value {
 			state.isPaired = false
 			a.log.Persist(0, nil, func() { a.sendReport(slot, report, committeeIndex+1) })

@@ -64,19 +64,19 @@ func TestLateVoteOfAnAddresseeIsReportedAlone(t *testing.T) {
 	}
 }
 
-func TestVoteOfABrokenPairIsReportedAfterAForwardedVoteOrInRound2(t *testing.T) {
-	for _, isForwardedVote := range []bool{false, true} {
+func TestVoteOfABrokenPairIsReportedAfterAReproposalOrInRound2(t *testing.T) {
+	for _, isReproposal := range []bool{false, true} {
 		addressee, partner := newPair()
 		addressee.receiveMajorityOfProposals()
 		addressee.deliverPairVotes(partner)
 		for _, f := range []*acceptorFixture{addressee, partner} {
 			end := f.Schedule.GetTiming().GetRoundStart(slot, 2)
-			if f.takeReports(f.Now); isForwardedVote {
+			if f.takeReports(f.Now); isReproposal {
 				end = f.Now
-				f.HandlePropose(f.roles.Heads[0], &wire.Propose{Slot: slot, Ballot: consensus.PreparedBallot, Value: f.Effects.Votes[0].Value, IsForwardedVote: true})
+				f.HandlePropose(f.roles.Heads[0], &wire.Propose{Slot: slot, Ballot: consensus.PreparedBallot, Value: f.Effects.Votes[0].Value, IsReproposal: true})
 			}
 			if sent := f.takeReports(end); len(sent.To) < len(f.roles.Heads) || sent.Messages[0].Accepted != consensus.PreparedBallot || sent.Messages[0].Addressee != 0 {
-				t.Errorf("isForwardedVote=%t acceptor=%d: reports=%+v, expected its own vote to each head", isForwardedVote, f.ID, sent.Messages)
+				t.Errorf("isReproposal=%t acceptor=%d: reports=%+v, expected its own vote to each head", isReproposal, f.ID, sent.Messages)
 			}
 		}
 	}

@@ -58,15 +58,15 @@ type Propose struct {
 	Index  int
 	Ballot model.Ballot
 	Value  model.Value
-	// IsForwardedVote states that an acceptor has accepted Value in Ballot, so that one such message suffices.
-	IsForwardedVote bool
+	// IsReproposal states that an acceptor has accepted Value in Ballot, so that one such message suffices.
+	IsReproposal bool
 	// IsSteady states that the output has long been what Value makes it, so that nobody waits for the slot's certificate.
 	IsSteady bool
 }
 
 func (m *Propose) code(c *coder) {
 	isPrepared := m.Ballot == consensus.PreparedBallot
-	c.codeIndexAndFlags(&m.Index, &isPrepared, &m.IsForwardedVote, &m.IsSteady)
+	c.codeIndexAndFlags(&m.Index, &isPrepared, &m.IsReproposal, &m.IsSteady)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	codeDefault(c, isPrepared, &m.Ballot, consensus.PreparedBallot, c.codeBallot)
 	c.require(m.Ballot != 0 && m.Ballot < consensus.GetGatheredBallot(consensus.MaxRound))

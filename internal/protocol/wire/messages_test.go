@@ -46,7 +46,7 @@ func listExamples() []Message {
 		&Offer{Slot: testSlot, Hops: 3, Content: shedding.NewOffer(proposal), Target: ToCoordinator, Group: 5, Round: 1},
 		&Offer{Slot: testSlot + 1, Hops: 255, Content: shedding.NewOffer(model.Proposal{Present: true}), Target: ToCoordinator, Group: MaxIndex, Round: consensus.MaxRound},
 		&Propose{Slot: testSlot, Hops: 4, Index: 4, Ballot: consensus.PreparedBallot, Value: value, IsSteady: true},
-		&Propose{Slot: testSlot, Hops: 15, Ballot: consensus.GetGatheredBallot(3), Value: heldValue, IsForwardedVote: true},
+		&Propose{Slot: testSlot, Hops: 15, Ballot: consensus.GetGatheredBallot(3), Value: heldValue, IsReproposal: true},
 		&PairVote{Slot: testSlot, Hops: 5, Stage: PairSynced, Value: value, IsSteady: true},
 		&Report{Slot: testSlot, Addressee: 67, Report: consensus.Report{Round: 2, Binding: true, Accepted: consensus.PreparedBallot, Value: value}},
 		&Report{Slot: testSlot, Hops: 5, Report: consensus.Report{Round: 2, Index: MaxIndex, Binding: true, Accepted: consensus.PreparedBallot, Value: value}, IsSteady: true},
