@@ -1,0 +1,36 @@
+# Link discovery from existing traffic
+
+All figures are simulated.
+
+## The problem
+
+A link test took 5 to 13 s to start and finish, measured the queue that the wrong schedule had caused, and dropped a delay or a rate within its dead band.
+The roster had room for 160 links, and a restart withdrew a recorded slowdown.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Delay | One-way timestamps alone | Rejected on paper: a clock that is ahead passes as a slow link, which would widen its own bound |
+| | Echo a late delay to its sender, and take the mean (chosen) | Free of offsets. It costs 2 or 3 bytes, only on late or slow links |
+| Queues | Stamp the time of leaving the egress, and skip datagrams that arrive back to back | With typical instead of actual sizes, 64 kbit/s links recorded 2 to 22 ms that they did not have |
+| Rate | The shortest gap, if 5 of 16 gaps have it in two batches in a row | Exact under a queue. Undeclared overhead makes it vary by a third with the datagram's size |
+| | Only datagrams of typical size | Rates were never withdrawn. Removed |
+| Whose link | Two different late peers, or one for four slots | With 333 of 1,000 congested, about 90 others blamed themselves. Four round trips on time now retract that |
+| Retraction | After one round trip on time | Under heavy reordering, outputs were valid 54% to 60% of the time; with four, 96% to 99% |
+| Votes on the rate | Acceptors and relays | In `tunnels` no majority formed, and 460 entries piled up. Only acceptors receive a burst in every slot |
+| Roster | One set of controllers per distinct condition; on overflow, raise the slowdown of all links | About a byte per entry, and no slowdown is dropped |
+| Churn | Adopt each request at once | On busy hosts, each new tree added delay. Now at most 8 changes in 32 slots, and improvements every 16 |
+| Loss | Polls that brought the decision | Missed relays, which get a copy. Now a parent's missing decision, and silent children that a mark proves to be up |
+
+Two cases leave no traffic to measure, and pull a decision instead: an unlisted controller, and one that has lost its roles for a low rate.
+
+## Results
+
+| Case | Target | Measured |
+|---|---|---|
+| A request from a site whose cellular link has just congested | 2 s | 750 ms on 6 seeds |
+| A third of 1,000 links congest; the others keep 150 ms | From 2 s | From 2.5 to 2.75 s on 4 seeds. On two, one later slot was late for 1 and for 20 sites |
+| `lossy-relay`: relays lose their role | 2 s | 5 of 12 within 2 s, and 9 within 3 s. A relay needs three silent children in three marked slots |
+| `restart-erases-slowdown` | Nobody counted out | Met on 8 seeds |
+| Slowest of 500 slots at seed 60413: `cellular`, `tunnels`, `narrow` | 150, 170, 280 ms | 200, 149, 335 ms. The causes of the misses were not traced |
