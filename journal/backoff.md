@@ -28,7 +28,7 @@ The table gives the share of valid outputs from 10 s after a 1 s outage, for 40 
 | The same, decaying without new evidence | 64 | 59 | 73 |
 | Stretched by lateness alone, and also the waits for a match and before an endorsement (chosen) | 100 | 100 | 100 |
 
-- **Stretching on all links** kept 1,000 controllers with 400 dead from recovering: a longer wait for a dead coordinator gains nothing.
+- **Stretching and skipping slots on all links** slowed the recovery of 1,000 controllers with 400 dead: a longer wait for a dead coordinator gains nothing.
   At 21% to 27% loss, 3 to 10 of 200 slots had a setpoint, against 155 to 186 without it. So only slow links stretch the rounds.
 - **Local evidence of slow links**, such as one late report, left acceptors at levels 0 and 4 with no round in common. Now all presume
   slow links in the same half of each period.
@@ -50,8 +50,8 @@ The table gives the share of valid outputs from 10 s after a 1 s outage, for 40 
 
 ## Capacity
 
-`init` refuses links on which the time from one slot's votes to the next, plus 8 datagrams, exceeds 250 ms. Of 22 networks near that limit, it accepts 6,
-which were valid 98% to 100% of the time. It refuses all 9 that were valid less than 90%, and 7 that reached 95% to 100%. No simple formula separated those.
+`init` refuses links on which the time from one slot's votes to the next, plus 8 datagrams, exceeds 250 ms. Of 22 networks near that limit, it accepts 5,
+which were valid 98% to 100% of the time. It refuses all 9 that were valid less than 90%, and 8 that reached 95% to 100%. No simple formula separated those.
 
 ## Size
 
