@@ -39,7 +39,7 @@ The last column covers about 20 sampled slots of each run. In the final state, `
 
 - **One P.** With an idle second P, the runtime wakes a thread for each hand-over, and its monitor thread polls throughout each sync; that thread took 13% of the samples of 150 processes.
   From 9.1 cores, one P alone gave 5.6, 2 ms of timer slack alone 6.7, and both 4.3. Inline writes gave 4.8, but are not safe against a stalled disk.
-  The cost: CPU-bound API requests share the loop's P until the process has used 10% of a core for a second. That delay was not measured. Only the launcher sets the timer slack.
+  The cost: CPU-bound API requests share the loop's P until the process has used 10% of a core for a second. That delay was not measured. The launcher and the systemd unit set the timer slack.
 - **The emulator** holds a datagram in the sending process, so a stalled process looked like a slow link. The lateness reaches the receiver through shared memory.
   It corrects only the meter's sample: the datagram is still late, and every reported latency includes that. Controllers that share a host without the emulator were not measured.
 - Wrong guess: that the request records stall the votes. On tmpfs, the unchanged version still took 8.6 cores and had 11 late slots.
