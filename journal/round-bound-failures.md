@@ -44,3 +44,8 @@ Each delays a slot, and none splits one.
 - With n < 3f, most sets of three coordinators have two members that are dead or may not act yet.
 - On declared links of 64 kbit/s, the cluster's own queues exceed 100 ms. The checker does not count that as late.
 - A few acceptors that get the previous roster late promise round 1. With nearly t controllers down, the prepared ballot then lacks a quorum.
+
+## Two waits that added up
+
+Two changes each let round 1's coordinators wait longer for offers: a hop more before a refusal, and a grace after the last report. Together they made a gathered round 1 miss its window.
+After a chain of nine crashes (40 controllers, 25 ms, six seeds) the slowest later slot took 510 to 604 ms; with either change switched off it took 389 to 406. The hop now counts from the scheduled deadline.
