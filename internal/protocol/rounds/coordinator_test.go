@@ -75,7 +75,7 @@ func TestCoordinatorProposesOnceAfterTheLastOfferOrItsDeadline(t *testing.T) {
 		if isWaiting := len(f.Outbox) == 0; isWaiting != (firstGroup == 1) {
 			t.Errorf("firstGroup=%d: isWaiting=%t", firstGroup, isWaiting)
 		}
-		sent := f.takeProposals(slot.GetStart() + timing.Collect + timing.Hop)
+		sent := f.takeProposals(slot.GetStart() + timing.Collect)
 		if len(sent.To) != timing.ProposeFanOut || sent.Messages[0].Ballot != consensus.PreparedBallot || sent.Messages[0].Value.Output.Kilowatts != highest {
 			t.Fatalf("firstGroup=%d: proposals=%+v, expected %d of %d kW", firstGroup, sent.Messages, timing.ProposeFanOut, highest)
 		}
@@ -85,10 +85,11 @@ func TestCoordinatorProposesOnceAfterTheLastOfferOrItsDeadline(t *testing.T) {
 	}
 }
 
-func TestCoordinatorIncludesTheOfferOfAHeadThatIsLessThanAHopLate(t *testing.T) {
+func TestCoordinatorIncludesTheOfferOfAHeadWhoseClockIsBehind(t *testing.T) {
 	f := newCoordinator(1)
-	expected, timing := f.receiveOffers(1, 1)+1, f.Schedule.GetTiming()
-	f.RunUntil(slot.GetStart()+timing.Collect+timing.Hop-1, f)
+	f.RunUntil(slot.GetStart()+f.Schedule.GetTiming().Collect, f)
+	expected := f.receiveOffers(1, 1) + 1
+	f.RunUntil(f.Now+7*time.Millisecond, f)
 	f.HandleOffer(&wire.Offer{Slot: slot, Round: 1, Content: shedding.NewOffer(model.Proposal{Kilowatts: expected, Present: true})})
 	if sent := f.takeProposals(f.Now); len(sent.To) == 0 || sent.Messages[0].Value.Output.Kilowatts != expected {
 		t.Errorf("proposals=%+v, expected %d kW", sent.Messages, expected)

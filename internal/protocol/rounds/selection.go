@@ -93,12 +93,14 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.schedule.GetRoles(slot).Heads)-1
 	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
 	isRefusal := !state.offers.content.HasSetpoint(&c.schedule.Topology.Cluster)
-	// Every head offers, if only nothing. Heads that are silent may be late with the slot's only proposals.
-	if isRefusal && !isComplete && state.round == 1 {
-		deadline += c.schedule.GetTiming().Hop
-	} else if timing := c.schedule.GetTiming(); state.round == 1 {
-		// Or with the highest one, because their clock is behind or their egress has a queue.
-		deadline = max(deadline, slot.GetStart()+timing.Collect+timing.Hop)
+	// Every head offers, if only nothing. A silent one is dead, or late by its clock's offset or a queue. It gets
+	// a whole hop more only if the slot would be refused without it, or if the links miss the deadline anyway.
+	if timing := c.schedule.GetTiming(); state.round == 1 && !isComplete {
+		latest := slot.GetStart() + timing.Collect + timing.Hop
+		if !isRefusal && timing.Announce+timing.Spread <= model.DecisionDeadline {
+			latest = min(latest, state.offers.lastAt+2*overlay.SkewAllowance)
+		}
+		deadline = max(deadline, latest)
 	}
 	// Silence right after a slot with proposals can be lateness, as on a starved host.
 	if isRefusal && base.Slot == slot-1 && base.Value.Present {
