@@ -53,7 +53,8 @@ Each was switched off alone by a temporary patch: 160 slots, seed 71001, one run
 - With 25 children and an action delay of 2, a relay's offer queued behind the previous slot's verdict, and missed its head. At 448 kbit/s the highest proposal won in 95.2% of 1,600 slots.
   A relay now forwards such a verdict after its offer: 99.6% on other seeds. At 128 kbit/s this gains nothing, and only about 40% of the slots get the highest one-slot proposal.
 - One more hop of waiting for any silent head let the highest proposal win in all of 7,200 slots at 12 ms, but made 90 of them late. Where the links can meet the deadline,
-  that head now gets 8 ms after the last other one: 98.4%, and 28 late.
+  that head now gets 8 ms after the last other one: 98.4%, and 28 late. Most silent heads were late, not dead: their offers queued behind their own verdicts.
+  With those deferred too, 100% and 5 late.
 - Neighbors in the ring had the ids k, k+50, k+100. The loss of every fifth id took all coordinators, heads and certifiers of 40% of the slots together. The order within a zone is now hashed.
 - The relays rotated by 131 places, so with 131, 262 or 917 controllers outside the committee some never relayed and others too often. On mixed links the rotation was
   not uniform within a class either. `plan` reports a class's mean as each member's monthly traffic, which is true only now.

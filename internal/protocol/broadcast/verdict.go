@@ -126,13 +126,15 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 	}
 }
 
-// getVerdictSendTime returns the present, unless a relay's next offer would queue behind the verdict of slot
-// and miss its head's deadline. Then it returns the time after that offer, if the verdict still arrives before it is due.
+// getVerdictSendTime returns the present, unless the sender's next offer would queue behind the verdict of slot
+// and miss its deadline. Then it returns the time after that offer, if the verdict still arrives before it is due.
 func (b *Broadcast) getVerdictSendTime(layout *overlay.Layout, sender *overlay.Position, slot model.Slot) time.Duration {
 	burstTime := time.Duration(len(sender.Children)) * layout.Timing.Core.SerializationDelay
 	offerAt := model.GetSlot(b.ctx.Now+burstTime-sender.OfferDeadline).GetStart() + sender.OfferDeadline
 	sendAt := offerAt + burstTime + overlay.SkewAllowance
-	if entry := b.decisions.FindDecided(slot); sender.IsHead() || len(sender.Children) == 0 || entry == nil || sendAt > layout.Timing.GetVerdictEnd(entry.GetDueSlot()) {
+	// A head's verdict must also have left the tree before the next decision enters it.
+	delaysDecision := sender.IsHead() && sendAt%model.SlotDuration+layout.Timing.VerdictSpread > layout.Timing.Announce
+	if entry := b.decisions.FindDecided(slot); delaysDecision || len(sender.Children) == 0 || entry == nil || sendAt > layout.Timing.GetVerdictEnd(entry.GetDueSlot()) {
 		return b.ctx.Now
 	}
 	return max(sendAt, b.ctx.Now)
