@@ -25,6 +25,8 @@ type roundOffers struct {
 	// groups has one bit for each head that has offered.
 	groups uint32
 	lastAt time.Duration
+	// isDense is set once a head has had offers from its whole group. The other heads then have long queues too.
+	isDense bool
 }
 
 type selection struct {
@@ -48,6 +50,7 @@ func (c *Coordinator) HandleOffer(offer *wire.Offer) {
 	}
 	if offer.Round == state.offers.round {
 		state.offers.content.Merge(&offer.Content, &c.schedule.Topology.Cluster)
+		state.offers.isDense = state.offers.isDense || offer.Complete
 		state.offers.groups, state.offers.lastAt = state.offers.groups|1<<offer.Group, c.ctx.Now
 		c.tryPropose(offer.Slot, state)
 	}
@@ -94,10 +97,10 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
 	isRefusal := !state.offers.content.HasSetpoint(&c.schedule.Topology.Cluster)
 	// Every head offers, if only nothing. A silent one is dead, or late by its clock's offset or a queue. It gets
-	// a whole hop more only if the slot would be refused without it, or if the links miss the deadline anyway.
+	// a whole hop more only if the slot would be refused without it, if most sites propose, or if the links miss the deadline anyway.
 	if timing := c.schedule.GetTiming(); state.round == 1 && !isComplete {
 		latest := slot.GetStart() + timing.Collect + timing.Hop
-		if !isRefusal && timing.Announce+timing.Spread <= model.DecisionDeadline {
+		if !isRefusal && !state.offers.isDense && timing.Announce+timing.Spread <= model.DecisionDeadline {
 			latest = min(latest, state.offers.lastAt+2*overlay.SkewAllowance)
 		}
 		deadline = max(deadline, latest)
