@@ -73,3 +73,8 @@ Each run had 3 to 30 controllers, at least one step or drift of a minority, and 
 Of the last 1,000, two had valid outputs that differed 2 to 3 ms beyond the checker's allowance. Both had about 1% of drift during reordering, which is not covered and still fails.
 In a third, a controller applied a slot 14 ms early when it returned from its frame's time to its own; the output now compares the clock with the slot's start.
 b1f4541 had one such run in 942, so these runs find the regressions above, but do not show the gain: that needs a step during long reordering.
+
+## A step before the first frame
+
+One of 25,000 campaign runs stepped a clock by -38 ms, 59 ms after its controller had started and before its first frame. On 30 ms links no frame refutes that, and two valid outputs differed for 38 ms.
+The reference for steps is now the wall clock at the start. Another run stepped all clocks back by 3 s, after which controllers re-armed with the outputs of different future slots (4 of 30 seeds). An output is now armed only if its slot is past.

@@ -65,6 +65,7 @@ type Synchronizer struct {
 // New returns a synchronizer whose first probe is due at once.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Synchronizer {
 	s := &Synchronizer{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic}
+	s.expectWallClock(ctx.Instant)
 	s.bound, _ = s.getAgreedBounds()
 	s.renewalMargin = s.drawRenewalMargin()
 	return s

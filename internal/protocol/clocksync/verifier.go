@@ -57,8 +57,14 @@ func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, ta
 	case isRefuted && (isObsolete || !hasStepped):
 		v.expected = *frame
 	case !isRefuted && (isObsolete || !v.expected.Refutes(now, 0)):
-		v.expected = clock.Frame{Interval: clock.Interval{Low: offset, High: offset}.Widen(overlay.SkewAllowance), Measured: true, UpdatedAt: now.Monotonic}
+		v.expectWallClock(now)
 	}
+}
+
+// expectWallClock makes the wall clock at now the reference for later steps.
+func (v *verifier) expectWallClock(now model.Instant) {
+	offset := now.Wall - now.Monotonic
+	v.expected = clock.Frame{Interval: clock.Interval{Low: offset, High: offset}.Widen(overlay.SkewAllowance), Measured: true, UpdatedAt: now.Monotonic}
 }
 
 // isBetterFrame reports whether frame should replace the current one. A slow round trip never ends a verification.
