@@ -46,3 +46,9 @@ The last column covers about 20 sampled slots of each run. In the final state, `
 
 Still open: in `rise`, 6 to 21 second offers leave the heads up to 15 ms after their first ones. In 4 to 7 of the 10 rises the setpoint was then 1 to 107 kW short of
 the confirmed request (40 to 400 MW) for one slot, so `shed_ms` is 500 although every action took 250 ms.
+
+## A real partition and a real rise in delay
+
+Ten machines at 074ee18, one run of 230 slots with the requests of `emergency/restore` and `max_excluded: 200`. While the requests rose, one machine was cut off for 6 s.
+Later every machine's egress gained 10 ms for 12 s. The slowest of 160 rises was shed in 1,250 ms, outputs differed for 106 ms in all, and no healthy controller was counted out.
+51 slots were late, 49 of them in a row under the added delay. No promise was violated.
