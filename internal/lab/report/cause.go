@@ -3,7 +3,6 @@ package report
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
@@ -11,8 +10,6 @@ import (
 const (
 	// roundsWithoutCrash is the round of the decision if the first coordinators succeed.
 	roundsWithoutCrash = 2
-	// notableHostDelay is the host delay from which a slot's cause mentions it.
-	notableHostDelay = 20 * time.Millisecond
 
 	causeCommand = "Refused, because an operator's command ended the proposals"
 )

@@ -70,6 +70,7 @@ func listColumns(header *history.Header) []column {
 		column{"steal_cores", func(r *SlotResult) any {
 			return getOptional(strconv.FormatFloat(r.host.getStealCores(), 'f', 2, 64), r.host.hasStealTime)
 		}},
+		column{"undelayed_late_controllers", func(r *SlotResult) any { return r.host.undelayedLateCount }},
 	)
 }
 

@@ -6,6 +6,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// notableHostDelay is the host delay from which a controller's host counts as late in a slot.
+const notableHostDelay = 20 * time.Millisecond
+
 // HostDelay summarizes the longest delay that the host added to each healthy controller in each slot.
 type HostDelay struct {
 	Mean Milliseconds `json:"mean"`
@@ -22,6 +25,8 @@ type StealCores struct {
 type hostSample struct {
 	totalDelay, maxDelay time.Duration
 	delayCount           int64
+	// undelayedLateCount counts the healthy controllers that lacked the outcome at the deadline, although their own host was on time.
+	undelayedLateCount int
 	// stealTime is the highest among the hosts, because the slowest host sets the slot's latency.
 	stealTime    time.Duration
 	hasStealTime bool
@@ -56,6 +61,13 @@ func summarizeHostDelay(rows []SlotResult) *HostDelay {
 		total.maxDelay = max(total.maxDelay, sample.maxDelay)
 	}
 	return new(total.getDelay())
+}
+
+func countUndelayedLateSlots(rows []SlotResult) (count int64) {
+	for index := range rows {
+		count += countFlag(rows[index].isCounted() && rows[index].host.undelayedLateCount > 0)
+	}
+	return count
 }
 
 // summarizeStealTime returns nil if no row has a steal time.

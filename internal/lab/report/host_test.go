@@ -26,10 +26,22 @@ func TestHostDelayAndStealTime(t *testing.T) {
 	testutil.RequireEqual(t, "steal_cores", summary.StealCores, &StealCores{Mean: 0.75, WorstSecond: 1.75})
 
 	lines := strings.Split(string(readResult(t, directory, SlotsFileName)), "\n")
-	for index, suffix := range map[int]string{0: ",host_delay_mean_ms,host_delay_max_ms,steal_cores", 1: ",0.000,0.000,0.50", targetIndex + 1: ",10.000,50.000,3.00"} {
+	for index, suffix := range map[int]string{0: ",host_delay_mean_ms,host_delay_max_ms,steal_cores,undelayed_late_controllers", 1: ",0.000,0.000,0.50,0", targetIndex + 1: ",10.000,50.000,3.00,0"} {
 		if !strings.HasSuffix(lines[index], suffix) {
 			t.Errorf("slots.csv line %d=%q, expected the suffix %q", index, lines[index], suffix)
 		}
+	}
+}
+
+func TestLateSlotsAreSplitByTheControllersOwnHostDelay(t *testing.T) {
+	for delayedID, expectedCount := range map[model.NodeID]int64{subjectID: 0, (subjectID + 1) % controllerCount: 1} {
+		summary := measureAlteredRun(t, func(r *run) {
+			r.Header.Simulated = false
+			r.Edit(matchRecords(history.KindDecided, targetIndex, subjectID), func(record *record) { record.At = getTime(targetIndex, 151*ms) })
+			r.Edit(matchRecords(history.KindTraffic, targetIndex, delayedID), func(record *record) { record.Traffic.HostDelay = 60 * ms })
+		})
+		testutil.RequireEqual(t, "longest_miss_run", summary.LongestMissRun, 1)
+		testutil.RequireEqual(t, "undelayed_late_slots", *summary.UndelayedLateSlots, expectedCount)
 	}
 }
 

@@ -25,7 +25,9 @@ type openSlot struct {
 	healthy, unapplied *bitset.BitSet
 	// survivors holds the healthy controllers that no fault has hit since.
 	survivors *bitset.BitSet
-	levels    []levelProgress
+	// overdue holds the healthy controllers that have neither decided by the deadline nor reported a notable host delay.
+	overdue *bitset.BitSet
+	levels  []levelProgress
 	// action follows the healthy controllers until they have applied this slot or a later one.
 	action levelProgress
 	links  *history.LinkClasses
@@ -49,7 +51,7 @@ func newOpenSlot(slot model.Slot, depth int, healthy *bitset.BitSet, links *hist
 	}
 	return &openSlot{
 		result:  SlotResult{Slot: slot, State: StatePending, HealthyCount: int(healthy.Count()), FirstDecisionMs: never, classes: classes},
-		healthy: healthy, unapplied: healthy.Clone(), survivors: healthy.Clone(), levels: levels, action: levelProgress{waiting: healthy.Clone()},
+		healthy: healthy, unapplied: healthy.Clone(), survivors: healthy.Clone(), overdue: healthy.Clone(), levels: levels, action: levelProgress{waiting: healthy.Clone()},
 		links: links, counts: &countMeter{sent: check.NewSentTraffic(len(links.Indexes))},
 	}
 }
@@ -110,6 +112,9 @@ func (s *openSlot) addDecision(record *history.Record) {
 	if record.Decision.HasOutput {
 		result.HasOutput, result.OutputKilowatts = true, record.Decision.OutputKilowatts
 	}
+	if record.At <= record.Slot.GetStart()+model.DecisionDeadline {
+		s.overdue.Clear(uint(record.Controller))
+	}
 	if s.addArrival(record, &s.levels[0]) {
 		class := s.getClass(record.Controller)
 		class.latency, class.decidedCount, class.waitingCount = max(class.latency, record.At-record.Slot.GetStart()), class.decidedCount+1, class.waitingCount-1
@@ -139,6 +144,9 @@ func (s *openSlot) addTraffic(record *history.Record, budgetPerSlot uint32) {
 	// A controller that resumes reports its scheduled pause as a delay.
 	if s.healthy.Test(uint(record.Controller)) {
 		result.host.addDelay(traffic.HostDelay)
+	}
+	if traffic.HostDelay >= notableHostDelay {
+		s.overdue.Clear(uint(record.Controller))
 	}
 	load := int64(max(traffic.SentDatagrams, traffic.IngressDatagrams))
 	result.OverBudget = result.OverBudget || load > int64(budgetPerSlot)
@@ -194,6 +202,7 @@ func (s *openSlot) getResult() SlotResult {
 			result.KnownDepth = level
 		}
 	}
+	result.host.undelayedLateCount = int(s.overdue.Count())
 	result.OnTime = result.Decision.Present && !result.isInterrupted && !result.isLate()
 	result.Applied = result.HealthyCount > 0 && s.timelyMarkCount == result.HealthyCount && s.unapplied.None()
 	result.Highest = result.HealthyCount > 0 && result.Decision.Present && !isBelow(result.Decision, result.HighestProposal)

@@ -43,6 +43,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 	}
 	if !m.header.Simulated {
 		summary.HostDelayMs, summary.StealCores = summarizeHostDelay(rows), summarizeStealTime(rows)
+		summary.UndelayedLateSlots = new(countUndelayedLateSlots(rows))
 	}
 	summary.setFractions(rows, cluster.Depth)
 	return summary

@@ -82,9 +82,10 @@ type Summary struct {
 	UnexpectedExits          int64                  `json:"unexpected_exits"`
 	ClockToleranceMs         Milliseconds           `json:"clock_tolerance_ms"`
 	history.Resources
-	// HostDelayMs and StealCores are nil for a simulation. StealCores is also nil if no launcher could read it.
-	HostDelayMs *HostDelay  `json:"host_delay_ms,omitempty"`
-	StealCores  *StealCores `json:"steal_cores,omitempty"`
+	// The following are nil for a simulation. StealCores is also nil if no launcher could read it.
+	HostDelayMs        *HostDelay  `json:"host_delay_ms,omitempty"`
+	StealCores         *StealCores `json:"steal_cores,omitempty"`
+	UndelayedLateSlots *int64      `json:"undelayed_late_slots,omitempty"`
 }
 
 // WriteJSON writes the content of summary.json.

@@ -72,7 +72,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 			s.CPUCores, s.MemoryMBPerController, s.UDPDatagramsTotal, s.UnexpectedExits)
 	}
 	if delay := s.HostDelayMs; delay != nil {
-		addLine("host delay", "mean %v, max %v", delay.Mean, delay.Max)
+		addLine("host delay", "mean %v, max %v; %d slots late at a controller whose host was on time", delay.Mean, delay.Max, *s.UndelayedLateSlots)
 	}
 	if steal := s.StealCores; steal != nil {
 		addLine("steal time", "mean %.2f cores, worst second %.2f cores", steal.Mean, steal.WorstSecond)
