@@ -59,6 +59,20 @@ Each was switched off alone by a temporary patch: 160 slots, seed 71001, one run
 - The relays rotated by 131 places, so with 131, 262 or 917 controllers outside the committee some never relayed and others too often. On mixed links the rotation was
   not uniform within a class either. `plan` reports a class's mean as each member's monthly traffic, which is true only now.
 
+## The last three targets
+
+| Target | Attempt | Result | Kept |
+|---|---|---|---|
+| `slow-hosts`, 1% late | Each coordinator defers a different fifth of its addressees | Slowest of 52 slots, seeds 52001 and 52005: 152 and 153 ms to 146 and 148 | With slow disks |
+| | It defers two fifths, so that each addressee first gets exactly three proposals | 146 and 147. In `narrow` the slowest slot went from 295 to 650 ms | No |
+| `narrow`, 280 ms | The first of these | 295.4 to 295.3 ms (seed 52003, 120 slots). There the heads' ingress is the limit, not the coordinators' egress | No |
+| | Half the allowance for a long value before a pull | 297.8 ms | No |
+| | A copy for every leaf | 256 ms, but 5,014 datagrams and 321 kB instead of 4,089 and 258 | No |
+| 12 controllers, 66 datagrams | No spare vote in a steady slot | 74 to 69. Each lost vote then costs a reproposal | No |
+
+`narrow` ends at up to 252 ms without any loss, and a repair takes 28 ms more. Only copies meet 280 ms. They would raise the bill of the narrowest links by a quarter in every slot,
+for a decision that is late either way. At 12 controllers, the rest of the way to 66 needs a single certifier or no spare vote, so that any one failure delays a slot.
+
 ## Not built
 
 - Groups of three or more votes need a second extra hop. At 448 kbit/s they would take 27 ms against 24 for pairs and 32 for single votes, by calculation.

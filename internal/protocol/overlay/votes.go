@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
@@ -138,6 +139,24 @@ func (r *Roles) ListAddressees(isSteady bool) []model.NodeID {
 		count++
 	}
 	return addressees[:count]
+}
+
+// ListProposalReceivers returns the addressees in the send order of one coordinator. A slow disk should start its sync as early as
+// possible, and an addressee needs only a majority of the proposals. So each of five coordinators then defers a different fifth of them.
+func (r *Roles) ListProposalReceivers(coordinatorIndex int, isSteady bool) []model.NodeID {
+	addressees := r.ListAddressees(isSteady)
+	if r.Source.Timing.SyncTime == 0 || len(r.Coordinators) <= consensus.CoordinatorsPerRound {
+		return addressees
+	}
+	var early, deferred []model.NodeID
+	for rank, id := range addressees {
+		if rank%len(r.Coordinators) == coordinatorIndex {
+			deferred = append(deferred, id)
+		} else {
+			early = append(early, id)
+		}
+	}
+	return append(early, deferred...)
 }
 
 // FindPartner returns the acceptor that reports the vote of addressee in the prepared ballot, if it has one.

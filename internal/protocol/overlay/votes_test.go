@@ -44,13 +44,36 @@ func TestAcceptorsVoteInPairsOnlyWhereTheHopIsCheap(t *testing.T) {
 	} {
 		cluster := model.NewCluster(200, 30, 5)
 		cluster.Link.RateKbitPerSecond, cluster.Link.Delay = test.rateKbitPerSecond, test.delay
-		topology, members := overlay.NewTopology(cluster), &roster.Roster{}
-		for id := range model.NodeID(cluster.GetSize()) {
-			members.Conditions = append(members.Conditions, roster.Entry{ID: id, Condition: roster.Condition{Defects: test.defects}})
-		}
-		roles := topology.GetRoles(slot, members)
+		roles := getRolesWithDefects(cluster, test.defects)
 		if _, isPaired := roles.FindPartner(roles.ListAddressees(false)[0]); isPaired != test.isPaired {
 			t.Errorf("%s: isPaired=%t, expected %t", name, isPaired, test.isPaired)
+		}
+	}
+}
+
+func getRolesWithDefects(cluster model.Cluster, defects roster.Defects) *overlay.Roles {
+	members := &roster.Roster{}
+	for id := range model.NodeID(cluster.GetSize()) {
+		members.Conditions = append(members.Conditions, roster.Entry{ID: id, Condition: roster.Condition{Defects: defects}})
+	}
+	return overlay.NewTopology(cluster).GetRoles(slot, members)
+}
+
+func TestEachSlowDiskGetsFourProposalsInFourFifthsOfTheBurst(t *testing.T) {
+	roles := getRolesWithDefects(model.NewCluster(200, 30, 5), roster.DefectSlowDisk)
+	addressees, earlyCounts := roles.ListAddressees(false), map[model.NodeID]int{}
+	for index := range roles.Coordinators {
+		receivers := roles.ListProposalReceivers(index, false)
+		for _, id := range receivers[:len(receivers)-len(receivers)/5] {
+			earlyCounts[id]++
+		}
+		if !slices.Equal(roster.NewSet(receivers), roster.NewSet(slices.Clone(addressees))) {
+			t.Errorf("coordinator index=%d: receivers=%v, expected a permutation of %v", index, receivers, addressees)
+		}
+	}
+	for _, id := range addressees {
+		if earlyCounts[id] < 4 {
+			t.Errorf("addressee=%d gets %d early proposals, expected at least 4", id, earlyCounts[id])
 		}
 	}
 }
