@@ -154,3 +154,14 @@ func TestCensusRaisesTheFloorAfterItsDueSlot(t *testing.T) {
 	g.runSlot(false)
 	g.requireOutput(1, 80_000)
 }
+
+func TestDecidedZeroEndsTheHoldOfASiteThatThenDies(t *testing.T) {
+	g := newGrid(t, 12, model.Policy{})
+	g.writeRegister(0, 80_000)
+	g.requireOutput(12, 80_000)
+	g.writeRegister(0, 0)
+	g.isLost = func() bool { return true }
+	g.requireOutput(1, 80_000)
+	g.isLost, g.controllers[0].isDown = func() bool { return false }, true
+	g.requireFall(0)
+}

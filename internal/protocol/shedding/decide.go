@@ -1,6 +1,7 @@
 package shedding
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -38,6 +39,8 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if s.isStanding {
 		s.raiseFloor(confirming, confirmationCount)
 		s.peak = max(s.peak, s.setpoint.Kilowatts)
+	}
+	if s.setpoint.Present {
 		s.protectRequests(confirming)
 	}
 	s.output = s.advanceOutput(&cluster.Policy, slot, s.output, s.getDemand())
@@ -84,15 +87,18 @@ func (s *State) raiseFloor(requests ranking, confirmationCount int) {
 // discardEarlierCensuses lets only a census of this slot or a later one lower the floor.
 func (s *State) discardEarlierCensuses() { s.censusFrom, s.peak = s.slot, 0 }
 
-// protectRequests names those of the confirming requests that have a source. They displace the
-// lowest earlier ones, so that the value does not grow while slots go without certificates, but not those of a higher floor.
+// protectRequests names those of the confirming requests that have a source. They displace the lowest earlier
+// ones, so that the value does not grow while slots go without certificates, but not those of a higher floor.
+// A request of 0 kW is named because it ends its source's hold. It displaces no positive one, whose loss would restore load.
 func (s *State) protectRequests(confirming ranking) {
 	var added []Request
 	confirmed, limit := confirming.getConfirmed(len(confirming)), len(s.unreplicated)
-	// The release that waived a site has not ended this request.
-	s.waived = slices.DeleteFunc(s.waived, func(site model.NodeID) bool { return confirmed > 0 && confirming.containsSite(site) })
 	for _, request := range confirming {
-		if !request.HasSource() || confirmed == 0 || request.Last < s.slot {
+		// The release that waived the site has not ended this request.
+		if confirmed > 0 && request.IsStanding() {
+			s.waived = slices.DeleteFunc(s.waived, func(site model.NodeID) bool { return site == request.Site })
+		}
+		if !request.HasSource() || request.Last < s.slot || s.HasEnded(request) {
 			continue
 		}
 		if index := slices.IndexFunc(s.unreplicated, request.hasSameSource); index < 0 || request.supersedes(s.unreplicated[index]) {
@@ -102,6 +108,8 @@ func (s *State) protectRequests(confirming ranking) {
 	if limit = max(limit, len(confirming)); confirmed < s.floor {
 		limit = min(max(limit, 2*len(confirming)), model.MaxConfirmationCount)
 	}
-	s.unreplicated = append(added, s.unreplicated[:min(len(s.unreplicated), limit-len(added))]...)
+	named := slices.Concat(added, s.unreplicated)
+	slices.SortStableFunc(named, func(a, b Request) int { return cmp.Compare(min(b.Kilowatts, 1), min(a.Kilowatts, 1)) })
+	s.unreplicated = named[:min(len(named), limit)]
 	slices.SortFunc(s.unreplicated, CompareRequests)
 }

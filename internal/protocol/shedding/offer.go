@@ -35,7 +35,7 @@ func NewRequestOffer(cluster *model.Cluster, slot model.Slot, request Request, i
 	switch {
 	case !request.IsStanding():
 		return NewOffer(request.GetProposal())
-	case request.Kilowatts == 0:
+	case isReplicated && request.Kilowatts == 0:
 		request = Request{Site: request.Site, Last: Forever}
 	case isReplicated:
 		request.Source, request.Last = 0, Forever

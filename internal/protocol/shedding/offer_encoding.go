@@ -19,7 +19,7 @@ const (
 const (
 	// kindOneSlot: kW.
 	kindOneSlot = iota
-	// kindStandingZero has no fields.
+	// kindStandingZero, a replicated request of 0 kW, has no fields.
 	kindStandingZero
 	// kindReplicated: kW, age of the first slot.
 	kindReplicated
@@ -56,7 +56,7 @@ func appendCandidate(buffer []byte, slot model.Slot, r Request) []byte {
 	switch {
 	case !r.IsStanding():
 		return appendVarint(appendVarint(buffer, site+kindOneSlot), r.Kilowatts)
-	case r.Kilowatts == 0:
+	case !r.HasSource() && r.Kilowatts == 0:
 		return appendVarint(buffer, site+kindStandingZero)
 	case !r.HasSource():
 		return appendVarint(appendVarint(appendVarint(buffer, site+kindReplicated), r.Kilowatts), slot-r.First)
@@ -111,7 +111,7 @@ func (r *fieldReader) readCandidate() Request {
 	}
 	if kind >= kindReplicated {
 		candidate.First = r.readAge(maxAge)
-		r.requireTrue(candidate.Kilowatts > 0)
+		r.requireTrue(candidate.Kilowatts > 0 || kind == kindUnreplicated)
 	}
 	if kind == kindUnreplicated {
 		candidate.Source, candidate.Last = r.readTag(), r.readLifetime()
