@@ -120,7 +120,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()
 
-	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, FindAnchor: e.findAnchor})
+	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, Disk: config.Disk, FindAnchor: e.findAnchor})
 	e.replicator = requests.NewReplicator(ctx, e.schedule, e.requests.Replicas)
 	e.collection = collection.New(ctx, e.schedule, e.requests)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)

@@ -1,8 +1,6 @@
 package requests
 
 import (
-	"slices"
-
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
@@ -10,7 +8,9 @@ import (
 
 const (
 	// keptRounds covers the anchors whose rounds can still run, or whose certificates are still evidence.
-	keptRounds = roster.MaxActionDelay + 4
+	keptRounds = shedding.MaxCensusAge + 1
+	// statusCensusSlots is how long the status shows the holds of a census.
+	statusCensusSlots = roster.MaxActionDelay + 4
 	// refreshSlots is how often a certificate repeats an unchanged census, for the status of controllers that have missed it.
 	refreshSlots = 8
 )
@@ -38,19 +38,6 @@ type censuses struct {
 
 func getRoundIndex(anchor model.Slot) uint64 { return uint64(anchor) % keptRounds }
 
-// needsReplicaStatement reports whether the replicas of site state their copies in the census of the anchor.
-//
-// A copy can be a few slots old, and would delay a fall. So they normally do only for an unlisted site. But while the roster keeps
-// changing, a listed site can be missing from every round. In every second slot they then state all copies.
-func (a *Anchor) needsReplicaStatement(site model.NodeID) bool {
-	return a.Roster == nil || !a.Roster.Lists(site) || a.needsAllCopies()
-}
-
-func (a *Anchor) needsAllCopies() bool {
-	name := a.Roster.GetName()
-	return a.Slot%2 == 1 && !name.IsInitial() && a.Slot-name.Anchor <= 2*name.ActionDelay+2
-}
-
 // GetCensus returns what the controller states in its acknowledgement of anchor.
 // It never changes for one anchor, so that all certifiers arrive at the same census.
 func (r *Registry) GetCensus(anchor Anchor) shedding.Census {
@@ -72,14 +59,17 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 		return stated.GetCensus()
 	}
 	for _, held := range r.Replicas.copies {
+		// A replica's copy can be a few slots old, and would delay a fall. So a listed site states its requests alone.
+		isStated := held.site == r.config.ID || anchor.Roster == nil || !anchor.Roster.Lists(held.site)
+		if !held.isVerified {
+			stated.AddUnverified(held.site, held.ownMask, isStated)
+		}
+		if !isStated {
+			continue
+		}
 		recorded := held.record.Requests
 		if held.site == r.config.ID {
 			recorded = r.sources.listStanding(recorded, anchor.Slot, &state)
-		} else if !anchor.needsReplicaStatement(held.site) {
-			continue
-		}
-		if !held.isVerified {
-			stated.AddUnverified(held.site)
 		}
 		for _, request := range recorded {
 			stated.AddRecorded(request)
@@ -111,48 +101,9 @@ func (r *Registry) ObserveCertificate(certificate Certificate) {
 	})
 }
 
-// GetEvidence returns what the newest certificate whose anchor is due by slot shows.
-func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
-	var maxLaterFloor uint32
-	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
-		certificate, anchor := &r.certificates[getRoundIndex(earlier)], r.config.FindAnchor(earlier)
-		if certificate.Anchor != earlier || anchor.Roster == nil || earlier+anchor.Roster.GetName().ActionDelay > slot {
-			maxLaterFloor = max(maxLaterFloor, anchor.getFloor())
-			continue
-		}
-		excluded := anchor.Roster.Unlisted.Toggle(certificate.Toggles)
-		return &shedding.Evidence{
-			Anchor: earlier, DueSlot: earlier + anchor.Roster.GetName().ActionDelay, AnchorFloor: anchor.getFloor(), MaxLaterFloor: maxLaterFloor,
-			Census: certificate.Census, HasAllCopies: anchor.needsAllCopies(), Excluded: excluded, Unstated: r.listUnstated(&anchor, excluded), Adopted: r.listAdopted(&anchor, excluded),
-		}
-	}
-	return &shedding.Evidence{}
-}
-
 func (a *Anchor) getFloor() uint32 {
 	state := shedding.DecodeState(a.Slot, a.Value)
 	return state.GetFloor()
-}
-
-// listUnstated returns the sites whose recorded requests are not in a census of anchor that lacks the excluded controllers.
-func (r *Registry) listUnstated(anchor *Anchor, excluded roster.Set) []model.NodeID {
-	silent := excluded.Union(anchor.Roster.Unlisted)
-	return slices.DeleteFunc(slices.Clone(silent), func(site model.NodeID) bool {
-		return anchor.needsReplicaStatement(site) && slices.ContainsFunc(r.config.Groups[site], func(id model.NodeID) bool { return !silent.Contains(id) })
-	})
-}
-
-// listAdopted returns shedding.Evidence.Adopted for a certificate of anchor that lacks the excluded controllers.
-func (r *Registry) listAdopted(anchor *Anchor, excluded roster.Set) []shedding.Request {
-	state := shedding.DecodeState(anchor.Slot, anchor.Value)
-	return slices.DeleteFunc(state.ListUnreplicated(), func(request shedding.Request) bool {
-		// A stored state can name a site that the configuration no longer has.
-		if int(request.Site) >= len(r.config.Groups) {
-			return false
-		}
-		listed := slices.DeleteFunc(slices.Clone(r.config.Groups[request.Site][1:]), anchor.Roster.Unlisted.Contains)
-		return len(listed) == 0 || slices.ContainsFunc(listed, excluded.Contains)
-	})
 }
 
 // Describe names what keeps the output of applied up, during slot.
@@ -161,7 +112,7 @@ func (r *Registry) Describe(applied Anchor, slot model.Slot) model.SheddingStatu
 		return model.SheddingStatus{IsUnknown: true}
 	}
 	state, evidence := shedding.DecodeState(applied.Slot, applied.Value), r.GetEvidence(slot)
-	if newest := &r.newestWithCensus; applied.Slot-newest.Anchor < keptRounds {
+	if newest := &r.newestWithCensus; applied.Slot-newest.Anchor < statusCensusSlots {
 		anchor := r.config.FindAnchor(newest.Anchor)
 		evidence.Census, evidence.AnchorFloor = newest.Census, anchor.getFloor()
 	}

@@ -18,11 +18,12 @@ const (
 
 // member is what a controller knows of another member's copy of one record.
 type member struct {
-	id model.NodeID
+	id   model.NodeID
+	mask shedding.MemberMask
 	// syncedChecksum is that of the record on the member's disk. It is 0, as for an empty record, while that is unknown.
 	syncedChecksum uint32
-	// hasAnswered is set once the member has sent its record to this process.
-	hasAnswered bool
+	// hasAnswered is set once the member has sent its record to this process. The other two are the flags of that wire.Copy.
+	hasAnswered, isVerified, isFromEmptyDisk bool
 	// needsRecord and needsConfirmation are set until the member's last message is answered.
 	needsRecord, needsConfirmation bool
 	// attemptCount counts the records sent since the member's last message. The next is not sent before retrySlot.
@@ -37,11 +38,16 @@ func (c *recordCopy) findMember(id model.NodeID) *member {
 	return nil
 }
 
+// needsAnswer reports whether peer must be asked for its copy. If all answers together verify nothing, the query is repeated, because the peer can become verified.
+func (r *Replicas) needsAnswer(held *recordCopy, peer *member) bool {
+	return !peer.hasAnswered || !held.isVerified && !peer.needsRecord && r.members.Lists(r.id) && !r.isAwaitingAnswer(held)
+}
+
 // isRecordDue reports whether peer must be sent the record in slot. While the
 // site is listed, it alone spreads its record. Otherwise the replicas do, in case only some have the last version.
 func (r *Replicas) isRecordDue(held *recordCopy, peer *member, slot model.Slot) bool {
 	isBehind := peer.syncedChecksum != held.checksum && (held.site == r.id || !r.members.Lists(held.site))
-	return peer.needsRecord || (isBehind || !peer.hasAnswered) && slot >= peer.retrySlot && r.members.Lists(peer.id)
+	return peer.needsRecord || (isBehind || r.needsAnswer(held, peer)) && slot >= peer.retrySlot && r.members.Lists(peer.id)
 }
 
 func (r *Replicas) isConfirmationDue(held *recordCopy, peer *member) bool {
@@ -52,13 +58,6 @@ func (r *Replicas) isConfirmationDue(held *recordCopy, peer *member) bool {
 func (r *Replicas) HasPendingMessages(slot model.Slot) bool {
 	return slices.ContainsFunc(r.copies, func(held *recordCopy) bool {
 		return slices.ContainsFunc(held.members, func(peer member) bool { return peer.needsConfirmation || r.isRecordDue(held, &peer, slot) })
-	})
-}
-
-// IsVerifying reports whether an unverified copy, which can prevent every fall, waits for the answer of a listed member.
-func (r *Replicas) IsVerifying() bool {
-	return slices.ContainsFunc(r.copies, func(held *recordCopy) bool {
-		return !held.isVerified && slices.ContainsFunc(held.members, func(peer member) bool { return !peer.hasAnswered && r.members.Lists(peer.id) })
 	})
 }
 
@@ -90,7 +89,10 @@ func (r *Replicas) BuildMessage(to model.NodeID, slot model.Slot) *wire.Replicat
 		case peer == nil || len(copies) == wire.MaxCopies:
 			continue
 		case r.isRecordDue(held, peer, slot) && recordBytes < maxRecordBytes:
-			copies = append(copies, wire.Copy{Site: held.site, HasRecord: true, Record: held.encoded, IsSynced: isSynced, IsQuery: !peer.hasAnswered})
+			copies = append(copies, wire.Copy{
+				Site: held.site, HasRecord: true, Record: held.encoded, IsSynced: isSynced, IsQuery: r.needsAnswer(held, peer),
+				IsVerified: held.isVerified, IsFromEmptyDisk: held.isFromEmptyDisk,
+			})
 			peer.needsRecord, peer.retrySlot = false, slot+retrySlots<<min(peer.attemptCount, maxRetryDoublings)
 			peer.attemptCount++
 			recordBytes += len(held.encoded)
@@ -126,7 +128,10 @@ func (r *Replicas) mergeCopy(held *recordCopy, peer *member, stated wire.Copy) {
 	if !ok {
 		return
 	}
-	*peer = member{id: peer.id, hasAnswered: true, needsRecord: peer.needsRecord, retrySlot: peer.retrySlot}
+	*peer = member{
+		id: peer.id, mask: peer.mask, needsRecord: peer.needsRecord, retrySlot: peer.retrySlot,
+		hasAnswered: true, isVerified: stated.IsVerified, isFromEmptyDisk: stated.IsFromEmptyDisk,
+	}
 	if stated.IsSynced {
 		peer.syncedChecksum = computeChecksum(stated.Record)
 	}

@@ -84,11 +84,13 @@ func newGridWithZeroProposer(t failer, policy model.Policy) *grid {
 	return g
 }
 
-func (g *grid) restartController(id model.NodeID) {
+func (g *grid) restartController(id model.NodeID) { g.restartWithDisk(id, model.DiskUnconfirmed) }
+
+func (g *grid) restartWithDisk(id model.NodeID, diskState model.DiskState) {
 	disk := g.controllers[id].disk
 	stored := slices.SortedFunc(maps.Values(disk), func(a, b model.RequestRecord) int { return cmp.Compare(a.Site, b.Site) })
 	g.controllers[id] = controller{disk: disk, Registry: requests.NewRegistry(requests.Config{
-		Cluster: g.cluster, ID: id, Groups: g.groups, Stored: stored, FindAnchor: func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+		Cluster: g.cluster, ID: id, Groups: g.groups, Stored: stored, Disk: diskState, FindAnchor: func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
 	})}
 }
 

@@ -33,6 +33,8 @@ type trial struct {
 	violation                                       error
 	// isCompared is set for a controller that has had time to compare its copies with others since its last absence.
 	isCompared [siteCount]bool
+	// mayBeStale is set for the replicas of a site that were unlisted together, until they are compared.
+	mayBeStale [siteCount][siteCount]bool
 }
 
 func (r *trial) drawBool(probability float64) bool { return r.random.Float64() < probability }
@@ -227,7 +229,16 @@ func (r *trial) observeRoster(slot model.Slot) {
 		if !r.members.Lists(site) {
 			r.recordAbsence(site, false)
 		}
-		if present := r.listPresentMembers(site); !r.isCalm || len(present) == 0 || len(present) == 1 && !r.isCompared[present[0]] {
+		if unlisted := slices.DeleteFunc(slices.Clone(r.groups[site][1:]), func(id model.NodeID) bool {
+			r.mayBeStale[site][id] = r.mayBeStale[site][id] && !r.isCompared[id]
+			return r.members.Lists(id) && !r.mayBeStale[site][id]
+		}); len(unlisted) >= 2 {
+			for _, id := range unlisted {
+				r.mayBeStale[site][id], r.isCompared[id] = true, false
+			}
+		}
+		present := r.listPresentMembers(site)
+		if !r.isCalm || !slices.ContainsFunc(present, func(id model.NodeID) bool { return !r.mayBeStale[site][id] }) || len(present) == 1 && !r.isCompared[present[0]] {
 			r.healthySlotCount = 0
 		}
 	}

@@ -4,7 +4,6 @@
 package requests
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -27,6 +26,8 @@ type Config struct {
 	// Groups is the result of membership.GetReplicaGroups.
 	Groups [][]model.NodeID
 	Stored []model.RequestRecord
+	// Disk is the state of the disk that Stored comes from.
+	Disk model.DiskState
 	// FindAnchor returns a recent decided slot, or the zero value.
 	FindAnchor func(model.Slot) Anchor
 }
@@ -48,7 +49,7 @@ type Registry struct {
 
 // NewRegistry returns a registry without active requests.
 func NewRegistry(config Config) *Registry {
-	return &Registry{config: config, Replicas: newReplicas(config.ID, config.Groups, config.Stored)}
+	return &Registry{config: config, Replicas: newReplicas(&config)}
 }
 
 // GetObserved returns the newest state from which all later slots derive.
@@ -103,7 +104,7 @@ func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely boo
 	if !isTimely || !value.Output.Present || slot <= r.observed.GetSlot() {
 		return nil
 	}
-	r.Replicas.hasSeenRelease = r.Replicas.hasSeenRelease || state.GetReleaseSlot() > cmp.Or(r.observed.GetSlot(), slot-1)
+	r.Replicas.observeState(&state, &r.observed)
 	// The state can forget an unblock, so the site itself deletes what the block has ended.
 	r.observed = state
 	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
@@ -141,10 +142,10 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 }
 
 // publishRecord makes the standing requests of slot the site's record. A new version would end the requests
-// that an old or empty disk lacks. So until the record is compared with a replica's, the writes are added to it one by one.
+// that an old or empty disk lacks. So until the record is verified against a replica's, the writes are added to it one by one.
 func (r *Registry) publishRecord(slot model.Slot) {
 	own := r.Replicas.getOwn()
-	if !own.isCompared || !own.hasAnswer() {
+	if !own.isVerified || !own.hasAnswer() {
 		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: r.sources.listChanges(own.record.Requests, slot, &r.observed)}))
 		return
 	}

@@ -17,15 +17,25 @@ type recordCopy struct {
 	checksum uint32
 	// sequence is that of the write that stores the record.
 	sequence uint64
-	// isCompared is set once every other listed member has sent its copy to this process. Until then the disk may be old or empty.
-	// isVerified adds that the copy has not been the group's only one since the controller's last absence, in which it can have missed a request.
-	isCompared, isVerified bool
+	// verification.go has the rules of isVerified. isFromEmptyDisk is set from a start with an empty or corrupt disk until the verification.
+	isVerified, isFromEmptyDisk bool
+	// ownMask is this controller as a member of the site's group. staleMembers holds the group's stale replicas in the newest state.
+	ownMask, staleMembers shedding.MemberMask
 	// members holds the other members of the site's group. It is empty for a stored copy of a group that a new configuration has changed.
 	members []member
 }
 
 func (c *recordCopy) hasAnswer() bool {
 	return slices.ContainsFunc(c.members, func(peer member) bool { return peer.hasAnswered })
+}
+
+func (c *recordCopy) selectMembers(isSelected func(member) bool) (members shedding.MemberMask) {
+	for _, peer := range c.members {
+		if isSelected(peer) {
+			members |= peer.mask
+		}
+	}
+	return members
 }
 
 // Replicas holds a controller's copies of records, and keeps them equal to those of the other members of each group.
@@ -40,6 +50,8 @@ type Replicas struct {
 	members *roster.Roster
 	// hasSeenRelease is set if a release has ended the requests that the controller missed in its last absence.
 	hasSeenRelease bool
+	// hasCurrentState is set if a state has been observed since the start and that absence. hasFloor is set if the newest one has a floor.
+	hasCurrentState, hasFloor bool
 	// writes holds the records that the caller has not taken yet. It confirms them by their sequence.
 	writes                          []model.RequestRecord
 	writtenSequence, syncedSequence uint64
@@ -47,18 +59,19 @@ type Replicas struct {
 
 func computeChecksum(encoded string) uint32 { return crc32.ChecksumIEEE([]byte(encoded)) }
 
-func newReplicas(id model.NodeID, groups [][]model.NodeID, stored []model.RequestRecord) *Replicas {
+func newReplicas(config *Config) *Replicas {
+	id, groups := config.ID, config.Groups
 	r := &Replicas{id: id, members: &roster.Roster{}}
-	r.addGroup(groups[id])
+	r.addGroup(groups[id], config.Disk)
 	for _, group := range groups {
 		if slices.Contains(group[1:], id) {
-			r.addGroup(group)
+			r.addGroup(group, config.Disk)
 		}
 	}
 	// The members of a clique begin with different peers.
 	successor, _ := slices.BinarySearch(r.peers, id)
 	r.nextPeer = successor % len(r.peers)
-	for _, entry := range stored {
+	for _, entry := range config.Stored {
 		// An unreadable record counts as a lost one, which the verification restores.
 		record, ok := shedding.ParseRecord(entry.Site, entry.Encoded)
 		if !ok || int(entry.Site) >= len(groups) {
@@ -73,11 +86,13 @@ func newReplicas(id model.NodeID, groups [][]model.NodeID, stored []model.Reques
 	return r
 }
 
-func (r *Replicas) addGroup(group []model.NodeID) {
-	added := &recordCopy{site: group[0]}
-	for _, id := range group {
-		if id != r.id {
-			added.members, r.peers = append(added.members, member{id: id}), r.peers.Union(roster.Set{id})
+func (r *Replicas) addGroup(group []model.NodeID, disk model.DiskState) {
+	added := &recordCopy{site: group[0], isFromEmptyDisk: disk == model.DiskEmpty || disk == model.DiskLost}
+	for index, id := range group {
+		if id == r.id {
+			added.ownMask = 1 << index
+		} else {
+			added.members, r.peers = append(added.members, member{id: id, mask: 1 << index}), r.peers.Union(roster.Set{id})
 		}
 	}
 	r.copies = append(r.copies, added)
@@ -130,26 +145,6 @@ func (r *Replicas) isReplicated(request shedding.Request) bool {
 	own := r.getOwn()
 	return slices.Contains(own.record.Requests, request) && slices.ContainsFunc(own.members, func(peer member) bool { return r.members.Lists(peer.id) }) &&
 		!slices.ContainsFunc(own.members, func(peer member) bool { return peer.syncedChecksum != own.checksum && r.members.Lists(peer.id) })
-}
-
-// ObserveRoster takes a current roster, and verifies the copies. A controller that it lists again asks the other members again.
-func (r *Replicas) ObserveRoster(members *roster.Roster) {
-	hasReturned := members.Lists(r.id) && !r.members.Lists(r.id)
-	r.members, r.hasSeenRelease = members, r.hasSeenRelease && !hasReturned
-	for _, held := range r.copies {
-		// A site misses none of its own requests while it is away, and no replica states them while it is listed.
-		isOwn, listedCount := held.site == r.id, 0
-		for index := range held.members {
-			peer := &held.members[index]
-			if peer.hasAnswered = peer.hasAnswered && (isOwn || !hasReturned); members.Lists(peer.id) {
-				listedCount++
-			}
-		}
-		held.isCompared = held.isCompared || !slices.ContainsFunc(held.members, func(peer member) bool { return !peer.hasAnswered && members.Lists(peer.id) })
-		isCurrent := r.hasSeenRelease || len(held.members) == 0 || held.hasAnswer()
-		// Of two other listed members, one states its copy even if the other has just crashed, so no fall waits for their answers.
-		held.isVerified = held.isCompared && (isCurrent && members.Lists(r.id) || !isOwn && listedCount >= 2)
-	}
 }
 
 // deleteFormerCopies deletes the copies of groups that this controller has left, once their sites are back to replicate them anew.

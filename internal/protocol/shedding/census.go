@@ -10,10 +10,12 @@ type Census struct {
 	requests ranking
 	// hasStandingRequest is set if any site has a standing request on record, one of 0 kW included.
 	hasStandingRequest bool
-	// If hasUnverified, unverifiedSite is the lowest site whose record a controller could not verify.
-	hasUnverified  bool
-	unverifiedSite model.NodeID
+	// unverified holds the members whose copy of a site's record can lack requests.
+	unverified GroupSubsets
 }
+
+// GetUnverified returns the members whose copy of a site's record can lack requests. If it is full, there can be others.
+func (c *Census) GetUnverified() GroupSubsets { return c.unverified }
 
 // IsPresent reports whether c differs from the zero value.
 func (c *Census) IsPresent() bool { return c.limit > 0 }
@@ -23,14 +25,14 @@ func (c *Census) Merge(other *Census) {
 	c.limit = max(c.limit, other.limit)
 	c.requests.merge(other.requests, c.limit)
 	c.hasStandingRequest = c.hasStandingRequest || other.hasStandingRequest
-	if other.hasUnverified && (!c.hasUnverified || other.unverifiedSite < c.unverifiedSite) {
-		c.hasUnverified, c.unverifiedSite = true, other.unverifiedSite
+	for _, subset := range other.unverified {
+		c.unverified.AddMembers(subset.Site, subset.Members)
 	}
 }
 
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
-//	census   header byte, [unverified site], request...
+//	census   header byte, [count, varint(site * 16 + unverified members)...], request...
 //	header   bits 2-0: the limit minus 1; above them the census flags
 //	request  varint(site * 16 + request flags + interface), kW, lifetime; with its source also tag, age of the first slot
 const (
@@ -47,10 +49,8 @@ const (
 // Append encodes a census of anchor that is present.
 func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
-		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(c.hasUnverified, censusHasUnverified))
-	if c.hasUnverified {
-		buffer = appendVarint(buffer, c.unverifiedSite)
-	}
+		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified))
+	buffer = appendGroupSubsets(buffer, c.unverified)
 	for index, request := range c.requests {
 		buffer = appendSiteAndFlags(buffer, request.Site, uint64(request.Source.GetInterface())|
 			packBit(request.HasSource(), requestHasSource)|packBit(index+1 < len(c.requests), requestHasSuccessor))
@@ -68,7 +68,7 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	header := reader.readVarint(2*censusHasUnverified - 1)
 	census.limit, census.hasStandingRequest = int(header&censusLimitMask)+1, header&censusHasStandingRequest != 0
 	if header&censusHasUnverified != 0 {
-		census.hasUnverified, census.unverifiedSite = true, reader.readController()
+		census.unverified = reader.readGroupSubsets()
 	}
 	for hasNext := header&censusHasRequests != 0; hasNext; {
 		site, flags := reader.readSiteAndFlags()

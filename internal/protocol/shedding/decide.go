@@ -43,6 +43,9 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if s.setpoint.Present {
 		s.protectRequests(confirming)
 	}
+	if s.floor == 0 {
+		s.staleReplicas = nil
+	}
 	s.output = s.advanceOutput(&cluster.Policy, slot, s.output, s.getDemand())
 	return s.setpoint, s.encode()
 }

@@ -9,41 +9,76 @@ import (
 // evidenceLifetimeSlots is the number of slots, from its anchor's due slot on, in which a certificate is evidence.
 const evidenceLifetimeSlots = 3
 
-// Evidence is what one certificate shows about the standing requests. The zero value shows nothing.
-type Evidence struct {
-	// DueSlot is that of the Anchor. By then every coordinator has the certificate, so that they propose the same value.
-	Anchor, DueSlot model.Slot
+// ReplicaQuorum is the number of unverified replicas that can verify each other's copies while the rest of their group is absent.
+const ReplicaQuorum = 2
+
+// CertifiedCensus is the census of one certificate.
+type CertifiedCensus struct {
+	Anchor model.Slot
 	// AnchorFloor is the floor of the anchor. A request in Census that exceeds it was active in that slot.
 	AnchorFloor uint32
+	Census      Census
+	// Unstated holds the ascending sites whose requests neither they nor a replica have stated in Census from a verified copy.
+	Unstated []model.NodeID
+}
+
+// Evidence is what the newest certificate shows about the standing requests. The zero value shows nothing.
+type Evidence struct {
+	CertifiedCensus
+	// Earlier holds the censuses of the preceding certificates, newest first. They can state the sites that are in Unstated.
+	Earlier []CertifiedCensus
+	// DueSlot is that of the Anchor. By then every coordinator has the certificate, so that they propose the same value.
+	DueSlot model.Slot
 	// MaxLaterFloor is the highest floor decided since. If the floor is lower now, a newer census or a release has lowered it.
 	MaxLaterFloor uint32
-	Census        Census
-	// HasAllCopies is set if replicas have stated their copies of listed sites too, which can be a few slots old.
-	HasAllCopies bool
 	// Excluded holds the ascending controllers that have not acknowledged the anchor.
 	Excluded []model.NodeID
-	// Unstated holds the ascending sites whose requests neither they nor a replica have stated in Census.
-	Unstated []model.NodeID
 	// Adopted holds the requests that the anchor names, and whose listed replicas, at least one, have all acknowledged it.
 	Adopted []Request
+	// UnlistedReplicas holds those of each site whose record can have changed, because it has acknowledged the anchor or has a request in Adopted.
+	UnlistedReplicas []GroupSubset
+	// VerifiedReplicas holds the anchor's stale replicas that have acknowledged it with a verified copy, and have been listed since.
+	VerifiedReplicas GroupSubsets
 }
 
 func (e *Evidence) isUsableIn(slot model.Slot) bool {
 	return e.DueSlot <= slot && slot < e.DueSlot+evidenceLifetimeSlots
 }
 
-// listFallBlockers returns the sites whose requests could keep the floor without being in the census.
-func (s *State) listFallBlockers(evidence *Evidence) []model.NodeID {
-	var blockers []model.NodeID
+// canLowerFloor reports whether a census is recent enough to lower the floor, and names all its unverified copies.
+func (s *State) canLowerFloor(certified *CertifiedCensus) bool {
+	return certified.Census.IsPresent() && !certified.Census.unverified.IsFull() && certified.Anchor >= s.censusFrom && certified.AnchorFloor >= s.floor
+}
+
+// mergeCensuses merges the censuses of evidence, newest first, until each site is stated in one of them. So the floor falls even if every
+// round lacks another site. blockers holds the sites that remain unstated, and whose requests could keep the floor.
+func (s *State) mergeCensuses(evidence *Evidence) (requests ranking, blockers []model.NodeID) {
+	requests = evidence.Census.requests
 	for _, site := range evidence.Unstated {
 		if !s.IsBlocked(site) && !slices.Contains(s.waived, site) {
 			blockers = append(blockers, site)
 		}
 	}
-	if index, isListed := slices.BinarySearch(blockers, evidence.Census.unverifiedSite); evidence.Census.hasUnverified && !isListed {
-		blockers = slices.Insert(blockers, index, evidence.Census.unverifiedSite)
+	for _, earlier := range evidence.Earlier {
+		if len(blockers) == 0 || !s.canLowerFloor(&earlier) {
+			break
+		}
+		requests.merge(earlier.Census.requests, model.MaxConfirmationCount)
+		blockers = slices.DeleteFunc(blockers, func(site model.NodeID) bool { return !slices.Contains(earlier.Unstated, site) })
 	}
-	return blockers
+	return requests, blockers
+}
+
+// updateStaleReplicas removes the replicas that evidence shows as verified, and adds the unlisted ones while there is room.
+func (s *State) updateStaleReplicas(evidence *Evidence) {
+	var next GroupSubsets
+	for _, subset := range slices.Concat(s.staleReplicas, evidence.UnlistedReplicas) {
+		stale := (subset.Members | s.staleReplicas.GetMembers(subset.Site)) &^ evidence.VerifiedReplicas.GetMembers(subset.Site)
+		if stale.CountMembers() >= ReplicaQuorum && (!next.IsFull() || next.GetMembers(subset.Site) != 0) {
+			next.AddMembers(subset.Site, stale)
+		}
+	}
+	s.staleReplicas = next
 }
 
 // applyEvidence moves the floor to what the census confirms. The setpoint of s must be set.
@@ -53,10 +88,10 @@ func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool {
 		return evidence.Anchor >= u.through+minUnblockAge && !slices.Contains(evidence.Excluded, u.site)
 	})
-	if census.IsPresent() && evidence.Anchor >= s.censusFrom && len(s.listFallBlockers(evidence)) == 0 {
+	s.updateStaleReplicas(evidence)
+	if requests, blockers := s.mergeCensuses(evidence); s.canLowerFloor(&evidence.CertifiedCensus) && len(blockers) == 0 {
 		// A census without an effect leaves the state as it is, so that a coordinator that lacks it proposes the same value.
-		// If stale copies keep the floor, the next slot's census must stay usable.
-		if confirmed := max(census.requests.getConfirmed(s.confirmationCount), s.peak); confirmed < s.floor || s.peak > s.getStandingSetpoint() && !evidence.HasAllCopies {
+		if confirmed := max(requests.getConfirmed(s.confirmationCount), s.peak); confirmed < s.floor || s.peak > s.getStandingSetpoint() {
 			s.floor = min(s.floor, confirmed)
 			s.discardEarlierCensuses()
 		}

@@ -7,16 +7,27 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestCensusWithStaleCopiesLeavesTheNextOneUsable(t *testing.T) {
-	const actionDelay = 4
-	state := State{slot: testSlot - 1, output: 900, floor: 900, confirmationCount: 1, censusFrom: testSlot - actionDelay, peak: 500}
-	base := Base{Slot: state.slot, Value: model.Value{Output: state.encode()}}
-	for index, kilowatts := range []uint32{900, 500} {
-		slot := base.Slot + 1
-		evidence := &Evidence{Anchor: slot - actionDelay, DueSlot: slot, AnchorFloor: 900, HasAllCopies: index == 0,
-			Census: Census{limit: 1, requests: ranking{{Kilowatts: kilowatts, Last: Forever}}}}
-		_, output := Decide(newTestCluster(1), slot, base, Offer{}, evidence)
-		testutil.RequireEqual(t, "output", output.Kilowatts, kilowatts)
-		base = Base{Slot: slot, Value: model.Value{Output: output}}
+func TestEarlierCensusStatesTheSitesThatTheNewestLacks(t *testing.T) {
+	newCensus := func(age model.Slot, anchorFloor, kilowatts uint32, unstated ...model.NodeID) CertifiedCensus {
+		return CertifiedCensus{testSlot - age, anchorFloor, Census{limit: 1, requests: ranking{{Kilowatts: kilowatts, Last: Forever}}}, unstated}
+	}
+	truncated := newCensus(2, 900, 500)
+	for site := range model.NodeID(maxGroupSubsets) {
+		truncated.Census.unverified.AddMembers(site, 2)
+	}
+	for name, test := range map[string]struct {
+		earlier  CertifiedCensus
+		expected uint32
+	}{
+		"another site is unstated":   {newCensus(2, 900, 500, 4), 500},
+		"the same site is unstated":  {newCensus(2, 900, 500, 3, 4), 900},
+		"anchor before the rise":     {newCensus(5, 900, 500), 900},
+		"anchor with a lower floor":  {newCensus(2, 500, 500), 900},
+		"too many unverified copies": {truncated, 900},
+	} {
+		state := State{slot: testSlot - 1, output: 900, floor: 900, confirmationCount: 1, censusFrom: testSlot - 4}
+		evidence := &Evidence{CertifiedCensus: newCensus(1, 900, 100, 3), Earlier: []CertifiedCensus{test.earlier}, DueSlot: testSlot}
+		_, output := Decide(newTestCluster(1), testSlot, Base{Slot: state.slot, Value: model.Value{Output: state.encode()}}, Offer{}, evidence)
+		testutil.RequireEqual(t, name, output.Kilowatts, test.expected)
 	}
 }

@@ -6,8 +6,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maxCensusFromAge is the age of State.censusFrom from which it excludes no usable census, and is no longer encoded.
-const maxCensusFromAge = 18
+const (
+	// MaxCensusAge bounds the age of a census that lowers the floor. It covers the longest action delay twice: until a
+	// crashed site is unlisted, and until the census in which its replicas state it is due. An older State.censusFrom is not encoded.
+	MaxCensusAge = 34
+	// censusTimeoutSlots is how long a floor that has lost its confirmation is expected to fall.
+	censusTimeoutSlots = 18
+)
 
 // order is an operator's floor on the output. It needs no confirmation. The zero value is "none".
 type order struct {
@@ -46,6 +51,8 @@ type State struct {
 	unreplicated []Request
 	// waived holds the ascending sites that were absent with their replicas at the last release and ever since.
 	waived []model.NodeID
+	// staleReplicas holds the replicas that can have missed a request of a site, if they are enough to verify each other. It is empty without a floor.
+	staleReplicas GroupSubsets
 
 	// retained is the last setpoint, which refused slots keep. If isPinned, it is the
 	// output from before a change of the configuration, and no census ends it.
@@ -75,6 +82,9 @@ func (s *State) GetFloor() uint32 { return s.floor }
 
 // ListUnreplicated returns the requests that the members of their replica groups must adopt before they acknowledge the slot.
 func (s *State) ListUnreplicated() []Request { return s.unreplicated }
+
+// GetStaleReplicas returns the replicas that must not verify each other's copies.
+func (s *State) GetStaleReplicas() GroupSubsets { return s.staleReplicas }
 
 // IsBlocked reports whether an operator has blocked site.
 func (s *State) IsBlocked(site model.NodeID) bool { return slices.Contains(s.blocked, site) }
@@ -108,7 +118,7 @@ func (s *State) CanFloorFall() bool { return s.floor > s.getStandingSetpoint() }
 
 // IsAwaitingCensus reports whether the floor has recently lost its confirmation, so that a census is likely to lower it.
 func (s *State) IsAwaitingCensus() bool {
-	return s.CanFloorFall() && s.slot-s.censusFrom < maxCensusFromAge
+	return s.CanFloorFall() && s.slot-s.censusFrom < censusTimeoutSlots
 }
 
 // DetachState returns the output state of value, the value of slot, for use in a refused slot. Every

@@ -48,6 +48,8 @@ const (
 	// flagUnblocked: count, (site, age)...
 	flagUnblocked
 	flagPinned
+	// flagStaleReplicas: count, site and flags (the members)...
+	flagStaleReplicas
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -57,12 +59,14 @@ const (
 	orderHasOrigin                                         = 4
 )
 
-// encode returns the state. Beside a long block list, it omits unreplicated requests and then waivers until the encoding fits.
+// encode returns the state. Beside a long block list, it omits stale replicas, unreplicated requests and then waivers until the encoding fits.
 func (s *State) encode() model.OutputState {
 	var storage [model.MaxOutputStateBytes]byte
 	encoded := s.appendSections(storage[:0])
 	for ; len(encoded) > model.MaxOutputStateBytes; encoded = s.appendSections(storage[:0]) {
-		if count := len(s.unreplicated); count > 0 {
+		if len(s.staleReplicas) > 0 {
+			s.staleReplicas = s.staleReplicas[1:]
+		} else if count := len(s.unreplicated); count > 0 {
 			s.unreplicated = s.unreplicated[:count-1]
 		} else {
 			s.waived = s.waived[:len(s.waived)-1]
@@ -75,13 +79,15 @@ func (s *State) getFlags() uint64 {
 	standing := s.getStandingSetpoint()
 	return packBit(standing > 0 || s.hasSpares, flagStanding) | packBit(s.hasSpares, flagSpares) |
 		packBit(s.floor > 0, uint64(s.confirmationCount-1)<<confirmationShift) |
-		packBit(s.CanFloorFall(), flagFloor) | packBit(s.CanFloorFall() && s.peak > standing, flagPeak) | packBit(s.IsAwaitingCensus(), flagCensusFrom) |
+		packBit(s.CanFloorFall(), flagFloor) | packBit(s.CanFloorFall() && s.peak > standing, flagPeak) |
+		packBit(s.CanFloorFall() && s.slot-s.censusFrom < MaxCensusAge, flagCensusFrom) |
 		packBit(len(s.unreplicated) > 0, flagUnreplicated) | packBit(s.retained != s.setpoint.Kilowatts, flagRetained) |
 		packBit(s.releasedThrough != 0, flagRelease) | packBit(s.output > s.getDemand(), flagRestoring) |
 		packBit(s.minHoldEnd > s.slot+1, flagMinHold) | packBit(s.stepEnd > s.slot+1, flagStep) |
 		packBit(s.order.isPresent(), flagOrder) | packBit(s.lastCommand != receipt{}, flagCommand) |
 		packBit(len(s.blocked) > 0, flagBlocked) | packBit(s.isAuthorized, flagAuthorized) | packBit(s.isShadow, flagShadow) |
-		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned)
+		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned) |
+		packBit(len(s.staleReplicas) > 0, flagStaleReplicas)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -110,9 +116,10 @@ func (s *State) appendSections(buffer []byte) []byte {
 	}
 	appendIfSet(flagCommand, int64(s.lastCommand.origin))
 	appendIfSet(flagCommand, int64(s.slot-s.lastCommand.issued))
-	return appendList(appendSites(appendSites(buffer, s.blocked), s.waived), s.unblocked, func(buffer []byte, u unblock) []byte {
+	buffer = appendList(appendSites(appendSites(buffer, s.blocked), s.waived), s.unblocked, func(buffer []byte, u unblock) []byte {
 		return appendVarint(appendVarint(buffer, u.site), s.slot-u.through)
 	})
+	return appendGroupSubsets(buffer, s.staleReplicas)
 }
 
 func (s *State) appendUnreplicated(buffer []byte, r Request) []byte {
@@ -142,6 +149,9 @@ func DecodeState(slot model.Slot, value model.Value) State {
 	if flags := reader.readVarint(allFlags); flags&formatMarker == formatMarker {
 		s.readFloorSections(reader, flags)
 		s.readCommandSections(reader, flags)
+		if flags&flagStaleReplicas != 0 {
+			s.staleReplicas = reader.readGroupSubsets()
+		}
 	} else {
 		s.readLegacySections(reader, flags)
 	}
@@ -164,7 +174,7 @@ func (s *State) readFloorSections(r *fieldReader, flags uint64) {
 	s.isStanding, s.hasSpares, s.confirmationCount = flags&flagStanding != 0, flags&flagSpares != 0, int(flags>>confirmationShift&confirmationMask)+1
 	if s.floor = readIfSet(r, flags, flagFloor, math.MaxUint32, s.getStandingSetpoint()); s.CanFloorFall() {
 		s.peak = readIfSet(r, flags, flagPeak, uint64(s.floor), s.getStandingSetpoint())
-		s.censusFrom = s.slot - readIfSet[model.Slot](r, flags, flagCensusFrom, maxCensusFromAge, maxCensusFromAge)
+		s.censusFrom = s.slot - readIfSet[model.Slot](r, flags, flagCensusFrom, MaxCensusAge, MaxCensusAge)
 	}
 	if flags&flagUnreplicated != 0 {
 		s.unreplicated = readSortedList(r, model.MaxConfirmationCount, func() Request {

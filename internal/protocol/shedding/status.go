@@ -23,7 +23,7 @@ func (s *State) Describe(evidence *Evidence) model.SheddingStatus {
 		status.Order.HasOwner, status.Order.IsOwnerAbsent = s.order.hasOrigin, s.order.hasOrigin && status.Order.IsOwnerAbsent
 	}
 	if s.CanFloorFall() {
-		status.AbsentGroups = s.listFallBlockers(evidence)
+		_, status.AbsentGroups = s.mergeCensuses(evidence)
 	}
 	switch census := &evidence.Census; {
 	case s.floor == 0:

@@ -13,6 +13,8 @@ type Copy struct {
 	Checksum  uint32
 	// IsSynced states that Record is on the sender's disk. IsQuery asks for the receiver's record.
 	IsSynced, IsQuery bool
+	// IsVerified states that Record lacks no request. IsFromEmptyDisk states that it has not been verified since the sender lost its disk.
+	IsVerified, IsFromEmptyDisk bool
 }
 
 // Replicate carries records between two members of their replica groups.
@@ -20,7 +22,7 @@ type Replicate struct{ Copies []Copy }
 
 func (m *Replicate) code(c *coder) {
 	codeList(c, &m.Copies, MaxCopies, func(stated *Copy) {
-		c.codeFlags(&stated.HasRecord, &stated.IsSynced, &stated.IsQuery)
+		c.codeFlags(&stated.HasRecord, &stated.IsSynced, &stated.IsQuery, &stated.IsVerified, &stated.IsFromEmptyDisk)
 		if c.codeNode(&stated.Site); stated.HasRecord {
 			c.codeString(&stated.Record, model.MaxRequestRecordBytes)
 		} else {

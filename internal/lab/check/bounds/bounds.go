@@ -26,8 +26,9 @@ const (
 	noSlot = model.Slot(math.MaxInt64)
 	// maxActionDelay is the longest number of slots from a slot's start to the boundary at which it is first applied.
 	maxActionDelay = 16
-	// recentSlotCount is the longest result of getResponseSlots.
-	recentSlotCount = 3*maxActionDelay + 6
+	// maxResponseSlots is the longest result of getResponseSlots.
+	maxResponseSlots = 3*maxActionDelay + 6
+	recentSlotCount  = maxResponseSlots + replicationSlots
 	// FaultFreeResponseSlots is the time, 10 s, within which a cluster without any fault must follow the standing requests, whatever becomes of its slots.
 	FaultFreeResponseSlots = 40
 )
@@ -97,8 +98,9 @@ type Model struct {
 	recent []slotSummary
 	// markedRun is the number of consecutive slots, up to the newest, that have an output and a timely mark.
 	// completeRun is the number of those in which also a running controller could state the requests of each site.
+	// verifiableRun also counts those in which a restarted site has yet to verify its record, and can.
 	// faultFreeRun is the number of consecutive slots with IsFaultFree.
-	markedRun, completeRun, faultFreeRun int
+	markedRun, completeRun, verifiableRun, faultFreeRun int
 
 	floor, lastSetpoint Range
 	// lastSetpointSlot is the newest slot that can have set the last setpoint.
@@ -118,14 +120,15 @@ func NewModel(policy model.Policy, replicaGroups [][]model.NodeID) *Model {
 func (m *Model) Advance(seen *Observation) Expectation {
 	// A steady slot can be marked two slots later than others. A later mark comes after a time without certificates.
 	isMarked := seen.Decision.HasOutput && seen.MarkDelay != 0 && seen.MarkDelay <= m.getActionDelay()+2
-	if m.requests.beginSlot(seen); isMarked && seen.Decision.Present {
+	if m.requests.beginSlot(seen, m.floor.Low > 0); isMarked && seen.Decision.Present {
 		m.requests.adoptConfirmingRequests(seen)
 	}
 	m.applyCommands(seen)
 	present := m.requests.getLevels(seen)
 	m.recent = append(m.recent[max(0, len(m.recent)+1-recentSlotCount):], slotSummary{present, min(seen.ActionDelay, maxActionDelay)})
 	m.markedRun = extendRun(m.markedRun, isMarked && !m.commands.isPending(seen.Slot))
-	m.completeRun = extendRun(m.completeRun, m.markedRun > 0 && m.requests.canStateAllSites(seen))
+	isComplete, isVerifiable := m.requests.canStateAllSites(seen)
+	m.completeRun, m.verifiableRun = extendRun(m.completeRun, m.markedRun > 0 && isComplete), extendRun(m.verifiableRun, m.markedRun > 0 && isVerifiable)
 	m.faultFreeRun = extendRun(m.faultFreeRun, seen.IsFaultFree && !m.commands.isPending(seen.Slot))
 
 	window := m.recent[max(0, len(m.recent)-m.getResponseSlots()):]
@@ -161,7 +164,7 @@ func (m *Model) getResponseSlots() int { return 3*m.getActionDelay() + 6 }
 // getActionDelay returns the longest of the recent slots.
 func (m *Model) getActionDelay() int {
 	delay := 1
-	for index := range m.recent {
+	for index := max(0, len(m.recent)-maxResponseSlots); index < len(m.recent); index++ {
 		delay = max(delay, m.recent[index].actionDelay)
 	}
 	return delay
@@ -189,6 +192,9 @@ func (m *Model) advanceFloor(seen *Observation, window []slotSummary) {
 	}
 	if m.completeRun >= m.getResponseSlots() {
 		m.floor.High = min(m.floor.High, extremes.possible)
+	}
+	if slotCount := len(window) + replicationSlots; m.verifiableRun >= slotCount {
+		m.floor.High = min(m.floor.High, getExtremes(m.recent[len(m.recent)-slotCount:]).possible)
 	}
 	if slotCount := max(FaultFreeResponseSlots, len(window)); m.faultFreeRun >= slotCount {
 		extremes = getExtremes(m.recent[len(m.recent)-slotCount:])

@@ -23,9 +23,9 @@ type fixture struct {
 	// slot is the next one.
 	slot model.Slot
 	// proposals are those of each site in the next slots, and absent lists the sites that are counted out of them.
-	proposals [siteCount]model.Proposal
-	absent    []uint
-	markDelay int
+	proposals       [siteCount]model.Proposal
+	absent, started []uint
+	markDelay       int
 }
 
 func newFixture(t *testing.T, policy model.Policy) *fixture {
@@ -74,6 +74,9 @@ func (f *fixture) advanceSlot(decision model.Decision, isDecided bool) Expectati
 	copy(seen.Proposals, f.proposals[:])
 	for _, id := range f.absent {
 		seen.Absent.Set(id)
+	}
+	for _, id := range f.started {
+		seen.Started.Set(id)
 	}
 	f.slot++
 	return f.model.Advance(&seen)
@@ -318,4 +321,29 @@ func TestZeroFromAnotherSourceEndsNoRequest(t *testing.T) {
 	writeSource(1, 0)
 	f.requireBounds(f.decideSlots(responseSlots, refused, 5000), 0, 5000)
 	f.requireBounds(f.decideSlots(1, refused, 0), 0, 0)
+}
+
+func TestLoweredRequestMustRestoreLoadWhileControllersKeepRestarting(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	f.writeRequest(0, 80_000, daySlots)
+	f.decideSlots(1, 0, 80_000)
+	f.writeRequest(0, 0, daySlots)
+	for _, id := range []uint{1, 3, 5, 7} {
+		f.absent, f.started = []uint{id}, []uint{id}
+		f.decideSlots(1, 0, 80_000)
+		f.absent, f.started = nil, nil
+		f.decideSlots(6, 0, 80_000)
+	}
+	f.requireBounds(f.decideSlots(1, 0, 0), 0, 0)
+}
+
+func TestTwoStaleReplicasMustKeepARequest(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	f.killSites(2, 3)
+	f.writeRequest(0, 80_000, daySlots)
+	f.writeRequest(7, 0, daySlots)
+	f.decideSlots(replicationSlots+1, 0, 80_000)
+	f.absent = nil
+	f.killSites(0, 1)
+	f.requireBounds(f.decideSlots(100, 7, 80_000), 80_000, 80_000)
 }

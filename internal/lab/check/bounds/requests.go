@@ -23,16 +23,6 @@ type levels struct {
 	hasProposal, mayHaveStandingRequest, hasStandingRequest bool
 }
 
-// replica is a controller as a member of replica groups.
-type replica struct {
-	// reliableSince is the first of the consecutive slots in which it has been armed, listed and free of faults.
-	reliableSince model.Slot
-	// isUnverified is set from a start until it must have compared its copies with those of the other members.
-	isUnverified bool
-	// compared holds the members of this controller's own group that must have had an answer from another since their last absence.
-	compared memberSet
-}
-
 // requestLog follows each site's requests, and which members of its replica group must have them.
 type requestLog struct {
 	confirmationCount int
@@ -42,8 +32,8 @@ type requestLog struct {
 	replicas []replica
 	// slot is the present slot. No write that has begun by then has a first slot after newestFirstSlot.
 	slot, newestFirstSlot model.Slot
-	// disturbedSlot is the last slot in which a listed controller was not reliable.
-	disturbedSlot model.Slot
+	// canTrackStaleReplicas is set if the floor is certainly positive, and the state has room for all stale replicas.
+	canTrackStaleReplicas bool
 }
 
 func newRequestLog(groups [][]model.NodeID, confirmationCount int) requestLog {
@@ -104,9 +94,10 @@ func (m *Model) AddCrash(id model.NodeID, slot model.Slot) {
 	}
 }
 
-func (l *requestLog) beginSlot(seen *Observation) {
+func (l *requestLog) beginSlot(seen *Observation, hasFloor bool) {
 	l.slot = seen.Slot
-	l.updateReplicas(seen)
+	staleGroupCount := l.updateReplicas(seen)
+	l.canTrackStaleReplicas = hasFloor && staleGroupCount <= maxStaleGroups
 	for _, owner := range l.sources {
 		for len(owner.upcoming) > 0 && owner.upcoming[0].first.earliest <= l.slot {
 			l.newestFirstSlot = max(l.newestFirstSlot, owner.upcoming[0].first.latest)
@@ -116,28 +107,6 @@ func (l *requestLog) beginSlot(seen *Observation) {
 			l.updateCopies(owner, seen)
 		}
 	}
-}
-
-func (l *requestLog) updateReplicas(seen *Observation) {
-	for id := range seen.Absent.Union(seen.Disarmed).Union(seen.Impaired).EachSet() {
-		if l.replicas[id].reliableSince = l.slot + 1; !seen.Absent.Test(id) {
-			l.disturbedSlot = l.slot
-		}
-	}
-	for id := range l.replicas {
-		member := &l.replicas[id]
-		isVerified := l.slot-max(member.reliableSince, l.disturbedSlot) >= replicationSlots
-		member.isUnverified = seen.Started.Test(uint(id)) || member.isUnverified && !isVerified
-		owner := l.sites[id][0]
-		member.compared &^= owner.selectMembers(seen.Absent.Test)
-		if reliable := owner.selectMembers(l.isLongReliable); reliable.getSize() >= 2 {
-			member.compared |= reliable
-		}
-	}
-}
-
-func (l *requestLog) isLongReliable(id uint) bool {
-	return l.slot-l.replicas[id].reliableSince >= replicationSlots
 }
 
 func (l *requestLog) updateCopies(owner *source, seen *Observation) {
@@ -150,6 +119,7 @@ func (l *requestLog) updateCopies(owner *source, seen *Observation) {
 			replicated = reliable
 		}
 		w.stored, w.continuous = w.stored&^diskLost|replicated, w.continuous&^absent|replicated
+		w.isDurable = (w.isDurable || replicated.getSize() >= 2) && diskLost == 0 && l.canTrackStaleReplicas
 	}
 	if current := owner.findCurrentWrite(l.slot); current != nil && seen.Decision.HasOutput {
 		current.continuous |= 1 &^ absent
@@ -226,17 +196,4 @@ func (l *requestLog) getLevels(seen *Observation) (present levels) {
 	present.proposed, present.active, present.armed = proposed.GetKilowatts(count), active.GetKilowatts(count), armed.GetKilowatts(count)
 	present.running, present.certain, present.possible = running.GetKilowatts(count), certain.GetKilowatts(count), possible.GetKilowatts(count)
 	return present
-}
-
-// canStateAllSites reports whether each replica group has a listed member, and no listed controller can have an unverified copy.
-func (l *requestLog) canStateAllSites(seen *Observation) bool {
-	for id := range l.sites {
-		owner := l.sites[id][0]
-		present := owner.getAllMembers() &^ owner.selectMembers(seen.Absent.Test)
-		if present == 0 || present.getSize() <= 2 && present&^l.replicas[id].compared != 0 || l.replicas[id].isUnverified && !seen.Absent.Test(uint(id)) {
-			return false
-		}
-	}
-	// A controller that restarts quickly is absent in the slot, and yet listed.
-	return seen.Started.None()
 }

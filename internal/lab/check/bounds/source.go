@@ -30,6 +30,8 @@ type write struct {
 	// stored holds the members that have it on a disk that they have kept.
 	// continuous holds those that have it, and have been running and listed since.
 	stored, continuous memberSet
+	// isDurable is set once the site and a replica have stored it, until a member loses its disk. Replicas that lack it must then not end it.
+	isDurable bool
 }
 
 // newWrite allows for a controller whose clock is wrong, or that has an early cut-off.
@@ -151,18 +153,23 @@ type recordedRequest struct {
 // getRecordedRequest considers the newest write that no fault so far can have erased, and all later ones.
 func (s *source) getRecordedRequest(slot model.Slot) recordedRequest {
 	request := recordedRequest{kilowatts: Range{Low: math.MaxUint32}, exists: true}
+	isLowFinal := false
 	for index := len(s.writes) - 1; index >= 0; index-- {
 		w := &s.writes[index]
 		if slot < w.holdEnd.latest {
 			request.kilowatts.High, request.mayExist = max(request.kilowatts.High, w.kilowatts.High), true
 		}
-		if request.kilowatts.Low = min(request.kilowatts.Low, w.kilowatts.Low); slot >= w.holdEnd.earliest {
-			request.kilowatts.Low, request.exists = 0, false
+		if request.exists = request.exists && slot < w.holdEnd.earliest; !isLowFinal {
+			if request.kilowatts.Low, isLowFinal = min(request.kilowatts.Low, w.kilowatts.Low), w.isDurable; !request.exists {
+				request.kilowatts.Low = 0
+			}
 		}
 		if w.stored == s.getAllMembers() || w.continuous != 0 {
 			return request
 		}
 	}
-	request.kilowatts.Low, request.exists = 0, false
+	if request.exists = false; !isLowFinal {
+		request.kilowatts.Low = 0
+	}
 	return request
 }

@@ -1,0 +1,78 @@
+package bounds
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// maxStaleGroups is the documented number of sites whose stale replicas the cluster tracks.
+const maxStaleGroups = 16
+
+// replica is a controller, and the members of its own replica group.
+type replica struct {
+	// reliableSince is the first of the consecutive slots in which it has been armed, listed and free of faults.
+	// disturbedSlot is the last slot in which a listed member was not.
+	reliableSince, disturbedSlot model.Slot
+	// isUnverified is set from a start until it must have verified its own record. isCrashLooping adds that it has started again meanwhile.
+	isUnverified, isCrashLooping bool
+	// verified holds the members that must have verified their copy since their last absence. Of the others,
+	// stale holds the replicas that were absent together while the record could change, and diskLost the members that have lost a disk.
+	verified, stale, diskLost memberSet
+}
+
+// canVerify reports whether members can verify their copies by exchanging them.
+func (r *replica) canVerify(members, group memberSet) bool {
+	withDisk := members &^ r.diskLost
+	return members&r.verified != 0 || members == group || members.getSize() >= 2 && withDisk&1 != 0 || withDisk.getSize() >= 2 && withDisk&^r.stale != 0
+}
+
+// updateReplicas returns the number of groups with stale replicas.
+func (l *requestLog) updateReplicas(seen *Observation) (staleGroupCount int) {
+	unreliable := seen.Absent.Union(seen.Disarmed).Union(seen.Impaired)
+	for id := range unreliable.EachSet() {
+		l.replicas[id].reliableSince = l.slot + 1
+	}
+	for id := range l.replicas {
+		site, owner := &l.replicas[id], l.sites[id][0]
+		group, absent := owner.getAllMembers(), owner.selectMembers(seen.Absent.Test)
+		if owner.selectMembers(unreliable.Test)&^absent != 0 {
+			site.disturbedSlot = l.slot
+		}
+		site.verified, site.diskLost = site.verified&^absent, site.diskLost|owner.selectMembers(seen.DiskLost.Test)
+		if stale := site.stale | absent&^1; stale.getSize() >= 2 && absent != group {
+			site.stale = stale
+		}
+		if reliable := owner.selectMembers(l.isLongReliable); site.canVerify(reliable, group) {
+			site.verified, site.stale, site.diskLost = site.verified|reliable, site.stale&^reliable, site.diskLost&^reliable
+		}
+		if seen.Started.Test(uint(id)) {
+			site.isUnverified, site.isCrashLooping = true, site.isUnverified
+		} else if site.verified&1 != 0 && l.slot-site.disturbedSlot >= replicationSlots {
+			site.isUnverified, site.isCrashLooping = false, false
+		}
+		if site.stale.getSize() >= 2 {
+			staleGroupCount++
+		}
+	}
+	return staleGroupCount
+}
+
+func (l *requestLog) isLongReliable(id uint) bool {
+	return l.slot-l.replicas[id].reliableSince >= replicationSlots
+}
+
+// canStateAllSites reports as isComplete that each site has verified its record, or is absent and has a listed replica with a verified copy.
+// isVerifiable also allows sites that have restarted once, and have such a replica and no member with a fault.
+func (l *requestLog) canStateAllSites(seen *Observation) (isComplete, isVerifiable bool) {
+	isComplete = true
+	for id := range l.sites {
+		site, owner := &l.replicas[id], l.sites[id][0]
+		present := owner.getAllMembers() &^ owner.selectMembers(seen.Absent.Test)
+		// A controller that restarts quickly is absent in the slot, and yet listed.
+		switch isListed := present&1 != 0 || seen.Started.Test(uint(id)); {
+		case isListed && !site.isUnverified:
+		case present&site.verified == 0 || isListed && (site.isCrashLooping || present&owner.selectMembers(seen.Impaired.Test) != 0):
+			return false, false
+		case isListed:
+			isComplete = false
+		}
+	}
+	return isComplete, true
+}
