@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
 	"github.com/mistral-grid/gridpact/internal/protocol/certification"
 	"github.com/mistral-grid/gridpact/internal/protocol/clocksync"
@@ -37,10 +38,13 @@ type (
 // Config holds what an Engine needs to start.
 type Config struct {
 	ID model.NodeID
-	// Topology may be shared by engines that run on one goroutine.
-	Topology      *overlay.Topology
-	Authenticator wire.Authenticator
-	History       model.History
+	// Topology and Attachment are those of the cluster file. The first may be shared by engines that run on one goroutine.
+	Topology   *overlay.Topology
+	Attachment []byte
+	// Configurations holds the stored records in ascending order of epoch. A committed one wins over the cluster file.
+	Configurations []model.ConfigurationRecord
+	Authenticator  wire.Authenticator
+	History        model.History
 	// Horizon and Votes come from the vote log.
 	Horizon model.Slot
 	Votes   []model.Vote
@@ -64,6 +68,7 @@ type timed struct {
 type Engine struct {
 	ctx       step.Context
 	transport *transport.Transport
+	catalog   *catalog.Catalog
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
 	log       *votelog.Log
@@ -113,6 +118,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	}
 	ctx := &e.ctx
 	e.transport = transport.New(config.ID, cluster.GetSize(), config.Authenticator, now.Monotonic)
+	e.catalog = catalog.New(config.ID, config.Topology, config.Attachment, config.Configurations)
 	e.decisions = decisions.New(ctx, topology, config.History)
 	e.schedule = schedule.New(ctx, e.decisions)
 	e.decisions.SetLastOutput(config.LastOutput)

@@ -69,7 +69,7 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 		if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 {
 			a.output.ChangedAt = since
 		}
-		a.output.Slot, a.output.Kilowatts, a.value = slot, entry.Record.OutputKilowatts, entry.Value
+		a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = slot, entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
 		a.decisions.RecordApplied(entry, since)
 		a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: slot, Decision: entry.Record.Decision})
 		return true

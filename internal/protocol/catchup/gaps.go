@@ -121,7 +121,7 @@ func (c *CatchUp) assertGapsAscend() {
 // mayAskAcceptor draws a sample of the other controllers whose fetches take at most a quarter of the committee's budgets.
 func (c *CatchUp) mayAskAcceptor() bool {
 	topology := c.schedule.Topology
-	size, capacity := topology.Cluster.GetSize(), len(topology.Committee)*c.schedule.GetTiming().Core.Budget/4
+	size, capacity := topology.Cluster.CountMembers(), len(topology.Committee)*c.schedule.GetTiming().Core.Budget/4
 	return topology.IsAcceptor(c.ctx.ID) || size <= capacity || c.ctx.Random.IntN(size) < capacity
 }
 

@@ -214,7 +214,7 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 		return
 	}
 	measured := a.reporter.GetCondition()
-	if request, isNeeded := members.GetRequest(a.ctx.ID, measured, a.schedule.Topology.Cluster.GetSize()); isNeeded {
+	if request, isNeeded := members.GetRequest(a.ctx.ID, measured, a.schedule.Topology.Cluster.CountMembers()); isNeeded {
 		statement.Requests = roster.Entries{{ID: a.ctx.ID, Condition: request}}
 	}
 	if len(statement.Returning) == 0 {
@@ -250,6 +250,8 @@ func getRange(layout *overlay.Layout, from model.NodeID, ack *wire.Ack) (first, 
 		return -1, 0
 	case ack.ForGroup:
 		first = layout.Heads[ack.Group]
+	case !layout.HasPosition(from):
+		return -1, 0
 	case !ack.ForSubtree:
 		return first, first + 1
 	}

@@ -255,7 +255,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	target, ok := c.selectVerdict(round, c.ctx.Now)
 	slot := target.slot
 	// Only a timely anchor is certain to be covered by the lookback of later slots.
-	if !ok || !anchor.IsTimely || len(round.listMissing()) > c.schedule.Topology.Cluster.MaxExcluded {
+	if !ok || !anchor.IsTimely || len(round.listMissing()) > c.schedule.Topology.GetTopologyOf(anchor.Roster).Cluster.MaxExcluded {
 		return
 	}
 	statement := round.tally.Merge()

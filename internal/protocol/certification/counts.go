@@ -40,7 +40,7 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 		positions = append(positions, int(offset))
 	}
 	slot, uncounted := round.anchor.GetSlot(), round.listOccupants(positions)
-	countedSize := c.schedule.Topology.Cluster.GetSize() - len(uncounted)
+	countedSize := c.schedule.Topology.GetTopologyOf(round.anchor.Roster).Cluster.CountMembers() - len(uncounted)
 	if countedSize <= round.publishedSize || statement.Counts.Datagrams == 0 {
 		return nil
 	}

@@ -67,7 +67,7 @@ func (c *Certifier) chooseActionDelay(round *certifierSlot, base, draft *roster.
 	cluster, timing := &c.schedule.Topology.Cluster, &round.layout.Timing
 	// On long links a draft precedes the answers to the polls, which can cover a whole group.
 	arePollsOver := c.ctx.Now >= round.anchor.GetSlot().GetStart()+timing.Announce+timing.AckTimeout+timing.RoundTrip+timing.Hop
-	if arePollsOver && awaitedCount > cluster.MaxFaults && (awaitedCount > cluster.GetSize()/4 || base.GetName().ActionDelay > scheduled) {
+	if arePollsOver && awaitedCount > cluster.MaxFaults && (awaitedCount > cluster.CountMembers()/4 || base.GetName().ActionDelay > scheduled) {
 		return min(scheduled+1, roster.MaxActionDelay)
 	}
 	return scheduled

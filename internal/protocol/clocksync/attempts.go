@@ -77,7 +77,7 @@ func (s *Synchronizer) getServiceTime(probeCount int) time.Duration {
 // isOwnTurn holds in one of at least minPeriod slots. If all controllers probe in their turns, that takes an eighth of the committee's budget.
 func (s *Synchronizer) isOwnTurn(minPeriod model.Slot) bool {
 	committeeSize := len(s.schedule.Topology.Committee)
-	period := 1 + model.GetSlot(4*s.getServiceTime(s.schedule.Topology.Cluster.GetSize()+committeeSize*committeeSize/2))
+	period := 1 + model.GetSlot(4*s.getServiceTime(s.schedule.Topology.Cluster.CountMembers()+committeeSize*committeeSize/2))
 	return (s.ctx.Slot+model.Slot(s.tokenSalt>>32))%max(period, minPeriod) == 0
 }
 
@@ -122,7 +122,7 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 		return maxSearchDelay + s.getRoundTrip()
 	}
 	// Only unlisted controllers can be searching too. Without a recent roster, all may have restarted.
-	searcherCount := s.schedule.Topology.Cluster.GetSize()
+	searcherCount := s.schedule.Topology.Cluster.CountMembers()
 	if members, slot := s.decisions.GetNewestRoster(); slot != 0 && !s.schedule.IsStalled() {
 		searcherCount = len(members.Unlisted)
 	}

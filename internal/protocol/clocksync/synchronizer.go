@@ -77,7 +77,7 @@ func (s *Synchronizer) getAgreedBounds() (bound, targetBound time.Duration) {
 	topology := s.schedule.Topology
 	members, _ := s.decisions.GetNewestRoster()
 	slot := model.GetSlot(s.ctx.Now)
-	if bound = topology.GetClockBound(slot, members, s.ctx.ID); s.log.Acceptor == nil || len(topology.Committee) == topology.Cluster.GetSize() {
+	if bound = topology.GetClockBound(slot, members, s.ctx.ID); s.log.Acceptor == nil || len(topology.Committee) == topology.Cluster.CountMembers() {
 		return bound, bound
 	}
 	return bound, bound - topology.GetTree(slot, members).Timing.Hop - overlay.SkewAllowance

@@ -83,9 +83,14 @@ func (t *Table) ResolveRoster(entry *Entry) bool {
 	if !entry.HasValue() || entry.Roster != nil {
 		return false
 	}
-	if entry.Roster = t.FindRoster(entry.Value.Roster); entry.Roster == nil {
+	members, topology := t.FindRoster(entry.Value.Roster), t.FindTopology(entry.Value.Epoch)
+	if members == nil || topology == nil || !hasOnlyMembers(members, &topology.Cluster) {
 		return false
 	}
+	if members.Topology != nil && members.Topology != topology {
+		members = new(*members)
+	}
+	members.Topology, entry.Roster = topology, members
 	t.RememberRoster(entry.Roster)
 	if entry.GetSlot() > t.newestSlot {
 		t.newest, t.newestSlot = entry.Roster, entry.GetSlot()
@@ -93,7 +98,12 @@ func (t *Table) ResolveRoster(entry *Entry) bool {
 	return true
 }
 
+func hasOnlyMembers(members *roster.Roster, cluster *model.Cluster) bool {
+	return !slices.ContainsFunc(members.Unlisted, func(id model.NodeID) bool { return !cluster.IsMember(id) }) &&
+		!slices.ContainsFunc(members.Conditions, func(entry roster.Entry) bool { return !cluster.IsMember(entry.ID) })
+}
+
 // MatchesSchedule reports whether members was drafted under this controller's schedule.
 func (t *Table) MatchesSchedule(members *roster.Roster) bool {
-	return members.Digest == t.Topology.Initial.Digest
+	return members.Digest == t.Topology.GetTopologyOf(members).Initial.Digest
 }

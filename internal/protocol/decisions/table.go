@@ -65,8 +65,11 @@ func (e *Entry) ObserveHops(hops uint8) {
 
 // Table belongs to one controller.
 type Table struct {
+	// Topology is that of the configuration in force. A decided roster has that of its own epoch; see overlay.Topology.GetTopologyOf.
 	Topology *overlay.Topology
-	History  model.History
+	// FindTopology returns the topology of a value, or nil unless the controller holds its configuration and is a member in it.
+	FindTopology func(model.EpochState) *overlay.Topology
+	History      model.History
 	// NewestDecided is the newest slot that this run has learned.
 	NewestDecided model.Slot
 	// NewestTimely is the newest slot that this run has learned to be timely.
@@ -89,7 +92,7 @@ type Table struct {
 // New returns an empty table.
 func New(ctx *step.Context, topology *overlay.Topology, history model.History) *Table {
 	t := &Table{Topology: topology, History: history, ctx: ctx}
-	t.newest = topology.Initial
+	t.newest, t.FindTopology = topology.Initial, func(model.EpochState) *overlay.Topology { return t.Topology }
 	return t
 }
 

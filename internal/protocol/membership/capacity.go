@@ -23,12 +23,12 @@ func canCarryAcceptor(link model.Link) bool {
 
 // CheckCapacity returns an error if the declared links of a valid cluster cannot carry its acceptors or its coordinators.
 func CheckCapacity(cluster *model.Cluster) error {
-	size := cluster.GetSize()
+	size := cluster.CountMembers()
 	quorums := consensus.NewQuorums(size, cluster.MaxFaults)
 	coordinatorBudget := quorums.Majority + coordinatorBudgetMargin
 	var acceptorCount, coordinatorCount int
-	for id := range size {
-		link := cluster.GetLink(model.NodeID(id))
+	for _, id := range cluster.ListMembers() {
+		link := cluster.GetLink(id)
 		if canCarryAcceptor(link) {
 			acceptorCount++
 		}

@@ -24,11 +24,7 @@ func GetCommittee(cluster *model.Cluster) []model.NodeID {
 	if len(cluster.Committee) > 0 {
 		return cluster.Committee
 	}
-	size := consensus.NewQuorums(cluster.GetSize(), cluster.MaxFaults).CommitteeSize
-	ids := make([]model.NodeID, cluster.GetSize())
-	for index := range ids {
-		ids[index] = model.NodeID(index)
-	}
+	size, ids := consensus.NewQuorums(cluster.CountMembers(), cluster.MaxFaults).CommitteeSize, cluster.ListMembers()
 	getCost := func(id model.NodeID) time.Duration { return getVoteTime(cluster.GetLink(id)) }
 	slices.SortStableFunc(ids, func(a, b model.NodeID) int { return cmp.Compare(getCost(a), getCost(b)) })
 	// Any link as good as the reference link is eligible, so that a few fast zones do not get the whole committee.

@@ -40,7 +40,7 @@ func GetReplicaGroups(cluster *model.Cluster) [][]model.NodeID {
 	}
 	attachedCount := 0
 	for site := range groups {
-		if groups[site] != nil {
+		if groups[site] != nil || !cluster.IsMember(model.NodeID(site)) {
 			continue
 		}
 		replicas := rotateLeft(cliques[attachedCount%len(cliques)], attachedCount/len(cliques)%groupSize)
@@ -57,11 +57,15 @@ func rotateLeft(ids []model.NodeID, count int) []model.NodeID {
 
 // listCarriers returns the controllers with minReplicaCapacity. If they are too few, or in too few zones, the next best links qualify too.
 func listCarriers(cluster *model.Cluster) []model.NodeID {
-	size, zoneCount := cluster.GetSize(), len(slices.Compact(slices.Sorted(slices.Values(cluster.Zones))))
+	members, allZones := cluster.ListMembers(), map[int]bool{}
+	for _, id := range members {
+		allZones[cluster.Zones[id]] = true
+	}
+	size, zoneCount := len(members), len(allZones)
 	for capacity := minReplicaCapacity; ; capacity-- {
 		var carriers []model.NodeID
 		zones := map[int]bool{}
-		for id := range model.NodeID(size) {
+		for _, id := range members {
 			if cluster.GetLink(id).GetCapacity() >= capacity {
 				carriers, zones[cluster.Zones[id]] = append(carriers, id), true
 			}

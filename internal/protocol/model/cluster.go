@@ -1,6 +1,9 @@
 package model
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Limits and defaults of the cluster parameters.
 const (
@@ -17,7 +20,7 @@ const (
 // HeaderOverheadBytes is the IPv4 and UDP header size that a link charges per datagram.
 const HeaderOverheadBytes = 28
 
-// NodeID identifies a controller. IDs run from 0 to the cluster size minus 1.
+// NodeID identifies a controller. IDs run from 0 to the cluster size minus 1, and are never reused.
 type NodeID uint16
 
 // Link describes one controller's access link.
@@ -55,7 +58,7 @@ func (l Link) GetCapacity() int {
 	return GetCapacity(l.BudgetPerSlot, l.GetSerializationTime(TypicalPayloadBytes))
 }
 
-// Cluster holds the parameters on which all controllers must agree. Every MAC binds them.
+// Cluster holds the parameters on which all controllers must agree.
 type Cluster struct {
 	// Zones holds the zone index of each controller. Its length is the cluster size.
 	Zones     []int
@@ -74,11 +77,13 @@ type Cluster struct {
 	// Committee holds the acceptors. If it is empty, membership.GetCommittee chooses them.
 	Committee []NodeID
 	Policy    Policy
+	// Removed holds the ascending IDs of former members. They keep their entries in the lists by controller.
+	Removed []NodeID `json:",omitempty"`
 }
 
-// GetLink returns the declared link of a controller.
+// GetLink returns the declared link of a controller, or the default link for an ID of a later epoch.
 func (c *Cluster) GetLink(id NodeID) Link {
-	if len(c.Links) == 0 {
+	if int(id) >= len(c.Links) {
 		return c.Link
 	}
 	return c.Links[id]
@@ -101,8 +106,28 @@ func NewCluster(controllerCount, maxFaults, zoneCount int) Cluster {
 	}
 }
 
-// GetSize returns the number of controllers.
+// GetSize returns the number of IDs, those of removed controllers included.
 func (c *Cluster) GetSize() int { return len(c.Zones) }
+
+// CountMembers returns the number of controllers that are not removed.
+func (c *Cluster) CountMembers() int { return len(c.Zones) - len(c.Removed) }
+
+// IsMember reports whether id has been added, and not removed.
+func (c *Cluster) IsMember(id NodeID) bool {
+	_, isRemoved := slices.BinarySearch(c.Removed, id)
+	return int(id) < len(c.Zones) && !isRemoved
+}
+
+// ListMembers returns the ascending IDs of the controllers that are not removed.
+func (c *Cluster) ListMembers() []NodeID {
+	members := make([]NodeID, 0, len(c.Zones))
+	for id := range NodeID(len(c.Zones)) {
+		if c.IsMember(id) {
+			members = append(members, id)
+		}
+	}
+	return members
+}
 
 // GetCommitteeSize returns the number of acceptors: 2t+1 and some slack, as far as the cluster size allows. It is odd.
 func GetCommitteeSize(controllerCount, maxFaults int) int {

@@ -29,6 +29,7 @@ type Value struct {
 	Proposal
 	Roster RosterID
 	Output OutputState
+	Epoch  EpochState
 }
 
 // MaxOutputStateBytes bounds OutputState.Encoded.

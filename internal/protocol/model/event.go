@@ -39,6 +39,10 @@ const (
 	// EventCommandFailed: the command CommandID was not applied and never will be, for CommandError.
 	// A command whose outcome the controller cannot establish gets neither event.
 	EventCommandFailed
+	// EventConfigurationChanged: Configuration has become ConfigurationStatus.Current. The datagrams of the same call already need its addresses.
+	EventConfigurationChanged
+	// EventConfigurationStored: the controller has got Configuration, which is pending, or else that of an earlier epoch.
+	EventConfigurationStored
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
@@ -58,5 +62,6 @@ type Event struct {
 	Output    Actuation
 	CommandID uint64
 	// CommandError wraps ErrCommandExpired, ErrCommandSuperseded or ErrRefused.
-	CommandError error
+	CommandError  error
+	Configuration *Configuration
 }

@@ -27,8 +27,11 @@ const MaxConfirmationCount = 8
 // GetConfirmationCount returns the number of sites that must ask for a value.
 func (c *Cluster) GetConfirmationCount() int { return max(c.Policy.ConfirmationCount, 1) }
 
-// GetProposalCap returns the highest proposal that a controller may make.
+// GetProposalCap returns the highest proposal that a controller may make. It is 0 unless id is a member.
 func (c *Cluster) GetProposalCap(id NodeID) uint32 {
+	if !c.IsMember(id) {
+		return 0
+	}
 	if len(c.Policy.ProposalCaps) == 0 {
 		return c.MaxSetpointKilowatts
 	}

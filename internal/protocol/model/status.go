@@ -25,6 +25,8 @@ type Duty struct {
 type Actuation struct {
 	Slot      Slot
 	Kilowatts uint32
+	// Epoch is that of Slot. Its configuration gives the shares and the shadow mode. It is 0 for the output from before the start.
+	Epoch uint32
 	// KnownDepth is the depth to which Slot is marked.
 	KnownDepth uint8
 	// Armed is set while a new setpoint could be applied. Valid implies Armed.
@@ -72,7 +74,8 @@ type Status struct {
 	Slot Slot
 	Live bool
 	// Epoch numbers the configuration in force, from 1.
-	Epoch uint32
+	Epoch         uint32
+	Configuration ConfigurationStatus
 	// Reason says why the controller is fenced or not armed. It is empty while Output.Armed.
 	Reason string
 	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.

@@ -51,12 +51,13 @@ func (l Link) Validate() error {
 // Validate returns an error that names the first impossible parameter by its configuration key.
 // Whether the links can carry the committee is a separate question; see membership.CheckCapacity.
 func (c *Cluster) Validate() error {
-	size := c.GetSize()
+	size, memberCount := c.GetSize(), c.CountMembers()
 	if err := cmp.Or(
-		checkRange("controllers", size, MinControllers, MaxControllers),
-		checkRange("max_faults", c.MaxFaults, 0, (size-1)/2),
+		c.validateRemoved(),
+		checkRange("controllers", memberCount, MinControllers, MaxControllers-len(c.Removed)),
+		checkRange("max_faults", c.MaxFaults, 0, (memberCount-1)/2),
 		checkRange("depth", c.Depth, 1, MaxDepth),
-		checkRange("max_excluded", c.MaxExcluded, 0, size-1),
+		checkRange("max_excluded", c.MaxExcluded, 0, memberCount-1),
 		checkRange("max_setpoint_kw", c.MaxSetpointKilowatts, 1, MaxKilowatts),
 		checkRange("retention_slots", c.RetentionSlots, MinRetentionSlots, 1<<32),
 	); err != nil {
@@ -67,6 +68,18 @@ func (c *Cluster) Validate() error {
 		checkRange("highest zone index", slices.Max(c.Zones), 0, size-1),
 		c.validateLinks(), c.validateCommittee(), c.validatePolicy(),
 	)
+}
+
+func (c *Cluster) validateRemoved() error {
+	for index, id := range c.Removed {
+		if int(id) >= c.GetSize() || index > 0 && id <= c.Removed[index-1] {
+			return fmt.Errorf("removed has id=%d, expected ascending ids from 0 to %d", id, c.GetSize()-1)
+		}
+		if loads := c.Policy.SheddableKilowatts; int(id) < len(loads) && loads[id] != 0 {
+			return fmt.Errorf("controllers[%d].sheddable_kw=%d, expected 0 for a removed controller", id, loads[id])
+		}
+	}
+	return nil
 }
 
 // checkPerControllerLength accepts an empty list, or one entry per controller.
@@ -95,13 +108,16 @@ func (c *Cluster) validateLinks() error {
 }
 
 func (c *Cluster) validateCommittee() error {
-	if expected := GetCommitteeSize(c.GetSize(), c.MaxFaults); len(c.Committee) != 0 && len(c.Committee) != expected {
-		return fmt.Errorf("committee has %d acceptors, expected %d for %d controllers and max_faults=%d", len(c.Committee), expected, c.GetSize(), c.MaxFaults)
+	if expected := GetCommitteeSize(c.CountMembers(), c.MaxFaults); len(c.Committee) != 0 && len(c.Committee) != expected {
+		return fmt.Errorf("committee has %d acceptors, expected %d for %d controllers and max_faults=%d", len(c.Committee), expected, c.CountMembers(), c.MaxFaults)
 	}
 	isMember := make([]bool, c.GetSize())
 	for _, id := range c.Committee {
 		if int(id) >= len(isMember) {
 			return fmt.Errorf("committee has id=%d, expected 0 to %d", id, len(isMember)-1)
+		}
+		if !c.IsMember(id) {
+			return fmt.Errorf("committee has id=%d, expected a controller that is not removed", id)
 		}
 		if isMember[id] {
 			return fmt.Errorf("committee has id=%d twice", id)

@@ -27,11 +27,21 @@ func (t *Topology) buildLayout(rotation int, members *roster.Roster) *Layout {
 // GetOccupant returns the controller at a position other than a head.
 func (l *Layout) GetOccupant(index int) model.NodeID { return l.occupants[index] }
 
-// GetIndex returns the index of a controller's position.
-func (l *Layout) GetIndex(id model.NodeID) int { return int(l.positions[id]) }
+// HasPosition reports whether id is a member in the layout's epoch. A controller has a position in each of its own layouts, but its peers need not.
+func (l *Layout) HasPosition(id model.NodeID) bool {
+	return int(id) < len(l.positions) && l.positions[id] != 0
+}
 
-// GetPosition returns a controller's position.
-func (l *Layout) GetPosition(id model.NodeID) *Position { return &l.Positions[l.positions[id]] }
+// GetIndex returns the index of a controller's position. Without HasPosition, it is that of the last leaf, which suffices for timing and routing.
+func (l *Layout) GetIndex(id model.NodeID) int {
+	if !l.HasPosition(id) {
+		return len(l.Positions) - 1
+	}
+	return int(l.positions[id])
+}
+
+// GetPosition returns the position at GetIndex.
+func (l *Layout) GetPosition(id model.NodeID) *Position { return &l.Positions[l.GetIndex(id)] }
 
 // GetBackupParent returns a position in another group, so that a second copy of an offer shares no relay with the first.
 func (l *Layout) GetBackupParent(index int) int {

@@ -55,7 +55,7 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 		path.SerializationDelay = max(path.SerializationDelay, 2*path.trunkDelay)
 	}
 	// In a small cluster, each controller has several roles at once. The allowances of the timeouts cover a short queue.
-	if t.Cluster.GetSize() < minIdleRingSize {
+	if t.Cluster.CountMembers() < minIdleRingSize {
 		path.queueDelay = max(0, path.getBurst(otherRoleDatagrams)-SkewAllowance)
 	}
 	path.Budget = max(minBudget, model.GetCapacity(path.Budget, path.SerializationDelay))

@@ -54,7 +54,7 @@ func (b *builder) rotateEqualLinks(ids []model.NodeID) (order []model.NodeID) {
 // listNonAcceptors returns the controllers outside the committee, with neighbors in different zones.
 func (t *Topology) listNonAcceptors() (ids []model.NodeID) {
 	for id, isAcceptor := range t.isAcceptor {
-		if !isAcceptor {
+		if !isAcceptor && t.Cluster.IsMember(model.NodeID(id)) {
 			ids = append(ids, model.NodeID(id))
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	// scheduleVersion must rise with any change in how a roster maps to the tree, the roles or the lease margin. The digest samples only one roster.
 	scheduleVersion = 3
 
-	cachedShapes, cachedTrees, cachedLayouts, cachedRoles = 2, 6, 8, 16
+	cachedShapes, cachedTrees, cachedLayouts, cachedRoles, cachedTopologies = 2, 6, 8, 16, 2
 )
 
 // Topology holds a cluster and caches its schedules. It is not safe for concurrent use.
@@ -44,6 +44,9 @@ type Topology struct {
 	trees        []*Tree
 	layouts      []*Layout
 	roles        []*Roles
+	// hash is the argument of DeriveTopology, or 0. derived caches the results of that method.
+	hash    model.ConfigurationHash
+	derived []*Topology
 }
 
 // NewTopology requires a validated cluster.
@@ -53,9 +56,29 @@ func NewTopology(cluster model.Cluster) *Topology {
 
 // NewTopologyWithStride returns the topology of a build with another schedule. Agreement must hold among such builds.
 func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
+	return buildTopology(&model.Configuration{Epoch: 1, ConfigurationContent: model.ConfigurationContent{Cluster: cluster}, ReplicaGroups: membership.GetReplicaGroups(&cluster)}, stride)
+}
+
+// DeriveTopology returns the topology of another configuration under the same build. Engines that share t share the result too.
+func (t *Topology) DeriveTopology(configuration *model.Configuration) *Topology {
+	return getCached(&t.derived, cachedTopologies,
+		func(derived *Topology) bool { return derived.hash == configuration.Hash },
+		func() *Topology { return buildTopology(configuration, t.stride) })
+}
+
+// GetTopologyOf returns the topology of the epoch in which members was decided, or t for a roster that no decision names.
+func (t *Topology) GetTopologyOf(members *roster.Roster) *Topology {
+	if own, isBound := members.Topology.(*Topology); isBound {
+		return own
+	}
+	return t
+}
+
+func buildTopology(configuration *model.Configuration, stride int) *Topology {
+	cluster := configuration.Cluster
 	t := &Topology{
-		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.GetSize(), cluster.MaxFaults),
-		ReplicaGroups: membership.GetReplicaGroups(&cluster), isAcceptor: make([]bool, cluster.GetSize()), stride: stride,
+		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.CountMembers(), cluster.MaxFaults),
+		ReplicaGroups: configuration.ReplicaGroups, isAcceptor: make([]bool, cluster.GetSize()), stride: stride, hash: configuration.Hash,
 	}
 	t.PreparedSetSize = t.Quorums.GetPreparedSetSize()
 	for _, id := range t.Committee {
@@ -63,8 +86,13 @@ func NewTopologyWithStride(cluster model.Cluster, stride int) *Topology {
 	}
 	t.nonAcceptors = t.listNonAcceptors()
 	sample := t.buildLayout(1, &roster.Roster{})
-	delay := sample.Timing.ActionDelay
-	t.Initial = roster.NewInitial(t.computeDigest(sample), roster.Slowdown{}, delay, delay)
+	delay, digest := sample.Timing.ActionDelay, t.computeDigest(sample)
+	// No roster may belong to two epochs, even if their schedules are equal.
+	if configuration.Epoch > 1 {
+		digest ^= uint32(configuration.Hash)
+	}
+	t.Initial = roster.NewInitial(digest, roster.Slowdown{}, delay, delay)
+	t.Initial.Topology = t
 	return t
 }
 
@@ -82,11 +110,13 @@ func (t *Topology) computeDigest(layout *Layout) uint32 {
 }
 
 // IsAcceptor reports whether id is in the committee.
-func (t *Topology) IsAcceptor(id model.NodeID) bool { return t.isAcceptor[id] }
+func (t *Topology) IsAcceptor(id model.NodeID) bool {
+	return int(id) < len(t.isAcceptor) && t.isAcceptor[id]
+}
 
 // FindCommitteeIndex returns the index of id in Committee.
 func (t *Topology) FindCommitteeIndex(id model.NodeID) (index int, found bool) {
-	return slices.Index(t.Committee, id), t.isAcceptor[id]
+	return slices.Index(t.Committee, id), t.IsAcceptor(id)
 }
 
 // getCached returns the item of cache that matches, or builds it and drops the least recently built one.
@@ -104,9 +134,9 @@ func getCached[T any](cache *[]*T, capacity int, matches func(*T) bool, build fu
 	return item
 }
 
-// GetTree returns the tree that the links of members call for in slot.
+// GetTree returns the tree that the links of members call for in slot. Like GetLayout and GetRoles, it follows the epoch of the roster.
 func (t *Topology) GetTree(slot model.Slot, members *roster.Roster) *Tree {
-	return t.getTree(int(slot/RotationSlots), members)
+	return t.GetTopologyOf(members).getTree(int(slot/RotationSlots), members)
 }
 
 func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
@@ -128,15 +158,16 @@ func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
 
 // GetLayout returns the layout of slot under members.
 func (t *Topology) GetLayout(slot model.Slot, members *roster.Roster) *Layout {
-	rotation := int(slot / RotationSlots)
-	return getCached(&t.layouts, cachedLayouts,
+	own, rotation := t.GetTopologyOf(members), int(slot/RotationSlots)
+	return getCached(&own.layouts, cachedLayouts,
 		func(layout *Layout) bool { return layout.Roster.ID == members.ID && layout.rotation == rotation },
-		func() *Layout { return t.buildLayout(rotation, members) })
+		func() *Layout { return own.buildLayout(rotation, members) })
 }
 
 // GetRoles returns the rotating roles of slot, given the roster of the slot before it.
 func (t *Topology) GetRoles(slot model.Slot, previous *roster.Roster) *Roles {
-	return getCached(&t.roles, cachedRoles,
+	own := t.GetTopologyOf(previous)
+	return getCached(&own.roles, cachedRoles,
 		func(roles *Roles) bool { return roles.Slot == slot && roles.Source.Roster.ID == previous.ID },
-		func() *Roles { return t.buildRoles(slot, t.GetLayout(slot-1, previous)) })
+		func() *Roles { return own.buildRoles(slot, own.GetLayout(slot-1, previous)) })
 }

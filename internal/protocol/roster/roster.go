@@ -19,6 +19,8 @@ type Roster struct {
 	Conditions Entries
 	// Network is the slowdown of all links.
 	Network Slowdown
+	// Topology is the *overlay.Topology of the roster's epoch. It is local, and set once, when a decision names the roster.
+	Topology any
 }
 
 // GetName returns the parts of the roster's ID.

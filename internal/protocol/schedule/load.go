@@ -27,7 +27,7 @@ func (s *Schedule) HasSpareBudget(id model.NodeID) bool {
 // In a small cluster, the rounds of several slots can exceed the sum of all budgets. The drops then keep every new slot open too.
 func (s *Schedule) hasRoomForRounds(slot, openCount, attemptSlots model.Slot) bool {
 	// A round is a report and a proposal between each coordinator and each acceptor. The rounds may use half of the budgets.
-	roundLoad, totalBudget := 2*consensus.CoordinatorsPerRound*len(s.Topology.Committee), s.Topology.Cluster.GetSize()*s.timing.Core.Budget
+	roundLoad, totalBudget := 2*consensus.CoordinatorsPerRound*len(s.Topology.Committee), s.Topology.Cluster.CountMembers()*s.timing.Core.Budget
 	limit := attemptSlots + 1
 	if s.ctx.Backoff.GetLevel() > 0 {
 		capacity := model.GetSlot(s.timing.Round * time.Duration(totalBudget) / time.Duration(2*roundLoad))

@@ -32,6 +32,11 @@ type Effects struct {
 	// HandleRequestSync. It may merge consecutive writes and confirm only the last. No vote's sync may wait for this one.
 	RequestSequence uint64
 	Requests        []model.RequestRecord
+	// If ConfigurationSequence is not 0, the caller stores Configurations in order, each atomically, syncs them, and then passes
+	// ConfigurationSequence to HandleConfigurationSync. It may confirm only the last of several. No vote's sync may wait for this one.
+	ConfigurationSequence uint64
+	Configurations        []model.ConfigurationRecord
+
 	// Records must be written to the history before Events are published and
 	// before the next engine call. They are synced in the background.
 	Records []model.SlotRecord

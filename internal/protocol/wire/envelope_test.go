@@ -80,6 +80,7 @@ func newFullCluster() model.Cluster {
 	cluster := model.NewCluster(size, 1, 2)
 	cluster.Links, cluster.Committee = slices.Repeat([]model.Link{cluster.Link}, size), []model.NodeID{0, 2, 4, 6, 7}
 	cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = make([]uint32, size), make([]uint32, size)
+	cluster.Removed = []model.NodeID{8}
 	return cluster
 }
 

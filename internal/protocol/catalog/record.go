@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// A record is the form of a configuration on disk and, compressed, on the wire:
+//
+//	format version (1) | is committed (1) | start slot (8, big-endian) | body
+//	body: the document as JSON | line feed | attachment
+//
+// The hash is the first 8 bytes of the body's SHA-256. Only the origin encodes a body, so builds that know other fields agree on it.
+const (
+	recordVersion     = 1
+	recordHeaderBytes = 10
+)
+
+// document is part of the disk format, with the field names of model.Cluster.
+type document struct {
+	Epoch           uint32
+	ProtocolVersion int
+	Origin          model.NodeID
+	Author          string
+	// Cluster.Links holds each distinct link once, and LinkIndexes the index of each controller's.
+	Cluster       model.Cluster
+	LinkIndexes   []int
+	ReplicaGroups [][]model.NodeID
+}
+
+func computeHash(body []byte) model.ConfigurationHash {
+	digest := sha256.Sum256(body)
+	return model.ConfigurationHash(max(1, binary.BigEndian.Uint64(digest[:])))
+}
+
+// encodeBody requires a valid cluster.
+func encodeBody(configuration *model.Configuration) []byte {
+	encoded := document{
+		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
+		Cluster: configuration.Cluster, ReplicaGroups: configuration.ReplicaGroups,
+	}
+	encoded.Cluster.Links = nil
+	for _, link := range configuration.Cluster.Links {
+		index := slices.Index(encoded.Cluster.Links, link)
+		if index < 0 {
+			index, encoded.Cluster.Links = len(encoded.Cluster.Links), append(encoded.Cluster.Links, link)
+		}
+		encoded.LinkIndexes = append(encoded.LinkIndexes, index)
+	}
+	text, err := json.Marshal(encoded)
+	if err != nil {
+		panic(fmt.Sprintf("catalog: epoch=%d cannot be encoded, expected a valid cluster: %v", configuration.Epoch, err))
+	}
+	return slices.Concat(text, []byte("\n"), configuration.Attachment)
+}
+
+func encodeRecord(body []byte, isCommitted bool, startSlot model.Slot) []byte {
+	header := []byte{recordVersion, 0}
+	if isCommitted {
+		header[1] = 1
+	}
+	return append(binary.BigEndian.AppendUint64(header, uint64(startSlot)), body...)
+}
+
+// ParseRecord decodes and validates a model.ConfigurationRecord.Encoded. The result's Attachment aliases record.
+func ParseRecord(record []byte) (*model.Configuration, error) {
+	if len(record) < recordHeaderBytes || len(record) > model.MaxConfigurationBytes || record[0] != recordVersion || record[1] > 1 || record[2] != 0 {
+		return nil, fmt.Errorf("configuration record of %d bytes, expected at most %d with a header of version %d", len(record), model.MaxConfigurationBytes, recordVersion)
+	}
+	body := record[recordHeaderBytes:]
+	text, attachment, _ := bytes.Cut(body, []byte("\n"))
+	var decoded document
+	err := json.Unmarshal(text, &decoded)
+	if err == nil {
+		err = decoded.expandAndValidate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("configuration record: %w", err)
+	}
+	return &model.Configuration{
+		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, ReplicaGroups: decoded.ReplicaGroups,
+		ConfigurationContent: model.ConfigurationContent{Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author},
+		IsCommitted:          record[1] == 1, StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])),
+	}, nil
+}
+
+func (d *document) expandAndValidate() error {
+	distinctLinks := d.Cluster.Links
+	d.Cluster.Links = nil
+	for _, index := range d.LinkIndexes {
+		if index < 0 || index >= len(distinctLinks) {
+			return fmt.Errorf("link index=%d, expected less than %d", index, len(distinctLinks))
+		}
+		d.Cluster.Links = append(d.Cluster.Links, distinctLinks[index])
+	}
+	if d.Epoch == 0 || len(d.Cluster.Committee) == 0 {
+		return errors.New("the epoch or the committee is missing")
+	}
+	if err := d.Cluster.Validate(); err != nil {
+		return err
+	}
+	return membership.ValidateReplicaGroups(&d.Cluster, d.ReplicaGroups)
+}

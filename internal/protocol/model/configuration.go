@@ -1,0 +1,98 @@
+package model
+
+const (
+	// ProtocolVersion is the newest protocol version that this build implements. A cluster starts with version 1.
+	ProtocolVersion = 1
+	// MaxConfigurationBytes bounds ConfigurationRecord.Encoded.
+	MaxConfigurationBytes = 4 << 20
+	// MaxAuthorBytes bounds Configuration.Author.
+	MaxAuthorBytes = 256
+)
+
+// ConfigurationHash identifies a configuration. It is never 0.
+type ConfigurationHash uint64
+
+// ConfigurationContent is what an operator chooses of a configuration.
+type ConfigurationContent struct {
+	Cluster         Cluster
+	ProtocolVersion int
+	// Attachment holds what the engine distributes and stores without reading it, such as names and addresses.
+	// It must not be compressed, because the engine sends its difference from the previous one.
+	Attachment []byte
+	// Author says who has made the change. It is empty in epoch 1.
+	Author string
+}
+
+// ConfigurationChange asks for the successor of the configuration of BaseEpoch.
+type ConfigurationChange struct {
+	BaseEpoch uint32
+	ConfigurationContent
+}
+
+// Configuration is that of one epoch. It is immutable, so any goroutine may read it.
+type Configuration struct {
+	// Epoch counts from 1.
+	Epoch uint32
+	// Hash covers all fields but StartSlot and IsCommitted.
+	Hash ConfigurationHash
+	ConfigurationContent
+	// Origin is the controller that took the change.
+	Origin NodeID
+	// ReplicaGroups holds, for each member, the controllers that store its requests, the member first.
+	ReplicaGroups [][]NodeID
+
+	// IsCommitted states that this is the one configuration of Epoch. It is false for a
+	// change that is being prepared, and for a cluster file that no decision has confirmed yet.
+	IsCommitted bool
+	// StartSlot is the first slot of a committed epoch. It is 0 for epoch 1.
+	StartSlot Slot
+}
+
+// ConfigurationRecord is the stored form of a Configuration. A later record for Epoch replaces it.
+type ConfigurationRecord struct {
+	Epoch uint32
+	// Encoded is opaque to storage, and immutable. catalog.ParseRecord reads it.
+	Encoded []byte
+}
+
+// EpochStage is how far a change of the configuration has come. The values are part of the wire and disk formats.
+type EpochStage uint8
+
+const (
+	// StageStable has no change in progress.
+	StageStable EpochStage = iota
+	// StagePreparing asks every controller to fetch and store the configuration of the next epoch. The change can still be abandoned.
+	StagePreparing
+	// StageStarting covers the first slots of an epoch, until the controllers have stored that it is committed.
+	StageStarting
+)
+
+// GetName returns the stage as the API states it.
+func (s EpochStage) GetName() string { return [...]string{"stable", "preparing", "starting"}[s] }
+
+// EpochState is the part of a slot's value that names its configuration. The zero value is epoch 1 without a change in progress.
+type EpochState struct {
+	// ChangeCount is the slot's epoch minus 1.
+	ChangeCount uint32
+	Stage       EpochStage
+	// Hash is that of the configuration that is being prepared or started, and Since the first slot of Stage. Both are 0 in StageStable.
+	Hash  ConfigurationHash
+	Since Slot
+}
+
+// GetEpoch returns the epoch of the slot.
+func (s EpochState) GetEpoch() uint32 { return s.ChangeCount + 1 }
+
+// ConfigurationStatus is what a controller knows of the configurations.
+type ConfigurationStatus struct {
+	// Current is the newest committed configuration that the controller holds, or else its cluster file. It is never nil.
+	Current *Configuration
+	// Pending is the configuration that is being prepared. It is nil without one, and until the controller has fetched it.
+	Pending *Configuration
+	// Stage is that of the newest decision.
+	Stage EpochStage
+	// IsFetching is set while the controller knows that it lacks the configuration in force, or the pending one.
+	IsFetching bool
+	// IsRemoved is set once Current has removed this controller. Its output stays invalid, and it sends nothing more.
+	IsRemoved bool
+}
