@@ -34,11 +34,16 @@ type slotState struct {
 	verdict, issued *wire.Verdict
 	candidate       wire.Verdict
 	repairs         [wire.ItemCount]repair
+	// withheld waits for timerWithheld.
+	withheld []withheldVerdict
 }
 
 // Broadcast belongs to one controller.
 type Broadcast struct {
 	step.Timers
+	// GetLinkBacklog returns for how long the controller's link can still be busy. By default it is idle.
+	GetLinkBacklog func() time.Duration
+
 	ctx       *step.Context
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
@@ -47,20 +52,16 @@ type Broadcast struct {
 	// repairingPeer answered the last successful pull, in repairedSlot.
 	repairingPeer model.NodeID
 	repairedSlot  model.Slot
-	withheld      []withheldVerdict
-	// withheldUntil is when timerWithheld expires.
-	withheldUntil time.Duration
 }
 
 // New returns a broadcast that has forwarded nothing.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule) *Broadcast {
-	return &Broadcast{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule}
+	return &Broadcast{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, GetLinkBacklog: func() time.Duration { return 0 }}
 }
 
-// StartSlot sends what the last slot's budget withheld, and schedules the repair of the new slot's decision.
+// StartSlot schedules the repair of the new slot's decision.
 func (b *Broadcast) StartSlot() {
 	slot := b.ctx.Slot
-	b.sendWithheld()
 	if b.slots.Retain(b.schedule.IsActive); b.schedule.IsStalled() || b.decisions.Load(slot).HasValue() {
 		return
 	}
@@ -81,7 +82,7 @@ func (b *Broadcast) HandleTimer(timer step.Timer) {
 	switch {
 	case !b.schedule.IsActive(timer.Slot):
 	case timer.Kind == timerWithheld:
-		b.sendWithheld()
+		b.sendWithheld(timer.Slot)
 	case timer.Kind == timerVerdictDeadline:
 		b.issueVerdict(timer.Slot, b.slots.Get(timer.Slot))
 	default:

@@ -146,6 +146,11 @@ func (b *Broadcast) listRosterHolders(slot model.Slot) []model.NodeID {
 // pullItem makes one attempt to get an item, and schedules the next. One peer of the first attempt is asked to send the item later. So is
 // one of each attempt after the intervals have begun to double, in case that peer has failed.
 func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
+	// The item, or the last attempt, can be in a queue of the controller's own link, which further attempts would lengthen.
+	if backlog := b.GetLinkBacklog(); backlog > 0 {
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+backlog)
+		return
+	}
 	layout, state, request := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item], wire.Pull{Slot: slot, Item: item}
 	if item == wire.ItemRoster {
 		base, _ := b.decisions.GetNewestRoster()
@@ -162,6 +167,9 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	// The schedule can rely on copies of the verdict for a long link.
 	if state.attemptCount == 0 && item == wire.ItemVerdict && layout.GetPosition(b.ctx.ID).AckCopies > 0 {
 		peerCount, subscriptionCount = peersPerAttempt, peersPerAttempt
+	}
+	if b.schedule.GetOwnPath().IsNarrow() {
+		peerCount = 1
 	}
 	var peers []model.NodeID
 	switch {

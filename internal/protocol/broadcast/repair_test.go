@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -71,5 +72,25 @@ func TestControllerThatPulledAVerdictGetsTheSecondOneToo(t *testing.T) {
 	f.HandleVerdict(0, newVerdict(slot))
 	if sent := componenttest.TakeSent[*wire.Verdict](f.Fixture); !slices.Equal(sent.To, []model.NodeID{199}) || sent.Messages[0].Certificate.Anchor != slot {
 		t.Errorf("verdicts to %v, expected the certificate to controller=199", sent.To)
+	}
+}
+
+func TestPullWaitsUntilTheOwnLinkIsIdle(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	idleAt := f.getDueTime(slot) + 30*time.Millisecond
+	f.GetLinkBacklog = func() time.Duration { return max(0, idleAt-f.Now) }
+	if pulls := f.takePulls(idleAt-1, wire.ItemDecision); len(pulls.To) > 0 {
+		t.Errorf("pulls to %v while the link has a backlog", pulls.To)
+	}
+	if pulls := f.takePulls(idleAt, wire.ItemDecision); len(pulls.To) != 2 {
+		t.Errorf("pulls to %v on the idle link, expected two", pulls.To)
+	}
+}
+
+func TestNarrowLinkAsksOnePeerPerAttempt(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Serialization: roster.Quantize(7*time.Millisecond, roster.SerializationUnit)})
+	if pulls := f.takePulls(f.getDueTime(slot), wire.ItemDecision); len(pulls.To) != 1 || !pulls.Messages[0].Subscribes {
+		t.Errorf("pulls to %v, expected one that subscribes", pulls.To)
 	}
 }

@@ -112,13 +112,14 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 	}
 	class, sendAt := b.schedule.GetClass(verdict.Slot), b.getVerdictSendTime(layout, &layout.Positions[sender], verdict.Slot)
 	isDeferred := sendAt > b.ctx.Now && !isSecond
-	if isDeferred {
-		b.withheldUntil = sendAt
-		b.SetTimer(timerWithheld, verdict.Slot, sendAt)
+	if !isDeferred {
+		sendAt = (b.ctx.Slot + 1).GetStart()
 	}
 	for _, id := range children {
 		if isDeferred || !b.ctx.Send(id, class, verdict) {
-			b.withheld = append(b.withheld, withheldVerdict{id, verdict})
+			state := b.slots.Get(verdict.Slot)
+			state.withheld = append(state.withheld, withheldVerdict{id, verdict})
+			b.SetTimer(timerWithheld, verdict.Slot, sendAt)
 		}
 	}
 	for index := 0; isSecond && index < len(children); index++ {
@@ -146,17 +147,15 @@ type withheldVerdict struct {
 	verdict *wire.Verdict
 }
 
-// sendWithheld sends those that can still arrive before they are due.
-func (b *Broadcast) sendWithheld() {
-	if b.ctx.Now < b.withheldUntil && model.GetSlot(b.withheldUntil) == b.ctx.Slot {
-		return
-	}
-	for _, send := range b.withheld {
-		if entry := b.decisions.FindDecided(send.verdict.Slot); entry != nil && b.ctx.Slot < entry.GetDueSlot() {
-			b.ctx.Send(send.to, b.schedule.GetClass(send.verdict.Slot), send.verdict)
+// sendWithheld sends the withheld verdicts of slot, unless that is already due.
+func (b *Broadcast) sendWithheld(slot model.Slot) {
+	state := b.slots.Get(slot)
+	if entry := b.decisions.FindDecided(slot); entry != nil && b.ctx.Slot < entry.GetDueSlot() {
+		for _, send := range state.withheld {
+			b.ctx.Send(send.to, b.schedule.GetClass(slot), send.verdict)
 		}
 	}
-	b.withheld = nil
+	state.withheld = nil
 }
 
 // HandleVerdict forwards the verdict of an active slot, and reports whether it says more than the one held.

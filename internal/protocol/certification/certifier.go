@@ -177,6 +177,17 @@ func (c *Certifier) expectsSlowRound(round *certifierSlot, statement *knowledge.
 // listMissing returns the controllers that have not acknowledged.
 func (r *certifierSlot) listMissing() roster.Set { return r.listOccupants(r.tally.ListMissing()) }
 
+// countMissing returns the length of listMissing.
+func (r *certifierSlot) countMissing() int {
+	count := r.tally.CountMissing()
+	for _, head := range r.layout.Heads {
+		if !r.tally.Covers(head) {
+			count--
+		}
+	}
+	return count
+}
+
 // listOccupants returns the controllers at positions, which can include heads.
 func (r *certifierSlot) listOccupants(positions []int) roster.Set {
 	var ids []model.NodeID

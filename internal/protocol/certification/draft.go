@@ -16,8 +16,9 @@ const maxRosterAge = 4000
 
 // drafting is a certifier's one draft of a later slot's roster.
 type drafting struct {
-	// target is the slot for which it drafts.
-	target model.Slot
+	// target is the slot for which it drafts at draftAt.
+	target  model.Slot
+	draftAt time.Duration
 	// draft is nil until the certifier has drafted. It is sent only if it changes the roster, or contradicts another's.
 	draft   *roster.Roster
 	hasSent bool
@@ -34,17 +35,24 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 	// On a narrow link, the answers to the polls of the parent and of the certifiers queue behind each other.
 	// A link that has just become slower answers after the verdict's end.
 	useful := max(earliest+time.Duration(4*timing.RepairAttempts)*timing.SlowestHop, round.anchor.GetDueSlot().GetStart()-timing.Hop)
-	c.SetTimer(timerDraft, round.anchor.GetSlot(), min(round.target.GetStart()+offset, useful))
+	round.draftAt = min(round.target.GetStart()+offset, useful)
+	c.SetTimer(timerDraft, round.anchor.GetSlot(), round.draftAt)
+}
+
+// canUnlistBeforeTimeout reports whether the draft unlists a position that ignores its polls. That takes the roles
+// from a crashed controller a slot sooner, but a controller that was merely late loses its lease.
+func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool {
+	members := round.anchor.Roster
+	areCrashesLikely := round.countMissing()-len(members.Unlisted) <= max(c.schedule.Topology.Cluster.MaxFaults, 1)
+	mayBeLate := round.layout.Positions[index].IsNarrow || !members.IsPreferred(round.layout.GetOccupant(index))
+	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
+	return areCrashesLikely && !mayBeLate && round.target == round.anchor.GetSlot()+1
 }
 
 // observeRound returns what the round has shown about the controllers.
 func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) roster.Observation {
 	statement, missing := round.tally.Merge(), round.listMissing()
 	observation := roster.Observation{LinkReports: roster.LinkReports{Requests: c.schedule.SelectRequests(round.anchor.GetSlot(), statement.Requests), Votes: statement.Votes, Committee: c.schedule.Topology.Committee}, Damped: c.Flaps.ListDamped()}
-	// If more controllers are missing than crashes explain, they can be merely late, and keep their leases until they time out.
-	areCrashesLikely := len(missing)-len(base.Unlisted) <= max(c.schedule.Topology.Cluster.MaxFaults, 1)
-	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
-	unlistsBeforeTimeout := areCrashesLikely && round.target == round.anchor.GetSlot()+1
 	for _, id := range missing {
 		// The second condition holds for a controller that a later round has listed again.
 		if statement.Returning.Contains(id) || base.Lists(id) && !round.anchor.Roster.Lists(id) {
@@ -53,7 +61,7 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		index := round.layout.GetIndex(id)
 		hasIgnoredPolls := c.ctx.Now >= round.getAnswerTime(index) && (round.hasParentReported(index) || round.polls[index].count > 1)
 		observation.Missing = append(observation.Missing, id)
-		if round.timedOut.Contains(id) || unlistsBeforeTimeout && hasIgnoredPolls {
+		if round.timedOut.Contains(id) || hasIgnoredPolls && c.canUnlistBeforeTimeout(round, index) {
 			observation.Failed = append(observation.Failed, id)
 		}
 	}

@@ -53,7 +53,7 @@ func (a *Acknowledger) pollLeaves(entry *decisions.Entry, role int, source *coll
 	for _, index := range overdue {
 		id, poll := layout.GetOccupant(index), buildPoll(entry)
 		// Two polls at once make a second loss harmless.
-		if a.ctx.Send(id, class, poll); isLoss {
+		if a.ctx.Send(id, class, poll); isLoss && !layout.Positions[index].IsNarrow {
 			a.ctx.SendCopies(id, class, poll, 1)
 		}
 	}

@@ -51,19 +51,16 @@ func (r *certifierSlot) getAnswerTime(index int) time.Duration {
 	return model.Never
 }
 
-// countScheduledPolls returns how many polls a missing position gets a round trip apart. A link that takes longer than a hop
-// to receive one from each certifier gets half as many, because they would queue ahead of the next slot's decision.
+// countScheduledPolls returns how many polls a missing position gets a round trip apart. Those of all
+// certifiers take at most an eighth of its link's capacity, because they queue ahead of the next slot's decision.
 func (c *Certifier) countScheduledPolls(round *certifierSlot, index int) int {
-	layout, id := round.layout, round.layout.GetOccupant(index)
-	if overlay.CertifierCount*c.schedule.Topology.GetPath(id, layout.Roster.GetSlowdown(id)).SerializationDelay > layout.Positions[index].Hop {
-		return layout.Timing.RepairAttempts
-	}
-	return 2 * layout.Timing.RepairAttempts
+	return max(1, min(2*round.layout.Timing.RepairAttempts, round.layout.Positions[index].Capacity/(8*overlay.CertifierCount)))
 }
 
 // getPollTime returns the earliest time of the next poll of a missing position, or model.Never.
 func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
-	position, sent, scheduledCount := &round.layout.Positions[index], round.polls[index], c.countScheduledPolls(round, index)
+	position, sent := &round.layout.Positions[index], round.polls[index]
+	roundTrip := 2 * position.Hop
 	switch {
 	case sent.count == 0 && !round.hasParentReported(index) && c.isAwaited(round, position.Parent):
 		// The parent's answer can cover the position.
@@ -71,11 +68,17 @@ func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
 	case sent.count == 0 && !round.hasParentReported(index):
 		// The report of a head is due only now.
 		return round.announcedAt + round.layout.Timing.AckTimeout + round.layout.Timing.Hop
-	case sent.count < scheduledCount:
-		return sent.lastAt + 2*position.Hop
-	case sent.count == scheduledCount:
+	case sent.count == 0 && position.IsNarrow:
+		// The certifiers take turns, because one certificate suffices.
+		return round.announcedAt + round.layout.Timing.AckTimeout + time.Duration(round.index)*roundTrip
+	case sent.count < c.countScheduledPolls(round, index):
+		return sent.lastAt + roundTrip
+	case sent.lastAt+roundTrip < round.draftAt && c.canUnlistBeforeTimeout(round, index):
+		// The intervals double until the draft, so that only an outage of nearly that whole time costs the lease.
+		return max(sent.lastAt+roundTrip, min(2*sent.lastAt-sent.firstAt+roundTrip, round.draftAt-roundTrip))
+	case sent.lastAt+roundTrip < round.getTimeout(index):
 		// A controller whose link was down, unlike a paused one, has lost the earlier polls.
-		return max(sent.lastAt+2*position.Hop, round.getTimeout(index)-2*position.Hop)
+		return max(sent.lastAt+roundTrip, round.getTimeout(index)-roundTrip)
 	default:
 		return model.Never
 	}

@@ -129,10 +129,14 @@ func (m *LinkMeter) StartSlot() {
 	}
 }
 
-// HandleTimer pulls a decision, for the two cases in which no traffic is left to measure. Nobody
+// HandleTimer pulls an item, for the two cases in which no traffic is left to measure. Nobody
 // answers a controller that is unlisted, and one that has lost its roles for a low rate receives no bursts.
 func (m *LinkMeter) HandleTimer(timer step.Timer) {
 	peer, pull := m.schedule.ChooseIdlePeer(), &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
+	if timer.Kind == timerRateCheck {
+		// The answer to a pull of the decision holds the verdict too, and a burst of those could fill a narrow link for most of a slot.
+		pull.Slot, pull.Item = m.ctx.Slot-m.schedule.Decisions.GetActionDelay(), wire.ItemVerdict
+	}
 	if m.ctx.Send(peer, budget.Probe, pull); timer.Kind == timerRateCheck {
 		m.ctx.SendCopies(peer, budget.Probe, pull, min(minQueuedGaps-1, m.ctx.Governor.GetRemaining(budget.Probe)))
 	}

@@ -168,6 +168,9 @@ func (t *Tally) IsMissing(isAwaited func(position int) bool) bool {
 	return false
 }
 
+// CountMissing returns how many positions have not acknowledged.
+func (t *Tally) CountMissing() int { return t.end - t.first - int(t.covered.Count()) }
+
 // ListMissing returns the positions that have not acknowledged, in ascending order.
 func (t *Tally) ListMissing() (positions []int) {
 	t.IsMissing(func(position int) bool {

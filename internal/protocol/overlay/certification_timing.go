@@ -42,6 +42,16 @@ func getQueueEnd(arrivals []time.Duration, gap time.Duration) (end time.Duration
 	return end
 }
 
+// getVoteBacklog returns how long an acknowledgement waits for proposals and votes on the link of an acceptor that is slower than the quorum.
+func (b *builder) getVoteBacklog(index int) time.Duration {
+	position := &b.Positions[index]
+	if !position.IsLeaf() || !b.IsAcceptor(b.occupants[index]) {
+		return 0
+	}
+	datagramCount := b.PreparedSetSize + len(b.Heads)
+	return b.getPathAt(index).getBurst(datagramCount) - b.voter.getBurst(datagramCount) - position.Arrival
+}
+
 func (b *builder) deriveAcknowledgement() {
 	derive := func(children []int, arrival time.Duration, path Path) (ackTime, ackTimeout time.Duration) {
 		arrivals := make([]time.Duration, 0, len(children))
@@ -60,7 +70,7 @@ func (b *builder) deriveAcknowledgement() {
 	for index := len(b.Positions) - 1; index >= 0; index-- {
 		position, path := &b.Positions[index], b.getPathAt(index)
 		position.AckTime, position.AckTimeout = derive(position.Children, position.Arrival, path)
-		position.AckTime = max(position.AckTime, path.getBurst(len(position.Receivers)))
+		position.AckTime = max(position.AckTime, path.getBurst(len(position.Receivers)), b.getVoteBacklog(index))
 		position.AckTimeout = max(position.AckTimeout, position.AckTime)
 	}
 	b.Timing.AckTime, b.Timing.AckTimeout = derive(b.Heads, 0, b.core)

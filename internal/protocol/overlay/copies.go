@@ -12,7 +12,14 @@ const (
 	// minCopyBudget is the budget that two copies in each direction need.
 	minCopyBudget = 24
 	maxCopies     = 2
+	// narrowCapacity is about what an acceptor's link receives in a slot in which each item is requested once from all who may send it.
+	narrowCapacity = 32
 )
+
+// IsNarrow reports whether redundant repairs would fill the link, and so make the next slot late too.
+func (p Path) IsNarrow() bool {
+	return model.GetCapacity(narrowCapacity, p.SerializationDelay) < narrowCapacity
+}
 
 // deriveArrivals sets each position's Hop and Arrival from the send orders, and Timing.Spread.
 func (b *builder) deriveArrivals() {
@@ -20,7 +27,7 @@ func (b *builder) deriveArrivals() {
 	serializations := make([]int, len(b.Positions))
 	for index := range b.Positions {
 		position, path := &b.Positions[index], b.getPathAt(index)
-		if position.IsHead() {
+		if position.IsNarrow, position.Capacity = path.IsNarrow(), path.Budget; position.IsHead() {
 			position.Hop, position.Arrival = b.Timing.Hop, b.voter.getBurst(position.Group)
 		}
 		for rank, receiver := range position.Receivers {
@@ -48,7 +55,7 @@ func (b *builder) countCopies(index int) int {
 		return 0
 	case !position.IsLeaf():
 		return 1
-	case repairEnd <= model.DecisionDeadline || !position.IsSlow && arrival > model.DecisionDeadline:
+	case path.Budget < model.MinBudgetPerSlot || repairEnd <= model.DecisionDeadline || !position.IsSlow && arrival > model.DecisionDeadline:
 		return 0
 	case path.Budget < minCopyBudget || position.IsSlow && !isLossy && b.links.IsPreferred(b.occupants[index]):
 		return 1

@@ -33,6 +33,9 @@ type Position struct {
 	Lead time.Duration
 	// IsSlow is set for a leaf whose link is far slower than its parent's.
 	IsSlow bool
+	// IsNarrow and Capacity are Path.IsNarrow and Path.Budget of the occupant.
+	IsNarrow bool
+	Capacity int
 	// pullFloor is the earliest offset at which the occupant asks its peers for the decision.
 	pullFloor time.Duration
 	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.

@@ -138,6 +138,11 @@ func (r *Roles) ListAddressees(isSteady bool) []model.NodeID {
 	for !isSteady && count < min(len(addressees), reportCount+r.Source.spareReports) && r.Source.Roster.Lists(addressees[count]) {
 		count++
 	}
+	// The proposals would fill a narrow link, and its vote would come too late to be a spare for faster ones.
+	isNarrow := func(id model.NodeID) bool { return r.topology.GetPath(id, r.Source.Roster.GetSlowdown(id)).IsNarrow() }
+	for count > reportCount+1 && isNarrow(addressees[count-1]) && !isNarrow(addressees[reportCount-1]) {
+		count--
+	}
 	return addressees[:count]
 }
 

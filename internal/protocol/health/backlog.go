@@ -1,0 +1,9 @@
+package health
+
+import "time"
+
+// GetBacklog returns how long it takes until both queues of the link are known to be empty, if nothing
+// more is sent or arrives. A datagram in the ingress queue is assumed to be at most twice as long as a typical one.
+func (m *LinkMeter) GetBacklog() time.Duration {
+	return max(0, max(m.egressFreeAt, m.lastArrival+2*m.schedule.GetOwnPath().SerializationDelay)-m.ctx.Instant.Monotonic)
+}
