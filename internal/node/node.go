@@ -10,6 +10,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/sources"
 	"github.com/mistral-grid/gridpact/internal/protocol"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -95,7 +97,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
-		requestsQueued: make(chan struct{}, 1), reloadRequested: make(chan struct{}, 1), keyring: wire.NewKeyring(clusterConfig.Cluster),
+		requestsQueued: make(chan struct{}, 1), reloadRequested: make(chan struct{}, 1), keyring: newKeyring(clusterConfig.Cluster),
 	}
 	n.setKeys(keys)
 	n.setConfiguration(clusterConfig)
@@ -160,4 +162,11 @@ func (n *Node) stopLoop() {
 func (n *Node) Close() error {
 	n.stopLoop()
 	return n.store.Close()
+}
+
+// newKeyring binds all parameters instead of the cluster's ID, because the node takes addresses and shares
+// from its cluster file. Its engine must therefore never fetch another configuration from a peer.
+func newKeyring(cluster model.Cluster) *wire.Keyring {
+	cluster.Committee = membership.GetCommittee(&cluster)
+	return wire.NewKeyring(fmt.Sprint(cluster), cluster)
 }

@@ -26,6 +26,10 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 		e.clock.HandleProbeReply(from, m)
 	case *wire.Replicate:
 		e.replicator.HandleMessage(from, m)
+	case *wire.ChunkRequest:
+		e.distributor.HandleRequest(from, m)
+	case *wire.Chunk:
+		e.distributor.HandleChunk(from, m)
 	case *wire.Fetch:
 		e.catchUp.SendHistory(from, m.Last, m.Count)
 	case *wire.Batch:

@@ -76,7 +76,7 @@ func (e *Engine) HandleCorruption() {
 
 // checkDeliverable returns an error that wraps model.ErrUndeliverable unless the controller knows the time and reaches the others.
 func (e *Engine) checkDeliverable() error {
-	if !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() && (!e.clock.HasRecentReply() || e.decisions.NewestDecided != 0) {
+	if e.explainConfiguration() != "" || !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() && (!e.clock.HasRecentReply() || e.decisions.NewestDecided != 0) {
 		return fmt.Errorf("%w: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
 	}
 	_, newestSlot := e.decisions.GetNewestRoster()
@@ -180,6 +180,8 @@ func (e *Engine) drainPendingWork() {
 			message := e.ctx.Loopback[0]
 			e.ctx.Loopback = e.ctx.Loopback[1:]
 			e.dispatchMessage(e.ctx.ID, message)
+		case e.epochs.HasUnhandledChange:
+			e.handleConfigurationChange()
 		case len(e.unacknowledged)+len(e.polls) > 0:
 			e.acknowledgeDecisions()
 		case e.clock.HasUnhandledReading:
@@ -200,6 +202,7 @@ func (e *Engine) endCall() {
 		e.actuation.Update(e.ctx.Now, e.getStanding(e.ctx.Instant))
 	}
 	e.replicator.FlushWrites()
+	e.dropUndeliverable()
 	e.transport.Flush(&e.ctx, e.linkMeter)
 	_, e.nextDue = e.findEarliestTimer()
 }

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -30,8 +31,10 @@ type member struct {
 	emptyDisk model.DiskState
 	topology  *overlay.Topology
 	store     *storage.Store
-	clockStep time.Duration
-	inbox     [][]byte
+	// configurations holds the stored records in ascending order of epoch.
+	configurations []model.ConfigurationRecord
+	clockStep      time.Duration
+	inbox          [][]byte
 	// unconfirmedSync and unconfirmedRequests are confirmed in the next step.
 	unconfirmedSync, unconfirmedRequests uint64
 }
@@ -47,11 +50,13 @@ type cluster struct {
 	output    protocol.Effects
 	// isLost, if it is set, decides whether the network loses a datagram.
 	isLost func(from model.NodeID, datagram protocol.Datagram) bool
+	// onEvent, if it is set, gets every event.
+	onEvent func(id model.NodeID, event *model.Event)
 }
 
 // newCluster returns a cluster that has not run yet, with one controller for each of topologies.
 func newCluster(t *testing.T, topologies []*overlay.Topology, seed uint64) *cluster {
-	c := &cluster{t: t, keyring: wire.NewKeyring(topologies[0].Cluster), members: make([]member, len(topologies)), clusterID: "test", seed: seed}
+	c := &cluster{t: t, keyring: wire.NewKeyring("test", topologies[0].Cluster), members: make([]member, len(topologies)), clusterID: "test", seed: seed}
 	c.keyring.SetKeys([]byte("test key"))
 	for index, topology := range topologies {
 		c.members[index] = member{topology: topology, files: memfs.New(), emptyDisk: model.DiskUnused}
@@ -70,7 +75,7 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 		}
 		started.store, started.inbox, started.unconfirmedSync, started.unconfirmedRequests = store, nil, 0, 0
 		started.engine = protocol.NewEngine(protocol.Config{
-			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Seed: c.seed + uint64(c.elapsed),
+			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
 			Horizon: recovered.Horizon, Votes: recovered.Votes, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput,
 		}, c.getInstant(id))
 	}
@@ -109,7 +114,22 @@ func (c *cluster) getStatus(id model.NodeID) model.Status {
 	return c.members[id].engine.GetStatus(c.getInstant(id))
 }
 
+func (c *cluster) storeConfigurations(id model.NodeID) {
+	owner := &c.members[id]
+	for _, record := range c.output.Configurations {
+		owner.configurations = append(slices.DeleteFunc(owner.configurations, func(stored model.ConfigurationRecord) bool { return stored.Epoch == record.Epoch }), record)
+		slices.SortFunc(owner.configurations, func(a, b model.ConfigurationRecord) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	}
+	if c.output.ConfigurationSequence != 0 {
+		owner.engine.HandleConfigurationSync(c.getInstant(id), c.output.ConfigurationSequence, &c.output)
+	}
+}
+
 func (c *cluster) applyOutput(id model.NodeID) {
+	c.storeConfigurations(id)
+	for index := 0; index < len(c.output.Events) && c.onEvent != nil; index++ {
+		c.onEvent(id, &c.output.Events[index])
+	}
 	store := c.members[id].store
 	store.BufferOutputs(c.getInstant(id), c.output.Events)
 	if store.RaisePrunedEnd(c.output.PrunedEnd); c.output.SyncSequence != 0 {
@@ -127,7 +147,7 @@ func (c *cluster) applyOutput(id model.NodeID) {
 		if datagram.To == id || len(datagram.Payload) > wire.MaxDatagramBytes {
 			c.t.Fatalf("controller=%d sent %d bytes to controller=%d", id, len(datagram.Payload), datagram.To)
 		}
-		if (c.isLost == nil || !c.isLost(id, datagram)) && c.members[datagram.To].engine != nil {
+		if (c.isLost == nil || !c.isLost(id, datagram)) && int(datagram.To) < len(c.members) && c.members[datagram.To].engine != nil {
 			c.members[datagram.To].inbox = append(c.members[datagram.To].inbox, datagram.Payload)
 		}
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/collection"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/distribution"
+	"github.com/mistral-grid/gridpact/internal/protocol/epochs"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -93,6 +95,11 @@ type Engine struct {
 	lossMeter *health.LossMeter
 	peers     *health.Peers
 
+	epochs      *epochs.Tracker
+	transitions *epochs.Transitions
+	submitter   *epochs.Submitter
+	distributor *distribution.Distributor
+
 	// isResumePending is set from a resume command until the next timely decision.
 	isResumePending bool
 
@@ -107,18 +114,21 @@ type Engine struct {
 
 // NewEngine returns an engine whose first timer is due at once.
 func NewEngine(config Config, now model.Instant) *Engine {
-	topology, cluster := config.Topology, &config.Topology.Cluster
 	e := &Engine{ctx: step.Context{
 		ID: config.ID, Instant: now, Now: now.Wall, Random: rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
-		Governor: budget.NewGovernor(cluster.GetLink(config.ID).BudgetPerSlot),
 	}}
+	e.catalog = catalog.New(config.ID, config.Topology, config.Attachment, config.Configurations)
+	e.epochs = epochs.NewTracker(&e.ctx, e.catalog)
+	topology := e.epochs.GetStartTopology()
+	cluster := &topology.Cluster
+	e.ctx.Governor = budget.NewGovernor(cluster.GetLink(config.ID).BudgetPerSlot)
 	var acceptor *consensus.Acceptor
 	if topology.IsAcceptor(config.ID) {
 		acceptor = consensus.NewAcceptor(topology.PreparedSetSize, config.Votes)
 	}
 	ctx := &e.ctx
-	e.transport = transport.New(config.ID, cluster.GetSize(), config.Authenticator, now.Monotonic)
-	e.catalog = catalog.New(config.ID, config.Topology, config.Attachment, config.Configurations)
+	// Messages can name the members of an epoch that the controller has yet to fetch.
+	e.transport = transport.New(config.ID, model.MaxControllers, config.Authenticator, now.Monotonic)
 	e.decisions = decisions.New(ctx, topology, config.History)
 	e.schedule = schedule.New(ctx, e.decisions)
 	e.decisions.SetLastOutput(config.LastOutput)
@@ -126,7 +136,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()
 
-	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, Disk: config.Disk, FindAnchor: e.findAnchor})
+	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, Disk: config.Disk, FindAnchor: e.findEvidenceAnchor})
 	e.replicator = requests.NewReplicator(ctx, e.schedule, e.requests.Replicas)
 	e.collection = collection.New(ctx, e.schedule, e.requests)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)
@@ -134,8 +144,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.broadcast = broadcast.New(ctx, e.schedule)
 	e.marker = certification.NewMarker(ctx, e.schedule, e.clock.GetLeaseFrame())
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
-		GetCensus: e.getCensus,
-		GetSent:   func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
+		GetCensus: e.getCensus, GetReadiness: e.getReadiness,
+		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
 	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log)
 	e.certifier.CertifyCensus, e.coordinator.GetEvidence = e.certifyCensus, e.requests.GetEvidence
@@ -150,12 +160,18 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.lossMeter = health.NewLossMeter(ctx, e.schedule)
 	e.peers = health.NewPeers(ctx, e.schedule, e.transport.ListRejectedPeers)
 
+	e.transitions = epochs.NewTransitions(e.epochs)
+	e.submitter = epochs.NewSubmitter(ctx, e.schedule, e.epochs)
+	e.distributor = distribution.New(ctx, e.schedule, e.catalog, e.epochs)
+	e.decisions.FindTopology, e.certifier.ConcludeRound, e.coordinator.SelectEpoch = e.epochs.FindTopology, e.transitions.ConcludeRound, e.transitions.SelectEpoch
+	e.clock.GetConfigurationID, e.clock.ObserveConfigurationID = e.epochs.GetConfigurationID, e.observeConfigurationID
 	e.timed = []timed{
 		{&e.collection.Timers, e.collection.HandleTimer}, {&e.coordinator.Timers, e.coordinator.HandleTimer}, {&e.acceptor.Timers, e.acceptor.HandleTimer},
 		{&e.broadcast.Timers, e.broadcast.HandleTimer}, {&e.acknowledger.Timers, e.acknowledger.HandleTimer}, {&e.certifier.Timers, e.certifier.HandleTimer},
 		{&e.marker.Timers, e.marker.HandleTimer}, {&e.lease.Timers, e.lease.HandleTimer}, {&e.clock.Timers, e.clock.HandleTimer},
 		{&e.catchUp.Timers, e.catchUp.HandleTimer}, {&e.recovery.Timers, e.recovery.HandleTimer}, {&e.linkMeter.Timers, e.linkMeter.HandleTimer},
 		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer}, {&e.replicator.Timers, e.replicator.HandleTimer},
+		{&e.submitter.Timers, e.submitter.HandleTimer}, {&e.distributor.Timers, e.distributor.HandleTimer},
 	}
 	return e
 }

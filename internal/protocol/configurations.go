@@ -2,8 +2,15 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/health"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // This file holds the driver's calls for the configuration epochs, and connects them to the other components.
@@ -20,19 +27,117 @@ func (e *Engine) ListConfigurations() (configurations []*model.Configuration) {
 	return configurations
 }
 
-// CheckConfiguration returns the error with which SubmitConfiguration would refuse change now. It changes no state.
-func (e *Engine) CheckConfiguration(*model.ConfigurationChange) error {
-	return fmt.Errorf("%w: this build cannot change the configuration of a running cluster", model.ErrRefused)
+func (e *Engine) buildConfiguration(change *model.ConfigurationChange) (*catalog.Item, error) {
+	if err := e.checkDeliverable(); err != nil {
+		return nil, err
+	}
+	return e.submitter.BuildItem(change)
 }
 
-// SubmitConfiguration starts a change of the configuration, and retains change. An error wraps model.ErrRefused, model.ErrCommandSuperseded or
-// model.ErrUndeliverable. EventCommandDone reports under the returned ID that the change is in force, and EventCommandFailed that it never will be.
+// CheckConfiguration returns the error with which SubmitConfiguration would refuse change now. It changes no state.
+func (e *Engine) CheckConfiguration(change *model.ConfigurationChange) error {
+	_, err := e.buildConfiguration(change)
+	return err
+}
+
+// SubmitConfiguration starts a change of the configuration. An error wraps model.ErrRefused, model.ErrCommandSuperseded or model.ErrUndeliverable.
+// Under the returned ID, EventCommandDone reports the Configuration once it is in force, and EventCommandFailed that it never will be.
 func (e *Engine) SubmitConfiguration(now model.Instant, change *model.ConfigurationChange, effects *Effects) (uint64, error) {
 	defer e.beginCall(now, effects).endCall()
-	return 0, e.CheckConfiguration(change)
+	item, err := e.buildConfiguration(change)
+	if err != nil {
+		return 0, err
+	}
+	return e.submitter.SubmitItem(item), nil
 }
 
 // HandleConfigurationSync confirms the writes up to an Effects.ConfigurationSequence.
-func (e *Engine) HandleConfigurationSync(now model.Instant, _ uint64, effects *Effects) {
-	e.beginCall(now, effects).endCall()
+func (e *Engine) HandleConfigurationSync(now model.Instant, sequence uint64, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	e.epochs.HandleSync(sequence)
+}
+
+// observeEpoch must precede everything else that a new decision causes.
+func (e *Engine) observeEpoch(decide *wire.Decide) {
+	if !decide.IsTimely {
+		return
+	}
+	e.epochs.ObserveTimely(decide.Slot, decide.Value.Epoch, e.log.Guard.HasFloor())
+	if e.submitter.UpdateResult(); e.epochs.HasUnhandledChange {
+		e.adoptConfigurations()
+	}
+}
+
+// adoptConfigurations passes the current and the pending configuration to the components.
+func (e *Engine) adoptConfigurations() {
+	current := e.catalog.GetCurrent()
+	if e.epochs.IsFileRefuted() {
+		e.decisions.RejectTopology()
+	} else if topology := e.epochs.FindTopologyOf(current); topology != nil {
+		e.decisions.AdoptTopology(topology)
+		e.schedule.AdoptTopology()
+	}
+	var pendingGroups [][]model.NodeID
+	if pending := e.epochs.GetPending(); pending != nil {
+		pendingGroups = pending.ReplicaGroups
+	}
+	e.requests.AdoptConfiguration(&current.Cluster, current.ReplicaGroups, pendingGroups)
+}
+
+// handleConfigurationChange also does what has waited for a configuration.
+func (e *Engine) handleConfigurationChange() {
+	e.epochs.HasUnhandledChange = false
+	e.adoptConfigurations()
+	e.resolveRecentRosters(e.ctx.ID)
+	e.distributor.UpdateNeed()
+	// Building a tree takes a millisecond, which the first slot of the epoch cannot spare.
+	if e.epochs.GetPending() != nil {
+		if next := e.epochs.FindTopologyOf(e.catalog.GetPending()); next != nil {
+			members, _ := e.decisions.GetNewestRoster()
+			next.GetTree(e.ctx.Slot, next.ConvertRoster(members))
+		}
+	}
+}
+
+func (e *Engine) getReadiness(anchor *decisions.Entry) knowledge.Readiness {
+	readiness := e.epochs.GetReadiness(anchor.Value.Epoch)
+	readiness.HasUnready = readiness.HasUnready || !e.requests.Replicas.IsHandoverComplete()
+	return readiness
+}
+
+func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.ConfigurationID) (isCompatible bool) {
+	if isCompatible = e.epochs.ObserveConfigurationID(stated); !isCompatible {
+		e.peers.Report(from, health.ProblemConfiguration)
+	}
+	return isCompatible
+}
+
+// dropUndeliverable silences a removed controller, and drops the datagrams to IDs for which the driver has no address yet.
+func (e *Engine) dropUndeliverable() {
+	if len(e.ctx.Outbox) == 0 {
+		return
+	}
+	size, isRemoved := e.catalog.GetCurrent().Cluster.GetSize(), e.epochs.IsRemoved()
+	if pending := e.epochs.GetPending(); pending != nil {
+		size = pending.Cluster.GetSize()
+	}
+	e.ctx.Outbox = slices.DeleteFunc(e.ctx.Outbox, func(bundle step.Bundle) bool { return isRemoved || int(bundle.To) >= size })
+}
+
+// explainConfiguration says why the configuration keeps the controller from being live, or returns "".
+func (e *Engine) explainConfiguration() string {
+	switch current, committed := e.catalog.GetCurrent(), e.catalog.GetNewestCommitted(); {
+	case e.epochs.IsRemoved():
+		return fmt.Sprintf("this controller was removed from the cluster, and is no member in epoch %d", current.Epoch)
+	case current.ProtocolVersion > model.ProtocolVersion:
+		return fmt.Sprintf("the cluster runs protocol version %d, and this build implements up to %d; upgrade it", current.ProtocolVersion, model.ProtocolVersion)
+	case e.epochs.GetKnownEpoch() > 0 && (committed == nil || committed.Epoch < e.epochs.GetKnownEpoch()):
+		return fmt.Sprintf("the controller is fetching the configuration of epoch %d from its peers", e.epochs.GetKnownEpoch())
+	case e.epochs.IsFileRefuted():
+		return fmt.Sprintf("the configuration of epoch %d does not have this controller; add it with gridpact config apply", committed.Epoch)
+	case e.epochs.HasContradiction && !e.log.Guard.HasFloor():
+		return "acceptors have another cluster file than this controller, and no decision has confirmed either"
+	default:
+		return ""
+	}
 }

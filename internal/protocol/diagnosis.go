@@ -18,7 +18,9 @@ const (
 func (e *Engine) explainFence(now model.Instant) string {
 	slot := model.GetSlot(e.clock.GetProtocolTime(now))
 	members, _ := e.decisions.GetNewestRoster()
-	switch {
+	switch reason := e.explainConfiguration(); {
+	case reason != "":
+		return reason
 	case e.hasFutureVotes(now):
 		return e.explainFutureVotes(now)
 	case !e.clock.IsVerifiedAt(now):
@@ -63,7 +65,7 @@ func (e *Engine) explainAcceptorDisks(now model.Instant) string {
 // explainDisarming says why a live controller is not armed.
 func (e *Engine) explainDisarming() string {
 	members, _ := e.decisions.GetNewestRoster()
-	if limit := e.schedule.Topology.Cluster.MaxExcluded; len(members.Unlisted) > limit {
+	if limit := e.schedule.Topology.Cluster.MaxExcluded; len(members.OmitInTransition(members.Unlisted)) > limit {
 		return fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d", len(members.Unlisted), limit)
 	}
 	return "no setpoint can be applied: no recent certificate has arrived, because the acknowledgements of some controllers are missing or late"

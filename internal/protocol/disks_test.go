@@ -49,7 +49,7 @@ func (c *cluster) proposeOnce(kilowatts uint32) model.Slot {
 // eraseDisks gives stopped controllers empty disks.
 func (c *cluster) eraseDisks(state model.DiskState, ids ...model.NodeID) {
 	for _, id := range ids {
-		c.members[id].files, c.members[id].emptyDisk = memfs.New(), state
+		c.members[id].files, c.members[id].configurations, c.members[id].emptyDisk = memfs.New(), nil, state
 	}
 }
 

@@ -46,6 +46,9 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.lossMeter.StartSlot()
 	e.peers.StartSlot()
 	e.replicator.StartSlot()
+	e.transitions.RetainDrafts(e.schedule.IsActive)
+	e.submitter.StartSlot()
+	e.distributor.StartSlot()
 	e.log.RetireVotes(e.schedule)
 }
 
@@ -84,6 +87,7 @@ func (e *Engine) dispatchMessage(from model.NodeID, message wire.Message) {
 	case *wire.Verdict:
 		e.handleVerdict(from, m)
 	case *wire.Draft:
+		e.transitions.HandleDraft(m)
 		e.coordinator.HandleDraft(m)
 		e.certifier.HandleDraft(m)
 	case *wire.Pull:
@@ -126,7 +130,7 @@ func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 	}
 	if !decide.IsPoll {
 		e.lossMeter.ObserveSender(from, decide.Slot)
-	} else if entry.HasValue() {
+	} else if entry.HasValue() && e.epochs.FindTopology(entry.Value.Epoch) != nil {
 		e.polls = append(e.polls, poll{from, entry})
 	}
 }
@@ -136,6 +140,7 @@ func (e *Engine) learnValue(from model.NodeID, decide *wire.Decide) bool {
 	if !e.decisions.LearnValue(from, decide) {
 		return false
 	}
+	e.observeEpoch(decide)
 	e.log.ObserveHorizon(rounds.GetHorizon(decide.Slot, decide.Value))
 	e.observeDecidedState(decide)
 	e.finishSlot(decide.Slot)
@@ -155,9 +160,12 @@ func (e *Engine) finishSlot(slot model.Slot) {
 
 // handleRoster continues the slots that were decided before their roster arrived.
 func (e *Engine) handleRoster(from model.NodeID, message *wire.Roster) {
-	if !e.decisions.LearnRoster(message) {
-		return
+	if e.decisions.LearnRoster(message) {
+		e.resolveRecentRosters(from)
 	}
+}
+
+func (e *Engine) resolveRecentRosters(from model.NodeID) {
 	for slot := e.ctx.Slot - e.schedule.GetStaleAge(); slot <= e.ctx.Slot+1; slot++ {
 		if entry := e.decisions.FindDecided(slot); entry != nil && e.resolveRoster(entry) {
 			e.advanceSlot(from, entry)

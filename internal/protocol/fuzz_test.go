@@ -18,7 +18,7 @@ import (
 var messagePrototypes = []any{
 	wire.Offer{}, wire.Propose{}, wire.Report{}, wire.Horizon{}, wire.Decide{}, wire.Pull{}, wire.Ack{}, wire.Verdict{}, wire.Roster{},
 	wire.Draft{}, wire.Probe{}, wire.ProbeReply{}, wire.Echo{}, wire.Fetch{}, wire.Batch{}, wire.Recover{}, wire.RecoverReply{},
-	wire.StateRequest{}, wire.StateReply{}, wire.Adopt{}, wire.Resume{}, wire.Pruned{},
+	wire.StateRequest{}, wire.StateReply{}, wire.Adopt{}, wire.Resume{}, wire.Pruned{}, wire.ChunkRequest{}, wire.Chunk{},
 }
 
 // script turns bytes into actions on a cluster. Past its end, it reads zeros.

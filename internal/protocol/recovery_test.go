@@ -20,9 +20,11 @@ func TestHigherRetentionReopensNoPrunedSlot(t *testing.T) {
 	c.stopMembers(4)
 	c.runFor(700 * time.Second)
 	last := c.getStatus(0).NewestDecidedSlot
-	c.stopMembers(listIDs(0, 4)...)
 	parameters := c.members[0].topology.Cluster
 	parameters.RetentionSlots = 100_000
+	watchChanges(c).applyChange(0, func(next *model.Cluster) { *next = parameters })
+	c.onEvent = nil
+	c.stopMembers(listIDs(0, 4)...)
 	for id := range c.members {
 		c.members[id].topology = overlay.NewTopology(parameters)
 	}

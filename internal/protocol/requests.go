@@ -19,6 +19,15 @@ func (e *Engine) HandleRequestSync(now model.Instant, sequence uint64, effects *
 // CancelCommand stops offering a command whose client has gone. An offer that was already sent can still be applied.
 func (e *Engine) CancelCommand(commandID uint64) { e.requests.CancelCommand(commandID) }
 
+// findEvidenceAnchor omits the roster of a slot of another epoch, whose census rests on other replica groups and another confirmation count.
+func (e *Engine) findEvidenceAnchor(slot model.Slot) requests.Anchor {
+	anchor := e.findAnchor(slot)
+	if anchor.Roster != nil && anchor.Roster.Topology != e.schedule.Topology {
+		anchor.Roster = nil
+	}
+	return anchor
+}
+
 func (e *Engine) findAnchor(slot model.Slot) requests.Anchor {
 	if entry := e.decisions.FindDecided(slot); entry != nil {
 		return requests.Anchor{Slot: slot, Value: entry.Value, Roster: entry.Roster}

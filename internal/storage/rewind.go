@@ -155,7 +155,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 			// Acceptors can have stopped at different slots. The ballot keeps the order of their votes.
 			ballot := model.Ballot(vote.Slot)<<8 | min(vote.Accepted, 255)
 			report.Output = shedding.DetachState(vote.Slot, vote.Value)
-			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output}}
+			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output, Epoch: vote.Value.Epoch}}
 		}
 	}
 	return errors.Join(log.rewriteLog(), log.closeLog())

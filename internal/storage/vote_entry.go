@@ -12,6 +12,9 @@ const (
 	payloadSizeBytes = 47
 	// outputHeaderSizeBytes precedes OutputState.Encoded in the output entries of a vote.
 	outputHeaderSizeBytes = 7
+	epochStateSizeBytes   = 23
+	// The flags of an output header.
+	outputIsPresent, outputHasEpoch = 1, 2
 )
 
 type entryKind uint8
@@ -63,7 +66,8 @@ func decodeVoteEntry(block []byte, index uint32) (voteEntry, bool) {
 // appendVoteEntries appends the kinds and payloads of one batch. A batch without votes has one entry, for the horizon.
 //
 //	vote: 0 horizon (8) | 8 slot (8) | 16 promised (8) | 24 accepted (8) | 32 roster (8) | 40 proposal (7)
-//	output, split over entries: 0 length of encoded (2) | 2 present (1) | 3 kilowatts (4) | 7 encoded
+//	output, split over entries: 0 length of encoded (2) | 2 flags (1) | 3 kilowatts (4) | 7 encoded | [epoch]
+//	epoch: 0 change count (4) | 4 stage (1) | 5 origin (2) | 7 hash (8) | 15 since (8)
 func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vote) []voteEntry {
 	entry := voteEntry{kind: kindHorizon}
 	byteOrder.PutUint64(entry.payload[:], uint64(horizon))
@@ -79,24 +83,30 @@ func appendVoteEntries(entries []voteEntry, horizon model.Slot, votes []model.Vo
 		switch {
 		case vote.IsAdopted:
 			entry.kind = kindAdoptedVote
-		case vote.Value.Output == model.OutputState{}:
+		case vote.Value.Output == model.OutputState{} && vote.Value.Epoch == model.EpochState{}:
 			entry.kind = kindVote
 		default:
 			entry.kind = kindVoteWithOutput
 		}
 		if entries = append(entries, entry); entry.kind != kindVote {
-			entries = appendOutputEntries(entries, vote.Value.Output)
+			entries = appendOutputEntries(entries, vote.Value.Output, vote.Value.Epoch)
 		}
 	}
 	return entries
 }
 
-func appendOutputEntries(entries []voteEntry, output model.OutputState) []voteEntry {
-	var buffer [outputHeaderSizeBytes + model.MaxOutputStateBytes]byte
+func appendOutputEntries(entries []voteEntry, output model.OutputState, epoch model.EpochState) []voteEntry {
+	var buffer [outputHeaderSizeBytes + model.MaxOutputStateBytes + epochStateSizeBytes]byte
 	byteOrder.PutUint16(buffer[:], uint16(len(output.Encoded)))
 	buffer[2] = encodeBool(output.Present)
 	byteOrder.PutUint32(buffer[3:], output.Kilowatts)
-	for chunk := range slices.Chunk(append(buffer[:outputHeaderSizeBytes], output.Encoded...), payloadSizeBytes) {
+	content := append(buffer[:outputHeaderSizeBytes], output.Encoded...)
+	if epoch != (model.EpochState{}) {
+		content[2] |= outputHasEpoch
+		content = byteOrder.AppendUint16(append(byteOrder.AppendUint32(content, epoch.ChangeCount), byte(epoch.Stage)), uint16(epoch.Origin))
+		content = byteOrder.AppendUint64(byteOrder.AppendUint64(content, uint64(epoch.Hash)), uint64(epoch.Since))
+	}
+	for chunk := range slices.Chunk(content, payloadSizeBytes) {
 		entry := voteEntry{kind: kindOutput}
 		copy(entry.payload[:], chunk)
 		entries = append(entries, entry)
@@ -127,10 +137,26 @@ func decodeVote(entries []voteEntry) (vote model.Vote, isComplete bool) {
 	var output []byte
 	for offset := 1; offset < len(entries) && entries[offset].kind == kindOutput && entries[offset].index == entries[0].index+uint32(offset); offset++ {
 		output = append(output, entries[offset].payload[:]...)
-		if length := int(byteOrder.Uint16(output)); length <= model.MaxOutputStateBytes && outputHeaderSizeBytes+length <= len(output) {
-			vote.Value.Output = model.OutputState{Present: output[2] != 0, Kilowatts: byteOrder.Uint32(output[3:]), Encoded: string(output[outputHeaderSizeBytes:][:length])}
+		if decodeOutput(output, &vote.Value) {
 			return vote, true
 		}
 	}
 	return model.Vote{}, false
+}
+
+// decodeOutput sets the output and epoch states of value, or reports false if content is incomplete.
+func decodeOutput(content []byte, value *model.Value) (isComplete bool) {
+	length, hasEpoch := int(byteOrder.Uint16(content)), content[2]&outputHasEpoch != 0
+	end := outputHeaderSizeBytes + length
+	if length > model.MaxOutputStateBytes || end > len(content) || hasEpoch && end+epochStateSizeBytes > len(content) {
+		return false
+	}
+	value.Output = model.OutputState{Present: content[2]&outputIsPresent != 0, Kilowatts: byteOrder.Uint32(content[3:]), Encoded: string(content[outputHeaderSizeBytes:end])}
+	if epoch := content[end:]; hasEpoch {
+		value.Epoch = model.EpochState{
+			ChangeCount: byteOrder.Uint32(epoch), Stage: model.EpochStage(epoch[4]), Origin: model.NodeID(byteOrder.Uint16(epoch[5:])),
+			Hash: model.ConfigurationHash(byteOrder.Uint64(epoch[7:])), Since: model.Slot(byteOrder.Uint64(epoch[15:])),
+		}
+	}
+	return true
 }

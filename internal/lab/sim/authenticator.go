@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -16,12 +17,12 @@ type checksumAuthenticator struct {
 	configuration uint16
 }
 
-func (a *checksumAuthenticator) Sign(message []byte) (tag wire.Tag) {
+func (a *checksumAuthenticator) Sign(_ model.NodeID, message []byte) (tag wire.Tag) {
 	binary.LittleEndian.PutUint32(tag[:], crc32.Update(a.key, castagnoliTable, message))
 	binary.LittleEndian.PutUint16(tag[4:], a.configuration)
 	return tag
 }
 
-func (a *checksumAuthenticator) Verify(message []byte, tag wire.Tag) bool {
-	return a.Sign(message) == tag
+func (a *checksumAuthenticator) Verify(peer model.NodeID, message []byte, tag wire.Tag) bool {
+	return a.Sign(peer, message) == tag
 }

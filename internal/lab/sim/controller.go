@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 )
@@ -54,13 +55,22 @@ type process struct {
 func (s *shard) addController(id model.NodeID) {
 	offsetRange := scenario.ConvertMilliseconds(s.scenario.Simulator.ClockOffsetMs)
 	s.controllers[id] = controller{
-		id: id, shard: s, isStartPending: true,
+		id: id, shard: s,
 		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(offsetRange)-offsetRange/2),
 		link:  linkmodel.NewAccessLink(id, s.profiles, s.random.Uint64()),
 		disk:  disk{files: memfs.New()},
 	}
-	s.queue.push(event{at: s.now + s.drawDuration(model.SlotDuration), kind: eventLaunch, controller: id})
+	if int(id) < s.launchedCount {
+		s.scheduleLaunch(&s.controllers[id])
+	} else {
+		s.stopNonMember(&s.controllers[id])
+	}
 	s.queue.push(event{at: s.now + tickOffset, kind: eventTick, controller: id})
+}
+
+func (s *shard) scheduleLaunch(host *controller) {
+	host.isStartPending = host.process == nil
+	s.queue.push(event{at: s.now + s.drawDuration(model.SlotDuration), kind: eventLaunch, controller: host.id})
 }
 
 func (s *shard) handleTick(host *controller) {
@@ -79,6 +89,9 @@ func (s *shard) handleTick(host *controller) {
 // startProcess retries, as a service manager does, while a disk fault prevents the start.
 func (s *shard) startProcess(host *controller) {
 	config := protocol.Config{ID: host.id, Topology: s.topology, Authenticator: &host.authenticator, Seed: s.random.Uint64()}
+	if config.Configurations = host.disk.configurations.listRecords(); !s.topology.Cluster.IsMember(host.id) {
+		config.Topology = overlay.NewTopology(s.cluster)
+	}
 	writer, err := s.openStore(host, &config)
 	if host.isStartPending = err != nil; host.isStartPending {
 		if errors.Is(err, storage.ErrUnknownOwner) && host.disk.hadBitFlips {
@@ -131,6 +144,7 @@ func (s *shard) resumeProcess(host *controller) {
 // applyOutput performs the effects of the engine call that has just returned. It can kill the process.
 func (s *shard) applyOutput(host *controller) {
 	output, running := &s.output, host.process
+	s.storeConfigurations(host)
 	s.writeRecords(host)
 	for index := range output.Events {
 		s.publishEvent(host, &output.Events[index])
@@ -161,6 +175,9 @@ func (s *shard) publishEvent(host *controller, published *model.Event) {
 	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {
 		if host.clock.drift != 0 && published.Until != 0 {
 			record.Until = host.clock.getTrueTime(published.Until)
+		}
+		if published.Kind == model.EventKnown && len(s.options.Changes) > 0 {
+			record.Excluded = s.addNonMembers(host, published.Epoch, record.Excluded)
 		}
 		s.records = append(s.records, record)
 	}

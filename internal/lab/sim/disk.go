@@ -22,10 +22,11 @@ const (
 type disk struct {
 	files *memfs.FS
 	// oldFiles is the copy with which disk: old restarts.
-	oldFiles              *memfs.FS
-	extraSyncTime         time.Duration
-	isFull, isSyncFailing bool
-	hadBitFlips           bool
+	oldFiles                          *memfs.FS
+	configurations, oldConfigurations configurationFiles
+	extraSyncTime                     time.Duration
+	isFull, isSyncFailing             bool
+	hadBitFlips                       bool
 	// hasUsedToken is set once the controller has removed its first-start token, which is on another disk.
 	hasUsedToken bool
 	// persistentFaultCount counts the disk faults whose effect lasts until the next start.
@@ -66,9 +67,9 @@ func (d *disk) applyFaults() {
 func (d *disk) replaceFiles(choice scenario.Disk) {
 	d.startFault = max(d.startFault, faults.GetStartFault(choice))
 	if choice == scenario.DiskOld && d.oldFiles != nil {
-		d.files = d.oldFiles.Clone()
+		d.files, d.configurations = d.oldFiles.Clone(), d.oldConfigurations
 	} else if choice != scenario.DiskKeep {
-		d.files = memfs.New()
+		d.files, d.configurations = memfs.New(), nil
 	}
 	d.applyFaults()
 }

@@ -48,6 +48,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 		s.scheduleProposals(slot + 2)
 		s.scheduleStatusSamples()
 		s.traceStatuses()
+		s.applyChanges(index)
 		for _, shard := range s.shards {
 			shard.votes.expireVotes(slot)
 		}
@@ -86,7 +87,7 @@ func (s *simulation) getStatus(id int) model.Status {
 func (s *simulation) describeFenced() string {
 	var reasons []string
 	fencedCount := 0
-	for id := range s.controllers {
+	for id := range s.launchedCount {
 		status := s.getStatus(id)
 		if status.Live {
 			continue

@@ -37,6 +37,9 @@ type Options struct {
 	OnStatus func(Time, model.Status)
 	// DropDatagram is asked at each send, and makes the network lose the datagram by returning true.
 	DropDatagram func(TracedDatagram) bool
+	// Changes are submitted while the scenario runs. Its last JoinerCount controllers are no members, and do not run, until a change adds them.
+	Changes     []Change
+	JoinerCount int
 }
 
 const (
@@ -54,6 +57,8 @@ type simulation struct {
 	options     Options
 	cluster     model.Cluster
 	controllers []controller
+	// launchedCount is how many controllers have been members so far.
+	launchedCount int
 	// profiles holds the present real links. They change only between windows.
 	profiles []linkmodel.Profile
 	shards   []*shard
@@ -105,6 +110,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (summa
 func newSimulation(source *scenario.Scenario, options Options) (*simulation, error) {
 	cluster, profiles := source.GetCluster(), source.ListLinkProfiles()
 	cluster.RetentionSlots = max(model.MinRetentionSlots, int64(storedRecordLimit/source.Controllers))
+	initialCluster := buildInitialCluster(&cluster, options.JoinerCount)
 	header := history.Header{
 		Name: source.Name, Seed: source.Seed, Cluster: cluster, SlotCount: int64(source.Slots), Simulated: true, HasSlowLinks: source.HasSlowLinks(),
 		Links: history.NewLinkClasses(profiles), ClockOffset: scenario.ConvertMilliseconds(source.Simulator.ClockOffsetMs),
@@ -118,7 +124,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	}
 	shardCount := min(max(source.Controllers/minShardSize, 1), maxShardCount)
 	s := &simulation{
-		scenario: source, options: options, cluster: cluster, profiles: profiles, recorder: recorder,
+		scenario: source, options: options, cluster: cluster, profiles: profiles, recorder: recorder, launchedCount: initialCluster.GetSize(),
 		controllers:    make([]controller, source.Controllers),
 		lookahead:      getLookahead(source, profiles),
 		trunks:         trunks{outbound: make([]linkmodel.TrunkQueue, source.Zones), inbound: make([]linkmodel.TrunkQueue, source.Zones)},
@@ -132,7 +138,7 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	s.launchSlot = baseSlot + model.Slot(source.NewRandom(scenario.StreamSimulator).Int64N(1<<24))
 	for index := range shardCount {
 		s.shards = append(s.shards, &shard{
-			simulation: s, topology: overlay.NewTopology(cluster), random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart(),
+			simulation: s, topology: overlay.NewTopology(initialCluster), random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart(),
 		})
 	}
 	s.mainShard = s.shards[0]

@@ -71,7 +71,7 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 		}
 		a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = slot, entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
 		a.decisions.RecordApplied(entry, since)
-		a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: slot, Decision: entry.Record.Decision})
+		a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision})
 		return true
 	}
 	return false
@@ -93,7 +93,7 @@ func (a *Actuation) isCurrent(slot model.Slot) bool {
 		if entry.Value.Output.Present {
 			isKnown, kilowatts = true, entry.Value.Output.Kilowatts
 		}
-		if entry.GetDueSlot() <= slot && (!isKnown || kilowatts != a.output.Kilowatts) {
+		if entry.GetDueSlot() <= slot && (!isKnown || kilowatts != a.output.Kilowatts || entry.HasValue() && entry.Value.Epoch.GetEpoch() != a.output.Epoch) {
 			return false
 		}
 	}

@@ -119,12 +119,12 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 
 // choosePeers returns count leaves, whose links are idle, in other groups than the controller's and in different groups and zones.
 func (b *Broadcast) choosePeers(layout *overlay.Layout, count int) (peers []model.NodeID) {
-	zones := b.schedule.Topology.Cluster.Zones
+	cluster := &b.schedule.Topology.Cluster
 	for range count {
 		peers = append(peers, b.schedule.ChoosePeer(func(peer model.NodeID) bool {
 			position := layout.GetPosition(peer)
 			return position.IsLeaf() && position.Group != layout.GetPosition(b.ctx.ID).Group && !slices.ContainsFunc(peers, func(chosen model.NodeID) bool {
-				return layout.GetPosition(chosen).Group == position.Group || zones[chosen] == zones[peer]
+				return layout.GetPosition(chosen).Group == position.Group || cluster.AreInSameZone(chosen, peer)
 			})
 		}))
 	}

@@ -26,6 +26,9 @@ func NewItem(configuration model.Configuration) *Item {
 // GetBody returns the part of the record that Hash covers.
 func (i *Item) GetBody() []byte { return i.Record[recordHeaderBytes:] }
 
+// BuildPendingRecord returns the record that the item had before it was committed.
+func (i *Item) BuildPendingRecord() []byte { return encodeRecord(i.GetBody(), false, 0) }
+
 // BuildCommitted returns the item as the committed configuration of an epoch that begins with startSlot.
 func (i *Item) BuildCommitted(startSlot model.Slot) *Item {
 	committed := *i.Configuration
@@ -60,10 +63,18 @@ func New(id model.NodeID, fileTopology *overlay.Topology, fileAttachment []byte,
 
 // GetCurrent returns the newest committed configuration if that has an entry for the controller, and else the cluster file.
 func (c *Catalog) GetCurrent() *Item {
-	if count := len(c.committed); count > 0 && int(c.id) < c.committed[count-1].Cluster.GetSize() {
-		return c.committed[count-1]
+	if newest := c.GetNewestCommitted(); newest != nil && int(c.id) < newest.Cluster.GetSize() {
+		return newest
 	}
 	return c.file
+}
+
+// GetNewestCommitted returns nil if the controller holds no committed configuration.
+func (c *Catalog) GetNewestCommitted() *Item {
+	if len(c.committed) == 0 {
+		return nil
+	}
+	return c.committed[len(c.committed)-1]
 }
 
 // GetPending returns the last configuration that was added without being committed, or nil.

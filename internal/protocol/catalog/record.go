@@ -47,7 +47,9 @@ func encodeBody(configuration *model.Configuration) []byte {
 		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
 		Cluster: configuration.Cluster, ReplicaGroups: configuration.ReplicaGroups,
 	}
-	encoded.Cluster.Links = nil
+	// Equal cluster files must have equal hashes, and JSON tells an empty list from nil.
+	policy := &encoded.Cluster.Policy
+	policy.SheddableKilowatts, policy.ProposalCaps, encoded.Cluster.Links = slices.Concat(policy.SheddableKilowatts), slices.Concat(policy.ProposalCaps), nil
 	for _, link := range configuration.Cluster.Links {
 		index := slices.Index(encoded.Cluster.Links, link)
 		if index < 0 {

@@ -45,6 +45,8 @@ type Reporter struct {
 	GetCondition func() roster.Condition
 	// GetCensus returns what the controller states about the standing requests. Every statement that covers the controller must hold it.
 	GetCensus func(anchor *decisions.Entry) shedding.Census
+	// GetReadiness is called only for an anchor that names a change of the configuration.
+	GetReadiness func(anchor *decisions.Entry) knowledge.Readiness
 }
 
 // collector merges the acknowledgements below one position.
@@ -205,6 +207,9 @@ func (a *Acknowledger) buildOwnStatement(entry *decisions.Entry) (statement know
 	statement.Levels, statement.Census = a.decisions.GetLevels(anchor), a.reporter.GetCensus(entry)
 	a.addCondition(&statement, entry.Roster)
 	a.addCounts(&statement, anchor)
+	if entry.Value.Epoch.Stage != model.StageStable {
+		statement.Readiness = a.reporter.GetReadiness(entry)
+	}
 	return statement
 }
 

@@ -62,6 +62,8 @@ type Certifier struct {
 	Flaps roster.FlapTracker
 	// CertifyCensus returns the census that a certificate carries, given the merged one. By default it carries none.
 	CertifyCensus func(anchor *decisions.Entry, merged shedding.Census) shedding.Census
+	// ConcludeRound is that of epochs.Transitions. It is called only for an anchor that names a change of the configuration.
+	ConcludeRound func(anchor *decisions.Entry, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState
 }
 
 // NewCertifier returns a certifier that drafts within the guard of log.
@@ -266,7 +268,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	target, ok := c.selectVerdict(round, c.ctx.Now)
 	slot := target.slot
 	// Only a timely anchor is certain to be covered by the lookback of later slots.
-	if !ok || !anchor.IsTimely || len(round.listMissing()) > c.schedule.Topology.GetTopologyOf(anchor.Roster).Cluster.MaxExcluded {
+	if !ok || !anchor.IsTimely || len(anchor.Roster.OmitInTransition(round.listMissing())) > c.schedule.Topology.GetTopologyOf(anchor.Roster).Cluster.MaxExcluded {
 		return
 	}
 	statement := round.tally.Merge()

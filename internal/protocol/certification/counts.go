@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -33,6 +35,18 @@ func (a *Acknowledger) addCounts(statement *knowledge.Statement, anchor model.Sl
 	}
 }
 
+// listRemovedSenders returns the controllers that the epoch of anchor has removed, if they can have sent in slot before they learned that.
+func (c *Certifier) listRemovedSenders(slot model.Slot, anchor *decisions.Entry) roster.Set {
+	epoch := anchor.Value.Epoch
+	if epoch.Stage != model.StageStarting || slot > epoch.Since+anchor.Roster.GetName().Lookback {
+		return nil
+	}
+	topology, members := c.schedule.Topology, c.decisions.GetDecidedRoster(epoch.Since-1)
+	return slices.DeleteFunc(slices.Clone(topology.GetTopologyOf(anchor.Roster).Cluster.Removed), func(id model.NodeID) bool {
+		return members != nil && !topology.GetTopologyOf(members).Cluster.IsMember(id)
+	})
+}
+
 // takeTotals returns the totals that statement sums, if they count more than what was offered before.
 func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statement) []wire.Total {
 	var positions []int
@@ -45,9 +59,9 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 		return nil
 	}
 	round.publishedSize = countedSize
-	totals := []wire.Total{{Slot: slot - 1, Counts: statement.Counts, Toggles: round.anchor.Roster.Unlisted.Toggle(uncounted)}}
+	totals := []wire.Total{{Slot: slot - 1, Counts: statement.Counts, Toggles: round.anchor.Roster.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(slot-1, round.anchor)))}}
 	if previous := c.decisions.GetDecidedRoster(slot - 1); previous != nil && statement.HasEarlierCounts {
-		totals = append(totals, wire.Total{Slot: slot - 2, Counts: statement.EarlierCounts, Toggles: previous.Unlisted.Toggle(uncounted)})
+		totals = append(totals, wire.Total{Slot: slot - 2, Counts: statement.EarlierCounts, Toggles: previous.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(slot-2, round.anchor)))})
 	}
 	return totals
 }

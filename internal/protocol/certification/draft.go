@@ -22,6 +22,8 @@ type drafting struct {
 	// draft is nil until the certifier has drafted. It is sent only if it changes the roster, or contradicts another's.
 	draft   *roster.Roster
 	hasSent bool
+	// nextEpoch is the epoch state to which draft belongs.
+	nextEpoch model.EpochState
 	// competingMissing is the most controllers that another certifier's draft leaves out.
 	competingMissing int
 }
@@ -86,7 +88,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	slot, cluster := round.anchor.GetSlot(), &c.schedule.Topology.Cluster
 	base, _ := c.decisions.GetNewestRoster()
 	// The guard keeps a restarted certifier from giving one ID to a second roster.
-	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.decisions.MatchesSchedule(base) {
+	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.decisions.MatchesSchedule(base) || base.Topology != round.anchor.Roster.Topology {
 		return
 	}
 	// If the schedule has become faster since the anchor, the draft would reach only some of the target's coordinators in time.
@@ -95,11 +97,14 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	}
 	observation := c.observeRound(round, base)
 	draft, baseName := roster.Draft(base, cluster, &observation), base.GetName()
+	if round.nextEpoch = round.anchor.Value.Epoch; round.nextEpoch.Stage != model.StageStable {
+		round.nextEpoch = c.ConcludeRound(round.anchor, round.tally.Merge().Readiness, cluster.CountMembers()-len(round.listMissing()), base, draft)
+	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft = name.GetID(), draft
 	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback
-	if !draft.HasSameContent(base) || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.competingMissing > draft.CountMissing() {
+	if !draft.HasSameContent(base) || round.nextEpoch != round.anchor.Value.Epoch || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.competingMissing > draft.CountMissing() {
 		c.sendDraft(round)
 	}
 }
@@ -108,7 +113,7 @@ func (c *Certifier) sendDraft(round *certifierSlot) {
 	round.hasSent = true
 	// The coordinators of a later slot than the next may lack the newest roster, but they hold the anchor's.
 	members, class := decisions.DescribeRoster(round.draft, round.anchor.Roster), c.schedule.GetClass(round.target)
-	draft := &wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID}
+	draft := &wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID, BaseEpoch: round.anchor.Value.Epoch, NextEpoch: round.nextEpoch}
 	receivers := c.schedule.GetRoles(round.target).Coordinators
 	// A draft that overtook its roster in another datagram would be ignored.
 	c.ctx.CloseBundles()

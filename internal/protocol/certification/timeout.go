@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -18,7 +19,10 @@ const expiryBatchTime = model.SlotDuration / 4
 // isRecentlyListed reports whether the roster of slot or the one before can list id. A controller that was only just unlisted can still be within a tolerated pause.
 func (c *Certifier) isRecentlyListed(slot model.Slot, id model.NodeID) bool {
 	members, previous := c.decisions.GetDecidedRoster(slot), c.decisions.GetDecidedRoster(slot-1)
-	return members == nil || previous == nil || members.Lists(id) || previous.Lists(id)
+	if members == nil || members.Lists(id) {
+		return true
+	}
+	return members.Conditions.Find(id).Defects&roster.DefectInTransition == 0 && (previous == nil || previous.Lists(id))
 }
 
 // isAwaited reports whether the round waits for the occupant of a position.

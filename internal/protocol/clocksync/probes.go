@@ -43,13 +43,14 @@ func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.
 func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
 	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
+	reply.Configuration = s.GetConfigurationID()
 	s.ctx.Reply(to, budget.Reply, reply)
 }
 
 // HandleProbeReply takes an acceptor's reply. It ignores one that answers no recent probe of this run.
 func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeReply) {
 	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
-	if sentAt < max(monotonic-probeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.schedule.Topology.IsAcceptor(from) {
+	if sentAt < max(monotonic-probeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.schedule.Topology.IsAcceptor(from) || !s.ObserveConfigurationID(from, reply.Configuration) {
 		return
 	}
 	if s.repliedAt = monotonic; reply.SyncDuration > 0 || reply.HasDiskFailed {

@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // reading is what a quorum of the committee holds.
@@ -43,6 +44,9 @@ type Synchronizer struct {
 	LastDiskReport      DiskReport
 	// LastRoundTrip is that of the last probe that was answered.
 	LastRoundTrip time.Duration
+	// GetConfigurationID returns what a reply states. ObserveConfigurationID reports false if an acceptor's reply must not count.
+	GetConfigurationID     func() wire.ConfigurationID
+	ObserveConfigurationID func(from model.NodeID, stated wire.ConfigurationID) bool
 
 	ctx       *step.Context
 	decisions *decisions.Table
@@ -65,6 +69,8 @@ type Synchronizer struct {
 // New returns a synchronizer whose first probe is due at once.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Synchronizer {
 	s := &Synchronizer{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic}
+	s.GetConfigurationID = func() wire.ConfigurationID { return wire.ConfigurationID{} }
+	s.ObserveConfigurationID = func(model.NodeID, wire.ConfigurationID) bool { return true }
 	s.expectWallClock(ctx.Instant)
 	s.bound, _ = s.getAgreedBounds()
 	s.renewalMargin = s.drawRenewalMargin()

@@ -31,7 +31,8 @@ func newPredecessor(vote model.Vote) Predecessor {
 func (p *Predecessor) Merge(other Predecessor) {
 	a, b := &other.Value, &p.Value
 	order := cmp.Or(cmp.Compare(other.Slot, p.Slot), cmp.Compare(other.Ballot, p.Ballot), cmp.Compare(a.Output.Kilowatts, b.Output.Kilowatts),
-		cmp.Compare(a.Kilowatts, b.Kilowatts), cmp.Compare(a.Proposer, b.Proposer), cmp.Compare(a.Roster, b.Roster), cmp.Compare(a.Output.Encoded, b.Output.Encoded))
+		cmp.Compare(a.Kilowatts, b.Kilowatts), cmp.Compare(a.Proposer, b.Proposer), cmp.Compare(a.Roster, b.Roster), cmp.Compare(a.Output.Encoded, b.Output.Encoded),
+		cmp.Compare(a.Epoch.Hash, b.Epoch.Hash), cmp.Compare(a.Epoch.Since, b.Epoch.Since))
 	if order > 0 {
 		*p = other
 	}

@@ -27,6 +27,15 @@ type Run struct {
 	IsAdopted bool
 }
 
+// countStateBytes bounds the parts of an encoded value whose size varies.
+func countStateBytes(value *model.Value) int {
+	const maxEpochStateBytes = 24
+	if value.Epoch == (model.EpochState{}) {
+		return len(value.Output.Encoded)
+	}
+	return len(value.Output.Encoded) + maxEpochStateBytes
+}
+
 // compressVotes returns runs for a prefix of votes, within MaxRuns and maxRunStateBytes.
 func compressVotes(votes []model.Vote) []Run {
 	var runs []Run
@@ -35,10 +44,10 @@ func compressVotes(votes []model.Vote) []Run {
 		switch last := len(runs) - 1; {
 		case last >= 0 && runs[last].Accepted == vote.Accepted && runs[last].Value == vote.Value && runs[last].IsAdopted == vote.IsAdopted:
 			runs[last].Count++
-		case len(runs) == MaxRuns || stateBytes+len(vote.Value.Output.Encoded) > maxRunStateBytes:
+		case len(runs) == MaxRuns || stateBytes+countStateBytes(&vote.Value) > maxRunStateBytes:
 			return runs
 		default:
-			stateBytes += len(vote.Value.Output.Encoded)
+			stateBytes += countStateBytes(&vote.Value)
 			runs = append(runs, Run{Count: 1, Accepted: vote.Accepted, Value: vote.Value, IsAdopted: vote.IsAdopted})
 		}
 	}

@@ -93,11 +93,15 @@ func (t *Table) recordDecision(entry *Entry, decision model.Decision) {
 	if members := t.FindRoster(entry.Value.Roster); members != nil {
 		event.Excluded = members.Unlisted
 	}
+	if entry.HasValue() {
+		event.Epoch = entry.Value.Epoch.GetEpoch()
+	}
 	t.ctx.Emit(event)
 }
 
 // Mark records that the slots of a certificate are known to its levels, counting out excluded, and may be applied from the start of actSlot.
 func (t *Table) Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot) {
+	epoch := t.Load(certificate.Anchor).Value.Epoch.GetEpoch()
 	for age := len(certificate.Levels) - 1; age >= 0; age-- {
 		slot, depth := certificate.Anchor-model.Slot(age), min(certificate.Levels[age], uint8(t.Topology.Cluster.Depth))
 		// Only the newest slots can get an earlier boundary from a verdict that arrives out of order.
@@ -105,18 +109,18 @@ func (t *Table) Mark(certificate *wire.Certificate, excluded roster.Set, actSlot
 			continue
 		}
 		if entry := t.FindDecided(slot); entry != nil {
-			t.markEntry(entry, depth, excluded, actSlot)
+			t.markEntry(entry, depth, epoch, excluded, actSlot)
 		}
 	}
 }
 
-func (t *Table) markEntry(entry *Entry, depth uint8, excluded roster.Set, actSlot model.Slot) {
+func (t *Table) markEntry(entry *Entry, depth uint8, epoch uint32, excluded roster.Set, actSlot model.Slot) {
 	if entry.Level == 0 || actSlot < entry.ActSlot {
 		entry.ActSlot = actSlot
 	}
 	for entry.Level < depth {
 		entry.Level++
-		t.ctx.Emit(model.Event{Kind: model.EventKnown, Slot: entry.GetSlot(), Depth: entry.Level, Excluded: excluded})
+		t.ctx.Emit(model.Event{Kind: model.EventKnown, Slot: entry.GetSlot(), Depth: entry.Level, Epoch: epoch, Excluded: excluded})
 	}
 	t.depths[uint64(entry.GetSlot())%windowSlots] = entry.Level + 1
 	if record := &entry.Record; depth > record.KnownDepth {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -16,6 +17,8 @@ type rosters struct {
 	// newest is the roster of newestSlot, the newest slot whose list is known.
 	newest     *roster.Roster
 	newestSlot model.Slot
+	// rejected is the topology of a cluster file that has turned out not to be in force, or nil.
+	rejected *overlay.Topology
 }
 
 // GetNewestRoster returns the newest known list, and the slot that decided it.
@@ -105,5 +108,16 @@ func hasOnlyMembers(members *roster.Roster, cluster *model.Cluster) bool {
 
 // MatchesSchedule reports whether members was drafted under this controller's schedule.
 func (t *Table) MatchesSchedule(members *roster.Roster) bool {
-	return members.Digest == t.Topology.GetTopologyOf(members).Initial.Digest
+	topology := t.Topology.GetTopologyOf(members)
+	return members.Digest == topology.Initial.Digest && topology != t.rejected
 }
+
+// AdoptTopology takes the topology of the configuration in force.
+func (t *Table) AdoptTopology(topology *overlay.Topology) {
+	if t.Topology = topology; t.newestSlot == 0 {
+		t.newest = topology.Initial
+	}
+}
+
+// RejectTopology ends the roles and leases under the rosters that were bound to the present topology.
+func (t *Table) RejectTopology() { t.rejected = t.Topology }

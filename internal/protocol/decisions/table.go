@@ -169,6 +169,10 @@ func (t *Table) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
 		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts || earlier == oldest && entry.Level == 0 {
 			return false
 		}
+		// A new epoch changes the shares.
+		if epoch := entry.Value.Epoch; epoch.Stage == model.StageStarting && epoch.Since > oldest {
+			return false
+		}
 	}
 	return true
 }

@@ -18,6 +18,7 @@ import (
 // What can be wrong with a peer.
 const (
 	ProblemAuthentication = "its datagrams fail authentication: it has a different key or configuration, its clock is over 32 s off, or they are forged"
+	ProblemConfiguration  = "it has another configuration for the same epoch"
 	ProblemClock          = "its clock disagrees with the acceptors' clocks"
 	ProblemFlapping       = "it leaves and rejoins the roster too often, and is kept out for 20 s"
 	problemAbsent         = "it does not acknowledge in time: it is down, or cut off in one or both directions"
@@ -91,7 +92,7 @@ func describeCondition(condition roster.Condition) string {
 	if serialization := condition.Slowdown.Serialization; serialization > 0 {
 		causes = append(causes, fmt.Sprintf("its link takes %v longer per datagram than declared", time.Duration(serialization)*roster.SerializationUnit))
 	}
-	for index, cause := range []string{"its link loses more datagrams than declared", "its disk is slow", "its disk has failed", "its clock is wrong"} {
+	for index, cause := range []string{"its link loses more datagrams than declared", "its disk is slow", "its disk has failed", "its clock is wrong", "it is joining or leaving the cluster"} {
 		if condition.Defects&(1<<index) != 0 {
 			causes = append(causes, cause)
 		}

@@ -24,7 +24,14 @@ type Statement struct {
 	// Returning are missing controllers that ask to be listed again, and state nothing else.
 	Returning roster.Set
 	// Census is what the covered positions state about the standing requests.
-	Census shedding.Census
+	Census    shedding.Census
+	Readiness Readiness
+}
+
+// Readiness is what controllers state about a change of the configuration that the anchor names. Each flag holds if it does for any of them.
+type Readiness struct {
+	// HasUnready states that a controller has not completed the anchor's stage, and HasSyncedHolder that one has the configuration on its disk.
+	HasUnready, HasSyncedHolder bool
 }
 
 // Sums is the part of a statement that must include each controller exactly once.
@@ -117,6 +124,7 @@ type Tally struct {
 	requests   roster.Entries
 	returning  roster.Set
 	census     shedding.Census
+	readiness  Readiness
 }
 
 // NewTally returns an empty tally.
@@ -141,6 +149,7 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	})
 	t.levels.Intersect(&statement.Levels)
 	t.census.Merge(&statement.Census)
+	t.readiness = Readiness{t.readiness.HasUnready || statement.Readiness.HasUnready, t.readiness.HasSyncedHolder || statement.Readiness.HasSyncedHolder}
 	t.requests = t.requests.Override(statement.Requests)
 	t.requests = t.requests[:min(len(t.requests), t.getRequestLimit())]
 	hasGained = hasGained || !t.returning.Includes(statement.Returning)
@@ -182,7 +191,7 @@ func (t *Tally) ListMissing() (positions []int) {
 
 // Merge returns one statement for the whole range. Its sums come from disjoint statements only.
 func (t *Tally) Merge() Statement {
-	merged := Statement{Levels: t.levels, Requests: t.requests, Returning: t.returning, Census: t.census}
+	merged := Statement{Levels: t.levels, Requests: t.requests, Returning: t.returning, Census: t.census, Readiness: t.readiness}
 	counted := bitset.New(t.covered.Len())
 	for index := range t.pieces {
 		part := &t.pieces[index]

@@ -17,9 +17,11 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
@@ -49,12 +51,17 @@ func getLeaseEnd(slots *decisions.Table, entry *decisions.Entry) time.Duration {
 // controllers in excluded. It is not before the slot's start.
 func GetLastLeaseEnd(slots *decisions.Table, entry *decisions.Entry, excluded roster.Set) time.Duration {
 	end := entry.GetSlot().GetStart()
+	// A certificate does not name removed controllers, whose leases can last into the first slots of an epoch.
+	if entry.Value.Epoch.Stage == model.StageStarting {
+		excluded = excluded.Union(slots.Topology.GetTopologyOf(entry.Roster).Cluster.Removed)
+	}
 	for later := entry; len(excluded) > 0 && getLookbackEnd(later) > entry.GetSlot().GetStart(); {
 		earlier := slots.FindDecided(later.GetSlot() - 1)
 		if earlier == nil || earlier.Roster == nil || !slots.MatchesSchedule(earlier.Roster) {
 			return max(end, getLookbackEnd(later))
 		}
-		if !earlier.Roster.Unlisted.Includes(excluded) {
+		cluster := &slots.Topology.GetTopologyOf(earlier.Roster).Cluster
+		if slices.ContainsFunc(excluded, func(id model.NodeID) bool { return earlier.Roster.Lists(id) && cluster.IsMember(id) }) {
 			end = max(end, getLeaseEnd(slots, earlier))
 		}
 		later = earlier

@@ -52,10 +52,10 @@ func UpdateReplicaGroups(previous *model.Cluster, groups [][]model.NodeID, next 
 	for _, site := range members {
 		getPenalty := func(candidate model.NodeID) (penalty int) {
 			if slices.ContainsFunc(updated[site], func(id model.NodeID) bool { return next.Zones[id] == next.Zones[candidate] }) {
-				penalty += 2
+				penalty++
 			}
 			if !previous.IsMember(candidate) {
-				penalty++
+				penalty += 2
 			}
 			return penalty
 		}
@@ -67,6 +67,18 @@ func UpdateReplicaGroups(previous *model.Cluster, groups [][]model.NodeID, next 
 			updated[site] = append(updated[site], replica)
 			recordCounts[replica]++
 		}
+		if int(site) < len(groups) {
+			restoreRanks(updated[site], groups[site])
+		}
 	}
 	return updated
+}
+
+// restoreRanks gives the members that remain their indexes in previous, by which the output state names stale replicas.
+func restoreRanks(group, previous []model.NodeID) {
+	for rank, id := range previous[:min(len(previous), len(group))] {
+		if index := slices.Index(group, id); index >= 0 {
+			group[rank], group[index] = id, group[rank]
+		}
+	}
 }

@@ -118,6 +118,11 @@ func (c *Cluster) IsMember(id NodeID) bool {
 	return int(id) < len(c.Zones) && !isRemoved
 }
 
+// AreInSameZone is false for an ID of a later epoch.
+func (c *Cluster) AreInSameZone(first, second NodeID) bool {
+	return int(max(first, second)) < len(c.Zones) && c.Zones[first] == c.Zones[second]
+}
+
 // ListMembers returns the ascending IDs of the controllers that are not removed.
 func (c *Cluster) ListMembers() []NodeID {
 	members := make([]NodeID, 0, len(c.Zones))

@@ -65,6 +65,8 @@ const (
 	StagePreparing
 	// StageStarting covers the first slots of an epoch, until the controllers have stored that it is committed.
 	StageStarting
+	// StageCount is the number of stages.
+	StageCount
 )
 
 // GetName returns the stage as the API states it.
@@ -75,9 +77,10 @@ type EpochState struct {
 	// ChangeCount is the slot's epoch minus 1.
 	ChangeCount uint32
 	Stage       EpochStage
-	// Hash is that of the configuration that is being prepared or started, and Since the first slot of Stage. Both are 0 in StageStable.
-	Hash  ConfigurationHash
-	Since Slot
+	// Origin and Hash are those of the configuration that is being prepared or started, and Since is the first slot of Stage. All are 0 in StageStable.
+	Origin NodeID
+	Hash   ConfigurationHash
+	Since  Slot
 }
 
 // GetEpoch returns the epoch of the slot.

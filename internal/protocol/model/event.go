@@ -47,10 +47,13 @@ const (
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
 type Event struct {
-	Kind     EventKind
-	Depth    uint8
-	Hops     uint8
-	Peer     NodeID
+	Kind  EventKind
+	Depth uint8
+	Hops  uint8
+	Peer  NodeID
+	// Epoch is that whose members Excluded refers to: of the value for EventDecided, where it is 0 for a decision from a history,
+	// of the certificate's anchor for EventKnown, and of the applied slot for EventApplied.
+	Epoch    uint32
 	At       time.Duration
 	Until    time.Duration
 	Slot     Slot

@@ -183,7 +183,7 @@ func (b *builder) appendPosition(source *sender, parent, group int) int {
 
 // chooseRing gives the rotating roles to controllers without another role, as far as there are enough.
 func (b *builder) chooseRing(order, capable []model.NodeID) {
-	positions, isTaken := b.indexPositions(b.occupants), make([]bool, len(order))
+	positions, isTaken := b.indexPositions(b.occupants), make([]bool, len(b.paths))
 	isLeaf := func(id model.NodeID) bool { return b.Positions[positions[id]].IsLeaf() }
 	take := func(list *[]model.NodeID, candidates []model.NodeID, isEligible func(model.NodeID) bool) {
 		for _, id := range candidates {

@@ -74,6 +74,15 @@ func (t *Topology) GetTopologyOf(members *roster.Roster) *Topology {
 	return t
 }
 
+// ConvertRoster returns members, a roster of an earlier epoch, as one of t, without an ID.
+func (t *Topology) ConvertRoster(members *roster.Roster) *roster.Roster {
+	return &roster.Roster{
+		Digest: t.Initial.Digest, Network: members.Network, Topology: t,
+		Unlisted:   slices.DeleteFunc(slices.Clone(members.Unlisted), func(id model.NodeID) bool { return !t.Cluster.IsMember(id) }),
+		Conditions: slices.DeleteFunc(slices.Clone(members.Conditions), func(entry roster.Entry) bool { return !t.Cluster.IsMember(entry.ID) }),
+	}
+}
+
 func buildTopology(configuration *model.Configuration, stride int) *Topology {
 	cluster := configuration.Cluster
 	t := &Topology{
@@ -142,7 +151,7 @@ func (t *Topology) GetTree(slot model.Slot, members *roster.Roster) *Tree {
 func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
 	var slow roster.Entries
 	for _, entry := range members.Conditions {
-		if entry.Slowdown != (roster.Slowdown{}) {
+		if entry.Slowdown != (roster.Slowdown{}) && t.Cluster.IsMember(entry.ID) {
 			slow = append(slow, roster.Entry{ID: entry.ID, Condition: roster.Condition{Slowdown: entry.Slowdown}})
 		}
 	}

@@ -110,7 +110,7 @@ func (b *builder) applySlowdowns() {
 // getShape leaves out a few slowdowns, which then move only the controllers that have them, so that the other roles stay where they are.
 // Many count like declared links, because the rest may be too few for the roles.
 func (t *Topology) getShape(rotation int, links roster.Roster) *builder {
-	if 3*len(links.Conditions) >= t.Cluster.GetSize() {
+	if 3*len(links.Conditions) >= t.Cluster.CountMembers() {
 		return t.buildShape(rotation, links)
 	}
 	return getCached(&t.shapes, cachedShapes,
@@ -139,9 +139,9 @@ func (b *builder) getPathAt(index int) Path {
 	return b.paths[b.occupants[index]]
 }
 
-// indexPositions returns the position of each controller.
+// indexPositions returns the position of each controller. That of a removed one is 0, which is a head's.
 func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
-	positions := make([]uint16, len(occupants)-len(t.Heads))
+	positions := make([]uint16, len(t.budgets))
 	for index, id := range occupants {
 		if !t.Positions[index].IsHead() {
 			positions[id] = uint16(index)

@@ -85,7 +85,7 @@ func (r *Recovery) startAttempt() {
 		panic(fmt.Sprintf("recovery: gap=%+v, expected one that ends before the current slot %d", chosen, r.ctx.Slot))
 	}
 	count := chosen.GetFetchCount()
-	r.attempt = consensus.NewRecoveryLeader(topology.Quorums, topology.Cluster.GetSize(), consensus.GetRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
+	r.attempt = consensus.NewRecoveryLeader(topology.Quorums, topology.Cluster.CountMembers(), consensus.GetRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
 	r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots
 }
 
@@ -98,7 +98,10 @@ func (r *Recovery) HandleTimer(step.Timer) {
 	request := &wire.Recover{Ballot: attempt.Ballot, First: attempt.First, Count: attempt.GetCount(), Runs: attempt.Runs}
 	receiverCount, getReceiver := len(committee), func() (model.NodeID, bool) { return committee[r.cursor], !attempt.HasReplied(committee[r.cursor]) }
 	if attempt.NeedsWitnesses() {
-		receiverCount, getReceiver = r.schedule.Topology.Cluster.GetSize(), func() (model.NodeID, bool) { return model.NodeID(r.cursor), !attempt.IsWitness(model.NodeID(r.cursor)) }
+		receiverCount, getReceiver = r.schedule.Topology.Cluster.GetSize(), func() (model.NodeID, bool) {
+			id := model.NodeID(r.cursor)
+			return id, !attempt.IsWitness(id) && r.schedule.Topology.Cluster.IsMember(id)
+		}
 	}
 	for sentCount := 0; sentCount < burstDatagrams; r.cursor++ {
 		if r.cursor >= receiverCount {
@@ -159,7 +162,7 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 // HandleReply advances the attempt that this controller leads.
 func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	attempt := r.attempt
-	if attempt == nil || attempt.Ballot != reply.Ballot {
+	if attempt == nil || attempt.Ballot != reply.Ballot || !r.schedule.Topology.Cluster.IsMember(from) {
 		return
 	}
 	if !attempt.IsWitness(from) {

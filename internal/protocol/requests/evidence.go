@@ -86,7 +86,7 @@ func (r *Registry) listEarlierCensuses(newest *shedding.CertifiedCensus, slot mo
 func (r *Registry) listAdopted(state *shedding.State, members *roster.Roster, excluded roster.Set) []shedding.Request {
 	return slices.DeleteFunc(state.ListUnreplicated(), func(request shedding.Request) bool {
 		listed := r.selectMembers(request.Site, members.Lists) &^ shedding.SiteMask
-		return int(request.Site) < len(r.config.Groups) && (listed == 0 || listed&r.selectMembers(request.Site, excluded.Contains) != 0)
+		return len(findGroup(r.config.Groups, request.Site)) > 0 && (listed == 0 || listed&r.selectMembers(request.Site, excluded.Contains) != 0)
 	})
 }
 

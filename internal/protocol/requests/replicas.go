@@ -23,6 +23,8 @@ type recordCopy struct {
 	ownMask, staleMembers shedding.MemberMask
 	// members holds the other members of the site's group. It is empty for a stored copy of a group that a new configuration has changed.
 	members []member
+	// isIncoming is set while only the pending configuration has this controller in the group.
+	isIncoming bool
 }
 
 func (c *recordCopy) hasAnswer() bool {
@@ -62,15 +64,7 @@ func computeChecksum(encoded string) uint32 { return crc32.ChecksumIEEE([]byte(e
 func newReplicas(config *Config) *Replicas {
 	id, groups := config.ID, config.Groups
 	r := &Replicas{id: id, members: &roster.Roster{}}
-	r.addGroup(groups[id], config.Disk)
-	for _, group := range groups {
-		if slices.Contains(group[1:], id) {
-			r.addGroup(group, config.Disk)
-		}
-	}
-	// The members of a clique begin with different peers.
-	successor, _ := slices.BinarySearch(r.peers, id)
-	r.nextPeer = successor % len(r.peers)
+	r.setGroups(groups, nil, config.Disk == model.DiskEmpty || config.Disk == model.DiskLost)
 	for _, entry := range config.Stored {
 		// An unreadable record counts as a lost one, which the verification restores.
 		record, ok := shedding.ParseRecord(entry.Site, entry.Encoded)
@@ -84,18 +78,6 @@ func newReplicas(config *Config) *Replicas {
 		held.record, held.encoded, held.checksum = record, entry.Encoded, computeChecksum(entry.Encoded)
 	}
 	return r
-}
-
-func (r *Replicas) addGroup(group []model.NodeID, disk model.DiskState) {
-	added := &recordCopy{site: group[0], isFromEmptyDisk: disk == model.DiskEmpty || disk == model.DiskLost}
-	for index, id := range group {
-		if id == r.id {
-			added.ownMask = 1 << index
-		} else {
-			added.members, r.peers = append(added.members, member{id: id, mask: 1 << index}), r.peers.Union(roster.Set{id})
-		}
-	}
-	r.copies = append(r.copies, added)
 }
 
 func (r *Replicas) getOwn() *recordCopy { return r.copies[0] }
@@ -150,7 +132,7 @@ func (r *Replicas) isReplicated(request shedding.Request) bool {
 // deleteFormerCopies deletes the copies of groups that this controller has left, once their sites are back to replicate them anew.
 func (r *Replicas) deleteFormerCopies(isPresent func(model.NodeID) bool) {
 	r.copies = slices.DeleteFunc(r.copies, func(held *recordCopy) bool {
-		isDeleted := len(held.members) == 0 && isPresent(held.site)
+		isDeleted := held.isFormer() && isPresent(held.site)
 		if isDeleted {
 			r.storeRecord(held, shedding.Record{})
 		}

@@ -54,7 +54,7 @@ func (c *recordCopy) resetVerification() {
 
 // isAwaitingAnswer reports whether a listed member has not sent its copy yet.
 func (r *Replicas) isAwaitingAnswer(held *recordCopy) bool {
-	return slices.ContainsFunc(held.members, func(peer member) bool { return !peer.hasAnswered && r.members.Lists(peer.id) })
+	return slices.ContainsFunc(held.members, func(peer member) bool { return peer.mask != 0 && !peer.hasAnswered && r.members.Lists(peer.id) })
 }
 
 // hasEnoughAnswers reports whether the copies that were merged into held include one with the site's requests.
@@ -64,7 +64,7 @@ func (r *Replicas) hasEnoughAnswers(held *recordCopy) bool {
 	}
 	answerCount := held.selectMembers(func(peer member) bool { return peer.hasAnswered }).CountMembers()
 	hasVerifiedAnswer := held.selectMembers(func(peer member) bool { return peer.hasAnswered && peer.isVerified }) != 0
-	if hasVerifiedAnswer || answerCount == len(held.members) || r.hasSeenRelease {
+	if hasVerifiedAnswer || answerCount == held.selectMembers(func(member) bool { return true }).CountMembers() || r.hasSeenRelease {
 		return true
 	}
 	if answerCount == 0 || !r.hasCurrentState {

@@ -76,6 +76,8 @@ const (
 	DefectSlowDisk
 	DefectFailedDisk
 	DefectClock
+	// DefectInTransition marks a controller that a change of the configuration has added and that has not reported yet, or that it is about to remove.
+	DefectInTransition
 )
 
 // Condition is what a controller reports about itself. The zero value is "healthy".

@@ -18,7 +18,7 @@ type Observation struct {
 // Draft returns the successor of base, without an ID.
 func Draft(base *Roster, cluster *model.Cluster, observation *Observation) *Roster {
 	draft := &Roster{Digest: base.Digest}
-	draft.Network, draft.Conditions = draftLinks(base, cluster.GetSize(), &observation.LinkReports)
+	draft.Network, draft.Conditions = draftLinks(base, cluster, &observation.LinkReports)
 	// Silence proves nothing if the timeouts were too short for the network.
 	if draft.Network.Exceeds(base.Network) {
 		draft.Unlisted = base.Unlisted

@@ -47,6 +47,11 @@ func (r *Roster) ListWeak() (ids Set) {
 	return ids
 }
 
+// OmitInTransition returns ids without those that have DefectInTransition. Their absence does not count toward max_excluded.
+func (r *Roster) OmitInTransition(ids Set) Set {
+	return slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return r.Conditions.Find(id).Defects&DefectInTransition != 0 })
+}
+
 // HasSameContent reports whether the rosters differ at most in their IDs.
 func (r *Roster) HasSameContent(other *Roster) bool {
 	return r.Network == other.Network && slices.Equal(r.Unlisted, other.Unlisted) && slices.Equal(r.Conditions, other.Conditions)

@@ -118,10 +118,11 @@ func (e Entries) boundBytes(clusterSize int) (byteCount int) {
 
 // draftLinks returns the Network and the Conditions of the successor of base. No slowdown is ever
 // dropped for lack of room: while the entries exceed a datagram, Network rises to cover the smallest of them.
-func draftLinks(base *Roster, clusterSize int, reports *LinkReports) (Slowdown, Entries) {
+func draftLinks(base *Roster, cluster *model.Cluster, reports *LinkReports) (Slowdown, Entries) {
+	clusterSize := cluster.GetSize()
 	listedAcceptors := slices.DeleteFunc(slices.Clone(reports.Committee), base.Unlisted.Contains)
 	network := Slowdown{
-		reports.Votes.Delay.selectValue(base.Network.Delay, clusterSize-len(base.Unlisted), clusterSize),
+		reports.Votes.Delay.selectValue(base.Network.Delay, cluster.CountMembers()-len(base.Unlisted), clusterSize),
 		reports.Votes.Serialization.selectValue(base.Network.Serialization, len(listedAcceptors), clusterSize),
 	}
 	conditions := base.Conditions.Override(reports.Requests).normalize(network)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/epochs"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -116,8 +118,12 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
 	}
-	value := model.Value{Roster: c.selectRoster(slot, state, base.Slot, base.Value.Roster)}
-	value.Proposal, value.Output = shedding.Decide(&c.schedule.Topology.Cluster, slot,
+	epoch := c.SelectEpoch(slot, base.Value.Epoch, state.selectDraft(slot, base.Slot, base.Value.Roster))
+	if epoch.Topology == nil {
+		return model.Value{}, false
+	}
+	value := model.Value{Roster: c.selectRoster(slot, state, &epoch, &base), Epoch: epoch.State}
+	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot,
 		shedding.Base{Slot: base.Slot, Value: base.Value}, state.offers.content, c.GetEvidence(slot))
 	if c.inheritsUndecidedSetpoint(slot, base, value) && !state.IsPredecessorOnQuorum() {
 		value.Output = model.OutputState{}
@@ -126,13 +132,29 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	return value, true
 }
 
-// selectRoster returns the draft, or else the predecessor's roster, or else an initial one. Its lookback covers the predecessor's.
-func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, baseSlot model.Slot, baseID model.RosterID) model.RosterID {
-	base, members := roster.ParseID(baseID), c.decisions.FindRoster(baseID)
-	lookback := base.GetMinLookback() - (slot - 1 - baseSlot)
-	if draft := state.draft; draft != nil && state.round == 1 && draft.GetName().Lookback >= lookback && (base.IsInitial() || state.draftAnchor >= base.Anchor) {
-		return draft.ID
+// getMinLookback returns the lookback with which slot covers that of its predecessor.
+func getMinLookback(slot, baseSlot model.Slot, baseID model.RosterID) model.Slot {
+	return roster.ParseID(baseID).GetMinLookback() - (slot - 1 - baseSlot)
+}
+
+// selectDraft returns the ID of the draft if that may follow the predecessor's roster, and else roster.UnknownID.
+func (s *coordinatorSlot) selectDraft(slot, baseSlot model.Slot, baseID model.RosterID) model.RosterID {
+	if base := roster.ParseID(baseID); s.draft != nil && s.round == 1 && s.draft.GetName().Lookback >= getMinLookback(slot, baseSlot, baseID) && (base.IsInitial() || s.draftAnchor >= base.Anchor) {
+		return s.draft.ID
 	}
+	return roster.UnknownID
+}
+
+// selectRoster returns the draft, or else the predecessor's roster, or else an initial one. It belongs to the slot's epoch.
+func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoch *epochs.Selection, base *consensus.Predecessor) model.RosterID {
+	if epoch.IsDraftUsable {
+		return state.draft.ID
+	}
+	baseID, lookback := base.Value.Roster, getMinLookback(slot, base.Slot, base.Value.Roster)
+	if epoch.State.GetEpoch() != base.Value.Epoch.GetEpoch() {
+		baseID = roster.UnknownID
+	}
+	members := c.decisions.FindRoster(baseID)
 	// A list that this coordinator lacks may be one that has only just been voted for.
 	if members == nil && baseID != roster.UnknownID && c.schedule.FindRoundSource(slot) != nil {
 		return baseID
@@ -140,11 +162,11 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, base
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
 	// The few promises that reach a prepared ballot come from the slowest acceptors, and say nothing about the rest.
 	measured, hasQuorum := roster.GetMedian(state.slowdowns), len(state.slowdowns) >= c.schedule.Topology.Quorums.Majority
-	if members != nil && c.decisions.MatchesSchedule(members) && (!hasQuorum || !c.isScheduleWrong(slot, members, measured)) {
+	if members != nil && members.Digest == epoch.Topology.Initial.Digest && (!hasQuorum || !c.isScheduleWrong(slot, members, measured)) {
 		return baseID
 	}
 	initial := &roster.Roster{Network: measured}
-	return roster.NewInitial(c.schedule.Topology.Initial.Digest, measured, c.schedule.Topology.GetTree(slot, initial).Timing.ActionDelay, max(lookback, 0)).ID
+	return roster.NewInitial(epoch.Topology.Initial.Digest, measured, epoch.Topology.GetTree(slot, initial).Timing.ActionDelay, max(lookback, 0)).ID
 }
 
 // isScheduleWrong reports whether a slowdown of all links makes the rounds much longer than members has them or, while slots are late, much shorter.

@@ -55,6 +55,15 @@ func (s *Schedule) AdoptNewestRoster() {
 	}
 }
 
+// AdoptTopology must follow each decisions.Table.AdoptTopology.
+func (s *Schedule) AdoptTopology() {
+	if s.Topology != s.Decisions.Topology {
+		s.Topology = s.Decisions.Topology
+		s.newest, _ = s.Decisions.GetNewestRoster()
+		s.updateTiming()
+	}
+}
+
 // IsActive reports whether rounds run for slot. The next slot is active too, because a peer's clock can be slightly ahead.
 func (s *Schedule) IsActive(slot model.Slot) bool {
 	return slot <= s.ctx.Slot+1 && slot >= max(s.oldestActive, s.ctx.Slot-s.timing.ActiveSlots)

@@ -111,7 +111,7 @@ func (t *Transfer) HandleTimer(step.Timer) {
 	if !r.hasData && r.acceptors.completedCount > 0 || t.isResuming && r.others != (sweep{}) {
 		t.continueSweep(&r.others, r.request, topology.Cluster.GetSize(), func(index int) (model.NodeID, bool) {
 			id := model.NodeID((index + offset) % topology.Cluster.GetSize())
-			return id, !r.hasAnswered[id] && !topology.IsAcceptor(id)
+			return id, !r.hasAnswered[id] && !topology.IsAcceptor(id) && topology.Cluster.IsMember(id)
 		})
 	}
 	t.continueSweep(&r.acceptors, r.request, len(topology.Committee), func(index int) (model.NodeID, bool) {
@@ -164,9 +164,9 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 
 func (t *Transfer) finishIfComplete() {
 	r, topology, state := t.read, t.schedule.Topology, t.log.GetDiskStatus().State
-	hasAskedAll := len(r.hasAnswered) == topology.Cluster.GetSize() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= topology.Quorums.Majority
+	hasAskedAll := len(r.hasAnswered) >= topology.Cluster.CountMembers() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= topology.Quorums.Majority
 	// All but max_excluded controllers have stored each applied slot. This many without data would mean more than max_faults lost disks.
-	witnessQuorum := min(topology.Cluster.MaxExcluded+topology.Cluster.MaxFaults+1, topology.Cluster.GetSize())
+	witnessQuorum := min(topology.Cluster.MaxExcluded+topology.Cluster.MaxFaults+1, topology.Cluster.CountMembers())
 	isFirstStart := !r.hasData && state != model.DiskLost && r.noDataCount >= witnessQuorum && r.tally.CountAnswers() >= topology.Quorums.GetHorizonQuorum()
 	switch {
 	case state == model.DiskCurrent:

@@ -16,10 +16,10 @@ const TagSizeBytes = 10
 // Tag is a truncated MAC.
 type Tag [TagSizeBytes]byte
 
-// Authenticator computes and verifies tags.
+// Authenticator computes and verifies the tags of the datagrams to and from peer.
 type Authenticator interface {
-	Sign(message []byte) Tag
-	Verify(message []byte, tag Tag) bool
+	Sign(peer model.NodeID, message []byte) Tag
+	Verify(peer model.NodeID, message []byte, tag Tag) bool
 }
 
 // Keyring is the HMAC-SHA-256 Authenticator. It is not safe for concurrent use.
@@ -30,11 +30,9 @@ type Keyring struct {
 	digest []byte
 }
 
-// NewKeyring returns a keyring whose tags bind the wire version and the
-// cluster parameters. Call SetKeys before use.
-func NewKeyring(cluster model.Cluster) *Keyring {
-	cluster.Committee = membership.GetCommittee(&cluster)
-	digest := sha256.Sum256(fmt.Append(nil, "gridpact wire", Version, cluster))
+// NewKeyring returns a keyring whose tags bind the wire version, the cluster's ID and its committee. All peers share its keys. Call SetKeys before use.
+func NewKeyring(clusterID string, cluster model.Cluster) *Keyring {
+	digest := sha256.Sum256(fmt.Appendf(nil, "gridpact wire %d %q %d %v", Version, clusterID, cluster.MaxFaults, membership.GetCommittee(&cluster)))
 	return &Keyring{context: digest[:]}
 }
 
@@ -49,10 +47,12 @@ func (k *Keyring) SetKeys(signingKey []byte, otherKeys ...[]byte) {
 }
 
 // Sign returns the tag of message under the signing key.
-func (k *Keyring) Sign(message []byte) Tag { return Tag(k.computeTag(k.macs[0], message)) }
+func (k *Keyring) Sign(_ model.NodeID, message []byte) Tag {
+	return Tag(k.computeTag(k.macs[0], message))
+}
 
 // Verify reports whether any key yields tag for message.
-func (k *Keyring) Verify(message []byte, tag Tag) bool {
+func (k *Keyring) Verify(_ model.NodeID, message []byte, tag Tag) bool {
 	for _, mac := range k.macs {
 		if hmac.Equal(k.computeTag(mac, message), tag[:]) {
 			return true

@@ -89,7 +89,7 @@ func (e *Endpoint) Seal(receiver model.NodeID, unixTime time.Duration, messages 
 		message.code(&e.coder)
 		e.scratch = e.coder.buffer
 	}
-	tag := e.authenticator.Sign(e.scratch)
+	tag := e.authenticator.Sign(receiver, e.scratch)
 	datagram := make([]byte, 0, len(e.scratch)-prefixBytes+TagSizeBytes)
 	return append(append(datagram, e.scratch[prefixBytes:]...), tag[:]...)
 }
@@ -171,7 +171,7 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 	}
 	received := Received{Sender: parsed.sender, SentAt: time.Duration(parsed.timestamp) * time.Millisecond, HasFullTimestamp: parsed.kind.hasFullTimestamp()}
 	e.scratch = append(appendPrefix(e.scratch[:0], e.id, parsed.timestamp), datagram[:len(datagram)-TagSizeBytes]...)
-	if !e.authenticator.Verify(e.scratch, parsed.tag) {
+	if !e.authenticator.Verify(parsed.sender, e.scratch, parsed.tag) {
 		return received, ErrForged
 	}
 	if !received.HasFullTimestamp && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {

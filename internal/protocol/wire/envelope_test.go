@@ -2,9 +2,6 @@ package wire
 
 import (
 	"errors"
-	"fmt"
-	"math"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -28,7 +25,7 @@ var (
 )
 
 func newKeyring(cluster model.Cluster, keys ...[]byte) *Keyring {
-	keyring := NewKeyring(cluster)
+	keyring := NewKeyring("test", cluster)
 	keyring.SetKeys(keys[0], keys[1:]...)
 	return keyring
 }
@@ -74,54 +71,25 @@ func TestChangedDatagramsAreRefused(t *testing.T) {
 	}
 }
 
-// newFullCluster returns a cluster in which every list has elements.
-func newFullCluster() model.Cluster {
-	const size = 9
-	cluster := model.NewCluster(size, 1, 2)
-	cluster.Links, cluster.Committee = slices.Repeat([]model.Link{cluster.Link}, size), []model.NodeID{0, 2, 4, 6, 7}
-	cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = make([]uint32, size), make([]uint32, size)
-	cluster.Removed = []model.NodeID{8}
-	return cluster
-}
-
-// visitScalars visits every number and flag in value, with its path.
-func visitScalars(t *testing.T, path string, value reflect.Value, visit func(path string, scalar reflect.Value)) {
-	switch value.Kind() {
-	case reflect.Struct:
-		for description, field := range value.Fields() {
-			visitScalars(t, path+"."+description.Name, field, visit)
-		}
-	case reflect.Slice:
-		if value.Len() == 0 {
-			t.Errorf("%s is empty, expected newFullCluster to fill it", path)
-		}
-		for index := range value.Len() {
-			visitScalars(t, fmt.Sprintf("%s[%d]", path, index), value.Index(index), visit)
-		}
-	default:
-		visit(path, value)
-	}
-}
-
-func TestTagBindsTheReceiverAndEveryClusterParameter(t *testing.T) {
+func TestTagBindsTheReceiverTheClusterIDAndTheCommitteeOnly(t *testing.T) {
 	checkOpen(t, "other receiver", newEndpoint(receiverID+1), testNow, sealPull(testKeyring), ErrForged)
-	cluster, receiving := newFullCluster(), newKeyring(newFullCluster(), oldKey)
-	visitScalars(t, "cluster", reflect.ValueOf(&cluster).Elem(), func(path string, scalar reflect.Value) {
-		original := reflect.ValueOf(scalar.Interface())
-		switch {
-		case scalar.Kind() == reflect.Bool:
-			scalar.SetBool(!scalar.Bool())
-		case scalar.CanInt():
-			scalar.SetInt(scalar.Int() + 1)
-		case scalar.CanUint():
-			scalar.SetUint(scalar.Uint() + 1)
-		default:
-			scalar.SetFloat(math.Nextafter(scalar.Float(), math.Inf(1)))
-		}
-		checkOpen(t, "other "+path, newEndpointWith(receiverID, receiving), testNow, sealPull(newKeyring(cluster, oldKey)), ErrForged)
-		scalar.Set(original)
-		checkOpen(t, "same "+path, newEndpointWith(receiverID, receiving), testNow, sealPull(newKeyring(cluster, oldKey)), nil)
-	})
+	foreign := NewKeyring("other", testCluster)
+	foreign.SetKeys(oldKey)
+	checkOpen(t, "other cluster ID", newEndpoint(receiverID), testNow, sealPull(foreign), ErrForged)
+	for name, test := range map[string]struct {
+		modify   func(*model.Cluster)
+		expected error
+	}{
+		"committee":  {func(c *model.Cluster) { c.Committee[0] = testClusterSize - 1 }, ErrForged},
+		"max_faults": {func(c *model.Cluster) { c.MaxFaults-- }, ErrForged},
+		"members":    {func(c *model.Cluster) { c.Zones = slices.Concat(c.Zones, []int{0}) }, nil},
+		"policy":     {func(c *model.Cluster) { c.Policy.IsShadow = true }, nil},
+	} {
+		cluster := testCluster
+		cluster.Committee = membership.GetCommittee(&testCluster)
+		test.modify(&cluster)
+		checkOpen(t, "other "+name, newEndpoint(receiverID), testNow, sealPull(newKeyring(cluster, oldKey)), test.expected)
+	}
 }
 
 func TestTagIsTheSameWhetherOrNotTheDefaultCommitteeIsStated(t *testing.T) {
@@ -133,7 +101,7 @@ func TestTagIsTheSameWhetherOrNotTheDefaultCommitteeIsStated(t *testing.T) {
 func TestKeyRotationKeepsAdjacentStagesCompatible(t *testing.T) {
 	stages := [][][]byte{{oldKey}, {oldKey, newKey}, {newKey, oldKey}, {newKey}}
 	// One keyring passes through the stages, as a running controller's does.
-	receiving := NewKeyring(testCluster)
+	receiving := NewKeyring("test", testCluster)
 	for receiverStage, keys := range stages {
 		receiving.SetKeys(keys[0], keys[1:]...)
 		for senderStage, senderKeys := range stages {

@@ -93,8 +93,9 @@ func (c *coder) codeValue(value *model.Value) {
 	output := &value.Output
 	followsSetpoint, hasEncoded, hasTiming := output.Kilowatts == value.Kilowatts, output.Encoded != "", hasRosterTiming(value.Roster)
 	// The state of a standing setpoint is one byte, which needs no length.
-	isOneByte := len(output.Encoded) == 1
-	c.codeFlags(&value.Present, &output.Present, &followsSetpoint, &hasEncoded, &hasTiming, &isOneByte)
+	isOneByte, hasEpoch := len(output.Encoded) == 1, value.Epoch != model.EpochState{}
+	c.codeFlags(&value.Present, &output.Present, &followsSetpoint, &hasEncoded, &hasTiming, &isOneByte, &hasEpoch)
+	codeOptional(hasEpoch, &value.Epoch, c.codeEpochState)
 	codeOptional(value.Present, &value.Proposal, c.codeSetpoint)
 	c.codeRosterID(&value.Roster, hasTiming)
 	codeDefault(c, followsSetpoint, &output.Kilowatts, value.Kilowatts, c.codeUint32)

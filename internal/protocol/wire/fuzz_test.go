@@ -4,13 +4,15 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // acceptAll verifies every tag, so that arbitrary bytes reach the body decoders.
 type acceptAll struct{}
 
-func (acceptAll) Sign([]byte) Tag         { return Tag{} }
-func (acceptAll) Verify([]byte, Tag) bool { return true }
+func (acceptAll) Sign(model.NodeID, []byte) Tag         { return Tag{} }
+func (acceptAll) Verify(model.NodeID, []byte, Tag) bool { return true }
 
 func sealExamples(f *testing.F) (datagrams [][]byte) {
 	for _, message := range listExamples() {

@@ -27,7 +27,8 @@ type Ack struct {
 func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Votes != roster.Votes{}
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
-	c.codeFlags(&m.ForSubtree, &m.ForGroup, &m.HasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass)
+	c.codeFlags(&m.ForSubtree, &m.ForGroup, &m.HasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
+		&m.Readiness.HasUnready, &m.Readiness.HasSyncedHolder)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
@@ -142,13 +143,20 @@ func (m *Roster) code(c *coder) {
 }
 
 // Draft asks a coordinator of Slot to propose the roster ID, which follows from the acknowledgement round of Anchor.
+// With roster.UnknownID it is an origin's request for a change of the configuration.
 type Draft struct {
 	Slot, Anchor model.Slot
 	ID           model.RosterID
+	// NextEpoch is the epoch state that should follow BaseEpoch. The roster belongs to it.
+	BaseEpoch, NextEpoch model.EpochState
 }
 
 func (m *Draft) code(c *coder) {
 	c.codeSlot(&m.Slot)
 	c.codeSlot(&m.Anchor)
-	c.codeRosterID(&m.ID, true)
+	hasTiming, hasEpochs := hasRosterTiming(m.ID), m.BaseEpoch != model.EpochState{} || m.NextEpoch != m.BaseEpoch
+	c.codeFlags(&hasTiming, &hasEpochs)
+	c.codeRosterID(&m.ID, hasTiming)
+	codeOptional(hasEpochs, &m.BaseEpoch, c.codeEpochState)
+	codeOptional(hasEpochs, &m.NextEpoch, c.codeEpochState)
 }

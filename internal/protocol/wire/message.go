@@ -37,6 +37,8 @@ const (
 	kindPruned
 	kindReplicate
 	kindPairVote
+	kindChunkRequest
+	kindChunk
 	kindCount
 )
 
@@ -81,6 +83,8 @@ var messageTypes = [kindCount]messageType{
 	kindResume:       describeType[Resume](),
 	kindPruned:       describeType[Pruned](),
 	kindReplicate:    describeType[Replicate](),
+	kindChunkRequest: describeType[ChunkRequest](),
+	kindChunk:        describeType[Chunk](),
 }
 
 func getKind(message Message) kind {

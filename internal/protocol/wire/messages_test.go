@@ -93,6 +93,11 @@ func listExamples() []Message {
 		&Adopt{Vote: consensus.Predecessor{Slot: testSlot - 52, Ballot: consensus.PreparedBallot, Value: heldValue}},
 		&Resume{Slot: testSlot},
 		&Pruned{End: testSlot - 1536},
+		&Decide{Slot: testSlot, Round: 2, Value: model.Value{Epoch: model.EpochState{ChangeCount: 3}}},
+		&Draft{Slot: testSlot, BaseEpoch: model.EpochState{ChangeCount: 40}, NextEpoch: model.EpochState{ChangeCount: 40, Stage: model.StagePreparing, Origin: 999, Hash: 1<<64 - 1, Since: testSlot}},
+		&ProbeReply{Configuration: ConfigurationID{Epoch: 2, ShortHash: 1<<32 - 1}},
+		&ChunkRequest{Key: ConfigurationKey{Epoch: 2, Hash: 7}, Base: 9},
+		&Chunk{ChunkRequest: ChunkRequest{Key: ConfigurationKey{Epoch: 2}, Checksum: 5, Offset: 800}, Size: 803, Data: "end"},
 	}
 }
 

@@ -40,6 +40,7 @@ type ProbeReply struct {
 	Disk          model.DiskStatus
 	// IsWaitingForDisks states that nothing is decided, and that too few of the acceptors that the sender reaches have current disks.
 	IsWaitingForDisks bool
+	Configuration     ConfigurationID
 }
 
 func (m *ProbeReply) code(c *coder) {
@@ -53,6 +54,8 @@ func (m *ProbeReply) code(c *coder) {
 	c.codeSlot(&m.Origin)
 	c.codeDuration(&m.SyncDuration)
 	c.codeDiskStatus(&m.Disk, &m.IsWaitingForDisks)
+	c.codeUint32(&m.Configuration.Epoch)
+	c.codeUint32(&m.Configuration.ShortHash)
 }
 
 // Fetch asks a peer for its decisions of Count slots, from Last downward.

@@ -1,0 +1,202 @@
+// Package distribution fetches the configurations that a controller lacks, and serves those that it holds.
+//
+// A receiver pulls one chunk at a time, so no link gets more than it has asked for. A new configuration follows a tree of idle
+// controllers below its origin, each of which serves the chunks that it already has. After a timeout, a receiver asks any peer.
+package distribution
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	timerRequest step.TimerKind = iota
+	timerServe
+)
+
+const (
+	// fanOut chunks of the largest size fit into maxLinkTime on the reference link. 1,000 controllers then need six levels.
+	fanOut = 3
+	// timeoutSlots allows for a source that serves once in each slot, and skips one for a rotating role.
+	// It doubles after each attemptsPerDoubling requests without an answer, maxDoublings times.
+	timeoutSlots, attemptsPerDoubling, maxDoublings = 3, 8, 4
+)
+
+// Need is a configuration that the controller lacks. The zero value is "none".
+type Need struct {
+	Key wire.ConfigurationKey
+	// Base is the most similar configuration that the controller holds.
+	Base model.ConfigurationHash
+	// Announcement is the state that asks all controllers to fetch the configuration, or zero.
+	Announcement model.EpochState
+	// IsUrgent asks an acceptor in every slot, because nothing is decided meanwhile.
+	IsUrgent bool
+}
+
+// Receiver is the owner of the catalog.
+type Receiver interface {
+	GetNeed(isStalled bool) Need
+	AddItem(item *catalog.Item)
+}
+
+type download struct {
+	Need
+	// received is nil before the first chunk.
+	received *payload
+	source   model.NodeID
+	// failureCount counts the timeouts since the last chunk. The next one expires at the start of retrySlot.
+	failureCount int
+	retrySlot    model.Slot
+}
+
+// Distributor belongs to one controller.
+type Distributor struct {
+	step.Timers
+	ctx      *step.Context
+	schedule *schedule.Schedule
+	catalog  *catalog.Catalog
+	receiver Receiver
+	download download
+	server
+}
+
+// New returns a distributor that serves items, and fetches what receiver needs.
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, items *catalog.Catalog, receiver Receiver) *Distributor {
+	return &Distributor{ctx: ctx, schedule: slotSchedule, catalog: items, receiver: receiver}
+}
+
+// StartSlot schedules the slot's request and chunks.
+func (d *Distributor) StartSlot() {
+	d.startServing()
+	running := &d.download
+	// The second condition holds after the time has gone back.
+	if d.UpdateNeed(); running.Key.Epoch == 0 || d.HasTimer(timerRequest, 0) || d.ctx.Slot < running.retrySlot && d.ctx.Slot > running.retrySlot-2*timeoutSlots<<maxDoublings {
+		return
+	}
+	// One timeout is most likely a lost datagram, if the source has served before.
+	if running.failureCount++; running.failureCount > 1 || running.received == nil {
+		running.source = d.choosePeer()
+	}
+	d.SetTimer(timerRequest, 0, d.schedule.DrawQuietTime())
+}
+
+// UpdateNeed starts or drops a download if the receiver's need has changed.
+func (d *Distributor) UpdateNeed() {
+	need := d.receiver.GetNeed(d.schedule.IsStalled())
+	if need.Key == d.download.Key {
+		d.download.Need = need
+		return
+	}
+	d.CancelTimer(timerRequest, 0)
+	if d.download = (download{Need: need}); need.Key.Epoch == 0 {
+		return
+	}
+	parent, depth := d.findParent(need.Announcement)
+	if depth == 0 {
+		parent = d.choosePeer()
+	}
+	d.download.source, d.download.retrySlot = parent, d.ctx.Slot+model.Slot(2*depth)
+	d.SetTimer(timerRequest, 0, max(d.ctx.Now, d.schedule.DrawQuietTime()))
+}
+
+// choosePeer alternates with the acceptors, which are the only peers of an old cluster file that are certain to be members.
+func (d *Distributor) choosePeer() model.NodeID {
+	if d.download.IsUrgent && d.download.failureCount%4 != 3 || d.download.failureCount%4 == 1 {
+		return d.schedule.ChooseAcceptor()
+	}
+	return d.schedule.ChooseIdlePeer()
+}
+
+// findParent returns the controller's parent and depth in the tree of an announcement. The depth is 0 if it has no position there, or has missed the start.
+// The tree is a heap of the origin, the idle controllers on good links, and then the other listed ones.
+func (d *Distributor) findParent(announcement model.EpochState) (parent model.NodeID, depth int) {
+	members := d.schedule.Decisions.GetDecidedRoster(announcement.Since)
+	if members == nil || d.ctx.Slot-announcement.Since > d.schedule.GetStaleAge() {
+		return 0, 0
+	}
+	topology, layout := d.schedule.Topology.GetTopologyOf(members), d.schedule.GetLayout(announcement.Since)
+	order, isPlaced := []model.NodeID{announcement.Origin}, make([]bool, topology.Cluster.GetSize())
+	appendListed := func(id model.NodeID) {
+		if !isPlaced[id] && id != announcement.Origin && members.Lists(id) {
+			order, isPlaced[id] = append(order, id), true
+		}
+	}
+	for _, mustBeIdle := range []bool{true, false} {
+		for rank := range layout.GetServerCount() {
+			if id := layout.GetServer(rank); members.IsPreferred(id) && (!mustBeIdle || layout.GetPosition(id).IsLeaf() && !topology.IsAcceptor(id)) {
+				appendListed(id)
+			}
+		}
+	}
+	for _, id := range topology.Cluster.ListMembers() {
+		appendListed(id)
+	}
+	rank := max(0, slices.Index(order, d.ctx.ID))
+	for ancestor := rank; ancestor > 0; ancestor = (ancestor - 1) / fanOut {
+		depth++
+	}
+	return order[(rank-1)/fanOut], depth
+}
+
+// HandleTimer runs a timer that is due.
+func (d *Distributor) HandleTimer(timer step.Timer) {
+	if timer.Kind == timerServe {
+		d.serveWaiters()
+	} else {
+		d.sendRequest()
+	}
+}
+
+func (d *Distributor) sendRequest() {
+	running := &d.download
+	request := &wire.ChunkRequest{Key: running.Key, Base: running.Base}
+	timeout := timeoutSlots + model.GetSlot(2*d.schedule.GetOwnPath().GetHop(d.schedule.GetTiming().Core))
+	if running.received != nil {
+		request.Checksum, request.Offset = running.received.checksum, len(running.received.data)
+	} else if running.IsUrgent {
+		timeout = 1
+	}
+	if d.ctx.Send(running.source, budget.Recovery, request) {
+		running.retrySlot = max(running.retrySlot, d.ctx.Slot+timeout<<min(running.failureCount/attemptsPerDoubling, maxDoublings))
+	}
+}
+
+// HandleChunk continues the download.
+func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
+	running := &d.download
+	if running.Key.Epoch == 0 || chunk.Key != running.Key {
+		return
+	}
+	if chunk.Offset == 0 && (running.received == nil || from == running.source && chunk.Checksum != running.received.checksum) {
+		running.received = &payload{key: chunk.Key, base: chunk.Base, checksum: chunk.Checksum, size: chunk.Size}
+	}
+	received := running.received
+	if received == nil || chunk.Checksum != received.checksum || chunk.Offset != len(received.data) {
+		return
+	}
+	received.data = append(received.data, chunk.Data...)
+	running.source, running.failureCount, running.retrySlot = from, 0, 0
+	if d.scheduleServing(); len(received.data) < received.size {
+		// A slow link takes one chunk per slot.
+		delay := time.Duration(0)
+		if 2*d.getSerializationTime(d.ctx.ID, len(chunk.Data)) > maxLinkTime {
+			delay = model.SlotDuration / 2
+		}
+		d.SetTimer(timerRequest, 0, d.ctx.Now+delay)
+		return
+	}
+	// An unreadable payload is fetched again from another peer.
+	if item, err := received.decompressItem(d.catalog); err == nil {
+		d.cachePayload(received)
+		d.receiver.AddItem(item)
+	}
+	running.received = nil
+	d.UpdateNeed()
+}

@@ -1,0 +1,136 @@
+package distribution
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	// maxLinkTime is for how long chunks may occupy a link in one slot. The schedule leaves a fifth of the slot free.
+	maxLinkTime = model.SlotDuration / 10
+	// chunkHeaderBytes is about the rest of a chunk's UDP payload. minChunkBytes keeps that from being most of the traffic on the slowest links.
+	chunkHeaderBytes, minChunkBytes = 48, 96
+	maxWaiters, cachedPayloads      = 8, 4
+	// maxWaitSlots covers the time in which the first chunk reaches the lowest level of the largest tree.
+	maxWaitSlots = 20
+)
+
+// waiter is a request that has not been answered.
+type waiter struct {
+	id      model.NodeID
+	request wire.ChunkRequest
+	slot    model.Slot
+}
+
+type server struct {
+	waiters []waiter
+	// payloads holds those that were last built or received.
+	payloads []*payload
+	// usedLinkTime is that of this slot's chunks. They leave from windowStart on, which is 0 until it is drawn.
+	usedLinkTime, windowStart time.Duration
+}
+
+func (s *server) cachePayload(added *payload) {
+	s.payloads = append(s.payloads[max(0, len(s.payloads)+1-cachedPayloads):], added)
+}
+
+func (d *Distributor) startServing() {
+	d.usedLinkTime, d.windowStart = 0, 0
+	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool { return w.slot < d.ctx.Slot-maxWaitSlots || w.slot > d.ctx.Slot })
+	d.scheduleServing()
+}
+
+// scheduleServing keeps the chunks within one window between two decisions.
+func (d *Distributor) scheduleServing() {
+	if len(d.waiters) == 0 {
+		return
+	}
+	if d.windowStart == 0 {
+		d.windowStart = d.schedule.DrawQuietTime()
+	}
+	if d.ctx.Now < d.windowStart+2*maxLinkTime {
+		d.SetTimer(timerServe, 0, max(d.ctx.Now, d.windowStart))
+	}
+}
+
+func (d *Distributor) findItem(key wire.ConfigurationKey) *catalog.Item {
+	if key.Hash == 0 {
+		return d.catalog.FindCommitted(key.Epoch)
+	}
+	return d.catalog.FindByHash(key.Hash)
+}
+
+// HandleRequest queues a request for a configuration that the controller holds, or that it fetches from an origin itself.
+func (d *Distributor) HandleRequest(from model.NodeID, request *wire.ChunkRequest) {
+	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool { return w.id == from })
+	// The sender can be ahead by the decision that announces the hash.
+	mayArrive := request.Key.Hash != 0 && request.Key.Epoch > d.catalog.GetCurrent().Epoch
+	if from != d.ctx.ID && len(d.waiters) < maxWaiters && (mayArrive || d.findItem(request.Key) != nil) {
+		d.waiters = append(d.waiters, waiter{from, *request, d.ctx.Slot})
+		d.scheduleServing()
+	}
+}
+
+// findPayload returns what answers request, or nil. It can be incomplete.
+func (d *Distributor) findPayload(request wire.ChunkRequest) *payload {
+	base := d.catalog.FindByHash(request.Base)
+	if base == nil {
+		request.Base = 0
+	}
+	if index := slices.IndexFunc(d.payloads, func(cached *payload) bool { return cached.canAnswer(&request) }); index >= 0 {
+		return d.payloads[index]
+	}
+	if item := d.findItem(request.Key); item != nil {
+		built := compressItem(request.Key, item, base)
+		d.cachePayload(built)
+		return built
+	}
+	if d.download.received.canAnswer(&request) {
+		return d.download.received
+	}
+	return nil
+}
+
+// getSerializationTime returns for how long a chunk of dataBytes occupies the link of id.
+func (d *Distributor) getSerializationTime(id model.NodeID, dataBytes int) time.Duration {
+	members, _ := d.schedule.Decisions.GetNewestRoster()
+	return d.schedule.Topology.GetScheduledLink(id, members.GetSlowdown(id)).GetSerializationTime(chunkHeaderBytes + dataBytes)
+}
+
+// getChunkBytes returns the largest size, by halving, that occupies neither the link of receiver nor the own for more than maxLinkTime.
+func (d *Distributor) getChunkBytes(receiver model.NodeID) int {
+	size := wire.MaxChunkBytes
+	for size/2 >= minChunkBytes && max(d.getSerializationTime(receiver, size), d.getSerializationTime(d.ctx.ID, size)) > maxLinkTime {
+		size /= 2
+	}
+	return size
+}
+
+func (d *Distributor) serveWaiters() {
+	if d.schedule.IsBusyRoot(d.ctx.ID) && !d.schedule.IsStalled() {
+		return
+	}
+	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool {
+		source, offset := d.findPayload(w.request), 0
+		if source != nil && source.checksum == w.request.Checksum {
+			offset = w.request.Offset
+		}
+		if source == nil || offset >= len(source.data) || d.ctx.Governor.GetRemaining(budget.Reply) == 0 {
+			return false
+		}
+		data := source.data[offset:min(len(source.data), offset+d.getChunkBytes(w.id))]
+		linkTime := d.getSerializationTime(d.ctx.ID, len(data))
+		if d.usedLinkTime > 0 && d.usedLinkTime+linkTime > maxLinkTime {
+			return false
+		}
+		d.usedLinkTime += linkTime
+		header := wire.ChunkRequest{Key: source.key, Base: source.base, Checksum: source.checksum, Offset: offset}
+		d.ctx.Reply(w.id, budget.Reply, &wire.Chunk{ChunkRequest: header, Size: source.size, Data: string(data)})
+		return true
+	})
+}

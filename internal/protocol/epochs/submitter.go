@@ -1,0 +1,139 @@
+package epochs
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const timerRequest step.TimerKind = 0
+
+const (
+	// firstCommandID keeps the IDs of changes apart from those of the other commands.
+	firstCommandID = 1 << 62
+	// requestSlots is for how long an origin asks the coordinators. It outlasts the starting stage of the previous change.
+	requestSlots = 80
+)
+
+// submission is the one change that a controller has taken.
+type submission struct {
+	item *catalog.Item
+	// The origin has asked for slots up to lastRequested, and asks for none after lastSlot.
+	lastRequested, lastSlot model.Slot
+	// wasAnnounced is set once a timely slot has named item.
+	wasAnnounced bool
+}
+
+// Submitter is the origin's part in a change.
+type Submitter struct {
+	step.Timers
+	ctx      *step.Context
+	schedule *schedule.Schedule
+	tracker  *Tracker
+	// running is nil unless a change, with the ID commandID, waits for its result.
+	running   *submission
+	commandID uint64
+}
+
+// NewSubmitter returns a submitter without a change.
+func NewSubmitter(ctx *step.Context, slotSchedule *schedule.Schedule, tracker *Tracker) *Submitter {
+	return &Submitter{ctx: ctx, schedule: slotSchedule, tracker: tracker, commandID: firstCommandID}
+}
+
+func describeRival(origin model.NodeID) error {
+	return fmt.Errorf("%w: a change of the configuration through controller %d is in progress", model.ErrCommandSuperseded, origin)
+}
+
+// BuildItem returns the configuration that change asks for, or why the cluster cannot take it now.
+func (s *Submitter) BuildItem(change *model.ConfigurationChange) (*catalog.Item, error) {
+	current, state := s.tracker.Catalog.GetCurrent(), s.tracker.newest
+	switch {
+	case !current.IsCommitted || current.Epoch != state.GetEpoch() || s.tracker.newestSlot == 0:
+		return nil, fmt.Errorf("%w: no decision has confirmed its configuration yet", model.ErrUndeliverable)
+	case change.BaseEpoch != current.Epoch:
+		return nil, fmt.Errorf("%w: the change is based on epoch=%d, expected %d, which is in force", model.ErrCommandSuperseded, change.BaseEpoch, current.Epoch)
+	case s.running != nil:
+		return nil, describeRival(s.ctx.ID)
+	case state.Stage != model.StageStable && state.Stage != model.StageStarting:
+		return nil, describeRival(state.Origin)
+	}
+	item, err := buildSuccessor(current.Configuration, change.ConfigurationContent, s.ctx.ID)
+	if members, _ := s.schedule.Decisions.GetNewestRoster(); err == nil {
+		err = checkAbsences(&current.Cluster, &item.Cluster, members)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", model.ErrRefused, err)
+	}
+	return item, nil
+}
+
+// SubmitItem starts the change to a result of BuildItem, and returns its command ID.
+func (s *Submitter) SubmitItem(item *catalog.Item) uint64 {
+	s.running = &submission{item: item, lastSlot: s.ctx.Slot + requestSlots}
+	s.commandID++
+	return s.commandID
+}
+
+// StartSlot reports the result, or repeats the request.
+func (s *Submitter) StartSlot() {
+	if s.UpdateResult(); s.running != nil {
+		hop := s.schedule.GetOwnPath().GetHop(s.schedule.GetTiming().Core)
+		s.SetTimer(timerRequest, 0, min(s.schedule.DrawQuietTime(), (s.ctx.Slot+1).GetStart()-hop))
+	}
+}
+
+// HandleTimer asks the coordinators of the next slot to announce the change.
+func (s *Submitter) HandleTimer(step.Timer) {
+	running, state, slot := s.running, s.tracker.newest, s.ctx.Slot+1
+	if running == nil || running.wasAnnounced || slot > running.lastSlot || state.Stage != model.StageStable || state.GetEpoch()+1 != running.item.Epoch {
+		return
+	}
+	running.lastRequested = slot
+	next := model.EpochState{ChangeCount: state.ChangeCount, Stage: model.StagePreparing, Hash: running.item.Hash, Origin: s.ctx.ID}
+	s.ctx.SendToAll(s.schedule.GetRoles(slot).Coordinators, budget.Current, &wire.Draft{Slot: slot, BaseEpoch: state, NextEpoch: next})
+}
+
+// UpdateResult follows the tracker's newest timely slot, from which all later ones derive.
+func (s *Submitter) UpdateResult() {
+	running, state, slot := s.running, s.tracker.newest, s.tracker.newestSlot
+	if running == nil {
+		return
+	}
+	switch committed := s.tracker.Catalog.FindCommitted(running.item.Epoch); {
+	case committed != nil && committed.Hash != running.item.Hash:
+		s.reportResult(fmt.Errorf("%w: epoch %d is a change through controller %d", model.ErrCommandSuperseded, committed.Epoch, committed.Origin))
+	case committed != nil:
+		// By then the other controllers have applied the epoch's first slot too.
+		if slot > committed.StartSlot+s.schedule.Decisions.GetActionDelay() {
+			s.reportResult(nil)
+		}
+	case state.Hash == running.item.Hash:
+		running.wasAnnounced = true
+		s.tracker.AddItem(running.item)
+	case state.GetEpoch() >= running.item.Epoch || slot < running.lastRequested:
+		// The controller has yet to fetch the committed configuration, or a request can still be taken.
+	case running.wasAnnounced:
+		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v; "+
+			"a link may be too slow for it, a build too old, or a site whose replicas change may be down together with them", model.ErrCommandExpired, preparationSlots*model.SlotDuration))
+	case state.Stage != model.StageStable && state.Stage != model.StageStarting:
+		s.reportResult(describeRival(state.Origin))
+	case slot >= running.lastSlot:
+		s.reportResult(fmt.Errorf("%w: no slot has taken the change within %v", model.ErrCommandExpired, requestSlots*model.SlotDuration))
+	}
+}
+
+func (s *Submitter) reportResult(err error) {
+	event := model.Event{Kind: model.EventCommandDone, Slot: s.tracker.newestSlot, CommandID: s.commandID, CommandError: err}
+	if err != nil {
+		event.Kind = model.EventCommandFailed
+	} else {
+		event.Configuration = s.tracker.Catalog.FindCommitted(s.running.item.Epoch).Configuration
+	}
+	s.running = nil
+	s.ctx.Emit(event)
+}

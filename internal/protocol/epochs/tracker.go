@@ -1,0 +1,262 @@
+// Package epochs changes the configuration of a running cluster. Each value carries a model.EpochState, which a slot inherits from its
+// predecessor. An origin requests a change, every controller prepares it, and a certifier that finds all of them ready drafts the first roster of the new epoch.
+//
+// Two branches of the output chain can start different configurations under one epoch, but only one can be timely. That one is committed.
+// Values name its hash until a timely slot's round shows that the controllers have stored this, so an epoch without a hash is always the committed one.
+package epochs
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/distribution"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	// syncTimeoutSlots is how long a change waits for a controller's disk. Without the record, that controller fetches it again after a restart.
+	syncTimeoutSlots = 8
+	// requiredSlots is for how long a controller fetches the configuration of a vote from which it had to continue.
+	requiredSlots = 32
+)
+
+// Tracker follows the epochs of the timely decisions, and is the only writer of a controller's catalog.
+type Tracker struct {
+	Catalog *catalog.Catalog
+	// HasUnhandledChange is set when the result of FindTopology or GetPending may have changed. The caller resets it.
+	HasUnhandledChange bool
+	// HasContradiction is set once ObserveConfigurationID has reported false.
+	HasContradiction bool
+
+	ctx *step.Context
+	// newest is the state of newestSlot, the newest timely slot.
+	newest     model.EpochState
+	newestSlot model.Slot
+	// known is the newest committed configuration of which the controller has heard, held or not.
+	known wire.ConfigurationID
+	// required is the last state for which the controller could not coordinate, in requiredSlot.
+	required     model.EpochState
+	requiredSlot model.Slot
+	topologies   map[model.ConfigurationHash]*overlay.Topology
+	// The last write was in writtenSlot.
+	writtenSequence, syncedSequence uint64
+	writtenSlot                     model.Slot
+}
+
+// NewTracker returns a tracker that has seen no decision.
+func NewTracker(ctx *step.Context, items *catalog.Catalog) *Tracker {
+	t := &Tracker{Catalog: items, ctx: ctx, topologies: map[model.ConfigurationHash]*overlay.Topology{}}
+	if committed := items.GetNewestCommitted(); committed != nil {
+		t.known = getID(committed)
+	}
+	return t
+}
+
+func getID(item *catalog.Item) wire.ConfigurationID {
+	if !item.IsCommitted {
+		return wire.ConfigurationID{ShortHash: uint32(item.Hash)}
+	}
+	return wire.ConfigurationID{Epoch: item.Epoch, ShortHash: uint32(item.Hash)}
+}
+
+func (t *Tracker) getCommittedEpoch() uint32 {
+	if committed := t.Catalog.GetNewestCommitted(); committed != nil {
+		return committed.Epoch
+	}
+	return 0
+}
+
+// IsRemoved reports whether the configuration in force has removed the controller.
+func (t *Tracker) IsRemoved() bool { return !t.Catalog.GetCurrent().Cluster.IsMember(t.ctx.ID) }
+
+// IsFileRefuted reports whether the controller runs on a cluster file that is known not to be in force.
+func (t *Tracker) IsFileRefuted() bool {
+	return t.known.Epoch != 0 && !t.Catalog.GetCurrent().IsCommitted
+}
+
+// GetPending returns the configuration that the newest timely slot prepares, or nil unless the controller holds it.
+func (t *Tracker) GetPending() *model.Configuration {
+	if pending := t.Catalog.GetPending(); pending != nil && pending.Hash == t.newest.Hash {
+		return pending.Configuration
+	}
+	return nil
+}
+
+// GetStatus returns what the controller knows of the configurations.
+func (t *Tracker) GetStatus() model.ConfigurationStatus {
+	return model.ConfigurationStatus{
+		Current: t.Catalog.GetCurrent().Configuration, Pending: t.GetPending(), Stage: t.newest.Stage,
+		IsFetching: t.GetNeed(false).Key.Epoch > t.getCommittedEpoch(), IsRemoved: t.IsRemoved(),
+	}
+}
+
+// GetKnownEpoch returns the newest epoch that is known to be committed, or 0.
+func (t *Tracker) GetKnownEpoch() uint32 {
+	if t.newest.ChangeCount > 0 {
+		return max(t.known.Epoch, t.newest.GetEpoch())
+	}
+	return t.known.Epoch
+}
+
+// findItem returns the configuration of a slot with state, or nil.
+func (t *Tracker) findItem(state model.EpochState) *catalog.Item {
+	switch {
+	case state.Stage == model.StageStarting:
+		return t.Catalog.FindByHash(state.Hash)
+	case state.GetEpoch() == 1 && t.known.Epoch == 0:
+		return t.Catalog.GetCurrent()
+	default:
+		return t.Catalog.FindCommitted(state.GetEpoch())
+	}
+}
+
+// FindTopology returns the topology of a slot with state, or nil unless the controller holds its configuration and can be a member in it.
+func (t *Tracker) FindTopology(state model.EpochState) *overlay.Topology {
+	return t.FindTopologyOf(t.findItem(state))
+}
+
+// FindTopologyOf is FindTopology for a configuration, which can be nil.
+func (t *Tracker) FindTopologyOf(item *catalog.Item) *overlay.Topology {
+	if item == nil || !item.Cluster.IsMember(t.ctx.ID) || item.ProtocolVersion > model.ProtocolVersion {
+		return nil
+	}
+	if t.topologies[item.Hash] == nil {
+		t.topologies[item.Hash] = t.Catalog.BuildTopology(item)
+	}
+	return t.topologies[item.Hash]
+}
+
+// GetStartTopology returns that of the current configuration. The components need one in which the
+// controller has a position. So a removed controller gets a substitute, to which no roster is ever bound.
+func (t *Tracker) GetStartTopology() *overlay.Topology {
+	current := t.Catalog.GetCurrent()
+	if topology := t.FindTopologyOf(current); topology != nil {
+		return topology
+	}
+	cluster := current.Cluster
+	cluster.Removed = slices.DeleteFunc(slices.Clone(cluster.Removed), func(id model.NodeID) bool { return id == t.ctx.ID })
+	return overlay.NewTopology(cluster)
+}
+
+// ObserveTimely takes the state of a timely slot. hasFloor proves that a majority of the acceptors has the controller's cluster file, unless one has stated an epoch.
+func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloor bool) {
+	// The second condition holds after the time has gone back.
+	if slot > t.newestSlot || t.newestSlot > t.ctx.Slot+1 {
+		t.HasUnhandledChange = t.HasUnhandledChange || state != t.newest
+		t.newest, t.newestSlot = state, slot
+	}
+	if t.GetKnownEpoch() == 0 && hasFloor {
+		t.AddItem(t.Catalog.GetCurrent().BuildCommitted(0))
+	}
+	t.commitPending()
+}
+
+func (t *Tracker) commitPending() {
+	if t.newest.Stage == model.StageStarting && t.GetPending() != nil {
+		t.AddItem(t.Catalog.GetPending().BuildCommitted(t.newest.Since))
+	}
+}
+
+// GetConfigurationID returns what the controller states in a probe reply.
+func (t *Tracker) GetConfigurationID() wire.ConfigurationID {
+	if t.known.Epoch == 0 {
+		return getID(t.Catalog.GetCurrent())
+	}
+	return t.known
+}
+
+// ObserveConfigurationID takes what an acceptor states, and reports false if that contradicts what the controller would state.
+// Such a reply counts for no frame and no floor, so only the cluster file of a majority of the acceptors can become epoch 1.
+func (t *Tracker) ObserveConfigurationID(stated wire.ConfigurationID) (isCompatible bool) {
+	if stated.Epoch <= t.known.Epoch {
+		isCompatible = stated.Epoch < t.known.Epoch || stated == t.GetConfigurationID()
+		t.HasContradiction = t.HasContradiction || !isCompatible
+		return isCompatible
+	}
+	t.known, t.HasUnhandledChange = stated, true
+	if file := t.Catalog.GetCurrent(); stated.Epoch == 1 && stated.ShortHash == uint32(file.Hash) {
+		t.AddItem(file.BuildCommitted(0))
+	}
+	return true
+}
+
+// AddItem stores a configuration, unless the catalog already has it.
+func (t *Tracker) AddItem(item *catalog.Item) {
+	if !t.Catalog.AddItem(item) {
+		return
+	}
+	if item.IsCommitted && item.Epoch >= t.known.Epoch {
+		t.known = getID(item)
+	}
+	t.writtenSequence, t.writtenSlot, t.HasUnhandledChange = t.writtenSequence+1, t.ctx.Slot, true
+	effects := t.ctx.Effects
+	effects.ConfigurationSequence, effects.Configurations = t.writtenSequence, append(effects.Configurations, model.ConfigurationRecord{Epoch: item.Epoch, Encoded: item.Record})
+	event := model.Event{Kind: model.EventConfigurationStored, Slot: item.StartSlot, Configuration: item.Configuration}
+	if item == t.Catalog.GetCurrent() {
+		event.Kind = model.EventConfigurationChanged
+	}
+	t.ctx.Emit(event)
+	maps.DeleteFunc(t.topologies, func(hash model.ConfigurationHash, _ *overlay.Topology) bool {
+		held := t.Catalog.FindByHash(hash)
+		return held == nil || held.Epoch+1 < t.getCommittedEpoch()
+	})
+	t.commitPending()
+}
+
+// HandleSync confirms the writes up to an Effects.ConfigurationSequence.
+func (t *Tracker) HandleSync(sequence uint64) { t.syncedSequence = max(t.syncedSequence, sequence) }
+
+// GetReadiness returns what the controller states about the change in its acknowledgement of a slot with state.
+func (t *Tracker) GetReadiness(state model.EpochState) knowledge.Readiness {
+	if state.Stage == model.StageStable {
+		return knowledge.Readiness{}
+	}
+	item, isSynced := t.Catalog.FindByHash(state.Hash), t.syncedSequence == t.writtenSequence
+	if item == nil || item.ProtocolVersion > model.ProtocolVersion || state.Stage == model.StageStarting && !item.IsCommitted {
+		return knowledge.Readiness{HasUnready: true}
+	}
+	return knowledge.Readiness{HasUnready: !isSynced && t.ctx.Slot < t.writtenSlot+syncTimeoutSlots, HasSyncedHolder: isSynced}
+}
+
+// GetNeed implements distribution.Receiver.
+func (t *Tracker) GetNeed(isStalled bool) distribution.Need {
+	current, pending, committedEpoch := t.Catalog.GetCurrent(), t.Catalog.GetPending(), t.getCommittedEpoch()
+	need := distribution.Need{Base: current.Hash, IsUrgent: isStalled}
+	switch {
+	case t.GetKnownEpoch() > committedEpoch:
+		need.Key.Epoch, need.IsUrgent = t.GetKnownEpoch(), true
+	case t.ctx.Slot < t.requiredSlot+requiredSlots && t.required.GetEpoch() > committedEpoch && t.findItem(t.required) == nil:
+		if need.Key.Epoch = t.required.GetEpoch(); t.required.Stage == model.StageStarting {
+			need.Key.Hash = t.required.Hash
+		}
+	case t.newest.Stage == model.StagePreparing && t.newest.GetEpoch() == committedEpoch && t.GetPending() == nil && !isStalled:
+		need.Key, need.Announcement = wire.ConfigurationKey{Epoch: committedEpoch + 1, Hash: t.newest.Hash}, t.newest
+	case isStalled && pending != nil && slices.Contains(current.Cluster.Committee, t.ctx.ID):
+		// The roles of a stall follow the configuration in force, so all acceptors must learn whether another one has committed this.
+		need.Key.Epoch = pending.Epoch
+	case !isStalled:
+		need.Key.Epoch, need.Base = t.findMissingEpoch()
+	}
+	if pending != nil && pending.Epoch == need.Key.Epoch && need.Key.Hash == 0 {
+		need.Base = pending.Hash
+	}
+	return need
+}
+
+// findMissingEpoch returns the newest earlier epoch within the retention that the catalog lacks, or 0, and the hash of its successor.
+func (t *Tracker) findMissingEpoch() (uint32, model.ConfigurationHash) {
+	retentionStart := t.ctx.Slot - model.Slot(t.Catalog.GetCurrent().Cluster.RetentionSlots)
+	for later := t.Catalog.GetNewestCommitted(); later != nil && later.Epoch > 1 && later.StartSlot > retentionStart; {
+		earlier := t.Catalog.FindCommitted(later.Epoch - 1)
+		if earlier == nil {
+			return later.Epoch - 1, later.Hash
+		}
+		later = earlier
+	}
+	return 0, 0
+}

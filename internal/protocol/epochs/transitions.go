@@ -1,0 +1,141 @@
+package epochs
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	// A change is abandoned after preparationSlots, or after holderTimeoutSlots if no controller that acknowledges has its configuration.
+	preparationSlots, holderTimeoutSlots = 240, 16
+	// minStartingSlots outlasts every lease of the previous epoch. See lease.GetLastLeaseEnd.
+	minStartingSlots = roster.MaxActionDelay + 1
+	// maxDraftsPerSlot covers the certifiers of several rounds, and a few rival origins.
+	maxDraftsPerSlot = 16
+)
+
+// Transitions holds the rules by which certifiers and coordinators move the epoch state.
+type Transitions struct {
+	tracker *Tracker
+	// drafts holds those of each slot that have an epoch state other than the zero value.
+	drafts step.SlotStates[[]*wire.Draft]
+}
+
+// NewTransitions returns the transitions among the configurations of tracker.
+func NewTransitions(tracker *Tracker) *Transitions { return &Transitions{tracker: tracker} }
+
+// RetainDrafts drops the drafts of the slots for which isActive is false.
+func (t *Transitions) RetainDrafts(isActive func(model.Slot) bool) { t.drafts.Retain(isActive) }
+
+// ConcludeRound returns the state that should follow that of anchor, whose round ackCount controllers have acknowledged with readiness.
+// It adapts draft, the successor of the roster base, to that state. The result's Since is not set.
+func (t *Transitions) ConcludeRound(anchor *decisions.Entry, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState {
+	state := anchor.Value.Epoch
+	topology, age := t.tracker.FindTopology(state), anchor.GetSlot()-state.Since
+	// A majority of the committee's size exceeds max_faults, so some holder of the configuration stays reachable.
+	if state.Stage == model.StageStable || !anchor.IsTimely || topology == nil || ackCount < topology.Quorums.Majority {
+		return state
+	}
+	// The age is negative after the time has gone back.
+	switch isReady := readiness.HasSyncedHolder && !readiness.HasUnready; {
+	case state.Stage == model.StagePreparing && isReady:
+		if next := t.tracker.FindTopologyOf(t.tracker.Catalog.FindByHash(state.Hash)); next != nil && adaptRoster(&topology.Cluster, next, base, draft) {
+			return model.EpochState{ChangeCount: state.ChangeCount + 1, Stage: model.StageStarting, Hash: state.Hash, Origin: state.Origin}
+		}
+	case state.Stage == model.StagePreparing && (age < 0 || age >= preparationSlots || age >= holderTimeoutSlots && !readiness.HasSyncedHolder),
+		state.Stage == model.StageStarting && isReady && (age < 0 || age >= minStartingSlots):
+		return model.EpochState{ChangeCount: state.ChangeCount}
+	}
+	return state
+}
+
+// adaptRoster makes draft the first roster of next, in which the new members are unlisted. If base still lists a member that next
+// removes, it only unlists those and reports false, because the roles of an epoch's first slot follow the roster before it.
+func adaptRoster(current *model.Cluster, next *overlay.Topology, base, draft *roster.Roster) (isFirstRoster bool) {
+	unlist := func(ids roster.Set) {
+		var entries roster.Entries
+		for _, id := range ids {
+			entries = append(entries, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: draft.Conditions.Find(id).Slowdown, Defects: roster.DefectInTransition}})
+		}
+		draft.Unlisted, draft.Conditions = draft.Unlisted.Union(ids), draft.Conditions.Override(entries)
+	}
+	removed := roster.Set(slices.DeleteFunc(current.ListMembers(), next.Cluster.IsMember))
+	if slices.ContainsFunc(removed, base.Lists) {
+		unlist(removed)
+		return false
+	}
+	*draft = *next.ConvertRoster(draft)
+	unlist(slices.DeleteFunc(next.Cluster.ListMembers(), current.IsMember))
+	return true
+}
+
+// HandleDraft takes a certifier's draft, or an origin's request, for an active slot.
+func (t *Transitions) HandleDraft(draft *wire.Draft) {
+	if draft.BaseEpoch == (model.EpochState{}) && draft.NextEpoch == draft.BaseEpoch {
+		return
+	}
+	if drafts := t.drafts.Get(draft.Slot); len(*drafts) < maxDraftsPerSlot {
+		*drafts = append(*drafts, draft)
+		// Coordinators that have the same requests must select the same one.
+		slices.SortFunc(*drafts, func(a, b *wire.Draft) int { return cmp.Compare(a.NextEpoch.Hash, b.NextEpoch.Hash) })
+	}
+}
+
+// Selection is what a coordinator needs of the configurations to compute a slot's value.
+type Selection struct {
+	State model.EpochState
+	// Topology is that of State. It is nil if the controller cannot coordinate, because it lacks the configuration.
+	Topology *overlay.Topology
+	// Cluster is the argument for shedding.Decide.
+	Cluster *model.Cluster
+	// IsDraftUsable is set if the coordinator's draft is a roster of Topology.
+	IsDraftUsable bool
+}
+
+// SelectEpoch is the one transition of the epoch state. base is that of the predecessor of slot. draftID is the roster that the coordinator would propose, or roster.UnknownID.
+func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {
+	tracker := t.tracker
+	// An older base than a committed epoch belongs to a slot that cannot be timely, or stems from a last output after the loss of all votes.
+	if committed := tracker.Catalog.GetNewestCommitted(); committed != nil && base.GetEpoch() <= committed.Epoch && tracker.findItem(base) != committed {
+		base = model.EpochState{ChangeCount: committed.Epoch - 1, Stage: model.StageStarting, Hash: committed.Hash, Origin: committed.Origin, Since: committed.StartSlot}
+	}
+	topology := tracker.FindTopology(base)
+	if topology == nil || base.GetEpoch() < tracker.GetKnownEpoch() {
+		tracker.required, tracker.requiredSlot = base, slot
+		return Selection{}
+	}
+	selection, draft := Selection{State: base, Topology: topology, Cluster: &topology.Cluster}, &wire.Draft{}
+	for _, offered := range slices.Backward(*t.drafts.Get(slot)) {
+		if offered.ID == roster.UnknownID && offered.BaseEpoch == base && base.Stage == model.StageStable {
+			selection.State = model.EpochState{ChangeCount: base.ChangeCount, Stage: model.StagePreparing, Hash: offered.NextEpoch.Hash, Origin: offered.NextEpoch.Origin, Since: slot}
+		} else if offered.ID != roster.UnknownID && offered.ID == draftID {
+			draft = offered
+		}
+	}
+	drafted := tracker.FindTopology(draft.NextEpoch)
+	if draft.BaseEpoch == base && draft.NextEpoch != base && drafted != nil {
+		selection = Selection{State: draft.NextEpoch, Topology: drafted, Cluster: getTransitionCluster(&topology.Cluster, &drafted.Cluster)}
+		if selection.State.Stage != model.StageStable {
+			selection.State.Since = slot
+		}
+	}
+	selection.IsDraftUsable = draftID != roster.UnknownID && drafted == selection.Topology
+	return selection
+}
+
+// getTransitionCluster returns the parameters of an epoch's first slot. Its offers were made and merged under previous,
+// so its members, caps and confirmation count still apply. Otherwise an offer that has just become inadmissible would hide all others.
+func getTransitionCluster(previous, next *model.Cluster) *model.Cluster {
+	cluster := *previous
+	cluster.Policy = next.Policy
+	cluster.Policy.ConfirmationCount, cluster.Policy.ProposalCaps = previous.Policy.ConfirmationCount, previous.Policy.ProposalCaps
+	return &cluster
+}
