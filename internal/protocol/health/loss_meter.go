@@ -14,14 +14,21 @@ const (
 	lossMemorySlots = model.SlotsPerAllowedMiss
 	// minLossyScore is six times the mean score of the reference link.
 	minLossyScore = 6
-	// minSilenceSpread is in how many rounds, and from how many children, a relay must miss acknowledgements to blame its own link.
+	// minSilenceSpread is in how many rounds, and from how many peers, a relay must miss a datagram to blame its own link.
 	// One tolerated pause can touch two rounds.
 	minSilenceSpread = 3
 )
 
 type silence struct {
-	child  model.NodeID
-	anchor model.Slot
+	peer     model.NodeID
+	anchor   model.Slot
+	isParent bool
+}
+
+type lossSlot struct {
+	// senders holds the arguments of ObserveSender.
+	senders    []model.NodeID
+	isObserved bool
 }
 
 // LossMeter finds out whether the controller's link loses far more datagrams than declared.
@@ -31,9 +38,8 @@ type LossMeter struct {
 	// score is a decaying count of the slots whose decision was lost.
 	score   float64
 	isLossy bool
-	// senders holds the arguments of ObserveSender.
-	senders step.SlotStates[[]model.NodeID]
-	// silences holds the recent acknowledgements of children that were up, but never reached this relay.
+	slots   step.SlotStates[lossSlot]
+	// silences holds the recent decisions of parents and acknowledgements of children that were up, but never reached this controller.
 	silences []silence
 }
 
@@ -50,9 +56,8 @@ func (m *LossMeter) GetLossPercent() float64 { return 100 * m.score / lossMemory
 
 // ObserveSender records a decision of an active anchor that was no poll, or an acknowledgement.
 func (m *LossMeter) ObserveSender(from model.NodeID, anchor model.Slot) {
-	senders := m.senders.Get(anchor)
-	if !slices.Contains(*senders, from) {
-		*senders = append(*senders, from)
+	if state := m.slots.Get(anchor); !slices.Contains(state.senders, from) {
+		state.senders = append(state.senders, from)
 	}
 }
 
@@ -60,47 +65,62 @@ func (m *LossMeter) ObserveSender(from model.NodeID, anchor model.Slot) {
 func (m *LossMeter) StartSlot() {
 	threshold := max(minLossyScore, 3*lossMemorySlots*max(m.schedule.GetOwnPath().LossPercent, m.schedule.GetTiming().Core.LossPercent)/100)
 	m.score *= 1 - 1.0/lossMemorySlots
-	if entry := m.schedule.Decisions.FindDecided(m.ctx.Slot - m.schedule.Decisions.GetActionDelay() - 1); entry != nil && entry.Roster != nil && entry.Level > 0 {
-		if m.hasLostDecision(entry) {
-			m.score++
-		}
-		if m.isLossyRelay(entry) {
-			m.score = max(m.score, threshold)
+	dueSlot := m.ctx.Slot - m.schedule.Decisions.GetActionDelay()
+	m.expireSilences(dueSlot)
+	// Losses delay the marks too, so a slot can get its mark after later ones.
+	for slot := dueSlot - schedule.EvidenceSlots; slot <= dueSlot; slot++ {
+		entry := m.schedule.Decisions.FindDecided(slot)
+		if entry != nil && entry.Roster != nil && entry.Level > 0 && m.schedule.IsActive(slot) && !m.slots.Get(slot).isObserved {
+			if m.slots.Get(slot).isObserved = true; m.observeMarkedSlot(entry) && m.isLossyRelay(slot) {
+				m.score = max(m.score, threshold)
+			}
 		}
 	}
 	m.isLossy = m.score >= threshold || m.isLossy && m.score >= threshold/2
-	m.senders.Retain(m.schedule.IsActive)
+	m.slots.Retain(m.schedule.IsActive)
+}
+
+// expireSilences drops the silences of peers that have turned out to be weak or down. A lost decision that no such cause explains in time adds to the score.
+func (m *LossMeter) expireSilences(dueSlot model.Slot) {
+	members, _ := m.schedule.Decisions.GetNewestRoster()
+	m.silences = slices.DeleteFunc(m.silences, func(old silence) bool {
+		isExplained, isExpired := !members.IsPreferred(old.peer), old.anchor < dueSlot-2*schedule.EvidenceSlots || old.anchor > m.ctx.Slot
+		if isExpired && !isExplained && old.isParent {
+			m.score++
+		}
+		return isExplained || isExpired
+	})
 }
 
 // wasSilent reports whether nothing of a marked slot has come from id. The mark proves that id was up, unless it counts id out.
 func (m *LossMeter) wasSilent(entry *decisions.Entry, id model.NodeID) bool {
-	return id != m.ctx.ID && !slices.Contains(*m.senders.Get(entry.GetSlot()), id) && entry.Roster.IsPreferred(id) && !slices.Contains(entry.Record.Excluded, id)
+	return id != m.ctx.ID && !slices.Contains(m.slots.Get(entry.GetSlot()).senders, id) && entry.Roster.IsPreferred(id) && !slices.Contains(entry.Record.Excluded, id)
 }
 
-// hasLostDecision reports whether the decision of a marked slot has taken the usual tree, and has not come from the parent.
-func (m *LossMeter) hasLostDecision(entry *decisions.Entry) bool {
-	slot, layout := entry.GetSlot(), m.schedule.GetLayout(entry.GetSlot())
-	return entry.Record.Round == 2 && entry.Roster == m.schedule.Decisions.GetDecidedRoster(slot-1) &&
-		m.wasSilent(entry, m.schedule.GetOccupant(slot, layout, layout.GetPosition(m.ctx.ID).Parent))
-}
-
-// isLossyRelay adds the silences of a marked slot, and reports whether the recent ones have no common cause but the own link.
-func (m *LossMeter) isLossyRelay(entry *decisions.Entry) bool {
+// observeMarkedSlot adds the datagrams of a marked slot that have not arrived, and reports whether there were any.
+func (m *LossMeter) observeMarkedSlot(entry *decisions.Entry) bool {
 	anchor, layout := entry.GetSlot(), m.schedule.GetLayout(entry.GetSlot())
-	children := layout.GetPosition(m.ctx.ID).Children
-	// Some steady slots have no acknowledgement round.
-	if !slices.ContainsFunc(children, func(child int) bool { return slices.Contains(*m.senders.Get(anchor), layout.GetOccupant(child)) }) {
-		return false
+	position, oldCount := layout.GetPosition(m.ctx.ID), len(m.silences)
+	// The decision of a later round does not take the usual tree.
+	if parent := m.schedule.GetOccupant(anchor, layout, position.Parent); entry.Record.Round == 2 && entry.Roster.Lists(m.ctx.ID) && m.wasSilent(entry, parent) {
+		m.silences = append(m.silences, silence{parent, anchor, true})
 	}
-	m.silences = slices.DeleteFunc(m.silences, func(old silence) bool { return old.anchor < anchor-2*schedule.EvidenceSlots || old.anchor >= anchor })
-	for _, child := range children {
-		if id := layout.GetOccupant(child); m.wasSilent(entry, id) {
-			m.silences = append(m.silences, silence{id, anchor})
+	// Some steady slots have no acknowledgement round.
+	hasRound := slices.ContainsFunc(position.Children, func(child int) bool { return slices.Contains(m.slots.Get(anchor).senders, layout.GetOccupant(child)) })
+	for _, child := range position.Children {
+		if id := layout.GetOccupant(child); hasRound && m.wasSilent(entry, id) {
+			m.silences = append(m.silences, silence{id, anchor, false})
 		}
 	}
-	silentChildren, anchors := map[model.NodeID]bool{}, map[model.Slot]bool{}
+	return len(m.silences) > oldCount
+}
+
+// isLossyRelay reports whether the recent silences have no common cause but the own link.
+func (m *LossMeter) isLossyRelay(anchor model.Slot) bool {
+	silentPeers, anchors := map[model.NodeID]bool{}, map[model.Slot]bool{}
 	for _, recent := range m.silences {
-		silentChildren[recent.child], anchors[recent.anchor] = true, true
+		silentPeers[recent.peer], anchors[recent.anchor] = true, true
 	}
-	return len(anchors) >= minSilenceSpread && len(silentChildren) >= min(minSilenceSpread, len(children))
+	childCount := len(m.schedule.GetLayout(anchor).GetPosition(m.ctx.ID).Children)
+	return childCount > 0 && len(anchors) >= minSilenceSpread && len(silentPeers) >= min(minSilenceSpread, childCount+1)
 }
