@@ -16,6 +16,8 @@ const (
 	otherRoleDatagrams = 4
 	// minBudget gives every relay a fan-out of 2, whatever its link.
 	minBudget = 10
+	// ampleBudget is twice the load of all roles together in the smallest cluster.
+	ampleBudget = 64
 	// handlingAllowance is the time from a datagram's arrival to the first send that it causes.
 	handlingAllowance = 500 * time.Microsecond
 	// minHop keeps the timeouts of a very fast link above the hosts' own jitter.
@@ -54,13 +56,24 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 		// The zone's other controllers use the trunk too.
 		path.SerializationDelay = max(path.SerializationDelay, 2*path.trunkDelay)
 	}
-	// In a small cluster, each controller has several roles at once. The allowances of the timeouts cover a short queue.
-	if t.Cluster.CountMembers() < minIdleRingSize {
-		path.queueDelay = max(0, path.getBurst(otherRoleDatagrams)-SkewAllowance)
+	// About three quarters of the controllers are leaves. If too few of them are idle, each has several roles at once.
+	// The allowances of the timeouts cover a short queue.
+	if len(t.nonAcceptors)*3/4 < minIdleRingSize {
+		path.queueDelay = max(0, otherRoleDatagrams*path.GetSerializationTime(t.getLongPayloadBytes())-SkewAllowance)
 	}
 	path.Budget = max(minBudget, model.GetCapacity(path.Budget, path.SerializationDelay))
 	return path
 }
+
+// getLongPayloadBytes returns the UDP payload of a proposal, a vote or a decision while the standing requests
+// keep changing, as they do in an emergency. The value then names each confirming request.
+func (t *Topology) getLongPayloadBytes() int {
+	const floorBytes, requestBytes = 8, 10
+	return TypicalPayloadBytes + floorBytes + requestBytes*t.Cluster.GetConfirmationCount()
+}
+
+// HasTightBudget reports whether the link has no room for redundant datagrams, or for the rounds of several slots.
+func (p Path) HasTightBudget() bool { return p.Budget < ampleBudget }
 
 // GetSendLimit returns how many datagrams per slot the controller may send over link, whose path this is. More would only build a queue.
 func (p Path) GetSendLimit(link model.Link) int {
@@ -89,9 +102,13 @@ func (p Path) GetOverhead(other Path, payloadBytes int) time.Duration {
 // GetHop is GetLatency for use in a timeout.
 func (p Path) GetHop(other Path) time.Duration { return max(minHop, p.GetLatency(other)) }
 
-// getCost orders paths by their fitness to relay.
+// getCost orders paths by their fitness to relay. A tight budget limits a relay as a low rate does.
 func (p Path) getCost() time.Duration {
-	return p.Delay + p.Jitter + 8*p.SerializationDelay + time.Duration(p.LossPercent*float64(4*time.Millisecond))
+	spacing := p.SerializationDelay
+	if p.HasTightBudget() {
+		spacing = max(spacing, model.SlotDuration/time.Duration(p.Budget)-model.SlotDuration/ampleBudget)
+	}
+	return p.Delay + p.Jitter + 8*spacing + time.Duration(p.LossPercent*float64(4*time.Millisecond))
 }
 
 func (p Path) getWorst(other Path) Path {

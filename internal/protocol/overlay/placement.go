@@ -68,18 +68,25 @@ func (b *builder) rankControllers() []model.NodeID {
 	return sortByDuration(append(b.rotateEqualLinks(b.nonAcceptors), b.rotateEqualLinks(b.Committee)...), b.getCost)
 }
 
+// removeSmallBudgets returns those of ids that have at least budget, unless that would concentrate the rotating roles on a few controllers.
+func (b *builder) removeSmallBudgets(ids []model.NodeID, budget int) []model.NodeID {
+	large := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return b.paths[id].Budget < budget })
+	if len(large) < max(b.PreparedSetSize, min(minCoreCount, len(ids)/2)) {
+		return ids
+	}
+	return large
+}
+
 // findCore sets b.core, and returns the controllers whose links are fit for the rotating roles, best first.
 func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	capable := slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool { return b.paths[id].Budget < b.Quorums.Majority+rootBudgetMargin })
 	if len(capable) < max(b.PreparedSetSize, minHeadCount) {
 		capable = slices.Clone(order)
 	}
-	// The smallest budgets get no rotating role, unless that would concentrate the roles on a few controllers.
-	if large := slices.DeleteFunc(slices.Clone(capable), func(id model.NodeID) bool { return b.paths[id].Budget < minRootBudget }); len(large) >= max(b.PreparedSetSize, min(minCoreCount, len(capable)/2)) {
-		capable = large
-	}
+	capable = b.removeSmallBudgets(capable, minRootBudget)
 	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.Cluster.MaxFaults+b.PreparedSetSize))-1]].getCost()
 	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
+	capable = b.removeSmallBudgets(capable, ampleBudget)
 	b.core = b.paths[capable[0]]
 	nonAcceptorCount := 0
 	for _, id := range capable {
