@@ -106,7 +106,7 @@ func TestDraftCoversAnyNumberOfSlowLinksWithinOneDatagram(t *testing.T) {
 			t.Errorf("size=%d: byteCount=%d, expected at most %d", size, byteCount, maxConditionBytes)
 		}
 		for _, request := range observation.Requests {
-			if _, isNeeded := draft.GetRequest(request.ID, request.Condition, size); isNeeded || request.Slowdown.Exceeds(draft.GetSlowdown(request.ID)) {
+			if _, isNeeded := draft.GetRequest(request.ID, request.Condition, size, false); isNeeded || request.Slowdown.Exceeds(draft.GetSlowdown(request.ID)) {
 				t.Fatalf("size=%d: slowdown=%v, expected one that covers request=%+v", size, draft.GetSlowdown(request.ID), request)
 			}
 		}
@@ -152,5 +152,20 @@ func TestOnlyFrequentRemovalsAreDampedAndOnlyForAWhile(t *testing.T) {
 		if tracker.Observe(lastSlot+dampingSlots, unlisted, unlisted); len(tracker.ListDamped()) > 0 {
 			t.Errorf("period=%d: damped=%v after %d slots, expected none", period, tracker.ListDamped(), dampingSlots)
 		}
+	}
+}
+
+func TestSlowAcceptorKeepsItsDelayWhenTheNetworkIsLowered(t *testing.T) {
+	const size, acceptorID = 12, 1
+	cluster, slow := model.NewCluster(size, 2, 1), Slowdown{Delay: 100}
+	base := &Roster{Network: slow}
+	request, isNeeded := base.GetRequest(acceptorID, Condition{Slowdown: slow}, size, true)
+	observation := Observation{LinkReports: LinkReports{Requests: Entries{{acceptorID, request}}}}
+	if draft := Draft(base, &cluster, &observation); !isNeeded || !draft.HasSameContent(base) {
+		t.Errorf("isNeeded=%t draft=%+v without votes, expected a request that leaves the roster unchanged", isNeeded, draft)
+	}
+	observation.Votes.Delay.Faster.Count = size - 1
+	if draft := Draft(base, &cluster, &observation); draft.Network != (Slowdown{}) || draft.GetSlowdown(acceptorID) != slow {
+		t.Errorf("draft=%+v, expected the slowdown %v for id=%d alone", draft, slow, acceptorID)
 	}
 }

@@ -86,14 +86,19 @@ type LinkReports struct {
 }
 
 // GetRequest returns the condition that id must ask for, and false if the roster needs no change.
-func (r *Roster) GetRequest(id model.NodeID, measured Condition, clusterSize int) (Condition, bool) {
-	current := r.Conditions.Find(id)
+func (r *Roster) GetRequest(id model.NodeID, measured Condition, clusterSize int, isAcceptor bool) (Condition, bool) {
+	current, delay := r.Conditions.Find(id), measured.Slowdown.Delay
 	if measured.Slowdown = measured.Slowdown.removeCovered(r.Network); measured.Slowdown.Serialization == 0 && int(measured.Slowdown.Delay) <= int(r.Network.Delay)+toleratedDelay {
 		measured.Slowdown.Delay = 0
 	}
 	// A defect only keeps roles away. Once a third of the controllers have one, the rest must share the roles anyway.
 	if measured.Defects != 0 && current == (Condition{}) && r.Conditions.countDefects() >= max(clusterSize/3, 1) {
 		measured.Defects = 0
+	}
+	// The votes of this round can lower Network. The rounds would then be too short for a slow acceptor to ever get an entry.
+	// So it also asks for a delay that Network covers. A draft drops that request unless it lowers Network.
+	if isAcceptor && delay > toleratedDelay && !isClearlyAbove(delay, r.Network.Delay) {
+		measured.Slowdown.Delay = delay
 	}
 	return measured, measured != current
 }
