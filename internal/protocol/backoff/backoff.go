@@ -3,7 +3,6 @@
 package backoff
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -19,8 +18,6 @@ const (
 	// lateSlotsPerLevel exceeds the slots that crashes make late until the roster has unlisted them. A backoff would only prolong that.
 	lateSlotsPerLevel = 4
 	maxLateCount      = MaxLevel * lateSlotsPerLevel
-	// drainSlots empty any queue whose datagrams are still accepted. drainPeriod leaves three times as long for slots to be on time again.
-	drainSlots, drainPeriod = model.Slot(MaxDelay / model.SlotDuration), 4 * model.Slot(MaxDelay/model.SlotDuration)
 )
 
 // Outcome is how a slot has ended.
@@ -49,8 +46,7 @@ func (b *Backoff) ObserveSlot(outcome Outcome) {
 	case SlotLate:
 		*b = Backoff{lateCount: lateCount}
 	case SlotLateOnSlowLinks:
-		// The limit keeps a single slot on time from cancelling a drain interval.
-		*b = Backoff{lateCount, min(b.slowCount+1, 2*maxLateCount)}
+		*b = Backoff{lateCount, min(b.slowCount+1, maxLateCount)}
 	}
 }
 
@@ -81,23 +77,8 @@ func (b *Backoff) StretchRoundTimeout(timeout time.Duration) time.Duration {
 	return min(timeout<<min(b.slowCount, MaxLevel), timeout+maxStretch)
 }
 
-// GetRoundStride returns the distance between the rounds that timeouts start, if a window has roundLength. It is
-// a power of two, so acceptors at different levels have the rounds of the highest in common.
-func (b *Backoff) GetRoundStride(roundLength time.Duration) int {
-	return 1 << bits.Len(uint((b.StretchRoundTimeout(roundLength)-1)/roundLength))
-}
-
-// GetDrainEnd returns the first slot that may run rounds during currentSlot, or 0 if all may. While slots stay
-// late on slow links, each period starts with an interval without rounds, in which the queues of all links empty together.
-func (b *Backoff) GetDrainEnd(currentSlot model.Slot) model.Slot {
-	if b.slowCount < maxLateCount {
-		return 0
-	}
-	return currentSlot - currentSlot%drainPeriod + drainSlots
-}
-
 // PresumesSlowLinks reports whether a late slot counts as SlotLateOnSlowLinks without evidence. Links can be slow
-// unknown to some controllers, so while slots stay late, all of them presume that in the same half of each period.
+// unknown to some controllers, so while slots stay late, all of them presume that in the same half of the time.
 func (b *Backoff) PresumesSlowLinks(currentSlot model.Slot) bool {
-	return b.lateCount == maxLateCount && currentSlot%drainPeriod > drainPeriod/2
+	return b.lateCount == maxLateCount && currentSlot/maxLateCount%2 == 1
 }

@@ -57,28 +57,29 @@ func TestLimitedCountIsZeroOnlyForZero(t *testing.T) {
 }
 
 func TestRoundsAreStretchedOnlyOnSlowLinks(t *testing.T) {
-	for outcome, expected := range map[backoff.Outcome]int{backoff.SlotLate: 1, backoff.SlotLateOnSlowLinks: 8} {
-		if actual := buildBackoff(outcome, 3).GetRoundStride(75 * time.Millisecond); actual != expected {
-			t.Errorf("outcome=%d: stride=%d, expected %d", outcome, actual, expected)
+	const timeout = 50 * time.Millisecond
+	for outcome, expected := range map[backoff.Outcome]time.Duration{backoff.SlotLate: timeout, backoff.SlotLateOnSlowLinks: 8 * timeout} {
+		if actual := buildBackoff(outcome, 3).StretchRoundTimeout(timeout); actual != expected {
+			t.Errorf("outcome=%d: timeout=%v, expected %v", outcome, actual, expected)
 		}
 	}
 }
 
-func TestDrainIntervalsDependOnlyOnTheSlotNumber(t *testing.T) {
-	drainCount := 0
+func TestPresumptionOfSlowLinksDependsOnlyOnTheSlotNumber(t *testing.T) {
+	presumedCount := 0
 	for slot := model.Slot(64); slot < 128; slot++ {
-		end := buildBackoff(backoff.SlotLateOnSlowLinks, 1000).GetDrainEnd(slot)
-		if other := buildBackoff(backoff.SlotLateOnSlowLinks, 16).GetDrainEnd(slot); other != end {
-			t.Errorf("slot=%d: drainEnd=%d, expected %d", slot, other, end)
+		isPresumed := buildBackoff(backoff.SlotLate, 16).PresumesSlowLinks(slot)
+		if other := buildBackoff(backoff.SlotLateOnSlowLinks, 1000).PresumesSlowLinks(slot); other != isPresumed {
+			t.Errorf("slot=%d: isPresumed=%t after 1000 late slots, expected %t as after 16", slot, other, isPresumed)
 		}
-		if other := buildBackoff(backoff.SlotLate, 1000).GetDrainEnd(slot); other != 0 {
-			t.Errorf("slot=%d: drainEnd=%d on fast links, expected 0", slot, other)
+		if buildBackoff(backoff.SlotLate, 15).PresumesSlowLinks(slot) {
+			t.Errorf("slot=%d: slow links are presumed after 15 late slots, expected only after 16", slot)
 		}
-		if slot < end {
-			drainCount++
+		if isPresumed {
+			presumedCount++
 		}
 	}
-	if drainCount != 16 {
-		t.Errorf("drainCount=%d in 64 slots, expected 16", drainCount)
+	if presumedCount != 32 {
+		t.Errorf("presumedCount=%d in 64 slots, expected 32", presumedCount)
 	}
 }

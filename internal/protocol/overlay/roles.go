@@ -85,14 +85,17 @@ func (r *Roles) listCandidates(count int) []model.NodeID {
 	appendEligible(count, members.IsPreferred)
 	// Controllers that are not preferred only make up a full set, unless the slot needs later rounds.
 	fullSet := max(r.topology.PreparedSetSize, len(source.Heads))
+	ringLimit, reserveLimit, unlistedLimit := fullSet, fullSet, fullSet
 	if count > r.getFirstRoundsCount() {
-		appendEligible(count, members.Lists)
+		// It takes two crashes to stop a round, so t crashes cannot stop t/2+1 disjoint sets. Unlisted controllers may be back.
+		ringLimit, unlistedLimit = count, max(fullSet, 2*consensus.CoordinatorsPerRound)
+		reserveLimit = max(unlistedLimit, min(count, consensus.CoordinatorsPerRound*(r.topology.Cluster.MaxFaults/2+1)))
 	}
-	appendEligible(fullSet, members.Lists)
-	// The schedule does not allow for the links outside the ring, which is large enough for t faults.
+	appendEligible(ringLimit, members.Lists)
+	// The schedule does not allow for the links outside the ring.
 	lists = append(lists, source.reserve)
-	appendEligible(fullSet, members.Lists)
-	appendEligible(fullSet, func(model.NodeID) bool { return true })
+	appendEligible(reserveLimit, members.Lists)
+	appendEligible(unlistedLimit, func(model.NodeID) bool { return true })
 	return candidates
 }
 
@@ -108,12 +111,25 @@ func (r *Roles) GetCoordinators(round int) []model.NodeID {
 	case 2:
 		return r.Heads[:size]
 	default:
-		// Nobody coordinates twice before the other heads and the certifiers have had a turn. A crashed controller would waste two rounds.
-		candidates, usedCount := r.listCandidates(r.getFirstRoundsCount()+(round-2)*size), len(r.Coordinators)+size
-		busyStart, busyEnd := min(usedCount, len(candidates)), min(r.getFirstRoundsCount(), len(candidates))
-		order, coordinators := slices.Concat(candidates[:busyStart], candidates[busyEnd:], candidates[busyStart:busyEnd]), make([]model.NodeID, size)
+		// Nobody coordinates twice before all candidates have had a turn, so each round that fails needs crashes of its own.
+		// The other heads and the certifiers are busy, so they follow the idle candidates that are preferred too.
+		candidates, used := r.listCandidates(r.getFirstRoundsCount()+(round-2)*size), slices.Concat(r.Coordinators, r.Heads[:size])
+		getRank := func(id model.NodeID) int {
+			switch {
+			case slices.Contains(used, id):
+				return 3
+			case !r.Source.Roster.IsPreferred(id) || slices.Contains(r.Source.reserve, id):
+				return 2
+			case r.HasRootDuty(id):
+				return 1
+			default:
+				return 0
+			}
+		}
+		slices.SortStableFunc(candidates, func(a, b model.NodeID) int { return getRank(a) - getRank(b) })
+		coordinators := make([]model.NodeID, size)
 		for index := range coordinators {
-			coordinators[index] = order[(usedCount+(round-3)*size+index)%len(order)]
+			coordinators[index] = candidates[((round-3)*size+index)%len(candidates)]
 		}
 		return coordinators
 	}
@@ -123,7 +139,7 @@ func (r *Roles) GetCoordinators(round int) []model.NodeID {
 // has wrapped around, all of them can have crashed in an earlier turn, so the coordinators that have just proposed follow them.
 func (r *Roles) ListAnnouncers(round int) []model.NodeID {
 	announcers := r.GetCoordinators(round)
-	if r.topology.Cluster.MaxFaults >= len(announcers) && r.GetOrdinal(round+1, 0) > len(r.Source.ring) {
+	if r.topology.Cluster.MaxFaults >= len(announcers) && r.GetOrdinal(round+1, 0) > len(r.Source.ring)-len(r.Source.Roster.Unlisted) {
 		for _, id := range r.GetCoordinators(round - 1) {
 			if !slices.Contains(announcers, id) {
 				announcers = append(announcers, id)

@@ -26,7 +26,7 @@ func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas 
 
 // StartSlot schedules the slot's messages, unless the links are draining.
 func (r *Replicator) StartSlot() {
-	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%r.getPeriod() == 0 && r.ctx.Slot >= r.ctx.Backoff.GetDrainEnd(r.ctx.Slot) {
+	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%r.getPeriod() == 0 {
 		r.SetTimer(timerSend, 0, r.schedule.DrawQuietTime())
 	}
 }

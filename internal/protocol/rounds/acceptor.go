@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	timerGather step.TimerKind = iota
-	timerRound
+	timerRound step.TimerKind = iota
+	timerRepeat
 	timerUnmatched
 	timerPromise
 	timerPair
@@ -29,17 +29,15 @@ type acceptorSlot struct {
 	unmatched   consensus.Predecessor
 	unmatchedAt time.Duration
 	// vote is the report of the last vote. Its Accepted is 0 without one.
-	vote consensus.Report
-	// isRunning is set if the acceptor has scheduled the slot's rounds.
-	isSteady, isRunning bool
+	vote     consensus.Report
+	isSteady bool
 	// isPaired is set while the report of vote is left to a pair.
 	isPaired bool
-	// isHeld is set once getHoldEnd has deferred a promise.
-	isHeld bool
-	// unboundRound is the round of the last report if that was no promise, or else 0.
-	unboundRound int
-	// firstBoundAt and lastBoundAt are when the acceptor first and last promised or voted, and firstProposalAt when it first saw a proposal, or 0.
-	firstBoundAt, lastBoundAt, firstProposalAt time.Duration
+	// isUnbound is set if the last report was no promise.
+	isUnbound bool
+	// firstProposalAt is when the first proposal arrived, or 0.
+	firstProposalAt time.Duration
+	roundClock
 }
 
 // Acceptor is a committee member's part in the rounds. Outside the committee it does nothing.
@@ -53,157 +51,74 @@ func NewAcceptor(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelo
 	return &Acceptor{participant: participant{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, frame: frame}}
 }
 
-func (s *acceptorSlot) recordBinding(now time.Duration) {
-	s.firstBoundAt, s.lastBoundAt = cmp.Or(s.firstBoundAt, now), now
-}
-
-// StartSlot waits for round 1's proposals. Without the previous decision, round 1's coordinators are not fixed, so the round needs a gather.
-func (a *Acceptor) StartSlot() {
-	slot, timing := a.ctx.Slot, a.schedule.GetTiming()
-	if a.slots.Retain(a.schedule.IsActive); a.log.Acceptor == nil || !a.schedule.RunsRounds(slot) {
-		return
-	}
-	a.slots.Get(slot).isRunning = true
-	if a.SetTimer(timerRound, slot, a.schedule.GetRoundEnd(slot, 1)); timing.AlwaysGathers {
-		// A promise before the vote for the previous slot would make that vote late.
-		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration
-		a.SetTimer(timerGather, slot, slot.GetStart()+timing.Collect+max(-timing.Gather, previousVote))
-	} else if a.findPreparedCoordinators(slot) == nil {
-		a.SetTimer(timerGather, slot, a.ctx.Now)
-	}
-}
-
-// getHoldEnd returns until when the acceptor makes no promise for slot, to give the prepared ballot its chance. That ballot
-// follows the previous decision, which may be late. A promise would supersede that decision and make this slot as late.
-func (a *Acceptor) getHoldEnd(slot model.Slot) time.Duration {
-	timing, state, previous := a.schedule.GetTiming(), a.slots.Get(slot), a.slots.Get(slot-1)
-	attemptTime := a.ctx.Backoff.StretchRoundTimeout(timing.Round*4/5 + timing.Spread + timing.Hop)
-	switch decided := a.decisions.FindDecided(slot - 1); {
-	case a.schedule.IsStalled() || state.firstBoundAt != 0 || timing.AlwaysGathers && (decided != nil || previous.vote.Accepted != 0):
-		return 0
-	case timing.AlwaysGathers:
-		// A promise would make the outstanding vote for the previous slot late.
-		return min(a.ctx.Now+overlay.SkewAllowance, previous.firstBoundAt+timing.Round)
-	case decided != nil && a.findPreparedCoordinators(slot) != nil:
-		return decided.Record.DecidedAt + a.ctx.Backoff.StretchRoundTimeout(timing.Announce-timing.Collect+2*timing.Spread+timing.RoundTrip)
-	case decided != nil:
-		return decided.Record.DecidedAt + a.ctx.Backoff.StretchRoundTimeout(2*timing.Spread+2*timing.RoundTrip)
-	case previous.firstBoundAt != 0:
-		// After a gather, the proposal can have waited for the offers, and it need not address this acceptor.
-		announceAt := max((slot-1).GetStart()+timing.Announce, previous.firstProposalAt+timing.Gather)
-		return max(previous.firstBoundAt+attemptTime, announceAt+timing.Spread+timing.Hop)
-	case !previous.isRunning:
-		return 0
-	default:
-		// The previous slot is held too.
-		return min(a.ctx.Now+timing.RoundTrip, slot.GetStart()+3*(attemptTime-model.SlotDuration/2))
-	}
-}
-
-// ObserveReport ends the hold if report is a promise without a vote. Its sender refuses the prepared ballot, so
-// acceptors that kept waiting for that ballot could leave both it and the gathered ones short of a quorum.
-func (a *Acceptor) ObserveReport(report *wire.Report) {
-	state := a.slots.Find(report.Slot)
-	if state != nil && state.isHeld && state.firstBoundAt == 0 && report.Binding && report.Accepted == 0 && a.schedule.RunsRounds(report.Slot) {
-		round := max(report.Round, a.getCurrentRound(report.Slot))
-		state.isHeld = false
-		a.SetTimer(timerRound, report.Slot, a.schedule.GetRoundEnd(report.Slot, round))
-		a.openRound(report.Slot, round)
-	}
-}
-
-// FinishSlot stops the rounds of a slot that is decided.
-func (a *Acceptor) FinishSlot(slot model.Slot) { a.CancelSlotTimers(slot) }
-
 // HandleTimer runs a timer that is due.
 func (a *Acceptor) HandleTimer(timer step.Timer) {
-	if !a.schedule.RunsRounds(timer.Slot) {
-		return
-	}
-	if holdEnd := a.getHoldEnd(timer.Slot); (timer.Kind == timerGather || timer.Kind == timerRound) && a.ctx.Now < holdEnd {
-		a.slots.Get(timer.Slot).isHeld = true
-		a.SetTimer(timer.Kind, timer.Slot, holdEnd)
-		return
-	}
-	switch timer.Kind {
-	case timerGather:
-		a.openFirstRound(timer.Slot)
-	case timerRound:
-		a.startCurrentRound(timer.Slot)
-	case timerPair:
-		a.reportAlone(timer.Slot)
-	case timerUnmatched:
-		a.sendToPartner(timer.Slot, wire.PairUnmatched, a.slots.Get(timer.Slot).unmatched.Value)
-		a.openRound(timer.Slot, 2)
-	case timerPromise:
-		// Close to the next round, that round's report is the promise.
-		if round := a.slots.Get(timer.Slot).unboundRound; a.mayActIn(timer.Slot) && a.ctx.Now+a.schedule.GetTiming().Gather < a.schedule.GetRoundEnd(timer.Slot, round) && round != 0 {
-			a.openRound(timer.Slot, round)
-		}
-	}
-}
-
-func (a *Acceptor) openFirstRound(slot model.Slot) {
-	timing := a.schedule.GetTiming()
-	// Under a small budget, the reports of the whole committee would crowd out round 1's offers.
-	if (timing.AlwaysGathers || a.findPreparedCoordinators(slot) == nil) && a.getCurrentRound(slot) == 1 &&
-		slices.Contains(a.schedule.GetRoles(slot).GetAcceptors()[:timing.GatherFanOut], a.ctx.ID) {
-		a.openRound(slot, 1)
-	}
-}
-
-func (a *Acceptor) startCurrentRound(slot model.Slot) {
-	round, state := a.getCurrentRound(slot), a.slots.Get(slot)
-	if end := a.schedule.GetRoundEnd(slot, round); end > a.ctx.Now {
-		a.SetTimer(timerRound, slot, end)
-	}
-	timing := a.schedule.GetTiming()
-	// An attempt that began late in its window gets the time that it needs.
-	if state.vote.Round < round && a.ctx.Now >= state.lastBoundAt+timing.Gather {
-		a.openRound(slot, round)
-	} else if a.log.CanVote() && round == 2 && state.vote.Round == 2 && a.ctx.Now >= state.lastBoundAt+a.ctx.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip) {
+	slot, state := timer.Slot, a.slots.Get(timer.Slot)
+	switch {
+	case !a.schedule.RunsRounds(slot):
+		state.isRunning = false
+	case timer.Kind == timerRound:
+		a.startNextRound(slot, state)
+	case timer.Kind == timerRepeat:
 		a.repeatVote(slot, state)
+	case timer.Kind == timerPair:
+		a.reportAlone(slot)
+	case timer.Kind == timerUnmatched:
+		a.sendToPartner(slot, wire.PairUnmatched, state.unmatched.Value)
+		a.openRound(slot, 2)
+	case timer.Kind == timerPromise && a.mayActIn(slot):
+		a.openRound(slot, state.round)
 	}
 }
 
-// repeatVote reports a vote of round 1 to round 3's coordinators, because the heads may all be dead. After a late proposal, it
-// first waits for the heads' decision, which the repeated votes would delay on the receivers' links.
+// scheduleRepeat sets the timer of repeatVote for when the heads' decision is overdue. Earlier, the repeated votes would delay it on the receivers' links.
+func (a *Acceptor) scheduleRepeat(slot model.Slot, state *acceptorSlot) {
+	timing, value := a.schedule.GetTiming(), state.vote.Value
+	decisionAt := state.firstProposalAt + timing.VoteTime + a.getVoteDelay(value) + timing.Spread + timing.GetSpreadDelay(len(value.Output.Encoded))
+	a.SetTimer(timerRepeat, slot, max(a.schedule.GetRoundEnd(slot, 1), decisionAt+timing.Hop, a.ctx.Now+a.ctx.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip)))
+}
+
+// repeatVote reports a vote of round 1 to round 3's coordinators, because the heads may all be dead.
 func (a *Acceptor) repeatVote(slot model.Slot, state *acceptorSlot) {
-	timing := a.schedule.GetTiming()
-	if dueAt := state.firstProposalAt + timing.VoteTime + timing.Spread + timing.Hop; a.ctx.Now < dueAt && dueAt < a.schedule.GetRoundEnd(slot, 2) {
-		a.SetTimer(timerRound, slot, dueAt)
+	if repeated := state.vote; state.round == 2 && a.log.CanVote() {
+		repeated.Round, repeated.Binding = 3, false
+		a.log.Persist(0, nil, func() { a.sendReport(slot, repeated, 0) })
+	}
+}
+
+// openRound reports to the coordinators of round, unless the acceptor has promised it or entered a later one.
+func (a *Acceptor) openRound(slot model.Slot, round int) {
+	state := a.slots.Get(slot)
+	if round < state.round || round == state.round && !state.isUnbound {
 		return
 	}
-	repeated := state.vote
-	repeated.Round, repeated.Binding = 3, false
-	a.log.Persist(0, nil, func() { a.sendReport(slot, repeated, 0) })
-}
-
-// openRound reports to the coordinators of round.
-func (a *Acceptor) openRound(slot model.Slot, round int) {
-	if !a.log.CanVote() || !a.log.Guard.IsAboveFloor(slot) {
+	a.enterRound(slot, state, round)
+	// Under a small budget, the reports of the whole committee would crowd out round 1's offers.
+	isAddressed := round > 1 || slices.Contains(a.schedule.GetRoles(slot).GetAcceptors()[:a.schedule.GetTiming().GatherFanOut], a.ctx.ID)
+	if !isAddressed || !a.log.CanVote() || !a.log.Guard.IsAboveFloor(slot) {
+		return
+	}
+	// Congested links carry one slot at a time, and only the later one can get an output.
+	if a.ctx.Backoff.IsCongested() && a.log.Acceptor.IsLate(slot) {
 		return
 	}
 	report := consensus.Report{Round: round}
-	if state := a.slots.Get(slot); a.mayActIn(slot) {
+	if state.isUnbound = !a.mayActIn(slot); !state.isUnbound {
 		vote, ok := a.log.Acceptor.Promise(slot, round)
 		if !ok {
 			return
 		}
-		state.recordBinding(a.ctx.Now)
 		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
-		if state.unboundRound = 0; vote.Accepted == 0 {
+		if vote.Accepted == 0 {
 			report.Predecessor = a.log.GetPredecessor(slot)
 			report.Predecessor.Merge(a.decisions.GetPredecessor(slot))
 			report.Predecessor.Merge(state.unmatched)
 			report.IsUninformed = a.log.IsUninformed(report.Predecessor)
 		}
-	} else {
-		state.unboundRound = round
 	}
 	a.log.Persist(slot, nil, func() {
 		// After a slow sync, the round can be over.
-		if a.getCurrentRound(slot) <= round {
+		if current := a.slots.Find(slot); current != nil && current.round <= round {
 			a.sendReport(slot, report, 0)
 		}
 	})
@@ -218,7 +133,7 @@ func (a *Acceptor) HandleHorizon(slot model.Slot) {
 	if timing := a.schedule.GetTiming(); 3*len(a.schedule.Topology.Committee) > timing.Core.Budget {
 		at = (a.ctx.Slot + 1).GetStart() + overlay.SkewAllowance
 	}
-	if state != nil && state.unboundRound != 0 && !a.HasTimer(timerPromise, slot) {
+	if state != nil && state.isUnbound && !a.HasTimer(timerPromise, slot) {
 		a.SetTimer(timerPromise, slot, at)
 	}
 }
@@ -252,7 +167,9 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 	if hasVoted {
 		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
 		state.vote, state.isSteady = report, propose.IsSteady
-		state.recordBinding(a.ctx.Now)
+		a.enterRound(slot, state, max(state.round, report.Round))
+		a.scheduleRepeat(slot, state)
+		a.replanFirstReport(slot + 1)
 		a.CancelTimer(timerUnmatched, slot)
 		hasPartner := propose.Ballot == consensus.PreparedBallot && !propose.IsReproposal && a.sendToPartner(slot, wire.PairAccepted, vote.Value)
 		isPaired := isPartner || hasPartner && !isLate

@@ -38,6 +38,8 @@ type coordinatorSlot struct {
 	lastReport    *wire.Report
 	lastReportAt  time.Duration
 	hasReproposed bool
+	// reproposalQueue holds the acceptors to which the reproposal has not been sent yet.
+	reproposalQueue []model.NodeID
 	selection
 }
 
@@ -141,7 +143,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	} else if isChosen {
 		// Further votes can make up for the late ones.
 		if !c.HasTimer(timerAnnounce, slot) {
-			c.SetTimer(timerAnnounce, slot, c.ctx.Now+timing.Hop/2+4*timing.Core.SerializationDelay)
+			c.SetTimer(timerAnnounce, slot, c.ctx.Now+timing.Hop/2+c.getBurstTime(report.Value))
 		}
 		return
 	}
@@ -155,7 +157,8 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	if !report.Binding {
 		c.SetTimer(timerHorizon, slot, max(timing.GetRoundStart(slot, report.Round)+timing.Gather, c.ctx.Now))
 	} else if report.Round == 2 && report.Accepted == consensus.PreparedBallot && !state.hasReproposed {
-		c.SetTimer(timerRepropose, slot, max(slot.GetStart()+timing.Announce, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.Hop/2+4*timing.Core.SerializationDelay)))
+		dueAt := slot.GetStart() + timing.Announce + c.getVoteDelay(report.Value)
+		c.SetTimer(timerRepropose, slot, max(dueAt, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.Hop/2+c.getBurstTime(report.Value))))
 	}
 }
 
@@ -171,18 +174,27 @@ func (c *Coordinator) announceDecision(slot model.Slot, state *coordinatorSlot) 
 
 // reproposeValue passes the value of the prepared ballot to the acceptors that have not voted, once the votes
 // have stopped short of a quorum. Too many of those addressed are down, or the coordinators died while they sent.
+// It sends at the rate of the link, so that a decision from votes that were only late does not queue behind the reproposals.
 func (c *Coordinator) reproposeValue(slot model.Slot, state *coordinatorSlot) {
-	if value, isAccepted := state.FindAccepted(consensus.PreparedBallot); isAccepted && state.proposedRound < 2 {
-		state.hasReproposed = true
+	value, isAccepted := state.FindAccepted(consensus.PreparedBallot)
+	if !isAccepted || state.proposedRound >= 2 {
+		return
+	}
+	if !state.hasReproposed {
 		roles := c.schedule.GetRoles(slot)
-		silent, addressees := slices.DeleteFunc(slices.Clone(roles.GetAcceptors()), state.HasReported), roles.ListAddressees(state.lastReport.IsSteady)
+		acceptors, addressees := roles.GetAcceptors(), roles.ListAddressees(state.lastReport.IsSteady)
 		// Listed acceptors that were never addressed are the most likely to be up.
 		isDoubtful := func(id model.NodeID) bool { return slices.Contains(addressees, id) || !roles.Source.Roster.Lists(id) }
-		receivers := slices.DeleteFunc(slices.Clone(silent), isDoubtful)
-		receivers = append(receivers, slices.DeleteFunc(silent, func(id model.NodeID) bool { return !isDoubtful(id) })...)
-		propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsReproposal: true}
-		c.ctx.SendToAll(receivers, c.schedule.GetClass(slot), propose)
+		doubtful := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !isDoubtful(id) })
+		state.hasReproposed, state.reproposalQueue = true, append(slices.DeleteFunc(slices.Clone(acceptors), isDoubtful), doubtful...)
 		c.recordTurn(slot, 2, state.lastReport.Index)
+	}
+	receivers := slices.DeleteFunc(state.reproposalQueue, state.HasReported)
+	count := min(len(receivers), burstDatagrams)
+	propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsReproposal: true}
+	c.ctx.SendToAll(receivers[:count], c.schedule.GetClass(slot), propose)
+	if state.reproposalQueue = receivers[count:]; count < len(receivers) {
+		c.SetTimer(timerRepropose, slot, c.ctx.Now+c.getBurstTime(value))
 	}
 }
 
@@ -227,7 +239,7 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	c.CancelTimer(timerPropose, slot)
 	propose.Hops, propose.IsSteady = c.decisions.Load(slot).GetNextHops(), c.isSteady(slot, propose.Value)
 	if propose.Ballot == consensus.PreparedBallot {
-		c.ctx.SendToAll(c.schedule.GetRoles(slot).ListAddressees(propose.IsSteady), c.schedule.GetClass(slot), &propose)
+		c.ctx.SendToAll(c.schedule.GetRoles(slot).ListProposalReceivers(propose.Index, propose.IsSteady), c.schedule.GetClass(slot), &propose)
 	} else {
 		c.broadcastToAcceptors(slot, state, &propose)
 	}

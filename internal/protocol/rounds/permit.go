@@ -3,6 +3,8 @@
 package rounds
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -11,6 +13,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
+
+// burstDatagrams is how many datagrams can queue on a link without a fault: those of the other roles, or one burst of reproposals.
+const burstDatagrams = 4
 
 // participant is what the acceptor and the coordinator both use.
 type participant struct {
@@ -45,4 +50,14 @@ func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
 		return p.schedule.Topology.GetRoles(slot, members).Coordinators
 	}
 	return nil
+}
+
+// getBurstTime returns how long burstDatagrams that carry value occupy a link.
+func (p *participant) getBurstTime(value model.Value) time.Duration {
+	return burstDatagrams * p.schedule.GetTiming().Core.GetSerializationTime(model.TypicalPayloadBytes+len(value.Output.Encoded))
+}
+
+// getVoteDelay returns how much later than scheduled a quorum of votes for value can arrive, because of its size.
+func (p *participant) getVoteDelay(value model.Value) time.Duration {
+	return (p.getBurstTime(value) - p.getBurstTime(model.Value{})) * time.Duration(p.schedule.Topology.Quorums.Majority) / burstDatagrams
 }

@@ -4,9 +4,10 @@ import "time"
 
 // The constants of recovery and link discovery. The times within a slot derive from the links; see overlay.Timing.
 const (
-	// staleSlots, with the action delay, is the age of the newest decision from which the cluster counts as stalled.
+	// StaleSlots, with the action delay, is the age of the newest decision from which the cluster counts as stalled.
 	// It exceeds the two slots that a tolerated pause can touch and the one after them that fetches their decisions.
-	staleSlots = 4
+	// A backlog of slots that wait for each other is skipped at this length, before it becomes a stall.
+	StaleSlots = 4
 	// maxFastRound is the longest round of which two fit into a slot after the collection. Longer ones delay the next slot.
 	maxFastRound = 100 * time.Millisecond
 

@@ -19,10 +19,11 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 			return backoff.SlotOnTime
 		}
 	}
-	// A round is a hop and a datagram for each acceptor, in each direction.
+	// A round is a hop and a datagram for each acceptor, in each direction. Propagation delay that the schedule knows builds no queue.
 	own, core := s.GetOwnPath(), s.timing.Core
 	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay))
-	if roundTime > min(s.timing.Round, maxFastRound) || s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
+	propagationTime := 2 * (max(own.Delay, core.Delay) + max(own.Jitter, core.Jitter))
+	if roundTime > min(s.timing.Round, maxFastRound+propagationTime) || s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
 		return backoff.SlotLateOnSlowLinks
 	}
 	return backoff.SlotLate
@@ -41,21 +42,27 @@ func (s *Schedule) updateTiming() {
 	}
 }
 
-// GetRound returns the last round of slot that a timeout starts by unixTime.
-func (s *Schedule) GetRound(slot model.Slot, unixTime time.Duration) int {
-	round := min(s.timing.GetRound(slot, unixTime), consensus.MaxRound-2)
-	return round - (round-1)%s.ctx.Backoff.GetRoundStride(s.timing.Round)
+// getRoundStretch returns how much longer the backoff makes each window.
+func (s *Schedule) getRoundStretch() time.Duration {
+	return s.ctx.Backoff.StretchRoundTimeout(s.timing.Round) - s.timing.Round
 }
 
-// GetRoundEnd returns when a timeout starts the next round of slot after round.
+// GetRound returns the round of slot whose window contains unixTime.
+func (s *Schedule) GetRound(slot model.Slot, unixTime time.Duration) int {
+	if elapsed := unixTime - s.GetRoundEnd(slot, 1); elapsed >= 0 {
+		return min(2+int(elapsed/(s.timing.Round+s.getRoundStretch())), consensus.MaxRound-2)
+	}
+	return 1
+}
+
+// GetRoundEnd returns the end of the window of round in slot. No timeout ends the round earlier.
 func (s *Schedule) GetRoundEnd(slot model.Slot, round int) time.Duration {
-	stride := s.ctx.Backoff.GetRoundStride(s.timing.Round)
-	return s.timing.GetRoundStart(slot, round-(round-1)%stride+stride)
+	return s.timing.GetRoundStart(slot, round+1) + time.Duration(round)*s.getRoundStretch()
 }
 
 // IsAbandoned reports whether the backoff leaves an open slot to recovery. One that precedes a decided slot can no longer get an output.
 func (s *Schedule) IsAbandoned(slot model.Slot) bool {
-	return slot < s.ctx.Backoff.GetDrainEnd(s.ctx.Slot) || s.ctx.Backoff.IsCongested() && slot < s.Decisions.NewestDecided
+	return s.ctx.Backoff.IsCongested() && slot < s.Decisions.NewestDecided
 }
 
 // RunsRounds reports whether a slot gets further rounds. Open slots must not fill the

@@ -71,7 +71,7 @@ func (s *Schedule) IsActive(slot model.Slot) bool {
 
 // GetStaleAge returns the age from which a slot no longer chooses roles.
 func (s *Schedule) GetStaleAge() model.Slot {
-	return staleSlots + max(s.Decisions.GetActionDelay(), s.timing.ActionDelay)
+	return StaleSlots + max(s.Decisions.GetActionDelay(), s.timing.ActionDelay)
 }
 
 // IsStalled reports whether no recent slot is known to be decided.

@@ -1,0 +1,156 @@
+package rounds
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// This file decides when an acceptor enters each round. Round numbers count attempts, so a slot that starts late or under
+// the backoff skips none. The timeouts count from events that all acceptors observe within about a hop of each other:
+// the slot's start, the previous slot's decision, or a timeout of that slot. An early report or a vote moves no timeout.
+
+// roundClock is an acceptor's progress through the rounds of one slot.
+type roundClock struct {
+	// isRunning is set from the slot's start until its rounds are abandoned.
+	isRunning bool
+	// skipsBacklog is set if round 1 does not wait for the previous slot.
+	skipsBacklog bool
+	// round is the last round that the acceptor has entered by a report or a vote, or 0. It times out at timeoutAt.
+	round     int
+	timeoutAt time.Duration
+	// timedOutAt is when an entered round last timed out, or 0.
+	timedOutAt time.Duration
+}
+
+// StartSlot schedules the first report of the new slot.
+func (a *Acceptor) StartSlot() {
+	slot := a.ctx.Slot
+	if a.slots.Retain(a.schedule.IsActive); a.log.Acceptor != nil && a.schedule.RunsRounds(slot) {
+		state := a.slots.Get(slot)
+		state.isRunning, state.skipsBacklog = true, slot%schedule.StaleSlots == 0 && a.hasFullBacklog(slot)
+		a.replanFirstReport(slot)
+	}
+}
+
+// hasFullBacklog reports whether none of the slots since the last one that could skip the backlog has had a round.
+func (a *Acceptor) hasFullBacklog(slot model.Slot) bool {
+	for earlier := slot - 1; earlier > slot-schedule.StaleSlots; earlier-- {
+		if !a.awaitsFirstReport(earlier) {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *Acceptor) awaitsFirstReport(slot model.Slot) bool {
+	state := a.slots.Find(slot)
+	return state != nil && state.isRunning && state.round == 0 && a.decisions.FindDecided(slot) == nil
+}
+
+// replanFirstReport must follow each event of the previous slot that can bring the result of planFirstReport forward.
+func (a *Acceptor) replanFirstReport(slot model.Slot) {
+	if a.awaitsFirstReport(slot) {
+		a.SetTimer(timerRound, slot, a.ctx.Now)
+	}
+}
+
+// planFirstReport returns the round that the acceptor opens at dueAt, unless it has voted by then. The previous decision fixes the
+// coordinators of the prepared ballot. Without it, round 1 needs a gather, whose promises make the outstanding votes for the previous
+// slot late, and refuse the prepared ballot that would follow them. So the gather waits until a round of the previous slot has failed.
+func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round int, dueAt time.Duration) {
+	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
+	isPreviousPending := !state.skipsBacklog && !a.schedule.IsStalled() && previous.isRunning && previous.timedOutAt < slot.GetStart() && a.schedule.RunsRounds(slot-1)
+	switch decided := a.decisions.FindDecided(slot - 1); {
+	case timing.AlwaysGathers && (!isPreviousPending || previous.vote.Accepted != 0):
+		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration
+		return 1, slot.GetStart() + timing.Collect + max(-timing.Gather, previousVote)
+	case isPreviousPending:
+		// A stall or the backoff can end the wait at any slot boundary.
+		return 1, (model.GetSlot(a.ctx.Now) + 1).GetStart()
+	case a.findPreparedCoordinators(slot) != nil:
+		return 2, a.getFirstTimeout(slot, decided.Record.DecidedAt)
+	case decided != nil && decided.Roster == nil:
+		// The announcers pull the roster and broadcast it, and this acceptor may have to pull it too.
+		return 1, decided.Record.DecidedAt + 2*timing.Spread + 4*timing.VoteHop
+	default:
+		return 1, 0
+	}
+}
+
+// getFirstTimeout returns the end of round 1 if that could begin at startedAt. It allows for a gathered ballot, and for a prepared
+// one whose coordinators are the last to get the previous decision and whose own decision reaches this acceptor last.
+func (a *Acceptor) getFirstTimeout(slot model.Slot, startedAt time.Duration) time.Duration {
+	timing := a.schedule.GetTiming()
+	gatheredTime := a.ctx.Backoff.StretchRoundTimeout(timing.Round) + timing.VoteHop
+	preparedTime := timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
+	return max(a.schedule.GetRoundEnd(slot, 1), startedAt+max(gatheredTime, preparedTime))
+}
+
+func (a *Acceptor) startNextRound(slot model.Slot, state *acceptorSlot) {
+	if state.round > 0 {
+		state.timedOutAt = a.ctx.Now
+		a.replanFirstReport(slot + 1)
+		if state.round < consensus.MaxRound-2 {
+			a.openRound(slot, state.round+1)
+		}
+	} else if round, dueAt := a.planFirstReport(slot, state); a.ctx.Now < dueAt {
+		a.SetTimer(timerRound, slot, dueAt)
+	} else {
+		a.openRound(slot, round)
+	}
+}
+
+// enterRound sets the timeout of round.
+func (a *Acceptor) enterRound(slot model.Slot, state *acceptorSlot, round int) {
+	if round < max(state.round, 1) {
+		panic(fmt.Sprintf("rounds: slot=%d round=%d, expected at least 1 and at least the current round %d", slot, round, state.round))
+	}
+	timing := a.schedule.GetTiming()
+	if state.round == 0 {
+		startedAt := a.ctx.Now
+		if round > 1 && !timing.AlwaysGathers && a.findPreparedCoordinators(slot) != nil {
+			startedAt = a.decisions.Load(slot - 1).Record.DecidedAt
+		}
+		state.round, state.timeoutAt = 1, a.getFirstTimeout(slot, startedAt)
+	}
+	for ; state.round < round; state.round++ {
+		// The acceptors enter a round that starts behind the schedule up to a hop apart.
+		if state.timeoutAt > a.schedule.GetRoundEnd(slot, state.round) {
+			state.timeoutAt += timing.VoteHop
+		}
+		state.timeoutAt += a.ctx.Backoff.StretchRoundTimeout(timing.Round)
+	}
+	// After a pause, the reports of the rounds that it has covered are spaced out.
+	state.isUnbound = false
+	a.SetTimer(timerRound, slot, max(state.timeoutAt, a.ctx.Now+timing.Gather))
+}
+
+// ObserveReport joins the round that another acceptor has opened, if this one still waits for the previous slot or would open an earlier round
+// next. The sender refuses all earlier ballots, so acceptors that kept to their own timeouts could leave every ballot short of a quorum.
+func (a *Acceptor) ObserveReport(report *wire.Report) {
+	slot, state := report.Slot, a.slots.Find(report.Slot)
+	isVote := report.Accepted != 0 && consensus.GetRound(report.Accepted) == report.Round-1
+	if isVote || !report.Binding || state == nil || !state.isRunning || !a.schedule.RunsRounds(slot) {
+		return
+	}
+	isBehind := report.Round > state.round+1
+	if state.round == 0 {
+		round, _ := a.planFirstReport(slot, state)
+		isBehind = report.Round > round || round == 1 && !a.schedule.GetTiming().AlwaysGathers
+	}
+	if isBehind {
+		a.openRound(slot, report.Round)
+	}
+}
+
+// FinishSlot stops the rounds of a slot that is decided.
+func (a *Acceptor) FinishSlot(slot model.Slot) {
+	a.CancelSlotTimers(slot)
+	a.replanFirstReport(slot + 1)
+}
