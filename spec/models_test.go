@@ -106,10 +106,11 @@ func listModelSizes() []modelSize {
 		{name: "chain_3_slots_second_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b10, 0), large: true, variants: []string{"BROKEN_STATELESS_VOTE_HIDES_EARLIER"}},
 
 		{name: "validity_3_slots", file: validity, parameters: "SLOTS=3 MAX_DELAY=3 LEASE_SLOTS=4", variants: []string{
-			"BROKEN_ONLY_NEWEST_DUE_SLOT", "BROKEN_CACHED_VALIDITY", "BROKEN_UNKNOWN_SLOT_SKIPPED", "BROKEN_SLOT_WITHOUT_OUTPUT_SKIPPED",
+			"BROKEN_STATELESS_SLOT_APPLIED", "BROKEN_ONLY_NEWEST_DUE_SLOT", "BROKEN_CACHED_VALIDITY", "BROKEN_UNKNOWN_SLOT_SKIPPED", "BROKEN_SLOT_WITHOUT_OUTPUT_SKIPPED",
 			"BROKEN_ASSUMED_DELAY_IN_GAP", "BROKEN_ASSUMED_DELAY_OF_RECOVERED_SLOT", "BROKEN_VALID_WITHOUT_LEASE", "BROKEN_OLD_LEASE_AFTER_RESTART",
 			"BROKEN_APPLIED_BEFORE_DUE", "BROKEN_APPLIED_WITHOUT_CERTIFICATE", "BROKEN_NAMED_BOUNDARY_IGNORED",
 		}},
+		{name: "validity_3_slots_short_lease", file: validity, parameters: "SLOTS=3 MAX_DELAY=3 LEASE_SLOTS=2", variants: []string{"BROKEN_GAP_AFTER_EXPIRED_LEASE"}},
 		{name: "validity_4_slots", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=3", large: true},
 		{name: "validity_4_slots_short_lease", file: validity, parameters: "SLOTS=4 MAX_DELAY=2 LEASE_SLOTS=2", large: true},
 	}, listRequestModelSizes()...)

@@ -1,8 +1,8 @@
 /*
  * The validity rule, for one arbitrary controller, the subject, and any peer that has applied a later slot.
- * Property: if both outputs are valid, they are equal.
+ * Property: if the subject's output is valid, it equals the peer's.
  *
- * Time advances in slots, and slot s starts at time s. Each slot has an arbitrary output, action delay and
+ * Time advances in slots, and slot s starts at time s. Each slot has an arbitrary output or none, action delay and
  * roster. Slot 0 is applied everywhere at the start. The subject learns decisions in any order: with an output,
  * late (with the value, but no output), or from recovery (without the value, and so without the action delay).
  *
@@ -20,6 +20,9 @@
 #define LATE 2
 #define WITH_OUTPUT 3
 
+/* The output of a value without an output state. */
+#define NO_STATE 2
+
 byte now = 1;
 byte output[SLOTS], delay[SLOTS];
 byte listed; /* mask of slots whose decision gives the subject a lease */
@@ -29,23 +32,25 @@ byte applied_slot, peer_slot;
 bool was_valid; /* only for BROKEN_CACHED_VALIDITY */
 
 /* Step arguments and temporaries. They are 0 between steps. */
-byte slot, index, newest_held, newest_due, assumed_delay;
-bool is_valid, is_peer_valid, is_certified;
+byte slot, index, lease_slot, newest_due, assumed_delay;
+bool is_valid, is_certified;
 
 #define IS_DUE(slot) ((slot) + delay[slot] <= now)
 #define HAS_LEASE(slot) (HAS(listed, slot) && now < (slot) + LEASE_SLOTS)
 
 #ifdef BROKEN_APPLIED_BEFORE_DUE
-#define MAY_APPLY(slot) ((slot) < now)
-#else
+#define MAY_APPLY(slot) ((slot) < now && output[slot] != NO_STATE)
+#elif defined(BROKEN_STATELESS_SLOT_APPLIED)
 #define MAY_APPLY(slot) IS_DUE(slot)
+#else
+#define MAY_APPLY(slot) (IS_DUE(slot) && output[slot] != NO_STATE)
 #endif
 
-/* A slot of unknown delay is due from its first boundary, unless it is newer than all that the subject holds. */
+/* A slot of unknown delay is due from its first boundary, unless it is newer than the slot that grants the lease. */
 #ifdef BROKEN_ASSUMED_DELAY_IN_GAP
 #define UNKNOWN_DELAY assumed_delay
 #else
-#define UNKNOWN_DELAY (index > newest_held -> assumed_delay : 1)
+#define UNKNOWN_DELAY (index > lease_slot -> assumed_delay : 1)
 #endif
 #ifdef BROKEN_ASSUMED_DELAY_OF_RECOVERED_SLOT
 #define RECOVERED_DELAY assumed_delay
@@ -60,7 +65,7 @@ bool is_valid, is_peer_valid, is_certified;
 #elif defined(BROKEN_UNKNOWN_SLOT_SKIPPED)
 #define LEAVES_OUTPUT (knowledge[index] == UNKNOWN || (knowledge[index] >= LATE && output[index] == output[applied_slot]))
 #else
-#define LEAVES_OUTPUT (knowledge[index] >= LATE && output[index] == output[applied_slot])
+#define LEAVES_OUTPUT (knowledge[index] >= LATE && (output[index] == output[applied_slot] || output[index] == NO_STATE))
 #endif
 
 #ifdef BROKEN_ONLY_NEWEST_DUE_SLOT
@@ -69,14 +74,22 @@ bool is_valid, is_peer_valid, is_certified;
 #define IS_CHECKED SEEMS_DUE
 #endif
 
+/* The earliest slot whose lease lasts is the least safe choice. */
+#ifdef BROKEN_GAP_AFTER_EXPIRED_LEASE
+#define IS_LEASE_SLOT (!is_valid && !(knowledge[lease_slot] >= LATE && HAS(listed, lease_slot)))
+#else
+#define IS_LEASE_SLOT (!is_valid)
+#endif
+
 inline compute_validity() {
 	assumed_delay = delay[applied_slot];
 	for (index : 0 .. SLOTS - 1) {
-		newest_held = (knowledge[index] != UNKNOWN -> index : newest_held);
+		lease_slot = (IS_LEASE_SLOT -> index : lease_slot);
 		assumed_delay = (knowledge[index] >= LATE -> delay[index] : assumed_delay);
 		is_valid = is_valid || (knowledge[index] >= LATE && HAS_LEASE(index))
 	}
 #ifdef BROKEN_VALID_WITHOUT_LEASE
+	lease_slot = (is_valid -> lease_slot : 0);
 	is_valid = true;
 #endif
 	for (index : 0 .. SLOTS - 1) {
@@ -89,18 +102,6 @@ inline compute_validity() {
 	is_valid = is_valid || was_valid;
 	was_valid = is_valid;
 #endif
-	skip
-}
-
-/* The peer is valid if it can hold a run of slots that leaves its output, while the next slot does not seem due. */
-inline compute_peer_validity() {
-	index = peer_slot;
-	do
-	:: index < SLOTS && !is_peer_valid && (!IS_DUE(index) || output[index] == output[peer_slot]) ->
-		is_peer_valid = index + 1 + delay[index] > now;
-		index++
-	:: else -> break
-	od;
 	skip
 }
 
@@ -131,7 +132,7 @@ inline restart_subject() {
 active proctype run_cluster() {
 	atomic {
 		for (slot : 0 .. SLOTS - 1) {
-			if :: slot > 0 -> output[slot] = 1 :: skip fi;
+			if :: slot > 0 -> output[slot] = 1 :: slot > 0 -> output[slot] = NO_STATE :: skip fi;
 			if :: SET_BIT(listed, slot) :: skip fi;
 			select(index : 1 .. MAX_DELAY);
 			delay[slot] = index
@@ -153,10 +154,9 @@ active proctype run_cluster() {
 		fi;
 		d_step {
 			compute_validity();
-			compute_peer_validity();
-			assert(peer_slot <= applied_slot || !is_valid || !is_peer_valid || output[peer_slot] == output[applied_slot]);
-			slot = 0; index = 0; newest_held = 0; newest_due = 0; assumed_delay = 0;
-			is_valid = false; is_peer_valid = false; is_certified = false
+			assert(peer_slot <= applied_slot || !is_valid || output[peer_slot] == output[applied_slot]);
+			slot = 0; index = 0; lease_slot = 0; newest_due = 0; assumed_delay = 0;
+			is_valid = false; is_certified = false
 		}
 	}
 	od

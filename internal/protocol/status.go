@@ -11,7 +11,7 @@ import (
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {
 	isSlotAhead := e.clock.GetProtocolTime(now) < e.ctx.Slot.GetStart()-overlay.SkewAllowance
-	return actuation.Standing{IsLive: e.lease.IsLiveAt(now), IsSlotAhead: isSlotAhead, LeaseEnd: e.lease.GetEnd(), NewestAnchor: e.marker.NewestAnchor}
+	return actuation.Standing{IsLive: e.lease.IsLiveAt(now), IsSlotAhead: isSlotAhead, LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.marker.NewestAnchor}
 }
 
 // GetOutput computes the output and its flags at now. It changes no state, so the caller first calls ObserveClock.

@@ -46,3 +46,25 @@ proposals: {pattern: all, slot_count: 40}`, link))
 		})
 	}
 }
+
+func TestOvertakenDecisionDoesNotInvalidateAnOutputOnLongLinks(t *testing.T) {
+	t.Parallel()
+	runWithOutputCheck(t, `controllers: 12
+max_faults: 3
+slots: 200
+link: {delay_ms: 100, loss_percent: 2}
+proposals: {pattern: stages, per_slot: 3, stage_count: 2, mean_hold_slots: 100000}`, "a valid one", func(output model.Actuation) bool { return output.Valid })
+}
+
+func TestBurstsOfLossOnAFewLongLinksRarelyDelayTheAction(t *testing.T) {
+	t.Parallel()
+	result := runSimulation(t, parseScenario(t, `controllers: 20
+max_faults: 4
+slots: 800
+link: {loss_percent: 1, burst_ms: 20}
+link_overrides: [{target: {every: 4, offset: 0}, declared: true, delay_ms: 50}]
+proposals: {pattern: all}`), sim.Options{})
+	if result.ValidFraction < 0.99 {
+		t.Errorf("valid_fraction=%.4f, expected at least 0.99", result.ValidFraction)
+	}
+}

@@ -19,8 +19,9 @@ type Standing struct {
 	IsLive bool
 	// IsSlotAhead is set while the clock is back before the start of the slot that the controller has entered.
 	IsSlotAhead bool
-	// LeaseEnd is a monotonic time.
-	LeaseEnd time.Duration
+	// LeaseEnd is the monotonic time at which the lease ends that LeaseSlot has granted.
+	LeaseEnd  time.Duration
+	LeaseSlot model.Slot
 	// NewestAnchor is that of the newest certificate used.
 	NewestAnchor model.Slot
 }
@@ -77,34 +78,45 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 	return false
 }
 
-// isCurrent reports whether, during slot, the controller has every decision from the applied slot to the
-// newest due one and to the newest that it holds, and each due one leaves the output as it is. A slot
-// that any controller has applied is held by every live one, so two such outputs are equal.
-func (a *Actuation) isCurrent(slot model.Slot) bool {
+// leavesOutput reports whether entry is known to give no controller another output. No controller applies a value without an output state.
+func (a *Actuation) leavesOutput(entry *decisions.Entry) bool {
+	if entry.HasValue() {
+		return !entry.Value.Output.Present || entry.Value.Output.Kilowatts == a.output.Kilowatts && entry.Value.Epoch.GetEpoch() == a.output.Epoch
+	}
+	return entry.Record.HasOutput && entry.Record.OutputKilowatts == a.output.Kilowatts
+}
+
+// isCurrent reports whether, during slot, the controller has every decision from the applied slot to the newest due one and to
+// leaseSlot, and each due one leaves the output as it is. Two such outputs are equal: while the lease lasts, no certificate
+// counts the controller out of a later slot, so no controller applies a later slot that this one lacks.
+func (a *Actuation) isCurrent(slot, leaseSlot model.Slot) bool {
 	if !a.hasApplied() || a.output.Slot >= slot {
 		return false
 	}
-	for later := max(a.decisions.NewestDecided, slot-a.decisions.GetActionDelay()); later > a.output.Slot; later-- {
-		entry := a.decisions.FindDecided(later)
-		if entry == nil {
-			return false
-		}
-		isKnown, kilowatts := entry.Record.HasOutput, entry.Record.OutputKilowatts
-		if entry.Value.Output.Present {
-			isKnown, kilowatts = true, entry.Value.Output.Kilowatts
-		}
-		if entry.GetDueSlot() <= slot && (!isKnown || kilowatts != a.output.Kilowatts || entry.HasValue() && entry.Value.Epoch.GetEpoch() != a.output.Epoch) {
+	lastRequired := max(leaseSlot, slot-a.decisions.GetActionDelay())
+	for later := max(a.decisions.NewestDecided, lastRequired); later > a.output.Slot; later-- {
+		if entry := a.decisions.FindDecided(later); entry == nil && later <= lastRequired || entry != nil && entry.GetDueSlot() <= slot && !a.leavesOutput(entry) {
 			return false
 		}
 	}
 	return true
 }
 
-// getLastCurrentSlot returns the last slot in which no slot after the applied one is due. A later rise of the action delay does not extend it.
+// getLastCurrentSlot returns the last slot in which no slot after the applied one is due. A slot whose certificate is in a later
+// verdict waits for that verdict's action delay, so a rise within armedSlots counts, unless it follows a change of the output.
 func (a *Actuation) getLastCurrentSlot() model.Slot {
 	actionDelay := roster.ParseID(a.value.Roster).ActionDelay
-	if next := a.decisions.FindDecided(a.output.Slot + 1); next != nil && next.HasValue() {
-		actionDelay = roster.ParseID(next.Value.Roster).ActionDelay
+	for later := a.output.Slot + 1; later <= a.output.Slot+1+armedSlots; later++ {
+		entry := a.decisions.FindDecided(later)
+		if entry == nil || !entry.HasValue() {
+			break
+		}
+		if next := entry.GetDueSlot() - later; next > actionDelay || later == a.output.Slot+1 {
+			actionDelay = next
+		}
+		if !a.leavesOutput(entry) {
+			break
+		}
 	}
 	return a.output.Slot + actionDelay
 }
@@ -117,7 +129,7 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	}
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
 	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+armedSlots
-	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot)
+	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
 	return output
 }
 

@@ -101,13 +101,45 @@ func TestNewerSlotThatIsDueFirstIsNotUndoneWhenTheActionDelayFalls(t *testing.T)
 	f.checkOutput(slot+4, 300, true)
 }
 
-func TestOutputIsInvalidAcrossAGap(t *testing.T) {
+func TestOutputIsInvalidAcrossAGapBeforeTheSlotOfTheLease(t *testing.T) {
 	f := newFixture(t)
 	f.checkOutput(slot+2, 100, false)
 	f.decideSlot(slot+2, 100, 3)
+	f.standing.LeaseSlot = slot + 2
 	f.checkOutput(slot+2, 100, false)
 	f.decideSlot(slot+1, 100, 3)
 	f.checkOutput(slot+2, 100, true)
+}
+
+func TestGapAfterTheSlotOfTheLeaseInvalidatesOnceItIsDue(t *testing.T) {
+	f := newFixture(t)
+	f.standing.LeaseSlot = slot
+	f.decideSlot(slot+2, 100, 3)
+	f.checkOutput(slot+3, 100, true)
+	f.checkOutput(slot+4, 100, false)
+}
+
+func TestSlotsWithoutAnOutputStateLeaveTheOutputValidUntilItIsDisarmed(t *testing.T) {
+	f := newFixture(t)
+	for decided := slot + 1; decided <= slot+5; decided++ {
+		decide := componenttest.NewDecide(decided, 200, f.NewRoster(slot, 1, roster.Roster{}))
+		decide.Value.Output = model.OutputState{}
+		f.Learn(decide)
+		f.certifySlot(decided, decided+1)
+		f.checkOutput(decided+1, 100, decided < slot+5)
+	}
+}
+
+func TestRiseOfTheActionDelayAfterASteadySlotDoesNotDisarm(t *testing.T) {
+	for kilowatts, expected := range map[uint32]bool{100: true, 200: false} {
+		f := newFixture(t)
+		f.decideSlot(slot+1, kilowatts, 1)
+		f.decideSlot(slot+2, kilowatts, 8)
+		f.certifySlot(slot+1, slot+10)
+		if output := f.readOutput(slot + 9); output.Armed != expected {
+			t.Errorf("output=%+v after a due slot with %d kW, expected armed=%t", output, kilowatts, expected)
+		}
+	}
 }
 
 func TestDueSlotOfUnknownOutputInvalidatesButIsNeverApplied(t *testing.T) {

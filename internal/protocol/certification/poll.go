@@ -9,9 +9,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 )
 
-// reservedDatagrams is what a certifier keeps of its budget for its other duties, besides the certificate and the drafts.
-const reservedDatagrams = 8
-
 // polling is a certifier's direct requests to the controllers that are missing.
 type polling struct {
 	// pendingAckCount is how many acknowledgements can still arrive in this slot: from the heads, and as replies to polls.
@@ -97,8 +94,9 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 		return cmp.Or(cmp.Compare(round.polls[a].count, round.polls[b].count), cmp.Compare(round.getTimeout(b), round.getTimeout(a)))
 	})
 	class, request := c.schedule.GetClass(slot), buildPoll(round.anchor)
+	// The certificate and the draft are reserved, and a sixteenth of the budget for other duties.
 	reserved := len(layout.Heads) + c.schedule.Topology.PreparedSetSize + overlay.CertifierCount
-	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - reservedDatagrams
+	remaining := min(c.ctx.Governor.GetRemaining(class)-reserved, c.ctx.Governor.GetIngressRemaining()-round.pendingAckCount) - timing.Core.Budget/16
 	remaining = c.ctx.Backoff.LimitCount(max(0, remaining))
 	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
 	if quota > remaining {

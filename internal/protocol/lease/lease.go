@@ -35,6 +35,7 @@ type Lease struct {
 	explainFence func() string
 	// monotonicEnd is when the lease ends. No step of the wall clock can extend it.
 	monotonicEnd time.Duration
+	grantingSlot model.Slot
 	// wasLive and reportedEnd are what the last events said.
 	wasLive     bool
 	reportedEnd time.Duration
@@ -52,6 +53,9 @@ func (l *Lease) IsLiveAt(now model.Instant) bool {
 
 // GetEnd returns the monotonic time at which the lease ends.
 func (l *Lease) GetEnd() time.Duration { return l.monotonicEnd }
+
+// GetSlot returns the slot that has granted the lease.
+func (l *Lease) GetSlot() model.Slot { return l.grantingSlot }
 
 // StartSlot renews the lease.
 func (l *Lease) StartSlot() { l.Renew() }
@@ -92,7 +96,7 @@ func (l *Lease) Renew() {
 			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration+overlay.SkewAllowance))
 		}
 		if start <= l.ctx.Instant.Monotonic {
-			l.monotonicEnd = end
+			l.monotonicEnd, l.grantingSlot = end, slot
 			return
 		}
 		l.SetTimer(timerStart, 0, l.ctx.ConvertToProtocolTime(start))

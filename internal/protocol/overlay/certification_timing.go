@@ -16,6 +16,9 @@ const (
 	maxSpareAttempts = 2
 	// maxRepairFailure is the tolerated probability that a slot's repairs leave some controller out.
 	maxRepairFailure = 1e-3
+	// maxUnrepairedLossPercent is the total loss of the long links up to which a late verdict may rely on its copies alone.
+	// If that loss comes in bursts, it is both the share of late verdicts and the chance that one of them misses a link.
+	maxUnrepairedLossPercent = 10
 )
 
 // CertificationTiming is the part of a slot's schedule that follows the decision: acknowledgements, certificate, verdict and action.
@@ -85,7 +88,8 @@ func (b *builder) deriveActionDelay() {
 		failure *= attemptFailure
 	}
 	timing.VerdictAttempts = timing.RepairAttempts
-	var leaseTime, minTail time.Duration
+	var leaseTime, minTail, longRoundTrip time.Duration
+	var longLinkLossPercent float64
 	for index := range b.Positions {
 		position, uncertainty := &b.Positions[index], b.getPathAt(index).getUncertainty(b.lastVoter)
 		// A verdict is larger than a decision.
@@ -94,6 +98,7 @@ func (b *builder) deriveActionDelay() {
 		// On a long link, requests that leave before the verdict exists bring copies one hop after the peers have it.
 		if position.AckCopies > 0 {
 			minTail = max(minTail, arrival, timing.Spread*9/8+position.Hop*5/4+hostAllowance)
+			longRoundTrip, longLinkLossPercent = max(longRoundTrip, 2*position.Hop), longLinkLossPercent+b.getPathAt(index).LossPercent
 		} else {
 			minTail = max(minTail, arrival+timing.GetVerdictRepair(position))
 		}
@@ -109,7 +114,10 @@ func (b *builder) deriveActionDelay() {
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
 	verdictTime := timing.Announce + timing.getQueueAllowance() + timing.AckTimeout + polls + timing.VerdictTail
 	timing.ActionDelay = min(countSlots(max(verdictTime-maxOverlap, leaseTime+timing.GetLeaseMargin())), roster.MaxActionDelay)
-	// The repair overlaps the broadcast only as far as that saves a slot.
+	// The repair overlaps the broadcast only as far as that saves a slot, or leaves time to poll a long link: one burst of loss takes all copies of its acknowledgement.
+	if longLinkLossPercent <= maxUnrepairedLossPercent {
+		verdictTime += longRoundTrip
+	}
 	timing.VerdictTail -= min(maxOverlap, max(0, verdictTime-timing.ActionDelay.GetStart()))
 	// Half of the time that is left goes to the certifiers, and half to the repair.
 	spareAttempts := max(0, min(maxSpareAttempts, (timing.ActionDelay.GetStart()-verdictTime)/(4*timing.SlowestHop)))
