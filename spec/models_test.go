@@ -180,14 +180,8 @@ func TestAssumptionsAreNecessary(t *testing.T) {
 		expectViolation(t, "requests.pml", formatRequests(1, 1, 1, 1, 1, 1)+" UNLISTED_REPLICA")
 	})
 	t.Run("records_without_intact_member", func(t *testing.T) { expectViolation(t, "records.pml", formatRecords(2, 1, 1, 2)+" NO_INTACT_MEMBER") })
-	t.Run("records_with_stale_replica", func(t *testing.T) {
-		expectViolation(t, "records.pml", formatRecords(3, 1, 1, 0)+" STALE_REPLICA_ALONE")
-	})
 	t.Run("records_lacking_on_2_members", func(t *testing.T) {
 		expectViolation(t, "records.pml", formatRecords(3, 1, 2, 1)+" ANY_ROSTER LACKING_MEMBERS=2")
-	})
-	t.Run("records_with_2_members_excluded", func(t *testing.T) {
-		expectViolation(t, "records.pml", formatRecords(3, 1, 2, 1)+" ANY_ROSTER EXCLUDED_MEMBERS=2")
 	})
 	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
 }

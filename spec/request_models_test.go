@@ -20,6 +20,9 @@ func listRequestModelSizes() []modelSize {
 			"BROKEN_ONLY_SITE_STATES", "BROKEN_PEAK_NEVER_RESET", "BROKEN_LAST_SETPOINT_KEPT", "BROKEN_RISE_TO_ANCHOR_FLOOR",
 		}, goals: []string{"FALL_BY_REPLICA", "HOLD_BY_REPLICA", "RISE_BY_CENSUS"}},
 		{name: "requests_evidence_for_3_slots", file: requests, parameters: formatRequests(1, 1, 1, 2, 1, 3), variants: []string{"BROKEN_RISE_FROM_SUPERSEDED_CENSUS"}},
+		{name: "requests_2_censuses", file: requests, parameters: formatRequests(1, 1, 1, 3, 1, 2), variants: []string{
+			"BROKEN_EARLIER_CENSUS_FROM_BEFORE_RISE", "BROKEN_EARLIER_REQUESTS_DROPPED",
+		}, goals: []string{"FALL_BY_EARLIER_CENSUS"}},
 		{name: "requests_commands", file: requests, parameters: formatRequests(1, 1, 1, 2, 1, 1) + allOptions, variants: []string{
 			"BROKEN_NO_RELEASE_MARKER", "BROKEN_UNBLOCK_WITHOUT_MARKER", "BROKEN_ENDED_OFFER_ACCEPTED", "BROKEN_ENDED_OVERDUE_ACCEPTED",
 			"BROKEN_ENDED_REQUEST_STATED", "BROKEN_RISE_FROM_BEFORE_COMMAND", "BROKEN_ORDER_REPLACES_FLOOR", "BROKEN_NO_WAIVER",
@@ -39,8 +42,12 @@ func listRequestModelSizes() []modelSize {
 		}, goals: []string{"RECORD_RESTORED", "STATED_AFTER_ADOPTION", "WITHDRAWAL_BEFORE_VERIFICATION"}},
 		{name: "records_3_members", file: records, parameters: formatRecords(3, 1, 1, 2), variants: []string{"BROKEN_VERIFIED_BY_ONE_ANSWER"}},
 		{name: "records_3_members_any_roster", file: records, parameters: formatRecords(3, 1, 2, 1) + " ANY_ROSTER", variants: []string{
-			"BROKEN_SOLE_MEMBER_VERIFIED", "BROKEN_ANSWER_FROM_BEFORE_RETURN", "BROKEN_PUBLISHED_WITHOUT_ANSWER", "BROKEN_SITE_RELIES_ON_REPLICAS",
+			"BROKEN_SOLE_MEMBER_VERIFIED", "BROKEN_ANSWER_FROM_BEFORE_RETURN", "BROKEN_PUBLISHED_WITHOUT_ANSWER", "BROKEN_VERIFIED_WHILE_UNLISTED",
 		}},
+		{name: "records_3_members_no_old_disk", file: records, parameters: formatRecords(3, 1, 1, 2) + " ANY_ROSTER NO_OLD_DISK", variants: []string{
+			"BROKEN_NO_STALE_REPLICAS", "BROKEN_EMPTY_DISK_COUNTS", "BROKEN_ANSWER_FROM_STALE_REPLICA_KEPT",
+		}, goals: []string{"VERIFIED_BY_PAIR"}},
+		{name: "records_4_members_no_old_disk", file: records, parameters: formatRecords(4, 1, 1, 0) + " ANY_ROSTER NO_OLD_DISK", large: true},
 		{name: "records_3_members_2_writes", file: records, parameters: formatRecords(3, 1, 2, 1), large: true},
 		{name: "records_4_members_any_roster", file: records, parameters: formatRecords(4, 1, 1, 1) + " ANY_ROSTER", large: true},
 

@@ -27,6 +27,7 @@
 #define RISE_BY_OVERDUE 4
 #define FALL_BY_WAIVER 5
 #define RISE_AFTER_COMMAND 6
+#define FALL_BY_EARLIER_CENSUS 7
 
 #define MAX_AGE (DELAY + LIFETIME - 1)
 #define SETTLING_SLOTS (2 * DELAY + 1)
@@ -72,7 +73,7 @@ byte phase;
 mtype = { RELEASE, ORDER, BLOCK, UNBLOCK };
 mtype command;
 Ranking offer, scratch;
-byte argument, delivered, evidence_age, extra_site_load, site, other, age, count, confirmed, confirming, offered, stated_load;
+byte argument, delivered, evidence_age, extra_site_load, site, other, age, count, confirmed, confirming, offered, stated_load, blockers;
 byte present_sites, replicated_sites, iteration, initial_floor;
 bool has_extra_site, is_extra_site_standing, has_overdue, is_standing, is_listed, has_site_ack, has_replica_ack, is_copy_stated, is_lost, is_refreshed;
 
@@ -254,14 +255,37 @@ inline remove_ended_requests() {
 #define IS_PEAK_STALE (peak > standing_setpoint)
 #endif
 
+#ifdef BROKEN_EARLIER_CENSUS_FROM_BEFORE_RISE
+#define IS_EARLIER_USABLE(index) certificates[index].has_census
+#else
+#define IS_EARLIER_USABLE(index) (certificates[index].has_census && index < usable_ages)
+#endif
+
+/* State.mergeCensuses, into scratch and blockers. The code stops at an unusable census, unless the coordinator lacks that certificate. */
+inline merge_censuses() {
+	copy_ranking(scratch, EVIDENCE.requests); blockers = FALL_BLOCKERS;
+	for (age : evidence_age + 1 .. MAX_AGE) {
+		if
+		:: blockers != 0 && IS_EARLIER_USABLE(age) ->
+#ifndef BROKEN_EARLIER_REQUESTS_DROPPED
+			for (site : 0 .. SITES) { scratch.load[site] = MAX(scratch.load[site], certificates[age].requests.load[site]) }
+#endif
+			blockers = blockers & certificates[age].unstated
+		:: else
+		fi
+	}
+	skip
+}
+
 inline lower_floor() {
-	rank_requests(EVIDENCE.requests, 255);
+	rank_requests(scratch, 255);
 #ifndef BROKEN_NO_PEAK
 	confirmed = MAX(confirmed, peak);
 #endif
 	if
 	:: confirmed < floor ->
 		CHECK_GOAL(FALL_BY_WAIVER, (EVIDENCE.unstated & waived) != 0);
+		CHECK_GOAL(FALL_BY_EARLIER_CENSUS, FALL_BLOCKERS != 0);
 		for (age : evidence_age + 1 .. MAX_AGE) {
 			FOR_SITES { certificates[age].requests.admissible = certificates[age].requests.admissible & ~((certificates[age].requests.load[site] <= floor) << site) }
 		}
@@ -273,8 +297,9 @@ inline lower_floor() {
 
 inline apply_evidence() {
 	waived = waived & EVIDENCE.unstated;
+	merge_censuses();
 	if
-	:: EVIDENCE.has_census && evidence_age < usable_ages && FALL_BLOCKERS == 0 -> lower_floor()
+	:: EVIDENCE.has_census && evidence_age < usable_ages && blockers == 0 -> lower_floor()
 	:: else
 	fi;
 #ifndef BROKEN_LAST_SETPOINT_KEPT
@@ -462,7 +487,7 @@ inline write_request(index) {
 inline clear_temporaries() {
 	clear_ranking(offer); clear_ranking(scratch);
 	command = 0; argument = 0; delivered = 0; evidence_age = 0; extra_site_load = 0; site = 0; other = 0; age = 0; count = 0;
-	confirmed = 0; confirming = 0; offered = 0; stated_load = 0;
+	confirmed = 0; confirming = 0; offered = 0; stated_load = 0; blockers = 0;
 	has_extra_site = false; is_extra_site_standing = false; has_overdue = false; is_standing = false; is_listed = false;
 	has_site_ack = false; has_replica_ack = false; is_copy_stated = false; is_lost = false; is_refreshed = false
 }
@@ -541,10 +566,10 @@ inline choose_slot_inputs() {
 	fi
 }
 
-/* A replica states its copy if the site is unlisted, and in some slots while the roster changes. */
+/* A replica states its copy if the site is unlisted. */
 inline choose_acknowledgements() {
 	if :: has_site_ack = true; is_listed = true :: has_site_ack = true :: is_listed = true fi;
-	if :: has_replica_ack = true; is_copy_stated = true :: is_listed -> has_replica_ack = true :: skip fi
+	if :: has_replica_ack = true; is_copy_stated = !is_listed :: skip fi
 }
 
 active proctype run_cluster() {

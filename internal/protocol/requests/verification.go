@@ -36,8 +36,8 @@ func (r *Replicas) observeState(state, previous *shedding.State) {
 	r.hasCurrentState, r.hasFloor = true, state.GetFloor() > 0
 	for _, held := range r.copies {
 		stale := state.GetStaleReplicas().GetMembers(held.site)
-		// The controller can have missed every roster that unlisted it.
-		if stale&^held.staleMembers&held.ownMask != 0 {
+		// The controller can have missed every roster that unlisted it. An answer can be from a replica that was stale when it answered.
+		if stale&^held.staleMembers&held.ownMask != 0 || stale != held.staleMembers && !held.isVerified {
 			held.resetVerification()
 		}
 		held.staleMembers = stale
