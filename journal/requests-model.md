@@ -62,7 +62,7 @@ The property test demanded that the lower bound sets the output in 5% of its slo
 ## Not covered
 
 - A decision names at most k requests, or 2k below a higher floor. One that is displaced before any replica has it is lost if its site dies.
-- Two members that both lack a request verify each other. One that lacks it lowers the floor if a certificate excludes two other listed members before either has answered.
+- Two members that both lack a request verify each other if one has an old disk. The other cases were [closed later](falls.md).
 - A replica acknowledges an adopted request before it has synced it. `records.pml` counts a crash in between as an old disk.
 - Several sources per site, expiry, suppressed offers, a changing action delay, a release that verifies a sole copy, and the forgetting of an unblock.
 - The models are not composed mechanically.

@@ -7,6 +7,8 @@ and 67 to 79 of 80 slots were refused. A request that never won left no hold, so
 
 ## Final rules
 
+Rules 3, 6 and 8 and the condition of a fall were [replaced later](falls.md).
+
 k is the confirmation count and L the action delay. A request is (site, source, kW, first, last). It is *active* within its lifetime, in the process that accepted it.
 It is *ended* if first is at most the slot of the last release or of its site's unblock, or if its site is blocked.
 

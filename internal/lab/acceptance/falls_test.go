@@ -26,7 +26,7 @@ func TestDecidedZeroRestoresLoadAlthoughItsSiteCannotReplicate(t *testing.T) {
 	t.Parallel()
 	const loweredSlot = 24
 	for name, fault := range map[string]string{
-		"no inbound link": "at_slot: 23, action: partition, direction: in",
+		"no inbound link": "at_slot: 19, action: partition, direction: in",
 		"crash":           "at_slot: 24, offset_ms: 30, action: kill",
 	} {
 		t.Run(name, func(t *testing.T) {

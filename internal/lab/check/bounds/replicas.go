@@ -58,17 +58,21 @@ func (l *requestLog) isLongReliable(id uint) bool {
 	return l.slot-l.replicas[id].reliableSince >= replicationSlots
 }
 
-// canStateAllSites reports as isComplete that each site has verified its record, or is absent and has a listed replica with a verified copy.
+func (l *requestLog) hasRestarted(id uint) bool { return l.replicas[id].isUnverified }
+
+// canStateAllSites reports as isComplete that each site has verified its record, or is absent and has a listed replica whose copy is verified, or needs only one exchange.
 // isVerifiable also allows sites that have restarted once, and have such a replica and no member with a fault.
 func (l *requestLog) canStateAllSites(seen *Observation) (isComplete, isVerifiable bool) {
 	isComplete = true
 	for id := range l.sites {
 		site, owner := &l.replicas[id], l.sites[id][0]
 		present := owner.getAllMembers() &^ owner.selectMembers(seen.Absent.Test)
+		isImpaired := present&owner.selectMembers(seen.Impaired.Test) != 0
 		// A controller that restarts quickly is absent in the slot, and yet listed.
 		switch isListed := present&1 != 0 || seen.Started.Test(uint(id)); {
 		case isListed && !site.isUnverified:
-		case present&site.verified == 0 || isListed && (site.isCrashLooping || present&owner.selectMembers(seen.Impaired.Test) != 0):
+		case !isListed && !isImpaired && site.canVerify(present, owner.getAllMembers()) && present&owner.selectMembers(l.hasRestarted) == 0:
+		case present&site.verified == 0 || isListed && (site.isCrashLooping || isImpaired):
 			return false, false
 		case isListed:
 			isComplete = false

@@ -1,0 +1,62 @@
+# Falls that came late, never, or wrongly
+
+All figures are simulated. L is the action delay, and "before" is fddebe7.
+
+## A decided 0 kW that ended no hold
+
+In five campaign runs (4000187, 4117224, 4127872, 3015158, 3018737) load stayed shed after the last request had been lowered to 0 kW. The site had then
+crashed, or could send but not receive, and a site without a current roster replicates nothing. An offer of 0 kW had no source, to save 5 bytes, so no decision could name
+it, although it was the setpoint. The replicas kept stating the old hold. Old disks and refused slots, the first suspects, were incidental.
+
+An unreplicated 0 kW is now offered and named like any request, but displaces no positive one. Replication without a roster was rejected: it adds load in a stall, and does not cover a crash.
+
+## Falls during restarts
+
+Three rules added up. One unverified copy anywhere prevented every fall. A crashed site that was still listed was unstated, so replicas stated all their copies in every
+second slot. Those copies were stale, and kept the floor although their sites had acknowledged with 0 kW.
+
+| Option | Result |
+|---|---|
+| A verified member speaks for an unverified one, and nothing else | Not built alone. In the traces most unverified copies are a restarted site's own, for which no replica speaks while it is listed |
+| Replicate lowered requests without the backoff | Not built: n more datagrams per slot on links that are already late |
+| A second ranking for the copies of listed sites | Not built: with k = 1 one stale copy hides all others |
+| **Kept:** the census names its unverified copies by site and member, and a coordinator merges recent censuses until each site is stated in one | No new message, and the slots with all copies are deleted |
+
+Merging is as safe as using the older census alone: each anchor is at least `censusFrom`, so the peak covers every request that was decided since.
+A site stays listed for about L slots after its crash, so censuses are kept for 34 slots instead of 18.
+
+One site lowers its request while a random controller crashes in every slot. The table has the slots until a decision has 0 kW, for seeds 1 to 8. Equipment follows L slots later.
+The crashes end after 40 slots, and the observation after 45.
+
+| Cluster | Before | After |
+|---|---|---|
+| 100 controllers, reference link, down for 2 s | 45 45 45 41 45 45 45 43 | 3 3 3 4 3 3 3 3 |
+| The same, down for 100 ms | 45 25 9 45 37 9 45 19 | 3 2 5 5 5 2 7 3 |
+| `crash-every-slot`: 200 controllers, 50 ms, L = 5 | 9 11 18 7 17 8 12 23 | 9 10 9 9 9 9 9 18 |
+
+If all 200 sites of the last cluster hold, with k = 3, it takes 17 to 19 slots, and 28 on one seed. Some holders are then down, and get their 0 kW only after the restart.
+
+## Two members that both lack a request
+
+Two replicas are away while a request reaches the site and the third. Those two die, the first two return, and verify each other.
+
+| Option | Why not |
+|---|---|
+| Always three of four members | After a restart of 1,000 controllers with 30 down, 1.3 groups are expected to prevent every fall |
+| Three only while there is a floor | The same after a network outage during an emergency |
+| Name a request until three members have it | Covers neither a lower request nor a displaced name |
+| Each member stores whom it last saw listed (Skeen's last process to fail) | Blocks if two members do not survive a restart of the cluster |
+| Each member stores the last slot in which it was verified | A sync per second beside the votes, and a staggered stop makes half of them stale |
+
+Kept: while there is a floor, the state names a site's replicas if at least two are unlisted while its record can change. Two named replicas do not verify each other,
+and a copy from an empty disk counts for nothing. With 30 of 1,000 down, 2.7 entries of 2 bytes are expected. The first draft also named the replicas of an absent site,
+which would have blocked falls whenever a group was listed again one member at a time.
+
+A returned replica used to count as verified beside two other listed members. That shortcut is gone, because a verified member now suffices. So `records.pml` checks a
+stronger property than before: every verified copy holds the protected write. An answer must also be discarded when the stale replicas change; `BROKEN_ANSWER_FROM_STALE_REPLICA_KEPT` shows why.
+
+Open: an old disk looks like an intact one. It loses a hold if the only other member that is up lacks the request too.
+
+## Found by reading
+
+The statements about an anchor without an output state are limited to a floor of 0, and ignore releases. Its certificate is no longer evidence, and no census lowers a floor above its anchor's. No run showed this.
