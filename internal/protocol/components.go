@@ -163,7 +163,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.transitions = epochs.NewTransitions(e.epochs)
 	e.submitter = epochs.NewSubmitter(ctx, e.schedule, e.epochs)
 	e.distributor = distribution.New(ctx, e.schedule, e.catalog, e.epochs)
-	e.decisions.FindTopology, e.certifier.ConcludeRound, e.coordinator.SelectEpoch = e.epochs.FindTopology, e.transitions.ConcludeRound, e.transitions.SelectEpoch
+	e.decisions.FindTopology, e.decisions.FindTopologyByHash = e.epochs.FindTopology, e.epochs.FindTopologyByHash
+	e.certifier.ConcludeRound, e.coordinator.SelectEpoch = e.transitions.ConcludeRound, e.transitions.SelectEpoch
 	e.clock.GetConfigurationID, e.clock.ObserveConfigurationID = e.epochs.GetConfigurationID, e.observeConfigurationID
 	e.timed = []timed{
 		{&e.collection.Timers, e.collection.HandleTimer}, {&e.coordinator.Timers, e.coordinator.HandleTimer}, {&e.acceptor.Timers, e.acceptor.HandleTimer},

@@ -94,7 +94,7 @@ func (e *Engine) handleConfigurationChange() {
 	if e.epochs.GetPending() != nil {
 		if next := e.epochs.FindTopologyOf(e.catalog.GetPending()); next != nil {
 			members, _ := e.decisions.GetNewestRoster()
-			next.GetTree(e.ctx.Slot, next.ConvertRoster(members))
+			next.GetTree(e.ctx.Slot, next.ConvertRoster(&e.schedule.Topology.Cluster, members))
 		}
 	}
 }

@@ -61,16 +61,31 @@ func (t *Table) LearnRoster(message *wire.Roster) bool {
 	if base == nil || message.ID == roster.UnknownID || t.FindRoster(message.ID) != nil {
 		return false
 	}
-	t.RememberRoster(base.ApplyDelta(message.ID, message.Delta))
+	if message.Conversion == 0 {
+		t.RememberRoster(base.ApplyDelta(message.ID, message.Delta))
+		return true
+	}
+	next := t.FindTopologyByHash(message.Conversion)
+	if next == nil || base.Topology == nil {
+		return false
+	}
+	members := next.ConvertRoster(&next.GetTopologyOf(base).Cluster, base).ApplyDelta(message.ID, message.Delta)
+	members.Digest, members.Topology = message.Digest, next
+	t.RememberRoster(members)
 	return true
 }
 
 // DescribeRoster returns the message that defines members for a holder of base. With a nil base it is complete.
 func DescribeRoster(members, base *roster.Roster) *wire.Roster {
-	if base == nil || base.Digest != members.Digest {
-		return &wire.Roster{ID: members.ID, Digest: members.Digest, Delta: members.GetDelta(&roster.Roster{})}
+	if base != nil && base.Digest == members.Digest {
+		return &wire.Roster{ID: members.ID, BaseID: base.ID, Delta: members.GetDelta(base)}
 	}
-	return &wire.Roster{ID: members.ID, BaseID: base.ID, Delta: members.GetDelta(base)}
+	// An epoch's first roster has another tree, so it must be short enough to share the decision's datagram.
+	if next, isBound := members.Topology.(*overlay.Topology); isBound && next.GetShortHash() != 0 && base != nil && base.Topology != nil && !base.GetName().IsInitial() {
+		converted := next.ConvertRoster(&next.GetTopologyOf(base).Cluster, base)
+		return &wire.Roster{ID: members.ID, BaseID: base.ID, Digest: members.Digest, Conversion: next.GetShortHash(), Delta: members.GetDelta(converted)}
+	}
+	return &wire.Roster{ID: members.ID, Digest: members.Digest, Delta: members.GetDelta(&roster.Roster{})}
 }
 
 // GetDecidedRoster returns the roster decided in slot, or nil.

@@ -69,7 +69,9 @@ type Table struct {
 	Topology *overlay.Topology
 	// FindTopology returns the topology of a value, or nil unless the controller holds its configuration and is a member in it.
 	FindTopology func(model.EpochState) *overlay.Topology
-	History      model.History
+	// FindTopologyByHash is FindTopology for a wire.Roster.Conversion.
+	FindTopologyByHash func(shortHash uint32) *overlay.Topology
+	History            model.History
 	// NewestDecided is the newest slot that this run has learned.
 	NewestDecided model.Slot
 	// NewestTimely is the newest slot that this run has learned to be timely.

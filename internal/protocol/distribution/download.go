@@ -5,7 +5,6 @@
 package distribution
 
 import (
-	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
@@ -22,10 +21,8 @@ const (
 )
 
 const (
-	// fanOut chunks of the largest size fit into maxLinkTime on the reference link. 1,000 controllers then need six levels.
-	fanOut = 3
 	// timeoutSlots allows for a source that serves once in each slot, and skips one for a rotating role.
-	// It doubles after each attemptsPerDoubling requests without an answer, maxDoublings times.
+	// It doubles after each attemptsPerDoubling requests without an answer, maxDoublings times, except while all wait for the download.
 	timeoutSlots, attemptsPerDoubling, maxDoublings = 3, 8, 4
 )
 
@@ -106,45 +103,6 @@ func (d *Distributor) UpdateNeed() {
 	d.SetTimer(timerRequest, 0, max(d.ctx.Now, d.schedule.DrawQuietTime()))
 }
 
-// choosePeer alternates with the acceptors, which are the only peers of an old cluster file that are certain to be members.
-func (d *Distributor) choosePeer() model.NodeID {
-	if d.download.IsUrgent && d.download.failureCount%4 != 3 || d.download.failureCount%4 == 1 {
-		return d.schedule.ChooseAcceptor()
-	}
-	return d.schedule.ChooseIdlePeer()
-}
-
-// findParent returns the controller's parent and depth in the tree of an announcement. The depth is 0 if it has no position there, or has missed the start.
-// The tree is a heap of the origin, the idle controllers on good links, and then the other listed ones.
-func (d *Distributor) findParent(announcement model.EpochState) (parent model.NodeID, depth int) {
-	members := d.schedule.Decisions.GetDecidedRoster(announcement.Since)
-	if members == nil || d.ctx.Slot-announcement.Since > d.schedule.GetStaleAge() {
-		return 0, 0
-	}
-	topology, layout := d.schedule.Topology.GetTopologyOf(members), d.schedule.GetLayout(announcement.Since)
-	order, isPlaced := []model.NodeID{announcement.Origin}, make([]bool, topology.Cluster.GetSize())
-	appendListed := func(id model.NodeID) {
-		if !isPlaced[id] && id != announcement.Origin && members.Lists(id) {
-			order, isPlaced[id] = append(order, id), true
-		}
-	}
-	for _, mustBeIdle := range []bool{true, false} {
-		for rank := range layout.GetServerCount() {
-			if id := layout.GetServer(rank); members.IsPreferred(id) && (!mustBeIdle || layout.GetPosition(id).IsLeaf() && !topology.IsAcceptor(id)) {
-				appendListed(id)
-			}
-		}
-	}
-	for _, id := range topology.Cluster.ListMembers() {
-		appendListed(id)
-	}
-	rank := max(0, slices.Index(order, d.ctx.ID))
-	for ancestor := rank; ancestor > 0; ancestor = (ancestor - 1) / fanOut {
-		depth++
-	}
-	return order[(rank-1)/fanOut], depth
-}
-
 // HandleTimer runs a timer that is due.
 func (d *Distributor) HandleTimer(timer step.Timer) {
 	if timer.Kind == timerServe {
@@ -163,8 +121,11 @@ func (d *Distributor) sendRequest() {
 	} else if running.IsUrgent {
 		timeout = 1
 	}
+	if running.Announcement.Hash == 0 {
+		timeout <<= min(running.failureCount/attemptsPerDoubling, maxDoublings)
+	}
 	if d.ctx.Send(running.source, budget.Recovery, request) {
-		running.retrySlot = max(running.retrySlot, d.ctx.Slot+timeout<<min(running.failureCount/attemptsPerDoubling, maxDoublings))
+		running.retrySlot = max(running.retrySlot, d.ctx.Slot+timeout)
 	}
 }
 
@@ -186,7 +147,7 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 	if d.scheduleServing(); len(received.data) < received.size {
 		// A slow link takes one chunk per slot.
 		delay := time.Duration(0)
-		if 2*d.getSerializationTime(d.ctx.ID, len(chunk.Data)) > maxLinkTime {
+		if 2*d.getLinkTime(d.ctx.ID, from, len(chunk.Data)) > maxLinkTime {
 			delay = model.SlotDuration / 2
 		}
 		d.SetTimer(timerRequest, 0, d.ctx.Now+delay)

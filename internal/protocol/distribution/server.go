@@ -13,6 +13,10 @@ import (
 const (
 	// maxLinkTime is for how long chunks may occupy a link in one slot. The schedule leaves a fifth of the slot free.
 	maxLinkTime = model.SlotDuration / 10
+	// No slot waits for an unlisted controller, so its link may carry chunks for unlistedFactor times as long.
+	unlistedFactor = 5
+	// transfersPerTrunk allows for the tree's one, and for a few controllers that catch up.
+	transfersPerTrunk = 4
 	// chunkHeaderBytes is about the rest of a chunk's UDP payload. minChunkBytes keeps that from being most of the traffic on the slowest links.
 	chunkHeaderBytes, minChunkBytes = 48, 96
 	maxWaiters, cachedPayloads      = 8, 4
@@ -96,16 +100,24 @@ func (d *Distributor) findPayload(request wire.ChunkRequest) *payload {
 	return nil
 }
 
-// getSerializationTime returns for how long a chunk of dataBytes occupies the link of id.
-func (d *Distributor) getSerializationTime(id model.NodeID, dataBytes int) time.Duration {
+// getLinkTime returns for how long a chunk of dataBytes to or from peer occupies the link of id, or its share of a trunk between them.
+func (d *Distributor) getLinkTime(id, peer model.NodeID, dataBytes int) time.Duration {
+	topology, payloadBytes := d.schedule.Topology, chunkHeaderBytes+dataBytes
 	members, _ := d.schedule.Decisions.GetNewestRoster()
-	return d.schedule.Topology.GetScheduledLink(id, members.GetSlowdown(id)).GetSerializationTime(chunkHeaderBytes + dataBytes)
+	link := topology.GetScheduledLink(id, members.GetSlowdown(id))
+	if !members.Lists(id) {
+		link.RateKbitPerSecond *= unlistedFactor
+	}
+	if cluster := &topology.Cluster; cluster.TrunkKbitPerSecond > 0 && !cluster.AreInSameZone(id, peer) {
+		link.RateKbitPerSecond = min(link.RateKbitPerSecond, cluster.TrunkKbitPerSecond/transfersPerTrunk)
+	}
+	return link.GetSerializationTime(payloadBytes)
 }
 
 // getChunkBytes returns the largest size, by halving, that occupies neither the link of receiver nor the own for more than maxLinkTime.
 func (d *Distributor) getChunkBytes(receiver model.NodeID) int {
 	size := wire.MaxChunkBytes
-	for size/2 >= minChunkBytes && max(d.getSerializationTime(receiver, size), d.getSerializationTime(d.ctx.ID, size)) > maxLinkTime {
+	for size/2 >= minChunkBytes && max(d.getLinkTime(receiver, d.ctx.ID, size), d.getLinkTime(d.ctx.ID, receiver, size)) > maxLinkTime {
 		size /= 2
 	}
 	return size
@@ -124,7 +136,7 @@ func (d *Distributor) serveWaiters() {
 			return false
 		}
 		data := source.data[offset:min(len(source.data), offset+d.getChunkBytes(w.id))]
-		linkTime := d.getSerializationTime(d.ctx.ID, len(data))
+		linkTime := d.getLinkTime(d.ctx.ID, w.id, len(data))
 		if d.usedLinkTime > 0 && d.usedLinkTime+linkTime > maxLinkTime {
 			return false
 		}

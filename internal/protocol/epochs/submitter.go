@@ -25,8 +25,8 @@ type submission struct {
 	item *catalog.Item
 	// The origin has asked for slots up to lastRequested, and asks for none after lastSlot.
 	lastRequested, lastSlot model.Slot
-	// wasAnnounced is set once a timely slot has named item.
-	wasAnnounced bool
+	// announcedSlot is the first slot that has named item, or 0.
+	announcedSlot model.Slot
 }
 
 // Submitter is the origin's part in a change.
@@ -90,7 +90,7 @@ func (s *Submitter) StartSlot() {
 // HandleTimer asks the coordinators of the next slot to announce the change.
 func (s *Submitter) HandleTimer(step.Timer) {
 	running, state, slot := s.running, s.tracker.newest, s.ctx.Slot+1
-	if running == nil || running.wasAnnounced || slot > running.lastSlot || state.Stage != model.StageStable || state.GetEpoch()+1 != running.item.Epoch {
+	if running == nil || running.announcedSlot != 0 || slot > running.lastSlot || state.Stage != model.StageStable || state.GetEpoch()+1 != running.item.Epoch {
 		return
 	}
 	running.lastRequested = slot
@@ -113,11 +113,13 @@ func (s *Submitter) UpdateResult() {
 			s.reportResult(nil)
 		}
 	case state.Hash == running.item.Hash:
-		running.wasAnnounced = true
+		running.announcedSlot = state.Since
 		s.tracker.AddItem(running.item)
 	case state.GetEpoch() >= running.item.Epoch || slot < running.lastRequested:
 		// The controller has yet to fetch the committed configuration, or a request can still be taken.
-	case running.wasAnnounced:
+	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots:
+		s.reportResult(fmt.Errorf("%w: the change was abandoned, because this controller was unreachable before any other had its configuration", model.ErrCommandExpired))
+	case running.announcedSlot != 0:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v; "+
 			"a link may be too slow for it, a build too old, or a site whose replicas change may be down together with them", model.ErrCommandExpired, preparationSlots*model.SlotDuration))
 	case state.Stage != model.StageStable && state.Stage != model.StageStarting:

@@ -120,6 +120,16 @@ func (t *Tracker) FindTopology(state model.EpochState) *overlay.Topology {
 	return t.FindTopologyOf(t.findItem(state))
 }
 
+// FindTopologyByHash is FindTopology for the pending, the current or the previous configuration.
+func (t *Tracker) FindTopologyByHash(shortHash uint32) *overlay.Topology {
+	for _, item := range []*catalog.Item{t.Catalog.GetPending(), t.Catalog.GetCurrent(), t.Catalog.FindCommitted(t.getCommittedEpoch() - 1)} {
+		if item != nil && uint32(item.Hash) == shortHash {
+			return t.FindTopologyOf(item)
+		}
+	}
+	return nil
+}
+
 // FindTopologyOf is FindTopology for a configuration, which can be nil.
 func (t *Tracker) FindTopologyOf(item *catalog.Item) *overlay.Topology {
 	if item == nil || !item.Cluster.IsMember(t.ctx.ID) || item.ProtocolVersion > model.ProtocolVersion {

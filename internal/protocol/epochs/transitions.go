@@ -15,7 +15,7 @@ import (
 
 const (
 	// A change is abandoned after preparationSlots, or after holderTimeoutSlots if no controller that acknowledges has its configuration.
-	preparationSlots, holderTimeoutSlots = 240, 16
+	preparationSlots, holderTimeoutSlots = 480, 16
 	// minStartingSlots outlasts every lease of the previous epoch. See lease.GetLastLeaseEnd.
 	minStartingSlots = roster.MaxActionDelay + 1
 	// maxDraftsPerSlot covers the certifiers of several rounds, and a few rival origins.
@@ -60,20 +60,12 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, readiness knowledge
 // adaptRoster makes draft the first roster of next, in which the new members are unlisted. If base still lists a member that next
 // removes, it only unlists those and reports false, because the roles of an epoch's first slot follow the roster before it.
 func adaptRoster(current *model.Cluster, next *overlay.Topology, base, draft *roster.Roster) (isFirstRoster bool) {
-	unlist := func(ids roster.Set) {
-		var entries roster.Entries
-		for _, id := range ids {
-			entries = append(entries, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: draft.Conditions.Find(id).Slowdown, Defects: roster.DefectInTransition}})
-		}
-		draft.Unlisted, draft.Conditions = draft.Unlisted.Union(ids), draft.Conditions.Override(entries)
-	}
 	removed := roster.Set(slices.DeleteFunc(current.ListMembers(), next.Cluster.IsMember))
 	if slices.ContainsFunc(removed, base.Lists) {
-		unlist(removed)
+		draft.UnlistForTransition(removed)
 		return false
 	}
-	*draft = *next.ConvertRoster(draft)
-	unlist(slices.DeleteFunc(next.Cluster.ListMembers(), current.IsMember))
+	*draft = *next.ConvertRoster(current, draft)
 	return true
 }
 

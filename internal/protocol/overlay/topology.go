@@ -74,13 +74,18 @@ func (t *Topology) GetTopologyOf(members *roster.Roster) *Topology {
 	return t
 }
 
-// ConvertRoster returns members, a roster of an earlier epoch, as one of t, without an ID.
-func (t *Topology) ConvertRoster(members *roster.Roster) *roster.Roster {
-	return &roster.Roster{
+// GetShortHash returns the low half of the hash of the configuration from which t was derived, or 0.
+func (t *Topology) GetShortHash() uint32 { return uint32(t.hash) }
+
+// ConvertRoster returns members, a roster of previous, as one of t without an ID. The members that t adds are unlisted.
+func (t *Topology) ConvertRoster(previous *model.Cluster, members *roster.Roster) *roster.Roster {
+	converted := &roster.Roster{
 		Digest: t.Initial.Digest, Network: members.Network, Topology: t,
 		Unlisted:   slices.DeleteFunc(slices.Clone(members.Unlisted), func(id model.NodeID) bool { return !t.Cluster.IsMember(id) }),
 		Conditions: slices.DeleteFunc(slices.Clone(members.Conditions), func(entry roster.Entry) bool { return !t.Cluster.IsMember(entry.ID) }),
 	}
+	converted.UnlistForTransition(slices.DeleteFunc(t.Cluster.ListMembers(), previous.IsMember))
+	return converted
 }
 
 func buildTopology(configuration *model.Configuration, stride int) *Topology {

@@ -47,6 +47,15 @@ func (r *Roster) ListWeak() (ids Set) {
 	return ids
 }
 
+// UnlistForTransition unlists ids in a draft, and gives them DefectInTransition.
+func (r *Roster) UnlistForTransition(ids Set) {
+	var entries Entries
+	for _, id := range ids {
+		entries = append(entries, Entry{id, Condition{r.Conditions.Find(id).Slowdown, DefectInTransition}})
+	}
+	r.Unlisted, r.Conditions = r.Unlisted.Union(ids), r.Conditions.Override(entries)
+}
+
 // OmitInTransition returns ids without those that have DefectInTransition. Their absence does not count toward max_excluded.
 func (r *Roster) OmitInTransition(ids Set) Set {
 	return slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return r.Conditions.Find(id).Defects&DefectInTransition != 0 })

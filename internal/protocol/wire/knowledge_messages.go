@@ -124,19 +124,22 @@ func (m *Verdict) code(c *coder) {
 type Roster struct {
 	ID, BaseID model.RosterID
 	Digest     uint32
+	// Conversion, unless 0, is the short hash of a later configuration to which the base is converted first.
+	Conversion uint32
 	roster.Delta
 }
 
 func (m *Roster) code(c *coder) {
 	hasBase, hasTiming := m.BaseID != roster.UnknownID, hasRosterTiming(m.ID) || m.BaseID != roster.UnknownID && hasRosterTiming(m.BaseID)
 	hasToggles, hasChanges, hasNetwork := len(m.UnlistedToggles) > 0, len(m.Changes) > 0, m.Network != roster.Slowdown{}
-	c.codeFlags(&hasBase, &hasTiming, &hasToggles, &hasChanges, &hasNetwork)
+	hasConversion := m.Conversion != 0
+	c.codeFlags(&hasBase, &hasTiming, &hasToggles, &hasChanges, &hasNetwork, &hasConversion)
 	c.codeRosterID(&m.ID, hasTiming)
 	if hasBase {
 		c.codeRosterID(&m.BaseID, hasTiming)
-	} else {
-		c.codeUint32(&m.Digest)
 	}
+	codeOptional(!hasBase || hasConversion, &m.Digest, c.codeUint32)
+	codeOptional(hasConversion, &m.Conversion, c.codeUint32)
 	codeOptional(hasToggles, &m.UnlistedToggles, c.codeMembers)
 	codeOptional(hasChanges, &m.Changes, c.codeEntries)
 	codeOptional(hasNetwork, &m.Network, c.codeSlowdown)

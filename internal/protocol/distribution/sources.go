@@ -1,0 +1,92 @@
+package distribution
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// fanOut chunks of the largest size fit into maxLinkTime on the reference link. 1,000 controllers then need seven levels.
+const fanOut = 3
+
+// choosePeer returns a source outside the tree.
+func (d *Distributor) choosePeer() model.NodeID {
+	running, topology := &d.download, d.schedule.Topology
+	switch turn := running.failureCount % 4; {
+	case running.Announcement.Hash != 0 && d.ctx.Random.IntN(topology.Cluster.CountMembers()) < 2:
+		// The origin can be the only holder. If all ask at once, two of them ask it.
+		return running.Announcement.Origin
+	case running.IsUrgent && turn != 3:
+		// The acceptors are the only peers in an old cluster file that are likely to be members still.
+		return d.schedule.ChooseAcceptor()
+	case topology.Cluster.TrunkKbitPerSecond > 0 && turn != 3:
+		if local := slices.DeleteFunc(d.rankServers(d.ctx.Slot), func(id model.NodeID) bool { return id == d.ctx.ID || !d.isLocal(d.ctx.ID, id) }); len(local) > 0 {
+			return local[d.ctx.Random.IntN((len(local)+1)/2)]
+		}
+	}
+	return d.schedule.ChooseIdlePeer()
+}
+
+// isLocal reports whether no trunk lies between two controllers.
+func (d *Distributor) isLocal(first, second model.NodeID) bool {
+	cluster := &d.schedule.Topology.Cluster
+	return cluster.TrunkKbitPerSecond == 0 || cluster.AreInSameZone(first, second)
+}
+
+// rankServers returns the listed controllers of slot: the idle ones on good links, the others on good links, and the rest.
+func (d *Distributor) rankServers(slot model.Slot) []model.NodeID {
+	layout := d.schedule.GetLayout(slot)
+	topology := d.schedule.Topology.GetTopologyOf(layout.Roster)
+	var idle, busy []model.NodeID
+	isRanked := make([]bool, topology.Cluster.GetSize())
+	for rank := range layout.GetServerCount() {
+		switch id := layout.GetServer(rank); {
+		case isRanked[id] || !layout.Roster.IsPreferred(id):
+		case layout.GetPosition(id).IsLeaf() && !topology.IsAcceptor(id):
+			idle, isRanked[id] = append(idle, id), true
+		default:
+			busy, isRanked[id] = append(busy, id), true
+		}
+	}
+	return slices.Concat(idle, busy, slices.DeleteFunc(topology.Cluster.ListMembers(), func(id model.NodeID) bool { return isRanked[id] || !layout.Roster.Lists(id) }))
+}
+
+// findParent returns the controller's parent and depth in the tree of an announcement. The depth is 0 if it has no position there, or has missed the start.
+// The origin has one child, because its link can be slow. Below that is a heap of the first controller behind each trunk, and below each of those a heap of the others there.
+func (d *Distributor) findParent(announcement model.EpochState) (parent model.NodeID, depth int) {
+	if d.schedule.Decisions.GetDecidedRoster(announcement.Since) == nil || d.ctx.Slot-announcement.Since > d.schedule.GetStaleAge() {
+		return 0, 0
+	}
+	var gateways, local []model.NodeID
+	for _, id := range d.rankServers(announcement.Since) {
+		if id == announcement.Origin {
+			continue
+		}
+		if !slices.ContainsFunc(gateways, func(gateway model.NodeID) bool { return d.isLocal(gateway, id) }) {
+			gateways = append(gateways, id)
+		}
+		if d.isLocal(d.ctx.ID, id) {
+			local = append(local, id)
+		}
+	}
+	localRank := slices.Index(local, d.ctx.ID)
+	if localRank < 0 {
+		return 0, 0
+	}
+	gatewayRank := slices.Index(gateways, local[0])
+	switch depth = 1 + getHeapDepth(gatewayRank) + getHeapDepth(localRank); {
+	case localRank > 0:
+		return local[(localRank-1)/fanOut], depth
+	case gatewayRank > 0:
+		return gateways[(gatewayRank-1)/fanOut], depth
+	default:
+		return announcement.Origin, depth
+	}
+}
+
+func getHeapDepth(index int) (depth int) {
+	for ; index > 0; index = (index - 1) / fanOut {
+		depth++
+	}
+	return depth
+}
