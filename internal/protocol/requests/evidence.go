@@ -95,7 +95,8 @@ func (r *Registry) listUnlistedReplicas(members *roster.Roster, evidence *sheddi
 	if evidence.AnchorFloor == 0 || len(members.Unlisted) == 0 {
 		return nil
 	}
-	isUnlisted := make([]bool, len(r.config.Groups))
+	// The roster can be of another epoch, with more controllers.
+	isUnlisted := make([]bool, max(len(r.config.Groups), int(slices.Max(members.Unlisted))+1))
 	for _, id := range members.Unlisted {
 		isUnlisted[id] = true
 	}

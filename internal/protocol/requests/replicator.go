@@ -24,7 +24,7 @@ func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas 
 	return &Replicator{ctx: ctx, schedule: slotSchedule, replicas: replicas}
 }
 
-// StartSlot schedules the slot's messages, unless the links are draining.
+// StartSlot schedules the slot's messages.
 func (r *Replicator) StartSlot() {
 	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%r.getPeriod() == 0 {
 		r.SetTimer(timerSend, 0, r.schedule.DrawQuietTime())
