@@ -43,6 +43,8 @@ type Simulator struct {
 	ClockOffsetMs float64 `yaml:"clock_offset_ms"`
 	// FsyncMs is the mean duration of a sync.
 	FsyncMs float64 `yaml:"fsync_ms"`
+	// HostDelayMs bounds the scheduling delay that a shared host adds at the start of each slot.
+	HostDelayMs float64 `yaml:"host_delay_ms,omitempty"`
 	// RecoverySlots, if not 0, is the number of final measured slots in which the
 	// cluster must be fully recovered from all faults.
 	RecoverySlots int `yaml:"recovery_slots,omitempty"`

@@ -42,13 +42,15 @@ type process struct {
 	wakeAt time.Duration
 	// repeatedWakeCount counts the timer calls in a row that left the timer due.
 	repeatedWakeCount int
-	exitTime          *time.Duration
-	isPaused          bool
-	socketQueue       []packet
-	writer            diskWriter
-	impliedStatus     impliedStatus
-	standing          standingProposal
-	operators         operatorClients
+	// scheduledAt is the end of the last scheduling delay.
+	scheduledAt   time.Duration
+	exitTime      *time.Duration
+	isPaused      bool
+	socketQueue   []packet
+	writer        diskWriter
+	impliedStatus impliedStatus
+	standing      standingProposal
+	operators     operatorClients
 }
 
 // addController creates a host, whose process starts within the first slot.

@@ -17,6 +17,8 @@ type packet struct {
 	// senderExit points to the time at which the sending process ended.
 	senderExit        *time.Duration
 	sentAt, departure time.Duration
+	// socketWait is for how long the receiving process was not scheduled.
+	socketWait time.Duration
 	// delay is the time between the two trunks.
 	delay    time.Duration
 	from, to model.NodeID
@@ -127,7 +129,7 @@ func (s *shard) handleDelivery(receiver *controller, index uint32) {
 
 func (s *shard) deliverPacket(receiver *controller, delivered *packet) {
 	s.tracePacket(delivered, FateDelivered)
-	receiver.process.engine.HandleDatagram(receiver.clock.getInstant(s.now), delivered.payload, 0, &s.output)
+	receiver.process.engine.HandleDatagram(receiver.clock.getInstant(s.now), delivered.payload, delivered.socketWait, &s.output)
 	s.applyOutput(receiver)
 }
 

@@ -46,6 +46,9 @@ func (s *shard) runEvents(end time.Duration) {
 		next = s.queue.pop()
 		s.now = next.at
 		target := &s.controllers[next.controller]
+		if s.scenario.Simulator.HostDelayMs > 0 && s.delayEvent(target, next) {
+			continue
+		}
 		switch next.kind {
 		case eventArrival:
 			s.handleArrival(target, next.reference)
