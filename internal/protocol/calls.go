@@ -20,6 +20,7 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 	defer e.beginCall(now, effects).endCall()
 	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
 	if isAuthentic {
+		e.ctx.ReceivedAt = e.ctx.Now
 		e.linkMeter.ObserveDatagram(&received, len(payload), socketWait)
 	} else {
 		e.linkMeter.ObserveRejected(socketWait)

@@ -11,13 +11,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/requests"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
-
-// maxOffers bounds a position's offers in one slot: one on schedule, and later ones that raise it.
-const maxOffers = 4
 
 const (
 	timerCutOff step.TimerKind = iota
@@ -25,21 +21,6 @@ const (
 	timerHead
 	timerReoffer
 )
-
-// merger merges the offers that one position receives.
-type merger struct {
-	content shedding.Offer
-	// isDirty is set while content holds something that was not forwarded.
-	isDirty   bool
-	sentCount int
-	// sent is the content of the last offer.
-	sent shedding.Offer
-	// transmittedAt is when a head's last offer will have left its egress for the last coordinator.
-	transmittedAt time.Duration
-	// queueTime is for how long the received offers have occupied the ingress.
-	queueTime       time.Duration
-	completeSenders []model.NodeID
-}
 
 type slotState struct {
 	// layout is nil until the cut-off has passed on this controller's clock.
@@ -115,7 +96,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	if needsBackup {
 		c.sendUp(slot, state.layout, state.layout.GetBackupParent(state.layout.GetIndex(c.ctx.ID)), &wire.Offer{Slot: slot, Hops: 1, Content: own})
 	}
-	state.group = slices.Index(c.schedule.GetRoles(slot-1).Heads, c.ctx.ID)
+	state.group = slices.Index(c.schedule.GetRoles(state.layout.GetCollectorSlot(slot)).Heads, c.ctx.ID)
 	c.forwardAsHead(slot, state)
 	c.offerOverdue(slot)
 }
@@ -136,9 +117,7 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	content.RemoveInadmissible(&c.schedule.Topology.Cluster, c.requests.GetObserved())
 	target.isDirty = target.content.Merge(&content, &c.schedule.Topology.Cluster) || target.isDirty
 	target.queueTime += c.getSerializationTime(offer)
-	if offer.Complete && !slices.Contains(target.completeSenders, from) {
-		target.completeSenders = append(target.completeSenders, from)
-	}
+	target.recordOffer(from, offer, c.ctx.Now-offer.Slot.GetStart())
 	if state.layout != nil {
 		forward(offer.Slot, state)
 	}
@@ -149,48 +128,32 @@ func (c *Collection) getSerializationTime(offer *wire.Offer) time.Duration {
 	return c.schedule.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
 }
 
-// isComplete reports whether every listed child of position has sent a complete offer.
-func (m *merger) isComplete(layout *overlay.Layout, position *overlay.Position) bool {
-	return !slices.ContainsFunc(position.Children, func(child int) bool {
-		id := layout.GetOccupant(child)
-		return !slices.Contains(m.completeSenders, id) && layout.Roster.Lists(id)
-	})
-}
-
-// getDeadline returns the offset at which position stops waiting. Each offer that has arrived can have delayed the next on the ingress.
-func (m *merger) getDeadline(timing *overlay.Timing, position *overlay.Position) time.Duration {
-	if !position.IsHead() {
-		return position.OfferDeadline + m.queueTime
+// takeMerged returns the next offer of position if that is due, and else sets the timer of kind. hasNewContent states that source has something to pass on.
+func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, position *overlay.Position, source *merger, kind step.TimerKind, hasNewContent bool) *wire.Offer {
+	if !hasNewContent && source.sentStage != stageProvisional {
+		return nil
 	}
-	// A head allows for clock offsets too. But the coordinators' deadline does not move, and they refuse the slot if no offer meets it.
-	latest := max(timing.Collect-timing.Hop, position.OfferDeadline+overlay.SkewAllowance)
-	return min(latest, position.OfferDeadline+max(m.queueTime, m.queueTime/3+overlay.SkewAllowance))
-}
-
-// takeMerged returns the offer of position once its subtree is complete or its deadline has come, and else sets the timer.
-func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, position *overlay.Position, source *merger, kind step.TimerKind) *wire.Offer {
-	isComplete := source.isComplete(layout, position)
-	deadline, isLast := slot.GetStart()+source.getDeadline(&layout.Timing, position), source.sentCount == maxOffers-1
-	// On a clock that is ahead, the children's offers arrive after the deadline. The last offer waits for all of them.
-	if isLast {
-		deadline += overlay.SkewAllowance
-	}
-	if !isComplete && (source.sentCount == 0 || isLast) && c.ctx.Now < deadline {
-		c.SetTimer(kind, slot, deadline)
+	// Queued datagrams arrive back to back, so the queue is empty once none has arrived for longer than one takes.
+	idleTime := c.schedule.GetOwnPath().GetSerializationTime(layout.Timing.MaxOfferBytes) * 5 / 4
+	start := slot.GetStart()
+	next, dueOffset := source.getNextOffer(layout, position, c.ctx.Now-start, min(c.ctx.ReceivedAt, c.ctx.Now)-start, idleTime)
+	if c.ctx.Now < start+dueOffset {
+		c.SetTimer(kind, slot, start+dueOffset)
 		return nil
 	}
 	c.CancelTimer(kind, slot)
-	source.isDirty, source.sent = false, source.content
-	source.sentCount++
-	return &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: source.content, Complete: isComplete}
+	source.recordSend(next, c.ctx.Now-start)
+	return &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: source.sent, Complete: next == stageComplete, IsProvisional: next == stageProvisional}
 }
 
 func (c *Collection) forwardAsRelay(slot model.Slot, state *slotState) {
-	if !state.relay.isDirty || state.relay.sentCount == maxOffers {
-		return
-	}
 	position := state.layout.GetPosition(c.ctx.ID)
-	if offer := c.takeMerged(slot, state.layout, position, &state.relay, timerRelay); offer != nil {
+	// A provisional offer is followed by the timer of the final one.
+	for {
+		offer := c.takeMerged(slot, state.layout, position, &state.relay, timerRelay, state.relay.isDirty)
+		if offer == nil {
+			return
+		}
 		c.sendUp(slot, state.layout, position.Parent, offer)
 	}
 }
@@ -199,7 +162,7 @@ func (c *Collection) sendUp(slot model.Slot, layout *overlay.Layout, receiver in
 	if layout.Positions[receiver].IsHead() {
 		offer.Target = wire.ToHead
 	}
-	c.ctx.Send(c.schedule.GetOccupant(slot-1, layout, receiver), c.schedule.GetClass(slot), offer)
+	c.ctx.Send(c.schedule.GetOccupant(layout.GetCollectorSlot(slot), layout, receiver), c.schedule.GetClass(slot), offer)
 }
 
 // forwardAsHead offers even if it has nothing, so that the coordinators need not wait for their deadline.
@@ -209,22 +172,15 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 	if group < 0 {
 		group = wire.MaxIndex
 	}
-	// A second offer can divide the coordinators, so only a higher setpoint is worth it.
-	isRaised := head.content.CanRaiseSetpoint(&head.sent)
-	if !isRaised && (head.sentCount > 0 || state.group < 0 && !head.isDirty) || head.sentCount == maxOffers || c.decisions.Load(slot).IsDecided {
-		return
-	}
-	// An offer that is sent earlier would only queue, ahead of those that supersede it.
-	if c.ctx.Now < head.transmittedAt {
-		c.SetTimer(timerHead, slot, head.transmittedAt)
-		return
-	}
 	position := &state.layout.Positions[state.layout.Heads[min(group, len(state.layout.Heads)-1)]]
-	if offer := c.takeMerged(slot, state.layout, position, head, timerHead); offer != nil {
+	for !c.decisions.Load(slot).IsDecided {
+		// An offer after the final one can divide the coordinators, so only a higher setpoint is worth it.
+		offer := c.takeMerged(slot, state.layout, position, head, timerHead, head.content.CanRaiseSetpoint(&head.sent) || head.sentStage == stageSilent && (state.group >= 0 || head.isDirty))
+		if offer == nil {
+			return
+		}
 		offer.Target, offer.Group, offer.Round = wire.ToCoordinator, group, 1
-		coordinators := c.schedule.GetRoles(slot).Coordinators
-		head.transmittedAt = c.ctx.Now + time.Duration(len(coordinators))*c.getSerializationTime(offer)
-		c.offerToCoordinators(offer, coordinators)
+		c.offerToCoordinators(offer, c.schedule.GetRoles(slot).Coordinators)
 	}
 }
 
@@ -233,7 +189,7 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 func (c *Collection) offerOverdue(slot model.Slot) {
 	previous := c.slots.Find(slot - 1)
 	// While that slot is open, it will probably reflect an offer that was sent on schedule.
-	if previous == nil || !c.decisions.Load(slot-1).IsDecided && previous.head.sentCount == 1 && !previous.head.isDirty {
+	if previous == nil || !c.decisions.Load(slot-1).IsDecided && previous.head.finalCount == 1 && !previous.head.isDirty {
 		return
 	}
 	if overdue, hasRequests := previous.head.content.GetOverdue(c.requests.GetObserved()); hasRequests {

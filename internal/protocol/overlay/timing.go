@@ -8,13 +8,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// maxLeadFreeCollect is how long the collection may take to spare slow leaves a cut-off of their own.
-	maxLeadFreeCollect = 38 * time.Millisecond
-	// maxLead keeps the cut-off of a slow leaf within the slot before.
-	maxLead = model.SlotDuration * 9 / 10
-)
-
 // Timing holds the schedule of a slot. Offsets count from the slot start.
 type Timing struct {
 	// Core is the path of the controllers with rotating roles, and Hop the longest time from a send among them to its handling.
@@ -29,8 +22,7 @@ type Timing struct {
 	// VoteTime is the time from the prepared ballot's first proposal until a head has a quorum. It includes PartnerHop, which is 0
 	// unless acceptors vote in pairs, and SyncTime, which is 0 unless the quorum needs slow disks.
 	VoteTime, PartnerHop, SyncTime time.Duration
-	// Collect is the offset at which round 1's coordinators stop waiting for a silent head.
-	Collect time.Duration
+	CollectionTiming
 	// Reoffer and Gather are the times from the start of a later round until its offers and its reports have arrived.
 	Reoffer, Gather time.Duration
 	// Announce is the offset by which the first head decides, without faults.
@@ -74,46 +66,11 @@ func (b *builder) deriveTiming() {
 	b.deriveCollection()
 	b.addCopies()
 	b.deriveArrivals()
+	b.deriveCollectionLimits()
 	b.deriveRounds()
 	b.deriveAcknowledgement()
 	b.deriveActionDelay()
 	timing.ActiveSlots = min(48, countSlots(time.Duration(b.Cluster.MaxFaults/2+6)*timing.Round)+timing.ActionDelay+2)
-}
-
-// deriveCollection sets the offers' deadlines, and Announce.
-func (b *builder) deriveCollection() {
-	timing := &b.Timing
-	// A head addresses the coordinators one after another, and they receive from all heads at once.
-	lastHop := b.core.GetLatency(b.core) + b.core.getBurst(b.PreparedSetSize/2+len(b.Heads)) - b.core.Jitter/2
-	typicalCollect := b.deriveOfferDeadlines(timing.Hop) + lastHop
-	if spare := maxLeadFreeCollect - typicalCollect; spare > 0 {
-		typicalCollect = b.deriveOfferDeadlines(timing.Hop+spare) + lastHop
-	}
-	timing.Collect = max(typicalCollect+SkewAllowance+b.core.Jitter/2, timing.RoundTrip)
-	timing.Announce = typicalCollect + timing.VoteTime
-}
-
-// deriveOfferDeadlines gives a leaf whose hop exceeds hopLimit a lead. It returns when the heads typically offer.
-func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Duration) {
-	for index := len(b.Positions) - 1; index >= 0; index-- {
-		position, path := &b.Positions[index], b.getPathAt(index)
-		position.OfferDeadline, position.Lead = 0, 0
-		if position.IsSlow && position.Hop > hopLimit {
-			// The offer can queue behind the leaf's acknowledgement and its copies.
-			position.Lead = min(position.Hop-b.Timing.Hop+path.getBurst(1+maxCopies), maxLead)
-		}
-		for _, childIndex := range position.Children {
-			child := &b.Positions[childIndex]
-			// Each position extends its deadline by the time that its offers have queued, so a child with a longer queue would be late.
-			queueExcess := max(0, b.getPathAt(childIndex).getBurst(len(child.Children))-path.getBurst(len(position.Children)))
-			position.OfferDeadline = max(position.OfferDeadline, child.OfferDeadline+queueExcess-child.Lead+path.GetLatency(b.getPathAt(childIndex)))
-		}
-		if position.IsHead() {
-			queueTime := path.getBurst(len(position.Children))
-			latest = max(latest, position.OfferDeadline+max(SkewAllowance+queueTime/5, queueTime*2/3))
-		}
-	}
-	return latest
 }
 
 func (b *builder) deriveRounds() {
@@ -138,7 +95,8 @@ func (b *builder) deriveRounds() {
 		timing.cycle = 2*(b.core.GetHop(b.voter)-b.core.queueDelay) + b.core.getBurst(b.Quorums.Majority)*5/4
 	}
 	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
-	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.Round)
+	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.CollectLimit+proposeTime, timing.Round)
+	b.extendCollection(timing.SecondRound - proposeTime)
 }
 
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
@@ -164,6 +122,3 @@ func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
 func (t *Timing) GetSpreadDelay(extraBytes int) time.Duration {
 	return t.Core.getBurst(t.serializations) * time.Duration(extraBytes) / (TypicalPayloadBytes + model.HeaderOverheadBytes)
 }
-
-// GetDraftEnd returns the offset until which drafts arrive. No coordinator proposes before it.
-func (t *Timing) GetDraftEnd() time.Duration { return t.Collect * 2 / 3 }

@@ -27,8 +27,8 @@ type Position struct {
 	Arrival time.Duration
 	// AckTime is how long after that the position has all acknowledgements of its subtree. AckTimeout also allows for a poll.
 	AckTime, AckTimeout time.Duration
-	// OfferDeadline is the offset at which the position forwards its offer, if few have arrived.
-	OfferDeadline time.Duration
+	// OfferDeadline is the offset by which the offers of the subtree arrive if none queues, and OfferLimit the same if every site offers.
+	OfferDeadline, OfferLimit time.Duration
 	// Lead is how long before the slot's start the occupant's cut-off is.
 	Lead time.Duration
 	// IsSlow is set for a leaf whose link is far slower than its parent's.

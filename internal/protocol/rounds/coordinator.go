@@ -33,7 +33,6 @@ type coordinatorSlot struct {
 	*consensus.Coordinator
 	// round is the highest round that this controller was asked to coordinate.
 	round, proposedRound, horizonRound int
-	firstRoundReportCount              int
 	// lastReport arrived at lastReportAt.
 	lastReport    *wire.Report
 	lastReportAt  time.Duration
@@ -134,9 +133,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		// A forwarded vote is no promise, because the addressee has not named this controller as its coordinator.
 		state.HandleReport(committee[report.Addressee-1], consensus.Report{Round: report.Round, Accepted: report.Accepted, Value: report.Value})
 	}
-	if state.lastReport, state.lastReportAt = report, c.ctx.Now; report.Round == 1 {
-		state.firstRoundReportCount++
-	}
+	state.lastReport, state.lastReportAt = report, c.ctx.Now
 	if _, isTimely, isChosen := state.GetChosen(); isTimely {
 		c.announceDecision(slot, state)
 		return

@@ -24,11 +24,9 @@ const rosterSenderCount = 2
 type roundOffers struct {
 	round   int
 	content shedding.Offer
-	// groups has one bit for each head that has offered.
-	groups uint32
-	lastAt time.Duration
-	// isDense is set once a head has had offers from its whole group. The other heads then have long queues too.
-	isDense bool
+	// offeredGroups has one bit for each head that has offered, and finalGroups for each whose final offer has arrived.
+	offeredGroups, finalGroups uint32
+	lastAt                     time.Duration
 }
 
 type selection struct {
@@ -52,8 +50,10 @@ func (c *Coordinator) HandleOffer(offer *wire.Offer) {
 	}
 	if offer.Round == state.offers.round {
 		state.offers.content.Merge(&offer.Content, &c.schedule.Topology.Cluster)
-		state.offers.isDense = state.offers.isDense || offer.Complete
-		state.offers.groups, state.offers.lastAt = state.offers.groups|1<<offer.Group, c.ctx.Now
+		state.offers.offeredGroups, state.offers.lastAt = state.offers.offeredGroups|1<<offer.Group, c.ctx.Now
+		if !offer.IsProvisional {
+			state.offers.finalGroups |= 1 << offer.Group
+		}
 		c.tryPropose(offer.Slot, state)
 	}
 }
@@ -76,15 +76,40 @@ func getOfferGrace(timing *overlay.Timing) time.Duration {
 	return timing.Hop/2 + 3*timing.Core.SerializationDelay
 }
 
-// getOfferDeadline returns when the coordinator stops waiting for offers.
-func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot) time.Duration {
-	timing := c.schedule.GetTiming()
+// getOfferDeadline returns when the coordinator stops waiting for offers. In round 1 that is when the last outstanding offer is due:
+// a head's first offer by Collect, and its final one by CollectLimit. A head counts as dead only Timing.OfferTimeout after another head's offer.
+// If expectsSetpoint, offers that would refuse the slot do not count as final, because silence can be lateness, as on a starved host.
+func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, expectsSetpoint bool) time.Duration {
+	timing, offers := c.schedule.GetTiming(), &state.offers
 	if state.round > 1 {
 		return timing.GetRoundStart(slot, state.round) + timing.Reoffer
 	}
-	// In a gathered round 1, the offers queue behind the acceptors' reports.
-	queueTime := time.Duration(min(state.firstRoundReportCount, len(c.schedule.Topology.Committee))) * timing.Core.SerializationDelay * 5 / 4
-	return max(slot.GetStart()+max(timing.Collect, timing.Reoffer+queueTime), max(state.offers.lastAt, state.lastReportAt)+getOfferGrace(timing))
+	allGroups := uint32(1)<<len(c.schedule.GetRoles(slot).Heads) - 1
+	offered, final := offers.offeredGroups&allGroups, offers.finalGroups&allGroups
+	if final == allGroups && (!expectsSetpoint || offers.content.HasSetpoint(&c.schedule.Topology.Cluster)) {
+		return slot.GetStart() + timing.GetDraftEnd()
+	}
+	collection := c.getCollectionTiming(slot)
+	dueOffset := collection.CollectLimit
+	if offered != 0 && final == offered {
+		dueOffset = collection.Collect
+	}
+	// In a gathered round 1, offers also queue behind the acceptors' reports.
+	return max(slot.GetStart()+dueOffset, max(offers.lastAt, state.lastReportAt)+collection.OfferTimeout)
+}
+
+// getCollectionTiming returns the slower of the present timing and that at the cut-off of slot, which the heads keep.
+func (c *Coordinator) getCollectionTiming(slot model.Slot) *overlay.CollectionTiming {
+	present, known := c.schedule.GetTiming(), c.schedule.FindRoundSource(slot)
+	for known != nil && known.Record.DecidedAt > slot.GetStart() {
+		known = c.schedule.FindRoundSource(known.GetSlot())
+	}
+	if known != nil {
+		if atCutOff := &c.schedule.GetLayout(known.GetSlot()).Timing; atCutOff.Collect > present.Collect {
+			return &atCutOff.CollectionTiming
+		}
+	}
+	return &present.CollectionTiming
 }
 
 // selectValueOrWait returns what to propose if no vote forces a value, or false while offers can still arrive.
@@ -95,26 +120,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		return base.Value, true
 	}
 	base.Merge(c.decisions.GetPredecessor(slot))
-	deadline, allGroups := c.getOfferDeadline(slot, state), uint32(1)<<len(c.schedule.GetRoles(slot).Heads)-1
-	isComplete := state.offers.groups&allGroups == allGroups && state.round == 1
-	isRefusal := !state.offers.content.HasSetpoint(&c.schedule.Topology.Cluster)
-	// Every head offers, if only nothing. A silent one is dead, or late by its clock's offset or a queue. It gets
-	// a whole hop more only if the slot would be refused without it, if most sites propose, or if the links miss the deadline anyway.
-	if timing := c.schedule.GetTiming(); state.round == 1 && !isComplete {
-		latest := slot.GetStart() + timing.Collect + timing.Hop
-		if !isRefusal && !state.offers.isDense && timing.Announce+timing.Spread <= model.DecisionDeadline {
-			latest = min(latest, state.offers.lastAt+2*overlay.SkewAllowance)
-		}
-		deadline = max(deadline, latest)
-	}
-	// Silence right after a slot with proposals can be lateness, as on a starved host.
-	if isRefusal && base.Slot == slot-1 && base.Value.Present {
-		isComplete = false
-	}
-	if isComplete {
-		deadline = slot.GetStart() + c.schedule.GetTiming().GetDraftEnd()
-	}
-	if c.ctx.Now < deadline {
+	if deadline := c.getOfferDeadline(slot, state, base.Slot == slot-1 && base.Value.Present); c.ctx.Now < deadline {
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
 	}

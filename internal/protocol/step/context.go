@@ -46,6 +46,8 @@ type Context struct {
 	Slot     model.Slot
 	Random   *rand.Rand
 	Governor budget.Governor
+	// ReceivedAt is when the last authentic datagram was handled.
+	ReceivedAt time.Duration
 	// Backoff is the retry policy of all components.
 	Backoff backoff.Backoff
 	Effects *Effects

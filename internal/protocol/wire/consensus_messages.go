@@ -33,11 +33,13 @@ type Offer struct {
 	Group, Round int
 	// Complete states that every controller of the subtree has offered.
 	Complete bool
+	// IsProvisional states that offers of the subtree are still queued. Content is empty, and the sender's final offer follows.
+	IsProvisional bool
 }
 
 func (m *Offer) code(c *coder) {
 	isForHead, isForCoordinator, isFirstRound := m.Target == ToHead, m.Target == ToCoordinator, m.Round <= 1
-	c.codeFlags(&isForHead, &isForCoordinator, &isFirstRound, &m.Complete)
+	c.codeFlags(&isForHead, &isForCoordinator, &isFirstRound, &m.Complete, &m.IsProvisional)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	if isForCoordinator {
 		codeUnsigned(c, &m.Group, MaxIndex)

@@ -43,6 +43,7 @@ func listExamples() []Message {
 	return []Message{
 		&Offer{Slot: testSlot, Hops: 1, Content: shedding.NewOffer(proposal)},
 		&Offer{Slot: testSlot, Hops: 2, Target: ToHead, Complete: true},
+		&Offer{Slot: testSlot, Hops: 2, Target: ToHead, IsProvisional: true},
 		&Offer{Slot: testSlot, Hops: 3, Content: shedding.NewOffer(proposal), Target: ToCoordinator, Group: 5, Round: 1},
 		&Offer{Slot: testSlot + 1, Hops: 255, Content: shedding.NewOffer(model.Proposal{Present: true}), Target: ToCoordinator, Group: MaxIndex, Round: consensus.MaxRound},
 		&Propose{Slot: testSlot, Hops: 4, Index: 4, Ballot: consensus.PreparedBallot, Value: value, IsSteady: true},

@@ -1,0 +1,105 @@
+package collection
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+// A site without a proposal sends nothing, so a position cannot tell a silent child from one whose offer is queued.
+// It therefore sends its final offer only once its deadline has passed, its ingress is idle, and no child has announced a further offer.
+// If that is later than its parent expects, an empty, provisional offer announces the final one. See journal/final-offers.md.
+
+const (
+	// maxHostDelay bounds the scheduling delay that a head presumes: 15 ms at a leaf and at its relay, as measured with 100 controllers per host.
+	maxHostDelay = 30 * time.Millisecond
+	// hostDelayPerSender is how long a head waits after an offer, for each sender so far. The 50 senders of a full group give 6 ms, a shared host's usual delay.
+	hostDelayPerSender = 120 * time.Microsecond
+)
+
+// stage is how far the collection of a subtree has advanced.
+type stage uint8
+
+const (
+	stageSilent stage = iota
+	stageProvisional
+	// stageFinal presumes that the silent sites have no proposal. With stageComplete, no listed site is silent.
+	stageFinal
+	stageComplete
+)
+
+// merger merges the offers that one position receives. Its times are offsets from the slot's start.
+type merger struct {
+	content shedding.Offer
+	// isDirty is set while content holds something that was not forwarded.
+	isDirty bool
+	// queueTime is for how long the received offers have occupied the ingress.
+	queueTime    time.Duration
+	lastOfferAt  time.Duration
+	senderStages map[model.NodeID]stage
+
+	// sent, sentStage and sentAt describe the last offer. finalCount counts those that were not provisional.
+	sent       shedding.Offer
+	sentStage  stage
+	sentAt     time.Duration
+	finalCount int
+}
+
+func (m *merger) recordOffer(from model.NodeID, offer *wire.Offer, now time.Duration) {
+	m.lastOfferAt = now
+	reached := stageFinal
+	if offer.IsProvisional {
+		reached = stageProvisional
+	} else if offer.Complete {
+		reached = stageComplete
+	}
+	if m.senderStages == nil {
+		m.senderStages = map[model.NodeID]stage{}
+	}
+	m.senderStages[from] = max(m.senderStages[from], reached)
+}
+
+func (m *merger) recordSend(sent stage, now time.Duration) {
+	if m.sentStage, m.sentAt = sent, now; sent != stageProvisional {
+		m.isDirty, m.sent = false, m.content
+		m.finalCount++
+	}
+}
+
+// getNextOffer returns the stage of the position's next offer, and when that is due. The ingress is idle from idleTime after receivedAt on.
+func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position, now, receivedAt, idleTime time.Duration) (next stage, dueAt time.Duration) {
+	idleAt := receivedAt + idleTime
+	next, dueAt = stageComplete, max(position.OfferDeadline, idleAt)
+	for _, index := range position.Children {
+		id, child := layout.GetOccupant(index), &layout.Positions[index]
+		reached := m.senderStages[id]
+		if reached == stageProvisional {
+			dueAt = max(dueAt, child.OfferLimit+child.Hop+overlay.SkewAllowance)
+		}
+		if reached != stageComplete && layout.Roster.Lists(id) {
+			next = stageFinal
+		}
+	}
+	expectedAt := position.OfferDeadline + idleTime + overlay.SkewAllowance/2
+	if position.IsHead() {
+		// Relays pass late offers on, so only the head allows for clock offsets, and for delays that grow with the number of offers.
+		dueAt = max(dueAt, position.OfferDeadline+max(min(m.queueTime, maxHostDelay), max(m.queueTime/3, idleTime)+overlay.SkewAllowance))
+		dueAt = max(dueAt, m.lastOfferAt+time.Duration(len(m.senderStages))*hostDelayPerSender)
+		expectedAt = max(layout.Timing.Collect-layout.Timing.Hop-overlay.SkewAllowance, position.OfferDeadline+overlay.SkewAllowance)
+	}
+	dueAt = min(dueAt, position.OfferLimit)
+	switch {
+	case m.finalCount > 0:
+		// The interval doubles, so that a position sends few offers and yet drops none.
+		return next, max(min(idleAt, position.OfferLimit), m.sentAt+overlay.SkewAllowance*(1<<(m.finalCount-1)-1))
+	case next == stageComplete:
+		return next, now
+	case m.sentStage == stageSilent && dueAt > max(expectedAt, now):
+		return stageProvisional, expectedAt
+	default:
+		return next, dueAt
+	}
+}

@@ -1,0 +1,55 @@
+package collection_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+func checkProvisionalThenFinal(t *testing.T, offers []*wire.Offer, receiverCount int, expectedKilowatts uint32) {
+	t.Helper()
+	if len(offers) != 2*receiverCount || !offers[0].IsProvisional || offers[receiverCount].IsProvisional || offers[receiverCount].Content.GetHighest().Kilowatts != expectedKilowatts {
+		t.Errorf("offers=%+v, expected a provisional one and a final one of %d kW to each of %d receivers", offers, expectedKilowatts, receiverCount)
+	}
+}
+
+func TestRelaySendsItsFinalOfferOnceItsIngressIsIdle(t *testing.T) {
+	f := newFixture(componenttest.FindRelay)
+	position := f.layout.GetPosition(f.ID)
+	var kilowatts uint32
+	for offset := time.Duration(0); offset < position.OfferLimit; offset += f.layout.Timing.Core.SerializationDelay {
+		f.RunUntil(next.GetStart()+offset, f)
+		f.ReceivedAt, kilowatts = f.Now, kilowatts+1
+		f.receiveOffer(199, kilowatts, wire.ToRelay)
+	}
+	checkProvisionalThenFinal(t, f.takeOffers(next.GetStart()+position.OfferLimit).Messages, 1, kilowatts)
+}
+
+func TestHeadWaitsForTheFinalOfferOfARelay(t *testing.T) {
+	var relayID model.NodeID
+	f := newFixture(func(topology *overlay.Topology) model.NodeID {
+		relayID = componenttest.FindRelay(topology)
+		return componenttest.GetRoles(topology, next-1).Heads[componenttest.GetLayout(topology).GetPosition(relayID).Group]
+	})
+	relay := f.layout.GetPosition(relayID)
+	f.HandleOffer(relayID, &wire.Offer{Slot: next, Target: wire.ToHead, IsProvisional: true})
+	f.RunUntil(next.GetStart()+relay.OfferLimit+relay.Hop, f)
+	f.receiveOffer(relayID, 700, wire.ToHead)
+	checkProvisionalThenFinal(t, f.takeOffers(f.Now+time.Millisecond).Messages, f.Topology.PreparedSetSize, 700)
+}
+
+func TestRelayForwardsARaiseAfterAnyNumberOfOffers(t *testing.T) {
+	f := newFixture(componenttest.FindRelay)
+	const raiseCount = 20
+	for index := range raiseCount {
+		f.RunUntil(next.GetStart()+time.Duration(index)*5*time.Millisecond, f)
+		f.receiveOffer(199, uint32(index+1), wire.ToRelay)
+	}
+	if offers := f.takeOffers((next + 1).GetStart() - 1).Messages; len(offers) > 8 || offers[len(offers)-1].Content.GetHighest().Kilowatts != raiseCount {
+		t.Errorf("offers=%+v, expected at most 8, and %d kW in the last", offers, raiseCount)
+	}
+}
