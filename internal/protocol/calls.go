@@ -206,4 +206,5 @@ func (e *Engine) endCall() {
 	e.dropUndeliverable()
 	e.transport.Flush(&e.ctx, e.linkMeter)
 	_, e.nextDue = e.findEarliestTimer()
+	e.nextDue = min(e.nextDue, e.transport.GetNextRelease())
 }

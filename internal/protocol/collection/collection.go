@@ -53,7 +53,23 @@ func (c *Collection) StartSlot() {
 	slot := c.ctx.Slot
 	c.slots.Retain(c.schedule.IsActive)
 	c.passCutOff(slot)
+	c.updateOfferDeadline()
 	c.ScheduleCutOff()
+}
+
+// updateOfferDeadline tells the transport for how long to keep the egress free for the offers of the current slot.
+func (c *Collection) updateOfferDeadline() {
+	c.ctx.OfferDeadline = 0
+	state := c.slots.Find(c.ctx.Slot)
+	if state == nil || state.layout == nil {
+		return
+	}
+	if state.relay.finalCount == 0 {
+		c.ctx.OfferDeadline = c.ctx.Slot.GetStart() + state.layout.GetPosition(c.ctx.ID).OfferLimit
+	}
+	if state.group >= 0 && state.head.finalCount == 0 {
+		c.ctx.OfferDeadline = c.ctx.Slot.GetStart() + state.layout.Timing.CollectLimit
+	}
 }
 
 // ScheduleCutOff sets the timer of the next cut-off, if that is early. It is called again once the current slot's roster, which fixes it, has arrived.
@@ -86,7 +102,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	if state.layout != nil {
 		return
 	}
-	state.layout = c.schedule.GetLayout(slot - 1)
+	state.layout, state.group = c.schedule.GetLayout(slot-1), -1
 	own, needsBackup := c.takeOffer(slot)
 	if !c.schedule.RunsRounds(slot) {
 		return
@@ -143,6 +159,7 @@ func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, positio
 	}
 	c.CancelTimer(kind, slot)
 	source.recordSend(next, c.ctx.Now-start)
+	c.updateOfferDeadline()
 	return &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: source.sent, Complete: next == stageComplete, IsProvisional: next == stageProvisional}
 }
 

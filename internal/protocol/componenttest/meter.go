@@ -1,6 +1,10 @@
 package componenttest
 
-import "github.com/mistral-grid/gridpact/internal/protocol/step"
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+)
 
 // NullMeter is a transport.Meter that leaves the datagrams as they are.
 type NullMeter struct{}
@@ -10,3 +14,6 @@ func (NullMeter) Stamp(*step.Bundle) {}
 
 // ObserveSent does nothing.
 func (NullMeter) ObserveSent(int) {}
+
+// GetEgressTimes describes a link without a queue.
+func (NullMeter) GetEgressTimes() (queueTime, serializationTime time.Duration) { return 0, 0 }

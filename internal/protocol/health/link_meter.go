@@ -153,6 +153,11 @@ func (m *LinkMeter) Stamp(bundle *step.Bundle) {
 	m.peers[bundle.To] = peer
 }
 
+// GetEgressTimes implements transport.Meter.
+func (m *LinkMeter) GetEgressTimes() (queueTime, serializationTime time.Duration) {
+	return max(0, m.egressFreeAt-m.ctx.Instant.Monotonic), m.schedule.GetOwnPath().SerializationDelay
+}
+
 // ObserveSent appends a sealed datagram to the egress queue.
 func (m *LinkMeter) ObserveSent(payloadBytes int) {
 	m.egressFreeAt = max(m.egressFreeAt, m.ctx.Instant.Monotonic) + m.schedule.Topology.GetScheduledLink(m.ctx.ID, m.measured).GetSerializationTime(payloadBytes)

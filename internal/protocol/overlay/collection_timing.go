@@ -68,8 +68,8 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 		}
 		for _, childIndex := range position.Children {
 			child, childPath := &b.Positions[childIndex], b.getPathAt(childIndex)
-			// A head allows for queues as long as its own. A relay can have a longer one, and so can the egress of a narrower leaf.
-			queueExcess := max(0, childPath.getBurst(len(child.Children))-path.getBurst(len(position.Children)), childPath.getBurst(2)-path.getBurst(2))
+			// A head allows for queues as long as its own, and a child can have a longer one.
+			queueExcess := max(0, childPath.getBurst(len(child.Children))-path.getBurst(len(position.Children)))
 			position.OfferDeadline = max(position.OfferDeadline, child.OfferDeadline+queueExcess-child.Lead+path.GetLatency(childPath))
 		}
 		if position.IsHead() {

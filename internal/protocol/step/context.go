@@ -24,9 +24,11 @@ type Bundle struct {
 	CopyIndex int
 	// QueueTime is how long the datagram is expected to wait for the link. Its timestamp includes that.
 	QueueTime time.Duration
-	messages  [maxBundleLength + 1]wire.Message
-	length    int
-	isClosed  bool
+	// AdmittedSlot is the slot to whose budget and counts a deferred datagram belongs, and 0 for any other.
+	AdmittedSlot model.Slot
+	messages     [maxBundleLength + 1]wire.Message
+	length       int
+	isClosed     bool
 }
 
 // GetMessages returns the messages in order.
@@ -48,6 +50,8 @@ type Context struct {
 	Governor budget.Governor
 	// ReceivedAt is when the last authentic datagram was handled.
 	ReceivedAt time.Duration
+	// OfferDeadline is the latest time of a final offer that the controller still has to send as a relay or a head, or 0.
+	OfferDeadline time.Duration
 	// Backoff is the retry policy of all components.
 	Backoff backoff.Backoff
 	Effects *Effects

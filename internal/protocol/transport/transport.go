@@ -2,6 +2,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -32,6 +33,7 @@ type Transport struct {
 	exactFrom model.Slot
 	// rejectedAt holds, for each peer whose last datagram failed authentication, the monotonic time of that.
 	rejectedAt map[model.NodeID]time.Duration
+	pacer
 }
 
 // New returns the transport of a controller that starts at the monotonic time startedAt.
@@ -68,12 +70,19 @@ type Meter interface {
 	// Stamp may add to a bundle just before it is sealed.
 	Stamp(bundle *step.Bundle)
 	ObserveSent(payloadBytes int)
+	// GetEgressTimes returns how long a typical datagram that is sent now waits for the link, and how long it then occupies it.
+	GetEgressTimes() (queueTime, serializationTime time.Duration)
 }
 
 // Flush seals the outbox into the effects.
 func (t *Transport) Flush(ctx *step.Context, meter Meter) {
+	t.requeueDeferred(ctx)
 	for index := 0; index < len(ctx.Outbox); index++ {
 		bundle := &ctx.Outbox[index]
+		if t.deferBundle(ctx, meter, bundle) {
+			continue
+		}
+		slot := cmp.Or(bundle.AdmittedSlot, ctx.Slot)
 		meter.Stamp(bundle)
 		payload := t.endpoint.Seal(bundle.To, ctx.Now+bundle.QueueTime+time.Duration(bundle.CopyIndex)*time.Millisecond, bundle.GetMessages()...)
 		if len(payload) > wire.MaxDatagramBytes {
@@ -83,9 +92,9 @@ func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 			continue
 		}
 		meter.ObserveSent(len(payload))
-		counts, byteCount := &t.counts[uint64(ctx.Slot)%countedSlots], len(payload)+model.HeaderOverheadBytes
-		if counts.slot != ctx.Slot {
-			*counts = slotCounts{slot: ctx.Slot}
+		counts, byteCount := &t.counts[uint64(slot)%countedSlots], len(payload)+model.HeaderOverheadBytes
+		if counts.slot != slot {
+			*counts = slotCounts{slot: slot}
 		}
 		t.counters.SentDatagrams++
 		t.counters.SentBytes += uint64(byteCount)
@@ -94,7 +103,7 @@ func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 		if !bundle.IsReply {
 			counts.sent.Calls++
 		}
-		ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, step.Datagram{To: bundle.To, Slot: ctx.Slot, Payload: payload})
+		ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, step.Datagram{To: bundle.To, Slot: slot, Payload: payload})
 	}
 	clear(ctx.Outbox)
 	ctx.Outbox = ctx.Outbox[:0]
@@ -107,7 +116,7 @@ func (t *Transport) InvalidateCounts(from, to model.Slot) {
 
 // GetSent returns what the controller sent in slot, and false unless that is exact and final.
 func (t *Transport) GetSent(ctx *step.Context, slot model.Slot) (model.Counts, bool) {
-	if slot < t.exactFrom || slot >= ctx.Slot || slot <= ctx.Slot-countedSlots {
+	if slot < t.exactFrom || slot >= ctx.Slot || slot <= ctx.Slot-countedSlots || t.hasDeferred(slot) {
 		return model.Counts{}, false
 	}
 	if counts := &t.counts[uint64(slot)%countedSlots]; counts.slot == slot {
