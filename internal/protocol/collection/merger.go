@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -69,37 +70,56 @@ func (m *merger) recordSend(sent stage, now time.Duration) {
 	}
 }
 
+// isComplete reports whether every listed child of position has sent a complete offer.
+func (m *merger) isComplete(layout *overlay.Layout, position *overlay.Position) bool {
+	return !slices.ContainsFunc(position.Children, func(child int) bool {
+		id := layout.GetOccupant(child)
+		return m.senderStages[id] != stageComplete && layout.Roster.Lists(id)
+	})
+}
+
+// getCloseOffset returns from when the silent children of position count as having no proposal, if its ingress is idle.
+// relayDelay is by how much a relay can exceed its deadline without a provisional offer.
+func (m *merger) getCloseOffset(layout *overlay.Layout, position *overlay.Position, relayDelay time.Duration) time.Duration {
+	offset := position.OfferDeadline
+	// Relays pass late offers on, so only a head allows for clock offsets, and for the delays that grow with the number of offers.
+	if position.IsHead() {
+		if !slices.ContainsFunc(position.Children, func(child int) bool { return !layout.Positions[child].IsLeaf() }) {
+			relayDelay = 0
+		}
+		offset += max(overlay.SkewAllowance+max(relayDelay, m.queueTime/3), min(m.queueTime, maxHostDelay))
+		offset = max(offset, m.lastOfferAt+time.Duration(len(m.senderStages))*hostDelayPerSender)
+	}
+	for _, index := range position.Children {
+		if child := &layout.Positions[index]; !child.IsLeaf() && m.senderStages[layout.GetOccupant(index)] == stageProvisional {
+			offset = max(offset, child.OfferLimit+child.Hop+overlay.SkewAllowance)
+		}
+	}
+	return offset
+}
+
 // getNextOffer returns the stage of the position's next offer, and when that is due. The ingress is idle from idleTime after receivedAt on.
 func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position, now, receivedAt, idleTime time.Duration) (next stage, dueAt time.Duration) {
-	idleAt := receivedAt + idleTime
-	next, dueAt = stageComplete, max(position.OfferDeadline, idleAt)
-	for _, index := range position.Children {
-		id, child := layout.GetOccupant(index), &layout.Positions[index]
-		reached := m.senderStages[id]
-		if reached == stageProvisional {
-			dueAt = max(dueAt, child.OfferLimit+child.Hop+overlay.SkewAllowance)
-		}
-		if reached != stageComplete && layout.Roster.Lists(id) {
-			next = stageFinal
-		}
+	if next = stageFinal; m.isComplete(layout, position) {
+		next = stageComplete
 	}
-	expectedAt := position.OfferDeadline + idleTime + overlay.SkewAllowance/2
+	idleAt := min(receivedAt+idleTime, position.OfferLimit)
+	if m.finalCount > 0 {
+		// The interval doubles, so that a position sends few offers and yet drops none.
+		return next, max(idleAt, m.sentAt+overlay.SkewAllowance*(1<<(m.finalCount-1)-1))
+	}
+	if next == stageComplete {
+		return next, now
+	}
+	// A backup offer leaves its site second, so it can arrive one datagram after the deadline.
+	relayDelay := 2 * idleTime
+	expectedAt := position.OfferDeadline + relayDelay + overlay.SkewAllowance/2
 	if position.IsHead() {
-		// Relays pass late offers on, so only the head allows for clock offsets, and for delays that grow with the number of offers.
-		dueAt = max(dueAt, position.OfferDeadline+max(min(m.queueTime, maxHostDelay), max(m.queueTime/3, idleTime)+overlay.SkewAllowance))
-		dueAt = max(dueAt, m.lastOfferAt+time.Duration(len(m.senderStages))*hostDelayPerSender)
 		expectedAt = max(layout.Timing.Collect-layout.Timing.Hop-overlay.SkewAllowance, position.OfferDeadline+overlay.SkewAllowance)
 	}
-	dueAt = min(dueAt, position.OfferLimit)
-	switch {
-	case m.finalCount > 0:
-		// The interval doubles, so that a position sends few offers and yet drops none.
-		return next, max(min(idleAt, position.OfferLimit), m.sentAt+overlay.SkewAllowance*(1<<(m.finalCount-1)-1))
-	case next == stageComplete:
-		return next, now
-	case m.sentStage == stageSilent && dueAt > max(expectedAt, now):
+	dueAt = max(idleAt, min(m.getCloseOffset(layout, position, relayDelay), position.OfferLimit))
+	if m.sentStage == stageSilent && dueAt > max(expectedAt, now) {
 		return stageProvisional, expectedAt
-	default:
-		return next, dueAt
 	}
+	return next, dueAt
 }
