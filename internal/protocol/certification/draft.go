@@ -63,7 +63,9 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		index := round.layout.GetIndex(id)
 		hasIgnoredPolls := c.ctx.Now >= round.getAnswerTime(index) && (round.hasParentReported(index) || round.polls[index].count > 1)
 		observation.Missing = append(observation.Missing, id)
-		if round.timedOut.Contains(id) || hasIgnoredPolls && c.canUnlistBeforeTimeout(round, index) {
+		// A controller can have returned since an inherited timeout, and its acknowledgement can still be with its parent.
+		hasTimedOut := round.timedOut.Contains(id) && (hasIgnoredPolls || c.ctx.Now >= round.getTimeout(index))
+		if hasTimedOut || hasIgnoredPolls && c.canUnlistBeforeTimeout(round, index) {
 			observation.Failed = append(observation.Failed, id)
 		}
 	}
