@@ -78,7 +78,7 @@ func getOfferGrace(timing *overlay.Timing) time.Duration {
 
 // getOfferDeadline returns when the coordinator stops waiting for offers. In round 1 that is when the last outstanding offer is due:
 // a head's first offer by Collect, and its final one by CollectLimit. A head counts as dead only Timing.OfferTimeout after another head's offer.
-// If expectsSetpoint, offers that would refuse the slot do not count as final, because silence can be lateness, as on a starved host.
+// If expectsSetpoint, a refusal waits until Collect in any case, because silence can be lateness, as on a starved host.
 func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, expectsSetpoint bool) time.Duration {
 	timing, offers := c.schedule.GetTiming(), &state.offers
 	if state.round > 1 {
@@ -86,7 +86,10 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	}
 	allGroups := uint32(1)<<len(c.schedule.GetRoles(slot).Heads) - 1
 	offered, final := offers.offeredGroups&allGroups, offers.finalGroups&allGroups
-	if final == allGroups && (!expectsSetpoint || offers.content.HasSetpoint(&c.schedule.Topology.Cluster)) {
+	if final == allGroups {
+		if expectsSetpoint && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
+			return slot.GetStart() + timing.Collect
+		}
 		return slot.GetStart() + timing.GetDraftEnd()
 	}
 	collection := c.getCollectionTiming(slot)
