@@ -55,6 +55,7 @@ func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool
 func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) roster.Observation {
 	statement, missing := round.tally.Merge(), round.listMissing()
 	observation := roster.Observation{LinkReports: roster.LinkReports{Requests: c.schedule.SelectRequests(round.anchor.GetSlot(), statement.Requests), Votes: statement.Votes, Committee: c.schedule.Topology.Committee}, Damped: c.Flaps.ListDamped()}
+	areManyLate := len(c.listAwaited(round)) > max(c.schedule.Topology.Cluster.MaxFaults, c.schedule.Topology.Cluster.CountMembers()/4)
 	for _, id := range missing {
 		// The second condition holds for a controller that a later round has listed again.
 		if statement.Returning.Contains(id) || base.Lists(id) && !round.anchor.Roster.Lists(id) {
@@ -63,8 +64,8 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		index := round.layout.GetIndex(id)
 		hasIgnoredPolls := c.ctx.Now >= round.getAnswerTime(index) && (round.hasParentReported(index) || round.polls[index].count > 1)
 		observation.Missing = append(observation.Missing, id)
-		// A controller can have returned since an inherited timeout, and its acknowledgement can still be with its parent.
-		hasTimedOut := round.timedOut.Contains(id) && (hasIgnoredPolls || c.ctx.Now >= round.getTimeout(index))
+		// A controller can have returned since an inherited timeout. While many acknowledgements are late, its own can be too.
+		hasTimedOut := round.timedOut.Contains(id) && (!areManyLate || c.ctx.Now >= round.getTimeout(index))
 		if hasTimedOut || hasIgnoredPolls && c.canUnlistBeforeTimeout(round, index) {
 			observation.Failed = append(observation.Failed, id)
 		}
