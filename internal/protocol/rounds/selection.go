@@ -24,9 +24,21 @@ const rosterSenderCount = 2
 type roundOffers struct {
 	round   int
 	content shedding.Offer
-	// offeredGroups has one bit for each head that has offered, and finalGroups for each whose final offer has arrived.
-	offeredGroups, finalGroups uint32
-	lastAt                     time.Duration
+	// The masks have one bit for each head that has offered, whose final offer has arrived, and that has raised content after that.
+	offeredGroups, finalGroups, reopenedGroups uint32
+	lastAt                                     time.Duration
+}
+
+func (o *roundOffers) addOffer(offer *wire.Offer, cluster *model.Cluster, now time.Duration) {
+	group, hasChanged := uint32(1)<<offer.Group, o.content.Merge(&offer.Content, cluster)
+	o.offeredGroups, o.lastAt = o.offeredGroups|group, now
+	switch {
+	case hasChanged && o.finalGroups&group != 0:
+		// The head's children are late, so more can follow. Coordinators that proposed between two raises would have no majority.
+		o.reopenedGroups |= group
+	case !offer.IsProvisional:
+		o.finalGroups |= group
+	}
 }
 
 type selection struct {
@@ -49,11 +61,7 @@ func (c *Coordinator) HandleOffer(offer *wire.Offer) {
 		state.offers = roundOffers{round: offer.Round}
 	}
 	if offer.Round == state.offers.round {
-		state.offers.content.Merge(&offer.Content, &c.schedule.Topology.Cluster)
-		state.offers.offeredGroups, state.offers.lastAt = state.offers.offeredGroups|1<<offer.Group, c.ctx.Now
-		if !offer.IsProvisional {
-			state.offers.finalGroups |= 1 << offer.Group
-		}
+		state.offers.addOffer(offer, &c.schedule.Topology.Cluster, c.ctx.Now)
 		c.tryPropose(offer.Slot, state)
 	}
 }
@@ -86,7 +94,7 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	}
 	allGroups := uint32(1)<<len(c.schedule.GetRoles(slot).Heads) - 1
 	offered, final := offers.offeredGroups&allGroups, offers.finalGroups&allGroups
-	if final == allGroups {
+	if final&^offers.reopenedGroups == allGroups {
 		if expectsSetpoint && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
 			return slot.GetStart() + timing.Collect
 		}

@@ -64,6 +64,9 @@ func (p *pacer) deferBundle(ctx *step.Context, meter Meter, bundle *step.Bundle)
 	if len(p.deferred) == 0 {
 		queueTime, serializationTime := meter.GetEgressTimes()
 		switch cutOff := (ctx.Slot + 1).GetStart(); {
+		case bundle.CopyIndex > 0:
+			// Copies stay behind their original, because link discovery measures the rate with such a burst.
+			return false
 		case ctx.Now < ctx.OfferDeadline && queueTime > maxOfferQueueTime:
 			p.releaseAt = min(ctx.Now+queueTime-maxOfferQueueTime, ctx.OfferDeadline)
 		case admittedSlot == ctx.Slot && queueTime+serializationTime > max(cutOff-ctx.Now, maxOfferQueueTime):
