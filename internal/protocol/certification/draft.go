@@ -55,7 +55,7 @@ func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool
 func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) roster.Observation {
 	statement, missing := round.tally.Merge(), round.listMissing()
 	observation := roster.Observation{LinkReports: roster.LinkReports{Requests: c.schedule.SelectRequests(round.anchor.GetSlot(), statement.Requests), Votes: statement.Votes, Committee: c.schedule.Topology.Committee}, Damped: c.Flaps.ListDamped()}
-	areManyLate := len(c.listAwaited(round)) > max(c.schedule.Topology.Cluster.MaxFaults, c.schedule.Topology.Cluster.CountMembers()/4)
+	areManyLate := len(c.listAwaited(round)) > c.schedule.Topology.Cluster.MaxFaults
 	for _, id := range missing {
 		// The second condition holds for a controller that a later round has listed again.
 		if statement.Returning.Contains(id) || base.Lists(id) && !round.anchor.Roster.Lists(id) {

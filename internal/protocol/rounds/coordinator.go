@@ -155,6 +155,10 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		c.SetTimer(timerHorizon, slot, max(timing.GetRoundStart(slot, report.Round)+timing.Gather, c.ctx.Now))
 	} else if report.Round == 2 && report.Accepted == consensus.PreparedBallot && !state.hasReproposed {
 		dueAt := slot.GetStart() + timing.Announce + c.getVoteDelay(report.Value)
+		// The controller's own vote crosses no link, so after a late proposal it precedes the others by a hop.
+		if from == c.ctx.ID {
+			dueAt = max(dueAt, c.ctx.Now+timing.Hop+c.getBurstTime(report.Value))
+		}
 		c.SetTimer(timerRepropose, slot, max(dueAt, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.Hop/2+c.getBurstTime(report.Value))))
 	}
 }

@@ -24,19 +24,19 @@ const rosterSenderCount = 2
 type roundOffers struct {
 	round   int
 	content shedding.Offer
-	// The masks have one bit for each head that has offered, whose final offer has arrived, and that has raised content after that.
-	offeredGroups, finalGroups, reopenedGroups uint32
-	lastAt                                     time.Duration
+	// offeredGroups has one bit for each head that has offered, and finalGroups for each whose final offer has arrived.
+	offeredGroups, finalGroups uint32
+	// raisedAt is when a head last changed content after its final offer, or 0.
+	lastAt, raisedAt time.Duration
 }
 
 func (o *roundOffers) addOffer(offer *wire.Offer, cluster *model.Cluster, now time.Duration) {
 	group, hasChanged := uint32(1)<<offer.Group, o.content.Merge(&offer.Content, cluster)
 	o.offeredGroups, o.lastAt = o.offeredGroups|group, now
-	switch {
-	case hasChanged && o.finalGroups&group != 0:
-		// The head's children are late, so more can follow. Coordinators that proposed between two raises would have no majority.
-		o.reopenedGroups |= group
-	case !offer.IsProvisional:
+	if hasChanged && o.finalGroups&group != 0 && !offer.Complete && offer.Group != wire.MaxIndex {
+		o.raisedAt = now
+	}
+	if !offer.IsProvisional {
 		o.finalGroups |= group
 	}
 }
@@ -94,11 +94,13 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	}
 	allGroups := uint32(1)<<len(c.schedule.GetRoles(slot).Heads) - 1
 	offered, final := offers.offeredGroups&allGroups, offers.finalGroups&allGroups
-	if final&^offers.reopenedGroups == allGroups {
+	if final == allGroups {
+		dueOffset := timing.GetDraftEnd()
 		if expectsSetpoint && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
-			return slot.GetStart() + timing.Collect
+			dueOffset = timing.Collect
 		}
-		return slot.GetStart() + timing.GetDraftEnd()
+		// A raise shows that senders are late. Coordinators that proposed between several raises would have no majority.
+		return max(slot.GetStart()+dueOffset, offers.raisedAt+2*overlay.SkewAllowance)
 	}
 	collection := c.getCollectionTiming(slot)
 	dueOffset := collection.CollectLimit
