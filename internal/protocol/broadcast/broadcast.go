@@ -145,8 +145,22 @@ func (b *Broadcast) sendDecision(entry *decisions.Entry, layout *overlay.Layout,
 	}
 	if b.ctx.SendToAll(receivers, class, decide); members != nil {
 		b.ctx.CloseBundles()
-		b.ctx.SendToAll(receivers, class, members)
+		b.ctx.SendToAll(b.listRosterReceivers(entry.GetSlot(), layout, receivers), class, members)
 	}
+}
+
+// listRosterReceivers orders the receivers of a long roster. The next slot's roles wait for it and are
+// on fast links, so the slow leaves are last, and get it only from their parent.
+func (b *Broadcast) listRosterReceivers(slot model.Slot, layout *overlay.Layout, receivers []model.NodeID) []model.NodeID {
+	var fast, slow []model.NodeID
+	for _, id := range receivers {
+		if position := layout.GetPosition(id); !position.IsSlow {
+			fast = append(fast, id)
+		} else if b.schedule.GetOccupant(slot, layout, position.Parent) == b.ctx.ID {
+			slow = append(slow, id)
+		}
+	}
+	return append(fast, slow...)
 }
 
 // listReceivers returns the occupants of positions that a decision is sent to. A steady slot has time for repairs, and needs no copies.
