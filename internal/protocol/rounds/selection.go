@@ -137,7 +137,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
 	}
-	epoch := c.SelectEpoch(slot, base.Value.Epoch, state.selectDraft(slot, base.Slot, base.Value.Roster))
+	epoch := c.SelectEpoch(slot, base.Value.Epoch, c.selectDraft(slot, state, base.Slot, base.Value.Roster))
 	if epoch.Topology == nil {
 		return model.Value{}, false
 	}
@@ -157,9 +157,16 @@ func getMinLookback(slot, baseSlot model.Slot, baseID model.RosterID) model.Slot
 }
 
 // selectDraft returns the ID of the draft if that may follow the predecessor's roster, and else roster.UnknownID.
-func (s *coordinatorSlot) selectDraft(slot, baseSlot model.Slot, baseID model.RosterID) model.RosterID {
-	if base := roster.ParseID(baseID); s.draft != nil && s.round == 1 && s.draft.GetName().Lookback >= getMinLookback(slot, baseSlot, baseID) && (base.IsInitial() || s.draftAnchor >= base.Anchor) {
-		return s.draft.ID
+func (c *Coordinator) selectDraft(slot model.Slot, state *coordinatorSlot, baseSlot model.Slot, baseID model.RosterID) model.RosterID {
+	base := roster.ParseID(baseID)
+	isCurrent := state.draftAnchor >= base.Anchor
+	if base.IsInitial() {
+		// An initial roster has no anchor. A draft from before it would revert the slowdown of all links that it states.
+		anchor := c.decisions.FindDecided(state.draftAnchor)
+		isCurrent = base.GetInitial().Network == roster.Slowdown{} || anchor != nil && anchor.Value.Roster == baseID
+	}
+	if state.draft != nil && state.round == 1 && state.draft.GetName().Lookback >= getMinLookback(slot, baseSlot, baseID) && isCurrent {
+		return state.draft.ID
 	}
 	return roster.UnknownID
 }
