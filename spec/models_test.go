@@ -102,6 +102,10 @@ func listModelSizes() []modelSize {
 		{name: "chain_2_slots_adoption", file: chain, parameters: formatChain(3, 2, 1, 0b1, 0) + " ADOPTION", variants: []string{
 			"BROKEN_MINORITY_VOTE_INHERITED", "BROKEN_EARLY_RECOVERY",
 		}},
+		{name: "adoption_3_acceptors", file: "adoption.pml", parameters: "ACCEPTORS=3 MAX_FAULTS=1 LOST_DISKS=0", variants: []string{
+			"BROKEN_HOLDER_VOTES_IN_ROUNDS", "BROKEN_COPY_COUNTS", "BROKEN_REPORT_IS_NO_PROMISE",
+		}},
+		{name: "adoption_3_acceptors_1_lost_disk", file: "adoption.pml", parameters: "ACCEPTORS=3 MAX_FAULTS=1 LOST_DISKS=1", variants: []string{"BROKEN_PLAIN_HOLDER_QUORUM"}},
 		{name: "chain_3_slots_first_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b01, 0), large: true},
 		{name: "chain_3_slots_second_recovered", file: chain, parameters: formatChain(3, 3, 1, 0b10, 0), large: true, variants: []string{"BROKEN_STATELESS_VOTE_HIDES_EARLIER"}},
 

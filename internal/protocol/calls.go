@@ -202,6 +202,10 @@ func (e *Engine) endCall() {
 		e.isOutputDirty = false
 		e.actuation.Update(e.ctx.Now, e.getStanding(e.ctx.Instant))
 	}
+	for index := range e.ctx.Effects.Records {
+		record := &e.ctx.Effects.Records[index]
+		e.log.DiscardOverruledVote(record.Slot, record.Proposal)
+	}
 	e.replicator.FlushWrites()
 	e.dropUndeliverable()
 	e.transport.Flush(&e.ctx, e.linkMeter)

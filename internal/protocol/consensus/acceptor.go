@@ -19,6 +19,8 @@ type Acceptor struct {
 	newestRetired Predecessor
 	// newestBound is the highest slot for which the acceptor has promised or accepted a round.
 	newestBound model.Slot
+	// promisedAdoptionBallot is the highest adoption ballot of the rounds that the acceptor has promised.
+	promisedAdoptionBallot model.Ballot
 }
 
 type instance struct {
@@ -63,6 +65,7 @@ func (a *Acceptor) Promise(slot model.Slot, round int) (model.Vote, bool) {
 		return model.Vote{}, false
 	}
 	vote.Promised, a.newestBound = GetGatheredBallot(round), max(a.newestBound, slot)
+	a.promisedAdoptionBallot = max(a.promisedAdoptionBallot, GetAdoptionBallot(slot, round))
 	return *vote, true
 }
 
@@ -100,17 +103,6 @@ func (a *Acceptor) Accept(slot model.Slot, ballot model.Ballot, value model.Valu
 	vote := model.Vote{Slot: slot, Promised: GetGatheredBallot(GetRound(ballot) + 1), Accepted: ballot, Value: value}
 	a.instances[slot].vote, a.newestBound = vote, max(a.newestBound, slot)
 	return vote, true
-}
-
-// Adopt replaces the vote in the slot of predecessor by a copy of it, unless the own vote has the same or a higher ballot.
-// The copy ends the acceptor's part in the slot's rounds. Reporting it to recovery is safe, because no lower ballot has chosen another value.
-func (a *Acceptor) Adopt(predecessor Predecessor) (model.Vote, bool) {
-	if predecessor.Ballot == 0 || predecessor.Ballot <= a.getInstance(predecessor.Slot).vote.Accepted {
-		return model.Vote{}, false
-	}
-	vote := &a.instances[predecessor.Slot].vote
-	vote.Accepted, vote.Value, vote.IsAdopted = predecessor.Ballot, predecessor.Value, true
-	return *vote, true
 }
 
 // SupersedeBefore makes every further vote in a slot before slot late, as a promise for slot does.

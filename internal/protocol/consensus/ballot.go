@@ -14,6 +14,7 @@ const (
 	// CoordinatorsPerRound is the size of the coordinator set after round 1.
 	CoordinatorsPerRound = 3
 
+	firstAdoptionBallot model.Ballot = 1 << 59
 	firstRecoveryBallot model.Ballot = 1 << 60
 )
 
@@ -23,7 +24,15 @@ func GetGatheredBallot(round int) model.Ballot { return model.Ballot(round) + 1 
 // GetRound returns the round of a prepared or gathered ballot.
 func GetRound(ballot model.Ballot) int { return max(1, int(ballot)-1) }
 
-// GetRecoveryBallot returns a ballot above every round. It is unique if the
+// IsRoundBallot reports whether ballot is below every adoption and recovery ballot.
+func IsRoundBallot(ballot model.Ballot) bool { return ballot < firstAdoptionBallot }
+
+// GetAdoptionBallot returns the ballot in which a round of slot proposes a vote of an earlier slot again.
+func GetAdoptionBallot(slot model.Slot, round int) model.Ballot {
+	return firstAdoptionBallot | model.Ballot(slot)<<8 | model.Ballot(round)
+}
+
+// GetRecoveryBallot returns a ballot above every adoption ballot. It is unique if the
 // leader makes one attempt per slot, and only in slots above its floor.
 func GetRecoveryBallot(attemptSlot model.Slot, leader model.NodeID) model.Ballot {
 	return firstRecoveryBallot | model.Ballot(attemptSlot)<<16 | model.Ballot(leader)

@@ -21,6 +21,8 @@ type Report struct {
 	IsLate bool
 	// Predecessor is set in a promise without a vote.
 	Predecessor Predecessor
+	// Holding is set with a Predecessor that is not known to be decided.
+	Holding Holding
 	// IsUninformed states that Predecessor is older than the acceptor's start, so that an old disk may lack a newer one.
 	IsUninformed bool
 }
@@ -39,7 +41,7 @@ type Coordinator struct {
 	proposed    []model.Ballot
 	predecessor Predecessor
 	// holders are the acceptors that have reported predecessor.
-	holders []model.NodeID
+	holders []holder
 }
 
 type promiseGroup struct {
@@ -82,7 +84,7 @@ func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 	if !report.Binding || report.Index >= CoordinatorsPerRound {
 		return
 	}
-	if c.mergePredecessor(acceptor, report.Predecessor); report.IsUninformed {
+	if c.mergePredecessor(acceptor, &report); report.IsUninformed {
 		c.uninformed = appendUnique(c.uninformed, acceptor)
 	}
 	index := slices.IndexFunc(c.promises, func(group promiseGroup) bool {
@@ -95,16 +97,6 @@ func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 	group.acceptors = appendUnique(group.acceptors, acceptor)
 	if report.Accepted > group.accepted {
 		group.accepted, group.value = report.Accepted, report.Value
-	}
-}
-
-func (c *Coordinator) mergePredecessor(acceptor model.NodeID, reported Predecessor) {
-	previous := c.predecessor
-	if c.predecessor.Merge(reported); c.predecessor != previous {
-		c.holders = nil
-	}
-	if reported == c.predecessor && reported.Slot != 0 {
-		c.holders = appendUnique(c.holders, acceptor)
 	}
 }
 
@@ -142,9 +134,6 @@ func (c *Coordinator) HasUninformed() bool { return len(c.uninformed) > 0 }
 
 // GetPredecessor returns the newest predecessor of all promises.
 func (c *Coordinator) GetPredecessor() Predecessor { return c.predecessor }
-
-// IsPredecessorOnQuorum reports whether a quorum has reported the result of GetPredecessor, so that recovery of its slot finds it.
-func (c *Coordinator) IsPredecessorOnQuorum() bool { return len(c.holders) >= c.quorum }
 
 // IsVoteLeading reports whether most reporters have accepted in one ballot, so
 // that a few more reports are likely to show a chosen value.

@@ -35,7 +35,7 @@ func TestAdoptedVoteIsRecoveredButCountsTowardNoChosenValue(t *testing.T) {
 	leader := consensus.NewRecoveryLeader(consensus.NewQuorums(3, 1), 3, ballot, slot, 1)
 	for id := range model.NodeID(2) {
 		acceptor := consensus.NewAcceptor(3, nil)
-		acceptor.Adopt(vote)
+		acceptor.Adopt(vote, false)
 		_, hasPromised := acceptor.Promise(slot, 5)
 		if _, hasAccepted := acceptor.Accept(slot, consensus.GetGatheredBallot(5), model.Value{}); hasPromised || hasAccepted {
 			t.Errorf("hasPromised=%t hasAccepted=%t after the adoption, expected no part in the rounds", hasPromised, hasAccepted)

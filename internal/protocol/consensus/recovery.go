@@ -190,7 +190,7 @@ func (c *RecoveryLeader) HandleWitness(id model.NodeID) bool {
 // so they come back even while too few acceptors are up to close the other slots.
 func (c *RecoveryLeader) ListChosen() (chosen []model.Vote) {
 	for index, vote := range slices.Backward(c.highest) {
-		if c.voteCounts[index] >= c.quorums.Majority && !IsRecoveryBallot(vote.Accepted) && len(chosen) < MaxRuns {
+		if c.voteCounts[index] >= c.quorums.Majority && IsRoundBallot(vote.Accepted) && len(chosen) < MaxRuns {
 			chosen = append(chosen, vote)
 		}
 	}

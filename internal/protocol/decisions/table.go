@@ -10,7 +10,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -98,12 +97,10 @@ func New(ctx *step.Context, topology *overlay.Topology, history model.History) *
 	return t
 }
 
-// SetLastOutput makes the output from before the start a predecessor. It is the newest one
-// only if no vote holds the output state: after an upgrade from data format 1, or the loss of all votes.
+// SetLastOutput adds the output from before the start to the predecessor. It is newer than
+// every vote only after an upgrade from data format 1, or if the votes of its slot are lost or unreachable.
 func (t *Table) SetLastOutput(output model.Actuation) {
-	if output.Slot != 0 {
-		t.newestValue.Merge(consensus.Predecessor{Slot: output.Slot, Value: model.Value{Output: shedding.NewRecoveredState(output.Slot, output.Kilowatts)}})
-	}
+	t.newestValue.Merge(consensus.Predecessor{Applied: consensus.AppliedOutput{Slot: output.Slot, Kilowatts: output.Kilowatts}})
 }
 
 // IsInWindow reports whether Load may be called for slot.
@@ -152,7 +149,7 @@ func (t *Table) HasStoredDecision(slot model.Slot) bool {
 
 // GetPredecessor returns the newest decided value before slot that has an output state.
 func (t *Table) GetPredecessor(slot model.Slot) consensus.Predecessor {
-	if t.newestValue.Slot < slot {
+	if max(t.newestValue.Slot, t.newestValue.Applied.Slot) < slot {
 		return t.newestValue
 	}
 	for earlier := slot - 1; t.IsInWindow(earlier); earlier-- {

@@ -177,7 +177,7 @@ func TestRecoveredOutputStaysWhileARequestIsOnRecord(t *testing.T) {
 	g := newGrid(t, 5, model.Policy{})
 	g.writeRegister(1, 500)
 	g.runSlots(10)
-	g.base.Value = model.Value{Output: shedding.NewRecoveredState(g.base.Slot, 500)}
+	g.base.Value = model.Value{Output: shedding.RecoverState(shedding.Base{}, g.base.Slot, 500)}
 	g.restartCluster()
 	g.proposeLoad(2, 0, 100)
 	g.requireOutput(20, 500)

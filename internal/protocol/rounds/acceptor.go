@@ -113,7 +113,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 			report.Predecessor = a.log.GetPredecessor(slot)
 			report.Predecessor.Merge(a.decisions.GetPredecessor(slot))
 			report.Predecessor.Merge(state.unmatched)
-			report.IsUninformed = a.log.IsUninformed(report.Predecessor)
+			report.IsUninformed, report.Holding = a.log.IsUninformed(report.Predecessor), a.describeHolding(report.Predecessor)
 		}
 	}
 	a.log.Persist(slot, nil, func() {

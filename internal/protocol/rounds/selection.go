@@ -42,9 +42,8 @@ func (o *roundOffers) addOffer(offer *wire.Offer, cluster *model.Cluster, now ti
 }
 
 type selection struct {
-	// adoptionRound is the last round in which the coordinator has asked the acceptors to adopt the predecessor.
-	adoptionRound int
-	offers        roundOffers
+	adoption
+	offers roundOffers
 	// draft is the best roster offered for the slot, from the acknowledgement round of draftAnchor.
 	draft       *roster.Roster
 	draftAnchor model.Slot
@@ -133,6 +132,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 		return base.Value, true
 	}
 	base.Merge(c.decisions.GetPredecessor(slot))
+	base = resolveAppliedOutput(base)
 	if deadline := c.getOfferDeadline(slot, state, base.Slot == slot-1 && base.Value.Present); c.ctx.Now < deadline {
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
@@ -144,7 +144,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	value := model.Value{Roster: c.selectRoster(slot, state, &epoch, &base), Epoch: epoch.State}
 	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot,
 		shedding.Base{Slot: base.Slot, Value: base.Value}, state.offers.content, c.GetEvidence(slot))
-	if c.inheritsUndecidedSetpoint(slot, base, value) && !state.IsPredecessorOnQuorum() {
+	if c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {
 		value.Output = model.OutputState{}
 		return value, !c.awaitPredecessor(slot, state, base)
 	}

@@ -129,9 +129,17 @@ func DetachState(slot model.Slot, value model.Value) model.OutputState {
 	return s.encode()
 }
 
-// NewRecoveredState returns the state to continue from if only the output is known. Any site's
-// request on record can be its cause, so it stays until a new setpoint or a command, and until a census.
-func NewRecoveredState(slot model.Slot, kilowatts uint32) model.OutputState {
-	s := State{slot: slot, output: kilowatts, floor: kilowatts, confirmationCount: 1, censusFrom: slot, retained: kilowatts, isPinned: kilowatts > 0}
+// RecoverState returns the state of slot if only its output is known. It keeps the commands of base, an earlier slot. Any site's
+// request on record can have caused a change of the output, so that stays until a new setpoint or a command, and until a census.
+func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputState {
+	s := DecodeState(base.Slot, base.Value)
+	if s.advanceTo(slot); s.output == kilowatts {
+		return s.encode()
+	}
+	if s.order.kilowatts > kilowatts {
+		s.order = order{}
+	}
+	s.output, s.floor, s.confirmationCount, s.retained, s.isPinned, s.restoration = kilowatts, kilowatts, 1, kilowatts, kilowatts > 0, restoration{}
+	s.discardEarlierCensuses()
 	return s.encode()
 }

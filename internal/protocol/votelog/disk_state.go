@@ -32,11 +32,11 @@ func (l *Log) updateDiskState() {
 func (l *Log) FinishCatchUp(newest consensus.Predecessor, diskState model.DiskState) {
 	hadVoteLog := l.disk.State.HasVoteLog()
 	l.newestState.Merge(newest)
-	if l.disk.State, l.disk.HasData = diskState, l.disk.HasData || newest.Slot != 0; hadVoteLog || l.Acceptor == nil {
+	if l.disk.State, l.disk.HasData = diskState, l.disk.HasData || newest != (consensus.Predecessor{}); hadVoteLog || l.Acceptor == nil {
 		return
 	}
 	var votes []model.Vote
-	if vote, isAdopted := l.Acceptor.Adopt(newest); isAdopted {
+	if vote, isAdopted := l.Acceptor.Adopt(newest, false); isAdopted {
 		votes = append(votes, vote)
 	}
 	// The horizon rises in any case, because only a write creates the vote log.
@@ -48,10 +48,24 @@ func (l *Log) GetPredecessor(slot model.Slot) (newest consensus.Predecessor) {
 	if l.Acceptor != nil {
 		newest = l.Acceptor.GetPredecessor(slot)
 	}
-	if l.newestState.Slot < slot {
+	if max(l.newestState.Slot, l.newestState.Applied.Slot) < slot {
 		newest.Merge(l.newestState)
 	}
 	return newest
+}
+
+// DiscardOverruledVote stops reporting a vote of slot whose setpoint is not the decided one.
+func (l *Log) DiscardOverruledVote(slot model.Slot, decided model.Proposal) {
+	if l.Acceptor == nil {
+		return
+	}
+	if l.newestState.IsOverruled(slot, decided) {
+		l.newestState = consensus.Predecessor{}
+	}
+	// The write makes the vote log retain the acceptor's earlier output state instead of this one.
+	if vote, hasChanged := l.Acceptor.DiscardOverruledVote(slot, decided); hasChanged && l.disk.State.HasVoteLog() && l.Failure == nil {
+		l.Persist(0, []model.Vote{vote}, func() {})
+	}
 }
 
 // IsUninformed reports whether an old disk may have lost a newer vote than predecessor.

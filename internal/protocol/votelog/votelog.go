@@ -95,7 +95,7 @@ func (l *Log) assertWritable(votes []model.Vote) {
 		panic(fmt.Sprintf("votelog: controller=%d writes with disk state=%d, expected an acceptor that has caught up", l.ctx.ID, l.disk.State))
 	}
 	for _, vote := range votes {
-		if isRoundVote := vote.Accepted != 0 && !vote.IsAdopted && !consensus.IsRecoveryBallot(vote.Promised); isRoundVote && !l.guard.Permits(vote.Slot) {
+		if isRoundVote := vote.Accepted != 0 && !vote.IsAdopted && consensus.IsRoundBallot(vote.Promised); isRoundVote && !l.guard.Permits(vote.Slot) {
 			panic(fmt.Sprintf("votelog: controller=%d casts vote=%+v, expected a slot that guard=%+v permits", l.ctx.ID, vote, l.guard))
 		}
 	}
@@ -166,7 +166,12 @@ func (l *Log) RetireVotes(slotSchedule *schedule.Schedule) {
 		if slot >= l.ctx.Slot || slotSchedule.IsActive(slot) {
 			return
 		}
-		if slotSchedule.Decisions.HasStoredDecision(slot) || slot < slotSchedule.Decisions.GetRetentionStart() {
+		decision, isStored := slotSchedule.Decisions.History.GetDecision(slot)
+		if isStored {
+			// An earlier process can have stored the decision.
+			l.DiscardOverruledVote(slot, decision.Proposal)
+		}
+		if isStored || slot < slotSchedule.Decisions.GetRetentionStart() {
 			l.Acceptor.Retire(slot)
 		}
 	}

@@ -100,8 +100,9 @@ func (m *Report) code(c *coder) {
 	if !isFirstVote {
 		hasPredecessor := m.Predecessor.Slot != 0 && m.Accepted == 0
 		isDecided := m.Predecessor.Ballot == consensus.DecidedBallot
+		hasApplied := m.Predecessor.Applied.Slot != 0
 		hasSlowdown := m.Slowdown != roster.Slowdown{}
-		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown)
+		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown, &hasApplied)
 		codeOptional(hasSlowdown, &m.Slowdown, c.codeSlowdown)
 		c.codeRound(&m.Round)
 		c.codeBallot(&m.Accepted)
@@ -111,6 +112,11 @@ func (m *Report) code(c *coder) {
 			codeDefault(c, isDecided, &m.Predecessor.Ballot, consensus.DecidedBallot, c.codeBallot)
 			c.codeValue(&m.Predecessor.Value)
 		}
+		if hasPredecessor && m.Predecessor.Ballot != consensus.DecidedBallot {
+			c.codeFlags(&m.Holding.IsCopy, &m.Holding.IsFinal, &m.Holding.MayHaveLostVote)
+		}
+		codeOptional(hasApplied, &m.Predecessor.Applied, c.codeAppliedOutput)
+		c.require(!hasApplied || m.Predecessor.Applied.Slot < m.Slot)
 	} else if c.isDecoding {
 		m.Round, m.Accepted, m.Binding = 2, consensus.PreparedBallot, true
 	}

@@ -25,6 +25,12 @@ func (c *coder) codePredecessor(predecessor *consensus.Predecessor) {
 	c.require(predecessor.Value.Output.Present)
 }
 
+func (c *coder) codeAppliedOutput(applied *consensus.AppliedOutput) {
+	if c.codeSlot(&applied.Slot); applied.Slot != 0 {
+		codeUnsigned(c, &applied.Kilowatts, math.MaxUint32)
+	}
+}
+
 // StateRequest asks any controller for the newest output state that it knows.
 type StateRequest struct {
 	// Token is returned in the reply. It is unique to one read.
@@ -49,9 +55,10 @@ func (m *StateReply) code(c *coder) {
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	c.codeDiskStatus(&m.Disk)
 	c.codePredecessor(&m.Newest)
+	c.codeAppliedOutput(&m.Newest.Applied)
 }
 
-// Adopt asks an acceptor to store a copy of a vote from which a later slot's output is about to derive.
+// Adopt asks an acceptor to store a vote from which a later slot's output is about to derive.
 type Adopt struct{ Vote consensus.Predecessor }
 
 func (m *Adopt) code(c *coder) { c.codePredecessor(&m.Vote) }

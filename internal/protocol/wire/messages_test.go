@@ -57,6 +57,9 @@ func listExamples() []Message {
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 2, Binding: true, Predecessor: consensus.Predecessor{Slot: testSlot, Ballot: consensus.PreparedBallot, Value: value}}},
 		&Report{Slot: testSlot, Slowdown: roster.Slowdown{Delay: 90}, Report: consensus.Report{
 			Round: 1, Binding: true, IsUninformed: true, Predecessor: consensus.Predecessor{Slot: testSlot - 1, Ballot: 2, Value: value}}},
+		&Report{Slot: testSlot, Report: consensus.Report{Round: 1, Binding: true, Holding: consensus.Holding{IsCopy: true, IsFinal: true, MayHaveLostVote: true},
+			Predecessor: consensus.Predecessor{Slot: testSlot - 9, Ballot: consensus.GetAdoptionBallot(testSlot, 1), Value: value, Applied: consensus.AppliedOutput{Slot: testSlot - 5, Kilowatts: 700}}}},
+		&StateReply{Newest: consensus.Predecessor{Applied: consensus.AppliedOutput{Slot: testSlot - 5, Kilowatts: 700}}},
 		&Horizon{Slot: testSlot + 2},
 		&Replicate{Copies: []Copy{{Site: 999, HasRecord: true, Record: "\x07", IsSynced: true, IsQuery: true}, {Site: 3, Checksum: math.MaxUint32}}},
 		&Decide{Slot: testSlot, Value: model.Value{Proposal: proposal, Roster: value.Roster, Output: model.OutputState{Present: true, Kilowatts: 750_000, Encoded: "\x07"}}, Round: 2},
