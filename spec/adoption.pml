@@ -1,21 +1,21 @@
 /*
  * Adoption of the vote of one open slot by the rounds of later slots.
- * Properties: the rounds and recovery decide one value. Unless a disk is lost, it is the value
- * that a quorum has accepted in an adoption ballot, which a later output can continue.
+ * Property: once a quorum has voted for a value in a round, or has accepted it in an adoption ballot, every higher
+ * ballot has that value. Recovery therefore decides it. With lost disks, this is checked for the rounds only.
  *
- * Ballots 0 and 1 are the slot's rounds, 2 and 3 are adoption ballots, and 4 is recovery. A round has one
- * value, which consensus.pml establishes. Later slots overlap, so an acceptor promises the adoption ballots in any order.
+ * Ballots 0 and 1 are the slot's rounds, and 2 and 3 are adoption ballots. A round has one value, which
+ * consensus.pml establishes. Later slots overlap, so an acceptor promises the adoption ballots in any order.
  * A promise whose reply is lost only excludes votes, so it has no step.
  *
  * Parameters: ACCEPTORS, MAX_FAULTS, LOST_DISKS. Each BROKEN_ macro removes one rule.
  */
 #define FIRST_ADOPTION 2
-#define RECOVERY 4
-#define IS_ADOPTION (ballot >= FIRST_ADOPTION && ballot < RECOVERY)
+#define BALLOTS 4
+#define IS_ADOPTION (ballot >= FIRST_ADOPTION)
 
 /* A vote encodes (ballot, value), ordered by ballot. Vote 0 is "none". */
 #define VOTE(ballot, value) (2 * (ballot) + 2 + (value))
-#define VOTE_COUNT VOTE(RECOVERY + 1, 0)
+#define VOTE_COUNT VOTE(BALLOTS, 0)
 
 /* Fields of an acceptor. */
 #define PROMISED 0
@@ -27,24 +27,21 @@
 
 #include "committee.h"
 
-short proposed_votes;                  /* mask */
-byte decided_values, continued_values; /* masks */
+short proposed_votes, chosen_votes; /* masks */
 byte lost_disk_count;
-/* By ballot, for a round or recovery. */
-byte promise_count[RECOVERY + 1], restarted_promise_count[RECOVERY + 1], highest_vote[RECOVERY + 1];
+/* The promises for ballot 1. */
+byte promise_count, highest_vote;
 /* By adoption ballot and reported vote. */
 byte holder_count[2 * VOTE_COUNT], restarted_holder_count[2 * VOTE_COUNT];
-byte voter_count[VOTE_COUNT], restarted_voter_count[VOTE_COUNT];
+byte voter_count[VOTE_COUNT];
 
 /* Step arguments and temporaries. They are 0 between steps. */
 byte acceptor, ballot, value, index;
 
-#define RAISED_QUORUM(restarted_count) (QUORUM + MIN(restarted_count, MAX_FAULTS))
-
 #ifdef BROKEN_PLAIN_HOLDER_QUORUM
 #define HOLDER_QUORUM QUORUM
 #else
-#define HOLDER_QUORUM RAISED_QUORUM(restarted_holder_count[index])
+#define HOLDER_QUORUM (QUORUM + MIN(restarted_holder_count[index], MAX_FAULTS))
 #endif
 
 #ifdef BROKEN_HOLDER_VOTES_IN_ROUNDS
@@ -55,13 +52,10 @@ byte acceptor, ballot, value, index;
 
 inline send_promise() {
 	FIELD(acceptor, PROMISED) = ballot;
-	promise_count[ballot]++;
-	restarted_promise_count[ballot] = restarted_promise_count[ballot] + FIELD(acceptor, RESTARTED);
-	highest_vote[ballot] = MAX(highest_vote[ballot], FIELD(acceptor, LAST_VOTE));
+	promise_count++;
+	highest_vote = MAX(highest_vote, FIELD(acceptor, LAST_VOTE));
 	if
-	:: promise_count[ballot] >= RAISED_QUORUM(restarted_promise_count[ballot]) ->
-		SET_BIT(proposed_votes, VOTE(ballot, (highest_vote[ballot] == 0 -> 1 : highest_vote[ballot] % 2)));
-		promise_count[ballot] = 0; restarted_promise_count[ballot] = 0; highest_vote[ballot] = 0
+	:: promise_count == QUORUM -> SET_BIT(proposed_votes, VOTE(ballot, (highest_vote == 0))); highest_vote = 0
 	:: else
 	fi
 }
@@ -80,13 +74,8 @@ inline report_predecessor() {
 
 inline count_vote() {
 	index = VOTE(ballot, value);
-	voter_count[index]++;
-	restarted_voter_count[index] = restarted_voter_count[index] + FIELD(acceptor, RESTARTED);
-	if
-	:: IS_ADOPTION && voter_count[index] >= QUORUM -> SET_BIT(continued_values, value)
-	:: !IS_ADOPTION && voter_count[index] >= RAISED_QUORUM(restarted_voter_count[index]) -> SET_BIT(decided_values, value)
-	:: else
-	fi
+	voter_count[index] = MIN(voter_count[index] + 1, QUORUM);
+	chosen_votes = chosen_votes | (voter_count[index] == QUORUM -> BIT(index) : 0)
 }
 
 #ifdef BROKEN_COPY_COUNTS
@@ -113,12 +102,13 @@ inline adopt_vote() {
 
 #define IS_PROPOSED(value) HAS(proposed_votes, VOTE(ballot, value))
 #define IS_HIGHER (IS_PROPOSED(value) && FIELD(acceptor, LAST_VOTE) < VOTE(ballot, 0))
+#define EVERY_SECOND_BIT 85
 
 active proctype run_slot() {
 	proposed_votes = BIT(VOTE(0, 0));
 	do
 	:: atomic {
-		select(ballot : 0 .. RECOVERY);
+		select(ballot : 0 .. BALLOTS - 1);
 		select(acceptor : 0 .. ACCEPTORS - 1);
 		select(value : 0 .. 1);
 		if
@@ -127,16 +117,18 @@ active proctype run_slot() {
 			d_step { FIELD(acceptor, PROMISED) = ballot; FIELD(acceptor, LAST_VOTE) = VOTE(ballot, value); count_vote() }
 		:: IS_ADOPTION && !HAS(FIELD(acceptor, REPORTED_BALLOTS), ballot) ->
 			d_step { SET_BIT(FIELD(acceptor, REPORTED_BALLOTS), ballot); report_predecessor() }
-		:: ballot < RECOVERY && IS_HIGHER -> d_step { adopt_vote() }
+		:: IS_HIGHER -> d_step { adopt_vote() }
 		/* A request to adopt the own vote only ends the acceptor's rounds. */
 		:: FIELD(acceptor, PROMISED) < FIRST_ADOPTION -> FIELD(acceptor, PROMISED) = FIRST_ADOPTION
-		/* The floor excludes the rounds. consensus.pml covers a disk that is lost during recovery. */
-		:: lost_disk_count < LOST_DISKS && FIELD(acceptor, PROMISED) < RECOVERY ->
+		/* The floor excludes the rounds. */
+		:: lost_disk_count < LOST_DISKS ->
 			lost_disk_count++; FIELD(acceptor, RESTARTED) = true; FIELD(acceptor, PROMISED) = FIRST_ADOPTION; FIELD(acceptor, LAST_VOTE) = 0
 		:: else
 		fi;
 		d_step {
-			assert((decided_values | continued_values) != 3);
+			for (index : VOTE(0, 0) .. VOTE_COUNT - 1) {
+				assert(!HAS(chosen_votes, index) || ((proposed_votes >> (index ^ 1)) & EVERY_SECOND_BIT) == 0)
+			}
 			acceptor = 0; ballot = 0; value = 0; index = 0;
 			sort_acceptors()
 		}

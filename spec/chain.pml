@@ -14,7 +14,7 @@
  * With ADOPTION, every state inherits its base's setpoint. A gathered ballot then proposes a state only
  * if its base is decided or reported by a quorum, acceptors can copy votes, and recovery waits for a later
  * output. Second property: the slot of an output's ancestor decides that value, or one from a later ballot.
- * WITHOUT_LATER_BALLOTS drops that exception, and fails.
+ * WITHOUT_LATER_BALLOTS drops that exception, and fails: it needs the adoption ballots of adoption.pml, and so a recovery quorum.
  *
  * Parameters: ACCEPTORS, MAX_FAULTS, SLOTS, GATHERED_BALLOTS, RECOVERED_SLOTS (a mask). LOST_DISKS are old ones, which
  * nobody notices, and EMPTY_DISKS those whose acceptors catch up. Neither is combined with RECOVERED_SLOTS.
