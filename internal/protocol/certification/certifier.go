@@ -153,6 +153,7 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 		if round.polls[first].count > 0 && !ack.IsBypass && !round.hasParentReported(first) {
 			round.failedCollectors = append(round.failedCollectors, round.layout.Positions[first].Parent)
 		}
+		c.redraftForSlowLink(round, ack.Requests)
 		c.tryCertify(round)
 	}
 }
