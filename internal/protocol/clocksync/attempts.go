@@ -32,6 +32,8 @@ const (
 type attempts struct {
 	// renewalMargin is for how much longer a frame must verify the clock, or else it is renewed.
 	renewalMargin time.Duration
+	// agreedBound is the clock bound of the current slot.
+	agreedBound time.Duration
 	// attemptedAt is the monotonic time of the last attempt, and probedAt that of the last probe outside a read.
 	attemptedAt, probedAt time.Duration
 	// retryCount counts the attempts in a row whose frame did not suffice, and unansweredCount the probes since the last frame.
@@ -84,7 +86,11 @@ func (s *Synchronizer) isOwnTurn(minPeriod model.Slot) bool {
 // StartSlot schedules the probes that are due.
 func (s *Synchronizer) StartSlot() {
 	bound, _ := s.getAgreedBounds()
-	s.bound = max(s.bound, bound)
+	if bound < s.agreedBound && !s.frame.Verifies(s.ctx.Instant, bound) {
+		// The earlier attempts had slower links.
+		s.retryCount = 0
+	}
+	s.bound, s.agreedBound = max(s.bound, bound), bound
 	switch {
 	case s.isSearching() || len(s.read.waiters) > 0:
 		if !s.HasTimer(timerProbe, 0) {
@@ -145,7 +151,9 @@ func (s *Synchronizer) isRenewalDue() bool {
 	}
 	// The next attempt comes halfway to the end of the verification at the latest, and only then once the backoff is at its limit.
 	isHalfway := elapsed >= s.frame.GetVerifiedUntil(now, s.bound)-now.Monotonic
-	return isHalfway || delay < backoff.MaxDelay && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
+	// A frame from a link that has recovered since is wider than the schedule allows for, so it ends every lease too early.
+	isTooWide := !s.frame.Verifies(now, s.agreedBound)
+	return isHalfway || (delay < backoff.MaxDelay || isTooWide) && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
 }
 
 // finishAttempt records an attempt that has ended with a frame.

@@ -5,6 +5,7 @@ package recovery
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
@@ -28,6 +29,8 @@ const (
 	retentionMarginSlots = 256
 	// burstDatagrams is how many requests leave at once. A longer queue would delay a vote.
 	burstDatagrams = 5
+	// runHeaderBytes is about the encoded size of a run without its output state.
+	runHeaderBytes = 24
 )
 
 // Recovery belongs to one controller.
@@ -43,8 +46,10 @@ type Recovery struct {
 	expiresAt model.Slot
 	// cursor runs through the committee, or through all controllers while the attempt needs witnesses.
 	cursor int
-	// requestQuota is how many more requests this slot allows.
+	// requestQuota is how many more requests of the typical size this slot allows.
 	requestQuota int
+	// replyBytes is the size of the runs in the last promise.
+	replyBytes int
 	// holdUntil is when this acceptor may start an attempt, after another's for the slots up to heldLast.
 	holdUntil, heldLast model.Slot
 }
@@ -103,6 +108,10 @@ func (r *Recovery) HandleTimer(step.Timer) {
 			return id, !attempt.IsWitness(id) && r.schedule.Topology.Cluster.IsMember(id)
 		}
 	}
+	// A request or a reply with many runs occupies the link like several datagrams.
+	path := r.schedule.GetOwnPath()
+	transmitTime := path.GetSerializationTime(max(r.replyBytes, estimateBytes(attempt.Runs)))
+	weight := max(1, int(2*transmitTime*time.Duration(path.Budget)/model.SlotDuration))
 	for sentCount := 0; sentCount < burstDatagrams; r.cursor++ {
 		if r.cursor >= receiverCount {
 			// Those that have not answered are asked again in the next slot.
@@ -110,15 +119,22 @@ func (r *Recovery) HandleTimer(step.Timer) {
 			return
 		}
 		if id, isNeeded := getReceiver(); isNeeded {
-			if r.requestQuota == 0 || r.ctx.Governor.GetRemaining(budget.Recovery) == 0 {
+			if r.requestQuota <= 0 || r.ctx.Governor.GetRemaining(budget.Recovery) == 0 {
 				return
 			}
 			r.ctx.Send(id, budget.Recovery, request)
-			sentCount++
-			r.requestQuota--
+			sentCount += weight
+			r.requestQuota -= weight
 		}
 	}
-	r.SetTimer(timerRequests, 0, r.ctx.Now+r.ctx.Backoff.GetDelay(r.schedule.GetTiming().Hop, 0))
+	r.SetTimer(timerRequests, 0, r.ctx.Now+r.ctx.Backoff.GetDelay(max(r.schedule.GetTiming().Hop, 2*transmitTime), 0))
+}
+
+func estimateBytes(runs []consensus.Run) (byteCount int) {
+	for _, run := range runs {
+		byteCount += runHeaderBytes + len(run.Value.Output.Encoded)
+	}
+	return byteCount
 }
 
 // HandleRequest answers a leader: as an acceptor, or else as a witness.
@@ -174,7 +190,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	case !r.schedule.Topology.IsAcceptor(from):
 		isPrepared = attempt.HandleWitness(from)
 	case len(reply.Runs) > 0:
-		isPrepared = attempt.HandlePromise(from, reply.Restarted, reply.Runs)
+		isPrepared, r.replyBytes = attempt.HandlePromise(from, reply.Restarted, reply.Runs), estimateBytes(reply.Runs)
 		for _, vote := range attempt.ListChosen() {
 			runs = append(runs, wire.DecisionRun{Last: vote.Slot, Count: 1, Decision: model.Decision{Proposal: vote.Value.Proposal}})
 		}
