@@ -29,6 +29,8 @@ type clockState struct {
 	// have seen all of them against its monotonic clock, which shows neither a drift above assumedDriftPPM nor a step before the process's start.
 	faultSince, faultUntil time.Duration
 	hasUnseenFault         bool
+	// hasFastDrift is set if one of them can be a drift above assumedDriftPPM.
+	hasFastDrift bool
 	// roundTrip is that of the slowest of its own declared link, the acceptors' declared links, and each real link that it has had.
 	roundTrip time.Duration
 }
@@ -84,10 +86,11 @@ func (c *Checker) updateClock(record *history.Record) {
 	clock := &controller.clock
 	c.flushValidTime(record.Controller, record.At)
 	if record.At >= clock.faultUntil {
-		clock.faultSince, clock.hasUnseenFault = record.At, false
+		clock.faultSince, clock.hasUnseenFault, clock.hasFastDrift = record.At, false, false
 	}
 	isDriftAssumed := c.header.ClockDriftPPM > 0 && c.header.ClockDriftPPM <= assumedDriftPPM
 	clock.hasUnseenFault = clock.hasUnseenFault || record.ClockStep == 0 && !isDriftAssumed
+	clock.hasFastDrift = clock.hasFastDrift || record.ClockStep == 0 && c.header.ClockDriftPPM > assumedDriftPPM
 	clock.faultUntil = getSettlingEnd(clock.faultUntil, record.At, controller.faults[history.FaultClock] > 0)
 	if clock.step == 0 {
 		clock.steppedAt = record.At
@@ -105,19 +108,51 @@ func (c *Checker) updateClock(record *history.Record) {
 func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration {
 	clock, clockError := &c.controllers[id].clock, TimingError+c.header.ClockTolerance
 	undetectableOffset := verificationMargin + max(clock.roundTrip, c.committee.roundTrip)
-	getDrift := func(duration time.Duration) time.Duration {
-		return time.Duration(c.header.ClockDriftPPM / 1e6 * float64(duration))
-	}
 	switch {
 	case at >= clock.faultUntil:
 		return clockError + min(c.header.ClockOffset/2, undetectableOffset)
 	case !clock.hasUnseenFault && clock.step != 0 && clock.step == c.committee.step:
-		return clockError + min(c.header.ClockOffset/2, undetectableOffset) + getDrift(at-clock.faultSince)
+		return clockError + min(c.header.ClockOffset/2, undetectableOffset) + c.getDrift(at-clock.faultSince)
 	case !clock.hasUnseenFault:
-		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM) + getDrift(at-clock.faultSince)
+		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM) + c.getDrift(at-clock.faultSince)
 	}
 	if slices.Contains(c.committee.members, id) {
 		undetectableOffset = max(undetectableOffset, verificationMargin+c.committee.nextRoundTrip)
 	}
-	return clockError + undetectableOffset + getDrift(driftDetectionTime)
+	if clock.hasFastDrift {
+		undetectableOffset = max(undetectableOffset, verificationMargin+c.getTrueMajorityRoundTrip(at)/2)
+	}
+	return clockError + undetectableOffset + c.getDrift(driftDetectionTime)
+}
+
+// getDrift returns how far the fastest drift of the run moves a clock during duration.
+func (c *Checker) getDrift(duration time.Duration) time.Duration {
+	return time.Duration(c.header.ClockDriftPPM / 1e6 * float64(duration))
+}
+
+func (s *clockState) isDriftingAt(at time.Duration) bool { return s.hasFastDrift && at < s.faultUntil }
+
+// getTrueMajorityRoundTrip returns the round trip within which a majority of acceptors without a drift can answer, or 0 if there is
+// none. Acceptors that drift together confirm each other, and any further one does while its one-way delay hides the offset.
+func (c *Checker) getTrueMajorityRoundTrip(at time.Duration) time.Duration {
+	var roundTrips []time.Duration
+	for _, id := range c.committee.members {
+		if clock := &c.controllers[id].clock; !clock.isDriftingAt(at) {
+			roundTrips = append(roundTrips, clock.roundTrip)
+		}
+	}
+	if slices.Sort(roundTrips); len(roundTrips) > len(c.committee.members)/2 {
+		return roundTrips[len(c.committee.members)/2]
+	}
+	return 0
+}
+
+// getUndetectableDrift returns the part of a drift above assumedDriftPPM that no timestamp shows
+// to a controller: one datagram's delay, and the drift during silence, a time without datagrams.
+func (c *Checker) getUndetectableDrift(id model.NodeID, at, silence time.Duration) time.Duration {
+	clock := &c.controllers[id].clock
+	if !clock.isDriftingAt(at) {
+		return 0
+	}
+	return min(c.getDrift(at-clock.faultSince), clock.roundTrip/2+c.getDrift(silence))
 }

@@ -24,7 +24,8 @@ type controller struct {
 	// linkFaultUntil is the end of the last link fault that is not permanent.
 	linkFaultUntil time.Duration
 
-	output Output
+	output         Output
+	leaseRenewedAt time.Duration
 	// appliedSlot is the newest slot that the present process has applied, or 0.
 	appliedSlot model.Slot
 	// validSpan is the newest unbroken time with one valid value, if it has not been compared yet.
@@ -59,6 +60,7 @@ func (c *Checker) updateController(record *history.Record) {
 	switch {
 	case record.Kind == history.KindLease && isPresentProcess:
 		c.leased.Set(uint(record.Controller))
+		controller.leaseRenewedAt = record.At
 		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
 	case record.Kind == history.KindLinkChanged:
 		controller.clock.roundTrip = max(controller.clock.roundTrip, record.Link.RoundTrip)

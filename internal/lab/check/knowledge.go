@@ -101,9 +101,10 @@ func (c *Checker) checkLiveHolders(mark *history.Record, required *levelHolders)
 	tolerance := c.header.ClockTolerance
 	for id := range iterateDifference(c.leased, required.currentHolders) {
 		output := &c.controllers[id].output
+		drift := c.getUndetectableDrift(mark.Controller, mark.At, 0) + c.getUndetectableDrift(id, mark.At, output.LeaseEnd-c.controllers[id].leaseRenewedAt)
 		if output.LeaseEnd <= mark.At+tolerance {
 			c.leased.Clear(uint(id))
-		} else if output.LeaseStart+tolerance < mark.At {
+		} else if output.LeaseStart+tolerance < mark.At && output.LeaseEnd > mark.At+tolerance+drift {
 			required.currentHolders.Set(uint(id))
 			if !slices.Contains(mark.Excluded, id) {
 				required.allHolders.Set(uint(id))

@@ -109,6 +109,15 @@ func TestValidOutputsAreEqual(t *testing.T) {
 			r.Header.Links = history.NewLinkClasses(profiles)
 		}
 	}
+	driftTogether := func(ids ...model.NodeID) func(*run) {
+		return func(r *run) {
+			setSlowLink(7)(r)
+			r.Header.ClockDriftPPM = 10_000
+			for _, id := range ids {
+				r.AddFault(history.FaultClock, id, getTime(targetIndex-1, 0), model.Never)
+			}
+		}
+	}
 	setClockSteps := func(r *run, step time.Duration) {
 		r.Edit(func(record *record) bool { return record.Fault == history.FaultClock }, func(record *record) { record.ClockStep = step })
 	}
@@ -136,6 +145,9 @@ func TestValidOutputsAreEqual(t *testing.T) {
 		{"detectable clock fault", stepClock(2, 80*ms, func(*run) {}), mismatch},
 		{"drift until it is noticed", stepClock(2, 60*ms, func(r *run) { r.Header.ClockDriftPPM = 10_000 }), ""},
 		{"drift that is noticed late", stepClock(2, 62*ms, func(r *run) { r.Header.ClockDriftPPM = 10_000 }), mismatch},
+		{"drift that only an acceptor on a long link can refute", stepClock(2, 70*ms, driftTogether(3, 4, 5)), ""},
+		{"drift that even that acceptor refutes", stepClock(2, 80*ms, driftTogether(3, 4, 5)), mismatch},
+		{"drift that a majority on short links refutes", stepClock(2, 70*ms, driftTogether(3, 4)), mismatch},
 		{"clock fault of another controller", stepClock(3, 30*ms, func(*run) {}), mismatch},
 		{"clock fault on a long link", stepClock(2, 80*ms, setSlowLink(2)), ""},
 		{"clock fault with a minority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5)), mismatch},

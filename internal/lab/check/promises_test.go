@@ -181,6 +181,18 @@ func fenceController(r *run, at time.Duration) {
 	r.Add(record{Kind: history.KindFenced, Controller: 4, At: at})
 }
 
+// overlapLeaseAndMark ends the lease of controller 4 by overlap after the first mark that counts it out. The clock of driftingID drifts by driftPPM.
+func overlapLeaseAndMark(overlap time.Duration, driftingID model.NodeID, driftPPM float64) func(*run) {
+	return func(r *run) {
+		delayDecision(r)
+		excludeController(r, 4)
+		r.Remove(matchRecords(history.KindLease, targetIndex, 4))
+		r.Edit(matchRecords(history.KindLease, targetIndex-1, 4), func(record *record) { record.Until = getTime(targetIndex, historytest.Depth1Offset+overlap) })
+		r.AddFault(history.FaultClock, driftingID, getTime(0, 0), model.Never)
+		r.Header.ClockDriftPPM = driftPPM
+	}
+}
+
 func TestKnowledge(t *testing.T) {
 	runTestCases(t, PromiseKnowledge, []testCase{
 		{"depth 1 before a live controller decides", delayDecision, "controller 4, live until +400.000 ms, lacked level 0"},
@@ -196,6 +208,10 @@ func TestKnowledge(t *testing.T) {
 			excludeController(r, 4)
 			r.Remove(matchRecords(history.KindLease, targetIndex, 4))
 		}, ""},
+		{"lease that an undetectable drift extends", overlapLeaseAndMark(10*ms, 4, 10_000), ""},
+		{"lease that a detectable drift extends", overlapLeaseAndMark(15*ms, 4, 10_000), "controller 4, live until"},
+		{"lease that overlaps a mark under the assumed drift", overlapLeaseAndMark(ms, 4, assumedDriftPPM), "controller 4, live until"},
+		{"lease that overlaps a mark while a third clock drifts", overlapLeaseAndMark(ms, 3, 10_000), "controller 4, live until"},
 		{"fenced controller counted out", func(r *run) {
 			delayDecision(r)
 			excludeController(r, 4)
