@@ -56,3 +56,10 @@ func (e *Engine) explainFutureVotes(now model.Instant) string {
 	return reason + fmt.Sprintf("if that is behind the true time, set the clocks, and voting resumes by itself; only if it is the true time, the clocks were ahead, "+
 		"and nobody votes for another %v, unless all controllers are stopped and repaired with gridpact rewind", (votedUntil-reading).Round(time.Second))
 }
+
+// hasFutureDecision reports whether the time has gone back to slot from a later one that is decided.
+func (e *Engine) hasFutureDecision(slot model.Slot) bool { return e.decisions.NewestDecided > slot+1 }
+
+func (e *Engine) explainStepBack(slot model.Slot) string {
+	return fmt.Sprintf("the acceptors' clocks have stepped back, and nothing is decided for another %v, until they have passed the last decided slot", (e.decisions.NewestDecided - slot).GetStart())
+}

@@ -25,6 +25,8 @@ func (e *Engine) explainFence(now model.Instant) string {
 		return e.explainFutureVotes(now)
 	case !e.clock.IsVerifiedAt(now):
 		return "the clock is not verified: " + e.explainUnverifiedClock(now)
+	case e.hasFutureDecision(slot):
+		return e.explainStepBack(slot)
 	case e.clock.IsWaitingForDisks():
 		return reasonWaitingForDisks
 	case e.clock.AwaitsFloor():
@@ -64,6 +66,9 @@ func (e *Engine) explainAcceptorDisks(now model.Instant) string {
 
 // explainDisarming says why a live controller is not armed.
 func (e *Engine) explainDisarming() string {
+	if e.hasFutureDecision(e.ctx.Slot) {
+		return e.explainStepBack(e.ctx.Slot)
+	}
 	members, _ := e.decisions.GetNewestRoster()
 	if limit := e.schedule.Topology.Cluster.MaxExcluded; len(members.OmitInTransition(members.Unlisted)) > limit {
 		return fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d", len(members.Unlisted), limit)

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,6 +135,27 @@ func TestNobodyActsInASlotAgainAfterAllClocksGoBack(t *testing.T) {
 		c.runFor(time.Second)
 		if status := c.getStatus(0); status.Slot > lastSlot || status.VotingProblem == "" {
 			t.Errorf("restarts=%t: slot=%d voting problem=%q, expected an acceptor that waits for slot %d", restarts, status.Slot, status.VotingProblem, lastSlot)
+		}
+	}
+}
+
+func TestReasonNamesTheClocksUntilTheyHavePassedTheLastDecidedSlot(t *testing.T) {
+	for _, clockStep := range []time.Duration{-3 * time.Second, -8 * time.Second, -40 * time.Second, -120 * time.Second} {
+		c := startZoneCluster(t, 3, 1)
+		for id := range c.members {
+			c.members[id].clockStep = clockStep
+		}
+		waitingCount := 0
+		for range 2000 {
+			c.runFor(model.SlotDuration / 2)
+			if status := c.getStatus(0); !status.Output.Armed && status.NewestDecidedSlot > status.Slot+1 {
+				if waitingCount++; !strings.Contains(status.Reason, "clock") {
+					t.Fatalf("clockStep=%v: reason=%q, expected the clocks", clockStep, status.Reason)
+				}
+			}
+		}
+		if waitingCount == 0 {
+			t.Errorf("clockStep=%v: waitingCount=0, expected statuses before the last decided slot", clockStep)
 		}
 	}
 }
