@@ -61,14 +61,14 @@ func (a *Acceptor) DescribeHolding(predecessor Predecessor) Holding {
 	return Holding{IsCopy: !isRetired, IsFinal: isRetired}
 }
 
-// DiscardOverruledVote removes the output state from a vote whose setpoint differs from the decided one, so that no later slot continues it.
+// DiscardOverruledVote replaces a vote for another setpoint than the decided one by a copy of the decision, so that no later slot continues it.
 // The caller stores a vote that has changed.
 func (a *Acceptor) DiscardOverruledVote(slot model.Slot, decided model.Proposal) (changed model.Vote, hasChanged bool) {
 	state := a.instances[slot]
 	if state == nil || !newPredecessor(state.vote).IsOverruled(slot, decided) {
 		return model.Vote{}, false
 	}
-	state.vote.Value, state.vote.IsAdopted = model.Value{Proposal: decided}, true
+	state.vote.Accepted, state.vote.Value, state.vote.IsAdopted = DecidedBallot, model.Value{Proposal: decided}, true
 	return state.vote, true
 }
 

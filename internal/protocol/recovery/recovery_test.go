@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ type cluster struct {
 	cutOff       []model.NodeID
 	areSlotsLate bool
 	changeReply  func(*wire.RecoverReply)
+	// acceptRequestTimes holds when each request of an accept phase was sent to another controller.
+	acceptRequestTimes []time.Duration
 }
 
 // newCluster restarts the first restartedCount acceptors after openSlot.
@@ -69,6 +72,9 @@ func (c *cluster) deliverMessages(from *member) {
 		}
 		switch m := message.(type) {
 		case *wire.Recover:
+			if len(m.Runs) > 0 && to != from {
+				c.acceptRequestTimes = append(c.acceptRequestTimes, from.Now)
+			}
 			to.recovery.HandleRequest(from.ID, m)
 		case *wire.RecoverReply:
 			c.changeReply(m)
@@ -227,5 +233,21 @@ func TestRecoveryWaitsForALaterTimelySlot(t *testing.T) {
 	c.areSlotsLate = true
 	if decision, found := c.recoverSlot(); found {
 		t.Errorf("decision=%+v, expected a pending slot", decision)
+	}
+}
+
+func TestLargeRequestsAreSentOneAtATime(t *testing.T) {
+	c := newCluster(0)
+	for _, id := range c.committee {
+		for slot := openSlot - 2; slot <= openSlot; slot++ {
+			output := model.OutputState{Present: true, Kilowatts: uint32(openSlot - slot), Encoded: strings.Repeat("x", model.MaxOutputStateBytes)}
+			c.members[id].log.Acceptor.Accept(slot, consensus.GetGatheredBallot(int(id)), model.Value{Output: output})
+		}
+		c.members[id].catchUp.ExtendHistory(openSlot - 2)
+		c.members[id].catchUp.Rescan()
+	}
+	_, found := c.recoverSlot()
+	if times := c.acceptRequestTimes; !found || len(times) < 2 || len(slices.Compact(slices.Clone(times))) != len(times) {
+		t.Errorf("found=%t send times=%v, expected a decision from requests at different times", found, times)
 	}
 }
