@@ -22,6 +22,7 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 	if isAuthentic {
 		e.ctx.ReceivedAt = e.ctx.Now
 		e.linkMeter.ObserveDatagram(&received, len(payload), socketWait)
+		e.clock.ObserveDatagram(received.SentAt, socketWait)
 	} else {
 		e.linkMeter.ObserveRejected(socketWait)
 	}

@@ -54,7 +54,8 @@ type Synchronizer struct {
 	log       *votelog.Log
 	verifier
 	attempts
-	read committeeRead
+	read       committeeRead
+	timestamps timestampWindow
 	// startSlot is the last slot in which an earlier process can have acted, or 0 until the committee's time is known.
 	startSlot model.Slot
 	// reportedHorizon is the highest horizon in any reply.

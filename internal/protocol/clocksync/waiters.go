@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -91,7 +92,10 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	// More answers can narrow the frame, until each member has had the time to answer.
 	monotonic, memberCount := s.ctx.Instant.Monotonic, len(s.read.members)
 	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), probeTimeout/2) + maxSearchDelay
-	isFinal := s.isSufficient(&result.frame) || count == memberCount || monotonic-w.arrivedAt > timeout
+	// A wide frame can verify a clock that some of its members refute. Only the other answers show whether a majority does.
+	offset := s.ctx.Instant.Wall - monotonic
+	agreeing := slices.DeleteFunc(intervals, func(answer clock.Interval) bool { return !answer.Widen(overlay.ClockTolerance).Contains(offset) })
+	isFinal := s.isSufficient(&result.frame) && len(agreeing) >= s.schedule.Topology.Quorums.Majority || count == memberCount || monotonic-w.arrivedAt > timeout
 	if isFinal || s.isSearching() {
 		s.adoptReading(&result)
 	}

@@ -1,0 +1,42 @@
+package clocksync_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+)
+
+func TestLeaseFrameCoversTheDriftThatTimestampsShow(t *testing.T) {
+	const ms = time.Millisecond
+	// The frame is 5 ms to either side of the clock. Each key is the apparent transit time of the fastest datagram.
+	for transitTime, expected := range map[time.Duration]clock.Interval{
+		5 * ms: {Low: -5 * ms, High: 5 * ms}, -20 * ms: {Low: -5 * ms, High: 20 * ms}, 30 * ms: {Low: -20 * ms, High: 5 * ms},
+		-200 * ms: {Low: -5 * ms, High: 45 * ms}, 200 * ms: {Low: -45 * ms, High: 5 * ms},
+	} {
+		f := newFixture(false)
+		f.runFor(2 * time.Second)
+		for _, queueTime := range []time.Duration{40 * ms, 0, 30 * ms} {
+			f.ObserveDatagram(f.Now-transitTime-queueTime, 0)
+		}
+		if bounds := f.GetLeaseFrame().GetBounds(f.Instant.Monotonic); (bounds.Low-f.Now).Round(ms) != expected.Low || (bounds.High-f.Now).Round(ms) != expected.High {
+			t.Errorf("transitTime=%v: lease frame=%v to %v, expected %+v", transitTime, bounds.Low-f.Now, bounds.High-f.Now, expected)
+		}
+	}
+}
+
+func TestFrameOfALongLinkIsRenewedOnceTheRosterHasRecovered(t *testing.T) {
+	for _, isAcceptor := range []bool{false, true} {
+		f := newFixture(isAcceptor)
+		f.setAgreedDelay(100)
+		f.roundTrip = 200 * time.Millisecond
+		f.runFor(5 * time.Second)
+		// The attempts reach the limit of their backoff before the link follows the roster.
+		f.setAgreedDelay(0)
+		f.runFor(20 * time.Second)
+		f.roundTrip = 10 * time.Millisecond
+		if f.runFor(3 * time.Second); f.GetFrame().GetWidth() > 11*time.Millisecond {
+			t.Errorf("isAcceptor=%t: frame width=%v, expected the round trip of 10ms", isAcceptor, f.GetFrame().GetWidth())
+		}
+	}
+}
