@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -53,6 +54,8 @@ func convertRequestError(err error) error {
 	switch {
 	case errors.Is(err, model.ErrRefused), errors.Is(err, model.ErrCommandExpired), errors.Is(err, model.ErrCommandSuperseded):
 		return jsonreply.NewError(http.StatusConflict, "%v", err)
+	case errors.Is(err, inbound.ErrOrderUnknown):
+		return jsonreply.NewError(http.StatusTemporaryRedirect, "%v", err)
 	case errors.Is(err, backend.ErrOutcomeUnknown), errors.Is(err, backend.ErrOrderNotApplied):
 		return jsonreply.NewError(http.StatusGatewayTimeout, "%v", err)
 	default:

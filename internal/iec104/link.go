@@ -71,6 +71,8 @@ type link struct {
 	sendSequence, receiveSequence, acknowledgedSequence uint16
 	// sendDeadlines holds the end of t1 for each unacknowledged I frame, oldest first.
 	sendDeadlines []time.Time
+	// provenSendTime is when the newest frame was sent that the master has provably received. Its further requests are newer.
+	provenSendTime time.Time
 	// These are the ends of t1 for TESTFR act, of t2 and of t3. Each is zero while its timeout is not running.
 	testDeadline, acknowledgementDeadline, idleDeadline time.Time
 }
@@ -139,16 +141,6 @@ func (l *link) takeRequest() (request receivedRequest, found bool) {
 	}
 	request, l.requests = l.requests[0], l.requests[1:]
 	return request, true
-}
-
-// probeMaster returns nil if the master answers a test frame that was sent after the call, and has not stopped data transfer.
-func (l *link) probeMaster() error {
-	isAnswered := func() bool { return l.testDeadline.IsZero() }
-	if err := l.waitUntil(isAnswered); err != nil {
-		return err
-	}
-	l.sendTestFrame()
-	return l.waitUntil(isAnswered)
 }
 
 // sendMessage sends message in an I frame as soon as the window k has room.

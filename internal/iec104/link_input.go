@@ -44,7 +44,7 @@ func (l *link) handleInformation(received receivedFrame) {
 
 func (l *link) queueRequest(received receivedFrame) {
 	l.requests = append(l.requests, receivedRequest{encoded: received.ASDU, isFirstAfterStart: l.isFirstAfterStart, arrival: inbound.Write{
-		Connection: l.connection.Conn, ReceivedAt: received.receivedAt, WasBlocked: !l.canSend(), ProbeClient: l.probeMaster,
+		Connection: l.connection.Conn, ReceivedAt: received.receivedAt, SentAfter: l.provenSendTime, WasBlocked: !l.canSend(),
 	}})
 	l.receiveSequence, l.isFirstAfterStart = apci.SeqNext(l.receiveSequence), false
 	switch unacknowledgedCount := apci.SeqDiff(l.receiveSequence, l.acknowledgedSequence); {
@@ -64,7 +64,9 @@ func (l *link) handleAcknowledgement(sequence uint16) {
 		l.recordProtocolError("N(R)=%d, expected %d or at most %d less", sequence, l.sendSequence, len(l.sendDeadlines))
 		return
 	}
-	l.sendDeadlines = l.sendDeadlines[len(l.sendDeadlines)-remainingCount:]
+	if count := len(l.sendDeadlines) - remainingCount; count > 0 {
+		l.provenSendTime, l.sendDeadlines = l.sendDeadlines[count-1].Add(-l.parameters.T1), l.sendDeadlines[count:]
+	}
 }
 
 // handleControl ignores STARTDT con and STOPDT con, which only a controlled station sends.
@@ -75,6 +77,10 @@ func (l *link) handleControl(function apci.UFunction) {
 	case apci.TestFRCon:
 		l.testDeadline = time.Time{}
 	case apci.StartDTAct:
+		if l.state == transferStopped {
+			// The master sends no I frame before it has the confirmation.
+			l.provenSendTime = time.Now()
+		}
 		l.state = transferStarted
 		l.writeFrame(apci.NewU(apci.StartDTCon))
 	case apci.StopDTAct:

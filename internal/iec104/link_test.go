@@ -170,18 +170,36 @@ func TestCommandAfterStopClosesConnection(t *testing.T) {
 	requireProposedKilowatts(t, controller)
 }
 
-func TestCommandOnEarlierConnectionNeedsAnswerToTestFrame(t *testing.T) {
+// acknowledgeNewReply proves that the connection's further requests follow every earlier command.
+func (m *testMaster) acknowledgeNewReply() {
+	m.sendRequest(newRead(1000))
+	m.requireMessages("5 1000=120000")
+	m.sendAcknowledgement()
+}
+
+func TestCommandOnAnotherConnectionMustAcknowledgeAFrameThatFollowsTheLastCommand(t *testing.T) {
 	earlier, later, controller := startMasters(t, newTestOptions(), 12)
-	for index, master := range []*testMaster{later, earlier, later} {
-		master.sendRequest(newExecute(float32(index + 1)))
-		master.requireMessages(executed)
+	later.sendRequest(newExecute(5000))
+	later.requireMessages(executed)
+	for range 2 {
+		earlier.sendRequest(newExecute(0))
+		earlier.requireMessages(refused)
 	}
-	earlier.sendRequest(newExecute(0))
-	earlier.requireControl(apci.TestFRAct)
 	earlier.sendAcknowledgement()
-	earlier.writeFrame(apci.NewU(apci.StopDTAct))
-	earlier.requireControl(apci.StopDTCon)
-	requireProposedKilowatts(t, controller, 1, 2, 3)
+	earlier.sendRequest(newExecute(7))
+	earlier.requireMessages(executed)
+	requireProposedKilowatts(t, controller, 5000, 7)
+}
+
+func TestFirstCommandAfterASwitchToTheStandbyConnectionRuns(t *testing.T) {
+	standby, active, controller := startMasters(t, newTestOptions(), 12)
+	requireFrames(t, standby, stopActivation, stopConfirmation)
+	active.sendRequest(newExecute(5000))
+	active.requireMessages(executed)
+	requireFrames(t, standby, startActivation, startConfirmation)
+	standby.sendRequest(newExecute(7))
+	standby.requireMessages(executed)
+	requireProposedKilowatts(t, controller, 5000, 7)
 }
 
 func TestOlderTimeTagIsRefusedOnEveryConnection(t *testing.T) {
@@ -192,6 +210,7 @@ func TestOlderTimeTagIsRefusedOnEveryConnection(t *testing.T) {
 		offset   time.Duration
 		expected string
 	}{{first, 0, executed}, {first, -time.Millisecond, refused}, {second, -time.Second, refused}, {second, 0, executed}, {first, time.Millisecond, executed}} {
+		step.master.acknowledgeNewReply()
 		step.master.sendRequest(newActivation(asdu.SetpointFloat{IOA: proposalAddress, Value: float32(index), Time: asdu.At(now.Add(step.offset))}))
 		step.master.requireMessages(step.expected)
 	}

@@ -1,6 +1,7 @@
 package inbound
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -35,6 +36,8 @@ type Conn struct {
 	acceptEvent uint64
 	lastEvent   atomic.Uint64
 	isPinned    atomic.Bool
+	// repliedAt is nil before the first Write.
+	repliedAt atomic.Pointer[time.Time]
 }
 
 func newConn(listener *Listener, socket *net.TCPConn, host netip.Addr) *Conn {
@@ -61,6 +64,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 
 func (c *Conn) Write(buffer []byte) (int, error) {
 	c.markActive()
+	c.repliedAt.Store(new(time.Now()))
 	return c.Conn.Write(buffer)
 }
 
@@ -79,6 +83,14 @@ func (c *Conn) Close() error {
 func (c *Conn) GetReceiveTime() time.Time {
 	now := time.Now()
 	return now.Add(-max(0, time.Duration(c.readTCPInfo().Last_data_recv)*time.Millisecond-kernelTick))
+}
+
+// GetReplyTime returns when the last Write began, or else when the connection was opened.
+func (c *Conn) GetReplyTime() time.Time { return *cmp.Or(c.repliedAt.Load(), &c.openedAt) }
+
+// IsFromSameHost reports whether both ends have one IP address, so that no network delays the connection's data.
+func (c *Conn) IsFromSameHost() bool {
+	return c.LocalAddr().(*net.TCPAddr).IP.Equal(c.RemoteAddr().(*net.TCPAddr).IP)
 }
 
 // isClosedByClient reports whether a FIN or a reset has arrived, even behind unread data.

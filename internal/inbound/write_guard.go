@@ -1,6 +1,7 @@
 package inbound
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,22 +15,32 @@ const (
 	// concurrencyWindow is the delay up to which a request counts as current. The server's own
 	// queues reorder concurrent requests by less than this, which must not make them fail.
 	concurrencyWindow = model.SlotDuration
+	// MinRetransmissionTimeout is that of Linux. A request that arrives sooner after it can have been sent was not retransmitted.
+	MinRetransmissionTimeout = 200 * time.Millisecond
 	// maxTrackedSources bounds a WriteGuard. Beyond it, the source with the oldest write is forgotten.
 	maxTrackedSources = 1024
 )
 
 var errClientClosed = fmt.Errorf("%w: the client closed its connection before the request could run", model.ErrRefused)
 
+// ErrOrderUnknown refuses a write that its client can have sent before the source's last one. A client that still wants it can repeat it.
+var ErrOrderUnknown = errors.New("the source has written on another connection, possibly after it sent this request; repeat the request if it is current")
+
 // Write is a received request that changes the controller's state.
 type Write struct {
 	Connection *Conn
 	// ReceivedAt is Connection.GetReceiveTime as of the read of the request.
 	ReceivedAt time.Time
+	// SentAfter is the time of the last reply that the client provably had when it sent the request, or zero.
+	SentAfter time.Time
+	// IsUndelayed is set if ReceivedAt can stand for the time of sending.
+	IsUndelayed bool
 	// TimeTag is the time of sending by the client's clock, or zero.
 	TimeTag time.Time
 	// WasBlocked is set if the request had to wait for its own client, so that it is not concurrent with any later one.
 	WasBlocked bool
 	// ProbeClient returns when a close by the client that preceded the call has arrived. An error means that the client is gone.
+	// RunWrite calls it only if IsUndelayed.
 	ProbeClient func() error
 }
 
@@ -57,10 +68,23 @@ func (w Write) canPrecede(other sourceState) bool {
 		other.acceptEvent != 0 && other.acceptEvent < w.Connection.acceptEvent && other.receivedAt.After(w.Connection.openedAt.Add(margin))
 }
 
+// checkSendOrder returns an error that wraps ErrOrderUnknown unless w was sent after other, or concurrently with it.
+func (w Write) checkSendOrder(other sourceState) error {
+	switch {
+	case w.IsUndelayed || !w.canPrecede(other) || !other.receivedAt.After(w.SentAfter):
+		return nil
+	case other.openedAt.Sub(w.SentAfter) > concurrencyWindow:
+		// A pool opens no connection while one is idle, so the client has replaced this one. Its library must not repeat the request by itself.
+		return fmt.Errorf("%w: %w", model.ErrRefused, ErrOrderUnknown)
+	default:
+		return ErrOrderUnknown
+	}
+}
+
 // sourceState describes the last write of a source. It is the zero value before the first one.
 type sourceState struct {
-	acceptEvent         uint64
-	receivedAt, timeTag time.Time
+	acceptEvent                   uint64
+	openedAt, receivedAt, timeTag time.Time
 }
 
 // WriteGuard keeps a source's older write from replacing its newer one. TCP orders the writes on one connection, but a
@@ -73,13 +97,14 @@ type WriteGuard struct {
 	sources map[string]sourceState
 }
 
-// RunWrite returns the result of applyWrite, or an error that wraps model.ErrRefused if write is superseded or its client is gone.
+// RunWrite returns the result of applyWrite, or an error that wraps model.ErrRefused if write is superseded or its client is gone,
+// or one that wraps ErrOrderUnknown if it may be superseded.
 // It calls write.ProbeClient only if another connection of source has written since write's connection last did or was opened.
 func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() error) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var probeError error
-	if write.canPrecede(g.sources[source]) {
+	if write.IsUndelayed && write.canPrecede(g.sources[source]) {
 		g.mutex.Unlock()
 		probeError = write.ProbeClient()
 		g.mutex.Lock()
@@ -94,8 +119,11 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 		return fmt.Errorf("%w: time tag=%s, expected at least the %s of the source's last request",
 			model.ErrRefused, write.TimeTag.Format(time.RFC3339Nano), last.timeTag.Format(time.RFC3339Nano))
 	}
+	if err := write.checkSendOrder(last); err != nil {
+		return err
+	}
 	// A write supersedes the earlier ones even if applyWrite fails: the client has replaced them.
-	last.acceptEvent, last.receivedAt = write.Connection.acceptEvent, write.ReceivedAt
+	last.acceptEvent, last.openedAt, last.receivedAt = write.Connection.acceptEvent, write.Connection.openedAt, write.ReceivedAt
 	if !write.TimeTag.IsZero() {
 		last.timeTag = write.TimeTag
 	}

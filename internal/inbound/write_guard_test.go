@@ -50,7 +50,7 @@ func (f *guardFixture) openConnection() (client net.Conn, server *Conn) {
 }
 
 func newWrite(connection *Conn, receivedAt time.Time) Write {
-	return Write{Connection: connection, ReceivedAt: receivedAt, ProbeClient: func() error {
+	return Write{Connection: connection, ReceivedAt: receivedAt, IsUndelayed: true, ProbeClient: func() error {
 		connection.WaitForPendingClose()
 		return nil
 	}}
@@ -94,7 +94,7 @@ func TestPooledConnectionsAlternateAndOnlySwitchIsProbed(t *testing.T) {
 	_, second := f.openConnection()
 	var probedIndexes []int
 	for index, connection := range []*Conn{first, first, second, second, first} {
-		f.requireResult("a", Write{Connection: connection, ReceivedAt: time.Now().Add(time.Minute), ProbeClient: func() error {
+		f.requireResult("a", Write{Connection: connection, ReceivedAt: time.Now().Add(time.Minute), IsUndelayed: true, ProbeClient: func() error {
 			probedIndexes = append(probedIndexes, index)
 			return nil
 		}}, "")
@@ -108,7 +108,7 @@ func TestDelayedWriteIsProbedIfPooledConnectionWroteAsItOpened(t *testing.T) {
 	_, delayed := f.openConnection()
 	delayed.openedAt = time.Now().Add(-concurrencyWindow)
 	f.requireResult("a", newWrite(pooled, delayed.openedAt), "")
-	f.requireResult("a", Write{Connection: delayed, ReceivedAt: time.Now(), ProbeClient: func() error { return net.ErrClosed }}, "closed its connection")
+	f.requireResult("a", Write{Connection: delayed, ReceivedAt: time.Now(), IsUndelayed: true, ProbeClient: func() error { return net.ErrClosed }}, "closed its connection")
 }
 
 func TestOrderOfArrivalDecidesBetweenOpenConnections(t *testing.T) {
@@ -163,4 +163,19 @@ func TestGuardForgetsOldestSource(t *testing.T) {
 	if _, found := f.guard.sources["0"]; found || len(f.guard.sources) != maxTrackedSources {
 		t.Errorf("oldest source found=%t source count=%d, expected the newest %d", found, len(f.guard.sources), maxTrackedSources)
 	}
+}
+
+func TestWriteOfAnOpenConnectionRunsOnlyIfItProvablyFollowsTheLastOne(t *testing.T) {
+	f := newGuardFixture(t)
+	_, oldServer := f.openConnection()
+	_, newServer := f.openConnection()
+	writtenAt := time.Now().Add(time.Minute)
+	f.requireResult("a", Write{Connection: newServer, ReceivedAt: writtenAt}, "")
+	for sentAfter, expectedIsFinal := range map[time.Time]bool{newServer.openedAt.Add(-time.Second): true, newServer.openedAt: false, writtenAt.Add(-1): false} {
+		err := f.guard.RunWrite("a", Write{Connection: oldServer, SentAfter: sentAfter, ReceivedAt: writtenAt.Add(time.Second)}, func() error { return nil })
+		if !errors.Is(err, ErrOrderUnknown) || errors.Is(err, model.ErrRefused) != expectedIsFinal {
+			t.Errorf("error=%v, expected an unknown order, and a final refusal=%t", err, expectedIsFinal)
+		}
+	}
+	f.requireResult("a", Write{Connection: oldServer, SentAfter: writtenAt, ReceivedAt: writtenAt.Add(time.Second)}, "")
 }

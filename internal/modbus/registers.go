@@ -33,6 +33,8 @@ const (
 type registerMap struct {
 	station    *fieldbus.Station
 	connection *inbound.Conn
+	// mayBeAbandoned is set once a write may have been superseded. So may any that follows it, however much later it arrives.
+	mayBeAbandoned bool
 }
 
 // handleRequest returns the response PDU for a request PDU that is not empty.
@@ -119,12 +121,13 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte 
 		return encodeException(request[0], exceptionIllegalAddress)
 	}
 	kilowatts := binary.BigEndian.Uint32(values)
-	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), ProbeClient: func() error {
+	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), IsUndelayed: m.connection.IsFromSameHost(), ProbeClient: func() error {
 		m.connection.WaitForPendingClose()
 		return nil
 	}}
 	if err := m.station.SetProposal(ctx, write, kilowatts); err != nil {
 		m.station.LogRefusal(m.connection.Host, err)
+		m.mayBeAbandoned = errors.Is(err, inbound.ErrOrderUnknown)
 		return encodeException(request[0], getExceptionCode(err))
 	}
 	return request[:5]
@@ -133,10 +136,10 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte 
 // getExceptionCode tells the master whether repeating a refused proposal can succeed.
 func getExceptionCode(err error) byte {
 	switch {
+	case errors.Is(err, inbound.ErrOrderUnknown), errors.Is(err, model.ErrUndeliverable):
+		return exceptionServerBusy
 	case errors.Is(err, model.ErrRefused):
 		return exceptionIllegalValue
-	case errors.Is(err, model.ErrUndeliverable):
-		return exceptionServerBusy
 	default:
 		return exceptionServerFailure
 	}

@@ -45,7 +45,7 @@ func serveConnection(ctx context.Context, station *fieldbus.Station, connection 
 			return
 		}
 		response := registers.handleRequest(ctx, request)
-		if _, err := connection.Write(encodeFrame(header, response)); err != nil {
+		if _, err := connection.Write(encodeFrame(header, response)); err != nil || registers.mayBeAbandoned {
 			return
 		}
 	}

@@ -145,6 +145,18 @@ func TestEachMasterIsOneSourceAcrossConnections(t *testing.T) {
 	testutil.RequireEqual(t, "proposals", controller.ListProposals(), expected)
 }
 
+func TestWritesOfAConnectionThatItsMasterLeftOpenDoNotReplaceALaterOne(t *testing.T) {
+	const host, writeZero, written = "127.0.0.2", "10 0000 0002 04 00000000", "10 0000 0002"
+	server, controller := startServer(t)
+	abandoned := fieldbustest.DialFrom(t, host, server.GetAddress())
+	assertResponse(t, fieldbustest.DialFrom(t, host, server.GetAddress()), "10 0000 0002 04 00001388", written)
+	assertResponse(t, abandoned, readValid, "04 02 0001")
+	assertResponse(t, abandoned, writeZero, "90 06")
+	fieldbustest.RequireDisconnected(t, abandoned)
+	testutil.RequireEqual(t, "proposals", controller.ListProposals(), []model.ProposalRequest{newProposal(host, 5000)})
+	assertResponse(t, fieldbustest.DialFrom(t, host, server.GetAddress()), writeZero, written)
+}
+
 func TestBrokenFrameClosesConnection(t *testing.T) {
 	t.Parallel()
 	server, controller := startServer(t)

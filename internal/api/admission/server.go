@@ -88,7 +88,10 @@ func PinConnection(request *http.Request) { getConnection(request).SetPinned(tru
 // NewWrite describes request, which changes the controller's state. The request holds no lane while its client is probed.
 func NewWrite(request *http.Request) inbound.Write {
 	current := getConnection(request)
-	return inbound.Write{Connection: current.Conn, ReceivedAt: current.GetReceiveTime(), ProbeClient: func() error {
+	// An HTTP/1.1 client sends a request only once it has the reply to the previous one.
+	sentAfter, receivedAt := current.GetReplyTime(), current.GetReceiveTime()
+	isUndelayed := current.IsFromSameHost() || receivedAt.Sub(sentAfter) < inbound.MinRetransmissionTimeout
+	return inbound.Write{Connection: current.Conn, SentAfter: sentAfter, ReceivedAt: receivedAt, IsUndelayed: isUndelayed, ProbeClient: func() error {
 		current.leaveLane()
 		current.WaitForPendingClose()
 		if !current.enterLane(current.defaultLane) {

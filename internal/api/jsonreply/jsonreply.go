@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path"
 
 	"github.com/mistral-grid/gridpact/client"
 )
@@ -28,6 +29,10 @@ func WriteError(writer http.ResponseWriter, err error) {
 func NewHandler[Reply any](getReply func(*http.Request) (Reply, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		reply, err := getReply(request)
+		if failure, ok := errors.AsType[*client.Error](err); ok && failure.StatusCode == http.StatusTemporaryRedirect {
+			// A client that still waits for the reply then repeats the request.
+			writer.Header().Set("Location", path.Base(request.URL.Path))
+		}
 		if err != nil {
 			WriteError(writer, err)
 			return
