@@ -41,7 +41,8 @@ Keeping the narrowest frame makes that last longer. Leases and marks therefore u
 | `ListRecords` and `slots --from` visited every slot up to a stored one | The first skips to the next segment, and the second needs `--to` beyond a year |
 | Recovery closes up to a whole retention of skipped slots, and their segments pushed out the true ones | Segments without a slot that its rounds decided do not count. Disk use can double until they expire |
 
-Recovery still closes those slots, at its usual pace, because a jump looks like a long outage.
+Recovery still closes those slots, at its usual pace, because a jump looks like a long outage. A running process could tell by its monotonic clock, but
+no restarted one. Slots that stay open are fetched by every controller for a whole retention, which costs more than closing them, and marking them as pruned would hide the true history from replaced disks.
 
 Wrong guess: the limit on a frame's width looked redundant. Without it, a majority of one true and two wrong clocks put the floor 30 years ahead. The limit is now on the proven distance of the clocks, so slow replies no longer hit it.
 
@@ -78,3 +79,26 @@ b1f4541 had one such run in 942, so these runs find the regressions above, but d
 
 One of 25,000 campaign runs stepped a clock by -38 ms, 59 ms after its controller had started and before its first frame. On 30 ms links no frame refutes that, and two valid outputs differed for 38 ms.
 The reference for steps is now the wall clock at the start. Another run stepped all clocks back by 3 s, after which controllers re-armed with the outputs of different future slots (4 of 30 seeds). An output is now armed only if its slot is past.
+
+## Drift of 50 to 160 times the assumption
+
+300 generated runs had 6,000 to 16,000 ppm on a minority, isolation, and often one slow link. Seven failed, and those were repeated on 12 seeds each.
+
+| Change | Early marks, of 72 | Outputs that differ, of 12 |
+|---|--:|--:|
+| None | 40 | 7 |
+| The lease frame covers what the fastest recent datagram shows | 19 | 7 |
+| The checker allows for one delay and for the drift since the last lease | 0 | |
+| A read ends early only if a majority agrees with the clock | | 0 |
+
+The rest of the early marks cannot be detected. A drift that starts with the last datagram before an isolation moves a lease of 1 s by 16 ms, and a datagram that is 15 ms faster looks like a clock that is 15 ms behind.
+Shortening every lease by 1.6% would only move the assumption.
+
+In seed 3015950, six of 13 acceptors drifted together, so refuting them needed all the others, also those on 30 ms links. The checker had allowed for that with one faulty acceptor only.
+
+## Long links that stayed unverified
+
+Wrong guess: the link was never measured. It was, and every acknowledgement asked for the slowdown. But on 100 ms among links of 10 ms, each arrived after the draft and before the timeout. The controller
+stayed listed, so it never sent the direct report of an unlisted one. A certifier whose draft changed nothing now drafts again. The reduced scenario failed on 3 of 4 seeds, and now on 0 of 6.
+
+The opposite case: a frame from a link of 100 ms stayed in use for up to 45 s after the link had recovered, and ended every lease 200 ms early. It is now renewed as soon as the agreed bound excludes it.

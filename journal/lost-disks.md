@@ -24,6 +24,16 @@ vouch for the restarted one, which can have decided with the absent ones behind 
 The read needs a majority with logs, and one more if one of them has restarted. With t empty disks there is no further one, so it also ends when the whole
 committee has answered. Spin shows that one old and one empty disk of three then lose an output; two of three copies are gone in that case.
 
+The cluster cannot tell that case, and so cannot wait in it. Call the acceptors A, B and C:
+
+| Run | Events | Required |
+|---|---|---|
+| Within the assumptions | All stop at time T. B's disk is replaced. All start | Continue from A and C without an operator |
+| Two lost disks | C stops at T, and A's disk is copied. A and B shed load, and stop. A gets the copy, and B an empty disk. All start | Wait |
+
+After the start, all disks, clocks and datagrams are equal in both runs. If C is cut off instead of stopped, it has heard nothing after T in either. Only evidence
+outside the disks, such as the equipment's state or a hardware counter, could separate them.
+
 A reply makes the replier's further votes up to the reader's floor late. Without that, Spin loses an output with two empty disks in turn: the first
 votes, is erased, and reads before the second votes.
 

@@ -25,7 +25,7 @@ To the server, a retransmitted write on an old connection looks the same as a ne
 | After a switch of connections, probe first, then check | Chosen. A master with one connection at a time never waits |
 
 On IEC 104 the probe is a test frame, which also exposes an abandoned connection. Modbus and HTTP have none, so the probe acknowledges at once and
-waits two minimum round trips and 20 ms. If the FIN is lost as well, or the client never closes, the old write still runs.
+waits two minimum round trips and 20 ms. If the FIN was lost as well, or the client never closed, the old write still ran; the next section ends that.
 
 A paused controller finds several connections readable at once. `TCP_INFO` gives the age of the last received data, which orders them. Writes within
 250 ms of each other count as concurrent, because the lanes and the input rate limit reorder those, and a pool's parallel requests must not fail.
@@ -33,6 +33,23 @@ A paused controller finds several connections readable at once. `TCP_INFO` gives
 A closed sending side cannot be told from a closed connection. Dropping both would make `printf ... | nc -N` succeed or fail by a race, so a
 connection younger than 250 ms is served. Measuring from the last reply instead was a wrong guess: after a pause, the reply to a queued read makes
 the queued write behind it look new.
+
+## Connections that stay open
+
+The server needs proof that a write was sent after the source's last one. Only a reply that the client had received gives that.
+
+| Option | Result |
+|---|---|
+| A keep-alive probe when the newer write runs; its answer shows unsent data | Not built: only a packet filter sees that sequence number |
+| IEC 104: N(R), and STARTDT con | **Chosen.** Exact, and a switch to the standby connection is not refused. It replaces the test frame, which a leaked connection's thread can answer |
+| Modbus: any earlier reply | No proof: a master can go on sending after a timeout, so a read and a write arrive one after the other |
+| Modbus: refuse once | A second queued write would run |
+| Modbus: refuse and close | **Chosen** |
+| HTTP: 409 | A pool that uses its connections in turn would have every proposal refused |
+| HTTP: 307 | A library whose caller has given up without cancelling follows it |
+| HTTP: 409 if the client opened the other connection while this one seemed idle, else 307 | **Chosen** |
+
+Clients on the controller's own address keep the earlier rule. No network delays them, and several local programs are one source.
 
 ## Commands
 
