@@ -94,7 +94,10 @@ The reference for steps is now the wall clock at the start. Another run stepped 
 The rest of the early marks cannot be detected. A drift that starts with the last datagram before an isolation moves a lease of 1 s by 16 ms, and a datagram that is 15 ms faster looks like a clock that is 15 ms behind.
 Shortening every lease by 1.6% would only move the assumption.
 
-In seed 3015950, six of 13 acceptors drifted together, so refuting them needed all the others, also those on 30 ms links. The checker had allowed for that with one faulty acceptor only.
+In seed 3015950, six of 13 acceptors drifted together, so refuting them needed all the others, also those on 30 ms links. The checker had allowed for that with one faulty acceptor only,
+and not at all for one of those others being cut off: three clocks against three then prove nothing. That run also showed two real delays, of 5 s together. A wide frame excused timestamps
+from the future, and the checks then went to acceptors with the same drift. One such timestamp now starts a check, at an acceptor that has refuted the clock before.
+That scenario still exceeds the checker's allowance on 1 of 24 seeds, by 7 ms. The 300 generated runs pass on two seeds each.
 
 ## Long links that stayed unverified
 

@@ -120,7 +120,10 @@ func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration
 		undetectableOffset = max(undetectableOffset, verificationMargin+c.committee.nextRoundTrip)
 	}
 	if clock.hasFastDrift {
-		undetectableOffset = max(undetectableOffset, verificationMargin+c.getTrueMajorityRoundTrip(at)/2)
+		roundTrip, isReachable := c.getTrueMajorityRoundTrip(at)
+		if undetectableOffset = max(undetectableOffset, verificationMargin+roundTrip/2); !isReachable {
+			undetectableOffset = max(undetectableOffset, c.getDrift(at-clock.faultSince-driftDetectionTime))
+		}
 	}
 	return clockError + undetectableOffset + c.getDrift(driftDetectionTime)
 }
@@ -132,19 +135,19 @@ func (c *Checker) getDrift(duration time.Duration) time.Duration {
 
 func (s *clockState) isDriftingAt(at time.Duration) bool { return s.hasFastDrift && at < s.faultUntil }
 
-// getTrueMajorityRoundTrip returns the round trip within which a majority of acceptors without a drift can answer, or 0 if there is
-// none. Acceptors that drift together confirm each other, and any further one does while its one-way delay hides the offset.
-func (c *Checker) getTrueMajorityRoundTrip(at time.Duration) time.Duration {
+// getTrueMajorityRoundTrip returns the round trip within which a majority of acceptors without a drift can answer, and false while too
+// many are down or disturbed. Acceptors that drift together confirm each other, and any further one does while its one-way delay hides the offset.
+func (c *Checker) getTrueMajorityRoundTrip(at time.Duration) (roundTrip time.Duration, isReachable bool) {
 	var roundTrips []time.Duration
 	for _, id := range c.committee.members {
-		if clock := &c.controllers[id].clock; !clock.isDriftingAt(at) {
-			roundTrips = append(roundTrips, clock.roundTrip)
+		if member := &c.controllers[id]; !member.clock.isDriftingAt(at) && member.isRunning && at >= member.disturbedUntil {
+			roundTrips = append(roundTrips, member.clock.roundTrip)
 		}
 	}
 	if slices.Sort(roundTrips); len(roundTrips) > len(c.committee.members)/2 {
-		return roundTrips[len(c.committee.members)/2]
+		return roundTrips[len(c.committee.members)/2], true
 	}
-	return 0
+	return 0, false
 }
 
 // getUndetectableDrift returns the part of a drift above assumedDriftPPM that no timestamp shows

@@ -118,6 +118,16 @@ func TestValidOutputsAreEqual(t *testing.T) {
 			}
 		}
 	}
+	driftDuringIsolation := func(isolated ...model.NodeID) func(*run) {
+		return func(r *run) {
+			r.Header.ClockDriftPPM = 40_000
+			r.AddFault(history.FaultClock, 2, getTime(-historytest.MarginSlots, 0), model.Never)
+			for _, id := range isolated {
+				r.AddFault(history.FaultLink, id, getTime(0, 0), model.Never)
+			}
+			shiftOutput(r, 124*ms)
+		}
+	}
 	setClockSteps := func(r *run, step time.Duration) {
 		r.Edit(func(record *record) bool { return record.Fault == history.FaultClock }, func(record *record) { record.ClockStep = step })
 	}
@@ -148,6 +158,8 @@ func TestValidOutputsAreEqual(t *testing.T) {
 		{"drift that only an acceptor on a long link can refute", stepClock(2, 70*ms, driftTogether(3, 4, 5)), ""},
 		{"drift that even that acceptor refutes", stepClock(2, 80*ms, driftTogether(3, 4, 5)), mismatch},
 		{"drift that a majority on short links refutes", stepClock(2, 70*ms, driftTogether(3, 4)), mismatch},
+		{"drift while no true majority is reachable", driftDuringIsolation(3, 4, 5, 6), ""},
+		{"drift while a true majority is reachable", driftDuringIsolation(3, 4, 5), mismatch},
 		{"clock fault of another controller", stepClock(3, 30*ms, func(*run) {}), mismatch},
 		{"clock fault on a long link", stepClock(2, 80*ms, setSlowLink(2)), ""},
 		{"clock fault with a minority of the acceptors on long links", stepClock(2, 80*ms, setSlowLink(3, 4, 5)), mismatch},

@@ -183,9 +183,11 @@ func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
 	// The roster can state a delay that has ended, and a narrow frame shows that.
 	limit := s.frame.GetWidth() + 2*overlay.ClockTolerance
 	s.implausibleTimestampCount++
-	if !s.frame.Measured || -age < min(s.bound/3, limit/2) && age < min(hop+s.bound/3, limit) {
+	// Neither a delay nor a wide frame explains a timestamp from the future, so a single one starts a check.
+	isFromFuture := s.frame.Measured && sentAt > s.ctx.Now+overlay.ClockTolerance+overlay.SkewAllowance
+	if !s.frame.Measured || !isFromFuture && -age < min(s.bound/3, limit/2) && age < min(hop+s.bound/3, limit) {
 		// A sender whose oscillator has the same fault must not reset the count.
 		s.implausibleTimestampCount /= 2
 	}
-	s.isCheckPending = s.isCheckPending || s.implausibleTimestampCount >= implausibleTimestampLimit
+	s.isCheckPending = s.isCheckPending || isFromFuture || s.implausibleTimestampCount >= implausibleTimestampLimit
 }

@@ -40,3 +40,19 @@ func TestFrameOfALongLinkIsRenewedOnceTheRosterHasRecovered(t *testing.T) {
 		}
 	}
 }
+
+func TestOneTimestampFromTheFutureStartsACheckDespiteAWideFrame(t *testing.T) {
+	countProbes := func(lead time.Duration) int {
+		f := newFixture(false)
+		f.setAgreedDelay(100)
+		f.roundTrip = 100 * time.Millisecond
+		f.runFor(12 * time.Second)
+		f.probeCount = 0
+		f.ObserveTimestamp(f.Now + lead)
+		f.runFor(3 * time.Second)
+		return f.probeCount
+	}
+	if tolerated, checked := countProbes(15*time.Millisecond), countProbes(20*time.Millisecond); checked != tolerated+1 {
+		t.Errorf("probe count=%d after a lead of 20ms, expected one more than the %d after 15ms", checked, tolerated)
+	}
+}

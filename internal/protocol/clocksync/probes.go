@@ -22,6 +22,12 @@ func (s *Synchronizer) probeAcceptor() {
 // chooseAcceptor takes the acceptors in turn, so that a dead or faulty one is not asked twice before the others.
 // It skips those that are unlisted, weak or busy, until a whole pass has had no answer.
 func (s *Synchronizer) chooseAcceptor() (id model.NodeID) {
+	// An acceptor that has refuted the clock goes first, because another can have the same drift.
+	for index := range s.read.members {
+		if peer := &s.read.members[index]; s.unansweredCount == 1 && peer.conflict.IsCurrent(s.ctx.Instant) && peer.conflict.UpdatedAt == peer.sentAt {
+			return s.schedule.Topology.Committee[index]
+		}
+	}
 	if s.targets == nil {
 		s.targets = slices.Clone(s.schedule.Topology.Committee)
 		s.ctx.Random.Shuffle(len(s.targets), func(a, b int) { s.targets[a], s.targets[b] = s.targets[b], s.targets[a] })
