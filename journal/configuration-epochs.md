@@ -12,7 +12,7 @@ Each value carries a `model.EpochState`, which a slot inherits from its predeces
 | Stage | The value names | Each controller | Ends when a certifier's round shows |
 |---|---|---|---|
 | Stable | The epoch | | (A coordinator takes an origin's request) |
-| Preparing | The epoch, and the next one's hash | Fetches the configuration, builds its tree, syncs it, and takes over its new replicas. Until then its acknowledgements say so | That all who acknowledged are ready: the certifier drafts the new epoch's first roster. Or that nobody holds the configuration, or 60 s have passed: the change is abandoned |
+| Preparing | The epoch, and the next one's hash | Fetches the configuration, builds its tree, syncs it, and takes over its new replicas. Until then its acknowledgements say so | That all who acknowledged are ready: the certifier drafts the new epoch's first roster. Or that nobody holds the configuration, or 120 s have passed: the change is abandoned |
 | Starting | The new epoch, its hash and its first slot | Commits the configuration at the first timely decision, and syncs that | That all who acknowledged have, after at least 16 slots |
 
 - **One configuration per epoch.** Two branches of the chain can start different configurations under one number, but only one can be timely. The hash leaves the value only after
@@ -37,3 +37,33 @@ Each value carries a `model.EpochState`, which a slot inherits from its predeces
 | Roles in a stall from the committee's epoch alone | All other members of that epoch can have been removed since. Instead, stalled acceptors that hold a pending configuration ask each other whether it is committed |
 | Replica groups computed from the cluster alone | One added site changes nearly every clique: an estimated 36 datagrams per controller |
 | A topology argument in every lookup | About 100 call sites in 35 files, of which most need only the committee |
+| Refusing to add more sites than `max_excluded` | 100 controllers with t = 6 could not add 20, and t = 0 none. A defect bit in the roster exempts them until their first report instead |
+| Witnesses of recovery counted in the slot's epoch | Removed members never answer, so removing more than t would block recovery for good. All but t of the members in force include all but t of those that remain |
+| Refusing to remove a site that holds load | Retiring a dead site with a hold is a main use. Its requests end, as after a block |
+| The new caps and k in the epoch's first slot | Relays have kept only the old k highest offers. One that has become inadmissible, or a higher k, would refuse the slot |
+
+## Measurements
+
+All are simulated, one run each. 980 controllers add 20 and remove about 20, in the storm unless stated. The attachment is random bytes, which do not compress. The time is from the submission to its result.
+
+| Network | Attachment | First version | Final | What changed |
+|---|--:|--:|--:|---|
+| Reference | 600 B | 5.1 s, slowest slot 106 ms | | |
+| Reference | 20 kB | 14.1 s | 13.8 s | |
+| 2 Mbit/s trunks | 3 kB | 6.5 s, slots of over 800 ms | 7.1 s, slowest slot 117 ms | The tree crosses each trunk once, not once per site |
+| Tiered, origin on 64 kbit/s | 3 kB | 40.3 s, already with one child | 26.1 s | Controllers that timed out attached themselves to the origin and shared its 100 bytes per slot. The waiter that is furthest ahead now goes first |
+| 448 kbit/s | 3 kB | | 11 to 12 s; one slot of 151 ms in one run, and of 166 ms in another, both while the new sites started | |
+
+- **Sizes.** 1,000 sites with random names take 74 kB, or 25 kB compressed. Adding 20 takes 555 bytes. Compressing takes 3.6 ms, at the origin only; decoding 1.7 ms.
+  Deflate was rejected, because its dictionary ends at 32 kB.
+- **The first roster as a difference.** A complete roster followed the decision in a second datagram. Each receiver now converts the previous roster itself.
+  At 448 kbit/s, the 99th percentile of the first slot fell from 147 and 250 ms to 133 and 136 ms in two seeds; with cellular sites it gains 2 to 3 ms.
+  It was built on a wrong guess: the slot of 205 ms that prompted it was late only at a removed controller.
+- **New members held the outputs for a slot.** The previous roster does not name them, which read as "listed", so the certifiers waited 300 ms.
+- **Backoff hid the only holder.** In 400 campaign scenarios with one change each, no promise failed, and the median change took 8 slots. Two took 160 slots and one never ended: random peers with a doubling timeout seldom hit the origin.
+  A download that everyone waits for now keeps its timeout, and asks the origin with a probability of 2/n.
+- **A request that came too early.** The origin addressed the slot that its declared delay reaches. On a faster link the coordinators dropped that as inactive, for 11 s. It now always asks for the next slot, early enough.
+
+## One writer for the decisions
+
+`decisions.Table` is read-only, and only the engine has its `Writer`. The marker, the actuation and catch-up get the one to three methods that take their results. Hops are recorded where messages are routed.

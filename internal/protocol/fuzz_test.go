@@ -38,6 +38,9 @@ func (s *script) readInt(limit int) int {
 
 func readChoice[T any](s *script, choices ...T) T { return choices[s.readInt(len(choices))] }
 
+// readNodeID also returns IDs of a later epoch.
+func (s *script) readNodeID() model.NodeID { return model.NodeID(s.readInt(clusterSize + 2)) }
+
 func (s *script) readSlot() model.Slot {
 	present := model.GetSlot(launchTime + s.elapsed)
 	return readChoice(s, present, present, present, present-1, present+1, present-model.Slot(s.readInt(256)), present-700, present+300, 0)
@@ -61,13 +64,18 @@ func (s *script) fillValue(value reflect.Value) {
 	case *model.Slot:
 		*target = s.readSlot()
 	case *model.NodeID:
-		*target = model.NodeID(s.readInt(clusterSize))
+		*target = s.readNodeID()
+	case *model.EpochState:
+		if s.readInt(4) == 0 {
+			hash := readChoice(s, 1, s.members[0].engine.GetConfiguration().Hash)
+			*target = model.EpochState{ChangeCount: uint32(s.readInt(16) / 15), Stage: model.EpochStage(s.readInt(int(model.StageCount))), Origin: s.readNodeID(), Hash: hash, Since: s.readSlot()}
+		}
 	case *model.RosterID:
 		*target = s.readRosterID()
 	case *shedding.Offer:
-		*target = shedding.NewOffer(model.Proposal{Kilowatts: readChoice[uint32](s, 0, 700, 1<<32-1), Proposer: model.NodeID(s.readInt(clusterSize)), Present: s.readInt(4) > 0})
+		*target = shedding.NewOffer(model.Proposal{Kilowatts: readChoice[uint32](s, 0, 700, 1<<32-1), Proposer: s.readNodeID(), Present: s.readInt(4) > 0})
 	case *shedding.Census:
-		*target, _, _ = shedding.ParseCensus(s.input, s.readSlot(), clusterSize)
+		*target, _, _ = shedding.ParseCensus(s.input, s.readSlot(), model.MaxControllers)
 	case *roster.Entries:
 		for _, id := range readSet[model.NodeID](s) {
 			*target = append(*target, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: s.readSlowdown(), Defects: roster.Defects(s.readInt(16))}})
@@ -127,6 +135,9 @@ func readSet[T ~uint16](s *script) (set []T) {
 			set = append(set, id)
 		}
 	}
+	if id := s.readNodeID(); id > clusterSize {
+		set = append(set, T(id))
+	}
 	return set
 }
 
@@ -136,7 +147,7 @@ func (s *script) injectMessage(receiver model.NodeID) {
 	if definition, isRoster := message.Interface().(*wire.Roster); isRoster && s.readInt(4) > 0 {
 		definition.Digest = s.members[0].topology.Initial.Digest
 	}
-	sender := wire.NewEndpoint(model.NodeID(s.readInt(clusterSize)), clusterSize, s.keyring, 0, 0)
+	sender := wire.NewEndpoint(s.readNodeID(), clusterSize, s.keyring, 0, 0)
 	s.deliverDatagram(receiver, sender.Seal(receiver, launchTime+s.elapsed, message.Interface().(wire.Message)))
 }
 

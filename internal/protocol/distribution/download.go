@@ -33,7 +33,7 @@ type Need struct {
 	Base model.ConfigurationHash
 	// Announcement is the state that asks all controllers to fetch the configuration, or zero.
 	Announcement model.EpochState
-	// IsUrgent asks an acceptor in every slot, because nothing is decided meanwhile.
+	// IsUrgent asks in every slot, because the controller is fenced meanwhile.
 	IsUrgent bool
 }
 

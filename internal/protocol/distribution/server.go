@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -127,6 +128,8 @@ func (d *Distributor) serveWaiters() {
 	if d.schedule.IsBusyRoot(d.ctx.ID) && !d.schedule.IsStalled() {
 		return
 	}
+	// The waiter that is furthest ahead can serve the others. If all took turns, they would share the rate of a slow origin.
+	slices.SortStableFunc(d.waiters, func(a, b waiter) int { return cmp.Compare(b.request.Offset, a.request.Offset) })
 	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool {
 		source, offset := d.findPayload(w.request), 0
 		if source != nil && source.checksum == w.request.Checksum {

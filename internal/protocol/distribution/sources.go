@@ -16,8 +16,8 @@ func (d *Distributor) choosePeer() model.NodeID {
 	case running.Announcement.Hash != 0 && d.ctx.Random.IntN(topology.Cluster.CountMembers()) < 2:
 		// The origin can be the only holder. If all ask at once, two of them ask it.
 		return running.Announcement.Origin
-	case running.IsUrgent && turn != 3:
-		// The acceptors are the only peers in an old cluster file that are likely to be members still.
+	case running.IsUrgent && d.schedule.IsStalled() == (turn != 3):
+		// The acceptors are the only peers in an old cluster file that are likely to be members still. They are spared while slots are decided.
 		return d.schedule.ChooseAcceptor()
 	case topology.Cluster.TrunkKbitPerSecond > 0 && turn != 3:
 		if local := slices.DeleteFunc(d.rankServers(d.ctx.Slot), func(id model.NodeID) bool { return id == d.ctx.ID || !d.isLocal(d.ctx.ID, id) }); len(local) > 0 {
