@@ -54,6 +54,7 @@ All are simulated, one run each. 980 controllers add 20 and remove about 20, in 
 | Tiered, origin on 64 kbit/s | 3 kB | 40.3 s, already with one child | 26.1 s | Controllers that timed out attached themselves to the origin and shared its 100 bytes per slot. The waiter that is furthest ahead now goes first |
 | 448 kbit/s | 3 kB | | 11 to 12 s; one slot of 151 ms in one run, and of 166 ms in another, both while the new sites started | |
 
+- **Without a change**, `quiet` has 2,006 datagrams per slot before and after, and 120.3 instead of 120.2 kB (200 slots). After a change, each value has one more byte.
 - **Sizes.** 1,000 sites with random names take 74 kB, or 25 kB compressed. Adding 20 takes 555 bytes. Compressing takes 3.6 ms, at the origin only; decoding 1.7 ms.
   Deflate was rejected, because its dictionary ends at 32 kB.
 - **The first roster as a difference.** A complete roster followed the decision in a second datagram. Each receiver now converts the previous roster itself.

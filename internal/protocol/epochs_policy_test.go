@@ -1,0 +1,51 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+func TestStricterPolicyKeepsTheShedLoadUntilItsSourceLowersIt(t *testing.T) {
+	t.Parallel()
+	const site = 8
+	for name, edit := range map[string]func(*model.Cluster){
+		"confirmation count": func(next *model.Cluster) { next.Policy.ConfirmationCount = 2 },
+		"proposal cap":       func(next *model.Cluster) { next.Policy.ProposalCaps = slices.Repeat([]uint32{500}, next.GetSize()) },
+		"maximum setpoint":   func(next *model.Cluster) { next.MaxSetpointKilowatts = 500 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startChangingCluster(t)
+			c.writeRegister(site, 700, shedding.MaxStandingSlots)
+			c.runChecked(2 * time.Second)
+			c.minKilowatts = 700
+			c.applyChange(0, edit)
+			c.requireConvergence(6 * time.Second)
+			for slot := c.getNewest().StartSlot - 2; slot < c.getNewest().StartSlot+8; slot++ {
+				if decision, _ := c.members[0].store.GetDecision(slot); !decision.Present {
+					t.Errorf("slot=start%+d is refused, expected a setpoint", slot-c.getNewest().StartSlot)
+				}
+			}
+			c.writeRegister(site, 0, shedding.MaxStandingSlots)
+			c.requireOutputs(3*time.Second, 700, 0)
+		})
+	}
+}
+
+func TestNoTestRequestReachesEquipmentWhenShadowModeEnds(t *testing.T) {
+	t.Parallel()
+	c := watchChanges(startClusterWithPolicy(t, 12, model.Policy{IsShadow: true}))
+	c.writeRegister(8, 700, shedding.MaxStandingSlots)
+	c.requireOutputs(2*time.Second, 0, 700)
+	c.onEvent = func(id model.NodeID, event *model.Event) {
+		if c.checkEvent(id, event); event.Kind == model.EventApplied && event.Epoch == 2 && event.Decision.OutputKilowatts != 0 {
+			t.Fatalf("controller=%d applies %+v, expected 0 kW outside shadow mode", id, event)
+		}
+	}
+	c.applyChange(0, func(next *model.Cluster) { next.Policy.IsShadow = false })
+	c.requireConvergence(6 * time.Second)
+}
