@@ -125,7 +125,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: options.ID, Topology: overlay.NewTopology(clusterConfig.Cluster), Authenticator: n.keyring,
-		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
+		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
 	}, n.readClock())
 	n.reportRecovery(recovered)
 	return n, nil
@@ -168,5 +168,5 @@ func (n *Node) Close() error {
 // from its cluster file. Its engine must therefore never fetch another configuration from a peer.
 func newKeyring(cluster model.Cluster) *wire.Keyring {
 	cluster.Committee = membership.GetCommittee(&cluster)
-	return wire.NewKeyring(fmt.Sprint(cluster), cluster)
+	return wire.NewKeyring(fmt.Sprint(cluster))
 }

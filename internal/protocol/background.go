@@ -30,6 +30,8 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 		e.distributor.HandleRequest(from, m)
 	case *wire.Chunk:
 		e.distributor.HandleChunk(from, m)
+	case *wire.Succession:
+		e.sealing.HandleMessage(from, m)
 	case *wire.Fetch:
 		e.catchUp.SendHistory(from, m.Last, m.Count)
 	case *wire.Batch:

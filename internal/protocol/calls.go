@@ -25,6 +25,7 @@ func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait ti
 		e.clock.ObserveDatagram(received.SentAt, socketWait)
 	} else {
 		e.linkMeter.ObserveRejected(socketWait)
+		e.handleRejected(&received)
 	}
 	for _, message := range received.Messages {
 		if _, isDecide := message.(*wire.Decide); isDecide {

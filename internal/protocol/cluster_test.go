@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
@@ -43,6 +44,7 @@ type member struct {
 type cluster struct {
 	t         *testing.T
 	keyring   *wire.Keyring
+	firstTerm *terms.Table
 	members   []member
 	clusterID string
 	seed      uint64
@@ -56,12 +58,13 @@ type cluster struct {
 
 // newCluster returns a cluster that has not run yet, with one controller for each of topologies.
 func newCluster(t *testing.T, topologies []*overlay.Topology, seed uint64) *cluster {
-	c := &cluster{t: t, keyring: wire.NewKeyring("test", topologies[0].Cluster), members: make([]member, len(topologies)), clusterID: "test", seed: seed}
+	c := &cluster{t: t, keyring: wire.NewKeyring("test"), members: make([]member, len(topologies)), clusterID: "test", seed: seed}
 	c.keyring.SetKeys([]byte("test key"))
 	for index, topology := range topologies {
 		c.members[index] = member{topology: topology, files: memfs.New(), emptyDisk: model.DiskUnused}
 		c.startMembers(model.NodeID(index))
 	}
+	c.firstTerm = terms.NewTable(c.members[0].engine.GetConfiguration())
 	return c
 }
 
@@ -76,7 +79,7 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 		started.store, started.inbox, started.unconfirmedSync, started.unconfirmedRequests = store, nil, 0, 0
 		started.engine = protocol.NewEngine(protocol.Config{
 			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
-			Horizon: recovered.Horizon, Votes: recovered.Votes, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput,
+			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput,
 		}, c.getInstant(id))
 	}
 }
@@ -133,6 +136,7 @@ func (c *cluster) applyOutput(id model.NodeID) {
 	store := c.members[id].store
 	store.BufferOutputs(c.getInstant(id), c.output.Events)
 	if store.RaisePrunedEnd(c.output.PrunedEnd); c.output.SyncSequence != 0 {
+		store.BufferSeal(c.output.Seal)
 		testutil.RequireNoError(c.t, store.AppendVotes(c.output.Horizon, c.output.Votes))
 	}
 	if c.output.RequestSequence != 0 {
@@ -191,4 +195,11 @@ func (c *cluster) stepMember(id model.NodeID) {
 		stepped.engine.HandleTimer(now, &c.output)
 		c.applyOutput(id)
 	}
+}
+
+// newEndpoint returns an endpoint that seals datagrams in the name of a controller in epoch 1.
+func (c *cluster) newEndpoint(id model.NodeID) *wire.Endpoint {
+	endpoint := wire.NewEndpoint(id, len(c.members), c.keyring, 0, 0)
+	endpoint.GetTagContext = c.firstTerm.GetTagContext
+	return endpoint
 }

@@ -24,8 +24,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/requests"
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/sealing"
 	"github.com/mistral-grid/gridpact/internal/protocol/statetransfer"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/transport"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -47,9 +49,10 @@ type Config struct {
 	Configurations []model.ConfigurationRecord
 	Authenticator  wire.Authenticator
 	History        model.History
-	// Horizon and Votes come from the vote log.
+	// Horizon, Votes and Seal come from the vote log.
 	Horizon model.Slot
 	Votes   []model.Vote
+	Seal    model.Seal
 	// Requests holds the newest stored record of each site, in any order.
 	Requests []model.RequestRecord
 	// Disk is the state of the vote log at the start. It is never model.DiskCurrent.
@@ -99,6 +102,7 @@ type Engine struct {
 	transitions *epochs.Transitions
 	submitter   *epochs.Submitter
 	distributor *distribution.Distributor
+	sealing     *sealing.Sealing
 
 	// isResumePending is set from a resume command until the next timely decision.
 	isResumePending bool
@@ -123,7 +127,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	cluster := &topology.Cluster
 	e.ctx.Governor = budget.NewGovernor(cluster.GetLink(config.ID).BudgetPerSlot)
 	var acceptor *consensus.Acceptor
-	if topology.IsAcceptor(config.ID) {
+	termTable := terms.NewTable(e.catalog.ListTermConfigurations()...)
+	if termTable.HasAcceptor(config.ID) || len(config.Votes) > 0 {
 		acceptor = consensus.NewAcceptor(topology.PreparedSetSize, config.Votes)
 	}
 	ctx := &e.ctx
@@ -132,7 +137,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.decisions = decisions.New(ctx, topology, config.History)
 	e.schedule = schedule.New(ctx, e.decisions)
 	e.decisions.SetLastOutput(config.LastOutput)
-	e.log = votelog.New(ctx, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
+	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
+	e.restoreTerms(&config)
 	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()
 
@@ -163,6 +169,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.transitions = epochs.NewTransitions(e.epochs)
 	e.submitter = epochs.NewSubmitter(ctx, e.schedule, e.epochs)
 	e.distributor = distribution.New(ctx, e.schedule, e.catalog, e.epochs)
+	e.sealing = sealing.New(ctx, e.schedule, e.log, e.epochs, e.clock.IsVerifiedAt)
 	e.decisions.FindTopology, e.decisions.FindTopologyByHash = e.epochs.FindTopology, e.epochs.FindTopologyByHash
 	e.certifier.ConcludeRound, e.coordinator.SelectEpoch = e.transitions.ConcludeRound, e.transitions.SelectEpoch
 	e.clock.GetConfigurationID, e.clock.ObserveConfigurationID = e.epochs.GetConfigurationID, e.observeConfigurationID
@@ -172,7 +179,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		{&e.marker.Timers, e.marker.HandleTimer}, {&e.lease.Timers, e.lease.HandleTimer}, {&e.clock.Timers, e.clock.HandleTimer},
 		{&e.catchUp.Timers, e.catchUp.HandleTimer}, {&e.recovery.Timers, e.recovery.HandleTimer}, {&e.linkMeter.Timers, e.linkMeter.HandleTimer},
 		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer}, {&e.replicator.Timers, e.replicator.HandleTimer},
-		{&e.submitter.Timers, e.submitter.HandleTimer}, {&e.distributor.Timers, e.distributor.HandleTimer},
+		{&e.submitter.Timers, e.submitter.HandleTimer}, {&e.distributor.Timers, e.distributor.HandleTimer}, {&e.sealing.Timers, e.sealing.HandleTimer},
 	}
 	return e
 }

@@ -54,12 +54,14 @@ func (e *Engine) SubmitConfiguration(now model.Instant, change *model.Configurat
 // HandleConfigurationSync confirms the writes up to an Effects.ConfigurationSequence.
 func (e *Engine) HandleConfigurationSync(now model.Instant, sequence uint64, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()
-	e.epochs.HandleSync(sequence)
+	if e.epochs.HandleSync(sequence); e.epochs.IsSynced() {
+		e.log.HandleTermSync()
+	}
 }
 
 // observeEpoch must precede everything else that a new decision causes.
 func (e *Engine) observeEpoch(decide *wire.Decide) {
-	if !decide.IsTimely {
+	if e.sealing.ObserveState(decide.Value.Epoch); !decide.IsTimely {
 		return
 	}
 	e.epochs.ObserveTimely(decide.Slot, decide.Value.Epoch, e.log.Guard.HasFloor())
@@ -77,6 +79,7 @@ func (e *Engine) adoptConfigurations() {
 		e.decisions.AdoptTopology(topology)
 		e.schedule.AdoptTopology()
 	}
+	e.adoptTerms()
 	var pendingGroups [][]model.NodeID
 	if pending := e.epochs.GetPending(); pending != nil {
 		pendingGroups = pending.ReplicaGroups
@@ -109,7 +112,8 @@ func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.Configura
 	if isCompatible = e.epochs.ObserveConfigurationID(stated); !isCompatible {
 		e.peers.Report(from, health.ProblemConfiguration)
 	}
-	return isCompatible
+	// A refuted cluster file can have another committee, whose read would miss a horizon or a seal.
+	return isCompatible && !e.epochs.IsFileRefuted()
 }
 
 // dropUndeliverable silences a removed controller, and drops the datagrams to IDs for which the driver has no address yet.
@@ -121,7 +125,9 @@ func (e *Engine) dropUndeliverable() {
 	if pending := e.epochs.GetPending(); pending != nil {
 		size = pending.Cluster.GetSize()
 	}
-	e.ctx.Outbox = slices.DeleteFunc(e.ctx.Outbox, func(bundle step.Bundle) bool { return isRemoved || int(bundle.To) >= size })
+	e.ctx.Outbox = slices.DeleteFunc(e.ctx.Outbox, func(bundle step.Bundle) bool {
+		return isRemoved && !e.isFormerAcceptorDuty(&bundle) || int(bundle.To) >= size
+	})
 }
 
 // explainConfiguration says why the configuration keeps the controller from being live, or returns "".

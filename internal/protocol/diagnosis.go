@@ -29,6 +29,8 @@ func (e *Engine) explainFence(now model.Instant) string {
 		return e.explainStepBack(slot)
 	case e.clock.IsWaitingForDisks():
 		return reasonWaitingForDisks
+	case e.isStalledInTermChange():
+		return e.explainTermChange()
 	case e.clock.AwaitsFloor():
 		return fmt.Sprintf("the controller has started, and fewer than %d acceptors have reported their horizon since", e.schedule.Topology.Quorums.GetHorizonQuorum())
 	case e.decisions.NewestDecided == 0:
@@ -82,7 +84,7 @@ func (e *Engine) explainAbstention(now model.Instant, slot model.Slot) string {
 		return fmt.Sprintf("the disk failed, and this controller does not vote until it can be written again: %v", e.log.Failure)
 	case e.log.IsStalled(now.Monotonic):
 		return fmt.Sprintf("the disk has not confirmed a sync for over %v", votelog.StalledSync)
-	case e.log.Acceptor == nil:
+	case !e.log.IsAcceptor():
 		return ""
 	case e.hasFutureVotes(now):
 		return e.explainFutureVotes(now)
@@ -93,6 +95,6 @@ func (e *Engine) explainAbstention(now model.Instant, slot model.Slot) string {
 	case !e.log.Guard.IsAboveFloor(slot):
 		return "this controller may have voted in the current slot before its start, and waits for a later one"
 	default:
-		return ""
+		return e.explainTermChange()
 	}
 }

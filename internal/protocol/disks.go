@@ -36,7 +36,7 @@ func (e *Engine) observeDecidedState(decide *wire.Decide) {
 }
 
 func (e *Engine) submitResume() (commandID uint64, err error) {
-	if !e.clock.IsWaitingForDisks() {
+	if !e.clock.IsWaitingForDisks() && !e.isStalledInTermChange() {
 		return 0, fmt.Errorf("%w: controller %d does not report that the cluster waits for acceptors with current disks; see its status", model.ErrRefused, e.ctx.ID)
 	}
 	e.isResumePending = true

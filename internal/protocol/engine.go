@@ -21,6 +21,7 @@ const leafDatagrams = 8
 // startSlot does the work of a slot boundary. Slots are skipped after a pause.
 func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.ctx.Slot = slot
+	e.enterTerm()
 	e.schedule.StartSlot()
 	e.decisions.StartSlot()
 	e.ctx.Governor.SetBudget(e.schedule.GetSendLimit())
@@ -49,6 +50,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.transitions.RetainDrafts(e.schedule.IsActive)
 	e.submitter.StartSlot()
 	e.distributor.StartSlot()
+	e.sealing.StartSlot()
 	e.log.RetireVotes(e.schedule)
 }
 
@@ -141,7 +143,7 @@ func (e *Engine) learnValue(from model.NodeID, decide *wire.Decide) bool {
 		return false
 	}
 	e.observeEpoch(decide)
-	e.log.ObserveHorizon(rounds.GetHorizon(decide.Slot, decide.Value))
+	e.log.ObserveDecidedHorizon(decide.Slot, rounds.GetHorizon(decide.Slot, decide.Value))
 	e.observeDecidedState(decide)
 	e.finishSlot(decide.Slot)
 	e.observeValue(decide)

@@ -42,7 +42,7 @@ func TestWakingControllerDoesNotAnswerFromStaleState(t *testing.T) {
 func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 	c := startCluster(t)
 	now := c.getInstant(0)
-	fetch := wire.NewEndpoint(1, clusterSize, c.keyring, 0, 0).Seal(0, now.Wall, &wire.Fetch{Last: model.GetSlot(now.Wall), Count: 4})
+	fetch := c.newEndpoint(1).Seal(0, now.Wall, &wire.Fetch{Last: model.GetSlot(now.Wall), Count: 4})
 	forged := slices.Clone(fetch)
 	forged[len(forged)-1]++
 	expected := c.getStatus(0).Counters

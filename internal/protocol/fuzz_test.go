@@ -147,7 +147,7 @@ func (s *script) injectMessage(receiver model.NodeID) {
 	if definition, isRoster := message.Interface().(*wire.Roster); isRoster && s.readInt(4) > 0 {
 		definition.Digest = s.members[0].topology.Initial.Digest
 	}
-	sender := wire.NewEndpoint(s.readNodeID(), clusterSize, s.keyring, 0, 0)
+	sender := s.newEndpoint(s.readNodeID())
 	s.deliverDatagram(receiver, sender.Seal(receiver, launchTime+s.elapsed, message.Interface().(wire.Message)))
 }
 

@@ -36,7 +36,7 @@ func TestOutputThatIsNewerThanEveryVoteContinuesWithTheBlocksOfTheNewestVote(t *
 func (c *cluster) deliverMessage(message wire.Message, receivers ...model.NodeID) {
 	for _, id := range receivers {
 		sender := (id + 1) % model.NodeID(len(c.members))
-		c.deliverDatagram(id, wire.NewEndpoint(sender, len(c.members), c.keyring, 0, 0).Seal(id, c.getInstant(sender).Wall, message))
+		c.deliverDatagram(id, c.newEndpoint(sender).Seal(id, c.getInstant(sender).Wall, message))
 	}
 }
 

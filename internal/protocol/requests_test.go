@@ -106,7 +106,7 @@ func TestConflictingDecisionIsCountedAndChangesNothing(t *testing.T) {
 	}
 	c.runFor(time.Second)
 	now, slot, other := c.getInstant(0), c.getStatus(0).Output.Slot, model.Proposal{Kilowatts: 900, Present: true}
-	endpoint := wire.NewEndpoint(1, clusterSize, c.keyring, 0, 0)
+	endpoint := c.newEndpoint(1)
 	c.deliverDatagram(0, endpoint.Seal(0, now.Wall, &wire.Decide{Slot: slot, Round: 2, Value: model.Value{Proposal: other, Roster: c.members[0].topology.Initial.ID}}))
 	c.deliverDatagram(0, endpoint.Seal(0, now.Wall, &wire.Batch{Runs: []wire.DecisionRun{{Last: slot, Count: 1, Decision: model.Decision{Proposal: other}}}}))
 	if decision, _ := c.members[0].store.GetDecision(slot); decision.Kilowatts != 700 || c.getStatus(0).Counters.ConflictingDecisions != 2 {

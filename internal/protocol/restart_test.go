@@ -131,7 +131,7 @@ func TestNobodyActsInASlotAgainAfterAllClocksGoBack(t *testing.T) {
 		})
 		c.runFor(2 * clock.Validity)
 		propose := &wire.Propose{Slot: c.getStatus(0).Slot, Ballot: consensus.GetGatheredBallot(100), IsReproposal: true, Value: model.Value{Roster: c.members[0].topology.Initial.ID}}
-		c.deliverDatagram(0, wire.NewEndpoint(1, size, c.keyring, 0, 0).Seal(0, c.getInstant(1).Wall, propose))
+		c.deliverDatagram(0, c.newEndpoint(1).Seal(0, c.getInstant(1).Wall, propose))
 		c.runFor(time.Second)
 		if status := c.getStatus(0); status.Slot > lastSlot || status.VotingProblem == "" {
 			t.Errorf("restarts=%t: slot=%d voting problem=%q, expected an acceptor that waits for slot %d", restarts, status.Slot, status.VotingProblem, lastSlot)

@@ -55,7 +55,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	if slices.Contains(status.Coordinators, e.ctx.ID) {
 		status.Roles = append(status.Roles, model.RoleCoordinator)
 	}
-	if e.log.Acceptor != nil {
+	if e.log.Terms.Find(status.Slot).IsAcceptor(e.ctx.ID) {
 		status.Roles = append(status.Roles, model.RoleAcceptor)
 	}
 	if !e.schedule.GetLayout(status.Slot).GetPosition(e.ctx.ID).IsLeaf() || slices.Contains(roles.Heads, e.ctx.ID) ||

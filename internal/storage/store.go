@@ -43,6 +43,8 @@ type Recovered struct {
 	// Votes holds the last vote of each slot, in ascending slot order. It can include slots that are
 	// decided or past retention, and always includes the newest accepted vote that has an output state.
 	Votes []model.Vote
+	// Seal is the last one appended, or zero.
+	Seal model.Seal
 	// Disk is model.DiskEmpty without a vote log, model.DiskLost with one that is corrupt before its last append, and otherwise
 	// model.DiskUnconfirmed. Every Open reports the first two until AppendVotes has been called.
 	Disk model.DiskState

@@ -28,6 +28,7 @@ const (
 	kindOutput
 	// kindAdoptedVote is a kindVoteWithOutput with model.Vote.IsAdopted.
 	kindAdoptedVote
+	kindSeal
 )
 
 // voteEntry is one record of the vote log. Its checksum is valid without its neighbours.
@@ -60,7 +61,7 @@ func decodeVoteEntry(block []byte, index uint32) (voteEntry, bool) {
 		index: index, generation: byteOrder.Uint32(block), batchStart: byteOrder.Uint32(block[4:]), batchEnd: byteOrder.Uint32(block[8:]),
 		kind: entryKind(block[59]), payload: [payloadSizeBytes]byte(block[12:]),
 	}
-	return entry, entry.kind >= kindHorizon && entry.kind <= kindAdoptedVote && entry.batchStart <= index && index < entry.batchEnd
+	return entry, entry.kind >= kindHorizon && entry.kind <= kindSeal && entry.batchStart <= index && index < entry.batchEnd
 }
 
 // appendVoteEntries appends the kinds and payloads of one batch. A batch without votes has one entry, for the horizon.
@@ -116,7 +117,7 @@ func appendOutputEntries(entries []voteEntry, output model.OutputState, epoch mo
 
 // getHorizon returns 0 for an entry that has none.
 func (e *voteEntry) getHorizon() model.Slot {
-	if e.kind == kindOutput {
+	if e.kind == kindOutput || e.kind == kindSeal {
 		return 0
 	}
 	return model.Slot(byteOrder.Uint64(e.payload[:]))

@@ -50,6 +50,9 @@ type voteLog struct {
 	votes      map[model.Slot]model.Vote
 	// retainedSlot is the slot whose vote is kept only for its output state, or 0.
 	retainedSlot model.Slot
+	// isSealBuffered is set until an append has taken seal.
+	seal           model.Seal
+	isSealBuffered bool
 }
 
 func (l *voteLog) getPath(generation uint32) string {
@@ -71,7 +74,7 @@ func (l *voteLog) appendVotes(horizon model.Slot, votes []model.Vote) error {
 		l.votes[vote.Slot] = vote
 	}
 	l.votesMutex.Unlock()
-	l.entries = appendVoteEntries(l.entries[:0], l.horizon, votes)
+	l.entries = l.appendSealEntry(appendVoteEntries(l.entries[:0], l.horizon, votes), false)
 	switch {
 	case l.failure != nil:
 		return l.failure
@@ -149,7 +152,7 @@ func (l *voteLog) writeBatch(entries []voteEntry, paddedEntries int) error {
 func (l *voteLog) startGeneration() []voteEntry {
 	l.generation++
 	l.nextIndex = 0
-	return appendVoteEntries(nil, l.horizon, l.listVotes())
+	return l.appendSealEntry(appendVoteEntries(nil, l.horizon, l.listVotes()), true)
 }
 
 func (l *voteLog) compactLog() error {

@@ -109,7 +109,7 @@ func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
 		l.replayEntries(older.entries)
 	}
 	l.replayEntries(newer.entries)
-	recovered.Horizon, recovered.Votes = l.horizon, l.listVotes()
+	recovered.Horizon, recovered.Votes, recovered.Seal = l.horizon, l.listVotes(), l.seal
 	return recovered
 }
 
@@ -118,6 +118,8 @@ func (l *voteLog) replayEntries(entries []voteEntry) {
 		l.horizon = max(l.horizon, entries[index].getHorizon())
 		if vote, isComplete := decodeVote(entries[index:]); isComplete {
 			l.votes[vote.Slot] = vote
+		} else if entries[index].kind == kindSeal {
+			l.seal = decodeSeal(entries[index].payload[:])
 		}
 	}
 }

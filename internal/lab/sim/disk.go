@@ -86,6 +86,7 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 	if config.Requests, config.Disk = recovered.Requests, recovered.Disk; !host.disk.hasUsedToken {
 		config.Disk = model.DiskUnused
 	}
+	config.Seal = recovered.Seal
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
@@ -155,6 +156,7 @@ func (s *shard) reportDiskFailure(host *controller) {
 
 func (s *shard) requestSync(host *controller) {
 	host.disk.hasUsedToken = true
+	host.process.writer.store.BufferSeal(s.output.Seal)
 	waiting := &host.process.writer.waiting
 	waiting.sequence, waiting.horizon = s.output.SyncSequence, max(waiting.horizon, s.output.Horizon)
 	waiting.votes = append(waiting.votes, s.output.Votes...)

@@ -44,7 +44,7 @@ type Catalog struct {
 	fileTopology *overlay.Topology
 	// committed is ascending by epoch, and can have gaps.
 	committed []*Item
-	// pending is nil, or of a later epoch than all committed items.
+	// pending is nil, or of a later epoch than all items in committed. It is committed itself while it is scheduled.
 	pending *Item
 }
 
@@ -111,7 +111,7 @@ func (c *Catalog) FindByHash(hash model.ConfigurationHash) *Item {
 func (c *Catalog) AddItem(item *Item) (isNew bool) {
 	index, found := c.searchEpoch(item.Epoch)
 	switch {
-	case found || !item.IsCommitted && (index < len(c.committed) || c.pending != nil && c.pending.Hash == item.Hash):
+	case found || !item.IsCommitted && (index < len(c.committed) || c.pending != nil && (c.pending.Hash == item.Hash || c.pending.IsCommitted)):
 		return false
 	case !item.IsCommitted:
 		c.pending = item

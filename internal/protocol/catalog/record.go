@@ -34,6 +34,8 @@ type document struct {
 	Cluster       model.Cluster
 	LinkIndexes   []int
 	ReplicaGroups [][]model.NodeID
+	Term          model.TermID `json:",omitempty"`
+	TermFirstSlot model.Slot   `json:",omitempty"`
 }
 
 func computeHash(body []byte) model.ConfigurationHash {
@@ -45,7 +47,7 @@ func computeHash(body []byte) model.ConfigurationHash {
 func encodeBody(configuration *model.Configuration) []byte {
 	encoded := document{
 		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
-		Cluster: configuration.Cluster, ReplicaGroups: configuration.ReplicaGroups,
+		Cluster: configuration.Cluster, ReplicaGroups: configuration.ReplicaGroups, Term: configuration.Term, TermFirstSlot: configuration.TermFirstSlot,
 	}
 	// Equal cluster files must have equal hashes, and JSON tells an empty list from nil.
 	policy := &encoded.Cluster.Policy
@@ -88,7 +90,7 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 		return nil, fmt.Errorf("configuration record: %w", err)
 	}
 	return &model.Configuration{
-		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, ReplicaGroups: decoded.ReplicaGroups,
+		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, ReplicaGroups: decoded.ReplicaGroups, Term: decoded.Term, TermFirstSlot: decoded.TermFirstSlot,
 		ConfigurationContent: model.ConfigurationContent{Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author},
 		IsCommitted:          record[1] == 1, StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])),
 	}, nil

@@ -63,7 +63,7 @@ type Certifier struct {
 	// CertifyCensus returns the census that a certificate carries, given the merged one. By default it carries none.
 	CertifyCensus func(anchor *decisions.Entry, merged shedding.Census) shedding.Census
 	// ConcludeRound is that of epochs.Transitions. It is called only for an anchor that names a change of the configuration.
-	ConcludeRound func(anchor *decisions.Entry, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState
+	ConcludeRound func(anchor *decisions.Entry, target model.Slot, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState
 }
 
 // NewCertifier returns a certifier that drafts within the guard of log.

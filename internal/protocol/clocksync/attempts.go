@@ -50,7 +50,7 @@ type attempts struct {
 // left. The random part keeps controllers that started together from renewing together.
 func (s *Synchronizer) drawRenewalMargin() time.Duration {
 	margin := clock.Validity - clock.RefreshAge
-	if s.log.Acceptor == nil {
+	if !s.isAcceptor {
 		margin /= 3
 	}
 	return margin + s.ctx.DrawDuration(clock.RefreshAge/4)
@@ -73,12 +73,12 @@ func (s *Synchronizer) getRoundTrip() time.Duration {
 
 // getServiceTime returns the time in which half of the committee's budget answers probeCount probes.
 func (s *Synchronizer) getServiceTime(probeCount int) time.Duration {
-	return 2 * model.SlotDuration * time.Duration(probeCount) / time.Duration(len(s.schedule.Topology.Committee)*s.schedule.GetTiming().Core.Budget)
+	return 2 * model.SlotDuration * time.Duration(probeCount) / time.Duration(len(s.term.Committee)*s.schedule.GetTiming().Core.Budget)
 }
 
 // isOwnTurn holds in one of at least minPeriod slots. If all controllers probe in their turns, that takes an eighth of the committee's budget.
 func (s *Synchronizer) isOwnTurn(minPeriod model.Slot) bool {
-	committeeSize := len(s.schedule.Topology.Committee)
+	committeeSize := len(s.term.Committee)
 	period := 1 + model.GetSlot(4*s.getServiceTime(s.schedule.Topology.Cluster.CountMembers()+committeeSize*committeeSize/2))
 	return (s.ctx.Slot+model.Slot(s.tokenSalt>>32))%max(period, minPeriod) == 0
 }
@@ -105,7 +105,7 @@ func (s *Synchronizer) StartSlot() {
 // HandleTimer sends the probes that are due.
 func (s *Synchronizer) HandleTimer(step.Timer) {
 	switch {
-	case s.log.Acceptor != nil && (s.isSearching() || s.isRenewalDue()):
+	case s.isAcceptor && (s.isSearching() || s.isRenewalDue()):
 		s.startOwnRead()
 	case s.isSearching():
 		if s.ctx.Instant.Monotonic-s.attemptedAt >= s.getSearchDelay() {
@@ -170,7 +170,7 @@ func (s *Synchronizer) isCheckDue() bool {
 		// A longer delay has the same symptom, so the period doubles as it lasts. Other factors would move the controller's turn.
 		period = min(period, minCheckPeriod<<bits.Len(uint(s.implausibleTimestampCount)/uint(maxCheckPeriod)))
 	}
-	if s.log.Acceptor != nil {
+	if s.isAcceptor {
 		period /= minCheckPeriod
 	}
 	return (s.isCheckPending || s.schedule.IsStalled() || s.ctx.Backoff.GetLevel() == backoff.MaxLevel) && s.isOwnTurn(period)

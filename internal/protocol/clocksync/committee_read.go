@@ -58,7 +58,7 @@ func (s *Synchronizer) isProbeDue(target *member, since time.Duration) bool {
 // committeeRead is an acceptor's rolling poll of the committee. It runs while there are waiters.
 type committeeRead struct {
 	waiters []waiter
-	// members is indexed like Topology.Committee.
+	// members is indexed like the committee.
 	members []member
 	cursor  int
 }
@@ -77,7 +77,9 @@ func (s *Synchronizer) takeOwnSample() sample {
 // HandleProbe answers a probe, if the controller is an acceptor.
 func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 	switch {
-	case s.log.Acceptor == nil:
+	case !s.matchTerm(probe.Term):
+		s.answerOtherTerm(from, probe)
+	case !s.isAcceptor || probe.IsTermQuery:
 	case probe.ForCommittee:
 		added := waiter{id: from, token: probe.Token, arrivedAt: s.ctx.Instant.Monotonic, requestsFloor: probe.RequestsFloor}
 		s.addWaiter(added)
@@ -87,14 +89,14 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 			s.replyToDependent(added, reading{horizon: s.log.Horizon})
 		}
 	default:
-		if index := slices.Index(s.schedule.Topology.Committee, from); index >= 0 && s.read.members != nil {
+		if index := slices.Index(s.term.Committee, from); index >= 0 && s.read.members != nil {
 			s.read.members[index].unansweredCount = 0
 		}
 		if probe.IsWaitingForDisks {
 			s.reportedDiskWaitUntil = s.ctx.Instant.Monotonic + diskWaitValidity
 		}
 		own := s.takeOwnSample()
-		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Horizon: own.horizon, Origin: own.origin})
+		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Horizon: own.horizon, Origin: own.origin, Seal: s.log.GetSeal()})
 	}
 }
 
@@ -108,7 +110,7 @@ func (s *Synchronizer) getProbeInterval() time.Duration {
 	if s.log.Guard.HasFloor() && s.IsVerifiedAt(s.ctx.Instant) && !s.schedule.IsStalled() {
 		stretched = max(stretched, model.SlotDuration/time.Duration(max(1, s.schedule.GetSpareBudget(s.ctx.ID))))
 	}
-	return max(interval, min(stretched, probeTimeout/time.Duration(2*len(s.schedule.Topology.Committee))))
+	return max(interval, min(stretched, probeTimeout/time.Duration(2*len(s.term.Committee))))
 }
 
 // probeCommittee sends the next probe to a member that has not answered since the oldest waiter arrived.
@@ -124,7 +126,7 @@ func (s *Synchronizer) probeCommittee() {
 	}
 	interval := s.getProbeInterval()
 	if !s.probeNextMember(s.isPreferredMember) && s.needsAllMembers() {
-		s.probeNextMember(func(index int) bool { return !canWait || !s.schedule.IsBusyRoot(s.schedule.Topology.Committee[index]) })
+		s.probeNextMember(func(index int) bool { return !canWait || !s.schedule.IsBusyRoot(s.term.Committee[index]) })
 		// These are spread over the slot, so that budget is left for the next read when the missing member answers.
 		interval = max(interval, 4*model.SlotDuration/time.Duration(s.schedule.GetOwnPath().Budget))
 	}
@@ -134,7 +136,7 @@ func (s *Synchronizer) probeCommittee() {
 // isPreferredMember reports whether the member at index is neither busy nor probably down, and has a vote log.
 // One without is probed again in every slot, which must not keep the others from their turn.
 func (s *Synchronizer) isPreferredMember(index int) bool {
-	id := s.schedule.Topology.Committee[index]
+	id := s.term.Committee[index]
 	members, _ := s.decisions.GetNewestRoster()
 	return id == s.ctx.ID || !s.read.members[index].isSilent() && s.read.members[index].disk.State.HasVoteLog() && members.Lists(id) && !s.schedule.IsBusyRoot(id)
 }
@@ -148,7 +150,7 @@ func (s *Synchronizer) needsAllMembers() bool {
 			preferredCount++
 		}
 	}
-	return preferredCount < s.schedule.Topology.Quorums.GetHorizonQuorum() || slices.ContainsFunc(read.waiters, s.isOwnWaiter)
+	return preferredCount < s.term.Quorums.GetHorizonQuorum() || slices.ContainsFunc(read.waiters, s.isOwnWaiter)
 }
 
 // probeNextMember probes the next member that is due and whose index isEligible. It reports whether there was one.
@@ -156,18 +158,18 @@ func (s *Synchronizer) probeNextMember(isEligible func(index int) bool) bool {
 	read := &s.read
 	for range read.members {
 		read.cursor = (read.cursor + 1) % len(read.members)
-		target, id := &read.members[read.cursor], s.schedule.Topology.Committee[read.cursor]
+		target, id := &read.members[read.cursor], s.term.Committee[read.cursor]
 		if id != s.ctx.ID && s.isProbeDue(target, read.waiters[0].arrivedAt) && isEligible(read.cursor) {
 			target.unansweredCount++
 			target.probedAt = s.ctx.Instant.Monotonic
-			return s.ctx.Send(id, budget.Probe, &wire.Probe{Token: s.createToken(), IsWaitingForDisks: s.hasObservedDiskWait()})
+			return s.ctx.Send(id, budget.Probe, &wire.Probe{Term: s.term.ID, Token: s.createToken(), IsWaitingForDisks: s.hasObservedDiskWait()})
 		}
 	}
 	return false
 }
 
 func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
-	read, index, now := &s.read, slices.Index(s.schedule.Topology.Committee, from), s.ctx.Instant
+	read, index, now := &s.read, slices.Index(s.term.Committee, from), s.ctx.Instant
 	if index < 0 || read.members == nil || read.members[index].hasAnswered && read.members[index].sentAt > answer.sentAt {
 		return
 	}
@@ -198,7 +200,7 @@ func (s *Synchronizer) recordConflict(source *member) {
 			agreeingCount++
 		}
 	}
-	if agreeingCount < s.schedule.Topology.Quorums.Majority {
+	if agreeingCount < s.term.Quorums.Majority {
 		s.expected, s.HasUnhandledReading = reading, true
 	}
 }
@@ -207,7 +209,7 @@ func (s *Synchronizer) recordConflict(source *member) {
 func (s *Synchronizer) ListWrongClocks() (ids []model.NodeID) {
 	for index, answer := range s.read.members {
 		if answer.hasWrongClock && s.ctx.Instant.Monotonic-answer.sentAt < clock.Validity {
-			ids = append(ids, s.schedule.Topology.Committee[index])
+			ids = append(ids, s.term.Committee[index])
 		}
 	}
 	return ids

@@ -19,7 +19,7 @@ const (
 
 // observeDisks takes the answers so far of the acceptor's own read, which began at the monotonic time since.
 func (s *Synchronizer) observeDisks(tally *consensus.DiskTally, since time.Duration) {
-	quorums, monotonic := s.schedule.Topology.Quorums, s.ctx.Instant.Monotonic
+	quorums, monotonic := s.term.Quorums, s.ctx.Instant.Monotonic
 	if s.log.GetDiskStatus().State == model.DiskUnused && tally.ShowsFirstStart(quorums) {
 		s.log.FinishCatchUp(consensus.Predecessor{}, model.DiskCurrent)
 	}
@@ -32,7 +32,7 @@ func (s *Synchronizer) observeDisks(tally *consensus.DiskTally, since time.Durat
 }
 
 func (s *Synchronizer) isDiskReadDue() bool {
-	return s.log.Acceptor != nil && s.log.GetDiskStatus().State != model.DiskCurrent && s.schedule.IsStalled() && s.ctx.Instant.Monotonic-s.attemptedAt >= diskReadPeriod
+	return s.isAcceptor && s.log.GetDiskStatus().State != model.DiskCurrent && s.schedule.IsStalled() && s.ctx.Instant.Monotonic-s.attemptedAt >= diskReadPeriod
 }
 
 func (s *Synchronizer) hasObservedDiskWait() bool {

@@ -12,11 +12,11 @@ import (
 
 // probeAcceptor sends one probe to a random acceptor. A dependent asks for the committee's result, and an acceptor for that member's clock.
 func (s *Synchronizer) probeAcceptor() {
-	if s.probedAt, s.isCheckPending = s.ctx.Instant.Monotonic, false; s.log.Acceptor == nil {
+	if s.probedAt, s.isCheckPending = s.ctx.Instant.Monotonic, false; !s.isAcceptor {
 		s.attemptedAt = s.probedAt
 	}
 	s.unansweredCount++
-	s.ctx.Send(s.chooseAcceptor(), budget.Probe, &wire.Probe{Token: s.createToken(), ForCommittee: s.log.Acceptor == nil, RequestsFloor: !s.log.Guard.HasFloor()})
+	s.ctx.Send(s.chooseAcceptor(), budget.Probe, &wire.Probe{Term: s.term.ID, Token: s.createToken(), ForCommittee: !s.isAcceptor, RequestsFloor: !s.log.Guard.HasFloor()})
 }
 
 // chooseAcceptor takes the acceptors in turn, so that a dead or faulty one is not asked twice before the others.
@@ -29,7 +29,7 @@ func (s *Synchronizer) chooseAcceptor() (id model.NodeID) {
 		}
 	}
 	if s.targets == nil {
-		s.targets = slices.Clone(s.schedule.Topology.Committee)
+		s.targets = slices.Clone(s.term.Committee)
 		s.ctx.Random.Shuffle(len(s.targets), func(a, b int) { s.targets[a], s.targets[b] = s.targets[b], s.targets[a] })
 	}
 	members, _ := s.decisions.GetNewestRoster()
@@ -49,16 +49,21 @@ func (s *Synchronizer) createToken() uint64 { return s.tokenSalt + uint64(s.ctx.
 func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 	reply.SyncDuration, reply.HasDiskFailed = s.log.GetSlowSync(s.ctx.Instant.Monotonic), s.log.Failure != nil
 	reply.Disk, reply.IsWaitingForDisks = s.log.GetDiskStatus(), s.IsWaitingForDisks()
-	reply.Configuration = s.GetConfigurationID()
+	reply.Configuration, reply.Term = s.GetConfigurationID(), s.term.ID
 	s.ctx.Reply(to, budget.Reply, reply)
 }
 
 // HandleProbeReply takes an acceptor's reply. It ignores one that answers no recent probe of this run.
 func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeReply) {
-	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
-	if sentAt < max(monotonic-probeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.schedule.Topology.IsAcceptor(from) || !s.ObserveConfigurationID(from, reply.Configuration) {
+	if !s.matchTerm(reply.Term) {
+		s.ObserveConfigurationID(from, reply.Configuration)
 		return
 	}
+	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
+	if sentAt < max(monotonic-probeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.term.IsAcceptor(from) || !s.ObserveConfigurationID(from, reply.Configuration) {
+		return
+	}
+	s.log.RestoreSeal(reply.Seal)
 	if s.repliedAt = monotonic; reply.SyncDuration > 0 || reply.HasDiskFailed {
 		s.LastDiskReport = DiskReport{from, reply.SyncDuration, reply.HasDiskFailed, monotonic}
 	}
@@ -66,7 +71,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 	// The wire rounds Time and Width down to microseconds.
 	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)
-	if s.log.Acceptor != nil {
+	if s.isAcceptor {
 		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
 	} else if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock {
 		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}

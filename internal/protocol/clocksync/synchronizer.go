@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -52,6 +53,11 @@ type Synchronizer struct {
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
 	log       *votelog.Log
+	// term is the one whose committee is read. isAcceptor is set if that includes this controller.
+	term       *terms.Term
+	isAcceptor bool
+	// termQuerySlot is the slot of the last probe that only stated the term.
+	termQuerySlot model.Slot
 	verifier
 	attempts
 	read       committeeRead
@@ -72,6 +78,7 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *
 	s := &Synchronizer{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, log: log, tokenSalt: ctx.Random.Uint64(), startedAt: ctx.Instant.Monotonic}
 	s.GetConfigurationID = func() wire.ConfigurationID { return wire.ConfigurationID{} }
 	s.ObserveConfigurationID = func(model.NodeID, wire.ConfigurationID) bool { return true }
+	s.term, s.isAcceptor = log.Terms.GetCurrent(), log.IsAcceptor()
 	s.expectWallClock(ctx.Instant)
 	s.bound, _ = s.getAgreedBounds()
 	s.renewalMargin = s.drawRenewalMargin()
@@ -84,7 +91,7 @@ func (s *Synchronizer) getAgreedBounds() (bound, targetBound time.Duration) {
 	topology := s.schedule.Topology
 	members, _ := s.decisions.GetNewestRoster()
 	slot := model.GetSlot(s.ctx.Now)
-	if bound = topology.GetClockBound(slot, members, s.ctx.ID); s.log.Acceptor == nil || len(topology.Committee) == topology.Cluster.CountMembers() {
+	if bound = topology.GetClockBound(slot, members, s.ctx.ID); !s.isAcceptor || len(topology.Committee) == topology.Cluster.CountMembers() {
 		return bound, bound
 	}
 	return bound, bound - topology.GetTree(slot, members).Timing.Hop - overlay.SkewAllowance
@@ -114,7 +121,7 @@ func (s *Synchronizer) GetKnownHorizon() model.Slot { return max(s.reportedHoriz
 
 // AwaitsFloor reports whether a controller outside the committee has not read the horizon yet.
 // It takes no lease meanwhile, so that it can coordinate within a second of becoming live.
-func (s *Synchronizer) AwaitsFloor() bool { return s.log.Acceptor == nil && !s.log.Guard.HasFloor() }
+func (s *Synchronizer) AwaitsFloor() bool { return !s.isAcceptor && !s.log.Guard.HasFloor() }
 
 // GetStartSlot implements lease.Clock.
 func (s *Synchronizer) GetStartSlot() model.Slot {

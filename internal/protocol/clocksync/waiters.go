@@ -33,7 +33,7 @@ func (s *Synchronizer) startOwnRead() {
 func (s *Synchronizer) addWaiter(added waiter) {
 	read := &s.read
 	if read.members == nil {
-		read.members, read.cursor = make([]member, len(s.schedule.Topology.Committee)), slices.Index(s.schedule.Topology.Committee, s.ctx.ID)
+		read.members, read.cursor = make([]member, len(s.term.Committee)), slices.Index(s.term.Committee, s.ctx.ID)
 	}
 	// The controller's own read is never restarted: it can take longer than one slot's budget.
 	if s.isOwnWaiter(added) && !slices.ContainsFunc(read.waiters, s.isOwnWaiter) || !s.isOwnWaiter(added) && len(read.waiters) < maxWaiters {
@@ -60,7 +60,7 @@ func (s *Synchronizer) summarizeSamples(since time.Duration) (result reading, in
 			add(answer.sample)
 		}
 	}
-	result.hasHorizon = s.log.IsHorizonReadComplete(s.schedule.Topology.Quorums, &result.disks)
+	result.hasHorizon = s.log.IsHorizonReadComplete(s.term.Quorums, &result.disks)
 	return result, intervals, count
 }
 
@@ -84,7 +84,7 @@ func (s *Synchronizer) serveWaiters() {
 func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	result, intervals, count := s.summarizeSamples(w.arrivedAt)
 	s.observeDisks(&result.disks, w.arrivedAt)
-	interval, found := clock.FindAgreement(intervals, s.schedule.Topology.Quorums.Majority)
+	interval, found := clock.FindAgreement(intervals, s.term.Quorums.Majority)
 	if !found {
 		return false
 	}
@@ -95,7 +95,7 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	// A wide frame can verify a clock that some of its members refute. Only the other answers show whether a majority does.
 	offset := s.ctx.Instant.Wall - monotonic
 	agreeing := slices.DeleteFunc(intervals, func(answer clock.Interval) bool { return !answer.Widen(overlay.ClockTolerance).Contains(offset) })
-	isFinal := s.isSufficient(&result.frame) && len(agreeing) >= s.schedule.Topology.Quorums.Majority || count == memberCount || monotonic-w.arrivedAt > timeout
+	isFinal := s.isSufficient(&result.frame) && len(agreeing) >= s.term.Quorums.Majority || count == memberCount || monotonic-w.arrivedAt > timeout
 	if isFinal || s.isSearching() {
 		s.adoptReading(&result)
 	}

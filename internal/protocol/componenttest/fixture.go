@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -130,5 +131,7 @@ func (f *Fixture) NewLogWithoutFloor() *votelog.Log {
 	if f.Topology.IsAcceptor(f.ID) {
 		acceptor = consensus.NewAcceptor(f.Topology.PreparedSetSize, nil)
 	}
-	return votelog.New(f.Context, acceptor, 0, model.DiskStatus{HasData: true})
+	configuration := &model.Configuration{Epoch: 1, ConfigurationContent: model.ConfigurationContent{Cluster: f.Topology.Cluster}}
+	configuration.Cluster.Committee = f.Topology.Committee
+	return votelog.New(f.Context, terms.NewTable(configuration), acceptor, 0, model.DiskStatus{HasData: true})
 }

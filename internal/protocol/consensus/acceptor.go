@@ -44,6 +44,9 @@ func NewAcceptor(preparedSetSize int, votes []model.Vote) *Acceptor {
 	return a
 }
 
+// SetPreparedSetSize sets the number of coordinators of PreparedBallot for the following calls of HandleProposal.
+func (a *Acceptor) SetPreparedSetSize(size int) { a.preparedSetSize = size }
+
 func (a *Acceptor) getInstance(slot model.Slot) *instance {
 	state := a.instances[slot]
 	if state == nil {

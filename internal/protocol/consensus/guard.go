@@ -36,5 +36,8 @@ func (g *Guard) IsAboveFloor(slot model.Slot) bool { return g.hasFloor && slot >
 // RaiseHorizon records proof that a quorum has stored horizon.
 func (g *Guard) RaiseHorizon(horizon model.Slot) { g.horizon = max(g.horizon, horizon) }
 
+// LimitHorizon drops the proof for the slots after limit, because another committee must store their horizon.
+func (g *Guard) LimitHorizon(limit model.Slot) { g.horizon = min(g.horizon, limit) }
+
 // Permits reports whether the controller may promise, vote or coordinate in slot.
 func (g *Guard) Permits(slot model.Slot) bool { return g.IsAboveFloor(slot) && slot <= g.horizon }

@@ -168,8 +168,8 @@ func (t *Table) HasSteadyOutput(slot model.Slot, kilowatts uint32) bool {
 		if entry == nil || !entry.Record.HasOutput || entry.Record.OutputKilowatts != kilowatts || earlier == oldest && entry.Level == 0 {
 			return false
 		}
-		// A new epoch changes the shares.
-		if epoch := entry.Value.Epoch; epoch.Stage == model.StageStarting && epoch.Since > oldest {
+		// A new epoch changes the shares. The first roster of a scheduled one needs the rounds of the slots before it.
+		if epoch := entry.Value.Epoch; epoch.Stage == model.StageStarting && epoch.Since > oldest || epoch.Stage == model.StageScheduled && epoch.Since-slot <= 2*(slot-oldest) {
 			return false
 		}
 	}

@@ -1,7 +1,6 @@
 package epochs
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,19 +11,18 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// checkSuccessor returns why a running cluster cannot change from current to next, or nil.
-func checkSuccessor(current, next *model.Cluster) error {
+// completeSuccessor sets the committee of next, or returns why a running cluster cannot change from current to next.
+func completeSuccessor(current, next *model.Cluster) error {
 	switch index := slices.IndexFunc(current.Removed, next.IsMember); {
 	case next.GetSize() < current.GetSize():
 		return fmt.Errorf("the configuration has %d ids, expected at least the %d in force: a removed controller keeps its id", next.GetSize(), current.GetSize())
 	case index >= 0:
 		return fmt.Errorf("controller %d was removed, and an id is never reused; add the site under a new id", current.Removed[index])
-	case next.MaxFaults != current.MaxFaults || !slices.Equal(next.Committee, current.Committee):
-		return errors.New("this build cannot change the committee or max_faults of a running cluster")
 	}
 	if err := next.Validate(); err != nil {
 		return err
 	}
+	next.Committee = membership.UpdateCommittee(current, next)
 	return overlay.CheckCapacity(next)
 }
 
@@ -38,22 +36,23 @@ func checkAbsences(current, next *model.Cluster, members *roster.Roster) error {
 	return nil
 }
 
-// buildSuccessor returns the configuration that follows current, or why there can be none with content. An empty committee keeps that of current.
+// buildSuccessor returns the configuration that follows current, or why there can be none with content. An empty committee keeps as much of the current one as it can.
 func buildSuccessor(current *model.Configuration, content model.ConfigurationContent, origin model.NodeID) (*catalog.Item, error) {
-	if len(content.Cluster.Committee) == 0 {
-		content.Cluster.Committee = current.Cluster.Committee
-	}
 	if content.ProtocolVersion < 1 || content.ProtocolVersion > model.ProtocolVersion {
 		return nil, fmt.Errorf("protocol_version=%d, expected 1 to %d with the build of controller %d", content.ProtocolVersion, model.ProtocolVersion, origin)
 	}
 	if len(content.Author) > model.MaxAuthorBytes {
 		return nil, fmt.Errorf("author has %d bytes, expected at most %d", len(content.Author), model.MaxAuthorBytes)
 	}
-	if err := checkSuccessor(&current.Cluster, &content.Cluster); err != nil {
+	if err := completeSuccessor(&current.Cluster, &content.Cluster); err != nil {
 		return nil, err
 	}
 	groups := membership.UpdateReplicaGroups(&current.Cluster, current.ReplicaGroups, &content.Cluster)
-	item := catalog.NewItem(model.Configuration{Epoch: current.Epoch + 1, ConfigurationContent: content, Origin: origin, ReplicaGroups: groups})
+	next := model.Configuration{Epoch: current.Epoch + 1, ConfigurationContent: content, Origin: origin, ReplicaGroups: groups, Term: model.TermID(current.Epoch)}
+	if content.Cluster.MaxFaults == current.Cluster.MaxFaults && slices.Equal(content.Cluster.Committee, current.Cluster.Committee) {
+		next.Term, next.TermFirstSlot = current.Term, current.GetTermFirstSlot()
+	}
+	item := catalog.NewItem(next)
 	// The origin runs on what its peers will read.
 	var err error
 	item.Configuration, err = catalog.ParseRecord(item.Record)

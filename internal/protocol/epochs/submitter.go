@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
@@ -59,12 +60,14 @@ func (s *Submitter) BuildItem(change *model.ConfigurationChange) (*catalog.Item,
 		return nil, fmt.Errorf("%w: the change is based on epoch=%d, expected %d, which is in force", model.ErrCommandSuperseded, change.BaseEpoch, current.Epoch)
 	case s.running != nil:
 		return nil, describeRival(s.ctx.ID)
-	case state.Stage != model.StageStable && state.Stage != model.StageStarting:
+	case state.Stage.IsPending():
 		return nil, describeRival(state.Origin)
 	}
 	item, err := buildSuccessor(current.Configuration, change.ConfigurationContent, s.ctx.ID)
 	if members, _ := s.schedule.Decisions.GetNewestRoster(); err == nil {
-		err = checkAbsences(&current.Cluster, &item.Cluster, members)
+		if err = checkAbsences(&current.Cluster, &item.Cluster, members); item.BeginsTerm() {
+			err = cmp.Or(err, checkAcceptors("present", &current.Cluster, &current.Cluster, members), checkAcceptors("new", &item.Cluster, &current.Cluster, members))
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", model.ErrRefused, err)
@@ -121,8 +124,8 @@ func (s *Submitter) UpdateResult() {
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because this controller was unreachable before any other had its configuration", model.ErrCommandExpired))
 	case running.announcedSlot != 0:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v; "+
-			"a link may be too slow for it, a build too old, or a site whose replicas change may be down together with them", model.ErrCommandExpired, preparationSlots*model.SlotDuration))
-	case state.Stage != model.StageStable && state.Stage != model.StageStarting:
+			"a link may be too slow for it, a build too old, too many acceptors down or without a verified clock, or a site whose replicas change may be down together with them", model.ErrCommandExpired, preparationSlots*model.SlotDuration))
+	case state.Stage.IsPending():
 		s.reportResult(describeRival(state.Origin))
 	case slot >= running.lastSlot:
 		s.reportResult(fmt.Errorf("%w: no slot has taken the change within %v", model.ErrCommandExpired, requestSlots*model.SlotDuration))

@@ -32,6 +32,8 @@ type Tracker struct {
 	HasUnhandledChange bool
 	// HasContradiction is set once ObserveConfigurationID has reported false.
 	HasContradiction bool
+	// NeedsPreviousTerm is set by the caller while the controller must read the output state from the previous committee.
+	NeedsPreviousTerm bool
 
 	ctx *step.Context
 	// newest is the state of newestSlot, the newest timely slot.
@@ -42,7 +44,9 @@ type Tracker struct {
 	// required is the last state for which the controller could not coordinate, in requiredSlot.
 	required     model.EpochState
 	requiredSlot model.Slot
-	topologies   map[model.ConfigurationHash]*overlay.Topology
+	// successor is the last configuration that is known to be chosen as the first of a term.
+	successor  model.Successor
+	topologies map[model.ConfigurationHash]*overlay.Topology
 	// The last write was in writtenSlot.
 	writtenSequence, syncedSequence uint64
 	writtenSlot                     model.Slot
@@ -51,6 +55,7 @@ type Tracker struct {
 // NewTracker returns a tracker that has seen no decision.
 func NewTracker(ctx *step.Context, items *catalog.Catalog) *Tracker {
 	t := &Tracker{Catalog: items, ctx: ctx, topologies: map[model.ConfigurationHash]*overlay.Topology{}}
+	t.deferNewest()
 	if committed := items.GetNewestCommitted(); committed != nil {
 		t.known = getID(committed)
 	}
@@ -169,6 +174,8 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 func (t *Tracker) commitPending() {
 	if t.newest.Stage == model.StageStarting && t.GetPending() != nil {
 		t.AddItem(t.Catalog.GetPending().BuildCommitted(t.newest.Since))
+	} else if pending := t.Catalog.GetPending(); pending != nil && !pending.IsCommitted && pending.Hash == t.successor.Hash {
+		t.AddItem(pending.BuildCommitted(t.successor.StartSlot))
 	}
 }
 
@@ -200,7 +207,10 @@ func (t *Tracker) AddItem(item *catalog.Item) {
 	if !t.Catalog.AddItem(item) {
 		return
 	}
-	if item.IsCommitted && item.Epoch >= t.known.Epoch {
+	if item == t.Catalog.GetNewestCommitted() && item.Epoch > t.GetKnownEpoch() {
+		t.deferNewest()
+	}
+	if item.IsCommitted && item.Epoch >= t.known.Epoch && item != t.Catalog.GetScheduled() {
 		t.known = getID(item)
 	}
 	t.writtenSequence, t.writtenSlot, t.HasUnhandledChange = t.writtenSequence+1, t.ctx.Slot, true
@@ -240,12 +250,16 @@ func (t *Tracker) GetNeed(isStalled bool) distribution.Need {
 	switch {
 	case t.GetKnownEpoch() > committedEpoch:
 		need.Key.Epoch, need.IsUrgent = t.GetKnownEpoch(), true
+	case t.successor.Epoch > committedEpoch && t.Catalog.GetScheduled() == nil:
+		need.Key, need.IsUrgent = wire.ConfigurationKey{Epoch: t.successor.Epoch, Hash: t.successor.Hash}, true
 	case t.ctx.Slot < t.requiredSlot+requiredSlots && t.required.GetEpoch() > committedEpoch && t.findItem(t.required) == nil:
 		if need.Key.Epoch = t.required.GetEpoch(); t.required.Stage == model.StageStarting {
 			need.Key.Hash = t.required.Hash
 		}
-	case t.newest.Stage == model.StagePreparing && t.newest.GetEpoch() == committedEpoch && t.GetPending() == nil && !isStalled:
+	case t.newest.Stage.IsPending() && t.newest.GetEpoch() == committedEpoch && t.GetPending() == nil && !isStalled:
 		need.Key, need.Announcement = wire.ConfigurationKey{Epoch: committedEpoch + 1, Hash: t.newest.Hash}, t.newest
+	case t.NeedsPreviousTerm && t.Catalog.FindCommitted(uint32(current.Term)) == nil:
+		need.Key.Epoch = uint32(current.Term)
 	case isStalled && pending != nil && slices.Contains(current.Cluster.Committee, t.ctx.ID):
 		// The roles of a stall follow the configuration in force, so all acceptors must learn whether another one has committed this.
 		need.Key.Epoch = pending.Epoch

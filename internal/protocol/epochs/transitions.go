@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -16,6 +17,8 @@ import (
 const (
 	// A change is abandoned after preparationSlots, or after holderTimeoutSlots if no controller that acknowledges has its configuration.
 	preparationSlots, holderTimeoutSlots = 480, 16
+	// checkSlots is how long a change of the committee waits for the acceptors to confirm that they are ready.
+	checkSlots = 80
 	// minStartingSlots outlasts every lease of the previous epoch. See lease.GetLastLeaseEnd.
 	minStartingSlots = roster.MaxActionDelay + 1
 	// maxDraftsPerSlot covers the certifiers of several rounds, and a few rival origins.
@@ -36,8 +39,8 @@ func NewTransitions(tracker *Tracker) *Transitions { return &Transitions{tracker
 func (t *Transitions) RetainDrafts(isActive func(model.Slot) bool) { t.drafts.Retain(isActive) }
 
 // ConcludeRound returns the state that should follow that of anchor, whose round ackCount controllers have acknowledged with readiness.
-// It adapts draft, the successor of the roster base, to that state. The result's Since is not set.
-func (t *Transitions) ConcludeRound(anchor *decisions.Entry, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState {
+// It adapts draft, the successor of the roster base for the slot target, to that state. The result's Since is not set.
+func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState {
 	state := anchor.Value.Epoch
 	topology, age := t.tracker.FindTopology(state), anchor.GetSlot()-state.Since
 	// A majority of the committee's size exceeds max_faults, so some holder of the configuration stays reachable.
@@ -46,11 +49,16 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, readiness knowledge
 	}
 	// The age is negative after the time has gone back.
 	switch isReady := readiness.HasSyncedHolder && !readiness.HasUnready; {
+	case state.Stage == model.StageScheduled:
+		return t.concludeScheduledRound(state, &topology.Cluster, target, target-anchor.GetSlot(), draft)
 	case state.Stage == model.StagePreparing && isReady:
-		if next := t.tracker.FindTopologyOf(t.tracker.Catalog.FindByHash(state.Hash)); next != nil && adaptRoster(&topology.Cluster, next, base, draft) {
+		if next := t.tracker.FindTopologyOf(t.tracker.Catalog.FindByHash(state.Hash)); next != nil && next.Term != topology.Term {
+			state.Stage = model.StageChecking
+		} else if next != nil && adaptRoster(&topology.Cluster, next, base, draft) {
 			return model.EpochState{ChangeCount: state.ChangeCount + 1, Stage: model.StageStarting, Hash: state.Hash, Origin: state.Origin}
 		}
-	case state.Stage == model.StagePreparing && (age < 0 || age >= preparationSlots || age >= holderTimeoutSlots && !readiness.HasSyncedHolder),
+	case state.Stage == model.StageChecking && (age < 0 || age >= checkSlots),
+		state.Stage == model.StagePreparing && (age < 0 || age >= preparationSlots || age >= holderTimeoutSlots && !readiness.HasSyncedHolder),
 		state.Stage == model.StageStarting && isReady && (age < 0 || age >= minStartingSlots):
 		return model.EpochState{ChangeCount: state.ChangeCount}
 	}
@@ -60,7 +68,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, readiness knowledge
 // adaptRoster makes draft the first roster of next, in which the new members are unlisted. If base still lists a member that next
 // removes, it only unlists those and reports false, because the roles of an epoch's first slot follow the roster before it.
 func adaptRoster(current *model.Cluster, next *overlay.Topology, base, draft *roster.Roster) (isFirstRoster bool) {
-	removed := roster.Set(slices.DeleteFunc(current.ListMembers(), next.Cluster.IsMember))
+	removed := listRemoved(current, &next.Cluster)
 	if slices.ContainsFunc(removed, base.Lists) {
 		draft.UnlistForTransition(removed)
 		return false
@@ -69,7 +77,16 @@ func adaptRoster(current *model.Cluster, next *overlay.Topology, base, draft *ro
 	return true
 }
 
-// HandleDraft takes a certifier's draft, or an origin's request, for an active slot.
+func listRemoved(current, next *model.Cluster) roster.Set {
+	return slices.DeleteFunc(current.ListMembers(), next.IsMember)
+}
+
+// getStartingState returns the state of the first slot of a committed configuration.
+func getStartingState(item *catalog.Item) model.EpochState {
+	return model.EpochState{ChangeCount: item.Epoch - 1, Stage: model.StageStarting, Hash: item.Hash, Origin: item.Origin, Since: item.StartSlot}
+}
+
+// HandleDraft takes a certifier's draft, or a request for the next stage, for an active slot.
 func (t *Transitions) HandleDraft(draft *wire.Draft) {
 	if draft.BaseEpoch == (model.EpochState{}) && draft.NextEpoch == draft.BaseEpoch {
 		return
@@ -96,8 +113,9 @@ type Selection struct {
 func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {
 	tracker := t.tracker
 	// An older base than a committed epoch belongs to a slot that cannot be timely, or stems from a last output after the loss of all votes.
-	if committed := tracker.Catalog.GetNewestCommitted(); committed != nil && base.GetEpoch() <= committed.Epoch && tracker.findItem(base) != committed {
-		base = model.EpochState{ChangeCount: committed.Epoch - 1, Stage: model.StageStarting, Hash: committed.Hash, Origin: committed.Origin, Since: committed.StartSlot}
+	if committed := tracker.Catalog.GetNewestCommitted(); committed != nil && base.GetEpoch() <= committed.Epoch && tracker.findItem(base) != committed &&
+		(!committed.BeginsTerm() || slot >= committed.StartSlot) {
+		base = getStartingState(committed)
 	}
 	topology := tracker.FindTopology(base)
 	if topology == nil || base.GetEpoch() < tracker.GetKnownEpoch() {
@@ -106,11 +124,16 @@ func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftI
 	}
 	selection, draft := Selection{State: base, Topology: topology, Cluster: &topology.Cluster}, &wire.Draft{}
 	for _, offered := range slices.Backward(*t.drafts.Get(slot)) {
-		if offered.ID == roster.UnknownID && offered.BaseEpoch == base && base.Stage == model.StageStable {
-			selection.State = model.EpochState{ChangeCount: base.ChangeCount, Stage: model.StagePreparing, Hash: offered.NextEpoch.Hash, Origin: offered.NextEpoch.Origin, Since: slot}
+		if offered.ID == roster.UnknownID && offered.BaseEpoch == base && offered.NextEpoch.ChangeCount == base.ChangeCount && offered.NextEpoch.Stage.IsPending() {
+			if selection.State = offered.NextEpoch; selection.State.Stage != model.StageScheduled {
+				selection.State.Since = slot
+			}
 		} else if offered.ID != roster.UnknownID && offered.ID == draftID {
 			draft = offered
 		}
+	}
+	if scheduled := tracker.Catalog.GetScheduled(); scheduled != nil && slot >= scheduled.StartSlot && base.GetEpoch() < scheduled.Epoch {
+		return t.selectScheduledEpoch(&topology.Cluster, draft)
 	}
 	drafted := tracker.FindTopology(draft.NextEpoch)
 	if draft.BaseEpoch == base && draft.NextEpoch != base && drafted != nil {

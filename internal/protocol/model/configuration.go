@@ -40,6 +40,9 @@ type Configuration struct {
 	Origin NodeID
 	// ReplicaGroups holds, for each member, the controllers that store its requests, the member first.
 	ReplicaGroups [][]NodeID
+	Term          TermID
+	// TermFirstSlot is the result of GetTermFirstSlot, or 0 in an epoch that begins its term.
+	TermFirstSlot Slot
 
 	// IsCommitted states that this is the one configuration of Epoch. It is false for a
 	// change that is being prepared, and for a cluster file that no decision has confirmed yet.
@@ -65,12 +68,20 @@ const (
 	StagePreparing
 	// StageStarting covers the first slots of an epoch, until the controllers have stored that it is committed.
 	StageStarting
+	// A change of the committee passes three more stages between StagePreparing and StageStarting. In StageChecking the
+	// acceptors of both committees confirm that they are ready. From StageSealing on, the change cannot be abandoned, and the old
+	// committee chooses the start slot. In StageScheduled, EpochState.Since is that slot.
+	StageChecking
+	StageSealing
+	StageScheduled
 	// StageCount is the number of stages.
 	StageCount
 )
 
 // GetName returns the stage as the API states it.
-func (s EpochStage) GetName() string { return [...]string{"stable", "preparing", "starting"}[s] }
+func (s EpochStage) GetName() string {
+	return [...]string{"stable", "preparing", "starting", "checking", "sealing", "scheduled"}[s]
+}
 
 // EpochState is the part of a slot's value that names its configuration. The zero value is epoch 1 without a change in progress.
 type EpochState struct {

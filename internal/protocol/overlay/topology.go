@@ -30,6 +30,7 @@ type Topology struct {
 	Cluster   model.Cluster
 	Committee []model.NodeID
 	Quorums   consensus.Quorums
+	Term      model.TermID
 	// ReplicaGroups holds, for each site, the controllers that store its requests, the site first.
 	ReplicaGroups [][]model.NodeID
 	// PreparedSetSize is the number of coordinators of consensus.PreparedBallot.
@@ -92,7 +93,7 @@ func buildTopology(configuration *model.Configuration, stride int) *Topology {
 	cluster := configuration.Cluster
 	t := &Topology{
 		Cluster: cluster, Committee: membership.GetCommittee(&cluster), Quorums: consensus.NewQuorums(cluster.CountMembers(), cluster.MaxFaults),
-		ReplicaGroups: configuration.ReplicaGroups, isAcceptor: make([]bool, cluster.GetSize()), stride: stride, hash: configuration.Hash,
+		ReplicaGroups: configuration.ReplicaGroups, isAcceptor: make([]bool, cluster.GetSize()), stride: stride, hash: configuration.Hash, Term: configuration.Term,
 	}
 	t.PreparedSetSize = t.Quorums.GetPreparedSetSize()
 	for _, id := range t.Committee {
@@ -126,11 +127,6 @@ func (t *Topology) computeDigest(layout *Layout) uint32 {
 // IsAcceptor reports whether id is in the committee.
 func (t *Topology) IsAcceptor(id model.NodeID) bool {
 	return int(id) < len(t.isAcceptor) && t.isAcceptor[id]
-}
-
-// FindCommitteeIndex returns the index of id in Committee.
-func (t *Topology) FindCommitteeIndex(id model.NodeID) (index int, found bool) {
-	return slices.Index(t.Committee, id), t.IsAcceptor(id)
 }
 
 // getCached returns the item of cache that matches, or builds it and drops the least recently built one.

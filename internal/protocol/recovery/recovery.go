@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -41,8 +42,9 @@ type Recovery struct {
 	schedule  *schedule.Schedule
 	log       *votelog.Log
 	catchUp   *catchup.CatchUp
-	// attempt is nil unless this controller leads one.
+	// attempt is nil unless this controller leads one. Its slots belong to term.
 	attempt   *consensus.RecoveryLeader
+	term      *terms.Term
 	expiresAt model.Slot
 	// cursor runs through the committee, or through all controllers while the attempt needs witnesses.
 	cursor int
@@ -76,30 +78,31 @@ func (r *Recovery) StartSlot() {
 }
 
 func (r *Recovery) startAttempt() {
-	oldest, topology := max(r.decisions.GetRetentionStart()+2*retentionMarginSlots, r.decisions.History.GetPrunedEnd()), r.schedule.Topology
+	oldest := max(r.decisions.GetRetentionStart()+2*retentionMarginSlots, r.decisions.History.GetPrunedEnd())
 	// Until a later slot is timely, the output can still come to derive from a vote in the gap that this attempt would miss.
 	candidates := slices.DeleteFunc(r.catchUp.ListOpenGaps(), func(g catchup.Gap) bool {
-		return r.schedule.IsActive(g.Last) || g.Last < oldest || g.Last > min(r.decisions.NewestTimely, r.ctx.Slot)
+		return r.schedule.IsActive(g.Last) || g.Last < oldest || g.Last > min(r.decisions.NewestTimely, r.ctx.Slot) || r.log.Terms.Find(g.Last) == nil
 	})
 	if len(candidates) == 0 {
 		return
 	}
 	chosen := candidates[r.ctx.Random.IntN(len(candidates))]
-	chosen.First = max(chosen.First, oldest)
+	r.term = r.log.Terms.Find(chosen.Last)
+	chosen.First = max(chosen.First, oldest, r.term.FirstSlot)
 	if chosen.Last >= r.ctx.Slot {
 		panic(fmt.Sprintf("recovery: gap=%+v, expected one that ends before the current slot %d", chosen, r.ctx.Slot))
 	}
 	count := chosen.GetFetchCount()
-	r.attempt = consensus.NewRecoveryLeader(topology.Quorums, topology.Cluster.CountMembers(), consensus.GetRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
+	r.attempt = consensus.NewRecoveryLeader(r.term.Quorums, r.schedule.Topology.Cluster.CountMembers(), consensus.GetRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
 	r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots
 }
 
 // HandleTimer sends the next burst to those that have not answered the current phase.
 func (r *Recovery) HandleTimer(step.Timer) {
-	attempt, committee := r.attempt, r.schedule.Topology.Committee
-	if attempt == nil {
+	if r.attempt == nil {
 		return
 	}
+	attempt, committee := r.attempt, r.term.Committee
 	request := &wire.Recover{Ballot: attempt.Ballot, First: attempt.First, Count: attempt.GetCount(), Runs: attempt.Runs}
 	receiverCount, getReceiver := len(committee), func() (model.NodeID, bool) { return committee[r.cursor], !attempt.HasReplied(committee[r.cursor]) }
 	if attempt.NeedsWitnesses() {
@@ -153,7 +156,11 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 		return
 	}
 	reply := &wire.RecoverReply{Ballot: request.Ballot}
-	if r.log.Acceptor == nil {
+	term := r.log.Terms.Find(first)
+	if term == nil || term != r.log.Terms.Find(r.heldLast) {
+		return
+	}
+	if !term.IsAcceptor(r.ctx.ID) {
 		r.ctx.Reply(from, budget.Reply, reply)
 		return
 	}
@@ -178,7 +185,7 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 // HandleReply advances the attempt that this controller leads.
 func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	attempt := r.attempt
-	if attempt == nil || attempt.Ballot != reply.Ballot || !r.schedule.Topology.Cluster.IsMember(from) {
+	if attempt == nil || attempt.Ballot != reply.Ballot || !r.schedule.Topology.Cluster.IsMember(from) && !r.term.IsAcceptor(from) {
 		return
 	}
 	if !attempt.IsWitness(from) {
@@ -187,7 +194,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	var runs []wire.DecisionRun
 	isPrepared := false
 	switch {
-	case !r.schedule.Topology.IsAcceptor(from):
+	case !r.term.IsAcceptor(from):
 		isPrepared = attempt.HandleWitness(from)
 	case len(reply.Runs) > 0:
 		isPrepared, r.replyBytes = attempt.HandlePromise(from, reply.Restarted, reply.Runs), estimateBytes(reply.Runs)

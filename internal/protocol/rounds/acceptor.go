@@ -94,8 +94,8 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 	}
 	a.enterRound(slot, state, round)
 	// Under a small budget, the reports of the whole committee would crowd out round 1's offers.
-	isAddressed := round > 1 || slices.Contains(a.schedule.GetRoles(slot).GetAcceptors()[:a.schedule.GetTiming().GatherFanOut], a.ctx.ID)
-	if !isAddressed || !a.log.CanVote() || !a.log.Guard.IsAboveFloor(slot) {
+	isAddressed := round > 1 || slices.Contains(a.schedule.GetRoles(slot).GetAcceptors()[:a.schedule.GetGatherFanOut(slot)], a.ctx.ID)
+	if !isAddressed || !a.canReportIn(slot) {
 		return
 	}
 	// Congested links carry one slot at a time, and only the later one can get an output.
@@ -110,9 +110,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		}
 		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
 		if vote.Accepted == 0 {
-			report.Predecessor = a.log.GetPredecessor(slot)
-			report.Predecessor.Merge(a.decisions.GetPredecessor(slot))
-			report.Predecessor.Merge(state.unmatched)
+			report.Predecessor, _ = a.findPredecessor(slot)
 			report.IsUninformed, report.Holding = a.log.IsUninformed(report.Predecessor), a.describeHolding(report.Predecessor)
 		}
 	}
@@ -151,7 +149,7 @@ func (a *Acceptor) HandlePropose(from model.NodeID, propose *wire.Propose) (hasV
 func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPartner bool) (hasVoted bool) {
 	slot, acceptor := propose.Slot, a.log.Acceptor
 	// A coordinator proposes only below a horizon that a quorum has stored.
-	if a.log.ObserveHorizon(slot); !a.log.CanVote() || !a.mayActIn(slot) || !a.hasRole(from, propose) {
+	if a.log.ObserveHorizon(slot); !a.log.CanVoteIn(slot) || !a.mayActIn(slot) || !a.hasRole(from, propose) {
 		return false
 	}
 	entry, state := a.decisions.Load(slot), a.slots.Get(slot)
@@ -162,6 +160,7 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 	if propose.IsReproposal {
 		vote, hasVoted = acceptor.Accept(slot, propose.Ballot, propose.Value)
 	} else {
+		acceptor.SetPreparedSetSize(a.log.Terms.Find(slot).Quorums.GetPreparedSetSize())
 		vote, hasVoted = acceptor.HandleProposal(slot, propose.Index, propose.Ballot, propose.Value)
 	}
 	if hasVoted {

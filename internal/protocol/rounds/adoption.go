@@ -49,14 +49,14 @@ func (c *Coordinator) getLastPromiseTime(state *coordinatorSlot) time.Duration {
 
 // isAdoptionComplete reports whether the predecessor is chosen, or else is on a quorum while too few acceptors answer to choose it.
 func (c *Coordinator) isAdoptionComplete(state *coordinatorSlot) bool {
-	stage := state.GetAdoptionStage(c.schedule.Topology.Quorums, state.round)
+	stage := state.GetAdoptionStage(state.term.Quorums, state.round)
 	return stage == consensus.AdoptionIsChosen || stage == consensus.AdoptionHasCopies && c.ctx.Now >= c.getLastPromiseTime(state)
 }
 
 // awaitPredecessor advances the adoption of base, and reports whether that may soon be complete. If not, its slot has
 // decided otherwise, or its rounds are still running. They can take long, so the caller decides this slot without an output state.
 func (c *Coordinator) awaitPredecessor(slot model.Slot, state *coordinatorSlot, base consensus.Predecessor) bool {
-	isPrepared := state.GetAdoptionStage(c.schedule.Topology.Quorums, state.round) == consensus.AdoptionIsPrepared
+	isPrepared := state.GetAdoptionStage(state.term.Quorums, state.round) == consensus.AdoptionIsPrepared
 	switch quietAt := c.getLastPromiseTime(state); {
 	case c.isOverruled(base):
 		return false

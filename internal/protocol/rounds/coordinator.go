@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -31,6 +33,7 @@ type Announcement struct {
 
 type coordinatorSlot struct {
 	*consensus.Coordinator
+	term *terms.Term
 	// round is the highest round that this controller was asked to coordinate.
 	round, proposedRound, horizonRound int
 	// lastReport arrived at lastReportAt.
@@ -67,8 +70,10 @@ func NewCoordinator(ctx *step.Context, slotSchedule *schedule.Schedule, log *vot
 func (c *Coordinator) enterRound(slot model.Slot, round int) *coordinatorSlot {
 	state := c.slots.Get(slot)
 	if state.Coordinator == nil {
-		state.Coordinator = consensus.NewCoordinator(c.schedule.Topology.Quorums.Majority)
-		state.OldDiskLimit = c.schedule.Topology.Quorums.GetOldDiskLimit()
+		// No report counts in a slot whose term is unknown.
+		state.term = cmp.Or(c.log.Terms.Find(slot), &terms.Term{Quorums: c.log.Terms.GetNewest().Quorums})
+		state.Coordinator = consensus.NewCoordinator(state.term.Quorums.Majority)
+		state.OldDiskLimit = state.term.Quorums.GetOldDiskLimit()
 	}
 	if round > state.round {
 		state.round = round
@@ -90,6 +95,11 @@ func (c *Coordinator) StartPreparedBallot(slot model.Slot) {
 	if slot <= c.ctx.Slot && slices.Contains(c.findPreparedCoordinators(slot), c.ctx.ID) {
 		c.tryPropose(slot, c.enterRound(slot, 1))
 	}
+}
+
+// DropSlotsFrom forgets the reports for the slots from first on, which have turned out to belong to another committee.
+func (c *Coordinator) DropSlotsFrom(first model.Slot) {
+	c.slots.Retain(func(slot model.Slot) bool { return slot < first })
 }
 
 // FinishSlot stops the rounds of a slot that is decided.
@@ -116,7 +126,7 @@ func (c *Coordinator) HandleTimer(timer step.Timer) {
 // HandleReport takes a report for an active slot that is not decided.
 func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	slot, timing := report.Slot, c.schedule.GetTiming()
-	if !c.schedule.Topology.IsAcceptor(from) {
+	if !c.enterRound(slot, 0).term.IsAcceptor(from) {
 		return
 	}
 	c.decisions.Load(slot).ObserveHops(report.Hops)
@@ -129,7 +139,7 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 		state.slowdowns = append(state.slowdowns, report.Slowdown)
 	}
 	state.HandleReport(from, report.Report)
-	if committee := c.schedule.Topology.Committee; report.Addressee > 0 && report.Addressee <= len(committee) && report.Accepted == consensus.PreparedBallot {
+	if committee := state.term.Committee; report.Addressee > 0 && report.Addressee <= len(committee) && report.Accepted == consensus.PreparedBallot {
 		// A forwarded vote is no promise, because the addressee has not named this controller as its coordinator.
 		state.HandleReport(committee[report.Addressee-1], consensus.Report{Round: report.Round, Accepted: report.Accepted, Value: report.Value})
 	}
@@ -266,7 +276,7 @@ func (c *Coordinator) announceHorizon(slot model.Slot, state *coordinatorSlot) {
 
 // broadcastToAcceptors addresses as many acceptors as the budget allows. If a quorum has reported and not all can be addressed, the reporters come first: the others may be down.
 func (c *Coordinator) broadcastToAcceptors(slot model.Slot, state *coordinatorSlot, message wire.Message) {
-	acceptors, class, fanOut := c.schedule.GetRoles(slot).GetAcceptors(), c.schedule.GetClass(slot), c.schedule.GetTiming().GatherFanOut
+	acceptors, class, fanOut := c.schedule.GetRoles(slot).GetAcceptors(), c.schedule.GetClass(slot), c.schedule.GetGatherFanOut(slot)
 	if state.HasHorizon() && min(fanOut, c.ctx.Governor.GetRemaining(class)) < len(acceptors) {
 		reporters := slices.DeleteFunc(slices.Clone(acceptors), func(id model.NodeID) bool { return !state.HasReported(id) })
 		acceptors = append(reporters, slices.DeleteFunc(slices.Clone(acceptors), state.HasReported)...)

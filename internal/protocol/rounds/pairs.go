@@ -1,6 +1,8 @@
 package rounds
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -24,14 +26,13 @@ func (a *Acceptor) sendToPartner(slot model.Slot, stage wire.PairStage, value mo
 // HandlePairVote takes an addressee's message for an active slot, and reports whether the acceptor has voted in response.
 func (a *Acceptor) HandlePairVote(from model.NodeID, pair *wire.PairVote) (hasVoted bool) {
 	slot, state := pair.Slot, a.slots.Get(pair.Slot)
-	committeeIndex, isAcceptor := a.schedule.Topology.FindCommitteeIndex(from)
-	switch {
-	case !isAcceptor:
+	switch term := a.log.Terms.Find(slot); {
+	case !term.IsAcceptor(from):
 	case pair.Stage != wire.PairUnmatched:
 		hasVoted = a.handleProposal(from, &wire.Propose{Slot: slot, Hops: pair.Hops, Ballot: consensus.PreparedBallot, Value: pair.Value, IsReproposal: true, IsSteady: pair.IsSteady}, true)
 		if report := state.vote; pair.Stage == wire.PairSynced && a.log.CanVote() && report.Accepted == consensus.PreparedBallot && report.Value == pair.Value {
 			state.isPaired = false
-			a.log.Persist(0, nil, func() { a.sendReport(slot, report, committeeIndex+1) })
+			a.log.Persist(0, nil, func() { a.sendReport(slot, report, slices.Index(term.Committee, from)+1) })
 		}
 	case state.vote.Accepted == 0 && a.schedule.RunsRounds(slot):
 		state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: consensus.PreparedBallot, Value: pair.Value})

@@ -46,7 +46,8 @@ func (p *participant) getCurrentRound(slot model.Slot) int {
 // findPreparedCoordinators returns the coordinators that the previous decision fixes for the prepared ballot, or nil.
 // That ballot has no promises that could show an earlier output state, so it needs the one of the previous slot.
 func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
-	if members := p.decisions.GetDecidedRoster(slot - 1); members != nil && p.decisions.MatchesSchedule(members) && p.decisions.FindDecided(slot-1).Value.Output.Present {
+	if members := p.decisions.GetDecidedRoster(slot - 1); members != nil && p.decisions.MatchesSchedule(members) && !p.schedule.IsFromEarlierTerm(slot, members) &&
+		p.decisions.FindDecided(slot-1).Value.Output.Present {
 		return p.schedule.Topology.GetRoles(slot, members).Coordinators
 	}
 	return nil

@@ -31,7 +31,7 @@ type roundClock struct {
 // StartSlot schedules the first report of the new slot.
 func (a *Acceptor) StartSlot() {
 	slot := a.ctx.Slot
-	if a.slots.Retain(a.schedule.IsActive); a.log.Acceptor != nil && a.schedule.RunsRounds(slot) {
+	if a.slots.Retain(a.schedule.IsActive); a.log.Terms.Find(slot).IsAcceptor(a.ctx.ID) && a.schedule.RunsRounds(slot) {
 		state := a.slots.Get(slot)
 		state.isRunning, state.skipsBacklog = true, slot%schedule.StaleSlots == 0 && a.hasFullBacklog(slot)
 		a.replanFirstReport(slot)
@@ -66,6 +66,9 @@ func (a *Acceptor) replanFirstReport(slot model.Slot) {
 func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round int, dueAt time.Duration) {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
 	isPreviousPending := !state.skipsBacklog && !a.schedule.IsStalled() && previous.isRunning && previous.timedOutAt < slot.GetStart() && a.schedule.RunsRounds(slot-1)
+	if _, hasPredecessor := a.findPredecessor(slot); !hasPredecessor {
+		isPreviousPending = true
+	}
 	switch decided := a.decisions.FindDecided(slot - 1); {
 	case timing.AlwaysGathers && (!isPreviousPending || previous.vote.Accepted != 0):
 		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration

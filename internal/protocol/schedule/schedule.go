@@ -28,6 +28,9 @@ type Schedule struct {
 	timing *overlay.Timing
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
 	measured roster.Slowdown
+	// termTopology is nil, or belongs to the newest term, which begins with termFirstSlot.
+	termTopology  *overlay.Topology
+	termFirstSlot model.Slot
 }
 
 // New returns the schedule under the initial roster.
@@ -109,10 +112,14 @@ func (s *Schedule) FindRoundSource(slot model.Slot) *decisions.Entry {
 // getRoundRoster returns the roster that chooses the roles of slot. After a stall it is
 // the initial one, so that controllers that hold different rosters still name the same coordinators.
 func (s *Schedule) getRoundRoster(slot model.Slot) *roster.Roster {
+	members := s.Topology.Initial
 	if source := s.FindRoundSource(slot); source != nil {
-		return source.Roster
+		members = source.Roster
 	}
-	return s.Topology.Initial
+	if s.IsFromEarlierTerm(slot, members) {
+		return s.termTopology.Initial
+	}
+	return members
 }
 
 // GetRoles returns the rotating roles of slot, as far as this controller knows the previous slot's roster.

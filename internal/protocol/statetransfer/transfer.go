@@ -9,13 +9,12 @@
 package statetransfer
 
 import (
-	"math"
-
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -34,6 +33,7 @@ const (
 // read is one attempt to collect the answers.
 type read struct {
 	request     *wire.StateRequest
+	term        *terms.Term
 	startSlot   model.Slot
 	hasAnswered map[model.NodeID]bool
 	// tally counts the acceptors' answers, and noDataCount all answers that are evidence of a first start.
@@ -58,6 +58,8 @@ type Transfer struct {
 	slotCount int
 	// read is nil unless one is in progress.
 	read *read
+	// handover is nil unless a read from the previous committee is in progress.
+	handover *handoverRead
 	// isResuming is set from a resume command until the disk is current.
 	isResuming bool
 	// command is nil unless this controller is passing a resume command to the acceptors.
@@ -78,25 +80,32 @@ func (t *Transfer) StartSlot() {
 		floor = t.log.Guard.GetFloor()
 	}
 	switch {
-	case t.log.Acceptor == nil || state.HasVoteLog() && !t.isResuming || !t.schedule.IsStalled() || t.slotCount <= startDelaySlots:
+	case !t.log.IsAcceptor() || state.HasVoteLog() && !t.isResuming || !t.schedule.IsStalled() || t.slotCount <= startDelaySlots:
 		t.read = nil
 	case state == model.DiskUnused && floor == 0 && !t.isResuming:
 		// The horizon read shows a first start with tokens, and needs the budget.
-	case t.read == nil || t.read.request.Floor != floor:
-		t.read = &read{request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, startSlot: t.ctx.Slot, hasAnswered: map[model.NodeID]bool{}}
+	case t.read == nil || t.read.request.Floor != floor || t.read.term != t.log.Terms.GetCurrent():
+		t.read = &read{request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, term: t.log.Terms.GetCurrent(), startSlot: t.ctx.Slot, hasAnswered: map[model.NodeID]bool{}}
 	default:
 		t.finishIfComplete()
 	}
-	if t.command != nil || t.read != nil && (t.ctx.Slot < t.read.startSlot+eagerSlots || t.ctx.Slot%slowPeriodSlots == 0) {
+	if t.updateHandoverRead() || t.command != nil || t.read != nil && t.isRequestSlot(t.read.startSlot) {
 		t.SetTimer(timerRequests, 0, t.schedule.DrawQuietTime())
 	}
 }
 
+func (t *Transfer) isRequestSlot(startSlot model.Slot) bool {
+	return t.ctx.Slot < startSlot+eagerSlots || t.ctx.Slot%slowPeriodSlots == 0
+}
+
 // HandleTimer sends this slot's requests.
 func (t *Transfer) HandleTimer(step.Timer) {
-	topology := t.schedule.Topology
+	term := t.log.Terms.GetCurrent()
+	if t.handover != nil {
+		t.sendHandoverRequests()
+	}
 	if t.command != nil {
-		t.continueSweep(&t.commandSweep, t.command, len(topology.Committee), func(index int) (model.NodeID, bool) { return topology.Committee[index], true })
+		t.continueSweep(&t.commandSweep, t.command, len(term.Committee), func(index int) (model.NodeID, bool) { return term.Committee[index], true })
 		if t.commandSweep.completedCount == requestsPerPeer {
 			t.command = nil
 		}
@@ -106,16 +115,16 @@ func (t *Transfer) HandleTimer(step.Timer) {
 		return
 	}
 	// Each acceptor begins with another receiver, so that their requests do not exceed one receiver's budget together.
-	offset := int(r.request.Token % uint64(topology.Cluster.GetSize()))
+	offset := int(r.request.Token % uint64(term.Cluster.GetSize()))
 	// Without data on any acceptor, the other controllers are the evidence for or against a first start.
 	if !r.hasData && r.acceptors.completedCount > 0 || t.isResuming && r.others != (sweep{}) {
-		t.continueSweep(&r.others, r.request, topology.Cluster.GetSize(), func(index int) (model.NodeID, bool) {
-			id := model.NodeID((index + offset) % topology.Cluster.GetSize())
-			return id, !r.hasAnswered[id] && !topology.IsAcceptor(id) && topology.Cluster.IsMember(id)
+		t.continueSweep(&r.others, r.request, term.Cluster.GetSize(), func(index int) (model.NodeID, bool) {
+			id := model.NodeID((index + offset) % term.Cluster.GetSize())
+			return id, !r.hasAnswered[id] && !term.IsAcceptor(id) && term.Cluster.IsMember(id)
 		})
 	}
-	t.continueSweep(&r.acceptors, r.request, len(topology.Committee), func(index int) (model.NodeID, bool) {
-		id := topology.Committee[(index+offset)%len(topology.Committee)]
+	t.continueSweep(&r.acceptors, r.request, len(term.Committee), func(index int) (model.NodeID, bool) {
+		id := term.Committee[(index+offset)%len(term.Committee)]
 		return id, !r.hasAnswered[id]
 	})
 }
@@ -141,19 +150,28 @@ func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) 
 		// A vote of the sender's earlier process can still be counted. A timely vote after this reply could complete a majority that the sender never learns of.
 		t.log.Acceptor.SupersedeBefore(request.Floor + 1)
 	}
-	newest := t.log.GetPredecessor(math.MaxInt64)
-	newest.Merge(t.schedule.Decisions.GetPredecessor(math.MaxInt64))
-	t.ctx.Reply(from, budget.Reply, &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest})
+	if request.IsHandover {
+		t.answerHandover(from, request)
+	} else {
+		t.sendReply(from, request)
+	}
+}
+
+func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
+	t.ctx.Reply(to, budget.Reply, &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: t.getNewestState()})
 }
 
 // HandleReply counts an answer to the read in progress.
 func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
+	if t.handover != nil && reply.Token == t.handover.token {
+		t.handleHandoverReply(from, reply)
+	}
 	r := t.read
 	if r == nil || reply.Token != r.request.Token || r.hasAnswered[from] {
 		return
 	}
 	r.hasAnswered[from], r.hasData = true, r.hasData || reply.Disk.HasData
-	if r.newest.Merge(reply.Newest); t.schedule.Topology.IsAcceptor(from) {
+	if r.newest.Merge(reply.Newest); r.term.IsAcceptor(from) {
 		r.tally.AddAnswer(reply.Disk)
 	}
 	if !reply.Disk.HasData && reply.Disk.State != model.DiskLost {
@@ -163,17 +181,22 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 }
 
 func (t *Transfer) finishIfComplete() {
-	r, topology, state := t.read, t.schedule.Topology, t.log.GetDiskStatus().State
-	hasAskedAll := len(r.hasAnswered) >= topology.Cluster.CountMembers() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= topology.Quorums.Majority
+	r, term, state := t.read, t.read.term, t.log.GetDiskStatus().State
+	hasAskedAll := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= term.Quorums.Majority
 	// All but max_excluded controllers have stored each applied slot. This many without data would mean more than max_faults lost disks.
-	witnessQuorum := min(topology.Cluster.MaxExcluded+topology.Cluster.MaxFaults+1, topology.Cluster.CountMembers())
-	isFirstStart := !r.hasData && state != model.DiskLost && r.noDataCount >= witnessQuorum && r.tally.CountAnswers() >= topology.Quorums.GetHorizonQuorum()
+	witnessQuorum := min(term.Cluster.MaxExcluded+term.Cluster.MaxFaults+1, term.Cluster.CountMembers())
+	isFirstStart := !r.hasData && state != model.DiskLost && r.noDataCount >= witnessQuorum && r.tally.CountAnswers() >= term.Quorums.GetHorizonQuorum()
 	switch {
 	case state == model.DiskCurrent:
 	case hasAskedAll && (t.isResuming || isFirstStart):
 		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
-	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(topology.Quorums):
-		t.log.FinishCatchUp(r.newest, model.DiskUnconfirmed)
+	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(term.Quorums):
+		// With a vote log, the acceptor would also count for a read of the previous committee.
+		newest, isHandedOver := t.log.ApplyHandover(max(t.ctx.Slot, term.FirstSlot), r.newest)
+		if !isHandedOver {
+			return
+		}
+		t.log.FinishCatchUp(newest, model.DiskUnconfirmed)
 	default:
 		return
 	}

@@ -15,7 +15,7 @@ const slot = componenttest.Slot
 
 func newTransport(id model.NodeID, key string) (*componenttest.Fixture, *transport.Transport) {
 	f := componenttest.New(componenttest.NewTopology(), id)
-	keyring := wire.NewKeyring("test", f.Topology.Cluster)
+	keyring := wire.NewKeyring("test")
 	keyring.SetKeys([]byte(key))
 	return f, transport.New(id, f.Topology.Cluster.GetSize(), keyring, 0)
 }

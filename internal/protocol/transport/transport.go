@@ -137,3 +137,8 @@ func (t *Transport) ListRejectedPeers(since time.Duration) (peers []model.NodeID
 	}
 	return peers
 }
+
+// SetTagContext sets wire.Endpoint.GetTagContext.
+func (t *Transport) SetTagContext(getContext func(model.Slot) uint64) {
+	t.endpoint.GetTagContext = getContext
+}

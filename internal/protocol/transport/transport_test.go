@@ -16,7 +16,7 @@ import (
 
 func TestMessagesThatExceedOneDatagramAreSentSeparatelyAndCounted(t *testing.T) {
 	const clusterSize, slot = 1000, model.Slot(7_200_000_000)
-	keyring := wire.NewKeyring("test", model.NewCluster(clusterSize, 30, 20))
+	keyring := wire.NewKeyring("test")
 	keyring.SetKeys([]byte("test key"))
 	members := &wire.Roster{ID: roster.Name{Anchor: slot, ActionDelay: 1, Lookback: 1}.GetID()}
 	for id := range model.NodeID(160) {

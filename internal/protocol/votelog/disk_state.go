@@ -77,8 +77,11 @@ func (l *Log) IsUninformed(predecessor consensus.Predecessor) bool {
 // WaiveHorizonQuorum applies an operator's resume command to the horizon reads.
 func (l *Log) WaiveHorizonQuorum() { l.waivedThrough = l.ctx.Slot + waiverSlots }
 
+// IsQuorumWaived reports whether an operator's resume command is in effect.
+func (l *Log) IsQuorumWaived() bool { return l.ctx.Slot <= l.waivedThrough }
+
 // IsHorizonReadComplete reports whether the answers in tally show every horizon that a majority has stored.
 func (l *Log) IsHorizonReadComplete(quorums consensus.Quorums, tally *consensus.DiskTally) bool {
-	hasQuorum := tally.CountAnswers() >= quorums.GetHorizonQuorum() || l.ctx.Slot <= l.waivedThrough
+	hasQuorum := tally.CountAnswers() >= quorums.GetHorizonQuorum() || l.IsQuorumWaived()
 	return hasQuorum && tally.CoversEveryMajority(quorums) || tally.ShowsFirstStart(quorums)
 }

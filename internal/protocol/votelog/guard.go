@@ -16,7 +16,7 @@ type GuardReader interface {
 // an earlier process can have acted: the horizon of a quorum, that of this disk, and startSlot, which follows from the clock.
 func (l *Log) CompleteHorizonRead(quorumHorizon, startSlot model.Slot) {
 	if !l.guard.HasFloor() {
-		l.startFloor = max(quorumHorizon, l.Horizon, startSlot)
+		l.startFloor = max(quorumHorizon, l.Terms.GetCurrent().GetInheritedHorizon(), l.Horizon, startSlot)
 		l.guard.SetFloor(l.startFloor)
 		l.updateDiskState()
 	}

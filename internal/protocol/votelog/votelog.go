@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 )
 
 const (
@@ -34,13 +35,14 @@ type heldAction struct {
 // Log belongs to one controller.
 type Log struct {
 	Guard GuardReader
-	// Acceptor is nil outside the committee.
+	// Acceptor is nil unless the controller is in the committee of some term.
 	Acceptor *consensus.Acceptor
 	// Horizon is the highest horizon written, whether or not it is synced.
 	Horizon model.Slot
 	// Failure is why the disk cannot be written, or nil.
 	Failure error
 
+	termState
 	guard consensus.Guard
 	// startFloor is the floor that the horizon read gave.
 	startFloor model.Slot
@@ -61,9 +63,9 @@ type Log struct {
 }
 
 // New returns a log that continues from a stored horizon. acceptor is nil outside the committee.
-func New(ctx *step.Context, acceptor *consensus.Acceptor, horizon model.Slot, disk model.DiskStatus) *Log {
+func New(ctx *step.Context, termTable *terms.Table, acceptor *consensus.Acceptor, horizon model.Slot, disk model.DiskStatus) *Log {
 	l := &Log{ctx: ctx, Acceptor: acceptor, Horizon: horizon, disk: disk}
-	l.Guard = &l.guard
+	l.Guard, l.Terms = &l.guard, termTable
 	return l
 }
 
@@ -78,15 +80,19 @@ func (l *Log) Persist(horizon model.Slot, votes []model.Vote, run func()) {
 	if horizon > l.Horizon || len(votes) > 0 {
 		l.Horizon = max(l.Horizon, horizon)
 		l.disk.HasData = l.disk.HasData || len(votes) > 0
-		l.requested++
-		effects := l.ctx.Effects
-		effects.SyncSequence, effects.Horizon, effects.Votes = l.requested, l.Horizon, append(effects.Votes, votes...)
+		l.requestSync(votes)
 	}
 	if l.synced == l.requested {
 		run()
 	} else {
 		l.held = append(l.held, heldAction{l.requested, l.ctx.Instant.Monotonic, run})
 	}
+}
+
+func (l *Log) requestSync(votes []model.Vote) {
+	l.requested++
+	effects := l.ctx.Effects
+	effects.SyncSequence, effects.Horizon, effects.Votes = l.requested, l.Horizon, append(effects.Votes, votes...)
 }
 
 func (l *Log) assertWritable(votes []model.Vote) {

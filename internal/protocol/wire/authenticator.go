@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -30,9 +29,9 @@ type Keyring struct {
 	digest []byte
 }
 
-// NewKeyring returns a keyring whose tags bind the wire version, the cluster's ID and its committee. All peers share its keys. Call SetKeys before use.
-func NewKeyring(clusterID string, cluster model.Cluster) *Keyring {
-	digest := sha256.Sum256(fmt.Appendf(nil, "gridpact wire %d %q %d %v", Version, clusterID, cluster.MaxFaults, membership.GetCommittee(&cluster)))
+// NewKeyring returns a keyring whose tags bind the wire version and the cluster's ID. All peers share its keys. Call SetKeys before use.
+func NewKeyring(clusterID string) *Keyring {
+	digest := sha256.Sum256(fmt.Appendf(nil, "gridpact wire %d %q", Version, clusterID))
 	return &Keyring{context: digest[:]}
 }
 

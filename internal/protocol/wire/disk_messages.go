@@ -37,11 +37,18 @@ type StateRequest struct {
 	Token uint64
 	// Floor is that of the sender, or 0. An acceptor's further votes in the slots up to it are late.
 	Floor model.Slot
+	// IsHandover marks the read of a new committee, whose term begins after Floor. The receiver stores a copy of WriteBack, unless that is none.
+	IsHandover bool
+	WriteBack  consensus.Predecessor
 }
 
 func (m *StateRequest) code(c *coder) {
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	c.codeSlot(&m.Floor)
+	if c.codeFlags(&m.IsHandover); m.IsHandover {
+		c.codePredecessor(&m.WriteBack)
+		c.require(m.WriteBack.Slot <= m.Floor)
+	}
 }
 
 // StateReply answers a StateRequest.

@@ -10,8 +10,8 @@
 //
 // Fixed-width fields are big-endian. The timestamp is in Unix milliseconds.
 // Only probes carry all 48 bits; otherwise the receiver takes the high bits from
-// its own clock. The tag covers the receiver, the whole timestamp and the rest
-// of the datagram.
+// its own clock. The tag covers the receiver, the whole timestamp, the committee
+// of that time and the rest of the datagram.
 package wire
 
 import (
@@ -36,8 +36,8 @@ const (
 	timestampOffset     = 3
 	shortTimestampBytes = 2
 	fullTimestampBytes  = 6
-	// prefixBytes is the authenticated data that is not sent: the receiver and the whole timestamp.
-	prefixBytes = 2 + 8
+	// prefixBytes is the authenticated data that is not sent: the receiver, the whole timestamp and the context.
+	prefixBytes = 2 + 8 + 8
 )
 
 // Reasons to drop a datagram.
@@ -49,6 +49,9 @@ var (
 
 // Endpoint seals and opens the datagrams of one controller. It is not safe for concurrent use.
 type Endpoint struct {
+	// GetTagContext, unless it is nil, returns what the tag of a datagram binds whose timestamp is in a slot.
+	GetTagContext func(model.Slot) uint64
+
 	id            model.NodeID
 	clusterSize   int
 	authenticator Authenticator
@@ -64,8 +67,13 @@ func NewEndpoint(id model.NodeID, clusterSize int, authenticator Authenticator, 
 	return &Endpoint{id: id, clusterSize: clusterSize, authenticator: authenticator, replays: newReplayFilter(startedAt - clockError)}
 }
 
-func appendPrefix(buffer []byte, receiver model.NodeID, timestamp int64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(buffer, uint16(receiver)), uint64(timestamp))
+func (e *Endpoint) buildPrefix(receiver model.NodeID, timestamp int64, firstKind kind) []byte {
+	var context uint64
+	if e.GetTagContext != nil && firstKind.bindsTerm() {
+		context = e.GetTagContext(getTimestampSlot(timestamp))
+	}
+	prefix := binary.BigEndian.AppendUint16(e.scratch[:0], uint16(receiver))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(prefix, uint64(timestamp)), context)
 }
 
 func getTimestampSlot(timestamp int64) model.Slot {
@@ -75,7 +83,7 @@ func getTimestampSlot(timestamp int64) model.Slot {
 // Seal returns a new datagram that holds at least one message. Several must all satisfy CanBundle.
 func (e *Endpoint) Seal(receiver model.NodeID, unixTime time.Duration, messages ...Message) []byte {
 	firstKind, timestamp := getKind(messages[0]), unixTime.Milliseconds()
-	buffer := append(appendPrefix(e.scratch[:0], receiver, timestamp), Version<<kindBits|byte(firstKind))
+	buffer := append(e.buildPrefix(receiver, timestamp, firstKind), Version<<kindBits|byte(firstKind))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(e.id))
 	if firstKind.hasFullTimestamp() {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(timestamp>>16))
@@ -158,6 +166,8 @@ type Received struct {
 	SentAt time.Duration
 	// HasFullTimestamp is set if the tag does not depend on the receiver's clock.
 	HasFullTimestamp bool
+	// HasInvalidTag is set with ErrForged.
+	HasInvalidTag bool
 	// Messages is valid until the next call of Open.
 	Messages []Message
 }
@@ -170,8 +180,9 @@ func (e *Endpoint) Open(now model.Instant, datagram []byte) (Received, error) {
 		return Received{}, err
 	}
 	received := Received{Sender: parsed.sender, SentAt: time.Duration(parsed.timestamp) * time.Millisecond, HasFullTimestamp: parsed.kind.hasFullTimestamp()}
-	e.scratch = append(appendPrefix(e.scratch[:0], e.id, parsed.timestamp), datagram[:len(datagram)-TagSizeBytes]...)
+	e.scratch = append(e.buildPrefix(e.id, parsed.timestamp, parsed.kind), datagram[:len(datagram)-TagSizeBytes]...)
 	if !e.authenticator.Verify(parsed.sender, e.scratch, parsed.tag) {
+		received.HasInvalidTag = true
 		return received, ErrForged
 	}
 	if !received.HasFullTimestamp && !e.replays.isFresh(now.Monotonic, now.Wall-received.SentAt) || !e.replays.insert(now.Monotonic, parsed.tag) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -21,11 +20,10 @@ const (
 var (
 	testNow        = model.Instant{Wall: testSlot.GetStart() + 30*time.Millisecond, Monotonic: time.Hour}
 	oldKey, newKey = []byte("old test key"), []byte("new test key")
-	testCluster    = model.NewCluster(testClusterSize, 30, 20)
 )
 
-func newKeyring(cluster model.Cluster, keys ...[]byte) *Keyring {
-	keyring := NewKeyring("test", cluster)
+func newKeyring(keys ...[]byte) *Keyring {
+	keyring := NewKeyring("test")
 	keyring.SetKeys(keys[0], keys[1:]...)
 	return keyring
 }
@@ -34,7 +32,7 @@ func newEndpointWith(id model.NodeID, authenticator Authenticator) *Endpoint {
 	return NewEndpoint(id, testClusterSize, authenticator, 0, testClockError)
 }
 
-var testKeyring = newKeyring(testCluster, oldKey)
+var testKeyring = newKeyring(oldKey)
 
 func newEndpoint(id model.NodeID) *Endpoint { return newEndpointWith(id, testKeyring) }
 
@@ -71,37 +69,23 @@ func TestChangedDatagramsAreRefused(t *testing.T) {
 	}
 }
 
-func TestTagBindsTheReceiverTheClusterIDAndTheCommitteeOnly(t *testing.T) {
+func TestTagBindsTheReceiverTheClusterIDAndTheTerm(t *testing.T) {
 	checkOpen(t, "other receiver", newEndpoint(receiverID+1), testNow, sealPull(testKeyring), ErrForged)
-	foreign := NewKeyring("other", testCluster)
+	foreign := NewKeyring("other")
 	foreign.SetKeys(oldKey)
 	checkOpen(t, "other cluster ID", newEndpoint(receiverID), testNow, sealPull(foreign), ErrForged)
-	for name, test := range map[string]struct {
-		modify   func(*model.Cluster)
-		expected error
-	}{
-		"committee":  {func(c *model.Cluster) { c.Committee[0] = testClusterSize - 1 }, ErrForged},
-		"max_faults": {func(c *model.Cluster) { c.MaxFaults-- }, ErrForged},
-		"members":    {func(c *model.Cluster) { c.Zones = slices.Concat(c.Zones, []int{0}) }, nil},
-		"policy":     {func(c *model.Cluster) { c.Policy.IsShadow = true }, nil},
-	} {
-		cluster := testCluster
-		cluster.Committee = membership.GetCommittee(&testCluster)
-		test.modify(&cluster)
-		checkOpen(t, "other "+name, newEndpoint(receiverID), testNow, sealPull(newKeyring(cluster, oldKey)), test.expected)
+	inOtherTerm := newEndpoint(receiverID)
+	inOtherTerm.GetTagContext = func(model.Slot) uint64 { return 1 }
+	checkOpen(t, "other term", inOtherTerm, testNow, sealPull(testKeyring), ErrForged)
+	for _, message := range []Message{&Probe{}, &ProbeReply{}, &ChunkRequest{}, &Chunk{Size: 1, Data: "x"}} {
+		checkOpen(t, "a kind that binds no term", inOtherTerm, testNow, newEndpoint(senderID).Seal(receiverID, testNow.Wall, message), nil)
 	}
-}
-
-func TestTagIsTheSameWhetherOrNotTheDefaultCommitteeIsStated(t *testing.T) {
-	stated := testCluster
-	stated.Committee = membership.GetCommittee(&testCluster)
-	checkOpen(t, "stated committee", newEndpoint(receiverID), testNow, sealPull(newKeyring(stated, oldKey)), nil)
 }
 
 func TestKeyRotationKeepsAdjacentStagesCompatible(t *testing.T) {
 	stages := [][][]byte{{oldKey}, {oldKey, newKey}, {newKey, oldKey}, {newKey}}
 	// One keyring passes through the stages, as a running controller's does.
-	receiving := NewKeyring("test", testCluster)
+	receiving := NewKeyring("test")
 	for receiverStage, keys := range stages {
 		receiving.SetKeys(keys[0], keys[1:]...)
 		for senderStage, senderKeys := range stages {
@@ -109,7 +93,7 @@ func TestKeyRotationKeepsAdjacentStagesCompatible(t *testing.T) {
 			if receiverStage == 0 && senderStage >= 2 || receiverStage == 3 && senderStage <= 1 {
 				expected = ErrForged
 			}
-			checkOpen(t, "rotation", newEndpointWith(receiverID, receiving), testNow, sealPull(newKeyring(testCluster, senderKeys...)), expected)
+			checkOpen(t, "rotation", newEndpointWith(receiverID, receiving), testNow, sealPull(newKeyring(senderKeys...)), expected)
 		}
 	}
 }

@@ -39,6 +39,7 @@ const (
 	kindPairVote
 	kindChunkRequest
 	kindChunk
+	kindSuccession
 	kindCount
 )
 
@@ -85,6 +86,7 @@ var messageTypes = [kindCount]messageType{
 	kindReplicate:    describeType[Replicate](),
 	kindChunkRequest: describeType[ChunkRequest](),
 	kindChunk:        describeType[Chunk](),
+	kindSuccession:   describeType[Succession](),
 }
 
 func getKind(message Message) kind {
@@ -98,10 +100,15 @@ func getKind(message Message) kind {
 // hasFullTimestamp reports whether the kind must be readable at any clock offset.
 func (k kind) hasFullTimestamp() bool { return k == kindProbe || k == kindProbeReply }
 
-// CanBundle reports whether message may share a datagram with others. Messages that measure time travel alone, but for an Echo.
+// bindsTerm is false for the kinds by which a controller learns of a change of the committee.
+func (k kind) bindsTerm() bool {
+	return !k.hasFullTimestamp() && k != kindChunkRequest && k != kindChunk
+}
+
+// CanBundle reports whether message may share a datagram with others. Those whose tag binds no term travel alone, but for an Echo.
 func CanBundle(message Message) bool {
 	switch message.(type) {
-	case *Probe, *ProbeReply:
+	case *Probe, *ProbeReply, *ChunkRequest, *Chunk:
 		return false
 	default:
 		return true

@@ -20,6 +20,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/protocol/succession"
 )
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the files in testdata")
@@ -40,6 +41,7 @@ func listExamples() []Message {
 	runs := []consensus.Run{{Count: 1, Accepted: 3, Value: heldValue, IsAdopted: true}, {Count: consensus.MaxRecoverySlots - 1}}
 	levels, dense := knowledge.Levels{1, 2, 2, 0, model.MaxDepth}, roster.Set{0, 1, 2, 3, 5, 8, 9, 10, 11, 15}
 	entries := roster.Entries{{ID: 8, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 200, Serialization: 7}}}, {ID: 999, Condition: roster.Condition{Defects: roster.DefectClock}}}
+	seal := model.Seal{Term: 4, Promised: 2<<40 + 7, Accepted: 1<<40 + 8, Successor: model.Successor{Epoch: 7, Hash: math.MaxUint64, StartSlot: testSlot + 28}}
 	return []Message{
 		&Offer{Slot: testSlot, Hops: 1, Content: shedding.NewOffer(proposal)},
 		&Offer{Slot: testSlot, Hops: 2, Target: ToHead, Complete: true},
@@ -61,6 +63,11 @@ func listExamples() []Message {
 			Predecessor: consensus.Predecessor{Slot: testSlot - 9, Ballot: consensus.GetAdoptionBallot(testSlot, 1), Value: value, Applied: consensus.AppliedOutput{Slot: testSlot - 5, Kilowatts: 700}}}},
 		&StateReply{Newest: consensus.Predecessor{Applied: consensus.AppliedOutput{Slot: testSlot - 5, Kilowatts: 700}}},
 		&Horizon{Slot: testSlot + 2},
+		&Probe{Term: 4, IsTermQuery: true},
+		&ProbeReply{Token: 9, Term: 4, Seal: seal},
+		&StateRequest{Token: 9, Floor: testSlot - 2, IsHandover: true, WriteBack: consensus.Predecessor{Slot: testSlot - 3, Ballot: 2, Value: value}},
+		&Succession{Step: StepRequest, Term: 4, Request: succession.Request{Phase: succession.PhaseAccept, Ballot: seal.Accepted, Successor: seal.Successor}},
+		&Succession{Step: StepReply, Term: 4, Reply: succession.Reply{Phase: succession.PhasePrepare, Ballot: seal.Promised, Seal: seal, SealedFrom: testSlot + 20, IsRestarted: true}},
 		&Replicate{Copies: []Copy{{Site: 999, HasRecord: true, Record: "\x07", IsSynced: true, IsQuery: true}, {Site: 3, Checksum: math.MaxUint32}}},
 		&Decide{Slot: testSlot, Value: model.Value{Proposal: proposal, Roster: value.Roster, Output: model.OutputState{Present: true, Kilowatts: 750_000, Encoded: "\x07"}}, Round: 2},
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Levels: levels, Census: census}},

@@ -12,6 +12,9 @@ import (
 type Probe struct {
 	// Token is returned in the reply. It is unique to one start of the sender.
 	Token uint64
+	// Term is the sender's current one. With IsTermQuery, only a receiver in another term answers.
+	Term        model.TermID
+	IsTermQuery bool
 	// ForCommittee asks for what a majority holds. RequestsFloor also asks for a horizon read that starts after this probe.
 	ForCommittee, RequestsFloor bool
 	// IsWaitingForDisks is that of ProbeReply, as the sender's own reads have shown it.
@@ -19,7 +22,10 @@ type Probe struct {
 }
 
 func (m *Probe) code(c *coder) {
-	c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks)
+	hasTerm := m.Term != 0
+	if c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks, &m.IsTermQuery, &hasTerm); hasTerm {
+		codeUnsigned(c, &m.Term, math.MaxUint32)
+	}
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 }
 
@@ -41,10 +47,19 @@ type ProbeReply struct {
 	// IsWaitingForDisks states that nothing is decided, and that too few of the acceptors that the sender reaches have current disks.
 	IsWaitingForDisks bool
 	Configuration     ConfigurationID
+	// Term is the sender's current one, and Seal its seal in that term.
+	Term model.TermID
+	Seal model.Seal
 }
 
 func (m *ProbeReply) code(c *coder) {
-	c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed)
+	hasTerm, hasSeal := m.Term != 0, m.Seal.IsPresent()
+	if c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasTerm, &hasSeal); hasTerm {
+		codeUnsigned(c, &m.Term, math.MaxUint32)
+	}
+	if hasSeal {
+		c.codeSeal(&m.Seal)
+	}
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	c.codeDuration(&m.Hold)
 	c.codeDuration(&m.Time)
