@@ -9,6 +9,7 @@ crashed, or could send but not receive, and a site without a current roster repl
 it, although it was the setpoint. The replicas kept stating the old hold. Old disks and refused slots, the first suspects, were incidental.
 
 An unreplicated 0 kW is now offered and named like any request, but displaces no positive one. Replication without a roster was rejected: it adds load in a stall, and does not cover a crash.
+The names cost what those of a rise do: in the three slots of `step` in which all sites first write 0 kW, 5 to 16% more bytes and 2 to 5 ms.
 
 ## Falls during restarts
 
@@ -36,6 +37,11 @@ The crashes end after 40 slots, and the observation after 45.
 
 If all 200 sites of the last cluster hold, with k = 3, it takes 17 to 19 slots, and 28 on one seed. Some holders are then down, and get their 0 kW only after the restart.
 
+The queries of a verification also backed off to 20 slots, like any record. In run 4240227 a site restarted without an outbound link, lost one more query after the repair,
+and prevented falls for over 30 slots. A query is now repeated after 2, 4 and then every 5 slots.
+
+Runs 4120042, 3021972 and 4250579 also shed too much. Their links are overloaded, so that few slots are decided and almost none is certified. No rule of the census can help there.
+
 ## Two members that both lack a request
 
 Two replicas are away while a request reaches the site and the third. Those two die, the first two return, and verify each other.
@@ -60,3 +66,8 @@ Open: an old disk looks like an intact one. It loses a hold if the only other me
 ## Found by reading
 
 The statements about an anchor without an output state are limited to a floor of 0, and ignore releases. Its certificate is no longer evidence, and no census lowers a floor above its anchor's. No run showed this.
+
+## Search
+
+A scratch generator put bursts of faults at the edges of emergencies, and kept some controllers away for up to 22 s. With the stricter checker, the old engine had 3 wrong outputs in 1,000 runs, and the
+new one none in 7,600, of 3 to 36 controllers. A first generator with more faults found none in 1,500 runs of the old engine: the bounds require a fall only after a calm period.

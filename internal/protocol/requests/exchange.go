@@ -12,6 +12,8 @@ import (
 const (
 	// retrySlots is the time in which a peer syncs a record and has had a turn to confirm it. It doubles up to maxRetryDoublings times.
 	retrySlots, maxRetryDoublings = membership.ReplicaGroupSize + 1, 2
+	// queryRetrySlots is the first timeout of a verification's query. Falls wait for the answer, so it grows only to retrySlots.
+	queryRetrySlots model.Slot = 2
 	// maxRecordBytes is the size from which a message takes no further record, so that it delays a slot's datagrams only briefly.
 	maxRecordBytes = 160
 )
@@ -29,6 +31,15 @@ type member struct {
 	// attemptCount counts the records sent since the member's last message. The next is not sent before retrySlot.
 	attemptCount int
 	retrySlot    model.Slot
+}
+
+// getRetrySlots returns the timeout of the next record that is sent to peer.
+func (c *recordCopy) getRetrySlots(peer *member) model.Slot {
+	doublingCount := min(peer.attemptCount, maxRetryDoublings)
+	if !c.isVerified && !peer.hasAnswered {
+		return min(queryRetrySlots<<doublingCount, retrySlots)
+	}
+	return retrySlots << doublingCount
 }
 
 func (c *recordCopy) findMember(id model.NodeID) *member {
@@ -93,7 +104,7 @@ func (r *Replicas) BuildMessage(to model.NodeID, slot model.Slot) *wire.Replicat
 				Site: held.site, HasRecord: true, Record: held.encoded, IsSynced: isSynced, IsQuery: r.needsAnswer(held, peer),
 				IsVerified: held.isVerified, IsFromEmptyDisk: held.isFromEmptyDisk,
 			})
-			peer.needsRecord, peer.retrySlot = false, slot+retrySlots<<min(peer.attemptCount, maxRetryDoublings)
+			peer.needsRecord, peer.retrySlot = false, slot+held.getRetrySlots(peer)
 			peer.attemptCount++
 			recordBytes += len(held.encoded)
 		case r.isConfirmationDue(held, peer):

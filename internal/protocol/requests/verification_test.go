@@ -89,3 +89,18 @@ func TestFloorFallsAlthoughAControllerRestartsInEverySlot(t *testing.T) {
 		g.requireOutput(1, expected)
 	}
 }
+
+func TestLostQueriesOfARestartedSiteDoNotBackOff(t *testing.T) {
+	for lossSlots := 1; lossSlots < 40; lossSlots++ {
+		g, outsider := newGridWithOutsider(t)
+		g.writeRegister(outsider, 90_000)
+		g.requireOutput(8, 90_000)
+		g.restartController(0)
+		g.isLost = func() bool { return true }
+		g.runSlots(lossSlots)
+		g.isLost = func() bool { return false }
+		g.writeRegister(outsider, 0)
+		g.runSlots(6)
+		g.requireOutput(1, 0)
+	}
+}
