@@ -78,3 +78,6 @@ Above about 2,100 controllers the committee has no budget for the search. 4,000 
 Open slots are closed by plain Paxos over a range, with a quorum raised by each restarted replier. After a power cut that needs 64 of 67
 acceptors, so with 30 down a reported decision stayed `pending`. A majority of equal votes is a decision whatever the other disks hold, so
 the leader now announces those at once.
+
+Each isolated open slot needs its own attempt, and one starts every six slots. A minute on links of 64 kbit/s left so many that they were still being closed 90 s later (2 of 29,099 runs).
+A pause of two slots fixed both, but was not kept: two other scenarios then failed on 3 of 24 seeds instead of none, two of those by the cost bound. One attempt for many gaps is the next thing to try.
