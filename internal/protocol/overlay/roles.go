@@ -113,10 +113,12 @@ func (r *Roles) GetCoordinators(round int) []model.NodeID {
 	default:
 		// Nobody coordinates twice before all candidates have had a turn, so each round that fails needs crashes of its own.
 		// The other heads and the certifiers are busy, so they follow the idle candidates that are preferred too.
-		candidates, used := r.listCandidates(r.getFirstRoundsCount()+(round-2)*size), slices.Concat(r.Coordinators, r.Heads[:size])
+		candidates := r.listCandidates(r.getFirstRoundsCount() + (round-2)*size)
 		getRank := func(id model.NodeID) int {
-			switch {
-			case slices.Contains(used, id):
+			switch hasFirstTurn, hasSecondTurn := slices.Contains(r.Coordinators, id), slices.Contains(r.Heads[:size], id); {
+			case hasFirstTurn && hasSecondTurn:
+				return 4
+			case hasFirstTurn || hasSecondTurn:
 				return 3
 			case !r.Source.Roster.IsPreferred(id) || slices.Contains(r.Source.reserve, id):
 				return 2

@@ -75,7 +75,7 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 func (a *Acceptor) scheduleRepeat(slot model.Slot, state *acceptorSlot) {
 	timing, value := a.schedule.GetTiming(), state.vote.Value
 	decisionAt := state.firstProposalAt + timing.VoteTime + a.getVoteDelay(value) + timing.Spread + timing.GetSpreadDelay(len(value.Output.Encoded))
-	a.SetTimer(timerRepeat, slot, max(a.schedule.GetRoundEnd(slot, 1), decisionAt+timing.Hop, a.ctx.Now+a.ctx.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip)))
+	a.SetTimer(timerRepeat, slot, max(a.schedule.GetRoundEnd(slot, 1), decisionAt+2*timing.VoteHop-timing.Hop, a.ctx.Now+a.ctx.Backoff.StretchRoundTimeout(timing.Spread+timing.RoundTrip)))
 }
 
 // repeatVote reports a vote of round 1 to round 3's coordinators, because the heads may all be dead.

@@ -268,7 +268,7 @@ func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
 
 // announceHorizon lets acceptors that know no recent decision give binding promises.
 func (c *Coordinator) announceHorizon(slot model.Slot, state *coordinatorSlot) {
-	if state.HasHorizon() && max(state.proposedRound, state.horizonRound) < state.round {
+	if state.HasHorizon() && max(state.proposedRound, state.horizonRound) < state.round && c.schedule.RunsRounds(slot) {
 		state.horizonRound = state.round
 		c.broadcastToAcceptors(slot, state, &wire.Horizon{Slot: slot})
 	}

@@ -86,13 +86,18 @@ func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round 
 	}
 }
 
+// getRoundLength returns the time between two timeouts. It leaves a gathered ballot its time if the acceptors enter the round a round trip apart.
+func (a *Acceptor) getRoundLength() time.Duration {
+	timing := a.schedule.GetTiming()
+	return max(a.ctx.Backoff.StretchRoundTimeout(timing.Round), timing.Round*4/5+2*timing.VoteHop)
+}
+
 // getFirstTimeout returns the end of round 1 if that could begin at startedAt. It allows for a gathered ballot, and for a prepared
 // one whose coordinators are the last to get the previous decision and whose own decision reaches this acceptor last.
 func (a *Acceptor) getFirstTimeout(slot model.Slot, startedAt time.Duration) time.Duration {
 	timing := a.schedule.GetTiming()
-	gatheredTime := a.ctx.Backoff.StretchRoundTimeout(timing.Round) + timing.VoteHop
 	preparedTime := timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
-	return max(a.schedule.GetRoundEnd(slot, 1), startedAt+max(gatheredTime, preparedTime))
+	return max(a.schedule.GetRoundEnd(slot, 1), startedAt+max(a.getRoundLength(), preparedTime))
 }
 
 func (a *Acceptor) startNextRound(slot model.Slot, state *acceptorSlot) {
@@ -122,30 +127,28 @@ func (a *Acceptor) enterRound(slot model.Slot, state *acceptorSlot, round int) {
 		}
 		state.round, state.timeoutAt = 1, a.getFirstTimeout(slot, startedAt)
 	}
-	for ; state.round < round; state.round++ {
-		// The acceptors enter a round that starts behind the schedule up to a hop apart.
-		if state.timeoutAt > a.schedule.GetRoundEnd(slot, state.round) {
-			state.timeoutAt += timing.VoteHop
-		}
-		state.timeoutAt += a.ctx.Backoff.StretchRoundTimeout(timing.Round)
-	}
+	state.timeoutAt += time.Duration(round-state.round) * a.getRoundLength()
+	state.round, state.isUnbound = round, false
 	// After a pause, the reports of the rounds that it has covered are spaced out.
-	state.isUnbound = false
 	a.SetTimer(timerRound, slot, max(state.timeoutAt, a.ctx.Now+timing.Gather))
 }
 
-// ObserveReport joins the round that another acceptor has opened, if this one still waits for the previous slot or would open an earlier round
-// next. The sender refuses all earlier ballots, so acceptors that kept to their own timeouts could leave every ballot short of a quorum.
+// ObserveReport joins the round that another acceptor has opened, if this one still waits for the previous slot or is in an earlier round.
+// The sender refuses all earlier ballots, so acceptors that kept to their own timeouts could leave every ballot short of a quorum.
 func (a *Acceptor) ObserveReport(report *wire.Report) {
 	slot, state := report.Slot, a.slots.Find(report.Slot)
 	isVote := report.Accepted != 0 && consensus.GetRound(report.Accepted) == report.Round-1
 	if isVote || !report.Binding || state == nil || !state.isRunning || !a.schedule.RunsRounds(slot) {
 		return
 	}
-	isBehind := report.Round > state.round+1
+	// One lost proposal makes an acceptor open round 2 early, so that round is no reason to give up the prepared ballot.
+	isBehind := report.Round > max(state.round, 2)
 	if state.round == 0 {
 		round, _ := a.planFirstReport(slot, state)
 		isBehind = report.Round > round || round == 1 && !a.schedule.GetTiming().AlwaysGathers
+	} else if isBehind {
+		// The sender's timeout replaces this acceptor's.
+		state.round, state.timeoutAt = report.Round-1, a.ctx.Now
 	}
 	if isBehind {
 		a.openRound(slot, report.Round)

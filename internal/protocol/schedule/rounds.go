@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // The rounds of a slot follow the configuration, the agreed roster and the backoff. No measurement enters them.
@@ -20,10 +21,14 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 		}
 	}
 	// A round is a hop and a datagram for each acceptor, in each direction. Propagation delay that the schedule knows builds no queue.
+	// A slowdown of the own link can be one of all links, but the schedule allows for a link that is as declared.
 	own, core := s.GetOwnPath(), s.timing.Core
+	if s.measured == (roster.Slowdown{}) {
+		own = core
+	}
 	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay))
 	propagationTime := 2 * (max(own.Delay, core.Delay) + max(own.Jitter, core.Jitter))
-	if roundTime > min(s.timing.Round, maxFastRound+propagationTime) || s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
+	if roundTime > min(s.timing.Round, maxFastRound+propagationTime) || s.IsStalled() && s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
 		return backoff.SlotLateOnSlowLinks
 	}
 	return backoff.SlotLate
