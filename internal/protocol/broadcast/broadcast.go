@@ -181,11 +181,12 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int) {
 	var receivers []model.NodeID
 	switch {
 	case entry.Record.Round > 2:
-		// The heads may be dead, so each announcer also takes a share of the level below them.
+		// The heads may be dead, so each announcer also takes a share of the level below them. In a
+		// small cluster the other announcers are often dead too, and the whole level costs little.
 		receivers = slices.Clone(heads)
 		for _, head := range layout.Heads {
 			for rank, child := range layout.Positions[head].Children {
-				if (head+rank)%consensus.CoordinatorsPerRound == index {
+				if (head+rank-index)%consensus.CoordinatorsPerRound == 0 || len(layout.Positions[head].Children) <= consensus.CoordinatorsPerRound {
 					receivers = append(receivers, layout.GetOccupant(child))
 				}
 			}

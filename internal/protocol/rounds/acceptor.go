@@ -56,7 +56,6 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 	slot, state := timer.Slot, a.slots.Get(timer.Slot)
 	switch {
 	case !a.schedule.RunsRounds(slot):
-		state.isRunning = false
 	case timer.Kind == timerRound:
 		a.startNextRound(slot, state)
 	case timer.Kind == timerRepeat:

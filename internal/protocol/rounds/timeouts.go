@@ -17,8 +17,6 @@ import (
 
 // roundClock is an acceptor's progress through the rounds of one slot.
 type roundClock struct {
-	// isRunning is set from the slot's start until its rounds are abandoned.
-	isRunning bool
 	// skipsBacklog is set if round 1 does not wait for the previous slot.
 	skipsBacklog bool
 	// round is the last round that the acceptor has entered by a report or a vote, or 0. It times out at timeoutAt.
@@ -32,9 +30,8 @@ type roundClock struct {
 func (a *Acceptor) StartSlot() {
 	slot := a.ctx.Slot
 	if a.slots.Retain(a.schedule.IsActive); a.log.Terms.Find(slot).IsAcceptor(a.ctx.ID) && a.schedule.RunsRounds(slot) {
-		state := a.slots.Get(slot)
-		state.isRunning, state.skipsBacklog = true, slot%schedule.StaleSlots == 0 && a.hasFullBacklog(slot)
-		a.replanFirstReport(slot)
+		a.slots.Get(slot).skipsBacklog = slot%schedule.StaleSlots == 0 && a.hasFullBacklog(slot)
+		a.SetTimer(timerRound, slot, a.ctx.Now)
 	}
 }
 
@@ -48,9 +45,13 @@ func (a *Acceptor) hasFullBacklog(slot model.Slot) bool {
 	return true
 }
 
+// isRunning reports whether the acceptor has started the rounds of slot, and they are neither decided nor abandoned.
+func (a *Acceptor) isRunning(slot model.Slot) bool {
+	return a.HasTimer(timerRound, slot) && a.schedule.RunsRounds(slot)
+}
+
 func (a *Acceptor) awaitsFirstReport(slot model.Slot) bool {
-	state := a.slots.Find(slot)
-	return state != nil && state.isRunning && state.round == 0 && a.decisions.FindDecided(slot) == nil
+	return a.isRunning(slot) && a.slots.Get(slot).round == 0
 }
 
 // replanFirstReport must follow each event of the previous slot that can bring the result of planFirstReport forward.
@@ -65,25 +66,32 @@ func (a *Acceptor) replanFirstReport(slot model.Slot) {
 // slot late, and refuse the prepared ballot that would follow them. So the gather waits until a round of the previous slot has failed.
 func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round int, dueAt time.Duration) {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
-	isPreviousPending := !state.skipsBacklog && !a.schedule.IsStalled() && previous.isRunning && previous.timedOutAt < slot.GetStart() && a.schedule.RunsRounds(slot-1)
+	isPreviousPending := !state.skipsBacklog && !a.schedule.IsStalled() && a.isRunning(slot-1) && previous.timedOutAt < slot.GetStart()
 	if _, hasPredecessor := a.findPredecessor(slot); !hasPredecessor {
 		isPreviousPending = true
 	}
-	switch decided := a.decisions.FindDecided(slot - 1); {
+	switch {
 	case timing.AlwaysGathers && (!isPreviousPending || previous.vote.Accepted != 0):
 		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration
 		return 1, slot.GetStart() + timing.Collect + max(-timing.Gather, previousVote)
 	case isPreviousPending:
 		// A stall or the backoff can end the wait at any slot boundary.
 		return 1, (model.GetSlot(a.ctx.Now) + 1).GetStart()
-	case a.findPreparedCoordinators(slot) != nil:
-		return 2, a.getFirstTimeout(slot, decided.Record.DecidedAt)
-	case decided != nil && decided.Roster == nil:
-		// The announcers pull the roster and broadcast it, and this acceptor may have to pull it too.
-		return 1, decided.Record.DecidedAt + 2*timing.Spread + 4*timing.VoteHop
+	case a.expectsPreparedBallot(slot):
+		return 2, a.getFirstTimeout(slot, a.decisions.Load(slot-1).Record.DecidedAt)
 	default:
 		return 1, 0
 	}
+}
+
+// expectsPreparedBallot reports whether the previous decision allows that ballot. A roster that this acceptor
+// lacks has probably reached the coordinators, unless the slot before lacks its roster too.
+func (a *Acceptor) expectsPreparedBallot(slot model.Slot) bool {
+	previous := a.decisions.FindDecided(slot - 1)
+	if previous == nil || a.schedule.GetTiming().AlwaysGathers {
+		return false
+	}
+	return a.findPreparedCoordinators(slot) != nil || previous.Roster == nil && previous.Value.Output.Present && a.decisions.GetDecidedRoster(slot-2) != nil
 }
 
 // getRoundLength returns the time between two timeouts. It leaves a gathered ballot its time if the acceptors enter the round a round trip apart.
@@ -122,7 +130,7 @@ func (a *Acceptor) enterRound(slot model.Slot, state *acceptorSlot, round int) {
 	timing := a.schedule.GetTiming()
 	if state.round == 0 {
 		startedAt := a.ctx.Now
-		if round > 1 && !timing.AlwaysGathers && a.findPreparedCoordinators(slot) != nil {
+		if round > 1 && a.expectsPreparedBallot(slot) {
 			startedAt = a.decisions.Load(slot - 1).Record.DecidedAt
 		}
 		state.round, state.timeoutAt = 1, a.getFirstTimeout(slot, startedAt)
@@ -136,9 +144,9 @@ func (a *Acceptor) enterRound(slot model.Slot, state *acceptorSlot, round int) {
 // ObserveReport joins the round that another acceptor has opened, if this one still waits for the previous slot or is in an earlier round.
 // The sender refuses all earlier ballots, so acceptors that kept to their own timeouts could leave every ballot short of a quorum.
 func (a *Acceptor) ObserveReport(report *wire.Report) {
-	slot, state := report.Slot, a.slots.Find(report.Slot)
+	slot, state := report.Slot, a.slots.Get(report.Slot)
 	isVote := report.Accepted != 0 && consensus.GetRound(report.Accepted) == report.Round-1
-	if isVote || !report.Binding || state == nil || !state.isRunning || !a.schedule.RunsRounds(slot) {
+	if isVote || !report.Binding || !a.isRunning(slot) {
 		return
 	}
 	// One lost proposal makes an acceptor open round 2 early, so that round is no reason to give up the prepared ballot.
