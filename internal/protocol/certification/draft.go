@@ -117,7 +117,11 @@ func (c *Certifier) sendDraft(round *certifierSlot) {
 	// The coordinators of a later slot than the next may lack the newest roster, but they hold the anchor's.
 	members, class := decisions.DescribeRoster(round.draft, round.anchor.Roster), c.schedule.GetClass(round.target)
 	draft := &wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID, BaseEpoch: round.anchor.Value.Epoch, NextEpoch: round.nextEpoch}
-	receivers := c.schedule.GetRoles(round.target).Coordinators
+	roles := c.schedule.GetRoles(round.target)
+	receivers := roles.Coordinators
+	for later := 2; later <= c.schedule.GetLastDraftRound(draft.Anchor); later++ {
+		receivers = slices.Concat(receivers, roles.GetCoordinators(later))
+	}
 	// A draft that overtook its roster in another datagram would be ignored.
 	c.ctx.CloseBundles()
 	for _, id := range roster.NewSet(slices.Concat(receivers, c.schedule.GetRoles(draft.Anchor+1).GetCertifiers())) {

@@ -88,3 +88,14 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 	}
 	return s.hasRoomForRounds(slot, openCount, attemptSlots)
 }
+
+// GetLastDraftRound returns the last round whose coordinators get a draft from the acknowledgements of anchor. If two slots in a row have
+// lost round 1, crashes may have stopped that round for good, and only a later one can decide the roster that takes the roles from them.
+func (s *Schedule) GetLastDraftRound(anchor model.Slot) int {
+	entry, previous := s.Decisions.FindDecided(anchor), s.Decisions.FindDecided(anchor-1)
+	if entry == nil || entry.Record.Round <= 2 || previous != nil && previous.Record.Round <= 2 {
+		return 1
+	}
+	// Crashes cannot stop more rounds than this; see overlay.Roles.
+	return min(int(entry.Record.Round)-1, s.Topology.Cluster.MaxFaults/2+2)
+}
