@@ -55,6 +55,9 @@ func (b *Backoff) GetLevel() int {
 	return max(b.lateCount/lateSlotsPerLevel, min(b.slowCount, MaxLevel))
 }
 
+// StretchesRounds reports whether recent slots were late on slow links.
+func (b *Backoff) StretchesRounds() bool { return b.slowCount > 0 }
+
 // IsCongested reports whether slow links have raised the level to its limit.
 func (b *Backoff) IsCongested() bool { return b.slowCount >= MaxLevel }
 

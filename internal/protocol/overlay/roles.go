@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -54,6 +55,10 @@ func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
 	}
 	headsEnd := t.PreparedSetSize + len(source.Heads)
 	candidates := roles.listCandidates(roles.getFirstRoundsCount())
+	// A controller with two indexes of the prepared ballot would count twice toward its majority.
+	if len(candidates) < t.PreparedSetSize {
+		panic(fmt.Sprintf("overlay: slot=%d candidates=%v, expected at least %d coordinators", slot, candidates, t.PreparedSetSize))
+	}
 	for index := 0; len(candidates) < roles.getFirstRoundsCount(); index++ {
 		candidates = append(candidates, candidates[index])
 	}

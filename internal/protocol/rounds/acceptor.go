@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -163,6 +164,9 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		vote, hasVoted = acceptor.HandleProposal(slot, propose.Index, propose.Ballot, propose.Value)
 	}
 	if hasVoted {
+		if vote.Accepted <= state.vote.Accepted {
+			panic(fmt.Sprintf("rounds: slot=%d has a vote in ballot %d, expected one above the last in ballot %d", slot, vote.Accepted, state.vote.Accepted))
+		}
 		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
 		state.vote, state.isSteady = report, propose.IsSteady
 		a.enterRound(slot, state, max(state.round, report.Round))
@@ -212,6 +216,12 @@ func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *w
 	}
 	state.unmatchedAt = max(state.unmatchedAt, dueAt+max(hop/2, getOfferGrace(timing))+overlay.SkewAllowance,
 		arrivedAt+a.ctx.Backoff.StretchRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
+	// No coordinator proposes before it has the previous decision, which can reach it a broadcast later than this acceptor.
+	previousAt := a.ctx.Now
+	if previous := a.decisions.FindDecided(slot - 1); previous != nil {
+		previousAt = previous.Record.DecidedAt
+	}
+	state.unmatchedAt = max(state.unmatchedAt, previousAt+timing.Spread+timing.VoteHop+transitTime)
 	a.SetTimer(timerUnmatched, slot, state.unmatchedAt)
 }
 

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -174,7 +175,10 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 }
 
 func (c *Coordinator) announceDecision(slot model.Slot, state *coordinatorSlot) {
-	value, isTimely, _ := state.GetChosen()
+	value, isTimely, isChosen := state.GetChosen()
+	if !isChosen {
+		panic(fmt.Sprintf("rounds: slot=%d is announced in round %d, expected a quorum of equal votes", slot, state.round))
+	}
 	report := state.lastReport
 	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(report.Round), IsTimely: isTimely, IsSteady: report.IsSteady}
 	c.Announcements = append(c.Announcements, Announcement{decide, report.Index})
@@ -226,10 +230,10 @@ func (c *Coordinator) getGatherEnd(slot model.Slot, state *coordinatorSlot) time
 
 // tryPropose sends the round's one proposal as soon as it is allowed.
 func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
-	if c.decisions.FindDecided(slot) != nil || state.proposedRound == state.round || state.round >= consensus.MaxRound-1 || !c.mayActIn(slot) {
+	if c.decisions.FindDecided(slot) != nil || state.proposedRound == state.round || state.round >= consensus.MaxRound-1 || !c.log.Guard.Permits(slot) {
 		return
 	}
-	if readyAt := c.getGatherEnd(slot, state); c.ctx.Now < readyAt {
+	if readyAt := max(c.getGatherEnd(slot, state), c.ctx.Now+min(c.getClockWait(slot), model.SlotDuration)); c.ctx.Now < readyAt {
 		c.SetTimer(timerPropose, slot, readyAt)
 		return
 	}
@@ -242,6 +246,9 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	}
 	if !isReady {
 		return
+	}
+	if round := consensus.GetRound(propose.Ballot); round != state.round || round <= state.proposedRound {
+		panic(fmt.Sprintf("rounds: slot=%d ballot=%d, expected the first proposal after round %d, in round %d", slot, propose.Ballot, state.proposedRound, state.round))
 	}
 	// If a quorum has promised round 1, the prepared ballot is refused, and the gathered one must still follow.
 	if propose.Ballot != consensus.PreparedBallot {
@@ -258,12 +265,11 @@ func (c *Coordinator) tryPropose(slot model.Slot, state *coordinatorSlot) {
 	c.recordTurn(slot, state.round, propose.Index)
 }
 
-// isPreparedBallotOpen reports whether the acceptors still wait for that ballot. They do
-// until the end of round 1's window, and for a while after a previous decision that was late.
+// isPreparedBallotOpen reports whether the acceptors still wait for that ballot.
 func (c *Coordinator) isPreparedBallotOpen(slot model.Slot) bool {
-	timing := c.schedule.GetTiming()
 	// A chain of prepared ballots from a stale slot would load the links for longer than a gather takes.
-	return !timing.AlwaysGathers && !c.schedule.IsAbandoned(slot) && slot >= c.ctx.Slot-c.schedule.GetStaleAge() && (c.getCurrentRound(slot) == 1 || c.ctx.Now < c.decisions.Load(slot-1).Record.DecidedAt+timing.Spread)
+	return !c.schedule.GetTiming().AlwaysGathers && !c.schedule.IsAbandoned(slot) && slot >= c.ctx.Slot-c.schedule.GetStaleAge() &&
+		c.ctx.Now < c.getFirstTimeout(slot, c.decisions.Load(slot-1).Record.DecidedAt)
 }
 
 // announceHorizon lets acceptors that know no recent decision give binding promises.

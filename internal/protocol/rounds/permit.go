@@ -35,12 +35,12 @@ func GetHorizon(slot model.Slot, value model.Value) model.Slot {
 // mayActIn reports whether the controller may promise, vote or coordinate in slot.
 // The check of the committee's time makes the clock a second restart guard.
 func (p *participant) mayActIn(slot model.Slot) bool {
-	return p.log.Guard.Permits(slot) && slot.GetStart() <= p.frame.GetBounds(p.ctx.Instant.Monotonic).Low+clock.MaxVoteLead
+	return p.log.Guard.Permits(slot) && p.getClockWait(slot) == 0
 }
 
-// getCurrentRound returns the round whose window contains the present.
-func (p *participant) getCurrentRound(slot model.Slot) int {
-	return p.schedule.GetRound(slot, p.ctx.Now)
+// getClockWait returns how long it takes until slot is certain to start within clock.MaxVoteLead on the committee's time, or 0.
+func (p *participant) getClockWait(slot model.Slot) time.Duration {
+	return max(0, slot.GetStart()-p.frame.GetBounds(p.ctx.Instant.Monotonic).Low-clock.MaxVoteLead)
 }
 
 // findPreparedCoordinators returns the coordinators that the previous decision fixes for the prepared ballot, or nil.

@@ -25,13 +25,13 @@ func TestOwnLateProposalIsMatchedByOneThatIsSentAHopLater(t *testing.T) {
 	}
 }
 
-func TestHeldAcceptorJoinsTheRoundThatAnotherHasPromised(t *testing.T) {
+func TestWaitingAcceptorJoinsTheRoundThatAnotherHasPromised(t *testing.T) {
 	for _, isBinding := range []bool{false, true} {
 		f := newAcceptor(true)
 		roundStart := f.Schedule.GetTiming().GetRoundStart(slot, 2)
 		f.Decisions.Load(slot - 1).Record.DecidedAt = roundStart
 		if sent := f.takeReports(roundStart); len(sent.To) > 0 {
-			t.Fatalf("reports=%+v, expected a hold after a late previous decision", sent.Messages)
+			t.Fatalf("reports=%+v, expected none after a late previous decision", sent.Messages)
 		}
 		f.ObserveReport(&wire.Report{Slot: slot, Report: consensus.Report{Round: 3, Binding: isBinding}})
 		if sent := f.takeReports(f.Now); slices.Equal(sent.To, f.roles.GetCoordinators(3)) != isBinding {

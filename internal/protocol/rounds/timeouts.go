@@ -17,12 +17,12 @@ import (
 
 // roundClock is an acceptor's progress through the rounds of one slot.
 type roundClock struct {
-	// skipsBacklog is set if round 1 does not wait for the previous slot.
-	skipsBacklog bool
+	// waitLimit is when round 1 stops waiting for the previous slot, and startedAt when it could begin.
+	waitLimit, startedAt time.Duration
 	// round is the last round that the acceptor has entered by a report or a vote, or 0. It times out at timeoutAt.
 	round     int
 	timeoutAt time.Duration
-	// timedOutAt is when an entered round last timed out, or 0.
+	// timedOutAt is when a round after the first last timed out, or 0.
 	timedOutAt time.Duration
 }
 
@@ -30,19 +30,26 @@ type roundClock struct {
 func (a *Acceptor) StartSlot() {
 	slot := a.ctx.Slot
 	if a.slots.Retain(a.schedule.IsActive); a.log.Terms.Find(slot).IsAcceptor(a.ctx.ID) && a.schedule.RunsRounds(slot) {
-		a.slots.Get(slot).skipsBacklog = slot%schedule.StaleSlots == 0 && a.hasFullBacklog(slot)
+		a.slots.Get(slot).waitLimit = a.getWaitLimit(slot)
 		a.SetTimer(timerRound, slot, a.ctx.Now)
 	}
 }
 
-// hasFullBacklog reports whether none of the slots since the last one that could skip the backlog has had a round.
-func (a *Acceptor) hasFullBacklog(slot model.Slot) bool {
+// getWaitLimit bounds the lag of slots that wait for each other, and the differences between the acceptors' timeouts that they pass on.
+// Slow links cannot carry a gather beside such a backlog, so there it is skipped as a whole, once none of its slots has had a round.
+func (a *Acceptor) getWaitLimit(slot model.Slot) time.Duration {
+	if slot%schedule.StaleSlots != 0 {
+		return model.Never
+	}
+	if !a.ctx.Backoff.StretchesRounds() {
+		return a.schedule.GetRoundEnd(slot, 1)
+	}
 	for earlier := slot - 1; earlier > slot-schedule.StaleSlots; earlier-- {
 		if !a.awaitsFirstReport(earlier) {
-			return false
+			return model.Never
 		}
 	}
-	return true
+	return 0
 }
 
 // isRunning reports whether the acceptor has started the rounds of slot, and they are neither decided nor abandoned.
@@ -66,17 +73,22 @@ func (a *Acceptor) replanFirstReport(slot model.Slot) {
 // slot late, and refuse the prepared ballot that would follow them. So the gather waits until a round of the previous slot has failed.
 func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round int, dueAt time.Duration) {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
-	isPreviousPending := !state.skipsBacklog && !a.schedule.IsStalled() && a.isRunning(slot-1) && previous.timedOutAt < slot.GetStart()
-	if _, hasPredecessor := a.findPredecessor(slot); !hasPredecessor {
-		isPreviousPending = true
-	}
-	switch {
+	isPreviousPending := a.ctx.Now < state.waitLimit && !a.schedule.IsStalled() && a.isRunning(slot-1) && previous.timedOutAt < slot.GetStart()
+	// A stall, the backoff or the previous committee's handover can end a wait without an event of the previous slot.
+	recheckAt := (model.GetSlot(a.ctx.Now) + 1).GetStart()
+	switch _, hasPredecessor := a.findPredecessor(slot); {
+	case !hasPredecessor:
+		return 1, recheckAt
 	case timing.AlwaysGathers && (!isPreviousPending || previous.vote.Accepted != 0):
 		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration
 		return 1, slot.GetStart() + timing.Collect + max(-timing.Gather, previousVote)
 	case isPreviousPending:
-		// A stall or the backoff can end the wait at any slot boundary.
-		return 1, (model.GetSlot(a.ctx.Now) + 1).GetStart()
+		dueAt = min(state.waitLimit, recheckAt)
+		if timing.AlwaysGathers && previous.round == 1 {
+			// The vote is due long before the timeout of round 1, which allows for the broadcast of the decision too.
+			dueAt = min(dueAt, previous.startedAt+a.getRoundLength())
+		}
+		return 1, dueAt
 	case a.expectsPreparedBallot(slot):
 		return 2, a.getFirstTimeout(slot, a.decisions.Load(slot-1).Record.DecidedAt)
 	default:
@@ -95,23 +107,26 @@ func (a *Acceptor) expectsPreparedBallot(slot model.Slot) bool {
 }
 
 // getRoundLength returns the time between two timeouts. It leaves a gathered ballot its time if the acceptors enter the round a round trip apart.
-func (a *Acceptor) getRoundLength() time.Duration {
-	timing := a.schedule.GetTiming()
-	return max(a.ctx.Backoff.StretchRoundTimeout(timing.Round), timing.Round*4/5+2*timing.VoteHop)
+func (p *participant) getRoundLength() time.Duration {
+	timing := p.schedule.GetTiming()
+	return max(p.ctx.Backoff.StretchRoundTimeout(timing.Round), timing.Round*4/5+2*timing.VoteHop)
 }
 
 // getFirstTimeout returns the end of round 1 if that could begin at startedAt. It allows for a gathered ballot, and for a prepared
 // one whose coordinators are the last to get the previous decision and whose own decision reaches this acceptor last.
-func (a *Acceptor) getFirstTimeout(slot model.Slot, startedAt time.Duration) time.Duration {
-	timing := a.schedule.GetTiming()
+func (p *participant) getFirstTimeout(slot model.Slot, startedAt time.Duration) time.Duration {
+	timing := p.schedule.GetTiming()
 	preparedTime := timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
-	return max(a.schedule.GetRoundEnd(slot, 1), startedAt+max(a.getRoundLength(), preparedTime))
+	return max(p.schedule.GetRoundEnd(slot, 1), startedAt+max(p.getRoundLength(), preparedTime))
 }
 
 func (a *Acceptor) startNextRound(slot model.Slot, state *acceptorSlot) {
 	if state.round > 0 {
-		state.timedOutAt = a.ctx.Now
-		a.replanFirstReport(slot + 1)
+		// Acceptors that saw an unmatched proposal have no timeout of round 1.
+		if state.round > 1 {
+			state.timedOutAt = a.ctx.Now
+			a.replanFirstReport(slot + 1)
+		}
 		if state.round < consensus.MaxRound-2 {
 			a.openRound(slot, state.round+1)
 		}
@@ -129,11 +144,11 @@ func (a *Acceptor) enterRound(slot model.Slot, state *acceptorSlot, round int) {
 	}
 	timing := a.schedule.GetTiming()
 	if state.round == 0 {
-		startedAt := a.ctx.Now
+		state.startedAt = a.ctx.Now
 		if round > 1 && a.expectsPreparedBallot(slot) {
-			startedAt = a.decisions.Load(slot - 1).Record.DecidedAt
+			state.startedAt = a.decisions.Load(slot - 1).Record.DecidedAt
 		}
-		state.round, state.timeoutAt = 1, a.getFirstTimeout(slot, startedAt)
+		state.round, state.timeoutAt = 1, a.getFirstTimeout(slot, state.startedAt)
 	}
 	state.timeoutAt += time.Duration(round-state.round) * a.getRoundLength()
 	state.round, state.isUnbound = round, false

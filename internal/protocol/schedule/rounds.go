@@ -62,6 +62,9 @@ func (s *Schedule) GetRound(slot model.Slot, unixTime time.Duration) int {
 
 // GetRoundEnd returns the end of the window of round in slot. No timeout ends the round earlier.
 func (s *Schedule) GetRoundEnd(slot model.Slot, round int) time.Duration {
+	if round < 1 {
+		panic(fmt.Sprintf("schedule: slot=%d round=%d, expected at least 1", slot, round))
+	}
 	return s.timing.GetRoundStart(slot, round+1) + time.Duration(round)*s.getRoundStretch()
 }
 
@@ -89,13 +92,14 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 	return s.hasRoomForRounds(slot, openCount, attemptSlots)
 }
 
-// GetLastDraftRound returns the last round whose coordinators get a draft from the acknowledgements of anchor. If two slots in a row have
-// lost round 1, crashes may have stopped that round for good, and only a later one can decide the roster that takes the roles from them.
+// GetLastDraftRound returns the last round whose coordinators get a draft from the acknowledgements of anchor. Crashes
+// can stop round 1 for good, and then only a later round can decide the roster that takes the roles from them.
+// That is presumed once round 1 has failed in two slots in a row.
 func (s *Schedule) GetLastDraftRound(anchor model.Slot) int {
 	entry, previous := s.Decisions.FindDecided(anchor), s.Decisions.FindDecided(anchor-1)
 	if entry == nil || entry.Record.Round <= 2 || previous != nil && previous.Record.Round <= 2 {
 		return 1
 	}
-	// Crashes cannot stop more rounds than this; see overlay.Roles.
+	// The first two rounds can share their coordinators, and it takes two further crashes to stop each later one.
 	return min(int(entry.Record.Round)-1, s.Topology.Cluster.MaxFaults/2+2)
 }

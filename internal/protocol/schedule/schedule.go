@@ -2,6 +2,7 @@
 package schedule
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
@@ -47,7 +48,9 @@ func (s *Schedule) StartSlot() {
 		// The time has gone back. The guard excludes the slots in which the controller has acted.
 		s.oldestActive = 0
 	}
-	s.oldestActive = max(s.oldestActive, s.ctx.Slot-s.timing.ActiveSlots)
+	if s.oldestActive = max(s.oldestActive, s.ctx.Slot-s.timing.ActiveSlots); !s.IsActive(s.ctx.Slot) {
+		panic(fmt.Sprintf("schedule: slot=%d oldestActive=%d, expected the current slot to be active", s.ctx.Slot, s.oldestActive))
+	}
 }
 
 // AdoptNewestRoster must follow each decisions.Table.ResolveRoster that returns true.
