@@ -74,7 +74,7 @@ type Engine struct {
 	ctx       step.Context
 	transport *transport.Transport
 	catalog   *catalog.Catalog
-	decisions *decisions.Table
+	decisions *decisions.Writer
 	schedule  *schedule.Schedule
 	log       *votelog.Log
 
@@ -135,7 +135,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	// Messages can name the members of an epoch that the controller has yet to fetch.
 	e.transport = transport.New(config.ID, model.MaxControllers, config.Authenticator, now.Monotonic)
 	e.decisions = decisions.New(ctx, topology, config.History)
-	e.schedule = schedule.New(ctx, e.decisions)
+	e.schedule = schedule.New(ctx, e.decisions.Table)
 	e.decisions.SetLastOutput(config.LastOutput)
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
 	e.restoreTerms(&config)
@@ -148,17 +148,17 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)
 	e.acceptor = rounds.NewAcceptor(ctx, e.schedule, e.log, frame)
 	e.broadcast = broadcast.New(ctx, e.schedule)
-	e.marker = certification.NewMarker(ctx, e.schedule, e.clock.GetLeaseFrame())
+	e.marker = certification.NewMarker(ctx, e.schedule, e.clock.GetLeaseFrame(), e.decisions)
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
 		GetCensus: e.getCensus, GetReadiness: e.getReadiness,
 		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
 	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log)
 	e.certifier.CertifyCensus, e.coordinator.GetEvidence = e.certifyCensus, e.requests.GetEvidence
-	e.lease = lease.New(ctx, e.decisions, e.clock, func() string { return e.explainFence(ctx.Instant) })
-	e.actuation = actuation.New(ctx, e.decisions, config.LastOutput)
+	e.lease = lease.New(ctx, e.decisions.Table, e.clock, func() string { return e.explainFence(ctx.Instant) })
+	e.actuation = actuation.New(ctx, e.decisions.Table, config.LastOutput, e.decisions.RecordApplied)
 
-	e.catchUp = catchup.New(ctx, e.schedule)
+	e.catchUp = catchup.New(ctx, e.schedule, e.decisions.LearnOutcome)
 	e.recovery = recovery.New(ctx, e.schedule, e.log, e.catchUp)
 	e.transfer = statetransfer.New(ctx, e.schedule, e.log)
 	e.linkMeter = health.NewLinkMeter(ctx, e.schedule)

@@ -61,20 +61,24 @@ func (e *Engine) dispatchMessage(from model.NodeID, message wire.Message) {
 	}
 	switch m := message.(type) {
 	case *wire.Offer:
+		e.decisions.ObserveHops(m.Slot, m.Hops)
 		if m.Target == wire.ToCoordinator {
 			e.coordinator.HandleOffer(m)
 		} else {
 			e.collection.HandleOffer(from, m)
 		}
 	case *wire.Propose:
+		e.decisions.ObserveHops(m.Slot, m.Hops)
 		if e.acceptor.HandlePropose(from, m) {
 			e.catchUp.ExtendHistory(m.Slot)
 		}
 	case *wire.PairVote:
+		e.decisions.ObserveHops(m.Slot, m.Hops)
 		if e.acceptor.HandlePairVote(from, m) {
 			e.catchUp.ExtendHistory(m.Slot)
 		}
 	case *wire.Report:
+		e.decisions.ObserveHops(m.Slot, m.Hops)
 		e.handleReport(from, m)
 	case *wire.Roster:
 		e.handleRoster(from, m)

@@ -28,8 +28,9 @@ type Standing struct {
 
 // Actuation belongs to one controller.
 type Actuation struct {
-	ctx       *step.Context
-	decisions *decisions.Table
+	ctx           *step.Context
+	decisions     *decisions.Table
+	recordApplied func(entry *decisions.Entry, appliedAt time.Duration)
 	// output has no flags. value is that of its slot, or zero for the output from before the start.
 	output model.Actuation
 	value  model.Value
@@ -45,8 +46,8 @@ type Actuation struct {
 }
 
 // New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied.
-func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation) *Actuation {
-	return &Actuation{ctx: ctx, decisions: slots, output: model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}}
+func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, recordApplied func(*decisions.Entry, time.Duration)) *Actuation {
+	return &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied, output: model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}}
 }
 
 func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
@@ -71,7 +72,7 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 			a.output.ChangedAt = since
 		}
 		a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = slot, entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
-		a.decisions.RecordApplied(entry, since)
+		a.recordApplied(entry, since)
 		a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision})
 		return true
 	}

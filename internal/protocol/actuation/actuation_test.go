@@ -32,7 +32,7 @@ func newFixture(t *testing.T) *fixture {
 
 func newRestartedFixture(t *testing.T, lastOutput model.Actuation) *fixture {
 	f := &fixture{Fixture: componenttest.New(componenttest.NewTopology(), 0), t: t, standing: actuation.Standing{IsLive: true, LeaseEnd: model.Never}}
-	f.subject = actuation.New(f.Context, f.Decisions, lastOutput)
+	f.subject = actuation.New(f.Context, f.Decisions.Table, lastOutput, f.Decisions.RecordApplied)
 	return f
 }
 

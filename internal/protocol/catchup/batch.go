@@ -48,7 +48,7 @@ func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []m
 	for _, run := range batch.Runs {
 		knownCount := len(learned)
 		for slot := run.Last; slot > run.Last-model.Slot(run.Count); slot-- {
-			if c.decisions.LearnOutcome(from, slot, run.Decision) {
+			if c.learnOutcome(from, slot, run.Decision) {
 				learned = append(learned, slot)
 			}
 		}

@@ -20,7 +20,7 @@ type fixture struct {
 
 func newFixture(id model.NodeID) *fixture {
 	f := &fixture{Fixture: componenttest.New(componenttest.NewTopology(), id)}
-	f.CatchUp = catchup.New(f.Context, f.Schedule)
+	f.CatchUp = catchup.New(f.Context, f.Schedule, f.Decisions.LearnOutcome)
 	return f
 }
 

@@ -37,12 +37,16 @@ type Gap struct {
 
 const timerFetch step.TimerKind = 0
 
+// OutcomeLearner is decisions.Writer.LearnOutcome.
+type OutcomeLearner func(from model.NodeID, slot model.Slot, decision model.Decision) (isNew bool)
+
 // CatchUp belongs to one controller.
 type CatchUp struct {
 	step.Timers
-	ctx       *step.Context
-	decisions *decisions.Table
-	schedule  *schedule.Schedule
+	ctx          *step.Context
+	decisions    *decisions.Table
+	schedule     *schedule.Schedule
+	learnOutcome OutcomeLearner
 	// gaps is ascending. Outside them, the history is complete from origin to trackedThrough.
 	gaps                   []Gap
 	origin, trackedThrough model.Slot
@@ -50,8 +54,8 @@ type CatchUp struct {
 }
 
 // New returns a catch-up that knows of no history.
-func New(ctx *step.Context, slotSchedule *schedule.Schedule) *CatchUp {
-	return &CatchUp{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule}
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, learnOutcome OutcomeLearner) *CatchUp {
+	return &CatchUp{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, learnOutcome: learnOutcome}
 }
 
 // Rescan searches the whole history again, after corruption was found.

@@ -30,7 +30,7 @@ type acknowledgerFixture struct {
 func newAcknowledger(choose func(*overlay.Topology) model.NodeID) *acknowledgerFixture {
 	topology := componenttest.NewTopology()
 	f := &acknowledgerFixture{Fixture: componenttest.New(topology, choose(topology)), isExact: true}
-	f.Acknowledger = certification.NewAcknowledger(f.Context, f.Schedule, certification.NewMarker(f.Context, f.Schedule, &f.Frame), certification.Reporter{
+	f.Acknowledger = certification.NewAcknowledger(f.Context, f.Schedule, certification.NewMarker(f.Context, f.Schedule, &f.Frame, f.Decisions), certification.Reporter{
 		GetCensus:    func(*decisions.Entry) shedding.Census { return shedding.Census{} },
 		GetSent:      func(model.Slot) (model.Counts, bool) { return model.Counts{Datagrams: 3}, f.isExact },
 		GetCondition: func() roster.Condition { return f.condition },

@@ -5,6 +5,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -17,6 +18,13 @@ type markerSlot struct {
 	pending *wire.Verdict
 }
 
+// MarkRecorder is the part of decisions.Writer that takes what a verdict shows.
+type MarkRecorder interface {
+	Mark(certificate *wire.Certificate, excluded roster.Set, actSlot model.Slot)
+	AllowActionWhenDue(slot model.Slot)
+	RecordTotal(total *wire.Total)
+}
+
 // Marker marks slots by the certificates that arrive.
 type Marker struct {
 	step.Timers
@@ -25,14 +33,15 @@ type Marker struct {
 
 	ctx       *step.Context
 	decisions *decisions.Table
+	recorder  MarkRecorder
 	schedule  *schedule.Schedule
 	frame     *clock.Frame
 	slots     step.SlotStates[markerSlot]
 }
 
 // NewMarker returns a marker that reads the committee's time from frame.
-func NewMarker(ctx *step.Context, slotSchedule *schedule.Schedule, frame *clock.Frame) *Marker {
-	return &Marker{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, frame: frame}
+func NewMarker(ctx *step.Context, slotSchedule *schedule.Schedule, frame *clock.Frame, recorder MarkRecorder) *Marker {
+	return &Marker{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, frame: frame, recorder: recorder}
 }
 
 // CanMark reports whether the controller knows the committee's time. Its own clock may be wrong.
@@ -67,7 +76,7 @@ func (m *Marker) UsePending(slot model.Slot) {
 		return
 	}
 	for index := range state.pending.Totals {
-		m.decisions.RecordTotal(&state.pending.Totals[index])
+		m.recorder.RecordTotal(&state.pending.Totals[index])
 	}
 	certificate, monotonic := &state.pending.Certificate, m.ctx.Instant.Monotonic
 	entry, anchor := m.decisions.FindDecided(slot), m.decisions.FindDecided(certificate.Anchor)
@@ -83,10 +92,10 @@ func (m *Marker) UsePending(slot model.Slot) {
 	if state.pending = nil; bounds.High >= lease.GetVerdictExpiry(anchor, entry) {
 		return
 	}
-	m.decisions.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
+	m.recorder.Mark(certificate, anchor.Roster.Unlisted.Toggle(certificate.Toggles), entry.GetDueSlot())
 	// The others apply the previous slot when it is due. So can a controller that has lost its verdict.
-	if previous := m.decisions.FindDecided(slot - 1); followsCertificate && previous != nil && previous.Level > 0 {
-		previous.ActSlot = min(previous.ActSlot, previous.GetDueSlot())
+	if followsCertificate {
+		m.recorder.AllowActionWhenDue(slot - 1)
 	}
 	m.NewestAnchor = max(m.NewestAnchor, certificate.Anchor)
 }

@@ -19,7 +19,7 @@ const slot = componenttest.Slot
 
 func newMarker() (*componenttest.Fixture, *certification.Marker) {
 	f := componenttest.New(componenttest.NewTopology(), 0)
-	return f, certification.NewMarker(f.Context, f.Schedule, &f.Frame)
+	return f, certification.NewMarker(f.Context, f.Schedule, &f.Frame, f.Decisions)
 }
 
 func newVerdict(notBefore time.Duration, toggles ...model.NodeID) *wire.Verdict {

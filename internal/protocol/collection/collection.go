@@ -124,7 +124,6 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	if _, isOverdue := offer.Content.GetOverdue(c.requests.GetObserved()); entry.IsDecided && !isOverdue {
 		return
 	}
-	entry.ObserveHops(offer.Hops)
 	target, forward := &state.relay, c.forwardAsRelay
 	if offer.Target == wire.ToHead {
 		target, forward = &state.head, c.forwardAsHead

@@ -37,7 +37,7 @@ type Component interface {
 type Fixture struct {
 	*step.Context
 	Topology  *overlay.Topology
-	Decisions *decisions.Table
+	Decisions *decisions.Writer
 	Schedule  *schedule.Schedule
 	History   *History
 	// Frame is exact and never expires.
@@ -55,7 +55,7 @@ func New(topology *overlay.Topology, id model.NodeID) *Fixture {
 	}
 	f := &Fixture{Context: ctx, Topology: topology, History: &History{effects: ctx.Effects, records: map[model.Slot]model.SlotRecord{}}}
 	f.Decisions = decisions.New(ctx, topology, f.History)
-	f.Schedule = schedule.New(ctx, f.Decisions)
+	f.Schedule = schedule.New(ctx, f.Decisions.Table)
 	f.SetTime(Slot.GetStart())
 	f.Frame = clock.Frame{Interval: clock.Interval{Low: bootTime, High: bootTime}, Measured: true, UpdatedAt: f.Instant.Monotonic, ExpiresAt: model.Never}
 	return f

@@ -44,34 +44,34 @@ func (t *Table) FindRoster(id model.RosterID) *roster.Roster {
 }
 
 // RememberRoster makes a list known to FindRoster.
-func (t *Table) RememberRoster(members *roster.Roster) {
-	t.cache = slices.DeleteFunc(t.cache, func(other *roster.Roster) bool { return other.ID == members.ID })
-	if len(t.cache) == cachedRosters {
-		t.cache = slices.Delete(t.cache, 0, 1)
+func (w *Writer) RememberRoster(members *roster.Roster) {
+	w.cache = slices.DeleteFunc(w.cache, func(other *roster.Roster) bool { return other.ID == members.ID })
+	if len(w.cache) == cachedRosters {
+		w.cache = slices.Delete(w.cache, 0, 1)
 	}
-	t.cache = append(t.cache, members)
+	w.cache = append(w.cache, members)
 }
 
 // LearnRoster takes a list from a message, and reports whether it is new.
-func (t *Table) LearnRoster(message *wire.Roster) bool {
+func (w *Writer) LearnRoster(message *wire.Roster) bool {
 	base := &roster.Roster{Digest: message.Digest}
 	if message.BaseID != roster.UnknownID {
-		base = t.FindRoster(message.BaseID)
+		base = w.FindRoster(message.BaseID)
 	}
-	if base == nil || message.ID == roster.UnknownID || t.FindRoster(message.ID) != nil {
+	if base == nil || message.ID == roster.UnknownID || w.FindRoster(message.ID) != nil {
 		return false
 	}
 	if message.Conversion == 0 {
-		t.RememberRoster(base.ApplyDelta(message.ID, message.Delta))
+		w.RememberRoster(base.ApplyDelta(message.ID, message.Delta))
 		return true
 	}
-	next := t.FindTopologyByHash(message.Conversion)
+	next := w.FindTopologyByHash(message.Conversion)
 	if next == nil || base.Topology == nil {
 		return false
 	}
 	members := next.ConvertRoster(&next.GetTopologyOf(base).Cluster, base).ApplyDelta(message.ID, message.Delta)
 	members.Digest, members.Topology = message.Digest, next
-	t.RememberRoster(members)
+	w.RememberRoster(members)
 	return true
 }
 
@@ -97,11 +97,11 @@ func (t *Table) GetDecidedRoster(slot model.Slot) *roster.Roster {
 }
 
 // ResolveRoster finds the list that a decided slot names, and reports whether it has just become known.
-func (t *Table) ResolveRoster(entry *Entry) bool {
+func (w *Writer) ResolveRoster(entry *Entry) bool {
 	if !entry.HasValue() || entry.Roster != nil {
 		return false
 	}
-	members, topology := t.FindRoster(entry.Value.Roster), t.FindTopology(entry.Value.Epoch)
+	members, topology := w.FindRoster(entry.Value.Roster), w.FindTopology(entry.Value.Epoch)
 	if members == nil || topology == nil || !hasOnlyMembers(members, &topology.Cluster) {
 		return false
 	}
@@ -109,9 +109,9 @@ func (t *Table) ResolveRoster(entry *Entry) bool {
 		members = new(*members)
 	}
 	members.Topology, entry.Roster = topology, members
-	t.RememberRoster(entry.Roster)
-	if entry.GetSlot() > t.newestSlot {
-		t.newest, t.newestSlot = entry.Roster, entry.GetSlot()
+	w.RememberRoster(entry.Roster)
+	if entry.GetSlot() > w.newestSlot {
+		w.newest, w.newestSlot = entry.Roster, entry.GetSlot()
 	}
 	return true
 }
@@ -128,11 +128,11 @@ func (t *Table) MatchesSchedule(members *roster.Roster) bool {
 }
 
 // AdoptTopology takes the topology of the configuration in force.
-func (t *Table) AdoptTopology(topology *overlay.Topology) {
-	if t.Topology = topology; t.newestSlot == 0 {
-		t.newest = topology.Initial
+func (w *Writer) AdoptTopology(topology *overlay.Topology) {
+	if w.Topology = topology; w.newestSlot == 0 {
+		w.newest = topology.Initial
 	}
 }
 
 // RejectTopology ends the roles and leases under the rosters that were bound to the present topology.
-func (t *Table) RejectTopology() { t.rejected = t.Topology }
+func (w *Writer) RejectTopology() { w.rejected = w.Topology }

@@ -20,7 +20,7 @@ const (
 	finalAgeSlots = 2
 )
 
-// Entry is what the controller knows about one slot. Only the table changes it.
+// Entry is what the controller knows about one slot. Only the Writer changes it.
 type Entry struct {
 	Record    model.SlotRecord
 	IsDecided bool
@@ -55,13 +55,6 @@ func (e *Entry) GetDueSlot() model.Slot {
 // GetNextHops returns the Hops of a message that the controller sends now.
 func (e *Entry) GetNextHops() uint8 { return min(e.Hops, 254) + 1 }
 
-// ObserveHops records the Hops of a received message.
-func (e *Entry) ObserveHops(hops uint8) {
-	if !e.IsDecided {
-		e.Hops = max(e.Hops, hops)
-	}
-}
-
 // Table belongs to one controller.
 type Table struct {
 	// Topology is that of the configuration in force. A decided roster has that of its own epoch; see overlay.Topology.GetTopologyOf.
@@ -90,17 +83,21 @@ type Table struct {
 	rosters
 }
 
-// New returns an empty table.
-func New(ctx *step.Context, topology *overlay.Topology, history model.History) *Table {
+// Writer is the only write access to a table. The engine owns it. A component
+// has only the Table, and hands its results to the methods of the Writer that the engine has given it.
+type Writer struct{ *Table }
+
+// New returns the writer of an empty table.
+func New(ctx *step.Context, topology *overlay.Topology, history model.History) *Writer {
 	t := &Table{Topology: topology, History: history, ctx: ctx}
 	t.newest, t.FindTopology = topology.Initial, func(model.EpochState) *overlay.Topology { return t.Topology }
-	return t
+	return &Writer{t}
 }
 
 // SetLastOutput adds the output from before the start to the predecessor. It is newer than
 // every vote only after an upgrade from data format 1, or if the votes of its slot are lost or unreachable.
-func (t *Table) SetLastOutput(output model.Actuation) {
-	t.newestValue.Merge(consensus.Predecessor{Applied: consensus.AppliedOutput{Slot: output.Slot, Kilowatts: output.Kilowatts}})
+func (w *Writer) SetLastOutput(output model.Actuation) {
+	w.newestValue.Merge(consensus.Predecessor{Applied: consensus.AppliedOutput{Slot: output.Slot, Kilowatts: output.Kilowatts}})
 }
 
 // IsInWindow reports whether Load may be called for slot.
@@ -184,18 +181,18 @@ func (t *Table) flushRecord(entry *Entry) {
 }
 
 // StartSlot stores the records that are final.
-func (t *Table) StartSlot() {
-	t.dirty = slices.DeleteFunc(t.dirty, func(slot model.Slot) bool {
-		if slot <= t.ctx.Slot-finalAgeSlots {
-			t.flushRecord(&t.entries[uint64(slot)%windowSlots])
+func (w *Writer) StartSlot() {
+	w.dirty = slices.DeleteFunc(w.dirty, func(slot model.Slot) bool {
+		if slot <= w.ctx.Slot-finalAgeSlots {
+			w.flushRecord(&w.entries[uint64(slot)%windowSlots])
 		}
-		return slot <= t.ctx.Slot-finalAgeSlots || slot > t.ctx.Slot+1
+		return slot <= w.ctx.Slot-finalAgeSlots || slot > w.ctx.Slot+1
 	})
 }
 
-func (t *Table) markDirty(entry *Entry) {
+func (w *Writer) markDirty(entry *Entry) {
 	if !entry.isDirty {
-		entry.isDirty, t.dirty = true, append(t.dirty, entry.GetSlot())
+		entry.isDirty, w.dirty = true, append(w.dirty, entry.GetSlot())
 	}
 }
 

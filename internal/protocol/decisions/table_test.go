@@ -15,13 +15,13 @@ type emptyHistory struct{ model.History }
 
 func (emptyHistory) GetRecord(model.Slot) (model.SlotRecord, bool) { return model.SlotRecord{}, false }
 
-func newTable() *Table {
+func newTable() *Writer {
 	table := New(&step.Context{Now: testSlot.GetStart(), Effects: &step.Effects{}}, overlay.NewTopology(model.NewCluster(8, 1, 2)), emptyHistory{})
 	enterSlot(table, testSlot)
 	return table
 }
 
-func enterSlot(table *Table, slot model.Slot) {
+func enterSlot(table *Writer, slot model.Slot) {
 	table.ctx.Slot, table.ctx.Now = slot, slot.GetStart()
 	table.StartSlot()
 }

@@ -57,7 +57,7 @@ func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
 		slots.LearnValue(0, &wire.Decide{Slot: firstSlot + index, Value: model.Value{Roster: members.ID}, IsTimely: d.late>>index&1 == 0})
 		slots.ResolveRoster(slots.Load(firstSlot + index))
 	}
-	return ctx, slots
+	return ctx, slots.Table
 }
 
 // span is the time from start until end, on the committee's clocks.

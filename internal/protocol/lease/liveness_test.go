@@ -27,7 +27,7 @@ func (f *fixture) GetLeaseFrame() *clock.Frame     { return &f.Frame }
 // newFixture returns a controller that the last slots up to slot list, under a schedule whose digest differs from its own by digestChange.
 func newFixture(digestChange uint32) *fixture {
 	f := &fixture{Fixture: componenttest.New(componenttest.NewTopology(), 0), isVerified: true}
-	f.Lease = lease.New(f.Context, f.Decisions, f, func() string { return "reason" })
+	f.Lease = lease.New(f.Context, f.Decisions.Table, f, func() string { return "reason" })
 	members := f.NewRoster(slot-10, 1, roster.Roster{})
 	members.Digest += digestChange
 	for listing := slot - 5; listing <= slot; listing++ {
@@ -91,7 +91,7 @@ func TestNoLeaseFromAnotherScheduleOrAnExpiredFrame(t *testing.T) {
 // The lease margin of another schedule is unknown.
 func TestCertificateWaitsTheWholeLookbackAfterAnotherSchedule(t *testing.T) {
 	f := newFixture(1)
-	if end := lease.GetLastLeaseEnd(f.Decisions, f.Decisions.Load(slot), roster.Set{5}); end != (slot + 1).GetStart() {
+	if end := lease.GetLastLeaseEnd(f.Decisions.Table, f.Decisions.Load(slot), roster.Set{5}); end != (slot + 1).GetStart() {
 		t.Errorf("last lease end=%v after the slot's start, expected one slot", end-slot.GetStart())
 	}
 }

@@ -44,7 +44,7 @@ func newCluster(restartedCount int) *cluster {
 	c := &cluster{committee: topology.Committee, changeReply: func(*wire.RecoverReply) {}}
 	for id := range model.NodeID(9) {
 		f := componenttest.New(topology, id)
-		added := member{Fixture: f, log: f.NewLog(), catchUp: catchup.New(f.Context, f.Schedule)}
+		added := member{Fixture: f, log: f.NewLog(), catchUp: catchup.New(f.Context, f.Schedule, f.Decisions.LearnOutcome)}
 		if !slices.Contains(c.committee[:restartedCount], id) {
 			added.log = f.NewLogWithoutFloor()
 			added.log.CompleteHorizonRead(openSlot-1, 0)

@@ -153,7 +153,6 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		return false
 	}
 	entry, state := a.decisions.Load(slot), a.slots.Get(slot)
-	entry.ObserveHops(propose.Hops)
 	state.firstProposalAt = cmp.Or(state.firstProposalAt, a.ctx.Now)
 	isLate := acceptor.IsLate(slot) || a.decisions.NewestDecided > slot
 	var vote model.Vote

@@ -130,7 +130,6 @@ func (c *Coordinator) HandleReport(from model.NodeID, report *wire.Report) {
 	if !c.enterRound(slot, 0).term.IsAcceptor(from) {
 		return
 	}
-	c.decisions.Load(slot).ObserveHops(report.Hops)
 	isCoordinator := report.Index < consensus.CoordinatorsPerRound && (report.Binding || report.Accepted == 0)
 	state := c.enterRound(slot, 0)
 	if isCoordinator {

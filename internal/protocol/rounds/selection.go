@@ -53,7 +53,6 @@ type selection struct {
 
 // HandleOffer takes a head's offer for an active slot.
 func (c *Coordinator) HandleOffer(offer *wire.Offer) {
-	c.decisions.Load(offer.Slot).ObserveHops(offer.Hops)
 	// Only reports start a later round. A head whose windows are shorter must not end the one in progress.
 	state := c.enterRound(offer.Slot, min(offer.Round, 1))
 	if offer.Round > state.offers.round {

@@ -53,7 +53,7 @@ func (s *Schedule) StartSlot() {
 	}
 }
 
-// AdoptNewestRoster must follow each decisions.Table.ResolveRoster that returns true.
+// AdoptNewestRoster must follow each decisions.Writer.ResolveRoster that returns true.
 func (s *Schedule) AdoptNewestRoster() {
 	if newest, _ := s.Decisions.GetNewestRoster(); newest != s.newest {
 		s.newest = newest
@@ -61,7 +61,7 @@ func (s *Schedule) AdoptNewestRoster() {
 	}
 }
 
-// AdoptTopology must follow each decisions.Table.AdoptTopology.
+// AdoptTopology must follow each decisions.Writer.AdoptTopology.
 func (s *Schedule) AdoptTopology() {
 	if s.Topology != s.Decisions.Topology {
 		s.Topology = s.Decisions.Topology
