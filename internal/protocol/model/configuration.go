@@ -107,6 +107,6 @@ type ConfigurationStatus struct {
 	Stage EpochStage
 	// IsFetching is set while the controller knows that it lacks the configuration in force, or the pending one.
 	IsFetching bool
-	// IsRemoved is set once Current has removed this controller. Its output stays invalid, and it sends nothing more.
+	// IsRemoved is set once Current has removed this controller. Its output stays invalid, and only a former acceptor still answers.
 	IsRemoved bool
 }

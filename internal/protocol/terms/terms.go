@@ -60,6 +60,8 @@ type Table struct {
 	// terms is ascending and not empty. It can have gaps.
 	terms   []*Term
 	current *Term
+	// highestEntered is the highest argument of EnterTerm.
+	highestEntered model.TermID
 }
 
 // NewTable returns the table of configurations, which are as for SetConfigurations.
@@ -95,12 +97,16 @@ func (t *Table) GetCurrent() *Term { return t.current }
 
 // EnterTerm makes the newest known term up to id the current one, unless a later one is.
 func (t *Table) EnterTerm(id model.TermID) {
+	t.highestEntered = max(t.highestEntered, id)
 	for _, term := range t.terms {
 		if term.ID > t.current.ID && term.ID <= id {
 			t.current = term
 		}
 	}
 }
+
+// IsOutdated reports whether a term has begun that is newer than all in the table.
+func (t *Table) IsOutdated() bool { return t.highestEntered > t.GetNewest().ID }
 
 // EnterSlot advances the current term to that of a controller whose time is in slot.
 func (t *Table) EnterSlot(slot model.Slot) {

@@ -1,6 +1,7 @@
 package votelog
 
 import (
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/succession"
@@ -27,7 +28,7 @@ func (l *Log) IsAcceptor() bool {
 
 // CanVoteIn is CanVote for an acceptor of slot that no seal keeps from it.
 func (l *Log) CanVoteIn(slot model.Slot) bool {
-	return l.CanVote() && l.Terms.Find(slot).IsAcceptor(l.ctx.ID) && !l.IsSealed(slot) && l.IsTermSynced(slot)
+	return l.CanVote() && l.Terms.Find(slot).IsAcceptor(l.ctx.ID) && !l.IsSealed(slot) && !l.Terms.IsOutdated() && l.IsTermSynced(slot)
 }
 
 // IsTermSynced reports whether the next process will know every term that begins by the slot after slot.
@@ -91,13 +92,19 @@ func (l *Log) GetSeal() model.Seal {
 func (l *Log) RestoreSeal(found model.Seal) {
 	if !l.guard.HasFloor() {
 		l.seal.RestoreSeal(found)
+		l.Terms.EnterTerm(found.Term)
 	}
 }
 
 // HandleSealRequest answers a request about the newest term, once the answer is synced. It requires CanVote.
 func (l *Log) HandleSealRequest(request succession.Request, sendReply func(succession.Reply)) {
 	// Each promise and each vote has raised the horizon to its slot.
-	reply := l.seal.HandleRequest(l.Terms.GetNewest().ID, request, max(l.Horizon, l.guard.GetFloor()))
+	lastActedSlot := max(l.Horizon, l.guard.GetFloor())
+	// A horizon from under a wrong clock would postpone the start slot by as much.
+	if l.Terms.IsOutdated() || lastActedSlot.GetStart() > l.ctx.Now+clock.MaxHorizonLead {
+		return
+	}
+	reply := l.seal.HandleRequest(l.Terms.GetNewest().ID, request, lastActedSlot)
 	if reply.Seal != l.writtenSeal {
 		l.writtenSeal, l.ctx.Effects.Seal = reply.Seal, reply.Seal
 		l.requestSync(nil)

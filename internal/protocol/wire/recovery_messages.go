@@ -59,6 +59,7 @@ func (m *ProbeReply) code(c *coder) {
 	}
 	if hasSeal {
 		c.codeSeal(&m.Seal)
+		c.require(m.Seal.Term == m.Term)
 	}
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	c.codeDuration(&m.Hold)
