@@ -184,6 +184,7 @@ func (e *Engine) advanceSlot(from model.NodeID, entry *decisions.Entry) {
 	e.broadcast.Forward(from, entry)
 	if entry.Roster != nil {
 		e.lease.Renew()
+		e.collection.OfferToNewCoordinators(entry.GetSlot() + 1)
 		e.coordinator.StartPreparedBallot(entry.GetSlot() + 1)
 		e.marker.UsePending(entry.GetSlot())
 		e.marker.UsePending(entry.GetSlot() + 1)

@@ -15,6 +15,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
+// datagramMarginBytes is what a verdict, or a roster beside a decision, can exceed an offer or a vote by.
+const datagramMarginBytes = 32
+
 const (
 	timerCutOff step.TimerKind = iota
 	timerRelay
@@ -26,8 +29,11 @@ type slotState struct {
 	// layout is nil until the cut-off has passed on this controller's clock.
 	layout      *overlay.Layout
 	relay, head merger
-	// group is the index under which the controller was a head of the previous slot, or -1.
+	// group is the index under which the controller collects as a head, or -1.
 	group int
+	// lastOffer is the head's last offer for round 1, and coordinators have been sent it.
+	lastOffer    *wire.Offer
+	coordinators []model.NodeID
 }
 
 // Collection belongs to one controller.
@@ -64,9 +70,7 @@ func (c *Collection) updateOfferDeadline() {
 	if state == nil || state.layout == nil {
 		return
 	}
-	if state.relay.finalCount == 0 {
-		c.ctx.OfferDeadline = c.ctx.Slot.GetStart() + state.layout.GetPosition(c.ctx.ID).OfferLimit
-	}
+	c.ctx.OfferDeadline = c.ctx.Slot.GetStart() + state.layout.GetPosition(c.ctx.ID).OfferLimit
 	if state.group >= 0 && state.head.finalCount == 0 {
 		c.ctx.OfferDeadline = c.ctx.Slot.GetStart() + state.layout.Timing.CollectLimit
 	}
@@ -143,15 +147,19 @@ func (c *Collection) getSerializationTime(offer *wire.Offer) time.Duration {
 	return c.schedule.GetOwnPath().GetSerializationTime(wire.MinDatagramBytes + wire.MeasureBody(offer.Slot, offer))
 }
 
+// getIdleTime returns the pause that shows an empty ingress queue. Queued datagrams arrive back to back, so it is the time of the longest likely one.
+func (c *Collection) getIdleTime(slot model.Slot, layout *overlay.Layout) time.Duration {
+	voteBytes := overlay.TypicalPayloadBytes + len(c.decisions.GetPredecessor(slot).Value.Output.Encoded)
+	return c.schedule.GetOwnPath().GetSerializationTime(max(layout.Timing.MaxOfferBytes, voteBytes) + datagramMarginBytes)
+}
+
 // takeMerged returns the next offer of position if that is due, and else sets the timer of kind. hasNewContent states that source has something to pass on.
 func (c *Collection) takeMerged(slot model.Slot, layout *overlay.Layout, position *overlay.Position, source *merger, kind step.TimerKind, hasNewContent bool) *wire.Offer {
 	if !hasNewContent && source.sentStage != stageProvisional {
 		return nil
 	}
-	// Queued datagrams arrive back to back, so the queue is empty once none has arrived for longer than one takes.
-	idleTime := c.schedule.GetOwnPath().GetSerializationTime(layout.Timing.MaxOfferBytes) * 5 / 4
 	start := slot.GetStart()
-	next, dueOffset := source.getNextOffer(layout, position, c.ctx.Now-start, min(c.ctx.ReceivedAt, c.ctx.Now)-start, idleTime)
+	next, dueOffset := source.getNextOffer(layout, position, c.ctx.Now-start, min(c.ctx.ReceivedAt, c.ctx.Now)-start, c.getIdleTime(slot, layout))
 	if c.ctx.Now < start+dueOffset {
 		c.SetTimer(kind, slot, start+dueOffset)
 		return nil
@@ -196,7 +204,23 @@ func (c *Collection) forwardAsHead(slot model.Slot, state *slotState) {
 			return
 		}
 		offer.Target, offer.Group, offer.Round = wire.ToCoordinator, group, 1
-		c.offerToCoordinators(offer, c.schedule.GetRoles(slot).Coordinators)
+		state.lastOffer, state.coordinators = offer, c.schedule.GetRoles(slot).Coordinators
+		c.offerToCoordinators(offer, state.coordinators)
+	}
+}
+
+// OfferToNewCoordinators is called once the previous slot's roster has arrived. That fixes the coordinators of slot, possibly after the head has offered.
+func (c *Collection) OfferToNewCoordinators(slot model.Slot) {
+	state := c.slots.Find(slot)
+	if state == nil || state.lastOffer == nil || !c.schedule.RunsRounds(slot) {
+		return
+	}
+	previous := state.coordinators
+	state.coordinators = c.schedule.GetRoles(slot).Coordinators
+	for _, id := range state.coordinators {
+		if !slices.Contains(previous, id) {
+			c.ctx.Send(id, c.schedule.GetClass(slot), state.lastOffer)
+		}
 	}
 }
 

@@ -24,11 +24,16 @@ type fixture struct {
 	layout *overlay.Layout
 }
 
-func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
+func newUndecidedFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
 	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, Groups: topology.ReplicaGroups})
 	f.Collection = collection.New(f.Context, f.Schedule, registry)
+	return f
+}
+
+func newFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
+	f := newUndecidedFixture(choose)
 	f.Decide(next-1, 500)
 	return f
 }

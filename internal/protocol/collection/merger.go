@@ -42,7 +42,7 @@ type merger struct {
 	lastOfferAt  time.Duration
 	senderStages map[model.NodeID]stage
 
-	// sent, sentStage and sentAt describe the last offer. finalCount counts those that were not provisional.
+	// sentStage and sentAt describe the last offer. finalCount counts those that were not provisional, and sent is the content of the last of them.
 	sent       shedding.Offer
 	sentStage  stage
 	sentAt     time.Duration
@@ -103,10 +103,9 @@ func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position
 	if next = stageFinal; m.isComplete(layout, position) {
 		next = stageComplete
 	}
-	idleAt := min(receivedAt+idleTime, position.OfferLimit)
 	if m.finalCount > 0 {
-		// The interval doubles, so that a position sends few offers and yet drops none.
-		return next, max(idleAt, m.sentAt+overlay.SkewAllowance*(1<<(m.finalCount-1)-1))
+		// Nobody waits for a raise, so only further offers delay it. The interval doubles, so that a position sends few and yet drops none.
+		return next, max(min(min(m.lastOfferAt, receivedAt)+idleTime, position.OfferLimit), m.sentAt+overlay.SkewAllowance*(1<<(m.finalCount-1)-1))
 	}
 	if next == stageComplete {
 		return next, now
@@ -117,7 +116,7 @@ func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position
 	if position.IsHead() {
 		expectedAt = max(layout.Timing.Collect-layout.Timing.Hop-overlay.SkewAllowance, position.OfferDeadline+overlay.SkewAllowance)
 	}
-	dueAt = max(idleAt, min(m.getCloseOffset(layout, position, relayDelay), position.OfferLimit))
+	dueAt = min(max(receivedAt+idleTime, m.getCloseOffset(layout, position, relayDelay)), position.OfferLimit)
 	if m.sentStage == stageSilent && dueAt > max(expectedAt, now) {
 		return stageProvisional, expectedAt
 	}

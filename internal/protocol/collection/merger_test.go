@@ -1,12 +1,15 @@
 package collection_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -51,5 +54,31 @@ func TestRelayForwardsARaiseAfterAnyNumberOfOffers(t *testing.T) {
 	}
 	if offers := f.takeOffers((next + 1).GetStart() - 1).Messages; len(offers) > 8 || offers[len(offers)-1].Content.GetHighest().Kilowatts != raiseCount {
 		t.Errorf("offers=%+v, expected at most 8, and %d kW in the last", offers, raiseCount)
+	}
+}
+
+func TestHeadDoesNotMistakeAQueueOfLongVotesForAnIdleIngress(t *testing.T) {
+	f := newUndecidedFixture(findHead)
+	decide := componenttest.NewDecide(next-1, 500, f.Topology.Initial)
+	decide.Value.Output.Encoded = strings.Repeat("x", 200)
+	f.Learn(decide)
+	voteTime := f.layout.Timing.Core.GetSerializationTime(overlay.TypicalPayloadBytes + len(decide.Value.Output.Encoded))
+	for offset := time.Duration(0); offset < f.layout.Timing.Collect-f.layout.Timing.Hop; offset += voteTime {
+		if offers := f.takeOffers(next.GetStart() + offset).Messages; len(offers) > 0 && !offers[0].IsProvisional {
+			t.Fatalf("offers=%+v at %v, expected no final one", offers, offset)
+		}
+		f.ReceivedAt = f.Now
+	}
+}
+
+func TestHeadRepeatsItsOfferToACoordinatorThatALateRosterAdds(t *testing.T) {
+	f := newFixture(findHead)
+	previous := f.takeOffers(next.GetStart() + f.layout.Timing.Collect).To
+	f.Decisions.Load(next - 1).Roster = f.NewRoster(next-2, 1, roster.Roster{Unlisted: roster.Set{previous[0]}})
+	expected := slices.DeleteFunc(slices.Clone(f.Schedule.GetRoles(next).Coordinators), roster.NewSet(previous).Contains)
+	f.OfferToNewCoordinators(next)
+	f.OfferToNewCoordinators(next)
+	if actual := f.takeOffers(f.Now).To; len(actual) == 0 || !slices.Equal(actual, expected) {
+		t.Errorf("offers to %v, expected one to each of %v", actual, expected)
 	}
 }

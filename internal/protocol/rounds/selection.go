@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
@@ -100,27 +101,30 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 		// A raise shows that senders are late. Coordinators that proposed between several raises would have no majority.
 		return max(slot.GetStart()+dueOffset, offers.raisedAt+2*overlay.SkewAllowance)
 	}
-	collection := c.getCollectionTiming(slot)
-	dueOffset := collection.CollectLimit
+	// The heads keep the timing that they had at the cut-off, and address a new coordinator only once they have the previous decision.
+	atCutOff := c.getRolesAtCutOff(slot)
+	if atCutOff.Source.Timing.Collect > timing.Collect {
+		timing = &atCutOff.Source.Timing
+	}
+	dueAt := slot.GetStart() + timing.CollectLimit
 	if offered != 0 && final == offered {
-		dueOffset = collection.Collect
+		dueAt = slot.GetStart() + timing.Collect
+	}
+	if previous := c.decisions.FindDecided(slot - 1); previous != nil && !slices.Contains(atCutOff.Coordinators, c.ctx.ID) {
+		dueAt = max(dueAt, previous.Record.DecidedAt+timing.Spread+timing.Hop)
 	}
 	// In a gathered round 1, offers also queue behind the acceptors' reports.
-	return max(slot.GetStart()+dueOffset, max(offers.lastAt, state.lastReportAt)+collection.OfferTimeout)
+	return max(dueAt, max(offers.lastAt, state.lastReportAt)+timing.OfferTimeout)
 }
 
-// getCollectionTiming returns the slower of the present timing and that at the cut-off of slot, which the heads keep.
-func (c *Coordinator) getCollectionTiming(slot model.Slot) *overlay.CollectionTiming {
-	present, known := c.schedule.GetTiming(), c.schedule.FindRoundSource(slot)
-	for known != nil && known.Record.DecidedAt > slot.GetStart() {
-		known = c.schedule.FindRoundSource(known.GetSlot())
-	}
-	if known != nil {
-		if atCutOff := &c.schedule.GetLayout(known.GetSlot()).Timing; atCutOff.Collect > present.Collect {
-			return &atCutOff.CollectionTiming
+// getRolesAtCutOff returns the roles of slot under the newest roster that this controller had at the slot's start.
+func (c *Coordinator) getRolesAtCutOff(slot model.Slot) *overlay.Roles {
+	for source := c.schedule.FindRoundSource(slot); source != nil; source = c.schedule.FindRoundSource(source.GetSlot()) {
+		if source.Record.DecidedAt <= slot.GetStart() {
+			return c.schedule.Topology.GetRoles(slot, source.Roster)
 		}
 	}
-	return &present.CollectionTiming
+	return c.schedule.GetRoles(slot)
 }
 
 // selectValueOrWait returns what to propose if no vote forces a value, or false while offers can still arrive.

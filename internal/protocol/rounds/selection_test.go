@@ -37,3 +37,16 @@ func TestCoordinatorWaitsForHeadsThatHadASlowerRosterAtTheCutOff(t *testing.T) {
 		t.Errorf("proposals=%+v, expected none before the heads' deadline", sent.Messages)
 	}
 }
+
+func TestCoordinatorThatALateRosterAddsWaitsForRepeatedOffers(t *testing.T) {
+	f := newCoordinator(1)
+	f.Learn(componenttest.NewDecide(slot-2, 100, f.NewRoster(slot-10, 1, roster.Roster{Unlisted: roster.Set{f.ID}})))
+	timing := f.Schedule.GetTiming()
+	f.Decisions.Load(slot - 2).Record.DecidedAt = slot.GetStart() - 1
+	f.Decisions.Load(slot - 1).Record.DecidedAt = slot.GetStart() + timing.CollectLimit
+	f.RunUntil(slot.GetStart()+timing.CollectLimit+timing.Hop, f)
+	expected := f.receiveOffers(1, 0)
+	if sent := f.takeProposals(f.Now); len(sent.To) == 0 || sent.Messages[0].Value.Output.Kilowatts != expected {
+		t.Errorf("proposals=%+v, expected %d kW", sent.Messages, expected)
+	}
+}

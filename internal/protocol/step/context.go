@@ -50,7 +50,7 @@ type Context struct {
 	Governor budget.Governor
 	// ReceivedAt is when the last authentic datagram was handled.
 	ReceivedAt time.Duration
-	// OfferDeadline is the latest time of a final offer that the controller still has to send as a relay or a head, or 0.
+	// OfferDeadline is until when the controller can have to send an offer as a relay or a head.
 	OfferDeadline time.Duration
 	// Backoff is the retry policy of all components.
 	Backoff backoff.Backoff

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+)
+
+const (
+	pacedSlot    = model.Slot(7_200_000_000)
+	datagramTime = 5 * time.Millisecond
+	// A burst goes to the controllers 1 to burstLength, and an offer to offerReceiver.
+	burstLength, offerReceiver = 6, 9
+)
+
+// narrowLink is a transport whose datagrams each take datagramTime.
+type narrowLink struct {
+	componenttest.NullMeter
+	*Transport
+	ctx    *step.Context
+	freeAt time.Duration
+}
+
+func (l *narrowLink) ObserveSent(int) { l.freeAt = max(l.freeAt, l.ctx.Now) + datagramTime }
+
+func (l *narrowLink) GetEgressTimes() (queueTime, serializationTime time.Duration) {
+	return max(0, l.freeAt-l.ctx.Now), datagramTime
+}
+
+// startBurst sends a burst of which two datagrams fit before the cut-off.
+func startBurst() *narrowLink {
+	const clusterSize = 10
+	keyring := wire.NewKeyring("test", model.NewCluster(clusterSize, 1, 1))
+	keyring.SetKeys([]byte("test key"))
+	link := &narrowLink{Transport: New(0, clusterSize, keyring, 0), ctx: &step.Context{Governor: budget.NewGovernor(128), Effects: &step.Effects{}}}
+	for id := range model.NodeID(burstLength) {
+		link.ctx.Send(id+1, budget.Current, &wire.Pull{Slot: pacedSlot})
+	}
+	link.flushAt((pacedSlot + 1).GetStart() - 2*datagramTime - time.Millisecond)
+	return link
+}
+
+func (l *narrowLink) flushAt(now time.Duration) {
+	l.ctx.Now, l.ctx.Slot = now, model.GetSlot(now)
+	l.Flush(l.ctx, l)
+}
+
+func (l *narrowLink) sendOfferAt(now time.Duration) {
+	l.ctx.Send(offerReceiver, budget.Current, &wire.Offer{Slot: model.GetSlot(now)})
+	l.flushAt(now)
+}
+
+func (l *narrowLink) checkSent(t *testing.T, expected []model.NodeID, expectedCount uint32) {
+	t.Helper()
+	var actual []model.NodeID
+	for _, datagram := range l.ctx.Effects.Datagrams {
+		actual = append(actual, datagram.To)
+	}
+	if counts, isExact := l.GetSent(l.ctx, pacedSlot); !slices.Equal(actual, expected) || !isExact || counts.Datagrams != expectedCount {
+		t.Errorf("receivers=%v counts=%+v isExact=%t, expected %v and exactly %d datagrams in the burst's slot", actual, counts, isExact, expected, expectedCount)
+	}
+}
+
+func TestOfferOvertakesABurstThatCrossesTheCutOff(t *testing.T) {
+	link := startBurst()
+	link.sendOfferAt(link.GetNextRelease())
+	link.checkSent(t, []model.NodeID{1, 2, offerReceiver, 3, 4, 5, 6}, burstLength)
+}
+
+func TestRelayPacesABurstUntilItsOffer(t *testing.T) {
+	link, cutOff := startBurst(), (pacedSlot + 1).GetStart()
+	link.ctx.OfferDeadline = cutOff + model.SlotDuration/2
+	link.flushAt(link.GetNextRelease())
+	link.flushAt(link.GetNextRelease())
+	if _, isExact := link.GetSent(link.ctx, pacedSlot); isExact || link.freeAt != cutOff+2*datagramTime {
+		t.Errorf("isExact=%t busyTime=%v, expected an open count, and two datagrams without a gap", isExact, link.freeAt-cutOff)
+	}
+	link.ctx.OfferDeadline = 0
+	link.sendOfferAt(link.ctx.Now + time.Millisecond)
+	link.checkSent(t, []model.NodeID{1, 2, 3, 4, offerReceiver, 5, 6}, burstLength)
+}
+
+func TestDeferredDatagramsAreNeitherSentNorCountedAfterAPause(t *testing.T) {
+	link := startBurst()
+	link.flushAt((pacedSlot + 2).GetStart())
+	link.checkSent(t, []model.NodeID{1, 2}, 2)
+}
