@@ -74,15 +74,13 @@ raises, no adoption, a forgotten unblock, and unordered commands. The ninth, no 
 
 Seven real processes of b1f4541 with two holds, an order and a block were upgraded while the higher holder stayed down. All four were kept, and each source then ended its hold.
 
-Open: the schedule assumes offers of one proposal. With a high k on 512 kbit/s, or on 64 kbit/s, a head's last offer can miss the coordinators without any fault, and then acts a slot late.
-
 ## Late offers without a fault
 
 Traces of slots that missed their highest proposal without any loss showed three causes.
 
 1. A head's only offer arrives after the coordinators' deadline, because its clock is behind or the previous slot's verdicts occupy its egress.
 2. With k > 1 most arrivals raise a head's offer. On 128 kbit/s each raise takes 25 ms of its egress, so the last one queues behind those that it supersedes.
-3. A child's offer queues past its head's deadline. The coordinators propose once every head has offered, and the raise is too late. This one is open.
+3. A child's offer queues past its head's deadline. The coordinators propose once every head has offered, and the raise is too late. [Final offers](final-offers.md) solve this one, and replace the rules below.
 
 The table counts violations of promise 2 in simulations without loss or faults, over seeds 1 to 3. Skewed: 168 controllers that all propose, 512 kbit/s, `clock_offset_ms` 4, 300 slots per seed.
 Rising: 29 controllers, 128 kbit/s, k = 4, all rising for 15 of every 48 slots, 3,000 slots. Sparse: 25 proposals per slot among 40 controllers, 128 kbit/s, 3,600 slots.

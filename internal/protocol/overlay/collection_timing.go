@@ -81,21 +81,24 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 }
 
 // deriveOfferLimits sets each Position.OfferLimit, and returns the latest. The ingress of a position
-// receives two offers for each leaf, of which one is a backup from another group, and two from each relay.
+// receives an offer from each leaf, two from each relay, and backup offers from other groups.
 func (b *builder) deriveOfferLimits() (latest time.Duration) {
+	backupCounts := make([]int, len(b.Positions))
+	for index := range b.Positions {
+		if !b.Positions[index].IsHead() {
+			backupCounts[b.GetBackupParent(index)]++
+		}
+	}
 	for index := len(b.Positions) - 1; index >= 0; index-- {
 		position, path := &b.Positions[index], b.getPathAt(index)
 		if position.IsLeaf() {
 			continue
 		}
 		offerTime := path.GetSerializationTime(b.Timing.MaxOfferBytes)
-		queueEnd := position.OfferDeadline + SkewAllowance + path.getBurst(otherRoleDatagrams)
+		queueEnd := position.OfferDeadline + SkewAllowance + path.getBurst(otherRoleDatagrams+len(position.Children)+backupCounts[index])
 		var finalArrivals []time.Duration
 		for _, childIndex := range position.Children {
-			if child := &b.Positions[childIndex]; child.IsLeaf() {
-				queueEnd += childOfferLoad * path.SerializationDelay
-			} else {
-				queueEnd += offerTime
+			if child := &b.Positions[childIndex]; !child.IsLeaf() {
 				finalArrivals = append(finalArrivals, child.OfferLimit+child.Hop+offerTime)
 			}
 		}
@@ -115,4 +118,16 @@ func (t *Tree) GetCollectorSlot(slot model.Slot) model.Slot {
 		return slot - t.Timing.ActionDelay
 	}
 	return slot - 1
+}
+
+// GetBackupParent returns a position in another group, so that a second copy of an offer shares no relay with the first.
+func (t *Tree) GetBackupParent(index int) int {
+	other := (index + len(t.Positions)/2) % len(t.Positions)
+	if group := t.Positions[index].Group; t.Positions[other].Group == group {
+		other = t.Heads[(group+1)%len(t.Heads)]
+	}
+	if t.Positions[other].IsLeaf() {
+		return t.Positions[other].Parent
+	}
+	return other
 }

@@ -43,18 +43,6 @@ func (l *Layout) GetIndex(id model.NodeID) int {
 // GetPosition returns the position at GetIndex.
 func (l *Layout) GetPosition(id model.NodeID) *Position { return &l.Positions[l.GetIndex(id)] }
 
-// GetBackupParent returns a position in another group, so that a second copy of an offer shares no relay with the first.
-func (l *Layout) GetBackupParent(index int) int {
-	other := (index + len(l.Positions)/2) % len(l.Positions)
-	if group := l.Positions[index].Group; l.Positions[other].Group == group {
-		other = l.Heads[(group+1)%len(l.Heads)]
-	}
-	if l.Positions[other].IsLeaf() {
-		return l.Positions[other].Parent
-	}
-	return other
-}
-
 // GetServerCount returns how many controllers have links that are fit to answer requests.
 func (l *Layout) GetServerCount() int { return len(l.ring) + len(l.relays) }
 
