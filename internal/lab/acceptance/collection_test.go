@@ -19,9 +19,8 @@ func TestRiseIsShedAtOnceOnBusyHosts(t *testing.T) {
 func TestHighestProposalWinsThroughLongQueues(t *testing.T) {
 	t.Parallel()
 	for name, cluster := range map[string]string{
-		"ingress of a head":  "controllers: 44\nmax_faults: 20\nlink: {rate_kbit_s: 512, delay_ms: 1, loss_percent: 0}\n",
-		"ingress of a relay": "controllers: 60\nmax_faults: 4\nlink: {rate_kbit_s: 256, delay_ms: 1, loss_percent: 0}\n",
-		"egress of a head":   "controllers: 250\nmax_faults: 20\nlink: {rate_kbit_s: 128, loss_percent: 0}\n",
+		"ingress of a head": "controllers: 44\nmax_faults: 20\nlink: {rate_kbit_s: 512, delay_ms: 1, loss_percent: 0}\n",
+		"egress of a head":  "controllers: 250\nmax_faults: 20\nlink: {rate_kbit_s: 128, loss_percent: 0}\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -36,7 +36,7 @@ func (l *narrowLink) GetEgressTimes() (queueTime, serializationTime time.Duratio
 // startBurst sends a burst of which two datagrams fit before the cut-off.
 func startBurst() *narrowLink {
 	const clusterSize = 10
-	keyring := wire.NewKeyring("test", model.NewCluster(clusterSize, 1, 1))
+	keyring := wire.NewKeyring("test")
 	keyring.SetKeys([]byte("test key"))
 	link := &narrowLink{Transport: New(0, clusterSize, keyring, 0), ctx: &step.Context{Governor: budget.NewGovernor(128), Effects: &step.Effects{}}}
 	for id := range model.NodeID(burstLength) {
