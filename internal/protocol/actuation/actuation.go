@@ -2,6 +2,7 @@
 package actuation
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
@@ -150,6 +151,9 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 	hasApplied := a.applyNewest(since)
 	a.isOutputStale, a.lastSlot = !hasApplied && (a.isOutputStale || ctx.Slot < a.lastSlot), ctx.Slot
 	output := a.Read(ctx.Slot, standing)
+	if output.Valid && (!standing.IsLive || output.Slot >= ctx.Slot) {
+		panic(fmt.Sprintf("actuation: valid output=%+v in slot=%d with isLive=%t, expected a live controller and an earlier slot", output, ctx.Slot, standing.IsLive))
+	}
 	// A step of the clock within its bound moves the boundary.
 	if until := ctx.ConvertToMonotonic((ctx.Slot + 1).GetStart()); output.Valid && (hasApplied || a.currentSlot != ctx.Slot || (until-a.currentUntil).Abs() >= time.Millisecond) {
 		a.currentSlot, a.currentUntil = ctx.Slot, until

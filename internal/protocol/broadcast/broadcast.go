@@ -115,52 +115,16 @@ func GetExtraDelay(slotSchedule *schedule.Schedule, entry *decisions.Entry) time
 	return slotSchedule.GetLayout(slot).Timing.GetSpreadDelay(max(0, extraBytes))
 }
 
-// describeRoster returns the slot's roster as a change of the previous slot's, or nil if a holder of that needs none.
-func (b *Broadcast) describeRoster(entry *decisions.Entry) *wire.Roster {
-	source := b.schedule.FindRoundSource(entry.GetSlot())
-	switch {
-	case entry.Roster == nil || entry.Roster.GetName().IsInitial():
-		return nil
-	case source == nil:
-		return decisions.DescribeRoster(entry.Roster, nil)
-	case source.Roster.ID == entry.Roster.ID:
-		return nil
-	default:
-		return decisions.DescribeRoster(entry.Roster, source.Roster)
-	}
-}
-
-// sendDecision sends the decision with its roster. A roster that would delay the tree by most of a hop follows separately.
-func (b *Broadcast) sendDecision(entry *decisions.Entry, layout *overlay.Layout, receivers []model.NodeID) {
+// sendDecision sends the decision, after members in the same datagram unless that is nil.
+func (b *Broadcast) sendDecision(entry *decisions.Entry, members *wire.Roster, receivers []model.NodeID) {
 	if len(receivers) == 0 {
 		return
 	}
-	class, members, decide := b.schedule.GetClass(entry.GetSlot()), b.describeRoster(entry), BuildDecide(entry)
-	if members != nil && layout.Timing.GetSpreadDelay(wire.MeasureBody(b.ctx.Slot, members)) <= layout.Timing.Hop*3/4 {
-		for _, id := range receivers {
-			b.ctx.Send(id, class, members)
-			b.ctx.Send(id, class, decide)
-		}
-		return
+	class := b.schedule.GetClass(entry.GetSlot())
+	if members != nil {
+		b.ctx.SendToAll(receivers, class, members)
 	}
-	if b.ctx.SendToAll(receivers, class, decide); members != nil {
-		b.ctx.CloseBundles()
-		b.ctx.SendToAll(b.listRosterReceivers(entry.GetSlot(), layout, receivers), class, members)
-	}
-}
-
-// listRosterReceivers orders the receivers of a long roster. The next slot's roles wait for it and are
-// on fast links, so the slow leaves are last, and get it only from their parent.
-func (b *Broadcast) listRosterReceivers(slot model.Slot, layout *overlay.Layout, receivers []model.NodeID) []model.NodeID {
-	var fast, slow []model.NodeID
-	for _, id := range receivers {
-		if position := layout.GetPosition(id); !position.IsSlow {
-			fast = append(fast, id)
-		} else if b.schedule.GetOccupant(slot, layout, position.Parent) == b.ctx.ID {
-			slow = append(slow, id)
-		}
-	}
-	return append(fast, slow...)
+	b.ctx.SendToAll(receivers, class, BuildDecide(entry))
 }
 
 // listReceivers returns the occupants of positions that a decision is sent to. A steady slot has time for repairs, and needs no copies.
@@ -202,7 +166,9 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int) {
 	if entry.Record.Round <= 2 && index < len(layout.Heads) {
 		state.isHead, state.group = true, index
 	}
-	b.sendDecision(entry, layout, receivers)
+	short, long := b.classifyRoster(entry, layout)
+	b.sendDecision(entry, short, receivers)
+	b.sendLongRoster(slot, long, receivers)
 }
 
 // Forward passes on a decision that is new, that has turned out to be timely, or whose roster has just arrived. A decision
@@ -211,7 +177,9 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 	slot, layout, state := entry.GetSlot(), b.schedule.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
 	if !state.hasForwarded {
 		state.sender = from
-		b.finishRepair(from, slot, wire.ItemDecision)
+		if b.finishRepair(from, slot, wire.ItemDecision); b.GetOrigin(from, slot) != OriginPush {
+			b.pullEarlierDecisions(from, slot)
+		}
 		if group := slices.Index(b.schedule.GetRoles(slot).Heads, b.ctx.ID); group >= 0 && !state.isHead {
 			state.isHead, state.group = true, group
 		}
@@ -221,36 +189,27 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 	if state.wasTimely != entry.IsTimely {
 		previous = nil
 	}
-	var receivers []model.NodeID
+	var receivers, fedCoordinators []model.NodeID
 	if state.isHead {
 		state.group %= len(layout.Heads)
 		if layout.Timing.FeedsCoordinators {
 			coordinators := b.schedule.GetRoles(slot + 1).Coordinators
-			receivers = append(receivers, coordinators[2*state.group%len(coordinators)], coordinators[(2*state.group+1)%len(coordinators)])
+			fedCoordinators = []model.NodeID{coordinators[2*state.group%len(coordinators)], coordinators[(2*state.group+1)%len(coordinators)]}
 		}
-		receivers = append(receivers, listReceivers(entry, layout, layout.Heads[state.group])...)
+		receivers = slices.Concat(fedCoordinators, listReceivers(entry, layout, layout.Heads[state.group]))
 	}
 	receivers = append(receivers, listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...)
 	state.hasForwarded, state.wasTimely, state.receivers = true, entry.IsTimely, receivers
-	b.sendDecision(entry, layout, slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return slices.Contains(previous, id) }))
-	if members := b.describeRoster(entry); members != nil && len(previous) > 0 {
-		b.ctx.SendToAll(slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return !slices.Contains(previous, id) }), b.schedule.GetClass(slot), members)
+	short, long := b.classifyRoster(entry, layout)
+	b.sendDecision(entry, short, slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return slices.Contains(previous, id) }))
+	if short != nil {
+		b.ctx.SendToAll(slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return !slices.Contains(previous, id) }), b.schedule.GetClass(slot), short)
+	} else if long != nil {
+		b.sendLongRoster(slot, long, append(fedCoordinators, b.listRosterReceivers(layout, state, long)...))
 	}
 	b.serveSubscribers(slot, wire.ItemDecision)
 	b.scheduleRosterRepair(entry, layout)
-	b.awaitVerdict(entry, layout, state)
-}
-
-// scheduleRosterRepair asks for a missing roster: at once if no change of a known one can define it, and else once it is overdue.
-func (b *Broadcast) scheduleRosterRepair(entry *decisions.Entry, layout *overlay.Layout) {
-	slot, delay := entry.GetSlot(), time.Duration(0)
-	if entry.Roster != nil {
-		b.finishRepair(b.ctx.ID, slot, wire.ItemRoster)
-		b.serveSubscribers(slot, wire.ItemRoster)
-		return
+	if b.awaitVerdict(entry, layout, state); b.GetOrigin(state.sender, slot) == OriginPull {
+		b.advanceVerdictRepairs(slot, &layout.Timing)
 	}
-	if b.decisions.GetDecidedRoster(slot-1) != nil && b.slots.Get(slot).sender != b.ctx.ID {
-		delay = 2*layout.Timing.Spread + 2*b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
-	}
-	b.scheduleRepair(slot, wire.ItemRoster, b.ctx.Now+delay)
 }

@@ -132,6 +132,7 @@ func TestSubscribersAreServedOnArrivalAndBounded(t *testing.T) {
 		t.Errorf("decisions to %v, expected only the first few subscribers", to)
 	}
 	f.HandleVerdict(0, newVerdict(slot))
+	componenttest.TakeSent[wire.Message](f.Fixture)
 	f.HandlePull(199, &wire.Pull{Slot: slot})
 	if to := componenttest.TakeSent[*wire.Verdict](f.Fixture).To; !slices.Equal(to, []model.NodeID{199}) {
 		t.Errorf("verdicts to %v, expected one with the pulled decision", to)
@@ -154,11 +155,16 @@ func TestRelayForwardsOnlyAVerdictWithANewerCertificate(t *testing.T) {
 	f := newFixture(componenttest.FindRelay)
 	for _, test := range []struct {
 		anchor model.Slot
+		isNew  bool
 		// A receiver that holds the first verdict cannot notice the loss of the second.
-		sendCount int
-	}{{0, 1}, {0, 0}, {slot, 2}, {slot - 1, 0}} {
+		copyCount int
+	}{{0, true, 0}, {0, false, 0}, {slot, true, 1}, {slot - 1, false, 0}} {
 		isNew, to := f.HandleVerdict(0, newVerdict(test.anchor)), componenttest.TakeSent[*wire.Verdict](f.Fixture).To
-		if isNew != (test.sendCount > 0) || !slices.Equal(to, slices.Repeat(f.listChildren(f.layout.GetIndex(f.ID)), test.sendCount)) {
+		var expected []model.NodeID
+		if test.isNew {
+			expected = f.listChildren(f.layout.GetIndex(f.ID))
+		}
+		if isNew != test.isNew || len(to) != len(expected)+test.copyCount || !slices.Equal(to[:len(expected)], expected) {
 			t.Errorf("%+v: isNew=%t, sent to %v", test, isNew, to)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -59,10 +60,12 @@ func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.D
 	}
 }
 
-// RequestDecision pulls the decision of an active slot that passed while the controller was absent.
+// RequestDecision pulls the decision of a slot that a verdict names, at once. It has
+// passed while the controller was absent, or the intervals of its repair have become long.
 func (b *Broadcast) RequestDecision(slot model.Slot) {
 	if b.schedule.IsActive(slot) && !b.decisions.Load(slot).HasValue() {
 		b.scheduleRepair(slot, wire.ItemDecision, b.ctx.Now)
+		b.SetTimer(step.TimerKind(wire.ItemDecision), slot, b.ctx.Now)
 	}
 }
 
@@ -143,30 +146,50 @@ func (b *Broadcast) listRosterHolders(slot model.Slot) []model.NodeID {
 	return holders
 }
 
+// sendPull asks peer for an item. With subscribes, a peer that lacks the item sends it later.
+func (b *Broadcast) sendPull(peer model.NodeID, slot model.Slot, item wire.Item, subscribes bool) {
+	pull, state := &wire.Pull{Slot: slot, Item: item, Subscribes: subscribes}, &b.slots.Get(slot).repairs[item]
+	if item == wire.ItemRoster {
+		base, _ := b.decisions.GetNewestRoster()
+		pull.Roster, pull.Base = b.decisions.Load(slot).Value.Roster, base.ID
+	}
+	state.peers = append(state.peers, peer)
+	b.ctx.Send(peer, b.schedule.GetClass(b.ctx.Slot), pull)
+}
+
+// pullEarlierDecisions asks a peer that has answered the pull of slot for the earlier decisions whose repairs are
+// still open. After a mass failure, all peers of those repairs can be dead, and their intervals have become long.
+func (b *Broadcast) pullEarlierDecisions(peer model.NodeID, slot model.Slot) {
+	for earlier := slot - 1; earlier >= slot-1-b.decisions.GetActionDelay() && b.schedule.IsActive(earlier); earlier-- {
+		if state := &b.slots.Get(earlier).repairs[wire.ItemDecision]; state.attemptCount > 1 && state.dueAt != model.Never && !slices.Contains(state.peers, peer) {
+			b.sendPull(peer, earlier, wire.ItemDecision, true)
+		}
+	}
+}
+
 // pullItem makes one attempt to get an item, and schedules the next. One peer of the first attempt is asked to send the item later. So is
 // one of each attempt after the intervals have begun to double, in case that peer has failed.
 func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
-	// The item, or the last attempt, can be in a queue of the controller's own link, which further attempts would lengthen.
-	if backlog := b.GetLinkBacklog(); backlog > 0 {
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+backlog)
-		return
-	}
-	layout, state, request := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item], wire.Pull{Slot: slot, Item: item}
-	if item == wire.ItemRoster {
-		base, _ := b.decisions.GetNewestRoster()
-		request.Roster, request.Base = b.decisions.Load(slot).Value.Roster, base.ID
-	}
-	scheduledAttempts := layout.Timing.RepairAttempts
+	layout, state := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item]
+	scheduledAttempts, policy := layout.Timing.RepairAttempts, b.ctx.Backoff
 	if item == wire.ItemVerdict {
 		scheduledAttempts = layout.Timing.VerdictAttempts
 	}
-	peerCount, subscriptionCount := b.ctx.Backoff.LimitCount(peersPerAttempt), 0
+	if item == wire.ItemVerdict && state.attemptCount < scheduledAttempts {
+		// Any delay of these attempts would make the outputs differ.
+		policy = backoff.Backoff{}
+	} else if backlog := b.GetLinkBacklog(); backlog > 0 {
+		// The item, or the last attempt, can be in a queue of the controller's own link, which further attempts would lengthen.
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+backlog)
+		return
+	}
+	peerCount, subscriptionCount := policy.LimitCount(peersPerAttempt), 0
 	if state.attemptCount == 0 || state.attemptCount > scheduledAttempts {
 		subscriptionCount = 1
 	}
 	// The schedule can rely on copies of the verdict for a long link.
 	if state.attemptCount == 0 && item == wire.ItemVerdict && layout.GetPosition(b.ctx.ID).AckCopies > 0 {
-		peerCount, subscriptionCount = peersPerAttempt, peersPerAttempt
+		subscriptionCount = peersPerAttempt
 	}
 	if b.schedule.GetOwnPath().IsNarrow() {
 		peerCount = 1
@@ -185,9 +208,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		}
 	}
 	for index, peer := range peers {
-		pull := request
-		pull.Subscribes, state.peers = index < subscriptionCount, append(state.peers, peer)
-		b.ctx.Send(peer, b.schedule.GetClass(b.ctx.Slot), &pull)
+		b.sendPull(peer, slot, item, index < subscriptionCount)
 	}
 	// From one slot after it is due, the item is left to catch-up.
 	if state.attemptCount++; state.attemptCount <= scheduledAttempts || b.ctx.Slot <= slot+layout.Timing.ActionDelay {
@@ -197,7 +218,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 			// Two subscriptions stand. Further attempts gain little if others lack the item too.
 			retryCount += state.requestCount
 		}
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+b.ctx.Backoff.GetDelay(roundTrip, retryCount))
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+policy.GetDelay(roundTrip, retryCount))
 	}
 }
 
@@ -207,9 +228,23 @@ func (b *Broadcast) HandlePull(from model.NodeID, pull *wire.Pull) {
 		b.ctx.Reply(from, b.schedule.GetClass(b.ctx.Slot), decisions.DescribeRoster(members, b.decisions.FindRoster(pull.Base)))
 		return
 	}
-	state := &b.slots.Get(pull.Slot).repairs[pull.Item]
-	if state.requestCount++; !b.SendItem(from, pull.Slot, pull.Item) && pull.Subscribes {
-		state.addSubscriber(from)
+	if b.slots.Get(pull.Slot).repairs[pull.Item].requestCount++; pull.Subscribes {
+		b.serveSubscriber(from, pull.Slot, pull.Item)
+	} else {
+		b.SendItem(from, pull.Slot, pull.Item)
+	}
+}
+
+// serveSubscriber sends an item now, or once it arrives. A subscription to the decision includes
+// its roster and its verdict, which the subscriber's parent would probably not deliver either.
+func (b *Broadcast) serveSubscriber(id model.NodeID, slot model.Slot, item wire.Item) {
+	state := b.slots.Get(slot)
+	if !b.SendItem(id, slot, item) {
+		state.repairs[item].addSubscriber(id)
+	} else if item == wire.ItemDecision && b.ctx.Backoff.GetLevel() == 0 {
+		if state.repairs[wire.ItemVerdict].addSubscriber(id); b.decisions.Load(slot).Roster == nil {
+			state.repairs[wire.ItemRoster].addSubscriber(id)
+		}
 	}
 }
 
@@ -232,7 +267,7 @@ func (b *Broadcast) serveSubscribers(slot model.Slot, item wire.Item) {
 	for _, id := range subscribers {
 		// A child has just been sent the item.
 		if layout := b.schedule.GetLayout(slot); item == wire.ItemRoster || layout.GetPosition(id).Parent != layout.GetIndex(b.ctx.ID) {
-			b.SendItem(id, slot, item)
+			b.serveSubscriber(id, slot, item)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -70,7 +71,7 @@ func TestControllerThatPulledAVerdictGetsTheSecondOneToo(t *testing.T) {
 	f.HandlePull(199, &wire.Pull{Slot: slot, Item: wire.ItemVerdict})
 	componenttest.TakeSent[wire.Message](f.Fixture)
 	f.HandleVerdict(0, newVerdict(slot))
-	if sent := componenttest.TakeSent[*wire.Verdict](f.Fixture); !slices.Equal(sent.To, []model.NodeID{199}) || sent.Messages[0].Certificate.Anchor != slot {
+	if sent := componenttest.TakeSent[*wire.Verdict](f.Fixture); !slices.Contains(sent.To, 199) || sent.Messages[0].Certificate.Anchor != slot {
 		t.Errorf("verdicts to %v, expected the certificate to controller=199", sent.To)
 	}
 }
@@ -92,5 +93,78 @@ func TestNarrowLinkAsksOnePeerPerAttempt(t *testing.T) {
 	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Serialization: roster.Quantize(7*time.Millisecond, roster.SerializationUnit)})
 	if pulls := f.takePulls(f.getDueTime(slot), wire.ItemDecision); len(pulls.To) != 1 || !pulls.Messages[0].Subscribes {
 		t.Errorf("pulls to %v, expected one that subscribes", pulls.To)
+	}
+}
+
+func TestSubscriberOfADecisionGetsItsVerdict(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	f.HandlePull(198, &wire.Pull{Slot: slot, Item: wire.ItemDecision, Subscribes: true})
+	f.Forward(0, f.Decide(slot, 200))
+	f.HandlePull(199, &wire.Pull{Slot: slot, Item: wire.ItemDecision})
+	componenttest.TakeSent[wire.Message](f.Fixture)
+	f.HandleVerdict(0, newVerdict(slot))
+	if to := componenttest.TakeSent[*wire.Verdict](f.Fixture).To; !slices.Equal(to, []model.NodeID{198}) {
+		t.Errorf("verdicts to %v, expected one to the subscriber 198", to)
+	}
+}
+
+func TestNextVerdictRevealsALostSecondVerdict(t *testing.T) {
+	for heldAnchor, expected := range map[model.Slot]int{0: 2, slot - 2: 0} {
+		f := newFixture(componenttest.FindLeaf)
+		f.HandleVerdict(0, &wire.Verdict{Slot: slot - 1, Certificate: wire.Certificate{Anchor: heldAnchor}})
+		f.HandleVerdict(0, &wire.Verdict{Slot: slot, FollowsLateCertificate: true})
+		if pulls := f.takePulls(f.Now+f.layout.Timing.Hop, wire.ItemVerdict); len(pulls.To) != expected {
+			t.Errorf("pulls to %v with heldAnchor=%d, expected %d", pulls.To, heldAnchor, expected)
+		}
+	}
+}
+
+func TestPeerThatAnswersIsAskedForTheEarlierDecision(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	f.takePulls(f.getDueTime(slot+1)-1, wire.ItemDecision)
+	peer := f.takePulls(f.getDueTime(slot+1), wire.ItemDecision).To[0]
+	f.Forward(peer, f.Decide(slot+1, 200))
+	if pulls := f.takePulls(f.Now, wire.ItemDecision); !slices.Equal(pulls.To, []model.NodeID{peer}) || pulls.Messages[0].Slot != slot {
+		t.Errorf("pulls=%+v to %v, expected one of the earlier slot to controller=%d", pulls.Messages, pulls.To, peer)
+	}
+}
+
+func TestHeadOmitsACertificateThatExpiresWhenItsVerdictIsDue(t *testing.T) {
+	for isTimely, expected := range map[bool]model.Slot{true: slot - 1, false: 0} {
+		f := newFixture(findHead)
+		decide := componenttest.NewDecide(slot, 200, f.NewRoster(slot-1, 2, roster.Roster{}))
+		decide.IsTimely = isTimely
+		f.Forward(0, f.Learn(decide))
+		f.HandleCandidate(newVerdict(slot - 1))
+		f.RunUntil((slot + 2).GetStart(), f)
+		if anchor := componenttest.TakeSent[*wire.Verdict](f.Fixture).Messages[0].Certificate.Anchor; anchor != expected {
+			t.Errorf("anchor=%d with isTimely=%t, expected %d", anchor, isTimely, expected)
+		}
+	}
+}
+
+func TestEachControllerGetsOneCopyOfASecondVerdictFromAnother(t *testing.T) {
+	var receivers []model.NodeID
+	size := componenttest.NewTopology().Cluster.GetSize()
+	for id := range model.NodeID(size) {
+		f := newFixture(func(*overlay.Topology) model.NodeID { return id })
+		f.HandleVerdict(0, newVerdict(0))
+		f.HandleVerdict(0, newVerdict(slot))
+		to := componenttest.TakeSent[*wire.Verdict](f.Fixture).To
+		if receiver := to[len(to)-1]; receiver != id {
+			receivers = append(receivers, receiver)
+		}
+	}
+	if count := len(roster.NewSet(receivers)); count != size {
+		t.Errorf("%d controllers got a copy, expected %d", count, size)
+	}
+}
+
+func TestVerdictEndsTheBackoffOfItsDecisionsRepair(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	f.takePulls((slot+1).GetStart()-1, wire.ItemDecision)
+	f.RequestDecision(slot)
+	if pulls := f.takePulls(f.Now, wire.ItemDecision); len(pulls.To) == 0 {
+		t.Error("no pull, expected an attempt at once")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
@@ -36,11 +37,26 @@ func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout,
 		position := *layout.GetPosition(b.ctx.ID)
 		position.Hop = max(position.Hop, b.schedule.GetOwnPath().GetHop(timing.Core))
 		dueAt := entry.GetDueSlot().GetStart() - timing.GetVerdictRepair(&position)
-		// A parent that has not sent the decision will probably not send the verdict either, so the repair gets one more attempt.
-		if b.GetOrigin(state.sender, slot) == OriginPull {
-			dueAt -= 2 * position.Hop
-		}
 		b.scheduleRepair(slot, wire.ItemVerdict, max(dueAt, b.ctx.Now+timing.Spread))
+	}
+}
+
+// advanceVerdictRepairs gives one more attempt to each repair of a verdict up to slot that has not
+// begun. A parent that has not sent the decision of slot will probably not send these verdicts either.
+func (b *Broadcast) advanceVerdictRepairs(slot model.Slot, timing *overlay.Timing) {
+	roundTrip := 2 * b.schedule.GetOwnPath().GetHop(timing.Core)
+	for earlier := slot; earlier > slot-timing.ActionDelay && b.schedule.IsActive(earlier); earlier-- {
+		if state := &b.slots.Get(earlier).repairs[wire.ItemVerdict]; state.attemptCount == 0 && b.HasTimer(step.TimerKind(wire.ItemVerdict), earlier) {
+			b.SetTimer(step.TimerKind(wire.ItemVerdict), earlier, max(state.dueAt-roundTrip, min(state.dueAt, b.decisions.Load(earlier).Record.DecidedAt+timing.Spread)))
+		}
+	}
+}
+
+// reopenVerdictRepair repairs the verdict of slot again from dueAt, if the controller holds one.
+func (b *Broadcast) reopenVerdictRepair(slot model.Slot, dueAt time.Duration) {
+	if state := b.slots.Get(slot); state.verdict != nil {
+		state.repairs[wire.ItemVerdict] = repair{subscribers: state.repairs[wire.ItemVerdict].subscribers}
+		b.scheduleRepair(slot, wire.ItemVerdict, dueAt)
 	}
 }
 
@@ -49,10 +65,12 @@ func isMoreComplete(total, other *wire.Total) bool {
 	return cmp.Or(cmp.Compare(total.Counts.Datagrams, other.Counts.Datagrams), len(other.Toggles)-len(total.Toggles)) > 0
 }
 
-// hasOwnCertificate reports whether the controller holds a verdict of slot with the certificate of that slot.
-func (b *Broadcast) hasOwnCertificate(slot model.Slot) bool {
-	state := b.slots.Find(slot)
-	return state != nil && state.verdict != nil && state.verdict.Certificate.Anchor == slot
+// getAnchor returns that of the certificate in the controller's verdict of slot, or 0.
+func (b *Broadcast) getAnchor(slot model.Slot) model.Slot {
+	if state := b.slots.Find(slot); state != nil && state.verdict != nil {
+		return state.verdict.Certificate.Anchor
+	}
+	return 0
 }
 
 // isCandidateFinal reports whether the head of slot gains nothing by waiting for another certificate.
@@ -75,7 +93,7 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 	if offered.Certificate.Anchor <= candidate.Certificate.Anchor {
 		return
 	}
-	candidate.Certificate, candidate.IsUrgent = offered.Certificate, offered.IsUrgent && !b.hasOwnCertificate(slot-1)
+	candidate.Certificate, candidate.IsUrgent = offered.Certificate, offered.IsUrgent && b.getAnchor(slot-1) != slot-1
 	entry := b.decisions.FindDecided(slot)
 	if !state.isHead || entry == nil {
 		return
@@ -86,13 +104,24 @@ func (b *Broadcast) HandleCandidate(offered *wire.Verdict) {
 	}
 }
 
+// issueVerdict sends the head's candidate to its group. A second verdict of a slot needs a newer certificate than the first.
 func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 	b.CancelTimer(timerVerdictDeadline, slot)
-	layout, isSecond := b.schedule.GetLayout(slot), state.issued != nil
-	state.issued = &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
-	state.issued.FollowsCertificate = b.hasOwnCertificate(slot - 1)
-	LimitTotals(&layout.Timing, state.issued)
-	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], state.issued, isSecond)
+	entry, layout, isSecond := b.decisions.Load(slot), b.schedule.GetLayout(slot), state.issued != nil
+	verdict := &wire.Verdict{Slot: slot, Certificate: state.candidate.Certificate, Totals: slices.Clone(state.candidate.Totals)}
+	// A certificate that expires when its verdict is due could not be used by those that repair the verdict.
+	if anchor := b.decisions.FindDecided(verdict.Certificate.Anchor); anchor != nil && lease.GetVerdictExpiry(anchor, entry) <= entry.GetDueSlot().GetStart() {
+		verdict.Certificate = wire.Certificate{}
+	}
+	if isSecond && verdict.Certificate.Anchor <= state.issued.Certificate.Anchor {
+		return
+	}
+	previous := b.decisions.FindDecided(slot - 1)
+	verdict.FollowsCertificate = b.getAnchor(slot-1) == slot-1
+	verdict.FollowsLateCertificate = b.getAnchor(slot-1) == slot-2 && previous != nil && !previous.IsSteady
+	LimitTotals(&layout.Timing, verdict)
+	state.issued = verdict
+	b.sendToChildren(layout, layout.Heads[state.group%len(layout.Heads)], verdict, isSecond)
 }
 
 // LimitTotals drops the last totals of a verdict whose lists of uncounted controllers would delay its broadcast.
@@ -102,7 +131,16 @@ func LimitTotals(timing *overlay.Timing, verdict *wire.Verdict) {
 	}
 }
 
-// sendToChildren sends a slot's second verdict twice, because a receiver that holds the first one cannot notice a loss.
+// copySecondVerdict sends a slot's second verdict to a controller below another relay of the group. One that
+// holds the first verdict cannot notice that its parent has lost the second, has failed, or is congested.
+func (b *Broadcast) copySecondVerdict(layout *overlay.Layout, verdict *wire.Verdict) {
+	index := layout.GetIndex(b.ctx.ID)
+	first := layout.Heads[layout.Positions[index].Group] + 1
+	size := layout.Positions[first-1].End - first
+	b.ctx.Send(layout.GetOccupant(first+(index-first+max(1, (size-1)/2))%size), b.schedule.GetClass(verdict.Slot), verdict)
+}
+
+// sendToChildren forwards a verdict from the position sender. A head sends a second verdict twice.
 func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *wire.Verdict, isSecond bool) {
 	var children []model.NodeID
 	for _, child := range layout.Positions[sender].Receivers {
@@ -122,7 +160,7 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 			b.SetTimer(timerWithheld, verdict.Slot, sendAt)
 		}
 	}
-	for index := 0; isSecond && index < len(children); index++ {
+	for index := 0; isSecond && layout.Positions[sender].IsHead() && index < len(children); index++ {
 		b.ctx.SendCopies(children[index], class, verdict, 1)
 	}
 }
@@ -167,12 +205,18 @@ func (b *Broadcast) HandleVerdict(from model.NodeID, verdict *wire.Verdict) (isN
 	isSecond := state.verdict != nil
 	state.verdict = verdict
 	b.finishRepair(from, slot, wire.ItemVerdict)
-	// A slot's certificate follows its roster, so a roster that is still missing was lost. Its timeout comes from the previous schedule, which can be far slower.
-	if timer := step.TimerKind(wire.ItemRoster); verdict.Certificate.Anchor == slot && state.repairs[wire.ItemRoster].attemptCount == 0 && b.HasTimer(timer, slot) {
-		b.SetTimer(timer, slot, b.ctx.Now)
+	// A certificate follows its anchor's roster, so a roster that is still missing was lost.
+	if anchor := b.decisions.FindDecided(verdict.Certificate.Anchor); anchor != nil && anchor.HasValue() && anchor.Roster == nil {
+		b.SetTimer(step.TimerKind(wire.ItemRoster), anchor.GetSlot(), b.ctx.Now)
 	}
 	layout := b.schedule.GetLayout(slot)
-	b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond)
+	// Nothing else reveals the loss of a second verdict. It can also be a hop behind on another path.
+	if anchor := b.getAnchor(slot - 1); b.schedule.IsActive(slot-1) && (verdict.FollowsCertificate && anchor < slot-1 || verdict.FollowsLateCertificate && anchor < slot-2) {
+		b.reopenVerdictRepair(slot-1, b.ctx.Now+layout.Timing.Hop)
+	}
+	if b.sendToChildren(layout, layout.GetIndex(b.ctx.ID), verdict, isSecond); isSecond {
+		b.copySecondVerdict(layout, verdict)
+	}
 	b.serveSubscribers(slot, wire.ItemVerdict)
 	// A head is a leaf too. That repairs a burst of loss that took the copies of all certifiers.
 	if state.isHead {

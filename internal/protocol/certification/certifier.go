@@ -1,6 +1,7 @@
 package certification
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -129,7 +130,7 @@ func (c *Certifier) StartRound(anchor *decisions.Entry) {
 // HandleAck takes an acknowledgement for an active anchor.
 func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 	round := c.slots.Find(ack.Anchor)
-	if round == nil && !ack.ForGroup && len(ack.Requests) == 0 {
+	if round == nil && !ack.ForGroup && !ack.IsBypass && len(ack.Requests) == 0 {
 		return
 	}
 	if round = c.slots.Get(ack.Anchor); round.anchor == nil {
@@ -221,12 +222,15 @@ func (v verdictTarget) getEnd() time.Duration { return v.timing.GetVerdictEnd(v.
 // selectVerdict returns the verdict for a certificate that is sent at sendTime. It is the anchor's while there
 // is time. Otherwise, and for a steady anchor, it is the next slot's. ok is false if sendTime is too late for both.
 func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) (target verdictTarget, ok bool) {
+	// The roster can lack a slowdown that the certifier has already measured.
+	core := round.layout.Timing.Core
+	sendTime += max(0, c.schedule.GetOwnPath().GetHop(core)-round.layout.Timing.Hop+time.Duration(len(round.layout.Heads))*(c.schedule.GetOwnPath().SerializationDelay-core.SerializationDelay))
 	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueSlot(), &round.layout.Timing}
 	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+overlay.SkewAllowance/2 {
 		return target, true
 	}
 	target.slot, target.dueSlot = target.slot+1, target.dueSlot+1
-	if next := c.findNextEntry(round); next != nil {
+	if next := c.decisions.FindDecided(target.slot); next != nil && next.HasValue() {
 		target.dueSlot, target.timing = next.GetDueSlot(), &c.schedule.GetLayout(target.slot).Timing
 	}
 	// Links that are slower than scheduled would not carry a second verdict in time.
@@ -256,6 +260,17 @@ func (c *Certifier) buildCertificate(round *certifierSlot, statement *knowledge.
 	return certificate, notBefore <= limit
 }
 
+// assertCertificate panics unless certificate may go into the verdict of slot.
+func (r *certifierSlot) assertCertificate(certificate *wire.Certificate, slot model.Slot) {
+	listed := slices.DeleteFunc(r.listMissing(), r.anchor.Roster.Unlisted.Contains)
+	if !r.timedOut.Includes(listed) {
+		panic(fmt.Sprintf("certification: anchor=%d counts out the listed controllers %v, expected only those of timedOut=%v", certificate.Anchor, listed, r.timedOut))
+	}
+	if len(listed) > 0 && slot == certificate.Anchor && certificate.Levels != (knowledge.Levels{1}) {
+		panic(fmt.Sprintf("certification: anchor=%d counts out the listed controllers %v with levels=%v, expected only depth 1 of the anchor", slot, listed, certificate.Levels))
+	}
+}
+
 // tryCertify offers the certificate to the heads once the round waits for no controller.
 func (c *Certifier) tryCertify(round *certifierSlot) {
 	if round.hasCertified {
@@ -280,6 +295,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 		}
 		return
 	}
+	round.assertCertificate(&certificate, slot)
 	round.hasCertified = true
 	verdict := &wire.Verdict{Slot: slot, ToHead: true, IsUrgent: slot > anchor.GetSlot() && c.expectsSlowRound(round, &statement), Totals: c.takeTotals(round, &statement), Certificate: certificate}
 	broadcast.LimitTotals(timing, verdict)

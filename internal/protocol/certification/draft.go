@@ -1,6 +1,7 @@
 package certification
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,7 +56,6 @@ func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool
 func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) roster.Observation {
 	statement, missing := round.tally.Merge(), round.listMissing()
 	observation := roster.Observation{LinkReports: roster.LinkReports{Requests: c.schedule.SelectRequests(round.anchor.GetSlot(), statement.Requests), Votes: statement.Votes, Committee: c.schedule.Topology.Committee}, Damped: c.Flaps.ListDamped()}
-	areManyLate := len(c.listAwaited(round)) > c.schedule.Topology.Cluster.MaxFaults
 	for _, id := range missing {
 		// The second condition holds for a controller that a later round has listed again.
 		if statement.Returning.Contains(id) || base.Lists(id) && !round.anchor.Roster.Lists(id) {
@@ -64,9 +64,7 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		index := round.layout.GetIndex(id)
 		hasIgnoredPolls := c.ctx.Now >= round.getAnswerTime(index) && (round.hasParentReported(index) || round.polls[index].count > 1)
 		observation.Missing = append(observation.Missing, id)
-		// A controller can have returned since an inherited timeout. While many acknowledgements are late, its own can be too.
-		hasTimedOut := round.timedOut.Contains(id) && (!areManyLate || c.ctx.Now >= round.getTimeout(index))
-		if hasTimedOut || hasIgnoredPolls && c.canUnlistBeforeTimeout(round, index) {
+		if round.timedOut.Contains(id) || hasIgnoredPolls && c.canUnlistBeforeTimeout(round, index) {
 			observation.Failed = append(observation.Failed, id)
 		}
 	}
@@ -88,6 +86,9 @@ func (c *Certifier) chooseActionDelay(round *certifierSlot, base, draft *roster.
 
 // draftRoster derives a roster from the newest one and what the round has shown.
 func (c *Certifier) draftRoster(round *certifierSlot) {
+	if round.hasSent {
+		panic(fmt.Sprintf("certification: second draft of anchor=%d, expected one roster per ID", round.anchor.GetSlot()))
+	}
 	slot, cluster := round.anchor.GetSlot(), &c.schedule.Topology.Cluster
 	base, _ := c.decisions.GetNewestRoster()
 	// The guard keeps a restarted certifier from giving one ID to a second roster.

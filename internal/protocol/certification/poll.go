@@ -13,8 +13,9 @@ import (
 type polling struct {
 	// pendingAckCount is how many acknowledgements can still arrive in this slot: from the heads, and as replies to polls.
 	pendingAckCount int
-	// overflowCount is how often more polls were due than the budget allowed.
+	// overflowCount is how often more polls were due than the budget allowed. Until overflowEnd, such polls wait.
 	overflowCount int
+	overflowEnd   time.Duration
 	// polls is indexed by position.
 	polls map[int]poll
 	// failedCollectors are the positions that had not reported when a child's answer to a poll covered the
@@ -81,6 +82,22 @@ func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
 	}
 }
 
+// limitOverflow returns how many of the due polls to send if they exceed the remaining budget.
+// Most of so many controllers are merely late, so the budget is kept for those that stay missing.
+func (c *Certifier) limitOverflow(round *certifierSlot, due []int, awaitedCount, remaining int) int {
+	if c.ctx.Now < round.overflowEnd {
+		return 0
+	}
+	round.overflowEnd = c.ctx.Now + c.ctx.Backoff.GetDelay(round.layout.Timing.RoundTrip, round.overflowCount)
+	round.overflowCount++
+	quota := (remaining + 3) / 4
+	// While polls cannot complete the round, only those are sent that start a timeout.
+	if count := slices.IndexFunc(due, func(index int) bool { return round.getTimeout(index) != model.Never }); count >= 0 && awaitedCount > round.layout.Timing.Core.Budget {
+		return min(quota, count)
+	}
+	return quota
+}
+
 // pollMissing polls the awaited controllers that are due, as many as one round trip and the budget allow.
 func (c *Certifier) pollMissing(round *certifierSlot) {
 	slot, layout, timing := round.anchor.GetSlot(), round.layout, &round.layout.Timing
@@ -100,9 +117,7 @@ func (c *Certifier) pollMissing(round *certifierSlot) {
 	remaining = c.ctx.Backoff.LimitCount(max(0, remaining))
 	quota, sendTime, resumeAt := len(due), c.ctx.Now, c.ctx.Now
 	if quota > remaining {
-		// Most of so many are merely late. The budget is kept for those that stay missing.
-		quota, resumeAt = (remaining+3)/4, c.ctx.Now+c.ctx.Backoff.GetDelay(timing.RoundTrip, round.overflowCount)
-		round.overflowCount++
+		quota, resumeAt = c.limitOverflow(round, due, len(awaited), remaining), c.ctx.Now+timing.RoundTrip
 	}
 	for _, index := range due[:min(quota, int(timing.RoundTrip/max(1, timing.Core.SerializationDelay)))] {
 		ackCount := round.countExpectedAcks(index)

@@ -120,10 +120,20 @@ func (c *Certifier) expireTimeouts(round *certifierSlot) {
 	}
 }
 
+// hasReturned reports whether id has acknowledged the anchor of round or, as a certificate shows, a later slot.
+func (c *Certifier) hasReturned(round *certifierSlot, id model.NodeID) bool {
+	for slot := round.anchor.GetSlot(); slot <= c.decisions.NewestDecided && slot <= c.ctx.Slot; slot++ {
+		if entry := c.decisions.FindDecided(slot); entry != nil && entry.Level > 0 && !roster.Set(entry.Record.Excluded).Contains(id) {
+			return true
+		}
+	}
+	return round.tally.Covers(round.layout.GetIndex(id))
+}
+
 // sendTimeouts tells the certifiers of a later slot which of the controllers that they would wait for have timed out.
 func (c *Certifier) sendTimeouts(round *certifierSlot, later model.Slot) {
 	ids := slices.DeleteFunc(slices.Clone(round.timedOut), func(id model.NodeID) bool {
-		return round.tally.Covers(round.layout.GetIndex(id)) || !c.isRecentlyListed(later, id)
+		return c.hasReturned(round, id) || !c.isRecentlyListed(later, id)
 	})
 	if len(ids) > 0 {
 		c.ctx.SendToAll(c.schedule.GetRoles(later+1).GetCertifiers(), c.schedule.GetClass(later), &wire.Timeout{Anchor: later, IDs: ids})

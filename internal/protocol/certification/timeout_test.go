@@ -156,3 +156,15 @@ func TestRoundThatMissesAQuarterOfTheControllersDraftsALongerActionDelay(t *test
 		t.Errorf("draft=%+v, expected an action delay of 2, with every controller listed", draft)
 	}
 }
+
+func TestTimeoutIsNotPassedOnOnceALaterCertificateIncludesItsController(t *testing.T) {
+	f := newCertifier(nil, nil)
+	f.acknowledgeGroups(0, findLeafID())
+	f.RunUntil((slot+2).GetStart()+f.layout.Timing.Announce, f)
+	f.Learn(componenttest.NewDecide(slot+1, 200, f.layout.Roster))
+	f.Decisions.Mark(&wire.Certificate{Anchor: slot + 1, Levels: knowledge.Levels{1}}, nil, slot+2)
+	f.StartRound(f.Learn(componenttest.NewDecide(slot+2, 200, f.layout.Roster)))
+	if sent := componenttest.TakeSent[*wire.Timeout](f.Fixture); len(sent.To) > 0 {
+		t.Errorf("timeout=%+v, expected none", sent.Messages[0])
+	}
+}

@@ -244,7 +244,7 @@ func (m *LinkMeter) observeGap(arrivedAt, sentAt time.Duration, payloadBytes int
 	if spacing > declared+roster.MaxSerialization {
 		return false
 	}
-	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap}, m.ctx.Slot); isComplete {
+	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap, m.measured.Serialization > 0 && 2*spacing < own.SerializationDelay}, m.ctx.Slot); isComplete {
 		quantize := func(spacing time.Duration) roster.Slowdown {
 			return roster.Slowdown{Delay: m.measured.Delay, Serialization: roster.Quantize(spacing-declared-roster.SerializationUnit/2, roster.SerializationUnit)}
 		}

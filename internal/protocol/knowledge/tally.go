@@ -2,6 +2,7 @@ package knowledge
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -203,6 +204,9 @@ func (t *Tally) Merge() Statement {
 			return true
 		})
 		merged.add(&part.sums)
+	}
+	if !t.covered.IsSuperSet(counted) {
+		panic(fmt.Sprintf("knowledge: the sums of positions [%d, %d) include the offsets %v, expected only covered ones", t.first, t.end, counted.Difference(t.covered)))
 	}
 	for offset, found := counted.NextClear(0); found; offset, found = counted.NextClear(offset + 1) {
 		if t.covered.Test(offset) {

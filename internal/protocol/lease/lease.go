@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
@@ -108,6 +109,8 @@ func (l *Lease) Update() {
 	now := l.ctx.Instant
 	isLive := now.Monotonic < l.monotonicEnd && l.clock.IsVerifiedAt(now)
 	switch {
+	case isLive && l.grantingSlot == 0:
+		panic(fmt.Sprintf("lease: live until monotonicEnd=%v, expected a slot that has granted the lease", l.monotonicEnd))
 	case isLive && !l.wasLive:
 		l.ctx.Emit(model.Event{Kind: model.EventLive, Slot: l.ctx.Slot})
 	case !isLive && l.wasLive:

@@ -75,8 +75,9 @@ type Verdict struct {
 	ToHead      bool
 	Certificate Certificate
 	Totals      []Total
-	// FollowsCertificate is set if the previous slot's verdict held that slot's certificate.
-	FollowsCertificate bool
+	// FollowsCertificate is set if the previous slot's verdict held that slot's certificate, and
+	// FollowsLateCertificate if it held the one before, although that slot was not steady.
+	FollowsCertificate, FollowsLateCertificate bool
 	// IsUrgent asks a head not to wait for a newer certificate, because the links are slower than scheduled.
 	IsUrgent bool
 }
@@ -87,7 +88,7 @@ func (m *Verdict) code(c *coder) {
 	hasToggles, hasNotBefore, hasCensus := len(certificate.Toggles) > 0, certificate.NotBefore > 0, certificate.Census.IsPresent()
 	// Most verdicts have one total, that of the slot before the anchor, with the certificate's toggles.
 	hasUsualTotal := len(m.Totals) == 1 && m.Totals[0].Slot == certificate.Anchor-1 && slices.Equal(m.Totals[0].Toggles, certificate.Toggles)
-	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate, &hasCensus, &m.IsUrgent)
+	c.codeFlags(&m.ToHead, &isOwn, &isPrevious, &hasToggles, &hasNotBefore, &hasUsualTotal, &m.FollowsCertificate, &hasCensus, &m.IsUrgent, &m.FollowsLateCertificate)
 	c.codeSlot(&m.Slot)
 	if c.isDecoding && isOwn {
 		certificate.Anchor = m.Slot
