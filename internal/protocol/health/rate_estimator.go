@@ -38,14 +38,14 @@ func (e *rateEstimator) observeGap(sample gapSample, slot model.Slot) (low, high
 	if sample.showsRecovery {
 		e.recoveryCount++
 	}
-	// So many short gaps already fix the upper bound, and a leaf would take several rate checks to fill the batch.
+	// So many short gaps prove a recovery, and a leaf would take several rate checks to fill the batch.
 	if e.batch = append(e.batch, sample); len(e.batch) < gapsPerBatch && e.recoveryCount < minQueuedGaps-1 {
 		return 0, 0, false
 	}
 	e.recoveryCount = 0
 	slices.SortFunc(e.batch, func(a, b gapSample) int { return cmp.Compare(a.spacing, b.spacing) })
-	// A host that reads one datagram late shortens the next gap, so neither bound rests on the very shortest.
-	batchLow, batchHigh, queuedCount := e.batch[1].spacing, e.batch[minQueuedGaps-2].spacing, 0
+	// A host that reads one datagram late shortens the next gap, so neither bound rests on the very shortest of a full batch.
+	batchLow, batchHigh, queuedCount := e.batch[1].spacing, e.batch[(len(e.batch)-1)/4].spacing, 0
 	for _, gap := range e.batch {
 		if gap.wasSentCloser && gap.spacing <= batchLow*5/4 {
 			queuedCount++
