@@ -68,3 +68,9 @@ All are simulated, one run each. 980 controllers add 20 and remove about 20, in 
 ## One writer for the decisions
 
 `decisions.Table` is read-only, and only the engine has its `Writer`. The marker, the actuation and catch-up get the one to three methods that take their results. Hops are recorded where messages are routed.
+
+## Known limits
+
+- The output state names stale replicas by rank. Remaining replicas keep their ranks, and a new one inherits the mark of the one that it replaces, which errs on the safe side.
+  A new replica that missed the hand-over counts as an empty disk, but only until its next restart. Two of those could then verify each other's empty copies, if the site and its third replica have been down throughout.
+- An abandoned change does not name the controller that was not ready. That controller's status shows that it is fetching.
