@@ -1,34 +1,22 @@
 package acceptance_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// replaceCommittee keeps as few acceptors as possible.
-func replaceCommittee(content *model.ConfigurationContent) {
-	cluster := &content.Cluster
-	others := slices.DeleteFunc(cluster.ListMembers(), func(id model.NodeID) bool { return slices.Contains(cluster.Committee, id) })
-	cluster.Committee = append(membership.InterleaveZones(others, cluster.Zones), cluster.Committee...)[:len(cluster.Committee)]
-}
-
 func TestChangeOfTheCommitteeDelaysNoSlotAndHoldsNoOutput(t *testing.T) {
 	t.Parallel()
-	for name, edit := range map[string]func(*model.ConfigurationContent){
-		"all acceptors":     replaceCommittee,
-		"higher max_faults": func(c *model.ConfigurationContent) { c.Cluster.MaxFaults, c.Cluster.Committee = 12, nil },
-		"lower max_faults":  func(c *model.ConfigurationContent) { c.Cluster.MaxFaults, c.Cluster.Committee = 2, nil },
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, edit := range []string{"replace_acceptors: {all: true}", "max_faults: 12", "max_faults: 2"} {
+		t.Run(edit, func(t *testing.T) {
 			t.Parallel()
-			source := parseScenario(t, mediumCluster+everySlotProposes+"slots: 90\n")
-			result := runSimulationWithStatuses(t, source, sim.Options{Changes: []sim.Change{{SlotIndex: changeSlot, Origin: learnerID, Edit: edit}}})
-			result.checkEpochInForce(2, 12*time.Second)
+			source := parseChangeScenario(t, 90, edit)
+			result := runSimulationWithStatuses(t, source, sim.Options{})
+			result.checkChangeInForce(0, 12*time.Second)
 			result.checkOnTime(0, source.Slots)
 			result.checkMarked(0, source.Slots)
 			result.checkWithinBudget()
@@ -43,9 +31,9 @@ func TestChangeOfTheCommitteeDelaysNoSlotAndHoldsNoOutput(t *testing.T) {
 func TestWholeCommitteeIsReplacedInTheStorm(t *testing.T) {
 	t.Parallel()
 	source := loadScenario(t, "storm")
-	source.Slots = 90
-	result := runSimulationWithEvents(t, source, sim.Options{Changes: []sim.Change{{SlotIndex: changeSlot, Origin: 999, Edit: replaceCommittee}}})
-	result.checkEpochInForce(2, 30*time.Second)
+	source.Slots, source.Changes = 90, []scenario.Change{{AtSlot: changeSlot, Origin: new(999), ReplacedAcceptors: &scenario.Target{All: true}}}
+	result := runSimulation(t, source, sim.Options{})
+	result.checkChangeInForce(0, 30*time.Second)
 	result.checkOnTime(0, source.Slots)
 	result.checkWithinBudget()
 }

@@ -1,10 +1,12 @@
 package acceptance_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -22,40 +24,31 @@ func drawAttachment(byteCount int) []byte {
 	return attachment
 }
 
-// checkEpochInForce requires that the origin reports success within limit after changeSlot, and returns the index of the epoch's first slot.
-func (r *runResult) checkEpochInForce(epoch uint32, limit time.Duration) int {
+// parseChangeScenario returns mediumCluster with one change, which has the keys edit.
+func parseChangeScenario(t *testing.T, slotCount int, edit string) *scenario.Scenario {
+	t.Helper()
+	return parseScenario(t, mediumCluster+everySlotProposes+"slots: %d\nchanges: [{at_slot: %d, origin: %d, %s}]", slotCount, changeSlot, learnerID, edit)
+}
+
+// checkChangeInForce requires that a change is in force at all healthy controllers within limit, and returns the index of its first slot.
+func (r *runResult) checkChangeInForce(index int, limit time.Duration) int {
 	r.t.Helper()
-	for _, traced := range r.events {
-		if event := &traced.Event; event.Kind == model.EventCommandFailed {
-			r.t.Fatalf("%v: the change failed: %v", traced.Time, event.CommandError)
-		} else if event.Kind == model.EventCommandDone && event.Configuration.Epoch == epoch {
-			latency := getElapsed(traced.Time) - changeSlot*model.SlotDuration
-			if r.t.Logf("epoch %d is in force after %v", epoch, latency); latency > limit {
-				r.t.Errorf("epoch=%d is in force after %v, expected at most %v", epoch, latency, limit)
-			}
-			return int(event.Configuration.StartSlot - r.FirstSlot)
-		}
-	}
-	r.t.Fatalf("epoch=%d never came into force", epoch)
-	return 0
+	r.checkLatency(fmt.Sprintf("changes[%d].in_force_ms", index), r.Changes[index].InForceMs, limit)
+	return int(r.Changes[index].StartSlot)
 }
 
 func TestChangeOfParametersDelaysNoSlotAndHoldsNoOutput(t *testing.T) {
 	t.Parallel()
-	for name, edit := range map[string]func(*model.ConfigurationContent){
-		"addresses": func(c *model.ConfigurationContent) { c.Attachment = drawAttachment(6000) },
-		"policy": func(c *model.ConfigurationContent) {
-			c.Cluster.MaxExcluded, c.Cluster.MaxSetpointKilowatts, c.Cluster.Policy.IsShadow = 20, 2_000_000, true
-		},
-		"links and zones": func(c *model.ConfigurationContent) {
-			c.Cluster.Link.RateKbitPerSecond, c.Cluster.Link.BudgetPerSlot, c.Cluster.Zones = 800, 64, model.NewCluster(100, 6, 7).Zones
-		},
+	for edit, attachmentBytes := range map[string]int{
+		"": 6000,
+		"max_excluded: 20, max_setpoint_kw: 2000000, policy: {min_hold_s: 0.25}":          0,
+		"zones: 7, links: [{target: {all: true}, rate_kbit_s: 800, budget_per_slot: 64}]": 0,
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(edit, func(t *testing.T) {
 			t.Parallel()
-			source := parseScenario(t, mediumCluster+everySlotProposes+"slots: 70\n")
-			result := runSimulationWithStatuses(t, source, sim.Options{Changes: []sim.Change{{SlotIndex: changeSlot, Origin: learnerID, Edit: edit}}})
-			start := result.checkEpochInForce(2, 8*time.Second)
+			source := parseChangeScenario(t, 70, edit)
+			result := runSimulationWithStatuses(t, source, sim.Options{ChangeAttachment: drawAttachment(attachmentBytes)})
+			start := result.checkChangeInForce(0, 8*time.Second)
 			result.checkOnTime(0, source.Slots)
 			result.checkMarked(0, source.Slots)
 			result.checkWithinBudget()
@@ -71,21 +64,19 @@ func TestChangeOfParametersDelaysNoSlotAndHoldsNoOutput(t *testing.T) {
 	}
 }
 
-// More controllers join than the new max_excluded. That of the scenario is for the checker, to which non-members are counted out.
+// More controllers join, and more leave, than max_excluded.
 func TestMembersJoinAndLeaveWithoutDelayingTheOthers(t *testing.T) {
 	t.Parallel()
 	const firstRemoved, firstAdded = 65, 80
-	source := parseScenario(t, mediumCluster+everySlotProposes+"slots: 70\nmax_excluded: 35\n")
-	result := runSimulationWithStatuses(t, source, sim.Options{JoinerCount: 20, Changes: []sim.Change{{SlotIndex: changeSlot, Origin: learnerID, Edit: func(c *model.ConfigurationContent) {
-		c.Cluster.Zones, c.Cluster.MaxExcluded = source.GetCluster().Zones, 12
-		for id := model.NodeID(firstRemoved); id < firstAdded; id++ {
-			c.Cluster.Removed = append(c.Cluster.Removed, id)
-		}
-	}}}})
-	start := result.checkEpochInForce(2, 8*time.Second)
+	source := parseChangeScenario(t, 70, "add: 20, remove: {ids: [65, 66, 67, 68, 69, 70, 71, 72, 73, 74, 75, 76, 77, 78, 79]}")
+	result := runSimulationWithStatuses(t, source, sim.Options{})
+	start := result.checkChangeInForce(0, 8*time.Second)
 	result.checkOnTime(0, source.Slots)
 	result.checkStatuses(0, source.Slots, "a valid output at the controllers that stay", func(status *model.Status) bool { return status.ID >= firstRemoved || status.Output.Valid })
 	result.checkStatuses(start+12, source.Slots, "valid members, and no removed controller that has not said so", func(status *model.Status) bool {
-		return status.Output.Valid && status.Epoch == 2 && len(status.Unlisted) == 0 && (status.ID < firstRemoved || status.ID >= firstAdded)
+		if status.ID >= firstRemoved && status.ID < firstAdded {
+			return status.Configuration.IsRemoved && !status.Output.Valid
+		}
+		return status.Output.Valid && status.Epoch == 2 && len(status.Unlisted) == 0
 	})
 }

@@ -160,9 +160,9 @@ func runScenario(ctx context.Context, source *scenario.Scenario) (result runResu
 	return result
 }
 
-// runCandidate returns the cause of a reduced scenario's failure. It returns "" if the reduction has left links that `init` refuses.
+// runCandidate returns the cause of a reduced scenario's failure. It returns "" if the reduction has left links or changes that a cluster refuses.
 func runCandidate(ctx context.Context, candidate *scenario.Scenario) string {
-	if !hasCapacity(getFinalCluster(candidate)) {
+	if !areChangesFeasible(candidate) || !hasFinalCapacity(candidate) {
 		return ""
 	}
 	return runScenario(ctx, candidate).cause

@@ -1,7 +1,6 @@
 package campaign
 
 import (
-	"errors"
 	"math"
 	"reflect"
 	"runtime"
@@ -16,8 +15,8 @@ import (
 )
 
 func TestQuickCampaign(t *testing.T) {
-	const runCount = 100
-	result, err := Run(t.Context(), Options{FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: 40, MaxFailures: 3, MaxShrunkPerKind: 1})
+	const runCount, maxControllers = 100, 40
+	result, err := Run(t.Context(), Options{FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: maxControllers, MaxFailures: 3, MaxShrunkPerKind: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,8 +24,12 @@ func TestQuickCampaign(t *testing.T) {
 		content, _ := failure.Scenario.Encode()
 		t.Errorf("seed=%d: %s\n%s", failure.Scenario.Seed, failure.Cause, content)
 	}
-	if result.SlotCount != runCount*SlotsPerRun || result.DecisionCount < result.SlotCount || result.MarkCount < result.SlotCount {
-		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, runCount*SlotsPerRun)
+	var expectedSlots int64
+	for seed := range int64(runCount) {
+		expectedSlots += int64(GenerateScenario(seed+1, maxControllers).Slots)
+	}
+	if result.SlotCount != expectedSlots || result.DecisionCount < result.SlotCount || result.MarkCount < result.SlotCount {
+		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, expectedSlots)
 	}
 	if result.HeldSlotCount < result.SlotCount/20 {
 		t.Errorf("%d of %d slots were compared with a hold, expected at least 5%%", result.HeldSlotCount, result.SlotCount)
@@ -58,16 +61,17 @@ func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 }
 
 func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
-	seenActions, largestSize := map[scenario.Action]bool{}, 0
+	seenActions, largestSize, changingCount := map[scenario.Action]bool{}, 0, 0
 	for seed := range int64(300) {
 		generated := GenerateScenario(seed, DefaultMaxControllers)
 		if err := generated.Validate(); err != nil {
 			t.Fatalf("seed=%d: %v", seed, err)
 		}
-		committee, schedule := membership.GetCommittee(new(generated.GetCluster())), faults.NewSchedule(generated)
-		if err := errors.Join(membership.CheckCapacity(new(generated.GetCluster())), membership.CheckCapacity(new(getFinalCluster(generated)))); err != nil {
-			t.Fatalf("seed=%d: %v", seed, err)
+		schedule, final := faults.NewSchedule(generated), generated.ListClusterFiles()[generated.GetFinalFileIndex()]
+		if err := membership.CheckCapacity(new(generated.GetCluster())); err != nil || !hasFinalCapacity(generated) {
+			t.Fatalf("seed=%d: error=%v, expected initial and final links with enough capacity", seed, err)
 		}
+		changingCount += min(1, len(generated.Changes))
 		largestSize = max(largestSize, generated.Controllers)
 		damagedDisks, badClocks := map[int]bool{}, map[int]bool{}
 		for _, fault := range generated.Faults {
@@ -88,14 +92,21 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 				bounded[id] = true
 			}
 		}
-		if len(damagedDisks) > generated.MaxFaults || 2*len(badClocks) >= len(committee) {
-			t.Errorf("seed=%d: %d damaged disks with t=%d, %d bad clocks with %d acceptors", seed, len(damagedDisks), generated.MaxFaults, len(badClocks), len(committee))
+		for _, file := range generated.ListClusterFiles() {
+			if committee := membership.GetCommittee(&file); len(damagedDisks) > file.MaxFaults || 2*len(badClocks) >= len(committee) {
+				t.Errorf("seed=%d: %d damaged disks with t=%d, %d bad clocks with %d acceptors", seed, len(damagedDisks), file.MaxFaults, len(badClocks), len(committee))
+			}
 		}
 		for at, exists := schedule.GetNextTime(); exists; at, exists = schedule.GetNextTime() {
-			if step := schedule.PopStep(func(int) []model.Duty { return nil }); model.GetSlot(at) >= faultSlots {
+			step := schedule.PopStep(func(int) []model.Duty { return nil })
+			isRetirement := len(step.Targets) > 0 && !slices.ContainsFunc(step.Targets, final.IsMember)
+			if model.GetSlot(at) >= faultSlots && !isRetirement {
 				t.Fatalf("seed=%d: step=%+v, expected none after slot %d", seed, step, faultSlots)
 			}
 		}
+	}
+	if changingCount < 60 || changingCount > 90 {
+		t.Errorf("%d of 300 scenarios have changes, expected about a quarter", changingCount)
 	}
 	if largestSize < minLargeSize {
 		t.Errorf("largest size=%d, expected at least %d", largestSize, minLargeSize)

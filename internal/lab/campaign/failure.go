@@ -46,7 +46,7 @@ func (f *Failure) GetKind() string {
 	return strings.TrimSpace(promise + numberPattern.ReplaceAllString(clause[len(promise):], "N"))
 }
 
-// shrinkFailure removes each fault and each undeclared override, the trunks and the
+// shrinkFailure removes each fault and each undeclared override, the last changes, the trunks and the
 // policy, if findCause still returns the same kind of failure without it.
 func shrinkFailure(failure Failure, findCause func(*scenario.Scenario) string) *Failure {
 	tryRemoval := func(remove func(*scenario.Scenario)) {
@@ -72,6 +72,12 @@ func shrinkFailure(failure Failure, findCause func(*scenario.Scenario) string) *
 			tryRemoval(func(smaller *scenario.Scenario) {
 				smaller.LinkOverrides = slices.Delete(slices.Clone(smaller.LinkOverrides), index, index+1)
 			})
+		}
+	}
+	for index, change := range slices.Backward(failure.Scenario.Changes) {
+		// The draws of a change depend on its index, and the faults switch removed controllers off for good.
+		if index == len(failure.Scenario.Changes)-1 && change.Removed == nil && change.AddedCount == 0 {
+			tryRemoval(func(smaller *scenario.Scenario) { smaller.Changes = smaller.Changes[:index] })
 		}
 	}
 	tryRemoval(func(smaller *scenario.Scenario) { smaller.TrunkKbitPerSecond = 0 })

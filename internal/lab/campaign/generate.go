@@ -15,7 +15,7 @@ const (
 	faultSlots    = 280
 	repairSlots   = 108
 	recoverySlots = 12
-	// SlotsPerRun is the number of measured slots of each generated scenario.
+	// SlotsPerRun is the number of measured slots of a generated scenario without changes of the configuration.
 	SlotsPerRun = faultSlots + repairSlots + recoverySlots
 
 	// DefaultMaxControllers bounds the size of a generated cluster.
@@ -29,7 +29,7 @@ const (
 	maxFaultTolerance = 30
 )
 
-// GenerateScenario derives a cluster, its links, a workload, a policy and faults from the seed.
+// GenerateScenario derives a cluster, its links, a workload, a policy, changes and faults from the seed.
 func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generated := scenario.New(0, 0, SlotsPerRun)
 	generated.Name, generated.Seed = fmt.Sprintf("campaign-%d", seed), seed
@@ -43,7 +43,9 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generated.Zones = drawBetween(random, 1, min(size, 20))
 	generated.Depth = drawChoice(random, 2, 2, drawBetween(random, 1, model.MaxDepth))
 	generateNetwork(random, generated)
-	generated.Policy = drawPolicy(random, size)
+	if random.IntN(4) == 0 {
+		generated.Policy = drawStrictPolicy(random, size)
+	}
 	if random.IntN(100) < emergencyPercent {
 		generateEmergency(random, generated)
 	} else {
@@ -55,6 +57,7 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generated.Simulator = scenario.Simulator{
 		ClockOffsetMs: drawChoice(random, 0, 1, 1, 4.0), FsyncMs: drawChoice(random, 0.1, 1, 1, 4), RecoverySlots: recoverySlots,
 	}
+	generateChanges(generated)
 	generateFaults(random, generated)
 	restoreCapacity(generated)
 	return generated
@@ -111,10 +114,7 @@ func generateEmergency(random *rand.Rand, generated *scenario.Scenario) {
 	proposals.HoldsUntilLowered = random.IntN(3) > 0
 }
 
-func drawPolicy(random *rand.Rand, controllerCount int) (policy scenario.Policy) {
-	if random.IntN(4) > 0 {
-		return policy
-	}
+func drawStrictPolicy(random *rand.Rand, controllerCount int) (policy scenario.Policy) {
 	policy.ConfirmationCount = drawChoice(random, 0, drawBetween(random, 2, min(controllerCount, model.MaxConfirmationCount)))
 	policy.MinHoldSeconds = drawChoice(random, 0, 0.5, 5)
 	policy.RestoresOnlyOnRelease = random.IntN(4) == 0

@@ -2,10 +2,10 @@ package campaign
 
 import "github.com/mistral-grid/gridpact/internal/lab/scenario"
 
-// drawBlockedIDs returns up to two of the sites that propose first, so that blocks and unblocks meet.
-func (g *faultGenerator) drawBlockedIDs() (ids []int) {
+// drawBlockedIDs returns up to count of the sites that propose first, so that blocks and unblocks meet.
+func (g *faultGenerator) drawBlockedIDs(count int) (ids []int) {
 	proposals := g.scenario.NewProposalSource().ListProposals(0, nil)
-	for range min(2, g.scenario.Controllers-max(1, g.scenario.Policy.ConfirmationCount)) {
+	for range count {
 		ids = append(ids, int(drawChoice(g.random, proposals...).Proposer))
 	}
 	return ids

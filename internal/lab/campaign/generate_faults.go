@@ -25,8 +25,10 @@ const (
 // faultGenerator keeps the faults within the assumptions of the promises. Any
 // number of controllers can be down, but only two fixed sets get the faults that are bounded.
 type faultGenerator struct {
-	random    *rand.Rand
-	scenario  *scenario.Scenario
+	random   *rand.Rand
+	scenario *scenario.Scenario
+	files    []model.Cluster
+	// committee holds the acceptors of all files. The following limits hold for each file.
 	committee []model.NodeID
 	// damagedDiskIDs, at most t, get old, empty and corrupt disks.
 	damagedDiskIDs []int
@@ -37,11 +39,17 @@ type faultGenerator struct {
 }
 
 func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
-	committee := membership.GetCommittee(new(generated.GetCluster()))
-	generator := &faultGenerator{random: random, scenario: generated, committee: committee}
-	generator.damagedDiskIDs = generator.drawIDs(generated.MaxFaults)
-	generator.badClockIDs = generator.drawIDs((len(committee) - 1) / 2)
-	generator.blockedIDs = generator.drawBlockedIDs()
+	generator := &faultGenerator{random: random, scenario: generated, files: generated.ListClusterFiles()}
+	damagedDiskCount, badClockCount, blockedCount := generated.MaxFaults, generated.Controllers, 2
+	for _, file := range generator.files {
+		committee := membership.GetCommittee(&file)
+		generator.committee = append(generator.committee, committee...)
+		damagedDiskCount, badClockCount = min(damagedDiskCount, file.MaxFaults), min(badClockCount, (len(committee)-1)/2)
+		blockedCount = min(blockedCount, file.CountMembers()-file.GetConfirmationCount())
+	}
+	generator.damagedDiskIDs = generator.drawIDs(damagedDiskCount)
+	generator.badClockIDs = generator.drawIDs(badClockCount)
+	generator.blockedIDs = generator.drawBlockedIDs(blockedCount)
 
 	// Each run uses a random subset of the actions, so that rare combinations are dense in some runs.
 	actions := append(scenario.ListActions(), scenario.ActionKill, scenario.ActionKill, scenario.ActionPartition, scenario.ActionPause)
@@ -59,6 +67,8 @@ func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
 	if random.IntN(4) == 0 {
 		generator.addCommandRace()
 	}
+	generator.addChangeFaults(actions)
+	generator.addRetirements()
 }
 
 // drawIDs returns count controllers or, in half of the calls, up to count acceptors.

@@ -2,6 +2,7 @@ package campaign
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
@@ -31,24 +32,27 @@ func generateNetwork(random *rand.Rand, generated *scenario.Scenario) {
 // hasCapacity reports whether `init` accepts the cluster's links.
 func hasCapacity(cluster model.Cluster) bool { return overlay.CheckCapacity(&cluster) == nil }
 
-// getFinalCluster returns the cluster that declares the real links as they are after the last fault.
+// hasFinalCapacity reports whether `init` accepts each cluster file with the real links as they are after the last fault.
 // No permanent link change may have a target that depends on the course of the run.
-func getFinalCluster(generated *scenario.Scenario) model.Cluster {
-	cluster, schedule := generated.GetCluster(), faults.NewSchedule(generated)
+func hasFinalCapacity(generated *scenario.Scenario) bool {
+	schedule := faults.NewSchedule(generated)
 	for _, exists := schedule.GetNextTime(); exists; _, exists = schedule.GetNextTime() {
 		schedule.PopStep(func(int) []model.Duty { return nil })
 	}
-	cluster.Links = nil
+	var links []model.Link
 	for id := range model.NodeID(generated.Controllers) {
-		cluster.Links = append(cluster.Links, schedule.GetLinkProfile(id).Link)
+		links = append(links, schedule.GetLinkProfile(id).Link)
 	}
-	return cluster
+	return !slices.ContainsFunc(generated.ListClusterFiles(), func(file model.Cluster) bool {
+		file.Links, file.Committee = links[:file.GetSize()], nil
+		return !hasCapacity(file)
+	})
 }
 
 // restoreCapacity changes only a scenario whose final links `init` would refuse, and on which no cluster has to recover.
 // The run still has these links, but each undeclared override and permanent link change ends with the last faults.
 func restoreCapacity(generated *scenario.Scenario) {
-	if hasCapacity(getFinalCluster(generated)) {
+	if hasFinalCapacity(generated) {
 		return
 	}
 	var declared []scenario.LinkOverride

@@ -32,6 +32,7 @@ func (c *Checker) checkAgreement(record *history.Record) {
 			entry.reporter, formatProposal(entry.decision), record.Controller, verb, formatProposal(outcome)))
 	}
 	c.checkOutputAgreement(record, entry)
+	c.checkEpochAgreement(record, entry)
 	if isReadBack && !entry.isReadBack && c.isMeasured(record.Slot) {
 		c.result.Coverage.ReadBackSlots++
 	}

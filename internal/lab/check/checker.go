@@ -24,20 +24,27 @@ type Checker struct {
 	// firstSlot is measured slot 0, or 0 until the measurement starts.
 	firstSlot model.Slot
 
+	epochs *EpochTable
+	// markedEpoch is the newest epoch with a marked slot. The first such mark was at markedEpochSince.
+	markedEpoch      *Epoch
+	markedEpochSince time.Duration
+
 	controllers []controller
 	committee   committeeClock
 	// leased is a superset of the live controllers: expiry is applied on use.
-	leased          *bitset.BitSet
-	window          [2 * windowSlots]*slotState
-	outcomes        outcomeTable
-	bounds          *bounds.Model
+	leased   *bitset.BitSet
+	window   [2 * windowSlots]*slotState
+	outcomes outcomeTable
+	bounds   *bounds.Model
+	// boundsEpoch is the epoch that bounds has reached.
+	boundsEpoch     uint32
 	untracedOutputs []untracedOutput
 	// newestAppliedSlot and newestMarkedSlot are the newest slots that any controller has applied and marked.
 	newestAppliedSlot, newestMarkedSlot model.Slot
 	// unappliedRun is the number of consecutive slots without a fault that nobody applied, up to the last closed one.
 	unappliedRun int
-	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts.
-	faultFreeDatagrams uint64
+	// faultFreeDatagrams is the traffic of the slots that Coverage.LinearCostSlots counts, and meanCostAllowance the sum of their mean limits.
+	faultFreeDatagrams, meanCostAllowance uint64
 
 	result          Result
 	listedByPromise [PromiseCost + 1]int
@@ -45,10 +52,18 @@ type Checker struct {
 
 // NewChecker requires a valid header.
 func NewChecker(header *history.Header) *Checker {
-	size := uint(header.Cluster.GetSize())
+	size := uint(header.CountControllers())
+	groups := make([][]model.NodeID, size)
+	copy(groups, membership.GetReplicaGroups(&header.Cluster))
 	checker := &Checker{
-		header: *header, size: size, controllers: make([]controller, size),
-		leased: bitset.New(size), outcomes: newOutcomeTable(), bounds: bounds.NewModel(header.Cluster.Policy, membership.GetReplicaGroups(&header.Cluster)),
+		header: *header, size: size, boundsEpoch: 1, controllers: make([]controller, size),
+		leased: bitset.New(size), outcomes: newOutcomeTable(), bounds: bounds.NewModel(header.Cluster.Policy, groups),
+	}
+	checker.epochs = NewEpochTable(&checker.header)
+	checker.markedEpoch = checker.epochs.GetEpoch(0)
+	for id := range model.NodeID(size) {
+		checker.controllers[id] = controller{epoch: checker.markedEpoch, firstLeaseAt: model.Never}
+		checker.resetBudget(id)
 	}
 	checker.initializeClocks()
 	return checker
@@ -85,6 +100,10 @@ func (c *Checker) CheckRecord(record *history.Record) {
 		c.addCounts(record)
 	case history.KindTraffic:
 		c.addTraffic(record)
+	case history.KindLease:
+		c.checkMembership(record, "took a lease")
+	case history.KindConfigurationRequested, history.KindConfigurationCommitted, history.KindConfigurationChanged:
+		c.checkConfiguration(record)
 	case history.KindMeasurementStarted:
 		c.firstSlot = record.Slot
 	case history.KindReadBack:

@@ -37,6 +37,7 @@ type clockState struct {
 
 // committeeClock is the time that the majority of the acceptors keeps.
 type committeeClock struct {
+	epoch   *Epoch
 	members []model.NodeID
 	// step is the clock step that a majority has in common, or 0. It moves the slot boundaries of the whole cluster.
 	step time.Duration
@@ -46,15 +47,26 @@ type committeeClock struct {
 }
 
 func (c *Checker) initializeClocks() {
-	cluster, links := &c.header.Cluster, c.header.GetLinkClasses()
-	c.committee.members = membership.GetCommittee(cluster)
+	links := c.header.GetLinkClasses()
+	for id := range model.NodeID(c.size) {
+		c.controllers[id].clock.roundTrip = history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip
+	}
+	c.adoptCommittee(c.epochs.GetEpoch(0))
+}
+
+// adoptCommittee takes the epoch whose committee keeps the time from now on. A clock check under an earlier one stays valid, so no round trip shrinks.
+func (c *Checker) adoptCommittee(epoch *Epoch) {
+	if c.committee.epoch == epoch {
+		return
+	}
+	c.committee.epoch, c.committee.members = epoch, membership.GetCommittee(epoch.Cluster)
 	var committeeRoundTrip time.Duration
 	for _, id := range c.committee.members {
-		committeeRoundTrip = max(committeeRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip)
+		committeeRoundTrip = max(committeeRoundTrip, history.GetLinkLimits(epoch.GetLink(id)).RoundTrip)
 	}
 	for id := range model.NodeID(c.size) {
 		clock := &c.controllers[id].clock
-		clock.roundTrip = max(committeeRoundTrip, history.GetLinkLimits(cluster.GetLink(id)).RoundTrip, history.GetLinkLimits(links.GetProfile(id).Link).RoundTrip)
+		clock.roundTrip = max(clock.roundTrip, committeeRoundTrip, history.GetLinkLimits(epoch.GetLink(id)).RoundTrip)
 	}
 	c.updateCommitteeClock()
 }

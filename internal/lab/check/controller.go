@@ -24,8 +24,13 @@ type controller struct {
 	// linkFaultUntil is the end of the last link fault that is not permanent.
 	linkFaultUntil time.Duration
 
-	output         Output
-	leaseRenewedAt time.Duration
+	// epoch is the last that any of its processes has reported as in force.
+	epoch  *Epoch
+	budget declaredBudget
+
+	output Output
+	// firstLeaseAt is model.Never until any of its processes has been live.
+	firstLeaseAt, leaseRenewedAt time.Duration
 	// appliedSlot is the newest slot that the present process has applied, or 0.
 	appliedSlot model.Slot
 	// validSpan is the newest unbroken time with one valid value, if it has not been compared yet.
@@ -60,7 +65,10 @@ func (c *Checker) updateController(record *history.Record) {
 	switch {
 	case record.Kind == history.KindLease && isPresentProcess:
 		c.leased.Set(uint(record.Controller))
-		controller.leaseRenewedAt = record.At
+		controller.firstLeaseAt, controller.leaseRenewedAt = min(controller.firstLeaseAt, record.At), record.At
+		if controller.recoveredAt == model.Never {
+			c.adoptBudget(record.Controller)
+		}
 		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
 	case record.Kind == history.KindLinkChanged:
 		controller.clock.roundTrip = max(controller.clock.roundTrip, record.Link.RoundTrip)
@@ -82,6 +90,7 @@ func (c *Checker) startProcess(record *history.Record) {
 	c.getOrCreateSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
 	controller.clock.hasUnseenFault = true
 	c.clearLevels(record.Controller)
+	c.resetBudget(record.Controller)
 }
 
 func (c *Checker) stopProcess(record *history.Record) {

@@ -33,13 +33,40 @@ type reportedTotal struct {
 
 func (t *reportedTotal) includes(id model.NodeID) bool { return !slices.Contains(t.uncounted, id) }
 
+// declaredBudget is a controller's budget in the configuration that it holds. Up to changeSlot, the previous one applies if that is higher.
+type declaredBudget struct {
+	current, previous uint32
+	changeSlot        model.Slot
+}
+
+func (b *declaredBudget) getLimit(slot model.Slot) uint32 {
+	if slot <= b.changeSlot {
+		return max(b.current, b.previous)
+	}
+	return b.current
+}
+
+// resetBudget takes the start of a process, which can hold any cluster file until it reports an epoch or is live.
+func (c *Checker) resetBudget(id model.NodeID) {
+	budget := &c.controllers[id].budget
+	for _, file := range c.epochs.files {
+		budget.current = max(budget.current, uint32(file.GetLink(id).BudgetPerSlot))
+	}
+}
+
+// adoptBudget holds a controller to the budget of its epoch. It can have sent datagrams of the next slot already.
+func (c *Checker) adoptBudget(id model.NodeID) {
+	controller := &c.controllers[id]
+	controller.budget = declaredBudget{uint32(controller.epoch.GetLink(id).BudgetPerSlot), controller.budget.getLimit(c.presentSlot - 1), c.presentSlot + 1}
+}
+
 func (c *Checker) addTraffic(record *history.Record) {
 	state := c.getOrCreateSlot(record.Slot)
 	if state == nil {
 		return
 	}
 	// A controller is held to its declared budget, because it cannot know another.
-	cost, traffic, budget := &state.cost, &record.Traffic, uint32(c.header.Cluster.GetLink(record.Controller).BudgetPerSlot)
+	cost, traffic, budget := &state.cost, &record.Traffic, c.controllers[record.Controller].budget.getLimit(record.Slot)
 	cost.missing.Clear(uint(record.Controller))
 	cost.sent.AddRecord(record)
 	cost.lostDatagrams += uint64(traffic.LostDatagrams)
@@ -83,13 +110,18 @@ func (c *Checker) addCounts(record *history.Record) {
 	}
 }
 
-// checkCounts compares each in-band total with what the counted controllers sent and decided.
+// checkCounts compares each in-band total with what the counted members sent and decided. It discards the records of all others.
 func (c *Checker) checkCounts(state *slotState) {
 	// Only clocks that are ahead can count a slot that has not started.
 	if state.hasClockFault || state.slot > c.presentSlot {
 		return
 	}
-	hasExactTotal := false
+	hasExactTotal, nonMembers := false, c.epochs.getCountedMembers(state.slot).Complement()
+	for id := range nonMembers.EachSet() {
+		state.cost.sent.omitSender(model.NodeID(id))
+		state.cost.missing.Clear(id)
+		state.rounds.decisions[id].round = 0
+	}
 	for index := range state.cost.totals {
 		total := &state.cost.totals[index]
 		// With lost records, the sums are lower bounds.

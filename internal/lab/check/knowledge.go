@@ -17,8 +17,9 @@ import (
 type levelHolders struct {
 	// currentHolders refers to each controller's present process, and allHolders to any of its processes.
 	currentHolders, allHolders *bitset.BitSet
-	// checkedExcluded is the list of the last mark that was compared with allHolders, which only grows.
+	// checkedExcluded and checkedEpoch are those of the last mark that was compared with allHolders, which only grows.
 	checkedExcluded []model.NodeID
+	checkedEpoch    uint32
 	isChecked       bool
 }
 
@@ -69,11 +70,13 @@ func (c *Checker) clearLevels(id model.NodeID) {
 }
 
 func (c *Checker) checkMark(mark *history.Record) {
-	cluster := &c.header.Cluster
-	if int(mark.Depth) > cluster.Depth || len(mark.Excluded) > cluster.MaxExcluded {
+	files := c.listMarkingFiles(mark)
+	if !slices.ContainsFunc(files, func(file *model.Cluster) bool {
+		return int(mark.Depth) <= file.Depth && !c.exceedsMaxExcluded(mark, file.MaxExcluded)
+	}) {
 		c.addViolation(newViolation(PromiseKnowledge, mark.Slot, listIDs(mark.Controller),
 			"controller %d marked depth %d and counted out %d controllers, expected at most depth %d and %d controllers",
-			mark.Controller, mark.Depth, len(mark.Excluded), cluster.Depth, cluster.MaxExcluded))
+			mark.Controller, mark.Depth, len(mark.Excluded), files[0].Depth, files[0].MaxExcluded))
 		return
 	}
 	state := c.getOrCreateSlot(mark.Slot)
@@ -85,26 +88,32 @@ func (c *Checker) checkMark(mark *history.Record) {
 	if mark.At == c.now {
 		c.result.Coverage.Marks++
 		c.checkLiveHolders(mark, required)
+		c.checkRemovedLeases(mark)
 	} else {
 		c.result.Coverage.Unverifiable++
 	}
-	if !required.isChecked || !slices.Equal(required.checkedExcluded, mark.Excluded) {
-		required.isChecked, required.checkedExcluded = true, mark.Excluded
+	if !required.isChecked || required.checkedEpoch != mark.Epoch || !slices.Equal(required.checkedExcluded, mark.Excluded) {
+		required.isChecked, required.checkedEpoch, required.checkedExcluded = true, mark.Epoch, mark.Excluded
 		c.checkIncludedHolders(mark, required)
 		c.observeMark(state, mark)
 	}
 	c.addLevel(mark, int(mark.Depth))
 }
 
+// isLiveAtMark reports whether a controller's lease covers the mark's instant, beyond what the clocks leave uncertain.
+func (c *Checker) isLiveAtMark(id model.NodeID, mark *history.Record) bool {
+	output, tolerance := &c.controllers[id].output, c.header.ClockTolerance
+	drift := c.getUndetectableDrift(mark.Controller, mark.At, 0) + c.getUndetectableDrift(id, mark.At, output.LeaseEnd-c.controllers[id].leaseRenewedAt)
+	return output.LeaseStart+tolerance < mark.At && output.LeaseEnd > mark.At+tolerance+drift
+}
+
 // checkLiveHolders requires the level of every controller that is live at the mark's instant.
 func (c *Checker) checkLiveHolders(mark *history.Record, required *levelHolders) {
-	tolerance := c.header.ClockTolerance
 	for id := range iterateDifference(c.leased, required.currentHolders) {
 		output := &c.controllers[id].output
-		drift := c.getUndetectableDrift(mark.Controller, mark.At, 0) + c.getUndetectableDrift(id, mark.At, output.LeaseEnd-c.controllers[id].leaseRenewedAt)
-		if output.LeaseEnd <= mark.At+tolerance {
+		if output.LeaseEnd <= mark.At+c.header.ClockTolerance {
 			c.leased.Clear(uint(id))
-		} else if output.LeaseStart+tolerance < mark.At && output.LeaseEnd > mark.At+tolerance+drift {
+		} else if c.isLiveAtMark(id, mark) {
 			required.currentHolders.Set(uint(id))
 			if !slices.Contains(mark.Excluded, id) {
 				required.allHolders.Set(uint(id))
@@ -114,13 +123,16 @@ func (c *Checker) checkLiveHolders(mark *history.Record, required *levelHolders)
 	}
 }
 
-// checkIncludedHolders requires that each controller that the mark does not count out has had the level.
+// checkIncludedHolders requires that each member that the mark does not count out has had the level.
 func (c *Checker) checkIncludedHolders(mark *history.Record, required *levelHolders) {
 	included := bitset.New(c.size).SetAll()
 	for _, id := range mark.Excluded {
 		included.Clear(uint(id))
 	}
 	for id := range iterateDifference(included, required.allHolders) {
+		if slices.ContainsFunc(c.listMarkingFiles(mark), func(file *model.Cluster) bool { return !file.IsMember(id) }) {
+			continue
+		}
 		required.allHolders.Set(uint(id))
 		if c.mayHaveLostEvent(id, mark.Slot.GetStart(), mark.At) {
 			c.result.Coverage.Unverifiable++

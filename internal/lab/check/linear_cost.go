@@ -34,30 +34,49 @@ func (l costLimit) getDatagrams(cluster *model.Cluster) uint64 {
 	for _, link := range cluster.Links {
 		largestBudget = max(largestBudget, link.BudgetPerSlot)
 	}
-	topLevelCost := min(8*cluster.GetSize(), largestBudget)
-	return uint64(l.perController*cluster.GetSize() + l.perPair*pairCount + topLevelCost)
+	topLevelCost := min(8*cluster.CountMembers(), largestBudget)
+	return uint64(l.perController*cluster.CountMembers() + l.perPair*pairCount + topLevelCost)
+}
+
+// getCostLimit returns the highest limit of the epochs whose controllers can still send in slot.
+func (c *Checker) getCostLimit(limit costLimit, slot model.Slot) (datagrams uint64) {
+	for _, epoch := range c.epochs.listEpochs(slot-handoverSlots, slot) {
+		datagrams = max(datagrams, limit.getDatagrams(epoch.Cluster))
+	}
+	return datagrams
+}
+
+// hasStartingController reports whether a controller that a later epoch adds has sent in the slot. It asks the acceptors, like one that restarts.
+func (c *Checker) hasStartingController(state *slotState) bool {
+	for _, sender := range state.cost.sent.senders[c.epochs.GetEpoch(state.slot).GetSize():] {
+		if sender.datagrams > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // checkFaultFreeCost holds a slot without faults to the linear worst case, and,
 // if nothing was lost or late, each ingress to the budget.
 func (c *Checker) checkFaultFreeCost(state *slotState) {
-	cost, cluster := &state.cost, &c.header.Cluster
+	cost, cluster := &state.cost, c.epochs.GetEpoch(state.slot)
 	// Drops by the budget are caused by the product, so they do not count as loss.
 	lostCount := cost.lostDatagrams - min(cost.lostDatagrams, cost.excessDatagrams)
 	if !c.isMeasured(state.slot) || cost.sent.Datagrams == 0 || c.header.HasSlowLinks || 100*lostCount > maxFaultFreeLossPercent*cost.sent.Datagrams ||
-		cost.hostDelay > maxFaultFreeHostDelay || state.hasDisturbance || state.downAtStart.Any() || len(state.crashes) > 0 {
+		cost.hostDelay > maxFaultFreeHostDelay || state.hasDisturbance || c.hasDownParticipant(state) || len(state.crashes) > 0 || c.hasStartingController(state) {
 		return
 	}
 	c.result.Coverage.LinearCostSlots++
 	c.faultFreeDatagrams += cost.sent.Datagrams
+	c.meanCostAllowance += c.getCostLimit(meanCostLimit, state.slot)
 	isTimely := lostCount == 0 && cost.hostDelay <= maxHostDelay && !state.rounds.followsLateDatagram
-	limit := slotCostLimit.getDatagrams(cluster)
+	limit := c.getCostLimit(slotCostLimit, state.slot)
 	if isTimely {
-		limit = timelySlotCostLimit.getDatagrams(cluster)
+		limit = c.getCostLimit(timelySlotCostLimit, state.slot)
 	}
 	if cost.sent.Datagrams > limit {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(),
-			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.GetSize(), cost.sent.Datagrams, limit))
+			"%d controllers sent %d datagrams without any fault, expected at most %d", cluster.CountMembers(), cost.sent.Datagrams, limit))
 	}
 	if cost.excessDatagrams > 0 && isTimely {
 		c.addViolation(newViolation(PromiseCost, state.slot, listIDs(cost.overloadedReceiver),
@@ -67,9 +86,8 @@ func (c *Checker) checkFaultFreeCost(state *slotState) {
 }
 
 func (c *Checker) checkMeanCost() {
-	slotCount, limit := uint64(c.result.Coverage.LinearCostSlots), meanCostLimit.getDatagrams(&c.header.Cluster)
-	if slotCount >= minMeanSlots && c.faultFreeDatagrams > slotCount*limit {
+	if slotCount := uint64(c.result.Coverage.LinearCostSlots); slotCount >= minMeanSlots && c.faultFreeDatagrams > c.meanCostAllowance {
 		c.addViolation(newViolation(PromiseCost, c.firstSlot, listIDs(),
-			"the %d slots without any fault took a mean of %.1f datagrams, expected at most %d", slotCount, float64(c.faultFreeDatagrams)/float64(slotCount), limit))
+			"the %d slots without any fault took a mean of %.1f datagrams, expected at most %d", slotCount, float64(c.faultFreeDatagrams)/float64(slotCount), c.meanCostAllowance/slotCount))
 	}
 }

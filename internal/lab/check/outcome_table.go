@@ -4,7 +4,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 const (
 	chunkSlots = 1024
-	// maxChunks bounds the outcome table to 12 days of slots, in 100 MB.
+	// maxChunks bounds the outcome table to 12 days of slots, in 120 MB.
 	maxChunks = 4096
 	// maxOpenProposals bounds the proposals of undecided slots to 64 MB.
 	maxOpenProposals = 1 << 23
@@ -13,6 +13,8 @@ const (
 // outcomeEntry is the first recorded outcome of a slot.
 type outcomeEntry struct {
 	decision model.Proposal
+	// epoch is the first that a decision has named, or 0.
+	epoch uint32
 	// outputKilowatts is the first recorded output, if hasOutput.
 	outputKilowatts          uint32
 	reporter, outputReporter model.NodeID

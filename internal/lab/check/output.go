@@ -20,6 +20,7 @@ func (c *Checker) checkApplied(record *history.Record) {
 		c.addViolation(newViolation(promise, slot, listIDs(id), "controller %d applied %d kW at %s, %s",
 			id, record.Decision.OutputKilowatts, formatOffset(record.At, slot), problem))
 	}
+	c.checkMembership(record, "applied a slot")
 	if problem := c.describeOutputMismatch(slot, record.Decision.OutputKilowatts); problem != "" {
 		reject(PromiseAgreement, problem)
 	}
@@ -101,6 +102,9 @@ func (c *Checker) checkOutputRead(record *history.Record) {
 	}
 	if record.Armed {
 		c.checkArmedOutput(id, kilowatts, model.GetSlot(record.At))
+	}
+	if record.Valid {
+		c.checkMembership(record, "showed a valid output")
 	}
 	if record.Valid && record.Kind == history.KindOutputRead {
 		c.result.Coverage.ValidReads++

@@ -75,12 +75,19 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 	seen, entry := &state.observation, c.outcomes.getEntry(state.slot)
 	seen.IsDecided = entry.isDecided
 	seen.Decision = model.Decision{Proposal: entry.decision, HasOutput: entry.hasOutput, OutputKilowatts: entry.outputKilowatts}
-	seen.IsFaultFree = c.isMeasured(state.slot) && state.slot < c.presentSlot-1 && !c.header.HasSlowLinks && !state.hasDisturbance && state.downAtStart.None() &&
+	seen.IsFaultFree = c.isMeasured(state.slot) && state.slot < c.presentSlot-1 && !c.header.HasSlowLinks && !state.hasDisturbance && !c.hasDownParticipant(state) &&
 		state.cost.hostDelay <= model.SlotDuration/10
 	seen.IsLossless = seen.IsFaultFree && !state.hasLateDatagram() && !state.rounds.followsLateDatagram
 	c.checkProgress(seen)
 	seen.Absent.InPlaceUnion(state.rounds.unlisted)
+	seen.Absent.InPlaceIntersection(c.getParticipants(state.slot))
+	for ; c.boundsEpoch < c.epochs.GetEpoch(state.slot).Number; c.boundsEpoch++ {
+		c.bounds.ChangeConfiguration(c.epochs.FindByNumber(c.boundsEpoch).Cluster, c.epochs.FindByNumber(c.boundsEpoch+1).Cluster, state.slot)
+	}
 	expected := c.bounds.Advance(seen)
+	for _, file := range c.listAdmittingFiles(state.slot) {
+		expected.MaxSetpointKilowatts = max(expected.MaxSetpointKilowatts, expected.Proposed.GetKilowatts(file.Policy.ConfirmationCount))
+	}
 	// Only a simulation is certain to record the proposals of a process that is killed.
 	if entry.decision.Kilowatts > expected.MaxSetpointKilowatts && (c.header.Simulated || seen.Absent.None() && !c.hasCrashAfter(state.slot)) {
 		c.addViolation(newViolation(PromiseValidity, state.slot, listIDs(entry.decision.Proposer),

@@ -59,7 +59,7 @@ func (c *Checker) addDecisionRound(record *history.Record) {
 // coordinators from the newest roster that it holds, and after a stall from the
 // initial one, which lists everyone.
 func (c *Checker) findListedAtStart(state *slotState) {
-	unlisted, lacksRoster := state.downAtStart.Clone(), state.downAtStart.Complement()
+	unlisted, lacksRoster := state.downAtStart.Clone(), c.epochs.GetEpoch(state.slot).Members.Difference(state.downAtStart)
 	for slot := state.slot - 1; slot >= state.slot-maxRosterAge && lacksRoster.Any(); slot-- {
 		earlier := c.findSlot(slot)
 		if earlier == nil {
@@ -95,8 +95,8 @@ func (s *slotState) hasLateDatagram() bool {
 	return s.hasDisturbance || s.cost.lostDatagrams > 0 || s.cost.hostDelay > maxHostDelay
 }
 
-func (c *Checker) getRoundBound(crashCount int) int {
-	if maxFaults := c.header.Cluster.MaxFaults; maxFaults >= MinFaultsForRoundCap {
+func (c *Checker) getRoundBound(slot model.Slot, crashCount int) int {
+	if maxFaults := c.epochs.GetDecidingEpoch(slot).MaxFaults; maxFaults >= MinFaultsForRoundCap {
 		return min(crashCount+2, maxFaults+1)
 	}
 	return crashCount + 2
@@ -111,7 +111,12 @@ func (c *Checker) checkRoundBound(state *slotState) {
 	if !c.isMeasured(state.slot) || c.header.HasSlowLinks || state.rounds.followsLateDatagram {
 		return
 	}
-	down, counted := state.downAtStart.Clone(), state.listedAtStart.Clone()
+	participants, maxFaults := c.getParticipants(state.slot), model.MaxControllers
+	for _, epoch := range c.epochs.listEpochs(state.slot-handoverSlots, state.slot) {
+		maxFaults = min(maxFaults, epoch.MaxFaults)
+	}
+	state.listedAtStart.InPlaceIntersection(participants)
+	down, counted := state.downAtStart.Intersection(participants), state.listedAtStart.Clone()
 	var crashes []crash
 	// The traffic records of the last two slots may be outstanding.
 	for slot := state.slot; slot < c.presentSlot-1; slot++ {
@@ -121,13 +126,13 @@ func (c *Checker) checkRoundBound(state *slotState) {
 		}
 		for _, crash := range elapsed.crashes {
 			// A restarted controller can still count as down, and yet crash again in the middle of a send.
-			if id := uint(crash.controller); !counted.Test(id) {
+			if id := uint(crash.controller); participants.Test(id) && !counted.Test(id) {
 				counted.Set(id)
 				down.Set(id)
 				crashes = append(crashes, crash)
 			}
 		}
-		if int(down.Count()) > c.header.Cluster.MaxFaults || c.checkDecisions(state, down, crashes, slot+1) {
+		if int(down.Count()) > maxFaults || c.checkDecisions(state, down, crashes, slot+1) {
 			return
 		}
 	}
@@ -135,9 +140,11 @@ func (c *Checker) checkRoundBound(state *slotState) {
 
 // checkDecisions returns false if the slot is neither decided nor overdue at the start of endSlot.
 func (c *Checker) checkDecisions(state *slotState, down *bitset.BitSet, crashes []crash, endSlot model.Slot) bool {
-	lastAt := time.Duration(0)
+	// A member that is removed in the meantime need not decide.
+	lastAt, required := time.Duration(0), c.epochs.GetEpoch(state.slot).Members.Difference(down)
+	required.InPlaceIntersection(c.epochs.GetEpoch(endSlot).Members)
 	for id, decision := range state.rounds.decisions {
-		if !down.Test(uint(id)) {
+		if required.Test(uint(id)) {
 			lastAt = max(lastAt, decision.getTime())
 		}
 	}
@@ -147,14 +154,14 @@ func (c *Checker) checkDecisions(state *slotState, down *bitset.BitSet, crashes 
 			crashCount++
 		}
 	}
-	bound, end := c.getRoundBound(crashCount), endSlot.GetStart()
+	bound, end := c.getRoundBound(state.slot, crashCount), endSlot.GetStart()
 	if lastAt >= end && endSlot-state.slot < model.Slot(slotsPerRound*(bound+1)) {
 		return false
 	}
 	c.result.Coverage.RoundBoundSlots++
 	for index, decision := range state.rounds.decisions {
 		switch id := model.NodeID(index); {
-		case down.Test(uint(id)):
+		case !required.Test(uint(id)):
 		case decision.getTime() >= end:
 			c.addViolation(newViolation(PromiseRounds, state.slot, listIDs(id),
 				"controller %d had not decided at %s, with f=%d and no datagram lost or late", id, formatOffset(end, state.slot), crashCount))

@@ -56,7 +56,7 @@ func (c *Checker) getOrCreateSlot(slot model.Slot) *slotState {
 		return state
 	}
 	state := &slotState{
-		slot: slot, levels: newLevelHolders(c.header.Cluster.Depth, c.size),
+		slot: slot, levels: newLevelHolders(c.header.GetMaxDepth(), c.size),
 		rounds: roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size)}, cost: costState{missing: bitset.New(c.size), sent: NewSentTraffic(int(c.size))},
 		observation: bounds.NewObservation(slot, c.size), downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
 	}
@@ -82,6 +82,7 @@ func (c *Checker) advanceTime(now time.Duration) {
 func (c *Checker) startSlot(state *slotState) {
 	start := state.slot.GetStart()
 	state.appliedAtStart = c.newestAppliedSlot
+	c.adoptCommittee(c.epochs.GetDecidingEpoch(state.slot))
 	for id := range c.controllers {
 		controller := &c.controllers[id]
 		c.flushValidTime(model.NodeID(id), start)
@@ -102,9 +103,10 @@ func (c *Checker) closeSlots(last model.Slot) {
 		if state == nil {
 			continue
 		}
+		c.checkSlotEpoch(slot)
 		c.checkRoundBound(state)
-		c.checkCounts(state)
 		c.checkFaultFreeCost(state)
+		c.checkCounts(state)
 		c.checkOutputBounds(state)
 		c.window[uint64(slot)%uint64(len(c.window))] = nil
 	}

@@ -50,7 +50,7 @@ type pendingStep struct {
 // NewSchedule requires a validated scenario. No fault begins after the last measured slot.
 func NewSchedule(source *scenario.Scenario) *Schedule {
 	schedule := &Schedule{
-		scenario: source, zones: source.GetCluster().Zones, initialProfiles: source.ListLinkProfiles(), controllers: make([]controllerState, source.Controllers),
+		scenario: source, zones: source.ListZones(), initialProfiles: source.ListLinkProfiles(), controllers: make([]controllerState, source.Controllers),
 	}
 	countBySlot := map[int]int{}
 	for index, fault := range source.Faults {
@@ -58,7 +58,21 @@ func NewSchedule(source *scenario.Scenario) *Schedule {
 		countBySlot[fault.AtSlot]++
 		schedule.addOccurrence(index, fault.AtSlot)
 	}
+	for _, change := range source.PlanChanges() {
+		schedule.deferStart(change.Added, change.StartSlot)
+	}
 	return schedule
+}
+
+// deferStart holds controllers down from the beginning, as a kill does that ends in startSlot. A driver must not launch them with the others.
+func (s *Schedule) deferStart(ids []model.NodeID, startSlot int) {
+	if len(ids) == 0 {
+		return
+	}
+	s.lastID++
+	deferred := &occurrence{faultIndex: len(s.scenario.Faults), begin: Step{Phase: PhaseBegin, ID: s.lastID, Fault: &scenario.Fault{Action: scenario.ActionKill}}}
+	s.beginOccurrence(deferred, ids)
+	s.addStep(model.Slot(startSlot).GetStart(), PhaseEnd, deferred)
 }
 
 // GetNextTime returns the At of the next step, or false if no step remains.

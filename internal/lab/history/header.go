@@ -15,6 +15,8 @@ type Header struct {
 	Name    string        `json:"name"`
 	Seed    int64         `json:"seed"`
 	Cluster model.Cluster `json:"cluster"`
+	// Changes holds the cluster files that an operator can apply during the run. Cluster is the initial one.
+	Changes []model.Cluster `json:"changes,omitempty"`
 	// SlotCount is the number of measured slots, or 0 for a run without a planned end.
 	SlotCount int64 `json:"slot_count"`
 	// Simulated is false for real processes, whose last records a SIGKILL can lose.
@@ -41,8 +43,13 @@ func (h *Header) Validate() error {
 		return fmt.Errorf("clock tolerance=%v, expected 0 to 1s", h.ClockTolerance)
 	}
 	if h.Links != nil {
-		if err := h.Links.validate(h.Cluster.GetSize()); err != nil {
+		if err := h.Links.validate(h.CountControllers()); err != nil {
 			return err
+		}
+	}
+	for index := range h.Changes {
+		if err := h.Changes[index].Validate(); err != nil {
+			return fmt.Errorf("changes[%d]: %w", index, err)
 		}
 	}
 	return h.Cluster.Validate()

@@ -16,6 +16,7 @@ var kindNames = [kindCount]string{
 	KindStealTime: "steal_time", KindOutputChanged: "output_changed", KindConflict: "conflict", KindCommandDone: "command_done",
 	KindOutputRead: "output_read", KindRequested: "requested", KindCommandRequested: "command_requested", KindLinkChanged: "link_changed",
 	KindProposalRefused: "proposal_refused", KindCommandSucceeded: "command_succeeded",
+	KindConfigurationRequested: "configuration_requested", KindConfigurationCommitted: "configuration_committed", KindConfigurationChanged: "configuration_changed",
 }
 
 var faultNames = [FaultLimit]string{
@@ -69,6 +70,10 @@ type recordJSON struct {
 	Traffic    Traffic        `json:"traffic,omitzero"`
 	ClockStep  int64          `json:"clock_step_us,omitzero"`
 	StealTime  int64          `json:"steal_time_us,omitzero"`
+
+	Epoch             uint32                  `json:"epoch,omitzero"`
+	ClusterDigest     uint32                  `json:"cluster_digest,omitzero"`
+	ConfigurationHash model.ConfigurationHash `json:"configuration_hash,omitzero,string"`
 }
 
 // EncodeJSON returns the record as one JSON object, without its unset fields.
@@ -78,6 +83,7 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 		Round: r.Decision.Round, Hops: r.Hops, Depth: r.Depth, Excluded: r.Excluded, Counts: countsJSON(r.Counts), Traffic: r.Traffic,
 		StealTime: r.StealTime.Microseconds(), Armed: r.Armed, Valid: r.Valid, Link: r.Link,
 		ClockStep: r.ClockStep.Microseconds(), SlotCount: r.SlotCount, Command: getName(commandNames[:], int(r.Command)),
+		Epoch: r.Epoch, ClusterDigest: r.ClusterDigest, ConfigurationHash: r.ConfigurationHash,
 	}
 	if r.Until != model.Never {
 		encoded.Until = r.Until.Microseconds()

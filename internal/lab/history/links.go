@@ -66,7 +66,7 @@ func (h *Header) GetLinkClasses() *LinkClasses {
 	if h.Links != nil {
 		return h.Links
 	}
-	profiles := make([]linkmodel.Profile, h.Cluster.GetSize())
+	profiles := make([]linkmodel.Profile, h.CountControllers())
 	for id := range profiles {
 		profiles[id].Link = h.Cluster.GetLink(model.NodeID(id))
 	}

@@ -38,7 +38,7 @@ type source struct {
 // NewMerger requires at least one reader. clockTolerance bounds the difference between any two hosts' clocks.
 func NewMerger(readers []*Reader, clockTolerance time.Duration) (*Merger, error) {
 	first := readers[0]
-	merger := &Merger{Header: first.Header, readerByController: make([]*Reader, first.Header.Cluster.GetSize()), pendingReadBackCount: len(readers)}
+	merger := &Merger{Header: first.Header, readerByController: make([]*Reader, first.Header.CountControllers()), pendingReadBackCount: len(readers)}
 	merger.Header.ClockTolerance = max(first.Header.ClockTolerance, clockTolerance)
 	for _, reader := range readers {
 		if !reflect.DeepEqual(reader.Header, first.Header) {

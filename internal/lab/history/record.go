@@ -71,6 +71,12 @@ const (
 	KindProposalRefused
 	// KindCommandSucceeded: the controller told its client that the decision of Slot reflects a command; see NewCommandSuccessRecord.
 	KindCommandSucceeded
+	// KindConfigurationRequested: an operator is about to apply the cluster file ClusterDigest at the controller.
+	KindConfigurationRequested
+	// KindConfigurationCommitted: the controller has learned that Epoch begins with Slot, and has ConfigurationHash and the cluster file ClusterDigest.
+	KindConfigurationCommitted
+	// KindConfigurationChanged adds to KindConfigurationCommitted that the epoch is now in force at the controller.
+	KindConfigurationChanged
 
 	kindCount
 )
@@ -78,7 +84,7 @@ const (
 // IsEngineEvent reports whether the kind comes from the engine. One
 // controller's engine events must reach a recorder in the order of emission.
 func (k Kind) IsEngineEvent() bool {
-	return k >= KindProposed && k <= KindCounts || k >= KindOutputChanged && k <= KindCommandDone
+	return k >= KindProposed && k <= KindCounts || k >= KindOutputChanged && k <= KindCommandDone || k == KindConfigurationCommitted || k == KindConfigurationChanged
 }
 
 // Fault classifies an executed fault. The values are part of the file format.
@@ -154,6 +160,9 @@ type Record struct {
 	StealTime        time.Duration
 	ClockStep        time.Duration
 	Link             LinkLimits
+	// Epoch is that of the event; see model.Event. It is 0 if that is unknown, and before format 4.
+	Epoch, ClusterDigest uint32
+	ConfigurationHash    model.ConfigurationHash
 	// Excluded is ascending and immutable. Records share it.
 	Excluded []model.NodeID
 }
@@ -170,6 +179,9 @@ var kindsByEvent = [...]Kind{
 	model.EventOutputChanged: KindOutputChanged,
 	model.EventConflict:      KindConflict,
 	model.EventCommandDone:   KindCommandDone,
+
+	model.EventConfigurationChanged: KindConfigurationChanged,
+	model.EventConfigurationStored:  KindConfigurationCommitted,
 }
 
 // ConvertEvent returns the record of an engine event, or false for an event
@@ -182,7 +194,7 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 	offset := trueNow.Wall - trueNow.Monotonic
 	record := Record{
 		Kind: kindsByEvent[event.Kind], Controller: controller, At: event.At + offset, Slot: event.Slot,
-		Depth: event.Depth, Hops: event.Hops, Decision: event.Decision, Counts: event.Counts, Excluded: event.Excluded,
+		Depth: event.Depth, Hops: event.Hops, Decision: event.Decision, Counts: event.Counts, Excluded: event.Excluded, Epoch: event.Epoch,
 	}
 	switch record.Kind {
 	case KindLease, KindOutputCurrent:
@@ -191,6 +203,15 @@ func ConvertEvent(controller model.NodeID, event *model.Event, trueNow model.Ins
 		record.SetOutput(&event.Output)
 	case KindConflict:
 		record.Peer = event.Peer
+	case KindCommandDone:
+		return record, event.Configuration == nil
+	case KindConfigurationCommitted, KindConfigurationChanged:
+		configuration := event.Configuration
+		if !configuration.IsCommitted {
+			return Record{}, false
+		}
+		record.Epoch, record.Slot, record.ConfigurationHash = configuration.Epoch, configuration.StartSlot, configuration.Hash
+		record.ClusterDigest = ComputeClusterDigest(&configuration.Cluster)
 	default:
 	}
 	return record, true

@@ -12,7 +12,7 @@ const maxTime = 200 * 365 * 24 * time.Hour
 
 // ValidateRecord returns an error if the record cannot belong to the run.
 func (h *Header) ValidateRecord(record *Record) error {
-	size := h.Cluster.GetSize()
+	size := h.CountControllers()
 	switch {
 	case record.Kind == 0 || record.Kind >= kindCount:
 		return fmt.Errorf("record kind=%d, expected 1 to %d", record.Kind, kindCount-1)

@@ -24,6 +24,11 @@ type controller struct {
 	// and may be counted out of those that start before excludableUntil.
 	unhealthyUntil, excludableUntil time.Duration
 
+	// joinedAt is the time from which an added controller can be healthy: its first lease, or the end of joinDelay. It is 0 for the others.
+	joinedAt time.Duration
+	// epoch is the newest that has come into force at any of its processes.
+	epoch uint32
+
 	// restartedAt is the last restart, from which the controller awaits a current decision and a lease.
 	restartedAt                 time.Duration
 	awaitsDecision, awaitsLease bool
@@ -48,6 +53,7 @@ func (m *meter) updateController(record *history.Record) {
 			controller.endWait(&controller.awaitsDecision, &m.recovery.RestartToDecision, record.At)
 		}
 	case history.KindLease:
+		controller.joinedAt = min(controller.joinedAt, record.At)
 		controller.endWait(&controller.awaitsLease, &m.recovery.RestartToLive, record.At)
 	case history.KindApplied, history.KindOutputChanged:
 		controller.isOutputUnknown = false

@@ -58,8 +58,8 @@ func listColumns(header *history.Header) []column {
 		{"counted", func(r *SlotResult) any { return countFlag(r.Counted) }},
 		{"over_budget", func(r *SlotResult) any { return countFlag(r.OverBudget) }},
 	}
-	for index := range header.Cluster.Depth {
-		columns = append(columns, column{fmt.Sprintf("known_%d_ms", index+1), func(r *SlotResult) any { return formatLatency(r.KnownMs[index]) }})
+	for index := range header.GetMaxDepth() {
+		columns = append(columns, column{fmt.Sprintf("known_%d_ms", index+1), func(r *SlotResult) any { return formatLatency(r.getKnownLatency(index + 1)) }})
 	}
 	if header.Simulated {
 		return columns

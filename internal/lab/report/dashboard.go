@@ -47,7 +47,7 @@ func (m *meter) listControllers() []dashboard.Controller {
 	controllers := make([]dashboard.Controller, len(m.controllers))
 	for id := range controllers {
 		controller := dashboard.Controller{
-			ID: model.NodeID(id), Zone: strconv.Itoa(m.header.Cluster.Zones[id]), State: m.getControllerState(id), Detail: m.describeActiveFaults(id),
+			ID: model.NodeID(id), Zone: strconv.Itoa(m.header.GetLargestCluster().Zones[id]), State: m.getControllerState(id), Detail: m.describeActiveFaults(id),
 		}
 		if controller.State == dashboard.StateFenced && controller.Detail == "" {
 			controller.Detail = "no lease"

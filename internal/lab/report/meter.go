@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -34,6 +35,11 @@ type meter struct {
 	// firstSlot is measured slot 0, or 0 until the measurement starts.
 	firstSlot model.Slot
 
+	epochs *check.EpochTable
+	// epoch is that of the newest slot that has ended.
+	epoch   *check.Epoch
+	changes []Change
+
 	controllers  []controller
 	outputs      outputMeter
 	shed         shedMeter
@@ -58,12 +64,16 @@ type meter struct {
 }
 
 func newMeter(header *history.Header, onSlot func(SlotResult)) *meter {
-	size := header.Cluster.GetSize()
+	size := header.CountControllers()
 	created := &meter{header: header, links: header.GetLinkClasses(), onSlot: onSlot, controllers: make([]controller, size), outputs: newOutputMeter(size)}
-	created.shed = newShedMeter(&header.Cluster)
+	created.epochs, created.changes = check.NewEpochTable(header), slices.Repeat([]Change{{InForceMs: never}}, len(header.Changes))
+	created.shed.requests = make([][]standingRequest, size)
 	created.faults.targets = make([]faultTarget, size)
 	for id := range model.NodeID(size) {
 		created.controllers[id].budgetPerSlot = uint32(created.links.GetProfile(id).BudgetPerSlot)
+		if !header.Cluster.IsMember(id) {
+			created.controllers[id].joinedAt = model.Never
+		}
 	}
 	return created
 }
@@ -93,6 +103,8 @@ func (m *meter) addRecord(record *history.Record) {
 				slot.result.followsCommand = true
 			}
 		}
+	case history.KindConfigurationRequested, history.KindConfigurationCommitted, history.KindConfigurationChanged:
+		m.addConfigurationRecord(record)
 	case history.KindMeasurementStarted:
 		m.firstSlot = record.Slot
 	case history.KindProposed, history.KindProposalRefused, history.KindDecided, history.KindKnown, history.KindApplied, history.KindCounts, history.KindTraffic, history.KindStealTime:
@@ -152,8 +164,9 @@ func (m *meter) endSlot() {
 	waiting := &m.waitingRecords[m.presentSlot%maxLeadSlots]
 	healthy := bitset.New(uint(len(m.controllers)))
 	isMeasured := m.header.IsMeasured(m.firstSlot, m.presentSlot)
-	for id := range m.controllers {
-		healthy.SetTo(uint(id), m.controllers[id].unhealthyUntil <= m.presentSlot.GetStart())
+	epoch := m.advanceEpoch()
+	for id := range epoch.Members.EachSet() {
+		healthy.SetTo(id, max(m.controllers[id].unhealthyUntil, m.controllers[id].joinedAt) <= m.presentSlot.GetStart())
 	}
 	if m.measureShedding(healthy, *waiting); !isMeasured {
 		healthy.ClearAll()
@@ -162,7 +175,7 @@ func (m *meter) endSlot() {
 	m.sampleOutput()
 	peakCounts := m.faults.takePeakCounts()
 	if isMeasured {
-		slot := newOpenSlot(m.presentSlot, m.header.Cluster.Depth, healthy, m.links)
+		slot := newOpenSlot(m.presentSlot, epoch, healthy, m.links)
 		slot.result.Index, slot.result.repairAt = int64(m.presentSlot-m.firstSlot), m.repairAt
 		var validTime time.Duration
 		for id := range healthy.EachSet() {
@@ -205,7 +218,7 @@ func (m *meter) addSlotRecord(slot *openSlot, record *history.Record) {
 		slot.result.hasRefusedProposal = slot.result.hasRefusedProposal || slot.healthy.Test(uint(record.Controller))
 	case history.KindKnown:
 		for _, id := range record.Excluded {
-			if m.controllers[id].excludableUntil <= record.Slot.GetStart() {
+			if controller := &m.controllers[id]; max(controller.excludableUntil, controller.joinedAt) <= record.Slot.GetStart() && !m.epochs.IsRemovalRequested(id) {
 				slot.result.HealthyExcluded = true
 			}
 		}

@@ -21,8 +21,8 @@ type levelProgress struct {
 
 // openSlot is a slot that has ended, and whose result can still change.
 type openSlot struct {
-	result             SlotResult
-	healthy, unapplied *bitset.BitSet
+	result                      SlotResult
+	members, healthy, unapplied *bitset.BitSet
 	// survivors holds the healthy controllers that no fault has hit since.
 	survivors *bitset.BitSet
 	// overdue holds the healthy controllers that have neither decided by the deadline nor reported a notable host delay.
@@ -39,8 +39,8 @@ type openSlot struct {
 	standingProposal model.Proposal
 }
 
-func newOpenSlot(slot model.Slot, depth int, healthy *bitset.BitSet, links *history.LinkClasses) *openSlot {
-	levels := make([]levelProgress, depth+1)
+func newOpenSlot(slot model.Slot, epoch *check.Epoch, healthy *bitset.BitSet, links *history.LinkClasses) *openSlot {
+	levels := make([]levelProgress, epoch.Depth+1)
 	for index := range levels {
 		levels[index].waiting = healthy.Clone()
 	}
@@ -52,7 +52,7 @@ func newOpenSlot(slot model.Slot, depth int, healthy *bitset.BitSet, links *hist
 	return &openSlot{
 		result:  SlotResult{Slot: slot, State: StatePending, HealthyCount: int(healthy.Count()), FirstDecisionMs: never, classes: classes},
 		healthy: healthy, unapplied: healthy.Clone(), survivors: healthy.Clone(), overdue: healthy.Clone(), levels: levels, action: levelProgress{waiting: healthy.Clone()},
-		links: links, counts: &countMeter{sent: check.NewSentTraffic(len(links.Indexes))},
+		members: epoch.Members, links: links, counts: &countMeter{sent: check.NewSentTraffic(len(links.Indexes))},
 	}
 }
 
@@ -138,7 +138,7 @@ func (s *openSlot) addTraffic(record *history.Record, budgetPerSlot uint32) {
 	result.LostDatagrams += int64(traffic.LostDatagrams)
 	overheadBytes := int64(s.links.GetProfile(record.Controller).OverheadBytes) * int64(traffic.SentDatagrams+traffic.IngressDatagrams)
 	s.getClass(record.Controller).bytes += int64(traffic.SentBytes) + int64(traffic.IngressBytes) + overheadBytes
-	if s.counts != nil {
+	if s.counts != nil && s.members.Test(uint(record.Controller)) {
 		s.counts.sent.AddRecord(record)
 	}
 	// A controller that resumes reports its scheduled pause as a delay.

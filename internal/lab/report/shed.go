@@ -30,7 +30,6 @@ type requestRise struct {
 
 // shedMeter measures shed_ms. It takes the requests from the clients' records, so that a request counts although the engine never offers it.
 type shedMeter struct {
-	confirmationCount int
 	// requests holds, for each controller, the request of the present slot and those of later slots.
 	requests [][]standingRequest
 	// confirmedKilowatts is the confirmed request of the previous slot.
@@ -39,8 +38,12 @@ type shedMeter struct {
 	samples            []Milliseconds
 }
 
-func newShedMeter(cluster *model.Cluster) shedMeter {
-	return shedMeter{confirmationCount: cluster.Policy.ConfirmationCount, requests: make([][]standingRequest, cluster.GetSize())}
+func (m *shedMeter) stopWaitingForControllers(ids []model.NodeID) {
+	for _, rise := range m.rises {
+		for _, id := range ids {
+			rise.waiting.Clear(uint(id))
+		}
+	}
 }
 
 func (m *shedMeter) addRecord(record *history.Record) {
@@ -91,7 +94,7 @@ func (r *requestRise) getSample() Milliseconds {
 
 // endSlot reports whether the confirmed request has risen in the slot. records holds the slot's KindProposed
 // records, which are the only ones of a workload of one-slot proposals.
-func (m *shedMeter) endSlot(slot model.Slot, healthy *bitset.BitSet, records []history.Record) (hasRisen bool) {
+func (m *shedMeter) endSlot(slot model.Slot, epoch *check.Epoch, healthy *bitset.BitSet, records []history.Record) (hasRisen bool) {
 	levels := make([]uint32, len(m.requests))
 	for id, requests := range m.requests {
 		for len(requests) > 1 && requests[1].firstSlot <= slot {
@@ -107,11 +110,13 @@ func (m *shedMeter) endSlot(slot model.Slot, healthy *bitset.BitSet, records []h
 		}
 	}
 	var confirmed bounds.ConfirmedLevel
-	for _, level := range levels {
-		confirmed.AddSite(level)
+	for id, level := range levels {
+		if level <= epoch.GetProposalCap(model.NodeID(id)) {
+			confirmed.AddSite(level)
+		}
 	}
 	previous := m.confirmedKilowatts
-	m.confirmedKilowatts = confirmed.GetKilowatts(m.confirmationCount)
+	m.confirmedKilowatts = confirmed.GetKilowatts(epoch.GetConfirmationCount())
 	for _, rise := range m.rises {
 		if rise.endSlot == 0 && m.confirmedKilowatts < rise.kilowatts {
 			rise.endSlot = slot
@@ -136,8 +141,8 @@ func (m *shedMeter) closeRises(isFinal func(*requestRise) bool) {
 
 // measureShedding runs at the end of the present slot, before that slot joins m.open.
 func (m *meter) measureShedding(healthy *bitset.BitSet, records []history.Record) {
-	shed := &m.shed
-	if !shed.endSlot(m.presentSlot, healthy, records) || !m.header.IsMeasured(m.firstSlot, m.presentSlot) || shed.confirmedKilowatts <= m.getDecidedOutput() {
+	shed, epoch := &m.shed, m.epochs.GetDecidingEpoch(m.presentSlot)
+	if !shed.endSlot(m.presentSlot, epoch, healthy, records) || !m.header.IsMeasured(m.firstSlot, m.presentSlot) || shed.confirmedKilowatts <= m.getDecidedOutput() {
 		return
 	}
 	rise := &requestRise{kilowatts: shed.confirmedKilowatts, slot: m.presentSlot, waiting: healthy.Clone()}

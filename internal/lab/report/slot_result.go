@@ -76,6 +76,14 @@ func (r *SlotResult) isCounted() bool {
 	return r.HighestProposal.Present || r.hasRefusedProposal || r.HealthyCount == 0
 }
 
+// getKnownLatency is infinite for a depth beyond that of the slot's epoch.
+func (r *SlotResult) getKnownLatency(depth int) Milliseconds {
+	if depth > len(r.KnownMs) {
+		return never
+	}
+	return r.KnownMs[depth-1]
+}
+
 func (r *SlotResult) isMiss() bool { return r.isCounted() && !r.OnTime }
 
 // isLate reports whether a healthy controller lacked the outcome at the deadline.

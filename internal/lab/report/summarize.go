@@ -9,9 +9,8 @@ import (
 
 // summarizeRows returns a summary without the check's result and the resources.
 func (m *meter) summarizeRows(rows []SlotResult) *Summary {
-	cluster := &m.header.Cluster
 	summary := &Summary{
-		Name: m.header.Name, Seed: m.header.Seed, Simulated: m.header.Simulated, Controllers: cluster.GetSize(),
+		Name: m.header.Name, Seed: m.header.Seed, Simulated: m.header.Simulated, Controllers: m.header.CountControllers(),
 		FirstSlot: m.firstSlot, Slots: int64(len(rows)), PlannedSlots: m.header.SlotCount, KnownMs: map[string]Percentiles{},
 		Recovery: m.recovery, UnexpectedExits: m.exitCount, ClockToleranceMs: convertDuration(m.header.ClockTolerance),
 		DecisionMs: getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.DecisionMs, row.hasSample[0] }),
@@ -26,10 +25,11 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		OffersPerSlot:      getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return row.Offers, true }),
 		GossipCallsPerSlot: getMeanAndMax(rows, func(row *SlotResult) (int64, bool) { return max(0, row.Calls-row.Offers), row.hasCounts }),
 	}
-	for depth := 1; depth <= cluster.Depth; depth++ {
-		summary.KnownMs[strconv.Itoa(depth)] = getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.KnownMs[depth-1], row.hasSample[depth] })
+	for depth := 1; depth <= m.header.GetMaxDepth(); depth++ {
+		summary.KnownMs[strconv.Itoa(depth)] = getPercentiles(rows, func(row *SlotResult) (Milliseconds, bool) { return row.getKnownLatency(depth), row.hasSample[depth] })
 	}
 	summary.OutputMismatchMs.Longest = convertDuration(m.outputs.longestMismatch)
+	summary.Changes = append(summary.Changes, m.changes...)
 	summary.Recovery.measureRepairs(rows)
 	for index := range rows {
 		row := &rows[index]
@@ -45,7 +45,7 @@ func (m *meter) summarizeRows(rows []SlotResult) *Summary {
 		summary.HostDelayMs, summary.StealCores = summarizeHostDelay(rows), summarizeStealTime(rows)
 		summary.UndelayedLateSlots = new(countUndelayedLateSlots(rows))
 	}
-	summary.setFractions(rows, cluster.Depth)
+	summary.setFractions(rows)
 	return summary
 }
 
@@ -57,7 +57,7 @@ func countFlag(flag bool) int64 {
 }
 
 // setFractions leaves out the slots that are not counted, which neither extend nor end a run of misses.
-func (s *Summary) setFractions(rows []SlotResult, depth int) {
+func (s *Summary) setFractions(rows []SlotResult) {
 	var knownCount, appliedCount, highestCount, countedCount, survivorsCount, missRun int64
 	var validMs, healthyMs Milliseconds
 	for index := range rows {
@@ -73,7 +73,7 @@ func (s *Summary) setFractions(rows []SlotResult, depth int) {
 		}
 		s.LongestMissRun = max(s.LongestMissRun, missRun)
 		s.MissedSlots += countFlag(!row.OnTime)
-		knownCount += countFlag(row.KnownDepth == depth || !row.hasSample[depth])
+		knownCount += countFlag(row.KnownDepth == len(row.KnownMs) || !row.hasSample[len(row.KnownMs)])
 		appliedCount += countFlag(row.Applied)
 		highestCount += countFlag(row.Highest)
 		countedCount += countFlag(row.Counted)

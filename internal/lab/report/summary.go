@@ -79,6 +79,7 @@ type Summary struct {
 	OverBudgetSlots          int64                  `json:"over_budget_slots"`
 	LinkClasses              []LinkClass            `json:"link_classes"`
 	Recovery                 Recovery               `json:"recovery"`
+	Changes                  []Change               `json:"changes,omitempty"`
 	UnexpectedExits          int64                  `json:"unexpected_exits"`
 	ClockToleranceMs         Milliseconds           `json:"clock_tolerance_ms"`
 	history.Resources

@@ -67,6 +67,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 			recovery.Restarts, formatLongestWait(recovery.RestartToDecision, recovery.RestartsWithoutDecision),
 			formatLongestWait(recovery.RestartToLive, recovery.RestartsWithoutLease), formatLongestWait(recovery.RepairToService, recovery.RepairsWithoutService))
 	}
+	for index := range s.Changes {
+		addLine(fmt.Sprint("change ", index), "%v", &s.Changes[index])
+	}
 	if !s.Simulated {
 		addLine("host", "%.2f cores, %.1f MB per controller, %d UDP datagrams, %d unexpected exits",
 			s.CPUCores, s.MemoryMBPerController, s.UDPDatagramsTotal, s.UnexpectedExits)

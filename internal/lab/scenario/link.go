@@ -2,12 +2,10 @@ package scenario
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -73,26 +71,24 @@ func (s *Scenario) declareLinks(cluster *model.Cluster) [][]model.NodeID {
 			cluster.Links = slices.Repeat([]model.Link{cluster.Link}, s.Controllers)
 		}
 		targets[index] = s.selectOverrideTargets(index, cluster)
-		for _, id := range targets[index] {
-			profile := linkmodel.Profile{Link: cluster.Links[id]}
-			override.UpdateProfile(&profile)
-			cluster.Links[id] = profile.Link
-		}
+		override.updateLinks(cluster.Links, targets[index])
 	}
 	return targets
 }
 
-// selectOverrideTargets resolves the acceptor role with the committee of cluster.
-func (s *Scenario) selectOverrideTargets(index int, cluster *model.Cluster) []model.NodeID {
-	target, random := &s.LinkOverrides[index].Target, s.NewRandom(streamLinkOverride, index)
-	var acceptors []model.NodeID
-	if target.Role != "" {
-		committee := membership.GetCommittee(cluster)
-		for _, member := range random.Perm(len(committee)) {
-			acceptors = append(acceptors, committee[member])
-		}
+// updateLinks overwrites the keys that are set in the links of the controllers ids.
+func (l *Link) updateLinks(links []model.Link, ids []model.NodeID) {
+	for _, id := range ids {
+		profile := linkmodel.Profile{Link: links[id]}
+		l.UpdateProfile(&profile)
+		links[id] = profile.Link
 	}
-	return target.Select(random, cluster.Zones, acceptors, func(model.NodeID) bool { return false })
+}
+
+// selectOverrideTargets resolves the acceptor role with the initial committee of cluster.
+func (s *Scenario) selectOverrideTargets(index int, cluster *model.Cluster) []model.NodeID {
+	random, initial := s.NewRandom(streamLinkOverride, index), s.omitAddedControllers(*cluster)
+	return s.LinkOverrides[index].Target.selectFixed(random, cluster.Zones, &initial, func(model.NodeID) bool { return false })
 }
 
 func (s *Scenario) getBaseProfile() linkmodel.Profile {
@@ -134,21 +130,17 @@ func (l *Link) validate() error {
 }
 
 func (o *LinkOverride) validate(scenario *Scenario) error {
-	if role := o.Target.Role; role == model.RoleCoordinator || role == model.RoleRelay {
-		return fmt.Errorf("target.role=%s changes in every slot, but an override lasts the whole run: expected acceptor", role)
-	}
-	return cmp.Or(o.Target.validate(scenario), o.Link.validate())
+	return cmp.Or(o.Target.validateFixed(scenario), o.Link.validate())
 }
 
-// HasSlowLinks reports whether some link starts with a lower rate or budget, or more delay, jitter or overhead, than is declared for it.
+// HasSlowLinks reports whether some link starts with a lower rate or budget, or more delay, jitter or overhead, than a cluster file declares for it.
 func (s *Scenario) HasSlowLinks() bool {
-	cluster := s.GetCluster()
-	for id, profile := range s.ListLinkProfiles() {
-		declared := cluster.GetLink(model.NodeID(id))
-		if profile.RateKbitPerSecond < declared.RateKbitPerSecond || profile.Delay > declared.Delay || profile.Jitter > declared.Jitter ||
-			profile.OverheadBytes > declared.OverheadBytes || profile.BudgetPerSlot < declared.BudgetPerSlot {
-			return true
-		}
-	}
-	return false
+	profiles := s.ListLinkProfiles()
+	return slices.ContainsFunc(s.ListClusterFiles(), func(cluster model.Cluster) bool {
+		return slices.ContainsFunc(cluster.ListMembers(), func(id model.NodeID) bool {
+			profile, declared := &profiles[id], cluster.GetLink(id)
+			return profile.RateKbitPerSecond < declared.RateKbitPerSecond || profile.Delay > declared.Delay || profile.Jitter > declared.Jitter ||
+				profile.OverheadBytes > declared.OverheadBytes || profile.BudgetPerSlot < declared.BudgetPerSlot
+		})
+	})
 }

@@ -18,6 +18,8 @@ const (
 	StreamCampaign
 	streamStages
 	streamEmergency
+	streamChanges
+	StreamCampaignChanges
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

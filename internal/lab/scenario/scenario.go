@@ -1,5 +1,5 @@
 // Package scenario reads and validates scenario files: a cluster, its links, a
-// proposal workload and a list of faults. All random choices derive from the seed.
+// proposal workload, faults and changes of the configuration. All random choices derive from the seed.
 package scenario
 
 import (
@@ -15,9 +15,10 @@ const MaxSlots = 100_000_000
 
 // Scenario is one scenario file. Call Validate after changing a field.
 type Scenario struct {
-	Name        string `yaml:"name"`
-	Controllers int    `yaml:"controllers" required:"true"`
-	MaxFaults   int    `yaml:"max_faults" required:"true"`
+	Name string `yaml:"name"`
+	// Controllers includes those that Changes add, which have the highest IDs.
+	Controllers int `yaml:"controllers" required:"true"`
+	MaxFaults   int `yaml:"max_faults" required:"true"`
 	// MaxExcluded is nil for the default of the cluster file.
 	MaxExcluded *int `yaml:"max_excluded,omitempty"`
 	Zones       int  `yaml:"zones"`
@@ -31,6 +32,7 @@ type Scenario struct {
 	Policy             Policy         `yaml:"policy,flow,omitempty"`
 	Proposals          Proposals      `yaml:"proposals,flow"`
 	Faults             []Fault        `yaml:"faults,omitempty"`
+	Changes            []Change       `yaml:"changes,omitempty"`
 	Simulator          Simulator      `yaml:"simulator,flow"`
 
 	// cluster, if not nil, replaces the keys that describe the cluster, its links and its policy.
@@ -79,13 +81,25 @@ func NewForCluster(cluster model.Cluster, slotCount int) *Scenario {
 	return source
 }
 
-// GetCluster returns the parameters with which the controllers are configured. Undeclared overrides are not part of them.
+// GetCluster returns the parameters with which the cluster starts. Undeclared overrides are not part of them.
 func (s *Scenario) GetCluster() model.Cluster {
 	cluster, _ := s.configureCluster()
+	return s.omitAddedControllers(cluster)
+}
+
+// ListZones returns the real zone of each controller.
+func (s *Scenario) ListZones() []int {
+	cluster, _ := s.configureCluster()
+	return cluster.Zones
+}
+
+func (s *Scenario) omitAddedControllers(cluster model.Cluster) model.Cluster {
+	size := s.countInitialMembers()
+	cluster.Zones, cluster.Links = cluster.Zones[:size], cluster.Links[:min(size, len(cluster.Links))]
 	return cluster
 }
 
-// configureCluster also returns the targets of the declared overrides, by override index.
+// configureCluster includes the controllers that changes add. It also returns the targets of the declared overrides, by override index.
 func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
 	if s.cluster != nil {
 		return *s.cluster, make([][]model.NodeID, len(s.LinkOverrides))
@@ -93,7 +107,7 @@ func (s *Scenario) configureCluster() (model.Cluster, [][]model.NodeID) {
 	cluster := model.NewCluster(s.Controllers, s.MaxFaults, s.Zones)
 	cluster.Depth, cluster.Policy = s.Depth, s.Policy.convertToModel()
 	cluster.Link, cluster.TrunkKbitPerSecond = s.getBaseProfile().Link, s.TrunkKbitPerSecond
-	cluster.MaxExcluded = *cmp.Or(s.MaxExcluded, &cluster.MaxExcluded)
+	cluster.MaxExcluded = *cmp.Or(s.MaxExcluded, new(model.NewCluster(s.countInitialMembers(), s.MaxFaults, 1).MaxExcluded))
 	targets := s.declareLinks(&cluster)
 	return cluster, targets
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -51,6 +52,18 @@ func (t *Target) Select(random *rand.Rand, zones []int, roleHolders []model.Node
 	return slices.Compact(candidates)
 }
 
+// selectFixed is Select for a target that passed validateFixed. The acceptors are those of cluster.
+func (t *Target) selectFixed(random *rand.Rand, zones []int, cluster *model.Cluster, isSkipped func(model.NodeID) bool) []model.NodeID {
+	var acceptors []model.NodeID
+	if t.Role != "" {
+		committee := membership.GetCommittee(cluster)
+		for _, member := range random.Perm(len(committee)) {
+			acceptors = append(acceptors, committee[member])
+		}
+	}
+	return t.Select(random, zones, acceptors, isSkipped)
+}
+
 func (t *Target) listCandidates(random *rand.Rand, zones []int) (candidates []model.NodeID) {
 	if t.IDs != nil {
 		for _, id := range t.IDs {
@@ -70,6 +83,17 @@ func (t *Target) listCandidates(random *rand.Rand, zones []int) (candidates []mo
 		}
 	}
 	return candidates
+}
+
+// validateFixed is validate for a target that is resolved before the run. It accepts nil.
+func (t *Target) validateFixed(scenario *Scenario) error {
+	switch {
+	case t == nil:
+		return nil
+	case t.Role == model.RoleCoordinator || t.Role == model.RoleRelay:
+		return fmt.Errorf("target.role=%s changes in every slot, but this target is resolved before the run: expected acceptor", t.Role)
+	}
+	return t.validate(scenario)
 }
 
 func (t *Target) validate(scenario *Scenario) error {

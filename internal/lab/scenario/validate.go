@@ -35,11 +35,13 @@ func (s *Scenario) Validate() error {
 	for index := range s.Faults {
 		err = cmp.Or(err, addPrefix(fmt.Sprintf("faults[%d].", index), s.Faults[index].validate(s)))
 	}
-	if err != nil {
+	if err = cmp.Or(err, s.validateChanges()); err != nil {
 		return err
 	}
-	cluster := s.GetCluster()
-	return cluster.Validate()
+	if err = new(s.GetCluster()).Validate(); err == nil {
+		_, err = s.planChanges()
+	}
+	return err
 }
 
 // ValidateForRealRun rejects the fault actions that only the simulator has.

@@ -61,7 +61,8 @@ func (s *shard) submitProposal(host *controller, kilowatts uint32) {
 		}
 	} else if errors.Is(err, model.ErrUndeliverable) {
 		s.recordRequest(host, history.Record{Kind: history.KindProposalRefused, Slot: model.GetSlot(s.now) + 1})
-	} else if !errors.Is(err, model.ErrRefused) || !s.scenario.BlocksSite(host.id) {
+	} else if cluster := &host.process.engine.GetConfiguration().Cluster; cluster.IsMember(host.id) && kilowatts <= cluster.GetProposalCap(host.id) &&
+		(!errors.Is(err, model.ErrRefused) || !s.scenario.BlocksSite(host.id)) {
 		s.failRun("controller=%d refused the proposal %+v: %v", host.id, request, err)
 	}
 	s.applyOutput(host)

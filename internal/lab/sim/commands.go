@@ -40,7 +40,8 @@ func (s *shard) submitQueuedCommands(host *controller) {
 
 // replyToOperator takes every engine event.
 func (s *shard) replyToOperator(host *controller, published *model.Event) {
-	if published.Kind == model.EventCommandDone {
+	isResult := published.Kind == model.EventCommandDone || published.Kind == model.EventCommandFailed
+	if isResult && !s.replyToChangeOperator(host, published) && published.CommandError == nil {
 		request := host.process.operators.submitted[published.CommandID]
 		delete(host.process.operators.submitted, published.CommandID)
 		s.addRecord(history.NewCommandSuccessRecord(&request, published.Slot))

@@ -9,7 +9,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 )
@@ -53,7 +52,7 @@ type process struct {
 	operators     operatorClients
 }
 
-// addController creates a host, whose process starts within the first slot.
+// addController creates a host, whose process starts within the first slot unless a change adds it.
 func (s *shard) addController(id model.NodeID) {
 	offsetRange := scenario.ConvertMilliseconds(s.scenario.Simulator.ClockOffsetMs)
 	s.controllers[id] = controller{
@@ -62,10 +61,8 @@ func (s *shard) addController(id model.NodeID) {
 		link:  linkmodel.NewAccessLink(id, s.profiles, s.random.Uint64()),
 		disk:  disk{files: memfs.New()},
 	}
-	if int(id) < s.launchedCount {
+	if s.cluster.IsMember(id) {
 		s.scheduleLaunch(&s.controllers[id])
-	} else {
-		s.stopNonMember(&s.controllers[id])
 	}
 	s.queue.push(event{at: s.now + tickOffset, kind: eventTick, controller: id})
 }
@@ -90,10 +87,8 @@ func (s *shard) handleTick(host *controller) {
 
 // startProcess retries, as a service manager does, while a disk fault prevents the start.
 func (s *shard) startProcess(host *controller) {
-	config := protocol.Config{ID: host.id, Topology: s.topology, Authenticator: &host.authenticator, Seed: s.random.Uint64()}
-	if config.Configurations = host.disk.configurations.listRecords(); !s.topology.Cluster.IsMember(host.id) {
-		config.Topology = overlay.NewTopology(s.cluster)
-	}
+	config := protocol.Config{ID: host.id, Topology: s.getFileTopology(host.id), Authenticator: &host.authenticator, Seed: s.random.Uint64()}
+	config.Configurations = host.disk.configurations.listRecords()
 	writer, err := s.openStore(host, &config)
 	if host.isStartPending = err != nil; host.isStartPending {
 		if errors.Is(err, storage.ErrUnknownOwner) && host.disk.hadBitFlips {
@@ -177,9 +172,6 @@ func (s *shard) publishEvent(host *controller, published *model.Event) {
 	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {
 		if host.clock.drift != 0 && published.Until != 0 {
 			record.Until = host.clock.getTrueTime(published.Until)
-		}
-		if published.Kind == model.EventKnown && len(s.options.Changes) > 0 {
-			record.Excluded = s.addNonMembers(host, published.Epoch, record.Excluded)
 		}
 		s.records = append(s.records, record)
 	}

@@ -66,7 +66,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 }
 
 func (s *simulation) checkWarmUp(slot model.Slot) {
-	fenced := s.describeFenced()
+	fenced := s.describeFenced(&s.cluster)
 	if fenced == "" {
 		s.firstSlot = slot + 2 + model.GetSlot(s.scenario.GetMeasurementDelay())
 		s.mainShard.addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: s.firstSlot})
@@ -83,12 +83,12 @@ func (s *simulation) getStatus(id int) model.Status {
 	return model.Status{Reason: "not running"}
 }
 
-// describeFenced returns "" if every controller is live.
-func (s *simulation) describeFenced() string {
+// describeFenced returns "" if every member of cluster is live.
+func (s *simulation) describeFenced(cluster *model.Cluster) string {
 	var reasons []string
 	fencedCount := 0
-	for id := range s.launchedCount {
-		status := s.getStatus(id)
+	for _, id := range cluster.ListMembers() {
+		status := s.getStatus(int(id))
 		if status.Live {
 			continue
 		}
@@ -99,7 +99,7 @@ func (s *simulation) describeFenced() string {
 	if fencedCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d of %d controllers are fenced; %s", fencedCount, len(s.controllers), strings.Join(reasons, "; "))
+	return fmt.Sprintf("%d of %d controllers are fenced; %s", fencedCount, cluster.CountMembers(), strings.Join(reasons, "; "))
 }
 
 func (s *simulation) isSettled(settleSlots int) bool {
@@ -113,8 +113,9 @@ func (s *simulation) isSettled(settleSlots int) bool {
 		if s.controllers[id].process == nil || s.schedule.IsDown(model.NodeID(id)) {
 			continue
 		}
-		for index := max(0, s.scenario.Slots-settledSlotCount); index < s.scenario.Slots; index++ {
-			if record, _ := s.controllers[id].process.engine.GetRecentRecord(s.firstSlot + model.Slot(index)); int(record.KnownDepth) < s.scenario.Depth {
+		cluster := &s.controllers[id].process.engine.GetConfiguration().Cluster
+		for index := max(0, s.scenario.Slots-settledSlotCount); index < s.scenario.Slots && cluster.IsMember(model.NodeID(id)); index++ {
+			if record, _ := s.controllers[id].process.engine.GetRecentRecord(s.firstSlot + model.Slot(index)); int(record.KnownDepth) < cluster.Depth {
 				return false
 			}
 		}

@@ -12,7 +12,7 @@ import (
 // maxRecoverySettleSlots is the time after the last measured slot by which every history must be complete.
 const maxRecoverySettleSlots = 240
 
-// recoveryAudit checks simulator.recovery_slots: each controller marks each of those final slots
+// recoveryAudit checks simulator.recovery_slots: each member marks each of those final slots
 // to the full depth, and in the end stores every decision that anyone reported. serviceAudit checks the outputs.
 type recoveryAudit struct {
 	// reported holds the decision of each measured slot that is still within the retention.
@@ -37,7 +37,7 @@ func (s *simulation) auditRecoveryRecords(records []history.Record) {
 	if s.recovery.reported == nil {
 		s.recovery.reported = map[model.Slot]model.Proposal{}
 	}
-	oldestIndex, firstIndex := s.getOldestAuditedIndex(), s.getFirstRecoveryIndex()
+	oldestIndex, firstIndex, depth := s.getOldestAuditedIndex(), s.getFirstRecoveryIndex(), s.getFinalCluster().Depth
 	for position := range records {
 		record := &records[position]
 		s.auditOutputFlags(record)
@@ -45,7 +45,7 @@ func (s *simulation) auditRecoveryRecords(records []history.Record) {
 		case index < oldestIndex || index >= s.scenario.Slots:
 		case record.Kind == history.KindDecided:
 			s.recovery.reported[record.Slot] = record.Decision.Proposal
-		case record.Kind == history.KindKnown && index >= firstIndex && int(record.Depth) == s.scenario.Depth:
+		case record.Kind == history.KindKnown && index >= firstIndex && int(record.Depth) == depth:
 			s.recovery.marked.Set(uint((index-firstIndex)*len(s.controllers) + int(record.Controller)))
 		}
 	}
@@ -64,17 +64,17 @@ func (s *simulation) isRecovered(settleSlots int) bool {
 
 // findRecoveryGap describes the first missing mark or decision, or returns "".
 func (s *simulation) findRecoveryGap() string {
-	firstIndex := s.getFirstRecoveryIndex()
+	firstIndex, members := s.getFirstRecoveryIndex(), s.getFinalCluster().ListMembers()
 	for index := s.getOldestAuditedIndex(); index < s.scenario.Slots; index++ {
 		slot := s.firstSlot + model.Slot(index)
 		expected, isReported := s.recovery.reported[slot]
-		for id := range s.controllers {
+		for _, id := range members {
 			running := s.controllers[id].process
 			if running == nil {
 				return fmt.Sprintf("controller=%d is not running", id)
 			}
-			if index >= firstIndex && !s.recovery.marked.Test(uint((index-firstIndex)*len(s.controllers)+id)) {
-				return fmt.Sprintf("controller=%d has not marked slot %d (%d) to depth=%d", id, index, slot, s.scenario.Depth)
+			if index >= firstIndex && !s.recovery.marked.Test(uint((index-firstIndex)*len(s.controllers)+int(id))) {
+				return fmt.Sprintf("controller=%d has not marked slot %d (%d) to depth=%d", id, index, slot, s.getFinalCluster().Depth)
 			}
 			if stored, isStored := running.writer.store.GetDecision(slot); isReported && (!isStored || stored.Proposal != expected) {
 				return fmt.Sprintf("controller=%d has stored=%t %+v for slot %d (%d), expected the reported decision %+v", id, isStored, stored.Proposal, index, slot, expected)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -79,14 +80,15 @@ func (s *simulation) auditService(index int) {
 func (s *simulation) auditAvailability(index int) (isAvailable bool) {
 	start, now := s.getRecoveryStart(), s.mainShard.now
 	longestObservation := model.Slot(s.scenario.Simulator.RecoverySlots + maxExtensionSlots).GetStart()
-	if fenced := s.describeFenced(); index < s.scenario.Slots && fenced != "" {
+	s.auditChanges()
+	if fenced := s.describeFenced(s.getFinalCluster()); index < s.scenario.Slots && fenced != "" {
 		s.mainShard.failRun("no recovery: %s", fenced)
 	}
 	isAvailable = true
-	for id := range s.service.outputs {
+	for _, id := range s.getFinalCluster().ListMembers() {
 		output := &s.service.outputs[id]
 		if output.countTime(start, now); index < s.scenario.Slots && output.disarmedTime > 0 {
-			s.mainShard.failRun("no recovery: controller=%d was disarmed for %d of %d ms; %s", id, output.disarmedTime.Milliseconds(), (now - start).Milliseconds(), s.getStatus(id).Reason)
+			s.mainShard.failRun("no recovery: controller=%d was disarmed for %d of %d ms; %s", id, output.disarmedTime.Milliseconds(), (now - start).Milliseconds(), s.getStatus(int(id)).Reason)
 		}
 		if 100*output.invalidTime > maxInvalidPercent*longestObservation {
 			s.mainShard.failRun("no recovery: the output of controller=%d was invalid for %d of %d ms", id, output.invalidTime.Milliseconds(), (now - start).Milliseconds())
@@ -96,12 +98,17 @@ func (s *simulation) auditAvailability(index int) (isAvailable bool) {
 	return isAvailable
 }
 
-// startProbe draws as many controllers that are not blocked as a setpoint needs for its confirmation.
+// startProbe draws as many controllers that are not blocked as a setpoint needs for its confirmation, from those with the highest caps.
 func (s *simulation) startProbe() {
-	audit, status := &s.service, s.getStatus(0)
+	audit, cluster := &s.service, s.getFinalCluster()
+	status, getCap := s.getStatus(int(cluster.ListMembers()[0])), func(id int) uint32 { return cluster.GetProposalCap(model.NodeID(id)) }
 	ids := slices.DeleteFunc(s.mainShard.random.Perm(len(s.controllers)), func(id int) bool { return slices.Contains(status.Shedding.Blocked, model.NodeID(id)) })
-	audit.probeIDs = ids[:min(len(ids), max(1, s.cluster.Policy.ConfirmationCount))]
-	audit.probeKilowatts = min(max(status.Output.Kilowatts, uint32(s.scenario.Proposals.MaxKilowatts))+1, s.cluster.MaxSetpointKilowatts)
+	slices.SortStableFunc(ids, func(a, b int) int { return cmp.Compare(getCap(b), getCap(a)) })
+	audit.probeIDs = ids[:min(len(ids), cluster.GetConfirmationCount())]
+	audit.probeKilowatts = max(status.Output.Kilowatts, uint32(s.scenario.Proposals.MaxKilowatts)) + 1
+	for _, id := range audit.probeIDs {
+		audit.probeKilowatts = min(audit.probeKilowatts, getCap(id))
+	}
 	// The submissions for the next two slots are queued already.
 	audit.probeSlot = model.GetSlot(s.mainShard.now) + 3
 }
@@ -117,8 +124,8 @@ func (a *serviceAudit) addProbeProposals(proposals []model.Proposal) []model.Pro
 
 func (s *simulation) auditProbe() {
 	audit := &s.service
-	for id := range s.controllers {
-		status := s.getStatus(id)
+	for _, id := range s.getFinalCluster().ListMembers() {
+		status := s.getStatus(int(id))
 		if status.Output.Valid && status.Output.Kilowatts >= audit.probeKilowatts {
 			continue
 		}

@@ -37,9 +37,8 @@ type Options struct {
 	OnStatus func(Time, model.Status)
 	// DropDatagram is asked at each send, and makes the network lose the datagram by returning true.
 	DropDatagram func(TracedDatagram) bool
-	// Changes are submitted while the scenario runs. Its last JoinerCount controllers are no members, and do not run, until a change adds them.
-	Changes     []Change
-	JoinerCount int
+	// ChangeAttachment stands for the names and addresses that each changed configuration carries.
+	ChangeAttachment []byte
 }
 
 const (
@@ -53,12 +52,13 @@ const (
 // windows shorter than any link delay, and exchange datagrams between windows.
 // Faults and the phases of the run are handled between windows too.
 type simulation struct {
-	scenario    *scenario.Scenario
-	options     Options
+	scenario *scenario.Scenario
+	options  Options
+	// files holds the cluster files of the run, and cluster the first of them. operators[i] applies files[i+1].
 	cluster     model.Cluster
+	files       []model.Cluster
+	operators   []changeOperator
 	controllers []controller
-	// launchedCount is how many controllers have been members so far.
-	launchedCount int
 	// profiles holds the present real links. They change only between windows.
 	profiles []linkmodel.Profile
 	shards   []*shard
@@ -108,11 +108,13 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (summa
 }
 
 func newSimulation(source *scenario.Scenario, options Options) (*simulation, error) {
-	cluster, profiles := source.GetCluster(), source.ListLinkProfiles()
-	cluster.RetentionSlots = max(model.MinRetentionSlots, int64(storedRecordLimit/source.Controllers))
-	initialCluster := buildInitialCluster(&cluster, options.JoinerCount)
+	files, profiles := source.ListClusterFiles(), source.ListLinkProfiles()
+	for index := range files {
+		files[index].RetentionSlots = int64(max(model.MinRetentionSlots, storedRecordLimit/source.Controllers) + index)
+	}
+	cluster := files[0]
 	header := history.Header{
-		Name: source.Name, Seed: source.Seed, Cluster: cluster, SlotCount: int64(source.Slots), Simulated: true, HasSlowLinks: source.HasSlowLinks(),
+		Name: source.Name, Seed: source.Seed, Cluster: cluster, Changes: files[1:], SlotCount: int64(source.Slots), Simulated: true, HasSlowLinks: source.HasSlowLinks(),
 		Links: history.NewLinkClasses(profiles), ClockOffset: scenario.ConvertMilliseconds(source.Simulator.ClockOffsetMs),
 	}
 	for _, fault := range source.Faults {
@@ -124,21 +126,24 @@ func newSimulation(source *scenario.Scenario, options Options) (*simulation, err
 	}
 	shardCount := min(max(source.Controllers/minShardSize, 1), maxShardCount)
 	s := &simulation{
-		scenario: source, options: options, cluster: cluster, profiles: profiles, recorder: recorder, launchedCount: initialCluster.GetSize(),
+		scenario: source, options: options, cluster: cluster, profiles: profiles, recorder: recorder, files: files,
 		controllers:    make([]controller, source.Controllers),
 		lookahead:      getLookahead(source, profiles),
-		trunks:         trunks{outbound: make([]linkmodel.TrunkQueue, source.Zones), inbound: make([]linkmodel.TrunkQueue, source.Zones)},
+		trunks:         trunks{zones: source.ListZones(), outbound: make([]linkmodel.TrunkQueue, source.Zones), inbound: make([]linkmodel.TrunkQueue, source.Zones)},
 		proposals:      source.NewProposalSource(),
 		schedule:       faults.NewSchedule(source),
 		service:        serviceAudit{outputs: make([]outputAvailability, source.Controllers)},
 		flushedRecords: make([][]history.Record, shardCount),
+	}
+	for _, change := range source.PlanChanges() {
+		s.operators = append(s.operators, changeOperator{PlannedChange: change})
 	}
 	s.isParallel = shardCount > 1 && s.lookahead >= minParallelLookahead &&
 		!options.IsSequential && options.DropDatagram == nil
 	s.launchSlot = baseSlot + model.Slot(source.NewRandom(scenario.StreamSimulator).Int64N(1<<24))
 	for index := range shardCount {
 		s.shards = append(s.shards, &shard{
-			simulation: s, topology: overlay.NewTopology(initialCluster), random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart(),
+			simulation: s, topology: overlay.NewTopology(cluster), random: source.NewRandom(scenario.StreamSimulator, index), now: s.launchSlot.GetStart(),
 		})
 	}
 	s.mainShard = s.shards[0]

@@ -11,6 +11,8 @@ import (
 // trunks holds the datagrams between zones. All shards share the queues, so they advance between windows.
 // A datagram passes the egress, the sender's trunk, the delay, the receiver's trunk and the ingress.
 type trunks struct {
+	// zones holds the real zone of each controller.
+	zones []int
 	// outbound and inbound are indexed by zone.
 	outbound, inbound []linkmodel.TrunkQueue
 	// departures and arrivals hold the times at which datagrams reach an outbound and an inbound queue.
@@ -24,7 +26,7 @@ func (t *trunks) getNextTime() time.Duration {
 
 // routeArrival passes a sent datagram to the receiver's shard, or to the trunks.
 func (s *simulation) routeArrival(sent *arrival) {
-	if zones := s.cluster.Zones; s.cluster.TrunkKbitPerSecond == 0 || zones[sent.packet.from] == zones[sent.packet.to] {
+	if zones := s.trunks.zones; s.cluster.TrunkKbitPerSecond == 0 || zones[sent.packet.from] == zones[sent.packet.to] {
 		s.queueArrival(sent.at, sent.packet)
 		return
 	}
@@ -62,7 +64,7 @@ func (s *simulation) advanceTrunks(start, end time.Duration) {
 // passTrunk offers a datagram to the queue of member's zone, and records a drop as member's loss.
 func (s *simulation) passTrunk(queues []linkmodel.TrunkQueue, member model.NodeID, offer event) (exit time.Duration, isForwarded bool) {
 	offered := &s.trunks.packets.packets[offer.reference]
-	exit, fate := queues[s.cluster.Zones[member]].Enqueue(s.cluster.TrunkKbitPerSecond, offer.at, len(offered.payload))
+	exit, fate := queues[s.trunks.zones[member]].Enqueue(s.cluster.TrunkKbitPerSecond, offer.at, len(offered.payload))
 	if fate != linkmodel.FateForwarded {
 		s.mainShard.tracePacketAt(offer.at, offered, Fate(fate.String()))
 		s.mainShard.records = append(s.mainShard.records,

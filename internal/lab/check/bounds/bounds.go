@@ -42,6 +42,10 @@ func (r Range) getMaximum(other Range) Range {
 	return Range{max(r.Low, other.Low), max(r.High, other.High)}
 }
 
+func (r Range) getUnion(other Range) Range {
+	return Range{min(r.Low, other.Low), max(r.High, other.High)}
+}
+
 // slotRange holds the slots in which something can have happened.
 type slotRange struct{ earliest, latest model.Slot }
 
@@ -78,6 +82,8 @@ type Expectation struct {
 	Output, Floor, LastSetpoint, Order Range
 	// MaxSetpointKilowatts is the highest value that confirmation_count sites have proposed, without requests that a command has ended.
 	MaxSetpointKilowatts uint32
+	// Proposed holds those proposals, whether or not the slot admits them.
+	Proposed ConfirmedLevel
 	// If OpenSince is not 0, the output is within its bound only if a slot from OpenSince on, undecided so far, gets a setpoint that high.
 	OpenSince model.Slot
 }
@@ -91,9 +97,11 @@ type slotSummary struct {
 // Model follows one cluster from its first start. Add the records of a slot, and of all slots that
 // are less than 48 slots later, before Advance takes that slot.
 type Model struct {
-	policy   model.Policy
-	requests requestLog
-	commands commandLog
+	policy model.Policy
+	// nextAdmission is the new cluster during the first slot of an epoch, and otherwise nil.
+	nextAdmission *model.Cluster
+	requests      requestLog
+	commands      commandLog
 	// recent holds the last recentSlotCount slots, oldest first.
 	recent []slotSummary
 	// markedRun is the number of consecutive slots, up to the newest, that have an output and a timely mark.
@@ -105,6 +113,8 @@ type Model struct {
 	floor, lastSetpoint Range
 	// lastSetpointSlot is the newest slot that can have set the last setpoint.
 	lastSetpointSlot model.Slot
+	// A pinned lastSetpoint stays even if some site has a standing request; see pinOutput.
+	mayBePinned, isPinned bool
 	// openKilowatts is the highest possible setpoint of the undecided slots from openSince on, which follow the last slot with an output.
 	openKilowatts uint32
 	openSince     model.Slot
@@ -112,6 +122,7 @@ type Model struct {
 }
 
 // NewModel takes the replica group of each site: the controllers that keep a copy of its requests, the site itself first.
+// The last groups are empty if ChangeConfiguration adds their sites later.
 func NewModel(policy model.Policy, replicaGroups [][]model.NodeID) *Model {
 	return &Model{policy: policy, requests: newRequestLog(replicaGroups, policy.ConfirmationCount)}
 }
@@ -134,19 +145,23 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	window := m.recent[max(0, len(m.recent)-m.getResponseSlots()):]
 	m.advanceFloor(seen, window)
 	m.advanceLastSetpoint(seen, window)
-	expected := Expectation{Floor: m.floor, LastSetpoint: m.lastSetpoint, Order: m.commands.getOrder(seen.Slot), MaxSetpointKilowatts: present.proposed}
+	expected := Expectation{Floor: m.floor, LastSetpoint: m.lastSetpoint, Order: m.commands.getOrder(seen.Slot), MaxSetpointKilowatts: present.proposed, Proposed: present.proposedSites}
 	demand := Range{max(m.floor.Low, m.lastSetpoint.Low, expected.Order.Low), max(m.floor.High, m.lastSetpoint.High, expected.Order.High)}
 	if seen.IsLossless && m.markedRun >= m.getResponseSlots() && seen.Absent.None() {
 		demand.Low = max(demand.Low, present.proposed)
 	}
+	m.restoration.limitTimers(&m.policy, seen.Slot, seen.Decision.HasOutput)
 	expected.Output = m.restoration.getOutputRange(&m.policy, seen.Slot, demand)
 	// The next slot continues either a slot without an output, or the one before that.
-	output := Range{min(expected.Output.Low, m.restoration.output.Low), max(expected.Output.High, m.restoration.output.High)}
-	if seen.Decision.HasOutput {
-		output = Range{seen.Decision.OutputKilowatts, seen.Decision.OutputKilowatts}
+	output := expected.Output.getUnion(m.restoration.output)
+	if m.restoration.demand = demand.getUnion(m.restoration.demand); seen.Decision.HasOutput {
+		output, m.restoration.demand = Range{seen.Decision.OutputKilowatts, seen.Decision.OutputKilowatts}, demand
 		m.observeOutput(output.High, &expected)
 	}
 	m.restoration.advanceSlot(&m.policy, seen.Slot, demand, output)
+	if m.nextAdmission != nil {
+		m.adoptAdmission()
+	}
 	return expected
 }
 
@@ -183,6 +198,12 @@ func getExtremes(window []slotSummary) levels {
 // advanceFloor takes the last getResponseSlots slots, including the present one.
 func (m *Model) advanceFloor(seen *Observation, window []slotSummary) {
 	present, extremes := window[len(window)-1], getExtremes(window)
+	if extremes.active > m.floor.Low {
+		m.requests.maxFloorCount = m.requests.confirmationCount
+	}
+	if m.floor.High == 0 {
+		m.requests.minFloorCount = m.requests.confirmationCount
+	}
 	m.floor.High = max(m.floor.High, extremes.active)
 	if seen.Decision.HasOutput && seen.Decision.Kilowatts > present.highestOneSlot {
 		m.floor.Low = max(m.floor.Low, seen.Decision.Kilowatts)
@@ -205,10 +226,12 @@ func (m *Model) advanceFloor(seen *Observation, window []slotSummary) {
 
 func (m *Model) advanceLastSetpoint(seen *Observation, window []slotSummary) {
 	present, last, decision := window[len(window)-1], &m.lastSetpoint, &seen.Decision
-	if slices.ContainsFunc(window, func(earlier slotSummary) bool { return earlier.mayHaveStandingRequest }) {
+	m.isPinned = m.isPinned && !decision.Present && !m.commands.isPending(seen.Slot)
+	m.mayBePinned = m.mayBePinned && (!decision.Present || !decision.HasOutput)
+	if !m.isPinned && slices.ContainsFunc(window, func(earlier slotSummary) bool { return earlier.mayHaveStandingRequest }) {
 		last.Low = 0
 	}
-	if m.completeRun >= m.getResponseSlots() && int(seen.Slot-m.lastSetpointSlot) >= len(window) &&
+	if !m.mayBePinned && m.completeRun >= m.getResponseSlots() && int(seen.Slot-m.lastSetpointSlot) >= len(window) &&
 		!slices.ContainsFunc(window, func(earlier slotSummary) bool { return !earlier.hasStandingRequest }) {
 		last.High = 0
 	}

@@ -149,7 +149,7 @@ func (m *Model) completeCommand(c *command) {
 		if m.requests.newestFirstSlot <= c.applied.earliest {
 			m.floor.High = 0
 			for index := range m.recent {
-				m.recent[index].active = 0
+				m.recent[index].active, m.recent[index].activeSites = 0, ConfirmedLevel{}
 			}
 		}
 	default:

@@ -70,7 +70,7 @@ func (l *requestLog) canStateAllSites(seen *Observation) (isComplete, isVerifiab
 		isImpaired := present&owner.selectMembers(seen.Impaired.Test) != 0
 		// A controller that restarts quickly is absent in the slot, and yet listed.
 		switch isListed := present&1 != 0 || seen.Started.Test(uint(id)); {
-		case isListed && !site.isUnverified:
+		case len(owner.group) == 0, isListed && !site.isUnverified:
 		case !isListed && !isImpaired && site.canVerify(present, owner.getAllMembers()) && present&owner.selectMembers(l.hasRestarted) == 0:
 		case present&site.verified == 0 || isListed && (site.isCrashLooping || isImpaired):
 			return false, false

@@ -17,6 +17,8 @@ type levels struct {
 	proposed, active, running, armed uint32
 	// certain and possible bound the standing requests on record, active or not.
 	certain, possible uint32
+	// activeSites holds the values from which active is taken, and proposedSites those of proposed and the ones that the slot does not admit.
+	activeSites, proposedSites ConfirmedLevel
 	// highestOneSlot is the highest proposal that is not standing, of any one site.
 	highestOneSlot uint32
 
@@ -25,7 +27,11 @@ type levels struct {
 
 // requestLog follows each site's requests, and which members of its replica group must have them.
 type requestLog struct {
-	confirmationCount int
+	// admission has the members and caps of the present slot. It is nil in the first epoch, in which the first initialSize sites may propose any value.
+	admission                      *model.Cluster
+	initialSize, confirmationCount int
+	// The floor stays while as many sites hold it as confirmed it, or as any later epoch requires. That number is from minFloorCount to maxFloorCount.
+	minFloorCount, maxFloorCount int
 	// sites holds the sources of each controller, and sources those of all.
 	sites    [][]*source
 	sources  []*source
@@ -38,14 +44,17 @@ type requestLog struct {
 
 func newRequestLog(groups [][]model.NodeID, confirmationCount int) requestLog {
 	log := requestLog{confirmationCount: max(confirmationCount, 1), sites: make([][]*source, len(groups)), replicas: make([]replica, len(groups))}
+	log.minFloorCount, log.maxFloorCount = log.confirmationCount, log.confirmationCount
 	for id, group := range groups {
-		log.addSource(model.NodeID(id), group)
+		if log.addSource(model.NodeID(id), group); len(group) > 0 {
+			log.initialSize++
+		}
 	}
 	return log
 }
 
 func (l *requestLog) addSource(id model.NodeID, group []model.NodeID) {
-	added := &source{group: group}
+	added := &source{site: int(id), group: group}
 	l.sites[id], l.sources = append(l.sites[id], added), append(l.sources, added)
 }
 
@@ -104,6 +113,7 @@ func (l *requestLog) beginSlot(seen *Observation, hasFloor bool) {
 			owner.writes, owner.upcoming = append(owner.writes, owner.upcoming[0]), owner.upcoming[1:]
 		}
 		if len(owner.writes) > 0 {
+			l.applyAdmission(owner)
 			l.updateCopies(owner, seen)
 		}
 	}
@@ -115,7 +125,7 @@ func (l *requestLog) updateCopies(owner *source, seen *Observation) {
 	var replicated memberSet
 	for index := len(owner.writes) - 1; index >= 0; index-- {
 		w := &owner.writes[index]
-		if reliable&1 != 0 && l.slot-w.first.latest >= replicationSlots && l.slot < w.crashSlot {
+		if reliable&1 != 0 && l.slot-w.first.latest >= replicationSlots && l.slot < w.crashSlot && !w.mayBeDropped {
 			replicated = reliable
 		}
 		w.stored, w.continuous = w.stored&^diskLost|replicated, w.continuous&^absent|replicated
@@ -172,14 +182,16 @@ func (l *requestLog) getSiteRequests(id int) (active Range, recorded recordedReq
 }
 
 func (l *requestLog) getLevels(seen *Observation) (present levels) {
-	var proposed, active, running, armed, certain, possible ConfirmedLevel
+	var proposed, running, armed, certain, possible ConfirmedLevel
 	for id := range l.sites {
 		activeLevel, recorded := l.getSiteRequests(id)
 		proposal := seen.Proposals[id]
 		if slices.ContainsFunc(l.sites[id], func(owner *source) bool { return owner.mayPropose(l.slot) }) {
-			proposed.AddSite(proposal.Kilowatts)
+			if present.proposedSites.AddSite(proposal.Kilowatts); l.isAdmitted(id, proposal.Kilowatts) {
+				proposed.AddSite(proposal.Kilowatts)
+			}
 		}
-		active.AddSite(activeLevel.High)
+		present.activeSites.AddSite(min(activeLevel.High, l.getCap(id)))
 		running.AddSite(activeLevel.Low)
 		certain.AddSite(recorded.kilowatts.Low)
 		possible.AddSite(max(recorded.kilowatts.High, activeLevel.High))
@@ -193,7 +205,7 @@ func (l *requestLog) getLevels(seen *Observation) (present levels) {
 		present.mayHaveStandingRequest, present.hasStandingRequest = present.mayHaveStandingRequest || recorded.mayExist, present.hasStandingRequest || recorded.exists
 	}
 	count := l.confirmationCount
-	present.proposed, present.active, present.armed = proposed.GetKilowatts(count), active.GetKilowatts(count), armed.GetKilowatts(count)
-	present.running, present.certain, present.possible = running.GetKilowatts(count), certain.GetKilowatts(count), possible.GetKilowatts(count)
+	present.proposed, present.active, present.armed = proposed.GetKilowatts(count), present.activeSites.GetKilowatts(count), armed.GetKilowatts(count)
+	present.running, present.certain, present.possible = running.GetKilowatts(count), certain.GetKilowatts(l.maxFloorCount), possible.GetKilowatts(l.minFloorCount)
 	return present
 }

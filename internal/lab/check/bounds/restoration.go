@@ -8,7 +8,8 @@ import (
 
 // restoration follows the state of the restoration policy. It is exact while the demand is known and each slot has an output.
 type restoration struct {
-	output Range
+	// demand covers the newest slot with an output, and all later ones.
+	output, demand Range
 	// minHoldEnd and stepEnd are the first slots in which the minimum hold and the step interval allow a fall.
 	minHoldEnd, stepEnd slotRange
 	// A release or an order authorizes a fall until the output has reached the demand.
@@ -30,6 +31,17 @@ func (r *restoration) authorizeFall(isCertain bool) {
 // allowHiddenRise takes a rise that an undecided slot before slot can have made.
 func (r *restoration) allowHiddenRise(policy *model.Policy, slot model.Slot) {
 	r.minHoldEnd.latest, r.stepEnd.latest, r.isAuthorized = slot+countSlots(policy.MinHold), slot+countSlots(policy.RestoreInterval), false
+}
+
+// limitTimers shortens the timers that an earlier policy has started to the durations of policy. Only a slot with an output is certain to do that.
+func (r *restoration) limitTimers(policy *model.Policy, slot model.Slot, hasOutput bool) {
+	limitTimer := func(end *slotRange, duration time.Duration) {
+		if end.earliest = min(end.earliest, slot+countSlots(duration)); hasOutput {
+			end.latest = min(end.latest, slot+countSlots(duration))
+		}
+	}
+	limitTimer(&r.minHoldEnd, policy.MinHold)
+	limitTimer(&r.stepEnd, policy.RestoreInterval)
 }
 
 func (r *restoration) getOutputRange(policy *model.Policy, slot model.Slot, demand Range) Range {

@@ -27,6 +27,8 @@ type write struct {
 	crashSlot model.Slot
 	// isEnded is set once a command has certainly ended it. One that begins in the slot of a command can still be that slot's setpoint.
 	isEnded bool
+	// mayBeDropped is set once a slot has not admitted it. A controller drops such a write as soon as it has that configuration.
+	mayBeDropped bool
 	// stored holds the members that have it on a disk that they have kept.
 	// continuous holds those that have it, and have been running and listed since.
 	stored, continuous memberSet
@@ -65,6 +67,8 @@ func (w *write) mergeNewer(newer *write) {
 
 // source holds the requests that one controller has accepted from one client.
 type source struct {
+	site int
+	// group is empty while the site is no member.
 	group []model.NodeID
 	// writes holds those that can have begun, oldest first, and upcoming those of later slots.
 	writes, upcoming []write
@@ -114,7 +118,7 @@ func (s *source) findCurrentWrite(slot model.Slot) *write {
 	if len(s.writes) == 0 {
 		return nil
 	}
-	if newest := &s.writes[len(s.writes)-1]; newest.first.latest <= slot && slot < newest.crashSlot {
+	if newest := &s.writes[len(s.writes)-1]; newest.first.latest <= slot && slot < newest.crashSlot && !newest.mayBeDropped {
 		return newest
 	}
 	return nil

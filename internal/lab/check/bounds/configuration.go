@@ -1,0 +1,105 @@
+package bounds
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// ChangeConfiguration must precede Advance for startSlot, the first slot of the epoch of next. That slot has the restoration policy
+// and the replica groups of next, but admits proposals by the members, caps and confirmation count of previous.
+func (m *Model) ChangeConfiguration(previous, next *model.Cluster, startSlot model.Slot) {
+	if !hasSameRestoration(&m.policy, &next.Policy) {
+		m.pinOutput(startSlot)
+	}
+	m.policy, m.nextAdmission = next.Policy, next
+	groups := make([][]model.NodeID, previous.GetSize())
+	for id := range groups {
+		groups[id] = m.requests.sites[id][0].group
+	}
+	for id, group := range membership.UpdateReplicaGroups(previous, groups, next) {
+		m.requests.replaceGroup(id, group)
+	}
+}
+
+func hasSameRestoration(a, b *model.Policy) bool {
+	return a.MinHold == b.MinHold && a.RestoreStepKilowatts == b.RestoreStepKilowatts && a.RestoreInterval == b.RestoreInterval && a.RestoresOnlyOnRelease == b.RestoresOnlyOnRelease
+}
+
+// pinOutput takes a change of the restoration policy. If the old one delays a fall, the output replaces the last setpoint, and stays until the next setpoint or command.
+func (m *Model) pinOutput(slot model.Slot) {
+	output, demand := m.restoration.output, m.restoration.demand
+	if output.High > demand.Low {
+		m.lastSetpoint.High, m.lastSetpointSlot, m.mayBePinned = max(m.lastSetpoint.High, output.High), slot, true
+	}
+	if output.Low > demand.High && m.openKilowatts == 0 {
+		m.lastSetpoint.Low, m.isPinned = output.Low, true
+	}
+}
+
+// adoptAdmission runs after the first slot of an epoch.
+func (m *Model) adoptAdmission() {
+	log, count := &m.requests, m.nextAdmission.GetConfirmationCount()
+	log.admission, log.confirmationCount, m.nextAdmission = m.nextAdmission, count, nil
+	log.minFloorCount, log.maxFloorCount = min(log.minFloorCount, count), min(log.maxFloorCount, count)
+	// A census of a recent slot can raise the floor under the new count.
+	for index := range m.recent {
+		recent := &m.recent[index]
+		recent.active = max(recent.active, recent.activeSites.GetKilowatts(count))
+		recent.possible = max(recent.possible, recent.active)
+	}
+}
+
+// isAdmitted reports whether controller id may propose kilowatts in the present slot.
+func (l *requestLog) isAdmitted(id int, kilowatts uint32) bool {
+	if l.admission == nil {
+		return id < l.initialSize
+	}
+	return l.admission.IsMember(model.NodeID(id)) && kilowatts <= l.getCap(id)
+}
+
+func (l *requestLog) getCap(id int) uint32 {
+	if l.admission == nil {
+		return model.NoProposalCap
+	}
+	return l.admission.GetProposalCap(model.NodeID(id))
+}
+
+// applyAdmission ends the writes of a removed site, as a block does. A write above the site's cap stays on record, but may no longer be offered.
+func (l *requestLog) applyAdmission(owner *source) {
+	for index := range owner.writes {
+		w := &owner.writes[index]
+		w.mayBeDropped = w.mayBeDropped || !l.isAdmitted(owner.site, w.kilowatts.High)
+	}
+	if len(owner.group) == 0 {
+		owner.allowEnd(l.slot)
+	}
+	if l.admission != nil && slices.Contains(l.admission.Removed, model.NodeID(owner.site)) {
+		owner.endWrites(slotRange{l.slot, l.slot})
+	}
+}
+
+// replaceGroup keeps what is known of the members that remain. A new one is like one with an empty disk, unless it must have taken over a verified copy.
+func (l *requestLog) replaceGroup(id int, group []model.NodeID) {
+	site, first := &l.replicas[id], l.sites[id][0]
+	previous, canHandOver := first.group, site.verified&first.selectMembers(l.isLongReliable) != 0
+	convertSet := func(members memberSet) memberSet {
+		return first.selectMembers(func(member uint) bool {
+			index := slices.Index(previous, model.NodeID(member))
+			return index >= 0 && members&(1<<index) != 0
+		})
+	}
+	for _, owner := range l.sites[id] {
+		owner.group = group
+		for index := range owner.writes {
+			w := &owner.writes[index]
+			w.stored, w.continuous = convertSet(w.stored), convertSet(w.continuous)
+		}
+	}
+	added := first.getAllMembers() &^ convertSet(^memberSet(0))
+	site.verified, site.stale, site.diskLost = convertSet(site.verified), convertSet(site.stale), convertSet(site.diskLost)|added
+	if canHandOver {
+		site.verified |= added & first.selectMembers(l.isLongReliable)
+	}
+}
