@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -131,7 +132,13 @@ func (g *faultGenerator) addRetirements() {
 		g.scenario.Faults = append(g.scenario.Faults, scenario.Fault{AtSlot: slot, Action: scenario.ActionKill, Target: &scenario.Target{IDs: ids}})
 	}
 	mayFail := func(id int) bool {
-		return slices.Contains(g.damagedDiskIDs, id) && !slices.ContainsFunc(g.scenario.PlanChanges(), func(change scenario.PlannedChange) bool { return int(change.Origin) == id })
+		// Without slack, a restart while max_faults acceptors are down stops the cluster until one of them returns.
+		isIndispensable := slices.ContainsFunc(g.files, func(file model.Cluster) bool {
+			committee := membership.GetCommittee(&file)
+			return len(committee) == 2*file.MaxFaults+1 && slices.Contains(committee, model.NodeID(id))
+		})
+		return !isIndispensable && slices.Contains(g.damagedDiskIDs, id) &&
+			!slices.ContainsFunc(g.scenario.PlanChanges(), func(change scenario.PlannedChange) bool { return int(change.Origin) == id })
 	}
 	if index := slices.IndexFunc(removed, mayFail); index >= 0 && g.random.IntN(2) == 0 {
 		addKill(g.random.IntN(lastFaultSlot), removed[index:index+1])

@@ -74,6 +74,8 @@ func drawRecord(t *rapid.T) Record {
 	record.Traffic.HostDelay, record.StealTime = times.Draw(t, "delay"), times.Draw(t, "steal time")
 	record.Armed, record.Valid, record.Peer = rapid.Bool().Draw(t, "armed"), rapid.Bool().Draw(t, "valid"), ids.Draw(t, "peer")
 	record.Link = LinkLimits{BudgetPerSlot: rapid.Uint32().Draw(t, "budget"), RoundTrip: times.Draw(t, "round trip")}
+	record.Epoch, record.ClusterDigest = rapid.Uint32().Draw(t, "epoch"), rapid.Uint32().Draw(t, "digest")
+	record.ConfigurationHash = model.ConfigurationHash(rapid.Uint64().Draw(t, "hash"))
 	if record.Kind == KindKnown {
 		record.Depth = rapid.Uint8Range(1, model.MaxDepth).Draw(t, "depth")
 	}

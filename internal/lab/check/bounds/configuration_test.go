@@ -1,0 +1,67 @@
+package bounds
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// changeConfiguration begins an epoch with the next slot.
+func (f *fixture) changeConfiguration(edit func(*model.Cluster)) {
+	previous := model.NewCluster(siteCount, 1, 1)
+	next := previous
+	edit(&next)
+	f.model.ChangeConfiguration(&previous, &next, f.slot)
+}
+
+// newHoldingFixture returns a cluster in which site 0 has held 80,000 kW for long, and site 7 asks for 10,000 kW.
+func newHoldingFixture(t *testing.T, policy model.Policy) *fixture {
+	f := newFixture(t, policy)
+	f.writeRequest(0, 80_000, daySlots)
+	f.writeRequest(7, 10_000, daySlots)
+	f.decideSlots(2*replicationSlots, 0, 80_000)
+	return f
+}
+
+func TestStricterConfigurationMustNotRestoreLoad(t *testing.T) {
+	for name, edit := range map[string]func(*model.Cluster){
+		"confirmation count": func(next *model.Cluster) { next.Policy.ConfirmationCount = 2 },
+		"cap":                func(next *model.Cluster) { next.MaxSetpointKilowatts = 20_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newHoldingFixture(t, model.Policy{})
+			f.changeConfiguration(edit)
+			f.decideSlots(1, 0, 80_000)
+			f.requireBounds(f.decideSlots(2*replicationSlots, 7, 80_000), 80_000, 80_000)
+			// The new configuration does not allow a rise.
+			f.writeRequest(0, 90_000, daySlots)
+			f.requireBounds(f.decideSlots(responseSlots, 7, 80_000), 80_000, 80_000)
+			f.writeRequest(0, 10_000, daySlots)
+			f.requireBounds(f.decideSlots(responseSlots, 7, 10_000), 10_000, 10_000)
+		})
+	}
+}
+
+func TestHoldOfADeadSiteMustOutlastTheRemovalOfItsReplicas(t *testing.T) {
+	f := newHoldingFixture(t, model.Policy{})
+	f.killSites(0)
+	f.changeConfiguration(func(next *model.Cluster) { next.Removed = []model.NodeID{1, 2, 3} })
+	f.requireBounds(f.decideSlots(2*replicationSlots, 7, 80_000), 80_000, 80_000)
+}
+
+func TestRemovalOfASiteMustEndItsHold(t *testing.T) {
+	f := newHoldingFixture(t, model.Policy{})
+	f.changeConfiguration(func(next *model.Cluster) { next.Removed = []model.NodeID{0} })
+	f.decideSlots(1, 0, 80_000)
+	f.requireBounds(f.decideSlots(responseSlots, 7, 10_000), 10_000, 10_000)
+}
+
+func TestChangeOfTheRestorationPolicyMustNotEndADelayedFall(t *testing.T) {
+	f := newHoldingFixture(t, model.Policy{MinHold: time.Hour})
+	f.writeRequest(0, 0, daySlots)
+	f.decideSlots(2*responseSlots, refused, 80_000)
+	f.changeConfiguration(func(next *model.Cluster) { next.Policy.MinHold = 0 })
+	f.requireBounds(f.decideSlots(2*responseSlots, refused, 80_000), 80_000, 80_000)
+	f.requireBounds(f.decideSlots(1, 7, 10_000), 10_000, 10_000)
+}
