@@ -100,3 +100,16 @@ func (m *meter) isInForce(number uint32) bool {
 	}
 	return true
 }
+
+// listChangeTables returns no table for a run without changes.
+func listChangeTables(changes []Change) []webpage.Table {
+	if len(changes) == 0 {
+		return nil
+	}
+	table := webpage.Table{ID: "changes", Title: "Changes of the configuration", Columns: []string{"Change", "Result"}}
+	for index := range changes {
+		change := &changes[index]
+		table.Rows = append(table.Rows, webpage.Row{Cells: []string{fmt.Sprint(index), change.String()}, Level: webpage.GetLevelIf(!change.InForceMs.IsFinite(), webpage.LevelWarning)})
+	}
+	return []webpage.Table{table}
+}

@@ -33,10 +33,10 @@ func (m *meter) newPage(summary *Summary, rows []SlotResult) *htmlreport.Report 
 		Content: webpage.Content{
 			Title: summary.Name, Subtitle: summary.describeRun(), Timeline: timeline, Figures: listPageFigures(summary, rows, &timeline),
 			Notices: []webpage.Notice{{Level: levelsByVerdict[summary.Verdict], Title: headline + ".", Text: strings.ToUpper(evidence[:1]) + evidence[1:] + "."}},
-			Tables: []webpage.Table{
+			Tables: append([]webpage.Table{
 				newMissTable(&timeline), newSlowSlotTable(rows), newRecoveryTable(summary, m.faults.episodes, rows), newFaultTable(m.faults.episodes, m.firstSlot, rows),
 				problems, newLinkTable(summary.LinkClasses, rows),
-			},
+			}, listChangeTables(summary.Changes)...),
 		},
 	}
 }
