@@ -37,7 +37,7 @@ Each value carries a `model.EpochState`, which a slot inherits from its predeces
 | Roles in a stall from the committee's epoch alone | All other members of that epoch can have been removed since. Instead, stalled acceptors that hold a pending configuration ask each other whether it is committed |
 | Replica groups computed from the cluster alone | One added site changes nearly every clique: an estimated 36 datagrams per controller |
 | A topology argument in every lookup | About 100 call sites in 35 files, of which most need only the committee |
-| Refusing to add more sites than `max_excluded` | 100 controllers with t = 6 could not add 20, and t = 0 none. A defect bit in the roster exempts them until their first report instead |
+| Refusing to add more sites than `max_excluded` | 100 controllers with t = 6 could not add 20, and t = 0 none. A defect bit in the roster exempts them until they are first listed instead |
 | Witnesses of recovery counted in the slot's epoch | Removed members never answer, so removing more than t would block recovery for good. All but t of the members in force include all but t of those that remain |
 | Refusing to remove a site that holds load | Retiring a dead site with a hold is a main use. Its requests end, as after a block |
 | The new caps and k in the epoch's first slot | Relays have kept only the old k highest offers. One that has become inadmissible, or a higher k, would refuse the slot |

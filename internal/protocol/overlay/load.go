@@ -112,6 +112,10 @@ func (t *Topology) getPreviousHeadLoad(source *Layout, group int) int {
 
 // GetSpareBudget returns what all duties of id in the slot leave of its budget. It can be negative. previous holds the roles of the slot before.
 func (r *Roles) GetSpareBudget(id model.NodeID, previous *Roles) int {
+	// A role of an earlier slot can belong to a member of another epoch.
+	if !r.Source.HasPosition(id) {
+		return 0
+	}
 	spare, loads := r.topology.getUnassignedBudget(r.Source, id), r.topology.listRoleLoads(r.Source)
 	for rank, holder := range slices.Concat(r.Coordinators, r.Heads, r.certifiers) {
 		if holder == id {

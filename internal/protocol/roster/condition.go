@@ -76,7 +76,7 @@ const (
 	DefectSlowDisk
 	DefectFailedDisk
 	DefectClock
-	// DefectInTransition marks a controller that a change of the configuration has added and that has not reported yet, or that it is about to remove.
+	// DefectInTransition marks a controller that a change of the configuration has added and that has not been listed yet, or that it is about to remove.
 	DefectInTransition
 )
 

@@ -33,5 +33,6 @@ func Draft(base *Roster, cluster *model.Cluster, observation *Observation) *Rost
 	if withDamped := draft.Unlisted.Union(damped); len(withDamped) <= cluster.MaxFaults {
 		draft.Unlisted = withDamped
 	}
+	draft.endTransitions()
 	return draft
 }

@@ -47,13 +47,28 @@ func (r *Roster) ListWeak() (ids Set) {
 	return ids
 }
 
-// UnlistForTransition unlists ids in a draft, and gives them DefectInTransition.
+// UnlistForTransition unlists ids in a draft, and gives DefectInTransition to those that it listed.
 func (r *Roster) UnlistForTransition(ids Set) {
 	var entries Entries
 	for _, id := range ids {
-		entries = append(entries, Entry{id, Condition{r.Conditions.Find(id).Slowdown, DefectInTransition}})
+		if condition := r.Conditions.Find(id); r.Lists(id) {
+			condition.Defects |= DefectInTransition
+			entries = append(entries, Entry{id, condition})
+		}
 	}
 	r.Unlisted, r.Conditions = r.Unlisted.Union(ids), r.Conditions.Override(entries)
+}
+
+// endTransitions removes DefectInTransition from the controllers that a draft lists.
+func (r *Roster) endTransitions() {
+	var changes Entries
+	for _, entry := range r.Conditions {
+		if entry.Defects&DefectInTransition != 0 && r.Lists(entry.ID) {
+			entry.Defects &^= DefectInTransition
+			changes = append(changes, entry)
+		}
+	}
+	r.Conditions = r.Conditions.Override(changes).normalize(r.Network)
 }
 
 // OmitInTransition returns ids without those that have DefectInTransition. Their absence does not count toward max_excluded.
