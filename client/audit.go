@@ -15,13 +15,14 @@ type AuditAction string
 
 // Audit actions.
 const (
-	AuditPropose  AuditAction = "propose"
-	AuditWithdraw AuditAction = "withdraw"
-	AuditResume   AuditAction = "resume"
-	AuditRelease  AuditAction = "release"
-	AuditOrder    AuditAction = "order"
-	AuditBlock    AuditAction = "block"
-	AuditUnblock  AuditAction = "unblock"
+	AuditPropose   AuditAction = "propose"
+	AuditWithdraw  AuditAction = "withdraw"
+	AuditResume    AuditAction = "resume"
+	AuditRelease   AuditAction = "release"
+	AuditOrder     AuditAction = "order"
+	AuditBlock     AuditAction = "block"
+	AuditUnblock   AuditAction = "unblock"
+	AuditConfigure AuditAction = "configure"
 )
 
 // AuditOutcome is what became of a request.
@@ -51,6 +52,8 @@ type AuditEntry struct {
 	HoldsUntilLowered bool   `json:"holds_until_lowered,omitzero"`
 	// Controller is the target of a block or unblock.
 	Controller *Site `json:"controller,omitzero"`
+	// Epoch is the one that a change of the configuration was to begin.
+	Epoch int64 `json:"epoch,omitzero"`
 	// Slot is the first slot that a proposal or withdrawal affects, or the slot whose decision reflects a command.
 	Slot  int64  `json:"slot,omitzero"`
 	Error string `json:"error,omitzero"`

@@ -69,6 +69,10 @@ func New(address string, options Options) (*Client, error) {
 	if options.Timeout == 0 {
 		options.Timeout = defaultTimeout
 	}
+	return newClient(strings.TrimRight(address, "/"), options), nil
+}
+
+func newClient(baseURL string, options Options) *Client {
 	transport := &http.Transport{
 		TLSClientConfig:       options.TLSConfig,
 		TLSHandshakeTimeout:   options.Timeout,
@@ -77,7 +81,7 @@ func New(address string, options Options) (*Client, error) {
 		MaxIdleConnsPerHost:   8,
 		DisableCompression:    true,
 	}
-	return &Client{baseURL: strings.TrimRight(address, "/"), options: options, httpClient: &http.Client{Transport: transport}}, nil
+	return &Client{baseURL: baseURL, options: options, httpClient: &http.Client{Transport: transport}}
 }
 
 // Close releases the idle connections.

@@ -84,9 +84,14 @@ func (c *Client) executeCommand(ctx context.Context, method, path string, body [
 	if err != nil {
 		return CommandResult{}, fmt.Errorf("the command was not sent: %w", err)
 	}
+	return sendCommand[CommandResult](ctx, c, method, path, body, http.Header{CommandSlotHeader: {strconv.FormatInt(slot, 10)}})
+}
+
+// sendCommand adds ErrOutcomeUnknown to the error of a request that the controller may have taken.
+func sendCommand[Reply any](ctx context.Context, c *Client, method, path string, body []byte, header http.Header) (Reply, error) {
 	var isSent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }})
-	result, err := requestJSONWithHeader[CommandResult](ctx, c, method, path, body, http.Header{CommandSlotHeader: {strconv.FormatInt(slot, 10)}})
+	result, err := requestJSONWithHeader[Reply](ctx, c, method, path, body, header)
 	if HasStatusCode(err, http.StatusGatewayTimeout) || err != nil && isSent.Load() && !errors.As(err, new(*Error)) {
 		err = fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 	}

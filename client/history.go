@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -69,15 +71,27 @@ const (
 // HistoryRow is a decided or refused slot. It takes a quarter of the bytes of a Slot's JSON.
 type HistoryRow [columnCount]int64
 
+// HistoryEpoch describes the rows of a History from FirstSlot until the next HistoryEpoch.
+type HistoryEpoch struct {
+	FirstSlot int64 `json:"first_slot"`
+	// Number is Slot.Epoch.
+	Number int64 `json:"epoch"`
+	// FormerNames holds the proposers' names that differ from History.ProposerNames.
+	FormerNames map[int]string `json:"former_names,omitempty"`
+}
+
 // History is one controller's record of consecutive slots: the outcomes, and what it output meanwhile.
 type History struct {
 	Controller Site  `json:"controller"`
 	FirstSlot  int64 `json:"first_slot"`
 	LastSlot   int64 `json:"last_slot"`
 	// Rows is ascending by slot. A slot without a row is pending.
-	Rows          []HistoryRow   `json:"rows"`
-	Lists         [][]int        `json:"lists"`
+	Rows  []HistoryRow `json:"rows"`
+	Lists [][]int      `json:"lists"`
+	// ProposerNames holds the last name under which each proposer appears in Rows.
 	ProposerNames map[int]string `json:"proposer_names"`
+	// Epochs is ascending, and covers Rows.
+	Epochs []HistoryEpoch `json:"epochs"`
 	// Outputs is in order of recording. The output is unknown at a time that no span covers.
 	// Spans overlap if the controller's clock stepped back; the later one then counts.
 	Outputs []OutputSpan `json:"outputs"`
@@ -152,6 +166,8 @@ func (h *History) IterateSlots() iter.Seq[Slot] {
 }
 
 func (h *History) expandRow(row *HistoryRow, slot *Slot) {
+	epoch := h.findEpoch(slot.Slot)
+	slot.Epoch = epoch.Number
 	slot.State, slot.Round, slot.KnownDepth, slot.Excluded = StateRefused, int(row[ColumnRound]), int(row[ColumnKnownDepth]), h.Lists[row[ColumnExcluded]]
 	slot.DecidedAt, slot.AppliedAt = convertOptionalTime(row[ColumnDecidedAt]), convertOptionalTime(row[ColumnAppliedAt])
 	slot.Counts = Counts{
@@ -163,8 +179,18 @@ func (h *History) expandRow(row *HistoryRow, slot *Slot) {
 	}
 	if row[ColumnSetpointKilowatts] >= 0 {
 		proposer := int(row[ColumnProposer])
-		slot.State, slot.SetpointKilowatts, slot.Proposer, slot.ProposerName = StateDecided, &row[ColumnSetpointKilowatts], &proposer, h.ProposerNames[proposer]
+		slot.State, slot.SetpointKilowatts, slot.Proposer, slot.ProposerName = StateDecided, &row[ColumnSetpointKilowatts], &proposer, cmp.Or(epoch.FormerNames[proposer], h.ProposerNames[proposer])
 	}
+}
+
+// findEpoch returns the zero value for a slot before the first row.
+func (h *History) findEpoch(slot int64) HistoryEpoch {
+	for _, epoch := range slices.Backward(h.Epochs) {
+		if epoch.FirstSlot <= slot {
+			return epoch
+		}
+	}
+	return HistoryEpoch{}
 }
 
 func convertOptionalTime(unixMicroseconds int64) *time.Time {

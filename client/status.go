@@ -112,8 +112,9 @@ type Status struct {
 	Name string `json:"name,omitempty"`
 	Slot int64  `json:"slot"`
 	// Epoch numbers the configuration in force, from 1.
-	Epoch int64 `json:"epoch"`
-	Live  bool  `json:"live"`
+	Epoch         int64               `json:"epoch"`
+	Configuration ConfigurationStatus `json:"configuration"`
+	Live          bool                `json:"live"`
 	// Armed is true while a new setpoint could be applied.
 	Armed bool `json:"armed"`
 	// Reason says why the controller is fenced or not armed. It is empty while Armed.

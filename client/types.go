@@ -56,6 +56,8 @@ type Slot struct {
 	Slot      int64     `json:"slot"`
 	StartTime time.Time `json:"start_time"`
 	State     SlotState `json:"state"`
+	// Epoch is 0 for a pending slot, and if the controller does not hold the slot's configuration.
+	Epoch int64 `json:"epoch,omitzero"`
 	// SetpointKilowatts and Proposer are nil unless State is StateDecided.
 	SetpointKilowatts *int64 `json:"setpoint_kw"`
 	Proposer          *int   `json:"proposer"`
@@ -89,6 +91,8 @@ const (
 	ControllerListed   ControllerState = "listed"
 	ControllerWeak     ControllerState = "weak"
 	ControllerUnlisted ControllerState = "unlisted"
+	// ControllerRemoved is a former member. It keeps its entry, because Cluster.Controllers is indexed by ID.
+	ControllerRemoved ControllerState = "removed"
 )
 
 // Controller is one entry of the cluster view.

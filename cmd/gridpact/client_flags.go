@@ -115,7 +115,7 @@ func (f *clientFlags) readToken() (string, error) {
 // it trusts the configured certificate, which may be self-signed, besides the system's.
 func (f *clientFlags) applyClusterFile() (_ *tls.Config, err error) {
 	if f.clusterConfig == nil {
-		if f.clusterConfig, err = config.Load(f.configPath); err != nil {
+		if f.clusterConfig, err = config.LoadEdited(f.configPath); err != nil {
 			return nil, err
 		}
 	}

@@ -40,8 +40,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.directory, "dir", "", "directory for cluster.yaml and cluster.key")
 	flags.IntVar(&options.controllerCount, "controllers", 0, "number of controllers, all on 127.0.0.1")
 	flags.StringVar(&options.inventoryPath, "inventory", "", "CSV file with the columns name, address and zone, and optional ones for links and loads")
-	flags.StringVar(&options.inventoryFormat.Encoding, "encoding", "utf-8", "character encoding of the inventory, such as windows-1252")
-	flags.StringVar((*string)(&options.inventoryFormat.DecimalMark), "decimal-mark", "", `"." or ",": resolves numbers such as 1.500 in the inventory`)
+	addInventoryFormatFlags(command, &options.inventoryFormat)
 	flags.IntVar(&options.maxFaults, "max-faults", 0, "most controllers that may be down at once (t)")
 	flags.IntVar(&options.zoneCount, "zones", 1, "number of zones, as contiguous id ranges")
 	flags.IntVar(&options.depth, "depth", 2, "knowledge depth, 1 to 8")
@@ -53,6 +52,12 @@ func newInitCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("controllers", "inventory")
 	command.MarkFlagsMutuallyExclusive("zones", "inventory")
 	return command
+}
+
+func addInventoryFormatFlags(command *cobra.Command, format *csvtable.Format) {
+	flags := command.Flags()
+	flags.StringVar(&format.Encoding, "encoding", "utf-8", "character encoding of the inventory, such as windows-1252")
+	flags.StringVar((*string)(&format.DecimalMark), "decimal-mark", "", `"." or ",": resolves numbers such as 1.500 in the inventory`)
 }
 
 func (o *initOptions) registerPolicyFlags(command *cobra.Command) {

@@ -32,7 +32,7 @@ func newKeyCommand() *cobra.Command {
 }
 
 func loadClusterKeys(configPath string) (*config.Config, config.Keys, error) {
-	clusterConfig, err := config.Load(configPath)
+	clusterConfig, err := config.LoadEdited(configPath)
 	if err != nil {
 		return nil, config.Keys{}, newUsageError(err)
 	}

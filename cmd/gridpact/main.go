@@ -20,6 +20,7 @@ func listCommands() []*cobra.Command {
 		newInitCommand(),
 		newCheckCommand(),
 		newNodeCommand(),
+		newConfigCommand(),
 		newKeyCommand(),
 		newHashTokensCommand(),
 		newRewindCommand(),

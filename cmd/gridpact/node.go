@@ -71,32 +71,66 @@ func (o *nodeOptions) loadConfig(lab *labcontrol.Server) (*config.Config, error)
 		return lab.Settings.Config, nil
 	}
 	defer node.ReleaseStartupMemory()
-	return config.Load(*o.configPath)
+	return config.LoadEdited(*o.configPath)
 }
 
-func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) (options node.Options, err error) {
+// buildOptions also returns the configuration on which the controller starts.
+func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) (options node.Options, start *config.Config, err error) {
 	clusterConfig, err := o.loadConfig(lab)
 	if err != nil {
-		return options, err
+		return options, nil, err
 	}
-	id, err := parseControllerID(o.id, clusterConfig)
-	if err != nil {
-		return options, err
+	// The stored configuration can have an ID that the file lacks.
+	if _, err := parseControllerID(o.id, clusterConfig); o.id < 0 || o.id >= model.MaxControllers {
+		return options, nil, err
 	}
 	if o.dataDirectory == "" {
-		return options, errors.New("--data-dir is empty, expected a directory")
+		return options, nil, errors.New("--data-dir is empty, expected a directory")
 	}
+	id := model.NodeID(o.id)
+	if start, err = node.ReadStartConfig(clusterConfig, id, o.dataDirectory); err != nil {
+		return options, nil, err
+	}
+	start.API = clusterConfig.API
 	options = node.Options{
-		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory,
-		Logger:       o.newLogger(logOutput).With("name", clusterConfig.Controllers[id].Name),
+		Config: clusterConfig, ID: id, DataDirectory: o.dataDirectory, HasFixedListenAddress: o.listenAddress.IsValid(),
+		Logger:       o.newLogger(logOutput).With("name", start.Controllers[id].Name),
 		InlineWrites: !o.backgroundWrites,
 	}
-	o.api.Address = cmp.Or(o.api.Address, clusterConfig.GetAPIAddress(options.ID).String())
+	o.api.HostSettings = clusterConfig.GetHostSettings(*o.configPath)
 	o.api.TLSCertificateFile = cmp.Or(o.api.TLSCertificateFile, clusterConfig.API.TLSCertificateFile)
 	o.api.TLSKeyFile = cmp.Or(o.api.TLSKeyFile, clusterConfig.API.TLSKeyFile)
 	o.api.TokenFile = cmp.Or(o.api.TokenFile, clusterConfig.API.TokenFile)
 	o.api.Logger = options.Logger
-	return options, nil
+	return options, start, nil
+}
+
+// openHost binds the controller's address in start or, failing that, in the cluster file: a host that has moved no longer has the stored one.
+func (o *nodeOptions) openHost(start, file *config.Config) (node.Host, error) {
+	options := node.HostOptions{Address: start.Controllers[o.id].Address, ListenAddress: o.listenAddress, DSCP: o.dscp}
+	host, err := node.OpenHost(options)
+	if errors.Is(err, syscall.EADDRNOTAVAIL) && file.Cluster.IsMember(model.NodeID(o.id)) {
+		options.Address = file.Controllers[o.id].Address
+		if moved, fileError := node.OpenHost(options); fileError == nil {
+			return moved, nil
+		}
+	}
+	return host, err
+}
+
+// startAPI listens on --api-listen, or else on the controller's port in start and in each later epoch.
+func (o *nodeOptions) startAPI(ctx context.Context, start *config.Config, served backend.Backend) (*movableAPI, error) {
+	options, address := o.api, start.GetAPIAddress(model.NodeID(o.id))
+	options.Address = cmp.Or(options.Address, address.String())
+	server, err := api.Start(options, served)
+	if err != nil {
+		return nil, err
+	}
+	movable := &movableAPI{}
+	if movable.Store(server); o.api.Address == "" {
+		go movable.followPort(ctx, address, options, served)
+	}
+	return movable, nil
 }
 
 func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (err error) {
@@ -113,13 +147,13 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 			return newUsageError(err)
 		}
 	}
-	options, err := o.buildOptions(labServer, logOutput)
+	options, startConfig, err := o.buildOptions(labServer, logOutput)
 	if err != nil {
 		return newUsageError(err)
 	}
 	options.Parallelism = parallelism
 	// The socket comes first, so that a wrong --id that collides with a running controller does not claim a directory.
-	options.Host, err = node.OpenHost(node.HostOptions{Address: options.Config.Controllers[options.ID].Address, ListenAddress: o.listenAddress, DSCP: o.dscp})
+	options.Host, err = o.openHost(startConfig, options.Config)
 	if err != nil {
 		return newUsageError(err)
 	}
@@ -144,17 +178,17 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 			})
 		}()
 	}
-	apiServer, err := api.Start(o.api, served)
+	apiServer, err := o.startAPI(ctx, startConfig, served)
 	if err != nil {
 		return newUsageError(err)
 	}
-	defer apiServer.Close()
+	defer func() { _ = apiServer.Load().Close() }()
 	fieldbusServers, err := o.fieldbus.startServers(served, options.Logger)
 	if err != nil {
 		return newUsageError(err)
 	}
 	defer fieldbusServers.closeServers()
-	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
+	options.Logger.Info("started", "version", getVersion(), "api", apiServer.Load().GetAddress().String(), "data_directory", o.dataDirectory)
 	go serveReloads(ctx, reloadSignals, controller, apiServer, options.Logger)
 	go notifyServiceManager(ctx, controller, options.Logger)
 	start := time.Now()

@@ -52,6 +52,7 @@ func (t *statusText) addState(status client.Status) {
 	default:
 		t.addLine("State", "live and armed")
 	}
+	t.addEpoch(status)
 	if status.VotingProblem != "" {
 		t.addLine("Not voting", "%s", status.VotingProblem)
 	}
@@ -61,6 +62,20 @@ func (t *statusText) addState(status client.Status) {
 	for _, problem := range status.Host.Problems {
 		t.addLine("Host", "%s", problem.Reason)
 	}
+}
+
+func (t *statusText) addEpoch(status client.Status) {
+	text, state := fmt.Sprint(status.Epoch), status.Configuration
+	if state.Stage != "" && state.Stage != model.StageStable.GetName() {
+		text += "; a change is in progress: " + state.Stage
+	}
+	if state.IsFetching {
+		text += "; fetching a newer configuration"
+	}
+	if state.ClusterFile != "" && state.ClusterFile != client.ClusterFileCurrent {
+		text += fmt.Sprintf("; the stored configuration replaces the %s cluster file", state.ClusterFile)
+	}
+	t.addLine("Epoch", "%s", text)
 }
 
 func (t *statusText) addUsage(usage client.Usage) {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -20,8 +21,9 @@ func (s *service) getCluster(request *http.Request) (client.Cluster, error) {
 }
 
 func (s *service) convertCluster(status model.Status) client.Cluster {
-	cluster := &s.backend.GetConfiguration().Cluster
-	size := cluster.GetSize()
+	configuration := s.backend.GetConfiguration()
+	cluster := &configuration.Cluster
+	size := cluster.CountMembers()
 	return client.Cluster{
 		ID:                   int(status.ID),
 		Slot:                 int64(status.Slot),
@@ -36,14 +38,19 @@ func (s *service) convertCluster(status model.Status) client.Cluster {
 			GossipCalls:          bounds.GetGossipCalls(size, cluster.Depth),
 			GossipDatagrams:      bounds.GetGossipDatagrams(size, cluster.Depth),
 		},
-		Controllers: s.listControllers(status),
+		Controllers: s.listControllers(configuration, status),
 	}
 }
 
-func (s *service) listControllers(status model.Status) []client.Controller {
-	controllers := make([]client.Controller, s.backend.GetConfiguration().Cluster.GetSize())
-	for id, zone := range s.backend.GetConfiguration().Cluster.Zones {
-		controllers[id] = client.Controller{ID: id, Name: s.backend.GetConfiguration().GetName(model.NodeID(id)), Zone: s.getZoneName(zone), State: client.ControllerListed, Roles: []string{}}
+// listControllers ignores each ID in status that is no member. A roster or a datagram can be from another epoch than configuration.
+func (s *service) listControllers(configuration *backend.Configuration, status model.Status) []client.Controller {
+	cluster := &configuration.Cluster
+	controllers := make([]client.Controller, cluster.GetSize())
+	for id, zone := range cluster.Zones {
+		controllers[id] = client.Controller{ID: id, Name: configuration.GetName(model.NodeID(id)), Zone: getZoneName(configuration, zone), State: client.ControllerListed, Roles: []string{}}
+	}
+	for _, ids := range []*[]model.NodeID{&status.Weak, &status.Unlisted, &status.Coordinators} {
+		*ids = slices.DeleteFunc(slices.Clone(*ids), func(id model.NodeID) bool { return !cluster.IsMember(id) })
 	}
 	for _, id := range status.Weak {
 		controllers[id].State = client.ControllerWeak
@@ -51,13 +58,15 @@ func (s *service) listControllers(status model.Status) []client.Controller {
 	for _, id := range status.Unlisted {
 		controllers[id].State = client.ControllerUnlisted
 	}
+	for _, id := range cluster.Removed {
+		controllers[id].State = client.ControllerRemoved
+	}
 	for _, problem := range status.PeerProblems {
-		// A datagram from another configuration can name an ID outside this cluster.
-		if int(problem.ID) < len(controllers) {
+		if cluster.IsMember(problem.ID) {
 			controllers[problem.ID].Problem = problem.Reason
 		}
 	}
-	for _, duty := range s.listDuties(status) {
+	for _, duty := range s.listDuties(configuration, status) {
 		if roles := &controllers[duty.ID].Roles; !slices.Contains(*roles, string(duty.Role)) {
 			*roles = append(*roles, string(duty.Role))
 		}
@@ -65,18 +74,18 @@ func (s *service) listControllers(status model.Status) []client.Controller {
 	return controllers
 }
 
-func (s *service) getZoneName(zone int) string {
-	if names := s.backend.GetConfiguration().ZoneNames; zone < len(names) {
-		return names[zone]
+func getZoneName(configuration *backend.Configuration, zone int) string {
+	if zone < len(configuration.ZoneNames) {
+		return configuration.ZoneNames[zone]
 	}
 	return strconv.Itoa(zone)
 }
 
 // listDuties takes the coordinators from status, because the newest roster is not always the one that chose them.
-func (s *service) listDuties(status model.Status) []model.Duty {
+func (s *service) listDuties(configuration *backend.Configuration, status model.Status) []model.Duty {
 	s.topologyMutex.Lock()
 	defer s.topologyMutex.Unlock()
-	if configuration := s.backend.GetConfiguration(); configuration != s.topologyConfiguration {
+	if configuration != s.topologyConfiguration {
 		s.topology, s.topologyConfiguration = overlay.NewTopology(configuration.Cluster), configuration
 	}
 	var duties []model.Duty

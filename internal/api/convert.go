@@ -12,9 +12,11 @@ import (
 
 func (s *service) convertRecord(record model.SlotRecord) client.Slot {
 	counts := record.Counts
+	configuration, epoch := s.backend.GetConfiguration().GetSlotConfiguration(record.Slot)
 	slot := client.Slot{
 		Slot:       int64(record.Slot),
 		StartTime:  getStartTime(record.Slot),
+		Epoch:      int64(epoch),
 		State:      client.StateRefused,
 		Round:      int(record.Round),
 		KnownDepth: int(record.KnownDepth),
@@ -32,7 +34,7 @@ func (s *service) convertRecord(record model.SlotRecord) client.Slot {
 	if record.Present {
 		slot.State = client.StateDecided
 		slot.SetpointKilowatts = new(int64(record.Kilowatts))
-		slot.Proposer, slot.ProposerName = new(int(record.Proposer)), s.backend.GetConfiguration().GetName(record.Proposer)
+		slot.Proposer, slot.ProposerName = new(int(record.Proposer)), configuration.GetName(record.Proposer)
 	}
 	return slot
 }
@@ -80,6 +82,7 @@ func convertEvent(configuration *backend.Configuration, id string, event *model.
 	case client.EventKnown:
 		reply.Depth, reply.Excluded = int(event.Depth), convertIDs(event.Excluded)
 	case client.EventApplied:
+		configuration = configuration.GetOutputConfiguration(model.Actuation{Slot: event.Slot, Epoch: event.Epoch})
 		reply.SetpointKilowatts = new(int64(shedding.GetEquipmentKilowatts(&configuration.Cluster, event.Decision.OutputKilowatts)))
 		if configuration.Cluster.Policy.IsShadow {
 			reply.IntendedKilowatts = new(int64(event.Decision.OutputKilowatts))

@@ -37,11 +37,14 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		Weak:                     convertIDs(status.Weak),
 		CountedOut:               convertIDs(countedOut),
 		CountedOutLoadKilowatts:  sumSheddableLoad(&configuration.Cluster, countedOut),
-		CountedOutShareKilowatts: sumShares(&configuration.Cluster, countedOut, status.Output.Kilowatts),
+		CountedOutShareKilowatts: sumShares(&configuration.GetOutputConfiguration(status.Output).Cluster, countedOut, status.Output.Kilowatts),
 		PeerProblems:             []client.PeerProblem{},
 		Counters:                 client.Counters(status.Counters),
 		Host:                     convertHost(status.Host),
 		Usage:                    convertUsage(status.Host.Usage),
+		Configuration: client.ConfigurationStatus{
+			Stage: status.Configuration.Stage.GetName(), IsFetching: status.Configuration.IsFetching, IsRemoved: status.Configuration.IsRemoved, ClusterFile: configuration.FileState,
+		},
 	}
 	for _, role := range status.Roles {
 		reply.Roles = append(reply.Roles, string(role))
@@ -76,8 +79,8 @@ func convertOutput(configuration *backend.Configuration, actuation model.Actuati
 	}
 	reply.SetpointKilowatts, reply.IntendedKilowatts = new(int64(output.EquipmentKilowatts)), new(int64(output.Kilowatts))
 	reply.AgeMilliseconds = new(int64(max(currentSlot-output.Slot, 0)) * model.SlotDuration.Milliseconds())
-	if share, hasShare := shedding.GetShare(&configuration.Cluster, configuration.ID, output.Kilowatts); hasShare {
-		reply.ShareKilowatts, reply.IntendedShareKilowatts = new(int64(output.ShareKilowatts)), new(int64(share))
+	if output.HasShare {
+		reply.ShareKilowatts, reply.IntendedShareKilowatts = new(int64(output.ShareKilowatts)), new(int64(output.IntendedShareKilowatts))
 	}
 	return reply
 }

@@ -77,6 +77,13 @@ func (s *service) newHandler() http.Handler {
 	mux.Handle("/v1/history", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getHistory)))
 	mux.Handle("/v1/audit", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listAuditEntries)))
 	mux.Handle("/v1/cluster", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getCluster)))
+	mux.Handle("/v1/epochs", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listEpochs)))
+	configuration := s.newLaneRoute(readLane, jsonreply.NewHandler(s.getConfiguration))
+	configuration[http.MethodPut] = s.requireRole(tokens.RoleAdmin, func(writer http.ResponseWriter, request *http.Request) {
+		admission.EnterLane(request, readLane)
+		jsonreply.NewHandler(s.applyConfiguration)(writer, request)
+	})
+	mux.Handle(configurationPath, configuration)
 	mux.Handle("/dashboard/snapshot", s.newLaneRoute(readLane, page))
 	mux.Handle("/{$}", s.newLaneRoute(readLane, page))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/config"
 )
 
 // Options configures the HTTP server.
@@ -23,6 +24,8 @@ type Options struct {
 	TLSCertificateFile, TLSKeyFile string
 	// TokenFile has the format of package tokens and must be private.
 	TokenFile string
+	// HostSettings, unless zero, replaces the defaults in the cluster files that the API returns.
+	HostSettings config.HostSettings
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -75,7 +78,7 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 		// Any remote host can cause a handshake error, so these must not fill the log.
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}}
-	admission.ConfigureServer(server.httpServer, maxBodyBytes)
+	admission.ConfigureServer(server.httpServer, handlers.prepareBody)
 	go func() {
 		if err := server.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			options.Logger.Error("API server stopped", "address", options.Address, "error", err)

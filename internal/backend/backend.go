@@ -39,20 +39,9 @@ type Backend interface {
 	// When ctx ends, the controller stops offering the command. An error can also wrap model.ErrCommandExpired,
 	// model.ErrCommandSuperseded, ErrOutcomeUnknown or ErrOrderNotApplied.
 	ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error)
-}
 
-// Configuration is one controller's view of a configuration. It is immutable.
-type Configuration struct {
-	ID      model.NodeID
-	Cluster model.Cluster
-	// Names is indexed by controller ID, and ZoneNames by zone index. Either can be nil.
-	Names, ZoneNames []string
-}
-
-// GetName returns "" for a controller that has no name or is not a member.
-func (c *Configuration) GetName(id model.NodeID) string {
-	if int(id) < len(c.Names) {
-		return c.Names[id]
-	}
-	return ""
+	// CheckConfiguration returns the error with which ApplyConfiguration would refuse change now.
+	CheckConfiguration(ctx context.Context, change *model.ConfigurationChange) error
+	// ApplyConfiguration returns nil once change is in force. It waits for the outcome even after ctx has ended. Its errors are those of ExecuteCommand.
+	ApplyConfiguration(ctx context.Context, change *model.ConfigurationChange, source model.Source) error
 }

@@ -45,13 +45,13 @@ func (h *Hub) TrackCommand(commandID uint64) PendingCommand {
 }
 
 // WaitForDecision returns the slot whose decision reflects the command, or why the
-// command failed. If neither is known within CommandTimeout, the error wraps ErrOutcomeUnknown.
-func (p PendingCommand) WaitForDecision() (model.Slot, error) {
+// command failed. If neither is known within timeout, the error wraps ErrOutcomeUnknown.
+func (p PendingCommand) WaitForDecision(timeout time.Duration) (model.Slot, error) {
 	defer p.stop()
 	select {
 	case result := <-p.done:
 		return result.slot, result.err
-	case <-time.After(CommandTimeout):
-		return 0, fmt.Errorf("%w: no decision reflects the command after %v; check the status", ErrOutcomeUnknown, CommandTimeout)
+	case <-time.After(timeout):
+		return 0, fmt.Errorf("%w: no decision reflects the command after %v; check the status", ErrOutcomeUnknown, timeout)
 	}
 }

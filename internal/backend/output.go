@@ -19,6 +19,8 @@ type Output struct {
 	At time.Duration
 	// EquipmentKilowatts is the output that equipment sees, and ShareKilowatts this site's part of it. Both are 0 if IsShadow.
 	EquipmentKilowatts, ShareKilowatts uint32
+	// IntendedShareKilowatts is the share of the decided output. It differs from ShareKilowatts only in shadow mode.
+	IntendedShareKilowatts uint32
 	// HasShare is false if the configuration lists no sheddable load.
 	HasShare bool
 	IsShadow bool
@@ -26,9 +28,11 @@ type Output struct {
 
 // NewOutput derives the values that equipment sees from actuation. at is a Unix time.
 func (c *Configuration) NewOutput(actuation model.Actuation, at time.Duration) Output {
-	output := Output{Actuation: actuation, At: at, IsShadow: c.Cluster.Policy.IsShadow}
-	output.EquipmentKilowatts = shedding.GetEquipmentKilowatts(&c.Cluster, actuation.Kilowatts)
-	output.ShareKilowatts, output.HasShare = shedding.GetShare(&c.Cluster, c.ID, output.EquipmentKilowatts)
+	cluster := &c.GetOutputConfiguration(actuation).Cluster
+	output := Output{Actuation: actuation, At: at, IsShadow: cluster.Policy.IsShadow}
+	output.EquipmentKilowatts = shedding.GetEquipmentKilowatts(cluster, actuation.Kilowatts)
+	output.IntendedShareKilowatts, output.HasShare = shedding.GetShare(cluster, c.ID, actuation.Kilowatts)
+	output.ShareKilowatts = shedding.GetEquipmentKilowatts(cluster, output.IntendedShareKilowatts)
 	return output
 }
 

@@ -14,22 +14,28 @@ import (
 	"github.com/mistral-grid/gridpact/internal/strictyaml"
 )
 
-const maxClusterFileBytes = 8 << 20
+// MaxClusterFileBytes is the size of the largest cluster file.
+const MaxClusterFileBytes = 8 << 20
 
 // ErrUnloadable is the error for a configuration whose cluster file Load would refuse.
 var ErrUnloadable = errors.New("a controller could not load the cluster file")
 
-// Load reads and validates a cluster file.
-func Load(path string) (*Config, error) {
-	content, err := inputfile.Read(path, maxClusterFileBytes)
+// Load reads and validates a cluster file that determines its committee.
+func Load(path string) (*Config, error) { return loadClusterFile(path, parseClusterFile) }
+
+// LoadEdited is Load for a file that can have an OpenCommittee.
+func LoadEdited(path string) (*Config, error) { return loadClusterFile(path, ParseEdited) }
+
+func loadClusterFile(path string, parse func([]byte) (*Config, error)) (*Config, error) {
+	content, err := inputfile.Read(path, MaxClusterFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	config, err := parseClusterFile(content)
+	config, err := parse(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, file := range []*string{&config.KeyFile, &config.API.TLSCertificateFile, &config.API.TLSKeyFile, &config.API.TokenFile} {
+	for _, file := range config.listPaths() {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
@@ -37,7 +43,37 @@ func Load(path string) (*Config, error) {
 	return config, nil
 }
 
+func (c *Config) listPaths() []*string {
+	return []*string{&c.KeyFile, &c.API.TLSCertificateFile, &c.API.TLSKeyFile, &c.API.TokenFile}
+}
+
+// HostSettings holds the keys of a cluster file that are no part of an epoch.
+type HostSettings struct {
+	KeyFile string
+	API     API
+}
+
+// GetHostSettings returns those of the cluster file at path, with the paths inside its directory relative again.
+func (c *Config) GetHostSettings(path string) HostSettings {
+	settings := *c
+	for _, file := range settings.listPaths() {
+		if relative, err := filepath.Rel(filepath.Dir(path), *file); *file != "" && err == nil && (filepath.IsLocal(relative) || !filepath.IsAbs(*file)) {
+			*file = relative
+		}
+	}
+	return HostSettings{settings.KeyFile, settings.API}
+}
+
 func parseClusterFile(content []byte) (*Config, error) {
+	config, err := ParseEdited(content)
+	if err == nil && config.GetCommitteeProblem() != "" {
+		return nil, errors.New(config.GetCommitteeProblem())
+	}
+	return config, err
+}
+
+// ParseEdited is LoadEdited for the content of a file. It leaves the paths as they are.
+func ParseEdited(content []byte) (*Config, error) {
 	parsed := newDefaultDocument()
 	err := strictyaml.Decode(content, &parsed)
 	switch {
@@ -58,7 +94,7 @@ func FormatClusterFile(config *Config) ([]byte, error) {
 	if err := root.Encode(newDocument(config)); err != nil {
 		return nil, err
 	}
-	root.HeadComment = "gridpact cluster file. Every controller needs the same copy."
+	root.HeadComment = "gridpact cluster file. Once the cluster has run, an edit takes effect through `gridpact config apply`."
 	// Each link class and each controller takes one line.
 	for _, value := range root.Content {
 		for _, entry := range value.Content {
@@ -74,11 +110,8 @@ func FormatClusterFile(config *Config) ([]byte, error) {
 		return nil, err
 	}
 	// Long names can take a valid configuration beyond the limits of a file.
-	if content.Len() > maxClusterFileBytes {
-		return nil, fmt.Errorf("%w: size=%d bytes, expected at most %d", ErrUnloadable, content.Len(), maxClusterFileBytes)
-	}
-	if _, err := parseClusterFile(content.Bytes()); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnloadable, err)
+	if content.Len() > MaxClusterFileBytes {
+		return nil, fmt.Errorf("%w: size=%d bytes, expected at most %d", ErrUnloadable, content.Len(), MaxClusterFileBytes)
 	}
 	return content.Bytes(), nil
 }
@@ -90,9 +123,14 @@ func WriteDirectory(directory string, config *Config) (string, error) {
 	if err := config.Validate(); err != nil {
 		return "", err
 	}
-	content, err := FormatClusterFile(config)
+	initial := *config
+	initial.InitialControllerCount = len(config.Controllers)
+	content, err := FormatClusterFile(&initial)
 	if err != nil {
 		return "", err
+	}
+	if _, err := parseClusterFile(content); err != nil {
+		return "", fmt.Errorf("%w: %w", ErrUnloadable, err)
 	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return "", err

@@ -192,7 +192,7 @@ func TestBadClusterFileIsNamed(t *testing.T) {
 		{", zone: south", "", "controllers[1].zone is required"},
 		{"controllers:", "---\ncontrollers:", "more than one YAML document"},
 		{minimalClusterFile, "", "empty"},
-		{"test", strings.Repeat("x", maxClusterFileBytes), "exceeds the limit"},
+		{"test", strings.Repeat("x", MaxClusterFileBytes), "exceeds the limit"},
 		{"test", strings.Repeat("[", 100_000), "depth"},
 	} {
 		t.Run(test.expected, func(t *testing.T) {
@@ -233,7 +233,7 @@ func BenchmarkLoadThousandControllers(b *testing.B) {
 				_, err := Load(path)
 				testutil.RequireNoError(b, err)
 			}
-			b.ReportMetric(float64(len(Encode(config))), "encoded-bytes")
+			b.ReportMetric(float64(len(Encode(config).Attachment)), "attachment-bytes")
 		})
 	}
 }

@@ -24,7 +24,7 @@ const DefaultBasePort = 12000
 // LoopbackHost is the address of every controller of a loopback cluster.
 var LoopbackHost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
-// Controller is one member of the cluster. Its ID is its index in Config.Controllers.
+// Controller is one site. Its ID is its index in Config.Controllers. A removed one can lack the name and the address.
 type Controller struct {
 	Name string
 	// Address is the UDP address. The API listens on the TCP port of the same number.
@@ -42,12 +42,19 @@ type API struct {
 // Config is the content of a cluster file. Load resolves its paths against the file's directory.
 type Config struct {
 	// ClusterID ties data directories to this cluster. It never changes.
-	ClusterID   string
-	Cluster     model.Cluster
-	Controllers []Controller
+	ClusterID string
+	// Epoch is the epoch from which the file was printed, or 0 for a file that stems from init.
+	Epoch uint32
+	// InitialControllerCount is the size of the cluster at init, or 0 if the file does not state it.
+	InitialControllerCount int
+	ProtocolVersion        int
+	Cluster                model.Cluster
+	Controllers            []Controller
 	// LinkClasses names links other than Cluster.Link. A link without a name gets one when it is written.
 	LinkClasses []LinkClass
-	// KeyFile and API are settings of one host. All other fields must be equal on all controllers.
+	// OpenCommittee is nil unless Cluster.Committee is a default that the file does not state.
+	OpenCommittee *OpenCommittee
+	// KeyFile and API are settings of one host, and no part of an epoch.
 	KeyFile string
 	API     API
 }
@@ -57,11 +64,12 @@ func New(controllers []Controller, maxFaults int) *Config {
 	cluster := model.NewCluster(len(controllers), maxFaults, 1)
 	_, cluster.Zones = indexZones(controllers)
 	return &Config{
-		ClusterID:   rand.Text(),
-		Cluster:     cluster,
-		Controllers: controllers,
-		KeyFile:     KeyFileName,
-		API:         API{ListenHost: LoopbackHost},
+		ClusterID:       rand.Text(),
+		ProtocolVersion: 1,
+		Cluster:         cluster,
+		Controllers:     controllers,
+		KeyFile:         KeyFileName,
+		API:             API{ListenHost: LoopbackHost},
 	}
 }
 
@@ -127,13 +135,16 @@ func (c *Config) Validate() error {
 	if len(c.Controllers) != c.Cluster.GetSize() {
 		return fmt.Errorf("controllers has %d entries, expected %d", len(c.Controllers), c.Cluster.GetSize())
 	}
+	if c.ProtocolVersion < 1 {
+		return fmt.Errorf("protocol_version=%d, expected at least 1", c.ProtocolVersion)
+	}
 	if c.KeyFile == "" {
 		return fmt.Errorf("key_file is empty, expected a path such as %s", KeyFileName)
 	}
 	if (c.API.TLSCertificateFile == "") != (c.API.TLSKeyFile == "") {
 		return fmt.Errorf("api.tls_certificate_file=%q and api.tls_key_file=%q, expected both or neither", c.API.TLSCertificateFile, c.API.TLSKeyFile)
 	}
-	return validateControllers(c.Controllers, func(id int) string { return fmt.Sprintf("controllers[%d]", id) })
+	return validateControllers(c.Controllers, c.Cluster.ListMembers(), func(id model.NodeID) string { return fmt.Sprintf("controllers[%d]", id) })
 }
 
 // ListNames returns the controller names by ID, and the zone names by zone index.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 const maxLabelBytes = 128
@@ -39,12 +41,13 @@ func (c Controller) validate() error {
 	return validateLabel("zone", c.Zone)
 }
 
-// validateControllers checks each controller and the uniqueness of names and
+// validateControllers checks each of members, and the uniqueness of names and
 // addresses. formatLocation names the source of a controller in errors.
-func validateControllers(controllers []Controller, formatLocation func(id int) string) error {
-	idsByName := make(map[string]int, len(controllers))
-	idsByAddress := make(map[netip.AddrPort]int, len(controllers))
-	for id, controller := range controllers {
+func validateControllers(controllers []Controller, members []model.NodeID, formatLocation func(id model.NodeID) string) error {
+	idsByName := make(map[string]model.NodeID, len(controllers))
+	idsByAddress := make(map[netip.AddrPort]model.NodeID, len(controllers))
+	for _, id := range members {
+		controller := controllers[id]
 		if err := controller.validate(); err != nil {
 			return fmt.Errorf("%s: %w", formatLocation(id), err)
 		}
@@ -55,10 +58,10 @@ func validateControllers(controllers []Controller, formatLocation func(id int) s
 		if earlier, found := idsByAddress[controller.Address]; found {
 			return fmt.Errorf("%s: address=%s duplicates %s", formatLocation(id), controller.Address, formatLocation(earlier))
 		}
-		host, firstHost := controller.Address.Addr(), controllers[0].Address.Addr()
+		host, firstHost := controller.Address.Addr(), controllers[members[0]].Address.Addr()
 		if host.Is4() != firstHost.Is4() || host.IsLoopback() != firstHost.IsLoopback() {
 			return fmt.Errorf("%s: address=%s cannot exchange datagrams with %s of %s: expected one IP version, and loopback for all or none",
-				formatLocation(id), controller.Address, firstHost, formatLocation(0))
+				formatLocation(id), controller.Address, firstHost, formatLocation(members[0]))
 		}
 		idsByName[name], idsByAddress[controller.Address] = id, id
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -8,34 +9,55 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// Change is one difference between two configurations, in the terms of the cluster file.
-type Change struct {
-	// Key is a path such as "policy.shadow" or "controllers[4].zone".
-	Key string `json:"key"`
-	// Old is empty for an addition, and New for a removal.
-	Old string `json:"old,omitempty"`
-	New string `json:"new,omitempty"`
-}
+// Change is one difference between two configurations.
+type Change = client.ConfigurationChange
 
-func (c Change) String() string {
-	switch {
-	case c.Old == "":
-		return fmt.Sprintf("%s: added %s", c.Key, c.New)
-	case c.New == "":
-		return fmt.Sprintf("%s: removed %s", c.Key, c.Old)
-	}
-	return fmt.Sprintf("%s: %s -> %s", c.Key, c.Old, c.New)
-}
+// CommitteeKey is the Key of a Change that adds or removes one acceptor.
+const CommitteeKey = "committee"
 
-// Diff lists the changes from one valid configuration to another, in the order of the
-// file. It is empty if and only if Encode gives equal bytes, so it ignores KeyFile and API.
+// Diff lists the changes from one valid configuration to another: parameters, controllers, and then
+// acceptors. It ignores what is no part of an epoch, and the order of the committee.
 func Diff(before, after *Config) []Change {
 	old, updated := newDocument(before), newDocument(after)
-	updated.KeyFile, updated.API = old.KeyFile, old.API
-	return appendChanges(nil, "", reflect.ValueOf(old), reflect.ValueOf(updated))
+	oldEntries, updatedEntries := old.indexMembers(), updated.indexMembers()
+	leaving, joining := subtractIDs(old.Committee, updated.Committee), subtractIDs(updated.Committee, old.Committee)
+	for _, parameters := range []*document{&old, &updated} {
+		parameters.Epoch, parameters.InitialControllerCount, parameters.KeyFile, parameters.API = 0, 0, "", apiDocument{}
+		parameters.Controllers, parameters.Committee = nil, nil
+	}
+	changes := appendChanges([]Change{}, "", reflect.ValueOf(old), reflect.ValueOf(updated))
+	for id := range max(len(before.Controllers), len(after.Controllers)) {
+		oldEntry, updatedEntry := oldEntries[id], updatedEntries[id]
+		if reflect.DeepEqual(oldEntry, updatedEntry) {
+			continue
+		}
+		for _, change := range appendChanges(nil, fmt.Sprintf("controllers[%d]", id), reflect.ValueOf(oldEntry).Elem(), reflect.ValueOf(updatedEntry).Elem()) {
+			change.Site = cmp.Or(updatedEntry, oldEntry).Name
+			changes = append(changes, change)
+		}
+	}
+	for _, id := range leaving {
+		changes = append(changes, Change{Key: CommitteeKey, Site: before.Controllers[id].Name, Old: fmt.Sprint(id)})
+	}
+	for _, id := range joining {
+		changes = append(changes, Change{Key: CommitteeKey, Site: after.Controllers[id].Name, New: fmt.Sprint(id)})
+	}
+	return changes
+}
+
+// indexMembers returns the entries that are not removed, by ID.
+func (d *document) indexMembers() map[int]*controllerDocument {
+	entries := make(map[int]*controllerDocument, len(d.Controllers))
+	for index, entry := range d.Controllers {
+		if !entry.IsRemoved {
+			entries[entry.ID] = &d.Controllers[index]
+		}
+	}
+	return entries
 }
 
 func getKey(field reflect.StructField) string {
@@ -53,7 +75,7 @@ func formatValue(value reflect.Value) string {
 	case reflect.Struct:
 		var entries []string
 		for field, fieldValue := range value.Fields() {
-			if text := formatValue(fieldValue); text != "" {
+			if text := formatValue(fieldValue); text != "" && fieldValue.Kind() != reflect.Bool {
 				entries = append(entries, getKey(field)+": "+text)
 			}
 		}
@@ -63,25 +85,18 @@ func formatValue(value reflect.Value) string {
 	}
 }
 
-func getElement(list reflect.Value, index int) reflect.Value {
-	if index >= list.Len() {
-		return reflect.Value{}
-	}
-	return list.Index(index)
-}
-
 // appendChanges compares two parts of a document. Either can be the zero Value, for an absent entry.
 func appendChanges(changes []Change, key string, old, updated reflect.Value) []Change {
 	switch kind := old.Kind(); {
-	case kind != updated.Kind() || kind != reflect.Struct && kind != reflect.Map && kind != reflect.Slice:
-		if change := (Change{key, formatValue(old), formatValue(updated)}); change.Old != change.New {
+	case kind != updated.Kind() || kind != reflect.Struct && kind != reflect.Map:
+		if change := (Change{Key: key, Old: formatValue(old), New: formatValue(updated)}); change.Old != change.New {
 			changes = append(changes, change)
 		}
 	case kind == reflect.Struct:
 		for field, value := range old.Fields() {
 			changes = appendChanges(changes, strings.TrimPrefix(key+"."+getKey(field), "."), value, updated.FieldByIndex(field.Index))
 		}
-	case kind == reflect.Map:
+	default:
 		names := map[string]reflect.Value{}
 		for _, name := range append(old.MapKeys(), updated.MapKeys()...) {
 			names[name.String()] = name
@@ -89,32 +104,13 @@ func appendChanges(changes []Change, key string, old, updated reflect.Value) []C
 		for _, name := range slices.Sorted(maps.Keys(names)) {
 			changes = appendChanges(changes, key+"."+name, old.MapIndex(names[name]), updated.MapIndex(names[name]))
 		}
-	case old.Type() == reflect.TypeFor[[]model.NodeID]():
-		changes = appendCommitteeChanges(changes, key, old.Interface().([]model.NodeID), updated.Interface().([]model.NodeID))
-	default:
-		for index := range max(old.Len(), updated.Len()) {
-			changes = appendChanges(changes, fmt.Sprintf("%s[%d]", key, index), getElement(old, index), getElement(updated, index))
-		}
 	}
 	return changes
 }
 
-// appendCommitteeChanges names the acceptors that leave and join. Only if there are none does it show a change of their order.
-func appendCommitteeChanges(changes []Change, key string, old, updated []model.NodeID) []Change {
-	listMissing := func(ids, others []model.NodeID) []model.NodeID {
-		return slices.DeleteFunc(slices.Sorted(slices.Values(ids)), func(id model.NodeID) bool { return slices.Contains(others, id) })
-	}
-	removed, added := listMissing(old, updated), listMissing(updated, old)
-	if len(removed) > 0 {
-		changes = append(changes, Change{Key: key, Old: formatIDs(removed)})
-	}
-	if len(added) > 0 {
-		changes = append(changes, Change{Key: key, New: formatIDs(added)})
-	}
-	if len(removed)+len(added) == 0 && !slices.Equal(old, updated) {
-		changes = append(changes, Change{key, formatIDs(old), formatIDs(updated)})
-	}
-	return changes
+// subtractIDs returns those of ids that are not among others, in ascending order.
+func subtractIDs(ids, others []model.NodeID) []model.NodeID {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(ids)), func(id model.NodeID) bool { return slices.Contains(others, id) })
 }
 
 // formatIDs returns a YAML list.

@@ -13,25 +13,29 @@ import (
 )
 
 // Version 2 added the link classes, overhead_bytes, trunk_kbit_s, the committee, the policy and the keys of a controller after its zone.
-const clusterFileVersion = 2
+// Version 3 added epoch, initial_controller_count, protocol_version and removed controllers, which an edited file of version 2 may use too.
+const clusterFileVersion = 3
 
 // document is the YAML form of Config. A pointer marks a key without a fixed default.
 type document struct {
-	Version              int                     `yaml:"version" required:"true"`
-	ClusterID            string                  `yaml:"cluster_id" required:"true"`
-	MaxFaults            int                     `yaml:"max_faults" required:"true"`
-	Depth                int                     `yaml:"depth"`
-	MaxExcluded          *int                    `yaml:"max_excluded"`
-	MaxSetpointKilowatts *uint32                 `yaml:"max_setpoint_kw"`
-	RetentionSlots       int64                   `yaml:"retention_slots"`
-	KeyFile              string                  `yaml:"key_file"`
-	API                  apiDocument             `yaml:"api"`
-	Policy               policyDocument          `yaml:"policy"`
-	Link                 linkDocument            `yaml:"link"`
-	LinkClasses          map[string]linkDocument `yaml:"link_classes,omitempty"`
-	TrunkKbitPerSecond   float64                 `yaml:"trunk_kbit_s"`
-	Committee            []model.NodeID          `yaml:"committee,flow"`
-	Controllers          []controllerDocument    `yaml:"controllers" required:"true"`
+	Version                int                     `yaml:"version" required:"true"`
+	ClusterID              string                  `yaml:"cluster_id" required:"true"`
+	Epoch                  uint32                  `yaml:"epoch,omitempty"`
+	InitialControllerCount uint16                  `yaml:"initial_controller_count,omitempty"`
+	ProtocolVersion        int                     `yaml:"protocol_version"`
+	MaxFaults              int                     `yaml:"max_faults" required:"true"`
+	Depth                  int                     `yaml:"depth"`
+	MaxExcluded            *int                    `yaml:"max_excluded"`
+	MaxSetpointKilowatts   *uint32                 `yaml:"max_setpoint_kw"`
+	RetentionSlots         int64                   `yaml:"retention_slots"`
+	KeyFile                string                  `yaml:"key_file"`
+	API                    apiDocument             `yaml:"api"`
+	Policy                 policyDocument          `yaml:"policy"`
+	Link                   linkDocument            `yaml:"link"`
+	LinkClasses            map[string]linkDocument `yaml:"link_classes,omitempty"`
+	TrunkKbitPerSecond     float64                 `yaml:"trunk_kbit_s"`
+	Committee              []model.NodeID          `yaml:"committee,flow"`
+	Controllers            []controllerDocument    `yaml:"controllers" required:"true"`
 
 	// The keys of removed switches are accepted without effect.
 	IgnoredCoordinatorCount int  `yaml:"first_round_coordinators,omitempty"`
@@ -62,12 +66,13 @@ type controllerDocument struct {
 	LinkClass          string  `yaml:"link,omitempty"`
 	SheddableKilowatts *uint32 `yaml:"sheddable_kw,omitempty"`
 	ProposalCap        *uint32 `yaml:"proposal_cap_kw,omitempty"`
+	IsRemoved          bool    `yaml:"removed,omitempty"`
 }
 
 func newDefaultDocument() document {
 	defaults := New(nil, 0)
 	return document{
-		Depth: defaults.Cluster.Depth, RetentionSlots: defaults.Cluster.RetentionSlots,
+		ProtocolVersion: defaults.ProtocolVersion, Depth: defaults.Cluster.Depth, RetentionSlots: defaults.Cluster.RetentionSlots,
 		KeyFile: defaults.KeyFile, API: apiDocument{ListenHost: defaults.API.ListenHost.String()},
 	}
 }
@@ -75,15 +80,18 @@ func newDefaultDocument() document {
 func newDocument(config *Config) document {
 	cluster, policy := &config.Cluster, &config.Cluster.Policy
 	result := document{
-		Version:              clusterFileVersion,
-		ClusterID:            config.ClusterID,
-		MaxFaults:            cluster.MaxFaults,
-		Depth:                cluster.Depth,
-		MaxExcluded:          &cluster.MaxExcluded,
-		MaxSetpointKilowatts: &cluster.MaxSetpointKilowatts,
-		RetentionSlots:       cluster.RetentionSlots,
-		KeyFile:              config.KeyFile,
-		API:                  apiDocument{config.API.ListenHost.String(), config.API.TLSCertificateFile, config.API.TLSKeyFile, config.API.TokenFile},
+		Version:                clusterFileVersion,
+		ClusterID:              config.ClusterID,
+		Epoch:                  config.Epoch,
+		InitialControllerCount: uint16(config.InitialControllerCount),
+		ProtocolVersion:        config.ProtocolVersion,
+		MaxFaults:              cluster.MaxFaults,
+		Depth:                  cluster.Depth,
+		MaxExcluded:            &cluster.MaxExcluded,
+		MaxSetpointKilowatts:   &cluster.MaxSetpointKilowatts,
+		RetentionSlots:         cluster.RetentionSlots,
+		KeyFile:                config.KeyFile,
+		API:                    apiDocument{config.API.ListenHost.String(), config.API.TLSCertificateFile, config.API.TLSKeyFile, config.API.TokenFile},
 		Policy: policyDocument{
 			max(policy.ConfirmationCount, 1), timeutil.ConvertToMilliseconds(policy.MinHold), policy.RestoreStepKilowatts,
 			timeutil.ConvertToMilliseconds(policy.RestoreInterval), policy.RestoresOnlyOnRelease, policy.IsShadow,
@@ -99,6 +107,12 @@ func newDocument(config *Config) document {
 	}
 	for id, controller := range config.Controllers {
 		entry := controllerDocument{ID: id, Name: controller.Name, Address: controller.Address.String(), Zone: controller.Zone}
+		if entry.IsRemoved = !cluster.IsMember(model.NodeID(id)); entry.IsRemoved {
+			if controller.Name != "" {
+				result.Controllers = append(result.Controllers, entry)
+			}
+			continue
+		}
 		if classNumbers[id] > 0 {
 			entry.LinkClass = classes[classNumbers[id]-1].Name
 		}
@@ -126,19 +140,40 @@ func collectValues[Entry any](entries []Entry, fallback uint32, getValue func(En
 	return values
 }
 
-func (d *document) buildControllers() ([]Controller, error) {
-	controllers := make([]Controller, len(d.Controllers))
+// expandRemoved inserts a removed entry for each skipped ID, and drops the link and the loads of every removed entry.
+func (d *document) expandRemoved() error {
+	entries := make([]controllerDocument, 0, len(d.Controllers))
 	for index, entry := range d.Controllers {
-		if entry.ID != index {
-			return nil, fmt.Errorf("controllers[%d]: id=%d, expected %d: ids ascend from 0", index, entry.ID, index)
+		if entry.ID < len(entries) || entry.ID >= model.MaxControllers {
+			return fmt.Errorf("controllers[%d]: id=%d, expected %d to %d: ids ascend from 0", index, entry.ID, len(entries), model.MaxControllers-1)
 		}
+		for len(entries) < entry.ID {
+			entries = append(entries, controllerDocument{ID: len(entries), Zone: entry.Zone, IsRemoved: true})
+		}
+		if entry.IsRemoved {
+			entry.LinkClass, entry.SheddableKilowatts, entry.ProposalCap = "", nil, nil
+		}
+		entries = append(entries, entry)
+	}
+	d.Controllers = entries
+	return nil
+}
+
+func (d *document) buildControllers() (controllers []Controller, removed []model.NodeID, err error) {
+	if err := d.expandRemoved(); err != nil {
+		return nil, nil, err
+	}
+	controllers = make([]Controller, len(d.Controllers))
+	for index, entry := range d.Controllers {
 		address, err := parseAddress(entry.Address)
-		if err != nil {
-			return nil, fmt.Errorf("controllers[%d]: %w", index, err)
+		if entry.IsRemoved {
+			removed = append(removed, model.NodeID(index))
+		} else if err != nil {
+			return nil, nil, fmt.Errorf("controllers[%d]: %w", index, err)
 		}
 		controllers[index] = Controller{Name: entry.Name, Address: address, Zone: entry.Zone}
 	}
-	return controllers, nil
+	return controllers, removed, nil
 }
 
 func (d *document) buildPolicy() model.Policy {
@@ -199,12 +234,13 @@ func (d *document) checkVersion(cluster model.Cluster) error {
 }
 
 func (d *document) buildConfig() (*Config, error) {
-	controllers, err := d.buildControllers()
+	controllers, removed, err := d.buildControllers()
 	if err != nil {
 		return nil, err
 	}
 	config := New(controllers, d.MaxFaults)
 	cluster := &config.Cluster
+	config.Epoch, config.InitialControllerCount, config.ProtocolVersion, cluster.Removed = d.Epoch, int(d.InitialControllerCount), d.ProtocolVersion, removed
 	cluster.Depth, cluster.RetentionSlots, cluster.Committee, cluster.Policy = d.Depth, d.RetentionSlots, d.Committee, d.buildPolicy()
 	defaultMaxSetpoint, err := GetDefaultMaxSetpoint(&cluster.Policy)
 	if err != nil {
@@ -219,11 +255,14 @@ func (d *document) buildConfig() (*Config, error) {
 	if err := d.setLinks(config); err != nil {
 		return nil, err
 	}
+	config.OpenCommittee = extractOpenCommittee(cluster)
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	if err := d.checkVersion(*cluster); err != nil {
+	if err := d.checkVersion(*cluster); err != nil && len(d.Committee) > 0 {
 		return nil, err
+	} else if err != nil {
+		config.OpenCommittee.Problem = err.Error()
 	}
 	return config.Normalize(), nil
 }

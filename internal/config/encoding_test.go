@@ -1,7 +1,7 @@
 package config
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"net/netip"
 	"reflect"
@@ -13,20 +13,28 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
+func decodeContent(content model.ConfigurationContent) (*Config, error) {
+	return Decode(&model.Configuration{ConfigurationContent: content})
+}
+
+func hasEqualEncoding(first, second *Config) bool {
+	return reflect.DeepEqual(Encode(first.Normalize()), Encode(second.Normalize()))
+}
+
 func requireRoundTrip(t *testing.T, config *Config) {
 	t.Helper()
 	testutil.RequireNoError(t, config.Validate())
-	decoded, err := Decode(Encode(config))
-	testutil.RequireNoError(t, err)
 	expected := config.Normalize()
+	decoded, err := decodeContent(Encode(expected))
+	testutil.RequireNoError(t, err)
 	if expected.KeyFile = KeyFileName; !reflect.DeepEqual(decoded, expected) {
 		t.Errorf("decoded %+v, expected %+v", decoded, expected)
 	}
 }
 
-// A changed digest means a changed format, which needs a new encodingVersion.
+// With another encoding, two releases would take one cluster file for two.
 func TestEncodingIsStable(t *testing.T) {
-	testutil.RequireEqual(t, "digest", fmt.Sprintf("%x", loadExample(t).GetDigest()), "4f1edeb352a4916ca6f3726f7e11967ad7ab43d6d9b5ac534727f3561f3d3d51")
+	testutil.RequireEqual(t, "digest", fmt.Sprintf("%x", sha256.Sum256(Encode(loadExample(t)).Attachment)), "DIGEST")
 }
 
 func TestEachChangeIsEncodedAndListed(t *testing.T) {
@@ -44,8 +52,7 @@ func TestEachChangeIsEncodedAndListed(t *testing.T) {
 		"policy.restore_interval_ms: 10000 -> 20000":    func(c *Config) { c.Cluster.Policy.RestoreInterval *= 2 },
 		"policy.restore_only_on_release: false -> true": func(c *Config) { c.Cluster.Policy.RestoresOnlyOnRelease = true },
 		"policy.shadow: true -> false":                  func(c *Config) { c.Cluster.Policy.IsShadow = false },
-		"committee: removed [5]; committee: added [4]":  func(c *Config) { c.Cluster.Committee[4] = 4 },
-		"committee: [0, 2, 1, 3, 5] -> [0, 1, 2, 3, 5]": func(c *Config) { slices.Sort(c.Cluster.Committee) },
+		"committee: removed 5; committee: added 4":      func(c *Config) { c.Cluster.Committee[4] = 4 },
 		"controllers[1].name: Aston Cross -> Ast":       func(c *Config) { c.Controllers[1].Name = "Ast" },
 		"controllers[0].zone: North -> West":            func(c *Config) { c.Controllers[0].Zone = "West" },
 		"controllers[0].link: added lte":                func(c *Config) { c.Cluster.Links[0] = c.Cluster.Links[5] },
@@ -70,10 +77,11 @@ func TestEachChangeIsEncodedAndListed(t *testing.T) {
 		requireRoundTrip(t, changed)
 		var lines []string
 		for _, difference := range Diff(original, changed) {
+			difference.Site = ""
 			lines = append(lines, difference.String())
 		}
-		if actual := strings.Join(lines, "; "); actual != expected || original.GetDigest() == changed.GetDigest() {
-			t.Errorf("diff=%q, expected %q and another digest", actual, expected)
+		if actual := strings.Join(lines, "; "); actual != expected || hasEqualEncoding(original, changed) {
+			t.Errorf("diff=%q, expected %q and another encoding", actual, expected)
 		}
 	}
 }
@@ -85,7 +93,7 @@ func TestEquivalentConfigurationsEncodeAlike(t *testing.T) {
 	explicit.LinkClasses = []LinkClass{{"default", implicit.Cluster.Link}}
 	explicit.Cluster.Links = slices.Repeat([]model.Link{implicit.Cluster.Link}, 9)
 	explicit.Cluster.Policy = model.Policy{ConfirmationCount: 1, ProposalCaps: slices.Repeat([]uint32{model.NoProposalCap}, 9)}
-	if changes := Diff(implicit, explicit); len(changes) > 0 || !bytes.Equal(Encode(implicit), Encode(explicit)) {
+	if changes := Diff(implicit, explicit); len(changes) > 0 || !hasEqualEncoding(implicit, explicit) {
 		t.Errorf("diff=%v, expected none and equal bytes", changes)
 	}
 	requireRoundTrip(t, implicit)
@@ -94,31 +102,31 @@ func TestEquivalentConfigurationsEncodeAlike(t *testing.T) {
 
 func TestDecodeRefusesDamagedContent(t *testing.T) {
 	content := Encode(loadExample(t))
-	for length := range content {
-		if _, err := Decode(content[:length]); err == nil {
-			t.Fatalf("length=%d of %d: no error, expected one", length, len(content))
+	for len(content.Attachment) > 0 {
+		content.Attachment = content.Attachment[:len(content.Attachment)-1]
+		if _, err := decodeContent(content); err == nil {
+			t.Fatalf("length=%d: no error, expected one", len(content.Attachment))
 		}
 	}
-	_, err := Decode(append(content, 0))
-	requireErrorText(t, err, "not in canonical form")
-	_, err = Decode([]byte(encodingMagic + "\x02"))
-	requireErrorText(t, err, "version=2, expected 1")
+	content.Attachment = Encode(newLoopbackConfig(t, 5)).Attachment
+	_, err := decodeContent(content)
+	requireErrorText(t, err, "has 5 names")
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Encode(loadExample(f)))
-	f.Add(Encode(newLoopbackConfig(f, 5)))
-	f.Fuzz(func(t *testing.T, content []byte) {
-		config, err := Decode(content)
-		if err != nil {
+	example := loadExample(f)
+	f.Add(Encode(example).Attachment)
+	f.Fuzz(func(t *testing.T, attachment []byte) {
+		config, err := decodeContent(model.ConfigurationContent{Cluster: example.Cluster, ProtocolVersion: 1, Attachment: attachment})
+		if err != nil || config.Validate() != nil {
 			return
 		}
 		formatted, err := FormatClusterFile(config)
 		testutil.RequireNoError(t, err)
 		reparsed, err := parseClusterFile(formatted)
 		testutil.RequireNoError(t, err)
-		if !bytes.Equal(Encode(reparsed), content) {
-			t.Fatalf("the cluster file changes the configuration: %v", Diff(config, reparsed))
+		if changes := Diff(config, reparsed); len(changes) > 0 {
+			t.Fatalf("the cluster file changes the configuration: %v", changes)
 		}
 	})
 }

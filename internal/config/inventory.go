@@ -40,22 +40,32 @@ type inventory struct {
 // caller completes and validates, and a warning for each part of the file that it skipped or reinterpreted.
 func LoadInventory(path string, options InventoryOptions) (config *Config, warnings []string, err error) {
 	source := &inventory{InventoryOptions: options}
-	skipped, err := csvtable.ReadFile(path, maxInventoryBytes, options.Format, inventoryColumns, source.addRow)
-	if errors.Is(err, numeral.ErrAmbiguous) {
-		return nil, nil, fmt.Errorf(`%w: remove it, or set --decimal-mark to "." or ","`, err)
-	} else if err != nil {
+	if err := source.readRows(path); err != nil {
 		return nil, nil, err
-	}
-	if len(skipped.Columns) > 0 {
-		source.addWarning("ignored the columns %.40q", skipped.Columns)
-	}
-	if len(skipped.TotalLines) > 0 {
-		source.addWarning("ignored the totals in lines %.200s", fmt.Sprint(skipped.TotalLines))
 	}
 	if config, err = source.buildConfig(); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return config, source.warnings, nil
+}
+
+func (i *inventory) readRows(path string) error {
+	skipped, err := csvtable.ReadFile(path, maxInventoryBytes, i.Format, inventoryColumns, i.addRow)
+	if errors.Is(err, numeral.ErrAmbiguous) {
+		return fmt.Errorf(`%w: remove it, or set --decimal-mark to "." or ","`, err)
+	} else if err != nil {
+		return err
+	}
+	if len(skipped.Columns) > 0 {
+		i.addWarning("ignored the columns %.40q", skipped.Columns)
+	}
+	if len(skipped.TotalLines) > 0 {
+		i.addWarning("ignored the totals in lines %.200s", fmt.Sprint(skipped.TotalLines))
+	}
+	if len(i.rows) < model.MinControllers {
+		return fmt.Errorf("%s: %d controllers, expected at least %d", path, len(i.rows), model.MinControllers)
+	}
+	return nil
 }
 
 func (i *inventory) addWarning(format string, arguments ...any) {
@@ -75,34 +85,39 @@ func (i *inventory) addRow(row csvtable.Row) error {
 }
 
 func (i *inventory) buildConfig() (*Config, error) {
-	if len(i.rows) < model.MinControllers {
-		return nil, fmt.Errorf("%d controllers, expected at least %d", len(i.rows), model.MinControllers)
-	}
-	i.mergeZones()
-	classes, err := i.listLinkClasses()
-	if err := cmp.Or(err, i.sortByID()); err != nil {
+	i.mergeZones(nil)
+	classes, err := i.listLinkClasses(nil)
+	if err := cmp.Or(err, i.sortByID(), i.validateRows()); err != nil {
 		return nil, err
 	}
-	var controllers []Controller
-	for _, row := range i.rows {
-		controllers = append(controllers, row.Controller)
-	}
-	if err := validateControllers(controllers, func(id int) string { return fmt.Sprint("line ", i.rows[id].line) }); err != nil {
-		return nil, err
-	}
-	config := New(controllers, i.MaxFaults)
+	config := New(i.listControllers(), i.MaxFaults)
 	config.LinkClasses, config.Cluster.Link = classes, i.Link
 	i.setLoads(&config.Cluster.Policy)
 	return config, cmp.Or(i.setLinks(&config.Cluster, classes), i.setCommittee(&config.Cluster))
 }
 
-// mergeZones gives zones with nearly equal names the spelling of the first row.
-func (i *inventory) mergeZones() {
+func (i *inventory) listControllers() (controllers []Controller) {
+	for _, row := range i.rows {
+		controllers = append(controllers, row.Controller)
+	}
+	return controllers
+}
+
+func (i *inventory) validateRows() error {
+	all := model.NewCluster(len(i.rows), 0, 1)
+	return validateControllers(i.listControllers(), all.ListMembers(), func(index model.NodeID) string { return fmt.Sprint("line ", i.rows[index].line) })
+}
+
+// mergeZones gives zones with nearly equal names the spelling in knownNames, or else that of the first row.
+func (i *inventory) mergeZones(knownNames []string) {
 	spellings, isReported := map[string]string{}, map[string]bool{}
+	for _, name := range slices.Backward(knownNames) {
+		spellings[foldLabel(name)] = name
+	}
 	for index := range i.rows {
 		row, key := &i.rows[index], foldLabel(i.rows[index].Zone)
 		spellings[key] = cmp.Or(spellings[key], row.Zone)
-		if row.Zone == "" {
+		if row.Zone == "" || slices.Contains(knownNames, row.Zone) {
 			continue
 		}
 		if !strings.EqualFold(row.Zone, spellings[key]) && !isReported[row.Zone] {
@@ -113,16 +128,22 @@ func (i *inventory) mergeZones() {
 }
 
 // listLinkClasses defines each class by its first row, and gives the later rows of the class its spelling.
-func (i *inventory) listLinkClasses() (classes []LinkClass, err error) {
-	names := map[string]string{}
+// A class among known keeps its spelling and the figures that the row omits, or all of them if it has no row.
+func (i *inventory) listLinkClasses(known []LinkClass) (classes []LinkClass, err error) {
+	names, unused := map[string]string{}, slices.Clone(known)
 	for index := range i.rows {
 		row, key := &i.rows[index], foldLabel(i.rows[index].linkClass)
 		if row.linkClass != "" && names[key] == "" {
-			class := LinkClass{row.linkClass, row.link.applyTo(i.Link)}
+			class, knownIndex := LinkClass{row.linkClass, i.Link}, slices.IndexFunc(unused, func(class LinkClass) bool { return foldLabel(class.Name) == key })
+			if knownIndex >= 0 {
+				class = unused[knownIndex]
+				unused = slices.Delete(unused, knownIndex, knownIndex+1)
+			}
+			class.Link = row.link.applyTo(class.Link)
 			if err := cmp.Or(validateLabel("link", class.Name), class.Link.Validate()); err != nil {
 				return nil, fmt.Errorf("line %d: %w", row.line, err)
 			}
-			if row.link == (linkDocument{}) {
+			if row.link == (linkDocument{}) && knownIndex < 0 {
 				i.addWarning("line %d: link %q has no rate_kbit_s, delay_ms or other figure in its first row, so it is the default link", row.line, class.Name)
 			}
 			classes, names[key] = append(classes, class), class.Name
@@ -131,7 +152,7 @@ func (i *inventory) listLinkClasses() (classes []LinkClass, err error) {
 			row.linkClass = names[key]
 		}
 	}
-	return classes, nil
+	return append(classes, unused...), nil
 }
 
 // sortByID applies the id column, unless it is absent or empty.
@@ -173,7 +194,7 @@ func (i *inventory) setLinks(cluster *model.Cluster, classes []LinkClass) error 
 func (i *inventory) setLoads(policy *model.Policy) {
 	policy.SheddableKilowatts = collectValues(i.rows, 0, func(row inventoryRow) *uint32 { return cmp.Or(row.sheddableKilowatts, i.SheddableKilowatts) })
 	policy.ProposalCaps = collectValues(i.rows, model.NoProposalCap, func(row inventoryRow) *uint32 { return cmp.Or(row.proposalCap, i.ProposalCap) })
-	index := slices.IndexFunc(i.rows, func(row inventoryRow) bool { return row.sheddableKilowatts == nil })
+	index := slices.IndexFunc(i.rows, func(row inventoryRow) bool { return row.sheddableKilowatts == nil && !row.isRemoved })
 	if index >= 0 && policy.SheddableKilowatts != nil && i.SheddableKilowatts == nil {
 		i.addWarning("line %d: sheddable_kw is empty; this and any other such site sheds nothing", i.rows[index].line)
 	}

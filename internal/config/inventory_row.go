@@ -70,6 +70,9 @@ type inventoryRow struct {
 	linkClass                       string
 	link                            linkDocument
 	sheddableKilowatts, proposalCap *uint32
+	hasDefaultPort                  bool
+	// isRemoved marks the row that stands for a site which an updated inventory does not list.
+	isRemoved bool
 }
 
 // cellParser reads the optional cells of a row, and keeps the first error.
@@ -137,6 +140,8 @@ func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) 
 		},
 		sheddableKilowatts: parser.parseKilowatts(columnSheddable), proposalCap: parser.parseKilowatts(columnProposalCap),
 	}
+	_, hostError := netip.ParseAddr(row.Fields[columnAddress])
+	parsed.hasDefaultPort = hostError == nil && row.Fields[columnPort] == ""
 	return parsed, cmp.Or(parser.failure, addressError)
 }
 

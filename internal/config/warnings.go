@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // foldLabel maps names that differ only in case, accents, spaces, hyphens or similar marks to one key.
@@ -34,11 +36,14 @@ func foldLabel(label string) string {
 func (c *Config) ListZoneWarnings() (warnings []string) {
 	names, indexes := indexZones(c.Controllers)
 	sizes, namesByKey := make([]int, len(names)), map[string]string{}
-	for _, index := range indexes {
-		sizes[index]++
+	for _, id := range c.Cluster.ListMembers() {
+		sizes[indexes[id]]++
 	}
 	oversizedCount := 0
 	for index, name := range names {
+		if sizes[index] == 0 {
+			continue
+		}
 		if earlier, found := namesByKey[foldLabel(name)]; found {
 			warnings = append(warnings, fmt.Sprintf("zones %q and %q count as two, although their names are nearly equal", earlier, name))
 		}
@@ -59,8 +64,9 @@ func (c *Config) ListAddressWarnings() (warnings []string) {
 	if id := slices.IndexFunc(c.Controllers, func(controller Controller) bool { return controller.Address.Port() < firstUnprivilegedPort }); id >= 0 {
 		warnings = append(warnings, fmt.Sprintf("controller %d has address=%s: a port below %d needs CAP_NET_BIND_SERVICE", id, c.Controllers[id].Address, firstUnprivilegedPort))
 	}
-	idsByPort := map[uint16]int{}
-	for id, controller := range c.Controllers {
+	idsByPort := map[uint16]model.NodeID{}
+	for _, id := range c.Cluster.ListMembers() {
+		controller := c.Controllers[id]
 		if earlier, found := idsByPort[controller.Address.Port()]; found && controller.Address.Addr().IsLoopback() {
 			return append(warnings, fmt.Sprintf("controllers %d and %d share a host and port %d: each needs its own --api-listen", earlier, id, controller.Address.Port()))
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // State is one consistent snapshot of everything that masters read.
@@ -19,8 +18,6 @@ type State struct {
 	// HasOutput is false until the controller has applied a slot, or has read one from its disk.
 	HasOutput     bool
 	ClockVerified bool
-	// IntendedShareKilowatts is the share of the decided output. It differs from ShareKilowatts only in shadow mode.
-	IntendedShareKilowatts uint32
 	// SheddableKilowatts is this site's sheddable load, and CountedOutKilowatts that of the sites that the newest mark counted out.
 	SheddableKilowatts, CountedOutKilowatts uint32
 	ProposalCapKilowatts                    uint32
@@ -38,11 +35,10 @@ func (s *Station) ReadState(ctx context.Context) (State, error) {
 	configuration := s.controller.GetConfiguration()
 	cluster, id := &configuration.Cluster, configuration.ID
 	output := configuration.NewOutput(status.Output, time.Duration(time.Now().UnixNano()))
-	intendedShare, _ := shedding.GetShare(cluster, id, output.Kilowatts)
 	countedOutLoad := backend.SumSheddableLoad(cluster, s.countedOut.Load().([]model.NodeID)...)
 	return State{
 		Output: output, CurrentSlot: status.Slot, Live: status.Live,
-		HasOutput: output.Slot != 0, ClockVerified: status.ClockVerified, IntendedShareKilowatts: intendedShare,
+		HasOutput: output.Slot != 0, ClockVerified: status.ClockVerified,
 		SheddableKilowatts: uint32(backend.SumSheddableLoad(cluster, id)), CountedOutKilowatts: uint32(min(countedOutLoad, math.MaxUint32)),
 		ProposalCapKilowatts: cluster.GetProposalCap(id), IsBlocked: slices.Contains(status.Shedding.Blocked, id),
 		HasHold: len(status.Shedding.Holds) > 0, HasOrder: status.Shedding.HasOrder, IsRestoring: status.Shedding.IsRestoring,

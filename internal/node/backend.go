@@ -7,17 +7,10 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
-	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 var _ backend.Backend = (*Node)(nil)
-
-// setConfiguration publishes the configuration that the servers see.
-func (n *Node) setConfiguration(clusterConfig *config.Config) {
-	names, zoneNames := clusterConfig.ListNames()
-	n.configuration.Store(&backend.Configuration{ID: n.options.ID, Cluster: clusterConfig.Cluster, Names: names, ZoneNames: zoneNames})
-}
 
 // GetConfiguration implements backend.Backend.
 func (n *Node) GetConfiguration() *backend.Configuration { return n.configuration.Load() }

@@ -80,14 +80,15 @@ func findFreePort() uint16 {
 	}
 }
 
+func findFreeAddress() netip.AddrPort { return netip.AddrPortFrom(config.LoopbackHost, findFreePort()) }
+
 func newTestCluster(t *testing.T, controllerCount, maxFaults int) *testCluster {
 	t.Helper()
 	t.Parallel()
 	clusterConfig, err := config.NewLoopback(model.NewCluster(controllerCount, maxFaults, controllerCount), config.DefaultBasePort)
 	testutil.RequireNoError(t, err)
 	for id := range clusterConfig.Controllers {
-		address := &clusterConfig.Controllers[id].Address
-		*address = netip.AddrPortFrom(address.Addr(), findFreePort())
+		clusterConfig.Controllers[id].Address = findFreeAddress()
 	}
 	cluster := &testCluster{t: t, directory: t.TempDir(), processes: make([]*testProcess, controllerCount)}
 	cluster.configPath, err = config.WriteDirectory(cluster.directory, clusterConfig)
@@ -95,7 +96,7 @@ func newTestCluster(t *testing.T, controllerCount, maxFaults int) *testCluster {
 	cluster.config, err = config.Load(cluster.configPath)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() {
-		for id := 0; t.Failed() && id < controllerCount; id++ {
+		for id := 0; t.Failed() && id < len(cluster.processes); id++ {
 			t.Logf("log of controller %d:\n%s", id, cluster.readLog(id))
 		}
 	})

@@ -47,17 +47,21 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 		return 0, err
 	}
 	stopWatching := context.AfterFunc(ctx, func() { _ = n.callEngine(func(model.Instant) { n.engine.CancelCommand(commandID) }) })
-	slot, err = pending.WaitForDecision()
+	slot, err = pending.WaitForDecision(backend.CommandTimeout)
 	stopWatching()
 	// A stopped controller writes no more entries.
 	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, slot, err) })
 	if isOrder && err == nil {
 		err = n.waitForOrder(ctx, command.Kilowatts, slot)
 	}
+	n.waitForAuditSync(ctx)
+	return slot, err
+}
+
+func (n *Node) waitForAuditSync(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, auditSyncTimeout)
 	defer cancel()
 	n.auditLog.WaitForCommandSync(ctx)
-	return slot, err
 }
 
 // waitForOrder returns nil once the output reflects the order of kilowatts that slot decided.

@@ -36,6 +36,9 @@ type Transport interface {
 	ReceiveBatch() (packets []hostio.Packet, hasMore bool)
 	// Send never blocks. A datagram that the kernel does not send is lost, and counted in GetDrops.
 	Send(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) (isAccepted bool)
+	// SetAddresses listens on addresses, as far as it can bind them, and on no others. Send then uses the first.
+	// If that cannot be bound, it returns the error and keeps the present ones too.
+	SetAddresses(addresses []netip.AddrPort) error
 	GetDrops() hostio.Drops
 	Close() error
 }
@@ -65,7 +68,7 @@ func (nullObserver) ObserveVoteSync(model.Instant, time.Duration)  {}
 
 // HostOptions configures OpenHost.
 type HostOptions struct {
-	// Address is the controller's address in the cluster file.
+	// Address is the controller's address in the configuration.
 	Address netip.AddrPort
 	// ListenAddress is the local UDP address. The zero value selects Address.
 	ListenAddress netip.AddrPort

@@ -25,7 +25,7 @@ type hostState struct {
 	duplicateIDCount    uint64
 }
 
-func (n *Node) isIPv6() bool { return n.options.Config.Controllers[n.options.ID].Address.Addr().Is6() }
+func (n *Node) isIPv6() bool { return getAddress(n.epochs.current, n.options.ID).Addr().Is6() }
 
 // checkHost runs on a wake-up that the event loop has anyway. It logs each problem when it begins and ends.
 func (n *Node) checkHost(now model.Instant) {
@@ -41,6 +41,13 @@ func (n *Node) checkHost(now model.Instant) {
 		Now: now, Drops: drops, Duplicates: n.sources.ListDuplicates(now.Monotonic),
 		IsLeapSecondPending: host.isLeapSecondPending, Neighbors: host.neighbors, IsIPv6: n.isIPv6(),
 	})
+	if n.epochs.fileProblem != "" {
+		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemClusterFile, Reason: n.epochs.fileProblem})
+	}
+	if n.updateSockets(now); n.addresses.listenError != nil {
+		reason := n.addresses.listenError.Error() + ". Give the host that address, or correct it with `gridpact config apply` at another controller"
+		host.problems = append(host.problems, model.HostProblem{Kind: model.HostProblemListenAddress, Reason: reason})
+	}
 	for _, problem := range listMissingProblems(host.problems, previous) {
 		log := (*slog.Logger).Warn
 		if problem.Kind == model.HostProblemDuplicateID {
@@ -62,9 +69,10 @@ func listMissingProblems(problems, others []model.HostProblem) []model.HostProbl
 
 // readNeighborTable must be called without the mutex.
 func (n *Node) readNeighborTable() {
-	peers := make([]netip.Addr, len(n.options.Config.Controllers))
-	for id, controller := range n.options.Config.Controllers {
-		peers[id] = controller.Address.Addr()
+	var peers []netip.Addr
+	configuration := n.GetConfiguration()
+	for _, id := range configuration.Cluster.ListMembers() {
+		peers = append(peers, getAddress(configuration, id).Addr())
 	}
 	table, err := n.options.Host.Kernel.ReadNeighborTable(peers)
 	if err != nil {

@@ -46,8 +46,7 @@ func (n *Node) logEvents(events []model.Event) {
 				n.log.omissionNotice.Do(func() { n.logger.Warn("too many peer problems to log; gridpact status lists all") })
 				continue
 			}
-			peer := &n.options.Config.Controllers[event.Peer]
-			n.logger.Warn("peer problem", "peer_id", event.Peer, "peer", peer.Name, "address", peer.Address, "reason", event.Reason)
+			n.logger.Warn("peer problem", "peer_id", event.Peer, "peer", n.GetConfiguration().GetName(event.Peer), "address", n.addresses.getConfigured(event.Peer), "reason", event.Reason)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (n *Node) deliverDatagram(now model.Instant, packet *hostio.Packet) {
 		return
 	}
 	if sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, max(0, now.Wall-packet.ReceivedAt), &n.output); isAuthentic {
-		n.sources.ObserveDatagram(now.Monotonic, sender, n.options.Config.Controllers[sender].Address, packet.From)
+		n.observeSource(now, sender, packet.From)
 	}
 	n.applyOutput(now)
 }
@@ -120,10 +120,14 @@ func (n *Node) callEngine(call func(now model.Instant)) error {
 // written unless the disk stalls.
 func (n *Node) applyOutput(now model.Instant) {
 	output, host := &n.output, &n.options.Host
+	if n.followConfigurations(now, output.Events); n.failure != nil {
+		output.Reset()
+		return
+	}
 	host.Observer.BeginEffects(now, output)
 	for index := range output.Datagrams {
 		datagram := &output.Datagrams[index]
-		if host.Transport.Send(now, n.options.Config.Controllers[datagram.To].Address, datagram) {
+		if address := n.addresses.getDestination(now.Monotonic, datagram.To); address.IsValid() && host.Transport.Send(now, address, datagram) {
 			n.usage.sent.addDatagram(datagram.Payload)
 		}
 	}
@@ -134,6 +138,9 @@ func (n *Node) applyOutput(now model.Instant) {
 	n.store.RaisePrunedEnd(output.PrunedEnd)
 	if output.RequestSequence != 0 {
 		n.queueRequests(output)
+	}
+	if output.ConfigurationSequence != 0 {
+		n.queueConfigurations(output)
 	}
 	if hasNewKilowatts := n.journalOutputs(now, output.Events); hasNewKilowatts || len(output.Records) > 0 {
 		diskError = errors.Join(diskError, n.storeRecords(output, hasNewKilowatts))

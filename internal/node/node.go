@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,7 +22,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
 	"github.com/mistral-grid/gridpact/internal/node/sources"
 	"github.com/mistral-grid/gridpact/internal/protocol"
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -32,10 +30,13 @@ import (
 
 // Options configures a controller.
 type Options struct {
+	// Config is the cluster file. Except for its host settings, a stored configuration takes precedence.
 	Config        *config.Config
 	ID            model.NodeID
 	DataDirectory string
 	Host          Host
+	// HasFixedListenAddress keeps the transport from following the controller's address in the configuration.
+	HasFixedListenAddress bool
 	// Logger must not block, because the event loop calls it.
 	Logger *slog.Logger
 	// InlineWrites lets the event loop write the history while the disk is fast. That saves
@@ -54,11 +55,11 @@ type Node struct {
 	logger          *slog.Logger
 	log             *logLimits
 	reloadRequested chan struct{}
-	// votesQueued and requestsQueued wake the goroutines that sync pendingVotes and pendingRequests.
-	votesQueued, requestsQueued chan struct{}
-	flushes                     *flushHandoff
-	files                       hostio.FS
-	diskMonitor                 diskMonitor
+	// These wake the goroutines that sync pendingVotes, pendingRequests and pendingConfigurations.
+	votesQueued, requestsQueued, configurationsQueued chan struct{}
+	flushes                                           *flushHandoff
+	files                                             hostio.FS
+	diskMonitor                                       diskMonitor
 	// firstStartToken, unless empty, must be removed before the first write to the vote log. Only runVoteSyncs changes it.
 	firstStartToken config.FirstStartToken
 	// hasDiskFailed changes only under the mutex.
@@ -70,17 +71,22 @@ type Node struct {
 	configuration       atomic.Pointer[backend.Configuration]
 
 	// mutex guards all fields below.
-	mutex           sync.Mutex
-	isStopped       bool
-	engine          *protocol.Engine
-	output          protocol.Effects
-	keyring         *wire.Keyring
-	keys            config.Keys
-	pendingVotes    voteBatch
-	pendingRequests protocol.RequestBatch
-	sources         sources.Tracker
-	host            hostState
-	usage           usageState
+	mutex                 sync.Mutex
+	isStopped             bool
+	engine                *protocol.Engine
+	output                protocol.Effects
+	keyring               *wire.Keyring
+	keys                  config.Keys
+	pendingVotes          voteBatch
+	pendingRequests       protocol.RequestBatch
+	pendingConfigurations configurationBatch
+	epochs                epochState
+	addresses             addressBook
+	sources               sources.Tracker
+	host                  hostState
+	usage                 usageState
+	// failure is the error that has stopped the event loop, if any.
+	failure error
 	// journaledKilowatts is the newest output in the journal's buffer.
 	journaledKilowatts uint32
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
@@ -97,10 +103,10 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
-		requestsQueued: make(chan struct{}, 1), reloadRequested: make(chan struct{}, 1), keyring: newKeyring(clusterConfig.Cluster),
+		requestsQueued: make(chan struct{}, 1), reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
+		keyring: wire.NewKeyring(clusterConfig.ClusterID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)
-	n.setConfiguration(clusterConfig)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
 	store, recovered, err := storage.Open(&n.files, options.DataDirectory, identity, clusterConfig.Cluster.RetentionSlots)
 	if err != nil {
@@ -110,32 +116,55 @@ func Open(options Options) (*Node, error) {
 	if n.auditLog, err = auditlog.Open(options.Host.FS, options.DataDirectory); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	startedAt := n.readClock().Wall
-	if !clusterConfig.Cluster.Policy.IsShadow && store.DiscardShadowOutput() {
-		recovered.LastOutput.Kilowatts = 0
+	if err := n.startEngine(recovered); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), store.Close())
 	}
-	store.BufferStart(startedAt)
-	n.journaledKilowatts = recovered.LastOutput.Kilowatts
-	store.BufferShadowMode(startedAt, clusterConfig.Cluster.Policy.IsShadow)
 	n.loadUsage()
-	if token := clusterConfig.GetFirstStartToken(options.ID); recovered.Disk == model.DiskEmpty && slices.Contains(identity.Committee.Members, options.ID) {
-		if recovered.Disk = token.ClassifyEmptyDisk(); recovered.Disk == model.DiskUnused {
-			n.firstStartToken = token
-		}
-	}
-	n.engine = protocol.NewEngine(protocol.Config{
-		ID: options.ID, Topology: overlay.NewTopology(clusterConfig.Cluster), Authenticator: n.keyring,
-		History: store, Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput, Seed: rand.Uint64(),
-	}, n.readClock())
 	n.reportRecovery(recovered)
 	return n, nil
+}
+
+func (n *Node) startEngine(recovered storage.Recovered) error {
+	id := n.options.ID
+	start, err := selectStartConfig(n.options.Config, id, recovered.Configurations)
+	if err != nil {
+		return err
+	}
+	topology := overlay.NewTopology(start.Cluster)
+	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
+		recovered.Disk = n.classifyEmptyDisk(start)
+	}
+	lastOutput := n.journalStart(recovered.LastOutput, start.Cluster.Policy.IsShadow)
+	now := n.readClock()
+	n.engine = protocol.NewEngine(protocol.Config{
+		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: n.store,
+		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: lastOutput, Seed: rand.Uint64(),
+	}, now)
+	if err := n.loadConfigurations(now); err != nil {
+		return err
+	}
+	n.store.BufferShadowMode(now.Wall, n.GetConfiguration().GetOutputConfiguration(lastOutput).Cluster.Policy.IsShadow)
+	return nil
+}
+
+// classifyEmptyDisk returns the state of an acceptor without a vote log that starts on the configuration start.
+func (n *Node) classifyEmptyDisk(start *config.Config) model.DiskState {
+	if start.Epoch > 1 || n.options.Config.IsJoining(n.options.ID) {
+		return model.DiskLost
+	}
+	token := n.options.Config.GetFirstStartToken(n.options.ID)
+	state := token.ClassifyEmptyDisk()
+	if state == model.DiskUnused {
+		n.firstStartToken = token
+	}
+	return state
 }
 
 // Run runs the controller until ctx ends. It syncs the history before it returns.
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runReloads, n.runAuditLog} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runReloads, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)
@@ -144,13 +173,17 @@ func (n *Node) Run(ctx context.Context) error {
 	n.stopLoop()
 	workers.Wait()
 	n.saveUsage()
-	return errors.Join(err, n.store.SyncHistory())
+	return errors.Join(err, n.failure, n.syncConfigurations(), n.store.SyncHistory())
 }
 
 // stopLoop ends all engine calls and wakes the event loop.
 func (n *Node) stopLoop() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.stopLoopLocked()
+}
+
+func (n *Node) stopLoopLocked() {
 	if !n.isStopped {
 		n.isStopped = true
 		n.store.BufferStop(n.readClock().Wall)
@@ -162,11 +195,4 @@ func (n *Node) stopLoop() {
 func (n *Node) Close() error {
 	n.stopLoop()
 	return n.store.Close()
-}
-
-// newKeyring binds all parameters instead of the cluster's ID, because the node takes addresses and shares
-// from its cluster file. Its engine must therefore never fetch another configuration from a peer.
-func newKeyring(cluster model.Cluster) *wire.Keyring {
-	cluster.Committee = membership.GetCommittee(&cluster)
-	return wire.NewKeyring(fmt.Sprint(cluster))
 }

@@ -7,7 +7,14 @@ import (
 // journalOutputs buffers the output changes among events, and reports whether the output's value changed. The
 // next decision flushes a change of the flags; a controller that is not armed may see none, so it flushes at once.
 func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKilowatts bool) {
-	output, hasChanged := n.store.BufferOutputs(now, events)
+	var output model.Actuation
+	hasChanged := false
+	for index := range events {
+		if event := &events[index]; event.Kind == model.EventOutputChanged {
+			output, hasChanged = n.store.BufferOutputs(now, events[index:index+1])
+			n.store.BufferShadowMode(now.Wall+event.At-now.Monotonic, n.GetConfiguration().GetOutputConfiguration(output).Cluster.Policy.IsShadow)
+		}
+	}
 	if !hasChanged {
 		return false
 	}
@@ -26,4 +33,14 @@ func (n *Node) journalHeartbeat() {
 		n.applyOutput(now)
 		n.store.BufferHeartbeat(now.Wall)
 	})
+}
+
+// journalStart records the start of the process with lastOutput, and returns the output that the engine continues.
+func (n *Node) journalStart(lastOutput model.Actuation, isShadow bool) model.Actuation {
+	if !isShadow && n.store.DiscardShadowOutput() {
+		lastOutput.Kilowatts = 0
+	}
+	n.store.BufferStart(n.readClock().Wall)
+	n.journaledKilowatts = lastOutput.Kilowatts
+	return lastOutput
 }

@@ -4,6 +4,7 @@ package record
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,21 +19,34 @@ const absent = -1
 func NewHistory(configuration *backend.Configuration, first, last model.Slot, records iter.Seq[model.SlotRecord], spans []model.OutputSpan) *client.History {
 	history := &client.History{
 		Controller: client.Site{ID: int(configuration.ID), Name: configuration.GetName(configuration.ID)}, FirstSlot: int64(first), LastSlot: int64(last),
-		Rows: make([]client.HistoryRow, 0, last-first+1), Lists: [][]int{{}}, ProposerNames: map[int]string{}, Outputs: make([]client.OutputSpan, len(spans)),
+		Rows: make([]client.HistoryRow, 0, last-first+1), Lists: [][]int{{}}, ProposerNames: map[int]string{},
+		Epochs: []client.HistoryEpoch{}, Outputs: make([]client.OutputSpan, len(spans)),
 	}
 	var excluded, uncounted listColumn
 	for record := range records {
 		row := convertRecord(&record)
 		row[client.ColumnExcluded], row[client.ColumnUncounted] = excluded.addList(history, record.Excluded), uncounted.addList(history, record.Uncounted)
-		if name := configuration.GetName(record.Proposer); record.Present && name != "" {
-			history.ProposerNames[int(record.Proposer)] = name
-		}
+		addEpochAndName(history, configuration, &record)
 		history.Rows = append(history.Rows, row)
+	}
+	for _, epoch := range history.Epochs {
+		maps.DeleteFunc(epoch.FormerNames, func(id int, name string) bool { return history.ProposerNames[id] == name })
 	}
 	for index, span := range spans {
 		history.Outputs[index] = convertSpan(span)
 	}
 	return history
+}
+
+// addEpochAndName lists every name as a former one too.
+func addEpochAndName(history *client.History, current *backend.Configuration, record *model.SlotRecord) {
+	configuration, epoch := current.GetSlotConfiguration(record.Slot)
+	if count := len(history.Epochs); count == 0 || history.Epochs[count-1].Number != int64(epoch) {
+		history.Epochs = append(history.Epochs, client.HistoryEpoch{FirstSlot: int64(record.Slot), Number: int64(epoch), FormerNames: map[int]string{}})
+	}
+	if name := configuration.GetName(record.Proposer); record.Present && name != "" {
+		history.ProposerNames[int(record.Proposer)], history.Epochs[len(history.Epochs)-1].FormerNames[int(record.Proposer)] = name, name
+	}
 }
 
 func convertRecord(record *model.SlotRecord) client.HistoryRow {

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +14,8 @@ import (
 const (
 	committeeFileName = "committee"
 	committeeRemedy   = "another committee could decide a slot a second time. Restore the cluster file with which this directory last ran " +
-		"(controllers, their order and zones, max_faults, committee). To start a different cluster, run `gridpact init` again and use new data directories"
+		"(controllers, their order and zones, max_faults, committee), and change the running cluster with `gridpact config apply`. " +
+		"To start a different cluster, run `gridpact init` again and use new data directories"
 )
 
 // Committee holds the parameters that define the quorums. Votes and decisions mean nothing under others.
@@ -64,25 +67,19 @@ func decodeCommittee(payload []byte) (Committee, error) {
 	return Committee{ClusterSize: int(values[0]), MaxFaults: int(values[1]), Members: values[2:]}, nil
 }
 
-// loadCommittee returns the stored committee after comparing it with that of identity. If none is stored, it schedules the binding.
-func (d *dataDirectory) loadCommittee(identity Identity) (Committee, error) {
+// bindCommittee compares the stored committee with that of identity. If none is stored, or no vote or slot depends on it, it schedules the binding.
+func (d *dataDirectory) bindCommittee(identity Identity) error {
 	payload, err := d.readCheckedFile(committeeFileName)
-	if err != nil {
-		return Committee{}, err
+	encoded := encodeCommittee(identity.Committee)
+	if err != nil || len(identity.Committee.Members) == 0 || bytes.Equal(payload, encoded) {
+		return err
 	}
-	isConfigured := len(identity.Committee.Members) > 0
-	if payload != nil {
+	if payload != nil && (slices.ContainsFunc(d.names, isVoteFile) || slices.ContainsFunc(d.names, isSegmentFile)) {
 		stored, err := decodeCommittee(payload)
-		if err == nil && isConfigured {
-			err = stored.CheckMatch(identity.Committee)
-		}
-		return stored, err
+		return cmp.Or(err, stored.CheckMatch(identity.Committee))
 	}
-	if isConfigured {
-		d.scheduleWrite(committeeFileName, encodeCheckedFile(committeeFileName, encodeCommittee(identity.Committee)))
-		err = d.checkUnboundRole(identity)
-	}
-	return identity.Committee, err
+	d.scheduleWrite(committeeFileName, encodeCheckedFile(committeeFileName, encoded))
+	return d.checkUnboundRole(identity)
 }
 
 // checkUnboundRole detects a changed committee in a directory of format version 1, in which exactly the acceptors have a vote log.

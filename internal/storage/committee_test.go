@@ -1,9 +1,7 @@
 package storage_test
 
 import (
-	"bytes"
 	"errors"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -45,54 +43,4 @@ func TestEditedClusterIsRefusedWithTheCause(t *testing.T) {
 	}
 	original.Committee, original.Depth = []model.NodeID{12, 0, 9, 3, 6}, 4
 	openBoundStore(t, disk, storage.NewCommittee(&original))
-}
-
-func TestCommitteeAndConfigurationAreReplacedAtomically(t *testing.T) {
-	original := memfs.New()
-	store, recovered := openBoundStore(t, original, testCommittee)
-	testutil.RequireEqual(t, "configuration is nil", recovered.Configuration == nil, true)
-	first, second := []byte("first"), bytes.Repeat([]byte("second"), 5000)
-	testutil.RequireNoError(t, store.SaveConfiguration(first))
-	successor := storage.Committee{Members: []model.NodeID{1, 2, 9999}, MaxFaults: 1, ClusterSize: 10_000}
-	for crashIndex, hasCrashed := 0, true; hasCrashed; crashIndex++ {
-		disk := original.Clone()
-		store, _ := openStore(t, disk)
-		failWritesFrom(disk, crashIndex)
-		configurationErr, committeeErr := store.SaveConfiguration(second), store.SetCommittee(successor)
-		hasCrashed = committeeErr != nil
-		disk.SetHook(nil)
-		disk.TearWrites(rand.New(rand.NewPCG(1, uint64(crashIndex))), 1)
-		_, recovered := openStore(t, disk)
-		testutil.RequireNoError(t, recovered.Corruption)
-		if configurationErr == nil || !bytes.Equal(recovered.Configuration, first) {
-			testutil.RequireEqual(t, "configuration", recovered.Configuration, second)
-		}
-		if committeeErr == nil || recovered.Committee.CheckMatch(testCommittee) != nil {
-			testutil.RequireEqual(t, "committee", recovered.Committee, successor)
-		}
-	}
-	if err := store.SaveConfiguration(make([]byte, storage.MaxConfigurationBytes+1)); err == nil {
-		t.Fatal("an oversized configuration was accepted")
-	}
-}
-
-func TestCorruptCopyOfCommitteeOrConfigurationIsRepaired(t *testing.T) {
-	for _, name := range []string{"committee", "configuration"} {
-		disk := memfs.New()
-		store, _ := openBoundStore(t, disk, testCommittee)
-		testutil.RequireNoError(t, store.SaveConfiguration([]byte("epoch 1")))
-		size := int64(len(readAllFiles(t, disk)[name]))
-		for offset := range size {
-			disk.LosePower()
-			flipBit(t, disk, name, offset)
-			_, recovered := openStore(t, disk)
-			if recovered.Corruption == nil || string(recovered.Configuration) != "epoch 1" || recovered.Committee.CheckMatch(testCommittee) != nil {
-				t.Fatalf("file=%s offset=%d: recovered=%+v, expected a report and the intact contents", name, offset, recovered)
-			}
-		}
-		disk.LosePower()
-		flipBit(t, disk, name, 1)
-		flipBit(t, disk, name, size-1)
-		requireOpenError(t, disk, dataDirectory, testIdentity, storage.ErrUnknownOwner)
-	}
 }

@@ -130,5 +130,6 @@ func isSegmentFile(name string) bool {
 
 func isDataFile(name string) bool {
 	_, isJournal := parseJournalFileName(name)
-	return isJournal || isSegmentFile(name) || isVoteFile(name) || name == configurationFileName || slices.Contains(requestFileNames[:], name)
+	_, isConfiguration := parseConfigurationName(name)
+	return isJournal || isSegmentFile(name) || isVoteFile(name) || isConfiguration || slices.Contains(requestFileNames[:], name)
 }

@@ -71,7 +71,7 @@ func requireVersion1Contents(t *testing.T, store *storage.Store, recovered stora
 	t.Helper()
 	newest := makeRecord(baseSlot + 39)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: makeVotes(baseSlot+35, 6), Committee: testCommittee,
+		Horizon: baseSlot + 43, Votes: makeVotes(baseSlot+35, 6),
 		LastOutput: model.Actuation{Slot: newest.Slot, Kilowatts: newest.Kilowatts, KnownDepth: newest.KnownDepth},
 	})
 	requireRecords(t, store, makeVersion1Records())
@@ -166,7 +166,7 @@ func TestReaderReadsBothVersionsAndModifiesNothing(t *testing.T) {
 func TestVersion2DirectoryOpensWhole(t *testing.T) {
 	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v2"), testCommittee)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: append(makeVotes(baseSlot+35, 3), makeOutputVotes(baseSlot+38, 3)...), Committee: testCommittee,
+		Horizon: baseSlot + 43, Votes: append(makeVotes(baseSlot+35, 3), makeOutputVotes(baseSlot+38, 3)...),
 		Configuration: []byte("epoch 1"), LastOutput: model.Actuation{Slot: baseSlot + 4, Kilowatts: 60_000, KnownDepth: 1, ChangedAt: getTime(1)},
 	})
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
@@ -189,7 +189,7 @@ func TestVersion3DirectoryOpensWhole(t *testing.T) {
 	votes := makeOutputVotes(baseSlot+40, 2)
 	votes[1].IsAdopted = true
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: votes, Requests: makeRequests(1), Committee: testCommittee,
+		Horizon: baseSlot + 43, Votes: votes, Requests: makeRequests(1),
 		LastOutput: model.Actuation{Slot: baseSlot + 39, Kilowatts: makeRecord(baseSlot + 39).OutputKilowatts, KnownDepth: 2},
 	})
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), baseSlot-20)

@@ -15,31 +15,48 @@ func (h *history) RaisePrunedEnd(end model.Slot) {
 	}
 }
 
-// savePrunedEnd durably raises the result of GetPrunedEnd to at least end. It requires syncMutex.
+// savePrunedEnd durably raises the result of GetPrunedEnd to at least end, and stores the retention with it. It requires syncMutex.
 func (s *Store) savePrunedEnd(end model.Slot) error {
 	s.RaisePrunedEnd(end)
 	header := &s.directory.header
-	stored := header.prunedEnd
-	if header.prunedEnd = s.GetPrunedEnd(); header.prunedEnd == stored {
+	stored := *header
+	if header.retentionSlots, header.prunedEnd = s.getRetention(), s.GetPrunedEnd(); *header == stored {
 		return nil
 	}
 	err := s.directory.writeHeader()
 	if err != nil {
-		header.prunedEnd = stored
+		header.retentionSlots, header.prunedEnd = stored.retentionSlots, stored.prunedEnd
 	}
 	return err
 }
 
-// scheduleRetentionChange stores a changed retention. If it has risen, the slots before the oldest stored one that were
+func (h *history) getRetention() model.Slot {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.retentionSlots
+}
+
+// SetRetention changes the retention; the next SyncHistory makes that durable. If it rises, the slots before the oldest stored one that were
 // past the previous retention count as pruned: earlier formats did not record their deletions, and a replaced disk never fetched them.
-func (s *Store) scheduleRetentionChange() {
-	header := &s.directory.header
-	if header.retentionSlots == s.retentionSlots {
-		return
+func (h *history) SetRetention(retentionSlots model.Slot) {
+	var oldest model.Slot
+	var hasRisen bool
+	if retentionSlots > h.getRetention() {
+		oldest, hasRisen = h.GetOldestSlot()
 	}
-	if oldest, found := s.GetOldestSlot(); found && s.retentionSlots > header.retentionSlots {
-		s.RaisePrunedEnd(min(oldest, s.endSlot-max(header.retentionSlots, model.MinRetentionSlots)))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if hasRisen {
+		h.RaisePrunedEnd(min(oldest, h.endSlot-max(h.retentionSlots, model.MinRetentionSlots)))
 	}
-	header.retentionSlots, header.prunedEnd = s.retentionSlots, s.GetPrunedEnd()
-	s.directory.scheduleWrite(identityFileName, encodeIdentityFile(*header))
+	h.retentionSlots = retentionSlots
+}
+
+// scheduleRetentionChange is SetRetention during Open.
+func (s *Store) scheduleRetentionChange(retentionSlots model.Slot) {
+	if header := &s.directory.header; header.retentionSlots != retentionSlots {
+		s.SetRetention(retentionSlots)
+		header.retentionSlots, header.prunedEnd = retentionSlots, s.GetPrunedEnd()
+		s.directory.scheduleWrite(identityFileName, encodeIdentityFile(*header))
+	}
 }

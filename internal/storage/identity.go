@@ -27,8 +27,7 @@ type Identity struct {
 	// keys, addresses or link parameters, which an operator can change.
 	ClusterID    string
 	ControllerID model.NodeID
-	// Committee binds the directory at its first Open, and must match at each later one. With the zero value
-	// Open does neither: a caller whose committee comes from Recovered.Configuration checks Recovered.Committee.
+	// Committee is that of the cluster file. Until a committed configuration is stored, it must be the one with which the votes and slots were written. The zero value is not checked.
 	Committee Committee
 	// RewindSlot names the cluster's last rewind, or is 0. Open refuses a directory with data that has had another.
 	RewindSlot model.Slot
@@ -41,7 +40,7 @@ type directoryHeader struct {
 	version      uint32
 	segmentSlots uint32
 	rewindSlot   model.Slot
-	// retentionSlots is that of the last Open, or 0 before format version 3. prunedEnd is model.History.GetPrunedEnd.
+	// retentionSlots is the last one in force, or 0 before format version 3. prunedEnd is model.History.GetPrunedEnd.
 	retentionSlots, prunedEnd model.Slot
 	// isRewinding is set while Rewind has changed only some files.
 	isRewinding bool

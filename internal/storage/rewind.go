@@ -72,7 +72,8 @@ func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.
 		}
 	}
 	report.ArchivePath = filepath.Join(path, fmt.Sprint("rewound-", report.FirstSlot))
-	if _, err := d.loadCommittee(identity); err != nil {
+	configurations, err := d.listRewoundConfigurations(identity, report.FirstSlot)
+	if err != nil {
 		return report, err
 	}
 	d.scheduleMigration()
@@ -91,6 +92,11 @@ func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.
 	// These steps read the archive, so that a repeated call has the same result.
 	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindRequests, d.rewindHistory} {
 		if err := step(&report); err != nil {
+			return report, err
+		}
+	}
+	for _, record := range configurations {
+		if err := d.writeCheckedFile(formatConfigurationName(record.Epoch), record.Encoded); err != nil {
 			return report, err
 		}
 	}

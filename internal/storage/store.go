@@ -14,11 +14,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// MaxConfigurationBytes is the largest argument of SaveConfiguration.
-const MaxConfigurationBytes = 16 << 20
-
-const configurationFileName = "configuration"
-
 // Errors that Open wraps.
 var (
 	ErrLocked            = errors.New("locked by another process")
@@ -52,10 +47,8 @@ type Recovered struct {
 	Requests []model.RequestRecord
 	// LastOutput is the output before the start, neither armed nor valid, or zero.
 	LastOutput model.Actuation
-	// Committee is the committee to which the directory is bound, or zero.
-	Committee Committee
-	// Configuration is the last argument of SaveConfiguration, or nil.
-	Configuration []byte
+	// Configurations holds the readable records that SaveConfiguration has stored, in ascending order of epoch.
+	Configurations []model.ConfigurationRecord
 	// TornTail reports an append that was interrupted before its sync completed.
 	// No synced vote was lost to it.
 	TornTail bool
@@ -91,6 +84,7 @@ var _ model.History = (*Store)(nil)
 
 // Open locks and recovers directory, and creates or migrates it if needed. It refuses a
 // directory that is locked, has another owner or committee, or has a newer format version.
+// A stored, committed configuration replaces identity.Committee and retentionSlots.
 func Open(fs FS, directory string, identity Identity, retentionSlots int64) (*Store, Recovered, error) {
 	store, recovered, err := lockAndOpenStore(fs, directory, identity, retentionSlots)
 	if err != nil {
@@ -138,17 +132,19 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	if s.votes, recovered, err = readVoteLog(fs, path); err != nil {
 		return recovered, err
 	}
-	if recovered.Committee, err = s.directory.loadCommittee(identity); err != nil {
+	if recovered.Configurations, err = s.directory.readConfigurations(); err != nil {
 		return recovered, err
 	}
-	if recovered.Configuration, err = s.directory.readCheckedFile(configurationFileName); err != nil {
+	if committed := FindNewestCommitted(recovered.Configurations); committed != nil {
+		retentionSlots = committed.Cluster.RetentionSlots
+	} else if err = s.directory.bindCommittee(identity); err != nil {
 		return recovered, err
 	}
 	s.requests = readRequestTable(fs, path)
 	recovered.Requests = s.requests.listRecords()
 	s.directory.scheduleMigration()
-	s.history = openHistory(s.directory, model.Slot(retentionSlots))
-	s.scheduleRetentionChange()
+	s.history = openHistory(s.directory, s.directory.header.retentionSlots)
+	s.scheduleRetentionChange(model.Slot(retentionSlots))
 	var journalErr error
 	s.outputJournal, journalErr = openOutputJournal(s.directory, s.history)
 	recovered.LastOutput = s.newest.output
@@ -176,22 +172,6 @@ func (s *Store) prepareWrites() error {
 // merged batch may exceed MaxVotesPerAppend, at the cost of extending the file.
 func (s *Store) AppendVotes(horizon model.Slot, votes []model.Vote) error {
 	return s.votes.appendVotes(horizon, votes)
-}
-
-// SetCommittee durably and atomically binds the directory to another committee.
-func (s *Store) SetCommittee(committee Committee) error {
-	if len(committee.Members) == 0 {
-		return errors.New("committee has 0 members, expected at least 1")
-	}
-	return s.replaceCheckedFile(committeeFileName, encodeCommittee(committee))
-}
-
-// SaveConfiguration durably and atomically replaces what Open returns as Recovered.Configuration.
-func (s *Store) SaveConfiguration(configuration []byte) error {
-	if len(configuration) > MaxConfigurationBytes {
-		return fmt.Errorf("configuration size=%d bytes, expected at most %d", len(configuration), MaxConfigurationBytes)
-	}
-	return s.replaceCheckedFile(configurationFileName, configuration)
 }
 
 func (s *Store) replaceCheckedFile(name string, payload []byte) error {

@@ -20,7 +20,8 @@ type connectionContextKey struct{}
 //
 // A handler starts in the default lane with the body in memory, and leaves it at its first socket write. Before it waits for
 // anything else, or computes for more than about 100 µs, it must call LeaveLane or EnterLane.
-func ConfigureServer(server *http.Server, maxBodyBytes int64) {
+// prepareBody returns the limit of a request's body, or 0 to pass the request on without its body.
+func ConfigureServer(server *http.Server, prepareBody func(http.ResponseWriter, *http.Request) (maxBytes int64)) {
 	// net/http would answer "OPTIONS *" without the handler, and so without a lane.
 	server.DisableGeneralOptionsHandler = true
 	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
@@ -36,7 +37,7 @@ func ConfigureServer(server *http.Server, maxBodyBytes int64) {
 		current := getConnection(request)
 		defer current.SetPinned(false)
 		defer current.leaveLane()
-		buffered, err := bufferBody(writer, request, maxBodyBytes)
+		buffered, err := bufferBody(writer, request, prepareBody(writer, request))
 		current.setServing(true)
 		EnterDefaultLane(request)
 		if err != nil {
@@ -54,17 +55,24 @@ func bufferBody(writer http.ResponseWriter, request *http.Request, maxBytes int6
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
 	if err == nil {
-		buffered := *request
-		buffered.Body = io.NopCloser(bytes.NewReader(body))
-		return &buffered, nil
+		return replaceBody(request, body), nil
 	}
 	// net/http would otherwise parse up to 256 kB more of the body, outside any lane.
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now())
 	writer.Header().Set("Connection", "close")
+	if maxBytes == 0 {
+		return replaceBody(request, nil), nil
+	}
 	if errors.As(err, new(*http.MaxBytesError)) {
 		return nil, jsonreply.NewError(http.StatusBadRequest, "the body exceeds the limit of %d bytes", maxBytes)
 	}
 	return nil, jsonreply.NewError(http.StatusBadRequest, "read body: %v", err)
+}
+
+func replaceBody(request *http.Request, body []byte) *http.Request {
+	buffered := *request
+	buffered.Body = io.NopCloser(bytes.NewReader(body))
+	return &buffered
 }
 
 // EnterLane waits until request holds the lock of lane instead of any other. If its connection is closed, it aborts the handler.

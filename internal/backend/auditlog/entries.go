@@ -81,6 +81,8 @@ func getSlot(entry client.AuditEntry) model.Slot {
 type Command struct {
 	model.Command
 	TargetName string
+	// Epoch, unless 0, makes this the change of the configuration to that epoch. Only Source is set then.
+	Epoch uint32
 }
 
 // RecordSubmission records that the controller accepted command at the Unix time at, or refused it with err.
@@ -102,6 +104,10 @@ func (l *Log) RecordCompletion(at time.Duration, command Command, slot model.Slo
 
 func (c Command) newEntry(at time.Duration, err error) client.AuditEntry {
 	entry := newEntry(at, c.Source, actionsByCommandKind[c.Kind], err)
+	if c.Epoch != 0 {
+		entry.Action, entry.Epoch = client.AuditConfigure, int64(c.Epoch)
+		return entry
+	}
 	switch c.Kind {
 	case model.CommandOrder:
 		entry.SetpointKilowatts, entry.SlotCount = new(int64(c.Kilowatts)), c.SlotCount

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 )
@@ -25,7 +26,7 @@ type State struct {
 	OutputSpans []model.OutputSpan
 	// Error, unless nil, is returned by every call.
 	Error error
-	// RequestError, unless nil, is returned by SetProposal and ExecuteCommand.
+	// RequestError, unless nil, is returned by SetProposal, ExecuteCommand and the calls for a configuration.
 	RequestError error
 	// LastCommandSlot is the Slot of the last accepted command.
 	LastCommandSlot model.Slot
@@ -52,7 +53,7 @@ func NewBackend() *Backend {
 		Records: map[model.Slot]model.SlotRecord{},
 	}}
 	b.auditLog, _ = auditlog.Open(memfs.New(), "/") // An empty disk without faults causes no error.
-	b.configuration.Store(&backend.Configuration{ID: 1, Cluster: model.NewCluster(4, 1, 2), Names: []string{"A", "B", "C", "D"}, ZoneNames: []string{"north", "south"}})
+	b.commitConfiguration(model.Configuration{Epoch: 1, ConfigurationContent: config.Encode(newConfig())})
 	return b
 }
 

@@ -104,6 +104,10 @@ func (t *emulatedTransport) GetDrops() hostio.Drops {
 	return t.inner.GetDrops()
 }
 
+func (t *emulatedTransport) SetAddresses(addresses []netip.AddrPort) error {
+	return t.inner.SetAddresses(addresses)
+}
+
 func (t *emulatedTransport) Close() error { return t.inner.Close() }
 
 // sendDueDatagrams returns the true time at which no datagram was due.

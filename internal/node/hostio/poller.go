@@ -14,8 +14,8 @@ import (
 // to 1 ms, so the timer is a timerfd. Both descriptors are in an epoll instance,
 // on which one goroutine waits in the runtime's poller, without a thread of its own.
 type Poller struct {
-	epoll *os.File
-	timer int
+	epoll                  *os.File
+	epollDescriptor, timer int
 }
 
 // NewPoller returns a poller whose timer is not set.
@@ -29,14 +29,16 @@ func NewPoller(socket *Socket) (*Poller, error) {
 		return nil, errors.Join(fmt.Errorf("create epoll instance: %w", err), unix.Close(timer))
 	}
 	err = unix.SetNonblock(epoll, true)
-	for _, descriptor := range []int{timer, socket.descriptor} {
-		err = errors.Join(err, unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}))
-	}
-	poller := &Poller{epoll: os.NewFile(uintptr(epoll), "epoll"), timer: timer}
-	if err != nil {
+	poller := &Poller{epoll: os.NewFile(uintptr(epoll), "epoll"), epollDescriptor: epoll, timer: timer}
+	if err := errors.Join(err, poller.addDescriptor(timer), poller.addDescriptor(socket.descriptor)); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure epoll instance: %w", err), poller.Close())
 	}
 	return poller, nil
+}
+
+// addDescriptor waits for descriptor too, until it is closed.
+func (p *Poller) addDescriptor(descriptor int) error {
+	return unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
 }
 
 // SetTimer replaces the timer. It expires at once if delay is not positive.

@@ -46,6 +46,7 @@ type receiveBuffer struct {
 // Socket is a non-blocking UDP socket that does not allocate. It is not safe for concurrent use.
 type Socket struct {
 	descriptor int
+	address    netip.AddrPort
 	headers    [BatchSize]messageHeader
 	packets    [BatchSize]Packet
 	buffers    [BatchSize]receiveBuffer
@@ -81,7 +82,7 @@ func Listen(address netip.AddrPort, dscp uint8) (*Socket, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on UDP %s: %w", address, err), unix.Close(descriptor))
 	}
-	socket := &Socket{descriptor: descriptor}
+	socket := &Socket{descriptor: descriptor, address: address}
 	for index := range BatchSize {
 		socket.resetHeader(index)
 	}

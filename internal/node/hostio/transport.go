@@ -3,6 +3,7 @@ package hostio
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,9 +30,12 @@ type Drops struct {
 
 // Transport is a UDP socket with a deadline. It implements node.Transport.
 type Transport struct {
-	socket   *Socket
-	poller   *Poller
-	clock    *Clock
+	// sockets has more than one element only while the address changes. The first one sends.
+	sockets []*Socket
+	poller  *Poller
+	clock   *Clock
+	dscp    uint8
+	// drops.UnreadCount covers only the closed sockets.
 	drops    Drops
 	deadline time.Duration
 	// hasTimerExpired forces the next SetDeadline to set the timer, which clears its readiness.
@@ -48,7 +52,7 @@ func OpenTransport(address netip.AddrPort, dscp uint8, clock *Clock) (*Transport
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	return &Transport{socket: socket, poller: poller, clock: clock, deadline: model.Never}, nil
+	return &Transport{sockets: []*Socket{socket}, poller: poller, clock: clock, dscp: dscp, deadline: model.Never}, nil
 }
 
 // Run implements node.Transport.
@@ -71,13 +75,55 @@ func (t *Transport) SetDeadline(deadline time.Duration) {
 
 // ReceiveBatch implements node.Transport.
 func (t *Transport) ReceiveBatch() (packets []Packet, hasMore bool) {
-	packets = t.socket.ReceiveBatch()
-	return packets, len(packets) == BatchSize
+	for index, socket := range t.sockets {
+		if packets = socket.ReceiveBatch(); len(packets) > 0 {
+			return packets, len(packets) == BatchSize || index < len(t.sockets)-1
+		}
+	}
+	return nil, false
+}
+
+// SetAddresses implements node.Transport.
+func (t *Transport) SetAddresses(addresses []netip.AddrPort) error {
+	for _, address := range addresses[1:] {
+		// A failure is reported once the address is the first one.
+		_, _ = t.bindSocket(address)
+	}
+	index, err := t.bindSocket(addresses[0])
+	if err != nil {
+		return err
+	}
+	t.sockets[0], t.sockets[index] = t.sockets[index], t.sockets[0]
+	t.sockets = slices.DeleteFunc(t.sockets, func(socket *Socket) bool {
+		if slices.Contains(addresses, socket.address) {
+			return false
+		}
+		t.drops.UnreadCount += socket.GetUnreadCount()
+		err = errors.Join(err, socket.Close())
+		return true
+	})
+	return err
+}
+
+// bindSocket returns the index of the socket with address, which it opens if necessary.
+func (t *Transport) bindSocket(address netip.AddrPort) (int, error) {
+	if index := slices.IndexFunc(t.sockets, func(socket *Socket) bool { return socket.address == address }); index >= 0 {
+		return index, nil
+	}
+	socket, err := Listen(address, t.dscp)
+	if err != nil {
+		return 0, err
+	}
+	if err := t.poller.addDescriptor(socket.descriptor); err != nil {
+		return 0, errors.Join(err, socket.Close())
+	}
+	t.sockets = append(t.sockets, socket)
+	return len(t.sockets) - 1, nil
 }
 
 // Send implements node.Transport.
 func (t *Transport) Send(_ model.Instant, address netip.AddrPort, datagram *protocol.Datagram) (isAccepted bool) {
-	err := t.socket.Send(address, datagram.Payload)
+	err := t.sockets[0].Send(address, datagram.Payload)
 	if err != nil {
 		t.drops.UnsentCount++
 		t.drops.UnsentPayloadBytes += uint64(len(datagram.Payload))
@@ -88,9 +134,18 @@ func (t *Transport) Send(_ model.Instant, address netip.AddrPort, datagram *prot
 
 // GetDrops returns the totals since OpenTransport.
 func (t *Transport) GetDrops() Drops {
-	t.drops.UnreadCount = t.socket.GetUnreadCount()
-	return t.drops
+	drops := t.drops
+	for _, socket := range t.sockets {
+		drops.UnreadCount += socket.GetUnreadCount()
+	}
+	return drops
 }
 
-// Close releases the socket. Run must have returned.
-func (t *Transport) Close() error { return errors.Join(t.poller.Close(), t.socket.Close()) }
+// Close releases the sockets. Run must have returned.
+func (t *Transport) Close() error {
+	err := t.poller.Close()
+	for _, socket := range t.sockets {
+		err = errors.Join(err, socket.Close())
+	}
+	return err
+}

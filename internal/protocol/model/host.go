@@ -11,12 +11,15 @@ const (
 	HostProblemClockRate      HostProblemKind = "clock_rate"
 	HostProblemLeapSecond     HostProblemKind = "leap_second"
 	HostProblemNeighborLimits HostProblemKind = "neighbor_limits"
+	HostProblemClusterFile    HostProblemKind = "cluster_file"
+	HostProblemListenAddress  HostProblemKind = "listen_address"
 )
 
 // ListHostProblemKinds returns every kind.
 func ListHostProblemKinds() []HostProblemKind {
 	return []HostProblemKind{
 		HostProblemDuplicateID, HostProblemSendFailure, HostProblemReceiveDrops, HostProblemClockRate, HostProblemLeapSecond, HostProblemNeighborLimits,
+		HostProblemClusterFile, HostProblemListenAddress,
 	}
 }
 

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// ConfigurationTimeout is the longest time for which a controller waits for the outcome of a change.
+const ConfigurationTimeout = 3 * time.Minute
+
+// ConfigurationChange is one difference between two configurations, in the terms of the cluster file.
+type ConfigurationChange struct {
+	// Key is a path such as "policy.shadow" or "controllers[4].zone". Each acceptor that joins or leaves has a change with the key "committee".
+	Key string `json:"key"`
+	// Site is the name of the controller concerned, if there is one.
+	Site string `json:"site,omitempty"`
+	// Old is empty for an addition, and New for a removal.
+	Old string `json:"old,omitempty"`
+	New string `json:"new,omitempty"`
+}
+
+func (c ConfigurationChange) String() string {
+	subject := c.Key
+	if c.Site != "" {
+		subject += " (" + c.Site + ")"
+	}
+	switch {
+	case c.Old == "":
+		return fmt.Sprintf("%s: added %s", subject, c.New)
+	case c.New == "":
+		return fmt.Sprintf("%s: removed %s", subject, c.Old)
+	}
+	return fmt.Sprintf("%s: %s -> %s", subject, c.Old, c.New)
+}
+
+// Epoch says when a configuration came into force, and who applied it. Epoch 1 has only its number.
+type Epoch struct {
+	Number    int64      `json:"epoch"`
+	StartSlot int64      `json:"start_slot,omitzero"`
+	StartTime *time.Time `json:"start_time,omitzero"`
+	// Author is the name of the token, which the controller Origin has verified. Source is ConfigurationRequest.Source.
+	Author string `json:"author,omitempty"`
+	Source string `json:"source,omitempty"`
+	Origin *Site  `json:"origin,omitzero"`
+	// Changes is the difference from the previous epoch. It is nil if the controller does not hold that.
+	Changes []ConfigurationChange `json:"changes"`
+}
+
+// EpochList is the reply of GET /v1/epochs, in ascending order.
+type EpochList struct {
+	Epochs []Epoch `json:"epochs"`
+}
+
+// Configuration is the reply of GET /v1/configuration.
+type Configuration struct {
+	Epoch
+	// ClusterFile is YAML. Its key_file and api are those of the controller that answered.
+	ClusterFile string `json:"cluster_file"`
+}
+
+// ConfigurationRequest is the body of PUT /v1/configuration.
+type ConfigurationRequest struct {
+	// ClusterFile is an edited Configuration.ClusterFile. Its epoch must still be in force.
+	ClusterFile string `json:"cluster_file"`
+	// Source is recorded with the change. It has at most MaxSourceBytes.
+	Source   string `json:"source,omitempty"`
+	IsDryRun bool   `json:"dry_run,omitzero"`
+}
+
+// MaxSourceBytes bounds ConfigurationRequest.Source.
+const MaxSourceBytes = 160
+
+// ConfigurationResult is the reply of PUT /v1/configuration.
+type ConfigurationResult struct {
+	// Epoch is the new one if IsApplied. After a dry run, or without a difference, it has only the number in force and the Changes of the request.
+	Epoch
+	IsApplied bool `json:"applied"`
+	// Warnings describes consequences that the difference does not show. It is never nil.
+	Warnings []string `json:"warnings"`
+}
+
+// ClusterFileState compares the cluster file with which a controller started to the configurations that it holds.
+type ClusterFileState string
+
+// Cluster file states. Only a current file is in force.
+const (
+	ClusterFileCurrent  ClusterFileState = "current"
+	ClusterFileOutdated ClusterFileState = "outdated"
+	// ClusterFileEdited matches no epoch.
+	ClusterFileEdited ClusterFileState = "edited"
+)
+
+// ConfigurationStatus is the part of Status that concerns the epochs.
+type ConfigurationStatus struct {
+	// Stage is "stable", or during a change "preparing", "checking", "sealing", "scheduled" or "starting".
+	Stage string `json:"stage"`
+	// IsFetching is true while the controller lacks the configuration in force, or the next one.
+	IsFetching bool `json:"fetching"`
+	// IsRemoved is true once the controller is no member.
+	IsRemoved   bool             `json:"removed"`
+	ClusterFile ClusterFileState `json:"cluster_file"`
+}
+
+// GetConfiguration returns the configuration of epoch, or the one in force if epoch is 0.
+func (c *Client) GetConfiguration(ctx context.Context, epoch int64) (Configuration, error) {
+	return requestJSON[Configuration](ctx, c, http.MethodGet, fmt.Sprint("/v1/configuration?epoch=", epoch), nil)
+}
+
+// ListEpochs returns the epochs with a number above after that the controller holds.
+func (c *Client) ListEpochs(ctx context.Context, after int64) ([]Epoch, error) {
+	reply, err := requestJSON[EpochList](ctx, c, http.MethodGet, fmt.Sprint("/v1/epochs?after=", after), nil)
+	return reply.Epochs, err
+}
+
+// ApplyConfiguration returns once the change is in force, which can take ConfigurationTimeout longer than Options.Timeout.
+// An error means that it never will be, unless it wraps ErrOutcomeUnknown.
+func (c *Client) ApplyConfiguration(ctx context.Context, request ConfigurationRequest) (ConfigurationResult, error) {
+	const path = "/v1/configuration"
+	body, err := json.Marshal(request)
+	if err != nil {
+		return ConfigurationResult{}, err
+	}
+	options := c.options
+	options.Timeout += ConfigurationTimeout
+	waiting := newClient(c.baseURL, options)
+	defer waiting.Close()
+	if request.IsDryRun {
+		return requestJSON[ConfigurationResult](ctx, waiting, http.MethodPut, path, body)
+	}
+	return sendCommand[ConfigurationResult](ctx, waiting, http.MethodPut, path, body, http.Header{})
+}

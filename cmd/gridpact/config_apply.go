@@ -1,0 +1,164 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/cli"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/inputfile"
+	"github.com/mistral-grid/gridpact/internal/plan"
+)
+
+type applyOptions struct {
+	isDryRun                        bool
+	baseEpoch                       uint32
+	inventory                       config.InventoryOptions
+	sheddableKilowatts, proposalCap uint32
+}
+
+// applyReport is the JSON output of config apply.
+type applyReport struct {
+	client.ConfigurationResult
+	Before plan.Schedule `json:"before"`
+	After  plan.Schedule `json:"after"`
+}
+
+func newConfigApplyCommand() *cobra.Command {
+	var options applyOptions
+	command := &cobra.Command{
+		Use: "apply FILE", Short: "Move the running cluster to an edited cluster file or a new inventory", Args: cobra.ExactArgs(1),
+		Long: "Move the running cluster to an edited cluster file or a new inventory, through any one controller. A site that FILE omits is removed. " +
+			"The command shows the difference and its effect, and succeeds once the change is in force. Needs the role admin.",
+	}
+	flags := command.Flags()
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the change without making it")
+	flags.Uint32Var(&options.baseEpoch, "base-epoch", 0, "newest epoch whose changes FILE may undo (default: the one from which it stems)")
+	addInventoryFormatFlags(command, &options.inventory.Format)
+	flags.IntVar(&options.inventory.DefaultPort, "base-port", 0, "inventory: port of a new site without one (default: that of the first controller)")
+	flags.Uint32Var(&options.sheddableKilowatts, "sheddable-kw", 0, "inventory: sheddable load of a new site without one")
+	flags.Uint32Var(&options.proposalCap, "proposal-cap-kw", 0, "inventory: proposal cap of a new site without one")
+	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		return options.applyFile(command, controller, printsJSON)
+	})
+}
+
+func isClusterFile(path string) bool {
+	switch strings.ToLower(filepath.Ext(path)) {
+	case ".yaml", ".yml":
+		return true
+	case ".csv", ".tsv":
+		return false
+	}
+	// The loader reports a file that cannot be read.
+	content, _ := inputfile.Read(path, config.MaxClusterFileBytes)
+	return bytes.Contains(content, []byte("cluster_id"))
+}
+
+// loadFile reads a cluster file, or an inventory that takes its other values from current.
+func (o *applyOptions) loadFile(command *cobra.Command, path string, current *config.Config) (edited *config.Config, warnings []string, err error) {
+	if !isClusterFile(path) {
+		cli.SetIfGiven(command, "sheddable-kw", &o.inventory.SheddableKilowatts, &o.sheddableKilowatts)
+		cli.SetIfGiven(command, "proposal-cap-kw", &o.inventory.ProposalCap, &o.proposalCap)
+		return config.LoadUpdatedInventory(path, current, o.inventory)
+	}
+	for _, name := range []string{"encoding", "decimal-mark", "base-port", "sheddable-kw", "proposal-cap-kw"} {
+		if command.Flags().Changed(name) {
+			return nil, nil, fmt.Errorf("--%s is for an inventory, but %s is a cluster file", name, path)
+		}
+	}
+	edited, err = config.LoadEdited(path)
+	return edited, nil, err
+}
+
+// listNewWarnings returns the warnings of init that apply to next, and did not apply to current.
+func listNewWarnings(current, next *config.Config) []string {
+	known := append(current.ListZoneWarnings(), current.ListAddressWarnings()...)
+	warnings := append(next.ListZoneWarnings(), next.ListAddressWarnings()...)
+	if len(warnings) <= len(known) {
+		return nil
+	}
+	return slices.DeleteFunc(warnings, func(warning string) bool { return slices.Contains(known, warning) })
+}
+
+// checkFile returns the request for the file at path, and the report of its dry run.
+func (o *applyOptions) checkFile(command *cobra.Command, controller *client.Client, path string) (request client.ConfigurationRequest, report applyReport, err error) {
+	ctx := command.Context()
+	shown, err := controller.GetConfiguration(ctx, 0)
+	if err != nil {
+		return request, report, err
+	}
+	current, err := config.ParseEdited([]byte(shown.ClusterFile))
+	if err != nil {
+		return request, report, fmt.Errorf("read the configuration in force: %w", err)
+	}
+	edited, warnings, err := o.loadFile(command, path, current)
+	if err != nil {
+		return request, report, newUsageError(err)
+	}
+	next, err := config.BuildSuccessor(current, edited)
+	if err != nil {
+		return request, report, newUsageError(fmt.Errorf("%s: %w", path, err))
+	}
+	request.Source, request.IsDryRun = describeSource(path), true
+	baseEpoch := max(edited.Epoch, 1)
+	cli.SetIfGiven(command, "base-epoch", &baseEpoch, max(o.baseEpoch, 1))
+	changes := config.Diff(current, next)
+	if edited.OpenCommittee != nil {
+		changes = slices.DeleteFunc(changes, func(change config.Change) bool { return change.Key == config.CommitteeKey })
+		if len(edited.OpenCommittee.StatedMembers) > 0 {
+			warnings = append(warnings, edited.OpenCommittee.Problem+": keeping as many of the acceptors in force as possible")
+		}
+	}
+	if err := checkBaseEpoch(ctx, controller, int64(baseEpoch), shown.Number, request.Source, changes); err != nil {
+		return request, report, fmt.Errorf("%s %w", path, err)
+	}
+	content, err := config.FormatClusterFile(next)
+	if err != nil {
+		return request, report, newUsageError(err)
+	}
+	request.ClusterFile = string(content)
+	if report.ConfigurationResult, err = controller.ApplyConfiguration(ctx, request); err != nil {
+		return request, report, err
+	}
+	report.Before, report.After = plan.GetSchedule(&current.Cluster), plan.GetSchedule(&next.Cluster)
+	report.Warnings = append(report.Warnings, slices.Concat(report.After.ListRegressions(report.Before), warnings, listNewWarnings(current, next))...)
+	return request, report, nil
+}
+
+func (o *applyOptions) applyFile(command *cobra.Command, controller *client.Client, printsJSON bool) error {
+	request, report, err := o.checkFile(command, controller, command.Flags().Arg(0))
+	if err != nil {
+		return err
+	}
+	if !printsJSON {
+		if len(report.Changes) > 0 {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Changes to epoch %d:\n%s\nEffect:\n%s", report.Number, strings.Join(formatChanges(report.Changes), "\n"), report.After.FormatChange(report.Before))
+		}
+		printWarnings(command, report.Warnings)
+	}
+	switch {
+	case err != nil:
+		return err
+	case len(report.Changes) == 0:
+		return printReply(command, printsJSON, report, fmt.Sprintf("No change: this is epoch %d, which is in force.", report.Number))
+	case o.isDryRun:
+		return printReply(command, printsJSON, report, "Dry run: the cluster would accept this change. Nothing was changed.")
+	}
+	request.IsDryRun = false
+	result, err := controller.ApplyConfiguration(command.Context(), request)
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		return fmt.Errorf("%w; run it again, at any controller, to find out", err)
+	} else if err != nil {
+		return err
+	}
+	report.Epoch, report.IsApplied = result.Epoch, result.IsApplied
+	return printReply(command, printsJSON, report, fmt.Sprintf("Epoch %d is in force since slot %d (%s).", result.Number, result.StartSlot, formatOptionalTime(result.StartTime)))
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/config"
+)
+
+// describeSource returns USER@HOST:PATH. A digest stands for the end of one that is too long.
+func describeSource(path string) string {
+	userName := strconv.Itoa(os.Getuid())
+	if account, err := user.Current(); err == nil {
+		userName = account.Username
+	}
+	// Without either, the source is less specific.
+	hostName, _ := os.Hostname()
+	if absolute, err := filepath.Abs(path); err == nil {
+		path = absolute
+	}
+	source := escapeForTerminal(userName + "@" + hostName + ":" + path)
+	if len(source) <= client.MaxSourceBytes {
+		return source
+	}
+	suffix := fmt.Sprintf("...%.8x", sha256.Sum256([]byte(source)))
+	return strings.ToValidUTF8(source[:client.MaxSourceBytes-len(suffix)], "") + suffix
+}
+
+// checkBaseEpoch returns an error if changes, which lead from currentEpoch to a file that stems from baseEpoch, would undo a change since.
+func checkBaseEpoch(ctx context.Context, controller *client.Client, baseEpoch, currentEpoch int64, source string, changes []client.ConfigurationChange) error {
+	if baseEpoch > currentEpoch {
+		return fmt.Errorf("stems from epoch %d, but this controller has only epoch %d; ask one that is up to date", baseEpoch, currentEpoch)
+	}
+	if baseEpoch == currentEpoch || len(changes) == 0 {
+		return nil
+	}
+	epochs, err := controller.ListEpochs(ctx, baseEpoch)
+	if err != nil {
+		return fmt.Errorf("cannot be compared with the later epochs: %w", err)
+	}
+	if problem := describeUndoneChanges(baseEpoch, epochs, source, changes); problem != "" {
+		return fmt.Errorf("%s\nRepeat the edit in the output of `gridpact config show`, or add --base-epoch %d to apply the file as it is", problem, currentEpoch)
+	}
+	return nil
+}
+
+// describeUndoneChanges returns "" if changes undo nothing in epochs, which are those after baseEpoch.
+func describeUndoneChanges(baseEpoch int64, epochs []client.Epoch, source string, changes []client.ConfigurationChange) string {
+	// A file that was applied before stems from the epoch that it made, whatever its epoch key says.
+	for index, epoch := range slices.Backward(epochs) {
+		if epoch.Source == source {
+			baseEpoch, epochs = epoch.Number, epochs[index+1:]
+			break
+		}
+	}
+	var lines []string
+	for _, epoch := range epochs {
+		if epoch.Changes == nil {
+			return fmt.Sprintf("stems from epoch %d, and this controller lacks epoch %d to tell whether it would undo later changes.", baseEpoch, epoch.Number-1)
+		}
+		undone := slices.DeleteFunc(slices.Clone(epoch.Changes), func(earlier client.ConfigurationChange) bool {
+			return !slices.ContainsFunc(changes, func(later client.ConfigurationChange) bool { return isReversal(earlier, later) })
+		})
+		if len(undone) > 0 {
+			lines = append(append(lines, describeEpoch(epoch)), formatChanges(undone)...)
+		}
+	}
+	if len(lines) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("stems from epoch %d, and would undo these later changes:\n%s", baseEpoch, strings.Join(lines, "\n"))
+}
+
+// isReversal reports whether later restores what earlier has replaced. A site that returns has a new ID, and so another key.
+func isReversal(earlier, later client.ConfigurationChange) bool {
+	isEntry := func(change client.ConfigurationChange) bool {
+		return change.Site != "" && strings.HasSuffix(change.Key, "]")
+	}
+	switch {
+	case isEntry(earlier) && isEntry(later) && earlier.New == "":
+		return later.Old == "" && strings.EqualFold(earlier.Site, later.Site)
+	case earlier.Key == config.CommitteeKey && earlier.New != later.Old:
+		return false
+	default:
+		return earlier.Key == later.Key && earlier.Old == later.New
+	}
+}

@@ -1,0 +1,107 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/admission"
+	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/api/tokens"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/record"
+)
+
+const configurationPath = "/v1/configuration"
+
+// prepareBody returns the limit of the request's body. Only an administrator's configuration may take more memory and time than a command.
+func (s *service) prepareBody(writer http.ResponseWriter, request *http.Request) (maxBytes int64) {
+	if request.Method != http.MethodPut || request.URL.Path != configurationPath {
+		return maxBodyBytes
+	}
+	if token, found := s.findToken(request); !found || token.Role < tokens.RoleAdmin {
+		// The reply then names the token as the cause, and not the size.
+		return 0
+	}
+	deadline, controller := time.Now().Add(configurationReadTimeout), http.NewResponseController(writer)
+	// Without support for deadlines, there are none to extend.
+	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(client.ConfigurationTimeout+writeTimeout))
+	return maxConfigurationBodyBytes
+}
+
+func parseConfigurationRequest(request *http.Request) (body client.ConfigurationRequest, edited *config.Config, err error) {
+	decoder := json.NewDecoder(request.Body)
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(&body); err == nil && decoder.More() {
+		err = errors.New("more text follows")
+	}
+	switch {
+	case request.URL.RawQuery != "":
+		return body, nil, fmt.Errorf("query=%.80q, expected none", request.URL.RawQuery)
+	case err != nil:
+		return body, nil, fmt.Errorf("expected one JSON object with cluster_file, and optionally source and dry_run: %w", err)
+	case len(body.Source) > client.MaxSourceBytes || strings.ContainsFunc(body.Source, unicode.IsControl):
+		return body, nil, fmt.Errorf("source=%.80q, expected at most %d bytes without control characters", body.Source, client.MaxSourceBytes)
+	}
+	if edited, err = config.ParseEdited([]byte(body.ClusterFile)); err != nil {
+		return body, nil, fmt.Errorf("cluster_file: %w", err)
+	}
+	return body, edited, nil
+}
+
+// checkChange returns the change that edited asks for, and the result of a dry run.
+func (s *service) checkChange(ctx context.Context, edited *config.Config) (change *model.ConfigurationChange, result client.ConfigurationResult, err error) {
+	current := s.backend.GetConfiguration()
+	if !current.Record.IsCommitted {
+		return nil, result, errUnconfirmed
+	}
+	if base := max(edited.Epoch, 1); base != current.Record.Epoch {
+		return nil, result, fmt.Errorf("%w: cluster_file has epoch=%d, expected %d, which is in force", model.ErrCommandSuperseded, base, current.Record.Epoch)
+	}
+	status, err := s.backend.GetStatus(ctx)
+	if err != nil {
+		return nil, result, err
+	}
+	next, err := config.BuildSuccessor(current.Content, edited)
+	if err == nil {
+		err = checkAddressChanges(current.Content, next, status.Unlisted)
+	}
+	if err != nil {
+		return nil, result, fmt.Errorf("%w: %w", model.ErrRefused, err)
+	}
+	change = &model.ConfigurationChange{BaseEpoch: current.Record.Epoch, ConfigurationContent: config.Encode(next)}
+	result.Number, result.Changes, result.Warnings = int64(change.BaseEpoch), config.Diff(current.Content, next), listConsequences(current.Content, next, &status)
+	return change, result, s.backend.CheckConfiguration(ctx, change)
+}
+
+func (s *service) applyConfiguration(request *http.Request) (client.ConfigurationResult, error) {
+	body, edited, err := parseConfigurationRequest(request)
+	if err != nil {
+		return client.ConfigurationResult{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
+	}
+	// A change that is submitted proceeds without its client.
+	ctx, source := context.WithoutCancel(request.Context()), getSource(request)
+	change, result, err := s.checkChange(ctx, edited)
+	if err != nil || body.IsDryRun || len(result.Changes) == 0 {
+		return result, convertRequestError(err)
+	}
+	if err := admission.NewWrite(request).CheckClient(); err != nil {
+		return result, convertRequestError(err)
+	}
+	admission.LeaveLane(request)
+	admission.PinConnection(request)
+	change.Author = record.FormatAuthor(source.Name, body.Source)
+	if err := s.backend.ApplyConfiguration(ctx, change, source); err != nil {
+		return result, convertRequestError(err)
+	}
+	current := s.backend.GetConfiguration()
+	result.Epoch, result.IsApplied = record.NewEpoch(current, current.FindEpoch(change.BaseEpoch+1)), true
+	return result, nil
+}

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// checkAddressChanges refuses a change after which wrong addresses could stop the cluster, and so prevent their own correction.
+// One running controller may always move, because a cluster with max_faults=0 still decides without it.
+func checkAddressChanges(current, next *config.Config, unlisted []model.NodeID) error {
+	movedCount, downCount := 0, 0
+	for _, id := range current.Cluster.ListMembers() {
+		switch {
+		case !next.Cluster.IsMember(id):
+		case slices.Contains(unlisted, id):
+			downCount++
+		case current.Controllers[id].Address != next.Controllers[id].Address:
+			movedCount++
+		}
+	}
+	if limit := max(1, next.Cluster.MaxFaults-downCount); movedCount > limit {
+		return fmt.Errorf("%d running controllers change their address, expected at most %d with max_faults=%d and %d down: each is down until its new address works, so move them in several steps",
+			movedCount, limit, next.Cluster.MaxFaults, downCount)
+	}
+	return nil
+}
+
+// listConsequences describes what the change from current to next does to the output and the history of a cluster with status.
+func listConsequences(current, next *config.Config, status *model.Status) []string {
+	warnings, before, after := []string{}, &current.Cluster, &next.Cluster
+	addWarning := func(applies bool, format string, arguments ...any) {
+		if applies {
+			warnings = append(warnings, fmt.Sprintf(format, arguments...))
+		}
+	}
+	for _, hold := range status.Shedding.Holds {
+		if hold.HasOwner && before.IsMember(hold.Owner) {
+			addWarning(!after.IsMember(hold.Owner), "removing controller %d (%s) ends its hold of %d kW, which can restore load", hold.Owner, current.Controllers[hold.Owner].Name, hold.Kilowatts)
+		}
+	}
+	kilowatts := status.Output.Kilowatts
+	addWarning(!before.Policy.IsShadow && after.Policy.IsShadow, "entering shadow mode shows 0 kW to all equipment; the output is %d kW now", kilowatts)
+	addWarning(before.Policy.IsShadow && !after.Policy.IsShadow, "leaving shadow mode ends all holds and orders, and the next proposal sheds real load")
+	addWarning(kilowatts > 0 && !slices.Equal(before.Policy.SheddableKilowatts, after.Policy.SheddableKilowatts), "the sites' shares of the output of %d kW change at once", kilowatts)
+	loadBefore, loadAfter := backend.SumSheddableLoad(before, before.ListMembers()...), backend.SumSheddableLoad(after, after.ListMembers()...)
+	addWarning(loadBefore == int64(after.MaxSetpointKilowatts) && loadAfter != loadBefore, "max_setpoint_kw stays %d, although the sheddable loads now sum to %d kW", loadBefore, loadAfter)
+	addWarning(after.RetentionSlots < before.RetentionSlots, "every controller deletes the slots beyond retention_slots=%d", after.RetentionSlots)
+	addWarning(after.MaxExcluded < after.MaxFaults && before.MaxExcluded >= before.MaxFaults,
+		"max_excluded=%d is below max_faults=%d: no output changes while more than %[1]d controllers are down", after.MaxExcluded, after.MaxFaults)
+	addWarning(slices.ContainsFunc(before.Committee, func(id model.NodeID) bool { return !after.IsMember(id) }),
+		"keep the removed acceptors running until `gridpact status` shows no change in progress, and `gridpact slots` no pending slot")
+	return warnings
+}

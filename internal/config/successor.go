@@ -1,0 +1,130 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// BuildSuccessor completes edited as the configuration that follows current: each controller that it
+// omits is removed, and a committee that it leaves open keeps as many acceptors as possible.
+func BuildSuccessor(current, edited *Config) (*Config, error) {
+	if edited.ClusterID != current.ClusterID {
+		return nil, fmt.Errorf("cluster_id=%q, expected %q: the file belongs to another cluster", edited.ClusterID, current.ClusterID)
+	}
+	if err := checkIDs(current, edited); err != nil {
+		return nil, err
+	}
+	next := *edited
+	next.Epoch, next.InitialControllerCount, next.OpenCommittee = current.Epoch, 0, nil
+	next.copyRemoved(current)
+	if open := edited.OpenCommittee; open != nil {
+		if !open.isUnedited(&current.Cluster, &next.Cluster) {
+			return nil, errors.New(open.Problem + "; delete the key to keep as many acceptors as possible")
+		}
+		next.Cluster.Committee = nil
+	}
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	next.Cluster.Committee = membership.UpdateCommittee(&current.Cluster, &next.Cluster)
+	return next.Normalize(), nil
+}
+
+// checkIDs refuses an edit that gives a site another ID. Data directories, holds and the history all refer to IDs.
+func checkIDs(current, edited *Config) error {
+	idsByName := map[string]model.NodeID{}
+	for _, id := range current.Cluster.ListMembers() {
+		idsByName[strings.ToLower(current.Controllers[id].Name)] = id
+	}
+	nextID := len(current.Controllers)
+	for _, id := range edited.Cluster.ListMembers() {
+		name, isNew := edited.Controllers[id].Name, int(id) >= len(current.Controllers)
+		previousID, isKnown := idsByName[strings.ToLower(name)]
+		switch {
+		case !isNew && !current.Cluster.IsMember(id):
+			return fmt.Errorf("controller %q has id=%d, which was removed and is never reused: delete its entry, or add it with id %d", name, id, len(current.Controllers))
+		case isKnown && previousID != id && (!isNew || edited.Cluster.IsMember(previousID)):
+			return fmt.Errorf("controller %q has id=%d, expected %d: a site keeps its id, so do not renumber the entries", name, id, previousID)
+		case isNew && int(id) != nextID:
+			return fmt.Errorf("new controller %q has id=%d, expected the next unused id, %d", name, id, nextID)
+		case isNew:
+			nextID++
+		}
+	}
+	return nil
+}
+
+// copyRemoved gives each ID of current that is no member of c its last entry. The history needs the name, and the site must be told at its address.
+func (c *Config) copyRemoved(current *Config) {
+	cluster, policy, size := &c.Cluster, &c.Cluster.Policy, max(len(c.Controllers), len(current.Controllers))
+	c.Controllers = extendList(c.Controllers, size, Controller{})
+	var removed []model.NodeID
+	for id := range model.NodeID(size) {
+		if cluster.IsMember(id) {
+			continue
+		}
+		if removed = append(removed, id); int(id) < len(current.Controllers) {
+			c.Controllers[id] = current.Controllers[id]
+		}
+	}
+	cluster.Removed, cluster.Links = removed, extendList(cluster.Links, size, cluster.Link)
+	policy.SheddableKilowatts, policy.ProposalCaps = extendList(policy.SheddableKilowatts, size, 0), extendList(policy.ProposalCaps, size, model.NoProposalCap)
+	_, cluster.Zones = indexZones(c.Controllers)
+}
+
+// extendList returns a copy of list that is padded to size. An empty list stays empty.
+func extendList[Element any](list []Element, size int, padding Element) []Element {
+	if len(list) == 0 {
+		return nil
+	}
+	return slices.Concat(list, slices.Repeat([]Element{padding}, size-len(list)))
+}
+
+// OpenCommittee describes a file that does not determine the committee, as after an edit of max_faults or the removal of an acceptor's entry.
+type OpenCommittee struct {
+	// StatedMembers holds the acceptors that the file lists, without removed ones.
+	StatedMembers []model.NodeID
+	// Problem says why a new cluster cannot start from the file. It is empty for a format without a committee.
+	Problem string
+}
+
+// extractOpenCommittee empties a committee that has the wrong size or a removed controller, and describes it. It returns nil for any other.
+func extractOpenCommittee(cluster *model.Cluster) *OpenCommittee {
+	stated, expectedSize := cluster.Committee, model.GetCommitteeSize(cluster.CountMembers(), cluster.MaxFaults)
+	open := &OpenCommittee{StatedMembers: slices.DeleteFunc(slices.Clone(stated), func(id model.NodeID) bool { return !cluster.IsMember(id) })}
+	if len(stated) == expectedSize && len(open.StatedMembers) == expectedSize {
+		return nil
+	}
+	if err := cluster.Validate(); err != nil {
+		open.Problem = err.Error()
+	}
+	cluster.Committee = nil
+	return open
+}
+
+// isUnedited reports whether the stated acceptors can stem from an earlier size of the committee of current, and so ask for no particular replacement.
+func (o *OpenCommittee) isUnedited(current, next *model.Cluster) bool {
+	isTooLarge := len(o.StatedMembers) > model.GetCommitteeSize(next.CountMembers(), next.MaxFaults)
+	return len(subtractIDs(o.StatedMembers, current.Committee)) == 0 || isTooLarge && !slices.ContainsFunc(subtractIDs(current.Committee, o.StatedMembers), next.IsMember)
+}
+
+// IsJoining reports whether the file shows that controller id joins an existing cluster, so that an empty disk is no evidence of a first start.
+func (c *Config) IsJoining(id model.NodeID) bool {
+	return c.Epoch != 0 || len(c.Cluster.Removed) > 0 || c.GetCommitteeProblem() != "" || int(id) >= cmp.Or(c.InitialControllerCount, len(c.Controllers))
+}
+
+// GetCommitteeProblem returns OpenCommittee.Problem, or "".
+func (c *Config) GetCommitteeProblem() string {
+	return getValueOr(c.OpenCommittee, OpenCommittee{}).Problem
+}
+
+// MatchesEpoch reports whether the cluster file c describes the configuration of an epoch.
+func (c *Config) MatchesEpoch(epoch *Config) bool {
+	return !slices.ContainsFunc(Diff(epoch, c), func(change Change) bool { return change.Key != CommitteeKey || c.OpenCommittee == nil })
+}

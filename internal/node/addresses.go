@@ -1,0 +1,122 @@
+package node
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const (
+	// AddressOverlap is for how long a controller still listens on its previous address.
+	AddressOverlap = 10 * time.Second
+	// redirectTimeout is for how long a peer gets its datagrams at the address of another epoch after it has sent from there.
+	redirectTimeout = AddressOverlap / 2
+)
+
+// timedAddress applies until the monotonic time expiry.
+type timedAddress struct {
+	address netip.AddrPort
+	expiry  time.Duration
+}
+
+// addressBook says where datagrams go, and where the controller listens. Node.mutex guards it.
+type addressBook struct {
+	// configured is indexed by ID. It has the zero address for a removed controller whose address a member has taken over.
+	configured []netip.AddrPort
+	// redirects lets a controller that has missed the change of its own address receive the replies from which it learns it.
+	redirects map[model.NodeID]timedAddress
+	// prefersFile is set while the cluster file is of a later epoch than the stored configuration.
+	prefersFile bool
+	previousOwn timedAddress
+	// listenError is set while the controller cannot bind its configured address.
+	listenError error
+}
+
+func (b *addressBook) getConfigured(id model.NodeID) netip.AddrPort {
+	if int(id) >= len(b.configured) {
+		return netip.AddrPort{}
+	}
+	return b.configured[id]
+}
+
+// getDestination returns the zero address if id has none. now is a monotonic time.
+func (b *addressBook) getDestination(now time.Duration, id model.NodeID) netip.AddrPort {
+	if redirect, found := b.redirects[id]; found && now < redirect.expiry {
+		return redirect.address
+	}
+	return b.getConfigured(id)
+}
+
+// listAddresses returns the addresses of the first configuration, followed by those of the IDs that only the later ones have.
+func listAddresses(configurations ...*config.Config) (addresses []netip.AddrPort) {
+	for _, configuration := range configurations {
+		for _, controller := range configuration.Controllers[min(len(addresses), len(configuration.Controllers)):] {
+			addresses = append(addresses, controller.Address)
+		}
+	}
+	for _, id := range configurations[0].Cluster.Removed {
+		address := addresses[id]
+		if addresses[id] = (netip.AddrPort{}); !slices.Contains(addresses, address) {
+			addresses[id] = address
+		}
+	}
+	return addresses
+}
+
+func (n *Node) updateAddresses(now model.Instant) {
+	book, configurations := &n.addresses, []*config.Config{n.epochs.current.Content}
+	if book.prefersFile {
+		configurations = slices.Insert(configurations, 0, n.options.Config)
+	}
+	if n.epochs.pending != nil {
+		configurations = append(configurations, n.epochs.pending.Content)
+	}
+	own := book.getConfigured(n.options.ID)
+	if book.configured = listAddresses(configurations...); own != book.getConfigured(n.options.ID) {
+		book.previousOwn = timedAddress{own, now.Monotonic + AddressOverlap}
+	}
+	n.updateSockets(now)
+}
+
+// updateSockets also listens on the pending address, because peers use it from the first decision of the next epoch.
+func (n *Node) updateSockets(now model.Instant) {
+	book := &n.addresses
+	own := []netip.AddrPort{book.getConfigured(n.options.ID)}
+	if n.options.HasFixedListenAddress || !own[0].IsValid() {
+		return
+	}
+	if pending := getAddress(n.epochs.pending, n.options.ID); pending.IsValid() {
+		own = append(own, pending)
+	}
+	if previous := book.previousOwn; previous.address.IsValid() && now.Monotonic < previous.expiry {
+		own = append(own, previous.address)
+	}
+	book.listenError = n.options.Host.Transport.SetAddresses(own)
+}
+
+// getAddress returns the zero address if configuration is nil or lacks id.
+func getAddress(configuration *backend.Configuration, id model.NodeID) netip.AddrPort {
+	if configuration == nil || int(id) >= len(configuration.Content.Controllers) {
+		return netip.AddrPort{}
+	}
+	return configuration.Content.Controllers[id].Address
+}
+
+// observeSource takes the source address of an authentic datagram. Only an address that an epoch has given to sender can redirect its datagrams.
+func (n *Node) observeSource(now model.Instant, sender model.NodeID, source netip.AddrPort) {
+	configured := n.addresses.getConfigured(sender)
+	if !configured.IsValid() {
+		return
+	}
+	n.sources.ObserveDatagram(now.Monotonic, sender, configured, source)
+	hasSource := func(held *backend.Configuration) bool { return getAddress(held, sender) == source }
+	if source == configured {
+		delete(n.addresses.redirects, sender)
+	} else if hasSource(n.epochs.pending) || slices.ContainsFunc(n.epochs.committed, hasSource) {
+		n.addresses.redirects[sender] = timedAddress{source, now.Monotonic + redirectTimeout}
+	}
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// CheckConfiguration implements backend.Backend.
+func (n *Node) CheckConfiguration(_ context.Context, change *model.ConfigurationChange) (err error) {
+	stopError := n.callEngine(func(model.Instant) { err = n.engine.CheckConfiguration(change) })
+	return cmp.Or(stopError, err)
+}
+
+// ApplyConfiguration implements backend.Backend.
+func (n *Node) ApplyConfiguration(ctx context.Context, change *model.ConfigurationChange, source model.Source) (err error) {
+	audited := auditlog.Command{Command: model.Command{Source: source}, Epoch: change.BaseEpoch + 1}
+	var pending backend.PendingCommand
+	stopError := n.callEngine(func(now model.Instant) {
+		var commandID uint64
+		if commandID, err = n.engine.SubmitConfiguration(now, change, &n.output); err == nil {
+			pending = n.hub.TrackCommand(commandID)
+		}
+		n.auditLog.RecordSubmission(now.Wall, audited, err)
+	})
+	if err := cmp.Or(stopError, err); err != nil {
+		return err
+	}
+	var startSlot model.Slot
+	if _, err = pending.WaitForDecision(client.ConfigurationTimeout); err == nil {
+		startSlot = n.GetConfiguration().FindEpoch(audited.Epoch).Record.StartSlot
+	}
+	// A stopped controller writes no more entries.
+	_ = n.callEngine(func(now model.Instant) { n.auditLog.RecordCompletion(now.Wall, audited, startSlot, err) })
+	n.waitForAuditSync(ctx)
+	return err
+}

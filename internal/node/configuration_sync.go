@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+
+	"github.com/mistral-grid/gridpact/internal/protocol"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
+)
+
+// configurationBatch holds the records that are not synced yet, and the sequence number of the last.
+type configurationBatch struct {
+	sequence uint64
+	records  []model.ConfigurationRecord
+}
+
+func (n *Node) queueConfigurations(output *protocol.Effects) {
+	n.pendingConfigurations = configurationBatch{output.ConfigurationSequence, append(n.pendingConfigurations.records, output.Configurations...)}
+	sendSignal(n.configurationsQueued)
+}
+
+// runConfigurationSyncs repeats a failed write until it succeeds, because an acceptor does not vote in a new committee before that.
+func (n *Node) runConfigurationSyncs(ctx context.Context) {
+	for hasFailed := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.configurationsQueued:
+		}
+		err := n.syncConfigurations()
+		if err != nil && !hasFailed {
+			n.logger.Warn("cannot save the configuration; trying again", "data_directory", n.options.DataDirectory, "error", err)
+		}
+		if hasFailed = err != nil; !hasFailed {
+			n.readNeighborTable()
+		} else if timeutil.SleepUnlessDone(ctx, diskRecoveryInterval) {
+			sendSignal(n.configurationsQueued)
+		}
+	}
+}
+
+// syncConfigurations must be called without the mutex, and not concurrently.
+func (n *Node) syncConfigurations() error {
+	n.mutex.Lock()
+	batch := n.pendingConfigurations
+	n.mutex.Unlock()
+	for _, record := range batch.records {
+		if err := n.diskMonitor.observeOperation(func() error { return n.store.SaveConfiguration(record) }); err != nil {
+			return err
+		}
+	}
+	// The only error of callEngine is errStopped.
+	_ = n.callEngine(func(now model.Instant) {
+		n.pendingConfigurations.records = n.pendingConfigurations.records[len(batch.records):]
+		n.engine.HandleConfigurationSync(now, batch.sequence, &n.output)
+	})
+	return nil
+}

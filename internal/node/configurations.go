@@ -1,0 +1,151 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+)
+
+// epochState holds the decoded configurations of the engine. Node.mutex guards it.
+type epochState struct {
+	current *backend.Configuration
+	// committed is ascending by epoch. pending is the last configuration that was stored ahead of current, or nil.
+	committed []*backend.Configuration
+	pending   *backend.Configuration
+	// fileEpoch is the newest epoch that is known to match the cluster file, or 0.
+	fileEpoch uint32
+	// fileProblem describes an edit of the cluster file that is not in force, or is empty.
+	fileProblem string
+}
+
+// ReadStartConfig returns the configuration on which controller id starts: the newest one in dataDirectory, or else the cluster file.
+func ReadStartConfig(file *config.Config, id model.NodeID, dataDirectory string) (*config.Config, error) {
+	records, err := storage.ReadConfigurations(storage.OSFS{IsReadOnly: true}, dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return selectStartConfig(file, id, records)
+}
+
+func selectStartConfig(file *config.Config, id model.NodeID, records []model.ConfigurationRecord) (*config.Config, error) {
+	if newest := storage.FindNewestCommitted(records); newest != nil && int(id) < newest.Cluster.GetSize() {
+		if stored, err := config.Decode(newest); err != nil || stored.ClusterID == file.ClusterID {
+			return stored, err
+		}
+	}
+	if int(id) >= len(file.Controllers) {
+		return nil, fmt.Errorf("--id=%d, expected 0 to %d", id, len(file.Controllers)-1)
+	}
+	if !file.Cluster.IsMember(id) {
+		return nil, fmt.Errorf("--id=%d was removed from the cluster, expected the id of a member", id)
+	}
+	return file, nil
+}
+
+// loadConfigurations takes the configurations of a new engine.
+func (n *Node) loadConfigurations(now model.Instant) error {
+	for _, record := range n.engine.ListConfigurations() {
+		if _, err := n.addConfiguration(record); err != nil {
+			return err
+		}
+	}
+	current, err := n.addConfiguration(n.engine.GetConfiguration())
+	if err != nil {
+		return err
+	}
+	n.epochs.current, n.addresses.prefersFile = current, n.options.Config.Epoch > current.Record.Epoch
+	if n.publishConfiguration(now); n.GetConfiguration().FileState != client.ClusterFileCurrent {
+		n.logger.Info("using the stored configuration instead of the cluster file", "epoch", current.Record.Epoch, "cluster_file", n.GetConfiguration().FileState)
+	} else if problem := n.options.Config.GetCommitteeProblem(); problem != "" && !current.Record.IsCommitted {
+		n.logger.Warn("the cluster file can only join a running cluster", "reason", problem)
+	}
+	return nil
+}
+
+// addConfiguration decodes record, unless it was decoded before, and lists it if it is committed.
+func (n *Node) addConfiguration(record *model.Configuration) (view *backend.Configuration, err error) {
+	state := &n.epochs
+	for _, held := range append([]*backend.Configuration{state.pending, state.current}, state.committed...) {
+		if held != nil && held.Record.Hash == record.Hash {
+			view = new(*held)
+			view.Record = record
+		}
+	}
+	if view == nil {
+		if view, err = backend.NewConfiguration(n.options.ID, record); err != nil {
+			return nil, err
+		}
+	}
+	index, isListed := slices.BinarySearchFunc(state.committed, record.Epoch, func(held *backend.Configuration, epoch uint32) int { return cmp.Compare(held.Record.Epoch, epoch) })
+	if record.IsCommitted && !isListed {
+		if state.committed = slices.Insert(state.committed, index, view); record.Epoch > state.fileEpoch && n.options.Config.MatchesEpoch(view.Content) {
+			state.fileEpoch = record.Epoch
+		}
+	}
+	return view, nil
+}
+
+// followConfigurations must precede the other effects of the engine call that emitted events.
+func (n *Node) followConfigurations(now model.Instant, events []model.Event) {
+	for index := range events {
+		event, state := &events[index], &n.epochs
+		if event.Kind == model.EventLive && n.addresses.prefersFile {
+			n.addresses.prefersFile = false
+			n.updateAddresses(now)
+		}
+		if event.Kind != model.EventConfigurationChanged && event.Kind != model.EventConfigurationStored {
+			continue
+		}
+		view, err := n.addConfiguration(event.Configuration)
+		switch {
+		case err != nil:
+			// Shares and addresses would be those of another epoch.
+			n.failure = cmp.Or(n.failure, err)
+			n.stopLoopLocked()
+			return
+		case event.Kind == model.EventConfigurationChanged:
+			state.current, n.addresses.prefersFile = view, false
+			n.logConfiguration(view.Record)
+		case view.Record.Epoch > state.current.Record.Epoch:
+			state.pending = view
+		}
+		n.publishConfiguration(now)
+	}
+}
+
+func (n *Node) logConfiguration(record *model.Configuration) {
+	if !record.Cluster.IsMember(n.options.ID) {
+		n.logger.Warn("removed from the cluster", "epoch", record.Epoch, "author", record.Author)
+	} else if record.Epoch > 1 {
+		n.logger.Info("configuration changed", "epoch", record.Epoch, "start_slot", record.StartSlot, "author", record.Author)
+	}
+}
+
+// publishConfiguration passes the configuration in force to the servers, the store and the transport.
+func (n *Node) publishConfiguration(now model.Instant) {
+	state, file := &n.epochs, n.options.Config
+	published, epoch := *state.current, state.current.Record.Epoch
+	if state.pending != nil && state.pending.Record.Epoch <= epoch {
+		state.pending = nil
+	}
+	published.Epochs = slices.DeleteFunc(slices.Clone(state.committed), func(held *backend.Configuration) bool { return held.Record.Epoch > epoch })
+	switch state.fileProblem = ""; {
+	case !published.Record.IsCommitted || state.fileEpoch >= epoch:
+		published.FileState = client.ClusterFileCurrent
+	case state.fileEpoch != 0 || published.FindEpoch(max(file.Epoch, 1)) == nil:
+		published.FileState = client.ClusterFileOutdated
+	default:
+		changes := config.Diff(published.Content, file)
+		published.FileState, state.fileProblem = client.ClusterFileEdited, fmt.Sprintf("the cluster file has edits that are not in force, because the stored epoch %d takes precedence "+
+			"(difference 1 of %d: %s). Run `gridpact config apply` with the file, or restart with the output of `gridpact config show`", epoch, len(changes), changes[0])
+	}
+	n.configuration.Store(&published)
+	n.store.SetRetention(model.Slot(published.Cluster.RetentionSlots))
+	n.updateAddresses(now)
+}

@@ -1,0 +1,156 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func newRunningCluster(t *testing.T, controllerCount, maxFaults int) *testCluster {
+	cluster := newTestCluster(t, controllerCount, maxFaults)
+	cluster.startAll(nil)
+	for id := range controllerCount {
+		cluster.waitForEpoch(1, id)
+	}
+	return cluster
+}
+
+func (c *testCluster) restartControllers(ids ...int) {
+	for _, id := range ids {
+		c.processes[id].stop(syscall.SIGKILL)
+	}
+	for _, id := range ids {
+		c.startController(id, nil)
+	}
+}
+
+func TestSitesAreAddedAndRemovedByEditingOneFile(t *testing.T) {
+	cluster := newRunningCluster(t, 7, 1)
+	path := cluster.configPath
+	cluster.appendController(path)
+	cluster.appendController(path)
+	cluster.startController(7, nil)
+	runProgram(t, 0, cluster.listClientArguments(1, "config", "apply", path, "--dry-run"), "controllers[8] (added-8): added", "Controllers: 7 -> 9")
+	testutil.RequireEqual(t, "epoch after the dry run", cluster.getStatus(1).Epoch, 1)
+	cluster.applyFile(1, path, 0, "Epoch 2 is in force")
+	cluster.startController(8, nil)
+	cluster.waitForEpoch(2, 0, 6, 7, 8)
+
+	// The command goes through a controller that it removes.
+	editFile(t, path, `.*id: [68],.*\n`, "")
+	cluster.applyFile(6, path, 0, "controllers[6] (controller-6): removed", "Epoch 3 is in force")
+	cluster.waitForRemoval(6, 8)
+	cluster.waitForEpoch(3, 0, 7)
+	cluster.applyFile(7, path, 0, "No change")
+
+	cluster.restartControllers(0, 1, 2, 3, 4, 5, 6, 7, 8)
+	cluster.waitForRemoval(6, 8)
+	cluster.waitForEpoch(3, 0, 1, 2, 3, 4, 5, 7)
+	cluster.waitForStatus(0, "reports no absent peer and a current file", func(status client.Status) bool {
+		return len(status.Unlisted)+len(status.CountedOut)+len(status.PeerProblems) == 0 && status.Configuration.ClusterFile == client.ClusterFileCurrent
+	})
+	for _, id := range []int{0, 8} {
+		view, err := cluster.getClient(id).GetCluster(t.Context())
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "state of controller 6", view.Controllers[6].State, client.ControllerRemoved)
+	}
+}
+
+func TestCommitteeIsReplacedWhileASiteIsOff(t *testing.T) {
+	cluster := newRunningCluster(t, 11, 1)
+	cluster.processes[10].stop(syscall.SIGKILL)
+	path := cluster.saveConfiguration(0, "edited.yaml")
+	editFile(t, path, `committee: \[0, 1, 2, 3, 4\]`, "committee: [5, 6, 7, 8, 9]")
+	cluster.applyFile(0, path, 0, "committee: added 5 (controller-5), 6")
+	editFile(t, path, "max_faults: 1", "max_faults: 2", `.*id: [12],.*\n`, "")
+	cluster.moveController(path, 10)
+	cluster.applyFile(5, path, 0, "Acceptors: 5 -> 7", "Epoch 3 is in force")
+	cluster.waitForRemoval(1, 2)
+	cluster.startController(10, nil)
+	cluster.waitForEpoch(3, 0, 10)
+	testutil.RequireEqual(t, "cluster file", cluster.getStatus(10).Configuration.ClusterFile, client.ClusterFileOutdated)
+
+	// The empty disk starts from the cluster file of epoch 1.
+	cluster.processes[9].stop(syscall.SIGKILL)
+	testutil.RequireNoError(t, os.RemoveAll(cluster.getPath("data", 9)))
+	cluster.restartControllers(0, 3, 4, 5, 6, 7, 8, 9, 10)
+	cluster.waitForEpoch(3, 0, 3, 4, 5, 6, 7, 8, 9, 10)
+}
+
+func TestAddressPolicyAndNamesFollowTheEpoch(t *testing.T) {
+	cluster := newRunningCluster(t, 5, 1)
+	path, stalePath := cluster.saveConfiguration(0, "edited.yaml"), cluster.saveConfiguration(0, "stale.yaml")
+	earlierSlot := cluster.getStatus(0).Output.Slot
+	arguments := cluster.listClientArguments(2, "config", "apply", path)
+	editFile(t, path, "name: controller-0", "name: Aston", `(zone: zone-\d)`, "$1, sheddable_kw: 100000")
+	cluster.moveController(path, 2)
+	runProgram(t, 0, arguments, "shares of the output of 120000 kW change")
+	cluster.waitForEpoch(2, 0, 1, 2, 3, 4)
+	output := cluster.getStatus(2).Output
+	testutil.RequireEqual(t, "share", *output.ShareKilowatts, 24_000)
+	for slot, expected := range map[int64]string{earlierSlot: "1 controller-0", output.Slot: "2 Aston"} {
+		record := cluster.waitForOutcome(2, model.Slot(slot))
+		testutil.RequireEqual(t, "epoch and proposer", fmt.Sprint(record.Epoch, " ", record.ProposerName), expected)
+	}
+	runProgram(t, 0, cluster.listClientArguments(2, "audit"), "configure")
+	runProgram(t, 0, cluster.listClientArguments(4, "config", "log"), "by local", "edited.yaml) at controller 2", "controller-0 -> Aston")
+
+	editFile(t, stalePath, "shadow: false", "shadow: true")
+	cluster.applyFile(1, stalePath, 1, "would undo", "controller-0 -> Aston", "--base-epoch 2")
+	editFile(t, path, "shadow: false", "shadow: true")
+	cluster.applyFile(1, path, 0, "shows 0 kW to all equipment")
+	cluster.waitForEpoch(3, 2)
+	output = cluster.getStatus(2).Output
+	testutil.RequireEqual(t, "output in shadow mode", *output.SetpointKilowatts, 0)
+	history, err := cluster.getClient(2).GetHistory(t.Context(), earlierSlot, output.Slot)
+	testutil.RequireNoError(t, err)
+	slots := slices.Collect(history.IterateSlots())
+	first, last := slots[0], slots[len(slots)-1]
+	testutil.RequireEqual(t, "history", []any{first.ProposerName, first.SiteOutput.IsShadow, last.ProposerName, last.SiteOutput.IsShadow, last.Epoch}, []any{"controller-0", false, "Aston", true, int64(3)})
+}
+
+func TestEditedFileIsReportedUntilItIsApplied(t *testing.T) {
+	cluster := newRunningCluster(t, 3, 1)
+	for id := range 3 {
+		cluster.processes[id].stop(syscall.SIGTERM)
+	}
+	editFile(t, cluster.configPath, "depth: 2", "depth: 3")
+	cluster.restartControllers(0, 1, 2)
+	cluster.waitForEpoch(1, 0, 1, 2)
+	cluster.waitForLog(0, "depth: 2 -> 3")
+	runProgram(t, 0, cluster.listClientArguments(0, "status"), "edits that are not in force", "gridpact config apply")
+	cluster.applyFile(0, cluster.configPath, 0)
+	cluster.waitForStatus(1, "reports no edit", func(status client.Status) bool {
+		return status.Configuration.ClusterFile == client.ClusterFileCurrent &&
+			!slices.ContainsFunc(status.Host.Problems, func(problem client.HostProblem) bool { return problem.Kind == "cluster_file" })
+	})
+}
+
+// The new sites are a whole committee of their file, and the old ones do not answer them. Without tokens, only the file tells them from a new cluster.
+func TestNewSitesDoNotStartAClusterOfTheirOwn(t *testing.T) {
+	cluster := newRunningCluster(t, 3, 1)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Dir(string(cluster.config.GetFirstStartToken(0)))))
+	for range 5 {
+		cluster.appendController(cluster.configPath)
+	}
+	editFile(t, cluster.configPath, "committee: .*", "committee: [3, 4, 5, 6, 7]")
+	for id := 3; id < 8; id++ {
+		cluster.startController(id, nil)
+		cluster.waitForLiveness(id, false)
+	}
+	cluster.applyFile(0, cluster.configPath, 1, "no members yet")
+	cluster.waitForOutcome(0, getCurrentSlot()+20)
+	testutil.RequireEqual(t, "newest decision of a new site", cluster.getStatus(3).NewestDecidedSlot, 0)
+
+	// The committee grows from three to five with the cluster.
+	editFile(t, cluster.configPath, "committee: .*", "committee: [0, 1, 2]")
+	cluster.applyFile(0, cluster.configPath, 0, "Acceptors: 3 -> 5")
+	cluster.waitForEpoch(2, 0, 1, 2, 3, 4, 5, 6, 7)
+}

@@ -1,0 +1,89 @@
+package storage_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// newPendingItem returns a configuration of five controllers.
+func newPendingItem(epoch uint32, term model.TermID, author string) *catalog.Item {
+	topology := overlay.NewTopology(model.NewCluster(5, 1, 1))
+	content := model.ConfigurationContent{Cluster: topology.Cluster, ProtocolVersion: 1, Author: author}
+	content.Cluster.Committee = topology.Committee
+	return catalog.NewItem(model.Configuration{Epoch: epoch, Term: term, ConfigurationContent: content, ReplicaGroups: topology.ReplicaGroups})
+}
+
+func getRecord(item *catalog.Item) model.ConfigurationRecord {
+	return model.ConfigurationRecord{Epoch: item.Epoch, Encoded: item.Record}
+}
+
+func TestConfigurationIsReplacedAtomically(t *testing.T) {
+	original := memfs.New()
+	store, _ := openStore(t, original)
+	earlier, first := model.ConfigurationRecord{Epoch: 9, Encoded: []byte("earlier")}, model.ConfigurationRecord{Epoch: 10, Encoded: []byte("first")}
+	second := model.ConfigurationRecord{Epoch: 10, Encoded: bytes.Repeat([]byte("second"), 5000)}
+	testutil.RequireNoError(t, store.SaveConfiguration(first))
+	testutil.RequireNoError(t, store.SaveConfiguration(earlier))
+	for crashIndex, hasCrashed := 0, true; hasCrashed; crashIndex++ {
+		disk := original.Clone()
+		store, _ := openStore(t, disk)
+		failWritesFrom(disk, crashIndex)
+		hasCrashed = store.SaveConfiguration(second) != nil
+		disk.SetHook(nil)
+		disk.TearWrites(rand.New(rand.NewPCG(1, uint64(crashIndex))), 1)
+		_, recovered := openStore(t, disk)
+		testutil.RequireNoError(t, recovered.Corruption)
+		if !hasCrashed || !bytes.Equal(recovered.Configurations[1].Encoded, first.Encoded) {
+			testutil.RequireEqual(t, "configurations", recovered.Configurations, []model.ConfigurationRecord{earlier, second})
+		}
+	}
+}
+
+func TestCorruptCopyOfCommitteeOrConfigurationIsRepaired(t *testing.T) {
+	for _, name := range []string{"committee", "configuration-1"} {
+		disk := memfs.New()
+		store, _ := openBoundStore(t, disk, testCommittee)
+		testutil.RequireNoError(t, store.SaveConfiguration(model.ConfigurationRecord{Epoch: 1, Encoded: []byte("epoch 1")}))
+		intact := readAllFiles(t, disk)[name]
+		size := int64(len(intact))
+		for offset := range size {
+			disk.LosePower()
+			flipBit(t, disk, name, offset)
+			_, recovered := openStore(t, disk)
+			if recovered.Corruption == nil || string(recovered.Configurations[0].Encoded) != "epoch 1" {
+				t.Fatalf("file=%s offset=%d: recovered=%+v, expected a report and the intact contents", name, offset, recovered)
+			}
+			testutil.RequireEqual(t, "repaired file", readAllFiles(t, disk)[name], intact)
+		}
+		disk.LosePower()
+		flipBit(t, disk, name, 1)
+		flipBit(t, disk, name, size-1)
+		if name == "committee" {
+			requireOpenError(t, disk, dataDirectory, testIdentity, storage.ErrUnknownOwner)
+		} else if _, recovered := openStore(t, disk); recovered.Corruption == nil || len(recovered.Configurations) > 0 {
+			t.Fatalf("recovered=%+v, expected a report and no configuration", recovered)
+		}
+	}
+}
+
+func TestOnlyACommittedConfigurationReplacesTheCommitteeOfTheFile(t *testing.T) {
+	disk, other := memfs.New(), testIdentity
+	other.Committee = storage.Committee{Members: []model.NodeID{1, 2, 9999}, MaxFaults: 1, ClusterSize: 10_000}
+	store, _ := openBoundStore(t, disk, testCommittee)
+	testutil.RequireNoError(t, store.AppendVotes(1, nil))
+	testutil.RequireNoError(t, store.SaveConfiguration(getRecord(newPendingItem(2, 0, ""))))
+	disk.LosePower()
+	requireOpenError(t, disk, dataDirectory, other, storage.ErrWrongCommittee)
+	store, _ = openBoundStore(t, disk, testCommittee)
+	testutil.RequireNoError(t, store.SaveConfiguration(getRecord(newPendingItem(2, 0, "").BuildCommitted(7))))
+	disk.LosePower()
+	openBoundStore(t, disk, other.Committee)
+}
