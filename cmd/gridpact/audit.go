@@ -84,6 +84,9 @@ func formatAuditAction(entry client.AuditEntry) string {
 	if entry.Controller != nil {
 		text += " " + formatSite(*entry.Controller)
 	}
+	if entry.Epoch != 0 {
+		text += fmt.Sprint(" epoch ", entry.Epoch)
+	}
 	if entry.SetpointKilowatts != nil {
 		text += fmt.Sprintf(" %d kW", *entry.SetpointKilowatts)
 	}

@@ -52,7 +52,7 @@ func (t *statusText) addState(status client.Status) {
 	default:
 		t.addLine("State", "live and armed")
 	}
-	t.addEpoch(status)
+	t.addConfiguration(status.Configuration)
 	if status.VotingProblem != "" {
 		t.addLine("Not voting", "%s", status.VotingProblem)
 	}
@@ -64,18 +64,17 @@ func (t *statusText) addState(status client.Status) {
 	}
 }
 
-func (t *statusText) addEpoch(status client.Status) {
-	text, state := fmt.Sprint(status.Epoch), status.Configuration
-	if state.Stage != "" && state.Stage != model.StageStable.GetName() {
-		text += "; a change is in progress: " + state.Stage
+func (t *statusText) addConfiguration(state client.ConfigurationStatus) {
+	switch {
+	case state.IsFetching:
+		t.addLine("Change", "fetching the configuration")
+	case !state.IsRemoved && state.Stage != "" && state.Stage != model.StageStable.GetName():
+		t.addLine("Change", "in progress: %s", state.Stage)
 	}
-	if state.IsFetching {
-		text += "; fetching a newer configuration"
+	// An edited file is a host problem.
+	if state.ClusterFile == client.ClusterFileOutdated {
+		t.addLine("File", "the cluster file is of an earlier epoch; the stored configuration is in force")
 	}
-	if state.ClusterFile != "" && state.ClusterFile != client.ClusterFileCurrent {
-		text += fmt.Sprintf("; the stored configuration replaces the %s cluster file", state.ClusterFile)
-	}
-	t.addLine("Epoch", "%s", text)
 }
 
 func (t *statusText) addUsage(usage client.Usage) {

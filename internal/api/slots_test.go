@@ -18,12 +18,12 @@ func TestSlotReplies(t *testing.T) {
 		Counts: model.Counts{Datagrams: 20, Bytes: 1400, Calls: 12, Rounds: 2, Hops: 4}, Uncounted: []model.NodeID{3}, DecidedAt: (currentSlot - 4).GetStart() + 90*time.Millisecond,
 	})
 	f.backend.AddRecord(model.SlotRecord{Slot: currentSlot, Decision: model.Decision{Round: 2}})
-	f.assertJSON(f.sendRequest("GET", "/v1/slots/7199999996", ""), `{"slot": 7199999996, "start_time": "2027-01-15T07:59:59Z", "state": "decided",
+	f.assertJSON(f.sendRequest("GET", "/v1/slots/7199999996", ""), `{"slot": 7199999996, "start_time": "2027-01-15T07:59:59Z", "state": "decided", "epoch": 1,
 		"setpoint_kw": 0, "output_kw": 0, "decided_at": "2027-01-15T07:59:59.09Z", "proposer": 2, "proposer_name": "C", "round": 2, "known_depth": 2, "excluded": [3], "applied_at": "2027-01-15T07:59:59.25Z",
 		"counts": {"datagrams": 20, "bytes": 1400, "calls": 12, "rounds": 2, "hops": 4, "complete": false, "uncounted": [3]}}`)
 	const emptyFields = `"setpoint_kw": null, "proposer": null, "known_depth": 0, "excluded": [], "applied_at": null, "decided_at": null,
 		"counts": {"datagrams": 0, "bytes": 0, "calls": 0, "rounds": 0, "hops": 0, "complete": false, "uncounted": []}}`
-	f.assertJSON(f.sendRequest("GET", "/v1/slots/7200000000", ""), `{"slot": 7200000000, "start_time": "2027-01-15T08:00:00Z", "state": "refused", "round": 2,`+emptyFields)
+	f.assertJSON(f.sendRequest("GET", "/v1/slots/7200000000", ""), `{"slot": 7200000000, "start_time": "2027-01-15T08:00:00Z", "state": "refused", "epoch": 1, "round": 2,`+emptyFields)
 	f.assertJSON(f.sendRequest("GET", "/v1/slots/7200000004", ""), `{"slot": 7200000004, "start_time": "2027-01-15T08:00:01Z", "state": "pending", "round": 0,`+emptyFields)
 	if slot, err := f.client.GetSlot(t.Context(), 1<<63-1); err != nil || slot.State != client.StatePending {
 		t.Errorf("highest slot: state=%q error=%v, expected pending", slot.State, err)

@@ -135,22 +135,26 @@ func TestEditedFileIsReportedUntilItIsApplied(t *testing.T) {
 
 // The new sites are a whole committee of their file, and the old ones do not answer them. Without tokens, only the file tells them from a new cluster.
 func TestNewSitesDoNotStartAClusterOfTheirOwn(t *testing.T) {
-	cluster := newRunningCluster(t, 3, 1)
+	cluster := newRunningCluster(t, 5, 1)
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Dir(string(cluster.config.GetFirstStartToken(0)))))
 	for range 5 {
 		cluster.appendController(cluster.configPath)
 	}
-	editFile(t, cluster.configPath, "committee: .*", "committee: [3, 4, 5, 6, 7]")
-	for id := 3; id < 8; id++ {
+	editFile(t, cluster.configPath, "committee: .*", "committee: [5, 6, 7, 8, 9]")
+	for id := 5; id < 10; id++ {
 		cluster.startController(id, nil)
 		cluster.waitForLiveness(id, false)
 	}
 	cluster.applyFile(0, cluster.configPath, 1, "no members yet")
 	cluster.waitForOutcome(0, getCurrentSlot()+20)
-	testutil.RequireEqual(t, "newest decision of a new site", cluster.getStatus(3).NewestDecidedSlot, 0)
+	testutil.RequireEqual(t, "newest decision of a new site", cluster.getStatus(5).NewestDecidedSlot, 0)
 
-	// The committee grows from three to five with the cluster.
-	editFile(t, cluster.configPath, "committee: .*", "committee: [0, 1, 2]")
-	cluster.applyFile(0, cluster.configPath, 0, "Acceptors: 3 -> 5")
-	cluster.waitForEpoch(2, 0, 1, 2, 3, 4, 5, 6, 7)
+	editFile(t, cluster.configPath, "committee: .*", "committee: []")
+	cluster.applyFile(0, cluster.configPath, 0)
+	cluster.waitForEpoch(2, 0, 5, 6, 7, 8, 9)
+	cluster.submitProposal(5)
+	editFile(t, cluster.configPath, `.*id: [0-4],.*\n`, "")
+	cluster.applyFile(0, cluster.configPath, 0, "keep the removed acceptors running")
+	cluster.waitForRemoval(0, 1, 2, 3, 4)
+	cluster.waitForEpoch(3, 5, 6, 7, 8, 9)
 }

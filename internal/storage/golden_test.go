@@ -167,7 +167,7 @@ func TestVersion2DirectoryOpensWhole(t *testing.T) {
 	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v2"), testCommittee)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
 		Horizon: baseSlot + 43, Votes: append(makeVotes(baseSlot+35, 3), makeOutputVotes(baseSlot+38, 3)...),
-		Configuration: []byte("epoch 1"), LastOutput: model.Actuation{Slot: baseSlot + 4, Kilowatts: 60_000, KnownDepth: 1, ChangedAt: getTime(1)},
+		LastOutput: model.Actuation{Slot: baseSlot + 4, Kilowatts: 60_000, KnownDepth: 1, ChangedAt: getTime(1)},
 	})
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
 	requireSpans(t, store, -10, 20, "-5..1 running 0 kW", "1..10 running 60000 kW armed valid", "10..20 stopped 60000 kW")

@@ -69,10 +69,11 @@ func (b *Backend) UpdateState(update func(*State)) {
 	update(&b.state)
 }
 
-// UpdateConfiguration replaces the configuration with a shallow copy that update has modified.
+// UpdateConfiguration replaces the configuration with a shallow copy that update has modified, for all slots.
 func (b *Backend) UpdateConfiguration(update func(*backend.Configuration)) {
 	configuration := *b.configuration.Load()
 	update(&configuration)
+	configuration.Epochs = []*backend.Configuration{&configuration}
 	b.configuration.Store(&configuration)
 }
 

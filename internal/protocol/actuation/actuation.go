@@ -168,7 +168,8 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 }
 
 func (a *Actuation) reportOutput(at time.Duration, output model.Actuation) {
-	if last := &a.reported; !a.hasReported || last.Kilowatts != output.Kilowatts || last.Armed != output.Armed || last.Valid != output.Valid {
+	// Another epoch can have other shares, or shadow mode.
+	if last := &a.reported; !a.hasReported || last.Kilowatts != output.Kilowatts || last.Epoch != output.Epoch || last.Armed != output.Armed || last.Valid != output.Valid {
 		a.hasReported, a.reported = true, output
 		a.ctx.Emit(model.Event{Kind: model.EventOutputChanged, At: at, Slot: output.Slot, Output: output})
 	}

@@ -79,7 +79,10 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 	switch {
 	case !s.matchTerm(probe.Term):
 		s.answerOtherTerm(from, probe)
-	case !s.isAcceptor || probe.IsTermQuery:
+	case probe.IsTermQuery:
+		// The cluster file of a new site can name another committee for the first term.
+		s.sendReply(from, &wire.ProbeReply{})
+	case !s.isAcceptor:
 	case probe.ForCommittee:
 		added := waiter{id: from, token: probe.Token, arrivedAt: s.ctx.Instant.Monotonic, requestsFloor: probe.RequestsFloor}
 		s.addWaiter(added)

@@ -55,7 +55,7 @@ func (s *Synchronizer) sendReply(to model.NodeID, reply *wire.ProbeReply) {
 
 // HandleProbeReply takes an acceptor's reply. It ignores one that answers no recent probe of this run.
 func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeReply) {
-	if !s.matchTerm(reply.Term) {
+	if !s.matchTerm(reply.Term) || reply.Token == 0 {
 		s.ObserveConfigurationID(from, reply.Configuration)
 		return
 	}

@@ -111,6 +111,10 @@ func (s *Submitter) UpdateResult() {
 	case committed != nil && committed.Hash != running.item.Hash:
 		s.reportResult(fmt.Errorf("%w: epoch %d is a change through controller %d", model.ErrCommandSuperseded, committed.Epoch, committed.Origin))
 	case committed != nil:
+		// A removed controller gets no further decisions.
+		if !committed.Cluster.IsMember(s.ctx.ID) {
+			slot = s.ctx.Slot
+		}
 		// By then the other controllers have applied the epoch's first slot too.
 		if slot > committed.StartSlot+s.schedule.Decisions.GetActionDelay() {
 			s.reportResult(nil)

@@ -77,7 +77,7 @@ func (t *Transitions) selectScheduledEpoch(previous *model.Cluster, draft *wire.
 func checkAcceptors(name string, cluster, current *model.Cluster, members *roster.Roster) error {
 	absent := slices.DeleteFunc(slices.Sorted(slices.Values(cluster.Committee)), func(id model.NodeID) bool { return current.IsMember(id) && members.Lists(id) })
 	if len(absent) > cluster.MaxFaults {
-		return fmt.Errorf("acceptors %v of the %s committee are down or no members yet, expected at most its max_faults=%d: start or add them first", absent, name, cluster.MaxFaults)
+		return fmt.Errorf("acceptors %v of the %s committee are down or no members yet, expected at most its max_faults=%d: start them, or add them in earlier changes", absent, name, cluster.MaxFaults)
 	}
 	return nil
 }
