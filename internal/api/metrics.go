@@ -44,7 +44,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addState(status)
 	sink.addOutput(configuration, status)
 	sink.addShedding(status.Shedding)
-	sink.addCountedOut(&configuration.Cluster, c.events.getCountedOut(), status.Output.Kilowatts)
+	sink.addCountedOut(&configuration.GetOutputConfiguration(status.Output).Cluster, c.events.getCountedOut(), status.Output.Kilowatts)
 	sink.addUnservedRequest(c.events.requests.findUnservedRequest(&status), status.Slot)
 	sink.addLink(status.Link)
 	sink.addAccess(c.service)

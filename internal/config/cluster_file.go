@@ -88,8 +88,20 @@ func ParseEdited(content []byte) (*Config, error) {
 	return parsed.buildConfig()
 }
 
-// FormatClusterFile returns a valid configuration as a cluster file of the newest version. Paths are written as they are.
-func FormatClusterFile(config *Config) ([]byte, error) {
+// FormatClusterFile is RenderClusterFile, and also verifies that a controller can load the result.
+func  FormatClusterFile(config *Config) ([]byte, error) {
+	content, err := RenderClusterFile(config)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := parseClusterFile(content); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnloadable, err)
+	}
+	return content, nil
+}
+
+// RenderClusterFile returns a valid configuration as a cluster file of the newest version. Paths are written as they are.
+func RenderClusterFile(config *Config) ([]byte, error) {
 	var root yaml.Node
 	if err := root.Encode(newDocument(config)); err != nil {
 		return nil, err
@@ -128,9 +140,6 @@ func WriteDirectory(directory string, config *Config) (string, error) {
 	content, err := FormatClusterFile(&initial)
 	if err != nil {
 		return "", err
-	}
-	if _, err := parseClusterFile(content); err != nil {
-		return "", fmt.Errorf("%w: %w", ErrUnloadable, err)
 	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return "", err

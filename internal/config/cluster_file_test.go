@@ -127,7 +127,7 @@ func TestWrittenDirectoryLoadsUnchanged(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	actual, err := Load(path)
 	testutil.RequireNoError(t, err)
-	expected.KeyFile = filepath.Join(directory, KeyFileName)
+	expected.KeyFile, expected.InitialControllerCount = filepath.Join(directory, KeyFileName), 9
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("loaded %+v, expected %+v", actual, expected)
 	}
@@ -165,8 +165,8 @@ func TestBadClusterFileIsNamed(t *testing.T) {
 		{"max_faults: 1", "max_faults: 2", "max_faults=2, expected 0 to 1"},
 		{"max_faults: 1", "max_faults: 1.5", `line 3: max_faults="1.5", expected an integer`},
 		{"max_faults: 1", "max_faults: 1\nmax_faults: 1", "line 4: max_faults is repeated"},
-		{"version: 1", "version: 3\nfuture: 1", "version=3, expected 1 to 2"},
-		{"version: 1", "version: 0", "version=0, expected 1 to 2"},
+		{"version: 1", "version: 4\nfuture: 1", "version=4, expected 1 to 3"},
+		{"version: 1", "version: 0", "version=0, expected 1 to 3"},
 		{"version: 1", "version: 2", `committee is required; a cluster that was created with version 1 has "committee: [0, 1, 2]"`},
 		{"version: 1", "version: 2\ncommittee: [0, 1, 65536]", `committee[2]="65536"`},
 		{"version: 1", "version: 2\ncommittee: [0, 1]", "committee has 2 acceptors, expected 3"},
@@ -183,7 +183,7 @@ func TestBadClusterFileIsNamed(t *testing.T) {
 		{"test", "test\nlink: {rate: 1}", `unknown key "link.rate"`},
 		{"test", "test\napi: {listen_host: 'a:1'}", "api.listen_host="},
 		{"test", "test\napi: {tls_key_file: a}", "expected both or neither"},
-		{"id: 1,", "id: 2,", "controllers[1]: id=2"},
+		{"id: 1,", "id: 2,", "controllers[2]: id=2"},
 		{"name: b", "name: A", `controllers[1]: name="A" duplicates controllers[0]`},
 		{"10.0.0.3", "10.0.0.1", "controllers[2]: address=10.0.0.1:12000 duplicates controllers[0]"},
 		{"10.0.0.3", "host", "controllers[2]: address="},
@@ -217,7 +217,8 @@ func FuzzClusterFile(f *testing.F) {
 		formatted, err := FormatClusterFile(config)
 		testutil.RequireNoError(t, err)
 		reparsed, err := parseClusterFile(formatted)
-		if err != nil || !reflect.DeepEqual(reparsed, config) {
+		// Unlike version 1, the written file states the committee.
+		if config.OpenCommittee = nil; err != nil || !reflect.DeepEqual(reparsed, config) {
 			t.Fatalf("reparsed %+v with error=%v, expected %+v", reparsed, err, config)
 		}
 	})

@@ -34,7 +34,7 @@ func requireRoundTrip(t *testing.T, config *Config) {
 
 // With another encoding, two releases would take one cluster file for two.
 func TestEncodingIsStable(t *testing.T) {
-	testutil.RequireEqual(t, "digest", fmt.Sprintf("%x", sha256.Sum256(Encode(loadExample(t)).Attachment)), "DIGEST")
+	testutil.RequireEqual(t, "digest", fmt.Sprintf("%x", sha256.Sum256(Encode(loadExample(t)).Attachment)), "8a4d97753ef9d4422c43a31672ebee2e6af7715f7099141b3bcc771a4365da9e")
 }
 
 func TestEachChangeIsEncodedAndListed(t *testing.T) {

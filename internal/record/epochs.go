@@ -60,7 +60,7 @@ func NewConfiguration(current *backend.Configuration, epoch uint32, settings con
 	if settings != (config.HostSettings{}) {
 		content.KeyFile, content.API = settings.KeyFile, settings.API
 	}
-	text, err := config.FormatClusterFile(&content)
+	text, err := config.RenderClusterFile(&content)
 	return client.Configuration{Epoch: NewEpoch(current, held), ClusterFile: string(text)}, err
 }
 

@@ -29,7 +29,8 @@ func openBoundStore(t *testing.T, disk *memfs.FS, committee storage.Committee) (
 func TestEditedClusterIsRefusedWithTheCause(t *testing.T) {
 	original := model.NewCluster(15, 1, 5)
 	disk := memfs.New()
-	openBoundStore(t, disk, storage.NewCommittee(&original))
+	store, _ := openBoundStore(t, disk, storage.NewCommittee(&original))
+	testutil.RequireNoError(t, store.AppendVotes(1, nil))
 	disk.LosePower()
 	for cause, edited := range map[string]model.Cluster{
 		"adds [1 2 4] and from which it removes [6 9 12]": model.NewCluster(15, 1, 1),

@@ -81,8 +81,11 @@ func (v *ControllerView) updateTimeline(status *client.Status, records []client.
 }
 
 func convertControllers(status *client.Status, members []client.Controller) []Controller {
-	controllers := make([]Controller, len(members))
-	for index, member := range members {
+	controllers := make([]Controller, 0, len(members))
+	for _, member := range members {
+		if member.State == client.ControllerRemoved {
+			continue
+		}
 		controller := Controller{ID: model.NodeID(member.ID), Name: member.Name, Zone: member.Zone, State: statesByRosterState[member.State], Detail: member.Problem}
 		for _, role := range member.Roles {
 			controller.Roles = append(controller.Roles, model.Role(role))
@@ -93,7 +96,7 @@ func convertControllers(status *client.Status, members []client.Controller) []Co
 		if controller.State != StateLive {
 			controller.Detail = cmp.Or(controller.Detail, "this controller does not know the reason")
 		}
-		controllers[index] = controller
+		controllers = append(controllers, controller)
 	}
 	return controllers
 }
