@@ -1,7 +1,7 @@
 /*
- * The end of a term: its committee chooses the successor and the successor's first slot, in one Paxos instance whose
+ * The end of a term: its committee chooses the successor and the successor's start slot, in one Paxos instance whose
  * requests also seal the acceptors. The model follows one arbitrary slot S, and the acceptors that do not know the choice.
- * Properties: at most one successor is chosen; and if it starts at S+1 or earlier, those acceptors never decide S.
+ * Properties: at most one successor is chosen; and if its start slot is S or earlier, those acceptors never decide S.
  *
  * Seals and start slots are only compared with S and combined with max, so each is one bit: "excludes S". Each ballot has
  * another leader with another configuration, and a leader that is killed is one that takes no further step.

@@ -1,0 +1,80 @@
+# Changing the committee
+
+## Problem
+
+Plain epochs travel in the output chain. A committee cannot, because slots are independent instances and their numbers are the time. Suppose a value says
+"the new committee decides from slot S", a minority has voted for it, and the cluster is off until after S. A quorum that sees the vote cannot go on, since it may have been chosen.
+A quorum that misses it goes on past S. Neither can learn what the other did.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The start slot in the chain alone | The deadlock above. Each further confirming stage only moves it to the last stage |
+| The chain, with any valid start slot usable | Safe for rounds, but slots between two valid starts need recovery by both committees, and votes need an epoch |
+| Joint quorums, as in Raft | Up to 134 acceptors per slot, against a budget of 128. The first and the last joint slot have the same problem |
+| One acceptor at a time | 134 changes, each with a new tree. The overlap of one acceptor survives no lost disk |
+| Mandates for windows of slots (Lamport's alpha) | After an outage, every window must be recovered in order, and that needs 64 of 67 acceptors |
+| Paxos for the successor, then seals, then a second Paxos in the new committee for the start | The first proposal. Three mechanisms, each with its own rule for lost disks |
+| One Paxos instance whose requests seal, as in Stoppable Paxos | **Chosen.** The prepare phase returns the seals, so the value includes the start slot |
+
+A seal is safe before any successor is chosen, because it names a candidate that both committees have confirmed, and any sealed acceptor completes the choice.
+The chain still excludes rivals and spreads the result, but agreement does not rest on it: the Paxos value includes the hash.
+
+## Lost disks
+
+| Rule | Without it, in `spec/seal.pml` |
+|---|---|
+| Each phase needs all but t answers, and one more than a majority if a replier has restarted | Two lost disks reopen the old term despite a slack of 1; one lets a rival be chosen |
+| The horizon read returns the seals | An acceptor that has lost its seal votes again |
+| A seal phase precedes the prepare phase | An acceptor answers, loses its disk, and reads the horizon before anyone else is sealed. Its answer still counts |
+| An acceptor that finds a seal stops at once | (A simplification.) The slot of a seal then needs no storage, and no merging |
+
+Ballots have 40 random bits. Ballots from the slot number, as in recovery, need a horizon that advances, and sealed acceptors stop it.
+
+## No epoch in the votes
+
+An acceptor of both committees could vote in a new slot as a member of the old one, learn of the change, and report that vote to the new one, in the same prepared ballot as the real value.
+We planned a term in ten message types and in the vote log. Instead the tag binds the term of the datagram's timestamp, three slots early, and the seals take effect one slot before the new term.
+Only controllers that know the choice can then learn the last old decision, so no stale proposal for a new slot exists. It costs no byte and no second verification.
+
+That last old slot is the new epoch's first. Roles follow the previous slot's roster, so they name the right committee without a special case.
+
+## Handover
+
+Normally the new committee's prepared ballot continues the last old decision, and nothing is sent. Otherwise each new acceptor reads the old committee.
+
+| Option for that read | Verdict |
+|---|---|
+| By the coordinators | They change with every round |
+| Recover the old slots first | Recovery waits for a later timely slot, and needs 64 acceptors after a power cut |
+| The new committee adopts a minority's vote | The old committee's recovery would not see it, and an adoption ballot of the wrong committee breaks agreement |
+| Write the vote back to a majority of the old committee | **Chosen** |
+
+## Results
+
+All simulated, with 1,000 controllers and all 67 acceptors replaced.
+
+| Case | From the command to the start slot | Late slots |
+|---|--:|---|
+| Storm, 6 seeds of 130 slots | 10.5 to 14 s | None; the slowest took 122 ms |
+| 30 old acceptors down | 14 s | None |
+| The 67 are also removed | 13 s | None |
+| Quiet, emergency/step, slow-disks, trunks, tunnels | 10 to 15.5 s | None |
+| All restart while sealing begins | | Valid 0.75 s after the start |
+| All are off across the start slot | | Valid 1.75 s after the start |
+
+In the storm, the start slot took 5,240 datagrams instead of about 3,650; new acceptors read each other's clocks then. With 100 ms links, the first new slot waits for the last old
+decision, and took 841 ms instead of 535; outputs stayed valid.
+
+## What went wrong
+
+- The timing of the newest roster cut the acceptor list of a slot of another committee: a panic in the engine's random test.
+- An acceptor with an empty disk fetched earlier configurations only outside stalls. So it could not read the old committee, and a cluster without slack never resumed.
+- Only the new acceptors that the check had reached created a vote log. Lost disks among exactly those left no majority of logs. Now each creates one when it learns the choice.
+- By review: one acceptor with a horizon from under a wrong clock would have moved the start slot as far ahead. It no longer answers.
+- Wrong guess: while the last old slot is open, roles from the converted roster should beat those of the initial one. With 12 of 60 controllers dead on 50 ms links, 8 seeds showed no difference, so it was dropped.
+
+## Left open
+
+Frames from two committees share no clock, so for 90 s leases assume that both majorities agree. A frame that also covered the old one would be about twice as wide, and exceed the clock bound.
