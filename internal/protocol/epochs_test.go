@@ -45,11 +45,15 @@ func TestImpossibleChangesAreRefusedWithTheReason(t *testing.T) {
 
 func TestExactlyOneOfTwoRivalChangesComesIntoForce(t *testing.T) {
 	t.Parallel()
-	c := startChangingCluster(t)
-	first, firstErr := c.submitChange(1, changeDepth)
-	second, secondErr := c.submitChange(8, addMembers(1))
+	startChangingCluster(t).requireOneOfTwoRivals(changeDepth, addMembers(1), 8*time.Second)
+}
+
+func (c *changingCluster) requireOneOfTwoRivals(firstEdit, secondEdit func(*model.Cluster), timeout time.Duration) {
+	t := c.t
+	first, firstErr := c.submitChange(1, firstEdit)
+	second, secondErr := c.submitChange(8, secondEdit)
 	testutil.RequireNoError(t, errors.Join(firstErr, secondErr))
-	firstErr, secondErr = c.awaitResult(first, 8*time.Second), c.awaitResult(second, 8*time.Second)
+	firstErr, secondErr = c.awaitResult(first, timeout), c.awaitResult(second, timeout)
 	if (firstErr == nil) == (secondErr == nil) || !errors.Is(errors.Join(firstErr, secondErr), model.ErrCommandSuperseded) {
 		t.Fatalf("results are %v and %v, expected one success and one superseded change", firstErr, secondErr)
 	}

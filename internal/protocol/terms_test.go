@@ -64,6 +64,17 @@ func (c *termCluster) replaceCommittee(cluster *model.Cluster) {
 	cluster.Committee = slices.Concat(others, cluster.Committee, []model.NodeID{c.holder})[:len(cluster.Committee)]
 }
 
+// submitRemovalOfCommittee returns the acceptors that the change removes from the cluster.
+func (c *termCluster) submitRemovalOfCommittee() []model.NodeID {
+	previous := c.getNewest().Cluster.Committee
+	_, err := c.submitChange(c.holder, func(next *model.Cluster) {
+		c.replaceCommittee(next)
+		removeMembers(previous...)(next)
+	})
+	testutil.RequireNoError(c.t, err)
+	return previous
+}
+
 // runUntilSent returns the sender of the first message for which isExpected holds.
 func (c *termCluster) runUntilSent(isExpected func(wire.Message) bool) model.NodeID {
 	c.t.Helper()
@@ -192,12 +203,7 @@ func TestCommitteeIsReplacedDespiteAFaultAtAnyStep(t *testing.T) {
 func TestOldCommitteeCanBeRemovedAndSwitchedOff(t *testing.T) {
 	t.Parallel()
 	c := startTermCluster(t)
-	previous := c.getNewest().Cluster.Committee
-	_, err := c.submitChange(c.holder, func(next *model.Cluster) {
-		c.replaceCommittee(next)
-		removeMembers(previous...)(next)
-	})
-	testutil.RequireNoError(t, err)
+	c.submitRemovalOfCommittee()
 	// The outage leaves the handover and open slots to acceptors that are no members any more.
 	c.runUntilSent(matchProposal(model.StageScheduled, -4))
 	c.stopMembers(c.listRunning()...)
@@ -227,12 +233,7 @@ func TestAcceptorWithAnEmptyDiskCatchesUpBeforeTheHandover(t *testing.T) {
 func TestResumeEndsTheWaitForACommitteeThatIsGone(t *testing.T) {
 	t.Parallel()
 	c := startTermCluster(t)
-	previous := c.getNewest().Cluster.Committee
-	_, err := c.submitChange(c.holder, func(next *model.Cluster) {
-		c.replaceCommittee(next)
-		removeMembers(previous...)(next)
-	})
-	testutil.RequireNoError(t, err)
+	previous := c.submitRemovalOfCommittee()
 	c.runUntilSent(matchProposal(model.StageScheduled, -4))
 	c.stopMembers(previous...)
 	c.runChecked(5 * time.Second)
@@ -241,6 +242,50 @@ func TestResumeEndsTheWaitForACommitteeThatIsGone(t *testing.T) {
 		t.Fatalf("status=%+v, expected a wait for the handover", status)
 	}
 	testutil.RequireNoError(t, c.submitCommand(acceptor, model.Command{Kind: model.CommandResume}))
+	c.requireConvergence(10 * time.Second)
+}
+
+// Only the old committee and two further controllers learn of the order.
+func TestNewCommitteeContinuesAnOrderThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	_, err := c.submitChange(c.holder, c.replaceCommittee)
+	testutil.RequireNoError(t, err)
+	c.runUntilSent(matchProposal(model.StageScheduled, -14))
+	c.stopMembers(c.getNewest().Cluster.Committee...)
+	c.runUntilSent(matchProposal(model.StageScheduled, -8))
+	testutil.RequireNoError(t, c.submitCommand(c.holder, model.Command{Kind: model.CommandOrder, Kilowatts: 5000, SlotCount: 1000, Slot: c.getStatus(c.holder).Slot}))
+	c.runUntilSent(matchProposal(model.StageScheduled, -2))
+	c.stopMembers(c.listRunning()...)
+	c.runFor(3 * time.Second)
+	c.minKilowatts = 5000
+	c.startMembers(c.getNewest().Cluster.Committee...)
+	c.runChecked(5 * time.Second)
+	c.startStopped()
+	c.requireConvergence(10 * time.Second)
+}
+
+// The leader alone knows the choice, and tells the new committee while the old one is cut off from both, and cannot repeat the choice.
+func TestSealedCommitteeDecidesNoSlotOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	previous := c.getNewest().Cluster.Committee
+	_, err := c.submitChange(c.holder, c.replaceCommittee)
+	testutil.RequireNoError(t, err)
+	leader := c.runUntilSent(matchSuccession(wire.StepRequest, 0))
+	isInside := func(id model.NodeID) bool { return id != leader && slices.Contains(previous, id) }
+	c.isLost = func(from model.NodeID, datagram protocol.Datagram) bool {
+		messages, _ := wire.Decode(datagram.Payload, launchTime+c.elapsed)
+		return c.getNewest().Epoch == 2 && (isInside(from) != isInside(datagram.To) || slices.ContainsFunc(messages, matchSuccession(wire.StepRequest, 0)))
+	}
+	c.runUntil("the choice", time.Second, func() bool { return c.getNewest().Epoch == 2 })
+	c.runChecked(12 * time.Second)
+	for slot := range c.decided {
+		if slot >= c.getNewest().StartSlot {
+			t.Fatalf("slot=%d is decided, expected none from the start slot %d on", slot, c.getNewest().StartSlot)
+		}
+	}
+	c.isLost = nil
 	c.requireConvergence(10 * time.Second)
 }
 
@@ -270,15 +315,7 @@ func setMaxFaults(maxFaults int) func(*model.Cluster) {
 func TestExactlyOneOfTwoRivalCommitteesComesIntoForce(t *testing.T) {
 	t.Parallel()
 	c := startTermCluster(t)
-	first, firstErr := c.submitChange(1, c.replaceCommittee)
-	second, secondErr := c.submitChange(8, setMaxFaults(4))
-	testutil.RequireNoError(t, errors.Join(firstErr, secondErr))
-	firstErr, secondErr = c.awaitResult(first, 12*time.Second), c.awaitResult(second, 12*time.Second)
-	if (firstErr == nil) == (secondErr == nil) || !errors.Is(errors.Join(firstErr, secondErr), model.ErrCommandSuperseded) {
-		t.Fatalf("results are %v and %v, expected one success and one superseded change", firstErr, secondErr)
-	}
-	c.requireConvergence(8 * time.Second)
-	testutil.RequireEqual(t, "epoch", c.getNewest().Epoch, 2)
+	c.requireOneOfTwoRivals(c.replaceCommittee, setMaxFaults(4), 12*time.Second)
 }
 
 func TestCommitteeThatCannotDecideIsRefusedOrAbandoned(t *testing.T) {

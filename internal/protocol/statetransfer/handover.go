@@ -95,6 +95,8 @@ func (t *Transfer) answerHandover(from model.NodeID, request *wire.StateRequest)
 		if vote, hasChanged := t.log.Acceptor.Adopt(request.WriteBack, false); hasChanged {
 			votes = append(votes, vote)
 		}
+		// The reader counts the reported vote as final, so the acceptor's part in the rounds of its slot ends.
+		t.log.Acceptor.Adopt(t.log.Acceptor.GetPredecessor(request.Floor+1), false)
 		t.log.Persist(request.Floor, votes, func() { t.sendReply(from, request) })
 	}
 }
