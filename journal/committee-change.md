@@ -72,6 +72,7 @@ decision, and took 841 ms instead of 535; outputs stayed valid.
 - The timing of the newest roster cut the acceptor list of a slot of another committee: a panic in the engine's random test.
 - An acceptor with an empty disk fetched earlier configurations only outside stalls. So it could not read the old committee, and a cluster without slack never resumed.
 - Only the new acceptors that the check had reached created a vote log. Lost disks among exactly those left no majority of logs. Now each creates one when it learns the choice.
+- Old acceptors that had been cut off from the choice asked each other for the committed configuration, with a backoff, for over 10 s. They now ask whoever states the newer term.
 - By review: one acceptor with a horizon from under a wrong clock would have moved the start slot as far ahead. It no longer answers.
 - Wrong guess: while the last old slot is open, roles from the converted roster should beat those of the initial one. With 12 of 60 controllers dead on 50 ms links, 8 seeds showed no difference, so it was dropped.
 

@@ -23,7 +23,10 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	case *wire.Probe:
 		e.clock.HandleProbe(from, m)
 	case *wire.ProbeReply:
-		e.clock.HandleProbeReply(from, m)
+		// The acceptors that this controller would ask may have missed the new term too, or be gone.
+		if e.clock.HandleProbeReply(from, m); m.Term > e.log.Terms.GetNewest().ID {
+			e.distributor.ObserveHolder(from)
+		}
 	case *wire.Replicate:
 		e.replicator.HandleMessage(from, m)
 	case *wire.ChunkRequest:

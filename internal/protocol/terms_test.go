@@ -279,6 +279,13 @@ func TestSealedCommitteeDecidesNoSlotOfItsSuccessor(t *testing.T) {
 		return c.getNewest().Epoch == 2 && (isInside(from) != isInside(datagram.To) || slices.ContainsFunc(messages, matchSuccession(wire.StepRequest, 0)))
 	}
 	c.runUntil("the choice", time.Second, func() bool { return c.getNewest().Epoch == 2 })
+	// A majority loses its seals, one acceptor at a time, and finds those of the others in its horizon read.
+	for _, id := range slices.DeleteFunc(slices.Clone(previous), func(id model.NodeID) bool { return id == leader })[:5] {
+		c.stopMembers(id)
+		c.restoreOldDisk(id)
+		c.startMembers(id)
+		c.runChecked(time.Second)
+	}
 	c.runChecked(12 * time.Second)
 	for slot := range c.decided {
 		if slot >= c.getNewest().StartSlot {
@@ -286,7 +293,20 @@ func TestSealedCommitteeDecidesNoSlotOfItsSuccessor(t *testing.T) {
 		}
 	}
 	c.isLost = nil
-	c.requireConvergence(10 * time.Second)
+	c.requireConvergence(4 * time.Second)
+}
+
+func TestDatagramOfAControllerThatHasMissedTheChangeIsDropped(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	isDropped := func() bool {
+		forgedCount := c.getStatus(0).Counters.ForgedDatagrams
+		c.deliverDatagram(0, c.newEndpoint(1).Seal(0, c.getInstant(1).Wall, &wire.Horizon{Slot: c.getStatus(1).Slot}))
+		return c.getStatus(0).Counters.ForgedDatagrams > forgedCount
+	}
+	testutil.RequireEqual(t, "dropped before the change", isDropped(), false)
+	c.applyChange(c.holder, c.replaceCommittee)
+	testutil.RequireEqual(t, "dropped after the change", isDropped(), true)
 }
 
 func TestControllersReturnAfterSeveralCommittees(t *testing.T) {

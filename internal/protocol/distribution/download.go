@@ -103,6 +103,14 @@ func (d *Distributor) UpdateNeed() {
 	d.SetTimer(timerRequest, 0, max(d.ctx.Now, d.schedule.DrawQuietTime()))
 }
 
+// ObserveHolder takes a peer that is known to be ahead. A download that has no chunk yet asks it at once.
+func (d *Distributor) ObserveHolder(holder model.NodeID) {
+	if d.UpdateNeed(); d.download.Key.Epoch != 0 && d.download.received == nil {
+		d.download = download{Need: d.download.Need, source: holder}
+		d.SetTimer(timerRequest, 0, d.ctx.Now)
+	}
+}
+
 // HandleTimer runs a timer that is due.
 func (d *Distributor) HandleTimer(timer step.Timer) {
 	if timer.Kind == timerServe {
