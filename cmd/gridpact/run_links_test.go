@@ -13,11 +13,16 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func writeLinkScenario(t *testing.T, lines ...string) string {
+func writeScenarioText(t *testing.T, text string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
-	testutil.RequireNoError(t, os.WriteFile(path, []byte("controllers: 9\nmax_faults: 2\nzones: 3\nslots: 32\n"+strings.Join(lines, "\n")), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return path
+}
+
+func writeLinkScenario(t *testing.T, lines ...string) string {
+	t.Helper()
+	return writeScenarioText(t, "controllers: 9\nmax_faults: 2\nzones: 3\nslots: 32\n"+strings.Join(lines, "\n"))
 }
 
 func selectRecords(records []history.Record, kind history.Kind) []history.Record {

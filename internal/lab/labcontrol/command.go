@@ -11,6 +11,7 @@
 package labcontrol
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/config"
@@ -63,6 +64,8 @@ type Settings struct {
 	// Config, unless nil, is the loaded cluster file. Parsing its YAML is half of the CPU time
 	// of a start, which delays a restart of 1,000 controllers that share one host.
 	Config *config.Config
+	// Sites is nil if the cluster file has the address and the real zone of every controller of the run.
+	Sites *Sites
 	// Seed seeds the link's loss and jitter, together with the controller's ID.
 	Seed    uint64
 	Network *Network `json:"-"`
@@ -70,4 +73,19 @@ type Settings struct {
 	HoldsUntilLowered bool
 	// Commands are applied before the engine starts: the faults that outlast a restart.
 	Commands []Command
+}
+
+// Sites holds the address and the real zone of each controller, which the emulated link needs.
+type Sites struct {
+	Addresses []netip.AddrPort
+	Zones     []int
+}
+
+// NewSites takes the addresses from controllers.
+func NewSites(controllers []config.Controller, zones []int) *Sites {
+	sites := &Sites{Zones: zones}
+	for _, controller := range controllers {
+		sites.Addresses = append(sites.Addresses, controller.Address)
+	}
+	return sites
 }

@@ -3,9 +3,9 @@
 package labhost
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -61,17 +61,14 @@ func (c *steppedClock) removeStep(now model.Instant) model.Instant {
 
 // WrapHost returns the host on which controller id runs in the lab. Injected disk delays end with ctx.
 func WrapHost(ctx context.Context, host node.Host, server *labcontrol.Server, clusterConfig *config.Config, id model.NodeID) (*Lab, node.Host) {
-	addresses := make([]netip.AddrPort, len(clusterConfig.Controllers))
-	for peer, controller := range clusterConfig.Controllers {
-		addresses[peer] = controller.Address
-	}
+	sites := cmp.Or(server.Settings.Sites, labcontrol.NewSites(clusterConfig.Controllers, clusterConfig.Cluster.Zones))
 	lab := &Lab{
 		server: server, clock: &steppedClock{trueClock: host.Clock}, disk: &slowFS{FS: host.FS, ctx: ctx},
 		recorder: &recorder{id: id, writeRecords: server.WriteRecords}, faults: map[int]labcontrol.Command{},
 	}
 	lab.transport = &emulatedTransport{
 		inner: host.Transport, clock: lab.clock, mutex: &lab.mutex, sentDatagrams: server.GetDatagramCounter(),
-		link: newEmulatedLink(id, addresses, clusterConfig.Cluster.Zones, &server.Settings, lab.recorder), deadline: model.Never, sendLimit: noSendLimit,
+		link: newEmulatedLink(id, sites.Addresses, sites.Zones, &server.Settings, lab.recorder), deadline: model.Never, sendLimit: noSendLimit,
 	}
 	for _, command := range server.Settings.Commands {
 		lab.applyCommand(command)

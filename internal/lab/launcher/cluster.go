@@ -14,8 +14,10 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/lab/labcontrol"
 	"github.com/mistral-grid/gridpact/internal/lab/linkmodel"
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -27,7 +29,10 @@ type InputError struct{ error }
 func (e InputError) Unwrap() error { return e.error }
 
 type clusterOptions struct {
+	// cluster is the initial one. zones holds the real zone of each controller, also of those that changes add.
 	cluster model.Cluster
+	changes []scenario.PlannedChange
+	zones   []int
 	// profiles holds the real links at the start. It is nil to disable link emulation.
 	profiles          []linkmodel.Profile
 	holdsUntilLowered bool
@@ -44,7 +49,13 @@ type clusterOptions struct {
 // localCluster is the controllers of this host. Its methods are safe for concurrent use.
 type localCluster struct {
 	clusterOptions
-	config    *config.Config
+	// files holds the initial cluster file, and then that of each change. fileIndexesByEpoch maps an int64 to an int.
+	files              []*config.Config
+	fileIndexesByEpoch sync.Map
+	// clustersByDigest and sites are empty without changes.
+	clustersByDigest map[uint32]*model.Cluster
+	sites            *labcontrol.Sites
+
 	workspace *workspace
 	ports     io.Closer
 	spawner   *spawner
@@ -67,7 +78,7 @@ type localCluster struct {
 // openCluster acquires ports and directories but starts no process. The returned
 // context ends with the first failure as its cause. The caller must call close.
 func openCluster(ctx context.Context, options clusterOptions) (context.Context, *localCluster, error) {
-	ranges, err := options.splitControllers(options.cluster.GetSize())
+	ranges, err := options.splitControllers(len(options.zones))
 	if err == nil {
 		err = options.validateTrunkPlacement(ranges)
 	}
@@ -78,15 +89,14 @@ func openCluster(ctx context.Context, options clusterOptions) (context.Context, 
 	if err := raiseFileLimit(local.count); err != nil {
 		return nil, nil, err
 	}
-	cluster := &localCluster{clusterOptions: options}
+	cluster := &localCluster{clusterOptions: options, clustersByDigest: map[uint32]*model.Cluster{}}
 	if cluster.BasePort, cluster.ports, err = acquirePorts(&options, local); err != nil {
 		return nil, nil, err
 	}
-	if cluster.config, err = cluster.buildConfig(options.cluster, ranges); err != nil {
+	if err := cluster.buildFiles(ranges); err != nil {
 		return nil, nil, errors.Join(InputError{err}, cluster.ports.Close())
 	}
-	cluster.config.ClusterID = cmp.Or(options.clusterID, cluster.config.ClusterID)
-	if cluster.workspace, err = openWorkspace(cluster.config, &options.Placement); err != nil {
+	if cluster.workspace, err = openWorkspace(cluster.files, &options.Placement); err != nil {
 		return nil, nil, errors.Join(err, cluster.ports.Close())
 	}
 	if cluster.network, err = options.openNetwork(); err != nil {
@@ -96,13 +106,34 @@ func openCluster(ctx context.Context, options clusterOptions) (context.Context, 
 	ctx, cluster.fail = context.WithCancelCause(ctx)
 	for index := range local.count {
 		id := model.NodeID(local.first + index)
-		api, err := client.New(cluster.config.GetAPIAddress(id).String(), client.Options{Timeout: requestTimeout})
+		api, err := client.New(cluster.workspace.findFile(id).loaded.GetAPIAddress(id).String(), client.Options{Timeout: requestTimeout})
 		if err != nil {
 			return nil, nil, errors.Join(err, cluster.close())
 		}
 		cluster.controllers = append(cluster.controllers, newController(cluster, id, api))
 	}
 	return ctx, cluster, nil
+}
+
+func (c *localCluster) buildFiles(ranges []idRange) error {
+	initial, err := c.buildConfig(c.cluster, ranges)
+	if err != nil {
+		return err
+	}
+	initial.ClusterID, c.files = cmp.Or(c.clusterID, initial.ClusterID), []*config.Config{initial}
+	c.fileIndexesByEpoch.Store(int64(1), 0)
+	for _, change := range c.changes {
+		edited, err := c.buildConfig(change.Cluster, ranges)
+		if err != nil {
+			return err
+		}
+		edited.ClusterID, edited.InitialControllerCount, c.files = initial.ClusterID, c.cluster.GetSize(), append(c.files, edited)
+		c.clustersByDigest[history.ComputeClusterDigest(&edited.Cluster)] = &edited.Cluster
+		if change.Cluster.GetSize() == len(c.zones) {
+			c.sites = labcontrol.NewSites(edited.Controllers, c.zones)
+		}
+	}
+	return nil
 }
 
 // findController returns nil for a controller of another host.
@@ -113,10 +144,12 @@ func (c *localCluster) findController(id model.NodeID) *controller {
 	return nil
 }
 
-// startProcesses returns at once.
+// startProcesses starts the initial members, and returns at once. The fault schedule starts the others.
 func (c *localCluster) startProcesses() {
 	for _, member := range c.controllers {
-		member.enqueueTask(member.startProcess)
+		if c.cluster.IsMember(member.id) {
+			member.enqueueTask(member.startProcess)
+		}
 	}
 }
 

@@ -50,6 +50,7 @@ func newController(cluster *localCluster, id model.NodeID, api *client.Client) *
 		id: id, cluster: cluster, api: api, commands: map[int]labcontrol.Command{},
 		tasks: make(chan func(), maxQueuedTasks), stopping: make(chan struct{}),
 	}
+	created.records.observed.cluster = &cluster.cluster
 	created.requestStop = sync.OnceFunc(func() { close(created.stopping) })
 	cluster.background.Go(created.runTasks)
 	return created
@@ -100,7 +101,8 @@ func (c *controller) canAnswer() bool { return c.isRunning.Load() && !c.isPaused
 func (c *controller) startProcess() {
 	c.startCount++
 	settings := labcontrol.Settings{
-		Config:            c.cluster.workspace.loadedConfig,
+		Config:            c.cluster.workspace.findFile(c.id).loaded,
+		Sites:             c.cluster.sites,
 		Seed:              uint64(c.cluster.seed) + c.startCount<<32,
 		Network:           c.cluster.network,
 		HoldsUntilLowered: c.cluster.holdsUntilLowered,

@@ -61,7 +61,7 @@ func RunDemo(ctx context.Context, options DemoOptions) (err error) {
 	}
 	defer listener.Close()
 	setup := clusterOptions{
-		cluster: source.GetCluster(), profiles: source.ListLinkProfiles(), seed: source.Seed,
+		cluster: source.GetCluster(), zones: source.ListZones(), profiles: source.ListLinkProfiles(), seed: source.Seed,
 		Placement: Placement{BasePort: options.BasePort}, preferredBasePort: config.DefaultBasePort,
 	}
 	setup.cluster.RetentionSlots = demoRetentionSlots

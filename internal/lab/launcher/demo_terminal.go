@@ -52,7 +52,7 @@ func (t *demoTerminal) printLine(line string) {
 func (t *demoTerminal) printInstructions() {
 	address := ""
 	if t.cluster.BasePort != config.DefaultBasePort {
-		address = fmt.Sprint(" --address ", t.cluster.config.GetAPIAddress(0))
+		address = fmt.Sprint(" --address ", t.cluster.files[0].GetAPIAddress(0))
 	}
 	t.printLine(fmt.Sprintf("\nDashboard: %s\nThe built-in proposals stay below %d kW. To win the next 10 s, run in another terminal:\n"+
 		"  %s propose %d --slot-count 40%s\nCtrl-C stops everything.\n", t.dashboardURL, demoCeilingKilowatts, t.options.Program, 2*demoCeilingKilowatts, address))

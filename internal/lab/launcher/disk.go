@@ -22,6 +22,10 @@ func (c *controller) copyDisk() error {
 	if _, err := os.Stat(destination); err == nil && !c.isRunning.Load() {
 		return nil
 	}
+	// A controller that a change adds has no directory before its first start.
+	if _, err := os.Stat(source); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	// The running controller can rename or remove a file during the copy.
 	const maxAttempts = 3
 	for range maxAttempts {
@@ -36,7 +40,7 @@ func (c *controller) copyDisk() error {
 }
 
 // replaceDisk requires that no process runs. An old disk without a copy, which
-// only a launcher that rejoined can lack, is the oldest possible: an empty one.
+// only an added controller or a launcher that rejoined can lack, is the oldest possible: an empty one.
 func (c *controller) replaceDisk(disk scenario.Disk) error {
 	if disk != scenario.DiskEmpty && disk != scenario.DiskOld {
 		return nil

@@ -143,14 +143,17 @@ func (i *injector) handleChainKill(member *controller, ended *process) bool {
 
 // copyDisks copies the disk of each local controller that target can select.
 func (i *injector) copyDisks(ctx context.Context, target *scenario.Target) {
-	committee := membership.GetCommittee(&i.cluster.cluster)
+	var acceptors []model.NodeID
+	for _, file := range i.cluster.files {
+		acceptors = append(acceptors, membership.GetCommittee(&file.Cluster)...)
+	}
 	for _, member := range i.cluster.controllers {
 		switch {
 		case ctx.Err() != nil:
 			return
 		case target.IDs != nil && !slices.Contains(target.IDs, int(member.id)):
-		case target.Role == model.RoleAcceptor && !slices.Contains(committee, member.id):
-		case target.Zone != nil && !target.Zone.Random && target.Zone.Value != i.cluster.cluster.Zones[member.id]:
+		case target.Role == model.RoleAcceptor && !slices.Contains(acceptors, member.id):
+		case target.Zone != nil && !target.Zone.Random && target.Zone.Value != i.cluster.zones[member.id]:
 		default:
 			if err := member.copyDisk(); err != nil {
 				i.cluster.fail(fmt.Errorf("copy the disk of controller %d: %w", member.id, err))

@@ -13,7 +13,7 @@ import (
 func (o *clusterOptions) openNetwork() (*labcontrol.Network, error) {
 	if o.profiles == nil {
 		unlimited := linkmodel.Profile{Link: model.Link{RateKbitPerSecond: 1e8, BudgetPerSlot: 1e6}}
-		return labcontrol.NewNetwork(slices.Repeat([]linkmodel.Profile{unlimited}, o.cluster.GetSize()), 0)
+		return labcontrol.NewNetwork(slices.Repeat([]linkmodel.Profile{unlimited}, len(o.zones)), 0)
 	}
 	return labcontrol.NewNetwork(o.profiles, o.cluster.TrunkKbitPerSecond)
 }
@@ -45,7 +45,7 @@ func (o *clusterOptions) validateTrunkPlacement(ranges []idRange) error {
 	if o.profiles == nil || o.cluster.TrunkKbitPerSecond == 0 {
 		return nil
 	}
-	zones := o.cluster.Zones
+	zones := o.zones
 	for hostIndex, next := range ranges[1:] {
 		if zone := zones[next.first]; zone == zones[next.first-1] {
 			return fmt.Errorf("zone %d is on hosts %d and %d, but trunk_kbit_s needs each zone on one host: set --host-sizes to whole zones", zone, hostIndex, hostIndex+1)

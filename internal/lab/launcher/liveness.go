@@ -30,7 +30,7 @@ func (e *notLiveError) Error() string {
 	return fmt.Sprintf("%d of %d controllers did not become live in time (too many for this machine, or links too slow or lossy?):%s", e.fencedCount, e.totalCount, e.reasons)
 }
 
-// waitUntilLive returns when all local controllers hold a lease at one instant,
+// waitUntilLive returns when all local initial members hold a lease at one instant,
 // or an error with their reasons at the deadline. It requires startCollection.
 func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration) error {
 	for {
@@ -40,7 +40,7 @@ func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration
 		}
 		var fenced []*controller
 		for _, member := range c.controllers {
-			if !member.hasLease(checkTime) {
+			if c.cluster.IsMember(member.id) && !member.hasLease(checkTime) {
 				fenced = append(fenced, member)
 			}
 		}

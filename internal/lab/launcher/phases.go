@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
@@ -35,6 +36,7 @@ type scenarioRun struct {
 	resources          history.Resources
 	// discoveryTime lengthens the lead-in if some links are not declared.
 	discoveryTime time.Duration
+	messageMutex  sync.Mutex
 }
 
 func newScenarioRun(source *scenario.Scenario, options *Options, cluster *localCluster, sink recordSink) *scenarioRun {
@@ -46,6 +48,8 @@ func newScenarioRun(source *scenario.Scenario, options *Options, cluster *localC
 }
 
 func (r *scenarioRun) printMessage(format string, arguments ...any) {
+	r.messageMutex.Lock()
+	defer r.messageMutex.Unlock()
 	_, _ = fmt.Fprintf(r.options.Messages, format+"\n", arguments...)
 }
 
@@ -121,6 +125,7 @@ func (r *scenarioRun) measureSlots(ctx context.Context) error {
 	defer startTasks(ctx, r.proposer.submitProposals, r.injector.runSchedule, r.injector.roster.followRoster, r.cluster.recordStealTime, func(ctx context.Context) {
 		repeatEachSlot(ctx, rosterOffset, func(model.Slot) { r.memory.sampleNext(memorySamplesPerSlot) })
 	})()
+	defer startTasks(ctx, r.listChangeTasks()...)()
 	// The CPU clocks are read shortly before a slot boundary, outside the decision phase.
 	const cpuReadingLead = model.SlotDuration - rosterOffset
 	sleepUntil(ctx, r.firstSlot.GetStart()-cpuReadingLead)
@@ -140,7 +145,8 @@ func (r *scenarioRun) measureSlots(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// isUnsettled reports whether a controller that is up has not yet marked the last measured slot or a later one.
+// isUnsettled reports whether a member that is up has not yet marked the last measured slot or a later one.
 func (r *scenarioRun) isUnsettled(member *controller) bool {
-	return member.canAnswer() && !r.injector.isDown(member.id) && member.getObservation().markedSlot < r.endSlot-1
+	observed := member.getObservation()
+	return member.canAnswer() && !r.injector.isDown(member.id) && observed.cluster.IsMember(member.id) && observed.markedSlot < r.endSlot-1
 }

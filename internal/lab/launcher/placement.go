@@ -61,7 +61,7 @@ func (p *Placement) buildConfig(cluster model.Cluster, ranges []idRange) (*confi
 		return nil, err
 	}
 	for index, host := range p.Hosts {
-		for id := ranges[index].first; id < ranges[index].first+ranges[index].count; id++ {
+		for id := ranges[index].first; id < min(ranges[index].first+ranges[index].count, cluster.GetSize()); id++ {
 			built.Controllers[id].Address = netip.AddrPortFrom(host, built.Controllers[id].Address.Port())
 		}
 	}

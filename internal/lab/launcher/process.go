@@ -37,7 +37,7 @@ type process struct {
 // startProcess must be called inside spawner.runOnThread.
 func startProcess(files *workspace, id model.NodeID, settings labcontrol.Settings) (*process, error) {
 	command := &exec.Cmd{Path: files.getExecutablePath(), Args: []string{
-		"gridpact", "node", "--config", files.clusterPath, "--id", strconv.Itoa(int(id)), "--data-dir", files.getDataDirectory(id),
+		"gridpact", "node", "--config", files.findFile(id).path, "--id", strconv.Itoa(int(id)), "--data-dir", files.getDataDirectory(id),
 	}}
 	lab, err := labcontrol.Attach(command, settings)
 	if err != nil {

@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ type observation struct {
 	leaseEnd time.Duration
 	// markedSlot is the newest slot that is known to the configured depth.
 	markedSlot model.Slot
+	// cluster is the cluster file that the controller last reported as in force.
+	cluster *model.Cluster
 }
 
 // addRecord sets the record's controller and, if it is 0, its time.
@@ -55,7 +58,9 @@ func (c *controller) collectRecords(source *process) {
 		switch record := &queue.pending[index]; {
 		case record.Kind == history.KindLease || record.Kind == history.KindFenced:
 			observed.leaseEnd = record.Until
-		case record.Kind == history.KindKnown && int(record.Depth) == c.cluster.cluster.Depth:
+		case record.Kind == history.KindConfigurationChanged:
+			observed.cluster = cmp.Or(c.cluster.clustersByDigest[record.ClusterDigest], observed.cluster)
+		case record.Kind == history.KindKnown && int(record.Depth) == observed.cluster.Depth:
 			observed.markedSlot = max(observed.markedSlot, record.Slot)
 		}
 	}

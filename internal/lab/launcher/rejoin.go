@@ -15,7 +15,7 @@ func (i *injector) joinRun(elapsed time.Duration) {
 	for i.getNextTime() < elapsed {
 		i.popStep()
 	}
-	for id := range model.NodeID(i.cluster.cluster.GetSize()) {
+	for id := range model.NodeID(len(i.cluster.zones)) {
 		i.updateLinks([]model.NodeID{id})
 	}
 	for _, member := range i.cluster.controllers {

@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,13 +31,25 @@ func newRosterTracker(cluster *localCluster) *rosterTracker {
 func (r *rosterTracker) followRoster(ctx context.Context) {
 	repeatEachSlot(ctx, rosterOffset, func(slot model.Slot) {
 		if status, found := r.findCurrentStatus(ctx, slot); found {
-			r.mutex.Lock()
-			r.unlisted, r.weak = convertIDs(status.Unlisted), convertIDs(status.Weak)
-			r.mutex.Unlock()
+			r.adoptRoster(&status)
 		}
 		// The topology caches the layout, which takes its computation out of the fault's timing.
 		r.listDuties(slot + 1)
 	})
+}
+
+// adoptRoster takes the status of the source, and the cluster file that its records show.
+func (r *rosterTracker) adoptRoster(status *client.Status) {
+	source, topology := r.cluster.controllers[r.sourceIndex], r.topology
+	source.collectRecords(source.process.Load())
+	// No two cluster files have the same retention.
+	if cluster := source.getObservation().cluster; cluster.RetentionSlots != topology.Cluster.RetentionSlots {
+		topology = overlay.NewTopology(*cluster)
+	}
+	isNoMember := func(id model.NodeID) bool { return !topology.Cluster.IsMember(id) }
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.topology, r.unlisted, r.weak = topology, slices.DeleteFunc(convertIDs(status.Unlisted), isNoMember), slices.DeleteFunc(convertIDs(status.Weak), isNoMember)
 }
 
 // findCurrentStatus returns the status of a controller that has decided the slot.

@@ -58,7 +58,10 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 	}
 	log := newBoundedLog(filepath.Join(options.OutputDirectory, logFileName))
 	defer func() { err = errors.Join(err, log.Close()) }()
-	setup := clusterOptions{cluster: source.GetCluster(), holdsUntilLowered: source.Proposals.HoldsUntilLowered, seed: source.Seed, Placement: options.Placement, log: log}
+	setup := clusterOptions{
+		cluster: source.GetCluster(), changes: source.PlanChanges(), zones: source.ListZones(),
+		holdsUntilLowered: source.Proposals.HoldsUntilLowered, seed: source.Seed, Placement: options.Placement, log: log,
+	}
 	if !options.DisableLinkEmulation {
 		setup.profiles = source.ListLinkProfiles()
 	}
@@ -115,6 +118,9 @@ func (o *Options) openRecorder(source *scenario.Scenario, cluster *localCluster)
 	header := history.Header{
 		Name: source.Name, Seed: source.Seed, Cluster: cluster.cluster, SlotCount: int64(source.Slots),
 		Links: history.NewLinkClasses(source.ListLinkProfiles()), HasSlowLinks: source.HasSlowLinks() || o.hasHosts(),
+	}
+	for _, change := range cluster.changes {
+		header.Changes = append(header.Changes, change.Cluster)
 	}
 	if o.hasHosts() {
 		return openHostRecorder(o, &header, cluster.listIDs())

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/mistral-grid/gridpact/internal/config"
@@ -21,14 +22,20 @@ const (
 
 // workspace is the locked directory with the cluster file, the key and the controllers' data.
 type workspace struct {
-	directory, clusterPath string
-	isTemporary            bool
-	lock                   io.Closer
-	// loadedConfig is the content of clusterPath, as a controller would load it.
-	loadedConfig *config.Config
+	directory   string
+	isTemporary bool
+	lock        io.Closer
+	// files holds the initial cluster file, and each later one that adds controllers.
+	files []clusterFile
 }
 
-func openWorkspace(clusterConfig *config.Config, placement *Placement) (opened *workspace, err error) {
+type clusterFile struct {
+	path string
+	// loaded is the content of path, as a controller would load it.
+	loaded *config.Config
+}
+
+func openWorkspace(files []*config.Config, placement *Placement) (opened *workspace, err error) {
 	opened = &workspace{directory: placement.DataDirectory, isTemporary: placement.DataDirectory == ""}
 	if opened.isTemporary {
 		removeAbandonedWorkspaces()
@@ -41,21 +48,18 @@ func openWorkspace(clusterConfig *config.Config, placement *Placement) (opened *
 	if opened.lock, err = (storage.OSFS{}).LockDirectory(opened.directory); err != nil {
 		return nil, InputError{fmt.Errorf("--data-dir=%s: %w", opened.directory, err)}
 	}
-	if err := opened.writeSetup(clusterConfig, placement.KeyFile); err != nil {
+	if err := opened.writeSetup(files, placement.KeyFile); err != nil {
 		return nil, errors.Join(err, opened.close())
 	}
 	return opened, nil
 }
 
-func (w *workspace) writeSetup(clusterConfig *config.Config, keyFile string) (err error) {
+func (w *workspace) writeSetup(files []*config.Config, keyFile string) error {
 	directory := filepath.Join(w.directory, setupDirectoryName)
 	if err := os.RemoveAll(directory); err != nil {
 		return err
 	}
-	if w.clusterPath, err = config.WriteDirectory(directory, clusterConfig); err != nil {
-		return err
-	}
-	if w.loadedConfig, err = config.Load(w.clusterPath); err != nil {
+	if err := w.writeClusterFiles(directory, files); err != nil {
 		return err
 	}
 	if keyFile != "" {
@@ -69,6 +73,34 @@ func (w *workspace) writeSetup(clusterConfig *config.Config, keyFile string) (er
 	}
 	// The target stays valid if the binary is replaced or deleted, and the link gives the processes their name.
 	return os.Symlink("/proc/self/exe", w.getExecutablePath())
+}
+
+func (w *workspace) writeClusterFiles(directory string, files []*config.Config) (err error) {
+	for index, file := range files {
+		written := clusterFile{path: filepath.Join(directory, fmt.Sprintf("cluster-%d.yaml", index))}
+		switch {
+		case index == 0:
+			written.path, err = config.WriteDirectory(directory, file)
+		case len(file.Controllers) > len(w.files[len(w.files)-1].loaded.Controllers):
+			content, formatError := config.FormatClusterFile(file)
+			err = errors.Join(formatError, os.WriteFile(written.path, content, 0o600))
+		default:
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if written.loaded, err = config.Load(written.path); err != nil {
+			return err
+		}
+		w.files = append(w.files, written)
+	}
+	return nil
+}
+
+// findFile returns a controller's cluster file: the first that has it. Nobody updates the file after a change.
+func (w *workspace) findFile(id model.NodeID) clusterFile {
+	return w.files[slices.IndexFunc(w.files, func(file clusterFile) bool { return file.loaded.Cluster.IsMember(id) })]
 }
 
 func (w *workspace) getExecutablePath() string {

@@ -85,6 +85,9 @@ func (m *meter) advanceEpoch() *check.Epoch {
 			}
 			slot.levels = slot.levels[:min(len(slot.levels), epoch.Depth+1)]
 		}
+		for _, id := range epoch.Removed {
+			m.controllers[id].awaitsDecision, m.controllers[id].awaitsLease = false, false
+		}
 		m.shed.stopWaitingForControllers(epoch.Removed)
 	}
 	m.epoch = epoch

@@ -70,8 +70,8 @@ func (m *meter) updateController(record *history.Record) {
 		if controller.hasStarted {
 			m.recovery.Restarts++
 			controller.isOutputUnknown = true
-			hasNoHealthFault := !controller.hasHealthFault()
-			controller.restartedAt, controller.awaitsDecision, controller.awaitsLease = record.At, hasNoHealthFault, hasNoHealthFault
+			canRecover := !controller.hasHealthFault() && m.epochs.GetEpoch(m.presentSlot).IsMember(record.Controller)
+			controller.restartedAt, controller.awaitsDecision, controller.awaitsLease = record.At, canRecover, canRecover
 		}
 		controller.hasStarted, controller.isRunning = true, true
 	default:
