@@ -87,6 +87,9 @@ func isReversal(earlier, later client.ConfigurationChange) bool {
 	switch {
 	case isEntry(earlier) && isEntry(later) && earlier.New == "":
 		return later.Old == "" && strings.EqualFold(earlier.Site, later.Site)
+	case isEntry(earlier) && earlier.Old == "" && later.Key == earlier.Key+".name":
+		// The file has added another site under the same ID.
+		return true
 	case earlier.Key == config.CommitteeKey && earlier.New != later.Old:
 		return false
 	default:

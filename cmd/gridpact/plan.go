@@ -79,7 +79,7 @@ func (f *planFlags) buildCluster(command *cobra.Command) (model.Cluster, error) 
 	for _, class := range loaded.LinkClasses {
 		f.options.LinkNames[class.Link] = class.Name
 	}
-	return f.overrideCluster(command, loaded.Cluster)
+	return f.overrideCluster(command, loaded.BuildMemberCluster())
 }
 
 // overrideCluster applies the flags that were given to the cluster of a file.

@@ -34,23 +34,25 @@ func newRecordCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("at", name)
 	}
 	command.RunE = func(command *cobra.Command, directories []string) error {
+		var first, last int64
 		var report func(*recordSources) error
 		if command.Flags().Changed("at") {
 			instant, err := parseSlotTime("--at", *at)
 			if err != nil {
 				return err
 			}
+			first, last = getSlotNumber(instant), getSlotNumber(instant)
 			report = func(sources *recordSources) error { return reportInstant(command, sources, instant, flags.printsJSON) }
 		} else {
-			first, last, err := parseRecordRange(*from, *to)
-			if err != nil {
+			var err error
+			if first, last, err = parseRecordRange(*from, *to); err != nil {
 				return err
 			}
 			report = func(sources *recordSources) error {
 				return reportRange(command, sources, first, last, *outputDirectory, flags.printsJSON)
 			}
 		}
-		sources, err := flags.openSources(directories)
+		sources, err := flags.openSources(command.Context(), directories, first, last)
 		if err != nil {
 			return newUsageError(err)
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,9 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/config"
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/record"
 )
 
@@ -37,9 +36,8 @@ type recordSource struct {
 
 type recordSources struct {
 	sources []*recordSource
-	// cluster, names and configuredIDs are empty without --config.
-	cluster       model.Cluster
-	names         []string
+	epochs  record.Epochs
+	// configuredIDs is empty without --config.
 	configuredIDs []int
 	// labelsBySite holds the source that first answered for each controller ID.
 	labelsBySite sync.Map
@@ -47,32 +45,32 @@ type recordSources struct {
 
 func (f *recordSourceFlags) addFlags(command *cobra.Command) {
 	set := command.Flags()
-	set.StringVar(&f.configPath, "config", "", "cluster file that gives the controllers' addresses and names, the token and the certificate")
+	set.StringVar(&f.configPath, "config", "", "cluster file that gives controllers to ask for the members, the token and the certificate")
 	set.IntSliceVar(&f.ids, "ids", nil, "controllers of --config to read (default: all)")
 	set.StringArrayVar(&f.addresses, "address", nil, "a controller's API as host:port or URL; can be repeated")
 	f.addRequestFlags(command)
 	command.MarkFlagsMutuallyExclusive("address", "config")
 }
 
-func (f *recordSourceFlags) openSources(directories []string) (_ *recordSources, err error) {
+func (f *recordSourceFlags) openSources(ctx context.Context, directories []string, first, last int64) (_ *recordSources, err error) {
 	opened := &recordSources{}
 	defer func() {
 		if err != nil {
 			opened.closeSources()
 		}
 	}()
+	var names []string
 	if f.configPath != "" {
-		if f.clusterConfig, err = config.Load(f.configPath); err != nil {
+		if f.clusterConfig, err = config.LoadEdited(f.configPath); err != nil {
 			return nil, err
 		}
-		opened.cluster = f.clusterConfig.Cluster
-		opened.names, _ = f.clusterConfig.ListNames()
+		opened.epochs = record.Epochs{{Config: f.clusterConfig}}
+		names, _ = f.clusterConfig.ListNames()
 	} else if len(f.ids) > 0 || len(f.addresses)+len(directories) == 0 {
 		return nil, errors.New("expected --config, --address or data directories; --ids needs --config")
 	}
-	hasDirectory := map[int]bool{}
 	for _, path := range directories {
-		directory, err := record.OpenDirectory(path, opened.names)
+		directory, err := record.OpenDirectory(path, names)
 		if err != nil {
 			return nil, err
 		}
@@ -80,7 +78,6 @@ func (f *recordSourceFlags) openSources(directories []string) (_ *recordSources,
 		if f.clusterConfig != nil && directory.ClusterID != f.clusterConfig.ClusterID {
 			return nil, fmt.Errorf("data directory %s belongs to cluster %q, expected %q", path, directory.ClusterID, f.clusterConfig.ClusterID)
 		}
-		hasDirectory[int(directory.ControllerID)] = true
 	}
 	for _, address := range f.addresses {
 		f.address = address
@@ -88,25 +85,50 @@ func (f *recordSourceFlags) openSources(directories []string) (_ *recordSources,
 			return nil, err
 		}
 	}
-	opened.configuredIDs = f.listConfiguredIDs()
-	for _, id := range opened.configuredIDs {
-		if f.id = id; !hasDirectory[id] {
-			if err := opened.addController(f.clientFlags, fmt.Sprint("controller ", id)); err != nil {
-				return nil, err
+	return opened, f.resolveMembers(ctx, opened, first, last)
+}
+
+// resolveMembers replaces the cluster file with the epochs that the sources hold, and adds the controllers that were members from first to last.
+func (f *recordSourceFlags) resolveMembers(ctx context.Context, opened *recordSources, first, last int64) error {
+	seeds := &recordSources{sources: slices.Clone(opened.sources), epochs: opened.epochs}
+	// An ID of a later epoch is not in the file. Any other error recurs below.
+	_ = f.addConfigured(seeds, nil, first, last)
+	epochs, err := seeds.readEpochs(ctx, first, last)
+	if err != nil {
+		return fmt.Errorf("read the configurations: %w", err)
+	}
+	switch file := f.clusterConfig; {
+	case file == nil:
+		opened.epochs = epochs
+	case len(epochs) > 0 && epochs[0].ClusterID == file.ClusterID:
+		newest := *epochs[len(epochs)-1].Config
+		newest.API = file.API
+		opened.epochs, f.clusterConfig = epochs, &newest
+	}
+	return f.addConfigured(opened, f.ids, first, last)
+}
+
+// addConfigured adds the controllers ids, or else all members, of the cluster file, unless their directories are among the sources.
+func (f *recordSourceFlags) addConfigured(opened *recordSources, ids []int, first, last int64) error {
+	opened.configuredIDs = slices.Compact(slices.Sorted(slices.Values(ids)))
+	if f.clusterConfig != nil && len(ids) == 0 {
+		for id := range f.clusterConfig.Controllers {
+			if opened.epochs.CountMemberSlots(id, first, last) > 0 {
+				opened.configuredIDs = append(opened.configuredIDs, id)
 			}
 		}
 	}
-	return opened, nil
-}
-
-func (f *recordSourceFlags) listConfiguredIDs() []int {
-	ids := slices.Compact(slices.Sorted(slices.Values(f.ids)))
-	if f.clusterConfig != nil && len(ids) == 0 {
-		for id := range f.clusterConfig.Controllers {
-			ids = append(ids, id)
+	for _, f.id = range opened.configuredIDs {
+		if slices.ContainsFunc(opened.sources, func(source *recordSource) bool {
+			return source.directory != nil && int(source.directory.ControllerID) == f.id
+		}) {
+			continue
+		}
+		if err := opened.addController(f.clientFlags, fmt.Sprint("controller ", f.id)); err != nil {
+			return err
 		}
 	}
-	return ids
+	return nil
 }
 
 func (s *recordSources) addController(flags clientFlags, label string) error {
@@ -119,9 +141,9 @@ func (s *recordSources) addController(flags clientFlags, label string) error {
 
 // newEvent includes every configured site that is to be read, so that one which does not answer is still reported.
 func (s *recordSources) newEvent(first, last int64) *record.Event {
-	event, configuration := record.NewEvent(&s.cluster, first, last), backend.Configuration{Names: s.names}
+	event := record.NewEvent(s.epochs, first, last)
 	for _, id := range s.configuredIDs {
-		event.AddSite(client.Site{ID: id, Name: configuration.GetName(model.NodeID(id))})
+		event.AddSite(s.epochs.GetSite(id, last))
 	}
 	return event
 }

@@ -40,6 +40,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	sink := metricSink(metrics)
+	// The state of a removed controller is outdated for good, and must raise no alert.
+	if sink.addConfiguration(status); status.Configuration.IsRemoved {
+		return
+	}
 	configuration := c.backend.GetConfiguration()
 	sink.addState(status)
 	sink.addOutput(configuration, status)
@@ -51,7 +55,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addAuditHealth(c.backend.GetAuditLog().GetHealth())
 	sink.addCounters(status.Counters)
 	sink.addHost(status.Host)
-	sink.addGauge("controllers", "Configured controllers.", float64(configuration.Cluster.GetSize()))
+	sink.addGauge("controllers", "Configured controllers.", float64(configuration.Cluster.CountMembers()))
 	sink.addGauge("max_faults", "Controllers that may be down at once.", float64(configuration.Cluster.MaxFaults))
 	sink.addGauge("event_subscribers", "Open event streams.", float64(c.subscribers.GetSize()))
 	for slot := status.Slot; slot > status.Slot-costWindowSlots; slot-- {

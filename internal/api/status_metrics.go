@@ -12,6 +12,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+func (s metricSink) addConfiguration(status model.Status) {
+	s.addGauge("epoch", "Number of the configuration in force.", float64(status.Epoch))
+	s.addFlag("configuration_change", "1 while a change of the configuration is in progress.", status.Configuration.Stage != model.StageStable && !status.Configuration.IsRemoved, nil)
+	s.addFlag("removed", "1 once the controller is no member of the cluster.", status.Configuration.IsRemoved, nil)
+}
+
 func (s metricSink) addState(status model.Status) {
 	s.addFlag("live", "1 while the controller is live, 0 while it is fenced.", status.Live, nil)
 	s.addFlag("armed", "1 while a new setpoint could be applied.", status.Output.Armed, nil)
@@ -21,7 +27,6 @@ func (s metricSink) addState(status model.Status) {
 		s.addFlag("role", "1 if the controller has the role in the current slot.", slices.Contains(status.Roles, role), prometheus.Labels{"role": string(role)})
 	}
 	s.addGauge("clock_offset_seconds", "Host clock minus the committee's clock.", status.ClockOffset.Seconds())
-	s.addGauge("epoch", "Number of the configuration in force.", float64(status.Epoch))
 	s.addGauge("action_delay_slots", "Slot boundaries from the start of a slot until it is due.", float64(status.ActionDelay))
 	s.addGauge("slot", "Current slot.", float64(status.Slot))
 	s.addGauge("newest_decided_slot", "Newest slot whose outcome is known here, or 0.", float64(status.NewestDecidedSlot))

@@ -29,3 +29,23 @@ func (c *Config) Normalize() *Config {
 	}
 	return &normalized
 }
+
+// BuildMemberCluster returns the cluster without its removed controllers, and so with other IDs.
+func (c *Config) BuildMemberCluster() model.Cluster {
+	cluster, members := c.Cluster, c.Cluster.ListMembers()
+	_, cluster.Zones = indexZones(selectMembers(c.Controllers, members))
+	cluster.Removed, cluster.Committee, cluster.Links = nil, nil, selectMembers(cluster.Links, members)
+	cluster.Policy.SheddableKilowatts, cluster.Policy.ProposalCaps = selectMembers(cluster.Policy.SheddableKilowatts, members), selectMembers(cluster.Policy.ProposalCaps, members)
+	for _, id := range c.Cluster.Committee {
+		cluster.Committee = append(cluster.Committee, model.NodeID(slices.Index(members, id)))
+	}
+	return cluster
+}
+
+// selectMembers takes a list that is empty or indexed by ID.
+func selectMembers[Element any](list []Element, members []model.NodeID) (selected []Element) {
+	for _, id := range members[:min(len(members), len(list))] {
+		selected = append(selected, list[id])
+	}
+	return selected
+}

@@ -62,8 +62,8 @@ func (n *Node) loadConfigurations(now model.Instant) error {
 	n.epochs.current, n.addresses.prefersFile = current, n.options.Config.Epoch > current.Record.Epoch
 	if n.publishConfiguration(now); n.GetConfiguration().FileState != client.ClusterFileCurrent {
 		n.logger.Info("using the stored configuration instead of the cluster file", "epoch", current.Record.Epoch, "cluster_file", n.GetConfiguration().FileState)
-	} else if problem := n.options.Config.GetCommitteeProblem(); problem != "" && !current.Record.IsCommitted {
-		n.logger.Warn("the cluster file can only join a running cluster", "reason", problem)
+	} else if file := n.options.Config; file.IsJoining(n.options.ID) && !current.Record.IsCommitted {
+		n.logger.Info("joining a running cluster; this cluster file starts no new one", "reason", cmp.Or(file.GetCommitteeProblem(), "it has an epoch, or other members than at init"))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/record"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -94,10 +96,11 @@ func TestAddressPolicyAndNamesFollowTheEpoch(t *testing.T) {
 	runProgram(t, 0, arguments, "shares of the output of 120000 kW change")
 	cluster.waitForEpoch(2, 0, 1, 2, 3, 4)
 	output := cluster.getStatus(2).Output
+	sharedSlot := output.Slot
 	testutil.RequireEqual(t, "share", *output.ShareKilowatts, 24_000)
 	for slot, expected := range map[int64]string{earlierSlot: "1 controller-0", output.Slot: "2 Aston"} {
-		record := cluster.waitForOutcome(2, model.Slot(slot))
-		testutil.RequireEqual(t, "epoch and proposer", fmt.Sprint(record.Epoch, " ", record.ProposerName), expected)
+		outcome := cluster.waitForOutcome(2, model.Slot(slot))
+		testutil.RequireEqual(t, "epoch and proposer", fmt.Sprint(outcome.Epoch, " ", outcome.ProposerName), expected)
 	}
 	runProgram(t, 0, cluster.listClientArguments(2, "audit"), "configure")
 	runProgram(t, 0, cluster.listClientArguments(4, "config", "log"), "by local", "edited.yaml) at controller 2", "controller-0 -> Aston")
@@ -114,6 +117,14 @@ func TestAddressPolicyAndNamesFollowTheEpoch(t *testing.T) {
 	slots := slices.Collect(history.IterateSlots())
 	first, last := slots[0], slots[len(slots)-1]
 	testutil.RequireEqual(t, "history", []any{first.ProposerName, first.SiteOutput.IsShadow, last.ProposerName, last.SiteOutput.IsShadow, last.Epoch}, []any{"controller-0", false, "Aston", true, int64(3)})
+
+	// The cluster file of epoch 1 has neither the loads nor the address of controller 2.
+	var report struct{ Sites []record.SiteResult }
+	text := runProgram(t, 0, []string{"record", "--json", "--config", cluster.configPath, "--from", fmt.Sprint(sharedSlot), "--to", fmt.Sprint(sharedSlot)})
+	testutil.RequireNoError(t, json.Unmarshal([]byte(text), &report))
+	testutil.RequireEqual(t, "record", []any{report.Sites[0].Name, *report.Sites[2].TakenKilowatts}, []any{"Aston", int64(24_000)})
+	cluster.processes[3].stop(syscall.SIGTERM)
+	runProgram(t, 0, []string{"slots", "--format", "csv", "--from", fmt.Sprint(earlierSlot), "--data-dir", cluster.getPath("data", 3)}, ",0,controller-0,", ",0,Aston,")
 }
 
 func TestEditedFileIsReportedUntilItIsApplied(t *testing.T) {
@@ -157,4 +168,25 @@ func TestNewSitesDoNotStartAClusterOfTheirOwn(t *testing.T) {
 	cluster.applyFile(0, cluster.configPath, 0, "keep the removed acceptors running")
 	cluster.waitForRemoval(0, 1, 2, 3, 4)
 	cluster.waitForEpoch(3, 5, 6, 7, 8, 9)
+}
+
+func TestAllAddressesAreChangedOffline(t *testing.T) {
+	cluster := newRunningCluster(t, 3, 1)
+	path, recordPath := cluster.saveConfiguration(0, "edited.yaml"), filepath.Join(cluster.directory, "record")
+	arguments := cluster.listClientArguments(0, "config", "apply", path)
+	for id := range 3 {
+		cluster.moveController(path, id)
+	}
+	runProgram(t, 1, arguments, "3 running controllers change their address, expected at most 1")
+	runProgram(t, 0, []string{"config", "offline", "prepare", path, "--data-dir", cluster.getPath("data", 1), "--out", recordPath}, "Wrote epoch 2")
+	for id := range 3 {
+		arguments := []string{"config", "offline", "install", recordPath, "--data-dir", cluster.getPath("data", id)}
+		runProgram(t, 1, arguments, "stop every controller")
+		cluster.processes[id].stop(syscall.SIGKILL)
+		runProgram(t, 0, arguments)
+	}
+	cluster.restartControllers(0, 1, 2)
+	cluster.waitForEpoch(2, 0, 1, 2)
+	editFile(t, path, "depth: 2", "depth: 3")
+	cluster.applyFile(2, path, 0, "Epoch 3 is in force")
 }

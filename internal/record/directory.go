@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ type Directory struct {
 	auditLog      *auditlog.Log
 }
 
-// OpenDirectory opens path without write access. names holds the controllers' names by ID, or is nil.
+// OpenDirectory opens path without write access. names holds the controllers' names by ID, or is nil. Stored configurations replace it.
 func OpenDirectory(path string, names []string) (*Directory, error) {
 	fs := storage.OSFS{IsReadOnly: true}
 	reader, err := storage.OpenReader(fs, path)
@@ -28,10 +29,19 @@ func OpenDirectory(path string, names []string) (*Directory, error) {
 		return nil, err
 	}
 	auditLog, err := auditlog.Open(fs, path)
-	if err != nil {
+	stored, readError := ReadStoredConfiguration(path, reader.ControllerID)
+	if err := errors.Join(err, readError); err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}
-	return &Directory{reader, backend.Configuration{ID: reader.ControllerID, Names: names}, auditLog}, nil
+	return &Directory{reader, *cmp.Or(stored, &backend.Configuration{ID: reader.ControllerID, Names: names}), auditLog}, nil
+}
+
+// ListEpochStarts returns the stored, committed configurations.
+func (d *Directory) ListEpochStarts() (epochs Epochs) {
+	for _, held := range d.configuration.Epochs {
+		epochs = append(epochs, EpochStart{int64(held.Record.StartSlot), held.Content})
+	}
+	return epochs
 }
 
 // ListAuditEntries is client.Client.ListAuditEntries.

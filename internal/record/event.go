@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,10 +16,9 @@ type Event struct {
 	// Summaries has an element for each slot from FirstSlot.
 	Summaries []SlotSummary
 
-	cluster       *model.Cluster
-	outputs       []slotOutputs
-	sites         map[int]*SiteResult
-	proposerNames map[int]string
+	epochs  Epochs
+	outputs []slotOutputs
+	sites   map[int]*SiteResult
 }
 
 // SiteResult is one site's part in an Event.
@@ -43,50 +41,56 @@ type SiteResult struct {
 	recordedRanges []int64
 }
 
-// NewEvent takes the cluster for its sheddable loads. Its zero value gives an event without shares.
-func NewEvent(cluster *model.Cluster, first, last int64) *Event {
+// NewEvent takes the epochs for their members and sheddable loads.
+func NewEvent(epochs Epochs, first, last int64) *Event {
 	slotCount := last - first + 1
 	return &Event{
-		FirstSlot: first, Summaries: make([]SlotSummary, slotCount), cluster: cluster, outputs: make([]slotOutputs, slotCount),
-		sites: map[int]*SiteResult{}, proposerNames: map[int]string{},
+		FirstSlot: first, Summaries: make([]SlotSummary, slotCount), epochs: epochs, outputs: make([]slotOutputs, slotCount),
+		sites: map[int]*SiteResult{},
 	}
 }
 
 // AddSite makes a site part of the event, also if its record cannot be read.
 func (e *Event) AddSite(site client.Site) {
 	if e.sites[site.ID] == nil {
-		e.sites[site.ID] = &SiteResult{Site: site, UnknownSlots: int64(len(e.outputs))}
+		e.sites[site.ID] = &SiteResult{Site: site, UnknownSlots: e.epochs.CountMemberSlots(site.ID, e.FirstSlot, e.FirstSlot+int64(len(e.outputs))-1)}
 	}
 }
 
 // AddHistory takes a site's pages in ascending order. The order of the sites does not matter.
 func (e *Event) AddHistory(history *client.History) {
 	e.AddSite(history.Controller)
-	maps.Copy(e.proposerNames, history.ProposerNames)
 	site := e.sites[history.Controller.ID]
 	for slot := range history.IterateSlots() {
+		if !isMember(e.epochs.getCluster(slot.Slot), site.ID) {
+			continue
+		}
 		e.Summaries[slot.Slot-e.FirstSlot].AddSite(site.ID, &slot)
-		e.outputs[slot.Slot-e.FirstSlot].addSite(&slot, e.getLoad(site.ID))
+		e.outputs[slot.Slot-e.FirstSlot].addSite(&slot, getLoad(e.getOutputCluster(slot.Slot), site.ID))
 		site.addSlot(&slot)
 	}
 	for _, span := range history.Outputs {
 		if kilowatts := getEquipmentKilowatts(&span.SiteOutput); span.State == client.RunStateRunning && (site.OutputKilowatts == nil || kilowatts > *site.OutputKilowatts) {
 			site.OutputKilowatts, site.AppliedAt = &kilowatts, new(time.UnixMicro(span.From).UTC())
+			site.TakenKilowatts = getShare(e.epochs.getCluster(span.AppliedSlot), site.ID, kilowatts)
 		}
 	}
 }
 
+// getOutputCluster returns the configuration that gives the shares during slot, in which the previous slot is applied at the earliest.
+func (e *Event) getOutputCluster(slot int64) *model.Cluster { return e.epochs.getCluster(slot - 1) }
+
 // getLoad returns 0 for a site without a sheddable load.
-func (e *Event) getLoad(id int) int64 {
-	if loads := e.cluster.Policy.SheddableKilowatts; id >= 0 && id < len(loads) {
+func getLoad(cluster *model.Cluster, id int) int64 {
+	if loads := cluster.Policy.SheddableKilowatts; id >= 0 && id < len(loads) {
 		return int64(loads[id])
 	}
 	return 0
 }
 
 // getShare returns nil if the site has no share.
-func (e *Event) getShare(id int, outputKilowatts int64) *int64 {
-	if share, hasShare := shedding.GetShare(e.cluster, model.NodeID(id), uint32(outputKilowatts)); hasShare {
+func getShare(cluster *model.Cluster, id int, outputKilowatts int64) *int64 {
+	if share, hasShare := shedding.GetShare(cluster, model.NodeID(id), uint32(outputKilowatts)); hasShare {
 		return new(int64(share))
 	}
 	return nil
@@ -128,10 +132,12 @@ func (s *SiteResult) hasRecord(slot int64) bool {
 
 // ListSites returns the sites in ascending order.
 func (e *Event) ListSites() []SiteResult {
-	var highestKilowatts int64
+	highestOffset := 0
 	countedOutSlots := map[int]int64{}
 	for offset, countedOut := range e.iterateCountedOut() {
-		highestKilowatts = max(highestKilowatts, e.outputs[offset].kilowatts)
+		if e.outputs[offset].kilowatts > e.outputs[highestOffset].kilowatts {
+			highestOffset = offset
+		}
 		for _, id := range countedOut {
 			countedOutSlots[id]++
 		}
@@ -139,9 +145,8 @@ func (e *Event) ListSites() []SiteResult {
 	results := make([]SiteResult, 0, len(e.sites))
 	for id, site := range e.sites {
 		result := *site
-		if result.ShareKilowatts, result.CountedOutSlots = e.getShare(id, highestKilowatts), countedOutSlots[id]; site.OutputKilowatts != nil {
-			result.TakenKilowatts = e.getShare(id, *site.OutputKilowatts)
-		}
+		result.ShareKilowatts = getShare(e.getOutputCluster(e.FirstSlot+int64(highestOffset)), id, e.outputs[highestOffset].kilowatts)
+		result.CountedOutSlots = countedOutSlots[id]
 		results = append(results, result)
 	}
 	slices.SortFunc(results, func(a, b SiteResult) int { return cmp.Compare(a.ID, b.ID) })

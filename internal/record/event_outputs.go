@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"reflect"
@@ -22,6 +23,7 @@ type slotOutputs struct {
 	countedOut []int
 	// firstAppliedAt is in Unix microseconds, or 0 if no site applied the slot.
 	firstAppliedAt int64
+	proposerName   string
 }
 
 type outputLevel struct{ outputKilowatts, loadKilowatts int64 }
@@ -48,6 +50,7 @@ type OutputBalance struct {
 }
 
 func (o *slotOutputs) addSite(slot *client.Slot, loadKilowatts int64) {
+	o.proposerName = cmp.Or(o.proposerName, slot.ProposerName)
 	// A slot that was never applied can have been marked long after, when the absent sites had returned.
 	if slot.AppliedAt != nil && (o.firstAppliedAt == 0 || len(slot.Excluded) > len(o.countedOut)) {
 		o.countedOut = slot.Excluded
@@ -105,7 +108,7 @@ func (e *Event) computeBalance(offset int, countedOut []int, totalLoad int64) Ou
 	}
 	for _, id := range countedOut {
 		if !e.sites[id].hasRecord(e.FirstSlot + int64(offset)) {
-			unconfirmedLoad -= e.getLoad(id)
+			unconfirmedLoad -= getLoad(e.getOutputCluster(e.FirstSlot+int64(offset)), id)
 		}
 	}
 	unconfirmed := getShare(outputs.kilowatts, unconfirmedLoad)
@@ -123,16 +126,20 @@ func (e *Event) findProposer(outputs *slotOutputs) *client.Site {
 	if summary.SetpointKilowatts == nil || *summary.SetpointKilowatts != outputs.kilowatts {
 		return nil
 	}
-	return &client.Site{ID: *summary.Proposer, Name: e.proposerNames[*summary.Proposer]}
+	return &client.Site{ID: *summary.Proposer, Name: e.outputs[offset].proposerName}
 }
 
 // ListOutputPeriods returns consecutive periods that cover all slots.
 func (e *Event) ListOutputPeriods() (periods []OutputPeriod) {
 	var totalLoad int64
-	for id := range e.cluster.Policy.SheddableKilowatts {
-		totalLoad += e.getLoad(id)
-	}
+	var cluster *model.Cluster
 	for offset, countedOut := range e.iterateCountedOut() {
+		if next := e.getOutputCluster(e.FirstSlot + int64(offset)); next != cluster {
+			cluster, totalLoad = next, 0
+			for id := range cluster.Policy.SheddableKilowatts {
+				totalLoad += getLoad(cluster, id)
+			}
+		}
 		balance, slot := e.computeBalance(offset, countedOut, totalLoad), e.FirstSlot+int64(offset)
 		if last := len(periods) - 1; last >= 0 && reflect.DeepEqual(periods[last].OutputBalance, balance) {
 			periods[last].SlotCount++

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -38,7 +39,8 @@ var (
 
 // newTestEvent has the record of site 0, which follows the output. The shares of 90,000 kW are 45,000, 27,000 and 18,000 kW.
 func newTestEvent() *Event {
-	event := NewEvent(&model.Cluster{Policy: model.Policy{SheddableKilowatts: []uint32{50_000, 30_000, 20_000}}}, int64(firstSlot), int64(endSlot-1))
+	cluster := model.Cluster{Policy: model.Policy{SheddableKilowatts: []uint32{50_000, 30_000, 20_000}}}
+	event := NewEvent(Epochs{{Config: &config.Config{Cluster: cluster}}}, int64(firstSlot), int64(endSlot-1))
 	event.AddHistory(newSiteHistory(0, spanBeforeRise, spanAfterRise))
 	return event
 }

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -17,8 +18,10 @@ const absent = -1
 
 // NewHistory converts the ascending records and the output spans of the slots from first to last.
 func NewHistory(configuration *backend.Configuration, first, last model.Slot, records iter.Seq[model.SlotRecord], spans []model.OutputSpan) *client.History {
+	final, _ := configuration.GetSlotConfiguration(last)
+	name := cmp.Or(final.GetName(configuration.ID), configuration.GetName(configuration.ID))
 	history := &client.History{
-		Controller: client.Site{ID: int(configuration.ID), Name: configuration.GetName(configuration.ID)}, FirstSlot: int64(first), LastSlot: int64(last),
+		Controller: client.Site{ID: int(configuration.ID), Name: name}, FirstSlot: int64(first), LastSlot: int64(last),
 		Rows: make([]client.HistoryRow, 0, last-first+1), Lists: [][]int{{}}, ProposerNames: map[int]string{},
 		Epochs: []client.HistoryEpoch{}, Outputs: make([]client.OutputSpan, len(spans)),
 	}

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
@@ -86,4 +87,69 @@ func TestOnlyACommittedConfigurationReplacesTheCommitteeOfTheFile(t *testing.T) 
 	testutil.RequireNoError(t, store.SaveConfiguration(getRecord(newPendingItem(2, 0, "").BuildCommitted(7))))
 	disk.LosePower()
 	openBoundStore(t, disk, other.Committee)
+}
+
+func saveConfigurations(t *testing.T, disk *memfs.FS, items ...*catalog.Item) {
+	t.Helper()
+	store, _ := openBoundStore(t, disk, testCommittee)
+	for _, item := range items {
+		testutil.RequireNoError(t, store.SaveConfiguration(getRecord(item)))
+	}
+	disk.LosePower()
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error=%v, expected %q", err, expected)
+	}
+}
+
+func TestRewindMovesFutureEpochsAndRefusesAFutureCommittee(t *testing.T) {
+	disk := createFutureDisk(t, futureSlot+5)
+	earlier, later := newPendingItem(2, 0, "").BuildCommitted(baseSlot), newPendingItem(3, 0, "")
+	saveConfigurations(t, disk, earlier, later.BuildCommitted(futureSlot))
+	withCommittee := disk.Clone()
+	_, err := rewindDisk(disk, rewindSlot)
+	testutil.RequireNoError(t, err)
+	records, err := storage.ReadConfigurations(disk, dataDirectory)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "records", records, []model.ConfigurationRecord{getRecord(earlier), getRecord(later.BuildCommitted(rewindSlot))})
+
+	saveConfigurations(t, withCommittee, newPendingItem(4, 3, "").BuildCommitted(rewindSlot))
+	_, err = rewindDisk(withCommittee, rewindSlot)
+	requireErrorText(t, err, "where the committee changed")
+}
+
+func TestInstallRefusesASecondConfigurationOfAnEpoch(t *testing.T) {
+	disk, item := memfs.New(), newPendingItem(2, 0, "first").BuildCommitted(baseSlot)
+	install := func(item *catalog.Item) error {
+		return storage.InstallConfiguration(disk, dataDirectory, testIdentity.ClusterID, item)
+	}
+	saveConfigurations(t, disk, newPendingItem(1, 0, "").BuildCommitted(0), newPendingItem(2, 0, "abandoned"))
+	requireErrorText(t, storage.InstallConfiguration(disk, dataDirectory, "other", item), `of cluster "other"`)
+	testutil.RequireNoError(t, install(item))
+	testutil.RequireNoError(t, install(item))
+	requireErrorText(t, install(item.BuildCommitted(baseSlot+1)), "another configuration as epoch 2")
+	requireErrorText(t, install(newPendingItem(2, 0, "second").BuildCommitted(baseSlot)), "another configuration as epoch 2")
+
+	store, recovered := openStore(t, disk)
+	testutil.RequireEqual(t, "installed record", recovered.Configurations[1], getRecord(item))
+	store.BufferSeal(model.Seal{Successor: model.Successor{Epoch: 3, Hash: 7}})
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
+	disk.LosePower()
+	requireErrorText(t, install(newPendingItem(3, 0, "").BuildCommitted(baseSlot)), "change of the committee")
+}
+
+func TestRaisingTheRetentionOfAnOpenStoreReopensNoSlot(t *testing.T) {
+	disk := memfs.New()
+	store, _ := openStore(t, disk)
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 40))
+	store.SetRetention(model.DefaultRetentionSlots)
+	expected := baseSlot + 40 - max(shortRetention, model.MinRetentionSlots)
+	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), expected)
+	testutil.RequireNoError(t, store.SyncHistory())
+	disk.LosePower()
+	store, _ = openStore(t, disk)
+	testutil.RequireEqual(t, "stored pruned end", store.GetPrunedEnd(), expected)
 }

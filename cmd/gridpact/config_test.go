@@ -1,0 +1,52 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/config"
+)
+
+func TestOutdatedFileIsRefusedOnlyIfItUndoesAChange(t *testing.T) {
+	epochs := []client.Epoch{
+		{Number: 2, Source: "first", Changes: []config.Change{{Key: "depth", Old: "2", New: "3"}, {Key: "controllers[4]", Site: "Epsom", Old: "{id: 4}"}}},
+		{Number: 3, Source: "second", Changes: []config.Change{
+			{Key: "depth", Old: "3", New: "4"}, {Key: "controllers[6]", Site: "Gosport", New: "{id: 6}"}, {Key: "committee", Old: "1"}, {Key: "committee", New: "5"},
+		}},
+	}
+	for _, test := range []struct {
+		source    string
+		change    config.Change
+		isRefused bool
+	}{
+		{"", config.Change{Key: "depth", Old: "4", New: "2"}, true},
+		{"", config.Change{Key: "depth", Old: "4", New: "5"}, false},
+		{"first", config.Change{Key: "depth", Old: "4", New: "3"}, true},
+		{"second", config.Change{Key: "depth", Old: "4", New: "3"}, false},
+		{"", config.Change{Key: "controllers[6]", Site: "Gosport", Old: "{id: 6}"}, true},
+		{"", config.Change{Key: "controllers[3]", Site: "Derby", Old: "{id: 3}"}, false},
+		{"", config.Change{Key: "controllers[7]", Site: "EPSOM", New: "{id: 7}"}, true},
+		{"", config.Change{Key: "controllers[7]", Site: "Hove", New: "{id: 7}"}, false},
+		// Two files have each appended a site under ID 6.
+		{"", config.Change{Key: "controllers[6].name", Site: "Hove", Old: "Gosport", New: "Hove"}, true},
+		{"", config.Change{Key: "controllers[6].zone", Site: "Gosport", Old: "North", New: "South"}, false},
+		{"", config.Change{Key: "committee", New: "1"}, true},
+		{"", config.Change{Key: "committee", Old: "5"}, true},
+		{"", config.Change{Key: "committee", Old: "2"}, false},
+	} {
+		if problem := describeUndoneChanges(1, epochs, test.source, []config.Change{test.change}); (problem != "") != test.isRefused {
+			t.Errorf("source=%q change=%v: problem=%q, expected a refusal: %v", test.source, test.change, problem, test.isRefused)
+		}
+	}
+	if problem := describeUndoneChanges(1, []client.Epoch{{Number: 5}}, "first", nil); !strings.Contains(problem, "lacks epoch 4") {
+		t.Errorf("problem=%q, expected one that names the missing epoch", problem)
+	}
+}
+
+func TestLongSourcesStayDistinct(t *testing.T) {
+	directory := "/" + strings.Repeat("ü", client.MaxSourceBytes)
+	if first, second := describeSource(directory+"/a"), describeSource(directory+"/b"); first == second || len(first) > client.MaxSourceBytes {
+		t.Errorf("sources=%q and %q, expected distinct ones of at most %d bytes", first, second, client.MaxSourceBytes)
+	}
+}

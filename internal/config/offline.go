@@ -1,0 +1,39 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+)
+
+// BuildOfflineSuccessor returns the epoch that follows stored without a decision, and its changes. Nobody
+// hands over votes, leases or replicas then, so it keeps the members, the committee and the replica groups.
+func BuildOfflineSuccessor(stored *model.Configuration, edited *Config) (successor model.Configuration, changes []Change, err error) {
+	current, err := Decode(stored)
+	if err != nil {
+		return successor, nil, err
+	}
+	next, err := BuildSuccessor(current, edited)
+	if err != nil {
+		return successor, nil, err
+	}
+	before, after := &current.Cluster, &next.Cluster
+	switch changes = Diff(current, next); {
+	case max(edited.Epoch, 1) != stored.Epoch:
+		err = fmt.Errorf("epoch=%d, expected the stored epoch %d: edit the output of `gridpact config show --data-dir`", max(edited.Epoch, 1), stored.Epoch)
+	case len(changes) == 0:
+		err = fmt.Errorf("it equals the stored epoch %d", stored.Epoch)
+	case !slices.Equal(before.ListMembers(), after.ListMembers()) || before.GetSize() != after.GetSize() || !slices.Equal(before.Committee, after.Committee) ||
+		before.MaxFaults != after.MaxFaults || current.ProtocolVersion != next.ProtocolVersion:
+		err = errors.New("only `gridpact config apply` can change the members, committee, max_faults or protocol_version")
+	default:
+		err = overlay.CheckCapacity(after)
+	}
+	return model.Configuration{
+		Epoch: stored.Epoch + 1, ConfigurationContent: Encode(next), Origin: after.Committee[0],
+		ReplicaGroups: stored.ReplicaGroups, Term: stored.Term, TermFirstSlot: stored.GetTermFirstSlot(),
+	}, changes, err
+}
