@@ -59,7 +59,7 @@ func (s *shard) addController(id model.NodeID) {
 		id: id, shard: s,
 		clock: newClock(s.now, s.drawDuration(time.Hour), s.drawDuration(offsetRange)-offsetRange/2),
 		link:  linkmodel.NewAccessLink(id, s.profiles, s.random.Uint64()),
-		disk:  disk{files: memfs.New()},
+		disk:  disk{files: memfs.New(), hasToken: s.topology.IsAcceptor(id)},
 	}
 	if s.cluster.IsMember(id) {
 		s.scheduleLaunch(&s.controllers[id])
@@ -88,7 +88,6 @@ func (s *shard) handleTick(host *controller) {
 // startProcess retries, as a service manager does, while a disk fault prevents the start.
 func (s *shard) startProcess(host *controller) {
 	config := protocol.Config{ID: host.id, Topology: s.getFileTopology(host.id), Authenticator: &host.authenticator, Seed: s.random.Uint64()}
-	config.Configurations = host.disk.configurations.listRecords()
 	writer, err := s.openStore(host, &config)
 	if host.isStartPending = err != nil; host.isStartPending {
 		if errors.Is(err, storage.ErrUnknownOwner) && host.disk.hadBitFlips {
@@ -141,7 +140,6 @@ func (s *shard) resumeProcess(host *controller) {
 // applyOutput performs the effects of the engine call that has just returned. It can kill the process.
 func (s *shard) applyOutput(host *controller) {
 	output, running := &s.output, host.process
-	s.storeConfigurations(host)
 	s.writeRecords(host)
 	for index := range output.Events {
 		s.publishEvent(host, &output.Events[index])
@@ -149,6 +147,9 @@ func (s *shard) applyOutput(host *controller) {
 	if output.SyncSequence != 0 {
 		s.auditVotes(host, output.Votes)
 		s.requestSync(host)
+	}
+	if output.ConfigurationSequence != 0 {
+		s.queueConfigurations(host)
 	}
 	if output.RequestSequence != 0 {
 		running.writer.requests.waiting.Merge(output)

@@ -22,13 +22,12 @@ const (
 type disk struct {
 	files *memfs.FS
 	// oldFiles is the copy with which disk: old restarts.
-	oldFiles                          *memfs.FS
-	configurations, oldConfigurations configurationFiles
-	extraSyncTime                     time.Duration
-	isFull, isSyncFailing             bool
-	hadBitFlips                       bool
-	// hasUsedToken is set once the controller has removed its first-start token, which is on another disk.
-	hasUsedToken bool
+	oldFiles              *memfs.FS
+	extraSyncTime         time.Duration
+	isFull, isSyncFailing bool
+	hadBitFlips           bool
+	// hasToken is set until an acceptor of the initial committee has removed its first-start token, which is on another disk.
+	hasToken bool
 	// persistentFaultCount counts the disk faults whose effect lasts until the next start.
 	persistentFaultCount int
 	// startFault is that of the next KindStarted record.
@@ -48,6 +47,7 @@ type diskWriter struct {
 	syncing, waiting voteBatch
 	syncDoneAt       time.Duration
 	requests         requestWriter
+	configurations   configurationWriter
 	// isSyncSlow is set while a sync runs that a slow_disk fault has prolonged.
 	isSyncSlow bool
 	// expiredFaultCount counts the slow_disk faults whose effect lasts until that sync ends.
@@ -67,26 +67,26 @@ func (d *disk) applyFaults() {
 func (d *disk) replaceFiles(choice scenario.Disk) {
 	d.startFault = max(d.startFault, faults.GetStartFault(choice))
 	if choice == scenario.DiskOld && d.oldFiles != nil {
-		d.files, d.configurations = d.oldFiles.Clone(), d.oldConfigurations
+		d.files = d.oldFiles.Clone()
 	} else if choice != scenario.DiskKeep {
-		d.files, d.configurations = memfs.New(), nil
+		d.files = memfs.New()
 	}
 	d.applyFaults()
 }
 
 // openStore returns the writer of a new process, and fills in the recovered part of config.
 func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter, error) {
-	identity := storage.Identity{ClusterID: "simulation", ControllerID: host.id, Committee: storage.NewCommittee(&s.cluster)}
+	identity := storage.Identity{ClusterID: "simulation", ControllerID: host.id, Committee: storage.NewCommittee(&config.Topology.Cluster)}
 	store, recovered, err := storage.Open(host.disk.files, dataDirectory, identity, s.cluster.RetentionSlots)
 	if err != nil {
 		host.disk.files.KillProcess()
 		return diskWriter{}, err
 	}
 	config.History, config.Horizon, config.Votes, config.LastOutput = store, recovered.Horizon, recovered.Votes, recovered.LastOutput
-	if config.Requests, config.Disk = recovered.Requests, recovered.Disk; !host.disk.hasUsedToken {
+	if config.Requests, config.Disk = recovered.Requests, recovered.Disk; host.disk.hasToken {
 		config.Disk = model.DiskUnused
 	}
-	config.Seal = recovered.Seal
+	config.Seal, config.Configurations = recovered.Seal, recovered.Configurations
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
@@ -155,7 +155,7 @@ func (s *shard) reportDiskFailure(host *controller) {
 }
 
 func (s *shard) requestSync(host *controller) {
-	host.disk.hasUsedToken = true
+	host.disk.hasToken = false
 	host.process.writer.store.BufferSeal(s.output.Seal)
 	waiting := &host.process.writer.waiting
 	waiting.sequence, waiting.horizon = s.output.SyncSequence, max(waiting.horizon, s.output.Horizon)
@@ -181,6 +181,7 @@ func (s *shard) startSync(host *controller) {
 // finishSync confirms the running syncs that are complete, if the process runs.
 func (s *shard) finishSync(host *controller) {
 	s.finishRequestSync(host)
+	s.finishConfigurationSync(host)
 	if host.process == nil || host.process.isPaused {
 		return
 	}
@@ -218,6 +219,9 @@ func (s *shard) crashDisk(host *controller, action scenario.Action) {
 	}
 	if batch := writer.requests.syncing; batch.Sequence != 0 {
 		_ = writer.store.SaveRequests(batch.Records) // Fails by the hook.
+	}
+	if writer.configurations.syncingCount > 0 {
+		_ = writer.store.SaveConfiguration(writer.configurations.records[0]) // Fails by the hook.
 	}
 	files.SetHook(nil)
 	switch action {

@@ -52,7 +52,7 @@ func (s *simulation) executeStep(step faults.Step) {
 	case step.Fault.Disk == scenario.DiskOld && step.Phase == faults.PhasePrepare:
 		for id := range s.controllers {
 			if host := &s.controllers[id]; host.process != nil {
-				host.disk.oldFiles, host.disk.oldConfigurations = host.disk.files.Clone(), host.disk.configurations
+				host.disk.oldFiles = host.disk.files.Clone()
 			}
 		}
 	}

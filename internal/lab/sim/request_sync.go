@@ -6,8 +6,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol"
 )
 
-// requestRetryInterval is the time between two attempts to store request records on a failed disk.
-const requestRetryInterval = 2 * time.Second
+// diskRetryInterval is the time between two attempts to store request or configuration records on a failed disk.
+const diskRetryInterval = 2 * time.Second
 
 // requestWriter stores a process's request records, as the node does: one sync at a time, which starts after a running vote sync.
 type requestWriter struct {
@@ -40,7 +40,7 @@ func (s *shard) finishRequestSync(host *controller) {
 		return
 	}
 	if running.writer.store.SaveRequests(batch.Records) != nil {
-		s.scheduleRequestSync(host, s.now+requestRetryInterval)
+		s.scheduleRequestSync(host, s.now+diskRetryInterval)
 		return
 	}
 	writer.syncing = protocol.RequestBatch{}
