@@ -15,9 +15,11 @@ type costState struct {
 	sent                           SentTraffic
 	lostDatagrams, excessDatagrams uint64
 	hostDelay                      time.Duration
-	// overloadedReceiver is the last controller that was sent more than its budget: overloadedIngress datagrams.
+	// overloadedReceiver is the controller that was sent the most beyond its budget: overloadedIngress datagrams.
 	overloadedIngress  uint32
 	overloadedReceiver model.NodeID
+	// firstLatency caches slotState.getFirstLatency.
+	firstLatency time.Duration
 	// missing holds the controllers that ran in the slot and have no link record of it.
 	missing *bitset.BitSet
 
@@ -72,7 +74,7 @@ func (c *Checker) addTraffic(record *history.Record) {
 	cost.lostDatagrams += uint64(traffic.LostDatagrams)
 	cost.excessDatagrams += uint64(max(traffic.IngressDatagrams, budget) - budget)
 	cost.hostDelay = max(cost.hostDelay, traffic.HostDelay)
-	if traffic.IngressDatagrams > budget {
+	if traffic.IngressDatagrams > max(budget, cost.overloadedIngress) {
 		cost.overloadedIngress, cost.overloadedReceiver = traffic.IngressDatagrams, record.Controller
 	}
 

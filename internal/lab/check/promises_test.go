@@ -273,6 +273,21 @@ func TestCost(t *testing.T) {
 			})(r)
 		}
 	}
+	// delayPreviousSlot moves the decisions of the slot before the target into the target, after a loss of lostCount datagrams.
+	delayPreviousSlot := func(lostCount, ingressCount uint32) func(*run) {
+		return func(r *run) {
+			editTraffic(targetIndex-2, func(traffic *history.Traffic) { traffic.LostDatagrams = lostCount })(r)
+			r.Edit(func(record *record) bool {
+				return record.Slot == targetSlot-1 && (record.Kind == history.KindDecided || record.Kind == history.KindKnown || record.Kind == history.KindApplied)
+			}, func(record *record) {
+				record.At = max(record.At, getTime(targetIndex, (record.At-getTime(targetIndex-1, 0))/1000))
+			})
+			r.Remove(func(record *record) bool {
+				return record.Kind == history.KindOutputCurrent && record.Slot == targetSlot-1
+			})
+			setBudget(16, ingressCount)(r)
+		}
+	}
 	runTestCases(t, PromiseCost, []testCase{
 		{"exact total without a dead controller", killWithCounts(func(*record) {}), ""},
 		{"wrong total without a dead controller", killWithCounts(func(record *record) { record.Counts.Datagrams++ }), "33 datagrams and 1920 bytes with 1 controllers uncounted"},
@@ -283,6 +298,9 @@ func TestCost(t *testing.T) {
 		{"at the budget of a narrow link", setBudget(16, 16), ""},
 		{"egress over the budget of a narrow link", setBudget(17, 16), "controller 5 sent 17"},
 		{"ingress over the budget of a narrow link", setBudget(16, 17), "controller 5 was sent 17"},
+		{"two slots' ingress in a backlog", delayPreviousSlot(1, 32), ""},
+		{"more than two slots' ingress in a backlog", delayPreviousSlot(1, 33), "controller 5 was sent 33"},
+		{"backlog without a cause", delayPreviousSlot(0, 17), "controller 5 was sent 17"},
 		{"one datagram too few", editCounts(func(counts *model.Counts) { counts.Datagrams-- }), "reported 35 datagrams"},
 		{"one byte too many", editCounts(func(counts *model.Counts) { counts.Bytes++ }), "2161 bytes"},
 		{"incomplete total of format 2", editCounts(func(counts *model.Counts) { *counts = model.Counts{Datagrams: 1} }), ""},

@@ -105,7 +105,7 @@ func (c *Checker) closeSlots(last model.Slot) {
 		}
 		c.checkSlotEpoch(slot)
 		c.checkRoundBound(state)
-		c.checkFaultFreeCost(state)
+		c.checkSlotCost(state)
 		c.checkCounts(state)
 		c.checkOutputBounds(state)
 		c.window[uint64(slot)%uint64(len(c.window))] = nil
