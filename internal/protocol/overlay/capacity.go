@@ -2,25 +2,68 @@ package overlay
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// repairDatagrams is the room that a slot must leave on its longest path: a pull, a poll, a vote for a later round and a roster, each with its answer.
-const repairDatagrams = 8
-
 // CheckCapacity returns an error if the declared links of a valid cluster cannot carry its roles, or cannot decide a slot
-// in each slot duration with room for a repair. Leases need consecutive slots, so such a cluster would not stay live.
+// in each slot duration in an emergency. Leases need consecutive slots, so such a cluster would not stay live.
 func CheckCapacity(cluster *model.Cluster) error {
 	if err := membership.CheckCapacity(cluster); err != nil {
 		return err
 	}
 	topology := NewTopology(*cluster)
-	timing := &topology.GetTree(0, topology.Initial).Timing
-	if cycle := timing.cycle + timing.Core.getBurst(repairDatagrams); cycle > model.SlotDuration {
-		return fmt.Errorf("max_faults=%d needs %d ms per slot on these links for the votes of %d acceptors and a repair, expected at most %d ms; lower max_faults or delay_ms, or raise rate_kbit_s",
+	tree := topology.GetTree(0, topology.Initial)
+	if err := topology.checkGatherBudget(tree); err != nil {
+		return err
+	}
+	if cycle := max(tree.Timing.cycle, topology.getLongCycle(tree)); cycle > model.SlotDuration {
+		return fmt.Errorf("max_faults=%d needs %d ms per slot on these links for the votes of %d acceptors, expected at most %d ms; lower max_faults, confirmation_count or delay_ms, or raise rate_kbit_s",
 			cluster.MaxFaults, cycle.Milliseconds()+1, topology.Quorums.Majority, model.SlotDuration.Milliseconds())
 	}
 	return nil
+}
+
+// checkGatherBudget returns an error if a gather exceeds the budget of a coordinator that is an acceptor too.
+// Its link would drop the next slot's proposals, so that each gather would cause another.
+func (t *Topology) checkGatherBudget(tree *Tree) error {
+	const decisionAndVerdict = 2
+	load := len(t.Committee) - 1 + len(tree.Heads) + t.PreparedSetSize + decisionAndVerdict
+	if tree.Timing.AlwaysGathers {
+		// The phases of three slots overlap, so the coordinator can also be the head of an earlier slot.
+		load += tree.getGroupLoad(0) - 1
+	}
+	for _, id := range tree.ring {
+		link := t.Cluster.GetLink(id)
+		budget := link.BudgetPerSlot
+		// A queue absorbs one gather, but not one in every slot.
+		if tree.Timing.AlwaysGathers {
+			budget = min(budget, int(model.SlotDuration/max(1, link.GetSerializationTime(t.getLongPayloadBytes()))))
+		}
+		if t.isAcceptor[id] && budget < load {
+			return fmt.Errorf("max_faults=%d needs budget_per_slot of at least %d where an acceptor also coordinates, for the reports of %d acceptors and its other duties, but the link of id=%d carries %d; lower max_faults or delay_ms, or raise budget_per_slot or rate_kbit_s",
+				t.Cluster.MaxFaults, load, len(t.Committee), id, budget)
+		}
+	}
+	return nil
+}
+
+// getLongCycle returns the time from one decision to the next while the values name changing requests: the proposals
+// to a quorum, a vote, and the decision to the next coordinators. A tenth of each link is left to the other traffic.
+func (t *Topology) getLongCycle(tree *Tree) time.Duration {
+	timing := &tree.Timing
+	hopCount, proposalCount, core := 3, t.Quorums.Majority, timing.Core
+	if timing.AlwaysGathers {
+		hopCount = 2
+	} else if timing.PartnerHop > 0 {
+		hopCount, proposalCount = 4, (proposalCount+1)/2
+	}
+	// Each hop has an egress and an ingress. Where the roles overlap, it also waits behind a datagram of another role.
+	datagramCount := proposalCount - 1 + 2*hopCount
+	if !tree.isRingIdle {
+		datagramCount += hopCount
+	}
+	return time.Duration(hopCount)*(core.Delay+core.Jitter/2) + time.Duration(datagramCount)*core.GetSerializationTime(t.getLongPayloadBytes())*11/10
 }

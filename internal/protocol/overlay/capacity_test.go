@@ -25,3 +25,22 @@ func TestCapacityNeedsRoomForEverySlot(t *testing.T) {
 		}
 	}
 }
+
+func TestCapacityCountsLongValuesAndGathers(t *testing.T) {
+	for _, test := range []struct {
+		size, maxFaults, confirmationCount, budget, delayMs int
+		rate                                                float64
+		expectedError                                       string
+	}{
+		{30, 2, 8, 128, 2, 64, ""}, {30, 6, 1, 128, 2, 64, ""}, {30, 6, 8, 128, 2, 64, "ms per slot"},
+		{30, 10, 1, 32, 5, 1000, ""}, {30, 13, 1, 32, 5, 1000, "budget_per_slot"}, {1000, 30, 1, 48, 5, 1000, ""},
+		{30, 2, 1, 32, 100, 1000, ""}, {30, 7, 1, 32, 100, 1000, "budget_per_slot"},
+	} {
+		cluster := model.NewCluster(test.size, test.maxFaults, 1)
+		cluster.Link.RateKbitPerSecond, cluster.Link.Delay = test.rate, time.Duration(test.delayMs)*time.Millisecond
+		cluster.Link.BudgetPerSlot, cluster.Policy.ConfirmationCount = test.budget, test.confirmationCount
+		if err := CheckCapacity(&cluster); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%+v: err=%v", test, err)
+		}
+	}
+}

@@ -66,10 +66,10 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 }
 
 // getLongPayloadBytes returns the UDP payload of a proposal, a vote or a decision while the standing requests
-// keep changing, as they do in an emergency. The value then names each confirming request.
+// keep changing, as they do in an emergency. The value then names each confirming request, and up to as many that they have displaced.
 func (t *Topology) getLongPayloadBytes() int {
 	const floorBytes, requestBytes = 8, 10
-	return TypicalPayloadBytes + floorBytes + requestBytes*t.Cluster.GetConfirmationCount()
+	return TypicalPayloadBytes + floorBytes + requestBytes*min(2*t.Cluster.GetConfirmationCount(), model.MaxConfirmationCount)
 }
 
 // HasTightBudget reports whether the link has no room for redundant datagrams, or for the rounds of several slots.
@@ -129,7 +129,7 @@ func (p Path) getBurst(count int) time.Duration { return time.Duration(count) * 
 // getUncertainty bounds how far the ends of a controller's clock frame lie from the committee's time. The
 // frame comes through one acceptor: two round trips, each uncertain by half its length. Probes are larger than typical datagrams.
 func (p Path) getUncertainty(core Path) time.Duration {
-	// A probe that has waited in a queue is repeated.
-	core.queueDelay = 0
+	// A probe that has waited in a long queue is repeated, but on a busy link each one waits in some.
+	core.queueDelay /= 2
 	return core.GetHop(core) + p.GetHop(core) + p.SerializationDelay/2 + clock.MaxDrift
 }
