@@ -181,6 +181,10 @@ func (e *Engine) resolveRecentRosters(from model.NodeID) {
 
 // advanceSlot passes a decision on, and does what its roster allows.
 func (e *Engine) advanceSlot(from model.NodeID, entry *decisions.Entry) {
+	// Behind the schedule, the next slot's proposals must not queue behind the tree. An announcer first sends the decision to their other coordinators.
+	if entry.Roster != nil && from != e.ctx.ID {
+		e.coordinator.StartPreparedBallot(entry.GetSlot() + 1)
+	}
 	e.broadcast.Forward(from, entry)
 	if entry.Roster != nil {
 		e.lease.Renew()

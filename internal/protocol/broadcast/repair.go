@@ -171,6 +171,11 @@ func (b *Broadcast) pullEarlierDecisions(peer model.NodeID, slot model.Slot) {
 // one of each attempt after the intervals have begun to double, in case that peer has failed.
 func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	layout, state := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item]
+	// The slot waits for an earlier one. The first attempt has subscribed, and more would take the budget of that slot's rounds.
+	if item == wire.ItemDecision && state.attemptCount > 0 && b.schedule.IsInGatherChain(slot) && !b.schedule.MayGather(slot) {
+		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+model.SlotDuration)
+		return
+	}
 	scheduledAttempts, policy := layout.Timing.RepairAttempts, b.ctx.Backoff
 	if item == wire.ItemVerdict {
 		scheduledAttempts = layout.Timing.VerdictAttempts

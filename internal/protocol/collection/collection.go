@@ -249,7 +249,9 @@ func (c *Collection) offerToCoordinators(offer *wire.Offer, coordinators []model
 func (c *Collection) repeatOffer(slot model.Slot, state *slotState) {
 	timing := c.schedule.GetTiming()
 	round := c.schedule.GetRound(slot, c.ctx.Now+timing.Hop)
-	if c.schedule.RunsRounds(slot) && round > 1 && !state.head.content.IsEmpty() {
+	if c.schedule.RunsRounds(slot) && !c.schedule.MayGather(slot) {
+		c.SetTimer(timerReoffer, slot, c.ctx.Now+timing.Round)
+	} else if c.schedule.RunsRounds(slot) && round > 1 && !state.head.content.IsEmpty() {
 		offer := &wire.Offer{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Content: state.head.content, Target: wire.ToCoordinator, Group: max(state.group, 0), Round: round}
 		c.offerToCoordinators(offer, c.schedule.GetRoles(slot).GetCoordinators(round))
 	}

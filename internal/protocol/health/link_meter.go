@@ -244,7 +244,8 @@ func (m *LinkMeter) observeGap(arrivedAt, sentAt time.Duration, payloadBytes int
 	if spacing > declared+roster.MaxSerialization {
 		return false
 	}
-	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap, m.measured.Serialization > 0 && 2*spacing < own.SerializationDelay}, m.ctx.Slot); isComplete {
+	showsRecovery := m.measured.Serialization > 0 && spacing < max(own.SerializationDelay/2, declared+roster.SerializationUnit/2)
+	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap, showsRecovery}, m.ctx.Slot); isComplete {
 		quantize := func(spacing time.Duration) roster.Slowdown {
 			return roster.Slowdown{Delay: m.measured.Delay, Serialization: roster.Quantize(spacing-declared-roster.SerializationUnit/2, roster.SerializationUnit)}
 		}

@@ -19,7 +19,7 @@ type balancer struct {
 func (t *Topology) newBalancer(source *Layout, ringStart int) *balancer {
 	b := &balancer{}
 	for _, id := range slices.Concat(source.ring[ringStart:], source.ring[:ringStart]) {
-		if source.Roster.IsPreferred(id) {
+		if source.IsFit(source.Roster, id) {
 			b.candidates, b.spareBudgets = append(b.candidates, id), append(b.spareBudgets, t.getUnassignedBudget(source, id))
 		}
 	}

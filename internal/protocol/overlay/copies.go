@@ -51,6 +51,9 @@ func (b *builder) countCopies(index int) int {
 	arrival, repairEnd := timing.Announce+position.Arrival, timing.GetPullOffset(position)+2*position.Hop
 	isLossy := path.LossPercent >= lossyPercent
 	switch {
+	case b.core.HasTightBudget() && !b.isRingIdle && !position.IsSlow:
+		// The copies would take the budget of the senders' other roles.
+		return 0
 	case position.IsHead() || !position.IsLeaf() && !isLossy && repairEnd+2*position.Hop <= model.DecisionDeadline:
 		return 0
 	case !position.IsLeaf():

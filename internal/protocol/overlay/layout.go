@@ -20,7 +20,7 @@ type Layout struct {
 func (t *Topology) buildLayout(rotation int, members *roster.Roster) *Layout {
 	tree := t.getTree(rotation, members)
 	layout := &Layout{Tree: tree, Roster: members, occupants: slices.Clone(tree.occupants), positions: tree.indexPositions(tree.occupants)}
-	tree.replaceRelays(layout.occupants, layout.positions, members.IsPreferred)
+	tree.replaceRelays(layout.occupants, layout.positions, members)
 	return layout
 }
 

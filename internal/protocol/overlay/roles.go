@@ -84,10 +84,11 @@ func (r *Roles) listCandidates(count int) []model.NodeID {
 			}
 		}
 	}
+	isFit := func(id model.NodeID) bool { return source.IsFit(members, id) }
 	appendEligible(count, func(id model.NodeID) bool {
-		return members.IsPreferred(id) && (!source.isRingIdle || source.GetPosition(id).IsLeaf())
+		return isFit(id) && (!source.isRingIdle || source.GetPosition(id).IsLeaf())
 	})
-	appendEligible(count, members.IsPreferred)
+	appendEligible(count, isFit)
 	// Controllers that are not preferred only make up a full set, unless the slot needs later rounds.
 	fullSet := max(r.topology.PreparedSetSize, len(source.Heads))
 	ringLimit, reserveLimit, unlistedLimit := fullSet, fullSet, fullSet
@@ -125,7 +126,7 @@ func (r *Roles) GetCoordinators(round int) []model.NodeID {
 				return 4
 			case hasFirstTurn || hasSecondTurn:
 				return 3
-			case !r.Source.Roster.IsPreferred(id) || slices.Contains(r.Source.reserve, id):
+			case !r.Source.IsFit(r.Source.Roster, id) || slices.Contains(r.Source.reserve, id):
 				return 2
 			case r.HasRootDuty(id):
 				return 1

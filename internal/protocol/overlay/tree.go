@@ -71,6 +71,8 @@ type Tree struct {
 	idleSpareCount int
 	// budgets is indexed by controller.
 	budgets []int
+	// fitSlowLinks holds the controllers that keep their roles despite a slowdown.
+	fitSlowLinks roster.Set
 	votePlan
 }
 
@@ -123,12 +125,28 @@ func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks boo
 	b.Tree, b.paths = new(*b.Tree), slices.Clone(b.paths)
 	b.links, b.hasSlowDisks, b.Positions, b.occupants = links, hasSlowDisks, slices.Clone(b.Positions), slices.Clone(b.occupants)
 	b.applySlowdowns()
-	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), links.IsPreferred)
+	b.fitSlowLinks = b.listFitSlowLinks()
+	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), &links)
 	b.placeLeaves()
 	b.rankAcceptors()
 	b.planVotes()
 	b.deriveTiming()
 	return b.Tree
+}
+
+// listFitSlowLinks returns the controllers whose slowdown leaves them as fit as the core, if the others have no room for their roles.
+func (b *builder) listFitSlowLinks() (ids roster.Set) {
+	for _, entry := range b.links.Conditions {
+		if b.core.HasTightBudget() && b.getCost(entry.ID) <= b.core.getCost() && b.paths[entry.ID].Budget >= b.core.Budget {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids
+}
+
+// IsFit reports whether id should get roles under members.
+func (t *Tree) IsFit(members *roster.Roster, id model.NodeID) bool {
+	return members.IsPreferred(id) || t.fitSlowLinks.Contains(id) && members.Lists(id) && members.Conditions.Find(id).Defects == 0
 }
 
 // getPathAt returns the path of a position's occupant.
@@ -152,7 +170,8 @@ func (t *Tree) indexPositions(occupants []model.NodeID) []uint16 {
 
 // replaceRelays swaps each relay that is not available with a spare. Each relay has its own
 // sequence of spares, so rosters that differ in one controller give nearly the same tree.
-func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, isAvailable func(model.NodeID) bool) {
+func (t *Tree) replaceRelays(occupants []model.NodeID, positions []uint16, members *roster.Roster) {
+	isAvailable := func(id model.NodeID) bool { return t.IsFit(members, id) }
 	for rank, index := range t.relays {
 		relay, position := occupants[index], &t.Positions[index]
 		// The first pass skips the spares whose budget is too small for the position's decisions, verdicts, offer and acknowledgement.

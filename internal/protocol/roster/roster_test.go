@@ -169,3 +169,18 @@ func TestSlowAcceptorKeepsItsDelayWhenTheNetworkIsLowered(t *testing.T) {
 		t.Errorf("draft=%+v, expected the slowdown %v for id=%d alone", draft, slow, acceptorID)
 	}
 }
+
+func TestEntriesStateNarrowLinksWhileFastOnesRemain(t *testing.T) {
+	cluster, narrow, committee := model.NewCluster(12, 1, 1), Slowdown{Serialization: 72}, Set{0, 1, 2, 3, 4}
+	getDraft := func(network Slowdown, votes ComponentVotes) *Roster {
+		return Draft(&Roster{Network: network}, &cluster, &Observation{LinkReports: LinkReports{Votes: Votes{Serialization: votes}, Committee: committee}})
+	}
+	for count, expected := range map[uint32]Slowdown{4: {}, 5: narrow} {
+		if actual := getDraft(Slowdown{}, ComponentVotes{Slower: VoteGroup{count, count * uint32(narrow.Serialization)}}).Network; actual != expected {
+			t.Errorf("count=%d: network=%v, expected %v", count, actual, expected)
+		}
+	}
+	if draft := getDraft(narrow, ComponentVotes{Faster: VoteGroup{Count: 2}}); draft.Network != (Slowdown{}) || !slices.Equal(draft.ListWeak(), committee) || draft.GetSlowdown(0) != narrow {
+		t.Errorf("draft=%+v, expected the slowdown %v as an entry of each acceptor", draft, narrow)
+	}
+}

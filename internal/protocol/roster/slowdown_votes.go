@@ -20,6 +20,10 @@ const (
 	// toleratedDelay is how much slower than Network a single link may be without an entry, which would delay everyone's action: 5 ms, which
 	// the schedule's margins cover, and the quarter that a measurement adds. Such a link still votes, so a small delay of most links is recorded.
 	toleratedDelay = 8
+	// From narrowSerialization on, which is about 160 kbit/s, a link can be too narrow for the roles that a faster one would take.
+	narrowSerialization = 25
+	// These are the shares of such links above which Network states them and below which entries do.
+	minRaisingPercent, maxLoweringPercent = 85, 70
 )
 
 // VoteGroup sums one component of the slowdowns of Count controllers.
@@ -77,6 +81,19 @@ func (v ComponentVotes) selectValue(current uint8, voterCount, clusterSize int) 
 	}
 }
 
+// selectSerialization is selectValue for the rate. Network treats the fast links as slow too, and gives their roles to slow ones.
+// So entries state narrow links if they can, unless nearly all are narrow. needsEntries reports that the lowered value leaves many uncovered.
+func (v ComponentVotes) selectSerialization(current uint8, voterCount, clusterSize int) (value uint8, needsEntries bool) {
+	switch value = v.selectValue(current, voterCount, clusterSize); {
+	case clusterSize > MaxRequests || value < narrowSerialization:
+	case value > current && 100*int(v.Slower.Count) <= minRaisingPercent*voterCount:
+		return current, false
+	case value == current && 100*int(v.Faster.Count) > (100-maxLoweringPercent)*voterCount:
+		return v.Faster.getMean(), true
+	}
+	return value, false
+}
+
 // LinkReports is what the acknowledgements of one round state about the links.
 type LinkReports struct {
 	Requests Entries
@@ -126,11 +143,16 @@ func (e Entries) boundBytes(clusterSize int) (byteCount int) {
 func draftLinks(base *Roster, cluster *model.Cluster, reports *LinkReports) (Slowdown, Entries) {
 	clusterSize := cluster.GetSize()
 	listedAcceptors := slices.DeleteFunc(slices.Clone(reports.Committee), base.Unlisted.Contains)
-	network := Slowdown{
-		reports.Votes.Delay.selectValue(base.Network.Delay, cluster.CountMembers()-len(base.Unlisted), clusterSize),
-		reports.Votes.Serialization.selectValue(base.Network.Serialization, len(listedAcceptors), clusterSize),
+	serialization, needsEntries := reports.Votes.Serialization.selectSerialization(base.Network.Serialization, len(listedAcceptors), clusterSize)
+	network := Slowdown{reports.Votes.Delay.selectValue(base.Network.Delay, clusterSize-len(base.Unlisted), clusterSize), serialization}
+	// The votes do not name the slow links. So each acceptor keeps its slowdown as an entry, until it withdraws that.
+	var kept Entries
+	for _, id := range reports.Committee {
+		if needsEntries {
+			kept = append(kept, Entry{id, Condition{Slowdown: base.GetSlowdown(id), Defects: base.Conditions.Find(id).Defects}})
+		}
 	}
-	conditions := base.Conditions.Override(reports.Requests).normalize(network)
+	conditions := base.Conditions.Override(kept).Override(reports.Requests).normalize(network)
 	for conditions.boundBytes(clusterSize) > maxConditionBytes {
 		smallest := slices.MinFunc(conditions, func(a, b Entry) int {
 			return cmp.Compare(int(a.Slowdown.Delay)+int(a.Slowdown.Serialization), int(b.Slowdown.Delay)+int(b.Slowdown.Serialization))

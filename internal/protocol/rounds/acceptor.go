@@ -102,6 +102,10 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 	if a.ctx.Backoff.IsCongested() && a.log.Acceptor.IsLate(slot) {
 		return
 	}
+	// A slot that waits for an earlier one gets here only after a proposal, which shows that the wait is over.
+	if !a.schedule.MayGather(slot) && (a.schedule.IsStalled() || !a.schedule.IsInGatherChain(slot)) {
+		return
+	}
 	report := consensus.Report{Round: round}
 	if state.isUnbound = !a.mayActIn(slot); !state.isUnbound {
 		vote, ok := a.log.Acceptor.Promise(slot, round)
@@ -244,7 +248,7 @@ func (a *Acceptor) sendReport(slot model.Slot, report consensus.Report, addresse
 	for index, id := range receivers {
 		// In a small cluster, the late rounds of an old slot reach controllers whose link the current slot
 		// needs. If that made it late too, the same collision would repeat in every slot.
-		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || a.schedule.HasRoomForReport(id) {
+		if slot >= a.ctx.Slot-a.decisions.GetActionDelay() || a.schedule.IsInGatherChain(slot) || a.schedule.HasRoomForReport(id) {
 			report.Index = index
 			a.ctx.Send(id, a.schedule.GetClass(slot), &wire.Report{Slot: slot, Hops: a.decisions.Load(slot).GetNextHops(), Report: report, Slowdown: slowdown, IsSteady: isSteady, Addressee: addressee})
 		}

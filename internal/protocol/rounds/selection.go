@@ -203,7 +203,11 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, measured roster.Slowdown) bool {
 	getRound := func(links *roster.Roster) time.Duration { return c.schedule.Topology.GetTree(slot, links).Timing.Round }
 	if measured.Exceeds(members.Network) {
-		return getRound(&roster.Roster{Network: measured}) > getRound(members)*3/2
+		var recorded []roster.Slowdown
+		for _, id := range c.schedule.Topology.Committee {
+			recorded = append(recorded, members.GetSlowdown(id))
+		}
+		return measured.Exceeds(roster.GetMedian(recorded)) && getRound(&roster.Roster{Network: measured}) > getRound(members)*3/2
 	}
 	return c.ctx.Backoff.IsCongested() && members.Network.Exceeds(measured) && getRound(&roster.Roster{Network: members.Network}) > 2*getRound(&roster.Roster{Network: measured})
 }

@@ -77,7 +77,7 @@ func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round 
 	// A stall, the backoff or the previous committee's handover can end a wait without an event of the previous slot.
 	recheckAt := (model.GetSlot(a.ctx.Now) + 1).GetStart()
 	switch _, hasPredecessor := a.findPredecessor(slot); {
-	case !hasPredecessor:
+	case !hasPredecessor || !a.schedule.MayGather(slot):
 		return 1, recheckAt
 	case timing.AlwaysGathers && (!isPreviousPending || previous.vote.Accepted != 0):
 		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration

@@ -6,6 +6,8 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 // serverSpareDatagrams is the spare budget from which a controller has room for the background requests of several peers.
@@ -21,6 +23,55 @@ func (s *Schedule) GetSpareBudget(id model.NodeID) int {
 // HasSpareBudget reports whether the duties of id leave room for background requests.
 func (s *Schedule) HasSpareBudget(id model.NodeID) bool {
 	return s.GetSpareBudget(id) >= serverSpareDatagrams
+}
+
+// HasTightBudget reports whether one gather takes most of a coordinator's slot. The controller's own
+// measured rate counts too, because in a stall the timing omits the slowdown of all links.
+func (s *Schedule) HasTightBudget() bool {
+	return s.timing.Core.HasTightBudget() || s.measured.Serialization > 0 && s.IsStalled() && s.GetOwnPath().HasTightBudget()
+}
+
+// MayGather reports whether the acceptors may open a round of slot now. Under tight budgets, the gathers of several slots would drop each other's
+// datagrams and keep every slot open. So only the first open slot gathers, and prepared ballots follow it.
+func (s *Schedule) MayGather(slot model.Slot) bool {
+	switch newest := s.Decisions.NewestDecided; {
+	case !s.HasTightBudget():
+		return true
+	case s.IsStalled():
+		return slot == s.getStallGatherSlot()
+	case slot < newest:
+		return s.ctx.Backoff.GetLevel() == 0
+	default:
+		return slot <= newest+1 || s.timing.AlwaysGathers
+	}
+}
+
+// getStallGatherSlot returns the newest of the slots that gather in a stall, one in StaleSlots. Their phase
+// shifts, or a ring whose size is a multiple of that would start at only a few of its members.
+func (s *Schedule) getStallGatherSlot() model.Slot {
+	const phaseSlots = StaleSlots*StaleSlots + 1
+	offset := s.ctx.Slot % phaseSlots
+	return s.ctx.Slot - offset + min(offset/StaleSlots, StaleSlots-1)*StaleSlots
+}
+
+// IsInGatherChain reports whether slot is the one that MayGather selects under tight budgets, or waits for that one.
+func (s *Schedule) IsInGatherChain(slot model.Slot) bool {
+	if !s.HasTightBudget() {
+		return false
+	}
+	if s.IsStalled() {
+		return slot >= s.getStallGatherSlot()
+	}
+	return slot > s.Decisions.NewestDecided && !s.timing.AlwaysGathers
+}
+
+// getMaxDecisionSlots limits the part of the action delay that postpones a stall. Under tight budgets, a chain of
+// prepared ballots gains almost nothing on the schedule, so the gather of a stall returns to it sooner.
+func getMaxDecisionSlots(timing *overlay.Timing) model.Slot {
+	if !timing.Core.HasTightBudget() {
+		return roster.MaxActionDelay
+	}
+	return max(1, model.GetSlot(timing.Announce+timing.Spread))
 }
 
 // hasRoomForRounds reports whether slot may run rounds beside openCount later open slots, if one attempt spans attemptSlots.

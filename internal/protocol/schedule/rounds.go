@@ -36,11 +36,10 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 
 // updateTiming follows the newest roster. In a stall it follows the configuration alone, because the controllers can hold different rosters.
 func (s *Schedule) updateTiming() {
-	members := s.newest
-	if s.IsStalled() {
-		members = s.Topology.Initial
+	s.timing = &s.Topology.GetTree(s.ctx.Slot, s.newest).Timing
+	if s.maxDecisionSlots = getMaxDecisionSlots(s.timing); s.IsStalled() {
+		s.timing = &s.Topology.GetTree(s.ctx.Slot, s.Topology.Initial).Timing
 	}
-	s.timing = &s.Topology.GetTree(s.ctx.Slot, members).Timing
 	if s.timing.Round <= 0 || s.timing.SecondRound < s.timing.Round || s.timing.ActiveSlots <= s.timing.ActionDelay {
 		panic(fmt.Sprintf("schedule: round=%v secondRound=%v activeSlots=%d actionDelay=%d, expected 0 < round <= secondRound and activeSlots > actionDelay",
 			s.timing.Round, s.timing.SecondRound, s.timing.ActiveSlots, s.timing.ActionDelay))
@@ -78,6 +77,9 @@ func (s *Schedule) IsAbandoned(slot model.Slot) bool {
 func (s *Schedule) RunsRounds(slot model.Slot) bool {
 	if !s.IsActive(slot) || s.Decisions.FindDecided(slot) != nil || s.IsAbandoned(slot) {
 		return false
+	}
+	if s.IsInGatherChain(slot) {
+		return true
 	}
 	attemptSlots := 1 + model.GetSlot(s.timing.SecondRound+s.timing.Round)
 	if s.IsStalled() {

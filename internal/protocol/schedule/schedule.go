@@ -27,6 +27,8 @@ type Schedule struct {
 	// newest is the newest decided roster.
 	newest *roster.Roster
 	timing *overlay.Timing
+	// maxDecisionSlots is getMaxDecisionSlots for newest.
+	maxDecisionSlots model.Slot
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
 	measured roster.Slowdown
 	// termTopology is nil, or belongs to the newest term, which begins with termFirstSlot.
@@ -77,7 +79,7 @@ func (s *Schedule) IsActive(slot model.Slot) bool {
 
 // GetStaleAge returns the age from which a slot no longer chooses roles.
 func (s *Schedule) GetStaleAge() model.Slot {
-	return StaleSlots + max(s.Decisions.GetActionDelay(), s.timing.ActionDelay)
+	return StaleSlots + min(s.maxDecisionSlots, max(s.Decisions.GetActionDelay(), s.timing.ActionDelay))
 }
 
 // IsStalled reports whether no recent slot is known to be decided.
@@ -160,6 +162,10 @@ func (s *Schedule) GetClass(slot model.Slot) budget.Class {
 	if slot > s.ctx.Slot-s.Decisions.GetActionDelay() || s.ctx.Backoff.IsCongested() && s.IsStalled() {
 		return budget.Current
 	}
+	// Later slots wait for this one, so there is nothing to keep the budget for.
+	if slot >= s.Decisions.NewestDecided && s.HasTightBudget() {
+		return budget.Current
+	}
 	return budget.Old
 }
 
@@ -177,7 +183,7 @@ func (s *Schedule) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
 		if candidate == s.ctx.ID {
 			continue
 		}
-		if peer = candidate; s.newest.IsPreferred(peer) && (draw >= peerDraws || !roles.HasRootDuty(peer) && isSuitable(peer)) &&
+		if peer = candidate; roles.Source.IsFit(s.newest, peer) && (draw >= peerDraws || !roles.HasRootDuty(peer) && isSuitable(peer)) &&
 			(draw >= 2*peerDraws || s.HasSpareBudget(peer)) {
 			break
 		}
