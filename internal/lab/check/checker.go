@@ -65,7 +65,7 @@ func NewChecker(header *history.Header) *Checker {
 	checker.epochs = NewEpochTable(&checker.header)
 	checker.markedEpoch = checker.epochs.GetEpoch(0)
 	for id := range model.NodeID(size) {
-		checker.controllers[id] = controller{epoch: checker.markedEpoch, firstLeaseAt: model.Never}
+		checker.controllers[id] = controller{firstLeaseAt: model.Never}
 		checker.resetBudget(id)
 	}
 	checker.initializeClocks()
@@ -93,6 +93,7 @@ func (c *Checker) CheckRecord(record *history.Record) {
 		c.checkMark(record)
 	case history.KindApplied:
 		c.checkApplied(record)
+		c.adoptBudget(record)
 	case history.KindOutputCurrent:
 		c.checkCurrentClaim(record)
 	case history.KindOutputChanged, history.KindOutputRead:

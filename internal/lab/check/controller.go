@@ -24,8 +24,6 @@ type controller struct {
 	// linkFaultUntil is the end of the last link fault that is not permanent.
 	linkFaultUntil time.Duration
 
-	// epoch is the last that any of its processes has reported as in force.
-	epoch  *Epoch
 	budget declaredBudget
 
 	output Output
@@ -66,9 +64,6 @@ func (c *Checker) updateController(record *history.Record) {
 	case record.Kind == history.KindLease && isPresentProcess:
 		c.leased.Set(uint(record.Controller))
 		controller.firstLeaseAt, controller.leaseRenewedAt = min(controller.firstLeaseAt, record.At), record.At
-		if controller.recoveredAt == model.Never {
-			c.adoptBudget(record.Controller)
-		}
 		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
 	case record.Kind == history.KindLinkChanged:
 		controller.clock.roundTrip = max(controller.clock.roundTrip, record.Link.RoundTrip)

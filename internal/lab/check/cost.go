@@ -37,8 +37,8 @@ func (t *reportedTotal) includes(id model.NodeID) bool { return !slices.Contains
 
 // declaredBudget is a controller's budget in the configuration that it holds. Up to changeSlot, the previous one applies if that is higher.
 type declaredBudget struct {
-	current, previous uint32
-	changeSlot        model.Slot
+	epoch, current, previous uint32
+	changeSlot               model.Slot
 }
 
 func (b *declaredBudget) getLimit(slot model.Slot) uint32 {
@@ -48,18 +48,21 @@ func (b *declaredBudget) getLimit(slot model.Slot) uint32 {
 	return b.current
 }
 
-// resetBudget takes the start of a process, which can hold any cluster file until it reports an epoch or is live.
+// resetBudget takes the start of a process, which can hold any cluster file until it reports or applies an epoch.
 func (c *Checker) resetBudget(id model.NodeID) {
 	budget := &c.controllers[id].budget
+	budget.epoch = 0
 	for _, file := range c.epochs.files {
 		budget.current = max(budget.current, uint32(file.GetLink(id).BudgetPerSlot))
 	}
 }
 
-// adoptBudget holds a controller to the budget of its epoch. It can have sent datagrams of the next slot already.
-func (c *Checker) adoptBudget(id model.NodeID) {
-	controller := &c.controllers[id]
-	controller.budget = declaredBudget{uint32(controller.epoch.GetLink(id).BudgetPerSlot), controller.budget.getLimit(c.presentSlot - 1), c.presentSlot + 1}
+// adoptBudget takes a record which shows that its epoch is in force at the controller. That can have sent datagrams of the next slot already.
+func (c *Checker) adoptBudget(record *history.Record) {
+	budget, epoch := &c.controllers[record.Controller].budget, c.epochs.FindByNumber(record.Epoch)
+	if epoch != nil && epoch.Number > budget.epoch {
+		*budget = declaredBudget{epoch.Number, uint32(epoch.GetLink(record.Controller).BudgetPerSlot), budget.getLimit(c.presentSlot - 1), c.presentSlot + 1}
+	}
 }
 
 func (c *Checker) addTraffic(record *history.Record) {
@@ -112,20 +115,33 @@ func (c *Checker) addCounts(record *history.Record) {
 	}
 }
 
-// checkCounts compares each in-band total with what the counted members sent and decided. It discards the records of all others.
+// addNonMembers returns the controllers that a total leaves out: those that it names, and those that were no members when it was summed.
+// The members of the next slot sum it, or those of the slot after that. Only the result tells which.
+func (c *Checker) addNonMembers(state *slotState, total *reportedTotal) (uncounted []model.NodeID) {
+	for _, summingSlot := range []model.Slot{state.slot + 2, state.slot + 1} {
+		uncounted = slices.Clip(total.uncounted)
+		for id := range c.epochs.GetEpoch(state.slot).Members.Union(c.epochs.GetEpoch(summingSlot).Members).Complement().EachSet() {
+			if total.includes(model.NodeID(id)) {
+				uncounted = append(uncounted, model.NodeID(id))
+			}
+		}
+		if datagrams, _ := state.cost.sent.GetTotal(uncounted); datagrams == uint64(total.Datagrams) {
+			break
+		}
+	}
+	return uncounted
+}
+
+// checkCounts compares each in-band total with what the counted members sent and decided.
 func (c *Checker) checkCounts(state *slotState) {
 	// Only clocks that are ahead can count a slot that has not started.
 	if state.hasClockFault || state.slot > c.presentSlot {
 		return
 	}
-	hasExactTotal, nonMembers := false, c.epochs.getCountedMembers(state.slot).Complement()
-	for id := range nonMembers.EachSet() {
-		state.cost.sent.omitSender(model.NodeID(id))
-		state.cost.missing.Clear(id)
-		state.rounds.decisions[id].round = 0
-	}
+	hasExactTotal := false
 	for index := range state.cost.totals {
 		total := &state.cost.totals[index]
+		total.uncounted = c.addNonMembers(state, total)
 		// With lost records, the sums are lower bounds.
 		isExact := c.header.Simulated || !state.mayLackLinkRecords(total)
 		hasExactTotal = hasExactTotal || isExact

@@ -108,11 +108,6 @@ func (t *EpochTable) GetEpoch(slot model.Slot) *Epoch {
 // For the first slot of an epoch, that is still the previous one.
 func (t *EpochTable) GetDecidingEpoch(slot model.Slot) *Epoch { return t.GetEpoch(slot - 1) }
 
-// getCountedMembers returns the controllers that a total of slot either counts or names as uncounted. The members of the next slot sum it.
-func (t *EpochTable) getCountedMembers(slot model.Slot) *bitset.BitSet {
-	return t.GetEpoch(slot).Members.Union(t.GetEpoch(slot + 1).Members)
-}
-
 // listEpochs returns the epochs of the slots from first to last.
 func (t *EpochTable) listEpochs(first, last model.Slot) []*Epoch {
 	return t.epochs[t.GetEpoch(first).Number-1 : t.GetEpoch(last).Number]

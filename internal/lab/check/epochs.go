@@ -31,8 +31,7 @@ func (c *Checker) checkConfiguration(record *history.Record) {
 	if promise, problem := c.epochs.ApplyRecord(record); problem != "" {
 		c.addViolation(newViolation(promise, record.Slot, listIDs(record.Controller), "controller %d committed epoch %d, %s", record.Controller, record.Epoch, problem))
 	} else if record.Kind == history.KindConfigurationChanged {
-		c.controllers[record.Controller].epoch = c.epochs.FindByNumber(record.Epoch)
-		c.adoptBudget(record.Controller)
+		c.adoptBudget(record)
 	}
 }
 

@@ -44,9 +44,9 @@ func (l costLimit) getDatagrams(cluster *model.Cluster) uint64 {
 	return uint64(l.perController*cluster.CountMembers() + l.perPair*pairCount + topLevelCost)
 }
 
-// getCostLimit returns the highest limit of the epochs whose controllers can still send in slot.
+// getCostLimit returns the highest limit of the epochs whose committees can send in slot. A new one reads its acceptors before its first slot.
 func (c *Checker) getCostLimit(limit costLimit, slot model.Slot) (datagrams uint64) {
-	for _, epoch := range c.epochs.listEpochs(slot-handoverSlots, slot) {
+	for _, epoch := range c.epochs.listEpochs(slot-handoverSlots, slot+handoverSlots) {
 		datagrams = max(datagrams, limit.getDatagrams(epoch.Cluster))
 	}
 	return datagrams

@@ -25,11 +25,6 @@ func (s *SentTraffic) AddRecord(record *history.Record) {
 	s.Bytes += uint64(traffic.SentBytes)
 }
 
-func (s *SentTraffic) omitSender(id model.NodeID) {
-	s.Datagrams, s.Bytes = s.GetTotal([]model.NodeID{id})
-	clear(s.senders[id:][:1])
-}
-
 // GetTotal returns what all controllers but the uncounted sent.
 func (s *SentTraffic) GetTotal(uncounted []model.NodeID) (datagrams, bytes uint64) {
 	datagrams, bytes = s.Datagrams, s.Bytes

@@ -54,24 +54,32 @@ func (m *meter) addConfigurationRecord(record *history.Record) {
 		return
 	}
 	change.Epoch, change.StartSlot = record.Epoch, int64(record.Slot-m.firstSlot)
-	if controller := &m.controllers[record.Controller]; record.Kind == history.KindConfigurationChanged {
+	// A removed controller need only know of its removal.
+	if record.Kind == history.KindConfigurationChanged || !m.epochs.FindByNumber(record.Epoch).IsMember(record.Controller) {
+		m.addAdoption(record)
+	}
+}
+
+// addAdoption takes a record which shows that its epoch is in force at the controller. A process that starts with the epoch on its disk shows that only by applying a slot.
+func (m *meter) addAdoption(record *history.Record) {
+	if controller := &m.controllers[record.Controller]; record.Epoch > controller.epoch {
 		for index := range m.changes {
 			if covered := &m.changes[index]; controller.epoch < covered.Epoch && covered.Epoch <= record.Epoch {
 				covered.adoptedAt = record.At
 			}
 		}
-		controller.epoch = max(controller.epoch, record.Epoch)
+		controller.epoch = record.Epoch
 	}
 }
 
 // advanceEpoch runs at the end of each slot, and returns the slot's epoch.
 func (m *meter) advanceEpoch() *check.Epoch {
+	epoch := m.epochs.GetEpoch(m.presentSlot)
 	for index := range m.changes {
-		if change := &m.changes[index]; change.adoptedAt != 0 && !change.InForceMs.IsFinite() && m.isInForce(change.Epoch) {
+		if change := &m.changes[index]; change.adoptedAt != 0 && change.Epoch <= epoch.Number && !change.InForceMs.IsFinite() && m.isInForce(change.Epoch) {
 			change.InForceMs = convertDuration(max(change.adoptedAt, m.presentSlot.GetStart()) - change.requestedAt)
 		}
 	}
-	epoch := m.epochs.GetEpoch(m.presentSlot)
 	for id := m.header.Cluster.GetSize(); id < epoch.GetSize(); id++ {
 		if controller := &m.controllers[id]; controller.hasStarted {
 			controller.joinedAt = min(controller.joinedAt, m.presentSlot.GetStart()+joinDelay)

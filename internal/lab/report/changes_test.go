@@ -16,9 +16,12 @@ func TestChangeIsInForceWithItsLastHealthyController(t *testing.T) {
 		alter    func(*run)
 		expected Milliseconds
 	}{
-		"all at once": {func(*run) {}, leadMs + 80.04},
-		"one is late": {func(r *run) { r.SetTime(isSubjectChange, getTime(targetIndex+4, 0)) }, leadMs + 1000},
-		"one never":   {func(r *run) { r.Remove(isSubjectChange) }, never},
+		"all at once":      {func(*run) {}, leadMs + 80.04},
+		"one is late":      {func(r *run) { r.SetTime(isSubjectChange, getTime(targetIndex, 200*ms)) }, leadMs + 200},
+		"one only applies": {func(r *run) { r.Remove(isSubjectChange) }, leadMs + 250},
+		"one never": {func(r *run) {
+			r.Remove(isSubjectChange, historytest.MatchPeriod(subjectID, getTime(targetIndex, 0), model.Never))
+		}, never},
 		"one is cut off": {func(r *run) {
 			r.Remove(isSubjectChange)
 			r.AddFault(history.FaultIsolate, subjectID, getTime(targetIndex, 0), model.Never)

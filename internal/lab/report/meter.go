@@ -94,6 +94,7 @@ func (m *meter) addRecord(record *history.Record) {
 	}
 	if record.Kind == history.KindApplied {
 		m.addAction(record)
+		m.addAdoption(record)
 	}
 	switch record.Kind {
 	case history.KindCommandDone:
