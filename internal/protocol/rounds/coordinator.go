@@ -24,6 +24,7 @@ const (
 	timerHorizon
 	timerRepropose
 	timerAnnounce
+	timerRoster
 )
 
 // Announcement is a decision that this controller has found, as the receiver with Index in round Decide.Round.
@@ -119,6 +120,8 @@ func (c *Coordinator) HandleTimer(timer step.Timer) {
 		c.announceHorizon(timer.Slot, state)
 	case timerRepropose:
 		c.reproposeValue(timer.Slot, state)
+	case timerRoster:
+		c.repeatRoster(timer.Slot, state)
 	case timerAnnounce:
 		c.announceDecision(timer.Slot, state)
 	}

@@ -48,6 +48,8 @@ type selection struct {
 	// draft is the best roster offered for the slot, from the acknowledgement round of draftAnchor.
 	draft       *roster.Roster
 	draftAnchor model.Slot
+	// proposedRoster is that of the last proposal, if it is new.
+	proposedRoster *roster.Roster
 	// slowdowns are those that the acceptors of a gathered ballot have measured.
 	slowdowns []roster.Slowdown
 }
@@ -223,15 +225,31 @@ func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 
 // passOnRoster gives a roster that the previous slot did not have to those who announce the decision.
 func (c *Coordinator) passOnRoster(slot model.Slot, state *coordinatorSlot, propose *wire.Propose) {
-	members, previous := c.decisions.FindRoster(propose.Value.Roster), c.decisions.GetDecidedRoster(slot-1)
-	if members == nil || members == previous || members.GetName().IsInitial() || propose.Index >= rosterSenderCount {
+	members := c.decisions.FindRoster(propose.Value.Roster)
+	if members == nil || members == c.decisions.GetDecidedRoster(slot-1) || members.GetName().IsInitial() {
 		return
 	}
-	roles := c.schedule.GetRoles(slot)
+	roles, timing := c.schedule.GetRoles(slot), c.schedule.GetTiming()
+	state.proposedRoster = members
 	announcers := roles.Heads
 	if state.round > 1 {
 		announcers = roles.GetCoordinators(state.round + 1)
+	} else {
+		c.SetTimer(timerRoster, slot, c.ctx.Now+c.ctx.Backoff.StretchRoundTimeout(timing.VoteTime+timing.Spread+timing.Hop))
 	}
+	if propose.Index < rosterSenderCount {
+		c.sendRoster(slot, members, announcers)
+	}
+}
+
+// repeatRoster gives the roster of round 1's proposal to the announcers of rounds 2 and 3, once the decision is
+// overdue. Round 2 can choose the proposal of a single surviving coordinator, which may be the roster's only holder.
+func (c *Coordinator) repeatRoster(slot model.Slot, state *coordinatorSlot) {
+	roles := c.schedule.GetRoles(slot)
+	c.sendRoster(slot, state.proposedRoster, roster.NewSet(slices.Concat(roles.Heads, roles.GetCoordinators(3))))
+}
+
+func (c *Coordinator) sendRoster(slot model.Slot, members *roster.Roster, receivers []model.NodeID) {
 	c.ctx.CloseBundles()
-	c.ctx.SendToAll(announcers, c.schedule.GetClass(slot), decisions.DescribeRoster(members, previous))
+	c.ctx.SendToAll(receivers, c.schedule.GetClass(slot), decisions.DescribeRoster(members, c.decisions.GetDecidedRoster(slot-1)))
 }
