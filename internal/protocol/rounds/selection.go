@@ -120,13 +120,13 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 }
 
 // getRolesAtCutOff returns the roles of slot under the newest roster that this controller had at the slot's start.
-func (c *Coordinator) getRolesAtCutOff(slot model.Slot) *overlay.Roles {
-	for source := c.schedule.FindRoundSource(slot); source != nil; source = c.schedule.FindRoundSource(source.GetSlot()) {
+func (p *participant) getRolesAtCutOff(slot model.Slot) *overlay.Roles {
+	for source := p.schedule.FindRoundSource(slot); source != nil; source = p.schedule.FindRoundSource(source.GetSlot()) {
 		if source.Record.DecidedAt <= slot.GetStart() {
-			return c.schedule.Topology.GetRoles(slot, source.Roster)
+			return p.schedule.Topology.GetRoles(slot, source.Roster)
 		}
 	}
-	return c.schedule.GetRoles(slot)
+	return p.schedule.GetRoles(slot)
 }
 
 // selectValueOrWait returns what to propose if no vote forces a value, or false while offers can still arrive.

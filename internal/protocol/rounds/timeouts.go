@@ -22,8 +22,8 @@ type roundClock struct {
 	// round is the last round that the acceptor has entered by a report or a vote, or 0. It times out at timeoutAt.
 	round     int
 	timeoutAt time.Duration
-	// timedOutAt is when a round after the first last timed out, or 0.
-	timedOutAt time.Duration
+	// hasTimedOut is set once a round after the first has timed out.
+	hasTimedOut bool
 }
 
 // StartSlot schedules the first report of the new slot.
@@ -73,7 +73,7 @@ func (a *Acceptor) replanFirstReport(slot model.Slot) {
 // slot late, and refuse the prepared ballot that would follow them. So the gather waits until a round of the previous slot has failed.
 func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round int, dueAt time.Duration) {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
-	isPreviousPending := a.ctx.Now < state.waitLimit && !a.schedule.IsStalled() && a.isRunning(slot-1) && previous.timedOutAt < slot.GetStart()
+	isPreviousPending := a.ctx.Now < state.waitLimit && !a.schedule.IsStalled() && a.isRunning(slot-1) && !previous.hasTimedOut
 	// A stall, the backoff or the previous committee's handover can end a wait without an event of the previous slot.
 	recheckAt := (model.GetSlot(a.ctx.Now) + 1).GetStart()
 	switch _, hasPredecessor := a.findPredecessor(slot); {
@@ -116,6 +116,10 @@ func (p *participant) getRoundLength() time.Duration {
 // one whose coordinators are the last to get the previous decision and whose own decision reaches this acceptor last.
 func (p *participant) getFirstTimeout(slot model.Slot, startedAt time.Duration) time.Duration {
 	timing := p.schedule.GetTiming()
+	// If the schedule has just become faster, the offers still follow the old one.
+	if atCutOff := &p.getRolesAtCutOff(slot).Source.Timing; atCutOff.Collect > timing.Collect {
+		startedAt = max(startedAt, slot.GetStart()+atCutOff.CollectLimit)
+	}
 	preparedTime := timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
 	return max(p.schedule.GetRoundEnd(slot, 1), startedAt+max(p.getRoundLength(), preparedTime))
 }
@@ -124,7 +128,7 @@ func (a *Acceptor) startNextRound(slot model.Slot, state *acceptorSlot) {
 	if state.round > 0 {
 		// Acceptors that saw an unmatched proposal have no timeout of round 1.
 		if state.round > 1 {
-			state.timedOutAt = a.ctx.Now
+			state.hasTimedOut = true
 			a.replanFirstReport(slot + 1)
 		}
 		if state.round < consensus.MaxRound-2 {
