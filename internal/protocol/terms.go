@@ -53,8 +53,15 @@ func (e *Engine) handleRejected(received *wire.Received) {
 
 // isFormerAcceptorDuty reports whether a removed controller still sends bundle. The open slots of its committee need its answers, and so its floor.
 func (e *Engine) isFormerAcceptorDuty(bundle *step.Bundle) bool {
-	_, isProbe := bundle.GetMessages()[0].(*wire.Probe)
-	return e.log.Acceptor != nil && (bundle.IsReply || isProbe && !e.log.Guard.HasFloor())
+	switch bundle.GetMessages()[0].(type) {
+	case *wire.StateReply:
+		// After the loss of its disk, the controller may not know that it was an acceptor.
+		return true
+	case *wire.Probe:
+		return e.log.Acceptor != nil && !e.log.Guard.HasFloor()
+	default:
+		return e.log.Acceptor != nil && bundle.IsReply
+	}
 }
 
 // explainTermChange says why a change of the committee keeps this acceptor from voting, or returns "".

@@ -52,9 +52,9 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 	case state.Stage == model.StageScheduled:
 		return t.concludeScheduledRound(state, &topology.Cluster, target, target-anchor.GetSlot(), draft)
 	case state.Stage == model.StagePreparing && isReady:
-		if next := t.tracker.FindTopologyOf(t.tracker.Catalog.FindByHash(state.Hash)); next != nil && next.Term != topology.Term {
+		if next := t.tracker.Catalog.FindByHash(state.Hash); next != nil && next.BeginsTerm() {
 			state.Stage = model.StageChecking
-		} else if next != nil && adaptRoster(&topology.Cluster, next, base, draft) {
+		} else if next != nil && t.adaptRoster(&topology.Cluster, next, base, draft) {
 			return model.EpochState{ChangeCount: state.ChangeCount + 1, Stage: model.StageStarting, Hash: state.Hash, Origin: state.Origin}
 		}
 	case state.Stage == model.StageChecking && (age < 0 || age >= checkSlots),
@@ -67,13 +67,14 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 
 // adaptRoster makes draft the first roster of next, in which the new members are unlisted. If base still lists a member that next
 // removes, it only unlists those and reports false, because the roles of an epoch's first slot follow the roster before it.
-func adaptRoster(current *model.Cluster, next *overlay.Topology, base, draft *roster.Roster) (isFirstRoster bool) {
-	removed := listRemoved(current, &next.Cluster)
-	if slices.ContainsFunc(removed, base.Lists) {
+func (t *Transitions) adaptRoster(current *model.Cluster, next *catalog.Item, base, draft *roster.Roster) (isFirstRoster bool) {
+	// A certifier that next removes has no topology, and all certifiers can be such.
+	removed, topology := listRemoved(current, &next.Cluster), t.tracker.FindTopologyOf(next)
+	if topology == nil || slices.ContainsFunc(removed, base.Lists) {
 		draft.UnlistForTransition(removed)
 		return false
 	}
-	*draft = *next.ConvertRoster(current, draft)
+	*draft = *topology.ConvertRoster(current, draft)
 	return true
 }
 
