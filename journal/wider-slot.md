@@ -65,6 +65,7 @@ Each was switched off alone by a temporary patch: 160 slots, seed 71001, one run
 |---|---|---|---|
 | `slow-hosts`, 1% late | Each coordinator defers a different fifth of its addressees | Slowest of 52 slots, seeds 52001 and 52005: 152 and 153 ms to 146 and 148 | With slow disks |
 | | It defers two fifths, so that each addressee first gets exactly three proposals | 146 and 147. In `narrow` the slowest slot went from 295 to 650 ms | No |
+| | [Final offers](final-offers.md) then cost 6 ms. So a leaf now copies a decision that is too late for a repair | 15 late slots to 1 in the first 54 of four runs; slowest 157 to 151 ms. Up to 1,000 datagrams more | Only while the output changes; slow disks would otherwise pay in every slot |
 | `narrow`, 280 ms | The first of these | 295.4 to 295.3 ms (seed 52003, 120 slots). There the heads' ingress is the limit, not the coordinators' egress | No |
 | | Half the allowance for a long value before a pull | 297.8 ms | No |
 | | A copy for every leaf | 256 ms, but 5,014 datagrams and 321 kB instead of 4,089 and 258 | No |

@@ -19,8 +19,7 @@ const undeliveredSlots = 4
 func (e *Engine) HandleDatagram(now model.Instant, payload []byte, socketWait time.Duration, effects *Effects) (sender model.NodeID, isAuthentic bool) {
 	defer e.beginCall(now, effects).endCall()
 	received, isAuthentic := e.transport.Receive(&e.ctx, payload, e.clock.GetFrame().IsCurrent(now))
-	if isAuthentic {
-		e.ctx.ReceivedAt = e.ctx.Now
+	if e.ctx.ReceivedAt = e.ctx.Now; isAuthentic {
 		e.linkMeter.ObserveDatagram(&received, len(payload), socketWait)
 		e.clock.ObserveDatagram(received.SentAt, socketWait)
 	} else {

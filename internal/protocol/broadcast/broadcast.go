@@ -199,6 +199,9 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 		receivers = slices.Concat(fedCoordinators, listReceivers(entry, layout, layout.Heads[state.group]))
 	}
 	receivers = append(receivers, listReceivers(entry, layout, layout.GetIndex(b.ctx.ID))...)
+	if receiver, found := layout.FindLateCopyReceiver(b.ctx.ID, entry.Record.DecidedAt-slot.GetStart()); found && !b.decisions.HasSteadyOutput(slot, entry.Value.Output.Kilowatts) {
+		receivers = append(receivers, receiver)
+	}
 	state.hasForwarded, state.wasTimely, state.receivers = true, entry.IsTimely, receivers
 	short, long := b.classifyRoster(entry, layout)
 	b.sendDecision(entry, short, slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return slices.Contains(previous, id) }))

@@ -91,6 +91,17 @@ func TestSteadyDecisionHasNoCopiesAndCarriesTheVerdict(t *testing.T) {
 	}
 }
 
+func TestLeafCopiesADecisionOnlyIfARepairWouldMissTheDeadline(t *testing.T) {
+	for offset, expectedCount := range map[time.Duration]int{110 * time.Millisecond: 0, 135 * time.Millisecond: 1, 149 * time.Millisecond: 0} {
+		f := newFixture(componenttest.FindLeaf)
+		f.takePulls(slot.GetStart()+offset, wire.ItemDecision)
+		f.Forward(0, f.Decide(slot, 200))
+		if sent := componenttest.TakeSent[*wire.Decide](f.Fixture); len(sent.To) != expectedCount {
+			t.Errorf("offset=%v: copies to %v, expected %d", offset, sent.To, expectedCount)
+		}
+	}
+}
+
 func TestOverdueDecisionIsPulledFromTwoIndependentLeaves(t *testing.T) {
 	f := newFixture(componenttest.FindLeaf)
 	if pulls := f.takePulls(f.getDueTime(slot)-1, wire.ItemDecision); len(pulls.To) > 0 {

@@ -66,6 +66,7 @@ func (b *builder) deriveTiming() {
 	b.deriveCollection()
 	b.addCopies()
 	b.deriveArrivals()
+	b.assignLateCopies()
 	b.deriveCollectionLimits()
 	b.deriveRounds()
 	b.deriveAcknowledgement()

@@ -36,6 +36,8 @@ type Position struct {
 	// IsNarrow and Capacity are Path.IsNarrow and Path.Budget of the occupant.
 	IsNarrow bool
 	Capacity int
+	// lateCopyReceiver is the leaf that gets a copy of a late decision from here. Index 0 is a head, and means none.
+	lateCopyReceiver int
 	// pullFloor is the earliest offset at which the occupant asks its peers for the decision.
 	pullFloor time.Duration
 	// AckCopies is how often the occupant repeats its acknowledgement, because a poll would take too long.

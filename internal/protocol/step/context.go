@@ -48,7 +48,7 @@ type Context struct {
 	Slot     model.Slot
 	Random   *rand.Rand
 	Governor budget.Governor
-	// ReceivedAt is when the last authentic datagram was handled.
+	// ReceivedAt is when the last datagram was handled. One that is dropped, such as a duplicate, has occupied the ingress too.
 	ReceivedAt time.Duration
 	// OfferDeadline is until when the controller can have to send an offer as a relay or a head.
 	OfferDeadline time.Duration
