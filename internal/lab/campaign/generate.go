@@ -57,6 +57,7 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 	generated.Simulator = scenario.Simulator{
 		ClockOffsetMs: drawChoice(random, 0, 1, 1, 4.0), FsyncMs: drawChoice(random, 0.1, 1, 1, 4), RecoverySlots: recoverySlots,
 	}
+	undeclareRefusedLinks(generated)
 	generateChanges(generated)
 	generateFaults(random, generated)
 	restoreCapacity(generated)

@@ -13,7 +13,7 @@ import (
 // minTrunkKbitPerSite is about three times what a controller sends in a slot without faults.
 const minTrunkKbitPerSite = 40
 
-// generateNetwork gives half of the runs mixed links. If `init` would refuse the declared links, no override is declared.
+// generateNetwork gives half of the runs mixed links.
 func generateNetwork(random *rand.Rand, generated *scenario.Scenario) {
 	for generated.Link = drawOrdinaryLink(random); !hasCapacity(generated.GetCluster()); {
 		generated.Link = drawOrdinaryLink(random)
@@ -21,6 +21,10 @@ func generateNetwork(random *rand.Rand, generated *scenario.Scenario) {
 	if random.IntN(2) == 0 {
 		addMixedLinks(random, generated)
 	}
+}
+
+// undeclareRefusedLinks declares no override if `init` would refuse the declared links under the policy.
+func undeclareRefusedLinks(generated *scenario.Scenario) {
 	if !hasCapacity(generated.GetCluster()) {
 		for index := range generated.LinkOverrides {
 			override := &generated.LinkOverrides[index]
