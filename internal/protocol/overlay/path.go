@@ -75,6 +75,11 @@ func (t *Topology) getLongPayloadBytes() int {
 // HasTightBudget reports whether the link has no room for redundant datagrams, or for the rounds of several slots.
 func (p Path) HasTightBudget() bool { return p.Budget < ampleBudget }
 
+// HasTightRate reports whether the rate alone makes the budget tight.
+func (p Path) HasTightRate() bool {
+	return model.GetCapacity(ampleBudget, p.SerializationDelay) < ampleBudget
+}
+
 // GetSendLimit returns how many datagrams per slot the controller may send over link, whose path this is. More would only build a queue.
 func (p Path) GetSendLimit(link model.Link) int {
 	return min(link.BudgetPerSlot, max(model.MinBudgetPerSlot, p.Budget*5/4))

@@ -156,6 +156,10 @@ func (a *Acceptor) enterRound(slot model.Slot, state *acceptorSlot, round int) {
 	}
 	state.timeoutAt += time.Duration(round-state.round) * a.getRoundLength()
 	state.round, state.isUnbound = round, false
+	// The round takes far longer than the timing says, so it lasts until the next slot that gathers.
+	if a.schedule.IsStalledOnNarrowLinks() {
+		state.timeoutAt = max(state.timeoutAt, (slot + schedule.StaleSlots).GetStart())
+	}
 	// After a pause, the reports of the rounds that it has covered are spaced out.
 	a.SetTimer(timerRound, slot, max(state.timeoutAt, a.ctx.Now+timing.Gather))
 }

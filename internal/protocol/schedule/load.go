@@ -25,10 +25,27 @@ func (s *Schedule) HasSpareBudget(id model.NodeID) bool {
 	return s.GetSpareBudget(id) >= serverSpareDatagrams
 }
 
-// HasTightBudget reports whether one gather takes most of a coordinator's slot. The controller's own
-// measured rate counts too, because in a stall the timing omits the slowdown of all links.
+// HasTightBudget reports whether one gather takes most of a coordinator's slot.
 func (s *Schedule) HasTightBudget() bool {
-	return s.timing.Core.HasTightBudget() || s.measured.Serialization > 0 && s.IsStalled() && s.GetOwnPath().HasTightBudget()
+	return s.timing.Core.HasTightBudget() || s.IsStalledOnNarrowLinks()
+}
+
+// IsStalledOnNarrowLinks reports whether a stall omits the low rate of this controller, or of a quarter of
+// the committee, from the timing. Acceptors on fast links must hold back too, or their promises make the others' votes late.
+func (s *Schedule) IsStalledOnNarrowLinks() bool {
+	if !s.IsStalled() {
+		return false
+	}
+	isNarrow := func(id model.NodeID, slowdown roster.Slowdown) bool {
+		return slowdown.Serialization > 0 && s.Topology.GetPath(id, slowdown).HasTightRate()
+	}
+	narrowCount := 0
+	for _, id := range s.Topology.Committee {
+		if isNarrow(id, s.newest.GetSlowdown(id)) {
+			narrowCount++
+		}
+	}
+	return 4*narrowCount > len(s.Topology.Committee) || isNarrow(s.ctx.ID, s.measured)
 }
 
 // MayGather reports whether the acceptors may open a round of slot now. Under tight budgets, the gathers of several slots would drop each other's
