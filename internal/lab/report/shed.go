@@ -58,7 +58,8 @@ func (m *shedMeter) addRecord(record *history.Record) {
 		clear(m.requests)
 	case record.Kind == history.KindCommandRequested && record.Command == model.CommandBlock:
 		m.requests[record.Peer] = nil
-	case record.Kind == history.KindApplied, record.Kind == history.KindFaultStarted && record.Fault.AffectsHealth():
+	}
+	if record.Kind == history.KindApplied || record.Kind == history.KindFaultStarted && record.Fault.AffectsHealth() {
 		for _, rise := range m.rises {
 			rise.addRecord(record)
 		}

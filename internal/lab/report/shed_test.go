@@ -31,6 +31,10 @@ func TestShedTimeFollowsTheClientsRequests(t *testing.T) {
 			addRequest(r, subjectID, servedKilowatts, 100)
 			r.Remove(matchRecords(history.KindApplied, targetIndex+3, 0))
 		}, 1250},
+		{"a killed controller counts until its kill", func(r *run) {
+			addRequest(r, subjectID, servedKilowatts, 100)
+			r.Kill(0, getTime(targetIndex+1, 10*ms))
+		}, 1000},
 		{"ends unserved", func(r *run) { addRequest(r, subjectID, unservedKilowatts, 6) }, 1500},
 		{"a fault after the end does not prolong it", func(r *run) {
 			addRequest(r, subjectID, unservedKilowatts, 2)
