@@ -42,6 +42,10 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 			addWarning(!after.IsMember(hold.Owner), "removing controller %d (%s) ends its hold of %d kW, which can restore load", hold.Owner, current.Controllers[hold.Owner].Name, hold.Kilowatts)
 		}
 	}
+	for _, id := range before.ListMembers() {
+		old, updated := current.Controllers[id], next.Controllers[id]
+		addWarning(old.Name != updated.Name && old.Address != updated.Address, "%s continues %s as controller %d, with its holds; a different site needs a new id", updated.Name, old.Name, id)
+	}
 	kilowatts := status.Output.Kilowatts
 	addWarning(!before.Policy.IsShadow && after.Policy.IsShadow, "entering shadow mode shows 0 kW to all equipment; the output is %d kW now", kilowatts)
 	addWarning(before.Policy.IsShadow && !after.Policy.IsShadow, "leaving shadow mode ends all holds and orders, and the next proposal sheds real load")

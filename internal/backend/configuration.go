@@ -18,9 +18,11 @@ type Configuration struct {
 	Record  *model.Configuration
 	Content *config.Config
 
-	// Only the configuration in force has the last two fields. Epochs holds the committed configurations up to this one, ascending and possibly with gaps.
+	// Only the configuration in force has the remaining fields. Epochs holds the committed configurations up to this one, ascending and possibly with gaps.
 	Epochs    []*Configuration
 	FileState client.ClusterFileState
+	// BeforeStart, unless nil, is the configuration under which the previous process applied its last output.
+	BeforeStart *Configuration
 }
 
 // NewConfiguration returns the view of controller id on record.
@@ -71,9 +73,8 @@ func (c *Configuration) GetOutputConfiguration(output model.Actuation) *Configur
 	if held := c.FindEpoch(output.Epoch); held != nil {
 		return held
 	}
-	if output.Slot == 0 {
-		return c
+	if output.Epoch == 0 && output.Slot != 0 && c.BeforeStart != nil {
+		return c.BeforeStart
 	}
-	held, _ := c.GetSlotConfiguration(output.Slot)
-	return held
+	return c
 }

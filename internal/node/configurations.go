@@ -14,7 +14,7 @@ import (
 
 // epochState holds the decoded configurations of the engine. Node.mutex guards it.
 type epochState struct {
-	current *backend.Configuration
+	current, beforeStart *backend.Configuration
 	// committed is ascending by epoch. pending is the last configuration that was stored ahead of current, or nil.
 	committed []*backend.Configuration
 	pending   *backend.Configuration
@@ -48,8 +48,8 @@ func selectStartConfig(file *config.Config, id model.NodeID, records []model.Con
 	return file, nil
 }
 
-// loadConfigurations takes the configurations of a new engine.
-func (n *Node) loadConfigurations(now model.Instant) error {
+// loadConfigurations takes the configurations of a new engine. lastOutputSlot is that of the previous process.
+func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) error {
 	for _, record := range n.engine.ListConfigurations() {
 		if _, err := n.addConfiguration(record); err != nil {
 			return err
@@ -58,6 +58,12 @@ func (n *Node) loadConfigurations(now model.Instant) error {
 	current, err := n.addConfiguration(n.engine.GetConfiguration())
 	if err != nil {
 		return err
+	}
+	n.epochs.beforeStart = current
+	for _, held := range n.epochs.committed {
+		if held.Record.StartSlot <= lastOutputSlot {
+			n.epochs.beforeStart = held
+		}
 	}
 	n.epochs.current, n.addresses.prefersFile = current, n.options.Config.Epoch > current.Record.Epoch
 	if n.publishConfiguration(now); n.GetConfiguration().FileState != client.ClusterFileCurrent {
@@ -134,6 +140,7 @@ func (n *Node) publishConfiguration(now model.Instant) {
 	if state.pending != nil && state.pending.Record.Epoch <= epoch {
 		state.pending = nil
 	}
+	published.BeforeStart = state.beforeStart
 	published.Epochs = slices.DeleteFunc(slices.Clone(state.committed), func(held *backend.Configuration) bool { return held.Record.Epoch > epoch })
 	switch state.fileProblem = ""; {
 	case !published.Record.IsCommitted || state.fileEpoch >= epoch:

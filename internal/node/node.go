@@ -140,7 +140,7 @@ func (n *Node) startEngine(recovered storage.Recovered) error {
 		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: n.store,
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: lastOutput, Seed: rand.Uint64(),
 	}, now)
-	if err := n.loadConfigurations(now); err != nil {
+	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err
 	}
 	n.store.BufferShadowMode(now.Wall, n.GetConfiguration().GetOutputConfiguration(lastOutput).Cluster.Policy.IsShadow)
