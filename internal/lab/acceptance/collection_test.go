@@ -21,7 +21,7 @@ func TestHighestProposalWinsThroughLongQueues(t *testing.T) {
 	for name, cluster := range map[string]string{
 		"ingress of a head": "controllers: 44\nmax_faults: 20\nlink: {rate_kbit_s: 512, delay_ms: 1, loss_percent: 0}\n",
 		"egress of a head":  "controllers: 250\nmax_faults: 20\nlink: {rate_kbit_s: 128, loss_percent: 0}\n",
-		"duplicates":        "controllers: 44\nmax_faults: 20\nlink: {rate_kbit_s: 512, delay_ms: 1, loss_percent: 0, duplicate_percent: 20}\n",
+		"duplicates":        "controllers: 24\nmax_faults: 4\nlink: {rate_kbit_s: 512, jitter_ms: 0, loss_percent: 0, duplicate_percent: 30}\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
