@@ -106,7 +106,7 @@ func (e *Engine) fetchMissedSlots(entry *decisions.Entry) {
 
 // getCondition returns the reasons for which the roster should keep roles away from this controller.
 func (e *Engine) getCondition() roster.Condition {
-	condition := roster.Condition{Slowdown: e.linkMeter.GetSlowdown()}
+	condition := roster.Condition{Slowdown: e.linkMeter.GetSlowdown(), Defects: e.absence.GetRequested()}
 	for index, isPresent := range []bool{
 		e.lossMeter.IsLossy(), e.log.GetSlowSync(e.ctx.Instant.Monotonic) > 0, e.log.Failure != nil, e.clock.GetFrame().Refutes(e.ctx.Instant, e.clock.GetBound()),
 	} {

@@ -78,7 +78,7 @@ func (e *Engine) HandleCorruption() {
 
 // checkDeliverable returns an error that wraps model.ErrUndeliverable unless the controller knows the time and reaches the others.
 func (e *Engine) checkDeliverable() error {
-	if e.explainConfiguration() != "" || !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() && (!e.clock.HasRecentReply() || e.decisions.NewestDecided != 0) {
+	if e.explainConfiguration() != "" || e.explainAbsence() != "" || !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() && (!e.clock.HasRecentReply() || e.decisions.NewestDecided != 0) {
 		return fmt.Errorf("%w: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
 	}
 	_, newestSlot := e.decisions.GetNewestRoster()

@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/absence"
 	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
@@ -59,6 +61,10 @@ type Config struct {
 	Disk model.DiskState
 	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
 	LastOutput model.Actuation
+	// IsInMaintenance is the stored argument of the last SetMaintenance.
+	IsInMaintenance bool
+	// MaxProtocolVersion, unless it is 0, replaces model.ProtocolVersion, to emulate another build.
+	MaxProtocolVersion int
 	// Seed must be random, and different at each start.
 	Seed uint64
 }
@@ -89,6 +95,7 @@ type Engine struct {
 	marker       *certification.Marker
 	lease        *lease.Lease
 	actuation    *actuation.Actuation
+	absence      *absence.Absence
 
 	clock     *clocksync.Synchronizer
 	catchUp   *catchup.CatchUp
@@ -122,7 +129,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		ID: config.ID, Instant: now, Now: now.Wall, Random: rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
 	}}
 	e.catalog = catalog.New(config.ID, config.Topology, config.Attachment, config.Configurations)
-	e.epochs = epochs.NewTracker(&e.ctx, e.catalog)
+	e.epochs = epochs.NewTracker(&e.ctx, e.catalog, cmp.Or(config.MaxProtocolVersion, model.ProtocolVersion))
 	topology := e.epochs.GetStartTopology()
 	cluster := &topology.Cluster
 	e.ctx.Governor = budget.NewGovernor(cluster.GetLink(config.ID).BudgetPerSlot)
@@ -136,6 +143,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.transport = transport.New(config.ID, model.MaxControllers, config.Authenticator, now.Monotonic)
 	e.decisions = decisions.New(ctx, topology, config.History)
 	e.schedule = schedule.New(ctx, e.decisions.Table)
+	e.absence = absence.New(ctx, e.schedule, config.IsInMaintenance)
 	e.decisions.SetLastOutput(config.LastOutput)
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
 	e.restoreTerms(&config)
@@ -150,12 +158,13 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.broadcast = broadcast.New(ctx, e.schedule)
 	e.marker = certification.NewMarker(ctx, e.schedule, e.clock.GetLeaseFrame(), e.decisions)
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
-		GetCensus: e.getCensus, GetReadiness: e.getReadiness,
+		GetCensus: e.getCensus, GetReadiness: e.getReadiness, HasLeft: e.absence.HasLeft,
 		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
 	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log)
 	e.certifier.CertifyCensus, e.coordinator.GetEvidence = e.certifyCensus, e.requests.GetEvidence
 	e.lease = lease.New(ctx, e.decisions.Table, e.clock, func() string { return e.explainFence(ctx.Instant) })
+	e.lease.SetSuspended(config.IsInMaintenance)
 	e.actuation = actuation.New(ctx, e.decisions.Table, config.LastOutput, e.decisions.RecordApplied)
 
 	e.catchUp = catchup.New(ctx, e.schedule, e.decisions.LearnOutcome)

@@ -116,7 +116,7 @@ func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.Configura
 	return isCompatible && !e.epochs.IsFileRefuted()
 }
 
-// dropUndeliverable silences a removed controller, and drops the datagrams to IDs for which the driver has no address yet.
+// dropUndeliverable silences a removed or outdated controller, and drops the datagrams to IDs for which the driver has no address yet.
 func (e *Engine) dropUndeliverable() {
 	if len(e.ctx.Outbox) == 0 {
 		return
@@ -126,7 +126,7 @@ func (e *Engine) dropUndeliverable() {
 		size = pending.Cluster.GetSize()
 	}
 	e.ctx.Outbox = slices.DeleteFunc(e.ctx.Outbox, func(bundle step.Bundle) bool {
-		return isRemoved && !e.isFormerAcceptorDuty(&bundle) || int(bundle.To) >= size
+		return e.epochs.IsOutdated() || isRemoved && !e.isFormerAcceptorDuty(&bundle) || int(bundle.To) >= size
 	})
 }
 
@@ -135,8 +135,8 @@ func (e *Engine) explainConfiguration() string {
 	switch current, committed := e.catalog.GetCurrent(), e.catalog.GetNewestCommitted(); {
 	case e.epochs.IsRemoved():
 		return fmt.Sprintf("this controller was removed from the cluster, and is no member in epoch %d", current.Epoch)
-	case current.ProtocolVersion > model.ProtocolVersion:
-		return fmt.Sprintf("the cluster runs protocol version %d, and this build implements up to %d; upgrade it", current.ProtocolVersion, model.ProtocolVersion)
+	case e.epochs.IsOutdated():
+		return fmt.Sprintf("the cluster runs protocol version %d, and this build implements up to %d; upgrade it", current.ProtocolVersion, e.epochs.MaxProtocolVersion)
 	case e.epochs.GetKnownEpoch() > 0 && (committed == nil || committed.Epoch < e.epochs.GetKnownEpoch()):
 		return fmt.Sprintf("the controller is fetching the configuration of epoch %d from its peers", e.epochs.GetKnownEpoch())
 	case e.epochs.IsFileRefuted():

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 func (e *Engine) explainFence(now model.Instant) string {
 	slot := model.GetSlot(e.clock.GetProtocolTime(now))
 	members, _ := e.decisions.GetNewestRoster()
-	switch reason := e.explainConfiguration(); {
+	switch reason := cmp.Or(e.explainConfiguration(), e.explainAbsence()); {
 	case reason != "":
 		return reason
 	case e.hasFutureVotes(now):

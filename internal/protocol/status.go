@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {
@@ -35,6 +36,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		Live: e.lease.IsLiveAt(now), ClockVerified: e.clock.IsVerifiedAt(now),
 		Output: e.GetOutput(now), Shedding: e.describeShedding(), ActionDelay: int(e.decisions.GetActionDelay()), Link: e.linkMeter.GetStatus(e.clock.LastRoundTrip),
 		NewestDecidedSlot: e.decisions.NewestDecided, Unlisted: members.Unlisted, Weak: members.ListWeak(),
+		Maintenance: e.absence.GetMaintenanceState(), InMaintenance: members.ListAbsent(roster.DefectMaintenance), ShutDown: members.ListAbsent(roster.DefectShutdown),
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()

@@ -47,6 +47,8 @@ type Reporter struct {
 	GetCensus func(anchor *decisions.Entry) shedding.Census
 	// GetReadiness is called only for an anchor that names a change of the configuration.
 	GetReadiness func(anchor *decisions.Entry) knowledge.Readiness
+	// HasLeft is that of absence.Absence. It is called only for an anchor whose roster records a planned absence of the controller.
+	HasLeft func() bool
 }
 
 // collector merges the acknowledgements below one position.
@@ -155,7 +157,7 @@ func (a *Acknowledger) joinSkippedRound(slot model.Slot) {
 func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 	slot, layout, state := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.slots.Get(entry.GetSlot())
 	// A controller that cannot use certificates would hold up everyone's deeper marks, so it lets itself be unlisted.
-	if state.hasStarted || !isCurrent(a.ctx, a.schedule, entry) || !a.marker.CanMark() {
+	if state.hasStarted || !isCurrent(a.ctx, a.schedule, entry) || !a.marker.CanMark() || a.isAbsentLeaf(entry) {
 		return
 	}
 	state.hasStarted = true
@@ -289,7 +291,7 @@ func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 func (a *Acknowledger) advanceCollector(entry *decisions.Entry, role int, source *collector) {
 	slot, layout := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot())
 	switch {
-	case !source.isComplete && !source.tally.IsMissing(func(index int) bool { return layout.Roster.Lists(layout.GetOccupant(index)) }):
+	case !source.isComplete && !source.tally.IsMissing(func(index int) bool { return a.isAwaited(entry, layout.GetOccupant(index)) }):
 		source.isComplete = true
 		a.CancelTimer(getAckTimer(role), slot)
 		a.CancelTimer(getPollTimer(role), slot)

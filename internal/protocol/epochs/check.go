@@ -38,9 +38,6 @@ func checkAbsences(current, next *model.Cluster, members *roster.Roster) error {
 
 // buildSuccessor returns the configuration that follows current, or why there can be none with content. An empty committee keeps as much of the current one as it can.
 func buildSuccessor(current *model.Configuration, content model.ConfigurationContent, origin model.NodeID) (*catalog.Item, error) {
-	if content.ProtocolVersion < 1 || content.ProtocolVersion > model.ProtocolVersion {
-		return nil, fmt.Errorf("protocol_version=%d, expected 1 to %d with the build of controller %d", content.ProtocolVersion, model.ProtocolVersion, origin)
-	}
 	if len(content.Author) > model.MaxAuthorBytes {
 		return nil, fmt.Errorf("author has %d bytes, expected at most %d", len(content.Author), model.MaxAuthorBytes)
 	}

@@ -65,7 +65,7 @@ func (s *Submitter) BuildItem(change *model.ConfigurationChange) (*catalog.Item,
 	}
 	item, err := buildSuccessor(current.Configuration, change.ConfigurationContent, s.ctx.ID)
 	if members, _ := s.schedule.Decisions.GetNewestRoster(); err == nil {
-		if err = checkAbsences(&current.Cluster, &item.Cluster, members); item.BeginsTerm() {
+		if err = cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), checkAbsences(&current.Cluster, &item.Cluster, members)); item.BeginsTerm() {
 			err = cmp.Or(err, checkAcceptors("present", &current.Cluster, &current.Cluster, members), checkAcceptors("new", &item.Cluster, &current.Cluster, members))
 		}
 	}
@@ -124,6 +124,8 @@ func (s *Submitter) UpdateResult() {
 		s.tracker.AddItem(running.item)
 	case state.GetEpoch() >= running.item.Epoch || slot < running.lastRequested:
 		// The controller has yet to fetch the committed configuration, or a request can still be taken.
+	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots && s.tracker.raisesVersion(&running.item.ConfigurationContent):
+		s.reportResult(fmt.Errorf("%w: not all members have confirmed protocol_version=%d; upgrade those whose status or metrics show a lower max_protocol_version", model.ErrRefused, running.item.ProtocolVersion))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because this controller was unreachable before any other had its configuration", model.ErrCommandExpired))
 	case running.announcedSlot != 0:

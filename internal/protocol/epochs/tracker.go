@@ -28,6 +28,8 @@ const (
 // Tracker follows the epochs of the timely decisions, and is the only writer of a controller's catalog.
 type Tracker struct {
 	Catalog *catalog.Catalog
+	// MaxProtocolVersion is the newest protocol version that the controller implements.
+	MaxProtocolVersion int
 	// HasUnhandledChange is set when the result of FindTopology or GetPending may have changed. The caller resets it.
 	HasUnhandledChange bool
 	// HasContradiction is set once ObserveConfigurationID has reported false.
@@ -53,8 +55,8 @@ type Tracker struct {
 }
 
 // NewTracker returns a tracker that has seen no decision.
-func NewTracker(ctx *step.Context, items *catalog.Catalog) *Tracker {
-	t := &Tracker{Catalog: items, ctx: ctx, topologies: map[model.ConfigurationHash]*overlay.Topology{}}
+func NewTracker(ctx *step.Context, items *catalog.Catalog, maxProtocolVersion int) *Tracker {
+	t := &Tracker{Catalog: items, MaxProtocolVersion: maxProtocolVersion, ctx: ctx, topologies: map[model.ConfigurationHash]*overlay.Topology{}}
 	t.deferNewest()
 	if committed := items.GetNewestCommitted(); committed != nil {
 		t.known = getID(committed)
@@ -96,7 +98,7 @@ func (t *Tracker) GetPending() *model.Configuration {
 func (t *Tracker) GetStatus() model.ConfigurationStatus {
 	return model.ConfigurationStatus{
 		Current: t.Catalog.GetCurrent().Configuration, Pending: t.GetPending(), Stage: t.newest.Stage,
-		IsFetching: t.GetNeed(false).Key.Epoch > t.getCommittedEpoch(), IsRemoved: t.IsRemoved(),
+		IsFetching: t.GetNeed(false).Key.Epoch > t.getCommittedEpoch(), IsRemoved: t.IsRemoved(), MaxProtocolVersion: t.MaxProtocolVersion,
 	}
 }
 
@@ -137,7 +139,7 @@ func (t *Tracker) FindTopologyByHash(shortHash uint32) *overlay.Topology {
 
 // FindTopologyOf is FindTopology for a configuration, which can be nil.
 func (t *Tracker) FindTopologyOf(item *catalog.Item) *overlay.Topology {
-	if item == nil || !item.Cluster.IsMember(t.ctx.ID) || item.ProtocolVersion > model.ProtocolVersion {
+	if item == nil || !item.Cluster.IsMember(t.ctx.ID) || item.ProtocolVersion > t.MaxProtocolVersion {
 		return nil
 	}
 	if t.topologies[item.Hash] == nil {
@@ -237,7 +239,10 @@ func (t *Tracker) GetReadiness(state model.EpochState) knowledge.Readiness {
 		return knowledge.Readiness{}
 	}
 	item, isSynced := t.Catalog.FindByHash(state.Hash), t.syncedSequence == t.writtenSequence
-	if item == nil || item.ProtocolVersion > model.ProtocolVersion || state.Stage == model.StageStarting && !item.IsCommitted {
+	if item != nil && item.ProtocolVersion > t.MaxProtocolVersion {
+		return knowledge.Readiness{HasUnready: true, HasOutdatedBuild: true}
+	}
+	if item == nil || state.Stage == model.StageStarting && !item.IsCommitted {
 		return knowledge.Readiness{HasUnready: true}
 	}
 	return knowledge.Readiness{HasUnready: !isSynced && t.ctx.Slot < t.writtenSlot+syncTimeoutSlots, HasSyncedHolder: isSynced}

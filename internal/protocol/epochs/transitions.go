@@ -58,7 +58,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 			return model.EpochState{ChangeCount: state.ChangeCount + 1, Stage: model.StageStarting, Hash: state.Hash, Origin: state.Origin}
 		}
 	case state.Stage == model.StageChecking && (age < 0 || age >= checkSlots),
-		state.Stage == model.StagePreparing && (age < 0 || age >= preparationSlots || age >= holderTimeoutSlots && !readiness.HasSyncedHolder),
+		state.Stage == model.StagePreparing && (age < 0 || age >= preparationSlots || readiness.HasOutdatedBuild || age >= holderTimeoutSlots && !readiness.HasSyncedHolder),
 		state.Stage == model.StageStarting && isReady && (age < 0 || age >= minStartingSlots):
 		return model.EpochState{ChangeCount: state.ChangeCount}
 	}

@@ -92,7 +92,7 @@ func describeCondition(condition roster.Condition) string {
 	if serialization := condition.Slowdown.Serialization; serialization > 0 {
 		causes = append(causes, fmt.Sprintf("its link takes %v longer per datagram than declared", time.Duration(serialization)*roster.SerializationUnit))
 	}
-	for index, cause := range []string{"its link loses more datagrams than declared", "its disk is slow", "its disk has failed", "its clock is wrong", "it is joining or leaving the cluster"} {
+	for index, cause := range []string{"its link loses more datagrams than declared", "its disk is slow", "its disk has failed", "its clock is wrong", "it is joining or leaving the cluster", "it is in maintenance", "it was shut down"} {
 		if condition.Defects&(1<<index) != 0 {
 			causes = append(causes, cause)
 		}
@@ -116,19 +116,19 @@ func (p *Peers) HandleTimer(step.Timer) {
 	}
 	absent := slices.DeleteFunc(slices.Clone(newest.Unlisted), earlier.Lists)
 	for _, id := range absent {
-		if !p.absent.Contains(id) {
+		if !p.absent.Contains(id) && newest.GetAbsence(id)|earlier.GetAbsence(id) == 0 {
 			p.emitProblem(id, problemAbsent)
 		}
 	}
 	for _, entry := range newest.Conditions {
-		if p.conditions.Find(entry.ID) == (roster.Condition{}) {
+		if p.conditions.Find(entry.ID) == (roster.Condition{}) && newest.GetAbsence(entry.ID) == 0 {
 			p.emitProblem(entry.ID, describeCondition(entry.Condition))
 		}
 	}
 	p.absent, p.conditions = absent, newest.Conditions
 }
 
-// ListProblems returns the most specific problem of each peer.
+// ListProblems returns the most specific problem of each peer. Maintenance is none.
 func (p *Peers) ListProblems(monotonic time.Duration) (problems []model.PeerProblem) {
 	for _, id := range p.listRejected(monotonic - ProblemRetention) {
 		problems = append(problems, model.PeerProblem{ID: id, Reason: ProblemAuthentication})
@@ -140,10 +140,14 @@ func (p *Peers) ListProblems(monotonic time.Duration) (problems []model.PeerProb
 	}
 	newest, _ := p.decisions.GetNewestRoster()
 	for _, id := range newest.Unlisted {
-		problems = append(problems, model.PeerProblem{ID: id, Reason: problemAbsent})
+		if newest.GetAbsence(id) == 0 {
+			problems = append(problems, model.PeerProblem{ID: id, Reason: problemAbsent})
+		}
 	}
 	for _, entry := range newest.Conditions {
-		problems = append(problems, model.PeerProblem{ID: entry.ID, Reason: describeCondition(entry.Condition)})
+		if entry.Defects&roster.DefectMaintenance == 0 {
+			problems = append(problems, model.PeerProblem{ID: entry.ID, Reason: describeCondition(entry.Condition)})
+		}
 	}
 	slices.SortStableFunc(problems, func(a, b model.PeerProblem) int { return cmp.Compare(a.ID, b.ID) })
 	return slices.CompactFunc(problems, func(a, b model.PeerProblem) bool { return a.ID == b.ID })

@@ -33,6 +33,12 @@ type Statement struct {
 type Readiness struct {
 	// HasUnready states that a controller has not completed the anchor's stage, and HasSyncedHolder that one has the configuration on its disk.
 	HasUnready, HasSyncedHolder bool
+	// HasOutdatedBuild states that a controller does not implement the protocol version of the configuration.
+	HasOutdatedBuild bool
+}
+
+func (r *Readiness) addFlags(other Readiness) {
+	*r = Readiness{r.HasUnready || other.HasUnready, r.HasSyncedHolder || other.HasSyncedHolder, r.HasOutdatedBuild || other.HasOutdatedBuild}
 }
 
 // Sums is the part of a statement that must include each controller exactly once.
@@ -150,7 +156,7 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	})
 	t.levels.Intersect(&statement.Levels)
 	t.census.Merge(&statement.Census)
-	t.readiness = Readiness{t.readiness.HasUnready || statement.Readiness.HasUnready, t.readiness.HasSyncedHolder || statement.Readiness.HasSyncedHolder}
+	t.readiness.addFlags(statement.Readiness)
 	t.requests = t.requests.Override(statement.Requests)
 	t.requests = t.requests[:min(len(t.requests), t.getRequestLimit())]
 	hasGained = hasGained || !t.returning.Includes(statement.Returning)

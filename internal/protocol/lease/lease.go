@@ -37,6 +37,7 @@ type Lease struct {
 	// monotonicEnd is when the lease ends. No step of the wall clock can extend it.
 	monotonicEnd time.Duration
 	grantingSlot model.Slot
+	isSuspended  bool
 	// wasLive and reportedEnd are what the last events said.
 	wasLive     bool
 	reportedEnd time.Duration
@@ -58,6 +59,14 @@ func (l *Lease) GetEnd() time.Duration { return l.monotonicEnd }
 // GetSlot returns the slot that has granted the lease.
 func (l *Lease) GetSlot() model.Slot { return l.grantingSlot }
 
+// SetSuspended ends the lease at once and prevents its renewal, or allows that again.
+func (l *Lease) SetSuspended(isSuspended bool) {
+	if l.isSuspended = isSuspended; isSuspended {
+		l.monotonicEnd = min(l.monotonicEnd, l.ctx.Instant.Monotonic)
+	}
+	l.Renew()
+}
+
 // StartSlot renews the lease.
 func (l *Lease) StartSlot() { l.Renew() }
 
@@ -76,7 +85,7 @@ func (l *Lease) findListing(slot model.Slot) *decisions.Entry {
 func (l *Lease) Renew() {
 	defer l.Update()
 	frame := l.clock.GetLeaseFrame()
-	if l.clock.GetStartSlot() == 0 || !frame.IsCurrent(l.ctx.Instant) {
+	if l.isSuspended || l.clock.GetStartSlot() == 0 || !frame.IsCurrent(l.ctx.Instant) {
 		return
 	}
 	_, slot := l.decisions.GetNewestRoster()

@@ -109,4 +109,6 @@ type ConfigurationStatus struct {
 	IsFetching bool
 	// IsRemoved is set once Current has removed this controller. Its output stays invalid, and only a former acceptor still answers.
 	IsRemoved bool
+	// MaxProtocolVersion is the newest protocol version that the controller implements.
+	MaxProtocolVersion int
 }

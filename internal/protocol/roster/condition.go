@@ -78,6 +78,9 @@ const (
 	DefectClock
 	// DefectInTransition marks a controller that a change of the configuration has added and that has not been listed yet, or that it is about to remove.
 	DefectInTransition
+	// DefectMaintenance and DefectShutdown are the planned absences. See absence.go.
+	DefectMaintenance
+	DefectShutdown
 )
 
 // Condition is what a controller reports about itself. The zero value is "healthy".

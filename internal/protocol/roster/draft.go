@@ -19,6 +19,7 @@ type Observation struct {
 func Draft(base *Roster, cluster *model.Cluster, observation *Observation) *Roster {
 	draft := &Roster{Digest: base.Digest}
 	draft.Network, draft.Conditions = draftLinks(base, cluster, &observation.LinkReports)
+	defer draft.admitAbsences(base, cluster, observation.Committee)
 	// Silence proves nothing if the timeouts were too short for the network.
 	if draft.Network.Exceeds(base.Network) {
 		draft.Unlisted = base.Unlisted

@@ -35,7 +35,7 @@ func (f *FlapTracker) Observe(slot model.Slot, previous, current *Roster) (flapp
 		return nil
 	}
 	for _, id := range current.Unlisted {
-		if !previous.Lists(id) {
+		if !previous.Lists(id) || current.GetAbsence(id) != 0 {
 			continue
 		}
 		f.removals = append(f.removals, removal{id, slot})

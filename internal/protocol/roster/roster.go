@@ -39,10 +39,12 @@ func (r *Roster) GetSlowdown(id model.NodeID) Slowdown {
 	return r.Network.Max(r.Conditions.Find(id).Slowdown)
 }
 
-// ListWeak returns the listed or unlisted controllers that report a condition.
+// ListWeak returns the listed or unlisted controllers that report a condition other than a planned absence.
 func (r *Roster) ListWeak() (ids Set) {
 	for _, entry := range r.Conditions {
-		ids = append(ids, entry.ID)
+		if entry.Defects &^= PlannedAbsences; entry.Condition != (Condition{}) {
+			ids = append(ids, entry.ID)
+		}
 	}
 	return ids
 }
@@ -109,5 +111,5 @@ func (r *Roster) ApplyDelta(id model.RosterID, delta Delta) *Roster {
 	}
 }
 
-// CountMissing returns the number of unlisted controllers.
-func (r *Roster) CountMissing() int { return len(r.Unlisted) }
+// CountMissing returns the number of controllers that are unlisted without a planned absence.
+func (r *Roster) CountMissing() int { return len(r.Unlisted) - len(r.ListAbsent(PlannedAbsences)) }

@@ -110,7 +110,7 @@ func (r *Roster) GetRequest(id model.NodeID, measured Condition, clusterSize int
 	}
 	// A defect only keeps roles away. Once a third of the controllers have one, the rest must share the roles anyway.
 	if measured.Defects != 0 && current == (Condition{}) && r.Conditions.countDefects() >= max(clusterSize/3, 1) {
-		measured.Defects = 0
+		measured.Defects &= PlannedAbsences
 	}
 	// The votes of this round can lower Network. The rounds would then be too short for a slow acceptor to ever get an entry.
 	// So it also asks for a delay that Network covers. A draft drops that request unless it lowers Network.

@@ -9,6 +9,7 @@ import (
 
 // SelectRequests returns the requests that a draft from the round of anchor adopts. Each change of the conditions makes every
 // controller rebuild its tree. So only a link that got worse is recorded at once, and only until such changes have become frequent.
+// A planned absence leaves the tree as it is, and never waits.
 func (s *Schedule) SelectRequests(anchor model.Slot, requests roster.Entries) roster.Entries {
 	if len(requests) == 0 || anchor%conditionPeriod == 0 {
 		return requests
@@ -24,7 +25,7 @@ func (s *Schedule) SelectRequests(anchor model.Slot, requests roster.Entries) ro
 		return current == roster.Condition{} || request.Slowdown.Delay > current.Slowdown.Delay
 	})
 	if !isUrgent || changeCount >= maxConditionChanges {
-		return nil
+		return slices.DeleteFunc(slices.Clone(requests), func(request roster.Entry) bool { return !s.newest.ChangesAbsence(request) })
 	}
 	return requests
 }

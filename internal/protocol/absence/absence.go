@@ -1,0 +1,95 @@
+// Package absence takes a controller out of the roster on purpose, for maintenance or a shutdown, so that no slot waits for it.
+//
+// The controller gives up its lease, and requests the absence in its acknowledgements. A roster unlists it. It keeps
+// acknowledging until the roles and the leases that earlier rosters gave it have ended. So certificates need no further rule.
+package absence
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
+)
+
+// requestSlots covers a slot without acknowledgements and three lost requests.
+const requestSlots = 6
+
+// Absence belongs to one controller.
+type Absence struct {
+	// IsInMaintenance is what the operator has set.
+	IsInMaintenance bool
+
+	ctx       *step.Context
+	schedule  *schedule.Schedule
+	decisions *decisions.Table
+	// shutdownDeadline is a monotonic time, or model.Never before BeginShutdown.
+	shutdownDeadline time.Duration
+}
+
+// New returns the state of a controller that has just started.
+func New(ctx *step.Context, slotSchedule *schedule.Schedule, isInMaintenance bool) *Absence {
+	return &Absence{IsInMaintenance: isInMaintenance, ctx: ctx, schedule: slotSchedule, decisions: slotSchedule.Decisions, shutdownDeadline: model.Never}
+}
+
+// GetTimeout returns how long it can take to leave the roster. The request and the last roles take one action delay each.
+func GetTimeout(actionDelay model.Slot) time.Duration {
+	return (requestSlots + 2*actionDelay).GetStart()
+}
+
+// BeginShutdown requests the absence of a shutdown. Further calls have no effect.
+func (a *Absence) BeginShutdown() {
+	a.shutdownDeadline = min(a.shutdownDeadline, a.ctx.Instant.Monotonic+GetTimeout(a.decisions.GetActionDelay()))
+}
+
+// GetRequested returns the planned absence that the roster should record, or 0.
+func (a *Absence) GetRequested() roster.Defects {
+	switch {
+	case a.IsInMaintenance:
+		return roster.DefectMaintenance
+	case a.shutdownDeadline != model.Never:
+		return roster.DefectShutdown
+	default:
+		return 0
+	}
+}
+
+// CheckLimits returns an error if the cluster needs this controller, by the newest roster.
+func (a *Absence) CheckLimits() error {
+	members, _ := a.decisions.GetNewestRoster()
+	return members.CheckAbsence(a.ctx.ID, &a.schedule.Topology.Cluster, a.schedule.Topology.Committee)
+}
+
+// HasLeft reports whether the newest roster records the requested absence, and no duty from an earlier one remains.
+func (a *Absence) HasLeft() bool {
+	members, newestSlot := a.decisions.GetNewestRoster()
+	if requested := a.GetRequested(); requested == 0 || members.GetAbsence(a.ctx.ID) != requested {
+		return false
+	}
+	// The last roster that lists the controller chooses the roles of the next slot. Those end with the slot in which that one is due.
+	for slot := min(newestSlot, a.ctx.Slot+1); slot >= a.ctx.Slot-members.GetName().Lookback-1; slot-- {
+		if earlier := a.decisions.GetDecidedRoster(slot); earlier != nil && earlier.Lists(a.ctx.ID) {
+			return false
+		}
+	}
+	return true
+}
+
+// CanStop reports whether a shutdown has begun, and has nothing to gain from waiting any longer.
+func (a *Absence) CanStop() bool {
+	return a.shutdownDeadline != model.Never && (a.ctx.Instant.Monotonic >= a.shutdownDeadline || a.schedule.IsStalled() || a.HasLeft() || a.CheckLimits() != nil)
+}
+
+// GetMaintenanceState returns how far the roster has followed IsInMaintenance.
+func (a *Absence) GetMaintenanceState() model.MaintenanceState {
+	switch {
+	case !a.IsInMaintenance:
+		return model.MaintenanceOff
+	case a.HasLeft():
+		return model.MaintenanceOn
+	default:
+		return model.MaintenanceEntering
+	}
+}

@@ -1,0 +1,55 @@
+package protocol
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+)
+
+// This file holds the driver's calls for maintenance and for a clean shutdown.
+
+// CheckMaintenance returns why the controller must not be taken out now. An error wraps model.ErrRefused or model.ErrUndeliverable.
+func (e *Engine) CheckMaintenance() error {
+	if e.schedule.IsStalled() || e.explainConfiguration() != "" {
+		return fmt.Errorf("%w: without a current roster, it cannot tell whether the cluster needs it: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
+	}
+	if err := e.absence.CheckLimits(); err != nil {
+		return fmt.Errorf("%w: without controller %d, %w", model.ErrRefused, e.ctx.ID, err)
+	}
+	return nil
+}
+
+// SetMaintenance takes the controller out of service, or puts it back. Status.Maintenance shows the progress. The driver stores the state.
+func (e *Engine) SetMaintenance(now model.Instant, isOn bool, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	e.absence.IsInMaintenance = isOn
+	e.updateLeaseSuspension()
+}
+
+// BeginShutdown fences the controller, and has the roster unlist it. The driver keeps running the engine until CanStop.
+func (e *Engine) BeginShutdown(now model.Instant, effects *Effects) {
+	defer e.beginCall(now, effects).endCall()
+	e.absence.BeginShutdown()
+	e.updateLeaseSuspension()
+}
+
+// CanStop reports whether a shutdown is complete, cannot complete, or has lasted absence.GetTimeout.
+func (e *Engine) CanStop() bool { return e.absence.CanStop() }
+
+func (e *Engine) updateLeaseSuspension() {
+	e.lease.SetSuspended(e.absence.GetRequested() != 0)
+	e.isOutputDirty = true
+}
+
+// explainAbsence says why a planned absence keeps the controller from being live, or returns "".
+func (e *Engine) explainAbsence() string {
+	switch e.absence.GetRequested() {
+	case roster.DefectMaintenance:
+		return "this controller is in maintenance; put it back with gridpact maintenance off"
+	case roster.DefectShutdown:
+		return "this controller is shutting down"
+	default:
+		return ""
+	}
+}
