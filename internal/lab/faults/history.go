@@ -15,6 +15,7 @@ const (
 
 var historyFaults = map[scenario.Action]history.Fault{
 	scenario.ActionKill:             history.FaultKill,
+	scenario.ActionShutdown:         history.FaultKill,
 	scenario.ActionPowerLoss:        history.FaultKill,
 	scenario.ActionTornWrite:        history.FaultKill,
 	scenario.ActionCoordinatorChain: history.FaultKill,
@@ -42,7 +43,7 @@ func GetStartFault(disk scenario.Disk) history.Fault {
 	return 0
 }
 
-// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift or a command.
+// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift, maintenance or a command.
 func (s *Step) GetHistoryFault() history.Fault {
 	fault := s.Fault
 	if ppm := math.Abs(fault.DriftPPM); fault.Action == scenario.ActionClockDrift && fault.DurationMs != nil &&

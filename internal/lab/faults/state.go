@@ -16,7 +16,7 @@ type controllerState struct {
 	disk scenario.Disk
 }
 
-// IsDown reports whether the controller is killed, paused or cut off.
+// IsDown reports whether the controller is killed, paused, cut off or in maintenance.
 func (s *Schedule) IsDown(id model.NodeID) bool {
 	state := &s.controllers[id]
 	return state.killCount+state.pauseCount+state.cutCount > 0
@@ -70,7 +70,7 @@ func (s *Schedule) addKill(id model.NodeID) (wasRunning bool) {
 }
 
 func isCut(action scenario.Action) bool {
-	return slices.Contains([]scenario.Action{scenario.ActionIsolate, scenario.ActionPartition, scenario.ActionWrongKey, scenario.ActionWrongConfig}, action)
+	return slices.Contains([]scenario.Action{scenario.ActionIsolate, scenario.ActionPartition, scenario.ActionWrongKey, scenario.ActionWrongConfig, scenario.ActionMaintenance}, action)
 }
 
 // beginOccurrence returns the targets on which the driver must act.

@@ -21,7 +21,7 @@ var kindNames = [kindCount]string{
 
 var faultNames = [FaultLimit]string{
 	FaultKill: "kill", FaultPause: "pause", FaultIsolate: "isolate", FaultPartition: "partition",
-	FaultClock: "clock", FaultDisk: "disk", FaultLink: "link",
+	FaultClock: "clock", FaultDisk: "disk", FaultLink: "link", FaultPlannedAbsence: "planned_absence",
 }
 
 var commandNames = [...]string{model.CommandRelease: "release", model.CommandOrder: "order", model.CommandBlock: "block", model.CommandUnblock: "unblock"}

@@ -90,7 +90,7 @@ func (k Kind) IsEngineEvent() bool {
 // Fault classifies an executed fault. The values are part of the file format.
 type Fault uint8
 
-// Faults. Those up to FaultClock make a controller unhealthy.
+// Faults.
 const (
 	// FaultKill includes power loss and each kill of a coordinator chain.
 	FaultKill Fault = iota + 1
@@ -103,13 +103,17 @@ const (
 	FaultDisk
 	// FaultLink is a loss burst, reordering or other extra delay.
 	FaultLink
+	// FaultPlannedAbsence is maintenance, or the time from SIGTERM to the exit, which is a FaultKill.
+	FaultPlannedAbsence
 
 	// FaultLimit is greater than every Fault.
 	FaultLimit
 )
 
 // AffectsHealth reports whether the fault makes its target unhealthy.
-func (f Fault) AffectsHealth() bool { return f >= FaultKill && f <= FaultClock }
+func (f Fault) AffectsHealth() bool {
+	return f >= FaultKill && f <= FaultClock || f == FaultPlannedAbsence
+}
 
 // Traffic is measured below the engine, at one controller's link. A sent
 // datagram belongs to the slot of the Instant of the engine call that emitted it.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/lab/faults"
@@ -67,7 +68,7 @@ func (c *controller) runTasks() {
 		case <-c.stopping:
 			c.api.Close()
 			if current := c.process.Load(); current != nil {
-				current.stop()
+				current.stopWithSignal(syscall.SIGINT)
 			}
 			return
 		}

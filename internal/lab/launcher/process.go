@@ -84,10 +84,11 @@ func (p *process) wasKilled() bool {
 	return ok && status.Signal() == syscall.SIGKILL
 }
 
-// stop prefers SIGTERM, because SIGKILL can fall between a send and its count.
-func (p *process) stop() {
+// stopWithSignal sends SIGKILL only after a timeout, because that can fall between a send and its count.
+// A controller in the lab leaves the roster after SIGTERM, and stops at once after SIGINT.
+func (p *process) stopWithSignal(signal syscall.Signal) {
 	p.isExitExpected.Store(true)
-	p.sendSignal(syscall.SIGTERM)
+	p.sendSignal(signal)
 	p.sendSignal(syscall.SIGCONT)
 	timer := time.AfterFunc(stopTimeout, func() { p.sendSignal(syscall.SIGKILL) })
 	defer timer.Stop()

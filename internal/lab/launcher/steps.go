@@ -14,7 +14,7 @@ import (
 // reportDone, if it is not nil, is called for each target that has acted.
 func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
 	submitTask := (*controller).enqueueTask
-	isKill := step.Fault.Action.EndsProcess() && step.Phase == faults.PhaseBegin
+	isKill := step.Fault.Action.EndsProcess() && step.Fault.Action != scenario.ActionShutdown && step.Phase == faults.PhaseBegin
 	if isKill || step.Fault.Action == scenario.ActionPause {
 		submitTask = (*controller).runUrgentTask
 	}
@@ -44,6 +44,8 @@ func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
 // beginFault is a task.
 func (c *controller) beginFault(step *faults.Step, duration time.Duration) {
 	switch action := step.Fault.Action; {
+	case action == scenario.ActionShutdown:
+		c.shutDownProcess(duration)
 	case action.EndsProcess():
 		c.suspendForKill(duration)
 	case action == scenario.ActionPause:

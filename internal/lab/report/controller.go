@@ -42,7 +42,7 @@ type controller struct {
 }
 
 func (c *controller) hasHealthFault() bool {
-	return c.faults.HasAny(history.FaultKill, history.FaultClock)
+	return c.faults.HasAny(history.FaultKill, history.FaultClock) || c.faults[history.FaultPlannedAbsence] > 0
 }
 
 func (m *meter) updateController(record *history.Record) {

@@ -19,6 +19,7 @@ const (
 var faultNames = [history.FaultLimit]string{
 	unexpectedExit: "exited by itself", history.FaultKill: "killed", history.FaultPause: "paused", history.FaultIsolate: "cut off",
 	history.FaultPartition: "partitioned", history.FaultClock: "with a wrong clock", history.FaultDisk: "with a disk fault", history.FaultLink: "with a link fault",
+	history.FaultPlannedAbsence: "out of service",
 }
 
 // faultCounts holds the number of controllers with each fault.

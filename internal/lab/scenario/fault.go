@@ -24,6 +24,8 @@ const (
 	ActionCoordinatorChain Action = "coordinator_chain"
 	// ActionLinkChange overwrites keys of each target's real link. The configuration stays.
 	ActionLinkChange Action = "link_change"
+	// ActionShutdown sends SIGTERM. The restart follows the duration, or the exit if that is later.
+	ActionShutdown Action = "shutdown"
 )
 
 // Actions of the simulator only.
@@ -41,6 +43,8 @@ const (
 	// ActionWrongKey and ActionWrongConfig make each target sign and verify with another key or configuration.
 	ActionWrongKey    Action = "wrong_key"
 	ActionWrongConfig Action = "wrong_config"
+	// ActionMaintenance takes each target out of service for the duration, as soon as it accepts that.
+	ActionMaintenance Action = "maintenance"
 )
 
 // Actions that send an operator's command to each target, in both real runs and the simulator.
@@ -106,9 +110,9 @@ func (s *Scenario) BlocksSite(id model.NodeID) bool {
 	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == ActionBlock && *fault.Site == int(id) })
 }
 
-// EndsProcess reports whether the action kills its targets.
+// EndsProcess reports whether the action kills or stops its targets.
 func (a Action) EndsProcess() bool {
-	return a == ActionKill || a == ActionPowerLoss || a == ActionTornWrite || a == ActionCoordinatorChain
+	return a == ActionKill || a == ActionShutdown || a == ActionPowerLoss || a == ActionTornWrite || a == ActionCoordinatorChain
 }
 
 var actionRules = map[Action]struct {
@@ -116,6 +120,8 @@ var actionRules = map[Action]struct {
 	isSimulatorOnly            bool
 }{
 	ActionKill:             {[]string{"target"}, []string{"disk"}, false},
+	ActionShutdown:         {[]string{"target"}, nil, false},
+	ActionMaintenance:      {[]string{"target"}, nil, true},
 	ActionPause:            {[]string{"target"}, nil, false},
 	ActionIsolate:          {[]string{"target"}, []string{"direction"}, false},
 	ActionPartition:        {[]string{"target"}, []string{"direction"}, false},

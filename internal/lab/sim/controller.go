@@ -29,6 +29,7 @@ type controller struct {
 	trafficSlot   model.Slot
 	authenticator checksumAuthenticator
 	disk          disk
+	maintenance   maintenance
 	// isStartPending is true while a queued eventLaunch is to start the process.
 	isStartPending bool
 	id             model.NodeID
@@ -50,6 +51,8 @@ type process struct {
 	impliedStatus impliedStatus
 	standing      standingProposal
 	operators     operatorClients
+	// shutdown is nil before SIGTERM.
+	shutdown *shutdown
 }
 
 // addController creates a host, whose process starts within the first slot unless a change adds it.
@@ -83,11 +86,12 @@ func (s *shard) handleTick(host *controller) {
 	}
 	s.syncHistory(host)
 	s.applyOutput(host)
+	s.updateMaintenance(host)
 }
 
 // startProcess retries, as a service manager does, while a disk fault prevents the start.
 func (s *shard) startProcess(host *controller) {
-	config := protocol.Config{ID: host.id, Topology: s.getFileTopology(host.id), Authenticator: &host.authenticator, Seed: s.random.Uint64()}
+	config := protocol.Config{ID: host.id, Topology: s.getFileTopology(host.id), Authenticator: &host.authenticator, Seed: s.random.Uint64(), IsInMaintenance: host.maintenance.isOn}
 	writer, err := s.openStore(host, &config)
 	if host.isStartPending = err != nil; host.isStartPending {
 		if errors.Is(err, storage.ErrUnknownOwner) && host.disk.hadBitFlips {
@@ -111,6 +115,9 @@ func (s *shard) killProcess(host *controller, action scenario.Action) {
 	killed := host.process
 	if host.isStartPending = false; killed == nil {
 		return
+	}
+	if killed.shutdown != nil {
+		s.recordAbsence(host, false)
 	}
 	for index := range killed.socketQueue {
 		s.tracePacket(&killed.socketQueue[index], FateReceiverDead)
@@ -209,4 +216,5 @@ func (s *shard) handleWake(host *controller) {
 	} else if running.repeatedWakeCount++; running.repeatedWakeCount > maxWakesPerInstant {
 		s.failRun("controller=%d: GetNextWake is still due after %d HandleTimer calls", host.id, maxWakesPerInstant)
 	}
+	s.exitIfShutDown(host)
 }

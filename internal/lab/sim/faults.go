@@ -58,8 +58,12 @@ func (s *simulation) executeStep(step faults.Step) {
 	}
 	for index, id := range step.Targets {
 		switch host := &s.controllers[id]; {
+		case step.Phase == faults.PhaseBegin && step.Fault.Action == scenario.ActionShutdown:
+			host.shard.beginShutdown(host, &step)
 		case step.Phase == faults.PhaseBegin:
 			host.shard.beginFault(host, &step)
+		case step.Fault.Action.EndsProcess() && host.process != nil && host.process.shutdown != nil:
+			host.process.shutdown.restartDisk = step.Disks[index]
 		case step.Fault.Action.EndsProcess():
 			host.disk.replaceFiles(step.Disks[index])
 			host.shard.startProcess(host)
@@ -125,6 +129,7 @@ func (s *shard) applyHostFaults(host *controller) {
 	var clockStep time.Duration
 	var drift float64
 	host.authenticator = checksumAuthenticator{}
+	host.maintenance.isRequested = false
 	host.disk.extraSyncTime, host.disk.isFull, host.disk.isSyncFailing = 0, false, false
 	for _, step := range s.schedule.ListActiveSteps(host.id) {
 		fault := step.Fault
@@ -134,6 +139,8 @@ func (s *shard) applyHostFaults(host *controller) {
 		}
 		host.disk.extraSyncTime = max(host.disk.extraSyncTime, scenario.ConvertMilliseconds(fault.FsyncMs))
 		switch fault.Action {
+		case scenario.ActionMaintenance:
+			host.maintenance.isRequested = true
 		case scenario.ActionDiskFull:
 			host.disk.isFull = true
 		case scenario.ActionFsyncError:
@@ -155,6 +162,7 @@ func (s *shard) applyHostFaults(host *controller) {
 		host.clock.setDrift(s.now, drift)
 		s.handleClockChange(host)
 	}
+	s.updateMaintenance(host)
 }
 
 func (s *shard) handleClockChange(host *controller) {
