@@ -24,22 +24,27 @@ func (e *Engine) CheckMaintenance() error {
 func (e *Engine) SetMaintenance(now model.Instant, isOn bool, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()
 	e.absence.IsInMaintenance = isOn
-	e.updateLeaseSuspension()
+	e.adoptAbsence()
 }
 
 // BeginShutdown fences the controller, and has the roster unlist it. The driver keeps running the engine until CanStop.
 func (e *Engine) BeginShutdown(now model.Instant, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()
 	e.absence.BeginShutdown()
-	e.updateLeaseSuspension()
+	e.adoptAbsence()
 }
 
 // CanStop reports whether a shutdown is complete, cannot complete, or has lasted absence.GetTimeout.
 func (e *Engine) CanStop() bool { return e.absence.CanStop() }
 
-func (e *Engine) updateLeaseSuspension() {
-	e.lease.SetSuspended(e.absence.GetRequested() != 0)
-	e.isOutputDirty = true
+func (e *Engine) isAbsent() bool {
+	return e.absence.HasLeft() || e.absence.IsCatchingUp(e.log.Guard, e.marker.NewestAnchor)
+}
+
+func (e *Engine) adoptAbsence() {
+	isRequested := e.absence.GetRequested() != 0
+	e.lease.SetSuspended(isRequested)
+	e.collection.IsLeaving, e.isOutputDirty = isRequested, true
 }
 
 // explainAbsence says why a planned absence keeps the controller from being live, or returns "".

@@ -38,6 +38,7 @@ type member struct {
 	inbox          [][]byte
 	// unconfirmedSync and unconfirmedRequests are confirmed in the next step.
 	unconfirmedSync, unconfirmedRequests uint64
+	maxProtocolVersion                   int
 }
 
 // cluster runs real engines, keys and stores in steps. Unlike the simulator, it lets a test call the engines.
@@ -80,6 +81,7 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 		started.engine = protocol.NewEngine(protocol.Config{
 			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
 			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput,
+			MaxProtocolVersion: started.maxProtocolVersion,
 		}, c.getInstant(id))
 	}
 }

@@ -158,13 +158,13 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.broadcast = broadcast.New(ctx, e.schedule)
 	e.marker = certification.NewMarker(ctx, e.schedule, e.clock.GetLeaseFrame(), e.decisions)
 	e.acknowledger = certification.NewAcknowledger(ctx, e.schedule, e.marker, certification.Reporter{
-		GetCensus: e.getCensus, GetReadiness: e.getReadiness, HasLeft: e.absence.HasLeft,
+		GetCensus: e.getCensus, GetReadiness: e.getReadiness, IsAbsent: e.isAbsent,
 		GetSent: func(slot model.Slot) (model.Counts, bool) { return e.transport.GetSent(ctx, slot) }, GetCondition: e.getCondition,
 	})
 	e.certifier = certification.NewCertifier(ctx, e.schedule, e.log)
 	e.certifier.CertifyCensus, e.coordinator.GetEvidence = e.certifyCensus, e.requests.GetEvidence
 	e.lease = lease.New(ctx, e.decisions.Table, e.clock, func() string { return e.explainFence(ctx.Instant) })
-	e.lease.SetSuspended(config.IsInMaintenance)
+	e.adoptAbsence()
 	e.actuation = actuation.New(ctx, e.decisions.Table, config.LastOutput, e.decisions.RecordApplied)
 
 	e.catchUp = catchup.New(ctx, e.schedule, e.decisions.LearnOutcome)

@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
 
 // requestSlots covers a slot without acknowledgements and three lost requests.
@@ -25,13 +26,13 @@ type Absence struct {
 	ctx       *step.Context
 	schedule  *schedule.Schedule
 	decisions *decisions.Table
-	// shutdownDeadline is a monotonic time, or model.Never before BeginShutdown.
-	shutdownDeadline time.Duration
+	// Both times are monotonic. shutdownDeadline is model.Never before BeginShutdown.
+	startedAt, shutdownDeadline time.Duration
 }
 
 // New returns the state of a controller that has just started.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule, isInMaintenance bool) *Absence {
-	return &Absence{IsInMaintenance: isInMaintenance, ctx: ctx, schedule: slotSchedule, decisions: slotSchedule.Decisions, shutdownDeadline: model.Never}
+	return &Absence{IsInMaintenance: isInMaintenance, ctx: ctx, schedule: slotSchedule, decisions: slotSchedule.Decisions, startedAt: ctx.Instant.Monotonic, shutdownDeadline: model.Never}
 }
 
 // GetTimeout returns how long it can take to leave the roster. The request and the last roles take one action delay each.
@@ -69,12 +70,26 @@ func (a *Absence) HasLeft() bool {
 		return false
 	}
 	// The last roster that lists the controller chooses the roles of the next slot. Those end with the slot in which that one is due.
-	for slot := min(newestSlot, a.ctx.Slot+1); slot >= a.ctx.Slot-members.GetName().Lookback-1; slot-- {
-		if earlier := a.decisions.GetDecidedRoster(slot); earlier != nil && earlier.Lists(a.ctx.ID) {
-			return false
+	slot := min(newestSlot, a.ctx.Slot-1)
+	return !IsListedIn(a.decisions, a.ctx.ID, slot-members.GetName().Lookback, slot+1)
+}
+
+// IsListedIn reports whether a known roster of the slots from first to last lists id.
+func IsListedIn(table *decisions.Table, id model.NodeID, first, last model.Slot) bool {
+	for slot := first; slot <= last; slot++ {
+		if members := table.GetDecidedRoster(slot); members != nil && members.Lists(id) {
+			return true
 		}
 	}
-	return true
+	return false
+}
+
+// IsCatchingUp reports whether a controller that has just started should not end its absence yet. It would get
+// roles that its restart guard forbids, or lower the levels of a certificate. markedAnchor is that of the newest certificate used.
+func (a *Absence) IsCatchingUp(guard votelog.GuardReader, markedAnchor model.Slot) bool {
+	// An acknowledgement in this slot gives roles from the one after the next.
+	isReady := guard.IsAboveFloor(a.ctx.Slot+2) && markedAnchor > model.GetSlot(a.ctx.ConvertToProtocolTime(a.startedAt))
+	return !isReady && a.ctx.Instant.Monotonic < a.startedAt+GetTimeout(a.decisions.GetActionDelay())
 }
 
 // CanStop reports whether a shutdown has begun, and has nothing to gain from waiting any longer.

@@ -47,8 +47,8 @@ type Reporter struct {
 	GetCensus func(anchor *decisions.Entry) shedding.Census
 	// GetReadiness is called only for an anchor that names a change of the configuration.
 	GetReadiness func(anchor *decisions.Entry) knowledge.Readiness
-	// HasLeft is that of absence.Absence. It is called only for an anchor whose roster records a planned absence of the controller.
-	HasLeft func() bool
+	// IsAbsent reports whether a planned absence is in effect and goes on. It is called only for an anchor whose roster records that.
+	IsAbsent func() bool
 }
 
 // collector merges the acknowledgements below one position.

@@ -39,6 +39,9 @@ type slotState struct {
 // Collection belongs to one controller.
 type Collection struct {
 	step.Timers
+	// IsLeaving is set during a planned absence. While it is still listed, the controller then offers even without a proposal, so that its parent need not wait.
+	IsLeaving bool
+
 	ctx       *step.Context
 	decisions *decisions.Table
 	schedule  *schedule.Schedule
@@ -111,7 +114,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	if !c.schedule.RunsRounds(slot) {
 		return
 	}
-	state.relay.isDirty = state.relay.content.Merge(&own, &c.schedule.Topology.Cluster) || state.relay.isDirty
+	state.relay.isDirty = state.relay.content.Merge(&own, &c.schedule.Topology.Cluster) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
 	c.forwardAsRelay(slot, state)
 	if needsBackup {
 		c.sendUp(slot, state.layout, state.layout.GetBackupParent(state.layout.GetIndex(c.ctx.ID)), &wire.Offer{Slot: slot, Hops: 1, Content: own})
