@@ -23,12 +23,15 @@ const (
 	AuditBlock     AuditAction = "block"
 	AuditUnblock   AuditAction = "unblock"
 	AuditConfigure AuditAction = "configure"
+
+	AuditEnterMaintenance AuditAction = "enter_maintenance"
+	AuditLeaveMaintenance AuditAction = "leave_maintenance"
 )
 
 // AuditOutcome is what became of a request.
 type AuditOutcome string
 
-// Audit outcomes. An accepted command has a second entry, with AuditDecided, AuditRefused or AuditUnknown.
+// Audit outcomes. An accepted command has a second entry, with AuditDecided, AuditRefused or AuditUnknown. Maintenance has one only if it is refused after all.
 const (
 	AuditAccepted AuditOutcome = "accepted"
 	AuditRefused  AuditOutcome = "refused"

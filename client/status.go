@@ -114,6 +114,8 @@ type Status struct {
 	// Epoch numbers the configuration in force, from 1.
 	Epoch         int64               `json:"epoch"`
 	Configuration ConfigurationStatus `json:"configuration"`
+	Version       Version             `json:"version"`
+	Maintenance   MaintenanceState    `json:"maintenance"`
 	Live          bool                `json:"live"`
 	// Armed is true while a new setpoint could be applied.
 	Armed bool `json:"armed"`
@@ -149,6 +151,8 @@ type Status struct {
 	// ClockOffsetMilliseconds is the host clock minus the committee's clock.
 	ClockOffsetMilliseconds float64 `json:"clock_offset_ms"`
 	NewestDecidedSlot       int64   `json:"newest_decided_slot"`
+	// InMaintenance are those of Unlisted that an operator has taken out of service.
+	InMaintenance []int `json:"in_maintenance"`
 	// Unlisted controllers get no lease. Neither they nor Weak ones get a heavy role.
 	Unlisted []int `json:"unlisted"`
 	Weak     []int `json:"weak"`

@@ -89,6 +89,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A site's proposals have been blocked for an hour. gridpact status names it."
+      - alert: GridpactMaintenanceLeftOn
+        expr: max by (job) (gridpact_maintenance + gridpact_maintenance_controllers * gridpact_live) > 0
+        for: 8h
+        labels: {severity: warning}
+        annotations:
+          summary: "Sites have been in maintenance for 8 hours, and shed no load. gridpact status names them."
       - alert: GridpactShadowModeLeftOn
         expr: max by (job) (gridpact_shadow_mode) == 1
         for: 1h
@@ -98,13 +104,13 @@ groups:
   - name: gridpact-controller
     rules:
       - alert: GridpactControllerDown
-        expr: up{job="gridpact"} == 0
+        expr: up{job="gridpact"} == 0 unless on (job, instance) last_over_time(gridpact_maintenance[1d]) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
       - alert: GridpactControllerFenced
-        expr: gridpact_live == 0
+        expr: gridpact_live == 0 unless gridpact_maintenance == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -21,6 +21,7 @@ func listCommands() []*cobra.Command {
 		newCheckCommand(),
 		newNodeCommand(),
 		newConfigCommand(),
+		newMaintenanceCommand(),
 		newKeyCommand(),
 		newHashTokensCommand(),
 		newRewindCommand(),

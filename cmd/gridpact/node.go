@@ -101,7 +101,7 @@ func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) 
 	o.api.TLSCertificateFile = cmp.Or(o.api.TLSCertificateFile, clusterConfig.API.TLSCertificateFile)
 	o.api.TLSKeyFile = cmp.Or(o.api.TLSKeyFile, clusterConfig.API.TLSKeyFile)
 	o.api.TokenFile = cmp.Or(o.api.TokenFile, clusterConfig.API.TokenFile)
-	o.api.Logger = options.Logger
+	o.api.Logger, o.api.BuildVersion = options.Logger, getVersion()
 	return options, start, nil
 }
 
@@ -133,13 +133,13 @@ func (o *nodeOptions) startAPI(ctx context.Context, start *config.Config, served
 	return movable, nil
 }
 
-func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (err error) {
+func (o *nodeOptions) runController(signalContext context.Context, logOutput io.Writer) (err error) {
 	// By default, SIGHUP and a write to a closed standard error end the process.
 	reloadSignals := make(chan os.Signal, 1)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
 	signal.Ignore(syscall.SIGPIPE)
 	parallelism := node.LimitParallelism()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(signalContext))
 	defer cancel()
 	var labServer *labcontrol.Server
 	if o.lab {
@@ -191,6 +191,7 @@ func (o *nodeOptions) runController(ctx context.Context, logOutput io.Writer) (e
 	options.Logger.Info("started", "version", getVersion(), "api", apiServer.Load().GetAddress().String(), "data_directory", o.dataDirectory)
 	go serveReloads(ctx, reloadSignals, controller, apiServer, options.Logger)
 	go notifyServiceManager(ctx, controller, options.Logger)
+	o.leaveAtSignal(ctx, signalContext, controller, cancel)
 	start := time.Now()
 	if err := controller.Run(ctx); err != nil {
 		return err

@@ -53,6 +53,9 @@ func (t *statusText) addState(status client.Status) {
 		t.addLine("State", "live and armed")
 	}
 	t.addConfiguration(status.Configuration)
+	if version := status.Version; version.MaxProtocolVersion > 0 {
+		t.addLine("Version", "%s, with protocol versions up to %d; %d is in force", version.Build, version.MaxProtocolVersion, version.ProtocolVersion)
+	}
 	if status.VotingProblem != "" {
 		t.addLine("Not voting", "%s", status.VotingProblem)
 	}
@@ -219,6 +222,9 @@ func (t *statusText) addPeers(status client.Status) {
 	}
 	if len(status.Unlisted) > 0 {
 		t.addLine("Unlisted", "%s (absent or fenced)", formatIDList(status.Unlisted))
+	}
+	if len(status.InMaintenance) > 0 {
+		t.addLine("Maintenance", "%s (taken out of service by an operator)", formatIDList(status.InMaintenance))
 	}
 	if len(status.Weak) > 0 {
 		t.addLine("Weak", "%s (slow or recently absent, so given no heavy role)", formatIDList(status.Weak))

@@ -49,7 +49,7 @@ func (s *service) listControllers(configuration *backend.Configuration, status m
 	for id, zone := range cluster.Zones {
 		controllers[id] = client.Controller{ID: id, Name: configuration.GetName(model.NodeID(id)), Zone: getZoneName(configuration, zone), State: client.ControllerListed, Roles: []string{}}
 	}
-	for _, ids := range []*[]model.NodeID{&status.Weak, &status.Unlisted, &status.Coordinators} {
+	for _, ids := range []*[]model.NodeID{&status.Weak, &status.Unlisted, &status.InMaintenance, &status.Coordinators} {
 		*ids = slices.DeleteFunc(slices.Clone(*ids), func(id model.NodeID) bool { return !cluster.IsMember(id) })
 	}
 	for _, id := range status.Weak {
@@ -57,6 +57,9 @@ func (s *service) listControllers(configuration *backend.Configuration, status m
 	}
 	for _, id := range status.Unlisted {
 		controllers[id].State = client.ControllerUnlisted
+	}
+	for _, id := range status.InMaintenance {
+		controllers[id].Problem = "it is in maintenance"
 	}
 	for _, id := range cluster.Removed {
 		controllers[id].State = client.ControllerRemoved

@@ -50,10 +50,17 @@ func (s *service) newBlockHandler(kind model.CommandKind) http.HandlerFunc {
 	})
 }
 
-func (s *service) executeCommand(request *http.Request, command model.Command) (client.CommandResult, error) {
-	// A parameter that limits the command must not be ignored.
+// checkNoQuery keeps a parameter that is meant to limit a command from being ignored.
+func checkNoQuery(request *http.Request) error {
 	if query := request.URL.RawQuery; query != "" {
-		return client.CommandResult{}, jsonreply.NewError(http.StatusBadRequest, "query=%.80q, expected none", query)
+		return jsonreply.NewError(http.StatusBadRequest, "query=%.80q, expected none", query)
+	}
+	return nil
+}
+
+func (s *service) executeCommand(request *http.Request, command model.Command) (client.CommandResult, error) {
+	if err := checkNoQuery(request); err != nil {
+		return client.CommandResult{}, err
 	}
 	write := admission.NewWrite(request)
 	var err error

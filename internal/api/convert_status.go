@@ -33,6 +33,9 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		ClockVerified:            status.ClockVerified,
 		ClockOffsetMilliseconds:  convertToTruncatedMilliseconds(status.ClockOffset),
 		NewestDecidedSlot:        int64(status.NewestDecidedSlot),
+		Maintenance:              client.MaintenanceState(status.Maintenance.GetName()),
+		InMaintenance:            convertIDs(status.InMaintenance),
+		Version:                  s.getVersion(&status),
 		Unlisted:                 convertIDs(status.Unlisted),
 		Weak:                     convertIDs(status.Weak),
 		CountedOut:               convertIDs(countedOut),
@@ -62,6 +65,12 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		reply.PeerProblems = append(reply.PeerProblems, client.PeerProblem{ID: int(problem.ID), Name: configuration.GetName(problem.ID), Reason: problem.Reason})
 	}
 	return reply
+}
+
+func (s *service) getVersion(status *model.Status) client.Version {
+	return client.Version{
+		Build: s.credentials.options.BuildVersion, ProtocolVersion: s.backend.GetConfiguration().Record.ProtocolVersion, MaxProtocolVersion: status.Configuration.MaxProtocolVersion,
+	}
 }
 
 func convertOutput(configuration *backend.Configuration, actuation model.Actuation, currentSlot model.Slot) client.Output {

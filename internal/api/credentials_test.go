@@ -51,6 +51,7 @@ func TestRoles(t *testing.T) {
 	}{
 		{"GET", "/metrics", "", tokens.RoleRead}, {"GET", "/v1/audit", "", tokens.RoleRead}, {"GET", "/", "", tokens.RoleRead},
 		{"PUT", "/v1/proposal", `{"setpoint_kw": 1}`, tokens.RolePropose}, {"DELETE", "/v1/proposal", "", tokens.RolePropose},
+		{"PUT", "/v1/maintenance", "", tokens.RoleAdmin}, {"DELETE", "/v1/maintenance", "", tokens.RoleAdmin},
 		{"POST", "/v1/release", "", tokens.RoleAdmin}, {"PUT", "/v1/order", `{"setpoint_kw": 1}`, tokens.RoleAdmin},
 		{"PUT", "/v1/blocked/1", "", tokens.RoleAdmin}, {"DELETE", "/v1/blocked/1", "", tokens.RoleAdmin},
 	} {
@@ -72,7 +73,7 @@ func TestRoles(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "sources", strings.Join(sources, " "), "scada alice scada alice alice alice alice alice")
 	f.assertError(f.sendRequest("GET", "/readyz", ""), 401, "token")
-	f.assertMetrics([]string{getAuthorization("prometheus")}, `api_denied_requests_total{reason="role"} 10`, `api_denied_requests_total{reason="token"} 1`)
+	f.assertMetrics([]string{getAuthorization("prometheus")}, `api_denied_requests_total{reason="role"} 14`, `api_denied_requests_total{reason="token"} 1`)
 }
 
 func TestEachKindOfDenialIsLoggedAtBoundedRate(t *testing.T) {

@@ -64,6 +64,10 @@ func (s *service) newHandler() http.Handler {
 		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandBlock)),
 		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandUnblock)),
 	})
+	mux.Handle("/v1/maintenance", handlersByMethod{
+		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newMaintenanceHandler(true)),
+		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newMaintenanceHandler(false)),
+	})
 	mux.Handle("/v1/events", handlersByMethod{http.MethodGet: s.serveEvents})
 	mux.Handle("/v1/status", newGetRoute(jsonreply.NewHandler(s.getStatusOrSlot)))
 	mux.Handle("/v1/output", newGetRoute(jsonreply.NewHandler(s.getOutput)))

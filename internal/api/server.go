@@ -26,6 +26,8 @@ type Options struct {
 	TokenFile string
 	// HostSettings, unless zero, replaces the defaults in the cluster files that the API returns.
 	HostSettings config.HostSettings
+	// BuildVersion is what the status and the metrics state as the build.
+	BuildVersion string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

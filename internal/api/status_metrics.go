@@ -31,8 +31,16 @@ func (s metricSink) addState(status model.Status) {
 	s.addGauge("slot", "Current slot.", float64(status.Slot))
 	s.addGauge("newest_decided_slot", "Newest slot whose outcome is known here, or 0.", float64(status.NewestDecidedSlot))
 	s.addGauge("unlisted_controllers", "Controllers that the newest roster does not list.", float64(len(status.Unlisted)))
+	s.addFlag("maintenance", "1 while an operator has taken this controller out of service.", status.Maintenance != model.MaintenanceOff, nil)
+	s.addGauge("maintenance_controllers", "Unlisted controllers that are in maintenance.", float64(len(status.InMaintenance)))
 	s.addGauge("weak_controllers", "Listed controllers that get no heavy role.", float64(len(status.Weak)))
 	s.addGauge("problem_peers", "Peers that the status names as having a problem.", float64(len(status.PeerProblems)))
+}
+
+func (s metricSink) addVersion(version client.Version) {
+	s.addFlag("build_info", "Always 1. The label is the version of the build.", true, prometheus.Labels{"version": version.Build})
+	s.addGauge("protocol_version", "Protocol version in force.", float64(version.ProtocolVersion))
+	s.addGauge("max_protocol_version", "Newest protocol version that this build implements.", float64(version.MaxProtocolVersion))
 }
 
 func (s metricSink) addOutput(configuration *backend.Configuration, status model.Status) {

@@ -38,6 +38,7 @@ func TestStatusDuringEmergency(t *testing.T) {
 			"link": {"declared": {"rate_kbit_s": 1000, `+linkFields+`}, "scheduled": {"rate_kbit_s": 256, `+linkFields+`},
 				"measured": {"rate_kbit_s": 300, "round_trip_ms": 31, "loss_percent": 1.5}},
 			"clock_verified": true, "clock_offset_ms": 0, "newest_decided_slot": 7199999999,
+			"maintenance": "off", "in_maintenance": [], "version": {"build": "", "protocol_version": 1, "max_protocol_version": 0},
 			"unlisted": [], "weak": [], "counted_out": [0, 3], "counted_out_load_kw": 5000, "peer_problems": [],
 			"counters": {"sent_datagrams": 0, "sent_bytes": 0, "received_datagrams": 0, "received_bytes": 0, "malformed_datagrams": 0, "forged_datagrams": 0,
 				"replayed_datagrams": 0, "throttled_datagrams": 0, "conflicting_decisions": 3},

@@ -39,6 +39,8 @@ type Backend interface {
 	// When ctx ends, the controller stops offering the command. An error can also wrap model.ErrCommandExpired,
 	// model.ErrCommandSuperseded, ErrOutcomeUnknown or ErrOrderNotApplied.
 	ExecuteCommand(ctx context.Context, command model.Command) (model.Slot, error)
+	// SetMaintenance takes the controller out of service, and returns once no slot waits for it, or puts it back. Its errors are those of ExecuteCommand.
+	SetMaintenance(ctx context.Context, isOn bool, source model.Source) error
 
 	// CheckConfiguration returns the error with which ApplyConfiguration would refuse change now.
 	CheckConfiguration(ctx context.Context, change *model.ConfigurationChange) error

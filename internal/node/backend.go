@@ -65,11 +65,16 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 
 // WithdrawProposal implements backend.Backend.
 func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, err error) {
-	err = n.callEngine(func(now model.Instant) {
+	stopError := n.callEngine(func(now model.Instant) {
+		if n.engine.GetMaintenanceState() != model.MaintenanceOff {
+			err = errInMaintenance
+			n.auditLog.RecordRefusedWithdrawal(now.Wall, source, err)
+			return
+		}
 		last = n.engine.WithdrawProposal(now, source, &n.output)
 		n.auditLog.RecordWithdrawal(now.Wall, source, last)
 	})
-	return last, err
+	return last, cmp.Or(stopError, err)
 }
 
 // runAuditLog syncs when the history does, which is in the part of a slot without votes.

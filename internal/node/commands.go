@@ -83,13 +83,20 @@ func (n *Node) waitForOrder(ctx context.Context, kilowatts uint32, slot model.Sl
 
 // waitForOutput reports whether the output satisfies isMet within timeout, and before ctx ends.
 func (n *Node) waitForOutput(ctx context.Context, timeout time.Duration, isMet func(backend.Output) bool) bool {
-	for deadline := time.Now().Add(timeout); ; {
-		output, err := n.GetOutput(ctx)
-		if err == nil && isMet(output) {
-			return true
-		}
-		if err != nil || time.Now().After(deadline) || !timeutil.SleepUnlessDone(ctx, outputPollInterval) {
-			return false
+	return n.waitForEngine(ctx, timeout, func(now model.Instant) bool {
+		return isMet(n.GetConfiguration().NewOutput(n.engine.GetOutput(now), now.Wall))
+	})
+}
+
+// waitForEngine reports whether isMet, which runs under the mutex, holds within timeout, and before ctx ends.
+func (n *Node) waitForEngine(ctx context.Context, timeout time.Duration, isMet func(now model.Instant) bool) (wasMet bool) {
+	for start := time.Now(); ; {
+		err := n.callEngine(func(now model.Instant) {
+			n.engine.ObserveClock(now, &n.output)
+			wasMet = isMet(now)
+		})
+		if wasMet || err != nil || time.Since(start) > timeout || !timeutil.SleepUnlessDone(ctx, outputPollInterval) {
+			return wasMet
 		}
 	}
 }

@@ -69,6 +69,8 @@ type Node struct {
 	hub                 backend.Hub
 	auditLog            *auditlog.Log
 	configuration       atomic.Pointer[backend.Configuration]
+	// maintenanceMutex is held during SetMaintenance.
+	maintenanceMutex sync.Mutex
 
 	// mutex guards all fields below.
 	mutex                 sync.Mutex
@@ -139,6 +141,7 @@ func (n *Node) startEngine(recovered storage.Recovered) error {
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: n.store,
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: lastOutput, Seed: rand.Uint64(),
+		IsInMaintenance: n.store.WasInMaintenance(),
 	}, now)
 	if err := n.loadConfigurations(now, lastOutput.Slot); err != nil {
 		return err

@@ -27,6 +27,9 @@ func (e *Engine) SetMaintenance(now model.Instant, isOn bool, effects *Effects) 
 	e.adoptAbsence()
 }
 
+// GetMaintenanceState returns Status.Maintenance.
+func (e *Engine) GetMaintenanceState() model.MaintenanceState { return e.absence.GetMaintenanceState() }
+
 // BeginShutdown fences the controller, and has the roster unlist it. The driver keeps running the engine until CanStop.
 func (e *Engine) BeginShutdown(now model.Instant, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()

@@ -36,7 +36,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		Live: e.lease.IsLiveAt(now), ClockVerified: e.clock.IsVerifiedAt(now),
 		Output: e.GetOutput(now), Shedding: e.describeShedding(), ActionDelay: int(e.decisions.GetActionDelay()), Link: e.linkMeter.GetStatus(e.clock.LastRoundTrip),
 		NewestDecidedSlot: e.decisions.NewestDecided, Unlisted: members.Unlisted, Weak: members.ListWeak(),
-		Maintenance: e.absence.GetMaintenanceState(), InMaintenance: members.ListAbsent(roster.DefectMaintenance), ShutDown: members.ListAbsent(roster.DefectShutdown),
+		Maintenance: e.absence.GetMaintenanceState(), InMaintenance: members.ListAbsent(roster.DefectMaintenance),
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()

@@ -54,6 +54,20 @@ func (l *Log) RecordWithdrawal(at time.Duration, source model.Source, last model
 	l.addProposalEntry(model.ProposalRequest{Source: source}, entry)
 }
 
+// RecordRefusedWithdrawal records that the controller refused a withdrawal with err at the Unix time at.
+func (l *Log) RecordRefusedWithdrawal(at time.Duration, source model.Source, err error) {
+	l.addProposalEntry(model.ProposalRequest{Source: source}, newEntry(at, source, client.AuditWithdraw, err))
+}
+
+// RecordMaintenance records that the controller entered or left maintenance at the Unix time at, or refused that with err.
+func (l *Log) RecordMaintenance(at time.Duration, source model.Source, isOn bool, err error) {
+	action := client.AuditLeaveMaintenance
+	if isOn {
+		action = client.AuditEnterMaintenance
+	}
+	l.addCommandEntry(newEntry(at, source, action, err))
+}
+
 func (l *Log) addProposalEntry(request model.ProposalRequest, entry client.AuditEntry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

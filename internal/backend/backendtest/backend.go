@@ -178,3 +178,13 @@ func (b *Backend) acceptRequest(store func()) (model.Slot, error) {
 	}
 	return b.state.Status.Slot, err
 }
+
+// SetMaintenance implements backend.Backend.
+func (b *Backend) SetMaintenance(_ context.Context, isOn bool, _ model.Source) (err error) {
+	b.UpdateState(func(state *State) {
+		if err = cmp.Or(state.Error, state.RequestError); err == nil {
+			state.Status.Maintenance = map[bool]model.MaintenanceState{true: model.MaintenanceOn}[isOn]
+		}
+	})
+	return err
+}

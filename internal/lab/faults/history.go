@@ -19,6 +19,7 @@ var historyFaults = map[scenario.Action]history.Fault{
 	scenario.ActionPowerLoss:        history.FaultKill,
 	scenario.ActionTornWrite:        history.FaultKill,
 	scenario.ActionCoordinatorChain: history.FaultKill,
+	scenario.ActionMaintenance:      history.FaultPlannedAbsence,
 	scenario.ActionPause:            history.FaultPause,
 	scenario.ActionIsolate:          history.FaultIsolate,
 	scenario.ActionPartition:        history.FaultPartition,
@@ -43,7 +44,7 @@ func GetStartFault(disk scenario.Disk) history.Fault {
 	return 0
 }
 
-// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift, maintenance or a command.
+// GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift or a command.
 func (s *Step) GetHistoryFault() history.Fault {
 	fault := s.Fault
 	if ppm := math.Abs(fault.DriftPPM); fault.Action == scenario.ActionClockDrift && fault.DurationMs != nil &&

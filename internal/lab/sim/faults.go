@@ -99,7 +99,7 @@ func (s *shard) beginFault(host *controller, step *faults.Step) {
 func (s *shard) endFault(host *controller, step *faults.Step) {
 	action, running, class := step.Fault.Action, host.process, step.GetHistoryFault()
 	switch {
-	case class == 0 || action == scenario.ActionBitFlip:
+	case class == 0 || class == history.FaultPlannedAbsence || action == scenario.ActionBitFlip:
 	case (action == scenario.ActionFsyncError || action == scenario.ActionDiskFull) && running != nil && running.writer.hasFailed:
 		running.writer.repairedFaultCount++
 	case action == scenario.ActionSlowDisk && running != nil && running.writer.isSyncSlow:
@@ -118,8 +118,9 @@ func (s *shard) endFault(host *controller, step *faults.Step) {
 	}
 }
 
+// recordFaultStart leaves maintenance, which a controller can refuse, to updateMaintenance.
 func (s *shard) recordFaultStart(host *controller, step *faults.Step) {
-	if class := step.GetHistoryFault(); class != 0 {
+	if class := step.GetHistoryFault(); class != 0 && class != history.FaultPlannedAbsence {
 		s.addRecord(history.Record{Kind: history.KindFaultStarted, Controller: host.id, Fault: class, ClockStep: step.GetClockStep(), Until: step.GetEndTime(s.now)})
 	}
 }

@@ -96,8 +96,8 @@ type Status struct {
 	// Unlisted and Weak are the ascending, immutable sets of the newest roster.
 	// Unlisted controllers get no lease; neither kind gets a heavy role.
 	Unlisted, Weak []NodeID
-	// InMaintenance and ShutDown are those of Unlisted that have left on purpose.
-	InMaintenance, ShutDown []NodeID
+	// InMaintenance are those of Unlisted that an operator has taken out.
+	InMaintenance []NodeID
 	// Maintenance is the state of this controller.
 	Maintenance MaintenanceState
 	// Coordinators are those of rounds 1 and 2 of Slot. The previous slot's roster chooses them.

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// maintenanceTimeout is how long the reply waits for the roster. It is below the timeouts of the API and its client.
+const maintenanceTimeout = 8 * time.Second
+
+var errInMaintenance = fmt.Errorf("%w: it is in maintenance, and its holds stand until it is back or an operator releases them", model.ErrUndeliverable)
+
+// SetMaintenance implements backend.Backend.
+func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Source) error {
+	err := fmt.Errorf("%w: the maintenance of this controller is being changed", model.ErrCommandSuperseded)
+	if n.maintenanceMutex.TryLock() {
+		defer n.maintenanceMutex.Unlock()
+		if err = n.checkMaintenance(isOn); err == nil {
+			err = n.storeMaintenance(isOn)
+		}
+	}
+	n.auditLog.RecordMaintenance(n.readClock().Wall, source, isOn, err)
+	defer n.waitForAuditSync(ctx)
+	if err != nil {
+		return err
+	}
+	if !isOn {
+		n.waitForOutput(ctx, maintenanceTimeout, func(output backend.Output) bool { return output.Armed })
+	} else if err = n.awaitMaintenance(context.WithoutCancel(ctx)); errors.Is(err, model.ErrRefused) {
+		n.auditLog.RecordMaintenance(n.readClock().Wall, source, isOn, err)
+	}
+	return err
+}
+
+func (n *Node) checkMaintenance(isOn bool) (err error) {
+	stopError := n.callEngine(func(model.Instant) {
+		if isOn {
+			err = n.engine.CheckMaintenance()
+		}
+	})
+	return cmp.Or(stopError, err)
+}
+
+// storeMaintenance changes the disk first, so that no restart reverts what the cluster has seen.
+func (n *Node) storeMaintenance(isOn bool) error {
+	if err := n.store.SaveMaintenance(isOn); err != nil {
+		return fmt.Errorf("cannot store the maintenance state: %w", err)
+	}
+	n.logger.Info("maintenance changed", "on", isOn)
+	return n.callEngine(func(now model.Instant) { n.engine.SetMaintenance(now, isOn, &n.output) })
+}
+
+// awaitMaintenance waits until no slot needs the controller. It ends the maintenance if other controllers have reached a limit first.
+func (n *Node) awaitMaintenance(ctx context.Context) error {
+	var refusal error
+	hasResult := n.waitForEngine(ctx, maintenanceTimeout, func(model.Instant) bool {
+		refusal = n.engine.CheckMaintenance()
+		return errors.Is(refusal, model.ErrRefused) || n.engine.GetMaintenanceState() == model.MaintenanceOn
+	})
+	switch {
+	case errors.Is(refusal, model.ErrRefused):
+		return cmp.Or(n.storeMaintenance(false), refusal)
+	case !hasResult:
+		return fmt.Errorf("%w: the controller is fenced and keeps asking to leave, but no roster has recorded that yet; check the status", backend.ErrOutcomeUnknown)
+	default:
+		return nil
+	}
+}
+
+// LeaveCluster fences the controller, and returns once stopping it delays no slot, or once waiting would not help. Run must still be running.
+func (n *Node) LeaveCluster(ctx context.Context) {
+	if n.callEngine(func(now model.Instant) { n.engine.BeginShutdown(now, &n.output) }) == nil {
+		n.waitForEngine(ctx, model.Never, func(model.Instant) bool { return n.engine.CanStop() })
+	}
+}

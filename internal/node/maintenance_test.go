@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestMaintenanceSurvivesARestartAndKeepsAQuorum(t *testing.T) {
+	cluster := newTestCluster(t, 3, 1)
+	cluster.startAll(nil)
+	cluster.waitForEpoch(1, 0, 1, 2)
+	// A loaded host can have unlisted another controller for a moment.
+	testutil.WaitUntil(t, conditionTimeout, "controller 0 enters maintenance", func() bool {
+		_, err := cluster.getClient(0).EnterMaintenance(t.Context())
+		return err == nil
+	})
+	runProgram(t, 1, cluster.listClientArguments(1, "maintenance", "on"), "a quorum needs 2")
+	if _, err := cluster.getClient(0).WithdrawProposal(t.Context()); !client.HasStatusCode(err, http.StatusServiceUnavailable) {
+		t.Errorf("error=%v, expected that a site in maintenance cannot end its hold", err)
+	}
+
+	cluster.processes[0].stop(syscall.SIGKILL)
+	cluster.startController(0, nil)
+	cluster.waitForStatus(0, "is in maintenance after its restart", func(status client.Status) bool {
+		if status.Live || status.Output.Valid || !strings.Contains(status.Reason, "in maintenance") {
+			t.Fatalf("status=%+v, expected a fence for maintenance", status)
+		}
+		return status.Maintenance == client.MaintenanceOn
+	})
+	cluster.waitForStatus(1, "knows of the maintenance", func(status client.Status) bool { return slices.Equal(status.InMaintenance, []int{0}) })
+	cluster.waitForEpoch(1, 1, 2)
+
+	runProgram(t, 2, cluster.listClientArguments(0, "maintenance", "1"), "invalid argument")
+	runProgram(t, 0, cluster.listClientArguments(0, "maintenance", "off"), "Controller 0")
+	cluster.waitForEpoch(1, 0)
+	runProgram(t, 0, cluster.listClientArguments(0, "audit"), string(client.AuditEnterMaintenance), string(client.AuditLeaveMaintenance))
+}
+
+func TestSIGTERMLeavesTheRosterBeforeTheExit(t *testing.T) {
+	cluster := newTestCluster(t, 7, 2)
+	cluster.startAll(nil)
+	cluster.waitForEpoch(1, 0, 1)
+	cluster.processes[0].stop(syscall.SIGTERM)
+	cluster.processes[0].requireExitStatus(t, 0)
+	cluster.waitForStatus(1, "knows of the shutdown", func(status client.Status) bool {
+		return slices.ContainsFunc(status.PeerProblems, func(problem client.PeerProblem) bool {
+			return problem.ID == 0 && strings.Contains(problem.Reason, "it was shut down")
+		})
+	})
+	cluster.startController(0, nil)
+	cluster.waitForEpoch(1, 0, 1)
+}
