@@ -38,7 +38,9 @@ func TestOperatorCommandsChangeOutputEverywhere(t *testing.T) {
 	c := newTestCluster(t, 5, 2)
 	c.startAll(nil)
 	survivors := []int{1, 2, 3, 4}
-	isHeld := func(status client.Status) bool { return len(status.Holds) == 1 && status.Holds[0].Owner.ID == 0 }
+	isHeld := func(status client.Status) bool {
+		return len(status.Holds) == 1 && status.Holds[0].Owner != nil && status.Holds[0].Owner.ID == 0
+	}
 	c.waitForSheddingState(survivors, 120_000, isHeld)
 	c.processes[0].stop(syscall.SIGKILL)
 	c.waitForSheddingState(survivors, 120_000, func(status client.Status) bool { return isHeld(status) && status.Setpoint == nil })
