@@ -41,9 +41,10 @@ type controller struct {
 	diskMutex sync.Mutex
 
 	// commands holds the lab faults that a restarted process must have too. Only tasks use it and the next fields.
-	commands   map[int]labcontrol.Command
-	startCount uint64
-	startDisk  scenario.Disk
+	commands       map[int]labcontrol.Command
+	startCount     uint64
+	isShuttingDown bool
+	startDisk      scenario.Disk
 }
 
 func newController(cluster *localCluster, id model.NodeID, api *client.Client) *controller {

@@ -37,6 +37,8 @@ func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
 	for _, id := range step.Targets {
 		if member := c.findController(id); member != nil && isKill {
 			submitTask(member, func() { member.sendSignal(syscall.SIGKILL) })
+		} else if member != nil && step.Fault.Action == scenario.ActionShutdown {
+			submitTask(member, member.completeShutdown)
 		}
 	}
 }
@@ -45,7 +47,7 @@ func (c *localCluster) applyStep(step faults.Step, reportDone func()) {
 func (c *controller) beginFault(step *faults.Step, duration time.Duration) {
 	switch action := step.Fault.Action; {
 	case action == scenario.ActionShutdown:
-		c.shutDownProcess(duration)
+		c.beginShutdown(duration)
 	case action.EndsProcess():
 		c.suspendForKill(duration)
 	case action == scenario.ActionPause:
