@@ -171,7 +171,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.recovery = recovery.New(ctx, e.schedule, e.log, e.catchUp)
 	e.transfer = statetransfer.New(ctx, e.schedule, e.log)
 	e.linkMeter = health.NewLinkMeter(ctx, e.schedule)
-	e.broadcast.GetLinkBacklog = e.linkMeter.GetBacklog
+	e.broadcast.GetLeaseEnd = func() time.Duration { return ctx.ConvertToProtocolTime(e.lease.GetEnd()) }
+	e.schedule.GetLinkBacklog = e.linkMeter.GetBacklog
 	e.lossMeter = health.NewLossMeter(ctx, e.schedule)
 	e.peers = health.NewPeers(ctx, e.schedule, e.transport.ListRejectedPeers)
 

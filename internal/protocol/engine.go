@@ -109,8 +109,7 @@ func (e *Engine) handleReport(from model.NodeID, report *wire.Report) {
 		e.acceptor.ObserveReport(report)
 		e.coordinator.HandleReport(from, report)
 	} else if report.Round > int(entry.Record.Round) {
-		// A report for a later round than the deciding one comes from an acceptor that missed the decision.
-		e.broadcast.SendItem(from, report.Slot, wire.ItemDecision)
+		e.broadcast.AnswerLateReport(from, report)
 	}
 }
 

@@ -29,3 +29,13 @@ func (l *AccessLink) isInOutage(at time.Duration) bool {
 	}
 	return false
 }
+
+// GetOutageTime returns how much of the time from start to end burst outages cover, in whole milliseconds.
+func (l *AccessLink) GetOutageTime(start, end time.Duration) (total time.Duration) {
+	for at := start; at < end; at += time.Millisecond {
+		if l.isInOutage(at) {
+			total += time.Millisecond
+		}
+	}
+	return total
+}

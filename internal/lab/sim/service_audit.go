@@ -22,6 +22,8 @@ const (
 // outputAvailability follows one controller's output flags.
 type outputAvailability struct {
 	isArmed, isValid bool
+	// wasLinkDown is set while the output is disarmed because outages of the controller's link have outlasted its lease.
+	wasLinkDown bool
 	// disarmedTime and invalidTime count from the first recovery slot until countedUntil.
 	disarmedTime, invalidTime, countedUntil time.Duration
 }
@@ -40,7 +42,7 @@ type serviceAudit struct {
 
 func (a *outputAvailability) countTime(start, now time.Duration) {
 	elapsed := max(0, now-max(start, a.countedUntil))
-	if !a.isArmed {
+	if !a.isArmed && !a.wasLinkDown {
 		a.disarmedTime += elapsed
 	}
 	if !a.isValid {
@@ -61,8 +63,21 @@ func (s *simulation) auditOutputFlags(record *history.Record) {
 	if record.Kind == history.KindOutputChanged || check.IsCrash(record) {
 		output := &s.service.outputs[record.Controller]
 		output.countTime(s.getRecoveryStart(), record.At)
+		if output.isArmed {
+			output.wasLinkDown = !record.Armed && !check.IsCrash(record) && s.wasLinkDown(int(record.Controller), record.At)
+		}
 		output.isArmed, output.isValid = record.Armed, record.Valid
 	}
+}
+
+// wasLinkDown reports whether the link model's outages have covered all but half a slot of the action delay before end. That is the time
+// from a decision until the end of the lease that it would renew. With burst_ms up to 125, it takes several outages in a row.
+func (s *simulation) wasLinkDown(id int, end time.Duration) bool {
+	if s.profiles[id].Burst == 0 {
+		return false
+	}
+	window := model.Slot(max(1, s.getStatus(id).ActionDelay)).GetStart()
+	return s.controllers[id].link.GetOutageTime(end-window, end) > window-model.SlotDuration/2
 }
 
 // auditService runs once in each slot, after flushRecords. index counts from the first measured slot.
@@ -81,13 +96,13 @@ func (s *simulation) auditAvailability(index int) (isAvailable bool) {
 	start, now := s.getRecoveryStart(), s.mainShard.now
 	longestObservation := model.Slot(s.scenario.Simulator.RecoverySlots + maxExtensionSlots).GetStart()
 	s.auditChanges()
-	if fenced := s.describeFenced(s.getFinalCluster()); index < s.scenario.Slots && fenced != "" {
-		s.mainShard.failRun("no recovery: %s", fenced)
-	}
 	isAvailable = true
 	for _, id := range s.getFinalCluster().ListMembers() {
 		output := &s.service.outputs[id]
 		if output.countTime(start, now); index < s.scenario.Slots && output.disarmedTime > 0 {
+			if fenced := s.describeFenced(s.getFinalCluster()); fenced != "" {
+				s.mainShard.failRun("no recovery: %s", fenced)
+			}
 			s.mainShard.failRun("no recovery: controller=%d was disarmed for %d of %d ms; %s", id, output.disarmedTime.Milliseconds(), (now - start).Milliseconds(), s.getStatus(int(id)).Reason)
 		}
 		if 100*output.invalidTime > maxInvalidPercent*longestObservation {

@@ -104,23 +104,19 @@ func (a *Actuation) isCurrent(slot, leaseSlot model.Slot) bool {
 	return true
 }
 
-// getLastCurrentSlot returns the last slot in which no slot after the applied one is due. A slot whose certificate is in a later
-// verdict waits for that verdict's action delay, so a rise within armedSlots counts, unless it follows a change of the output.
+// getLastCurrentSlot returns the last slot before one is due that can change the output. Slots
+// without an output state count as such, because they serve no request. A later rise of the action delay does not extend it.
 func (a *Actuation) getLastCurrentSlot() model.Slot {
-	actionDelay := roster.ParseID(a.value.Roster).ActionDelay
-	for later := a.output.Slot + 1; later <= a.output.Slot+1+armedSlots; later++ {
-		entry := a.decisions.FindDecided(later)
-		if entry == nil || !entry.HasValue() {
+	last, actionDelay := a.output.Slot, roster.ParseID(a.value.Roster).ActionDelay
+	for entry := a.decisions.FindDecided(last + 1); entry != nil && entry.HasValue(); entry = a.decisions.FindDecided(entry.GetSlot() + 1) {
+		if actionDelay = entry.GetDueSlot() - entry.GetSlot(); !a.leavesOutput(entry) {
 			break
 		}
-		if next := entry.GetDueSlot() - later; next > actionDelay || later == a.output.Slot+1 {
-			actionDelay = next
-		}
-		if !a.leavesOutput(entry) {
-			break
+		if entry.Value.Output.Present {
+			last = entry.GetSlot()
 		}
 	}
-	return a.output.Slot + actionDelay
+	return last + actionDelay
 }
 
 // Read returns the output during slot. It changes no state. ValidUntil is not set.

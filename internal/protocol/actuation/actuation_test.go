@@ -261,3 +261,12 @@ func TestLaterRiseOfTheActionDelayDoesNotArmAnOutdatedOutput(t *testing.T) {
 		t.Errorf("output=%+v, expected a disarmed one, because it was due 8 slots ago", output)
 	}
 }
+
+func TestSteadySlotsWithoutCertificatesDoNotDisarmOnceALaterOneArrives(t *testing.T) {
+	f := newFixture(t)
+	for decided := slot + 1; decided <= slot+6; decided++ {
+		f.decideSlot(decided, 100, 3)
+	}
+	f.certifySlot(slot+6, slot+9)
+	f.checkOutput(slot+8, 100, true)
+}

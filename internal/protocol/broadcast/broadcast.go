@@ -41,8 +41,8 @@ type slotState struct {
 // Broadcast belongs to one controller.
 type Broadcast struct {
 	step.Timers
-	// GetLinkBacklog returns for how long the controller's link can still be busy. By default it is idle.
-	GetLinkBacklog func() time.Duration
+	// GetLeaseEnd returns the protocol time at which the controller's lease ends. By default it has none.
+	GetLeaseEnd func() time.Duration
 
 	ctx       *step.Context
 	decisions *decisions.Table
@@ -56,7 +56,7 @@ type Broadcast struct {
 
 // New returns a broadcast that has forwarded nothing.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule) *Broadcast {
-	return &Broadcast{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, GetLinkBacklog: func() time.Duration { return 0 }}
+	return &Broadcast{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, GetLeaseEnd: func() time.Duration { return 0 }}
 }
 
 // StartSlot schedules the repair of the new slot's decision.

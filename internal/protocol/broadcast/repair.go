@@ -183,7 +183,7 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	if item == wire.ItemVerdict && state.attemptCount < scheduledAttempts {
 		// Any delay of these attempts would make the outputs differ.
 		policy = backoff.Backoff{}
-	} else if backlog := b.GetLinkBacklog(); backlog > 0 {
+	} else if backlog := b.schedule.GetLinkBacklog(); backlog > 0 {
 		// The item, or the last attempt, can be in a queue of the controller's own link, which further attempts would lengthen.
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+backlog)
 		return
@@ -223,7 +223,12 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 			// Two subscriptions stand. Further attempts gain little if others lack the item too.
 			retryCount += state.requestCount
 		}
-		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+policy.GetDelay(roundTrip, retryCount))
+		retryAt := b.ctx.Now + policy.GetDelay(roundTrip, retryCount)
+		// If nothing shows that the slot is late, the own link can be down. One attempt then comes as late as can still renew the lease.
+		if lastChance := b.GetLeaseEnd() - roundTrip; item != wire.ItemVerdict && state.requestCount == 0 && policy.GetLevel() == 0 && lastChance > b.ctx.Now {
+			retryAt = min(retryAt, lastChance)
+		}
+		b.SetTimer(step.TimerKind(item), slot, retryAt)
 	}
 }
 
@@ -237,6 +242,13 @@ func (b *Broadcast) HandlePull(from model.NodeID, pull *wire.Pull) {
 		b.serveSubscriber(from, pull.Slot, pull.Item)
 	} else {
 		b.SendItem(from, pull.Slot, pull.Item)
+	}
+}
+
+// AnswerLateReport sends the decision to an acceptor that reports for a later round than the deciding one. Only one coordinator answers a narrow link.
+func (b *Broadcast) AnswerLateReport(from model.NodeID, report *wire.Report) {
+	if members, _ := b.decisions.GetNewestRoster(); report.Index == 0 || !b.schedule.Topology.GetPath(from, members.GetSlowdown(from)).IsNarrow() {
+		b.SendItem(from, report.Slot, wire.ItemDecision)
 	}
 }
 

@@ -79,7 +79,7 @@ func TestControllerThatPulledAVerdictGetsTheSecondOneToo(t *testing.T) {
 func TestPullWaitsUntilTheOwnLinkIsIdle(t *testing.T) {
 	f := newFixture(componenttest.FindLeaf)
 	idleAt := f.getDueTime(slot) + 30*time.Millisecond
-	f.GetLinkBacklog = func() time.Duration { return max(0, idleAt-f.Now) }
+	f.Schedule.GetLinkBacklog = func() time.Duration { return max(0, idleAt-f.Now) }
 	if pulls := f.takePulls(idleAt-1, wire.ItemDecision); len(pulls.To) > 0 {
 		t.Errorf("pulls to %v while the link has a backlog", pulls.To)
 	}
@@ -166,5 +166,15 @@ func TestVerdictEndsTheBackoffOfItsDecisionsRepair(t *testing.T) {
 	f.RequestDecision(slot)
 	if pulls := f.takePulls(f.Now, wire.ItemDecision); len(pulls.To) == 0 {
 		t.Error("no pull, expected an attempt at once")
+	}
+}
+
+func TestLastAttemptPrecedesTheEndOfTheLeaseByARoundTrip(t *testing.T) {
+	f := newFixture(componenttest.FindLeaf)
+	roundTrip := f.layout.Timing.RoundTrip
+	f.GetLeaseEnd = func() time.Duration { return f.getDueTime(slot) + 7*roundTrip }
+	f.takePulls(f.GetLeaseEnd()-roundTrip-1, wire.ItemDecision)
+	if pulls := f.takePulls(f.GetLeaseEnd()-roundTrip, wire.ItemDecision); len(pulls.To) == 0 {
+		t.Error("no pull, expected one whose answer can still renew the lease")
 	}
 }

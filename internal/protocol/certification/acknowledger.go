@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -153,6 +154,15 @@ func (a *Acknowledger) joinSkippedRound(slot model.Slot) {
 	}
 }
 
+// getAckClass returns the budget class of an acknowledgement of slot. If the controller's
+// other roles have used up the slot's class, it takes the reserve, because silence would cost the lease.
+func (a *Acknowledger) getAckClass(slot model.Slot) budget.Class {
+	if class := a.schedule.GetClass(slot); a.ctx.Governor.GetRemaining(class) > 0 {
+		return class
+	}
+	return budget.Reply
+}
+
 // sendFirstAcks acknowledges as a leaf, and starts the controller's collectors.
 func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 	slot, layout, state := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.slots.Get(entry.GetSlot())
@@ -170,7 +180,7 @@ func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 	}
 	if position := &layout.Positions[index]; position.IsLeaf() || !matchesSchedule {
 		parent, class := a.schedule.GetOccupant(slot, layout, position.Parent), a.schedule.GetClass(slot)
-		a.ctx.Reply(parent, class, own)
+		a.ctx.Reply(parent, a.getAckClass(slot), own)
 		a.ctx.SendCopies(parent, class, own, position.AckCopies)
 		a.scheduleBypass(own)
 	} else {
@@ -247,7 +257,7 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 	} else {
 		ack.Statement = a.buildOwnStatement(entry)
 	}
-	a.ctx.Reply(to, a.schedule.GetClass(entry.GetSlot()), ack)
+	a.ctx.Reply(to, a.getAckClass(entry.GetSlot()), ack)
 }
 
 // getRange returns the positions [first, end) that an acknowledgement is about.
@@ -308,7 +318,7 @@ func (a *Acknowledger) advanceCollector(entry *decisions.Entry, role int, source
 
 // sendMerged acknowledges to the parent. The first acknowledgement answers the parent's Decide.
 func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
-	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetClass(entry.GetSlot())
+	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.getAckClass(entry.GetSlot())
 	position := &layout.Positions[source.position]
 	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: source.tally.Merge()}
 	source.lastAckAt = a.ctx.Now

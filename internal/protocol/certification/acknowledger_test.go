@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/certification"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
@@ -250,5 +251,16 @@ func TestSlowdownIsVotedOnOnlyIfItDiffersFromTheNetworks(t *testing.T) {
 		if ack := f.takeAcks().Messages[0]; ack.Votes.Delay.Slower.Count != test.slowerCount || ack.Votes.Delay.Faster.Count != test.fasterCount {
 			t.Errorf("%+v: ack=%+v", test, ack)
 		}
+	}
+}
+
+func TestLeafAcknowledgesAfterItsOtherRolesHaveUsedUpTheBudget(t *testing.T) {
+	f := newAcknowledger(componenttest.FindLeaf)
+	for range f.Governor.GetRemaining(budget.Current) {
+		f.Governor.Admit(budget.Current)
+	}
+	f.StartRound(f.Decide(slot, 200), -1)
+	if acks := f.takeAcks(); len(acks.To) != 1 {
+		t.Errorf("acknowledgements to %v, expected one", acks.To)
 	}
 }

@@ -45,11 +45,13 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 // canUnlistBeforeTimeout reports whether the draft unlists a position that ignores its polls. That takes the roles
 // from a crashed controller a slot sooner, but a controller that was merely late loses its lease.
 func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool {
-	members := round.anchor.Roster
+	members, timing := round.anchor.Roster, &round.layout.Timing
 	areCrashesLikely := round.countMissing()-len(members.Unlisted) <= max(c.schedule.Topology.Cluster.MaxFaults, 1)
 	mayBeLate := round.layout.Positions[index].IsNarrow || !members.IsPreferred(round.layout.GetOccupant(index))
+	// On lossy links, one burst can take all polls of a schedule that starts them shortly before the draft.
+	mayHaveLostPolls := timing.RepairAttempts > 1 && timing.ActionDelay > 1
 	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
-	return areCrashesLikely && !mayBeLate && round.target == round.anchor.GetSlot()+1
+	return areCrashesLikely && !mayBeLate && !mayHaveLostPolls && round.target == round.anchor.GetSlot()+1
 }
 
 // observeRound returns what the round has shown about the controllers.

@@ -133,7 +133,7 @@ func (m *LinkMeter) StartSlot() {
 // answers a controller that is unlisted, and one that has lost its roles for a low rate receives no bursts.
 func (m *LinkMeter) HandleTimer(timer step.Timer) {
 	peer, pull := m.schedule.ChooseIdlePeer(), &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
-	if timer.Kind == timerRateCheck {
+	if timer.Kind == timerRateCheck && m.schedule.GetOwnPath().IsNarrow() {
 		// The answer to a pull of the decision holds the verdict too, and a burst of those could fill a narrow link for most of a slot.
 		pull.Slot, pull.Item = m.ctx.Slot-m.schedule.Decisions.GetActionDelay(), wire.ItemVerdict
 	}
@@ -248,6 +248,10 @@ func (m *LinkMeter) observeGap(arrivedAt, sentAt time.Duration, payloadBytes int
 	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap, showsRecovery}, m.ctx.Slot); isComplete {
 		quantize := func(spacing time.Duration) roster.Slowdown {
 			return roster.Slowdown{Delay: m.measured.Delay, Serialization: roster.Quantize(spacing-declared-roster.SerializationUnit/2, roster.SerializationUnit)}
+		}
+		// The few gaps that prove a recovery cannot tell the declared rate from half of it.
+		if high < 2*declared && 2*high < own.SerializationDelay {
+			high = declared
 		}
 		if low > own.SerializationDelay*9/8 {
 			m.setSlowdown(quantize(low))

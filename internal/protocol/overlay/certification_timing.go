@@ -16,6 +16,8 @@ const (
 	maxSpareAttempts = 2
 	// maxRepairFailure is the tolerated probability that a slot's repairs leave some controller out.
 	maxRepairFailure = 1e-3
+	// toleratedOutage is a handover or a rerouting of a lossy link. A lease outlasts one that begins just before the decision arrives.
+	toleratedOutage = 100 * time.Millisecond
 	// maxUnrepairedLossPercent is the total loss of the long links up to which a late verdict may rely on its copies alone.
 	// If that loss comes in bursts, it is both the share of late verdicts and the chance that one of them misses a link.
 	maxUnrepairedLossPercent = 10
@@ -104,12 +106,16 @@ func (b *builder) deriveActionDelay() {
 		}
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
 		timing.SlowestHop = max(timing.SlowestHop, position.Hop)
-		leaseTime = max(leaseTime, timing.GetPullOffset(position)+2*position.Hop+uncertainty)
+		repairTime := 2 * position.Hop
+		if b.getPathAt(index).LossPercent >= lossyPercent && !position.IsSlow {
+			repairTime += toleratedOutage
+		}
+		leaseTime = max(leaseTime, timing.GetPullOffset(position)+repairTime+uncertainty)
 	}
 	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + SkewAllowance
 	maxOverlap := max(0, timing.VerdictTail-minTail)
 	// A verdict has no fixed phase within the slot, so it waits for half of another broadcast on average.
-	timing.VerdictTail += timing.CertificateHop + timing.getQueueAllowance()/2
+	timing.VerdictTail += timing.CertificateHop + timing.getHostJitter() + timing.getQueueAllowance()/2
 	// The certifiers poll the relays whose acknowledgements are lost, or whose head is dead.
 	polls := time.Duration(2*timing.RepairAttempts) * timing.RoundTrip
 	verdictTime := timing.Announce + timing.getQueueAllowance() + timing.AckTimeout + polls + timing.VerdictTail
@@ -127,8 +133,11 @@ func (b *builder) deriveActionDelay() {
 
 // GetPullOffset returns the offset at which the occupant of position asks its peers for the decision.
 func (t *Timing) GetPullOffset(position *Position) time.Duration {
-	return max(t.Announce+max(position.Arrival, t.Spread)+t.getQueueAllowance(), position.pullFloor)
+	return max(t.Announce+max(position.Arrival, t.Spread)+t.getHostJitter()+t.getQueueAllowance(), position.pullFloor)
 }
+
+// getHostJitter returns what minHop adds to the two hops of a broadcast. On very fast links, a clock offset would otherwise make every controller pull.
+func (t *Timing) getHostJitter() time.Duration { return 2 * (t.Hop - t.Core.GetLatency(t.Core)) }
 
 // getQueueAllowance returns how long a broadcast can wait behind one other on links that are too slow for
 // model.DecisionDeadline. There the phases of several slots overlap, and an early repair gains nothing.

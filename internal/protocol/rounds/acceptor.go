@@ -57,6 +57,8 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 	slot, state := timer.Slot, a.slots.Get(timer.Slot)
 	switch {
 	case !a.schedule.RunsRounds(slot):
+	case (timer.Kind == timerRound || timer.Kind == timerRepeat) && a.getOwnLateness() > 0:
+		a.SetTimer(timer.Kind, slot, a.ctx.Now+a.getOwnLateness())
 	case timer.Kind == timerRound:
 		a.startNextRound(slot, state)
 	case timer.Kind == timerRepeat:
@@ -69,6 +71,15 @@ func (a *Acceptor) HandleTimer(timer step.Timer) {
 	case timer.Kind == timerPromise && a.mayActIn(slot):
 		a.openRound(slot, state.round)
 	}
+}
+
+// getOwnLateness returns the backlog of a narrow link among faster ones. The decision is
+// probably in that queue, and each further report would bring more copies of it.
+func (a *Acceptor) getOwnLateness() time.Duration {
+	if !a.schedule.GetOwnPath().IsNarrow() || a.schedule.GetTiming().Core.IsNarrow() {
+		return 0
+	}
+	return a.schedule.GetLinkBacklog()
 }
 
 // scheduleRepeat sets the timer of repeatVote for when the heads' decision is overdue. Earlier, the repeated votes would delay it on the receivers' links.

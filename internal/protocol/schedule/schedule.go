@@ -20,6 +20,8 @@ const peerDraws = 16
 type Schedule struct {
 	Decisions *decisions.Table
 	Topology  *overlay.Topology
+	// GetLinkBacklog returns for how long the controller's link can still be busy. By default it is idle.
+	GetLinkBacklog func() time.Duration
 
 	ctx *step.Context
 	// oldestActive keeps a slower schedule from activating a slot again, because the components have dropped its state.
@@ -38,7 +40,7 @@ type Schedule struct {
 
 // New returns the schedule under the initial roster.
 func New(ctx *step.Context, table *decisions.Table) *Schedule {
-	s := &Schedule{Decisions: table, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
+	s := &Schedule{Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
 	s.timing = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing
 	return s
 }
