@@ -221,9 +221,9 @@ func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *w
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
 	sendIndex := max(0, slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID))
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
-	transitTime := hop + time.Duration(sendIndex)*timing.Core.SerializationDelay
-	// A coordinator waits one more hop for a silent head.
-	dueAt, arrivedAt := slot.GetStart()+timing.Collect+timing.Hop+transitTime, a.ctx.Now
+	transitTime := hop + time.Duration(sendIndex)*timing.Core.GetSerializationTime(overlay.TypicalPayloadBytes+len(propose.Value.Output.Encoded))
+	// A coordinator waits one more hop for a silent head, whose offer can raise the setpoint.
+	dueAt, arrivedAt := slot.GetStart()+timing.Collect+timing.Hop+raiseTimeout+transitTime, a.ctx.Now
 	// The controller's own proposal has crossed no link, unlike those that the other coordinators send at the same time.
 	if from == a.ctx.ID {
 		arrivedAt += transitTime

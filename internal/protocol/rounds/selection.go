@@ -79,6 +79,9 @@ func (c *Coordinator) HandleDraft(draft *wire.Draft) {
 	}
 }
 
+// raiseTimeout is how long a coordinator waits after an offer that has raised a final one.
+const raiseTimeout = 2 * overlay.SkewAllowance
+
 // getOfferGrace returns how long a coordinator waits after an offer. Offers that arrive
 // back to back come from a queue, which can hold the missing ones too.
 func getOfferGrace(timing *overlay.Timing) time.Duration {
@@ -101,7 +104,7 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 			dueOffset = timing.Collect
 		}
 		// A raise shows that senders are late. Coordinators that proposed between several raises would have no majority.
-		return max(slot.GetStart()+dueOffset, offers.raisedAt+2*overlay.SkewAllowance)
+		return max(slot.GetStart()+dueOffset, offers.raisedAt+raiseTimeout)
 	}
 	// The heads keep the timing that they had at the cut-off, and address a new coordinator only once they have the previous decision.
 	atCutOff := c.getRolesAtCutOff(slot)
