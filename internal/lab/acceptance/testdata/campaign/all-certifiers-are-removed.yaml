@@ -14,8 +14,8 @@ proposals: {pattern: stages, per_slot: 1, min_kw: 0, max_kw: 1000000, stage_coun
 faults:
     - {at_slot: 848, action: kill, target: {ids: [0, 1, 2, 3]}}
 changes:
-    - {at_slot: 103, add: 2, start_slot: 131, remove: {role: acceptor, count: 1}}
-    - {at_slot: 145, remove: {role: acceptor, count: 3}, proposal_caps: [{target: {all: true}, cap_kw: 963657}]}
+    - {at_slot: 103, add: 2, start_slot: 131, remove: {ids: [0]}}
+    - {at_slot: 145, remove: {ids: [1, 2, 3]}, proposal_caps: [{target: {all: true}, cap_kw: 963657}]}
     - {at_slot: 143, rival: true, replace_acceptors: {all: true}}
     - {at_slot: 145, max_faults: 0}
 simulator: {clock_offset_ms: 0, fsync_ms: 1, recovery_slots: 12}
