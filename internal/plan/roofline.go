@@ -5,7 +5,6 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -24,7 +23,7 @@ func convertToRoundedMilliseconds(duration time.Duration) float64 {
 
 // GetRoofline returns the roofline of a cluster for the protocol's typical datagram.
 func GetRoofline(cluster *model.Cluster) Roofline {
-	roofline := bounds.GetClusterRoofline(cluster, overlay.TypicalPayloadBytes)
+	roofline := bounds.GetClusterRoofline(cluster, model.TypicalPayloadBytes)
 	return Roofline{
 		FloorMs: convertToRoundedMilliseconds(roofline.Floor), CollectMs: convertToRoundedMilliseconds(roofline.Collect),
 		CommitMs: convertToRoundedMilliseconds(roofline.Commit), BroadcastMs: convertToRoundedMilliseconds(roofline.Broadcast),

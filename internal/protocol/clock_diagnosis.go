@@ -6,7 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 func (e *Engine) explainUnverifiedClock(now model.Instant) string {
@@ -16,8 +16,8 @@ func (e *Engine) explainUnverifiedClock(now model.Instant) string {
 		return "no acceptor has answered; check the network, and that all controllers have the same key and configuration"
 	case !frame.IsCurrent(now):
 		return "no majority of the acceptors is reachable with clocks that agree, so the cluster may have no quorum" + e.explainWrongAcceptorClocks()
-	case frame.Refutes(now, overlay.ClockTolerance):
-		limit = overlay.ClockTolerance
+	case frame.Refutes(now, timeconst.ClockTolerance):
+		limit = timeconst.ClockTolerance
 	case step != 0:
 		return fmt.Sprintf("it has stepped or drifted by %v, and the round trips to the acceptors do not show that this was a correction", step.Round(time.Millisecond))
 	}

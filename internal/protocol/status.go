@@ -6,12 +6,12 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/actuation"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {
-	isSlotAhead := e.clock.GetProtocolTime(now) < e.ctx.Slot.GetStart()-overlay.SkewAllowance
+	isSlotAhead := e.clock.GetProtocolTime(now) < e.ctx.Slot.GetStart()-timeconst.SkewAllowance
 	return actuation.Standing{IsLive: e.lease.IsLiveAt(now), IsSlotAhead: isSlotAhead, LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.marker.NewestAnchor}
 }
 

@@ -6,19 +6,11 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
-const (
-	// MaxLevel stretches a timeout of the reference link as far as a link with a sixteenth of its rate, 64 kbit/s, needs.
-	MaxLevel = 4
-	// MaxDelay bounds how far GetDelay stretches a timeout. No answer arrives later, because receivers drop datagrams of that age.
-	MaxDelay = 2 * time.Second
-	// maxStretch covers the four hops of a gathered ballot on the longest link that a roster can state.
-	maxStretch = 2 * model.SlotDuration
-	// lateSlotsPerLevel exceeds the slots that crashes make late until the roster has unlisted them. A backoff would only prolong that.
-	lateSlotsPerLevel = 4
-	maxLateCount      = MaxLevel * lateSlotsPerLevel
-)
+// maxLateCount allows timeconst.ReactionSlots for each level. Crashes make that many slots late, and a backoff would only prolong that.
+const maxLateCount = timeconst.MaxBackoffLevel * timeconst.ReactionSlots
 
 // Outcome is how a slot has ended.
 type Outcome uint8
@@ -52,21 +44,21 @@ func (b *Backoff) ObserveSlot(outcome Outcome) {
 
 // GetLevel returns the exponent of the backoff.
 func (b *Backoff) GetLevel() int {
-	return max(b.lateCount/lateSlotsPerLevel, min(b.slowCount, MaxLevel))
+	return max(b.lateCount/timeconst.ReactionSlots, min(b.slowCount, timeconst.MaxBackoffLevel))
 }
 
 // StretchesRounds reports whether recent slots were late on slow links.
 func (b *Backoff) StretchesRounds() bool { return b.slowCount > 0 }
 
 // IsCongested reports whether slow links have raised the level to its limit.
-func (b *Backoff) IsCongested() bool { return b.slowCount >= MaxLevel }
+func (b *Backoff) IsCongested() bool { return b.slowCount >= timeconst.MaxBackoffLevel }
 
 // GetDelay returns how long to wait for an answer before the next attempt: timeout,
-// doubled for each level and for each of the retryCount retries so far, up to MaxDelay.
+// doubled for each level and for each of the retryCount retries so far, up to timeconst.MaxRetryDelay.
 func (b *Backoff) GetDelay(timeout time.Duration, retryCount int) time.Duration {
 	delay := timeout
-	for doublings := b.GetLevel() + retryCount; doublings > 0 && delay < MaxDelay; doublings-- {
-		delay = min(2*delay, MaxDelay)
+	for doublings := b.GetLevel() + retryCount; doublings > 0 && delay < timeconst.MaxRetryDelay; doublings-- {
+		delay = min(2*delay, timeconst.MaxRetryDelay)
 	}
 	return delay
 }
@@ -77,7 +69,7 @@ func (b *Backoff) LimitCount(count int) int { return (count + 1<<b.GetLevel() - 
 // StretchRoundTimeout returns a timeout of the rounds under the backoff. It grows only on
 // slow links, because a longer wait for a crashed coordinator gains nothing.
 func (b *Backoff) StretchRoundTimeout(timeout time.Duration) time.Duration {
-	return min(timeout<<min(b.slowCount, MaxLevel), timeout+maxStretch)
+	return min(timeout<<min(b.slowCount, timeconst.MaxBackoffLevel), timeout+timeconst.MaxRoundStretch)
 }
 
 // PresumesSlowLinks reports whether a late slot counts as SlotLateOnSlowLinks without evidence. Links can be slow

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 func buildBackoff(outcome backoff.Outcome, lateSlotCount int) *backoff.Backoff {
@@ -17,7 +18,7 @@ func buildBackoff(outcome backoff.Outcome, lateSlotCount int) *backoff.Backoff {
 }
 
 func TestLevelRisesWithEachSecondOfLateSlots(t *testing.T) {
-	for lateSlotCount, expected := range map[int]int{0: 0, 3: 0, 4: 1, 8: 2, 15: 3, 16: 4, 1000: backoff.MaxLevel} {
+	for lateSlotCount, expected := range map[int]int{0: 0, 3: 0, 4: 1, 8: 2, 15: 3, 16: 4, 1000: timeconst.MaxBackoffLevel} {
 		if actual := buildBackoff(backoff.SlotLate, lateSlotCount).GetLevel(); actual != expected {
 			t.Errorf("lateSlotCount=%d: level=%d, expected %d", lateSlotCount, actual, expected)
 		}
@@ -40,7 +41,7 @@ func TestDelayDoublesUpToTheLimit(t *testing.T) {
 		timeout, expected         time.Duration
 	}{
 		{0, 0, timeout, timeout}, {0, 2, timeout, 4 * timeout}, {8, 1, timeout, 8 * timeout},
-		{16, 1000, timeout, backoff.MaxDelay}, {16, 1, time.Minute, time.Minute},
+		{16, 1000, timeout, timeconst.MaxRetryDelay}, {16, 1, time.Minute, time.Minute},
 	} {
 		if actual := buildBackoff(backoff.SlotLate, test.lateSlotCount).GetDelay(test.timeout, test.retryCount); actual != test.expected {
 			t.Errorf("%+v: delay=%v", test, actual)

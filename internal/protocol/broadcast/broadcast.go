@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -68,7 +69,7 @@ func (b *Broadcast) StartSlot() {
 	layout := b.schedule.GetLayout(slot)
 	dueAt := slot.GetStart() + layout.Timing.GetPullOffset(layout.GetPosition(b.ctx.ID))
 	if previous := b.decisions.GetPredecessor(slot); layout.Timing.HasSlack && b.decisions.HasSteadyOutput(slot, previous.Value.Output.Kilowatts) {
-		dueAt += layout.Timing.Hop + 2*overlay.SkewAllowance
+		dueAt += layout.Timing.Hop + 2*timeconst.SkewAllowance
 	}
 	// A long value lengthens the votes as much as the broadcast, and the next one is probably as long.
 	if previous := b.decisions.FindDecided(b.decisions.NewestDecided); previous != nil && previous.Value.Output.Encoded != "" {
@@ -107,7 +108,7 @@ func BuildDecide(entry *decisions.Entry) *wire.Decide {
 func GetExtraDelay(slotSchedule *schedule.Schedule, entry *decisions.Entry) time.Duration {
 	slot, extraBytes := entry.GetSlot(), 0
 	if entry.Value.Output.Encoded != "" {
-		extraBytes = wire.MinDatagramBytes + wire.MeasureBody(slot, BuildDecide(entry)) - overlay.TypicalPayloadBytes
+		extraBytes = wire.MinDatagramBytes + wire.MeasureBody(slot, BuildDecide(entry)) - model.TypicalPayloadBytes
 	}
 	if previous := slotSchedule.Decisions.GetDecidedRoster(slot - 1); previous != nil && entry.Roster != nil && previous.ID != entry.Roster.ID {
 		extraBytes += wire.MeasureBody(slot, decisions.DescribeRoster(entry.Roster, previous))

@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/lease"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -16,8 +17,8 @@ import (
 // Each decided slot has one verdict: the newest certificate, or that there is none. So a
 // controller that lacks it has lost a datagram, and need not guess whether a certificate exists.
 
-// Totals beyond usualTotalBytes may lengthen the broadcast of a verdict by maxTotalsDelay.
-const usualTotalBytes, maxTotalsDelay = 20, 20 * time.Millisecond
+// Totals beyond usualTotalBytes may lengthen the broadcast of a verdict by timeconst.MaxTotalsDelay.
+const usualTotalBytes = 20
 
 // awaitVerdict schedules the head's verdict, and the repair of the controller's own.
 func (b *Broadcast) awaitVerdict(entry *decisions.Entry, layout *overlay.Layout, state *slotState) {
@@ -126,7 +127,7 @@ func (b *Broadcast) issueVerdict(slot model.Slot, state *slotState) {
 
 // LimitTotals drops the last totals of a verdict whose lists of uncounted controllers would delay its broadcast.
 func LimitTotals(timing *overlay.Timing, verdict *wire.Verdict) {
-	for len(verdict.Totals) > 0 && timing.GetSpreadDelay(wire.MeasureBody(verdict.Slot, &wire.Verdict{Slot: verdict.Slot, Totals: verdict.Totals})-usualTotalBytes) > maxTotalsDelay {
+	for len(verdict.Totals) > 0 && timing.GetSpreadDelay(wire.MeasureBody(verdict.Slot, &wire.Verdict{Slot: verdict.Slot, Totals: verdict.Totals})-usualTotalBytes) > timeconst.MaxTotalsDelay {
 		verdict.Totals = verdict.Totals[:len(verdict.Totals)-1]
 	}
 }
@@ -170,7 +171,7 @@ func (b *Broadcast) sendToChildren(layout *overlay.Layout, sender int, verdict *
 func (b *Broadcast) getVerdictSendTime(layout *overlay.Layout, sender *overlay.Position, slot model.Slot) time.Duration {
 	burstTime := time.Duration(len(sender.Children)) * layout.Timing.Core.SerializationDelay
 	offerAt := model.GetSlot(b.ctx.Now+burstTime-sender.OfferDeadline).GetStart() + sender.OfferDeadline
-	sendAt := offerAt + burstTime + overlay.SkewAllowance
+	sendAt := offerAt + burstTime + timeconst.SkewAllowance
 	// A head's verdict must also have left the tree before the next decision enters it.
 	delaysDecision := sender.IsHead() && sendAt%model.SlotDuration+layout.Timing.VerdictSpread > layout.Timing.Announce
 	if entry := b.decisions.FindDecided(slot); delaysDecision || len(sender.Children) == 0 || entry == nil || sendAt > layout.Timing.GetVerdictEnd(entry.GetDueSlot()) {

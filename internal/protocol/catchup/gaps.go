@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -18,9 +19,6 @@ const (
 	maxGaps = 64
 	// scanSlots is how much history one step reads in search of a missing slot.
 	scanSlots = 4096
-	// A gap is fetched in every slot at first, and one slot less often after each attemptsPerBackoff failures.
-	attemptsPerBackoff = 16
-	maxBackoffSlots    = 64
 	// minOpenAttempts is how often peers are asked for a gap before it counts as open.
 	minOpenAttempts = 2
 	// maxPrunedAttempts is how often peers are asked for slots that some controller has pruned. Recovery never closes those.
@@ -149,7 +147,7 @@ func (c *CatchUp) HandleTimer(step.Timer) {
 			}
 			if c.ctx.Send(peer, budget.CatchUp, &wire.Fetch{Last: g.Last, Count: g.GetFetchCount()}) {
 				g.attempts++
-				g.retryAt = c.ctx.Slot + 1 + model.Slot(min(g.attempts/attemptsPerBackoff, maxBackoffSlots))
+				g.retryAt = c.ctx.Slot + 1 + model.Slot(min(g.attempts/timeconst.FetchAttemptsPerStep, timeconst.MaxFetchPeriod))
 			}
 			return
 		}

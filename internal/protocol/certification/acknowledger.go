@@ -14,6 +14,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -23,8 +24,6 @@ const (
 	maxEarlyAcks = 64
 	// maxLostLeaves is how many silent leaves of one parent loss explains. More are probably late.
 	maxLostLeaves = 2
-	// absentSlots is how long a controller has been without marks when it counts as returning.
-	absentSlots = 3
 )
 
 // A controller can collect as a relay and as a head. The timers' kinds are 2*role and 2*role+1.
@@ -204,7 +203,7 @@ func (a *Acknowledger) startCollector(entry *decisions.Entry, role, index int, o
 // IsReturning reports whether the controller is back after an absence for which no round waits.
 func (a *Acknowledger) IsReturning(entry *decisions.Entry) bool {
 	slot := entry.GetSlot()
-	return a.decisions.GetDecidedRoster(slot-1) == nil && slot-a.marker.NewestAnchor > absentSlots && (entry.Roster == nil || !entry.Roster.Lists(a.ctx.ID))
+	return a.decisions.GetDecidedRoster(slot-1) == nil && slot-a.marker.NewestAnchor > timeconst.ReturningSlots && (entry.Roster == nil || !entry.Roster.Lists(a.ctx.ID))
 }
 
 func (a *Acknowledger) buildOwnStatement(entry *decisions.Entry) (statement knowledge.Statement) {

@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
@@ -226,7 +227,7 @@ func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) 
 	core := round.layout.Timing.Core
 	sendTime += max(0, c.schedule.GetOwnPath().GetHop(core)-round.layout.Timing.Hop+time.Duration(len(round.layout.Heads))*(c.schedule.GetOwnPath().SerializationDelay-core.SerializationDelay))
 	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueSlot(), &round.layout.Timing}
-	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+overlay.SkewAllowance/2 {
+	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+timeconst.SkewAllowance/2 {
 		return target, true
 	}
 	target.slot, target.dueSlot = target.slot+1, target.dueSlot+1
@@ -291,7 +292,7 @@ func (c *Certifier) tryCertify(round *certifierSlot) {
 	certificate, ok := c.buildCertificate(round, &statement, target)
 	if !ok {
 		if slot == anchor.GetSlot() {
-			c.SetTimer(timerCertify, slot, target.getEnd()+overlay.SkewAllowance)
+			c.SetTimer(timerCertify, slot, target.getEnd()+timeconst.SkewAllowance)
 		}
 		return
 	}

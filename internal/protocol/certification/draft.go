@@ -7,8 +7,8 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -33,7 +33,7 @@ type drafting struct {
 func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) {
 	timing := &round.layout.Timing
 	// A contradicting draft takes a second hop, and both must precede the earliest proposal.
-	offset := timing.GetDraftEnd() - 2*timing.Hop - overlay.SkewAllowance
+	offset := timing.GetDraftEnd() - 2*timing.Hop - timeconst.SkewAllowance
 	round.target = max(round.anchor.GetSlot(), model.GetSlot(max(earliest, c.ctx.Now)-offset)) + 1
 	// On a narrow link, the answers to the polls of the parent and of the certifiers queue behind each other.
 	// A link that has just become slower answers after the verdict's end.

@@ -7,13 +7,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // A parent repeats the decision to a leaf whose acknowledgement is overdue. That repairs the loss of
 // either datagram, and shows that a leaf that stays silent has been so since this moment.
-
-// pollBatchTime is short enough for the answer to meet the parent's AckTimeout.
-const pollBatchTime = 2500 * time.Microsecond
 
 // listUnpolled returns the silent leaves that were not polled yet: those that are overdue at now, and when the next one is.
 func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (overdue []int, nextDue time.Duration) {
@@ -34,9 +32,9 @@ func (c *collector) listUnpolled(layout *overlay.Layout, now time.Duration) (ove
 
 func (a *Acknowledger) schedulePoll(entry *decisions.Entry, role int, source *collector) {
 	layout := a.schedule.GetLayout(entry.GetSlot())
-	// One timer serves the leaves that are due within pollBatchTime.
+	// One timer serves the leaves that are due within timeconst.PollBatchTime.
 	if _, nextDue := source.listUnpolled(layout, 0); nextDue != model.Never {
-		a.SetTimer(getPollTimer(role), entry.GetSlot(), max(nextDue, a.ctx.Now+pollBatchTime))
+		a.SetTimer(getPollTimer(role), entry.GetSlot(), max(nextDue, a.ctx.Now+timeconst.PollBatchTime))
 	}
 }
 

@@ -7,14 +7,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // A round waits for a missing controller until its timeout: the time by which its acknowledgement arrives even after a
 // pause of model.ToleratedPause. The next rounds inherit the timeout, and later ones find the controller unlisted.
-
-// expiryBatchTime is how far apart the timeouts can be that expire together. A few late polls must not delay the report of a mass failure.
-const expiryBatchTime = model.SlotDuration / 4
 
 // isRecentlyListed reports whether the roster of slot or the one before can list id. A controller that was only just unlisted can still be within a tolerated pause.
 func (c *Certifier) isRecentlyListed(slot model.Slot, id model.NodeID) bool {
@@ -77,7 +75,7 @@ func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt ti
 		earliest = min(earliest, round.getTimeout(index))
 	}
 	for _, index := range awaited {
-		if timeout := round.getTimeout(index); timeout != model.Never && timeout <= max(earliest+expiryBatchTime, c.ctx.Now) {
+		if timeout := round.getTimeout(index); timeout != model.Never && timeout <= max(earliest+timeconst.ExpiryBatchTime, c.ctx.Now) {
 			silent, expiresAt = append(silent, index), max(expiresAt, timeout)
 		}
 	}

@@ -4,10 +4,9 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -17,16 +16,10 @@ import (
 const timerProbe step.TimerKind = 0
 
 const (
-	// probeTimeout is the longest round trip of a probe, including the time for which it is held.
-	probeTimeout = 3 * time.Second
-	// maxSearchDelay bounds the backoff of probes that get no answer, so that service resumes within 2 s of the end of an outage.
-	maxSearchDelay = 2 * model.SlotDuration
 	// probesPerBackoff unanswered probes count as one retry, because nearly half of the acceptors may be down.
 	probesPerBackoff = 8
 	// implausibleTimestampLimit is the implausibleTimestampCount that starts checks.
 	implausibleTimestampLimit = 3
-	// The periods of a dependent's checks, in slots. Those of an acceptor are shorter by the factor minCheckPeriod.
-	minCheckPeriod, maxCheckPeriod model.Slot = 4, 32
 )
 
 type attempts struct {
@@ -125,7 +118,7 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 	}
 	if s.repliedAt > s.attemptedAt {
 		// The acceptor is up, and holds the probe until its read is complete.
-		return maxSearchDelay + s.getRoundTrip()
+		return timeconst.MaxProbeDelay + s.getRoundTrip()
 	}
 	// Only unlisted controllers can be searching too. Without a recent roster, all may have restarted.
 	searcherCount := s.schedule.Topology.Cluster.CountMembers()
@@ -133,7 +126,7 @@ func (s *Synchronizer) getSearchDelay() time.Duration {
 		searcherCount = len(members.Unlisted)
 	}
 	serviceTime := s.getServiceTime(searcherCount)
-	return max(serviceTime/2+s.ctx.DrawDuration(serviceTime), min(s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.unansweredCount/probesPerBackoff), maxSearchDelay))
+	return max(serviceTime/2+s.ctx.DrawDuration(serviceTime), min(s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.unansweredCount/probesPerBackoff), timeconst.MaxProbeDelay))
 }
 
 // isRenewalDue reports whether a controller that is not searching should attempt to get a better frame.
@@ -153,7 +146,7 @@ func (s *Synchronizer) isRenewalDue() bool {
 	isHalfway := elapsed >= s.frame.GetVerifiedUntil(now, s.bound)-now.Monotonic
 	// A frame from a link that has recovered since is wider than the schedule allows for, so it ends every lease too early.
 	isTooWide := !s.frame.Verifies(now, s.agreedBound)
-	return isHalfway || (delay < backoff.MaxDelay || isTooWide) && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
+	return isHalfway || (delay < timeconst.MaxRetryDelay || isTooWide) && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
 }
 
 // finishAttempt records an attempt that has ended with a frame.
@@ -165,15 +158,15 @@ func (s *Synchronizer) finishAttempt() {
 
 // isCheckDue reports whether a probe should test the own oscillator, or ask an acceptor why nothing is decided.
 func (s *Synchronizer) isCheckDue() bool {
-	period := maxCheckPeriod
+	period := timeconst.MaxClockCheckPeriod
 	if s.isCheckPending {
 		// A longer delay has the same symptom, so the period doubles as it lasts. Other factors would move the controller's turn.
-		period = min(period, minCheckPeriod<<bits.Len(uint(s.implausibleTimestampCount)/uint(maxCheckPeriod)))
+		period = min(period, timeconst.MinClockCheckPeriod<<bits.Len(uint(s.implausibleTimestampCount)/uint(timeconst.MaxClockCheckPeriod)))
 	}
 	if s.isAcceptor {
-		period /= minCheckPeriod
+		period /= timeconst.MinClockCheckPeriod
 	}
-	return (s.isCheckPending || s.schedule.IsStalled() || s.ctx.Backoff.GetLevel() == backoff.MaxLevel) && s.isOwnTurn(period)
+	return (s.isCheckPending || s.schedule.IsStalled() || s.ctx.Backoff.GetLevel() == timeconst.MaxBackoffLevel) && s.isOwnTurn(period)
 }
 
 // ObserveTimestamp starts checks when decisions keep arriving before they were sent, or long after.
@@ -181,10 +174,10 @@ func (s *Synchronizer) isCheckDue() bool {
 func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
 	age, hop := s.frame.EstimateTime(s.ctx.Instant)-sentAt, s.getRoundTrip()/2+s.schedule.GetLayout(s.ctx.Slot).GetLastHop(s.ctx.ID)
 	// The roster can state a delay that has ended, and a narrow frame shows that.
-	limit := s.frame.GetWidth() + 2*overlay.ClockTolerance
+	limit := s.frame.GetWidth() + 2*timeconst.ClockTolerance
 	s.implausibleTimestampCount++
 	// Neither a delay nor a wide frame explains a timestamp from the future, so a single one starts a check.
-	isFromFuture := s.frame.Measured && sentAt > s.ctx.Now+overlay.ClockTolerance+overlay.SkewAllowance
+	isFromFuture := s.frame.Measured && sentAt > s.ctx.Now+timeconst.ClockTolerance+timeconst.SkewAllowance
 	if !s.frame.Measured || !isFromFuture && -age < min(s.bound/3, limit/2) && age < min(hop+s.bound/3, limit) {
 		// A sender whose oscillator has the same fault must not reset the count.
 		s.implausibleTimestampCount /= 2

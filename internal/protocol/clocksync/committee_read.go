@@ -7,7 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -50,7 +50,7 @@ func (s *Synchronizer) isProbeDue(target *member, since time.Duration) bool {
 	}
 	timeout := memberTimeoutRoundTrips * s.getRoundTrip()
 	if target.isSilent() {
-		timeout = max(timeout, min(s.ctx.Backoff.GetDelay(model.SlotDuration, target.unansweredCount-1), maxSearchDelay))
+		timeout = max(timeout, min(s.ctx.Backoff.GetDelay(model.SlotDuration, target.unansweredCount-1), timeconst.MaxProbeDelay))
 	}
 	return target.probedAt == 0 || s.ctx.Instant.Monotonic >= target.probedAt+timeout
 }
@@ -96,7 +96,7 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 			s.read.members[index].unansweredCount = 0
 		}
 		if probe.IsWaitingForDisks {
-			s.reportedDiskWaitUntil = s.ctx.Instant.Monotonic + diskWaitValidity
+			s.reportedDiskWaitUntil = s.ctx.Instant.Monotonic + timeconst.DiskWaitValidity
 		}
 		own := s.takeOwnSample()
 		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Horizon: own.horizon, Origin: own.origin, Seal: s.log.GetSeal()})
@@ -104,7 +104,7 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 }
 
 // getProbeInterval returns the time between the probes of a read. Probes that queue on the link widen the frame
-// and delay votes, so the interval doubles after each read whose frame did not suffice, while a read fits into half of probeTimeout.
+// and delay votes, so the interval doubles after each read whose frame did not suffice, while a read fits into half of timeconst.ProbeTimeout.
 func (s *Synchronizer) getProbeInterval() time.Duration {
 	timing := s.schedule.GetTiming()
 	interval := max(timing.Hop/5, 4*timing.Core.SerializationDelay, 4*s.schedule.GetOwnPath().SerializationDelay)
@@ -113,7 +113,7 @@ func (s *Synchronizer) getProbeInterval() time.Duration {
 	if s.log.Guard.HasFloor() && s.IsVerifiedAt(s.ctx.Instant) && !s.schedule.IsStalled() {
 		stretched = max(stretched, model.SlotDuration/time.Duration(max(1, s.schedule.GetSpareBudget(s.ctx.ID))))
 	}
-	return max(interval, min(stretched, probeTimeout/time.Duration(2*len(s.term.Committee))))
+	return max(interval, min(stretched, timeconst.ProbeTimeout/time.Duration(2*len(s.term.Committee))))
 }
 
 // probeCommittee sends the next probe to a member that has not answered since the oldest waiter arrived.
@@ -123,7 +123,7 @@ func (s *Synchronizer) probeCommittee() {
 	}
 	// A renewal can wait until a duty of either end is over.
 	canWait := len(s.read.waiters) == 1 && s.isOwnWaiter(s.read.waiters[0]) && s.log.Guard.HasFloor() && s.IsVerifiedAt(s.ctx.Instant) &&
-		s.ctx.Instant.Monotonic-s.read.waiters[0].arrivedAt < probeTimeout/3
+		s.ctx.Instant.Monotonic-s.read.waiters[0].arrivedAt < timeconst.ProbeTimeout/3
 	if canWait && s.schedule.IsBusyRoot(s.ctx.ID) {
 		return
 	}
@@ -182,7 +182,7 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 		read.members[index].hasWrongClock, s.WrongClocks = true, append(s.WrongClocks, from)
 	}
 	// The answer to a check shows that one of the two clocks is wrong, and only a read shows which.
-	if answer.sentAt == s.probedAt && answer.hasClock && !answer.interval.Widen(overlay.ClockTolerance).Contains(s.ctx.Now-now.Monotonic) {
+	if answer.sentAt == s.probedAt && answer.hasClock && !answer.interval.Widen(timeconst.ClockTolerance).Contains(s.ctx.Now-now.Monotonic) {
 		s.startOwnRead()
 	}
 	s.continueRead(s.getProbeInterval())
@@ -191,15 +191,15 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 // recordConflict fences the controller once so many members have refuted its wall clock that no majority agrees with
 // it. Under reordering that happens long before a frame does, which needs fast answers from a majority in one read.
 func (s *Synchronizer) recordConflict(source *member) {
-	now, reading := s.ctx.Instant, clock.Frame{Interval: source.interval, Measured: source.hasClock, UpdatedAt: source.sentAt, ExpiresAt: source.sentAt + 2*probeTimeout}
-	if !reading.Refutes(now, overlay.ClockTolerance) || s.hasStepped(now) {
+	now, reading := s.ctx.Instant, clock.Frame{Interval: source.interval, Measured: source.hasClock, UpdatedAt: source.sentAt, ExpiresAt: source.sentAt + 2*timeconst.ProbeTimeout}
+	if !reading.Refutes(now, timeconst.ClockTolerance) || s.hasStepped(now) {
 		return
 	}
 	source.conflict = reading
 	s.implausibleTimestampCount, s.isCheckPending = implausibleTimestampLimit, true
 	agreeingCount := 0
 	for index := range s.read.members {
-		if conflict := &s.read.members[index].conflict; !conflict.IsCurrent(now) || !conflict.Refutes(now, overlay.ClockTolerance) {
+		if conflict := &s.read.members[index].conflict; !conflict.IsCurrent(now) || !conflict.Refutes(now, timeconst.ClockTolerance) {
 			agreeingCount++
 		}
 	}

@@ -5,17 +5,11 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // An acceptor whose disk is not current sees in its reads whether the cluster waits for disks.
 // Its probes tell the other acceptors, and their replies tell the remaining controllers.
-
-const (
-	// diskReadPeriod is the time between the reads of such an acceptor, once it has a floor.
-	diskReadPeriod = probeTimeout
-	// diskWaitValidity is for how long one observation of the wait holds. It outlasts two reads.
-	diskWaitValidity = 4 * probeTimeout
-)
 
 // observeDisks takes the answers so far of the acceptor's own read, which began at the monotonic time since.
 func (s *Synchronizer) observeDisks(tally *consensus.DiskTally, since time.Duration) {
@@ -27,12 +21,12 @@ func (s *Synchronizer) observeDisks(tally *consensus.DiskTally, since time.Durat
 	case s.log.IsHorizonReadComplete(quorums, tally) || tally.HasCurrentMajority(quorums):
 		s.EndDiskWait()
 	case answerCount == quorums.CommitteeSize || answerCount >= quorums.Majority && monotonic-since >= model.SlotDuration:
-		s.observedDiskWaitUntil = monotonic + diskWaitValidity
+		s.observedDiskWaitUntil = monotonic + timeconst.DiskWaitValidity
 	}
 }
 
 func (s *Synchronizer) isDiskReadDue() bool {
-	return s.isAcceptor && s.log.GetDiskStatus().State != model.DiskCurrent && s.schedule.IsStalled() && s.ctx.Instant.Monotonic-s.attemptedAt >= diskReadPeriod
+	return s.isAcceptor && s.log.GetDiskStatus().State != model.DiskCurrent && s.schedule.IsStalled() && s.ctx.Instant.Monotonic-s.attemptedAt >= timeconst.ProbeTimeout
 }
 
 func (s *Synchronizer) hasObservedDiskWait() bool {

@@ -5,11 +5,8 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
-
-// maxTimestampCorrection limits how far timestamps widen the lease frame, and so what a peer's wrong clock or a queue can cost.
-const maxTimestampCorrection = 40 * time.Millisecond
 
 // timestampWindow holds a sender's clock minus the monotonic time of arrival, for the fastest datagram of each of the last two slots that had any.
 type timestampWindow struct {
@@ -45,11 +42,11 @@ func (s *Synchronizer) UpdateLeaseFrame() {
 	now := s.ctx.Instant
 	if s.leaseFrame = s.frame; s.frame.Measured && !s.frame.Refutes(now, model.SlotDuration) {
 		offset := now.Wall - now.Monotonic
-		s.leaseFrame.Interval = clock.Interval{Low: min(s.frame.Low, offset+overlay.SkewAllowance/2), High: max(s.frame.High, offset-overlay.SkewAllowance/2)}
+		s.leaseFrame.Interval = clock.Interval{Low: min(s.frame.Low, offset+timeconst.SkewAllowance/2), High: max(s.frame.High, offset-timeconst.SkewAllowance/2)}
 	}
 	if s.timestamps.slot != 0 {
 		fastest := max(s.timestamps.current, s.timestamps.previous)
-		s.leaseFrame.High = max(s.leaseFrame.High, min(fastest, s.frame.High+maxTimestampCorrection))
-		s.leaseFrame.Low = min(s.leaseFrame.Low, max(fastest+s.frame.GetWidth(), s.frame.Low-maxTimestampCorrection))
+		s.leaseFrame.High = max(s.leaseFrame.High, min(fastest, s.frame.High+timeconst.MaxTimestampCorrection))
+		s.leaseFrame.Low = min(s.leaseFrame.Low, max(fastest+s.frame.GetWidth(), s.frame.Low-timeconst.MaxTimestampCorrection))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -60,7 +61,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 		return
 	}
 	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
-	if sentAt < max(monotonic-probeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.term.IsAcceptor(from) || !s.ObserveConfigurationID(from, reply.Configuration) {
+	if sentAt < max(monotonic-timeconst.ProbeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.term.IsAcceptor(from) || !s.ObserveConfigurationID(from, reply.Configuration) {
 		return
 	}
 	s.log.RestoreSeal(reply.Seal)

@@ -9,8 +9,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
@@ -94,7 +94,7 @@ func (s *Synchronizer) getAgreedBounds() (bound, targetBound time.Duration) {
 	if bound = topology.GetClockBound(slot, members, s.ctx.ID); !s.isAcceptor || len(topology.Committee) == topology.Cluster.CountMembers() {
 		return bound, bound
 	}
-	return bound, bound - topology.GetTree(slot, members).Timing.Hop - overlay.SkewAllowance
+	return bound, bound - topology.GetTree(slot, members).Timing.Hop - timeconst.SkewAllowance
 }
 
 // GetFrame returns the frame, which the synchronizer updates in place.
@@ -139,7 +139,7 @@ func (s *Synchronizer) HasRecentReply() bool {
 // GetProtocolTime returns the wall clock, or the committee's time if the wall clock is proven
 // wrong. So a controller with a bad clock is fenced, but still learns, relays and votes on schedule.
 func (s *Synchronizer) GetProtocolTime(now model.Instant) time.Duration {
-	if s.frame.Refutes(now, overlay.ClockTolerance) {
+	if s.frame.Refutes(now, timeconst.ClockTolerance) {
 		return s.frame.EstimateTime(now)
 	}
 	return now.Wall

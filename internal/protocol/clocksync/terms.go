@@ -3,14 +3,12 @@ package clocksync
 import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // Probes state the term whose committee they read, and their tags do not bind it. So they are how a controller learns that it has missed a
 // change of the committee. No acceptor answers for a term that it has left, so no horizon read completes in a term after the next one has begun.
-
-// termQueryPeriod limits the probes for failed tags, which can also stem from a wrong key.
-const termQueryPeriod = 4
 
 // AdoptCurrentTerm must follow each change of the log's terms. A frame from the previous committee lasts until its renewal.
 func (s *Synchronizer) AdoptCurrentTerm() {
@@ -42,7 +40,7 @@ func (s *Synchronizer) answerOtherTerm(from model.NodeID, probe *wire.Probe) {
 
 // QueryTerm compares terms with a peer whose datagram has failed the tag.
 func (s *Synchronizer) QueryTerm(peer model.NodeID) {
-	if (s.ctx.Slot >= s.termQuerySlot+termQueryPeriod || s.ctx.Slot < s.termQuerySlot) && peer != s.ctx.ID && s.term.Cluster.IsMember(peer) {
+	if (s.ctx.Slot >= s.termQuerySlot+timeconst.MinClockCheckPeriod || s.ctx.Slot < s.termQuerySlot) && peer != s.ctx.ID && s.term.Cluster.IsMember(peer) {
 		s.termQuerySlot = s.ctx.Slot
 		s.ctx.Send(peer, budget.Probe, &wire.Probe{Term: s.term.ID, IsTermQuery: true})
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // correctionFrameCount is how many frames in a row must be centered on a stepped clock before the step counts as a
@@ -15,7 +15,7 @@ const correctionFrameCount = 8
 
 // verifier judges the wall clock. The clock is verified while both hold:
 //   - it lies within bound of the whole frame, which proves an upper limit of its error;
-//   - it lies within overlay.ClockTolerance of expected, so neither a step nor a frame has shown an error.
+//   - it lies within timeconst.ClockTolerance of expected, so neither a step nor a frame has shown an error.
 //
 // Slow or reordered replies widen a frame. That can only fail the first condition, and does not change the second.
 type verifier struct {
@@ -30,12 +30,12 @@ type verifier struct {
 
 // hasStepped reports whether the wall clock is away from where the monotonic clock and the earlier frames put it.
 func (v *verifier) hasStepped(now model.Instant) bool {
-	return v.expected.Refutes(now, overlay.ClockTolerance)
+	return v.expected.Refutes(now, timeconst.ClockTolerance)
 }
 
 // getVerifiedUntil returns the monotonic time until which frame verifies the wall clock within bound.
 func (v *verifier) getVerifiedUntil(frame *clock.Frame, now model.Instant, bound time.Duration) time.Duration {
-	if v.hasStepped(now) || frame.Refutes(now, overlay.ClockTolerance) {
+	if v.hasStepped(now) || frame.Refutes(now, timeconst.ClockTolerance) {
 		return math.MinInt64
 	}
 	return frame.GetVerifiedUntil(now, bound)
@@ -53,7 +53,7 @@ func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, ta
 	}
 	isObsolete := !v.expected.Measured || excludesMiddle(frame, &v.expected) || isCorrected
 	// A step within the tolerance leaves expected as it is, so that several such steps add up.
-	switch isRefuted := frame.Refutes(now, overlay.ClockTolerance); {
+	switch isRefuted := frame.Refutes(now, timeconst.ClockTolerance); {
 	case isRefuted && (isObsolete || !hasStepped):
 		v.expected = *frame
 	case !isRefuted && (isObsolete || !v.expected.Refutes(now, 0)):
@@ -64,13 +64,13 @@ func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, ta
 // expectWallClock makes the wall clock at now the reference for later steps.
 func (v *verifier) expectWallClock(now model.Instant) {
 	offset := now.Wall - now.Monotonic
-	v.expected = clock.Frame{Interval: clock.Interval{Low: offset, High: offset}.Widen(overlay.SkewAllowance), Measured: true, UpdatedAt: now.Monotonic}
+	v.expected = clock.Frame{Interval: clock.Interval{Low: offset, High: offset}.Widen(timeconst.SkewAllowance), Measured: true, UpdatedAt: now.Monotonic}
 }
 
 // isBetterFrame reports whether frame should replace the current one. A slow round trip never ends a verification.
 func (v *verifier) isBetterFrame(frame *clock.Frame, now model.Instant, bound, targetBound time.Duration) bool {
 	current := &v.frame
-	switch refutes, wasRefuted := frame.Refutes(now, overlay.ClockTolerance), current.Refutes(now, overlay.ClockTolerance); {
+	switch refutes, wasRefuted := frame.Refutes(now, timeconst.ClockTolerance), current.Refutes(now, timeconst.ClockTolerance); {
 	case !current.IsCurrent(now) || refutes && !wasRefuted:
 		return true
 	case wasRefuted:
@@ -84,10 +84,10 @@ func (v *verifier) isBetterFrame(frame *clock.Frame, now model.Instant, bound, t
 
 // isExpiring reports whether frame can expire before another attempt has renewed it.
 func isExpiring(frame *clock.Frame, now model.Instant) bool {
-	return frame.ExpiresAt-now.Monotonic < 2*probeTimeout
+	return frame.ExpiresAt-now.Monotonic < 2*timeconst.ProbeTimeout
 }
 
 // excludesMiddle reports whether frame shows that the best estimate of other is wrong.
 func excludesMiddle(frame, other *clock.Frame) bool {
-	return !frame.Widen(overlay.SkewAllowance).Contains(other.GetMiddle())
+	return !frame.Widen(timeconst.SkewAllowance).Contains(other.GetMiddle())
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -70,7 +70,7 @@ func (s *Synchronizer) serveWaiters() {
 	waiters := read.waiters
 	read.waiters = nil
 	remaining := slices.DeleteFunc(waiters, func(w waiter) bool {
-		if s.ctx.Instant.Monotonic-w.arrivedAt >= probeTimeout {
+		if s.ctx.Instant.Monotonic-w.arrivedAt >= timeconst.ProbeTimeout {
 			return true
 		}
 		if s.isOwnWaiter(w) {
@@ -91,10 +91,10 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
 	// More answers can narrow the frame, until each member has had the time to answer.
 	monotonic, memberCount := s.ctx.Instant.Monotonic, len(s.read.members)
-	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), probeTimeout/2) + maxSearchDelay
+	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), timeconst.ProbeTimeout/2) + timeconst.MaxProbeDelay
 	// A wide frame can verify a clock that some of its members refute. Only the other answers show whether a majority does.
 	offset := s.ctx.Instant.Wall - monotonic
-	agreeing := slices.DeleteFunc(intervals, func(answer clock.Interval) bool { return !answer.Widen(overlay.ClockTolerance).Contains(offset) })
+	agreeing := slices.DeleteFunc(intervals, func(answer clock.Interval) bool { return !answer.Widen(timeconst.ClockTolerance).Contains(offset) })
 	isFinal := s.isSufficient(&result.frame) && len(agreeing) >= s.term.Quorums.Majority || count == memberCount || monotonic-w.arrivedAt > timeout
 	if isFinal || s.isSearching() {
 		s.adoptReading(&result)

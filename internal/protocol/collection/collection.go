@@ -152,7 +152,7 @@ func (c *Collection) getSerializationTime(offer *wire.Offer) time.Duration {
 
 // getIdleTime returns the pause that shows an empty ingress queue. Queued datagrams arrive back to back, so it is the time of the longest likely one.
 func (c *Collection) getIdleTime(slot model.Slot, layout *overlay.Layout) time.Duration {
-	voteBytes := overlay.TypicalPayloadBytes + len(c.decisions.GetPredecessor(slot).Value.Output.Encoded)
+	voteBytes := model.TypicalPayloadBytes + len(c.decisions.GetPredecessor(slot).Value.Output.Encoded)
 	return c.schedule.GetOwnPath().GetSerializationTime(max(layout.Timing.MaxOfferBytes, voteBytes) + datagramMarginBytes)
 }
 

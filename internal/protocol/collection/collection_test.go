@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/requests"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -98,7 +99,7 @@ func TestRelayForwardsAtItsDeadlineAndThenAFewRaisesUpToTheHighest(t *testing.T)
 	for _, kilowatts := range []uint32{50, 200, 150, 300, 400, 500, 600, 700, 800, 900} {
 		f.receiveOffer(199, kilowatts, wire.ToRelay)
 	}
-	if raises := f.takeOffers(f.Now + 2*overlay.SkewAllowance + f.layout.Timing.Hop).Messages; len(raises) < 2 || len(raises) > 5 || raises[0].Content.GetHighest().Kilowatts != 200 || raises[len(raises)-1].Content.GetHighest().Kilowatts != 900 {
+	if raises := f.takeOffers(f.Now + 2*timeconst.SkewAllowance + f.layout.Timing.Hop).Messages; len(raises) < 2 || len(raises) > 5 || raises[0].Content.GetHighest().Kilowatts != 200 || raises[len(raises)-1].Content.GetHighest().Kilowatts != 900 {
 		t.Errorf("offers=%+v, expected at most five, from 200 kW to 900 kW", raises)
 	}
 }

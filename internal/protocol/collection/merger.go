@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -13,13 +14,6 @@ import (
 // A site without a proposal sends nothing, so a position cannot tell a silent child from one whose offer is queued.
 // It therefore sends its final offer only once its deadline has passed, its ingress is idle, and no child has announced a further offer.
 // If that is later than its parent expects, an empty, provisional offer announces the final one. See journal/final-offers.md.
-
-const (
-	// maxHostDelay bounds the scheduling delay that a head presumes: 15 ms at a leaf and at its relay, as measured with 100 controllers per host.
-	maxHostDelay = 30 * time.Millisecond
-	// hostDelayPerSender is how long a head waits after an offer, for each sender so far. The 50 senders of a full group give 6 ms, a shared host's usual delay.
-	hostDelayPerSender = 120 * time.Microsecond
-)
 
 // stage is how far the collection of a subtree has advanced.
 type stage uint8
@@ -87,12 +81,12 @@ func (m *merger) getCloseOffset(layout *overlay.Layout, position *overlay.Positi
 		if !slices.ContainsFunc(position.Children, func(child int) bool { return !layout.Positions[child].IsLeaf() }) {
 			relayDelay = 0
 		}
-		offset += max(overlay.SkewAllowance+max(relayDelay, m.queueTime/3), min(m.queueTime, maxHostDelay))
-		offset = max(offset, m.lastOfferAt+time.Duration(len(m.senderStages))*hostDelayPerSender)
+		offset += max(timeconst.SkewAllowance+max(relayDelay, m.queueTime/3), min(m.queueTime, timeconst.MaxHostDelay))
+		offset = max(offset, m.lastOfferAt+time.Duration(len(m.senderStages))*timeconst.HostDelayPerSender)
 	}
 	for _, index := range position.Children {
 		if child := &layout.Positions[index]; !child.IsLeaf() && m.senderStages[layout.GetOccupant(index)] == stageProvisional {
-			offset = max(offset, child.OfferLimit+child.Hop+overlay.SkewAllowance)
+			offset = max(offset, child.OfferLimit+child.Hop+timeconst.SkewAllowance)
 		}
 	}
 	return offset
@@ -105,16 +99,16 @@ func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position
 	}
 	if m.finalCount > 0 {
 		// Nobody waits for a raise, so only further offers delay it. The interval doubles, so that a position sends few and yet drops none.
-		return next, max(min(min(m.lastOfferAt, receivedAt)+idleTime, position.OfferLimit), m.sentAt+overlay.SkewAllowance*(1<<(m.finalCount-1)-1))
+		return next, max(min(min(m.lastOfferAt, receivedAt)+idleTime, position.OfferLimit), m.sentAt+timeconst.SkewAllowance*(1<<(m.finalCount-1)-1))
 	}
 	if next == stageComplete {
 		return next, now
 	}
 	// A backup offer leaves its site second, so it can arrive one datagram after the deadline.
 	relayDelay := 2 * idleTime
-	expectedAt := position.OfferDeadline + relayDelay + overlay.SkewAllowance/2
+	expectedAt := position.OfferDeadline + relayDelay + timeconst.SkewAllowance/2
 	if position.IsHead() {
-		expectedAt = max(layout.Timing.Collect-layout.Timing.Hop-overlay.SkewAllowance, position.OfferDeadline+overlay.SkewAllowance)
+		expectedAt = max(layout.Timing.Collect-layout.Timing.Hop-timeconst.SkewAllowance, position.OfferDeadline+timeconst.SkewAllowance)
 	}
 	dueAt = min(max(receivedAt+idleTime, m.getCloseOffset(layout, position, relayDelay)), position.OfferLimit)
 	if m.sentStage == stageSilent && dueAt > max(expectedAt, now) {

@@ -62,7 +62,7 @@ func TestHeadDoesNotMistakeAQueueOfLongVotesForAnIdleIngress(t *testing.T) {
 	decide := componenttest.NewDecide(next-1, 500, f.Topology.Initial)
 	decide.Value.Output.Encoded = strings.Repeat("x", 200)
 	f.Learn(decide)
-	voteTime := f.layout.Timing.Core.GetSerializationTime(overlay.TypicalPayloadBytes + len(decide.Value.Output.Encoded))
+	voteTime := f.layout.Timing.Core.GetSerializationTime(model.TypicalPayloadBytes + len(decide.Value.Output.Encoded))
 	for offset := time.Duration(0); offset < f.layout.Timing.Collect-f.layout.Timing.Hop; offset += voteTime {
 		if offers := f.takeOffers(next.GetStart() + offset).Messages; len(offers) > 0 && !offers[0].IsProvisional {
 			t.Fatalf("offers=%+v at %v, expected no final one", offers, offset)

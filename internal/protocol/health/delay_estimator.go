@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // toleratedExcess is the lateness that the schedule's margin covers, less the resolution of a timestamp.
-const toleratedExcess = overlay.SkewAllowance - wire.TimestampUnit
+const toleratedExcess = timeconst.SkewAllowance - wire.TimestampUnit
 
 // delaySample is a one-way delay between the controller and a peer. It shows the slower of the two links.
 type delaySample struct {
@@ -74,8 +73,8 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 		run.totalExcess += sample.delay - sample.ownLimit
 	}
 	// A single peer, such as a leaf's parent, has many peers itself, and would have reported its own link by now.
-	isOwnLink := run.peerChanges > 1 || model.GetSlot(sample.arrivedAt-run.firstRoundTripAt) >= schedule.EvidenceSlots
-	if shortest, isSlower = run.shortest, isOwnLink && run.totalExcess >= schedule.MinTotalLateness; isSlower {
+	isOwnLink := run.peerChanges > 1 || model.GetSlot(sample.arrivedAt-run.firstRoundTripAt) >= timeconst.ReactionSlots
+	if shortest, isSlower = run.shortest, isOwnLink && run.totalExcess >= timeconst.MinTotalLateness; isSlower {
 		*e = delayEstimator{latest: shortest}
 	}
 	return shortest, isSlower
@@ -83,12 +82,12 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 
 // isAsDeclared reports whether the last round trips need no slowdown at all.
 func (e *delayEstimator) isAsDeclared() bool {
-	return e.declaredCount >= schedule.MinRecoveredRoundTrips
+	return e.declaredCount >= timeconst.MinRecoveredRoundTrips
 }
 
 // finishSlot returns the mean delay of a window of slots, if that is complete.
 func (e *delayEstimator) finishSlot() (mean time.Duration, isComplete bool) {
-	if e.windowSlots++; min(e.windowSlots, e.sampleCount) < 2*schedule.EvidenceSlots {
+	if e.windowSlots++; min(e.windowSlots, e.sampleCount) < 2*timeconst.ReactionSlots {
 		return 0, false
 	}
 	mean = e.sum / time.Duration(e.sampleCount)

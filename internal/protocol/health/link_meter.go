@@ -5,12 +5,12 @@ import (
 	"maps"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -97,7 +97,7 @@ func (m *LinkMeter) AdoptRoster(members *roster.Roster) {
 	} else if agreed.Delay < m.agreed.Delay {
 		measured.Delay = max(agreed.Delay, min(measured.Delay, m.quantizeDelay(m.delay.latest)))
 	}
-	isRateStale := m.ctx.Slot-m.rate.confirmedSlot > schedule.EvidenceSlots
+	isRateStale := m.ctx.Slot-m.rate.confirmedSlot > timeconst.ReactionSlots
 	if agreed.Serialization > m.agreed.Serialization || agreed.Serialization < m.agreed.Serialization && isRateStale {
 		measured.Serialization = agreed.Serialization
 	}
@@ -108,11 +108,11 @@ func (m *LinkMeter) AdoptRoster(members *roster.Roster) {
 // StartSlot ends the measurements of the last slot.
 func (m *LinkMeter) StartSlot() {
 	// The limit keeps a single pause from hiding a slow link.
-	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*overlay.SkewAllowance) - m.hostDelay) / schedule.EvidenceSlots
+	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*timeconst.SkewAllowance) - m.hostDelay) / timeconst.ReactionSlots
 	m.peakSocketWait /= 2
 	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
 		age := m.ctx.Slot - max(peer.sentSlot, peer.receivedSlot)
-		return age < 0 || age > schedule.EvidenceSlots
+		return age < 0 || age > timeconst.ReactionSlots
 	})
 	if mean, isComplete := m.delay.finishSlot(); isComplete {
 		if next := (roster.Slowdown{Delay: m.quantizeDelay(mean - 2*m.hostDelay), Serialization: m.measured.Serialization}); m.measured.Exceeds(next) || next.Exceeds(m.measured) {
@@ -122,7 +122,7 @@ func (m *LinkMeter) StartSlot() {
 	members, _ := m.schedule.Decisions.GetNewestRoster()
 	switch {
 	case m.ctx.Backoff.GetLevel() > 0 || m.schedule.IsStalled():
-	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%schedule.RateCheckPeriod == 0:
+	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%timeconst.ConditionPeriod == 0:
 		m.SetTimer(timerRateCheck, 0, m.schedule.DrawQuietTime())
 	case !members.Lists(m.ctx.ID):
 		m.SetTimer(timerDelayCheck, 0, m.schedule.DrawQuietTime())
@@ -146,7 +146,7 @@ func (m *LinkMeter) HandleTimer(timer step.Timer) {
 func (m *LinkMeter) Stamp(bundle *step.Bundle) {
 	bundle.QueueTime = max(0, m.egressFreeAt-m.ctx.Instant.Monotonic)
 	peer := m.peers[bundle.To]
-	if peer.isEchoed && m.ctx.Slot-peer.receivedSlot <= schedule.EvidenceSlots {
+	if peer.isEchoed && m.ctx.Slot-peer.receivedSlot <= timeconst.ReactionSlots {
 		bundle.AppendEcho(&wire.Echo{Delay: peer.delay})
 	}
 	peer.sentSlot = m.ctx.Slot
@@ -175,7 +175,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	members, _ := m.schedule.Decisions.GetNewestRoster()
 	own, sender := topology.GetPath(m.ctx.ID, m.measured), topology.GetPath(received.Sender, members.GetSlowdown(received.Sender))
 	arrivedAt, transit := m.ctx.Instant.Monotonic-socketWait, m.ctx.Now-socketWait-received.SentAt
-	if transit.Abs() > backoff.MaxDelay {
+	if transit.Abs() > timeconst.MaxRetryDelay {
 		// Only a probe to or from a wrong clock has such a timestamp.
 		return
 	}
@@ -211,7 +211,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 		sample.pathLimit = sample.ownLimit
 	}
 	// A peer that was sent a datagram and echoes nothing has found that one on time. If this controller is unlisted, it may not have arrived.
-	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < schedule.EvidenceSlots && delay <= sample.declaredLimit
+	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < timeconst.ReactionSlots && delay <= sample.declaredLimit
 	if isQueued && mean > sample.ownLimit {
 		return
 	}
@@ -228,7 +228,7 @@ func (m *LinkMeter) quantizeDelay(delay time.Duration) uint8 {
 	if delay <= link.Delay+link.Jitter {
 		return 0
 	}
-	return roster.Quantize(min(delay*5/4-link.Delay-link.Jitter, schedule.MaxExtraDelay), roster.DelayUnit)
+	return roster.Quantize(min(delay*5/4-link.Delay-link.Jitter, timeconst.MaxExtraDelay), roster.DelayUnit)
 }
 
 // observeGap passes the time since the last datagram to the rate estimator, and reports whether this one has waited behind that.

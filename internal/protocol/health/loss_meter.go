@@ -6,12 +6,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
 const (
-	// lossMemorySlots is the time constant of the score of lost decisions: the span in which the service target allows one miss.
-	lossMemorySlots = model.SlotsPerAllowedMiss
 	// minLossyScore is six times the mean score of the reference link.
 	minLossyScore = 6
 	// minSilenceSpread is in how many rounds, and from how many peers, a relay must miss a datagram to blame its own link.
@@ -52,7 +51,7 @@ func NewLossMeter(ctx *step.Context, slotSchedule *schedule.Schedule) *LossMeter
 func (m *LossMeter) IsLossy() bool { return m.isLossy }
 
 // GetLossPercent returns the share of the recent decisions that were lost on the last hop.
-func (m *LossMeter) GetLossPercent() float64 { return 100 * m.score / lossMemorySlots }
+func (m *LossMeter) GetLossPercent() float64 { return 100 * m.score / model.SlotsPerAllowedMiss }
 
 // ObserveSender records a decision of an active anchor that was no poll, or an acknowledgement.
 func (m *LossMeter) ObserveSender(from model.NodeID, anchor model.Slot) {
@@ -63,12 +62,12 @@ func (m *LossMeter) ObserveSender(from model.NodeID, anchor model.Slot) {
 
 // StartSlot updates the result.
 func (m *LossMeter) StartSlot() {
-	threshold := max(minLossyScore, 3*lossMemorySlots*max(m.schedule.GetOwnPath().LossPercent, m.schedule.GetTiming().Core.LossPercent)/100)
-	m.score *= 1 - 1.0/lossMemorySlots
+	threshold := max(minLossyScore, 3*model.SlotsPerAllowedMiss*max(m.schedule.GetOwnPath().LossPercent, m.schedule.GetTiming().Core.LossPercent)/100)
+	m.score *= 1 - 1.0/model.SlotsPerAllowedMiss
 	dueSlot := m.ctx.Slot - m.schedule.Decisions.GetActionDelay()
 	m.expireSilences(dueSlot)
 	// Losses delay the marks too, so a slot can get its mark after later ones.
-	for slot := dueSlot - schedule.EvidenceSlots; slot <= dueSlot; slot++ {
+	for slot := dueSlot - timeconst.ReactionSlots; slot <= dueSlot; slot++ {
 		entry := m.schedule.Decisions.FindDecided(slot)
 		if entry != nil && entry.Roster != nil && entry.Level > 0 && m.schedule.IsActive(slot) && !m.slots.Get(slot).isObserved {
 			if m.slots.Get(slot).isObserved = true; m.observeMarkedSlot(entry) && m.isLossyRelay(slot) {
@@ -84,7 +83,7 @@ func (m *LossMeter) StartSlot() {
 func (m *LossMeter) expireSilences(dueSlot model.Slot) {
 	members, _ := m.schedule.Decisions.GetNewestRoster()
 	m.silences = slices.DeleteFunc(m.silences, func(old silence) bool {
-		isExplained, isExpired := !members.IsPreferred(old.peer), old.anchor < dueSlot-2*schedule.EvidenceSlots || old.anchor > m.ctx.Slot
+		isExplained, isExpired := !members.IsPreferred(old.peer), old.anchor < dueSlot-2*timeconst.ReactionSlots || old.anchor > m.ctx.Slot
 		if isExpired && !isExplained && old.isParent {
 			m.score++
 		}

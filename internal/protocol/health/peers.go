@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -27,10 +28,6 @@ const (
 const (
 	// ProblemRetention is how long a problem stays in the status, and the least time between two events about a peer.
 	ProblemRetention = time.Minute
-	// absentSlots is how long a controller is unlisted before that is a problem.
-	absentSlots = 4
-	// rotationLeadSlots is the span before a rotation over which controllers build the next tree.
-	rotationLeadSlots = 32
 )
 
 const timerReport step.TimerKind = 0
@@ -78,7 +75,7 @@ func (p *Peers) emitProblem(peer model.NodeID, reason string) {
 
 // StartSlot keeps the log entries, which every controller writes, out of the decision's part of the slot.
 func (p *Peers) StartSlot() {
-	if (p.ctx.Slot+model.Slot(p.ctx.ID))%absentSlots == 0 {
+	if (p.ctx.Slot+model.Slot(p.ctx.ID))%timeconst.ReactionSlots == 0 {
 		p.SetTimer(timerReport, 0, p.schedule.DrawQuietTime())
 	}
 }
@@ -102,15 +99,15 @@ func describeCondition(condition roster.Condition) string {
 
 // HandleTimer emits one event when a controller fails authentication, becomes absent, or reports a condition.
 func (p *Peers) HandleTimer(step.Timer) {
-	for _, id := range roster.NewSet(p.listRejected(p.ctx.Instant.Monotonic - absentSlots*model.SlotDuration)) {
+	for _, id := range roster.NewSet(p.listRejected(p.ctx.Instant.Monotonic - timeconst.ReactionSlots*model.SlotDuration)) {
 		p.Report(id, ProblemAuthentication)
 	}
 	newest, newestSlot := p.decisions.GetNewestRoster()
 	// Building a tree takes a millisecond, which the first slot of a rotation cannot spare.
-	if next := p.ctx.Slot + 2*absentSlots + model.Slot(p.ctx.ID%rotationLeadSlots); next/overlay.RotationSlots > p.ctx.Slot/overlay.RotationSlots {
+	if next := p.ctx.Slot + 2*timeconst.ReactionSlots + model.Slot(p.ctx.ID%timeconst.RotationLeadSlots); next/overlay.RotationSlots > p.ctx.Slot/overlay.RotationSlots {
 		p.schedule.Topology.GetTree(next, newest)
 	}
-	earlier := p.decisions.GetDecidedRoster(newestSlot - absentSlots)
+	earlier := p.decisions.GetDecidedRoster(newestSlot - timeconst.ReactionSlots)
 	if earlier == nil {
 		return
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -97,13 +97,13 @@ func (l *Lease) Renew() {
 		if granting == nil || !granting.IsTimely || !l.decisions.MatchesSchedule(granting.Roster) {
 			continue
 		}
-		end := frame.GetEarliestAt(getLeaseEnd(l.decisions, granting) - overlay.SkewAllowance)
+		end := frame.GetEarliestAt(getLeaseEnd(l.decisions, granting) - timeconst.SkewAllowance)
 		if end <= max(l.monotonicEnd+time.Millisecond, l.ctx.Instant.Monotonic) {
 			return
 		}
 		start := model.Never
 		for first := granting; first != nil && start > l.ctx.Instant.Monotonic; first = l.findListing(first.GetSlot() - 1) {
-			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration+overlay.SkewAllowance))
+			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration+timeconst.SkewAllowance))
 		}
 		if start <= l.ctx.Instant.Monotonic {
 			l.monotonicEnd, l.grantingSlot = end, slot

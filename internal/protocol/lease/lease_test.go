@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -65,7 +66,7 @@ type span struct{ start, end time.Duration }
 
 // isNear reports whether s comes within the skew allowance of other, which can be empty.
 func (s span) isNear(other span) bool {
-	return other.start < other.end && s.start < other.end+overlay.SkewAllowance && s.end+overlay.SkewAllowance > other.start
+	return other.start < other.end && s.start < other.end+timeconst.SkewAllowance && s.end+timeconst.SkewAllowance > other.start
 }
 
 // listLeases renews at each slot boundary and timer, and returns what each renewal grants. The
@@ -187,7 +188,7 @@ func TestLeaseTimesOnTheReferenceLink(t *testing.T) {
 	_, slots := decisionMasks{}.newTable()
 	leases := decisionMasks{}.listLeases(frames[0], firstSlot-1)
 	for name, test := range map[string]struct{ actual, expected time.Duration }{
-		"lease end":                        {leases[len(leases)-1].end, 2*model.SlotDuration - margin - overlay.SkewAllowance},
+		"lease end":                        {leases[len(leases)-1].end, 2*model.SlotDuration - margin - timeconst.SkewAllowance},
 		"expiry":                           {GetExpiry(slots.Load(anchor)), 3 * model.SlotDuration},
 		"no exclusion":                     {getNotBefore(decisionMasks{unknown: previousBit}), 0},
 		"new exclusion":                    {getNotBefore(decisionMasks{unlisted: anchorBit}, holderID), model.SlotDuration - margin},

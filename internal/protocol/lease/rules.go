@@ -13,7 +13,7 @@
 // A run starts after the controller's own start, so no certificate holds an acknowledgement of an earlier process either.
 // All these times are the committee's. Each controller errs on the safe side by the uncertainty of its own
 // clock frame, so a slow link needs no agreed error bound. A holder also allows for the committee's clocks moving by
-// overlay.SkewAllowance between two frames.
+// timeconst.SkewAllowance between two frames.
 package lease
 
 import (

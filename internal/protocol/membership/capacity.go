@@ -10,8 +10,8 @@ import (
 const (
 	minAcceptorBudget            = 24
 	minAcceptorRateKbitPerSecond = 64
-	// coordinatorBudgetMargin is what a coordinator needs per slot beyond one datagram for each acceptor of a majority.
-	coordinatorBudgetMargin = 14
+	// CoordinatorBudgetMargin is what a coordinator or a head needs per slot beyond one datagram for each acceptor of a majority.
+	CoordinatorBudgetMargin = 14
 	capacityNote            = "; a budget counts only as far as rate_kbit_s carries it, with overhead_bytes"
 	// minCoordinatorCount is the smallest set over which the coordinators rotate.
 	minCoordinatorCount = 8
@@ -25,7 +25,7 @@ func canCarryAcceptor(link model.Link) bool {
 func CheckCapacity(cluster *model.Cluster) error {
 	size := cluster.CountMembers()
 	quorums := consensus.NewQuorums(size, cluster.MaxFaults)
-	coordinatorBudget := quorums.Majority + coordinatorBudgetMargin
+	coordinatorBudget := quorums.Majority + CoordinatorBudgetMargin
 	var acceptorCount, coordinatorCount int
 	for _, id := range cluster.ListMembers() {
 		link := cluster.GetLink(id)

@@ -11,8 +11,9 @@ import (
 const (
 	// ReplicaGroupSize is the number of controllers that store a site's requests, the site included.
 	ReplicaGroupSize = 4
-	// minReplicaCapacity is the link capacity, in datagrams per slot, from which a controller stores the requests of other sites.
-	minReplicaCapacity = 32
+	// NarrowCapacity is the link capacity, in datagrams per slot, below which a link is narrow, and stores no requests of other sites.
+	// It is about what an acceptor receives in a slot in which each item is requested once from all who may send it.
+	NarrowCapacity = 32
 	// maxSitesPerCarrier bounds the ratio of all controllers to those that store the requests of other sites.
 	maxSitesPerCarrier = 8
 )
@@ -55,14 +56,14 @@ func rotateLeft(ids []model.NodeID, count int) []model.NodeID {
 	return slices.Concat(ids[count:], ids[:count])
 }
 
-// listCarriers returns the controllers with minReplicaCapacity. If they are too few, or in too few zones, the next best links qualify too.
+// listCarriers returns the controllers with NarrowCapacity. If they are too few, or in too few zones, the next best links qualify too.
 func listCarriers(cluster *model.Cluster) []model.NodeID {
 	members, allZones := cluster.ListMembers(), map[int]bool{}
 	for _, id := range members {
 		allZones[cluster.Zones[id]] = true
 	}
 	size, zoneCount := len(members), len(allZones)
-	for capacity := minReplicaCapacity; ; capacity-- {
+	for capacity := NarrowCapacity; ; capacity-- {
 		var carriers []model.NodeID
 		zones := map[int]bool{}
 		for _, id := range members {

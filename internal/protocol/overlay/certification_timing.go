@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 const (
@@ -99,7 +100,7 @@ func (b *builder) deriveActionDelay() {
 		timing.VerdictSpread, timing.VerdictTail = max(timing.VerdictSpread, arrival), max(timing.VerdictTail, arrival+timing.GetVerdictRepair(position))
 		// On a long link, requests that leave before the verdict exists bring copies one hop after the peers have it.
 		if position.AckCopies > 0 {
-			minTail = max(minTail, arrival, timing.Spread*9/8+position.Hop*5/4+hostAllowance)
+			minTail = max(minTail, arrival, timing.Spread*9/8+position.Hop*5/4+timeconst.HostAllowance)
 			longRoundTrip, longLinkLossPercent = max(longRoundTrip, 2*position.Hop), longLinkLossPercent+b.getPathAt(index).LossPercent
 		} else {
 			minTail = max(minTail, arrival+timing.GetVerdictRepair(position))
@@ -112,7 +113,7 @@ func (b *builder) deriveActionDelay() {
 		}
 		leaseTime = max(leaseTime, timing.GetPullOffset(position)+repairTime+uncertainty)
 	}
-	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + SkewAllowance
+	timing.CertificateHop = timing.Hop + b.core.getBurst(len(b.Heads)-1)*9/8 + timeconst.SkewAllowance
 	maxOverlap := max(0, timing.VerdictTail-minTail)
 	// A verdict has no fixed phase within the slot, so it waits for half of another broadcast on average.
 	timing.VerdictTail += timing.CertificateHop + timing.getHostJitter() + timing.getQueueAllowance()/2
@@ -136,7 +137,7 @@ func (t *Timing) GetPullOffset(position *Position) time.Duration {
 	return max(t.Announce+max(position.Arrival, t.Spread)+t.getHostJitter()+t.getQueueAllowance(), position.pullFloor)
 }
 
-// getHostJitter returns what minHop adds to the two hops of a broadcast. On very fast links, a clock offset would otherwise make every controller pull.
+// getHostJitter returns what timeconst.MinHop adds to the two hops of a broadcast. On very fast links, a clock offset would otherwise make every controller pull.
 func (t *Timing) getHostJitter() time.Duration { return 2 * (t.Hop - t.Core.GetLatency(t.Core)) }
 
 // getQueueAllowance returns how long a broadcast can wait behind one other on links that are too slow for
@@ -150,7 +151,7 @@ func (t *Timing) getQueueAllowance() time.Duration {
 
 // GetVerdictRepair returns how long before a slot is due the occupant of position asks its peers for the verdict.
 func (t *Timing) GetVerdictRepair(position *Position) time.Duration {
-	return time.Duration(t.VerdictAttempts)*2*position.Hop + position.Hop/4 + hostAllowance
+	return time.Duration(t.VerdictAttempts)*2*position.Hop + position.Hop/4 + timeconst.HostAllowance
 }
 
 // GetVerdictEnd returns the last time at which a certifier can contribute to the verdict of a slot that is due at dueSlot.
@@ -160,5 +161,5 @@ func (t *Timing) GetVerdictEnd(dueSlot model.Slot) time.Duration {
 
 // GetSecondVerdictEnd is GetVerdictEnd for a second verdict, whose copy replaces one attempt of the repair.
 func (t *Timing) GetSecondVerdictEnd(dueSlot model.Slot) time.Duration {
-	return t.GetVerdictEnd(dueSlot) + max(0, t.RoundTrip-t.getQueueAllowance()) + hostAllowance
+	return t.GetVerdictEnd(dueSlot) + max(0, t.RoundTrip-t.getQueueAllowance()) + timeconst.HostAllowance
 }

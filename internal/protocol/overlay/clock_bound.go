@@ -5,13 +5,11 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
-
-// ClockTolerance is the offset from the committee's time that never fences a controller on its scheduled link.
-const ClockTolerance = verificationAllowance
 
 // GetClockBound returns how far from the committee's time the clock of id may be in slot. It depends only
 // on the configuration and the agreed roster: on the link of id, and on that of the slowest acceptor of a quorum.
 func (t *Topology) GetClockBound(slot model.Slot, members *roster.Roster, id model.NodeID) time.Duration {
-	return t.GetPath(id, members.GetSlowdown(id)).getUncertainty(t.GetTree(slot, members).Timing.voter) + ClockTolerance
+	return t.GetPath(id, members.GetSlowdown(id)).getUncertainty(t.GetTree(slot, members).Timing.voter) + timeconst.ClockTolerance
 }

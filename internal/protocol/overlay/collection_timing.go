@@ -4,13 +4,10 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 const (
-	// maxLeadFreeCollect is how long the collection may take to spare slow leaves a cut-off of their own.
-	maxLeadFreeCollect = 38 * time.Millisecond
-	// maxLead keeps the cut-off of a slow leaf within the slot before.
-	maxLead = model.SlotDuration * 9 / 10
 	// offerEntryBytes is what one standing request adds to an offer.
 	offerEntryBytes = 9
 )
@@ -32,21 +29,21 @@ func (b *builder) deriveCollection() {
 	// A head addresses the coordinators one after another, and they receive from all heads at once.
 	lastHop := b.core.GetLatency(b.core) + b.core.getBurst(b.PreparedSetSize/2+len(b.Heads)) - b.core.Jitter/2
 	typicalCollect := b.deriveOfferDeadlines(timing.Hop) + lastHop
-	if spare := maxLeadFreeCollect - typicalCollect; spare > 0 {
+	if spare := timeconst.MaxLeadFreeCollect - typicalCollect; spare > 0 {
 		typicalCollect = b.deriveOfferDeadlines(timing.Hop+spare) + lastHop
 	}
-	timing.Collect = max(typicalCollect+SkewAllowance+b.core.Jitter/2, timing.RoundTrip)
+	timing.Collect = max(typicalCollect+timeconst.SkewAllowance+b.core.Jitter/2, timing.RoundTrip)
 	timing.Announce = typicalCollect + timing.VoteTime
 }
 
 // deriveCollectionLimits sets the rest of CollectionTiming, which depends on the broadcast.
 func (b *builder) deriveCollectionLimits() {
 	timing := &b.Timing
-	timing.MaxOfferBytes = TypicalPayloadBytes + offerEntryBytes*b.Cluster.GetConfirmationCount()
+	timing.MaxOfferBytes = model.TypicalPayloadBytes + offerEntryBytes*b.Cluster.GetConfirmationCount()
 	// The two heads' clocks, deadlines and egress queues differ.
-	timing.OfferTimeout = max(2*SkewAllowance, timing.Hop/2+b.core.getBurst(otherRoleDatagrams-1)) + b.core.queueDelay + timing.getQueueAllowance()
+	timing.OfferTimeout = max(2*timeconst.SkewAllowance, timing.Hop/2+b.core.getBurst(timeconst.QueuedDatagrams-1)) + b.core.queueDelay + timing.getQueueAllowance()
 	lastBurst := time.Duration(b.PreparedSetSize/2+len(b.Heads)) * b.core.GetSerializationTime(timing.MaxOfferBytes)
-	timing.CollectLimit = max(b.deriveOfferLimits()+SkewAllowance+lastBurst, timing.Collect) + timing.Hop
+	timing.CollectLimit = max(b.deriveOfferLimits()+timeconst.SkewAllowance+lastBurst, timing.Collect) + timing.Hop
 }
 
 // extendCollection raises CollectLimit to the latest offset from which round 1 can end in its window. Other traffic can share a head's ingress.
@@ -64,7 +61,7 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 		position.OfferDeadline, position.Lead = 0, 0
 		if position.IsSlow && position.Hop > hopLimit {
 			// The offer can queue behind the leaf's acknowledgement and its copies.
-			position.Lead = min(position.Hop-b.Timing.Hop+path.getBurst(1+maxCopies), maxLead)
+			position.Lead = min(position.Hop-b.Timing.Hop+path.getBurst(1+maxCopies), timeconst.MaxCutOffLead)
 		}
 		for _, childIndex := range position.Children {
 			child, childPath := &b.Positions[childIndex], b.getPathAt(childIndex)
@@ -74,7 +71,7 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 		}
 		if position.IsHead() {
 			queueTime := path.getBurst(len(position.Children))
-			latest = max(latest, position.OfferDeadline+max(SkewAllowance+queueTime/5, queueTime*2/3))
+			latest = max(latest, position.OfferDeadline+max(timeconst.SkewAllowance+queueTime/5, queueTime*2/3))
 		}
 	}
 	return latest
@@ -95,7 +92,7 @@ func (b *builder) deriveOfferLimits() (latest time.Duration) {
 			continue
 		}
 		offerTime := path.GetSerializationTime(b.Timing.MaxOfferBytes)
-		queueEnd := position.OfferDeadline + SkewAllowance + path.getBurst(otherRoleDatagrams+len(position.Children)+backupCounts[index])
+		queueEnd := position.OfferDeadline + timeconst.SkewAllowance + path.getBurst(timeconst.QueuedDatagrams+len(position.Children)+backupCounts[index])
 		var finalArrivals []time.Duration
 		for _, childIndex := range position.Children {
 			if child := &b.Positions[childIndex]; !child.IsLeaf() {

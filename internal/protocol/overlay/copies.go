@@ -3,6 +3,7 @@ package overlay
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -12,13 +13,11 @@ const (
 	// minCopyBudget is the budget that two copies in each direction need.
 	minCopyBudget = 24
 	maxCopies     = 2
-	// narrowCapacity is about what an acceptor's link receives in a slot in which each item is requested once from all who may send it.
-	narrowCapacity = 32
 )
 
 // IsNarrow reports whether redundant repairs would fill the link, and so make the next slot late too.
 func (p Path) IsNarrow() bool {
-	return model.GetCapacity(narrowCapacity, p.SerializationDelay) < narrowCapacity
+	return model.GetCapacity(membership.NarrowCapacity, p.SerializationDelay) < membership.NarrowCapacity
 }
 
 // deriveArrivals sets each position's Hop and Arrival from the send orders, and Timing.Spread.

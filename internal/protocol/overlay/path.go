@@ -6,28 +6,15 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // Allowances for what the links do not describe.
 const (
-	// TypicalPayloadBytes is the UDP payload of the datagrams on the critical path.
-	TypicalPayloadBytes = model.TypicalPayloadBytes
-	// otherRoleDatagrams can share a link with a round: an offer, a decision, an acknowledgement and a verdict.
-	otherRoleDatagrams = 4
 	// minBudget gives every relay a fan-out of 2, whatever its link.
 	minBudget = 10
 	// ampleBudget is twice the load of all roles together in the smallest cluster.
 	ampleBudget = 64
-	// handlingAllowance is the time from a datagram's arrival to the first send that it causes.
-	handlingAllowance = 500 * time.Microsecond
-	// minHop keeps the timeouts of a very fast link above the hosts' own jitter.
-	minHop = 6 * time.Millisecond
-	// hostAllowance covers timer lateness at a scheduled instant, and one fsync.
-	hostAllowance = 2 * time.Millisecond
-	// SkewAllowance is the clock offset between two controllers that costs no round.
-	SkewAllowance = 4 * time.Millisecond
-	// verificationAllowance is the clock offset that never fences a controller on its scheduled link.
-	verificationAllowance = 12 * time.Millisecond
 )
 
 // Path is one end of a datagram's way, as the schedule assumes it.
@@ -48,18 +35,18 @@ type Path struct {
 func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 	link := t.Cluster.GetLink(id)
 	path := Path{
-		SerializationDelay: link.GetSerializationTime(TypicalPayloadBytes) + time.Duration(slowdown.Serialization)*roster.SerializationUnit,
+		SerializationDelay: link.GetSerializationTime(model.TypicalPayloadBytes) + time.Duration(slowdown.Serialization)*roster.SerializationUnit,
 		Delay:              link.Delay + time.Duration(slowdown.Delay)*roster.DelayUnit, Jitter: link.Jitter, LossPercent: link.LossPercent, Budget: link.BudgetPerSlot,
 	}
 	if rate := t.Cluster.TrunkKbitPerSecond; rate > 0 {
-		path.trunkDelay = model.Link{RateKbitPerSecond: rate, OverheadBytes: link.OverheadBytes}.GetSerializationTime(TypicalPayloadBytes)
+		path.trunkDelay = model.Link{RateKbitPerSecond: rate, OverheadBytes: link.OverheadBytes}.GetSerializationTime(model.TypicalPayloadBytes)
 		// The zone's other controllers use the trunk too.
 		path.SerializationDelay = max(path.SerializationDelay, 2*path.trunkDelay)
 	}
 	// About three quarters of the controllers are leaves. If too few of them are idle, each has several roles at once.
 	// The allowances of the timeouts cover a short queue.
 	if len(t.nonAcceptors)*3/4 < minIdleRingSize {
-		path.queueDelay = max(0, otherRoleDatagrams*path.GetSerializationTime(t.getLongPayloadBytes())-SkewAllowance)
+		path.queueDelay = max(0, timeconst.QueuedDatagrams*path.GetSerializationTime(t.getLongPayloadBytes())-timeconst.SkewAllowance)
 	}
 	path.Budget = max(minBudget, model.GetCapacity(path.Budget, path.SerializationDelay))
 	return path
@@ -69,7 +56,7 @@ func (t *Topology) GetPath(id model.NodeID, slowdown roster.Slowdown) Path {
 // keep changing, as they do in an emergency. The value then names each confirming request, and up to as many that they have displaced.
 func (t *Topology) getLongPayloadBytes() int {
 	const floorBytes, requestBytes = 8, 10
-	return TypicalPayloadBytes + floorBytes + requestBytes*min(2*t.Cluster.GetConfirmationCount(), model.MaxConfirmationCount)
+	return model.TypicalPayloadBytes + floorBytes + requestBytes*min(2*t.Cluster.GetConfirmationCount(), model.MaxConfirmationCount)
 }
 
 // HasTightBudget reports whether the link has no room for redundant datagrams, or for the rounds of several slots.
@@ -88,7 +75,7 @@ func (p Path) GetSendLimit(link model.Link) int {
 // GetScheduledLink returns the declared link of id with the rate and delay that slowdown implies.
 func (t *Topology) GetScheduledLink(id model.NodeID, slowdown roster.Slowdown) model.Link {
 	link := t.Cluster.GetLink(id)
-	declared := link.GetSerializationTime(TypicalPayloadBytes)
+	declared := link.GetSerializationTime(model.TypicalPayloadBytes)
 	link.RateKbitPerSecond *= float64(declared+1) / float64(declared+1+time.Duration(slowdown.Serialization)*roster.SerializationUnit)
 	link.Delay += time.Duration(slowdown.Delay) * roster.DelayUnit
 	return link
@@ -96,16 +83,16 @@ func (t *Topology) GetScheduledLink(id model.NodeID, slowdown roster.Slowdown) m
 
 // GetLatency returns the longest time from a send to its handling at other. Of two unequal links, only the faster has further roles.
 func (p Path) GetLatency(other Path) time.Duration {
-	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + p.GetOverhead(other, TypicalPayloadBytes) + min(p.queueDelay, other.queueDelay)
+	return max(p.Delay, other.Delay) + max(p.Jitter, other.Jitter) + p.GetOverhead(other, model.TypicalPayloadBytes) + min(p.queueDelay, other.queueDelay)
 }
 
 // GetOverhead returns the part of a datagram's latency that is not propagation delay.
 func (p Path) GetOverhead(other Path, payloadBytes int) time.Duration {
-	return p.GetSerializationTime(payloadBytes) + other.GetSerializationTime(payloadBytes) + 3*p.trunkDelay + handlingAllowance
+	return p.GetSerializationTime(payloadBytes) + other.GetSerializationTime(payloadBytes) + 3*p.trunkDelay + timeconst.HandlingAllowance
 }
 
 // GetHop is GetLatency for use in a timeout.
-func (p Path) GetHop(other Path) time.Duration { return max(minHop, p.GetLatency(other)) }
+func (p Path) GetHop(other Path) time.Duration { return max(timeconst.MinHop, p.GetLatency(other)) }
 
 // getCost orders paths by their fitness to relay. A tight budget limits a relay as a low rate does.
 func (p Path) getCost() time.Duration {
@@ -125,7 +112,7 @@ func (p Path) getWorst(other Path) Path {
 
 // GetSerializationTime returns the transmission time of a UDP payload. It errs high for one that is larger than typical.
 func (p Path) GetSerializationTime(payloadBytes int) time.Duration {
-	return p.SerializationDelay * time.Duration(payloadBytes+model.HeaderOverheadBytes) / (TypicalPayloadBytes + model.HeaderOverheadBytes)
+	return p.SerializationDelay * time.Duration(payloadBytes+model.HeaderOverheadBytes) / (model.TypicalPayloadBytes + model.HeaderOverheadBytes)
 }
 
 // getBurst returns the time that count datagrams occupy the link.

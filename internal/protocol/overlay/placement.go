@@ -6,22 +6,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 const (
-	minHeadCount, maxHeadCount = 3, 8
-	maxFanOut                  = 48
+	maxHeadCount = 8
+	maxFanOut    = 48
 	// minCoreCount is how many of the best links set the standard for the rotating roles.
 	minCoreCount = 24
 	// minIdleRingSize is the smallest ring that does without acceptors and relays.
 	minIdleRingSize = 48
-	// rootBudgetMargin is what a coordinator or a head needs in a slot besides a datagram for each vote.
-	rootBudgetMargin = 14
-	rotationStride   = 131
-	// relayPenalty is what a new relay must gain over a further child of an existing one. Each relay costs a copy and a role.
-	relayPenalty = time.Millisecond
+	rotationStride  = 131
 )
 
 func (b *builder) getCost(id model.NodeID) time.Duration { return b.paths[id].getCost() }
@@ -79,8 +77,10 @@ func (b *builder) removeSmallBudgets(ids []model.NodeID, budget int) []model.Nod
 
 // findCore sets b.core, and returns the controllers whose links are fit for the rotating roles, best first.
 func (b *builder) findCore(order []model.NodeID) []model.NodeID {
-	capable := slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool { return b.paths[id].Budget < b.Quorums.Majority+rootBudgetMargin })
-	if len(capable) < max(b.PreparedSetSize, minHeadCount) {
+	capable := slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool {
+		return b.paths[id].Budget < b.Quorums.Majority+membership.CoordinatorBudgetMargin
+	})
+	if len(capable) < max(b.PreparedSetSize, consensus.CoordinatorsPerRound) {
 		capable = slices.Clone(order)
 	}
 	capable = b.removeSmallBudgets(capable, minRootBudget)
@@ -122,10 +122,10 @@ func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) 
 	queue := make(senderQueue, 0, len(order)+maxHeadCount)
 	senders := make([]sender, 0, len(order)+maxHeadCount)
 	addSender := func(id model.NodeID, path Path, arrival time.Duration, depth, fanOutLimit int) *sender {
-		latency := max(path.GetLatency(b.core)-path.Jitter/2, minHop/3)
+		latency := max(path.GetLatency(b.core)-path.Jitter/2, timeconst.MinHop/3)
 		senders = append(senders, sender{id: id, gap: path.SerializationDelay, fanOutLimit: min(fanOutLimit, maxFanOut), depth: depth})
 		if grown.depth, grown.duration = max(grown.depth, depth), max(grown.duration, arrival); depth < maxDepth {
-			queue.addSender(arrival+latency+relayPenalty, len(senders)-1)
+			queue.addSender(arrival+latency+timeconst.RelayPenalty, len(senders)-1)
 		}
 		return &senders[len(senders)-1]
 	}
@@ -134,7 +134,7 @@ func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) 
 		acceptorBudget = min(acceptorBudget, b.paths[id].Budget)
 	}
 	// An acceptor votes to the heads one after another.
-	for group := range max(minHeadCount, min(int(math.Round(math.Sqrt(float64(len(order)))/4)), maxHeadCount, acceptorBudget/4)) {
+	for group := range max(consensus.CoordinatorsPerRound, min(int(math.Round(math.Sqrt(float64(len(order)))/4)), maxHeadCount, acceptorBudget/4)) {
 		grown.heads = append(grown.heads, addSender(0, b.core, b.core.getBurst(group), 0, b.getHeadFanOutLimit()))
 	}
 	for _, id := range order {
@@ -143,7 +143,7 @@ func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) 
 		}
 		parent, arrival := &senders[queue[0].getIndex()], queue[0].getDuration()
 		if len(parent.children) == 0 {
-			arrival -= relayPenalty
+			arrival -= timeconst.RelayPenalty
 		}
 		queue.advanceFirst(arrival+parent.gap, len(parent.children)+1 >= parent.fanOutLimit)
 		// A relay receives up to two offers and one acknowledgement per child, besides repairs.
@@ -210,7 +210,9 @@ func (b *builder) chooseRing(order, capable []model.NodeID) {
 	if len(b.ring) < max(minCoreCount, minSize) {
 		take(&b.ring, capable, isAny)
 	}
-	take(&b.reserve, order, func(id model.NodeID) bool { return b.paths[id].Budget >= b.Quorums.Majority+rootBudgetMargin })
+	take(&b.reserve, order, func(id model.NodeID) bool {
+		return b.paths[id].Budget >= b.Quorums.Majority+membership.CoordinatorBudgetMargin
+	})
 }
 
 // placeLeaves gives the earliest sends to the slowest leaves. Among equal links, a leaf goes to a relay of its own zone.

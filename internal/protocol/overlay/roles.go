@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // CertifierCount is the number of controllers that act as the root of an acknowledgement round.
@@ -203,7 +204,7 @@ func (r *Roles) ListDuties(layout *Layout, next *Roles) (duties []model.Duty) {
 		addDuty(id, model.RoleRelay, getSendEnd(layout.Heads[group]))
 	}
 	for index, id := range r.GetAcceptors() {
-		addDuty(id, model.RoleAcceptor, timing.Collect+timing.Hop+timing.Core.getBurst(index)+hostAllowance)
+		addDuty(id, model.RoleAcceptor, timing.Collect+timing.Hop+timing.Core.getBurst(index)+timeconst.HostAllowance)
 	}
 	for _, index := range layout.relays {
 		addDuty(layout.GetOccupant(index), model.RoleRelay, getSendEnd(index))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // Timing holds the schedule of a slot. Offsets count from the slot start.
@@ -80,10 +81,10 @@ func (b *builder) deriveRounds() {
 	timing.HasSlack = pull+3*timing.Hop+timing.RoundTrip <= model.DecisionDeadline
 	timing.FeedsCoordinators = pull+timing.RoundTrip > model.SlotDuration+timing.Collect/2
 	timing.VoteHop, timing.voter = voteHop, b.lastVoter
-	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + hostAllowance + SkewAllowance
+	timing.Reoffer = timing.Hop + b.core.getBurst(2*len(b.Heads)) + timeconst.HostAllowance + timeconst.SkewAllowance
 	// A promise carries the acceptor's previous vote.
-	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + hostAllowance + SkewAllowance
-	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + hostAllowance + timing.SyncTime
+	timing.Gather = voteHop + b.core.getBurst(len(b.Committee))*5/4 + timeconst.HostAllowance + timeconst.SkewAllowance
+	proposeTime := voteHop + b.core.getBurst(timing.GatherFanOut) + timeconst.HostAllowance + timing.SyncTime
 	// Either cycle must fit into a slot: from one proposal to the next, or from the promises to the votes.
 	preparedCycle := timing.Announce - timing.Collect + timing.Hop + b.core.getBurst(2*b.PreparedSetSize)
 	// Both are compared without faults, which need no slower acceptor than the quorum's.
@@ -96,12 +97,12 @@ func (b *builder) deriveRounds() {
 		timing.cycle = 2*(b.core.GetHop(b.voter)-b.core.queueDelay) + b.core.getBurst(b.Quorums.Majority)*5/4
 	}
 	timing.Round = max((timing.Gather+proposeTime)*5/4, model.DecisionDeadline/2)
-	timing.SecondRound = max(pull+timing.RoundTrip+SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.CollectLimit+proposeTime, timing.Round)
+	timing.SecondRound = max(pull+timing.RoundTrip+timeconst.SkewAllowance, max(timing.Collect, timing.Gather)+proposeTime+voteHop, timing.CollectLimit+proposeTime, timing.Round)
 	b.extendCollection(timing.SecondRound - proposeTime)
 }
 
 // GetLeaseMargin returns how long before a boundary a lease ends, so that every controller can be sure of that by the boundary.
-func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + verificationAllowance }
+func (t *Timing) GetLeaseMargin() time.Duration { return t.Uncertainty + timeconst.ClockTolerance }
 
 // GetRoundStart returns the time at which round starts in slot.
 func (t *Timing) GetRoundStart(slot model.Slot, round int) time.Duration {
@@ -121,5 +122,5 @@ func (t *Timing) GetRound(slot model.Slot, unixTime time.Duration) int {
 
 // GetSpreadDelay returns how much later a broadcast ends if each of its datagrams has extraBytes more.
 func (t *Timing) GetSpreadDelay(extraBytes int) time.Duration {
-	return t.Core.getBurst(t.serializations) * time.Duration(extraBytes) / (TypicalPayloadBytes + model.HeaderOverheadBytes)
+	return t.Core.getBurst(t.serializations) * time.Duration(extraBytes) / (model.TypicalPayloadBytes + model.HeaderOverheadBytes)
 }

@@ -2,11 +2,12 @@ package overlay
 
 import (
 	"slices"
-	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // This file plans the votes of the prepared ballot. The coordinators propose to the addressees, and each addressee causes one
@@ -14,12 +15,8 @@ import (
 // bursts at the coordinators and the heads, for one more hop. See journal/wider-slot.md.
 
 const (
-	// maxPairingDelay is how much later a slot may be decided for the datagrams that pairs save.
-	maxPairingDelay = 3 * time.Millisecond
 	// minPairingCommitteeSize leaves three spare pairs.
 	minPairingCommitteeSize = 17
-	// slowSyncAllowance is the time until a majority of slow disks has synced. Their threshold is 20 ms, and SD cards take about 30.
-	slowSyncAllowance = 35 * time.Millisecond
 )
 
 // votePlan is the part of a Tree that concerns the committee.
@@ -52,7 +49,7 @@ func (t *Topology) needsSlowDisks(members *roster.Roster) bool {
 // getMinFanOut returns the fewest acceptors that the coordinators address if all vote alone.
 func (b *builder) getMinFanOut() int {
 	majority := b.Quorums.Majority
-	return min(b.Timing.GatherFanOut, majority+b.getMinSpareReports(), max(majority, b.core.Budget-rootBudgetMargin))
+	return min(b.Timing.GatherFanOut, majority+b.getMinSpareReports(), max(majority, b.core.Budget-membership.CoordinatorBudgetMargin))
 }
 
 func (b *builder) rankAcceptors() {
@@ -73,15 +70,15 @@ func (b *builder) rankAcceptors() {
 func (b *builder) planVotes() {
 	timing, majority := &b.Timing, b.Quorums.Majority
 	// Votes leave while the proposals are still being sent, so the two bursts overlap.
-	timing.VoteTime = 2*b.core.GetLatency(b.voter) - b.voter.Jitter + b.core.getBurst(majority) + hostAllowance
+	timing.VoteTime = 2*b.core.GetLatency(b.voter) - b.voter.Jitter + b.core.getBurst(majority) + timeconst.HostAllowance
 	// The spares cover a failure of two fifths of a quorum at one instant, as far as they leave a head's budget to its subtree.
 	reportCount, spareCount, maxReportCount := majority, majority*2/5, b.core.Budget*3/8
 	partnerHop := b.voter.GetLatency(b.voter) - b.voter.Jitter/2
 	if pairingDelay := partnerHop - b.core.getBurst(majority/2); b.hasSlowDisks {
 		// Slow syncs vary widely, so each further acceptor brings the quorum forward.
-		timing.SyncTime, spareCount, maxReportCount = slowSyncAllowance, len(b.Committee), b.core.Budget/2
+		timing.SyncTime, spareCount, maxReportCount = timeconst.SlowSyncAllowance, len(b.Committee), b.core.Budget/2
 		timing.VoteTime += timing.SyncTime
-	} else if pairingDelay <= maxPairingDelay && len(b.Committee) >= minPairingCommitteeSize {
+	} else if pairingDelay <= timeconst.MaxPairingDelay && len(b.Committee) >= minPairingCommitteeSize {
 		timing.PartnerHop, reportCount = partnerHop, (majority+1)/2
 		timing.VoteTime += pairingDelay
 	}

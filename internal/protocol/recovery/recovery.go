@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
@@ -22,14 +23,8 @@ import (
 const timerRequests step.TimerKind = 0
 
 const (
-	// holdSlots is how long an acceptor that saw an attempt starts none of its own.
-	holdSlots = 6
-	// timeoutSlots is how long an attempt lasts without a reply.
-	timeoutSlots = 16
 	// retentionMarginSlots keeps recovery away from the slots whose votes and decisions are being deleted.
 	retentionMarginSlots = 256
-	// burstDatagrams is how many requests leave at once. A longer queue would delay a vote.
-	burstDatagrams = 5
 	// runHeaderBytes is about the encoded size of a run without its output state.
 	runHeaderBytes = 24
 )
@@ -94,7 +89,7 @@ func (r *Recovery) startAttempt() {
 	}
 	count := chosen.GetFetchCount()
 	r.attempt = consensus.NewRecoveryLeader(r.term.Quorums, r.schedule.Topology.Cluster.CountMembers(), consensus.GetRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
-	r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots
+	r.cursor, r.expiresAt = 0, r.ctx.Slot+timeconst.RecoveryTimeoutSlots
 }
 
 // HandleTimer sends the next burst to those that have not answered the current phase.
@@ -115,7 +110,7 @@ func (r *Recovery) HandleTimer(step.Timer) {
 	path := r.schedule.GetOwnPath()
 	transmitTime := path.GetSerializationTime(max(r.replyBytes, estimateBytes(attempt.Runs)))
 	weight := max(1, int(2*transmitTime*time.Duration(path.Budget)/model.SlotDuration))
-	for sentCount := 0; sentCount < burstDatagrams; r.cursor++ {
+	for sentCount := 0; sentCount < timeconst.RequestBurstDatagrams; r.cursor++ {
 		if r.cursor >= receiverCount {
 			// Those that have not answered are asked again in the next slot.
 			r.cursor = 0
@@ -149,10 +144,10 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 	}
 	// A search for witnesses asks every controller, with a quarter of the leader's budget.
 	searchSlots := model.Slot(5 * r.schedule.Topology.Cluster.GetSize() / r.schedule.Topology.Cluster.GetLink(from).BudgetPerSlot)
-	r.holdUntil, r.heldLast = r.ctx.Slot+holdSlots+searchSlots, first+model.Slot(count)-1
+	r.holdUntil, r.heldLast = r.ctx.Slot+timeconst.RecoveryDeferralSlots+searchSlots, first+model.Slot(count)-1
 	// A vote is dropped once its decision is stored, so the decision is the answer, or that it may have been pruned.
 	if r.catchUp.SendHistory(from, r.heldLast, count) {
-		r.holdUntil = r.ctx.Slot + holdSlots
+		r.holdUntil = r.ctx.Slot + timeconst.RecoveryDeferralSlots
 		return
 	}
 	reply := &wire.RecoverReply{Ballot: request.Ballot}
@@ -189,7 +184,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 		return
 	}
 	if !attempt.IsWitness(from) {
-		r.expiresAt = r.ctx.Slot + timeoutSlots
+		r.expiresAt = r.ctx.Slot + timeconst.RecoveryTimeoutSlots
 	}
 	var runs []wire.DecisionRun
 	isPrepared := false
@@ -211,7 +206,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	if len(runs) > 0 {
 		r.announceBatch(&wire.Batch{Runs: runs})
 	} else if isPrepared {
-		r.cursor, r.expiresAt = 0, r.ctx.Slot+timeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
+		r.cursor, r.expiresAt = 0, r.ctx.Slot+timeconst.RecoveryTimeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
 		r.SetTimer(timerRequests, 0, r.ctx.Now)
 	}
 }
@@ -230,7 +225,7 @@ func (r *Recovery) announceBatch(batch *wire.Batch) {
 // FinishSlot ends an attempt whose range turns out to hold a decided slot.
 func (r *Recovery) FinishSlot(decided model.Slot) {
 	if decided == r.heldLast {
-		r.holdUntil = min(r.holdUntil, r.ctx.Slot+holdSlots)
+		r.holdUntil = min(r.holdUntil, r.ctx.Slot+timeconst.RecoveryDeferralSlots)
 	}
 	if attempt := r.attempt; attempt != nil && decided >= attempt.First && decided < attempt.First+model.Slot(attempt.GetCount()) {
 		r.attempt = nil

@@ -1,10 +1,10 @@
 package requests
 
 import (
-	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -39,7 +39,7 @@ func (r *Replicator) getPeriod() model.Slot {
 	}
 	layout := r.schedule.GetLayout(r.ctx.Slot)
 	overdueSlots := max(0, model.GetSlot(r.ctx.Now-layout.Timing.GetPullOffset(layout.GetPosition(r.ctx.ID)))-r.schedule.Decisions.NewestDecided)
-	return 1 << min(int(overdueSlots)+r.ctx.Backoff.GetLevel(), backoff.MaxLevel)
+	return 1 << min(int(overdueSlots)+r.ctx.Backoff.GetLevel(), timeconst.MaxBackoffLevel)
 }
 
 // observeRoster reports false if no roster is current. An old one must verify no copy, and a stalled cluster needs its links.

@@ -4,14 +4,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-)
-
-// A controller flaps when it is unlisted flapCount times within flapWindowSlots.
-// It then stays unlisted for dampingSlots, the 20 s that the problem report names.
-const (
-	flapCount       = 5
-	flapWindowSlots = 32
-	dampingSlots    = 80
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 type removal struct {
@@ -29,8 +22,8 @@ type FlapTracker struct {
 // Observe records the roster decided in slot, and the one before it. It returns
 // the controllers that have just begun to flap.
 func (f *FlapTracker) Observe(slot model.Slot, previous, current *Roster) (flapping []model.NodeID) {
-	f.removals = slices.DeleteFunc(f.removals, func(entry removal) bool { return entry.slot <= slot-flapWindowSlots })
-	f.damped = slices.DeleteFunc(f.damped, func(entry removal) bool { return entry.slot <= slot-dampingSlots })
+	f.removals = slices.DeleteFunc(f.removals, func(entry removal) bool { return entry.slot <= slot-timeconst.FlapWindowSlots })
+	f.damped = slices.DeleteFunc(f.damped, func(entry removal) bool { return entry.slot <= slot-timeconst.DampingSlots })
 	if previous.ID == current.ID {
 		return nil
 	}
@@ -45,7 +38,7 @@ func (f *FlapTracker) Observe(slot model.Slot, previous, current *Roster) (flapp
 				count++
 			}
 		}
-		if count >= flapCount {
+		if count >= timeconst.FlapCount {
 			f.damped = append(f.damped, removal{id, slot})
 			flapping = append(flapping, id)
 		}

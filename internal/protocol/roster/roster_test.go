@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // convertMask returns the set of the bits of mask.
@@ -138,19 +139,19 @@ func TestMinLookbackCoversEveryEarlierActionDelay(t *testing.T) {
 }
 
 func TestOnlyFrequentRemovalsAreDampedAndOnlyForAWhile(t *testing.T) {
-	for period, shouldDamp := range map[model.Slot]bool{2: true, flapWindowSlots/(flapCount-1) - 1: true, flapWindowSlots / (flapCount - 1): false} {
+	for period, shouldDamp := range map[model.Slot]bool{2: true, timeconst.FlapWindowSlots/(timeconst.FlapCount-1) - 1: true, timeconst.FlapWindowSlots / (timeconst.FlapCount - 1): false} {
 		var tracker FlapTracker
-		listed, unlisted, lastSlot := &Roster{ID: 4}, &Roster{ID: 8, Unlisted: Set{3}}, period*flapCount
+		listed, unlisted, lastSlot := &Roster{ID: 4}, &Roster{ID: 8, Unlisted: Set{3}}, period*timeconst.FlapCount
 		for slot := period; slot <= lastSlot; slot += period {
 			if flapping := tracker.Observe(slot, listed, unlisted); (len(flapping) == 1) != (shouldDamp && slot == lastSlot) {
 				t.Errorf("period=%d slot=%d: flapping=%v", period, slot, flapping)
 			}
 		}
-		if tracker.Observe(lastSlot+dampingSlots-1, unlisted, unlisted); tracker.ListDamped().Contains(3) != shouldDamp {
+		if tracker.Observe(lastSlot+timeconst.DampingSlots-1, unlisted, unlisted); tracker.ListDamped().Contains(3) != shouldDamp {
 			t.Errorf("period=%d: damped=%v, expected damping=%t", period, tracker.ListDamped(), shouldDamp)
 		}
-		if tracker.Observe(lastSlot+dampingSlots, unlisted, unlisted); len(tracker.ListDamped()) > 0 {
-			t.Errorf("period=%d: damped=%v after %d slots, expected none", period, tracker.ListDamped(), dampingSlots)
+		if tracker.Observe(lastSlot+timeconst.DampingSlots, unlisted, unlisted); len(tracker.ListDamped()) > 0 {
+			t.Errorf("period=%d: damped=%v after %d slots, expected none", period, tracker.ListDamped(), timeconst.DampingSlots)
 		}
 	}
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -144,7 +144,7 @@ func (a *Acceptor) HandleHorizon(slot model.Slot) {
 	state, at := a.slots.Find(slot), a.ctx.Now
 	// A coordinator's budget may have room for only one report from each acceptor in a slot.
 	if timing := a.schedule.GetTiming(); 3*len(a.schedule.Topology.Committee) > timing.Core.Budget {
-		at = (a.ctx.Slot + 1).GetStart() + overlay.SkewAllowance
+		at = (a.ctx.Slot + 1).GetStart() + timeconst.SkewAllowance
 	}
 	if state != nil && state.isUnbound && !a.HasTimer(timerPromise, slot) {
 		a.SetTimer(timerPromise, slot, at)
@@ -221,14 +221,14 @@ func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *w
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
 	sendIndex := max(0, slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID))
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())
-	transitTime := hop + time.Duration(sendIndex)*timing.Core.GetSerializationTime(overlay.TypicalPayloadBytes+len(propose.Value.Output.Encoded))
+	transitTime := hop + time.Duration(sendIndex)*timing.Core.GetSerializationTime(model.TypicalPayloadBytes+len(propose.Value.Output.Encoded))
 	// A coordinator waits one more hop for a silent head, whose offer can raise the setpoint.
 	dueAt, arrivedAt := slot.GetStart()+timing.Collect+timing.Hop+raiseTimeout+transitTime, a.ctx.Now
 	// The controller's own proposal has crossed no link, unlike those that the other coordinators send at the same time.
 	if from == a.ctx.ID {
 		arrivedAt += transitTime
 	}
-	state.unmatchedAt = max(state.unmatchedAt, dueAt+max(hop/2, getOfferGrace(timing))+overlay.SkewAllowance,
+	state.unmatchedAt = max(state.unmatchedAt, dueAt+max(hop/2, getOfferGrace(timing))+timeconst.SkewAllowance,
 		arrivedAt+a.ctx.Backoff.StretchRoundTimeout(hop+time.Duration(a.schedule.Topology.PreparedSetSize)*timing.Core.SerializationDelay))
 	// No coordinator proposes before it has the previous decision, which can reach it a broadcast later than this acceptor.
 	previousAt := a.ctx.Now

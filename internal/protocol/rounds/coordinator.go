@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/terms"
@@ -207,7 +208,7 @@ func (c *Coordinator) reproposeValue(slot model.Slot, state *coordinatorSlot) {
 		c.recordTurn(slot, 2, state.lastReport.Index)
 	}
 	receivers := slices.DeleteFunc(state.reproposalQueue, state.HasReported)
-	count := min(len(receivers), burstDatagrams)
+	count := min(len(receivers), timeconst.QueuedDatagrams)
 	propose := &wire.Propose{Slot: slot, Hops: c.decisions.Load(slot).GetNextHops(), Ballot: consensus.PreparedBallot, Value: value, IsReproposal: true}
 	c.ctx.SendToAll(receivers[:count], c.schedule.GetClass(slot), propose)
 	if state.reproposalQueue = receivers[count:]; count < len(receivers) {

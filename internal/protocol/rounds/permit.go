@@ -10,12 +10,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
-
-// burstDatagrams is how many datagrams can queue on a link without a fault: those of the other roles, or one burst of reproposals.
-const burstDatagrams = 4
 
 // participant is what the acceptor and the coordinator both use.
 type participant struct {
@@ -53,12 +51,12 @@ func (p *participant) findPreparedCoordinators(slot model.Slot) []model.NodeID {
 	return nil
 }
 
-// getBurstTime returns how long burstDatagrams that carry value occupy a link.
+// getBurstTime returns how long timeconst.QueuedDatagrams that carry value occupy a link.
 func (p *participant) getBurstTime(value model.Value) time.Duration {
-	return burstDatagrams * p.schedule.GetTiming().Core.GetSerializationTime(model.TypicalPayloadBytes+len(value.Output.Encoded))
+	return timeconst.QueuedDatagrams * p.schedule.GetTiming().Core.GetSerializationTime(model.TypicalPayloadBytes+len(value.Output.Encoded))
 }
 
 // getVoteDelay returns how much later than scheduled a quorum of votes for value can arrive, because of its size.
 func (p *participant) getVoteDelay(value model.Value) time.Duration {
-	return (p.getBurstTime(value) - p.getBurstTime(model.Value{})) * time.Duration(p.schedule.Topology.Quorums.Majority) / burstDatagrams
+	return (p.getBurstTime(value) - p.getBurstTime(model.Value{})) * time.Duration(p.schedule.Topology.Quorums.Majority) / timeconst.QueuedDatagrams
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -80,7 +81,7 @@ func (c *Coordinator) HandleDraft(draft *wire.Draft) {
 }
 
 // raiseTimeout is how long a coordinator waits after an offer that has raised a final one.
-const raiseTimeout = 2 * overlay.SkewAllowance
+const raiseTimeout = 2 * timeconst.SkewAllowance
 
 // getOfferGrace returns how long a coordinator waits after an offer. Offers that arrive
 // back to back come from a queue, which can hold the missing ones too.

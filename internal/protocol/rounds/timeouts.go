@@ -6,8 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
-	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -38,13 +37,13 @@ func (a *Acceptor) StartSlot() {
 // getWaitLimit bounds the lag of slots that wait for each other, and the differences between the acceptors' timeouts that they pass on.
 // Slow links cannot carry a gather beside such a backlog, so there it is skipped as a whole, once none of its slots has had a round.
 func (a *Acceptor) getWaitLimit(slot model.Slot) time.Duration {
-	if slot%schedule.StaleSlots != 0 {
+	if slot%timeconst.StaleSlots != 0 {
 		return model.Never
 	}
 	if !a.ctx.Backoff.StretchesRounds() {
 		return a.schedule.GetRoundEnd(slot, 1)
 	}
-	for earlier := slot - 1; earlier > slot-schedule.StaleSlots; earlier-- {
+	for earlier := slot - 1; earlier > slot-timeconst.StaleSlots; earlier-- {
 		if !a.awaitsFirstReport(earlier) {
 			return model.Never
 		}
@@ -80,7 +79,7 @@ func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round 
 	case !hasPredecessor || !a.schedule.MayGather(slot):
 		return 1, recheckAt
 	case timing.AlwaysGathers && (!isPreviousPending || previous.vote.Accepted != 0):
-		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + overlay.SkewAllowance - model.SlotDuration
+		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + timeconst.SkewAllowance - model.SlotDuration
 		return 1, slot.GetStart() + timing.Collect + max(-timing.Gather, previousVote)
 	case isPreviousPending:
 		dueAt = min(state.waitLimit, recheckAt)
@@ -158,7 +157,7 @@ func (a *Acceptor) enterRound(slot model.Slot, state *acceptorSlot, round int) {
 	state.round, state.isUnbound = round, false
 	// The round takes far longer than the timing says, so it lasts until the next slot that gathers.
 	if a.schedule.IsStalledOnNarrowLinks() {
-		state.timeoutAt = max(state.timeoutAt, (slot + schedule.StaleSlots).GetStart())
+		state.timeoutAt = max(state.timeoutAt, (slot + timeconst.StaleSlots).GetStart())
 	}
 	// After a pause, the reports of the rounds that it has covered are spaced out.
 	a.SetTimer(timerRound, slot, max(state.timeoutAt, a.ctx.Now+timing.Gather))

@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // serverSpareDatagrams is the spare budget from which a controller has room for the background requests of several peers.
@@ -63,12 +64,12 @@ func (s *Schedule) MayGather(slot model.Slot) bool {
 	}
 }
 
-// getStallGatherSlot returns the newest of the slots that gather in a stall, one in StaleSlots. Their phase
+// getStallGatherSlot returns the newest of the slots that gather in a stall, one in timeconst.StaleSlots. Their phase
 // shifts, or a ring whose size is a multiple of that would start at only a few of its members.
 func (s *Schedule) getStallGatherSlot() model.Slot {
-	const phaseSlots = StaleSlots*StaleSlots + 1
+	const phaseSlots = timeconst.StaleSlots*timeconst.StaleSlots + 1
 	offset := s.ctx.Slot % phaseSlots
-	return s.ctx.Slot - offset + min(offset/StaleSlots, StaleSlots-1)*StaleSlots
+	return s.ctx.Slot - offset + min(offset/timeconst.StaleSlots, timeconst.StaleSlots-1)*timeconst.StaleSlots
 }
 
 // IsInGatherChain reports whether slot is the one that MayGather selects under tight budgets, or waits for that one.

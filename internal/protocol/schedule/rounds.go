@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
 // The rounds of a slot follow the configuration, the agreed roster and the backoff. No measurement enters them.
@@ -28,7 +29,7 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	}
 	roundTime := 2 * (own.GetHop(core) + time.Duration(len(s.Topology.Committee))*max(own.SerializationDelay, core.SerializationDelay))
 	propagationTime := 2 * (max(own.Delay, core.Delay) + max(own.Jitter, core.Jitter))
-	if roundTime > min(s.timing.Round, maxFastRound+propagationTime) || s.IsStalled() && s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
+	if roundTime > min(s.timing.Round, timeconst.MaxFastRound+propagationTime) || s.IsStalled() && s.ctx.Backoff.PresumesSlowLinks(s.ctx.Slot) {
 		return backoff.SlotLateOnSlowLinks
 	}
 	return backoff.SlotLate

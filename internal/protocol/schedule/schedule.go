@@ -10,6 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
 
@@ -81,7 +82,7 @@ func (s *Schedule) IsActive(slot model.Slot) bool {
 
 // GetStaleAge returns the age from which a slot no longer chooses roles.
 func (s *Schedule) GetStaleAge() model.Slot {
-	return StaleSlots + min(s.maxDecisionSlots, max(s.Decisions.GetActionDelay(), s.timing.ActionDelay))
+	return timeconst.StaleSlots + min(s.maxDecisionSlots, max(s.Decisions.GetActionDelay(), s.timing.ActionDelay))
 }
 
 // IsStalled reports whether no recent slot is known to be decided.

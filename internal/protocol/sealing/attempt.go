@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/succession"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -18,8 +19,6 @@ const (
 	silentSweeps = 2
 	// sealedSweeps is how many sweeps a seal leaves before the notice begins: for the three phases, and one to spare.
 	sealedSweeps = 4
-	// burstDatagrams is how many requests leave at once. A longer queue would delay a vote.
-	burstDatagrams = 5
 )
 
 // attempt is a check, the choice, or the announcement of the choice.
@@ -174,7 +173,7 @@ func (s *Sealing) HandleTimer(step.Timer) {
 	if a == nil {
 		return
 	}
-	for sentCount := 0; sentCount < burstDatagrams; a.cursor++ {
+	for sentCount := 0; sentCount < timeconst.RequestBurstDatagrams; a.cursor++ {
 		if a.cursor == len(a.receivers) {
 			a.cursor = 0
 			a.sweepCount++
