@@ -72,6 +72,8 @@ func (t *EpochTable) ApplyRecord(record *history.Record) (promise Promise, probl
 		return PromiseAgreement, fmt.Sprintf("which does not follow epoch %d from slot %d", newest.Number, newest.StartSlot)
 	case !t.isRequested[fileIndex]:
 		return PromiseValidity, "which no operator has requested"
+	case slices.ContainsFunc(t.epochs, func(earlier *Epoch) bool { return earlier.FileIndex == fileIndex }):
+		return PromiseValidity, "which repeats an earlier change"
 	case t.files[fileIndex].GetSize() < newest.GetSize() || slices.ContainsFunc(newest.Removed, t.files[fileIndex].IsMember):
 		return PromiseValidity, "which drops an id or reuses a removed one"
 	default:

@@ -58,6 +58,10 @@ func TestEpochsAndSetpointsAreThoseRequested(t *testing.T) {
 	runTestCases(t, PromiseValidity, []testCase{
 		{"other parameters", alterAfterChange(targetIndex, keepCluster, func(r *run) { r.Header.Changes[0].MaxExcluded++ }), "those of no cluster file"},
 		{"no request", alterAfterChange(targetIndex, keepCluster, func(r *run) { r.Remove(isRequest) }), "no operator has requested"},
+		{"one change in two epochs", alterAfterChange(earlyIndex, keepCluster, func(r *run) {
+			digest := history.ComputeClusterDigest(&r.Header.Changes[0])
+			r.Add(record{Kind: history.KindConfigurationCommitted, At: getTime(targetIndex, 0), Slot: targetSlot, Epoch: 3, ClusterDigest: digest})
+		}), "repeats an earlier change"},
 		{"dropped id", alterAfterChange(targetIndex, func(next *model.Cluster) { next.Zones = next.Zones[1:] }), "drops an id"},
 		{"setpoint above the new cap", alterAfterChange(targetIndex-1, setCaps), "has a lower cap"},
 		{"first slot has the old cap", alterAfterChange(lastIndex, setCaps), ""},

@@ -40,6 +40,9 @@ type trailer struct {
 }
 
 func writeFrame(output io.Writer, frameType byte, payload []byte) error {
+	if frameType == frameHeader && len(payload) > maxJSONFrameBytes {
+		return fmt.Errorf("the cluster files of the run take %d bytes, expected at most %d in a history: use fewer changes", len(payload), maxJSONFrameBytes)
+	}
 	frame := append(binary.LittleEndian.AppendUint32([]byte{frameType}, uint32(len(payload))), payload...)
 	_, err := output.Write(binary.LittleEndian.AppendUint32(frame, crc32.ChecksumIEEE(frame)))
 	return err

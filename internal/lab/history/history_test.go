@@ -232,3 +232,11 @@ func FuzzBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestWriterRefusesAHeaderThatNoReaderAccepts(t *testing.T) {
+	header := newTestHeader()
+	header.Changes = slices.Repeat([]model.Cluster{model.NewCluster(model.MaxControllers, 1, 1)}, 250)
+	if _, err := NewWriter(&bytes.Buffer{}, header); err == nil || !strings.Contains(err.Error(), "use fewer changes") {
+		t.Fatalf("error=%v, expected one about the size of the cluster files", err)
+	}
+}
