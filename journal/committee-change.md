@@ -73,9 +73,14 @@ decision, and took 841 ms instead of 535; outputs stayed valid.
 - An acceptor with an empty disk fetched earlier configurations only outside stalls. So it could not read the old committee, and a cluster without slack never resumed.
 - Only the new acceptors that the check had reached created a vote log. Lost disks among exactly those left no majority of logs. Now each creates one when it learns the choice.
 - Old acceptors that had been cut off from the choice asked each other for the committed configuration, with a backoff, for over 10 s. They now ask whoever states the newer term.
+- The request for the next stage named the first slot that it was estimated to reach. With one slow link in the schedule that was two slots ahead, where coordinators ignore it:
+  8 of 36,043 campaign runs never left the check.
+- A removed acceptor that had lost its disk no longer knew that it had been one, and did not answer the handover.
 - By review: one acceptor with a horizon from under a wrong clock would have moved the start slot as far ahead. It no longer answers.
 - Wrong guess: while the last old slot is open, roles from the converted roster should beat those of the initial one. With 12 of 60 controllers dead on 50 ms links, 8 seeds showed no difference, so it was dropped.
 
 ## Left open
 
 Frames from two committees share no clock, so for 90 s leases assume that both majorities agree. A frame that also covered the old one would be about twice as wide, and exceed the clock bound.
+
+Without slack, the handover needs one more old acceptor if one has restarted. If that is the dead site that the change removes, an outage across the start slot ends only with `resume`.

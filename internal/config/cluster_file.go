@@ -89,7 +89,7 @@ func ParseEdited(content []byte) (*Config, error) {
 }
 
 // FormatClusterFile is RenderClusterFile, and also verifies that a controller can load the result.
-func  FormatClusterFile(config *Config) ([]byte, error) {
+func FormatClusterFile(config *Config) ([]byte, error) {
 	content, err := RenderClusterFile(config)
 	if err != nil {
 		return nil, err

@@ -344,7 +344,7 @@ func TestCommitteeThatCannotDecideIsRefusedOrAbandoned(t *testing.T) {
 	author, err := c.submitChange(c.holder, c.replaceCommittee)
 	testutil.RequireNoError(t, err)
 	c.stopMembers(c.listPlainMembers()[:3]...)
-	if err := c.awaitResult(author, 25*time.Second); !errors.Is(err, model.ErrCommandExpired) {
+	if err := c.awaitResult(author, 25*time.Second); !errors.Is(err, model.ErrCommandExpired) || !strings.Contains(err.Error(), "more than max_faults acceptors") {
 		t.Fatalf("error=%v, expected that the change is abandoned", err)
 	}
 	c.requireConvergence(time.Second)

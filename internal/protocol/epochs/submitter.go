@@ -26,8 +26,9 @@ type submission struct {
 	item *catalog.Item
 	// The origin has asked for slots up to lastRequested, and asks for none after lastSlot.
 	lastRequested, lastSlot model.Slot
-	// announcedSlot is the first slot that has named item, or 0.
+	// announcedSlot is the first slot that has named item, or 0. lastStage is that of the last such slot.
 	announcedSlot model.Slot
+	lastStage     model.EpochStage
 }
 
 // Submitter is the origin's part in a change.
@@ -85,8 +86,7 @@ func (s *Submitter) SubmitItem(item *catalog.Item) uint64 {
 // StartSlot reports the result, or repeats the request.
 func (s *Submitter) StartSlot() {
 	if s.UpdateResult(); s.running != nil {
-		hop := s.schedule.GetOwnPath().GetHop(s.schedule.GetTiming().Core)
-		s.SetTimer(timerRequest, 0, min(s.schedule.DrawQuietTime(), (s.ctx.Slot+1).GetStart()-hop))
+		s.SetTimer(timerRequest, 0, s.schedule.DrawStageRequestTime())
 	}
 }
 
@@ -120,17 +120,20 @@ func (s *Submitter) UpdateResult() {
 			s.reportResult(nil)
 		}
 	case state.Hash == running.item.Hash:
-		running.announcedSlot = state.Since
+		running.announcedSlot, running.lastStage = state.Since, state.Stage
 		s.tracker.AddItem(running.item)
 	case state.GetEpoch() >= running.item.Epoch || slot < running.lastRequested:
 		// The controller has yet to fetch the committed configuration, or a request can still be taken.
+	case running.lastStage == model.StageChecking:
+		s.reportResult(fmt.Errorf("%w: the change was abandoned, because more than max_faults acceptors of the present or the new committee "+
+			"were down, or had no working disk or no verified clock", model.ErrCommandExpired))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots && s.tracker.raisesVersion(&running.item.ConfigurationContent):
 		s.reportResult(fmt.Errorf("%w: not all members have confirmed protocol_version=%d; upgrade those whose status or metrics show a lower max_protocol_version", model.ErrRefused, running.item.ProtocolVersion))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because this controller was unreachable before any other had its configuration", model.ErrCommandExpired))
 	case running.announcedSlot != 0:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v; "+
-			"a link may be too slow for it, a build too old, too many acceptors down or without a verified clock, or a site whose replicas change may be down together with them", model.ErrCommandExpired, preparationSlots*model.SlotDuration))
+			"a link may be too slow for it, a build too old, or a site whose replicas change may be down together with them", model.ErrCommandExpired, preparationSlots*model.SlotDuration))
 	case state.Stage.IsPending():
 		s.reportResult(describeRival(state.Origin))
 	case slot >= running.lastSlot:

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -16,9 +18,9 @@ func (s *Schedule) IsFromEarlierTerm(slot model.Slot, members *roster.Roster) bo
 	return s.termTopology != nil && slot >= s.termFirstSlot && s.Topology.GetTopologyOf(members).Term < s.termTopology.Term
 }
 
-// GetReachableSlot returns the first slot whose coordinators a message reaches before the slot starts.
-func (s *Schedule) GetReachableSlot() model.Slot {
-	return model.GetSlot(s.ctx.Now+s.GetOwnPath().GetHop(s.timing.Core)) + 1
+// DrawStageRequestTime returns a quiet time in this slot from which a message still reaches the next slot's coordinators before that starts.
+func (s *Schedule) DrawStageRequestTime() time.Duration {
+	return min(s.DrawQuietTime(), (s.ctx.Slot+1).GetStart()-s.GetOwnPath().GetHop(s.timing.Core))
 }
 
 // GetGatherFanOut returns how many acceptors take part in a gathered ballot of slot. GetTiming can belong to another committee.

@@ -29,6 +29,8 @@ type attempt struct {
 	leader  *succession.Leader
 	next    *model.Cluster
 	isReady map[model.NodeID]bool
+	// state is the one that a check may end.
+	state model.EpochState
 	// cursor runs through receivers. sweepCount counts its passes since the last progress.
 	cursor, sweepCount int
 }
@@ -39,9 +41,8 @@ type leadership struct {
 	highestBallot model.Ballot
 	// holdUntil is when this acceptor may start an attempt, after another's.
 	holdUntil model.Slot
-	// requestQuota is how many more requests this slot allows. isStageRequestDue is set until this slot's call of requestNextStage.
-	requestQuota      int
-	isStageRequestDue bool
+	// requestQuota is how many more requests this slot allows.
+	requestQuota int
 }
 
 func (a *attempt) hasAnswered(id model.NodeID) bool {
@@ -84,9 +85,12 @@ func (s *Sealing) StartSlot() {
 	if hasTurn && !isChosen && s.attempt == nil && s.ctx.Slot >= s.holdUntil && s.log.CanVote() {
 		s.startAttempt(state, seal)
 	}
-	if hasTurn || s.attempt != nil || state.Stage == model.StageChecking && state.Hash == s.readyHash {
+	if hasTurn || isChosen && s.attempt != nil || state.Stage == model.StageChecking && state == s.checkedState {
+		s.SetTimer(timerStageRequest, 0, s.schedule.DrawStageRequestTime())
+	}
+	if s.attempt != nil {
 		// The replies to two slots' requests can arrive in one. A leader without spare budget must still make progress.
-		s.requestQuota, s.isStageRequestDue = max(2, s.schedule.GetSpareBudget(s.ctx.ID)/2), true
+		s.requestQuota = max(2, s.schedule.GetSpareBudget(s.ctx.ID)/2)
 		s.SetTimer(timerRequests, 0, s.schedule.DrawQuietTime())
 	}
 }
@@ -109,8 +113,8 @@ func (s *Sealing) startAttempt(state model.EpochState, seal model.Seal) {
 		candidate.StartSlot = s.getEarliestStart() + sealedSweeps*s.getSweepSlots()
 		s.attempt = &attempt{receivers: s.orderReceivers(term.Committee), leader: succession.NewLeader(term.Quorums, s.highestBallot, candidate)}
 		s.startPhase()
-	} else if next := s.tracker.FindSynced(candidate.Hash); next != nil && s.readyHash != candidate.Hash {
-		s.attempt = &attempt{receivers: s.orderReceivers(term.Committee, next.Cluster.Committee), next: &next.Cluster, isReady: map[model.NodeID]bool{},
+	} else if next := s.tracker.FindSynced(candidate.Hash); next != nil && state != s.checkedState {
+		s.attempt = &attempt{receivers: s.orderReceivers(term.Committee, next.Cluster.Committee), state: state, next: &next.Cluster, isReady: map[model.NodeID]bool{},
 			message: &wire.Succession{Step: wire.StepCheck, Term: term.ID, Request: succession.Request{Ballot: s.highestBallot, Successor: candidate}}}
 	}
 }
@@ -141,7 +145,8 @@ func (s *Sealing) startPhase() {
 		receivers = s.orderReceivers(receivers, next.Cluster.Committee)
 	}
 	s.learnChoice(request.Successor)
-	s.attempt, s.isStageRequestDue = &attempt{receivers: receivers, message: s.describeChoice()}, true
+	s.attempt = &attempt{receivers: receivers, message: s.describeChoice()}
+	s.requestNextStage()
 }
 
 func (s *Sealing) handleAnswer(from model.NodeID, answer *wire.Succession) {
@@ -150,7 +155,7 @@ func (s *Sealing) handleAnswer(from model.NodeID, answer *wire.Succession) {
 	case a.hasAnswered(from):
 	case answer.Step == wire.StepChecked && a.next != nil && answer.Request == a.message.Request:
 		if a.isReady[from], a.sweepCount = true, 0; a.isCommitteeReady(term.Committee, term.Quorums.MaxFaults) && a.isCommitteeReady(a.next.Committee, a.next.MaxFaults) {
-			s.attempt, s.readyHash = nil, answer.Request.Successor.Hash
+			s.attempt, s.checkedState = nil, a.state
 			s.requestNextStage()
 		}
 	case answer.Step != wire.StepReply || a.leader == nil || answer.Reply.Ballot != a.message.Request.Ballot || !term.IsAcceptor(from):
@@ -163,16 +168,17 @@ func (s *Sealing) handleAnswer(from model.NodeID, answer *wire.Succession) {
 	}
 }
 
-// HandleTimer sends the next burst to those that have not answered.
-func (s *Sealing) HandleTimer(step.Timer) {
-	if s.isStageRequestDue {
-		s.isStageRequestDue = false
+// HandleTimer runs a timer that is due.
+func (s *Sealing) HandleTimer(timer step.Timer) {
+	if timer.Kind == timerStageRequest {
 		s.requestNextStage()
+	} else if s.attempt != nil {
+		s.sendBurst(s.attempt)
 	}
-	a := s.attempt
-	if a == nil {
-		return
-	}
+}
+
+// sendBurst sends the next requests to those that have not answered.
+func (s *Sealing) sendBurst(a *attempt) {
 	for sentCount := 0; sentCount < timeconst.RequestBurstDatagrams; a.cursor++ {
 		if a.cursor == len(a.receivers) {
 			a.cursor = 0

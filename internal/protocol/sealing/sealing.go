@@ -18,7 +18,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-const timerRequests step.TimerKind = 0
+const (
+	timerRequests step.TimerKind = iota
+	timerStageRequest
+)
 
 // Sealing belongs to one controller.
 type Sealing struct {
@@ -29,8 +32,8 @@ type Sealing struct {
 	tracker         *epochs.Tracker
 	isClockVerified func(model.Instant) bool
 
-	// readyHash is the last configuration for which enough acceptors have been ready.
-	readyHash model.ConfigurationHash
+	// checkedState is the last state in which enough acceptors have been ready.
+	checkedState model.EpochState
 	// chosen is the successor of chosenTerm, or zero.
 	chosen     model.Successor
 	chosenTerm model.TermID
@@ -101,9 +104,9 @@ func (s *Sealing) describeChoice() *wire.Succession {
 // requestNextStage asks the next coordinators to end the current stage, if this controller knows its result.
 func (s *Sealing) requestNextStage() {
 	state := s.tracker.GetTimelyState()
-	request := &wire.Draft{Slot: s.schedule.GetReachableSlot(), BaseEpoch: state, NextEpoch: state}
+	request := &wire.Draft{Slot: s.ctx.Slot + 1, BaseEpoch: state, NextEpoch: state}
 	switch {
-	case state.Stage == model.StageChecking && state.Hash == s.readyHash:
+	case state.Stage == model.StageChecking && state == s.checkedState:
 		request.NextEpoch.Stage = model.StageSealing
 	case state.Stage == model.StageSealing && state.Hash == s.chosen.Hash:
 		request.NextEpoch.Stage, request.NextEpoch.Since = model.StageScheduled, s.chosen.StartSlot
