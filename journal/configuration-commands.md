@@ -64,3 +64,5 @@ With 970 of 1,000 down no certificate arrived, and the change itself was not in 
 The predicted effect is the schedule that the controllers derive. The three simulations of `plan` take seconds for each of the two configurations.
 
 Of 67 respelled inventories and 28 cluster files, none lost or renumbered a site unnoticed. A curly apostrophe shows as a rename.
+
+Decoding a configuration of 1,000 sites and comparing it with the cluster file takes 1.9 ms. The first version compared in the epoch's first slot, before a relay forwarded the decision. It now does so on receipt.

@@ -130,3 +130,14 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// A controller does this on its event loop when it receives a configuration.
+func BenchmarkDecodeAndMatchThousandControllers(b *testing.B) {
+	file := newMixedConfig(b, 1000).Normalize()
+	content := Encode(file)
+	for b.Loop() {
+		if decoded, err := decodeContent(content); err != nil || !file.MatchesEpoch(decoded) {
+			b.Fatalf("error=%v, expected a match", err)
+		}
+	}
+}

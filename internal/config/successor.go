@@ -126,5 +126,6 @@ func (c *Config) GetCommitteeProblem() string {
 
 // MatchesEpoch reports whether the cluster file c describes the configuration of an epoch.
 func (c *Config) MatchesEpoch(epoch *Config) bool {
-	return !slices.ContainsFunc(Diff(epoch, c), func(change Change) bool { return change.Key != CommitteeKey || c.OpenCommittee == nil })
+	return slices.Equal(c.Cluster.ListMembers(), epoch.Cluster.ListMembers()) &&
+		!slices.ContainsFunc(Diff(epoch, c), func(change Change) bool { return change.Key != CommitteeKey || c.OpenCommittee == nil })
 }

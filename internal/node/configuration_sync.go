@@ -27,6 +27,10 @@ func (n *Node) runConfigurationSyncs(ctx context.Context) {
 			return
 		case <-n.configurationsQueued:
 		}
+		// No vote may wait for this sync on the disk.
+		if !timeutil.SleepUnlessDone(ctx, getRequestSyncDelay(n.options.ID, timeutil.GetUnixTime(), 0)) {
+			return
+		}
 		err := n.syncConfigurations()
 		if err != nil && !hasFailed {
 			n.logger.Warn("cannot save the configuration; trying again", "data_directory", n.options.DataDirectory, "error", err)

@@ -18,7 +18,9 @@ type epochState struct {
 	// committed is ascending by epoch. pending is the last configuration that was stored ahead of current, or nil.
 	committed []*backend.Configuration
 	pending   *backend.Configuration
-	// fileEpoch is the newest epoch that is known to match the cluster file, or 0.
+	// matchesFile is filled when a configuration is decoded, because the first slot of its epoch has no time for the comparison.
+	matchesFile map[model.ConfigurationHash]bool
+	// fileEpoch is the newest committed epoch that matches the cluster file, or 0.
 	fileEpoch uint32
 	// fileProblem describes an edit of the cluster file that is not in force, or is empty.
 	fileProblem string
@@ -50,6 +52,7 @@ func selectStartConfig(file *config.Config, id model.NodeID, records []model.Con
 
 // loadConfigurations takes the configurations of a new engine. lastOutputSlot is that of the previous process.
 func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) error {
+	n.epochs.matchesFile = map[model.ConfigurationHash]bool{}
 	for _, record := range n.engine.ListConfigurations() {
 		if _, err := n.addConfiguration(record); err != nil {
 			return err
@@ -87,10 +90,11 @@ func (n *Node) addConfiguration(record *model.Configuration) (view *backend.Conf
 		if view, err = backend.NewConfiguration(n.options.ID, record); err != nil {
 			return nil, err
 		}
+		state.matchesFile[record.Hash] = n.options.Config.MatchesEpoch(view.Content)
 	}
 	index, isListed := slices.BinarySearchFunc(state.committed, record.Epoch, func(held *backend.Configuration, epoch uint32) int { return cmp.Compare(held.Record.Epoch, epoch) })
 	if record.IsCommitted && !isListed {
-		if state.committed = slices.Insert(state.committed, index, view); record.Epoch > state.fileEpoch && n.options.Config.MatchesEpoch(view.Content) {
+		if state.committed = slices.Insert(state.committed, index, view); record.Epoch > state.fileEpoch && state.matchesFile[record.Hash] {
 			state.fileEpoch = record.Epoch
 		}
 	}

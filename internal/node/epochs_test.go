@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -62,6 +64,11 @@ func TestSitesAreAddedAndRemovedByEditingOneFile(t *testing.T) {
 		view, err := cluster.getClient(id).GetCluster(t.Context())
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "state of controller 6", view.Controllers[6].State, client.ControllerRemoved)
+		response, err := http.Get(fmt.Sprintf("http://%s/dashboard/snapshot", cluster.config.GetAPIAddress(model.NodeID(id))))
+		testutil.RequireNoError(t, err)
+		var snapshot struct{ Controllers []client.Site }
+		testutil.RequireNoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&snapshot), response.Body.Close()))
+		testutil.RequireEqual(t, "controllers on the dashboard", len(snapshot.Controllers), 7)
 	}
 }
 
@@ -178,6 +185,10 @@ func TestAllAddressesAreChangedOffline(t *testing.T) {
 		cluster.moveController(path, id)
 	}
 	runProgram(t, 1, arguments, "3 running controllers change their address, expected at most 1")
+	testutil.WaitUntil(t, conditionTimeout, "controller 1 stores epoch 1", func() bool {
+		_, err := os.Stat(filepath.Join(cluster.getPath("data", 1), "configuration-1"))
+		return err == nil
+	})
 	runProgram(t, 0, []string{"config", "offline", "prepare", path, "--data-dir", cluster.getPath("data", 1), "--out", recordPath}, "Wrote epoch 2")
 	for id := range 3 {
 		arguments := []string{"config", "offline", "install", recordPath, "--data-dir", cluster.getPath("data", id)}
@@ -187,6 +198,11 @@ func TestAllAddressesAreChangedOffline(t *testing.T) {
 	}
 	cluster.restartControllers(0, 1, 2)
 	cluster.waitForEpoch(2, 0, 1, 2)
-	editFile(t, path, "depth: 2", "depth: 3")
-	cluster.applyFile(2, path, 0, "Epoch 3 is in force")
+
+	inventory, inventoryPath := "Substation;IP address;Region;Sheddable load (MW)\n", filepath.Join(cluster.directory, "sites.csv")
+	for _, controller := range slices.Backward(cluster.config.Controllers) {
+		inventory += fmt.Sprintf("%s;%s;%s;90\n", controller.Name, controller.Address, controller.Zone)
+	}
+	testutil.RequireNoError(t, os.WriteFile(inventoryPath, []byte(inventory), 0o600))
+	cluster.applyFile(2, inventoryPath, 0, "controllers[0].sheddable_kw (controller-0): added 90000", "Epoch 3 is in force")
 }
