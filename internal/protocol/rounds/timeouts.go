@@ -37,11 +37,13 @@ func (a *Acceptor) StartSlot() {
 // getWaitLimit bounds the lag of slots that wait for each other, and the differences between the acceptors' timeouts that they pass on.
 // Slow links cannot carry a gather beside such a backlog, so there it is skipped as a whole, once none of its slots has had a round.
 func (a *Acceptor) getWaitLimit(slot model.Slot) time.Duration {
-	if slot%timeconst.StaleSlots != 0 {
-		return model.Never
-	}
-	if !a.ctx.Backoff.StretchesRounds() {
+	switch endsBacklog, isStretched := slot%timeconst.StaleSlots == 0, a.ctx.Backoff.StretchesRounds(); {
+	case !isStretched && endsBacklog:
 		return a.schedule.GetRoundEnd(slot, 1)
+	case !isStretched:
+		return (slot + timeconst.StaleSlots - 1).GetStart()
+	case !endsBacklog:
+		return model.Never
 	}
 	for earlier := slot - 1; earlier > slot-timeconst.StaleSlots; earlier-- {
 		if !a.awaitsFirstReport(earlier) {
