@@ -81,3 +81,6 @@ the leader now announces those at once.
 
 Each isolated open slot needs its own attempt, and one starts every six slots. A minute on links of 64 kbit/s left so many that they were still being closed 90 s later (2 of 29,099 runs).
 A pause of two slots fixed both, but was not kept: two other scenarios then failed on 3 of 24 seeds instead of none, two of those by the cost bound. One attempt for many gaps is the next thing to try.
+
+Four later runs with an incomplete history had another cause. On undeclared links of 100 ms every decision came two slots late, so the newest gap was always new and
+took every fetch. No older gap was fetched or recovered for 90 s. Gaps now take turns.

@@ -16,6 +16,8 @@ const slot = componenttest.Slot
 type fixture struct {
 	*componenttest.Fixture
 	*catchup.CatchUp
+	// decisionLag is how many slots late each decision comes.
+	decisionLag model.Slot
 }
 
 func newFixture(id model.NodeID) *fixture {
@@ -24,9 +26,9 @@ func newFixture(id model.NodeID) *fixture {
 	return f
 }
 
-// StartSlot decides each slot at once, so that the cluster is not stalled.
+// StartSlot decides each slot, so that the cluster is not stalled.
 func (f *fixture) StartSlot() {
-	f.Decide(f.Slot-1, 100)
+	f.Decide(f.Slot-1-f.decisionLag, 100)
 	f.Backoff.ObserveSlot(backoff.SlotOnTime)
 	f.CatchUp.StartSlot()
 }
@@ -80,6 +82,19 @@ func TestGapThatNoPeerFillsIsOpenAndFetchedLessOften(t *testing.T) {
 	f.fetchFrom(server, 2000)
 	if late, gaps := f.fetchFrom(server, 100), f.ListOpenGaps(); late == 0 || 3*late > early || len(gaps) != 1 || gaps[0].First != slot-10 || gaps[0].Last != slot-1 {
 		t.Errorf("%d early and %d late fetches, gaps=%+v; expected a backoff and the 10 missing slots", early, late, gaps)
+	}
+}
+
+func TestLateDecisionsDoNotStarveAnOlderGap(t *testing.T) {
+	const origin = slot - 3000
+	f, server := newFixture(0), newFixture(1)
+	f.decisionLag = 2
+	server.History.Store(origin, slot-1, 100)
+	f.History.Store(slot-10, slot-1, 100)
+	f.ExtendHistory(origin)
+	f.fetchFrom(server, 20)
+	if missing, found := f.History.FindNewestMissing(origin, slot-1); found {
+		t.Errorf("slot%d is still missing after 20 slots", missing-slot)
 	}
 }
 

@@ -93,10 +93,11 @@ func (c *CatchUp) trackEndedSlots() {
 	if c.decisions.FindDecided(last) != nil && first == last {
 		return
 	}
+	// If every decision is late, each slot adds to the newest gap. It must still take turns with the older ones.
 	if newest := len(c.gaps) - 1; newest >= 0 && (c.gaps[newest].Last == first-1 || len(c.gaps) >= maxGaps) {
-		c.gaps[newest] = Gap{First: c.gaps[newest].First, Last: last}
+		c.gaps[newest] = Gap{First: c.gaps[newest].First, Last: last, retryAt: min(c.gaps[newest].retryAt, c.ctx.Slot)}
 	} else {
-		c.gaps = append(c.gaps, Gap{First: first, Last: last})
+		c.gaps = append(c.gaps, Gap{First: first, Last: last, retryAt: c.ctx.Slot})
 	}
 }
 
