@@ -11,7 +11,7 @@ the rounds of all, and lateness caused pulls, polls and further rounds. Once a s
 
 A slot is on time if it is decided early enough for its certificate. Late slots raise a level that spaces pulls, polls, probes and fetches.
 On slow links the level also stretches every timeout of the rounds, so that one gather is followed by a chain of prepared ballots, which catches up.
-If slots stay late, all controllers run no rounds in the same 8 of 32 slots. A promise still carries the acceptor's measurement, but only as an
+A drain interval, in which all controllers ran no rounds in the same 8 of 32 slots, was later [removed](round-bound-failures.md#rounds-that-count-attempts). A promise still carries the acceptor's measurement, but only as an
 input to the roster that the coordinator proposes.
 
 ## What each step gained
@@ -55,17 +55,21 @@ which were valid 98% to 100% of the time. It refuses all 9 that were valid less 
 
 ## Size
 
-The aim of less code was missed. Counted are named constants and lines without comments. The third row includes the new certificates, clocks and tree.
+The aim of less code was missed. Counted are named numeric constants, without enumerations, and lines without comments. The last column includes the timing
+constants of the other packages, which moved to `schedule/timeconst`, and everything that epochs, final offers and tight budgets added.
 
-| | b1f4541 | After |
-|---|--:|--:|
-| Constants: schedule, backoff, health and roster | 33 | 40 |
-| Their lines | 875 | 1,189 |
-| Constants, with overlay, rounds, collection, broadcast, certification, clocksync, catchup, recovery and membership | 109 | 126 |
-| Modes | 9 | 6 |
+| | b1f4541 | One backoff | Now |
+|---|--:|--:|--:|
+| Constants: schedule, backoff, health and roster | 33 | 40 | 67 |
+| Their lines | 875 | 1,189 | 1,481 |
+| Constants, with overlay, rounds, collection, broadcast, certification, clocksync, catchup, recovery and membership | 109 | 126 | 134 |
+| Modes | 9 | 6 | 6 |
+
+The count had reached 146. Twelve constants stated a quantity twice, and were merged. Of the rest, 43 are the timing constants in `schedule/timeconst`; most others
+are sizes and limits. Writing constants inline would have lowered the count and simplified nothing.
 
 The modes were: behind, stated slowdown, refutation, stall, attempt period, long stall, least budget, urgent link test, and always gathering.
-They are: stall, backoff, backoff on slow links, presumed slow links, drain interval, and always gathering.
+They are: stall, backoff, backoff on slow links, presumed slow links, always gathering, and one gather at a time under tight budgets, which replaced the drain interval.
 
 ## What still fails
 
@@ -74,4 +78,4 @@ the round bound. Larger campaigns shortly before showed these classes:
 
 - Links within a few percent of the capacity limit, mostly an undeclared 64 kbit/s. If over half of the acceptors are that slow, the fast links count as slow too.
 - Loss bursts of 50 to 100 ms, and budgets of 32 on long links.
-- The round bound, in the seconds after a disturbance: the backoff skips rounds and drains slots although no datagram is late any more.
+- [The round bound](round-bound-failures.md), in the seconds after a disturbance.

@@ -34,18 +34,78 @@ overdue, counted from the proposal's arrival. That took 6 failures in 7 seeds to
 
 No trace that was read showed adoption or the larger quorum after restarts as the cause, although both were suspected.
 
-## Causes that remain
-
-Each delays a slot, and none splits one.
-
-- The backoff trades rounds for load. A stride skips round numbers, and a drained or abandoned slot is left to recovery. Both can outlast the
-  2 s that the checker allows after a fault.
-- After a narrow link has recovered, its send limit still withholds reports and drafts. Three coordinators can then propose three rosters.
-- With n < 3f, most sets of three coordinators have two members that are dead or may not act yet.
-- On declared links of 64 kbit/s, the cluster's own queues exceed 100 ms. The checker does not count that as late.
-- A few acceptors that get the previous roster late promise round 1. With nearly t controllers down, the prepared ballot then lacks a quorum.
-
 ## Two waits that added up
 
 Two changes each let round 1's coordinators wait longer for offers: a hop more before a refusal, and a grace after the last report. Together they made a gathered round 1 miss its window.
 After a chain of nine crashes (40 controllers, 25 ms, six seeds) the slowest later slot took 510 to 604 ms; with either change switched off it took 389 to 406. The hop now counts from the scheduled deadline.
+
+## The second pass
+
+At fddebe7, about 1 campaign run in 1,000 still failed. Traces of 36 such runs showed these causes.
+
+| Runs | Cause |
+|--:|---|
+| 12 | After an overload or outage on slow links: the drain interval, a backlog, a stale schedule or send limit |
+| 6 | Crashes on slow or long links: skipped round numbers, windows that were nearly over, slots left to recovery |
+| 6 | Long values: the heads reproposed to all acceptors just before the quorum arrived, and the decision queued behind that |
+| 5 | With few preferred controllers, rounds 1 to 3 had the same dead coordinators |
+| 3 | A restarted acceptor had not caught up, so the quorum needed one that was down |
+| 2 | Some acceptors promised round 1 while the prepared ballot was under way |
+| 2 | A clock frame that was wide or wrong |
+
+Variants were compared on generated sets of up to 24 controllers. **Crashes** kills controllers for up to 8 s on lossless links of 64 to 1,000 kbit/s and up to 100 ms.
+**Overloads** slows links to 64 kbit/s or 100 ms for 12 to 20 s. **Permanent** kills t coordinators for good on mixed links, which the campaign never does.
+The first two rows are runs that no variant was chosen on. The last column includes other changes of the same hour.
+
+| | fddebe7 | After |
+|---|--:|--:|
+| Crashes, 600 runs: over the bound | 36 | 12 |
+| Overloads, 200 runs | 19 | 9 |
+| The 36 failures and one marginal run, 4 seeds each | 73 | 17 |
+| Permanent, 300 runs: valid less than half of the time | 39 | 15 |
+
+### Rounds that count attempts
+
+Round numbers followed the clock. A slot that waited for its predecessor, or ran under the backoff, lost numbers without any attempt. Now an acceptor's timeouts
+count from the event that let the slot start. The clock had also kept the acceptors in one round, and most of the work went into replacing that.
+
+| Change | Gain by itself |
+|---|---|
+| Propagation delay that the schedule knows does not count as slow links | Crashes on slow links: 82 to 48 of 880 |
+| No drain interval, presumption or abandonment | Overloads: 28 to 19 of 250 |
+| Timeouts from the slot's actual start, and a backlog is skipped | Overloads: 19 to 9 or 11 of 250. Crashes: 47 to 37 |
+| The wait for a match counts from the previous decision | 58 to 49 of the 335 hardest crash runs |
+| Fixed limits on the wait for the previous slot, and a shorter wait where all slots gather | 68 to 57, and later 50 to 48, of the same |
+| Reproposals allow for the value's size, and leave at the link's rate | 37 controllers at 512 kbit/s: 8 to 0 of 12, together with other changes |
+| Round 1's coordinators repeat a new roster when the decision is overdue | t crashes among 28 to 60: 5 to 0 of 450 |
+| Later rounds take unused, slow and unlisted candidates | Permanent: 39 to 23 of 300, with the changes above |
+| Later rounds may decide a draft once round 1 has failed twice in a row | Permanent: 23 to 18, but 17 to 24 runs over the bound: a draft that only one of two live coordinators has costs a round |
+
+With the drain interval, narrow links near their capacity were valid 80.0% of the time, and without it 80.0%. Two other modes had to return. Abandonment keeps the rounds of overtaken
+slots off such links. Without the presumption, clusters in which half of the acceptors move to 100 ms were valid 56% of the time instead of 63%.
+
+### What failed
+
+| Variant | Result |
+|---|---|
+| A timeout counts from the acceptor's own last report | No gain: acceptors that saw an unmatched proposal stayed a round ahead |
+| A hop more for rounds behind the schedule | Acceptors on both sides of that test drifted apart. Any local yes-or-no test in a timeout did that |
+| No limit on the wait for the previous slot | The lag reached 12 slots. Overloads: 24 and 31 of 250 |
+| No stretch of the rounds, with numbers from the clock | Undeclared 64 kbit/s was valid 88% of the time instead of 97% |
+| A stretch of at most 600 ms in all; abandonment after one late slot | Overloads: 15 and 17 of 250, against 8 |
+| A coordinator without a quorum calls the silent acceptors | 65 to 57 of 335, which fixed limits gave without a new message |
+| A slot waits for the previous one's next timeout, however many it has had | The slot after a chain of crashes missed its deadline |
+| Votes may start 250 ms before the slot instead of 125, for wide frames | It fixed the runs concerned, but a restart took a slot longer and two restart tests failed |
+| The checker excuses slots behind an open one | Not tried: it would have hidden most of the causes above |
+
+Counting equal votes of the prepared and the gathered ballot together would end the splits of round 1. It changes the safety argument for about 1 run in 15,000, and was not built.
+
+### Causes that remain
+
+Each delays a slot, and none splits one. At b365cec, before the last limit on the wait, 11 of 28,340 campaign runs exceeded the bound, 5 of them with a change of the configuration.
+
+- On 64 kbit/s, a backlog is left to recovery, and a schedule from an overload can outlast it by more than 2 s.
+- A budget of 32 withholds reports and drafts when one controller coordinates several rounds.
+- A coordinator on a slower link than the schedule's gets offers or drafts later than the others.
+- With 2t+1 or 2t+2 controllers, a restarted acceptor needs a new decision to catch up. The checker counts it as up 1 s after its first lease.
+- Two acceptors of three cannot correct a frame that drift has moved while the third is down.
