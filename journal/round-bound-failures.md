@@ -62,7 +62,7 @@ The first two rows are runs that no variant was chosen on. The last column inclu
 | Crashes, 600 runs: over the bound | 36 | 12 |
 | Overloads, 200 runs | 19 | 9 |
 | The 36 failures and one marginal run, 4 seeds each | 73 | 17 |
-| Permanent, 300 runs: valid less than half of the time | 39 | 15 |
+| Permanent, 300 runs: valid less than half of the time | 40 | 15 |
 
 ### Rounds that count attempts
 
@@ -78,7 +78,7 @@ count from the event that let the slot start. The clock had also kept the accept
 | Fixed limits on the wait for the previous slot, and a shorter wait where all slots gather | 68 to 57, and later 50 to 48, of the same |
 | Reproposals allow for the value's size, and leave at the link's rate | 37 controllers at 512 kbit/s: 8 to 0 of 12, together with other changes |
 | Round 1's coordinators repeat a new roster when the decision is overdue | t crashes among 28 to 60: 5 to 0 of 450 |
-| Later rounds take unused, slow and unlisted candidates | Permanent: 39 to 23 of 300, with the changes above |
+| Later rounds take unused, slow and unlisted candidates | Permanent: 40 to 23 of 300, with the changes above |
 | Later rounds may decide a draft once round 1 has failed twice in a row | Permanent: 23 to 18, but 17 to 24 runs over the bound: a draft that only one of two live coordinators has costs a round |
 
 With the drain interval, narrow links near their capacity were valid 80.0% of the time, and without it 80.0%. Two other modes had to return. Abandonment keeps the rounds of overtaken
