@@ -75,7 +75,7 @@ decision, and took 841 ms instead of 535; outputs stayed valid.
 - Old acceptors that had been cut off from the choice asked each other for the committed configuration, with a backoff, for over 10 s. They now ask whoever states the newer term.
 - The request for the next stage named the first slot that it was estimated to reach. With one slow link in the schedule that was two slots ahead, where coordinators ignore it:
   8 of 36,043 campaign runs never left the check.
-- A removed acceptor that had lost its disk no longer knew that it had been one, and did not answer the handover.
+- A removed acceptor that had lost its disk no longer knew that it had been one, and did not answer the handover. One that had missed a later change could not be asked by recovery.
 - By review: one acceptor with a horizon from under a wrong clock would have moved the start slot as far ahead. It no longer answers.
 - Wrong guess: while the last old slot is open, roles from the converted roster should beat those of the initial one. With 12 of 60 controllers dead on 50 ms links, 8 seeds showed no difference, so it was dropped.
 

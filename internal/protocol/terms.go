@@ -51,14 +51,16 @@ func (e *Engine) handleRejected(received *wire.Received) {
 	}
 }
 
-// isFormerAcceptorDuty reports whether a removed controller still sends bundle. The open slots of its committee need its answers, and so its floor.
+// isFormerAcceptorDuty reports whether a removed controller still sends bundle. The open slots of its committee need its answers, and so its floor and the current term.
 func (e *Engine) isFormerAcceptorDuty(bundle *step.Bundle) bool {
-	switch bundle.GetMessages()[0].(type) {
+	switch message := bundle.GetMessages()[0].(type) {
 	case *wire.StateReply:
 		// After the loss of its disk, the controller may not know that it was an acceptor.
 		return true
 	case *wire.Probe:
-		return e.log.Acceptor != nil && !e.log.Guard.HasFloor()
+		return e.log.Acceptor != nil && (message.IsTermQuery || !e.log.Guard.HasFloor())
+	case *wire.ChunkRequest:
+		return e.log.Acceptor != nil && e.log.Terms.IsOutdated()
 	default:
 		return e.log.Acceptor != nil && bundle.IsReply
 	}

@@ -296,6 +296,20 @@ func TestSealedCommitteeDecidesNoSlotOfItsSuccessor(t *testing.T) {
 	c.requireConvergence(4 * time.Second)
 }
 
+func TestRemovedAcceptorFollowsALaterTermToCloseItsSlots(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	previous := c.submitRemovalOfCommittee()
+	c.runUntilSent(matchProposal(model.StageScheduled, -12))
+	c.restartAllMembers()
+	c.runUntilSent(matchProposal(model.StageStarting, 2))
+	c.stopMembers(previous...)
+	c.requireConvergence(8 * time.Second)
+	c.applyChange(c.holder, setMaxFaults(1))
+	c.startStopped()
+	c.requireAllSlotsClosed()
+}
+
 func TestDatagramOfAControllerThatHasMissedTheChangeIsDropped(t *testing.T) {
 	t.Parallel()
 	c := startTermCluster(t)
