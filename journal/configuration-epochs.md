@@ -65,6 +65,16 @@ All are simulated, one run each. 980 controllers add 20 and remove about 20, in 
   A download that everyone waits for now keeps its timeout, and asks the origin with a probability of 2/n.
 - **A request that came too early.** The origin addressed the slot that its declared delay reaches. On a faster link the coordinators dropped that as inactive, for 11 s. It now always asks for the next slot, early enough.
 
+## Found by the campaign, once it drew changes
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| All added sites stayed fenced | Without the decided roster they chose idle peers by the initial one, and those were only each other | After a few decisions without a roster, half of the requests go to acceptors |
+| A change was abandoned again and again | A replica group had only empty disks and a stopped member, so no new replica could verify its copy | It suffices that every outgoing member has answered. If the stopped one is outgoing, the change still waits for it or for a release |
+| A removed site's 0 kW was decided | Its cap of 0 admits 0 | Offers of non-members are inadmissible |
+| A dead new site never counted toward `max_excluded` | Its flag waited for the next period of condition changes | The first listing clears it |
+| Two panics | Tables of one epoch were indexed by an ID or a committee index of another | Checked lookups |
+
 ## One writer for the decisions
 
 `decisions.Table` is read-only, and only the engine has its `Writer`. The marker, the actuation and catch-up get the one to three methods that take their results. Hops are recorded where messages are routed.

@@ -26,7 +26,7 @@ func (s *Synchronizer) chooseAcceptor() (id model.NodeID) {
 	// An acceptor that has refuted the clock goes first, because another can have the same drift.
 	for index := range s.read.members {
 		if peer := &s.read.members[index]; s.unansweredCount == 1 && peer.conflict.IsCurrent(s.ctx.Instant) && peer.conflict.UpdatedAt == peer.sentAt {
-			return s.schedule.Topology.Committee[index]
+			return s.term.Committee[index]
 		}
 	}
 	if s.targets == nil {

@@ -22,6 +22,8 @@ const (
 type member struct {
 	id   model.NodeID
 	mask shedding.MemberMask
+	// isOutgoing is set for an incoming copy if the pending configuration takes the member out of the group.
+	isOutgoing bool
 	// syncedChecksum is that of the record on the member's disk. It is 0, as for an empty record, while that is unknown.
 	syncedChecksum uint32
 	// hasAnswered is set once the member has sent its record to this process. The other two are the flags of that wire.Copy.
@@ -140,7 +142,7 @@ func (r *Replicas) mergeCopy(held *recordCopy, peer *member, stated wire.Copy) {
 		return
 	}
 	*peer = member{
-		id: peer.id, mask: peer.mask, needsRecord: peer.needsRecord, retrySlot: peer.retrySlot,
+		id: peer.id, mask: peer.mask, isOutgoing: peer.isOutgoing, needsRecord: peer.needsRecord, retrySlot: peer.retrySlot,
 		hasAnswered: true, isVerified: stated.IsVerified, isFromEmptyDisk: stated.IsFromEmptyDisk,
 	}
 	if stated.IsSynced {

@@ -24,9 +24,13 @@ func (r *Registry) AdoptConfiguration(cluster *model.Cluster, groups, pendingGro
 	}
 }
 
-// IsHandoverComplete reports whether the controller has verified its incoming copies. An unlisted one verifies all copies when it returns.
+// IsHandoverComplete reports whether the controller has verified each incoming copy, or has merged those of all outgoing members into it.
+// The members that stay can verify it later. An unlisted controller verifies all copies when it returns.
 func (r *Replicas) IsHandoverComplete() bool {
-	return !r.members.Lists(r.id) || !slices.ContainsFunc(r.copies, func(held *recordCopy) bool { return held.isIncoming && !held.isVerified })
+	return !r.members.Lists(r.id) || !slices.ContainsFunc(r.copies, func(held *recordCopy) bool {
+		return held.isIncoming && !held.isVerified &&
+			(r.isAwaitingAnswer(held) || slices.ContainsFunc(held.members, func(peer member) bool { return peer.isOutgoing && !peer.hasAnswered }))
+	})
 }
 
 // findGroup returns nil unless site is a member.
@@ -56,7 +60,8 @@ func (r *Replicas) setGroups(groups, pendingGroups [][]model.NodeID, isDiskEmpty
 			held.isVerified, held.isFromEmptyDisk = false, isDiskEmpty
 		}
 		held.setMembers(r.id, group, incoming)
-		for _, peer := range held.members {
+		for index, peer := range held.members {
+			held.members[index].isOutgoing = held.isIncoming && !slices.Contains(pendingGroups[held.site], peer.id)
 			r.peers = r.peers.Union(roster.Set{peer.id})
 		}
 	}
