@@ -3,8 +3,10 @@ package protocol
 import (
 	"fmt"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/absence"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // This file holds the driver's calls for maintenance and for a clean shutdown.
@@ -60,4 +62,16 @@ func (e *Engine) explainAbsence() string {
 	default:
 		return ""
 	}
+}
+
+// handleHeadOffer keeps a returning controller from ending the collection of a group, ahead of its true head. Until its first decision, such a
+// controller takes its roles from the initial roster. A sender that was listed recently can be the true head by an earlier roster.
+func (e *Engine) handleHeadOffer(from model.NodeID, offer *wire.Offer) {
+	slot := offer.Slot
+	if offer.Round == 1 && !absence.IsListedIn(e.decisions.Table, from, slot-e.decisions.GetActionDelay()-1, slot-1) &&
+		from != e.schedule.GetHead(e.schedule.GetLayout(slot-1).GetCollectorSlot(slot), offer.Group) {
+		offer = new(*offer)
+		offer.Group = wire.MaxIndex
+	}
+	e.coordinator.HandleOffer(offer)
 }

@@ -63,7 +63,7 @@ func (e *Engine) dispatchMessage(from model.NodeID, message wire.Message) {
 	case *wire.Offer:
 		e.decisions.ObserveHops(m.Slot, m.Hops)
 		if m.Target == wire.ToCoordinator {
-			e.coordinator.HandleOffer(m)
+			e.handleHeadOffer(from, m)
 		} else {
 			e.collection.HandleOffer(from, m)
 		}

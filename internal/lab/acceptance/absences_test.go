@@ -14,6 +14,7 @@ import (
 var absenceSeedCount = flag.Int("absence-seeds", 2, "number of seeds of TestPlannedAbsencesDelayNoSlot")
 
 const (
+	tinyCluster    = "controllers: 7\nmax_faults: 2\nzones: 3\n"
 	standingStages = "proposals: {pattern: stages, per_slot: 3, stage_count: 4, mean_hold_slots: 40, min_kw: 100, max_kw: 400}\n"
 	// absenceToleranceMs covers the jitter, and the bytes that a new roster adds to a decision. A timeout costs 300 ms, and a third round 60.
 	absenceToleranceMs = 20
@@ -69,10 +70,11 @@ func TestPlannedAbsencesDelayNoSlot(t *testing.T) {
 		gapSlots    int
 		toleranceMs float64
 	}{
-		"rolling":    {"controllers: 7\nmax_faults: 2\nzones: 3\n", everyID, 14, absenceToleranceMs},
-		"relays":     {mediumCluster, everyRole, 14, absenceToleranceMs},
-		"steady":     {smallCluster + standingStages, everyRole, 41, steadyToleranceMs},
-		"long links": {smallCluster + "link_overrides: [{target: {all: true}, declared: true, delay_ms: 25}]\n", everyRole, 28, absenceToleranceMs},
+		"rolling":      {tinyCluster, everyID, 14, absenceToleranceMs},
+		"narrow links": {tinyCluster + "link_overrides: [{target: {all: true}, declared: true, rate_kbit_s: 256}]\n", everyID, 24, absenceToleranceMs},
+		"relays":       {mediumCluster, everyRole, 14, absenceToleranceMs},
+		"steady":       {smallCluster + standingStages, everyRole, 41, steadyToleranceMs},
+		"long links":   {smallCluster + "link_overrides: [{target: {all: true}, declared: true, delay_ms: 25}]\n", everyRole, 28, absenceToleranceMs},
 	} {
 		for seed := range *absenceSeedCount {
 			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
@@ -87,6 +89,7 @@ func TestPlannedAbsencesDelayNoSlot(t *testing.T) {
 					t.Log(action)
 					result := runSimulationWithEvents(t, parseScenario(t, "%s", common+faults), sim.Options{})
 					result.checkNoSlowerThan(baseline, test.toleranceMs)
+					result.checkSlots(0, len(result.slots), "the highest proposal", func(slot *slotRow) bool { return slot.Kilowatts >= slot.HighestKilowatts })
 					if count := result.countPlannedAbsences(); count != len(test.targets) {
 						t.Errorf("%d controllers left and returned, expected %d", count, len(test.targets))
 					}
@@ -94,6 +97,19 @@ func TestPlannedAbsencesDelayNoSlot(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A restarted controller takes itself for a head by the initial roster. Its clock can be ahead of that of the true head.
+func TestRestartedControllerHidesNoProposalOfAnother(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, withoutLoss+`controllers: 12
+max_faults: 4
+slots: 800
+proposals: {pattern: zipf, per_slot: 24, zipf_exponent: 1.1}
+simulator: {clock_offset_ms: 1}
+faults: [{at_slot: 4, offset_ms: random, action: shutdown, target: {random: 4}, duration_ms: 0, every_slots: 11}]`)
+	result := runSimulation(t, source, sim.Options{})
+	result.checkSlots(0, source.Slots, "the highest proposal", func(slot *slotRow) bool { return slot.Kilowatts >= slot.HighestKilowatts })
 }
 
 func TestFrequentMaintenanceIsNotDamped(t *testing.T) {

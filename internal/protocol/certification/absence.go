@@ -4,13 +4,18 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/absence"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 )
 
-// isAwaited reports whether a collector waits for id. It does in the first slots of a planned absence
-// too, because a certificate that counted the controller out would wait for the end of its last lease.
+// isLeaving reports whether slot, whose roster is members, is among the first of a planned absence of id. Collectors and
+// certifiers wait for such a controller, because a certificate that counted it out would wait for the end of its last lease.
+func isLeaving(table *decisions.Table, slot model.Slot, members *roster.Roster, id model.NodeID) bool {
+	return members.GetAbsence(id) != 0 && absence.IsListedIn(table, id, slot-members.GetName().Lookback, slot-1)
+}
+
+// isAwaited reports whether a collector waits for id.
 func (a *Acknowledger) isAwaited(anchor *decisions.Entry, id model.NodeID) bool {
-	slot, members := anchor.GetSlot(), anchor.Roster
-	return members.Lists(id) || members.GetAbsence(id) != 0 && absence.IsListedIn(a.decisions, id, slot-members.GetName().Lookback, slot-1)
+	return anchor.Roster.Lists(id) || isLeaving(a.decisions, anchor.GetSlot(), anchor.Roster, id)
 }
 
 // isAbsentLeaf reports whether the controller has left the roster, and collects for no other, as it can have to in a small

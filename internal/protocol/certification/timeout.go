@@ -17,7 +17,7 @@ import (
 // isRecentlyListed reports whether the roster of slot or the one before can list id. A controller that was only just unlisted can still be within a tolerated pause.
 func (c *Certifier) isRecentlyListed(slot model.Slot, id model.NodeID) bool {
 	members, previous := c.decisions.GetDecidedRoster(slot), c.decisions.GetDecidedRoster(slot-1)
-	if members == nil || members.Lists(id) {
+	if members == nil || members.Lists(id) || isLeaving(c.decisions, slot, members, id) {
 		return true
 	}
 	return members.Conditions.Find(id).Defects&roster.DefectInTransition == 0 && (previous == nil || previous.Lists(id))
