@@ -39,6 +39,9 @@ func TestMaintenanceSurvivesARestartAndKeepsAQuorum(t *testing.T) {
 	runProgram(t, 2, cluster.listClientArguments(0, "maintenance", "1"), "invalid argument")
 	runProgram(t, 0, cluster.listClientArguments(0, "maintenance", "off"), "Controller 0")
 	cluster.waitForEpoch(1, 0)
+	cluster.processes[0].stop(syscall.SIGTERM)
+	cluster.startController(0, nil)
+	cluster.waitForEpoch(1, 0)
 	runProgram(t, 0, cluster.listClientArguments(0, "audit"), string(client.AuditEnterMaintenance), string(client.AuditLeaveMaintenance))
 }
 

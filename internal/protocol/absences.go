@@ -39,7 +39,7 @@ func (e *Engine) BeginShutdown(now model.Instant, effects *Effects) {
 	e.adoptAbsence()
 }
 
-// CanStop reports whether a shutdown is complete, cannot complete, or has lasted absence.GetTimeout.
+// CanStop reports whether a shutdown is complete, cannot complete, or has timed out.
 func (e *Engine) CanStop() bool { return e.absence.CanStop() }
 
 func (e *Engine) isAbsent() bool {

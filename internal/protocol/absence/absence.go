@@ -11,12 +11,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
-
-// requestSlots covers a slot without acknowledgements and three lost requests.
-const requestSlots = 6
 
 // Absence belongs to one controller.
 type Absence struct {
@@ -35,14 +33,14 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, isInMaintenance boo
 	return &Absence{IsInMaintenance: isInMaintenance, ctx: ctx, schedule: slotSchedule, decisions: slotSchedule.Decisions, startedAt: ctx.Instant.Monotonic, shutdownDeadline: model.Never}
 }
 
-// GetTimeout returns how long it can take to leave the roster. The request and the last roles take one action delay each.
-func GetTimeout(actionDelay model.Slot) time.Duration {
-	return (requestSlots + 2*actionDelay).GetStart()
+// getTimeout returns how long it can take to leave the roster. The request and the last roles take one action delay each.
+func getTimeout(actionDelay model.Slot) time.Duration {
+	return (timeconst.AbsenceRequestSlots + 2*actionDelay).GetStart()
 }
 
 // BeginShutdown requests the absence of a shutdown. Further calls have no effect.
 func (a *Absence) BeginShutdown() {
-	a.shutdownDeadline = min(a.shutdownDeadline, a.ctx.Instant.Monotonic+GetTimeout(a.decisions.GetActionDelay()))
+	a.shutdownDeadline = min(a.shutdownDeadline, a.ctx.Instant.Monotonic+getTimeout(a.decisions.GetActionDelay()))
 }
 
 // GetRequested returns the planned absence that the roster should record, or 0.
@@ -89,7 +87,7 @@ func IsListedIn(table *decisions.Table, id model.NodeID, first, last model.Slot)
 func (a *Absence) IsCatchingUp(guard votelog.GuardReader, markedAnchor model.Slot) bool {
 	// An acknowledgement in this slot gives roles from the one after the next.
 	isReady := guard.IsAboveFloor(a.ctx.Slot+2) && markedAnchor > model.GetSlot(a.ctx.ConvertToProtocolTime(a.startedAt))
-	return !isReady && a.ctx.Instant.Monotonic < a.startedAt+GetTimeout(a.decisions.GetActionDelay())
+	return !isReady && a.ctx.Instant.Monotonic < a.startedAt+getTimeout(a.decisions.GetActionDelay())
 }
 
 // CanStop reports whether a shutdown has begun, and has nothing to gain from waiting any longer.

@@ -86,6 +86,8 @@ const (
 	FlapCount, FlapWindowSlots = 5, 2 * ConditionPeriod
 	// DampingSlots is how long it then stays unlisted: the 20 s that the problem report names.
 	DampingSlots = 80
+	// AbsenceRequestSlots is how long a request for a planned absence can take, beyond the action delays: slots without acknowledgements, and a lost request.
+	AbsenceRequestSlots = 6
 	// RotationLeadSlots is the span before a rotation over which controllers build the next tree, so that those of one host do not build it at once.
 	RotationLeadSlots = 32
 )
