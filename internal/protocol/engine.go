@@ -132,6 +132,10 @@ func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 		if e.advanceSlot(from, entry); isNew {
 			e.fetchMissedSlots(entry)
 		}
+		// No roster follows a poll.
+		if decide.IsPoll {
+			e.broadcast.RequestRoster(decide.Slot)
+		}
 	}
 	if !decide.IsPoll {
 		e.lossMeter.ObserveSender(from, decide.Slot)

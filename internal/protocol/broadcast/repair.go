@@ -146,6 +146,12 @@ func (b *Broadcast) listRosterHolders(slot model.Slot) []model.NodeID {
 	return holders
 }
 
+// wasRepaired reports whether the controller has pulled any item of slot.
+func (b *Broadcast) wasRepaired(slot model.Slot) bool {
+	state := b.slots.Find(slot)
+	return state != nil && slices.ContainsFunc(state.repairs[:], func(item repair) bool { return item.attemptCount > 0 })
+}
+
 // sendPull asks peer for an item. With subscribes, a peer that lacks the item sends it later.
 func (b *Broadcast) sendPull(peer model.NodeID, slot model.Slot, item wire.Item, subscribes bool) {
 	pull, state := &wire.Pull{Slot: slot, Item: item, Subscribes: subscribes}, &b.slots.Get(slot).repairs[item]
@@ -180,10 +186,11 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	if item == wire.ItemVerdict {
 		scheduledAttempts = layout.Timing.VerdictAttempts
 	}
+	isNarrow := b.schedule.GetOwnPath().IsNarrow()
 	if item == wire.ItemVerdict && state.attemptCount < scheduledAttempts {
 		// Any delay of these attempts would make the outputs differ.
 		policy = backoff.Backoff{}
-	} else if backlog := b.schedule.GetLinkBacklog(); backlog > 0 {
+	} else if backlog := b.schedule.GetLinkBacklog(); backlog > 0 && (isNarrow || state.attemptCount > 0 || policy.GetLevel() > 0) {
 		// The item, or the last attempt, can be in a queue of the controller's own link, which further attempts would lengthen.
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+backlog)
 		return
@@ -196,7 +203,8 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	if state.attemptCount == 0 && item == wire.ItemVerdict && layout.GetPosition(b.ctx.ID).AckCopies > 0 {
 		subscriptionCount = peersPerAttempt
 	}
-	if b.schedule.GetOwnPath().IsNarrow() {
+	// The answers to the previous slot's pulls can have made this one late.
+	if isNarrow && b.wasRepaired(slot-1) {
 		peerCount = 1
 	}
 	var peers []model.NodeID

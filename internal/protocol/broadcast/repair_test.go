@@ -76,22 +76,31 @@ func TestControllerThatPulledAVerdictGetsTheSecondOneToo(t *testing.T) {
 	}
 }
 
-func TestPullWaitsUntilTheOwnLinkIsIdle(t *testing.T) {
+func newNarrowFixture() *fixture {
 	f := newFixture(componenttest.FindLeaf)
-	idleAt := f.getDueTime(slot) + 30*time.Millisecond
-	f.Schedule.GetLinkBacklog = func() time.Duration { return max(0, idleAt-f.Now) }
-	if pulls := f.takePulls(idleAt-1, wire.ItemDecision); len(pulls.To) > 0 {
-		t.Errorf("pulls to %v while the link has a backlog", pulls.To)
-	}
-	if pulls := f.takePulls(idleAt, wire.ItemDecision); len(pulls.To) != 2 {
-		t.Errorf("pulls to %v on the idle link, expected two", pulls.To)
+	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Serialization: roster.Quantize(7*time.Millisecond, roster.SerializationUnit)})
+	return f
+}
+
+func TestOnlyTheFirstPullOfAFastLinkIgnoresItsBacklog(t *testing.T) {
+	for f, expected := range map[*fixture]int{newNarrowFixture(): 0, newFixture(componenttest.FindLeaf): 2} {
+		idleAt := f.getDueTime(slot) + 100*time.Millisecond
+		f.Schedule.GetLinkBacklog = func() time.Duration { return max(0, idleAt-f.Now) }
+		if pulls := f.takePulls(idleAt-1, wire.ItemDecision); len(pulls.To) != expected {
+			t.Errorf("pulls to %v while the link has a backlog, expected %d", pulls.To, expected)
+		}
+		if pulls := f.takePulls(idleAt, wire.ItemDecision); len(pulls.To) != 2 {
+			t.Errorf("pulls to %v on the idle link, expected two", pulls.To)
+		}
 	}
 }
 
-func TestNarrowLinkAsksOnePeerPerAttempt(t *testing.T) {
-	f := newFixture(componenttest.FindLeaf)
-	f.Schedule.SetMeasuredSlowdown(roster.Slowdown{Serialization: roster.Quantize(7*time.Millisecond, roster.SerializationUnit)})
-	if pulls := f.takePulls(f.getDueTime(slot), wire.ItemDecision); len(pulls.To) != 1 || !pulls.Messages[0].Subscribes {
+func TestNarrowLinkAsksOnePeerAfterARepairedSlot(t *testing.T) {
+	f := newNarrowFixture()
+	slowdown := f.Schedule.GetMeasuredSlowdown()
+	f.Forward(f.takePulls(f.getDueTime(slot), wire.ItemDecision).To[0], f.Decide(slot, 200))
+	f.Schedule.SetMeasuredSlowdown(slowdown)
+	if pulls := f.takePulls(f.getDueTime(slot+1), wire.ItemDecision); len(pulls.To) != 1 || !pulls.Messages[0].Subscribes {
 		t.Errorf("pulls to %v, expected one that subscribes", pulls.To)
 	}
 }

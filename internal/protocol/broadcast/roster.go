@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -89,4 +90,11 @@ func (b *Broadcast) scheduleRosterRepair(entry *decisions.Entry, layout *overlay
 		delay = 2*layout.Timing.Spread + 2*b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
 	}
 	b.scheduleRepair(slot, wire.ItemRoster, b.ctx.Now+delay)
+}
+
+// RequestRoster pulls the roster of a decided slot at once, if it is missing.
+func (b *Broadcast) RequestRoster(slot model.Slot) {
+	if entry := b.decisions.FindDecided(slot); entry != nil && entry.HasValue() && entry.Roster == nil {
+		b.SetTimer(step.TimerKind(wire.ItemRoster), slot, b.ctx.Now)
+	}
 }

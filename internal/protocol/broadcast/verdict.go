@@ -207,9 +207,7 @@ func (b *Broadcast) HandleVerdict(from model.NodeID, verdict *wire.Verdict) (isN
 	state.verdict = verdict
 	b.finishRepair(from, slot, wire.ItemVerdict)
 	// A certificate follows its anchor's roster, so a roster that is still missing was lost.
-	if anchor := b.decisions.FindDecided(verdict.Certificate.Anchor); anchor != nil && anchor.HasValue() && anchor.Roster == nil {
-		b.SetTimer(step.TimerKind(wire.ItemRoster), anchor.GetSlot(), b.ctx.Now)
-	}
+	b.RequestRoster(verdict.Certificate.Anchor)
 	layout := b.schedule.GetLayout(slot)
 	// Nothing else reveals the loss of a second verdict. It can also be a hop behind on another path.
 	if anchor := b.getAnchor(slot - 1); b.schedule.IsActive(slot-1) && (verdict.FollowsCertificate && anchor < slot-1 || verdict.FollowsLateCertificate && anchor < slot-2) {

@@ -47,9 +47,12 @@ func (c *Certifier) scheduleDraft(round *certifierSlot, earliest time.Duration) 
 func (c *Certifier) canUnlistBeforeTimeout(round *certifierSlot, index int) bool {
 	members, timing := round.anchor.Roster, &round.layout.Timing
 	areCrashesLikely := round.countMissing()-len(members.Unlisted) <= max(c.schedule.Topology.Cluster.MaxFaults, 1)
-	mayBeLate := round.layout.Positions[index].IsNarrow || !members.IsPreferred(round.layout.GetOccupant(index))
+	// While the roster gains slow links, it probably lacks some.
+	previous := c.decisions.GetDecidedRoster(round.anchor.GetSlot() - timing.ActionDelay)
+	areLinksChanging := previous != nil && len(members.Conditions) > len(previous.Conditions)+maxLostLeaves
+	mayBeLate := areLinksChanging || round.layout.Positions[index].IsNarrow || !members.IsPreferred(round.layout.GetOccupant(index))
 	// On lossy links, one burst can take all polls of a schedule that starts them shortly before the draft.
-	mayHaveLostPolls := timing.RepairAttempts > 1 && timing.ActionDelay > 1
+	mayHaveLostPolls := round.layout.Positions[index].IsLossy && timing.ActionDelay > 1
 	// A pause that spans two rounds with later targets would unlist a controller twice in a row, and no round would wait for it.
 	return areCrashesLikely && !mayBeLate && !mayHaveLostPolls && round.target == round.anchor.GetSlot()+1
 }

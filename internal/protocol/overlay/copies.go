@@ -26,7 +26,8 @@ func (b *builder) deriveArrivals() {
 	serializations := make([]int, len(b.Positions))
 	for index := range b.Positions {
 		position, path := &b.Positions[index], b.getPathAt(index)
-		if position.IsNarrow, position.Capacity = path.IsNarrow(), path.Budget; position.IsHead() {
+		position.IsNarrow, position.IsLossy, position.Capacity = path.IsNarrow(), path.LossPercent >= lossyPercent, path.Budget
+		if position.IsHead() {
 			position.Hop, position.Arrival = b.Timing.Hop, b.voter.getBurst(position.Group)
 		}
 		for rank, receiver := range position.Receivers {

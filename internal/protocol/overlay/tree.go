@@ -33,9 +33,9 @@ type Position struct {
 	Lead time.Duration
 	// IsSlow is set for a leaf whose link is far slower than its parent's.
 	IsSlow bool
-	// IsNarrow and Capacity are Path.IsNarrow and Path.Budget of the occupant.
-	IsNarrow bool
-	Capacity int
+	// IsNarrow, IsLossy and Capacity describe the occupant's link.
+	IsNarrow, IsLossy bool
+	Capacity          int
 	// lateCopyReceiver is the leaf that gets a copy of a late decision from here. Index 0 is a head, and means none.
 	lateCopyReceiver int
 	// pullFloor is the earliest offset at which the occupant asks its peers for the decision.
