@@ -247,18 +247,38 @@ func TestCertificateThatIsUsableOnlyAfterTheBoundaryWaitsForTheNextVerdict(t *te
 	}
 }
 
+// restartUnder makes the fixture a certifier of a round whose anchor changes the roster to members.
+func (f *certifierFixture) restartUnder(members *roster.Roster) {
+	f.Fixture, f.layout = componenttest.New(f.Topology, f.Topology.GetRoles(slot+1, members).GetCertifiers()[0]), f.Topology.GetLayout(slot, members)
+	f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.NewLog())
+	f.Decide(slot-2, 100)
+	f.Decide(slot-1, 100)
+	f.Decisions.RememberRoster(members)
+	f.StartRound(f.Learn(componenttest.NewDecide(slot, 200, members)))
+}
+
 func TestNarrowLinkGetsHalfOfTheScheduledPolls(t *testing.T) {
 	for serialization, pollsPerAttempt := range map[uint8]int{0: 2, 72: 1} {
 		f, silent := newCertifier(nil, nil), findLeafID()
 		members := f.NewRoster(slot-1, 2, roster.Roster{Conditions: roster.Entries{{ID: silent, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 1, Serialization: serialization}}}}})
-		f.Fixture, f.layout = componenttest.New(f.Topology, f.Topology.GetRoles(slot+1, members).GetCertifiers()[0]), f.Topology.GetLayout(slot, members)
-		f.Certifier = certification.NewCertifier(f.Context, f.Schedule, f.NewLog())
-		f.Decisions.RememberRoster(members)
-		f.StartRound(f.Learn(componenttest.NewDecide(slot, 200, members)))
+		f.restartUnder(members)
 		f.acknowledgeGroups(0, silent)
 		f.RunUntil(f.getPauseEnd(silent)-2*f.layout.GetPosition(silent).Hop, f)
 		if pollCount, expected := len(componenttest.TakeSent[*wire.Decide](f.Fixture).To), pollsPerAttempt*f.layout.Timing.RepairAttempts; pollCount != expected {
 			t.Errorf("pollCount=%d with serialization=%d, expected %d", pollCount, serialization, expected)
 		}
+	}
+}
+
+func TestSilentControllerStaysListedWhileTheRosterGainsSlowLinks(t *testing.T) {
+	f, silent := newCertifier(nil, nil), findLeafID()
+	var content roster.Roster
+	for id := silent + 1; id <= silent+3; id++ {
+		content.Conditions = append(content.Conditions, roster.Entry{ID: id, Condition: roster.Condition{Slowdown: roster.Slowdown{Delay: 10}}})
+	}
+	f.restartUnder(f.NewRoster(slot-1, 1, content))
+	f.acknowledgeGroups(0, silent)
+	if draft := f.takeDraft(); draft != nil && !draft.Lists(silent) {
+		t.Errorf("draft=%+v, expected controller=%d to stay listed", draft, silent)
 	}
 }
