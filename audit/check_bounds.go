@@ -18,24 +18,28 @@ var modelCommandKinds = map[CommandKind]model.CommandKind{
 	commandRelease: model.CommandRelease, commandOrder: model.CommandOrder, commandBlock: model.CommandBlock, commandUnblock: model.CommandUnblock,
 }
 
-// readReplicaGroups returns the one input of the reference specification that no reply has.
-func readReplicaGroups(configPath string) ([][]model.NodeID, error) {
+// readInitialCluster returns the inputs of the reference specification that no reply has.
+func readInitialCluster(configPath string) (model.Cluster, [][]model.NodeID, error) {
 	loaded, err := config.Load(configPath)
 	if err != nil {
-		return nil, err
+		return model.Cluster{}, nil, err
 	}
-	return membership.GetReplicaGroups(&loaded.Cluster), nil
+	return loaded.Cluster, membership.GetReplicaGroups(&loaded.Cluster), nil
 }
 
 // checkBounds holds the output of each slot between the bounds of the reference specification.
 func (c *checker) checkBounds(requests []*request, standing map[Slot][]standingProposal) {
-	reference := bounds.NewModel(model.Policy{ConfirmationCount: c.ConfirmationCount}, c.ReplicaGroups)
+	reference := bounds.NewModel(model.Policy{ConfirmationCount: c.ConfirmationCount}, slices.Concat(c.ReplicaGroups, make([][]model.NodeID, c.AddedCount)))
 	addRequests(reference, requests)
 	addCommands(reference, c.Commands)
 	for _, seen := range c.listObservations(standing) {
-		slot, expected := Slot(seen.Slot), reference.Advance(&seen)
+		slot := Slot(seen.Slot)
+		if epoch := c.getEpoch(slot); epoch.StartSlot == slot {
+			reference.ChangeConfiguration(&c.getEpoch(slot-1).Cluster, &epoch.Cluster, seen.Slot)
+		}
+		expected := reference.Advance(&seen)
 		if !c.verify(validityCheck, seen.Decision.Kilowatts <= expected.MaxSetpointKilowatts) {
-			c.addFinding(validityCheck, slot, "the setpoint is %d kW, and %d sites proposed only %d kW", seen.Decision.Kilowatts, c.ConfirmationCount, expected.MaxSetpointKilowatts)
+			c.addFinding(validityCheck, slot, "the setpoint is %d kW, and %d sites proposed only %d kW", seen.Decision.Kilowatts, c.getConfirmationCount(slot), expected.MaxSetpointKilowatts)
 		}
 		if !seen.Decision.HasOutput {
 			continue
@@ -129,6 +133,15 @@ func (c *checker) listObservations(standing map[Slot][]standingProposal) (all ob
 		case fault.End-fault.Start > catchUpLimit && !fault.IsClusterWide:
 			// A roster can unlist the controller although no mark shows it.
 			all.markPeriod(fault.Controller, interval{fault.Start + catchUpLimit, fault.End}, getAbsent)
+		}
+	}
+	for _, absence := range c.Absences {
+		for index := range all {
+			slot := Slot(all[index].Slot)
+			if getSlot(absence.Start) <= slot && slot <= getSlot(absence.End) && c.getEpoch(slot).isMember(absence.Controller) {
+				all[index].Absent.Set(uint(absence.Controller))
+				all[index].Impaired.Set(uint(absence.Controller))
+			}
 		}
 	}
 	return all

@@ -30,10 +30,13 @@ func (c *checker) mayEndRequests(slot Slot) bool {
 	})
 }
 
-// getLastUncommandedSlots returns the last slot in which no release or block can have ended the proposal,
+// getLastUncommandedSlots returns the last slot in which no release, block or removal can have ended the proposal,
 // and the slot that certainly applied one.
 func (c *checker) getLastUncommandedSlots(proposal *request) (certain, possible Slot) {
-	certain, possible = noLastSlot, noLastSlot
+	certain, possible = noLastSlot, c.getRemovalSlot(proposal.process.Controller)
+	if possible != noLastSlot {
+		certain = possible - 1
+	}
 	for _, command := range c.Commands {
 		if period := command.getPeriod(); command.endsRequestsOf(proposal.process.Controller) && getSlot(proposal.Sent) < period.last {
 			certain = min(certain, period.first-1)

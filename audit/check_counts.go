@@ -35,7 +35,8 @@ func (c *checker) checkCounts(standing map[Slot][]standingProposal) {
 	// The target is 7,000 datagrams for 1,000 controllers. Small clusters also have a fixed cost for the committee.
 	baseLimit := max(7*c.ControllerCount, 4*c.ControllerCount+600)
 	for _, slot := range c.listSlots() {
-		if !c.isFaultFree(getRecoveryPeriod(slot, 4*slotLength)) {
+		period := getRecoveryPeriod(slot, 4*slotLength)
+		if !c.isFaultFree(period) {
 			continue
 		}
 		// Replication adds one datagram for each site with a standing request.
@@ -46,16 +47,19 @@ func (c *checker) checkCounts(standing map[Slot][]standingProposal) {
 			}
 		}
 		counts, limit := complete[slot], int64(baseLimit+len(sites))
-		hasSteadyClock := func(controller int) bool {
-			return !c.hasWrongClock(controller, interval{slot.getStart() - uncountedAfterClockJump, slot.getStart()})
+		mustBeCounted := func(controller int) bool {
+			return !c.hasWrongClock(controller, interval{slot.getStart() - uncountedAfterClockJump, slot.getStart()}) && !c.isAbsent(controller, period)
 		}
-		lacksOnlyJumpedClocks := uncounted[slot] != 0 && !slices.ContainsFunc(c.ExcludedLists[uncounted[slot]], hasSteadyClock)
-		if !c.verify(countsPresentCheck, counts.Complete || lacksOnlyJumpedClocks) {
+		lacksOnlyExempt := uncounted[slot] != 0 && !slices.ContainsFunc(c.ExcludedLists[uncounted[slot]], mustBeCounted)
+		if !c.verify(countsPresentCheck, counts.Complete || lacksOnlyExempt) {
 			c.addFinding(countsPresentCheck, slot, "no controller has complete counts for a fault-free slot; uncounted=%v", c.ExcludedLists[uncounted[slot]])
+		}
+		name := "most datagrams in a fault-free slot"
+		if c.isConfigurationSpreading(period) {
+			name += " while a configuration spreads"
 		} else if !c.verify(countsLinearCheck, counts.Datagrams <= limit) {
 			c.addFinding(countsLinearCheck, slot, "datagrams=%d in a fault-free slot, expected at most %d", counts.Datagrams, limit)
 		}
-		const name = "most datagrams in a fault-free slot"
 		c.totals[name] = max(c.totals[name], int(counts.Datagrams))
 	}
 	c.checkKernelCounts(complete)
@@ -94,7 +98,7 @@ func (c *checker) checkCompleteCounts(complete map[Slot]Counts) {
 			}
 		}
 		// The process took its count of this slot with it.
-		if slot := getSlot(process.Exited); slot == getSlot(process.Killed) && !c.verify(countsFlagCheck, !complete[slot].Complete) {
+		if slot := getSlot(process.Exited); slot == getSlot(process.Killed) && c.getEpoch(slot).isMember(process.Controller) && !c.verify(countsFlagCheck, !complete[slot].Complete) {
 			c.addFinding(countsFlagCheck, slot, "the counts are flagged complete, and controller %d was killed at %s", process.Controller, formatTime(process.Killed))
 		}
 	}
@@ -142,8 +146,8 @@ func (c *checker) checkKernelCounts(complete map[Slot]Counts) {
 		for slot := previous.Slot; isComplete && slot < sample.Slot; slot++ {
 			sum, isComplete = sum+complete[slot].Datagrams, complete[slot].Complete
 		}
-		// The kernel also counts the datagrams of a duplicate, which is not a member.
-		isComplete = isComplete && !slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		// The kernel also counts the datagrams of a duplicate, and of a site that is no member.
+		isComplete = isComplete && !c.hasRunningNonMember(interval{previous.Slot.getStart(), sample.Slot.getStart()}) && !slices.ContainsFunc(c.Faults, func(fault Fault) bool {
 			return fault.Kind == faultDuplicate && previous.Slot.getStart() <= fault.Start && fault.Start < sample.Slot.getStart()
 		})
 		expected := sample.Datagrams - previous.Datagrams

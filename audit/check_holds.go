@@ -82,7 +82,7 @@ func (c *checker) checkHolds(standing map[Slot][]standingProposal) {
 		var candidates []Slot
 		outcome := c.outcomes[slot]
 		for _, proposal := range standing[slot] {
-			if proposal.getOutcome() == outcome || outcome.Decided && c.ConfirmationCount > 1 && proposal.SetpointKilowatts >= outcome.SetpointKilowatts {
+			if proposal.getOutcome() == outcome || outcome.Decided && c.getConfirmationCount(slot) > 1 && proposal.SetpointKilowatts >= outcome.SetpointKilowatts {
 				candidates = append(candidates, c.getLastCertainHoldSlot(proposal.request))
 			}
 		}

@@ -71,7 +71,7 @@ func (c *checker) checkMarks() {
 
 func (c *checker) checkIncluded(key markKey, made mark, excluded []int) {
 	for controller := range c.ControllerCount {
-		if slices.Contains(excluded, controller) {
+		if slices.Contains(excluded, controller) || !c.getEpoch(key.slot).isMember(controller) {
 			continue
 		}
 		reported := c.getFirstReport(controller, key.slot, key.depth-1)
@@ -100,10 +100,12 @@ func (c *checker) checkExcluded(key markKey, made mark, excluded []int, eventIns
 	if !isEvent {
 		return // A read has the union of the lists of all depths.
 	}
+	period := interval{key.slot.getStart() - recoveryLimit, made.at}
+	// A site that joins or leaves does not count toward max_excluded.
+	excluded = slices.DeleteFunc(slices.Clone(excluded), func(controller int) bool { return c.isAbsent(controller, period, absenceJoining, absenceRemoval) })
 	if !c.verify(maxExcludedCheck, len(excluded) <= limit) {
 		c.addFinding(maxExcludedCheck, key.slot, "controller %d excluded %d controllers, expected at most %d", made.controller, len(excluded), limit)
 	}
-	period := interval{key.slot.getStart() - recoveryLimit, made.at}
 	if period.start < c.Start {
 		return
 	}

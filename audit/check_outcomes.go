@@ -27,7 +27,7 @@ func (c *checker) checkOutcomes() {
 
 // checkStoredOutcomes checks the second half of promise 2: a reported outcome survives restarts.
 func (c *checker) checkStoredOutcomes() {
-	finalHolders := map[Slot]int{}
+	finalHolders, memberCount := map[Slot]int{}, len(c.getEpoch(noLastSlot).Members)
 	for index, process := range c.Processes {
 		for _, read := range process.Reads {
 			reported := c.getLevels(index, read.Slot)[0]
@@ -45,8 +45,8 @@ func (c *checker) checkStoredOutcomes() {
 		if isReported && !c.verify(durabilityCheck, finalHolders[slot] > 0) {
 			c.addFinding(durabilityCheck, slot, "%+v was reported, and no controller has it at the end", outcome)
 		}
-		if !c.verify(historyFilledCheck, finalHolders[slot] == c.ControllerCount) {
-			c.addFinding(historyFilledCheck, slot, "%d of %d controllers have the outcome at the end", finalHolders[slot], c.ControllerCount)
+		if !c.verify(historyFilledCheck, finalHolders[slot] == memberCount) {
+			c.addFinding(historyFilledCheck, slot, "%d of %d controllers have the outcome at the end", finalHolders[slot], memberCount)
 		}
 	}
 }

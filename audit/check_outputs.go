@@ -120,6 +120,9 @@ func (c *checker) checkFaultFreeOutputs(process *Process, faultFreeSlots []Slot)
 			continue
 		}
 		due := slot + c.getActionDelays(slot).last
+		if c.isAbsent(process.Controller, interval{slot.getStart() - recoveryLimit, (due + 3).getStart()}) {
+			continue
+		}
 		deadline := due.getStart() + eventTimeTolerance
 		previous, _ := c.getOutputAfter(slot - 1)
 		if output, _ := c.getOutputAfter(slot); output == previous {

@@ -150,7 +150,7 @@ func (c *checker) checkRefusals(process *Process) {
 		if isCutOff && proposal.SetpointKilowatts > 0 && !c.verify(undeliverableCheck, !proposal.Answered) {
 			c.addFinding(undeliverableCheck, getSlot(proposal.Sent), "controller %d accepted %+v after 2 s without a link", process.Controller, proposal)
 		}
-		if c.isFaultFree(period) && !c.verify(proposalAcceptedCheck, !isRefused) {
+		if c.isFaultFree(period) && !c.isAbsent(process.Controller, period) && !c.verify(proposalAcceptedCheck, !isRefused) {
 			c.addFinding(proposalAcceptedCheck, getSlot(proposal.Sent), "controller %d refused %+v without a fault", process.Controller, proposal)
 		}
 	}
@@ -161,7 +161,7 @@ func (c *checker) checkRefusals(process *Process) {
 func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standingProposal) {
 	period := getRecoveryPeriod(slot, slotLength)
 	isHealthy := func(sent *request) bool { return !c.hasFault(sent.process.Controller, period, false) }
-	highest, found := c.getConfirmedLevel(proposals, isHealthy)
+	highest, found := c.getConfirmedLevel(slot, proposals, isHealthy)
 	if !found || c.hasOutage(period) || c.mayEndRequests(slot) {
 		return
 	}
@@ -170,7 +170,7 @@ func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standing
 		previousOutcomes[proposal.getOutcome()] = previousOutcomes[proposal.getOutcome()] || proposal.isCertain
 	}
 	// An unchanged standing request below the previous setpoint need not be offered again, but the output must cover it.
-	offered, hasOffers := c.getConfirmedLevel(proposals, func(sent *request) bool {
+	offered, hasOffers := c.getConfirmedLevel(slot, proposals, func(sent *request) bool {
 		_, mayBeUnchanged := previousOutcomes[sent.getOutcome()]
 		return isHealthy(sent) && (!sent.isStanding() || !mayBeUnchanged || sent.SetpointKilowatts >= c.outcomes[slot-1].SetpointKilowatts)
 	})
@@ -179,7 +179,7 @@ func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standing
 	if !isHighest {
 		c.totals["slots below the highest healthy proposal, step "+c.getStepName(slot)]++
 	}
-	unchanged, found := c.getConfirmedLevel(proposals, func(sent *request) bool { return isHealthy(sent) && previousOutcomes[sent.getOutcome()] })
+	unchanged, found := c.getConfirmedLevel(slot, proposals, func(sent *request) bool { return isHealthy(sent) && previousOutcomes[sent.getOutcome()] })
 	isStanding := found && unchanged == highest
 	if (c.isFaultFree(period) || isStanding && period.start >= c.Start && len(c.listFaultyControllers(period)) == 1) && !c.verify(highestCheck, isHighest) {
 		c.addFinding(highestCheck, slot, "outcome %+v and output %d kW, expected at least %d and %d kW", outcome, c.outputs[slot], offered, highest)

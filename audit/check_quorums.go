@@ -14,20 +14,20 @@ func (c *checker) checkQuorums() {
 }
 
 // hasMajority reports whether matches is true of a majority of the acceptors.
-func (r *Record) hasMajority(matches func(acceptor int) bool) bool {
+func hasMajority(acceptors []int, matches func(acceptor int) bool) bool {
 	count := 0
-	for _, acceptor := range r.Acceptors {
+	for _, acceptor := range acceptors {
 		if matches(acceptor) {
 			count++
 		}
 	}
-	return count > len(r.Acceptors)/2
+	return count > len(acceptors)/2
 }
 
 // checkNoQuorum extends its periods by a slot at each end, because a Fault includes the delays of its signals.
 func (c *checker) checkNoQuorum(slot Slot) {
 	lacksQuorumUntil := func(end Instant) bool {
-		return c.hasMajority(func(acceptor int) bool {
+		return hasMajority(c.getEpoch(slot).Acceptors, func(acceptor int) bool {
 			return c.hasFaultThroughout(acceptor, interval{slot.getStart() - slotLength, end + slotLength}, faultKill, faultPause)
 		})
 	}
@@ -62,7 +62,7 @@ func (c *checker) checkQuorumDecides(slot Slot) {
 		restarted := c.findRestartInOutage(acceptor, slot.getStart())
 		return isUp(acceptor) && (restarted == nil || restarted.Disk == diskKept)
 	}
-	if !c.hasOutage(getRecoveryPeriod(slot, slotLength)) || !c.hasMajority(canVote) {
+	if !c.hasOutage(getRecoveryPeriod(slot, slotLength)) || !hasMajority(c.getEpoch(slot).Acceptors, canVote) {
 		return
 	}
 	var latency time.Duration

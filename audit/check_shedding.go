@@ -6,18 +6,19 @@ import (
 	"slices"
 )
 
-// getConfirmedLevel returns the highest value that ConfirmationCount controllers reach with selected proposals that certainly stood.
-func (c *checker) getConfirmedLevel(proposals []standingProposal, isSelected func(*request) bool) (kilowatts int64, found bool) {
+// getConfirmedLevel returns the highest value that the confirmation count of slot reaches with selected proposals that certainly stood.
+func (c *checker) getConfirmedLevel(slot Slot, proposals []standingProposal, isSelected func(*request) bool) (kilowatts int64, found bool) {
 	levels := map[int]int64{}
 	for _, proposal := range proposals {
 		if controller := proposal.process.Controller; proposal.isCertain && isSelected(proposal.request) {
 			levels[controller] = max(levels[controller], proposal.SetpointKilowatts)
 		}
 	}
-	if len(levels) < c.ConfirmationCount {
+	count := c.getConfirmationCount(slot)
+	if len(levels) < count {
 		return 0, false
 	}
-	return slices.Sorted(maps.Values(levels))[len(levels)-c.ConfirmationCount], true
+	return slices.Sorted(maps.Values(levels))[len(levels)-count], true
 }
 
 // appliedEvents holds the applied events of one process, in order.
@@ -49,8 +50,8 @@ func (c *checker) checkShedTime(standing map[Slot][]standingProposal) {
 	for _, slot := range c.listSlots() {
 		period := getRecoveryPeriod(slot, slotLength)
 		isUp := func(controller int) bool { return !c.hasFault(controller, period, false) }
-		level, _ := c.getConfirmedLevel(standing[slot], func(sent *request) bool { return sent.isStanding() && isUp(sent.process.Controller) })
-		if len(c.listFaultyControllers(period)) > c.getMaxExcluded() || !c.hasMajority(isUp) {
+		level, _ := c.getConfirmedLevel(slot, standing[slot], func(sent *request) bool { return sent.isStanding() && isUp(sent.process.Controller) })
+		if len(c.listFaultyControllers(period)) > c.getMaxExcluded() || !hasMajority(c.getEpoch(slot).Acceptors, isUp) {
 			level = 0
 		}
 		levels = append(levels, level)
@@ -67,7 +68,7 @@ func (c *checker) checkShedTime(standing map[Slot][]standingProposal) {
 			}
 			if output := applied.getLastBefore(end).Outcome.SetpointKilowatts; !c.verify(shedTimeCheck, output >= required[slot]) {
 				c.addFinding(shedTimeCheck, slot, "controller %d has the output %d kW, and %d sites have requested at least %d kW for 2 s",
-					process.Controller, output, c.ConfirmationCount, required[slot])
+					process.Controller, output, c.getConfirmationCount(slot), required[slot])
 			}
 		}
 	}

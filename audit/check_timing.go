@@ -87,7 +87,7 @@ func (c *checker) checkRoundBound(slot Slot, round int, latency time.Duration, e
 	faultCount := len(slices.DeleteFunc(c.listFaultyControllers(getRecoveryPeriod(slot, latency)), func(controller int) bool {
 		return slices.Contains(excluded, controller)
 	}))
-	limit := max(2, min(faultCount+2, c.MaxFaults+1))
+	limit := max(2, min(faultCount+2, c.getEpoch(slot).MaxFaults+1))
 	if c.ControllerCount >= largeClusterSize {
 		limit = min(limit, faultCount/2+3)
 	}

@@ -44,6 +44,8 @@ type checker struct {
 	levels                []map[Slot]levelTimes
 	processesByController [][]int
 	faultsByController    [][]Fault
+	absencesByController  [][]Fault
+	epochs                []Epoch
 	// outages are the periods with more than t controllers down, and faultPeriods those with any fault.
 	outages, faultPeriods []interval
 	marks                 map[markKey]*markSet
@@ -67,6 +69,7 @@ func checkRecord(record *Record) *Report {
 		processesByController: make([][]int, record.ControllerCount),
 		faultsByController:    make([][]Fault, record.ControllerCount),
 	}
+	c.indexEpochs()
 	c.indexProcesses()
 	c.indexFaults()
 	if !c.verify(recordCompleteCheck, len(record.Errors) == 0) {
@@ -83,6 +86,7 @@ func checkRecord(record *Record) *Report {
 	c.checkBounds(requests, standing)
 	c.checkShedTime(standing)
 	c.checkCommands()
+	c.checkChanges()
 	c.checkStoredOutcomes()
 	c.checkMarks()
 	c.checkOutputs()
@@ -164,7 +168,7 @@ func (c *checker) indexFaults() {
 			delete(faultCounts, change.controller)
 		}
 		endsBatch := index+1 == len(changes) || changes[index+1].at-change.at > batchGap
-		if len(faultCounts) > c.MaxFaults {
+		if len(faultCounts) > c.getEpoch(getSlot(change.at)).MaxFaults {
 			start = min(start, change.at)
 		} else if endsBatch && start != never {
 			c.outages, start = append(c.outages, interval{start, change.at}), never
@@ -181,18 +185,23 @@ func (c *checker) listSlots() []Slot {
 	return slots
 }
 
-// hasFault reports whether controller has a fault in period. With ignoreShortPauses, pauses up to 300 ms do not count.
+// hasFault reports whether controller has a fault or a planned absence in period. With ignoreShortPauses, pauses up to 300 ms do not count.
 func (c *checker) hasFault(controller int, period interval, ignoreShortPauses bool) bool {
+	return c.hasInjectedFault(controller, period, ignoreShortPauses) || c.isAbsent(controller, period)
+}
+
+func (c *checker) hasInjectedFault(controller int, period interval, ignoreShortPauses bool) bool {
 	return slices.ContainsFunc(c.faultsByController[controller], func(fault Fault) bool {
 		isIgnored := ignoreShortPauses && fault.Kind == faultPause && fault.End-fault.Start <= shortPauseLimit
 		return !isIgnored && period.overlaps(interval{fault.Start, fault.End})
 	})
 }
 
+// listFaultyControllers leaves out planned absences, which may cost the cluster nothing.
 func (c *checker) listFaultyControllers(period interval) []int {
 	var controllers []int
 	for controller := range c.ControllerCount {
-		if c.hasFault(controller, period, false) {
+		if c.hasInjectedFault(controller, period, false) {
 			controllers = append(controllers, controller)
 		}
 	}

@@ -164,7 +164,7 @@ var badRecords = []badRecord{
 
 func TestChecksRejectBadRecords(t *testing.T) {
 	tested := map[Check]bool{}
-	for _, test := range slices.Concat(badRecords, badOutputRecords, badBoundRecords) {
+	for _, test := range slices.Concat(badRecords, badOutputRecords, badBoundRecords, badChangeRecords) {
 		tested[test.expected] = true
 		t.Run(test.name, func(t *testing.T) {
 			record := newCorrectRecord()

@@ -64,6 +64,12 @@ var (
 	upperBoundCheck       = Check{"upper-bound", never}
 	shedTimeCheck         = Check{"shed-time", alarmLagLimit}
 	historyFilledCheck    = Check{"history-filled", never}
+	changeReplyCheck      = Check{"change-reply", never}
+	changeTimeCheck       = Check{"change-time", alarmLagLimit}
+	epochOriginCheck      = Check{"epoch-origin", never}
+	epochAgreementCheck   = Check{"epoch-agreement", never}
+	outOfServiceCheck     = Check{"out-of-service", never}
+	operationCheck        = Check{"operation-status", alarmLagLimit}
 
 	allChecks = []Check{
 		recordCompleteCheck, agreementCheck, validityCheck, proposalReplyCheck, keptDiskCheck, durabilityCheck,
@@ -74,6 +80,7 @@ var (
 		countsPresentCheck, countsLinearCheck, roundsCheck, deadlineCheck, quorumDecidesCheck, outputOnTimeCheck,
 		highestCheck, stragglersCheck, healthyIncludedCheck, restartTimeCheck, repairTimeCheck, historyFilledCheck,
 		armedCurrentCheck, lowerBoundCheck, upperBoundCheck, shedTimeCheck, holdEndCheck, catchUpCheck, validInTimeCheck, commandReplyCheck, proposalAcceptedCheck,
+		changeReplyCheck, changeTimeCheck, epochOriginCheck, epochAgreementCheck, outOfServiceCheck, operationCheck,
 	}
 )
 

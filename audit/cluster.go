@@ -30,11 +30,13 @@ type cluster struct {
 	// newestOutcome is the newest slot for which any controller has sent an outcome event.
 	newestOutcome    atomic.Int64
 	proposalSequence atomic.Int64
+	fileSequence     atomic.Int64
 	loadPattern      atomic.Int32
 
 	mutex           sync.Mutex // Guards the fields below.
 	record          *Record
-	nodes           []*node // The newest process of each controller.
+	nodes           []*node // The newest process of each controller, or nil before its first.
+	isRemoved       map[int]bool
 	excludedIndexes map[string]int
 }
 
@@ -49,6 +51,8 @@ type node struct {
 	lifetime      context.Context // Ends after the process has exited.
 	live          atomic.Bool
 	reachable     atomic.Bool
+	// isExitPlanned means that the exit of the process is part of a planned absence, and no fault.
+	isExitPlanned atomic.Bool
 	// reportsArmed is false for releases without that flag, whose Modbus map also lacks it.
 	reportsArmed atomic.Bool
 	clock        *wallClock
@@ -66,7 +70,8 @@ func createCluster(options options, network *network) (*cluster, error) {
 	created := &cluster{
 		options:         options,
 		network:         network,
-		nodes:           make([]*node, options.controllerCount),
+		nodes:           make([]*node, options.controllerCount+maxSitesPerChange),
+		isRemoved:       map[int]bool{},
 		excludedIndexes: map[string]int{"": 0, "[]": 0},
 		record: &Record{
 			Version: recordVersion, Seed: options.seed, ControllerCount: options.controllerCount, MaxFaults: options.maxFaults, ConfirmationCount: options.confirmationCount,
@@ -78,7 +83,7 @@ func createCluster(options options, network *network) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if created.record.ReplicaGroups, err = readReplicaGroups(created.getConfigPath()); err != nil {
+	if created.record.InitialCluster, created.record.ReplicaGroups, err = readInitialCluster(created.getConfigPath()); err != nil {
 		return nil, err
 	}
 	for _, link := range slowLinks {
@@ -136,6 +141,15 @@ func (c *cluster) addFault(fault Fault) {
 	c.record.Faults = append(c.record.Faults, fault)
 }
 
+func (c *cluster) addAbsence(absence Fault) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.record.Absences = append(c.record.Absences, absence)
+	if absence.Kind == absenceRemoval {
+		c.isRemoved[absence.Controller] = true
+	}
+}
+
 // getLastRepairTime returns 0 before the first fault.
 func (c *cluster) getLastRepairTime() (last Instant) {
 	c.mutex.Lock()
@@ -155,9 +169,14 @@ func (c *cluster) createCommand(ctx context.Context, configPath string, controll
 	return command
 }
 
-// startNode starts a process and its observers. A restart also records the fault that it ends.
-// With a clockOffset, the process has that offset and its clock can be stepped.
+// startNode uses the cluster file of init, because a change of the configuration requires no new file.
 func (c *cluster) startNode(controller int, disk Disk, parent int, clockOffset *time.Duration) error {
+	return c.startNodeFromFile(c.getConfigPath(), controller, disk, parent, clockOffset)
+}
+
+// startNodeFromFile starts a process and its observers. A restart also records the fault that it ends.
+// With a clockOffset, the process has that offset and its clock can be stepped.
+func (c *cluster) startNodeFromFile(configPath string, controller int, disk Disk, parent int, clockOffset *time.Duration) error {
 	logFile, err := os.OpenFile(c.getLogPath(controller), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
@@ -165,7 +184,7 @@ func (c *cluster) startNode(controller int, disk Disk, parent int, clockOffset *
 	defer logFile.Close()
 	// A second loopback address lets Modbus use the API's port number.
 	modbusAddress := fmt.Sprintf("127.0.0.2:%d", basePort+controller)
-	command := c.createCommand(context.Background(), c.getConfigPath(), controller, c.getDataDirectory(controller),
+	command := c.createCommand(context.Background(), configPath, controller, c.getDataDirectory(controller),
 		"--modbus-listen", modbusAddress, "--modbus-proposal-lifetime", (modbusProposalSlots * slotLength).String())
 	command.Stderr = logFile
 	var clock *wallClock
@@ -192,13 +211,15 @@ func (c *cluster) startNode(controller int, disk Disk, parent int, clockOffset *
 		clockSettings: clockSettings,
 	}
 	c.mutex.Lock()
-	previous := c.nodes[controller]
+	previous, isRemoved := c.nodes[controller], c.isRemoved[controller]
 	started.index = len(c.record.Processes)
 	c.record.Processes = append(c.record.Processes, started.Process)
 	c.nodes[controller] = started
 	c.mutex.Unlock()
 	if previous != nil {
-		c.addFault(Fault{Controller: controller, Kind: faultKill, Start: previous.Killed, End: started.Started})
+		if !isRemoved && !previous.isExitPlanned.Load() {
+			c.addFault(Fault{Controller: controller, Kind: faultKill, Start: previous.Killed, End: started.Started})
+		}
 		if eventIDs := previous.getRecentEventIDs(); len(eventIDs) > 0 {
 			started.previousEventID = eventIDs[len(eventIDs)-1]
 		}
@@ -215,10 +236,10 @@ func (c *cluster) waitForExit(target *node) {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	target.Exited = getNow()
-	if target.Killed == never {
-		target.Killed = target.Exited
+	if target.Killed == never && !target.isExitPlanned.Load() {
 		c.addError("controller %d (%s disk) exited without a signal from the audit: %v", target.Controller, target.Disk, err)
 	}
+	target.Killed = min(target.Killed, target.Exited)
 }
 
 // killNodes sends SIGKILL to all controllers first, and then waits for their exits.
@@ -260,7 +281,7 @@ func (c *cluster) pauseNode(controller int, length time.Duration) {
 func (c *cluster) waitUntilLive(timeout time.Duration) []int {
 	for deadline := getNow() + timeout; ; time.Sleep(50 * time.Millisecond) {
 		var fenced []int
-		for controller := range c.nodes {
+		for _, controller := range c.listControllers() {
 			if !c.getNode(controller).live.Load() {
 				fenced = append(fenced, controller)
 			}
@@ -271,10 +292,14 @@ func (c *cluster) waitUntilLive(timeout time.Duration) []int {
 	}
 }
 
-func (c *cluster) listControllers() []int {
-	controllers := make([]int, len(c.nodes))
-	for controller := range controllers {
-		controllers[controller] = controller
+// listControllers returns the controllers that have been started and not removed.
+func (c *cluster) listControllers() (controllers []int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for controller, newest := range c.nodes {
+		if newest != nil && !c.isRemoved[controller] {
+			controllers = append(controllers, controller)
+		}
 	}
 	return controllers
 }

@@ -48,7 +48,7 @@ func (c *cluster) createSetpoint(rank int64) int64 {
 
 func (c *cluster) generateLoad(ctx context.Context) {
 	random := rand.New(rand.NewPCG(c.options.seed, 1<<32))
-	g := loadGenerator{cluster: c, random: random, masters: random.Perm(len(c.nodes))[:modbusMasterCount], stageHolders: random.Perm(len(c.nodes))[:max(stageProposers, c.options.confirmationCount)]}
+	g := loadGenerator{cluster: c, random: random, masters: random.Perm(c.options.controllerCount)[:modbusMasterCount], stageHolders: random.Perm(c.options.controllerCount)[:max(stageProposers, c.options.confirmationCount)]}
 	for previous := patternCycle; ctx.Err() == nil; {
 		sleepUntil((getSlot(getNow()) + 1).getStart())
 		pattern := loadPattern(c.loadPattern.Load())
@@ -77,7 +77,7 @@ func (g *loadGenerator) scheduleRandomValue(controller int, proposal Proposal) {
 func (g *loadGenerator) sendCycleSlot() {
 	switch index := g.cycleIndex; {
 	case index < burstSlots:
-		for controller := range g.nodes {
+		for controller := range g.options.controllerCount {
 			g.scheduleRandomValue(controller, Proposal{SlotCount: 1})
 		}
 	case index < stagesIndex:
@@ -91,8 +91,8 @@ func (g *loadGenerator) sendCycleSlot() {
 }
 
 func (g *loadGenerator) sendMixedLoad() {
-	for range min(mixedPerSlot, len(g.nodes)) {
-		controller := g.random.IntN(len(g.nodes))
+	for range min(mixedPerSlot, g.options.controllerCount) {
+		controller := g.random.IntN(g.options.controllerCount)
 		switch draw := g.random.IntN(12); {
 		case draw == 0:
 			g.standing = append(g.standing, controller)

@@ -148,7 +148,7 @@ func recordClusters(parsed options) error {
 	// Idle scheduler threads and frequent collections would take CPU time from the controllers.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 3+parsed.controllerCount/125)))
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	network, err := openNetwork(basePort, parsed.controllerCount)
+	network, err := openNetwork(basePort, parsed.controllerCount+maxSitesPerChange)
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func recordRun(parsed options, network *network) (*Record, error) {
 	}()
 	cluster.observers.Go(func() { cluster.sampleHostLag(ctx) })
 	cluster.observers.Go(func() { cluster.sampleKernel(ctx) })
-	for _, controller := range cluster.listControllers() {
+	for controller := range parsed.controllerCount {
 		if err := cluster.startNode(controller, diskEmpty, noProcess, nil); err != nil {
 			return nil, err
 		}

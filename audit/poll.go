@@ -62,7 +62,7 @@ func (c *cluster) sampleRoles(ctx context.Context) {
 				c.record.Coordinators[slot] = holders["coordinator"]
 				break
 			}
-			source = (source + 1) % len(c.nodes)
+			source = (source + 1) % c.options.controllerCount
 		}
 	}
 }

@@ -27,6 +27,7 @@ func (r outcomeReply) getOutcome(state string) Outcome {
 type slotReply struct {
 	outcomeReply
 	State     string
+	Epoch     int
 	Depth     int        `json:"known_depth"`
 	AppliedAt *time.Time `json:"applied_at"`
 	Output    *int64     `json:"output_kw"`
@@ -40,7 +41,7 @@ func (c *cluster) convertSlot(reply slotReply, sent, received Instant) Read {
 	read := Read{
 		Sent: sent, Received: received, Slot: reply.Slot, Outcome: reply.getOutcome(reply.State), HasSetpoint: reply.Setpoint != nil,
 		IsApplied: reply.AppliedAt != nil, Depth: reply.Depth, Excluded: c.internExcluded(reply.Excluded), Counts: reply.Counts.Counts,
-		HasUncounted: reply.Counts.Uncounted != nil, Uncounted: c.internExcluded(reply.Counts.Uncounted),
+		HasUncounted: reply.Counts.Uncounted != nil, Uncounted: c.internExcluded(reply.Counts.Uncounted), Epoch: reply.Epoch,
 	}
 	if reply.Output != nil {
 		read.HasOutput, read.OutputKilowatts = true, *reply.Output

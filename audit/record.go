@@ -21,7 +21,7 @@ type Slot int64
 const (
 	slotLength     = 250 * time.Millisecond
 	knowledgeDepth = 2
-	recordVersion  = 4
+	recordVersion  = 5
 	never          = Instant(math.MaxInt64 / 2) // Halved so that adding a duration cannot overflow.
 	noProcess      = -1
 )
@@ -34,9 +34,12 @@ func formatTime(at Instant) string { return time.Unix(0, int64(at)).UTC().Format
 
 // Record holds what the audit did and what the controllers replied. The checks read nothing else.
 type Record struct {
-	Version           int
-	Seed              uint64
-	ControllerCount   int
+	Version int
+	Seed    uint64
+	// ControllerCount includes the AddedCount sites that changes have added, and the removed ones.
+	ControllerCount, AddedCount int
+	// The next five fields describe epoch 1.
+	InitialCluster    model.Cluster
 	MaxFaults         int
 	ConfirmationCount int
 	Acceptors         []int
@@ -49,7 +52,11 @@ type Record struct {
 	Steps      []Step
 	Processes  []*Process
 	Faults     []Fault
-	Commands   []Command
+	// Absences are planned. Each exempts its controller as a fault does, but leaves the slot fault-free for all others.
+	Absences    []Fault
+	Commands    []Command
+	Changes     []Change
+	LaterEpochs []Epoch
 	// ExcludedLists has each distinct list of excluded or uncounted controllers.
 	ExcludedLists [][]int
 	KernelSamples []KernelSample
@@ -61,8 +68,10 @@ type Record struct {
 	Errors []string
 }
 
-// getMaxExcluded returns the default of max_excluded.
-func (r *Record) getMaxExcluded() int { return min(2*r.MaxFaults, (r.ControllerCount-1)/2) }
+func (r *Record) getInitialCount() int { return r.ControllerCount - r.AddedCount }
+
+// getMaxExcluded returns the value that init writes, which no step changes.
+func (r *Record) getMaxExcluded() int { return min(2*r.MaxFaults, (r.getInitialCount()-1)/2) }
 
 // Step is one executed entry of the fault schedule.
 type Step struct {
@@ -93,8 +102,8 @@ type Process struct {
 	Reads                   []Read
 	// RefusedProposals were answered with "nothing changed", and Proposals are all others.
 	Proposals, RefusedProposals []Proposal
-	// BadRequests, Resumptions and Mistakes have the requests whose replies the documentation fixes.
-	BadRequests, Resumptions, Mistakes []Probe
+	// BadRequests, Resumptions, Mistakes and Operations have the requests whose replies the documentation fixes.
+	BadRequests, Resumptions, Mistakes, Operations []Probe
 }
 
 // getLastEventTime returns Started if the process sent no event.
@@ -155,6 +164,7 @@ type Status struct {
 	OutputDepth             int
 	// Only sourceStatus reports these fields.
 	HasReason bool
+	Epoch     int
 	// IsSlowed means that the cluster schedules the controller's link as slower than declared.
 	IsSlowed      bool
 	ActionDelay   Slot
@@ -186,6 +196,7 @@ type Read struct {
 	HasOutput, HasUncounted       bool
 	OutputKilowatts               int64
 	Depth, Excluded, Uncounted    int
+	Epoch                         int
 	Counts                        Counts
 }
 

@@ -14,33 +14,51 @@ const (
 )
 
 // runSchedule runs a fault-free step, and then the fault steps in shuffled passes until the duration has elapsed.
-// Without a duration it runs one pass.
+// Without a duration it runs one pass. The steps that change the configuration follow once, because the others assume epoch 1.
 func (i *injector) runSchedule(ctx context.Context) {
-	deadline := getNow() + i.options.duration
-	beginStep := func(name string) {
-		log.Printf("step %s", name)
-		i.record.Steps = append(i.record.Steps, Step{Name: name, Start: getNow()})
+	deadline := never
+	if i.options.duration > 0 {
+		deadline = getNow() + i.options.duration
 	}
-	beginStep("fault-free")
-	time.Sleep(faultFreeLength)
-	for names := slices.Clone(i.options.stepNames); ; {
-		i.random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
-		for _, name := range names {
-			if ctx.Err() != nil || i.options.duration > 0 && getNow() > deadline {
-				return
-			}
-			beginStep(name)
-			faultSteps[name].run(i)
-			sleepUntil(max(getNow()+2*slotLength, i.getLastRepairTime()+stepInterval))
-			if fenced := i.waitUntilLive(20 * time.Second); len(fenced) > 0 {
-				i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
-				return
-			}
+	var repeated, final []string
+	for _, name := range i.options.stepNames {
+		if faultSteps[name].scope != scopeChanging {
+			repeated = append(repeated, name)
+		} else if i.options.controllerCount >= minChangingClusterSize {
+			final = append(final, name)
 		}
-		if i.options.duration == 0 || len(names) == 0 {
+	}
+	i.beginStep("fault-free")
+	time.Sleep(faultFreeLength)
+	for i.runPass(ctx, repeated, deadline) {
+		if deadline == never || getNow() > deadline || len(repeated) == 0 {
+			i.runPass(ctx, final, never)
 			return
 		}
 	}
+}
+
+func (i *injector) beginStep(name string) {
+	log.Printf("step %s", name)
+	i.record.Steps = append(i.record.Steps, Step{Name: name, Start: getNow()})
+}
+
+// runPass runs the steps in a random order until deadline. It reports whether the schedule can continue.
+func (i *injector) runPass(ctx context.Context, names []string, deadline Instant) bool {
+	i.random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+	for _, name := range names {
+		if ctx.Err() != nil || getNow() > deadline {
+			break
+		}
+		i.beginStep(name)
+		faultSteps[name].run(i)
+		sleepUntil(max(getNow()+2*slotLength, i.getLastRepairTime()+stepInterval))
+		if fenced := i.waitUntilLive(20 * time.Second); len(fenced) > 0 {
+			i.addError("%d controllers are not live 20 s after step %s: %v", len(fenced), name, fenced[:min(10, len(fenced))])
+			return false
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // killCoordinators kills up to 6 current coordinators in each of several slots in a row, until t are dead.

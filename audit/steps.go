@@ -13,6 +13,7 @@ const (
 	scopeEvery                        // In every cluster.
 	scopeUnconfirmed                  // In one cluster with a confirmation count of 1.
 	scopeConfirmed                    // In one cluster with a higher count.
+	scopeChanging                     // As scopeUnconfirmed, and after all other steps.
 )
 
 type faultStep struct {
@@ -20,7 +21,7 @@ type faultStep struct {
 	run   func(*injector)
 }
 
-// faultSteps each return with every controller running.
+// faultSteps each return with every member running.
 var faultSteps = map[string]faultStep{
 	"kill-coordinators":    {scopeAny, (*injector).killCoordinators},
 	"kill-acceptors":       {scopeAny, func(i *injector) { i.killRole("acceptor", diskKept) }},
@@ -76,6 +77,17 @@ var faultSteps = map[string]faultStep{
 	"block-absent-site": {scopeUnconfirmed, (*injector).blockAbsentSite},
 	"delayed-release":   {scopeAny, (*injector).delayRelease},
 	"orders":            {scopeAny, (*injector).giveOrders},
+
+	"maintenance":     {scopeUnconfirmed, (*injector).runMaintenance},
+	"rolling-restart": {scopeUnconfirmed, (*injector).restartInTurn},
+
+	"add-sites":             {scopeChanging, (*injector).addSites},
+	"remove-sites":          {scopeChanging, (*injector).removeSites},
+	"replace-committee":     {scopeChanging, (*injector).replaceCommittee},
+	"raise-max-faults":      {scopeChanging, (*injector).raiseMaxFaults},
+	"restart-during-change": {scopeChanging, (*injector).restartDuringChange},
+	"concurrent-changes":    {scopeChanging, (*injector).applyConcurrently},
+	"missed-epochs":         {scopeChanging, (*injector).missEpochs},
 }
 
 // assignSteps returns the steps of each cluster. It leaves out a step whose scope has none of confirmationCounts.
@@ -84,7 +96,7 @@ func assignSteps(names []string, confirmationCounts []int, random *rand.Rand) []
 	for _, name := range names {
 		scope := faultSteps[name].scope
 		for _, index := range random.Perm(len(confirmationCounts)) {
-			if count := confirmationCounts[index]; scope == scopeUnconfirmed && count > 1 || scope == scopeConfirmed && count == 1 {
+			if count := confirmationCounts[index]; (scope == scopeUnconfirmed || scope == scopeChanging) && count > 1 || scope == scopeConfirmed && count == 1 {
 				continue
 			}
 			if assigned[index] = append(assigned[index], name); scope != scopeEvery {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"strconv"
 	"time"
 )
@@ -27,22 +26,38 @@ func (n *node) addMistake(probe Probe) {
 	n.Mistakes = append(n.Mistakes, probe)
 }
 
-// editMaxFaults starts an acceptor on its data directory with a cluster file that has a lower max_faults.
+// probeRefusedStart starts controller from the cluster file of init, and expects it to exit at once.
+func (i *injector) probeRefusedStart(description string, controller int) Probe {
+	ctx, cancel := context.WithTimeout(context.Background(), observationLength)
+	defer cancel()
+	sent := getNow()
+	err := i.createCommand(ctx, i.getConfigPath(), controller, i.getDataDirectory(controller)).Run()
+	return Probe{Sent: sent, Request: description, Expected: "exit status 2", Actual: fmt.Sprint(err)}
+}
+
+// editMaxFaults restarts an acceptor with a cluster file that has a lower max_faults, which nobody has applied.
 func (i *injector) editMaxFaults() {
-	const line = "max_faults: %d\n"
-	editedPath := filepath.Join(i.options.outputDirectory, "edited.yaml")
-	if err := editFile(i.getConfigPath(), editedPath, fmt.Sprintf(line, i.options.maxFaults), fmt.Sprintf(line, i.options.maxFaults-1)); err != nil {
-		i.addError("%v", err)
-		return
-	}
 	for _, controller := range i.drawTargets("acceptor", 1, nil) {
+		file, before := i.showConfiguration(controller)
 		i.killNodes([]int{controller})
-		ctx, cancel := context.WithTimeout(context.Background(), observationLength)
-		sent := getNow()
-		err := i.createCommand(ctx, editedPath, controller, i.getDataDirectory(controller)).Run()
-		cancel()
-		i.getNode(controller).addMistake(Probe{Sent: sent, Request: "a start with an edited max_faults", Expected: "exit status 2", Actual: fmt.Sprint(err)})
-		i.restartNodes([]int{controller}, useDisk(diskKept))
+		if err := i.startNodeFromFile(i.saveFile(file.setKey("max_faults", before.MaxFaults-1)), controller, diskKept, i.getNode(controller).index, nil); err != nil {
+			i.addError("%v", err)
+			return
+		}
+		time.Sleep(recoveryLimit)
+		var reply struct {
+			Configuration struct {
+				ClusterFile string `json:"cluster_file"`
+			}
+		}
+		const format = "cluster_file=%s max_faults=%d error=%v"
+		target := i.getNode(controller)
+		err := target.sendRequest(http.MethodGet, "/v1/status", "", &reply)
+		_, after := i.showConfiguration(controller)
+		target.addMistake(Probe{
+			Sent: target.Started, Request: "a start with an edited max_faults",
+			Expected: fmt.Sprintf(format, "edited", before.MaxFaults, nil), Actual: fmt.Sprintf(format, reply.Configuration.ClusterFile, after.MaxFaults, err),
+		})
 	}
 }
 

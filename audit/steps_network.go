@@ -28,7 +28,7 @@ func (i *injector) runImpaired(kind FaultKind, applied *impairment, action func(
 	}
 	end := getNow() + applied.delay + applied.jitter
 	affected := applied.group.listControllers()
-	if kind == faultCut && !applied.isClusterWide && i.record.hasMajority(applied.group.contains) {
+	if kind == faultCut && !applied.isClusterWide && hasMajority(i.record.Acceptors, applied.group.contains) {
 		affected = slices.DeleteFunc(i.listControllers(), applied.group.contains)
 	}
 	for _, controller := range affected {

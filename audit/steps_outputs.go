@@ -18,7 +18,7 @@ const (
 func (i *injector) setLoadPattern(pattern loadPattern) (restore func()) {
 	i.loadPattern.Store(int32(pattern))
 	time.Sleep(3 * slotLength)
-	i.releaseHolds(i.drawRange(1).first)
+	i.releaseHolds(i.drawOrdinaryControllers(1)[0])
 	return func() { i.loadPattern.Store(int32(patternCycle)) }
 }
 

@@ -16,7 +16,7 @@ const closeDelay, closeWaitLimit = 3 * time.Millisecond, 20 * time.Millisecond
 
 // drawOrdinaryControllers returns count distinct controllers on ordinary links.
 func (i *injector) drawOrdinaryControllers(count int) []int {
-	return i.drawControllers(i.listControllers()[:i.options.controllerCount-len(i.record.SlowControllers)], count)
+	return i.drawControllers(slices.DeleteFunc(i.listControllers(), func(controller int) bool { return slices.Contains(i.record.SlowControllers, controller) }), count)
 }
 
 // lowerWhileCutOff makes a master lower its request while its controller has no link. The output must not fall below the new value.
