@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -74,7 +75,7 @@ func (c Change) isSourceOf(epoch Epoch) bool {
 		c.Acceptors = epoch.Acceptors
 	}
 	return c.mayTakeEffect() && c.Failure == "" && reflect.DeepEqual(c.Parameters, epoch.Parameters) && c.BaseEpoch+1 == epoch.Number &&
-		c.EpochNumber == epoch.Number && c.StartSlot == epoch.StartSlot && getSlot(c.Sent) < epoch.StartSlot && epoch.StartSlot <= getSlot(c.Received)
+		c.EpochNumber == epoch.Number && cmp.Or(c.StartSlot, epoch.StartSlot) == epoch.StartSlot && getSlot(c.Sent) < epoch.StartSlot && epoch.StartSlot <= getSlot(c.Received)
 }
 
 // checkChanges checks that the epochs are exactly the changes that succeeded, and that all controllers follow them.

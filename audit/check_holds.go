@@ -66,13 +66,14 @@ func (c *checker) getLastPossibleHoldSlot(proposal *request) Slot {
 // checkHolds checks that an applied setpoint stays a floor until one of the requests behind it ends. Unlike the lower
 // bound, it allows no fault to erase such a request.
 func (c *checker) checkHolds(standing map[Slot][]standingProposal) {
-	lastSlots := map[Outcome]Slot{}
+	lastSlots, confirmationCounts := map[Outcome]Slot{}, map[Outcome]int{}
 	for _, slot := range c.listSlots() {
 		if c.appliedAt[slot] == 0 {
 			continue
 		}
 		for held, last := range lastSlots {
-			if last < slot {
+			// Once the output has risen under a higher confirmation count, that count applies to all holds.
+			if last < slot || c.getConfirmationCount(slot) > confirmationCounts[held] && c.outputs[slot] > held.SetpointKilowatts {
 				delete(lastSlots, held)
 			} else if !c.verify(holdCheck, c.outputs[slot] >= held.SetpointKilowatts) {
 				c.addFinding(holdCheck, slot, "the output fell to %d kW, and controller %d holds %d kW", c.outputs[slot], held.Proposer, held.SetpointKilowatts)
@@ -87,7 +88,7 @@ func (c *checker) checkHolds(standing map[Slot][]standingProposal) {
 			}
 		}
 		if len(candidates) > 0 {
-			lastSlots[outcome] = max(lastSlots[outcome], slices.Min(candidates))
+			lastSlots[outcome], confirmationCounts[outcome] = max(lastSlots[outcome], slices.Min(candidates)), c.getConfirmationCount(slot)
 		}
 	}
 }

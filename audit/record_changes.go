@@ -46,7 +46,7 @@ type Change struct {
 	BaseEpoch int
 	Parameters
 	Sent, Received Instant
-	// Failure is empty after exit status 0. EpochNumber and StartSlot are then those of the reply.
+	// Failure is empty after exit status 0. EpochNumber and StartSlot are then those of the reply, which has no slot if an earlier attempt made the change.
 	Failure     string
 	EpochNumber int
 	StartSlot   Slot

@@ -167,8 +167,11 @@ func (i *injector) applyConcurrently() {
 // missEpochs raises the confirmation count, lets one site ask alone, and lowers the count again. Meanwhile two acceptors and the site with the hold are down.
 func (i *injector) missEpochs() {
 	sites := i.drawOrdinaryControllers(2)
-	defer i.holdDuringStages(sites[0])()
+	// No stages run, so no confirmed rise ends the hold.
+	defer i.setLoadPattern(patternNone)()
+	i.establishOutput(sites[0], Proposal{SetpointKilowatts: i.createSetpoint(10), Modbus: true})
 	origin, acceptors := sites[1], i.drawTargets("acceptor", 2, sites)
+	defer i.releaseHolds(origin)
 	targets := append(sites[:1:1], acceptors...)[:min(1+len(acceptors), i.options.maxFaults)]
 	i.killNodes(targets)
 	for _, count := range []int{2, 1} {
