@@ -76,6 +76,8 @@ decision, and took 841 ms instead of 535; outputs stayed valid.
 - The request for the next stage named the first slot that it was estimated to reach. With one slow link in the schedule that was two slots ahead, where coordinators ignore it:
   8 of 36,043 campaign runs never left the check.
 - A removed acceptor that had lost its disk no longer knew that it had been one, and did not answer the handover. One that had missed a later change could not be asked by recovery.
+- A controller with an empty disk got the scheduled configuration before its predecessor, so it was in force at once, and peers followed. Proposals under its higher cap
+  then won before the start slot, in 2 of 28,340 campaign runs. The predecessor now comes first.
 - By review: one acceptor with a horizon from under a wrong clock would have moved the start slot as far ahead. It no longer answers.
 - Wrong guess: while the last old slot is open, roles from the converted roster should beat those of the initial one. With 12 of 60 controllers dead on 50 ms links, 8 seeds showed no difference, so it was dropped.
 

@@ -310,6 +310,34 @@ func TestRemovedAcceptorFollowsALaterTermToCloseItsSlots(t *testing.T) {
 	c.requireAllSlotsClosed()
 }
 
+func TestScheduledEpochIsInForceAtNoRunningControllerBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	c.applyChange(c.holder, changeDepth)
+	_, err := c.submitChange(c.holder, c.replaceCommittee)
+	testutil.RequireNoError(t, err)
+	c.runUntilSent(matchProposal(model.StageScheduled, -16))
+	// One controller learns the choice before it has any configuration. Another hears from a peer that the epoch is in force.
+	erased, scheduled, now := c.holder, c.getNewest(), c.getInstant(0).Wall
+	c.stopMembers(erased)
+	c.eraseDisks(model.DiskEmpty, erased)
+	c.startMembers(erased)
+	c.isLost = func(_ model.NodeID, datagram protocol.Datagram) bool {
+		return datagram.To == erased && !strings.HasPrefix(wire.Describe(datagram.Payload, launchTime+c.elapsed), "Chunk")
+	}
+	chosen := model.Successor{Epoch: scheduled.Epoch, Hash: scheduled.Hash, StartSlot: scheduled.StartSlot}
+	c.deliverDatagram(erased, c.newEndpoint(1).Seal(erased, now, &wire.Succession{Step: wire.StepChosen, Request: succession.Request{Successor: chosen}}))
+	c.deliverDatagram(0, c.newEndpoint(1).Seal(0, now, &wire.ProbeReply{Configuration: wire.ConfigurationID{Epoch: scheduled.Epoch, ShortHash: uint32(scheduled.Hash)}}))
+	c.runUntil("the start slot", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(c.listStatuses(), func(status model.Status) bool {
+			if status.Epoch == 3 && status.Slot < c.getNewest().StartSlot {
+				t.Fatalf("controller=%d has epoch 3 in slot=%d, expected that from %d on", status.ID, status.Slot, c.getNewest().StartSlot)
+			}
+			return status.Slot < c.getNewest().StartSlot
+		})
+	})
+}
+
 func TestDatagramOfAControllerThatHasMissedTheChangeIsDropped(t *testing.T) {
 	t.Parallel()
 	c := startTermCluster(t)

@@ -15,6 +15,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
+	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -176,7 +177,8 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 func (t *Tracker) commitPending() {
 	if t.newest.Stage == model.StageStarting && t.GetPending() != nil {
 		t.AddItem(t.Catalog.GetPending().BuildCommitted(t.newest.Since))
-	} else if pending := t.Catalog.GetPending(); pending != nil && !pending.IsCommitted && pending.Hash == t.successor.Hash {
+	} else if pending := t.Catalog.GetPending(); pending != nil && !pending.IsCommitted && pending.Hash == t.successor.Hash && t.getCommittedEpoch() == pending.Epoch-1 {
+		// Without its predecessor, the configuration would be in force before its start.
 		t.AddItem(pending.BuildCommitted(t.successor.StartSlot))
 	}
 }
@@ -196,6 +198,10 @@ func (t *Tracker) ObserveConfigurationID(stated wire.ConfigurationID) (isCompati
 		isCompatible = stated.Epoch < t.known.Epoch || stated == t.GetConfigurationID()
 		t.HasContradiction = t.HasContradiction || !isCompatible
 		return isCompatible
+	}
+	// A peer whose clock is ahead brings a scheduled configuration into force too early.
+	if scheduled := t.Catalog.GetScheduled(); scheduled != nil && stated == getID(scheduled) && t.ctx.Slot < scheduled.StartSlot && t.ctx.Slot+terms.MaxNoticeSlots > scheduled.StartSlot {
+		return true
 	}
 	t.known, t.HasUnhandledChange = stated, true
 	if file := t.Catalog.GetCurrent(); stated.Epoch == 1 && stated.ShortHash == uint32(file.Hash) {
@@ -255,6 +261,8 @@ func (t *Tracker) GetNeed(isStalled bool) distribution.Need {
 	switch {
 	case t.GetKnownEpoch() > committedEpoch:
 		need.Key.Epoch, need.IsUrgent = t.GetKnownEpoch(), true
+	case t.successor.Epoch > committedEpoch+1:
+		need.Key.Epoch, need.IsUrgent = t.successor.Epoch-1, true
 	case t.successor.Epoch > committedEpoch && t.Catalog.GetScheduled() == nil:
 		need.Key, need.IsUrgent = wire.ConfigurationKey{Epoch: t.successor.Epoch, Hash: t.successor.Hash}, true
 	case t.ctx.Slot < t.requiredSlot+requiredSlots && t.required.GetEpoch() > committedEpoch && t.findItem(t.required) == nil:
