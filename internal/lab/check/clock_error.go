@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,8 +30,8 @@ type clockState struct {
 	// have seen all of them against its monotonic clock, which shows neither a drift above assumedDriftPPM nor a step before the process's start.
 	faultSince, faultUntil time.Duration
 	hasUnseenFault         bool
-	// hasFastDrift is set if one of them can be a drift above assumedDriftPPM.
-	hasFastDrift bool
+	// driftPPM is the magnitude of the fastest drift among them.
+	driftPPM float64
 	// roundTrip is that of the slowest of its own declared link, the acceptors' declared links, and each real link that it has had.
 	roundTrip time.Duration
 }
@@ -98,11 +99,13 @@ func (c *Checker) updateClock(record *history.Record) {
 	clock := &controller.clock
 	c.flushValidTime(record.Controller, record.At)
 	if record.At >= clock.faultUntil {
-		clock.faultSince, clock.hasUnseenFault, clock.hasFastDrift = record.At, false, false
+		clock.faultSince, clock.hasUnseenFault, clock.driftPPM = record.At, false, 0
 	}
-	isDriftAssumed := c.header.ClockDriftPPM > 0 && c.header.ClockDriftPPM <= assumedDriftPPM
-	clock.hasUnseenFault = clock.hasUnseenFault || record.ClockStep == 0 && !isDriftAssumed
-	clock.hasFastDrift = clock.hasFastDrift || record.ClockStep == 0 && c.header.ClockDriftPPM > assumedDriftPPM
+	if record.ClockStep == 0 && record.Kind == history.KindFaultStarted {
+		driftPPM := cmp.Or(float64(record.ClockDriftPPM), c.header.ClockDriftPPM)
+		clock.hasUnseenFault = clock.hasUnseenFault || driftPPM == 0 || driftPPM > assumedDriftPPM
+		clock.driftPPM = max(clock.driftPPM, driftPPM)
+	}
 	clock.faultUntil = getSettlingEnd(clock.faultUntil, record.At, controller.faults[history.FaultClock] > 0)
 	if clock.step == 0 {
 		clock.steppedAt = record.At
@@ -124,28 +127,30 @@ func (c *Checker) getClockError(id model.NodeID, at time.Duration) time.Duration
 	case at >= clock.faultUntil:
 		return clockError + min(c.header.ClockOffset/2, undetectableOffset)
 	case !clock.hasUnseenFault && clock.step != 0 && clock.step == c.committee.step:
-		return clockError + min(c.header.ClockOffset/2, undetectableOffset) + c.getDrift(at-clock.faultSince)
+		return clockError + min(c.header.ClockOffset/2, undetectableOffset) + clock.getDrift(at-clock.faultSince)
 	case !clock.hasUnseenFault:
-		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM) + c.getDrift(at-clock.faultSince)
+		return clockError + c.header.ClockOffset/2 + maxSeenStep + (at-clock.steppedAt)/(1e6/assumedDriftPPM) + clock.getDrift(at-clock.faultSince)
 	}
 	if slices.Contains(c.committee.members, id) {
 		undetectableOffset = max(undetectableOffset, verificationMargin+c.committee.nextRoundTrip)
 	}
-	if clock.hasFastDrift {
+	if clock.isDriftingAt(at) {
 		roundTrip, isReachable := c.getTrueMajorityRoundTrip(at)
 		if undetectableOffset = max(undetectableOffset, verificationMargin+roundTrip/2); !isReachable {
-			undetectableOffset = max(undetectableOffset, c.getDrift(at-clock.faultSince-driftDetectionTime))
+			undetectableOffset = max(undetectableOffset, clock.getDrift(at-clock.faultSince-driftDetectionTime))
 		}
 	}
-	return clockError + undetectableOffset + c.getDrift(driftDetectionTime)
+	return clockError + undetectableOffset + clock.getDrift(driftDetectionTime)
 }
 
-// getDrift returns how far the fastest drift of the run moves a clock during duration.
-func (c *Checker) getDrift(duration time.Duration) time.Duration {
-	return time.Duration(c.header.ClockDriftPPM / 1e6 * float64(duration))
+// getDrift returns how far its fastest drift moves the clock during duration.
+func (s *clockState) getDrift(duration time.Duration) time.Duration {
+	return time.Duration(s.driftPPM / 1e6 * float64(duration))
 }
 
-func (s *clockState) isDriftingAt(at time.Duration) bool { return s.hasFastDrift && at < s.faultUntil }
+func (s *clockState) isDriftingAt(at time.Duration) bool {
+	return s.driftPPM > assumedDriftPPM && at < s.faultUntil
+}
 
 // getTrueMajorityRoundTrip returns the round trip within which a majority of acceptors without a drift can answer, and false while too
 // many are down or disturbed. Acceptors that drift together confirm each other, and any further one does while its one-way delay hides the offset.
@@ -169,5 +174,5 @@ func (c *Checker) getUndetectableDrift(id model.NodeID, at, silence time.Duratio
 	if !clock.isDriftingAt(at) {
 		return 0
 	}
-	return min(c.getDrift(at-clock.faultSince), clock.roundTrip/2+c.getDrift(silence))
+	return min(clock.getDrift(at-clock.faultSince), clock.roundTrip/2+clock.getDrift(silence))
 }

@@ -15,7 +15,8 @@ type costState struct {
 	sent                           SentTraffic
 	lostDatagrams, excessDatagrams uint64
 	hostDelay                      time.Duration
-	// overloadedReceiver is the controller that was sent the most beyond its budget: overloadedIngress datagrams.
+	// overloadedReceiver is the controller that was sent the highest multiple of its budget, overloadRatio: overloadedIngress datagrams.
+	overloadRatio      float64
 	overloadedIngress  uint32
 	overloadedReceiver model.NodeID
 	// firstLatency caches slotState.getFirstLatency.
@@ -77,8 +78,8 @@ func (c *Checker) addTraffic(record *history.Record) {
 	cost.lostDatagrams += uint64(traffic.LostDatagrams)
 	cost.excessDatagrams += uint64(max(traffic.IngressDatagrams, budget) - budget)
 	cost.hostDelay = max(cost.hostDelay, traffic.HostDelay)
-	if traffic.IngressDatagrams > max(budget, cost.overloadedIngress) {
-		cost.overloadedIngress, cost.overloadedReceiver = traffic.IngressDatagrams, record.Controller
+	if ratio := float64(traffic.IngressDatagrams) / float64(budget); ratio > max(1, cost.overloadRatio) {
+		cost.overloadRatio, cost.overloadedIngress, cost.overloadedReceiver = ratio, traffic.IngressDatagrams, record.Controller
 	}
 
 	sender := &c.controllers[record.Controller]

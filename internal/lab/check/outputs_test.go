@@ -176,6 +176,10 @@ func TestValidOutputsAreEqual(t *testing.T) {
 			r.Header.ClockDriftPPM = assumedDriftPPM
 			r.AddFault(history.FaultClock, 2, getTime(0, 0), model.Never)
 		}), mismatch},
+		{"larger step in a run with a fast drift of another clock", stepClock(2, maxSeenStep+TimingError+ms, func(r *run) {
+			setClockSteps(r, -maxSeenStep-ms)
+			r.Header.ClockDriftPPM = 16_000
+		}), mismatch},
 		{"all clocks step together", stepAllClocks(TimingError), ""},
 		{"late change after all clocks have stepped together", stepAllClocks(TimingError + ms), mismatch},
 		{"clock fault after a link change", stepClock(2, 80*ms, func(r *run) {

@@ -211,6 +211,10 @@ func TestKnowledge(t *testing.T) {
 		{"lease that an undetectable drift extends", overlapLeaseAndMark(10*ms, 4, 10_000), ""},
 		{"lease that a detectable drift extends", overlapLeaseAndMark(15*ms, 4, 10_000), "controller 4, live until"},
 		{"lease that overlaps a mark under the assumed drift", overlapLeaseAndMark(ms, 4, assumedDriftPPM), "controller 4, live until"},
+		{"lease that overlaps a mark under the assumed drift, in a run with a faster one", func(r *run) {
+			overlapLeaseAndMark(ms, 4, 10_000)(r)
+			r.Edit(func(record *record) bool { return record.Fault == history.FaultClock }, func(record *record) { record.ClockDriftPPM = assumedDriftPPM })
+		}, "controller 4, live until"},
 		{"lease that overlaps a mark while a third clock drifts", overlapLeaseAndMark(ms, 3, 10_000), "controller 4, live until"},
 		{"fenced controller counted out", func(r *run) {
 			delayDecision(r)
@@ -300,6 +304,10 @@ func TestCost(t *testing.T) {
 		{"ingress over the budget of a narrow link", setBudget(16, 17), "controller 5 was sent 17"},
 		{"two slots' ingress in a backlog", delayPreviousSlot(1, 32), ""},
 		{"more than two slots' ingress in a backlog", delayPreviousSlot(1, 33), "controller 5 was sent 33"},
+		{"overload of a narrow link beside a higher ingress that the backlog allows", func(r *run) {
+			delayPreviousSlot(1, 33)(r)
+			r.Edit(matchRecords(history.KindTraffic, targetIndex, 4), func(record *record) { record.Traffic.IngressDatagrams = 129 })
+		}, "controller 5 was sent 33"},
 		{"backlog without a cause", delayPreviousSlot(0, 17), "controller 5 was sent 17"},
 		{"one datagram too few", editCounts(func(counts *model.Counts) { counts.Datagrams-- }), "reported 35 datagrams"},
 		{"one byte too many", editCounts(func(counts *model.Counts) { counts.Bytes++ }), "2161 bytes"},

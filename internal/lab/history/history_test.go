@@ -75,7 +75,7 @@ func drawRecord(t *rapid.T) Record {
 	record.Armed, record.Valid, record.Peer = rapid.Bool().Draw(t, "armed"), rapid.Bool().Draw(t, "valid"), ids.Draw(t, "peer")
 	record.Link = LinkLimits{BudgetPerSlot: rapid.Uint32().Draw(t, "budget"), RoundTrip: times.Draw(t, "round trip")}
 	record.Epoch, record.ClusterDigest = rapid.Uint32().Draw(t, "epoch"), rapid.Uint32().Draw(t, "digest")
-	record.ConfigurationHash = model.ConfigurationHash(rapid.Uint64().Draw(t, "hash"))
+	record.ConfigurationHash, record.ClockDriftPPM = model.ConfigurationHash(rapid.Uint64().Draw(t, "hash")), rapid.Uint32().Draw(t, "drift")
 	if record.Kind == KindKnown {
 		record.Depth = rapid.Uint8Range(1, model.MaxDepth).Draw(t, "depth")
 	}

@@ -69,6 +69,7 @@ type recordJSON struct {
 	Counts     countsJSON     `json:"counts,omitzero"`
 	Traffic    Traffic        `json:"traffic,omitzero"`
 	ClockStep  int64          `json:"clock_step_us,omitzero"`
+	DriftPPM   uint32         `json:"clock_drift_ppm,omitzero"`
 	StealTime  int64          `json:"steal_time_us,omitzero"`
 
 	Epoch             uint32                  `json:"epoch,omitzero"`
@@ -82,7 +83,7 @@ func (r *Record) EncodeJSON() ([]byte, error) {
 		Kind: r.Kind.String(), At: r.At.Microseconds(), Controller: r.Controller, Slot: r.Slot, Fault: r.Fault.String(),
 		Round: r.Decision.Round, Hops: r.Hops, Depth: r.Depth, Excluded: r.Excluded, Counts: countsJSON(r.Counts), Traffic: r.Traffic,
 		StealTime: r.StealTime.Microseconds(), Armed: r.Armed, Valid: r.Valid, Link: r.Link,
-		ClockStep: r.ClockStep.Microseconds(), SlotCount: r.SlotCount, Command: getName(commandNames[:], int(r.Command)),
+		ClockStep: r.ClockStep.Microseconds(), DriftPPM: r.ClockDriftPPM, SlotCount: r.SlotCount, Command: getName(commandNames[:], int(r.Command)),
 		Epoch: r.Epoch, ClusterDigest: r.ClusterDigest, ConfigurationHash: r.ConfigurationHash,
 	}
 	if r.Until != model.Never {

@@ -40,6 +40,7 @@ const (
 	// KindFaultStarted: Fault hits the controller. Until is At plus the
 	// scheduled duration, or model.Never. A partition has one record per target.
 	// ClockStep, also in KindFaultEnded, is the size of a clock step. It is 0 for drift, and before format 4.
+	// ClockDriftPPM is the magnitude of a drift, rounded up, or 0 if only Header.ClockDriftPPM bounds it.
 	KindFaultStarted
 	// KindFaultEnded: one earlier Fault of the controller was undone. It is optional for FaultKill.
 	KindFaultEnded
@@ -154,6 +155,7 @@ type Record struct {
 	Hops             uint8
 	Armed, Valid     bool
 	Controller, Peer model.NodeID
+	ClockDriftPPM    uint32
 	At               time.Duration
 	Until            time.Duration
 	Slot             model.Slot

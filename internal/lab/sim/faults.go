@@ -121,7 +121,10 @@ func (s *shard) endFault(host *controller, step *faults.Step) {
 // recordFaultStart leaves maintenance, which a controller can refuse, to updateMaintenance.
 func (s *shard) recordFaultStart(host *controller, step *faults.Step) {
 	if class := step.GetHistoryFault(); class != 0 && class != history.FaultPlannedAbsence {
-		s.addRecord(history.Record{Kind: history.KindFaultStarted, Controller: host.id, Fault: class, ClockStep: step.GetClockStep(), Until: step.GetEndTime(s.now)})
+		s.addRecord(history.Record{
+			Kind: history.KindFaultStarted, Controller: host.id, Fault: class, Until: step.GetEndTime(s.now),
+			ClockStep: step.GetClockStep(), ClockDriftPPM: uint32(math.Ceil(math.Abs(step.Fault.DriftPPM))),
+		})
 	}
 }
 
