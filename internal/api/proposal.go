@@ -18,7 +18,7 @@ func (s *service) setProposal(request *http.Request) (client.ProposalRange, erro
 		return client.ProposalRange{}, err
 	}
 	var first, last model.Slot
-	err := s.runWrite(request, func(source model.Source) (err error) {
+	err := s.runWrite(request, proposal.SetpointKilowatts > 0, func(source model.Source) (err error) {
 		first, last, err = s.backend.SetProposal(request.Context(), model.ProposalRequest{Source: source, Kilowatts: uint32(proposal.SetpointKilowatts), SlotCount: proposal.SlotCount})
 		return err
 	})
@@ -27,7 +27,7 @@ func (s *service) setProposal(request *http.Request) (client.ProposalRange, erro
 
 func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, error) {
 	var last model.Slot
-	err := s.runWrite(request, func(source model.Source) (err error) {
+	err := s.runWrite(request, false, func(source model.Source) (err error) {
 		last, err = s.backend.WithdrawProposal(request.Context(), source)
 		return err
 	})
@@ -35,9 +35,10 @@ func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, er
 }
 
 // runWrite calls applyWrite, unless the request is superseded or its client is gone.
-func (s *service) runWrite(request *http.Request, applyWrite func(model.Source) error) error {
-	source := getSource(request)
-	return convertRequestError(s.writeGuard.RunWrite(source.Name, admission.NewWrite(request), func() error { return applyWrite(source) }))
+func (s *service) runWrite(request *http.Request, shedsLoad bool, applyWrite func(model.Source) error) error {
+	source, write := getSource(request), admission.NewWrite(request)
+	write.ShedsLoad = shedsLoad
+	return convertRequestError(s.writeGuard.RunWrite(source.Name, write, func() error { return applyWrite(source) }))
 }
 
 // listProposalFields describes the body of a proposal or an order.

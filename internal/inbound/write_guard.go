@@ -35,6 +35,8 @@ type Write struct {
 	SentAfter time.Time
 	// IsUndelayed is set if ReceivedAt can stand for the time of sending.
 	IsUndelayed bool
+	// ShedsLoad is set for a proposal above 0 kW whose client can have a connection pool.
+	ShedsLoad bool
 	// TimeTag is the time of sending by the client's clock, or zero.
 	TimeTag time.Time
 	// WasBlocked is set if the request had to wait for its own client, so that it is not concurrent with any later one.
@@ -73,6 +75,9 @@ func (w Write) checkSendOrder(other sourceState) error {
 	switch {
 	case w.IsUndelayed || !w.canPrecede(other) || !other.receivedAt.After(w.SentAfter):
 		return nil
+	case w.ShedsLoad && w.ReceivedAt.Sub(other.openedAt) < MinRetransmissionTimeout:
+		// A pool can have opened the other connection because w occupied this one.
+		return ErrOrderUnknown
 	case other.openedAt.Sub(w.SentAfter) > concurrencyWindow:
 		// A pool opens no connection while one is idle, so the client has replaced this one. Its library must not repeat the request by itself.
 		return fmt.Errorf("%w: %w", model.ErrRefused, ErrOrderUnknown)

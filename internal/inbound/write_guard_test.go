@@ -179,3 +179,17 @@ func TestWriteOfAnOpenConnectionRunsOnlyIfItProvablyFollowsTheLastOne(t *testing
 	}
 	f.requireResult("a", Write{Connection: oldServer, SentAfter: writtenAt, ReceivedAt: writtenAt.Add(time.Second)}, "")
 }
+
+func TestConcurrentRequestToShedOnAPooledConnectionCanBeRepeated(t *testing.T) {
+	f := newGuardFixture(t)
+	_, pooledServer := f.openConnection()
+	_, newServer := f.openConnection()
+	openedAt := newServer.openedAt
+	f.requireResult("a", Write{Connection: newServer, ReceivedAt: openedAt}, "")
+	for delay, expectedIsFinal := range map[time.Duration]bool{0: false, MinRetransmissionTimeout - 1: false, MinRetransmissionTimeout: true} {
+		write := Write{Connection: pooledServer, SentAfter: openedAt.Add(-time.Second), ReceivedAt: openedAt.Add(delay), ShedsLoad: true}
+		if err := f.guard.RunWrite("a", write, func() error { return nil }); !errors.Is(err, ErrOrderUnknown) || errors.Is(err, model.ErrRefused) != expectedIsFinal {
+			t.Errorf("delay=%v: error=%v, expected an unknown order, and a final refusal=%t", delay, err, expectedIsFinal)
+		}
+	}
+}
