@@ -79,4 +79,9 @@ func TestMembersJoinAndLeaveWithoutDelayingTheOthers(t *testing.T) {
 		}
 		return status.Output.Valid && status.Epoch == 2 && len(status.Unlisted) == 0
 	})
+	for _, traced := range result.events {
+		if traced.Event.Kind == model.EventPeerProblem {
+			t.Fatalf("controller=%d reported %+v, expected no problem with a peer", traced.Controller, traced.Event)
+		}
+	}
 }

@@ -97,6 +97,11 @@ func describeCondition(condition roster.Condition) string {
 	return strings.Join(causes, ", and ")
 }
 
+// isAbsencePlanned reports whether id is in maintenance, shut down, joining or being removed.
+func isAbsencePlanned(members *roster.Roster, id model.NodeID) bool {
+	return members.Conditions.Find(id).Defects&(roster.PlannedAbsences|roster.DefectInTransition) != 0
+}
+
 // HandleTimer emits one event when a controller fails authentication, becomes absent, or reports a condition.
 func (p *Peers) HandleTimer(step.Timer) {
 	for _, id := range roster.NewSet(p.listRejected(p.ctx.Instant.Monotonic - timeconst.ReactionSlots*model.SlotDuration)) {
@@ -113,12 +118,12 @@ func (p *Peers) HandleTimer(step.Timer) {
 	}
 	absent := slices.DeleteFunc(slices.Clone(newest.Unlisted), earlier.Lists)
 	for _, id := range absent {
-		if !p.absent.Contains(id) && newest.GetAbsence(id)|earlier.GetAbsence(id) == 0 {
+		if !p.absent.Contains(id) && !isAbsencePlanned(newest, id) && !isAbsencePlanned(earlier, id) {
 			p.emitProblem(id, problemAbsent)
 		}
 	}
 	for _, entry := range newest.Conditions {
-		if p.conditions.Find(entry.ID) == (roster.Condition{}) && newest.GetAbsence(entry.ID) == 0 {
+		if p.conditions.Find(entry.ID) == (roster.Condition{}) && !isAbsencePlanned(newest, entry.ID) {
 			p.emitProblem(entry.ID, describeCondition(entry.Condition))
 		}
 	}
