@@ -156,7 +156,7 @@ func (i *injector) applyConcurrently() {
 	sites := i.drawOrdinaryControllers(2)
 	file, epoch := i.showConfiguration(sites[0])
 	files := map[int]clusterFile{
-		sites[0]: file.setKey("max_setpoint_kw", epoch.MaxSetpointKilowatts+1), sites[1]: file.setKey("retention_slots", epoch.RetentionSlots+1),
+		sites[0]: file.setKey("max_setpoint_kw", epoch.MaxSetpointKilowatts-1), sites[1]: file.setKey("retention_slots", epoch.RetentionSlots+1),
 	}
 	runConcurrently(sites, len(sites), func(origin int) { i.applyFile(changeConcurrent, files[origin], origin) })
 	time.Sleep(slotLength)
