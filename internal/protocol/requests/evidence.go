@@ -9,13 +9,18 @@ import (
 )
 
 // GetEvidence returns what the newest certificate whose anchor is due by slot shows.
+// After the action delay has fallen, an anchor is due as soon as a later slot is, so that no fall waits for the former delay.
 func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 	var maxLaterFloor uint32
 	var laterRosters []*roster.Roster
+	dueSlot := shedding.Forever
 	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
 		anchor := r.config.FindAnchor(earlier)
 		certificate := r.findCertificate(&anchor)
-		if certificate == nil || earlier+anchor.Roster.GetName().ActionDelay > slot {
+		if anchor.Roster != nil {
+			dueSlot = min(dueSlot, earlier+anchor.Roster.GetName().ActionDelay)
+		}
+		if certificate == nil || dueSlot > slot {
 			if maxLaterFloor = max(maxLaterFloor, anchor.getFloor()); anchor.Roster != nil {
 				laterRosters = append(laterRosters, anchor.Roster)
 			}
@@ -23,7 +28,7 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 		}
 		state, excluded := shedding.DecodeState(earlier, anchor.Value), anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 		evidence := &shedding.Evidence{
-			CertifiedCensus: r.buildCertifiedCensus(&anchor, certificate), DueSlot: earlier + anchor.Roster.GetName().ActionDelay, MaxLaterFloor: maxLaterFloor,
+			CertifiedCensus: r.buildCertifiedCensus(&anchor, certificate), DueSlot: dueSlot, MaxLaterFloor: maxLaterFloor,
 			Excluded: excluded, Adopted: r.listAdopted(&state, anchor.Roster, excluded),
 		}
 		evidence.Earlier = r.listEarlierCensuses(&evidence.CertifiedCensus, slot)
