@@ -169,10 +169,10 @@ func (c *checker) checkHighestProposal(slot Slot, proposals, previous []standing
 	for _, proposal := range previous {
 		previousOutcomes[proposal.getOutcome()] = previousOutcomes[proposal.getOutcome()] || proposal.isCertain
 	}
-	// An unchanged standing request below the previous setpoint need not be offered again, but the output must cover it.
+	// An unchanged standing request that the previous setpoint outranks, by value and then by ID, need not be offered again, but the output must cover it.
 	offered, hasOffers := c.getConfirmedLevel(slot, proposals, func(sent *request) bool {
 		_, mayBeUnchanged := previousOutcomes[sent.getOutcome()]
-		return isHealthy(sent) && (!sent.isStanding() || !mayBeUnchanged || sent.SetpointKilowatts >= c.outcomes[slot-1].SetpointKilowatts)
+		return isHealthy(sent) && (!sent.isStanding() || !mayBeUnchanged || !convertOutcome(c.outcomes[slot-1]).Exceeds(convertOutcome(sent.getOutcome())))
 	})
 	outcome := c.outcomes[slot]
 	isHighest := (outcome.Decided || !hasOffers) && outcome.SetpointKilowatts >= offered && max(outcome.SetpointKilowatts, c.outputs[slot]) >= highest
