@@ -116,7 +116,14 @@ func (a *Actuation) getLastCurrentSlot() model.Slot {
 			last = entry.GetSlot()
 		}
 	}
-	return last + actionDelay
+	// After a fall of the action delay, a later slot is due first.
+	lastCurrent := last + actionDelay
+	for later := last + 1; later < lastCurrent; later++ {
+		if entry := a.decisions.FindDecided(later); entry != nil && !a.leavesOutput(entry) {
+			lastCurrent = min(lastCurrent, entry.GetDueSlot()-1)
+		}
+	}
+	return lastCurrent
 }
 
 // Read returns the output during slot. It changes no state. ValidUntil is not set.

@@ -270,3 +270,13 @@ func TestSteadySlotsWithoutCertificatesDoNotDisarmOnceALaterOneArrives(t *testin
 	f.certifySlot(slot+6, slot+9)
 	f.checkOutput(slot+8, 100, true)
 }
+
+func TestOverdueSlotBehindOneWithALongerActionDelayDisarms(t *testing.T) {
+	f := newFixture(t)
+	f.decideSlot(slot+1, 200, 15)
+	f.decideSlot(slot+2, 300, 1)
+	f.decideSlot(slot+3, 300, 15)
+	if output := f.readOutput(slot + 8); output.Armed {
+		t.Errorf("output=%+v, expected a disarmed one, because others can have applied 300 kW 5 slots ago", output)
+	}
+}

@@ -121,12 +121,13 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 }
 
 // choosePeers returns count leaves, whose links are idle, in other groups than the controller's and in different groups and zones.
-func (b *Broadcast) choosePeers(layout *overlay.Layout, count int) (peers []model.NodeID) {
+// It avoids those of asked, because a small cluster can have only one such leaf.
+func (b *Broadcast) choosePeers(layout *overlay.Layout, count int, asked []model.NodeID) (peers []model.NodeID) {
 	cluster := &b.schedule.Topology.Cluster
 	for range count {
 		peers = append(peers, b.schedule.ChoosePeer(func(peer model.NodeID) bool {
 			position := layout.GetPosition(peer)
-			return position.IsLeaf() && position.Group != layout.GetPosition(b.ctx.ID).Group && !slices.ContainsFunc(peers, func(chosen model.NodeID) bool {
+			return !slices.Contains(asked, peer) && position.IsLeaf() && position.Group != layout.GetPosition(b.ctx.ID).Group && !slices.ContainsFunc(peers, func(chosen model.NodeID) bool {
 				return layout.GetPosition(chosen).Group == position.Group || cluster.AreInSameZone(chosen, peer)
 			})
 		}))
@@ -211,12 +212,12 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	switch {
 	case state.attemptCount > 0:
 		// Each request from another controller shows that the item is late there too, and replaces one that does not subscribe.
-		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount))
+		peers = b.choosePeers(layout, max(subscriptionCount, peerCount-state.requestCount), state.peers)
 	case item == wire.ItemRoster && b.slots.Get(slot).sender == b.ctx.ID:
 		peers = b.listRosterHolders(slot)
 	default:
 		// Until the roster shows a mass failure, a random peer is often dead.
-		if peers = b.choosePeers(layout, peerCount); b.ctx.Slot <= b.repairedSlot+b.schedule.GetStaleAge() && !slices.Contains(peers, b.repairingPeer) {
+		if peers = b.choosePeers(layout, peerCount, nil); b.ctx.Slot <= b.repairedSlot+b.schedule.GetStaleAge() && !slices.Contains(peers, b.repairingPeer) {
 			peers[0] = b.repairingPeer
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -185,5 +186,18 @@ func TestLastAttemptPrecedesTheEndOfTheLeaseByARoundTrip(t *testing.T) {
 	f.takePulls(f.GetLeaseEnd()-roundTrip-1, wire.ItemDecision)
 	if pulls := f.takePulls(f.GetLeaseEnd()-roundTrip, wire.ItemDecision); len(pulls.To) == 0 {
 		t.Error("no pull, expected one whose answer can still renew the lease")
+	}
+}
+
+func TestRetriesInASmallClusterAskOtherPeers(t *testing.T) {
+	topology := overlay.NewTopology(model.NewCluster(10, 2, 1))
+	for id := range model.NodeID(10) {
+		f := &fixture{Fixture: componenttest.New(topology, id), layout: componenttest.GetLayout(topology)}
+		f.Broadcast = broadcast.New(f.Context, f.Schedule)
+		f.Decide(slot-1, 100)
+		f.StartSlot()
+		if peers := f.takePulls((slot+1).GetStart()-1, wire.ItemDecision).To; len(roster.NewSet(peers)) < 3 {
+			t.Errorf("controller=%d asked %v, expected at least three different peers", id, peers)
+		}
 	}
 }
