@@ -54,6 +54,8 @@ type Replicas struct {
 	hasSeenRelease bool
 	// hasCurrentState is set if a state has been observed since the start and that absence. hasFloor is set if the newest one has a floor.
 	hasCurrentState, hasFloor bool
+	// omitsStaleReplicas is State.OmitsStaleReplicas of that state.
+	omitsStaleReplicas bool
 	// writes holds the records that the caller has not taken yet. It confirms them by their sequence.
 	writes                          []model.RequestRecord
 	writtenSequence, syncedSequence uint64

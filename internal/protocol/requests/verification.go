@@ -33,7 +33,7 @@ func (r *Replicas) ObserveRoster(members *roster.Roster) {
 // observeState takes the state of a timely slot. previous is that of the last call, or the zero value.
 func (r *Replicas) observeState(state, previous *shedding.State) {
 	r.hasSeenRelease = r.hasSeenRelease || state.GetReleaseSlot() > cmp.Or(previous.GetSlot(), state.GetSlot()-1)
-	r.hasCurrentState, r.hasFloor = true, state.GetFloor() > 0
+	r.hasCurrentState, r.hasFloor, r.omitsStaleReplicas = true, state.GetFloor() > 0, state.OmitsStaleReplicas()
 	for _, held := range r.copies {
 		stale := state.GetStaleReplicas().GetMembers(held.site)
 		// The controller can have missed every roster that unlisted it. An answer can be from a replica that was stale when it answered.
@@ -76,7 +76,9 @@ func (r *Replicas) hasEnoughAnswers(held *recordCopy) bool {
 	if !held.isFromEmptyDisk {
 		withDisk |= held.ownMask
 	}
-	return !r.hasFloor || withDisk&shedding.SiteMask != 0 || withDisk.CountMembers() >= shedding.ReplicaQuorum && withDisk&^held.staleMembers != 0
+	// If the state omits stale replicas, any two can be stale.
+	hasCurrentReplica := withDisk&^held.staleMembers != 0 && (!r.omitsStaleReplicas || withDisk.CountMembers() > shedding.ReplicaQuorum)
+	return !r.hasFloor || withDisk&shedding.SiteMask != 0 || withDisk.CountMembers() >= shedding.ReplicaQuorum && hasCurrentReplica
 }
 
 // IsVerifying reports whether an unverified copy, which can prevent a fall, waits for the answer of a listed member.

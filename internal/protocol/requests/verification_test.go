@@ -104,3 +104,29 @@ func TestLostQueriesOfARestartedSiteDoNotBackOff(t *testing.T) {
 		g.requireOutput(1, 0)
 	}
 }
+
+func TestStaleReplicasOfMoreGroupsThanTheStateNamesLoseNoHold(t *testing.T) {
+	g := newGrid(t, 40, model.Policy{})
+	current, stale := g.groups[0][:2], g.groups[0][2:]
+	// Two absent members in each of the nine other cliques are the stale replicas of 18 sites.
+	var outsider model.NodeID
+	for _, group := range g.groups[1:] {
+		if slices.Min(group) == group[0] {
+			outsider = group[0]
+			g.setCutOff(true, group[2:]...)
+		}
+	}
+	g.writeRegister(outsider, 10_000)
+	g.runSlots(4)
+	g.setCutOff(true, stale...)
+	g.runSlots(4)
+	g.writeRegister(0, 80_000)
+	g.requireOutput(12, 80_000)
+	g.setCutOff(true, current...)
+	g.restartControllers(stale...)
+	g.requireOutput(40, 80_000)
+	g.restartControllers(current...)
+	g.requireOutput(8, 80_000)
+	g.writeRegister(0, 0)
+	g.requireFall(10_000)
+}

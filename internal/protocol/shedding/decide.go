@@ -44,7 +44,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		s.protectRequests(confirming)
 	}
 	if s.floor == 0 {
-		s.staleReplicas = nil
+		s.staleReplicas, s.omitsStaleReplicas = nil, false
 	}
 	s.output = s.advanceOutput(&cluster.Policy, slot, s.output, s.getDemand())
 	return s.setpoint, s.encode()

@@ -74,7 +74,11 @@ func (s *State) updateStaleReplicas(evidence *Evidence) {
 	var next GroupSubsets
 	for _, subset := range slices.Concat(s.staleReplicas, evidence.UnlistedReplicas) {
 		stale := (subset.Members | s.staleReplicas.GetMembers(subset.Site)) &^ evidence.VerifiedReplicas.GetMembers(subset.Site)
-		if stale.CountMembers() >= ReplicaQuorum && (!next.IsFull() || next.GetMembers(subset.Site) != 0) {
+		switch {
+		case stale.CountMembers() < ReplicaQuorum:
+		case next.IsFull() && next.GetMembers(subset.Site) == 0:
+			s.omitsStaleReplicas = true
+		default:
 			next.AddMembers(subset.Site, stale)
 		}
 	}

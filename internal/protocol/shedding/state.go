@@ -53,6 +53,8 @@ type State struct {
 	waived []model.NodeID
 	// staleReplicas holds the replicas that can have missed a request of a site, if they are enough to verify each other. It is empty without a floor.
 	staleReplicas GroupSubsets
+	// omitsStaleReplicas is set from the slot in which staleReplicas had no room for a site until the floor is 0.
+	omitsStaleReplicas bool
 
 	// retained is the last setpoint, which refused slots keep. If isPinned, it is the
 	// output from before a change of the configuration, and no census ends it.
@@ -85,6 +87,9 @@ func (s *State) ListUnreplicated() []Request { return s.unreplicated }
 
 // GetStaleReplicas returns the replicas that must not verify each other's copies.
 func (s *State) GetStaleReplicas() GroupSubsets { return s.staleReplicas }
+
+// OmitsStaleReplicas reports whether any replica can be stale, because there were more than GetStaleReplicas can name.
+func (s *State) OmitsStaleReplicas() bool { return s.omitsStaleReplicas }
 
 // IsBlocked reports whether an operator has blocked site.
 func (s *State) IsBlocked(site model.NodeID) bool { return slices.Contains(s.blocked, site) }

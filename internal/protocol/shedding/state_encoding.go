@@ -50,6 +50,7 @@ const (
 	flagPinned
 	// flagStaleReplicas: count, site and flags (the members)...
 	flagStaleReplicas
+	flagOmitsStaleReplicas
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -65,7 +66,7 @@ func (s *State) encode() model.OutputState {
 	encoded := s.appendSections(storage[:0])
 	for ; len(encoded) > model.MaxOutputStateBytes; encoded = s.appendSections(storage[:0]) {
 		if len(s.staleReplicas) > 0 {
-			s.staleReplicas = s.staleReplicas[1:]
+			s.staleReplicas, s.omitsStaleReplicas = s.staleReplicas[1:], true
 		} else if count := len(s.unreplicated); count > 0 {
 			s.unreplicated = s.unreplicated[:count-1]
 		} else {
@@ -87,7 +88,7 @@ func (s *State) getFlags() uint64 {
 		packBit(s.order.isPresent(), flagOrder) | packBit(s.lastCommand != receipt{}, flagCommand) |
 		packBit(len(s.blocked) > 0, flagBlocked) | packBit(s.isAuthorized, flagAuthorized) | packBit(s.isShadow, flagShadow) |
 		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned) |
-		packBit(len(s.staleReplicas) > 0, flagStaleReplicas)
+		packBit(len(s.staleReplicas) > 0, flagStaleReplicas) | packBit(s.omitsStaleReplicas, flagOmitsStaleReplicas)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -149,6 +150,7 @@ func DecodeState(slot model.Slot, value model.Value) State {
 	if flags := reader.readVarint(allFlags); flags&formatMarker == formatMarker {
 		s.readFloorSections(reader, flags)
 		s.readCommandSections(reader, flags)
+		s.omitsStaleReplicas = flags&flagOmitsStaleReplicas != 0
 		if flags&flagStaleReplicas != 0 {
 			s.staleReplicas = reader.readGroupSubsets()
 		}

@@ -131,7 +131,7 @@ func NewModel(policy model.Policy, replicaGroups [][]model.NodeID) *Model {
 func (m *Model) Advance(seen *Observation) Expectation {
 	// A steady slot can be marked two slots later than others. A later mark comes after a time without certificates.
 	isMarked := seen.Decision.HasOutput && seen.MarkDelay != 0 && seen.MarkDelay <= m.getActionDelay()+2
-	if m.requests.beginSlot(seen, m.floor.Low > 0); isMarked && seen.Decision.Present {
+	if m.requests.beginSlot(seen, m.floor); isMarked && seen.Decision.Present {
 		m.requests.adoptConfirmingRequests(seen)
 	}
 	m.applyCommands(seen)

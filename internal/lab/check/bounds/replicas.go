@@ -18,9 +18,12 @@ type replica struct {
 }
 
 // canVerify reports whether members can verify their copies by exchanging them.
-func (r *replica) canVerify(members, group memberSet) bool {
-	withDisk := members &^ r.diskLost
-	return members&r.verified != 0 || members == group || members.getSize() >= 2 && withDisk&1 != 0 || withDisk.getSize() >= 2 && withDisk&^r.stale != 0
+func (l *requestLog) canVerify(r *replica, members, group memberSet) bool {
+	withDisk, replicaQuorum := members&^r.diskLost, 2
+	if l.mayOmitStaleReplicas {
+		replicaQuorum = 3
+	}
+	return members&r.verified != 0 || members == group || members.getSize() >= 2 && withDisk&1 != 0 || withDisk.getSize() >= replicaQuorum && withDisk&^r.stale != 0
 }
 
 // updateReplicas returns the number of groups with stale replicas.
@@ -39,7 +42,7 @@ func (l *requestLog) updateReplicas(seen *Observation) (staleGroupCount int) {
 		if stale := site.stale | absent&^1; stale.getSize() >= 2 && absent != group {
 			site.stale = stale
 		}
-		if reliable := owner.selectMembers(l.isLongReliable); site.canVerify(reliable, group) {
+		if reliable := owner.selectMembers(l.isLongReliable); l.canVerify(site, reliable, group) {
 			site.verified, site.stale, site.diskLost = site.verified|reliable, site.stale&^reliable, site.diskLost&^reliable
 		}
 		if seen.Started.Test(uint(id)) {
@@ -71,7 +74,7 @@ func (l *requestLog) canStateAllSites(seen *Observation) (isComplete, isVerifiab
 		// A controller that restarts quickly is absent in the slot, and yet listed.
 		switch isListed := present&1 != 0 || seen.Started.Test(uint(id)); {
 		case len(owner.group) == 0, isListed && !site.isUnverified:
-		case !isListed && !isImpaired && site.canVerify(present, owner.getAllMembers()) && present&owner.selectMembers(l.hasRestarted) == 0:
+		case !isListed && !isImpaired && l.canVerify(site, present, owner.getAllMembers()) && present&owner.selectMembers(l.hasRestarted) == 0:
 		case present&site.verified == 0 || isListed && (site.isCrashLooping || isImpaired):
 			return false, false
 		case isListed:
