@@ -150,7 +150,9 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()
 
-	e.requests = requests.NewRegistry(requests.Config{Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, Disk: config.Disk, FindAnchor: e.findEvidenceAnchor})
+	e.requests = requests.NewRegistry(requests.Config{
+		Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, Disk: getRequestDiskState(&config, acceptor), FindAnchor: e.findEvidenceAnchor,
+	})
 	e.replicator = requests.NewReplicator(ctx, e.schedule, e.requests.Replicas)
 	e.collection = collection.New(ctx, e.schedule, e.requests)
 	e.coordinator = rounds.NewCoordinator(ctx, e.schedule, e.log, frame)
