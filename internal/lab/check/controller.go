@@ -7,18 +7,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const (
-	// settlingTime is how long after its end a fault can still cost time or datagrams.
-	settlingTime = 2 * time.Second
-	// votingDelay is how long after its first lease a restarted controller may still abstain.
-	votingDelay = time.Second
-)
+// settlingTime is how long after its end a fault can still cost time or datagrams.
+const settlingTime = 2 * time.Second
 
 type controller struct {
 	isRunning bool
 	startedAt time.Duration
-	// recoveredAt is when the present process stops counting as down.
-	recoveredAt    time.Duration
+	restartState
 	faults         ActiveFaults
 	disturbedUntil time.Duration
 	// linkFaultUntil is the end of the last link fault that is not permanent.
@@ -64,7 +59,7 @@ func (c *Checker) updateController(record *history.Record) {
 	case record.Kind == history.KindLease && isPresentProcess:
 		c.leased.Set(uint(record.Controller))
 		controller.firstLeaseAt, controller.leaseRenewedAt = min(controller.firstLeaseAt, record.At), record.At
-		controller.recoveredAt = min(controller.recoveredAt, record.At+votingDelay)
+		controller.observeLease(record.At, c.actionDelay)
 	case record.Kind == history.KindLinkChanged:
 		controller.clock.roundTrip = max(controller.clock.roundTrip, record.Link.RoundTrip)
 		c.updateCommitteeClock()
@@ -80,8 +75,11 @@ func (c *Checker) updateController(record *history.Record) {
 func (c *Checker) startProcess(record *history.Record) {
 	controller := &c.controllers[record.Controller]
 	controller.faults.ApplyRecord(record)
+	if controller.restartState = newRestartState(controller.startedAt != 0); controller.isCatchingUp {
+		c.lastFaultSlot = c.presentSlot
+	}
 	controller.isRunning, controller.startedAt, controller.lastEventAt = true, record.At, record.At
-	controller.recoveredAt, controller.sentDatagrams, controller.appliedSlot = model.Never, 0, 0
+	controller.sentDatagrams, controller.appliedSlot = 0, 0
 	c.getOrCreateSlot(c.presentSlot).cost.missing.Set(uint(record.Controller))
 	controller.clock.hasUnseenFault = true
 	c.clearLevels(record.Controller)
@@ -115,6 +113,8 @@ func getSettlingEnd(previousEnd, now time.Duration, isActive bool) time.Duration
 func (c *Checker) updateDisturbance(record *history.Record) {
 	controller := &c.controllers[record.Controller]
 	controller.faults.ApplyRecord(record)
+	c.lastFaultSlot = c.presentSlot
+	c.getOrCreateSlot(c.presentSlot).rounds.followsFault = true
 	controller.disturbedUntil = getSettlingEnd(controller.disturbedUntil, record.At, controller.faults.HasAny(history.FaultPause, history.FaultLink))
 	if record.Fault == history.FaultClock {
 		c.updateClock(record)

@@ -40,7 +40,8 @@ func (c *Checker) checkApplied(record *history.Record) {
 		return
 	}
 	if seen := &state.observation; seen.ActionDelay == 0 {
-		seen.ActionDelay = int(model.GetSlot(record.At+model.SlotDuration/2) - slot)
+		c.actionDelay = model.GetSlot(record.At+model.SlotDuration/2) - slot
+		seen.ActionDelay = int(c.actionDelay)
 	}
 	if c.mayHaveLostEvent(id, slot.GetStart(), record.At) {
 		return

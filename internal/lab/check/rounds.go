@@ -14,6 +14,8 @@ const (
 	MinFaultsForRoundCap = 3
 	// maxHostDelay is the longest delay by a real host at which datagrams count as on time.
 	maxHostDelay = 5 * time.Millisecond
+	// maxQueueDelay is the longest time in one queue at which a datagram counts as on time after a fault. Without a fault, no queue excuses a round.
+	maxQueueDelay = model.DecisionDeadline
 	// slotsPerRound is an upper bound on the length of a round. It determines when a slot counts as undecided.
 	slotsPerRound = 2
 	// maxRosterAge is the age in slots beyond which a roster no longer chooses coordinators.
@@ -32,13 +34,18 @@ type roundState struct {
 	decisions []decisionTime
 	// unlisted holds the controllers that the roster decided in this slot does not list.
 	unlisted *bitset.BitSet
-	maxRound uint8
+	// catchingUp holds the controllers with restartState.isCatchingUp at the slot's start.
+	catchingUp *bitset.BitSet
+	maxRound   uint8
+	// followsFault is set within maxBacklogSlots after a fault has started or ended.
+	followsFault bool
 	// followsLateDatagram is set if a datagram of the previous slot was lost or
 	// late. Round 1 depends on that slot's decision and reports.
 	followsLateDatagram bool
 }
 
 func (c *Checker) addDecisionRound(record *history.Record) {
+	c.controllers[record.Controller].observeDecision(record)
 	state := c.getOrCreateSlot(record.Slot)
 	if state == nil {
 		return
@@ -92,7 +99,7 @@ func (c *Checker) hasDecided(id model.NodeID, slot model.Slot) bool {
 }
 
 func (s *slotState) hasLateDatagram() bool {
-	return s.hasDisturbance || s.cost.lostDatagrams > 0 || s.cost.hostDelay > maxHostDelay
+	return s.hasDisturbance || s.cost.lostDatagrams > 0 || s.cost.hostDelay > maxHostDelay || s.rounds.followsFault && s.cost.queueDelay > maxQueueDelay
 }
 
 func (c *Checker) getRoundBound(slot model.Slot, crashCount int) int {
@@ -132,7 +139,7 @@ func (c *Checker) checkRoundBound(state *slotState) {
 				crashes = append(crashes, crash)
 			}
 		}
-		if int(down.Count()) > maxFaults || c.checkDecisions(state, down, crashes, slot+1) {
+		if int(down.Count()) > maxFaults || c.lacksInformedQuorum(state, down) || c.checkDecisions(state, down, crashes, slot+1) {
 			return
 		}
 	}

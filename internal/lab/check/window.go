@@ -57,7 +57,8 @@ func (c *Checker) getOrCreateSlot(slot model.Slot) *slotState {
 	}
 	state := &slotState{
 		slot: slot, levels: newLevelHolders(c.header.GetMaxDepth(), c.size),
-		rounds: roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size)}, cost: costState{missing: bitset.New(c.size), sent: NewSentTraffic(int(c.size))},
+		rounds:      roundState{decisions: make([]decisionTime, c.size), unlisted: bitset.New(c.size), catchingUp: bitset.New(c.size)},
+		cost:        costState{missing: bitset.New(c.size), sent: NewSentTraffic(int(c.size))},
 		observation: bounds.NewObservation(slot, c.size), downAtStart: bitset.New(c.size), listedAtStart: bitset.New(c.size),
 	}
 	c.window[uint64(slot)%uint64(len(c.window))] = state
@@ -88,11 +89,13 @@ func (c *Checker) startSlot(state *slotState) {
 		c.flushValidTime(model.NodeID(id), start)
 		c.expirePendingViolations(controller, start-pendingViolationTimeout, controller.faults[history.FaultPause] > 0 && !c.header.Simulated)
 		state.downAtStart.SetTo(uint(id), !controller.isRunning || start < controller.recoveredAt)
+		state.rounds.catchingUp.SetTo(uint(id), controller.isCatchingUp)
 		c.observeController(state, model.NodeID(id))
 		state.cost.missing.SetTo(uint(id), controller.isRunning)
 		state.hasDisturbance = state.hasDisturbance || start < controller.disturbedUntil
 		state.hasClockFault = state.hasClockFault || start < controller.clock.faultUntil
 	}
+	state.rounds.followsFault = state.slot <= c.lastFaultSlot+maxBacklogSlots
 	c.findListedAtStart(state)
 }
 

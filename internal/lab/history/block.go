@@ -28,7 +28,7 @@ const (
 	columnFirstField
 	columnCount = columnFirstField + fieldCount
 
-	fieldCount   = 36
+	fieldCount   = 37
 	excludedBit  = 1 << fieldCount
 	contextCount = int(kindCount) + model.MaxDepth + 1
 
@@ -90,7 +90,7 @@ func getFields(r *Record) fields {
 		int64(r.Traffic.IngressBytes), convertFlag(r.Decision.HasOutput), int64(r.Decision.OutputKilowatts), convertFlag(r.Armed), convertFlag(r.Valid),
 		int64(r.Peer), int64(r.Link.BudgetPerSlot), int64(r.Link.RoundTrip / Resolution),
 		r.SlotCount, int64(r.Command), int64(r.ClockStep), int64(r.Traffic.SentOffers),
-		int64(r.Epoch), int64(r.ClusterDigest), int64(r.ConfigurationHash), int64(r.ClockDriftPPM),
+		int64(r.Epoch), int64(r.ClusterDigest), int64(r.ConfigurationHash), int64(r.ClockDriftPPM), int64(r.Traffic.QueueDelay / Resolution),
 	}
 }
 
@@ -114,7 +114,7 @@ func setFields(r *Record, f *fields) {
 	r.SlotCount, r.Command = f[28], model.CommandKind(f[29])
 	r.ClockStep, r.Traffic.SentOffers = time.Duration(f[30]), uint32(f[31])
 	r.Epoch, r.ClusterDigest, r.ConfigurationHash = uint32(f[32]), uint32(f[33]), model.ConfigurationHash(f[34])
-	r.ClockDriftPPM = uint32(f[35])
+	r.ClockDriftPPM, r.Traffic.QueueDelay = uint32(f[35]), time.Duration(f[36])*Resolution
 }
 
 // predictor holds the values from which a record's differences count.

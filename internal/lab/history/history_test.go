@@ -72,6 +72,7 @@ func drawRecord(t *rapid.T) Record {
 		Traffic: rapid.Make[Traffic]().Draw(t, "traffic"), Excluded: append([]model.NodeID(nil), rapid.SliceOf(ids).Draw(t, "excluded")...),
 	}
 	record.Traffic.HostDelay, record.StealTime = times.Draw(t, "delay"), times.Draw(t, "steal time")
+	record.Traffic.QueueDelay = times.Draw(t, "queue delay")
 	record.Armed, record.Valid, record.Peer = rapid.Bool().Draw(t, "armed"), rapid.Bool().Draw(t, "valid"), ids.Draw(t, "peer")
 	record.Link = LinkLimits{BudgetPerSlot: rapid.Uint32().Draw(t, "budget"), RoundTrip: times.Draw(t, "round trip")}
 	record.Epoch, record.ClusterDigest = rapid.Uint32().Draw(t, "epoch"), rapid.Uint32().Draw(t, "digest")

@@ -134,6 +134,8 @@ type Traffic struct {
 	// HostDelay is the longest delay that a real host added: a late timer or
 	// datagram, or an fsync. It is 0 in the simulator.
 	HostDelay time.Duration `json:"host_delay_ns"`
+	// QueueDelay is the longest time that a datagram spent in the egress or in the ingress. Formats 2 and 3 lack it.
+	QueueDelay time.Duration `json:"queue_delay_ns"`
 }
 
 // AddSent counts a datagram that was offered to the egress.

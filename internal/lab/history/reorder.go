@@ -46,6 +46,7 @@ func (r *Reorderer) AddRecord(record *Record) {
 	stored := &(*buffered)[len(*buffered)-1]
 	stored.At -= stored.At % Resolution
 	stored.Traffic.HostDelay -= stored.Traffic.HostDelay % Resolution
+	stored.Traffic.QueueDelay -= stored.Traffic.QueueDelay % Resolution
 	stored.StealTime -= stored.StealTime % Resolution
 	if stored.Until != model.Never {
 		stored.Until -= stored.Until % Resolution

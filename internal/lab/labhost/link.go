@@ -96,6 +96,7 @@ func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, d
 	traffic := l.recorder.getTraffic(datagram.Slot)
 	traffic.AddSent(datagram.Payload)
 	transmission := l.access.Send(now.Monotonic, datagram.Slot, datagram.To, size)
+	traffic.QueueDelay = max(traffic.QueueDelay, transmission.Departure-now.Monotonic)
 	if transmission.Fate != linkmodel.FateForwarded {
 		traffic.LostDatagrams++
 	}
@@ -160,7 +161,9 @@ func (l *emulatedLink) passIngress(now model.Instant, held *heldDatagram) (fate 
 	traffic := l.recorder.getTraffic(held.slot)
 	traffic.IngressDatagrams++
 	traffic.IngressBytes += uint32(size + model.HeaderOverheadBytes)
-	held.due, fate = l.access.Receive(held.due-l.profiles[l.id].GetSerializationTime(size), held.slot, l.idsByAddress[held.peer], size)
+	arrivedAt := held.due - l.profiles[l.id].GetSerializationTime(size)
+	held.due, fate = l.access.Receive(arrivedAt, held.slot, l.idsByAddress[held.peer], size)
+	traffic.QueueDelay = max(traffic.QueueDelay, held.due-arrivedAt)
 	return fate
 }
 

@@ -77,6 +77,7 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 		if s.options.DropDatagram != nil && s.options.DropDatagram(s.describePacket(s.now, &sent, "")) {
 			transmission = linkmodel.Transmission{Fate: linkmodel.FateLost}
 		}
+		sender.traffic.QueueDelay = max(sender.traffic.QueueDelay, sent.departure-s.now)
 		if transmission.Fate != linkmodel.FateForwarded {
 			sender.traffic.LostDatagrams++
 			s.tracePacket(&sent, Fate(transmission.Fate.String()))
@@ -101,6 +102,7 @@ func (s *shard) handleArrival(receiver *controller, index uint32) {
 		receiver.traffic.IngressBytes += uint32(len(arrived.payload) + model.HeaderOverheadBytes)
 		delivery, linkFate := receiver.link.Receive(s.now, slot, arrived.from, len(arrived.payload))
 		if linkFate == linkmodel.FateForwarded {
+			receiver.traffic.QueueDelay = max(receiver.traffic.QueueDelay, delivery-s.now)
 			s.queue.push(event{at: delivery, kind: eventDelivery, controller: receiver.id, reference: index})
 			return
 		}
