@@ -79,3 +79,17 @@ the round bound. Larger campaigns shortly before showed these classes:
 - Links within a few percent of the capacity limit, mostly an undeclared 64 kbit/s. If over half of the acceptors are that slow, the fast links count as slow too.
 - Loss bursts of 50 to 100 ms, and budgets of 32 on long links.
 - [The round bound](round-bound-failures.md), in the seconds after a disturbance.
+
+## The resulting rules
+
+Rounds follow the configuration, the roster and the **backoff**, never a measurement. The backoff keeps lateness from adding load. Its level, 0 to 4, rises with
+every fourth late slot, or with each one on links too slow for the rounds, and halves with a slot on time. Each level doubles the interval of pulls, polls and probes,
+up to 2 s, and halves the pulls and polls sent at once. On slow links it also doubles the rounds' timeouts, by at most 500 ms.
+
+| Condition | Behavior |
+|---|---|
+| No decision for 4+L slots: a **stall** | Roles and timeouts follow the initial roster, because controllers can hold different ones. Only the newest slots run rounds |
+| A stall and 16 late slots | Links can be slow unknown to some controllers, so all presume that in the second half of every 8 s |
+| Slots wait for each other | Each starts within three slots. On slow links, every fourth slot skips the backlog instead |
+| Four late slots in a row on slow links | A slot that a later one has overtaken is left to recovery |
+| A slot stays open for 13 slots, or too many later ones are open | It is left to recovery |

@@ -105,3 +105,17 @@ Wrong guess: the link was never measured. It was, and every acknowledgement aske
 stayed listed, so it never sent the direct report of an unlisted one. A certifier whose draft changed nothing now drafts again. The reduced scenario failed on 3 of 4 seeds, and now on 0 of 6.
 
 The opposite case: a frame from a link of 100 ms stayed in use for up to 45 s after the link had recovered, and ended every lease 200 ms early. It is now renewed as soon as the agreed bound excludes it.
+
+## The resulting rules
+
+A slower round trip never replaces a frame that still verifies the clock. The host clock is **verified** while all of these hold:
+
+- It lies within a **bound** of the whole frame. The bound follows the controller's link and those of the acceptors as the roster states them, never a measurement.
+- No frame, and no majority of the acceptors, shows it more than 12 ms off.
+- Its steps against the monotonic clock add up to at most 16 ms, plus 100 ppm since the last frame before them. A larger step counts as a correction
+  only if a frame excludes the earlier reading, or eight frames in a row are centered on the new one.
+
+A controller whose clock is proven wrong keeps the committee's time, and still relays and votes on schedule. If its clock is behind by less than a second,
+its output waits for both times. Leases and marks allow for both if they are less than a slot apart, and for up to 40 ms of offset that the timestamps of datagrams show. An acceptor withholds its clock from the others if its frame refutes it, or if it starts before its own stored votes.
+
+Probes that bring no usable frame are repeated with the [backoff](../docs/architecture.md#stalls-and-recovery). Without any frame or floor, a controller tries the acceptors in turn, at most 500 ms apart where the committee's budget allows.

@@ -86,3 +86,11 @@ decision, and took 841 ms instead of 535; outputs stayed valid.
 Frames from two committees share no clock, so for 90 s leases assume that both majorities agree. A frame that also covered the old one would be about twice as wide, and exceed the clock bound.
 
 Without slack, the handover needs one more old acceptor if one has restarted. If that is the dead site that the change removes, an outage across the start slot ends only with `resume`.
+
+## The resulting rules
+
+- **The boundary.** The old committee decides the start slot, and the new one all later slots. From two slots before the start slot, tags bind the new term. So no vote crosses between two views of the committee, and a controller that has missed the change
+  takes no part until a probe has told it.
+- **Handover.** A new acceptor promises only once it knows the start slot's decision or a later state. If that decision is overdue, it reads the newest state from the old committee, whose further votes are then late, and has a majority of it adopt that vote.
+- **Restarts.** The horizon read also returns the seals. An acceptor that finds one does not vote until it knows the choice. No acceptor answers a read for a term that it has left.
+- **Open slots** are closed by the committee of their term. So a removed acceptor keeps answering, and should run until no slot before the change is pending.

@@ -84,3 +84,15 @@ All are simulated, one run each. 980 controllers add 20 and remove about 20, in 
 - The output state names stale replicas by rank. Remaining replicas keep their ranks, and a new one inherits the mark of the one that it replaces, which errs on the safe side.
   A new replica that missed the hand-over counts as an empty disk, but only until its next restart. Two of those could then verify each other's empty copies, if the site and its third replica have been down throughout.
 - An abandoned change does not name the controller that was not ready. That controller's status shows that it is fetching.
+
+## Further rules
+
+- **Distribution.** A configuration is compressed against the previous one, and pulled in chunks of up to 800 bytes down a tree of idle controllers that crosses each trunk once.
+  Chunks take at most a tenth of a listed controller's link, so a change must fit that for 2 minutes: about 20 kB on 64 kbit/s.
+- **Topology.** A roster belongs to one epoch, and so do its tree, roles and `max_excluded`. Shares and shadow mode follow the applied slot's epoch.
+  An epoch's first slot still takes proposals by the previous members, caps and k, because its offers were merged under those.
+- **Members.** IDs are never reused. Added controllers start unlisted. Removed ones are unlisted a round before the switch, and certificates wait out their leases; their requests then end.
+  Neither counts toward `max_excluded`, unless an added one is still absent after a restart of the whole cluster. Recovery's witnesses are the members in force.
+- **Replica groups** keep their members where they can. A change that replaces a replica waits for it, or for a release, if no running member has an intact copy.
+- **Catching up.** Decisions and probe replies show a newer epoch, which any peer serves; earlier ones within the retention follow in the background. Meanwhile a controller has no lease and no role, but an acceptor votes.
+- **The cluster file** only starts a controller. It becomes epoch 1 if a majority of the acceptors has the same one; after that, the stored or fetched configuration wins.

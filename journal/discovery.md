@@ -34,3 +34,17 @@ Two cases leave no traffic to measure, and pull a decision instead: an unlisted 
 | `lossy-relay`: relays lose their role | 2 s | 5 of 12 within 2 s, and 9 within 3 s. A relay needs three silent children in three marked slots |
 | `restart-erases-slowdown` | Nobody counted out | Met on 8 seeds |
 | Slowest of 500 slots at seed 60413: `cellular`, `tunnels`, `narrow` | 150, 170, 280 ms | 200, 149, 335 ms. The causes of the misses were not traced |
+
+## The resulting rules
+
+| Figure | Evidence |
+|---|---|
+| Delay | Timestamps. A receiver echoes a delay that the declared links do not explain, and the mean of both directions is free of clock offsets. The host's own lateness is allowed for |
+| Rate | The spacing of datagrams that arrive back to back. While the roster records a low rate for a controller, it requests a burst every 4 s |
+| Loss | Decisions that did not come from the parent, and acknowledgements that did not reach a relay |
+
+A link that is clearly slower than declared goes into the controller's acknowledgement, and from there into the roster. So do three times the
+declared loss, a slow or failed disk, and a wrong clock. Such a controller is **weak**: it becomes a leaf, and the schedule, including L, allows for its link.
+A slowdown that a majority measures is recorded once for all links, and so is the smallest one while the entries exceed a datagram. Both end when the links recover.
+
+Each change makes every controller rebuild its tree. So only a new entry or a longer delay is recorded at once, up to 8 times in 8 s; the rest waits up to 4 s.

@@ -51,3 +51,14 @@ Limited to the request's own slot it failed 9 of 60, so late offers and the cens
 - Later proposals exposed two older faults: a head took its own early vote for the last one and reproposed, and a timeout from three slots earlier unlisted a subtree that had returned.
 - A duplicate was dropped before it counted as traffic, so a head took its busy ingress for idle: one run in 27,000 shed too little.
 - With the pacer, deferring verdicts behind offers changes nothing at 256 and 448 kbit/s. It stays for its 18 ms at 128 kbit/s.
+
+## The rules in detail
+
+A site without a proposal sends nothing, so silence can also be an offer in a queue. The heads of the previous slot collect; in a large cluster those of slot s-L, whose links are free again.
+
+| Who | Rule |
+|---|---|
+| Relay or head | Sends its **final** offer once every listed site below it has offered. Otherwise, once its deadline has passed, its ingress is idle, and no child has announced more. If that is later than the receiver expects, an empty **provisional** offer announces it. Higher offers that arrive later follow at doubling intervals |
+| Head | Also allows for clock offsets, and for up to 30 ms of host delay in proportion to the offers that it has received |
+| Coordinator of round 1 | Waits for each head's final offer: for an announced one as long as the round can still end in its window, and for a silent head until 41 ms and 8 ms after the last other offer |
+| Any sender | Holds back datagrams that would be in its link's queue ahead of an offer |

@@ -75,3 +75,13 @@ The real run with SIGTERM missed the highest proposal in 2 of 175 slots, and one
 | One at a time, acceptors first, with a rise to 150,000 kW that only the old side decided | No slot had two outcomes. No output was valid with 3 to 5 of 8 replaced; from 6 on, the new side was valid at 150,000 kW |
 
 No build has a second protocol version yet. `TestProtocolVersionRisesOnlyAfterARollingUpgradeOfAllMembers` covers the mechanism, with engines that only claim one more.
+
+## Which change needs which version
+
+| After a release, a change to | Needs | Between two builds |
+|---|---|---|
+| A message's layout, a configuration's encoding, the result of `shedding.Decide`, or the size of a quorum or of round 1's coordinator set | A higher `model.ProtocolVersion`, and the old behavior in epochs with a lower `protocol_version` | Both follow the version in force. A change that raises it is abandoned if an acknowledgement states an older build |
+| How a roster maps to the roles, the tree or the lease margin | The same, with a higher `overlay.scheduleVersion` in those epochs | The same. Under another schedule's roster, a controller takes no lease and no role whose safety rests on it |
+| The datagram's envelope | A higher `wire.Version` | A build drops the versions that it does not read, so it must read the old one, and send that until the protocol version rises |
+| A message of a new kind, appended to a datagram | Nothing | The older build ignores the datagram from that message on |
+| A [data directory](../docs/storage.md#format-version-3), the [cluster file](../docs/configuration.md#version-1) or `history.bin` | A higher format version, and a reader for the old one | The older build refuses the new format |

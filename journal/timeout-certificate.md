@@ -163,3 +163,25 @@ There a decision of 98 bytes takes 16 ms on a link of 64 kbit/s. One late decisi
 
 The last was chosen, for links that take longer than a hop to receive a poll from each certifier. On seeds 21 to 44, 1 does not recover, against 8.
 Of 250 runs of the campaign with up to 20 controllers, the same two fail with and without it. The pulls are unchanged, and their interval still assumes a decision of typical size.
+
+## The rules of repair and unlisting
+
+One rule repairs the decision, its roster and the verdict: **a controller that lacks an item when it is overdue asks two peers.** They are
+leaves of other subtrees and different zones, and one of them also sends the item later if it lacks it, and after a decision its roster and verdict. The schedule allows one to four attempts, by the
+declared loss, and up to two more for a verdict if the action delay has room. Further attempts follow at doubling intervals. Lateness must not become more
+traffic, so a controller asks less when others ask it for the same item or the backoff has risen, and for a decision later when the tree keeps delivering late. Retries wait until its own link is idle,
+and a **narrow** link, one that carries under 32 datagrams per slot, asks one peer after a repaired slot. The scheduled attempts for a verdict never wait, and a slow site times them by its measured link.
+One attempt comes a round trip before the lease ends.
+
+A long roster follows its decision. A relay sends it only to its first children, and each child to two siblings, because the relay's own link may just have congested.
+
+A certificate that misses its slot's verdict goes into the next one. The heads hold it until their deadline, in case a newer one comes, unless several acknowledgements
+were late: slow links need the time. One that misses a head's deadline follows as a second verdict, which also crosses to another relay's subtree, and goes to whoever pulled the first. The next verdict reveals its loss. A controller that was absent pulls the decisions
+that a verdict names, and those that are not due yet.
+
+A missing acknowledgement is polled for, first by the parent and then by the certifiers. A poll carries the decision. A controller whose parent has not sent the decision
+also acknowledges to the collector above it.
+
+A controller that ignores its polls until the end of the slot is **unlisted** in the next roster. One that may only be late stays listed until it [times out](../docs/architecture.md#timeouts): if more than t are
+missing, if its link is weak, narrow or, with L above 1, lossy, or while slow links are being discovered. A controller that acknowledges is listed again.
+One that is unlisted 5 times in 8 s stays out for 20 s, unless more than t would then be unlisted.

@@ -79,3 +79,27 @@ for a decision that is late either way. At 12 controllers, the rest of the way t
 - Groups of three or more votes need a second extra hop. At 448 kbit/s they would take 27 ms against 24 for pairs and 32 for single votes, by calculation.
 - One message per pair, sent after the addressee's sync, would save 30 datagrams and put two syncs in series.
 - A standby for each relay, which forwards to its leaves if the relay is silent, would make pulls rare. It costs the 92 datagrams that the copies did, and the spares removed the need.
+
+## The resulting rules
+
+The tree is the forest with the fastest collection and broadcast for the links in the postal model, with a fan-out of at most a fifth of the sender's budget.
+Slow links become leaves and are served first. Among equal links, a leaf goes to a relay of its own zone.
+
+- A leaf gets one or two **copies** of the decision from other subtrees where a repair would miss the 150 ms. A relay gets one on lossy links,
+  and where a second repair would. Whoever has the decision first sends them, leaves too.
+  If a slot that changes the output runs too late for a repair, each other leaf sends one copy.
+- A leaf on a long link has its cut-off before the slot's start, instead of delaying the collection.
+- An offer also takes a second path that shares no relay with the first, unless its controller proposed in the last slot too, and it
+  ties with the last winner, has changed to less, or is a [spare](../docs/architecture.md#requests).
+
+Round 1 needs no gather, because the previous decision fixes its coordinators. Acceptors that lack that decision wait until its round 2 has failed, and then gather.
+Its coordinators ask for 13 reports more than a quorum needs, and for 5 more in a [steady slot](../docs/architecture.md#steady-slots). Acceptors vote in pairs where the extra hop costs at most 3 ms more than
+the shorter bursts save. If a quorum needs slow disks, all vote alone, and the schedule allows 35 ms for the sync.
+If the votes stop short of a quorum, round 2's coordinators pass the value to the acceptors that have not voted. If a proposal
+stays unmatched, the acceptors open round 2 at once.
+
+Round numbers count attempts: the timeouts of a slot that starts late count from its actual start. Nobody coordinates a later round
+twice before every candidate has had a turn. Only round 1 decides a new roster, unless it has failed in two slots in a row.
+
+The highest proposal wins, because shedding too little is the dangerous error. A slot without proposals is `refused`, which is a
+decision like any other and is not 0 kW.
