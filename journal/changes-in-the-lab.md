@@ -68,3 +68,18 @@ One run each, on a busy machine. None had a late slot or a violation. Times are 
 |---|--:|--:|--:|
 | `reconfiguration`, simulated | 3.2 s | 4.7 s | 12.7 s |
 | The same with 100 real processes, 10 added and 10 removed, t = 6 | 2.2 s | 1.9 s | 7.1 s |
+
+## The checker's rules
+
+The header lists the cluster files of the scenario's changes, and each slot is judged by the members, committee, t, depth, links, caps, policy and replica groups of its file.
+The first slot of an epoch still has the previous committee, proposers, caps and confirmation count.
+
+| Promise | Check |
+|---|---|
+| 1 | All controllers commit the same consecutive epochs, with the same configurations and start slots. All decisions of a slot name the same epoch, which for a slot with an output is the one that those start slots give |
+| 2 | Each epoch has the parameters of a file that was applied and that no earlier epoch had, and reuses no id. A setpoint is a member's, within its cap |
+| 3 | Only members count toward f and must decide. For 8 slots, those of the previous epoch count too, and the lower t applies |
+| 4 | A controller is never live or valid before it is added, nor once a slot of an epoch without it is marked, and never applies such a slot. Toward `max_excluded`, an added controller counts from its first lease, and none counts whose removal was requested |
+| 5 | Totals cover the members. A controller keeps the budget of the epoch that it holds. Within 8 slots of a change, the higher of the two limits applies |
+
+A change does not move the [bounds of the output](../journal/output-bounds.md#the-bounds-in-detail), except that a removed site's requests end and a lower confirmation count can raise them.

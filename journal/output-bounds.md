@@ -95,3 +95,20 @@ A network is out of scope only if `init` would refuse its final links, with a co
 - **Valid outputs.** They were allowed to differ only near a true boundary. When all clocks step by 300 ms, the cluster's boundaries are 50 ms earlier. The history now has each step's size, and the boundaries move with a step that a majority of the acceptors share. Those controllers get the clock error of a true clock, 5 ms, instead of 41 ms.
 
 A step that a running process saw had the allowance of the real round trip, which once accepted 121 ms. It now has 25 ms on every link.
+
+## The bounds in detail
+
+The checker derives the lowest and the highest output of each slot from the recorded requests and commands. L is the observed action delay.
+
+| Term | At least | At most |
+|---|---|---|
+| Standing requests | A setpoint that they confirmed, and what `confirmation_count` armed sites have asked for during 3L+6 marked slots. It falls only as far as requests have ended, or can have been lost | What `confirmation_count` sites can have asked for at once, with running processes and within the requests' lifetimes. After 3L+6 marked slots in which each site or one of its replicas must have a verified copy, it falls to the requests that still stand. While sites keep restarting, it has 5 s more |
+| Last setpoint | The slot's own. A refused slot keeps the last, unless a site has a standing request | The same |
+| Order | From its success until it expires, or another order or a release is sent | From its submission until it expires, or a newer order or release succeeds |
+| Restoration policy | Each fall waits for the minimum hold, the step interval and a release | No fall waits longer |
+
+After 10 s without any fault, the bounds follow the requests whether or not slots are marked. If no datagram was lost or late either, the slot itself must reach its confirmed proposals.
+
+A request counts as **lost** only if each member of its replica group that must have had it has since been down or counted out. A member must have it once it is a marked setpoint, or after 5 s in which both were armed and free of faults. After that time for all members, or for the site and one replica while requests keep load shed, a loss also takes a lost disk.
+
+Without any fault, the two bounds are equal except for some slots after a fall or a command. An output that only an undecided slot can explain is compared with that slot's decision at the end of the run.

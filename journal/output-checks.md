@@ -51,3 +51,22 @@ old. The check now compares the value with the output of the slot that is 32 slo
 
 The clock error first used only a controller's own real link. In seed 1230 four of five controllers fell back to 50 ms, and the fifth
 could not detect a step of 121 ms although its own link was fast. The bound now includes the median acceptor's real link.
+
+## The rules in detail
+
+These checks belong to promise 1:
+
+- All decisions of a slot that have an output have the same. An applied, current or read output is that of the slot that it names. A controller applies only a decision that has an output there, and never an older slot after a newer one.
+- A current output was applied by the present process, from one of the last 32 slots or with the output of the 32nd last. A valid output is armed. An armed output was not replaced by others more than 5 slots ago.
+- Two valid outputs are equal, except within their clock errors of a slot boundary. The boundaries move with a clock step that a majority of the acceptors have in common.
+
+A controller's **clock error** is 5 ms, plus the clock tolerance, plus:
+
+| Its clock | Further error |
+|---|---|
+| Has had no fault for 2 s, or has stepped with the majority | Half of `simulator.clock_offset_ms` |
+| Has stepped while its process ran | That, plus 25 ms and 100 ppm of the time since the step, on any link |
+| Drifts by more than 100 ppm, or stepped before its process started | What a round trip cannot reveal: 20 ms plus the round trip of the slowest among its real link, its declared link, the acceptors' declared links and the median acceptor's real link, 36 ms on the reference link. 2 s of its own drift add to it |
+
+A drift above 100 ppm is outside the [assumptions](../docs/guarantees.md#clocks). All of it is accepted while no majority of acceptors with true clocks is free of pauses and link faults.
+Such a clock's lease or mark may also overlap another's by one datagram's delay, plus the drift since the lease was renewed.

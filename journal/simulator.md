@@ -72,3 +72,35 @@ the recorder with the checker 7%, the scheduler and stack growth 10%, and the li
 | And records written only at the history sync | 31.0 to 31.4 | 6.9 to 7.9 | No: a kill then loses records that a real controller keeps |
 
 One run keeps only 4 to 5 cores busy, because each window of 5 ms waits for its slowest shard. Several seeds side by side use a host better.
+
+## The models, the checks and the draws in detail
+
+| Part | Model |
+|---|---|
+| CPU | Takes no time |
+| Sync | Half of `fsync_ms` plus an exponential tail; one at a time, and waiting writes merge. The history is synced once a second |
+| Pause | The socket holds 256 datagrams. On waking, the engine gets them before its timer |
+| Kill | Datagrams that have not left the egress are lost. A running sync has written but not synced |
+| Coordinator chain | A random prefix of at most a quarter of the broadcast leaves |
+| Authentication | A keyed CRC of the same size as the MAC |
+| Configurations | They carry no names or addresses, so they are smaller than real ones |
+| Retention | 4 million / `controllers` slots, at least 1,024, which bounds the memory of a long run |
+
+The simulator also fails a run, with exit status 1, on what a history cannot show:
+
+- an acceptor accepts two values in one ballot, also across restarts with any disk;
+- a controller's status (live, output, valid) differs from what its events imply, at four random instants per slot. For
+  500 ms after a clock fault, the status may expire earlier than the events stated, but never later;
+- a running controller's value, armed or valid flag has changed without an event, or a process does not start with its stored output, invalid;
+- the engine panics, as on a violated invariant, or its timer does not advance. The error names the seed and the time.
+
+The campaign draws:
+
+| Part | Draws |
+|---|---|
+| Cluster | 3 to 9 controllers in most runs, and 300 to 1,000 in 3%; t, `max_excluded`, zones, depth, clock offsets and sync time |
+| Workload | `emergency` in 45% of the runs, with any share of the sites, each trend, lifetimes that lapse, and confirmation up to 8. Otherwise any other pattern but `file`, with proposals that stand for a slot up to a day or until lowered, and gaps |
+| Policy | In a quarter of the runs: confirmation, a minimum hold, steps, restoration only on release |
+| Network | In half of the runs: up to three declared or undeclared overrides (down to 64 kbit/s, up to 100 ms, cellular, lossy, tunnelled), trunks and bursts. Only a declared override lowers a budget |
+| Faults | Up to 32 faults and commands, some repeating, from a random subset of the actions. In an emergency, a third come with the start or end of an event. In a quarter of the runs, commands race with a paused or cut-off site |
+| Changes | In a quarter of the runs: up to three, with any keys, some with a rival. Up to four more faults hit each in progress. Removed controllers keep running, or are switched off; one can fail before its removal |
