@@ -62,3 +62,31 @@ and compares with a naive reference through four further crashes. It found no bu
 
 Nine deliberate defects checked the tests. Seven failed at once. Two survived, no directory sync at Open and retention by count
 alone; each now has a test that fails on it. Four fuzz targets ran for 20 s each (1.8 million inputs) without a failure.
+
+## The resulting rules
+
+The oldest segment is deleted when both conditions hold:
+
+1. There are more than `ceil(retention_slots / segment slots) + 2` segments. Up to as many again do not count if they hold only slots that recovery closed, as after a jump of the clocks.
+2. All its slots are past retention, measured from the newest slot written since the last sync.
+
+`identity` records the deletion first, and peers pass that on. So a higher retention brings no slot back and decides none again: a pruned slot stays 410.
+
+A journal file is deleted after the segment that follows its own. Storage reads no clock. One decided slot far in the future deletes nothing within the retention. Each further jump to a new
+far-future segment can delete one more old segment. After a long outage, old segments stay until new ones replace them.
+
+The excluded and uncounted lists are stored once for neighbouring slots that share them. The worst case is a new pair per slot and knowledge depth.
+Memory is 24 bytes per segment plus the open votes and the write buffer. At most 4 segments stay open.
+
+The event loop reads the disk only to serve or search old history and, on an acceptor, every 4 s. No read waits for other I/O.
+
+**Vote log.** An append is one write and one `fdatasync`. When a file is full, the append starts the next generation in the other
+file and includes every vote still needed, so compaction needs no further call. A vote is dropped only after its slot's decision was
+synced in the history, or after retention deleted a segment at or above its slot. The newest accepted vote with an output state
+is never dropped: it carries the holds through a power cut of the whole cluster. Opening rewrites both files by atomic rename.
+
+**Requests.** A change overwrites the older file with the whole table: one write and one `fdatasync`, after a running vote sync. A torn or corrupt
+file leaves the previous table, and the replica group supplies the rest. A failed write is repeated every 2 s.
+
+**History.** The cell of a slot is at `(slot - segment start) * 64`; unwritten cells are holes. Lists are appended after the last
+cell. Records of nearby slots share one `pread` and one `pwrite`, and a new list adds one `lseek` and one `pwrite`.
