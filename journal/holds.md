@@ -85,3 +85,14 @@ one confirming site is dead and the other hands over to a third. So all k leave 
 - For validity, a missing or recovered slot below the newest held one must be due from its first boundary. Assuming the last known action delay gives two valid outputs when the delay falls.
 - A wrong guess: the validity model first used a lease as long as the longest delay. Four broken variants then passed, because the lease ended before the mismatch could show. It needs one slot more.
 - `chain.pml` had 5.8 million states at 3 slots. Dropping the votes of the last slot, dead vote counts and unused reports left 0.4 million. Recovery in both earlier slots at once did not finish in 200 s.
+
+## Restoration policies on a real trace
+
+The table shows the frequency of Great Britain on 9 August 2019, through a relay without hysteresis that asks for 30 MW at each of
+49.5, 49.1 and 48.8 Hz. It is simulated by `go test -v -run 2019 ./internal/protocol/requests`.
+
+| Policy | Successive outputs, MW |
+|---|---|
+| None | 0 30 60 30 60 30 60 90 60 30 60 30 60 30 60 30 60 30 0 |
+| Minimum hold 120 s, steps of 20 MW every 30 s | 0 30 60 90 70 50 30 10 0 |
+| Only on release | 0 30 60 90 |

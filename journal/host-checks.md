@@ -79,3 +79,17 @@ An acceptor on a full tmpfs recovered 0.5 s after the space was freed.
 
 The event loop had a log queue, but `started`, the servers' messages and the final error bypassed it. The queue is now the process's only writer.
 A closed pipe was a second case: Go ends a process on `SIGPIPE` from standard error.
+
+## The kernel's defaults and duplicate ids in detail
+
+| With Linux's defaults | Effect, measured on Linux 6.1 by replaying the protocol's destinations | Reported as |
+|---|---|---|
+| Datagrams to dead neighbors wait in the send buffer | With 30 dead peers at 8 datagrams a second each, 25% of those to a live peer were lost | `send_failure` |
+| Unused entries beyond 128 are evicted | With 1,000 controllers, each acceptor sent 12 ARP broadcasts a second | `neighbor_limits`, at the start |
+| The table holds 1,024 entries | Of a burst to 1,500 peers, 477 datagrams were lost | Both |
+
+With the settings, all three were 0.
+
+Each peer that hears two processes with one id reports it after three alternations and at least 1 s. From then on it drops the
+second source's datagrams, while the first has been heard within 1 s. The first source is the configured address, or behind NAT the one heard earlier.
+NAT and a failover are not reported, unless the source changes and returns three times, each less than 2 minutes after the last.

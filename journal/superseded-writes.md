@@ -73,3 +73,21 @@ These cases failed on otfabric/go-iec104's server, whose state machine is an int
 It cannot send a test frame on request either. Wrapping the socket would have needed a second copy of the sequence numbers, so the station has its own
 state machine, on the library's codecs. One goroutine owns a connection, which removed the reporter's mutex. The text of the standard was not at hand.
 The three transfer states and the frames that each permits were compared with the comments in lib60870's `cs104_slave.c`; unlike there, an S frame is tolerated while stopped.
+
+## The rules in detail
+
+A write is refused in these cases:
+
+| A write | Exception |
+|---|---|
+| Its client has closed the connection, or its sending side | The connection is less than 250 ms old, and no newer write has run |
+| It reached the host before the source's last write | By at most 250 ms, and it did not wait for an IEC 104 window |
+| The source last wrote on another connection, while this one was open | See below |
+
+In the last case a late write looks like a new one, so the client may have to repeat it:
+
+| Protocol | It runs at once if | Otherwise |
+|---|---|---|
+| IEC 104 | Since that other write, the master has started the connection, or acknowledged a newer I frame on it | A negative confirmation. Repeat the command |
+| Modbus | It comes from the controller's own address | Exception 6, and the connection is closed. Reconnect and repeat |
+| HTTP | The same; or the connection's last reply followed that other write, or is less than 200 ms old | 307 to the same URL, which most libraries follow; 409 if the other connection was opened while this one seemed idle, unless a proposal above 0 kW follows that within 200 ms |
