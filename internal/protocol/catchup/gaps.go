@@ -125,6 +125,10 @@ func (c *CatchUp) assertGapsAscend() {
 func (c *CatchUp) mayAskAcceptor() bool {
 	topology := c.schedule.Topology
 	size, capacity := topology.Cluster.CountMembers(), len(topology.Committee)*c.schedule.GetTiming().Core.Budget/4
+	// Under tight budgets, the duties of most acceptors leave no room, so the fetches meet at the others.
+	if c.schedule.HasTightBudget() {
+		capacity /= 4
+	}
 	return topology.IsAcceptor(c.ctx.ID) || size <= capacity || c.ctx.Random.IntN(size) < capacity
 }
 

@@ -14,6 +14,9 @@ import (
 // memberTimeoutRoundTrips is the timeout of a probe to a member. It allows for the queues of a mass start.
 const memberTimeoutRoundTrips = 3
 
+// maxRenewalProbesPerSlot keeps the probes and replies of a whole committee below the traffic of its votes.
+const maxRenewalProbesPerSlot = 6
+
 // sample is one acceptor's answer to a probe.
 type sample struct {
 	sentAt          time.Duration
@@ -111,7 +114,12 @@ func (s *Synchronizer) getProbeInterval() time.Duration {
 	stretched := s.ctx.Backoff.GetDelay(interval, s.retryCount)
 	// A controller that is in service has duties, and the replies must fit into the budget that these leave.
 	if s.log.Guard.HasFloor() && s.IsVerifiedAt(s.ctx.Instant) && !s.schedule.IsStalled() {
-		stretched = max(stretched, model.SlotDuration/time.Duration(max(1, s.schedule.GetSpareBudget(s.ctx.ID))))
+		probesPerSlot := max(1, s.schedule.GetSpareBudget(s.ctx.ID))
+		// A faster roster makes all acceptors renew their frames at once, which is quadratic in the committee's size.
+		if !slices.ContainsFunc(s.read.waiters, func(w waiter) bool { return !s.isOwnWaiter(w) }) {
+			probesPerSlot = min(probesPerSlot, maxRenewalProbesPerSlot)
+		}
+		stretched = max(stretched, model.SlotDuration/time.Duration(probesPerSlot))
 	}
 	return max(interval, min(stretched, timeconst.ProbeTimeout/time.Duration(2*len(s.term.Committee))))
 }

@@ -88,7 +88,9 @@ func (b *builder) addCopies() {
 			relaysByDepth[depths[index]] = append(relaysByDepth[depths[index]], index)
 		}
 		if position.IsSlow {
-			position.AckCopies = copyCount
+			if position.AckCopies = copyCount; b.getPathAt(position.Parent).HasTightBudget() {
+				position.AckCopies = min(copyCount, 1)
+			}
 		} else {
 			senders = append(senders, index)
 		}
