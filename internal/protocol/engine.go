@@ -106,6 +106,7 @@ func (e *Engine) dispatchMessage(from model.NodeID, message wire.Message) {
 func (e *Engine) handleReport(from model.NodeID, report *wire.Report) {
 	entry := e.decisions.Load(report.Slot)
 	if !entry.IsDecided {
+		e.schedule.ObserveReportedSlowdown(from, report.Slowdown)
 		e.acceptor.ObserveReport(report)
 		e.coordinator.HandleReport(from, report)
 	} else if report.Round > int(entry.Record.Round) {

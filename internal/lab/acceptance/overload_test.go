@@ -16,6 +16,7 @@ func TestTightNetworksReturnToServiceAfterAnOutage(t *testing.T) {
 	for name, network := range map[string]string{
 		"long values on 64 kbit/s":         "controllers: 30\nmax_faults: 2\npolicy: {confirmation_count: 3}\nlink: {rate_kbit_s: 64, loss_percent: 0}",
 		"undeclared 64 kbit/s":             "controllers: 55\nmax_faults: 2\npolicy: {confirmation_count: 3}\n" + withoutLoss + "link_overrides: [{target: {all: true}, rate_kbit_s: 64}]",
+		"a quorum needs 100 ms links":      "controllers: 8\nmax_faults: 1\nzones: 2\n" + withoutLoss + "link_overrides: [{target: {zone: 0}, declared: true, delay_ms: 100}]",
 		"a gather fills the budget":        "controllers: 24\nmax_faults: 9\nlink: {delay_ms: 30, jitter_ms: 10, budget_per_slot: 32, loss_percent: 0}",
 		"few fast links with small budget": "controllers: 60\nmax_faults: 10\nlink: {rate_kbit_s: 512, delay_ms: 10, loss_percent: 0}\nlink_overrides: [{target: {every: 4}, declared: true, rate_kbit_s: 10000, delay_ms: 2, budget_per_slot: 32}]",
 	} {

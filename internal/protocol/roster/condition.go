@@ -57,12 +57,15 @@ func Quantize(duration, unit time.Duration) uint8 {
 }
 
 // GetMedian returns the lower median of each component.
-func GetMedian(samples []Slowdown) Slowdown {
+func GetMedian(samples []Slowdown) Slowdown { return GetSmallest(samples, (len(samples)+1)/2) }
+
+// GetSmallest returns the rank-th smallest of each component, or the largest if there are fewer samples.
+func GetSmallest(samples []Slowdown, rank int) Slowdown {
 	if len(samples) == 0 {
 		return Slowdown{}
 	}
 	getMedian := func(getComponent func(Slowdown) uint8) uint8 {
-		return getComponent(slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })[(len(samples)-1)/2])
+		return getComponent(slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })[min(rank, len(samples))-1])
 	}
 	return Slowdown{getMedian(func(s Slowdown) uint8 { return s.Delay }), getMedian(func(s Slowdown) uint8 { return s.Serialization })}
 }

@@ -197,12 +197,21 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
 	// The few promises that reach a prepared ballot come from the slowest acceptors, and say nothing about the rest.
-	measured, hasQuorum := roster.GetMedian(state.slowdowns), len(state.slowdowns) >= c.schedule.Topology.Quorums.Majority
+	measured, hasQuorum := c.getCommitteeSlowdown(state.slowdowns), len(state.slowdowns) >= c.schedule.Topology.Quorums.Majority
 	if members != nil && members.Digest == epoch.Topology.Initial.Digest && (!hasQuorum || !c.isScheduleWrong(slot, members, measured)) {
 		return baseID
 	}
 	initial := &roster.Roster{Network: measured}
 	return roster.NewInitial(epoch.Topology.Initial.Digest, measured, epoch.Topology.GetTree(slot, initial).Timing.ActionDelay, max(lookback, 0)).ID
+}
+
+// getCommitteeSlowdown returns the median of the acceptors' slowdowns. In a stall it returns the
+// largest that a quorum needs, because a slow minority stalls the rounds while other acceptors are down.
+func (c *Coordinator) getCommitteeSlowdown(slowdowns []roster.Slowdown) roster.Slowdown {
+	if c.schedule.IsStalled() {
+		return roster.GetSmallest(slowdowns, c.schedule.Topology.Quorums.Majority)
+	}
+	return roster.GetMedian(slowdowns)
 }
 
 // isScheduleWrong reports whether a slowdown of all links makes the rounds much longer than members has them or, while slots are late, much shorter.
@@ -211,9 +220,11 @@ func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, m
 	if measured.Exceeds(members.Network) {
 		var recorded []roster.Slowdown
 		for _, id := range c.schedule.Topology.Committee {
-			recorded = append(recorded, members.GetSlowdown(id))
+			if members.Lists(id) {
+				recorded = append(recorded, members.GetSlowdown(id))
+			}
 		}
-		return measured.Exceeds(roster.GetMedian(recorded)) && getRound(&roster.Roster{Network: measured}) > getRound(members)*3/2
+		return measured.Exceeds(c.getCommitteeSlowdown(recorded)) && getRound(&roster.Roster{Network: measured}) > getRound(members)*3/2
 	}
 	return c.ctx.Backoff.IsCongested() && members.Network.Exceeds(measured) && getRound(&roster.Roster{Network: members.Network}) > 2*getRound(&roster.Roster{Network: measured})
 }

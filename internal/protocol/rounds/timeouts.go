@@ -74,7 +74,12 @@ func (a *Acceptor) replanFirstReport(slot model.Slot) {
 // slot late, and refuse the prepared ballot that would follow them. So the gather waits until a round of the previous slot has failed.
 func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round int, dueAt time.Duration) {
 	timing, previous := a.schedule.GetTiming(), a.slots.Get(slot-1)
-	isPreviousPending := a.ctx.Now < state.waitLimit && !a.schedule.IsStalled() && a.isRunning(slot-1) && !previous.hasTimedOut
+	// After a vote in the previous slot's prepared ballot, its decision is at most a round trip away, which no gather can beat.
+	waitLimit := state.waitLimit
+	if previous.vote.Accepted == consensus.PreparedBallot {
+		waitLimit = max(waitLimit, previous.firstProposalAt+2*timing.VoteHop+timing.Spread)
+	}
+	isPreviousPending := a.ctx.Now < waitLimit && !a.schedule.IsStalled() && a.isRunning(slot-1) && !previous.hasTimedOut
 	// A stall, the backoff or the previous committee's handover can end a wait without an event of the previous slot.
 	recheckAt := (model.GetSlot(a.ctx.Now) + 1).GetStart()
 	switch _, hasPredecessor := a.findPredecessor(slot); {
@@ -84,7 +89,7 @@ func (a *Acceptor) planFirstReport(slot model.Slot, state *acceptorSlot) (round 
 		previousVote := timing.VoteHop + time.Duration(timing.GatherFanOut)*timing.Core.SerializationDelay + timeconst.SkewAllowance - model.SlotDuration
 		return 1, slot.GetStart() + timing.Collect + max(-timing.Gather, previousVote)
 	case isPreviousPending:
-		dueAt = min(state.waitLimit, recheckAt)
+		dueAt = min(waitLimit, recheckAt)
 		if timing.AlwaysGathers && previous.round == 1 {
 			// The vote is due long before the timeout of round 1, which allows for the broadcast of the decision too.
 			dueAt = min(dueAt, previous.startedAt+a.getRoundLength())

@@ -37,16 +37,26 @@ func (s *Schedule) IsStalledOnNarrowLinks() bool {
 	if !s.IsStalled() {
 		return false
 	}
-	isNarrow := func(id model.NodeID, slowdown roster.Slowdown) bool {
-		return slowdown.Serialization > 0 && s.Topology.GetPath(id, slowdown).HasTightRate()
-	}
 	narrowCount := 0
 	for _, id := range s.Topology.Committee {
-		if isNarrow(id, s.newest.GetSlowdown(id)) {
+		if s.isNarrow(id, s.newest.GetSlowdown(id)) || s.narrowReporters[id] {
 			narrowCount++
 		}
 	}
-	return 4*narrowCount > len(s.Topology.Committee) || isNarrow(s.ctx.ID, s.measured)
+	return 4*narrowCount > len(s.Topology.Committee) || s.isNarrow(s.ctx.ID, s.measured)
+}
+
+func (s *Schedule) isNarrow(id model.NodeID, slowdown roster.Slowdown) bool {
+	return slowdown.Serialization > 0 && s.Topology.GetPath(id, slowdown).HasTightRate()
+}
+
+// ObserveReportedSlowdown takes the slowdown in a report of id. In a stall, no roster can record it.
+func (s *Schedule) ObserveReportedSlowdown(id model.NodeID, slowdown roster.Slowdown) {
+	if slowdown.Serialization > 0 && slices.Contains(s.Topology.Committee, id) && s.isNarrow(id, slowdown) {
+		s.narrowReporters[id] = true
+	} else {
+		delete(s.narrowReporters, id)
+	}
 }
 
 // MayGather reports whether the acceptors may open a round of slot now. Under tight budgets, the gathers of several slots would drop each other's

@@ -32,6 +32,8 @@ type Schedule struct {
 	timing *overlay.Timing
 	// maxDecisionSlots is getMaxDecisionSlots for newest.
 	maxDecisionSlots model.Slot
+	// narrowReporters holds the acceptors whose last report stated a low rate.
+	narrowReporters map[model.NodeID]bool
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
 	measured roster.Slowdown
 	// termTopology is nil, or belongs to the newest term, which begins with termFirstSlot.
@@ -41,7 +43,7 @@ type Schedule struct {
 
 // New returns the schedule under the initial roster.
 func New(ctx *step.Context, table *decisions.Table) *Schedule {
-	s := &Schedule{Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
+	s := &Schedule{narrowReporters: map[model.NodeID]bool{}, Decisions: table, GetLinkBacklog: func() time.Duration { return 0 }, Topology: table.Topology, ctx: ctx, newest: table.Topology.Initial}
 	s.timing = &s.Topology.GetTree(model.GetSlot(ctx.Now), s.newest).Timing
 	return s
 }
