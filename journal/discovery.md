@@ -35,6 +35,19 @@ Two cases leave no traffic to measure, and pull a decision instead: an unlisted 
 | `restart-erases-slowdown` | Nobody counted out | Met on 8 seeds |
 | Slowest of 500 slots at seed 60413: `cellular`, `tunnels`, `narrow` | 150, 170, 280 ms | 200, 149, 335 ms. The causes of the misses were not traced |
 
+## The two missed targets, later
+
+| Case | Cause | Change | Before | After |
+|---|---|---|---|---|
+| A third of 1,000 links go to 60 + 30 ms | A relay sent a roster of 200 to 400 bytes to its slow leaves and their copies first. The next slot's roles waited for it | A long roster goes to the fast receivers first, and to slow leaves only from their parent | Slot 8 or 9 late on 3 of 6 seeds | None from slot 8 on 8 of 8 seeds. On a later engine, one site in slot 8 on 1 of 6 |
+| `lossy-relay` | Slots that were marked late were skipped, and a missing decision counted only under an unchanged roster | Each marked slot counts, one slot sooner, and so does the parent | All relays within 2 s on 5 of 12 seeds | On 23 of 24; the other took 2.75 s |
+
+A lossy site that is only a leaf becomes weak after 6 to 14 s. Rounding the first measurements of one event to a common delay shortened the roster, but gained nothing, and was dropped.
+On 100 real processes under a load average of 60, no link got a slowdown in 160 slots. One acceptor was weak for the first 5 s; its reason was not read.
+
+Three bugs kept a slow minority of acceptors, which a quorum needed, out of the roster. The median of the promises ignored them; a draft that was under way reverted
+the slowdown of all links; and the first draft lowered it without naming them. Such a cluster now returns in 6 to 15 s.
+
 ## The resulting rules
 
 | Figure | Evidence |
@@ -46,5 +59,6 @@ Two cases leave no traffic to measure, and pull a decision instead: an unlisted 
 A link that is clearly slower than declared goes into the controller's acknowledgement, and from there into the roster. So do three times the
 declared loss, a slow or failed disk, and a wrong clock. Such a controller is **weak**: it becomes a leaf, and the schedule, including L, allows for its link.
 A slowdown that a majority measures is recorded once for all links, and so is the smallest one while the entries exceed a datagram. Both end when the links recover.
+In a cluster of up to 400, rates below about 160 kbit/s stay single entries until 85% of the acceptors have them, so that the fast links keep the roles.
 
 Each change makes every controller rebuild its tree. So only a new entry or a longer delay is recorded at once, up to 8 times in 8 s; the rest waits up to 4 s.
