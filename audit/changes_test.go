@@ -64,7 +64,7 @@ var badChangeRecords = []badRecord{
 	{"armed in a future epoch", epochAgreementCheck, alterAfterRemoval(func(r *Record) { r.Processes[1].Statuses[0].Epoch = 2 })},
 	{"removed site valid", outOfServiceCheck, alterAfterRemoval(func(r *Record) { r.Processes[removedTestController].Statuses = r.Processes[1].Statuses })},
 	{"removed site accepts a proposal", outOfServiceCheck, alterAfterRemoval(func(r *Record) {
-		r.Processes[removedTestController].Proposals = []Proposal{newTestProposal(testSlot+1, 1, false)}
+		r.Processes[removedTestController].Proposals = []Proposal{newTestProposal(testSlot+2, 1, false)}
 	})},
 	{"valid in maintenance", outOfServiceCheck, func(r *Record) { addTestAbsence(r, absenceMaintenance, 1) }},
 	{"SIGTERM ends with an error", operationCheck, func(r *Record) {

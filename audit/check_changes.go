@@ -146,7 +146,11 @@ func (c *checker) checkOutOfService(process *Process) {
 		}
 	}
 	for _, proposal := range slices.Concat(process.Proposals, process.RefusedProposals) {
-		if proposal.SetpointKilowatts > 0 && c.isOutOfService(process.Controller, interval{proposal.Sent, proposal.Received}) && !c.verify(outOfServiceCheck, !proposal.Answered) {
+		// A site learns of its removal from the decision of the epoch's first slot.
+		if proposal.SetpointKilowatts == 0 || getSlot(proposal.Sent) == c.getRemovalSlot(process.Controller) {
+			continue
+		}
+		if c.isOutOfService(process.Controller, interval{proposal.Sent, proposal.Received}) && !c.verify(outOfServiceCheck, !proposal.Answered) {
 			c.addFinding(outOfServiceCheck, getSlot(proposal.Sent), "controller %d accepted %+v", process.Controller, proposal)
 		}
 	}

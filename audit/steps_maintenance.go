@@ -42,20 +42,22 @@ func (i *injector) runMaintenance() {
 	time.Sleep(time.Second)
 }
 
-// restartInTurn follows the rolling restart of docs/deployment.md.
+// restartInTurn follows the rolling restart of docs/deployment.md. Every second controller stays down for 1 s,
+// because an immediate restart can be on time even if the controller has not left the roster.
 func (i *injector) restartInTurn() {
 	targets := i.drawRoleHolders()
 	defer i.holdDuringStages(targets[0])()
-	for _, controller := range targets {
+	for index, controller := range targets {
 		signaled := i.terminateNode(controller)
+		time.Sleep(time.Duration(1-index%2) * time.Second)
 		i.restartNodes([]int{controller}, useDisk(diskKept))
 		restarted := i.getNode(controller)
 		i.addAbsence(Fault{Controller: controller, Kind: absenceShutdown, Start: signaled, End: restarted.Started})
 		for deadline := getNow() + requestTimeout; !restarted.isVoting() && getNow() < deadline; {
 			time.Sleep(slotLength / 2)
 		}
-		time.Sleep(time.Second)
 	}
+	time.Sleep(time.Second)
 }
 
 // terminateNode returns when it sent SIGTERM. It kills a process that has not exited after requestTimeout.
