@@ -50,6 +50,7 @@ Limited to the request's own slot it failed 9 of 60, so late offers and the cens
 - The first model of host delay held datagrams after their timestamp, which is a slower link and not a late host. Now the process wakes late.
 - Later proposals exposed two older faults: a head took its own early vote for the last one and reproposed, and a timeout from three slots earlier unlisted a subtree that had returned.
 - A duplicate was dropped before it counted as traffic, so a head took its busy ingress for idle: one run in 27,000 shed too little.
+- An offer was complete without the unlisted children. One that had just returned from maintenance had the highest proposal, and came 1 ms after the others.
 - With the pacer, deferring verdicts behind offers changes nothing at 256 and 448 kbit/s. It stays for its 18 ms at 128 kbit/s.
 
 ## The rules in detail

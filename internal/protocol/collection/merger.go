@@ -21,7 +21,7 @@ type stage uint8
 const (
 	stageSilent stage = iota
 	stageProvisional
-	// stageFinal presumes that the silent sites have no proposal. With stageComplete, no listed site is silent.
+	// stageFinal presumes that the silent sites have no proposal. With stageComplete, no site is silent.
 	stageFinal
 	stageComplete
 )
@@ -64,12 +64,9 @@ func (m *merger) recordSend(sent stage, now time.Duration) {
 	}
 }
 
-// isComplete reports whether every listed child of position has sent a complete offer.
+// isComplete reports whether every child of position has sent a complete offer. An unlisted one counts too, because it can have returned.
 func (m *merger) isComplete(layout *overlay.Layout, position *overlay.Position) bool {
-	return !slices.ContainsFunc(position.Children, func(child int) bool {
-		id := layout.GetOccupant(child)
-		return m.senderStages[id] != stageComplete && layout.Roster.Lists(id)
-	})
+	return !slices.ContainsFunc(position.Children, func(child int) bool { return m.senderStages[layout.GetOccupant(child)] != stageComplete })
 }
 
 // getCloseOffset returns from when the silent children of position count as having no proposal, if its ingress is idle.
