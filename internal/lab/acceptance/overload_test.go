@@ -3,6 +3,7 @@ package acceptance_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
@@ -34,7 +35,7 @@ faults: [{at_slot: 20, action: isolate, target: {all: true}, duration_ms: 1000}]
 	}
 }
 
-func TestLossyRelayLosesItsRoleWithinTwoSeconds(t *testing.T) {
+func TestLossyRelaysLoseTheirRolesWithinTwoSeconds(t *testing.T) {
 	t.Parallel()
 	const seedCount, faultSlot, limitSlot = 4, 4, 12
 	const cluster = "controllers: 200\nmax_faults: 6\nzones: 20\nproposals: {pattern: zipf, per_slot: 20}\nslots: %d\nseed: %d\n"
@@ -44,11 +45,15 @@ func TestLossyRelayLosesItsRoleWithinTwoSeconds(t *testing.T) {
 			calm := runSimulation(t, parseScenario(t, cluster, 1, seed), sim.Options{})
 			topology := getTopology(calm.source)
 			layout := topology.GetLayout(calm.FirstSlot+faultSlot, topology.Initial)
-			relay := layout.GetOccupant(layout.Positions[layout.Heads[0]].Children[0])
-			result := runSimulationWithStatuses(t, parseScenario(t, cluster+"faults: [{at_slot: %d, action: link_change, target: {ids: [%d]}, link: {loss_percent: 50}}]",
-				limitSlot+1, seed, faultSlot, relay), sim.Options{})
-			if weak := result.statuses[topology.Committee[0]][limitSlot].Weak; !slices.Equal(weak, []model.NodeID{relay}) {
-				t.Errorf("weak=%v, expected only the relay %d", weak, relay)
+			var relays []model.NodeID
+			for _, head := range layout.Heads {
+				relays = append(relays, layout.GetOccupant(layout.Positions[head].Children[0]))
+			}
+			slices.Sort(relays)
+			result := runSimulationWithStatuses(t, parseScenario(t, cluster+"faults: [{at_slot: %d, action: link_change, target: {ids: %s}, link: {loss_percent: 50}}]",
+				limitSlot+1, seed, faultSlot, strings.ReplaceAll(fmt.Sprint(relays), " ", ", ")), sim.Options{})
+			if weak := result.statuses[topology.Committee[0]][limitSlot].Weak; !slices.Equal(weak, relays) {
+				t.Errorf("weak=%v, expected the relays %v", weak, relays)
 			}
 		})
 	}
