@@ -12,7 +12,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/cli"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/record"
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
+
+const dataDirectoryUsage = "read this data directory, which also has the oldest epochs, instead of calling a controller"
 
 func newConfigCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -29,7 +32,7 @@ func newConfigShowCommand() *cobra.Command {
 		Long: "Print the configuration in force as a cluster file, which can be edited, applied, and given to a new site.",
 	}
 	epoch := command.Flags().Uint32("epoch", 0, "print this earlier epoch")
-	dataDirectory := command.Flags().String("data-dir", "", "read this data directory instead of calling a controller")
+	dataDirectory := command.Flags().String("data-dir", "", dataDirectoryUsage)
 	configureClientCommand(command, func(controller *client.Client, printsJSON bool) (err error) {
 		var shown client.Configuration
 		var stored *backend.Configuration
@@ -48,7 +51,7 @@ func newConfigShowCommand() *cobra.Command {
 }
 
 func readStoredConfiguration(dataDirectory string) (*backend.Configuration, error) {
-	stored, err := record.ReadStoredConfiguration(dataDirectory, 0)
+	stored, err := record.ReadStoredConfiguration(dataDirectory, 0, storage.AllEpochs)
 	if err == nil && stored == nil {
 		err = errors.New("--data-dir=" + dataDirectory + " holds no configuration, expected the directory of a controller that has seen a decision")
 	}
@@ -61,8 +64,15 @@ func readStoredConfiguration(dataDirectory string) (*backend.Configuration, erro
 func newConfigLogCommand() *cobra.Command {
 	command := &cobra.Command{Use: "log", Short: "List the changes of the configuration, and who made them", Args: cobra.NoArgs}
 	after := command.Flags().Uint32("after", 0, "list only the epochs after this one")
-	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
-		epochs, err := controller.ListEpochs(command.Context(), int64(*after))
+	dataDirectory := command.Flags().String("data-dir", "", dataDirectoryUsage)
+	configureClientCommand(command, func(controller *client.Client, printsJSON bool) (err error) {
+		var epochs []client.Epoch
+		var stored *backend.Configuration
+		if !command.Flags().Changed("data-dir") {
+			epochs, err = controller.ListEpochs(command.Context(), int64(*after))
+		} else if stored, err = readStoredConfiguration(*dataDirectory); err == nil {
+			epochs = record.ListEpochs(stored, *after)
+		}
 		if err != nil {
 			return err
 		}
@@ -72,6 +82,8 @@ func newConfigLogCommand() *cobra.Command {
 		}
 		return printReply(command, printsJSON, client.EpochList{Epochs: epochs}, strings.Join(entries, "\n"))
 	})
+	command.MarkFlagsMutuallyExclusive("data-dir", "address", "config")
+	return command
 }
 
 func describeEpoch(epoch client.Epoch) string {

@@ -28,7 +28,7 @@ type epochState struct {
 
 // ReadStartConfig returns the configuration on which controller id starts: the newest one in dataDirectory, or else the cluster file.
 func ReadStartConfig(file *config.Config, id model.NodeID, dataDirectory string) (*config.Config, error) {
-	records, err := storage.ReadConfigurations(storage.OSFS{IsReadOnly: true}, dataDirectory)
+	records, err := storage.ReadConfigurations(storage.OSFS{IsReadOnly: true}, dataDirectory, storage.RecentEpochs)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +61,10 @@ func (n *Node) loadConfigurations(now model.Instant, lastOutputSlot model.Slot) 
 	current, err := n.addConfiguration(n.engine.GetConfiguration())
 	if err != nil {
 		return err
+	}
+	if successor := n.engine.GetStoredSuccessor(); successor != nil {
+		// An unreadable one must not prevent the start, because its change can have been abandoned.
+		n.epochs.pending, _ = n.addConfiguration(successor)
 	}
 	n.epochs.beforeStart = current
 	for _, held := range n.epochs.committed {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,8 +13,11 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/config"
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/record"
+	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -205,4 +209,23 @@ func TestAllAddressesAreChangedOffline(t *testing.T) {
 	}
 	testutil.RequireNoError(t, os.WriteFile(inventoryPath, []byte(inventory), 0o600))
 	cluster.applyFile(2, inventoryPath, 0, "controllers[0].sheddable_kw (controller-0): added 90000", "Epoch 3 is in force")
+}
+
+func TestControllerListensOnItsPendingAddressAfterARestart(t *testing.T) {
+	cluster := newRunningCluster(t, 3, 1)
+	cluster.processes[2].stop(syscall.SIGTERM)
+	store, recovered, err := storage.Open(storage.OSFS{}, cluster.getPath("data", 2), storage.Identity{ClusterID: cluster.config.ClusterID, ControllerID: 2}, model.DefaultRetentionSlots)
+	testutil.RequireNoError(t, err)
+	stored := storage.FindNewestCommitted(recovered.Configurations)
+	edited, err := config.Decode(stored)
+	testutil.RequireNoError(t, err)
+	edited.Controllers[2].Address = findFreeAddress()
+	pending, _, err := config.BuildOfflineSuccessor(stored, edited)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, errors.Join(store.SaveConfiguration(model.ConfigurationRecord{Epoch: 2, Encoded: catalog.NewItem(pending).Record}), store.Close()))
+	cluster.startController(2, nil)
+	cluster.waitForEpoch(1, 2)
+	if socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(edited.Controllers[2].Address)); err == nil {
+		t.Errorf("the pending address is free, expected controller 2 to have bound it (close: %v)", socket.Close())
+	}
 }

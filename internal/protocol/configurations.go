@@ -18,6 +18,14 @@ import (
 // GetConfiguration returns model.ConfigurationStatus.Current. A driver calls it after NewEngine, and then follows model.EventConfigurationChanged.
 func (e *Engine) GetConfiguration() *model.Configuration { return e.catalog.GetCurrent().Configuration }
 
+// GetStoredSuccessor returns the last configuration that was stored ahead of the current one, or nil. Its change can have been abandoned.
+func (e *Engine) GetStoredSuccessor() *model.Configuration {
+	if pending := e.catalog.GetPending(); pending != nil {
+		return pending.Configuration
+	}
+	return nil
+}
+
 // ListConfigurations returns the committed configurations that the controller holds, in ascending order of epoch.
 // A controller that was absent fetches the missing ones in the background, back to the start of the retention.
 func (e *Engine) ListConfigurations() (configurations []*model.Configuration) {

@@ -29,7 +29,7 @@ func OpenDirectory(path string, names []string) (*Directory, error) {
 		return nil, err
 	}
 	auditLog, err := auditlog.Open(fs, path)
-	stored, readError := ReadStoredConfiguration(path, reader.ControllerID)
+	stored, readError := ReadStoredConfiguration(path, reader.ControllerID, storage.RecentEpochs)
 	if err := errors.Join(err, readError); err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}

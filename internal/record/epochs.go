@@ -64,9 +64,9 @@ func NewConfiguration(current *backend.Configuration, epoch uint32, settings con
 	return client.Configuration{Epoch: NewEpoch(current, held), ClusterFile: string(text)}, err
 }
 
-// ReadStoredConfiguration returns the newest committed configuration in the data directory of controller id, with its Epochs, or nil without one.
-func ReadStoredConfiguration(path string, id model.NodeID) (*backend.Configuration, error) {
-	records, err := storage.ReadConfigurations(storage.OSFS{IsReadOnly: true}, path)
+// ReadStoredConfiguration returns the newest committed configuration in the data directory of controller id, with the selected Epochs, or nil without one.
+func ReadStoredConfiguration(path string, id model.NodeID, selection storage.EpochSelection) (*backend.Configuration, error) {
+	records, err := storage.ReadConfigurations(storage.OSFS{IsReadOnly: true}, path, selection)
 	var epochs []*backend.Configuration
 	for _, encoded := range records {
 		if stored, err := catalog.ParseRecord(encoded.Encoded); err == nil && stored.IsCommitted {

@@ -27,13 +27,61 @@ func (s *Store) SaveConfiguration(record model.ConfigurationRecord) error {
 	return s.replaceCheckedFile(formatConfigurationName(record.Epoch), record.Encoded)
 }
 
+// EpochSelection says which of the stored configurations to read.
+type EpochSelection bool
+
+const (
+	// AllEpochs selects every configuration that the directory has ever stored.
+	AllEpochs EpochSelection = false
+	// RecentEpochs selects those that a controller needs; see recentEpochFilter. An epoch of 1,000 controllers takes 4 ms and 0.5 MB to load.
+	RecentEpochs EpochSelection = true
+)
+
+// MinRecentEpochs is how many epochs RecentEpochs selects even beyond the retention.
+const MinRecentEpochs = 32
+
+// recentEpochFilter takes records in descending order of epoch. It selects the newest MinRecentEpochs, those that were in force
+// within the retention before the newest one began, and the last epoch of the committee from which each of those has taken over.
+type recentEpochFilter struct {
+	committedCount int
+	retentionStart model.Slot
+	isComplete     bool
+	handoverEpochs []uint32
+}
+
+func (f *recentEpochFilter) selectsEpoch(epoch uint32) bool {
+	return !f.isComplete || slices.Contains(f.handoverEpochs, epoch)
+}
+
+func (f *recentEpochFilter) observeRecord(encoded []byte) {
+	configuration, err := catalog.ParseRecord(encoded)
+	if f.isComplete || err != nil || !configuration.IsCommitted {
+		return
+	}
+	// The newest epoch can be scheduled, so the retention of its predecessor also counts.
+	if f.committedCount++; f.committedCount <= 2 {
+		start := configuration.StartSlot - model.Slot(configuration.Cluster.RetentionSlots)
+		f.retentionStart = min(start, cmp.Or(f.retentionStart, start))
+	}
+	f.isComplete = f.committedCount >= MinRecentEpochs && configuration.StartSlot <= f.retentionStart
+	f.handoverEpochs = append(f.handoverEpochs, uint32(configuration.Term))
+}
+
 // readConfigurations reports a file without an intact copy as corruption, and omits it, because peers supply it again.
-func (d *dataDirectory) readConfigurations() (records []model.ConfigurationRecord, err error) {
+func (d *dataDirectory) readConfigurations(selection EpochSelection) (records []model.ConfigurationRecord, err error) {
+	var epochs []uint32
 	for _, name := range d.names {
-		epoch, isConfiguration := parseConfigurationName(name)
-		if !isConfiguration {
+		if epoch, isConfiguration := parseConfigurationName(name); isConfiguration {
+			epochs = append(epochs, epoch)
+		}
+	}
+	slices.Sort(epochs)
+	var filter recentEpochFilter
+	for _, epoch := range slices.Backward(epochs) {
+		if !filter.selectsEpoch(epoch) {
 			continue
 		}
+		name := formatConfigurationName(epoch)
 		switch encoded, err := d.readCheckedFile(name); {
 		case errors.Is(err, ErrUnknownOwner):
 			d.corruption = errors.Join(d.corruption, fmt.Errorf("data directory %s: file %q has no intact copy", d.path, name))
@@ -41,18 +89,20 @@ func (d *dataDirectory) readConfigurations() (records []model.ConfigurationRecor
 			return nil, err
 		default:
 			// The clone releases the file's second copy.
-			records = append(records, model.ConfigurationRecord{Epoch: epoch, Encoded: slices.Clone(encoded)})
+			if records = append(records, model.ConfigurationRecord{Epoch: epoch, Encoded: slices.Clone(encoded)}); selection == RecentEpochs {
+				filter.observeRecord(encoded)
+			}
 		}
 	}
-	slices.SortFunc(records, func(a, b model.ConfigurationRecord) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	slices.Reverse(records)
 	return records, nil
 }
 
-// ReadConfigurations returns Recovered.Configurations without locking or changing directory, which need not exist.
-func ReadConfigurations(fs FS, directory string) (records []model.ConfigurationRecord, err error) {
+// ReadConfigurations returns records in ascending order of epoch, without locking or changing directory, which need not exist.
+func ReadConfigurations(fs FS, directory string, selection EpochSelection) (records []model.ConfigurationRecord, err error) {
 	d, err := readDirectory(fs, directory)
 	if err == nil {
-		records, err = d.readConfigurations()
+		records, err = d.readConfigurations(selection)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("data directory %s: %w", directory, err)
@@ -73,7 +123,7 @@ func FindNewestCommitted(records []model.ConfigurationRecord) *model.Configurati
 // listRewoundConfigurations returns the records of the epochs that begin after first, with first as their start. It refuses
 // a rewind across a change of the committee, because the previous committee is sealed and could not decide its slots again.
 func (d *dataDirectory) listRewoundConfigurations(identity Identity, first model.Slot) (rewound []model.ConfigurationRecord, err error) {
-	records, err := d.readConfigurations()
+	records, err := d.readConfigurations(AllEpochs)
 	if err != nil || FindNewestCommitted(records) == nil {
 		return nil, cmp.Or(err, d.bindCommittee(identity))
 	}

@@ -25,7 +25,7 @@ func installConfiguration(fs FS, path, clusterID string, item *catalog.Item) err
 	if err != nil {
 		return err
 	}
-	records, readError := d.readConfigurations()
+	records, readError := d.readConfigurations(RecentEpochs)
 	_, recovered, voteError := readVoteLog(fs, path)
 	if err := errors.Join(d.checkOwner(Identity{ClusterID: clusterID, ControllerID: d.header.controllerID}), readError, voteError); err != nil {
 		return err

@@ -112,7 +112,7 @@ func TestRewindMovesFutureEpochsAndRefusesAFutureCommittee(t *testing.T) {
 	withCommittee := disk.Clone()
 	_, err := rewindDisk(disk, rewindSlot)
 	testutil.RequireNoError(t, err)
-	records, err := storage.ReadConfigurations(disk, dataDirectory)
+	records, err := storage.ReadConfigurations(disk, dataDirectory, storage.AllEpochs)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "records", records, []model.ConfigurationRecord{getRecord(earlier), getRecord(later.BuildCommitted(rewindSlot))})
 
@@ -152,4 +152,31 @@ func TestRaisingTheRetentionOfAnOpenStoreReopensNoSlot(t *testing.T) {
 	disk.LosePower()
 	store, _ = openStore(t, disk)
 	testutil.RequireEqual(t, "stored pruned end", store.GetPrunedEnd(), expected)
+}
+
+func TestOpenReadsOnlyTheEpochsThatAControllerNeeds(t *testing.T) {
+	const epochCount, handoverEpoch = 100, 7
+	for slotsPerEpoch, expectedFirst := range map[model.Slot]uint32{model.DefaultRetentionSlots: epochCount - storage.MinRecentEpochs + 1, model.DefaultRetentionSlots / 50: 49} {
+		disk := memfs.New()
+		store, _ := openStore(t, disk)
+		var expected, actual []uint32
+		for epoch := uint32(1); epoch <= epochCount+1; epoch++ {
+			item := newPendingItem(epoch, model.TermID(min(epoch-1, handoverEpoch)), "")
+			if epoch <= epochCount {
+				item = item.BuildCommitted(model.Slot(epoch) * slotsPerEpoch)
+			}
+			if testutil.RequireNoError(t, store.SaveConfiguration(getRecord(item))); epoch == handoverEpoch || epoch >= expectedFirst {
+				expected = append(expected, epoch)
+			}
+		}
+		disk.LosePower()
+		_, recovered := openStore(t, disk)
+		for _, record := range recovered.Configurations {
+			actual = append(actual, record.Epoch)
+		}
+		testutil.RequireEqual(t, "epochs", actual, expected)
+		stored, err := storage.ReadConfigurations(disk, dataDirectory, storage.AllEpochs)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "stored epochs", len(stored), epochCount+1)
+	}
 }

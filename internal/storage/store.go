@@ -47,7 +47,7 @@ type Recovered struct {
 	Requests []model.RequestRecord
 	// LastOutput is the output before the start, neither armed nor valid, or zero.
 	LastOutput model.Actuation
-	// Configurations holds the readable records that SaveConfiguration has stored, in ascending order of epoch.
+	// Configurations holds the readable records of RecentEpochs, in ascending order of epoch.
 	Configurations []model.ConfigurationRecord
 	// TornTail reports an append that was interrupted before its sync completed.
 	// No synced vote was lost to it.
@@ -132,7 +132,7 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	if s.votes, recovered, err = readVoteLog(fs, path); err != nil {
 		return recovered, err
 	}
-	if recovered.Configurations, err = s.directory.readConfigurations(); err != nil {
+	if recovered.Configurations, err = s.directory.readConfigurations(RecentEpochs); err != nil {
 		return recovered, err
 	}
 	if committed := FindNewestCommitted(recovered.Configurations); committed != nil {

@@ -2,7 +2,7 @@ package catalog
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// A change of the committee is committed before it is in force. Until then it is scheduled, and takes the place of the pending item.
+// A change of the committee is committed before it is in force. Until then it is scheduled, and replaces the pending item.
 
 // GetScheduled returns the committed configuration that is not in force yet, or nil.
 func (c *Catalog) GetScheduled() *Item {
