@@ -70,11 +70,11 @@ func (v *Votes) Add(other *Votes) {
 
 // selectValue returns the component of Network that voterCount controllers call for. A majority raises it.
 // Lowering takes three fifths, so that no split of the links makes it alternate, and room for the entries of the others.
-func (v ComponentVotes) selectValue(current uint8, voterCount, clusterSize int) uint8 {
+func (v ComponentVotes) selectValue(current uint8, voterCount, memberCount int) uint8 {
 	switch fasterCount := int(v.Faster.Count); {
 	case 2*int(v.Slower.Count) > voterCount:
 		return v.Slower.getMean()
-	case 5*fasterCount > 3*voterCount && (voterCount-fasterCount)*clusterSize <= MaxRequests*voterCount:
+	case 5*fasterCount > 3*voterCount && (voterCount-fasterCount)*memberCount <= MaxRequests*voterCount:
 		return v.Faster.getMean()
 	default:
 		return current
@@ -83,9 +83,9 @@ func (v ComponentVotes) selectValue(current uint8, voterCount, clusterSize int) 
 
 // selectSerialization is selectValue for the rate. Network treats the fast links as slow too, and gives their roles to slow ones.
 // So entries state narrow links if they can, unless nearly all are narrow. needsEntries reports that the lowered value leaves many uncovered.
-func (v ComponentVotes) selectSerialization(current uint8, voterCount, clusterSize int) (value uint8, needsEntries bool) {
-	switch value = v.selectValue(current, voterCount, clusterSize); {
-	case clusterSize > MaxRequests || value < narrowSerialization:
+func (v ComponentVotes) selectSerialization(current uint8, voterCount, memberCount int) (value uint8, needsEntries bool) {
+	switch value = v.selectValue(current, voterCount, memberCount); {
+	case memberCount > MaxRequests || value < narrowSerialization:
 	case value > current && 100*int(v.Slower.Count) <= minRaisingPercent*voterCount:
 		return current, false
 	case value == current && 100*int(v.Faster.Count) > (100-maxLoweringPercent)*voterCount:
@@ -103,13 +103,13 @@ type LinkReports struct {
 }
 
 // GetRequest returns the condition that id must ask for, and false if the roster needs no change.
-func (r *Roster) GetRequest(id model.NodeID, measured Condition, clusterSize int, isAcceptor bool) (Condition, bool) {
+func (r *Roster) GetRequest(id model.NodeID, measured Condition, memberCount int, isAcceptor bool) (Condition, bool) {
 	current, delay := r.Conditions.Find(id), measured.Slowdown.Delay
 	if measured.Slowdown = measured.Slowdown.removeCovered(r.Network); measured.Slowdown.Serialization == 0 && int(measured.Slowdown.Delay) <= int(r.Network.Delay)+toleratedDelay {
 		measured.Slowdown.Delay = 0
 	}
 	// A defect only keeps roles away. Once a third of the controllers have one, the rest must share the roles anyway.
-	if measured.Defects != 0 && current == (Condition{}) && r.Conditions.countDefects() >= max(clusterSize/3, 1) {
+	if measured.Defects != 0 && current == (Condition{}) && r.Conditions.countDefects() >= max(memberCount/3, 1) {
 		measured.Defects &= PlannedAbsences
 	}
 	// The votes of this round can lower Network. The rounds would then be too short for a slow acceptor to ever get an entry.
@@ -141,10 +141,10 @@ func (e Entries) boundBytes(clusterSize int) (byteCount int) {
 // draftLinks returns the Network and the Conditions of the successor of base. No slowdown is ever
 // dropped for lack of room: while the entries exceed a datagram, Network rises to cover the smallest of them.
 func draftLinks(base *Roster, cluster *model.Cluster, reports *LinkReports) (Slowdown, Entries) {
-	clusterSize := cluster.GetSize()
+	memberCount := cluster.CountMembers()
 	listedAcceptors := slices.DeleteFunc(slices.Clone(reports.Committee), base.Unlisted.Contains)
-	serialization, needsEntries := reports.Votes.Serialization.selectSerialization(base.Network.Serialization, len(listedAcceptors), clusterSize)
-	network := Slowdown{reports.Votes.Delay.selectValue(base.Network.Delay, clusterSize-len(base.Unlisted), clusterSize), serialization}
+	serialization, needsEntries := reports.Votes.Serialization.selectSerialization(base.Network.Serialization, len(listedAcceptors), memberCount)
+	network := Slowdown{reports.Votes.Delay.selectValue(base.Network.Delay, memberCount-len(base.Unlisted), memberCount), serialization}
 	// The votes do not name the slow links. So each acceptor keeps its slowdown as an entry, until it withdraws that.
 	var kept Entries
 	for _, id := range reports.Committee {
@@ -153,7 +153,7 @@ func draftLinks(base *Roster, cluster *model.Cluster, reports *LinkReports) (Slo
 		}
 	}
 	conditions := base.Conditions.Override(kept).Override(reports.Requests).normalize(network)
-	for conditions.boundBytes(clusterSize) > maxConditionBytes {
+	for conditions.boundBytes(cluster.GetSize()) > maxConditionBytes {
 		smallest := slices.MinFunc(conditions, func(a, b Entry) int {
 			return cmp.Compare(int(a.Slowdown.Delay)+int(a.Slowdown.Serialization), int(b.Slowdown.Delay)+int(b.Slowdown.Serialization))
 		})

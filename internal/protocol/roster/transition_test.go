@@ -17,3 +17,13 @@ func TestExemptionFromMaxExcludedEndsWithTheFirstListing(t *testing.T) {
 	members = Draft(members, &cluster, &Observation{Missing: all, Failed: Set{started}})
 	testutil.RequireEqual(t, "counted after the crash", members.OmitInTransition(members.Unlisted), Set{down, started})
 }
+
+func TestRemovedControllersAreNoVotersOnTheNetworkDelay(t *testing.T) {
+	cluster, slow := model.NewCluster(10, 1, 2), Slowdown{Delay: 20}
+	cluster.Removed = Set{0, 1, 2, 3, 4}
+	getNetwork := func(base Slowdown, votes ComponentVotes) Slowdown {
+		return Draft(&Roster{Network: base}, &cluster, &Observation{LinkReports: LinkReports{Votes: Votes{Delay: votes}}}).Network
+	}
+	testutil.RequireEqual(t, "network after 3 of 5 members are slower", getNetwork(Slowdown{}, ComponentVotes{Slower: VoteGroup{3, 60}}), slow)
+	testutil.RequireEqual(t, "network after all members are faster", getNetwork(slow, ComponentVotes{Faster: VoteGroup{Count: 5}}), Slowdown{})
+}

@@ -17,3 +17,18 @@ func TestZeroProposalOfANonMemberRestoresNoLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedControllersDoNotReduceTheSpares(t *testing.T) {
+	cluster, spareCount := model.NewCluster(2000, 30, 20), 0
+	for id := range model.NodeID(1500) {
+		cluster.Removed = append(cluster.Removed, id)
+	}
+	for _, id := range cluster.ListMembers() {
+		if getSpareBit(&cluster, 100, id) != 0 {
+			spareCount++
+		}
+	}
+	if expected := spareOversampling*(1+spareMargin) - 1; spareCount < expected {
+		t.Errorf("%d members are spares, expected at least %d", spareCount, expected)
+	}
+}

@@ -21,9 +21,9 @@ const (
 )
 
 // getSpareBit returns the bit of site in Offer.spareMask, or 0 unless site is a spare. Each of several equal ranges
-// of IDs has one spare, which spreads them over the zones. A cluster in which most sites would be spares has none.
+// of IDs has one spare, unless that ID is removed, which spreads them over the zones. A cluster in which most sites would be spares has none.
 func getSpareBit(cluster *model.Cluster, slot model.Slot, site model.NodeID) uint16 {
-	rangeSize := uint64(cluster.GetSize() / (spareOversampling * (cluster.GetConfirmationCount() + spareMargin)))
+	rangeSize := uint64(cluster.CountMembers() / (spareOversampling * (cluster.GetConfirmationCount() + spareMargin)))
 	if rangeSize < 2 {
 		return 0
 	}
