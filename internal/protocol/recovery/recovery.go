@@ -138,12 +138,12 @@ func estimateBytes(runs []consensus.Run) (byteCount int) {
 // HandleRequest answers a leader: as an acceptor, or else as a witness.
 func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 	first, count := request.First, request.Count
-	// The range must be past its rounds and well within retention.
-	if count <= 0 || first < r.decisions.GetRetentionStart()+retentionMarginSlots || first+model.Slot(count) > r.ctx.Slot || !r.schedule.Topology.IsAcceptor(from) {
+	// The range must be past its rounds and well within retention. The topology of a removed acceptor does not have the leader's committee.
+	if count <= 0 || first < r.decisions.GetRetentionStart()+retentionMarginSlots || first+model.Slot(count) > r.ctx.Slot || !r.log.Terms.GetCurrent().IsAcceptor(from) {
 		return
 	}
 	// A search for witnesses asks every controller, with a quarter of the leader's budget.
-	searchSlots := model.Slot(5 * r.schedule.Topology.Cluster.GetSize() / r.schedule.Topology.Cluster.GetLink(from).BudgetPerSlot)
+	searchSlots := model.Slot(5 * r.schedule.Topology.Cluster.CountMembers() / r.schedule.Topology.Cluster.GetLink(from).BudgetPerSlot)
 	r.holdUntil, r.heldLast = r.ctx.Slot+timeconst.RecoveryDeferralSlots+searchSlots, first+model.Slot(count)-1
 	// A vote is dropped once its decision is stored, so the decision is the answer, or that it may have been pruned.
 	if r.catchUp.SendHistory(from, r.heldLast, count) {
