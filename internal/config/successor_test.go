@@ -114,3 +114,28 @@ func TestMemberClusterOmitsRemovedControllers(t *testing.T) {
 	testutil.RequireEqual(t, "committee", cluster.Committee, []model.NodeID{0, 1, 2})
 	testutil.RequireEqual(t, "loads", cluster.Policy.SheddableKilowatts, []uint32{10, 20, 30, 40, 50})
 }
+
+// A successor that cannot be decoded would stop every controller, and one whose file cannot be read would prevent all further changes.
+func FuzzSuccessor(f *testing.F) {
+	for _, entry := range []string{"", `{id: 6, name: Corby, address: "10.0.0.3:7000", zone: south}`, `{id: 9, name: Goole, address: "[::1]:1", zone: East, removed: true}`} {
+		f.Add(strings.Replace(runningFile, "  - {id: 4", "#", 1) + strings.Repeat("  - "+entry+"\n", min(len(entry), 1)))
+	}
+	f.Fuzz(func(t *testing.T, content string) {
+		edited, err := ParseEdited([]byte(content))
+		if err == nil {
+			edited, err = BuildSuccessor(parseRunningFile(t), edited)
+		}
+		if err != nil {
+			return
+		}
+		inForce, err := Decode(&model.Configuration{Epoch: 2, ConfigurationContent: Encode(edited)})
+		testutil.RequireNoError(t, err)
+		shown, err := RenderClusterFile(inForce)
+		testutil.RequireNoError(t, err)
+		edited, err = ParseEdited(shown)
+		testutil.RequireNoError(t, err)
+		next, err := BuildSuccessor(inForce, edited)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "changes of the unedited file", fmt.Sprint(Diff(inForce, next)), "[]")
+	})
+}

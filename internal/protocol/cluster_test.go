@@ -45,7 +45,7 @@ type member struct {
 type cluster struct {
 	t         *testing.T
 	keyring   *wire.Keyring
-	firstTerm *terms.Table
+	tagTerms  *terms.Table
 	members   []member
 	clusterID string
 	seed      uint64
@@ -65,7 +65,7 @@ func newCluster(t *testing.T, topologies []*overlay.Topology, seed uint64) *clus
 		c.members[index] = member{topology: topology, files: memfs.New(), emptyDisk: model.DiskUnused}
 		c.startMembers(model.NodeID(index))
 	}
-	c.firstTerm = terms.NewTable(c.members[0].engine.GetConfiguration())
+	c.tagTerms = terms.NewTable(c.members[0].engine.GetConfiguration())
 	return c
 }
 
@@ -199,9 +199,9 @@ func (c *cluster) stepMember(id model.NodeID) {
 	}
 }
 
-// newEndpoint returns an endpoint that seals datagrams in the name of a controller in epoch 1.
+// newEndpoint returns an endpoint that seals datagrams in the name of a controller that holds tagTerms, by default that of epoch 1.
 func (c *cluster) newEndpoint(id model.NodeID) *wire.Endpoint {
 	endpoint := wire.NewEndpoint(id, len(c.members), c.keyring, 0, 0)
-	endpoint.GetTagContext = c.firstTerm.GetTagContext
+	endpoint.GetTagContext = c.tagTerms.GetTagContext
 	return endpoint
 }

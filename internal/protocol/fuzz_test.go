@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"reflect"
@@ -19,6 +20,7 @@ var messagePrototypes = []any{
 	wire.Offer{}, wire.Propose{}, wire.Report{}, wire.Horizon{}, wire.Decide{}, wire.Pull{}, wire.Ack{}, wire.Verdict{}, wire.Roster{},
 	wire.Draft{}, wire.Probe{}, wire.ProbeReply{}, wire.Echo{}, wire.Fetch{}, wire.Batch{}, wire.Recover{}, wire.RecoverReply{},
 	wire.StateRequest{}, wire.StateReply{}, wire.Adopt{}, wire.Resume{}, wire.Pruned{}, wire.ChunkRequest{}, wire.Chunk{},
+	wire.Timeout{}, wire.Replicate{}, wire.PairVote{}, wire.Succession{},
 }
 
 // script turns bytes into actions on a cluster. Past its end, it reads zeros.
@@ -46,6 +48,15 @@ func (s *script) readSlot() model.Slot {
 	return readChoice(s, present, present, present, present-1, present+1, present-model.Slot(s.readInt(256)), present-700, present+300, 0)
 }
 
+// readConfiguration returns the current or the pending configuration of controller 0, or rarely one that no controller holds.
+func (s *script) readConfiguration() *model.Configuration {
+	if s.readInt(16) == 15 {
+		return &model.Configuration{Epoch: 2, Hash: 1, Term: 1}
+	}
+	status := s.getStatus(0).Configuration
+	return readChoice(s, status.Current, cmp.Or(status.Pending, status.Current))
+}
+
 // readRosterID favors a few IDs, so that decisions often name a roster that was defined.
 func (s *script) readRosterID() model.RosterID {
 	initial, delay := s.members[0].topology.Initial, readChoice[model.Slot](s, 1, 1, 1, 0, 3, roster.MaxActionDelay)
@@ -67,9 +78,15 @@ func (s *script) fillValue(value reflect.Value) {
 		*target = s.readNodeID()
 	case *model.EpochState:
 		if s.readInt(4) == 0 {
-			hash := readChoice(s, 1, s.members[0].engine.GetConfiguration().Hash)
-			*target = model.EpochState{ChangeCount: uint32(s.readInt(16) / 15), Stage: model.EpochStage(s.readInt(int(model.StageCount))), Origin: s.readNodeID(), Hash: hash, Since: s.readSlot()}
+			configuration := s.readConfiguration()
+			*target = model.EpochState{ChangeCount: configuration.Epoch - 1, Stage: model.EpochStage(s.readInt(int(model.StageCount))), Origin: s.readNodeID(), Hash: s.readConfiguration().Hash, Since: s.readSlot()}
 		}
+	case *model.ConfigurationHash:
+		*target = readChoice(s, 0, s.readConfiguration().Hash, s.readConfiguration().Hash)
+	case *model.TermID:
+		*target = s.readConfiguration().Term
+	case *model.Successor:
+		*target = model.Successor{Epoch: 2, Hash: s.readConfiguration().Hash, StartSlot: s.readSlot()}
 	case *model.RosterID:
 		*target = s.readRosterID()
 	case *shedding.Offer:

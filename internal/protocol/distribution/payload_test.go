@@ -66,3 +66,17 @@ func BenchmarkDecompressItem(b *testing.B) {
 		}
 	}
 }
+
+func FuzzDecompressItem(f *testing.F) {
+	items := catalog.New(0, overlay.NewTopology(model.NewCluster(5, 1, 1)), nil, nil)
+	item, key := items.GetCurrent().BuildCommitted(0), wire.ConfigurationKey{Epoch: 1}
+	f.Add(compressItem(key, item, item).data)
+	f.Add(compressItem(key, item, nil).data)
+	f.Add(compressItem(key, &catalog.Item{Record: slices.Concat(item.Record, make([]byte, model.MaxConfigurationBytes))}, nil).data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		received := &payload{key: key, base: item.Hash, data: data}
+		if decoded, err := received.decompressItem(items); err == nil && (decoded.Epoch != key.Epoch || !decoded.IsCommitted || len(decoded.Record) > model.MaxConfigurationBytes) {
+			t.Errorf("configuration=%+v has %d bytes, expected a committed one of key=%+v within the size limit", decoded.Configuration, len(decoded.Record), key)
+		}
+	})
+}
