@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
@@ -66,6 +67,21 @@ func (b *builder) rankControllers() []model.NodeID {
 	return sortByDuration(append(b.rotateEqualLinks(b.nonAcceptors), b.rotateEqualLinks(b.Committee)...), b.getCost)
 }
 
+// moveUnlistedLast partitions ids stably by whether b.links lists them.
+func (b *builder) moveUnlistedLast(ids []model.NodeID) []model.NodeID {
+	unlisted := slices.DeleteFunc(slices.Clone(ids), b.links.Lists)
+	return append(slices.DeleteFunc(ids, b.links.Unlisted.Contains), unlisted...)
+}
+
+func countListed(ids []model.NodeID, members *roster.Roster) (listedCount int) {
+	for _, id := range ids {
+		if members.Lists(id) {
+			listedCount++
+		}
+	}
+	return listedCount
+}
+
 // removeSmallBudgets returns those of ids that have at least budget, unless that would concentrate the rotating roles on a few controllers.
 func (b *builder) removeSmallBudgets(ids []model.NodeID, budget int) []model.NodeID {
 	large := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return b.paths[id].Budget < budget })
@@ -84,7 +100,8 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 		capable = slices.Clone(order)
 	}
 	capable = b.removeSmallBudgets(capable, minRootBudget)
-	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.Cluster.MaxFaults+b.PreparedSetSize))-1]].getCost()
+	furtherFaults := max(0, b.Cluster.MaxFaults-len(b.links.Unlisted))
+	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), furtherFaults+b.PreparedSetSize))-1]].getCost()
 	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
 	capable = b.removeSmallBudgets(capable, ampleBudget)
 	b.core = b.paths[capable[0]]
@@ -213,6 +230,15 @@ func (b *builder) chooseRing(order, capable []model.NodeID) {
 	take(&b.reserve, order, func(id model.NodeID) bool {
 		return b.paths[id].Budget >= b.Quorums.Majority+membership.CoordinatorBudgetMargin
 	})
+}
+
+// replaceRing chooses the core and the ring again, among the controllers that b.links lists. The relays keep their spares.
+func (b *builder) replaceRing() {
+	spares, idleSpareCount := b.spares, b.idleSpareCount
+	order := b.moveUnlistedLast(b.rankControllers())
+	b.ring, b.reserve = nil, nil
+	b.chooseRing(order, b.findCore(order[:countListed(order, &b.links)]))
+	b.spares, b.idleSpareCount = spares, idleSpareCount
 }
 
 // placeLeaves gives the earliest sends to the slowest leaves. Among equal links, a leaf goes to a relay of its own zone.

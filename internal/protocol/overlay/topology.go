@@ -156,14 +156,35 @@ func (t *Topology) getTree(rotation int, members *roster.Roster) *Tree {
 			slow = append(slow, roster.Entry{ID: entry.ID, Condition: roster.Condition{Slowdown: entry.Slowdown}})
 		}
 	}
-	hasSlowDisks := t.needsSlowDisks(members)
+	links, hasSlowDisks := roster.Roster{Network: members.Network, Conditions: slow}, t.needsSlowDisks(members)
+	tree := t.getTreeForLinks(rotation, links, hasSlowDisks)
+	if !t.needsSlowerLinks(tree, members) {
+		return tree
+	}
+	links.Unlisted = slices.Clone(members.Unlisted)
+	return t.getTreeForLinks(rotation, links, hasSlowDisks)
+}
+
+// needsSlowerLinks reports whether members lists too few of the links that tree is timed for, so that slower ones must coordinate or complete a quorum.
+func (t *Topology) needsSlowerLinks(tree *Tree, members *roster.Roster) bool {
+	needsReserve := func(regular, reserve []model.NodeID, requiredCount int) bool {
+		if len(regular)-len(members.Unlisted) >= requiredCount {
+			return false
+		}
+		listedCount := countListed(regular, members)
+		return listedCount < requiredCount && listedCount+countListed(reserve, members) >= requiredCount
+	}
+	return needsReserve(tree.ring, tree.reserve, t.PreparedSetSize) ||
+		needsReserve(tree.acceptors[:tree.fastAcceptorCount], tree.acceptors[tree.fastAcceptorCount:], max(t.Quorums.Majority, t.PreparedSetSize))
+}
+
+func (t *Topology) getTreeForLinks(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
 	return getCached(&t.trees, cachedTrees,
 		func(tree *Tree) bool {
-			return tree.rotation == rotation && tree.hasSlowDisks == hasSlowDisks && tree.links.Network == members.Network && slices.Equal(tree.links.Conditions, slow)
+			return tree.rotation == rotation && tree.hasSlowDisks == hasSlowDisks && tree.links.Network == links.Network &&
+				slices.Equal(tree.links.Conditions, links.Conditions) && slices.Equal(tree.links.Unlisted, links.Unlisted)
 		},
-		func() *Tree {
-			return t.buildTree(rotation, roster.Roster{Network: members.Network, Conditions: slow}, hasSlowDisks)
-		})
+		func() *Tree { return t.buildTree(rotation, links, hasSlowDisks) })
 }
 
 // GetLayout returns the layout of slot under members.

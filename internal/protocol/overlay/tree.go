@@ -58,7 +58,7 @@ type Tree struct {
 	Timing Timing
 
 	rotation int
-	// links holds the slowdowns for which the tree was built.
+	// links holds the slowdowns for which the tree was built. Its Unlisted is empty unless Topology.needsSlowerLinks holds.
 	links        roster.Roster
 	hasSlowDisks bool
 	occupants    []model.NodeID
@@ -123,6 +123,9 @@ func (t *Topology) getShape(rotation int, links roster.Roster) *builder {
 }
 
 func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks bool) *Tree {
+	// A decision takes the previous roster's tree, so the positions must not depend on who is unlisted.
+	unlisted := links.Unlisted
+	links.Unlisted = nil
 	b := *t.getShape(rotation, links)
 	b.Tree, b.paths = new(*b.Tree), slices.Clone(b.paths)
 	b.links, b.hasSlowDisks, b.Positions, b.occupants = links, hasSlowDisks, slices.Clone(b.Positions), slices.Clone(b.occupants)
@@ -130,6 +133,9 @@ func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks boo
 	b.fitSlowLinks = b.listFitSlowLinks()
 	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), &links)
 	b.placeLeaves()
+	if b.links.Unlisted = unlisted; len(unlisted) > 0 {
+		b.replaceRing()
+	}
 	b.rankAcceptors()
 	b.planVotes()
 	b.deriveTiming()

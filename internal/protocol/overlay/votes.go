@@ -53,14 +53,15 @@ func (b *builder) getMinFanOut() int {
 }
 
 func (b *builder) rankAcceptors() {
-	b.acceptors = sortByDuration(b.Committee, b.getCost)
-	limit := b.paths[b.acceptors[b.getMinFanOut()-1]].getCost()
+	b.acceptors = b.moveUnlistedLast(sortByDuration(b.Committee, b.getCost))
+	listedCount := max(1, countListed(b.Committee, &b.links))
+	limit := b.getCost(b.acceptors[min(b.getMinFanOut(), listedCount)-1])
 	b.voter, b.lastVoter = b.paths[b.acceptors[0]], b.core
 	for rank, id := range b.acceptors {
 		if rank < b.Quorums.Majority+b.Quorums.MaxFaults {
 			b.lastVoter = b.lastVoter.getWorst(b.paths[id])
 		}
-		if b.paths[id].getCost() <= limit {
+		if b.getCost(id) <= limit && rank < listedCount {
 			b.voter, b.fastAcceptorCount = b.voter.getWorst(b.paths[id]), b.fastAcceptorCount+1
 		}
 	}
