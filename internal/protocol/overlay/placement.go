@@ -82,10 +82,13 @@ func countListed(ids []model.NodeID, members *roster.Roster) (listedCount int) {
 	return listedCount
 }
 
+// getRemainingFaults returns how many further crashes the ring must survive.
+func (b *builder) getRemainingFaults() int { return max(0, b.Cluster.MaxFaults-len(b.links.Unlisted)) }
+
 // removeSmallBudgets returns those of ids that have at least budget, unless that would concentrate the rotating roles on a few controllers.
 func (b *builder) removeSmallBudgets(ids []model.NodeID, budget int) []model.NodeID {
 	large := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return b.paths[id].Budget < budget })
-	if len(large) < max(b.PreparedSetSize, min(minCoreCount, len(ids)/2)) {
+	if len(large) < max(b.PreparedSetSize, b.getRemainingFaults()+1, min(minCoreCount, len(ids)/2)) {
 		return ids
 	}
 	return large
@@ -100,8 +103,7 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 		capable = slices.Clone(order)
 	}
 	capable = b.removeSmallBudgets(capable, minRootBudget)
-	furtherFaults := max(0, b.Cluster.MaxFaults-len(b.links.Unlisted))
-	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), furtherFaults+b.PreparedSetSize))-1]].getCost()
+	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.getRemainingFaults()+b.PreparedSetSize))-1]].getCost()
 	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
 	capable = b.removeSmallBudgets(capable, ampleBudget)
 	b.core = b.paths[capable[0]]
