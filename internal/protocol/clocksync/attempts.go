@@ -27,6 +27,8 @@ type attempts struct {
 	renewalMargin time.Duration
 	// agreedBound is the clock bound of the current slot.
 	agreedBound time.Duration
+	// longestHop is the maximum of getOwnHop since the links last became faster.
+	longestHop time.Duration
 	// attemptedAt is the monotonic time of the last attempt, and probedAt that of the last probe outside a read.
 	attemptedAt, probedAt time.Duration
 	// retryCount counts the attempts in a row whose frame did not suffice, and unansweredCount the probes since the last frame.
@@ -52,6 +54,8 @@ func (s *Synchronizer) drawRenewalMargin() time.Duration {
 // isSufficient reports whether frame needs no renewal.
 func (s *Synchronizer) isSufficient(frame *clock.Frame) bool {
 	_, targetBound := s.getAgreedBounds()
+	// A wider frame delays the votes. It is replaced once the link has recovered, before the roster shortens the rounds.
+	targetBound = min(targetBound, clock.MaxVoteLead+2*s.getOwnHop())
 	return s.getVerifiedUntil(frame, s.ctx.Instant, targetBound) > s.ctx.Instant.Monotonic+s.renewalMargin
 }
 
@@ -62,6 +66,12 @@ func (s *Synchronizer) isSearching() bool {
 
 func (s *Synchronizer) getRoundTrip() time.Duration {
 	return 2 * s.schedule.GetOwnPath().GetHop(s.schedule.GetTiming().Core)
+}
+
+// getOwnHop returns the hop between two links like this controller's, as it is measured.
+func (s *Synchronizer) getOwnHop() time.Duration {
+	own := s.schedule.GetOwnPath()
+	return own.GetHop(own)
 }
 
 // getServiceTime returns the time in which half of the committee's budget answers probeCount probes.
@@ -79,11 +89,12 @@ func (s *Synchronizer) isOwnTurn(minPeriod model.Slot) bool {
 // StartSlot schedules the probes that are due.
 func (s *Synchronizer) StartSlot() {
 	bound, _ := s.getAgreedBounds()
-	if bound < s.agreedBound && !s.frame.Verifies(s.ctx.Instant, bound) {
+	ownHop := s.getOwnHop()
+	if ownHop < s.longestHop*3/4 || bound < s.agreedBound && !s.frame.Verifies(s.ctx.Instant, bound) {
 		// The earlier attempts had slower links.
-		s.retryCount = 0
+		s.retryCount, s.longestHop = 0, 0
 	}
-	s.bound, s.agreedBound = max(s.bound, bound), bound
+	s.bound, s.agreedBound, s.longestHop = max(s.bound, bound), bound, max(s.longestHop, ownHop)
 	switch {
 	case s.isSearching() || len(s.read.waiters) > 0:
 		if !s.HasTimer(timerProbe, 0) {
