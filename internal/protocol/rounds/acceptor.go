@@ -217,7 +217,7 @@ func (a *Acceptor) hasRole(from model.NodeID, propose *wire.Propose) bool {
 // awaitMatch ends round 1 early if a proposal stays unmatched after the others were due.
 // Round 2 then needs no collection, because the report passes the proposal on.
 func (a *Acceptor) awaitMatch(from model.NodeID, state *acceptorSlot, propose *wire.Propose) {
-	slot, timing := propose.Slot, a.schedule.GetTiming()
+	slot, timing := propose.Slot, a.schedule.GetFirstRoundTiming(propose.Slot)
 	state.unmatched.Merge(consensus.Predecessor{Slot: slot, Ballot: propose.Ballot, Value: propose.Value})
 	sendIndex := max(0, slices.Index(a.schedule.GetRoles(slot).ListAddressees(false), a.ctx.ID))
 	hop := timing.Core.GetHop(a.schedule.GetOwnPath())

@@ -122,10 +122,6 @@ func (p *participant) getRoundLength() time.Duration {
 // one whose coordinators are the last to get the previous decision and whose own decision reaches this acceptor last.
 func (p *participant) getFirstTimeout(slot model.Slot, startedAt time.Duration) time.Duration {
 	timing := p.schedule.GetTiming()
-	// If the schedule has just become faster, the offers still follow the old one.
-	if atCutOff := &p.getRolesAtCutOff(slot).Source.Timing; atCutOff.Collect > timing.Collect {
-		startedAt = max(startedAt, slot.GetStart()+atCutOff.CollectLimit)
-	}
 	preparedTime := timing.Announce - timing.Collect + 2*timing.Spread + timing.RoundTrip
 	return max(p.schedule.GetRoundEnd(slot, 1), startedAt+max(p.getRoundLength(), preparedTime))
 }

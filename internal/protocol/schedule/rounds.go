@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
@@ -65,7 +66,21 @@ func (s *Schedule) GetRoundEnd(slot model.Slot, round int) time.Duration {
 	if round < 1 {
 		panic(fmt.Sprintf("schedule: slot=%d round=%d, expected at least 1", slot, round))
 	}
-	return s.timing.GetRoundStart(slot, round+1) + time.Duration(round)*s.getRoundStretch()
+	return s.GetFirstRoundTiming(slot).GetRoundStart(slot, 2) + time.Duration(round-1)*s.timing.Round + time.Duration(round)*s.getRoundStretch()
+}
+
+// GetFirstRoundTiming returns the slowest schedule that a participant of round 1 of slot can follow. After
+// a change to a faster one, offers are under way on the old one, and some controllers still lack the new roster.
+func (s *Schedule) GetFirstRoundTiming(slot model.Slot) *overlay.Timing {
+	slowest := s.timing
+	for earlier := slot - timeconst.ReactionSlots; earlier < slot && !s.IsStalled(); earlier++ {
+		if members := s.Decisions.GetDecidedRoster(earlier); members != nil && members != s.newest {
+			if timing := &s.Topology.GetLayout(earlier, members).Timing; timing.SecondRound > slowest.SecondRound {
+				slowest = timing
+			}
+		}
+	}
+	return slowest
 }
 
 // IsAbandoned reports whether the backoff leaves an open slot to recovery. One that precedes a decided slot can no longer get an output.
