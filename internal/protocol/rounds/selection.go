@@ -101,7 +101,9 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	offered, final := offers.offeredGroups&allGroups, offers.finalGroups&allGroups
 	if final == allGroups {
 		dueOffset := timing.GetDraftEnd()
-		if expectsSetpoint && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
+		// With an unlisted coordinator, a raise that misses one of the others leaves no majority.
+		roles := c.schedule.GetRoles(slot)
+		if slices.ContainsFunc(roles.Coordinators, roles.Source.Roster.Unlisted.Contains) || expectsSetpoint && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
 			dueOffset = timing.Collect
 		}
 		// A raise shows that senders are late. Coordinators that proposed between several raises would have no majority.
