@@ -69,6 +69,7 @@ func (e *Engine) dispatchMessage(from model.NodeID, message wire.Message) {
 		}
 	case *wire.Propose:
 		e.decisions.ObserveHops(m.Slot, m.Hops)
+		e.broadcast.ObserveProposal(from, m)
 		if e.acceptor.HandlePropose(from, m) {
 			e.catchUp.ExtendHistory(m.Slot)
 		}

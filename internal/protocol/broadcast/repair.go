@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -25,6 +26,8 @@ type repair struct {
 	attemptCount int
 	// peers were asked for the item.
 	peers []model.NodeID
+	// hasAskedHolder is set once one of them is known to hold it.
+	hasAskedHolder bool
 	// requestCount is how many controllers have asked this one for the item.
 	requestCount int
 	// subscribers asked for the item before this controller held it.
@@ -171,6 +174,18 @@ func (b *Broadcast) pullEarlierDecisions(peer model.NodeID, slot model.Slot) {
 		if state := &b.slots.Get(earlier).repairs[wire.ItemDecision]; state.attemptCount > 1 && state.dueAt != model.Never && !slices.Contains(state.peers, peer) {
 			b.sendPull(peer, earlier, wire.ItemDecision, true)
 		}
+	}
+}
+
+// ObserveProposal asks a coordinator of the prepared ballot for the previous decision, which it must have, if the repair of that is still open.
+func (b *Broadcast) ObserveProposal(from model.NodeID, propose *wire.Propose) {
+	previous := propose.Slot - 1
+	if propose.Ballot != consensus.PreparedBallot || propose.IsReproposal || !b.schedule.IsActive(previous) {
+		return
+	}
+	if state := &b.slots.Get(previous).repairs[wire.ItemDecision]; state.attemptCount > 0 && state.dueAt != model.Never && !state.hasAskedHolder {
+		state.hasAskedHolder = true
+		b.sendPull(from, previous, wire.ItemDecision, true)
 	}
 }
 
