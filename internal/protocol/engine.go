@@ -139,6 +139,9 @@ func (e *Engine) handleDecide(from model.NodeID, decide *wire.Decide) {
 			e.broadcast.RequestRoster(decide.Slot)
 		}
 	}
+	if !isNew && !decide.IsSteady {
+		e.acknowledger.JoinSkippedRound(decide.Slot)
+	}
 	if !decide.IsPoll {
 		e.lossMeter.ObserveSender(from, decide.Slot)
 	} else if entry.HasValue() && e.epochs.FindTopology(entry.Value.Epoch) != nil {

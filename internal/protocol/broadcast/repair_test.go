@@ -190,14 +190,16 @@ func TestLastAttemptPrecedesTheEndOfTheLeaseByARoundTrip(t *testing.T) {
 }
 
 func TestRetriesInASmallClusterAskOtherPeers(t *testing.T) {
-	topology := overlay.NewTopology(model.NewCluster(10, 2, 1))
-	for id := range model.NodeID(10) {
-		f := &fixture{Fixture: componenttest.New(topology, id), layout: componenttest.GetLayout(topology)}
-		f.Broadcast = broadcast.New(f.Context, f.Schedule)
-		f.Decide(slot-1, 100)
-		f.StartSlot()
-		if peers := f.takePulls((slot+1).GetStart()-1, wire.ItemDecision).To; len(roster.NewSet(peers)) < 3 {
-			t.Errorf("controller=%d asked %v, expected at least three different peers", id, peers)
+	for size := 6; size <= 12; size++ {
+		topology := overlay.NewTopology(model.NewCluster(size, 2, size))
+		for id := range model.NodeID(size) {
+			f := &fixture{Fixture: componenttest.New(topology, id)}
+			f.Broadcast = broadcast.New(f.Context, f.Schedule)
+			f.Decide(slot-1, 100)
+			f.StartSlot()
+			if peers := f.takePulls((slot+1).GetStart()-1, wire.ItemDecision).To; len(roster.NewSet(peers)) < 3 {
+				t.Errorf("controller=%d of %d asked %v, expected at least three different peers", id, size, peers)
+			}
 		}
 	}
 }

@@ -145,8 +145,8 @@ func (a *Acknowledger) StartRound(entry *decisions.Entry, group int) {
 	}
 }
 
-// joinSkippedRound takes part in a round that other controllers run. They can disagree on whether a slot is steady, because no vote covers that.
-func (a *Acknowledger) joinSkippedRound(slot model.Slot) {
+// JoinSkippedRound takes part in a round that other controllers run. They can disagree on whether a slot is steady, because no vote covers that.
+func (a *Acknowledger) JoinSkippedRound(slot model.Slot) {
 	if state := a.slots.Get(slot); state.isSkipped {
 		state.isSkipped = false
 		a.sendFirstAcks(a.decisions.Load(slot))
@@ -240,7 +240,7 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 
 // AnswerPoll states what the controller can: about its subtree if it is a relay, and else about itself.
 func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
-	a.joinSkippedRound(entry.GetSlot())
+	a.JoinSkippedRound(entry.GetSlot())
 	state := a.slots.Get(entry.GetSlot())
 	if a.ctx.Now > state.answeredAt+a.schedule.GetTiming().Hop {
 		state.answered, state.answeredAt = nil, a.ctx.Now
@@ -277,7 +277,7 @@ func getRange(layout *overlay.Layout, from model.NodeID, ack *wire.Ack) (first, 
 // HandleAck takes an acknowledgement for an active anchor. It is from a child, or from a grandchild that bypasses its parent.
 func (a *Acknowledger) HandleAck(from model.NodeID, ack *wire.Ack) {
 	if ack.ForSubtree {
-		a.joinSkippedRound(ack.Anchor)
+		a.JoinSkippedRound(ack.Anchor)
 	}
 	state := a.slots.Get(ack.Anchor)
 	if !state.hasStarted {

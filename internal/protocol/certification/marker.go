@@ -44,9 +44,9 @@ func NewMarker(ctx *step.Context, slotSchedule *schedule.Schedule, frame *clock.
 	return &Marker{ctx: ctx, decisions: slotSchedule.Decisions, schedule: slotSchedule, frame: frame, recorder: recorder}
 }
 
-// CanMark reports whether the controller knows the committee's time. Its own clock may be wrong.
+// CanMark reports whether the controller has a frame that fits between a certificate's NotBefore and its expiry. Its own clock may be wrong.
 func (m *Marker) CanMark() bool {
-	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < 2*model.SlotDuration
+	return m.frame.IsCurrent(m.ctx.Instant) && m.frame.GetWidth() < 2*model.SlotDuration+m.schedule.GetTiming().Uncertainty
 }
 
 // StartSlot drops old state.

@@ -105,3 +105,13 @@ func TestCertificateLastsUntilTheTimelySlotOfItsVerdictIsDue(t *testing.T) {
 		}
 	}
 }
+
+func TestFrameCanMarkIfItFitsACertificatesValidity(t *testing.T) {
+	f, marker := newMarker()
+	validity := 2*model.SlotDuration + f.Schedule.GetTiming().Uncertainty
+	for width, expected := range map[time.Duration]bool{validity - 1: true, validity: false} {
+		if f.Frame.High = f.Frame.Low + width; marker.CanMark() != expected {
+			t.Errorf("canMark=%t with width=%v, expected %t", !expected, width, expected)
+		}
+	}
+}
