@@ -58,7 +58,7 @@ func (c *Certifier) countScheduledPolls(round *certifierSlot, index int) int {
 // getPollTime returns the earliest time of the next poll of a missing position, or model.Never.
 func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
 	position, sent := &round.layout.Positions[index], round.polls[index]
-	roundTrip := 2 * position.Hop
+	roundTrip, verdictEnd := 2*position.Hop, round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot())
 	switch {
 	case sent.count == 0 && !round.hasParentReported(index) && c.isAwaited(round, position.Parent):
 		// The parent's answer can cover the position.
@@ -74,6 +74,9 @@ func (c *Certifier) getPollTime(round *certifierSlot, index int) time.Duration {
 	case sent.lastAt+roundTrip < round.draftAt && c.canUnlistBeforeTimeout(round, index):
 		// The intervals double until the draft, so that only an outage of nearly that whole time costs the lease.
 		return max(sent.lastAt+roundTrip, min(2*sent.lastAt-sent.firstAt+roundTrip, round.draftAt-roundTrip))
+	case sent.lastAt+2*roundTrip <= verdictEnd && position.IsLossy:
+		// After an outage, this is the last answer that the anchor's own verdict can use.
+		return verdictEnd - roundTrip
 	case sent.lastAt+roundTrip < round.getTimeout(index):
 		// A controller whose link was down, unlike a paused one, has lost the earlier polls.
 		return max(sent.lastAt+roundTrip, round.getTimeout(index)-roundTrip)
