@@ -124,7 +124,11 @@ func (c *CatchUp) assertGapsAscend() {
 // mayAskAcceptor draws a sample of the other controllers whose fetches take at most a quarter of the committee's budgets.
 func (c *CatchUp) mayAskAcceptor() bool {
 	topology := c.schedule.Topology
-	size, capacity := topology.Cluster.CountMembers(), len(topology.Committee)*c.schedule.GetTiming().Core.Budget/4
+	budgetPerSlot := c.schedule.GetTiming().Core.Budget
+	for _, id := range topology.Committee {
+		budgetPerSlot = min(budgetPerSlot, topology.Cluster.GetLink(id).BudgetPerSlot)
+	}
+	size, capacity := topology.Cluster.CountMembers(), len(topology.Committee)*budgetPerSlot/4
 	// Under tight budgets, the duties of most acceptors leave no room, so the fetches meet at the others.
 	if c.schedule.HasTightBudget() {
 		capacity /= 4
