@@ -49,6 +49,15 @@ func (b *builder) getHeadFanOutLimit() int {
 	return max(2, min(b.core.Budget/5, (b.core.Budget-reportCount-fixedLoad)/perChildLoad))
 }
 
+// getRelayFanOutLimit allows for childLoad and repairs, and for the relay's rotating roles where the budgets have little room for them.
+func (b *builder) getRelayFanOutLimit(id model.NodeID) int {
+	const budgetPerChild, sharedBudgetPerChild = 5, 7
+	if b.hasSmallCore && b.core.HasTightBudget() {
+		return max(2, b.paths[id].Budget/sharedBudgetPerChild)
+	}
+	return b.paths[id].Budget / budgetPerChild
+}
+
 // getReportLimit returns how many reports fit into the budget of the head with the most children.
 func (b *builder) getReportLimit() int {
 	fixedLoad, perChildLoad := b.getHeadLoad()

@@ -165,8 +165,7 @@ func (b *builder) growForest(order []model.NodeID, maxDepth int) (grown forest) 
 			arrival -= timeconst.RelayPenalty
 		}
 		queue.advanceFirst(arrival+parent.gap, len(parent.children)+1 >= parent.fanOutLimit)
-		// A relay receives up to two offers and one acknowledgement per child, besides repairs.
-		parent.children = append(parent.children, addSender(id, b.paths[id], arrival, parent.depth+1, b.paths[id].Budget/5))
+		parent.children = append(parent.children, addSender(id, b.paths[id], arrival, parent.depth+1, b.getRelayFanOutLimit(id)))
 	}
 	grown.duration += time.Duration(grown.depth) * b.core.GetLatency(b.core)
 	return grown

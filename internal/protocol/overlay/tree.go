@@ -75,6 +75,8 @@ type Tree struct {
 	budgets []int
 	// fitSlowLinks holds the controllers that keep their roles despite a slowdown.
 	fitSlowLinks roster.Set
+	// toleratedDefects cost no role either.
+	toleratedDefects roster.Defects
 	votePlan
 }
 
@@ -130,7 +132,7 @@ func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks boo
 	b.Tree, b.paths = new(*b.Tree), slices.Clone(b.paths)
 	b.links, b.hasSlowDisks, b.Positions, b.occupants = links, hasSlowDisks, slices.Clone(b.Positions), slices.Clone(b.occupants)
 	b.applySlowdowns()
-	b.fitSlowLinks = b.listFitSlowLinks()
+	b.findToleratedConditions()
 	b.replaceRelays(b.occupants, b.indexPositions(b.occupants), &links)
 	b.placeLeaves()
 	if b.links.Unlisted = unlisted; len(unlisted) > 0 {
@@ -142,19 +144,23 @@ func (t *Topology) buildTree(rotation int, links roster.Roster, hasSlowDisks boo
 	return b.Tree
 }
 
-// listFitSlowLinks returns the controllers whose slowdown leaves them as fit as the core, if the others have no room for their roles.
-func (b *builder) listFitSlowLinks() (ids roster.Set) {
+// findToleratedConditions keeps the roles with controllers that can still fill them, if the budgets of the others have no room for more.
+func (b *builder) findToleratedConditions() {
+	if !b.core.HasTightBudget() {
+		return
+	}
+	b.toleratedDefects = roster.DefectSlowDisk
 	for _, entry := range b.links.Conditions {
-		if b.core.HasTightBudget() && b.getCost(entry.ID) <= b.core.getCost() && b.paths[entry.ID].Budget >= b.core.Budget {
-			ids = append(ids, entry.ID)
+		if b.getCost(entry.ID) <= b.core.getCost() && b.paths[entry.ID].Budget >= b.core.Budget {
+			b.fitSlowLinks = append(b.fitSlowLinks, entry.ID)
 		}
 	}
-	return ids
 }
 
 // IsFit reports whether id should get roles under members.
 func (t *Tree) IsFit(members *roster.Roster, id model.NodeID) bool {
-	return members.IsPreferred(id) || t.fitSlowLinks.Contains(id) && members.Lists(id) && members.Conditions.Find(id).Defects == 0
+	condition := members.Conditions.Find(id)
+	return members.Lists(id) && condition.Defects&^t.toleratedDefects == 0 && (condition.Slowdown == roster.Slowdown{} || t.fitSlowLinks.Contains(id))
 }
 
 // getPathAt returns the path of a position's occupant.
