@@ -78,6 +78,7 @@ decision, and took 841 ms instead of 535; outputs stayed valid.
 - A removed acceptor that had lost its disk no longer knew that it had been one, and did not answer the handover. One that had missed a later change could not be asked by recovery.
 - A controller with an empty disk got the scheduled configuration before its predecessor, so it was in force at once, and peers followed. Proposals under its higher cap
   then won before the start slot, in 2 of 28,340 campaign runs. The predecessor now comes first.
+- A site that was added as an acceptor had no vote log, so t further empty disks stopped the cluster for good: 5 of 28,340 runs. It now creates one when it gets a floor as a non-member.
 - By review: one acceptor with a horizon from under a wrong clock would have moved the start slot as far ahead. It no longer answers.
 - Wrong guess: while the last old slot is open, roles from the converted roster should beat those of the initial one. With 12 of 60 controllers dead on 50 ms links, 8 seeds showed no difference, so it was dropped.
 

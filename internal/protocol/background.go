@@ -67,6 +67,9 @@ func (e *Engine) adoptClockReading() {
 	if e.clock.Origin != 0 {
 		e.catchUp.ExtendHistory(e.clock.Origin)
 	}
+	if e.epochs.IsFileRefuted() && e.catalog.GetNewestCommitted() != nil {
+		e.log.PrepareToJoin()
+	}
 	// The history must cover the votes of an earlier run, so that their slots get recovered.
 	if e.log.Acceptor != nil && e.log.Guard.HasFloor() {
 		if slots := e.log.Acceptor.ListSlots(); len(slots) > 0 {

@@ -121,7 +121,7 @@ func (e *Engine) observeConfigurationID(from model.NodeID, stated wire.Configura
 		e.peers.Report(from, health.ProblemConfiguration)
 	}
 	// A refuted cluster file can have another committee, whose read would miss a horizon or a seal.
-	return isCompatible && !e.epochs.IsFileRefuted()
+	return isCompatible && (!e.epochs.IsFileRefuted() || e.catalog.GetNewestCommitted() != nil)
 }
 
 // dropUndeliverable silences a removed or outdated controller, and drops the datagrams to IDs for which the driver has no address yet.

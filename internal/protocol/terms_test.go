@@ -329,12 +329,12 @@ func TestScheduledEpochIsInForceAtNoRunningControllerBeforeItsStart(t *testing.T
 	c.deliverDatagram(erased, c.newEndpoint(1).Seal(erased, now, &wire.Succession{Step: wire.StepChosen, Request: succession.Request{Successor: chosen}}))
 	c.deliverDatagram(0, c.newEndpoint(1).Seal(0, now, &wire.ProbeReply{Configuration: wire.ConfigurationID{Epoch: scheduled.Epoch, ShortHash: uint32(scheduled.Hash)}}))
 	c.runUntil("the start slot", 5*time.Second, func() bool {
-		return !slices.ContainsFunc(c.listStatuses(), func(status model.Status) bool {
-			if status.Epoch == 3 && status.Slot < c.getNewest().StartSlot {
-				t.Fatalf("controller=%d has epoch 3 in slot=%d, expected that from %d on", status.ID, status.Slot, c.getNewest().StartSlot)
+		for _, status := range c.listStatuses() {
+			if status.Epoch == scheduled.Epoch && status.Slot < scheduled.StartSlot {
+				t.Fatalf("controller=%d has epoch=%d in slot=%d, expected that from %d on", status.ID, status.Epoch, status.Slot, scheduled.StartSlot)
 			}
-			return status.Slot < c.getNewest().StartSlot
-		})
+		}
+		return c.getStatus(0).Slot >= scheduled.StartSlot
 	})
 }
 

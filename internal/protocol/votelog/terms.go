@@ -80,6 +80,15 @@ func (l *Log) CreateVoteLog(run func()) {
 	l.Persist(l.startFloor+1, nil, run)
 }
 
+// PrepareToJoin gives an empty vote log to a controller that is no member yet, so that it does not count as a lost disk if it is added as an acceptor.
+// It waits for the floor, which shows that no later term has begun, in which the controller could have voted.
+func (l *Log) PrepareToJoin() {
+	if l.guard.HasFloor() && l.Failure == nil && !l.disk.State.HasVoteLog() && !l.Terms.GetCurrent().IsAcceptor(l.ctx.ID) {
+		l.createAcceptor()
+		l.FinishCatchUp(consensus.Predecessor{}, model.DiskUnconfirmed)
+	}
+}
+
 // GetSeal returns the seal of the current term, which a horizon read passes on, or none.
 func (l *Log) GetSeal() model.Seal {
 	if seal := l.seal.GetSeal(); seal.Term == l.Terms.GetCurrent().ID {
