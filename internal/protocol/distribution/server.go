@@ -125,12 +125,14 @@ func (d *Distributor) getChunkBytes(receiver model.NodeID) int {
 }
 
 func (d *Distributor) serveWaiters() {
-	if d.schedule.IsBusyRoot(d.ctx.ID) && !d.schedule.IsStalled() {
-		return
-	}
+	isBusy := d.schedule.IsBusyRoot(d.ctx.ID) && !d.schedule.IsStalled()
 	// The waiter that is furthest ahead can serve the others. If all took turns, they would share the rate of a slow origin.
 	slices.SortStableFunc(d.waiters, func(a, b waiter) int { return cmp.Compare(b.request.Offset, a.request.Offset) })
 	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool {
+		// A rotating role defers a request by one slot only, because in a small cluster every holder can have one in every slot.
+		if isBusy && w.slot == d.ctx.Slot {
+			return false
+		}
 		source, offset := d.findPayload(w.request), 0
 		if source != nil && source.checksum == w.request.Checksum {
 			offset = w.request.Offset
