@@ -85,10 +85,10 @@ func countListed(ids []model.NodeID, members *roster.Roster) (listedCount int) {
 // getRemainingFaults returns how many further crashes the ring must survive.
 func (b *builder) getRemainingFaults() int { return max(0, b.Cluster.MaxFaults-len(b.links.Unlisted)) }
 
-// removeSmallBudgets returns those of ids that have at least budget, unless that would concentrate the rotating roles on a few controllers.
-func (b *builder) removeSmallBudgets(ids []model.NodeID, budget int) []model.NodeID {
+// removeSmallBudgets returns those of ids that have at least budget, unless they are fewer than minCount, or the rotating roles would concentrate on them.
+func (b *builder) removeSmallBudgets(ids []model.NodeID, budget, minCount int) []model.NodeID {
 	large := slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return b.paths[id].Budget < budget })
-	if len(large) < max(b.PreparedSetSize, b.getRemainingFaults()+1, min(minCoreCount, len(ids)/2)) {
+	if len(large) < max(minCount, min(minCoreCount, len(ids)/2)) {
 		return ids
 	}
 	return large
@@ -102,10 +102,10 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	if len(capable) < max(b.PreparedSetSize, consensus.CoordinatorsPerRound) {
 		capable = slices.Clone(order)
 	}
-	capable = b.removeSmallBudgets(capable, minRootBudget)
+	capable = b.removeSmallBudgets(capable, minRootBudget, b.PreparedSetSize)
 	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.getRemainingFaults()+b.PreparedSetSize))-1]].getCost()
 	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
-	capable = b.removeSmallBudgets(capable, ampleBudget)
+	capable = b.removeSmallBudgets(capable, ampleBudget, b.getRemainingFaults()+b.PreparedSetSize)
 	b.core = b.paths[capable[0]]
 	nonAcceptorCount := 0
 	for _, id := range capable {
