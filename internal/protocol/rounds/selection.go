@@ -121,8 +121,9 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	if previous := c.decisions.FindDecided(slot - 1); previous != nil && !slices.Contains(atCutOff.Coordinators, c.ctx.ID) {
 		dueAt = max(dueAt, previous.Record.DecidedAt+timing.Spread+timing.Hop)
 	}
-	// In a gathered round 1, offers also queue behind the acceptors' reports.
-	return max(dueAt, max(offers.lastAt, state.lastReportAt)+timing.OfferTimeout)
+	// In a gathered round 1, offers also queue behind the acceptors' reports, unless those were sent after them.
+	queuedUntil := min(state.lastReportAt, slot.GetStart()+timing.Collect+timing.Hop)
+	return max(dueAt, max(offers.lastAt, queuedUntil)+timing.OfferTimeout)
 }
 
 // getRolesAtCutOff returns the roles of slot under the newest roster that this controller had at the slot's start.
