@@ -7,6 +7,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -201,5 +202,18 @@ func TestRetriesInASmallClusterAskOtherPeers(t *testing.T) {
 				t.Errorf("controller=%d of %d asked %v, expected at least three different peers", id, size, peers)
 			}
 		}
+	}
+}
+
+func TestOverdueDecisionIsPulledOnceFromACoordinatorOfTheNextSlot(t *testing.T) {
+	f, propose := newFixture(componenttest.FindLeaf), &wire.Propose{Slot: slot + 1, Ballot: consensus.PreparedBallot}
+	if f.ObserveProposal(197, propose); len(f.takePulls(f.Now, wire.ItemDecision).To) > 0 {
+		t.Error("got a pull, expected none before the decision is due")
+	}
+	f.takePulls(f.getDueTime(slot), wire.ItemDecision)
+	f.ObserveProposal(198, propose)
+	f.ObserveProposal(199, propose)
+	if pulls := f.takePulls(f.Now, wire.ItemDecision); !slices.Equal(pulls.To, []model.NodeID{198}) {
+		t.Errorf("pulls to %v, expected one to controller 198", pulls.To)
 	}
 }

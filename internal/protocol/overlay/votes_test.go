@@ -77,3 +77,22 @@ func TestEachSlowDiskGetsFourProposalsInFourFifthsOfTheBurst(t *testing.T) {
 		}
 	}
 }
+
+func TestScheduleAllowsForLongLinksOnceTooFewShortOnesAreListed(t *testing.T) {
+	const longDelay = 60 * time.Millisecond
+	cluster := model.NewCluster(9, 3, 1)
+	cluster.Links = slices.Repeat([]model.Link{cluster.Link}, cluster.GetSize())
+	for id := 6; id < len(cluster.Links); id++ {
+		cluster.Links[id].Delay = longDelay
+	}
+	topology := overlay.NewTopology(cluster)
+	for unlistedCount := range 5 {
+		timing := topology.GetTree(slot, &roster.Roster{Unlisted: roster.Set{0, 1, 2, 3}[:unlistedCount]}).Timing
+		if needsLongLink := 6-unlistedCount < topology.Quorums.Majority; timing.VoteTime > 2*longDelay != needsLongLink {
+			t.Errorf("unlistedCount=%d: voteTime=%v, expected a long round trip only if the quorum needs it", unlistedCount, timing.VoteTime)
+		}
+		if needsLongLink := 6-unlistedCount < topology.PreparedSetSize; timing.Hop > longDelay != needsLongLink {
+			t.Errorf("unlistedCount=%d: hop=%v, expected a long one only if a coordinator has it", unlistedCount, timing.Hop)
+		}
+	}
+}
