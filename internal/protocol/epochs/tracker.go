@@ -7,10 +7,8 @@ package epochs
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
-	"github.com/mistral-grid/gridpact/internal/protocol/distribution"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
@@ -123,44 +121,6 @@ func (t *Tracker) findItem(state model.EpochState) *catalog.Item {
 	}
 }
 
-// FindTopology returns the topology of a slot with state, or nil unless the controller holds its configuration and can be a member in it.
-func (t *Tracker) FindTopology(state model.EpochState) *overlay.Topology {
-	return t.FindTopologyOf(t.findItem(state))
-}
-
-// FindTopologyByHash is FindTopology for the pending, the current or the previous configuration.
-func (t *Tracker) FindTopologyByHash(shortHash uint32) *overlay.Topology {
-	for _, item := range []*catalog.Item{t.Catalog.GetPending(), t.Catalog.GetCurrent(), t.Catalog.FindCommitted(t.getCommittedEpoch() - 1)} {
-		if item != nil && uint32(item.Hash) == shortHash {
-			return t.FindTopologyOf(item)
-		}
-	}
-	return nil
-}
-
-// FindTopologyOf is FindTopology for a configuration, which can be nil.
-func (t *Tracker) FindTopologyOf(item *catalog.Item) *overlay.Topology {
-	if item == nil || !item.Cluster.IsMember(t.ctx.ID) || item.ProtocolVersion > t.MaxProtocolVersion {
-		return nil
-	}
-	if t.topologies[item.Hash] == nil {
-		t.topologies[item.Hash] = t.Catalog.BuildTopology(item)
-	}
-	return t.topologies[item.Hash]
-}
-
-// GetStartTopology returns that of the current configuration. The components need one in which the
-// controller has a position. So a removed controller gets a substitute, to which no roster is ever bound.
-func (t *Tracker) GetStartTopology() *overlay.Topology {
-	current := t.Catalog.GetCurrent()
-	if topology := t.FindTopologyOf(current); topology != nil {
-		return topology
-	}
-	cluster := current.Cluster
-	cluster.Removed = slices.DeleteFunc(slices.Clone(cluster.Removed), func(id model.NodeID) bool { return id == t.ctx.ID })
-	return overlay.NewTopology(cluster)
-}
-
 // ObserveTimely takes the state of a timely slot. hasFloor proves that a majority of the acceptors has the controller's cluster file, unless one has stated an epoch.
 func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloor bool) {
 	// The second condition holds after the time has gone back.
@@ -252,48 +212,4 @@ func (t *Tracker) GetReadiness(state model.EpochState) knowledge.Readiness {
 		return knowledge.Readiness{HasUnready: true}
 	}
 	return knowledge.Readiness{HasUnready: !isSynced && t.ctx.Slot < t.writtenSlot+syncTimeoutSlots, HasSyncedHolder: isSynced}
-}
-
-// GetNeed implements distribution.Receiver.
-func (t *Tracker) GetNeed(isStalled bool) distribution.Need {
-	current, pending, committedEpoch := t.Catalog.GetCurrent(), t.Catalog.GetPending(), t.getCommittedEpoch()
-	need := distribution.Need{Base: current.Hash, IsUrgent: isStalled}
-	switch {
-	case t.GetKnownEpoch() > committedEpoch:
-		need.Key.Epoch, need.IsUrgent = t.GetKnownEpoch(), true
-	case t.successor.Epoch > committedEpoch+1:
-		need.Key.Epoch, need.IsUrgent = t.successor.Epoch-1, true
-	case t.successor.Epoch > committedEpoch && t.Catalog.GetScheduled() == nil:
-		need.Key, need.IsUrgent = wire.ConfigurationKey{Epoch: t.successor.Epoch, Hash: t.successor.Hash}, true
-	case t.ctx.Slot < t.requiredSlot+requiredSlots && t.required.GetEpoch() > committedEpoch && t.findItem(t.required) == nil:
-		if need.Key.Epoch = t.required.GetEpoch(); t.required.Stage == model.StageStarting {
-			need.Key.Hash = t.required.Hash
-		}
-	case t.newest.Stage.IsPending() && t.newest.GetEpoch() == committedEpoch && t.GetPending() == nil && !isStalled:
-		need.Key, need.Announcement = wire.ConfigurationKey{Epoch: committedEpoch + 1, Hash: t.newest.Hash}, t.newest
-	case t.NeedsPreviousTerm && t.Catalog.FindCommitted(uint32(current.Term)) == nil:
-		need.Key.Epoch = uint32(current.Term)
-	case isStalled && pending != nil && slices.Contains(current.Cluster.Committee, t.ctx.ID):
-		// The roles of a stall follow the configuration in force, so all acceptors must learn whether another one has committed this.
-		need.Key.Epoch = pending.Epoch
-	case !isStalled:
-		need.Key.Epoch, need.Base = t.findMissingEpoch()
-	}
-	if pending != nil && pending.Epoch == need.Key.Epoch && need.Key.Hash == 0 {
-		need.Base = pending.Hash
-	}
-	return need
-}
-
-// findMissingEpoch returns the newest earlier epoch within the retention that the catalog lacks, or 0, and the hash of its successor.
-func (t *Tracker) findMissingEpoch() (uint32, model.ConfigurationHash) {
-	retentionStart := t.ctx.Slot - model.Slot(t.Catalog.GetCurrent().Cluster.RetentionSlots)
-	for later := t.Catalog.GetNewestCommitted(); later != nil && later.Epoch > 1 && later.StartSlot > retentionStart; {
-		earlier := t.Catalog.FindCommitted(later.Epoch - 1)
-		if earlier == nil {
-			return later.Epoch - 1, later.Hash
-		}
-		later = earlier
-	}
-	return 0, 0
 }

@@ -41,7 +41,7 @@ const (
 	EventCommandFailed
 	// EventConfigurationChanged: Configuration has become ConfigurationStatus.Current. The datagrams of the same call already need its addresses.
 	EventConfigurationChanged
-	// EventConfigurationStored: the controller has got Configuration, which is pending, or else that of an earlier epoch.
+	// EventConfigurationStored: the controller has received Configuration, which is pending, or else that of an earlier epoch.
 	EventConfigurationStored
 )
 
