@@ -69,6 +69,10 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 		if entry == nil || entry.Level == 0 || !entry.Record.HasOutput || !entry.HasValue() || max(entry.ActSlot, entry.GetDueSlot()) > currentSlot {
 			continue
 		}
+		// The slot's own configuration gives the share and the shadow mode. A new member can mark a slot from before its epoch.
+		if a.decisions.FindTopology(entry.Value.Epoch) == nil {
+			continue
+		}
 		if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 {
 			a.output.ChangedAt = since
 		}

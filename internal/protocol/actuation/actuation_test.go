@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -279,4 +280,12 @@ func TestOverdueSlotBehindOneWithALongerActionDelayDisarms(t *testing.T) {
 	if output := f.readOutput(slot + 8); output.Armed {
 		t.Errorf("output=%+v, expected a disarmed one, because others can have applied 300 kW 5 slots ago", output)
 	}
+}
+
+func TestSlotIsNotAppliedWithoutItsConfiguration(t *testing.T) {
+	f := newRestartedFixture(t, model.Actuation{})
+	f.decideSlot(slot, 100, 1)
+	f.certifySlot(slot, slot+1)
+	f.Decisions.FindTopology = func(model.EpochState) *overlay.Topology { return nil }
+	f.checkOutput(slot+1, 0, false)
 }
