@@ -52,6 +52,8 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	addWarning(kilowatts > 0 && !slices.Equal(before.Policy.SheddableKilowatts, after.Policy.SheddableKilowatts), "the sites' shares of the output of %d kW change at once", kilowatts)
 	loadBefore, loadAfter := backend.SumSheddableLoad(before, before.ListMembers()...), backend.SumSheddableLoad(after, after.ListMembers()...)
 	addWarning(loadBefore == int64(after.MaxSetpointKilowatts) && loadAfter != loadBefore, "max_setpoint_kw stays %d, although the sheddable loads now sum to %d kW", loadBefore, loadAfter)
+	addedLoad := backend.SumSheddableLoad(after, slices.DeleteFunc(after.ListMembers(), before.IsMember)...)
+	addWarning(addedLoad > 0, "the added sites have %d of the %d sheddable kW; nobody sheds their share until they run, so start them first", addedLoad, loadAfter)
 	addWarning(after.RetentionSlots < before.RetentionSlots, "every controller deletes the slots beyond retention_slots=%d", after.RetentionSlots)
 	addWarning(after.MaxExcluded < after.MaxFaults && before.MaxExcluded >= before.MaxFaults,
 		"max_excluded=%d is below max_faults=%d: no output changes while more than %[1]d controllers are down", after.MaxExcluded, after.MaxFaults)

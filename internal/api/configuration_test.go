@@ -10,6 +10,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
+	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -79,4 +80,11 @@ func TestRemovedControllerExportsNoState(t *testing.T) {
 	if body := f.sendRequest(http.MethodGet, "/metrics", "").body; !strings.Contains(body, "gridpact_removed 1") || !strings.Contains(body, "gridpact_epoch 1") || strings.Contains(body, "gridpact_live") {
 		t.Errorf("metrics=%s, expected gridpact_removed and gridpact_epoch without gridpact_live", body)
 	}
+}
+
+func TestAddedLoadIsWarnedAbout(t *testing.T) {
+	current, next := &config.Config{Cluster: model.NewCluster(3, 1, 1), Controllers: make([]config.Controller, 3)}, &config.Config{Cluster: model.NewCluster(4, 1, 1), Controllers: make([]config.Controller, 4)}
+	next.Cluster.Policy.SheddableKilowatts = []uint32{10, 10, 10, 70}
+	testutil.RequireEqual(t, "warnings", listConsequences(current, next, &model.Status{}),
+		[]string{"the added sites have 70 of the 100 sheddable kW; nobody sheds their share until they run, so start them first"})
 }

@@ -169,7 +169,7 @@ func (c *changingCluster) requireConvergence(timeout time.Duration) {
 		return !slices.ContainsFunc(c.listRunning(), func(id model.NodeID) bool {
 			status := c.getStatus(id)
 			if !newest.Cluster.IsMember(id) {
-				return !status.Configuration.IsRemoved || status.Output.Armed
+				return !status.Configuration.IsRemoved || status.Output.Armed || len(status.Roles) > 0
 			}
 			return !status.Output.Valid || status.Output.Epoch != newest.Epoch || status.Configuration.Stage != model.StageStable ||
 				len(c.members[id].engine.ListConfigurations()) != len(c.committed)

@@ -52,6 +52,10 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	status.PrunedEnd = e.decisions.History.GetPrunedEnd()
 	status.Link.MeasuredLossPercent = e.lossMeter.GetLossPercent()
 	status.VotingProblem = e.explainAbstention(now, status.Slot)
+	// The schedule of a removed controller is that of an earlier epoch.
+	if status.Configuration.IsRemoved {
+		return status
+	}
 	roles := e.schedule.GetRoles(status.Slot)
 	status.Coordinators = slices.Concat(roles.Coordinators, roles.GetCoordinators(2))
 	if slices.Contains(status.Coordinators, e.ctx.ID) {
