@@ -64,7 +64,7 @@ func (e *Engine) explainAbsence() string {
 	}
 }
 
-// handleHeadOffer keeps a returning controller from ending the collection of a group, ahead of its true head. Until its first decision, such a
+// handleHeadOffer keeps a returning or joining controller from ending the collection of a group, ahead of its true head. Until its first decision, such a
 // controller takes its roles from the initial roster. A sender that was listed recently can be the true head by an earlier roster.
 func (e *Engine) handleHeadOffer(from model.NodeID, offer *wire.Offer) {
 	slot := offer.Slot

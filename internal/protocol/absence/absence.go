@@ -72,10 +72,10 @@ func (a *Absence) HasLeft() bool {
 	return !IsListedIn(a.decisions, a.ctx.ID, slot-members.GetName().Lookback, slot+1)
 }
 
-// IsListedIn reports whether a known roster of the slots from first to last lists id.
+// IsListedIn reports whether a known roster of the slots from first to last lists id as a member of its epoch.
 func IsListedIn(table *decisions.Table, id model.NodeID, first, last model.Slot) bool {
 	for slot := first; slot <= last; slot++ {
-		if members := table.GetDecidedRoster(slot); members != nil && members.Lists(id) {
+		if members := table.GetDecidedRoster(slot); members != nil && members.Lists(id) && table.Topology.GetTopologyOf(members).Cluster.IsMember(id) {
 			return true
 		}
 	}
