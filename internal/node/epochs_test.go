@@ -136,6 +136,7 @@ func TestAddressPolicyAndNamesFollowTheEpoch(t *testing.T) {
 	testutil.RequireEqual(t, "record", []any{report.Sites[0].Name, *report.Sites[2].TakenKilowatts}, []any{"Aston", int64(24_000)})
 	cluster.processes[3].stop(syscall.SIGTERM)
 	runProgram(t, 0, []string{"slots", "--format", "csv", "--from", fmt.Sprint(earlierSlot), "--data-dir", cluster.getPath("data", 3)}, ",0,controller-0,", ",0,Aston,")
+	runProgram(t, 0, []string{"config", "log", "--data-dir", cluster.getPath("data", 3)}, "controller-0 -> Aston")
 }
 
 func TestEditedFileIsReportedUntilItIsApplied(t *testing.T) {
