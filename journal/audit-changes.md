@@ -19,6 +19,7 @@ and after 10.0 s with a restart of the cluster.
 | Finding | Cause | Change |
 |---|---|---|
 | `hold`: the output fell below a dead site's hold after `confirmation_count` went from 1 to 2 | The floor has one count. A rise that two sites confirm replaces it, and the next fall ignores single holds. The reference specification permits that, but the policy page denied it | The page and the check. Keeping such holds needs a floor for each count in the output state |
+| `repair-time`: 5.7 s after a restart of the cluster during a change of the committee | The kill interrupted the announcement of the choice. A restarted acceptor with a seal votes in no slot without the choice, and asked only in its own turn | In a stall, an acceptor that has the choice announces it again. Simulated kills in that window: 8 of 24 were late before, and none after |
 | Each controller logged a peer problem for each site that joined or left | The report skipped only maintenance and shutdowns | Fixed. The status still lists the site |
 | `edited-cluster-file` failed five checks | The stored configuration now wins, so the process ran unobserved | It is observed, and must report the edit |
 | `rolling-restart` passed on fddebe7, which does not leave the roster | The restart was immediate | Two of three stay down for 1 s. fddebe7 then fails `output-on-time`, in 1 slot |

@@ -59,3 +59,24 @@ changes:
 		result.checkLatency("restart_to_live_ms", result.Recovery.RestartToLive, 10*time.Second)
 	}
 }
+
+// Some of the kills interrupt the announcement of the choice, so that too few of the restarted acceptors may vote.
+func TestServiceResumesAfterARestartWhileTheChoiceIsAnnounced(t *testing.T) {
+	t.Parallel()
+	const downSlots, recoverySlots = 4, 8
+	for killMs := 3200; killMs < 3800; killMs += 25 {
+		t.Run(fmt.Sprint(killMs, " ms"), func(t *testing.T) {
+			t.Parallel()
+			result := runSimulation(t, parseScenario(t, `controllers: 60
+max_faults: 5
+zones: 20
+slots: 48
+proposals: {pattern: single}
+changes: [{at_slot: 4, replace_acceptors: {all: true}}]
+faults: [{at_slot: %d, offset_ms: %d, action: kill, target: {all: true}, duration_ms: 1000}]`, killMs/250, killMs%250), sim.Options{})
+			first := killMs/250 + downSlots + recoverySlots
+			result.checkOnTime(first, first+4)
+			result.checkChangeInForce(0, 30*time.Second)
+		})
+	}
+}

@@ -77,11 +77,16 @@ func (s *Sealing) StartSlot() {
 	// A timely state of an earlier epoch is left over from a change that the controller has learned otherwise.
 	isLeftOver := state.GetEpoch() < term.LastEpoch && !seal.IsPresent()
 	isChosen := isLeftOver || term != s.log.Terms.GetCurrent() || s.chosen.Hash != 0 && s.chosenTerm == term.ID
+	wasChoosing := s.attempt != nil && s.attempt.leader != nil
 	if a := s.attempt; a != nil && (a.sweepCount > s.getSweepLimit(a) || isChosen && a.message.Step != wire.StepChosen) {
 		s.attempt = nil
 	}
 	isInProgress := state.Stage == model.StageChecking && !s.schedule.IsStalled() || state.Stage == model.StageSealing || seal.IsPresent()
-	hasTurn := isInProgress && s.log.IsAcceptor() && s.schedule.GetRoles(s.ctx.Slot).GetAcceptors()[0] == s.ctx.ID
+	hasTurn := isInProgress && s.isFirstAcceptor()
+	// A restarted acceptor with a seal votes in no slot until it has the choice, and would ask for that only in its own turn.
+	if isChosen && s.attempt == nil && s.schedule.IsStalled() && s.isChoiceScheduled() && (wasChoosing || s.isFirstAcceptor()) {
+		s.announceChoice(s.log.Terms.GetCurrent().Committee)
+	}
 	if hasTurn && !isChosen && s.attempt == nil && s.ctx.Slot >= s.holdUntil && s.log.CanVote() {
 		s.startAttempt(state, seal)
 	}
@@ -93,6 +98,15 @@ func (s *Sealing) StartSlot() {
 		s.requestQuota = max(2, s.schedule.GetSpareBudget(s.ctx.ID)/2)
 		s.SetTimer(timerRequests, 0, s.schedule.DrawQuietTime())
 	}
+}
+
+func (s *Sealing) isFirstAcceptor() bool {
+	return s.log.IsAcceptor() && s.schedule.GetRoles(s.ctx.Slot).GetAcceptors()[0] == s.ctx.ID
+}
+
+func (s *Sealing) isChoiceScheduled() bool {
+	scheduled := s.tracker.Catalog.GetScheduled()
+	return scheduled != nil && scheduled.Hash == s.chosen.Hash
 }
 
 // getSweepLimit returns after how many sweeps without progress an attempt ends. On a slow link, an answer takes several short sweeps.
@@ -140,13 +154,18 @@ func (s *Sealing) startPhase() {
 		a.message, a.cursor = &wire.Succession{Step: wire.StepRequest, Term: s.log.Terms.GetNewest().ID, Request: request}, 0
 		return
 	}
-	receivers := a.receivers
-	if next := s.tracker.FindSynced(request.Successor.Hash); next != nil {
-		receivers = s.orderReceivers(receivers, next.Cluster.Committee)
-	}
 	s.learnChoice(request.Successor)
-	s.attempt = &attempt{receivers: receivers, message: s.describeChoice()}
+	s.announceChoice(a.receivers)
 	s.requestNextStage()
+}
+
+// announceChoice starts sending the choice to oldCommittee and to the new one.
+func (s *Sealing) announceChoice(oldCommittee []model.NodeID) {
+	receivers := oldCommittee
+	if next := s.tracker.Catalog.FindByHash(s.chosen.Hash); next != nil {
+		receivers = s.orderReceivers(oldCommittee, next.Cluster.Committee)
+	}
+	s.attempt = &attempt{receivers: receivers, message: s.describeChoice()}
 }
 
 func (s *Sealing) handleAnswer(from model.NodeID, answer *wire.Succession) {
