@@ -22,6 +22,7 @@ It is only the check's threshold: 1% of its longest observation. Without their f
 | A certifier with a budget of 32 reserved all of it, and never polled | The reserve is a sixteenth | 3.4%, then 0 |
 | A rise of L, or two lost certificates of steady slots, disarmed everyone | Only a slot that can change the output counts | 425 per hour, then 0 |
 | A verified frame of over 500 ms was never renewed, and its controller never acknowledged | The limit follows the schedule | Two runs that never listed a site |
+| A tally kept the conditions of only its 12 lowest IDs, and every acceptor on a slow network states one. Sites above them never ended their maintenance | The only limit is the wire's | 2 of 4 seeds of one run, then 0 |
 
 Seven runs had a stale wide frame or unpaced recovery, and about twelve were overloads of the whole cluster.
 

@@ -87,7 +87,11 @@ func (b *Broadcast) scheduleRosterRepair(entry *decisions.Entry, layout *overlay
 		return
 	}
 	if b.decisions.GetDecidedRoster(slot-1) != nil && b.slots.Get(slot).sender != b.ctx.ID {
-		delay = 2*layout.Timing.Spread + 2*b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
+		roundTrip := 2 * b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
+		// On a long link, an answer after the full delay would no longer renew the lease.
+		if delay = 2*layout.Timing.Spread + roundTrip; layout.GetPosition(b.ctx.ID).IsSlow && b.GetLeaseEnd() > b.ctx.Now+roundTrip {
+			delay = min(delay, b.GetLeaseEnd()-roundTrip-b.ctx.Now)
+		}
 	}
 	b.scheduleRepair(slot, wire.ItemRoster, b.ctx.Now+delay)
 }

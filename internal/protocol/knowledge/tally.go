@@ -72,14 +72,6 @@ func (s *Sums) add(other *Sums) {
 	s.Votes.Add(&other.Votes)
 }
 
-// minRequestLimit lets all controllers of a small range change their conditions in one round.
-const minRequestLimit = 12
-
-// getRequestLimit bounds the size of a statement. If more than half of the controllers are slower, their votes state that in a few bytes.
-func (t *Tally) getRequestLimit() int {
-	return min(max(minRequestLimit, (t.end-t.first)/2), roster.MaxRequests)
-}
-
 // NewNeutralStatement returns the statement of a position without an occupant. It lowers no level.
 func NewNeutralStatement() (statement Statement) {
 	for index := range statement.Levels {
@@ -158,7 +150,7 @@ func (t *Tally) Add(first, end int, statement *Statement) (hasGained bool) {
 	t.census.Merge(&statement.Census)
 	t.readiness.addFlags(statement.Readiness)
 	t.requests = t.requests.Override(statement.Requests)
-	t.requests = t.requests[:min(len(t.requests), t.getRequestLimit())]
+	t.requests = t.requests[:min(len(t.requests), roster.MaxRequests)]
 	hasGained = hasGained || !t.returning.Includes(statement.Returning)
 	t.returning = t.returning.Union(statement.Returning)
 

@@ -116,3 +116,14 @@ func TestTallyBoundsItsRequests(t *testing.T) {
 		t.Errorf("requests=%v, expected %d", requests, roster.MaxRequests)
 	}
 }
+
+func TestTallyKeepsTheRequestsOfAWholeCommittee(t *testing.T) {
+	const size = 67
+	tally := NewTally(0, size)
+	for index := range size {
+		tally.Add(index, index+1, &Statement{Requests: roster.Entries{{ID: model.NodeID(index)}}})
+	}
+	if count := len(tally.Merge().Requests); count != size {
+		t.Errorf("%d requests, expected %d", count, size)
+	}
+}
