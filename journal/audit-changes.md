@@ -27,6 +27,12 @@ and after 10.0 s with a restart of the cluster.
 | `bad-request` | The audit had raised the maximum to its own bad value | It lowers the maximum |
 | `out-of-service`: a proposal accepted 24 ms into the slot of the removal | That slot was not yet decided | That slot is exempt for proposals, not for reads |
 
+Two misses of the 2 s remain:
+
+- At t = 30, a restart of the cluster during the second in which the old committee chooses the start slot delays the first timely decision to 2.2 to 3.4 s after the repair (simulated, 200 controllers).
+  The three phases are paced by the budget for recovery. Using all of that from the slot's start lowered only the maximum, to 2.8 s, and was dropped.
+- With an action delay of 3, a controller is live 2.24 s after the start that follows a clean shutdown, and after at most 1.79 s following a kill.
+
 ## Late slots with slow links
 
 Two runs of 1,000 controllers had five slots of 151 to 181 ms in `slow-links` and `emergency-slow-links`.
