@@ -23,6 +23,7 @@ It is only the check's threshold: 1% of its longest observation. Without their f
 | A rise of L, or two lost certificates of steady slots, disarmed everyone | Only a slot that can change the output counts | 425 per hour, then 0 |
 | A verified frame of over 500 ms was never renewed, and its controller never acknowledged | The limit follows the schedule | Two runs that never listed a site |
 | A tally kept the conditions of only its 12 lowest IDs, and every acceptor on a slow network states one. Sites above them never ended their maintenance | The only limit is the wire's | 2 of 4 seeds of one run, then 0 |
+| With L = 4, three lost certificates of steady slots disarmed a slow site | Slots stop being steady after two | One seed |
 
 Seven runs had a stale wide frame or unpaced recovery, and about twelve were overloads of the whole cluster.
 
@@ -59,7 +60,7 @@ On seeds from 90001, which no change was tried on:
 
 | Scenario | Seeds | Result | Target |
 |---|--:|---|---|
-| `combined` | 12 | Sheds in 1,000 to 1,500 ms. Outputs differ for at most 87 ms; 501 on one of eight earlier seeds | 1,510 and 500 |
+| `combined` | 12 | Sheds in 1,000 to 1,500 ms. Outputs differ for at most 87 ms; 501 on one of eight earlier seeds. After the last changes, one of six shed in **1,750** | 1,510 and 500 |
 | `hurricane` | 6 | 1,250 to 2,000 ms | 2,000 |
 | `zone` | 12 | 500 ms, once **750** | 550 |
 | `zone-lte` | 12 | 750 ms, three times **1,000**; before, 10 of 12 other seeds missed | 760 |
