@@ -86,3 +86,61 @@ The checker reports each of the last five in a scenario written for it. So the q
 | A late write on a connection that its client left open | Still wrong until the next write. It cannot be told from a pool's ([superseded writes](superseded-writes.md)) |
 | A one-slot proposal can be lost; a refused slot keeps the last setpoint; no action beyond `max_excluded` | Specified behavior |
 | Oscillators beyond 100 ppm | The campaign draws up to 16,000. One run in 2,600 marked 30 ms early at 15,362 ppm. The checker has no exemption for it |
+
+# Second review
+
+A model-labelled review of what changed from a6c57c1 to 24477eb, by a model that wrote none of those changes. It read the diffs of the checker, the campaign, the recovery check
+and the audit's earlier checks, and each hunk that removed a line from a test or a Spin model. It did not review the new epoch checks or the audit's new steps. All runs are simulated.
+Nobody else has reviewed its fixes, marked †.
+
+## What hid a fault, or could have
+
+| Limit, filter or caveat | What passed | Now |
+|---|---|---|
+| Every controller of a campaign run returns | **A real fault.** Only acceptors have a vote log, so every other controller's requests counted as from an empty disk. After a restart of the cluster with load shed, one dead controller prevented every fall | † A stored output shows a kept disk. `cluster-restart-beside-a-dead-site.yaml` |
+| Caveat: the state names the stale replicas of 16 sites. The bounds exempted the rest | **A real fault.** With 20 controllers absent, two stale replicas lowered 80,000 to 10,000 kW, without any lost disk | † The state flags the overflow until the floor is 0. Without the site, verification then takes all three replicas. The bounds drop the exemption, and require no fall from two replicas meanwhile |
+| Allowances for drift above 100 ppm | They followed the run's fastest drift. So they excused promise 4 for a clock at 5 ppm, and a step gained up to 16 ms per second | † Each fault's record has its own drift. The allowance during any link fault or pause stays broad, but reaches no clock within the assumption |
+| Twice the ingress budget during a backlog | Only the receiver with the most datagrams was compared: 129 at a budget of 128 hid 33 at 16 | † The highest ratio is compared |
+| No run noticed a change that does not wait for the handover of replicas | That broken engine | † `TestHoldOfAStoppedSiteSurvivesTheRemovalOfAllItsReplicas` drops the replication for 8 s, and fails with it |
+
+For the overflow, letting no replicas verify each other would also protect a request that all three have missed. It was rejected: after a power cut, each dead site would then prevent every fall.
+
+## Permanent kills
+
+Up to t controllers never restart. Before the fix above, 13 of 600 runs failed. Four shed too much, and one missed the round bound. Eight waited for disks, as documented for a committee without slack in which
+dead and empty acceptors add up to t. The generator now avoids that. After the fix, 6 of 1,200 runs with up to 40 controllers failed:
+
+| Runs | Failure |
+|--:|---|
+| 3 | All survivors stayed fenced, on undeclared slow or tunnelled links. These files passed on a later commit, but another run of the kind still failed there |
+| 2 | After a power loss, no survivor stored a reported decision, and recovery had no quorum. This is a documented limit. The checker's read-back can still report it under promise 2 |
+| 1 | Slots stayed `pending` up to 4 s after narrow links had recovered, with 8 of 18 dead, and were never closed |
+
+So `--permanent-kills` is off by default. To turn it on, the read-back must allow for the second case, and the survivors must recover in the first.
+
+## The capacity filter
+
+Of 20,000 drawn scenarios, the earlier formula of `CheckCapacity` refuses some network in 1,243 (6.2%), and the new one in 1,256 (6.3%). Both ran on the present overlay, without changes of the configuration.
+85 scenarios differ, 49 of them by a new refusal. The 46 of those with up to 150 controllers ran on their refused links: 3 failed with their own workloads, and 13 in a lasting emergency in which
+every request keeps rising. So the filter removes about 3 failures in 20,000 runs. It is conservative: 32 of the 46 passed both runs.
+
+## What hid nothing
+
+| Change | Reason |
+|---|---|
+| Doubled cost limits during a backlog; the higher of two epochs' limits | The worst case and the mean still apply. A backlog needs a start, a fault or a loss |
+| A count covers the members of either of two slots | They differ only at a change, and the sum must be exact for one |
+| No fall is required while a group's members may be stale, empty, or unverified with a fault | It follows the documented rule, for each group. The earlier rule waited for a whole cluster without faults. This one reported the first fault above |
+| A disarmed output during outages of its own link | It needs `burst_ms`, and still counts toward the 1% of invalid time |
+| Faults during changes keep to the lowest t of all files | That is each epoch's assumption |
+| `records.pml` loses two necessary assumptions and a variant; `validity.pml` loses the peer's validity | Both properties are stronger. The variant's rule is gone |
+| The tag no longer binds every cluster parameter | The configuration's hash does, and a stored record with every field is tested |
+| Replaced tests in `iec104`, `config`, `storage`, `requests`, `backoff` and `broadcast` | Each states the new rule with exact values. No release called the removed `SaveConfiguration` |
+
+## What remains in doubt
+
+- The round bound is not checked if a queue exceeds 150 ms within 10 s of a fault, even if the engine filled it. A storm is always that close to a fault.
+- The audit's `hold` ends under a higher confirmation count whenever the output is above the hold, not only after a rise. The bounds keep the exact rule.
+- The test of a lossy relay now has several. It is no stricter, and nothing in it covers a single one.
+- **A wrong output remains.** One replica misses a request, the rest of its group goes down, and the site returns from an older backup beside that replica. They verify each other, and 80,000 kW
+  fall to 0 (reproduced with the registries alone). An old disk looks like a kept one. Waiting for every member would close this, but after a power cut any dead controller would then prevent every fall.

@@ -36,6 +36,7 @@ func newCampaignCommand() *cobra.Command {
 	flags.IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "runs in parallel")
 	flags.IntVar(&options.MaxControllers, "max-controllers", campaign.DefaultMaxControllers, "size of the largest cluster")
 	flags.IntVar(&options.MaxFailures, "max-failures", 10, "stop after this many failed runs")
+	flags.BoolVar(&options.KillsPermanently, "permanent-kills", false, "keep up to max_faults controllers down to the end of each run, and change no configuration")
 	flags.IntVar(&options.MaxShrunkPerKind, "max-shrunk", 10, "reduce this many failed runs of each kind to the faults that they need")
 	flags.StringVar(&outputDirectory, "out", "campaign-failures", "`directory` for the scenario file of each failed run")
 	return command

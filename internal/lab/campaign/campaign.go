@@ -31,6 +31,9 @@ type Options struct {
 	MaxFailures int
 	// MaxShrunkPerKind is the number of failures of each kind that are reduced. That takes one more run for each fault.
 	MaxShrunkPerKind int
+	// KillsPermanently adds kills without a restart, which find faults that last while up to max_faults controllers stay down. It is off by default, because such
+	// runs can fail at a documented limit or for lack of capacity. Set it after changes to quorums, roles or requests. See journal/review-of-limits.md.
+	KillsPermanently bool
 	// OnRun, if set, is called after each run, by one goroutine at a time. failure is nil for a run that passed.
 	OnRun func(failure *Failure)
 }
@@ -83,7 +86,9 @@ func (o *Options) GetSeedRange() (firstSeed, runCount int64) {
 
 // Run executes a campaign. After cancellation it returns the runs that completed, and the context's error.
 func Run(ctx context.Context, options Options) (Result, error) {
-	return runScenarios(ctx, options, GenerateScenario)
+	return runScenarios(ctx, options, func(seed int64, maxControllers int) *scenario.Scenario {
+		return generateScenario(seed, maxControllers, options.KillsPermanently)
+	})
 }
 
 func runScenarios(ctx context.Context, options Options, generateScenario func(seed int64, maxControllers int) *scenario.Scenario) (Result, error) {

@@ -31,6 +31,10 @@ const (
 
 // GenerateScenario derives a cluster, its links, a workload, a policy, changes and faults from the seed.
 func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
+	return generateScenario(seed, maxControllers, false)
+}
+
+func generateScenario(seed int64, maxControllers int, killsPermanently bool) *scenario.Scenario {
 	generated := scenario.New(0, 0, SlotsPerRun)
 	generated.Name, generated.Seed = fmt.Sprintf("campaign-%d", seed), seed
 	random := generated.NewRandom(scenario.StreamCampaign)
@@ -58,8 +62,10 @@ func GenerateScenario(seed int64, maxControllers int) *scenario.Scenario {
 		ClockOffsetMs: drawChoice(random, 0, 1, 1, 4.0), FsyncMs: drawChoice(random, 0.1, 1, 1, 4), RecoverySlots: recoverySlots,
 	}
 	undeclareRefusedLinks(generated)
-	generateChanges(generated)
-	generateFaults(random, generated)
+	if !killsPermanently {
+		generateChanges(generated)
+	}
+	generateFaults(random, generated, killsPermanently)
 	restoreCapacity(generated)
 	return generated
 }

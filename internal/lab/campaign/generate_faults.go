@@ -38,7 +38,7 @@ type faultGenerator struct {
 	blockedIDs []int
 }
 
-func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
+func generateFaults(random *rand.Rand, generated *scenario.Scenario, killsPermanently bool) {
 	generator := &faultGenerator{random: random, scenario: generated, files: generated.ListClusterFiles()}
 	damagedDiskCount, badClockCount, blockedCount := generated.MaxFaults, generated.Controllers, 2
 	for _, file := range generator.files {
@@ -50,6 +50,9 @@ func generateFaults(random *rand.Rand, generated *scenario.Scenario) {
 	generator.damagedDiskIDs = generator.drawIDs(damagedDiskCount)
 	generator.badClockIDs = generator.drawIDs(badClockCount)
 	generator.blockedIDs = generator.drawBlockedIDs(blockedCount)
+	if killsPermanently {
+		generator.addPermanentKills()
+	}
 
 	// Each run uses a random subset of the actions, so that rare combinations are dense in some runs.
 	actions := append(scenario.ListActions(), scenario.ActionKill, scenario.ActionKill, scenario.ActionPartition, scenario.ActionPause)

@@ -22,6 +22,11 @@ func (s *Schedule) IsDown(id model.NodeID) bool {
 	return state.killCount+state.pauseCount+state.cutCount > 0
 }
 
+// IsKilledPermanently reports whether a kill without a duration has begun at the controller.
+func (s *Schedule) IsKilledPermanently(id model.NodeID) bool {
+	return slices.ContainsFunc(s.ListActiveSteps(id), func(step Step) bool { return step.Fault.Action.EndsProcess() && step.Fault.DurationMs == nil })
+}
+
 // ListActiveSteps returns the PhaseBegin step of each fault that still applies
 // to the controller. A driver applies them again to a restarted process.
 func (s *Schedule) ListActiveSteps(id model.NodeID) (steps []Step) {

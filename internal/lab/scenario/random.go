@@ -20,6 +20,7 @@ const (
 	streamEmergency
 	streamChanges
 	StreamCampaignChanges
+	StreamCampaignPermanentKills
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

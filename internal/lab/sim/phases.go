@@ -66,7 +66,7 @@ func (s *simulation) runPhases(ctx context.Context) error {
 }
 
 func (s *simulation) checkWarmUp(slot model.Slot) {
-	fenced := s.describeFenced(&s.cluster)
+	fenced := s.describeFenced(s.cluster.ListMembers())
 	if fenced == "" {
 		s.firstSlot = slot + 2 + model.GetSlot(s.scenario.GetMeasurementDelay())
 		s.mainShard.addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: s.firstSlot})
@@ -83,11 +83,11 @@ func (s *simulation) getStatus(id int) model.Status {
 	return model.Status{Reason: "not running"}
 }
 
-// describeFenced returns "" if every member of cluster is live.
-func (s *simulation) describeFenced(cluster *model.Cluster) string {
+// describeFenced returns "" if each of members is live.
+func (s *simulation) describeFenced(members []model.NodeID) string {
 	var reasons []string
 	fencedCount := 0
-	for _, id := range cluster.ListMembers() {
+	for _, id := range members {
 		status := s.getStatus(int(id))
 		if status.Live {
 			continue
@@ -99,7 +99,7 @@ func (s *simulation) describeFenced(cluster *model.Cluster) string {
 	if fencedCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d of %d controllers are fenced; %s", fencedCount, cluster.CountMembers(), strings.Join(reasons, "; "))
+	return fmt.Sprintf("%d of %d controllers are fenced; %s", fencedCount, len(members), strings.Join(reasons, "; "))
 }
 
 func (s *simulation) isSettled(settleSlots int) bool {

@@ -97,10 +97,10 @@ func (s *simulation) auditAvailability(index int) (isAvailable bool) {
 	longestObservation := model.Slot(s.scenario.Simulator.RecoverySlots + maxExtensionSlots).GetStart()
 	s.auditChanges()
 	isAvailable = true
-	for _, id := range s.getFinalCluster().ListMembers() {
+	for _, id := range s.listAuditedMembers() {
 		output := &s.service.outputs[id]
 		if output.countTime(start, now); index < s.scenario.Slots && output.disarmedTime > 0 {
-			if fenced := s.describeFenced(s.getFinalCluster()); fenced != "" {
+			if fenced := s.describeFenced(s.listAuditedMembers()); fenced != "" {
 				s.mainShard.failRun("no recovery: %s", fenced)
 			}
 			s.mainShard.failRun("no recovery: controller=%d was disarmed for %d of %d ms; %s", id, output.disarmedTime.Milliseconds(), (now - start).Milliseconds(), s.getStatus(int(id)).Reason)
@@ -116,8 +116,10 @@ func (s *simulation) auditAvailability(index int) (isAvailable bool) {
 // startProbe draws as many controllers that are not blocked as a setpoint needs for its confirmation, from those with the highest caps.
 func (s *simulation) startProbe() {
 	audit, cluster := &s.service, s.getFinalCluster()
-	status, getCap := s.getStatus(int(cluster.ListMembers()[0])), func(id int) uint32 { return cluster.GetProposalCap(model.NodeID(id)) }
-	ids := slices.DeleteFunc(s.mainShard.random.Perm(len(s.controllers)), func(id int) bool { return slices.Contains(status.Shedding.Blocked, model.NodeID(id)) })
+	status, getCap := s.getStatus(int(s.listAuditedMembers()[0])), func(id int) uint32 { return cluster.GetProposalCap(model.NodeID(id)) }
+	ids := slices.DeleteFunc(s.mainShard.random.Perm(len(s.controllers)), func(id int) bool {
+		return slices.Contains(status.Shedding.Blocked, model.NodeID(id)) || s.schedule.IsKilledPermanently(model.NodeID(id))
+	})
 	slices.SortStableFunc(ids, func(a, b int) int { return cmp.Compare(getCap(b), getCap(a)) })
 	audit.probeIDs = ids[:min(len(ids), cluster.GetConfirmationCount())]
 	audit.probeKilowatts = max(status.Output.Kilowatts, uint32(s.scenario.Proposals.MaxKilowatts)) + 1
@@ -139,7 +141,7 @@ func (a *serviceAudit) addProbeProposals(proposals []model.Proposal) []model.Pro
 
 func (s *simulation) auditProbe() {
 	audit := &s.service
-	for _, id := range s.getFinalCluster().ListMembers() {
+	for _, id := range s.listAuditedMembers() {
 		status := s.getStatus(int(id))
 		if status.Output.Valid && status.Output.Kilowatts >= audit.probeKilowatts {
 			continue
