@@ -27,6 +27,8 @@ type fixture struct {
 	probeCount int
 	// members is the roster of each new slot.
 	members *roster.Roster
+	// hasLinkRecovered ends the measured slowdown, whatever members states.
+	hasLinkRecovered bool
 }
 
 // newFixture returns a controller that has just started. All acceptors have its own clock, and the horizon slot+5.
@@ -50,6 +52,9 @@ func newReply(now time.Duration) *wire.ProbeReply {
 // StartSlot decides each slot at once, so that the cluster is not stalled.
 func (f *fixture) StartSlot() {
 	f.Learn(componenttest.NewDecide(f.Slot, 100, f.members))
+	if f.hasLinkRecovered {
+		f.Schedule.SetMeasuredSlowdown(roster.Slowdown{})
+	}
 	f.Synchronizer.StartSlot()
 }
 
@@ -334,5 +339,18 @@ func TestImplausibleTimestampsBringTheNextProbeForward(t *testing.T) {
 		if f.probeCount > 0 != isProbed {
 			t.Errorf("age=%v: %d probes, expected isProbed=%t", age, f.probeCount, isProbed)
 		}
+	}
+}
+
+func TestFrameThatDelaysVotesIsRenewedBeforeTheRosterShowsTheRecovery(t *testing.T) {
+	f := newFixture(false)
+	f.setAgreedDelay(120)
+	f.roundTrip = 400 * time.Millisecond
+	if f.runFor(10 * time.Second); f.GetFrame().GetWidth() < f.roundTrip {
+		t.Fatalf("width=%v, expected at least the round trip", f.GetFrame().GetWidth())
+	}
+	f.hasLinkRecovered, f.roundTrip = true, 10*time.Millisecond
+	if f.runFor(2 * time.Second); f.GetFrame().GetWidth() > clock.MaxVoteLead {
+		t.Errorf("width=%v, expected at most %v", f.GetFrame().GetWidth(), clock.MaxVoteLead)
 	}
 }

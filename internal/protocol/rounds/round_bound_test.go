@@ -8,6 +8,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -63,5 +65,21 @@ func TestVoteIsRepeatedOnlyOnceItsDecisionIsOverdue(t *testing.T) {
 	}
 	if sent := f.takeReports(dueAt); !slices.Equal(sent.To, f.roles.GetCoordinators(3)) {
 		t.Errorf("reports to %v, expected round 3's coordinators %v", sent.To, f.roles.GetCoordinators(3))
+	}
+}
+
+func TestCoordinatorWaitsForRaisesIfAnotherIsUnlisted(t *testing.T) {
+	for _, unlisted := range []roster.Set{nil, {2}} {
+		f := &coordinatorFixture{Fixture: componenttest.New(overlay.NewTopology(model.NewCluster(3, 1, 1)), 0)}
+		f.log = f.NewLog()
+		f.log.ObserveHorizon(slot)
+		f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame)
+		f.Learn(componenttest.NewDecide(slot-1, 100, f.NewRoster(slot-2, 1, roster.Roster{Unlisted: unlisted})))
+		f.receiveOffers(1, 0)
+		collectAt := slot.GetStart() + f.Schedule.GetTiming().Collect
+		earlyCount, lateCount := len(f.takeProposals(collectAt-1).To), len(f.takeProposals(collectAt).To)
+		if (earlyCount > 0) != (unlisted == nil) || earlyCount+lateCount == 0 {
+			t.Errorf("unlisted=%v: %d proposals before Collect and %d at it, expected early ones only if all are listed", unlisted, earlyCount, lateCount)
+		}
 	}
 }
