@@ -151,6 +151,21 @@ func TestDraftDemotesASilentControllerAndListsOneThatAnswers(t *testing.T) {
 	}
 }
 
+func TestDraftWaitsForABudgetThatReachesAllCoordinators(t *testing.T) {
+	f := newCertifier(roster.Set{5}, nil)
+	f.acknowledgeGroups(0)
+	for f.Governor.GetRemaining(budget.Current) > 0 {
+		f.Governor.Admit(budget.Current)
+	}
+	f.RunUntil((slot + 1).GetStart(), f)
+	sent := componenttest.TakeSent[*wire.Draft](f.Fixture)
+	for _, id := range f.Schedule.GetRoles(slot + 1).Coordinators {
+		if !slices.Contains(sent.To, id) {
+			t.Errorf("drafts to %v, expected one to coordinator=%d", sent.To, id)
+		}
+	}
+}
+
 func TestRestartedCertifierDraftsNothingAtOrBelowItsFloor(t *testing.T) {
 	f := newCertifier(nil, nil)
 	f.log.ExcludeThrough(slot)

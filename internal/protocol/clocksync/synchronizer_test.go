@@ -344,7 +344,7 @@ func TestImplausibleTimestampsBringTheNextProbeForward(t *testing.T) {
 
 func TestFrameThatDelaysVotesIsRenewedBeforeTheRosterShowsTheRecovery(t *testing.T) {
 	f := newFixture(false)
-	f.setAgreedDelay(120)
+	f.members = f.NewRoster(f.Slot, roster.MaxActionDelay, roster.Roster{Network: roster.Slowdown{Delay: 120}})
 	f.roundTrip = 400 * time.Millisecond
 	if f.runFor(10 * time.Second); f.GetFrame().GetWidth() < f.roundTrip {
 		t.Fatalf("width=%v, expected at least the round trip", f.GetFrame().GetWidth())
