@@ -1,7 +1,7 @@
 # Failures of the round bound in the campaign
 
 About 3 in 1,000 campaign runs broke promise 3: a slot took more than f+2 rounds although no datagram was lost or late.
-Nearly all had fewer than 70 controllers, so that one controller holds several roles. All figures are simulated. The checker was not changed.
+Nearly all had fewer than 70 controllers, so that one controller holds several roles. All figures are simulated. The checker changed only in the third pass.
 
 Such failures are too rare to compare variants on fresh runs. So 29 failed scenarios were rerun with 8 seeds each, and fresh runs served only as a final check.
 
@@ -100,12 +100,58 @@ slots off such links. Without the presumption, clusters in which half of the acc
 
 Counting equal votes of the prepared and the gathered ballot together would end the splits of round 1. It changes the safety argument for about 1 run in 15,000, and was not built.
 
-### Causes that remain
+## The third pass
 
-Each delays a slot, and none splits one. At b365cec, before the last limit on the wait, 11 of 28,340 campaign runs exceeded the bound, 5 of them with a change of the configuration.
+At b365cec, 11 of 28,340 campaign runs exceeded the bound. About 30 failures of three campaigns were traced.
 
-- On 64 kbit/s, a backlog is left to recovery, and a schedule from an overload can outlast it by more than 2 s.
-- A budget of 32 withholds reports and drafts when one controller coordinates several rounds.
-- A coordinator on a slower link than the schedule's gets offers or drafts later than the others.
-- With 2t+1 or 2t+2 controllers, a restarted acceptor needs a new decision to catch up. The checker counts it as up 1 s after its first lease.
-- Two acceptors of three cannot correct a frame that drift has moved while the third is down.
+### Premises that the checker had not tested
+
+| Premise | Rule | Limit |
+|---|---|---|
+| Datagrams are on time | One that spends over 150 ms in a link's queue is late | Only within 10 s of the start or end of a fault |
+| At most t are down | A restarted controller is down through its floor, L+1 slots after its first lease. The earlier 1 s covered only L ≤ 3 | L ≤ 15 |
+| | An acceptor that has decided no output since its floor cannot complete a bare majority | Only without slack, while t acceptors are down |
+
+They took 31 failed scenarios, with 6 seeds each, from 35 failures to 17; only the 17 scenarios that had failed were rerun.
+The rules came together with the first row below.
+
+### Changes
+
+**Hard** is 73 runs with crashes that had failed or were valid less than 90% of the time. Gains of one or two runs are within the noise; those changes rest on their traces.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| With the fast sites dead, slow ones coordinated or completed the quorum under the fast ones' timeouts | If too few fast links are listed, the ring and the timing follow the listed ones. The tree's positions stay | Permanent: valid 93.0% to 93.7%; four runs from 14-38% to 72-82% |
+| Small budgets left the ring even if t crashes then left one coordinator | They leave only if t and a full set remain | Hard, 3 seeds: 84 to 65 of 219 |
+| On long links, a gather waited again for a dead head's offer, and took 267 ms. Every slot then started at its limit, and made the previous one late, for good | Only reports on schedule prolong that wait. Every fourth slot has an earlier limit | Three controllers, one dead: valid 64% to 99.9% by the first, and to 98.5% by the second |
+| A faster roster ended round 1 while others still followed the slower one | Round 1 follows the slowest of the last four rosters, which replaces a special case | With the other changes, 5 of 8 seeds of `faster-schedule-in-a-slot` to none |
+| A frame from a slow link delayed proposals after the roster had recovered | It is renewed when the link's own measurement recovers | 1 of 24 to none; 3 to 2 of 96 |
+| The budget kept each certifier's draft from the other coordinators | The draft waits for the next slot's budget | Two scenarios: 5 to 1 of 48. Crashes: 9 to 11 of 600 |
+| With two listed coordinators, a returning site's raise reached only one | They wait until the collection's deadline | Not reproduced on new seeds |
+| After t crashes, random peers did not include the only holder of a decision | A proposal of the next slot names a holder | Not measured alone |
+
+| | 1b303b9 | After, with the checker's rules and other changes of that hour |
+|---|--:|--:|
+| Crashes, 600 runs: over the bound | 12 | 11 |
+| Overloads, 200 runs | 8 | 4 |
+| Permanent, 300 runs: over the bound | 16 | 7 |
+| Permanent: valid less than half of the time | 16 | 4 |
+| The worst 49 of those over 300 slots: mean valid time | 63% | 93% |
+
+The larger ring has a cost. In a small cluster, more slow links coordinate without any fault. With t+2 members in place of t+1, Permanent went from 17 to 10 runs over the bound, but Crashes from 8 to 11.
+
+| Tried without a clear gain | Hard, 4 seeds |
+|---|---|
+| Three more open slots keep their rounds on fast links | 96 to 93 of 292 |
+| A coordinator waits a hop for the predecessor's decision | 96 to 96 |
+| Reports and proposals that the budget refused are sent in the next slot | 96 to 92 |
+| A slot waits past its limit for any timely vote, not only a prepared one | 84 to 85 of 219 |
+
+## Causes that remain
+
+Each delays a slot, and none splits one.
+
+- With nearly t crashes on 64 kbit/s, on long links or at a budget of 32, each slot takes two or three slots until the roster shows the crashes. The backlog is left to recovery.
+- After an overload, a schedule with L = 15 lasts longer than the checker's 2 s, and its slots are skipped or take over 1.5 s.
+- With t fast sites dead and most others on undeclared 64 or 128 kbit/s, slots are too late for a draft, so the dead can stay listed. Two of the 49 runs stayed valid less than 12% of the time.
+- Seen once each: coordinators with three different values after a change of the configuration; two live coordinators of round 2 with different drafts; promises of round 1 beside a prepared ballot.
