@@ -32,4 +32,4 @@ A key rotation during a replacement of the committee disturbed neither, in one r
 
 ## Left open
 
-An added site has its share from the first slot of its epoch, and does not count toward `max_excluded` until it has run. So that limit does not bound the load that nobody sheds; `config apply` warns of it.
+An added site has its share from the first slot of its epoch, and does not count toward `max_excluded` until it has run. So that limit did not bound the load that nobody sheds. A warning came first; a change is now refused if more sites than that, with a load, are new or down.

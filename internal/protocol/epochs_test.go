@@ -33,6 +33,11 @@ func TestImpossibleChangesAreRefusedWithTheReason(t *testing.T) {
 		"committee has id=0":              removeMembers(0),
 		"budget_per_slot of at least":     func(next *model.Cluster) { next.Link.BudgetPerSlot = 16 },
 		"the 2 controllers that are down": func(next *model.Cluster) { next.MaxExcluded = 1 },
+		"6 sites that are new or down": func(next *model.Cluster) {
+			addMembers(4)(next)
+			next.Policy.SheddableKilowatts = slices.Repeat([]uint32{100}, next.GetSize())
+			next.Policy.SheddableKilowatts[plain[0]] = 0
+		},
 	} {
 		if _, err := c.submitChange(0, edit); !errors.Is(err, model.ErrRefused) || !strings.Contains(err.Error(), reason) {
 			t.Errorf("error=%v, expected a refusal with %q", err, reason)

@@ -36,6 +36,24 @@ func checkAbsences(current, next *model.Cluster, members *roster.Roster) error {
 	return nil
 }
 
+// checkShares returns an error if next gives a share of the output to more absent sites than a certificate may count out, and to more than current does.
+// A site that has not joined yet is exempt from that limit in the certificates, so outputs would be valid however much load nobody sheds.
+func checkShares(current, next *model.Cluster, members *roster.Roster) error {
+	countAbsentShares := func(cluster *model.Cluster) (count int) {
+		for index, kilowatts := range cluster.Policy.SheddableKilowatts {
+			if id := model.NodeID(index); kilowatts > 0 && cluster.IsMember(id) && (!current.IsMember(id) || !members.Lists(id)) {
+				count++
+			}
+		}
+		return count
+	}
+	if count := countAbsentShares(next); count > max(next.MaxExcluded, countAbsentShares(current)) {
+		return fmt.Errorf("%d sites that are new or down would have a share of the output, expected at most max_excluded=%d; "+
+			"add fewer at once, or add them with sheddable_kw 0 and set their loads once they run", count, next.MaxExcluded)
+	}
+	return nil
+}
+
 // buildSuccessor returns the configuration that follows current, or why there can be none with content. An empty committee keeps as much of the current one as it can.
 func buildSuccessor(current *model.Configuration, content model.ConfigurationContent, origin model.NodeID) (*catalog.Item, error) {
 	if len(content.Author) > model.MaxAuthorBytes {
