@@ -79,7 +79,9 @@ decision, and took 841 ms instead of 535; outputs stayed valid.
 - A controller with an empty disk got the scheduled configuration before its predecessor, so it was in force at once, and peers followed. Proposals under its higher cap
   then won before the start slot, in 2 of 28,340 campaign runs. The predecessor now comes first.
 - A site that was added as an acceptor had no vote log, so t further empty disks stopped the cluster for good: 5 of 28,340 runs. It now creates one when it gets a floor as a non-member.
-- By review: one acceptor with a horizon from under a wrong clock would have moved the start slot as far ahead. It no longer answers.
+- That helped only sites that had started early: 4 of 19,785 runs sealed before the site ran. The check now needs the answer of every added acceptor, which confirms its vote log.
+  It still counts among the t that are not ready, because it lacks the candidate. A focused scenario went from 0 to 5 passes of 5.
+ with a horizon from under a wrong clock would have moved the start slot as far ahead. It no longer answers.
 - Wrong guess: while the last old slot is open, roles from the converted roster should beat those of the initial one. With 12 of 60 controllers dead on 50 ms links, 8 seeds showed no difference, so it was dropped.
 
 ## Left open
@@ -87,6 +89,11 @@ decision, and took 841 ms instead of 535; outputs stayed valid.
 Frames from two committees share no clock, so for 90 s leases assume that both majorities agree. A frame that also covered the old one would be about twice as wide, and exceed the clock bound.
 
 Without slack, the handover needs one more old acceptor if one has restarted. If that is the dead site that the change removes, an outage across the start slot ends only with `resume`.
+
+A member that joins the committee but is down from the check to the start slot has no vote log either. With t further empty disks before the new committee's first decision, only `resume` ends the wait (1 of 19,785 runs).
+Requiring its answer would stop a change with t controllers down. Counting its kept disk as an old copy would change a rule for lost disks, and has not been modelled.
+
+In one run (seed 4670153), a slot of the old committee of three stayed open after all had restarted, and its removed acceptor had then lost its disk and no longer knew its role. Recovery probably waits for its answer; that is not confirmed.
 
 ## The resulting rules
 

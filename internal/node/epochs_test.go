@@ -76,6 +76,18 @@ func TestSitesAreAddedAndRemovedByEditingOneFile(t *testing.T) {
 	}
 }
 
+func TestAcceptorIsReplacedByANewSiteInOneChange(t *testing.T) {
+	cluster := newRunningCluster(t, 3, 1)
+	path := cluster.configPath
+	cluster.appendController(path)
+	editFile(t, path, `.*id: 0,.*\n`, "", `committee: \[0, 1, 2\]`, "committee: [1, 2, 3]")
+	cluster.startController(3, nil)
+	cluster.applyFile(1, path, 0, "Epoch 2 is in force")
+	cluster.waitForStatus(3, "can vote in epoch 2", func(status client.Status) bool {
+		return status.Epoch == 2 && status.VotingProblem == "" && status.Output.Valid
+	})
+}
+
 func TestCommitteeIsReplacedWhileASiteIsOff(t *testing.T) {
 	cluster := newRunningCluster(t, 11, 1)
 	cluster.processes[10].stop(syscall.SIGKILL)

@@ -67,7 +67,7 @@ func (e *Engine) adoptClockReading() {
 	if e.clock.Origin != 0 {
 		e.catchUp.ExtendHistory(e.clock.Origin)
 	}
-	if e.epochs.IsFileRefuted() && e.catalog.GetNewestCommitted() != nil {
+	if e.epochs.AwaitsMembership() {
 		e.log.PrepareToJoin()
 	}
 	// The history must cover the votes of an earlier run, so that their slots get recovered.

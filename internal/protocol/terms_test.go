@@ -395,6 +395,20 @@ func TestCommitteeThatCannotDecideIsRefusedOrAbandoned(t *testing.T) {
 	}
 }
 
+func TestChangeIsAbandonedWhileAnAddedAcceptorIsNotRunning(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	author, err := c.submitChange(c.holder, func(next *model.Cluster) {
+		addMembers(1)(next)
+		next.Committee = slices.Concat(next.Committee[1:], []model.NodeID{16})
+	})
+	testutil.RequireNoError(t, err)
+	if err := c.awaitResult(author, 25*time.Second); !errors.Is(err, model.ErrCommandExpired) || !strings.Contains(err.Error(), "new sites [16]") {
+		t.Fatalf("error=%v, expected that the change is abandoned because of site 16", err)
+	}
+	c.requireConvergence(time.Second)
+}
+
 // runRandomTermStep loses one disk at most until all running members are valid again.
 func (c *termCluster) runRandomTermStep(random *rand.Rand, hasLostDisk *bool) {
 	running := c.listRunning()

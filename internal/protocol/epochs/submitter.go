@@ -126,8 +126,7 @@ func (s *Submitter) UpdateResult() {
 	case state.GetEpoch() >= running.item.Epoch || slot < running.lastRequested:
 		// The controller has yet to fetch the committed configuration, or a request can still be taken.
 	case running.lastStage == model.StageChecking:
-		s.reportResult(fmt.Errorf("%w: the change was abandoned, because more than max_faults acceptors of the present or the new committee "+
-			"were down, or had no working disk or no verified clock", model.ErrCommandExpired))
+		s.reportResult(describeFailedCheck(&s.tracker.Catalog.GetCurrent().Cluster, &running.item.Cluster))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots && s.tracker.raisesVersion(&running.item.ConfigurationContent):
 		s.reportResult(fmt.Errorf("%w: not all members have confirmed protocol_version=%d; upgrade those whose status or metrics show a lower max_protocol_version", model.ErrRefused, running.item.ProtocolVersion))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots:

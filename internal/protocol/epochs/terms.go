@@ -26,6 +26,11 @@ func (t *Tracker) FindSynced(hash model.ConfigurationHash) *model.Configuration 
 	return nil
 }
 
+// AwaitsMembership reports whether the controller holds a committed configuration, but none that has added it.
+func (t *Tracker) AwaitsMembership() bool {
+	return t.IsFileRefuted() && t.Catalog.GetNewestCommitted() != nil
+}
+
 // CommitSuccessor commits the chosen configuration, and fetches it first if necessary.
 func (t *Tracker) CommitSuccessor(chosen model.Successor) {
 	if chosen.Epoch > t.successor.Epoch {
@@ -80,4 +85,13 @@ func checkAcceptors(name string, cluster, current *model.Cluster, members *roste
 		return fmt.Errorf("acceptors %v of the %s committee are down or no members yet, expected at most its max_faults=%d: start them, or add them in earlier changes", absent, name, cluster.MaxFaults)
 	}
 	return nil
+}
+
+// describeFailedCheck returns the result of a change from current to next that too few acceptors have confirmed.
+func describeFailedCheck(current, next *model.Cluster) error {
+	cause := "more than max_faults acceptors of the present or the new committee were down, or had no working disk or no verified clock"
+	if added := slices.DeleteFunc(slices.Sorted(slices.Values(next.Committee)), current.IsMember); len(added) > 0 {
+		cause = fmt.Sprintf("not all of the new sites %v, which become acceptors, were running: start them with the new cluster file, and repeat the change. If they were running, %s", added, cause)
+	}
+	return fmt.Errorf("%w: the change was abandoned, because %s", model.ErrCommandExpired, cause)
 }

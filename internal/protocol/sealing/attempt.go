@@ -49,9 +49,19 @@ func (a *attempt) hasAnswered(id model.NodeID) bool {
 	return a.isReady[id] || a.leader != nil && a.leader.HasReplied(id)
 }
 
-// isCommitteeReady reports whether at most MaxFaults acceptors of cluster have not answered the check.
-func (a *attempt) isCommitteeReady(committee []model.NodeID, maxFaults int) bool {
-	return len(slices.DeleteFunc(slices.Clone(committee), a.hasAnswered)) <= maxFaults
+// isCommitteeReady reports whether all but maxFaults acceptors of committee are members of current that have answered the check.
+// Every site that the change adds must have answered too. Without a vote log it would count as a lost disk, in addition to maxFaults real ones.
+func (a *attempt) isCommitteeReady(current *model.Cluster, committee []model.NodeID, maxFaults int) bool {
+	unreadyCount := 0
+	for _, id := range committee {
+		switch isMember, hasAnswered := current.IsMember(id), a.hasAnswered(id); {
+		case !isMember && !hasAnswered:
+			return false
+		case !isMember || !hasAnswered:
+			unreadyCount++
+		}
+	}
+	return unreadyCount <= maxFaults
 }
 
 // getSweepSlots returns the slots in which a leader asks the committee once and gets the answers.
@@ -173,7 +183,8 @@ func (s *Sealing) handleAnswer(from model.NodeID, answer *wire.Succession) {
 	switch {
 	case a.hasAnswered(from):
 	case answer.Step == wire.StepChecked && a.next != nil && answer.Request == a.message.Request:
-		if a.isReady[from], a.sweepCount = true, 0; a.isCommitteeReady(term.Committee, term.Quorums.MaxFaults) && a.isCommitteeReady(a.next.Committee, a.next.MaxFaults) {
+		a.isReady[from], a.sweepCount = true, 0
+		if current := &s.tracker.Catalog.GetCurrent().Cluster; a.isCommitteeReady(current, term.Committee, term.Quorums.MaxFaults) && a.isCommitteeReady(current, a.next.Committee, a.next.MaxFaults) {
 			s.attempt, s.checkedState = nil, a.state
 			s.requestNextStage()
 		}
