@@ -16,7 +16,7 @@ func TestSimAndCampaignExitStatus(t *testing.T) {
 		return path
 	}
 	valid, output := writeScenario("valid.yaml", ""), " --out "+filepath.Join(directory, "results")
-	unrecovered := writeScenario("unrecovered.yaml", "simulator: {recovery_slots: 2}\nfaults: [{at_slot: 0, action: kill, target: {ids: [1]}}]")
+	unrecovered := writeScenario("unrecovered.yaml", "simulator: {recovery_slots: 2}\nfaults: [{at_slot: 0, action: isolate, target: {ids: [1]}}]")
 	runCommand(t, "sim "+valid+output+" --slots 8 --trace-slot 2", 0, "decided slot=")
 	runCommand(t, "sim "+valid+output+" --slots 8 --print-slots --cpu-profile "+filepath.Join(directory, "cpu.pprof"), 0, "slot 7 ")
 	runCommand(t, "sim "+valid+output+" --cpu-profile "+directory, exitUsage, "--cpu-profile")
