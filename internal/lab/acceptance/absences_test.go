@@ -122,3 +122,15 @@ faults: [{at_slot: 5, action: maintenance, target: {ids: [3]}, duration_ms: 600,
 		t.Errorf("the controller returned %d times, expected 10", count)
 	}
 }
+
+// On a slow network, every acceptor requests a condition in every round. The tally must also keep the requests that end an absence.
+func TestMaintenanceOfTheHighestIDsEndsOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	runSimulation(t, parseScenario(t, `controllers: 21
+max_faults: 10
+slots: 120
+faults:
+  - {at_slot: 2, action: maintenance, target: {ids: [19, 20]}, duration_ms: 15000}
+  - {at_slot: 12, action: link_change, target: {all: true}, link: {delay_ms: 30}}
+simulator: {recovery_slots: 12}`), sim.Options{})
+}
