@@ -41,6 +41,21 @@ The time still counts as invalid.
 Two wrong outputs were found on the way. After a fall of L, a paused controller stayed armed although a later slot had been applied first. And in a small cluster, every retry of a pull could
 ask the same cut-off peer, so that a controller never got the roster, and no census lowered the floor.
 
+### Eight more runs, of e471525
+
+The first guess was the damping of controllers that flap. The drafts showed none that was damped.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 4601035, 4625626, 4630144, 4630469, 4636486, 4651068 | The tally's limit dropped the request that ends a maintenance or a shutdown | Removed by e740008 |
+| 4620848 | The tally kept the requests of IDs up to 29. Controller 41, at 64 kbit/s, went on serving as a head, and timed out behind its queue | Removed by e740008 |
+| 4631388 | With 2% of undeclared loss in bursts, a head lost six acknowledgements, and polled four of those leaves only after the draft. Further losses took all three certifiers' first polls to one leaf, which they unlisted before its timeout | **Remains.** The leaf was disarmed for 545 ms |
+
+On seeds 1 to 6 of these eight scenarios, e471525 fails 15 of 48 runs, and dabb7ca none.
+
+A head postpones its polls again whenever the number of overdue leaves changes. Postponing them only when it falls was tried on the links of 4631388, in 11 runs of 6,000 slots without faults.
+The rounds in which some draft unlisted a healthy controller fell from 72 to 57, but single runs had between 0 and at least 19. That shows no clear gain, and earlier polls add load under congestion, so the rule is unchanged.
+
 ## Emergencies
 
 `emergency/combined`, 12 to 16 seeds per row. Each row adds to the last, and the runs are chaotic.
