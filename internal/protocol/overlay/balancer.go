@@ -15,12 +15,21 @@ type balancer struct {
 	isFixed []bool
 }
 
-// newBalancer returns the preferred members of the ring from ringStart on, with the heads fixed.
-func (t *Topology) newBalancer(source *Layout, ringStart int) *balancer {
-	b := &balancer{}
-	for _, id := range slices.Concat(source.ring[ringStart:], source.ring[:ringStart]) {
-		if source.IsFit(source.Roster, id) {
-			b.candidates, b.spareBudgets = append(b.candidates, id), append(b.spareBudgets, t.getUnassignedBudget(source, id))
+// newBalancer returns the preferred members of the ring in the order of slot, with the heads fixed.
+// A head whose ring index and slot differ in parity needs room for occasionalLoad too. Where budgets lack
+// that room, the heads thus alternate, instead of being the same few least loaded controllers in every slot.
+// If every slot gathers, the coordinators have as much load, so the previous heads would only overload that role.
+func (t *Topology) newBalancer(source *Layout, slot model.Slot) *balancer {
+	b, ringStart := &balancer{}, getRingStart(uint64(slot), t.stride, len(source.ring))
+	var unassignedBudgets []int
+	for offset := range source.ring {
+		index := (ringStart + offset) % len(source.ring)
+		if id := source.ring[index]; source.IsFit(source.Roster, id) {
+			budget := t.getUnassignedBudget(source, id)
+			if unassignedBudgets = append(unassignedBudgets, budget); !source.Timing.AlwaysGathers && (slot+model.Slot(index))%2 != 0 {
+				budget -= occasionalLoad
+			}
+			b.candidates, b.spareBudgets = append(b.candidates, id), append(b.spareBudgets, budget)
 		}
 	}
 	if len(b.candidates) == 0 {
@@ -35,6 +44,7 @@ func (t *Topology) newBalancer(source *Layout, ringStart int) *balancer {
 	}
 	b.setRoleLoads(paddedLoads)
 	b.fixRanks(t.PreparedSetSize, len(source.Heads))
+	b.spareBudgets = unassignedBudgets
 	b.setRoleLoads(roleLoads)
 	return b
 }
@@ -77,11 +87,11 @@ func (b *balancer) fixRanks(first, count int) {
 // balanceCandidates returns the preferred members of the ring in the order in which they take the roles of slot.
 // The heads do not depend on the previous slot's roles, so that the computation needs no recursion.
 func (t *Topology) balanceCandidates(slot model.Slot, source *Layout) []model.NodeID {
-	current := t.newBalancer(source, getRingStart(uint64(slot), t.stride, len(source.ring)))
+	current := t.newBalancer(source, slot)
 	if len(current.candidates) == 0 {
 		return nil
 	}
-	previous := t.newBalancer(source, getRingStart(uint64(slot-1), t.stride, len(source.ring))).candidates
+	previous := t.newBalancer(source, slot-1).candidates
 	for group := range source.Heads {
 		head := previous[(t.PreparedSetSize+group)%len(previous)]
 		current.spareBudgets[slices.Index(current.candidates, head)] -= t.getPreviousHeadLoad(source, group)

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"math"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
@@ -18,6 +19,8 @@ const (
 	childLoad      = childOfferLoad + 1
 	// minRootBudget covers a leaf's load and any two rotating roles in the smallest cluster.
 	minRootBudget = 24
+	// occasionalLoad is what a head receives in only some slots: copies of a new roster, late totals and background requests.
+	occasionalLoad = 6
 )
 
 // getHeadLoad returns the load of a head without the reports: fixedLoad, and perChildLoad for each child.
@@ -52,10 +55,25 @@ func (b *builder) getHeadFanOutLimit() int {
 // getRelayFanOutLimit allows for childLoad and repairs, and for the relay's rotating roles where the budgets have little room for them.
 func (b *builder) getRelayFanOutLimit(id model.NodeID) int {
 	const budgetPerChild, sharedBudgetPerChild = 5, 7
+	budget := min(b.paths[id].Budget, b.maxRelayBudget)
 	if b.hasSmallCore && b.core.HasTightBudget() {
-		return max(2, b.paths[id].Budget/sharedBudgetPerChild)
+		return max(2, budget/sharedBudgetPerChild)
 	}
-	return b.paths[id].Budget / budgetPerChild
+	return budget / budgetPerChild
+}
+
+// getMaxRelayBudget returns the largest budget for which a relay's position is sized. A spare takes over all children of a
+// failed relay, so that is the median of ids. A core above the median has no limit, because more relays would use up its spares.
+func (b *builder) getMaxRelayBudget(ids []model.NodeID) int {
+	budgets := make([]int, len(ids))
+	for index, id := range ids {
+		budgets[index] = b.paths[id].Budget
+	}
+	slices.Sort(budgets)
+	if median := budgets[len(budgets)/2]; median >= b.core.Budget {
+		return median
+	}
+	return math.MaxInt
 }
 
 // getReportLimit returns how many reports fit into the budget of the head with the most children.

@@ -1,6 +1,7 @@
 package overlay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,21 @@ func TestSmallestBudgetGetsNoRotatingRole(t *testing.T) {
 	for offset := range model.Slot(8) {
 		if topology.GetRoles(slot+offset, topology.Initial).HasRootDuty(2) {
 			t.Errorf("offset=%d: id=2 has a rotating role, expected none with budget=%d", offset, model.MinBudgetPerSlot)
+		}
+	}
+}
+
+func TestRelayPositionsFitTheBudgetOfASpare(t *testing.T) {
+	t.Parallel()
+	const size, spareBudget, datagramsPerChild = 57, 32, 3
+	cluster := model.NewCluster(size, 6, 5)
+	cluster.Link.BudgetPerSlot, cluster.Link.Delay = spareBudget, 10*time.Millisecond
+	cluster.Links = slices.Repeat([]model.Link{cluster.Link}, size)
+	cluster.Links[0].BudgetPerSlot, cluster.Links[1].BudgetPerSlot = 512, 512
+	topology := overlay.NewTopology(cluster)
+	for index, position := range topology.GetLayout(slot, topology.Initial).Positions {
+		if childCount := len(position.Children); childCount*datagramsPerChild > spareBudget {
+			t.Errorf("index=%d has childCount=%d, expected at most %d", index, childCount, spareBudget/datagramsPerChild)
 		}
 	}
 }

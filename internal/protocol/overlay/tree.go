@@ -90,6 +90,8 @@ type builder struct {
 	core, voter, lastVoter Path
 	// hasSmallCore is set if the rotating roles can need the acceptors, because relays take up to half of the others.
 	hasSmallCore bool
+	// maxRelayBudget caches getMaxRelayBudget.
+	maxRelayBudget int
 }
 
 // buildShape returns a builder that has the positions and the ring for links, and no schedule yet.
@@ -102,6 +104,7 @@ func (t *Topology) buildShape(rotation int, links roster.Roster) *builder {
 	b.applySlowdowns()
 	order := b.rankControllers()
 	capable := b.findCore(order)
+	b.maxRelayBudget = b.getMaxRelayBudget(order)
 	b.growTree(order)
 	b.chooseRing(order, capable)
 	return b
