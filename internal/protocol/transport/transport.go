@@ -112,6 +112,12 @@ func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 // InvalidateCounts records that the time has jumped from one slot to another, so that the counts of both are wrong.
 func (t *Transport) InvalidateCounts(from, to model.Slot) {
 	t.exactFrom = min(max(t.exactFrom, from+1, to+1), to+2*countedSlots)
+	// After a step back, the later slots come again. Their entries survive until then if the slots that share them send nothing.
+	for index := range t.counts {
+		if t.counts[index].slot > to {
+			t.counts[index] = slotCounts{}
+		}
+	}
 }
 
 // GetSent returns what the controller sent in slot, and false unless that is exact and final.

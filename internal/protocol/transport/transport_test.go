@@ -42,3 +42,23 @@ func TestMessagesThatExceedOneDatagramAreSentSeparatelyAndCounted(t *testing.T) 
 		t.Errorf("%d messages arrived and counts=%+v, expected both messages, in 2 datagrams of 1 call", len(actual), sent)
 	}
 }
+
+func TestCountsOmitWhatWasSentWhileTheClockWasAhead(t *testing.T) {
+	const slot, stepSlots = model.Slot(7_200_000_000), 3 * countedSlots
+	keyring := wire.NewKeyring("test")
+	keyring.SetKeys([]byte("test key"))
+	sender := New(0, 2, keyring, 0)
+	ctx := &step.Context{Instant: model.Instant{Monotonic: time.Hour}, Now: slot.GetStart(), Slot: slot, Governor: budget.NewGovernor(128), Effects: &step.Effects{}}
+	sendDatagram := func() {
+		ctx.Send(1, budget.Current, &wire.Horizon{Slot: slot})
+		sender.Flush(ctx, componenttest.NullMeter{})
+	}
+	sendDatagram()
+	sender.InvalidateCounts(slot, slot-stepSlots)
+	sendDatagram()
+
+	ctx.Slot++
+	if sent, isExact := sender.GetSent(ctx, slot); !isExact || sent.Datagrams != 1 {
+		t.Errorf("counts=%+v isExact=%v, expected exactly 1 datagram", sent, isExact)
+	}
+}
