@@ -297,3 +297,15 @@ func TestSilentControllerStaysListedWhileTheRosterGainsSlowLinks(t *testing.T) {
 		t.Errorf("draft=%+v, expected controller=%d to stay listed", draft, silent)
 	}
 }
+
+func TestAnchorBeforeTheStartOfItsEpochHasNoTotal(t *testing.T) {
+	for since, expectedCount := range map[model.Slot]int{slot: 1, slot + 4: 0} {
+		f := newCertifier(nil, func(decide *wire.Decide) {
+			decide.Value.Epoch = model.EpochState{Stage: model.StageStarting, Since: since}
+		})
+		f.acknowledgeGroups(0)
+		if certificates := f.takeCertificates(f.Now); len(certificates) == 0 || len(certificates[0].Totals) != expectedCount {
+			t.Errorf("since=%d: certificates=%+v, expected one with %d totals", since, certificates, expectedCount)
+		}
+	}
+}

@@ -49,6 +49,10 @@ func (c *Certifier) listRemovedSenders(slot model.Slot, anchor *decisions.Entry)
 
 // takeTotals returns the totals that statement sums, if they count more than what was offered before.
 func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statement) []wire.Total {
+	// A slot that is decided after a later one can name the later one's epoch, whose members are not those of the slot.
+	if epoch := round.anchor.Value.Epoch; epoch.Stage == model.StageStarting && round.anchor.GetSlot() < epoch.Since {
+		return nil
+	}
 	var positions []int
 	for _, offset := range slices.Concat(statement.Missing, statement.Uncounted) {
 		positions = append(positions, int(offset))
