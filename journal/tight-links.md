@@ -72,3 +72,28 @@ That is weaker than before. A backlog without a start, a fault or a loss before 
 - Six usable links for 56 controllers with a budget of 16: the pulls overload the six.
 - A head with a budget of 32 gets 33 or 34 datagrams, from background traffic or from a slot whose votes cross a boundary.
 - A slot that a stall skips breaks the round bound, if no datagram was lost.
+
+## Ingress above the budget
+
+| Cause | Campaign seeds | Change |
+|---|---|---|
+| A spare with a budget of 32 or 64 took over 20 to 25 children from a relay with a larger one | 4535644, 4615662 | A relay's position is sized for the median budget |
+| The balancer made the least loaded controllers heads in every slot, so they got the traffic of two | 4560150 | Heads alternate by the parity of their ring index |
+| A count kept datagrams from when the clock had been 46 s ahead | 4651689 | A step back clears the later slots' counts |
+| A late slot named a later epoch, so its total counted a site that was no member yet | 4630653 | Such a slot has no total |
+
+With the first two changes, ten scenarios with budgets of 32 and delays up to 50 ms failed 0 of 90 runs, against 44. They were selected from failures, so that is no general rate.
+
+These were dropped:
+
+- Reserving a previous head's whole load: relays became heads. 7 of 335 fresh runs exceeded a budget, against 9.
+- Alternating heads where every slot gathers: 31 of 45 runs failed, against 30. Reserving the previous coordinators' reports too: 28.
+- Sizing relays for the core's budget where that is above the median: the additional relays left no spare.
+
+These remain:
+
+- Every link at 100 ms with a budget of 32, so that every slot gathers (4525419). The reports of two slots, pulls and drafts add up to between 33 and 43 datagrams. With 256 kbit/s, 24 controllers with t = 7 and 30 with t = 6 exceed a budget on every seed.
+- Seven controllers with t = 3 and a budget of 32, while an old slot runs a round (4515378).
+- Overload that lasts: t = 20 on 128 kbit/s behind a trunk of 2,000 kbit/s (4505808), and t = 13 with most links on undeclared 64 kbit/s (4555263). 4636655 and 4655011 are similar, and pass without a known fix.
+- Replication adds 2 to 4 datagrams to many of the excesses. It was not deferred, because the durability of requests depends on its timing.
+- Catching up is not paced, so the cost check still doubles two limits during a backlog.
