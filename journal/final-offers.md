@@ -20,7 +20,7 @@ took 500 ms on real hosts. Coordinators proposed once every head had offered any
 
 A coordinator waits until the last outstanding final offer is due. A running head sends some offer by `Collect - Hop - SkewAllowance`, so a silent one is due at `Collect`, or `OfferTimeout` after the
 last arrival. An announced one is due at `CollectLimit`: the time if every site offers on two paths, or the last from which round 1 fits its window, whichever is later.
-With nothing outstanding, three minimum waits remain: for drafts, until `Collect` before the first refusal after a setpoint, and 8 ms after a raise.
+With nothing outstanding, three minimum waits remain: for drafts, until `Collect` before the first refusal after a setpoint (`CollectLimit` after a standing one, since a starved host refused a slot with four standing requests), and 8 ms after a raise.
 
 ## What each step gained
 

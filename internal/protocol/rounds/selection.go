@@ -91,8 +91,8 @@ func getOfferGrace(timing *overlay.Timing) time.Duration {
 
 // getOfferDeadline returns when the coordinator stops waiting for offers. In round 1 that is when the last outstanding offer is due:
 // a head's first offer by Collect, and its final one by CollectLimit. A head counts as dead only Timing.OfferTimeout after another head's offer.
-// If expectsSetpoint, a refusal waits until Collect in any case, because silence can be lateness, as on a starved host.
-func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, expectsSetpoint bool) time.Duration {
+// A refusal after a setpoint in base waits until Collect in any case, and after a standing one until CollectLimit, because silence can be lateness, as on a starved host.
+func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, base *consensus.Predecessor) time.Duration {
 	timing, offers := c.schedule.GetTiming(), &state.offers
 	if state.round > 1 {
 		return timing.GetRoundStart(slot, state.round) + timing.Reoffer
@@ -103,8 +103,14 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 		dueOffset := timing.GetDraftEnd()
 		// With an unlisted coordinator, a raise that misses one of the others leaves no majority.
 		roles := c.schedule.GetRoles(slot)
-		if slices.ContainsFunc(roles.Coordinators, roles.Source.Roster.Unlisted.Contains) || expectsSetpoint && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
+		if slices.ContainsFunc(roles.Coordinators, roles.Source.Roster.Unlisted.Contains) {
 			dueOffset = timing.Collect
+		}
+		if base.Slot == slot-1 && base.Value.Present && !offers.content.HasSetpoint(&c.schedule.Topology.Cluster) {
+			dueOffset = timing.Collect
+			if previous := shedding.DecodeState(base.Slot, base.Value); previous.IsStanding() {
+				dueOffset = timing.CollectLimit
+			}
 		}
 		// A raise shows that senders are late. Coordinators that proposed between several raises would have no majority.
 		return max(slot.GetStart()+dueOffset, offers.raisedAt+raiseTimeout)
@@ -145,7 +151,7 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	}
 	base.Merge(c.decisions.GetPredecessor(slot))
 	base = resolveAppliedOutput(base)
-	if deadline := c.getOfferDeadline(slot, state, base.Slot == slot-1 && base.Value.Present); c.ctx.Now < deadline {
+	if deadline := c.getOfferDeadline(slot, state, &base); c.ctx.Now < deadline {
 		c.SetTimer(timerPropose, slot, deadline)
 		return model.Value{}, false
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -25,6 +26,26 @@ func TestCoordinatorWaitsForAnAnnouncedFinalOfferUntilTheLimit(t *testing.T) {
 		if sent := f.takeProposals(limit); len(sent.To) == 0 || sent.Messages[0].Value.Output.Kilowatts != expected {
 			t.Errorf("isFinalLost=%t: proposals=%+v, expected %d kW", isFinalLost, sent.Messages, expected)
 		}
+	}
+}
+
+func TestRefusalAfterAStandingSetpointWaitsForLateOffersUntilTheLimit(t *testing.T) {
+	topology := componenttest.NewTopology()
+	f := &coordinatorFixture{Fixture: componenttest.New(topology, componenttest.GetRoles(topology, slot).Coordinators[0])}
+	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.NewLog(), &f.Frame)
+	previous, request := componenttest.NewDecide(slot-1, 100, f.NewRoster(slot-9, 1, roster.Roster{})), shedding.Request{Source: 1, Kilowatts: 100, First: slot - 1, Last: shedding.Forever}
+	previous.Value.Proposal, previous.Value.Output = shedding.Decide(&topology.Cluster, slot-1, shedding.Base{}, shedding.NewRequestOffer(&topology.Cluster, slot-1, request, false), &shedding.Evidence{})
+	f.Learn(previous)
+	f.StartSlot()
+	for group := range f.Schedule.GetRoles(slot).Heads {
+		f.HandleOffer(&wire.Offer{Slot: slot, Round: 1, Group: group})
+	}
+	limit := slot.GetStart() + f.Schedule.GetTiming().CollectLimit
+	if sent := f.takeProposals(limit - 1); len(sent.To) > 0 {
+		t.Fatalf("proposals=%+v, expected none before the limit", sent.Messages)
+	}
+	if sent := f.takeProposals(limit); len(sent.To) == 0 || sent.Messages[0].Value.Present {
+		t.Errorf("proposals=%+v, expected a refusal", sent.Messages)
 	}
 }
 

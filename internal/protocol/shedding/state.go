@@ -79,6 +79,9 @@ func (s *State) GetSlot() model.Slot { return s.slot }
 // GetReleaseSlot returns the slot of the last release, or 0.
 func (s *State) GetReleaseSlot() model.Slot { return s.releasedThrough }
 
+// IsStanding reports whether standing requests confirm the setpoint. An encoded state keeps that only above 0 kW, or with spares.
+func (s *State) IsStanding() bool { return s.isStanding }
+
 // GetFloor returns the value below which the standing requests keep the output from falling.
 func (s *State) GetFloor() uint32 { return s.floor }
 
