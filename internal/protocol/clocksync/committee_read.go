@@ -66,6 +66,13 @@ type committeeRead struct {
 	cursor  int
 }
 
+// resetRead drops all waiters and answers. An acceptor needs members before its first read, because they also hold the answers to its checks.
+func (s *Synchronizer) resetRead() {
+	if s.read = (committeeRead{}); s.isAcceptor {
+		s.read.members, s.read.cursor = make([]member, len(s.term.Committee)), slices.Index(s.term.Committee, s.ctx.ID)
+	}
+}
+
 func (s *Synchronizer) takeOwnSample() sample {
 	now, frame := s.ctx.Instant, &s.frame
 	origin, _ := s.decisions.History.GetOldestSlot()
@@ -95,7 +102,7 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 			s.replyToDependent(added, reading{horizon: s.log.Horizon})
 		}
 	default:
-		if index := slices.Index(s.term.Committee, from); index >= 0 && s.read.members != nil {
+		if index := slices.Index(s.term.Committee, from); index >= 0 {
 			s.read.members[index].unansweredCount = 0
 		}
 		if probe.IsWaitingForDisks {
@@ -181,7 +188,7 @@ func (s *Synchronizer) probeNextMember(isEligible func(index int) bool) bool {
 
 func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 	read, index, now := &s.read, slices.Index(s.term.Committee, from), s.ctx.Instant
-	if index < 0 || read.members == nil || read.members[index].hasAnswered && read.members[index].sentAt > answer.sentAt {
+	if index < 0 || read.members[index].hasAnswered && read.members[index].sentAt > answer.sentAt {
 		return
 	}
 	read.members[index] = member{sample: answer, hasAnswered: true, conflict: read.members[index].conflict}

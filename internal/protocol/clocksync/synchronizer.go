@@ -79,6 +79,7 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *
 	s.GetConfigurationID = func() wire.ConfigurationID { return wire.ConfigurationID{} }
 	s.ObserveConfigurationID = func(model.NodeID, wire.ConfigurationID) bool { return true }
 	s.term, s.isAcceptor = log.Terms.GetCurrent(), log.IsAcceptor()
+	s.resetRead()
 	s.expectWallClock(ctx.Instant)
 	s.bound, _ = s.getAgreedBounds()
 	s.renewalMargin = s.drawRenewalMargin()

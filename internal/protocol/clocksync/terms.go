@@ -15,7 +15,8 @@ func (s *Synchronizer) AdoptCurrentTerm() {
 	s.log.Terms.EnterSlot(model.GetSlot(s.ctx.Now))
 	previous := s.term
 	if s.term = s.log.Terms.GetCurrent(); !s.term.HasSameCommittee(previous) {
-		s.isAcceptor, s.read, s.targets, s.retryCount, s.unansweredCount = s.log.IsAcceptor(), committeeRead{}, nil, 0, 0
+		s.isAcceptor, s.targets, s.retryCount, s.unansweredCount = s.log.IsAcceptor(), nil, 0, 0
+		s.resetRead()
 		s.renewalMargin = s.drawRenewalMargin()
 	}
 }

@@ -32,9 +32,6 @@ func (s *Synchronizer) startOwnRead() {
 
 func (s *Synchronizer) addWaiter(added waiter) {
 	read := &s.read
-	if read.members == nil {
-		read.members, read.cursor = make([]member, len(s.term.Committee)), slices.Index(s.term.Committee, s.ctx.ID)
-	}
 	// The controller's own read is never restarted: it can take longer than one slot's budget.
 	if s.isOwnWaiter(added) && !slices.ContainsFunc(read.waiters, s.isOwnWaiter) || !s.isOwnWaiter(added) && len(read.waiters) < maxWaiters {
 		read.waiters = append(read.waiters, added)
