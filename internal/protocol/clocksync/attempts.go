@@ -36,6 +36,8 @@ type attempts struct {
 	// implausibleTimestampCount rises with each decision whose age does not fit the schedule, and is halved by any other.
 	implausibleTimestampCount int
 	isCheckPending            bool
+	// decisionOffset is the last decision's timestamp minus the monotonic time at which it was processed, or 0 before the first.
+	decisionOffset time.Duration
 	// targets is the committee in a random order, and targetIndex the position of the last one chosen.
 	targets     []model.NodeID
 	targetIndex int
@@ -194,4 +196,6 @@ func (s *Synchronizer) ObserveTimestamp(sentAt time.Duration) {
 		s.implausibleTimestampCount /= 2
 	}
 	s.isCheckPending = s.isCheckPending || isFromFuture || s.implausibleTimestampCount >= implausibleTimestampLimit
+	s.decisionOffset = sentAt - s.ctx.Instant.Monotonic
+	s.UpdateLeaseFrame()
 }

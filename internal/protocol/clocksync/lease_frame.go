@@ -47,6 +47,10 @@ func (s *Synchronizer) UpdateLeaseFrame() {
 	if s.timestamps.slot != 0 {
 		fastest := max(s.timestamps.current, s.timestamps.previous)
 		s.leaseFrame.High = max(s.leaseFrame.High, min(fastest, s.frame.High+timeconst.MaxTimestampCorrection))
+		// Acceptors probe each other, so the fastest datagram can come from one whose oscillator is just as fast.
+		if s.isAcceptor && s.decisionOffset != 0 && s.implausibleTimestampCount >= implausibleTimestampLimit {
+			fastest = min(fastest, s.decisionOffset)
+		}
 		s.leaseFrame.Low = min(s.leaseFrame.Low, max(fastest+s.frame.GetWidth(), s.frame.Low-timeconst.MaxTimestampCorrection))
 	}
 }

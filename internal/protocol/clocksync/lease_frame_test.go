@@ -56,3 +56,20 @@ func TestOneTimestampFromTheFutureStartsACheckDespiteAWideFrame(t *testing.T) {
 		t.Errorf("probe count=%d after a lead of 20ms, expected one more than the %d after 15ms", checked, tolerated)
 	}
 }
+
+func TestSenderWithTheSameDriftDoesNotHideItFromAnAcceptorsLeaseFrame(t *testing.T) {
+	const ms = time.Millisecond
+	f := newFixture(true)
+	f.runFor(2 * time.Second)
+	// The frame is 5 ms to either side of the clock.
+	for index, decision := range []struct{ age, expectedLow time.Duration }{
+		{40 * ms, -5 * ms}, {40 * ms, -5 * ms}, {40 * ms, -30 * ms}, {200 * ms, -45 * ms}, {5 * ms, -5 * ms},
+	} {
+		f.ObserveDatagram(f.Now-5*ms, 0)
+		f.ObserveDatagram(f.Now-decision.age, 0)
+		f.ObserveTimestamp(f.Now - decision.age)
+		if low := f.GetLeaseFrame().GetBounds(f.Instant.Monotonic).Low - f.Now; low.Round(ms) != decision.expectedLow {
+			t.Errorf("decision %d with age=%v: lower bound=%v, expected %v", index, decision.age, low, decision.expectedLow)
+		}
+	}
+}
