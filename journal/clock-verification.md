@@ -99,6 +99,25 @@ and not at all for one of those others being cut off: three clocks against three
 from the future, and the checks then went to acceptors with the same drift. One such timestamp now starts a check, at an acceptor that has refuted the clock before.
 That scenario still exceeds the checker's allowance on 1 of 24 seeds, by 7 ms. The 300 generated runs pass on two seeds each.
 
+## Two more runs with fast drift
+
+Both are outside the assumed 100 ppm, but broke what the guarantees state for a faster drift. All figures are simulated.
+
+**Seed 5020261**, -8,996 ppm on two acceptors: valid outputs differed 3.5 and 5.8 ms beyond the allowance. A change of the committee freed the table of the members' answers, and only the next read
+allocated it. Until then every answer to a check was dropped, so no read started: both acceptors probed for over 4 s, and stayed verified while 55 ms behind.
+The table is now allocated with the committee. `drift-after-a-committee-change.yaml` failed on 8 of 8 seeds, and now on none.
+
+**Seed 5016653**, 5,965 ppm on 20 controllers, which were 25 ms ahead: a mark came 12 ms before a lease ended. The lease frame's lower bound follows the fastest recent datagram.
+Acceptors with the same drift probed each other, so that datagram showed no drift.
+
+| Option | Result |
+|---|---|
+| During a read, cover the answers that have refuted the clock | Corrected controller 255, but not controller 4, whose check had gone to an acceptor with the same drift. Dropped |
+| While the decisions' timestamps are implausible, an acceptor's lower bound also covers the last of them | Both mark at +214 ms instead of +195 ms, and the run passes. Chosen |
+
+Over 200 slots, the histories of `storm`, `quiet`, `tiered` and `emergency/step` are byte-identical with both changes. In `emergency/combined`, five marks of one controller come 16.5 ms later.
+A sender with the same drift can still hide it, if it sends the decisions or the receiver is outside the committee.
+
 ## Long links that stayed unverified
 
 Wrong guess: the link was never measured. It was, and every acknowledgement asked for the slowdown. But on 100 ms among links of 10 ms, each arrived after the draft and before the timeout. The controller
