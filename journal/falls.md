@@ -67,6 +67,16 @@ Open: an old disk looks like an intact one. It loses a hold if the only other me
 
 The statements about an anchor without an output state are limited to a floor of 0, and ignore releases. Its certificate is no longer evidence, and no census lowers a floor above its anchor's. No run showed this.
 
+## Three more runs that shed too much
+
+None of them is caused by a rule of the census. One is fixed.
+
+| Run | Cause | Result |
+|---|---|---|
+| 5023210 | Slot 140 had a release and the setpoint of slot 139 when all controllers paused. Slot 156 continued that vote without adopting it, because the decided slot 139 had the same kilowatts. Recovery then refused slot 140, so the output rested on a setpoint that the release had ended | A vote with a newer command than the last decision is adopted even if its setpoint is unchanged. Slot 140 now decides the setpoint, and outputs return one slot later |
+| 5004311 | Acceptors 2, 3 and 4 of five decided slot 149 while the others were down. Then 2 and 3 restarted with old disks. In slot 167 four uninformed promises made the raised quorum, and the output of slot 147 returned. The promise of acceptor 4 arrived 0.9 ms after its coordinator had proposed | Unchanged. Two old disks exceed K = 1, the third assumption about disks in the guarantees. A longer wait after uninformed promises would only narrow the race, and a quorum of all five would stop the cluster after a power cut with one down |
+| 5019258 | 34 of 334 controllers lose power in slot 232, on links of 256 kbit/s with 2% loss, while a configuration change is pending. Decisions then mostly take 0.8 to 1.6 s, and no slot is applied for 40 slots. Marks, and with them censuses, return only near slot 293, and the output has fallen by slot 317 | Unchanged. It is a failure of progress, which the run also reports. Why the acknowledgement rounds fail for so long was not traced |
+
 ## Search
 
 A scratch generator put bursts of faults at the edges of emergencies, and kept some controllers away for up to 22 s. With the stricter checker, the old engine had 3 wrong outputs in 1,000 runs, and the

@@ -35,11 +35,20 @@ func (c *Coordinator) inheritsUndecidedSetpoint(slot model.Slot, base consensus.
 	if value.Present && (value.Output.Kilowatts == value.Kilowatts || base.Value.Output.Kilowatts != setpoint.Kilowatts) {
 		return false
 	}
-	if decided := c.decisions.GetPredecessor(slot).Value; decided.Present && decided.Kilowatts == setpoint.Kilowatts {
+	if repeatsSetpoint(base, c.decisions.GetPredecessor(slot)) {
 		return false
 	}
 	stored, _ := c.decisions.History.GetDecision(base.Slot)
 	return stored.Proposal != setpoint
+}
+
+// repeatsSetpoint reports whether vote has the setpoint of decided, and no newer command. A release or an order ends the setpoint of decided.
+func repeatsSetpoint(vote, decided consensus.Predecessor) bool {
+	if !decided.Value.Present || decided.Value.Kilowatts != vote.Value.Kilowatts {
+		return false
+	}
+	voteState, decidedState := shedding.DecodeState(vote.Slot, vote.Value), shedding.DecodeState(decided.Slot, decided.Value)
+	return voteState.GetLastCommandSlot() <= decidedState.GetLastCommandSlot()
 }
 
 // getLastPromiseTime returns until when further promises of the current round can arrive.

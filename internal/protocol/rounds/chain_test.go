@@ -7,7 +7,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/rounds"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestLateVoteIsReportedAsLateInEveryRound(t *testing.T) {
@@ -32,13 +34,18 @@ func TestLateVoteIsReportedAsLateInEveryRound(t *testing.T) {
 
 // receiveVoteOfPreviousSlot returns a coordinator without offers, to which holderCount of a quorum of promises report a vote of 700 kW in the previous slot.
 func receiveVoteOfPreviousSlot(floor model.Slot, holderCount int) *coordinatorFixture {
+	return receiveValueOfPreviousSlot(floor, holderCount, componenttest.NewDecide(slot-1, 700, componenttest.NewTopology().Initial).Value)
+}
+
+// receiveValueOfPreviousSlot is receiveVoteOfPreviousSlot for any value. The slot before the vote has decided 100 kW.
+func receiveValueOfPreviousSlot(floor model.Slot, holderCount int, value model.Value) *coordinatorFixture {
 	topology := componenttest.NewTopology()
 	f := &coordinatorFixture{Fixture: componenttest.New(topology, componenttest.GetRoles(topology, slot).Coordinators[0])}
 	f.log = f.NewLogWithoutFloor()
 	f.log.CompleteHorizonRead(floor, 0)
 	f.Coordinator = rounds.NewCoordinator(f.Context, f.Schedule, f.log, &f.Frame)
 	f.Decide(slot-2, 100)
-	vote := consensus.Predecessor{Slot: slot - 1, Ballot: consensus.PreparedBallot, Value: componenttest.NewDecide(slot-1, 700, topology.Initial).Value}
+	vote := consensus.Predecessor{Slot: slot - 1, Ballot: consensus.PreparedBallot, Value: value}
 	f.receiveReports(f.getQuorum()[:holderCount], consensus.Report{Round: 1, Binding: true, Predecessor: vote})
 	f.receiveReports(f.getQuorum()[holderCount:], consensus.Report{Round: 1, Binding: true, Predecessor: f.Decisions.GetPredecessor(slot)})
 	f.RunUntil(f.Schedule.GetTiming().GetRoundStart(slot, 2), f)
@@ -51,6 +58,27 @@ func TestSlotHasNoOutputStateWhileTheRoundsOfAMinoritysVoteRun(t *testing.T) {
 		proposals := componenttest.TakeSent[*wire.Propose](receiveVoteOfPreviousSlot(slot-9, holderCount).Fixture).Messages
 		if len(proposals) == 0 || proposals[0].Value.Output.Present != expected {
 			t.Errorf("holderCount=%d: proposals=%+v, expected an output state=%t", holderCount, proposals, expected)
+		}
+	}
+}
+
+func TestMinoritysVoteForAnUnchangedSetpointIsAdoptedOnlyIfItAppliesACommand(t *testing.T) {
+	topology := componenttest.NewTopology()
+	for _, hasRelease := range []bool{false, true} {
+		value := componenttest.NewDecide(slot-2, 100, topology.Initial).Value
+		decided, offer := shedding.DecodeState(slot-2, value), shedding.NewOffer(value.Proposal)
+		if hasRelease {
+			var commands shedding.CommandQueue
+			// A queue offers no command in its first slot.
+			commands.AddOldest(&topology.Cluster, &decided, slot-2, &offer)
+			_, err := commands.Submit(&topology.Cluster, &decided, 0, slot-2, model.Command{Kind: model.CommandRelease})
+			testutil.RequireNoError(t, err)
+			commands.AddOldest(&topology.Cluster, &decided, slot-1, &offer)
+		}
+		value.Proposal, value.Output = shedding.Decide(&topology.Cluster, slot-1, shedding.Base{Slot: slot - 2, Value: value}, offer, &shedding.Evidence{})
+		requests := componenttest.TakeSent[*wire.Adopt](receiveValueOfPreviousSlot(slot-1, 1, value).Fixture).Messages
+		if (len(requests) > 0) != hasRelease {
+			t.Errorf("hasRelease=%t: %d requests to adopt the vote, expected some only with a release", hasRelease, len(requests))
 		}
 	}
 }

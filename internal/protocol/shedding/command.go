@@ -43,6 +43,9 @@ func compareCommands(a, b command) int {
 		cmp.Compare(a.kilowatts, b.kilowatts), cmp.Compare(a.slotCount, b.slotCount))
 }
 
+// GetLastCommandSlot returns the model.Command.Slot of the last applied command, or 0 once its receipt has expired.
+func (s *State) GetLastCommandSlot() model.Slot { return s.lastCommand.issued }
+
 // checkCommand returns why slot cannot apply c to s, or nil.
 func (s *State) checkCommand(cluster *model.Cluster, slot model.Slot, c command) error {
 	switch {
