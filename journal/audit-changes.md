@@ -64,3 +64,16 @@ Each client sent proposals above 0 kW from another address for 25 s, with pauses
 
 The guard assumed that a pool opens no connection while one is idle. But it does while the other's request is in flight, and the new one can run first. Such a request now gets 307, if it sheds load.
 The last four clients break the documented rule. The server cannot tell their writes from superseded ones, and running such a write would shed load that the master has since given back.
+
+## Open: `counts-kernel` can race with a send at the boundary
+
+With 1,000 processes, two slots each had one datagram more than the kernel counted. After one of them, the next five slots had one fewer, so that datagram was counted once. The check is unchanged.
+
+- A datagram belongs to the slot in which the engine admitted it, and the kernel counts it at the later system call. The audit accepts a sample that was read up to 0.5 ms before the boundary,
+  so a single datagram after that read, or one whose thread is descheduled across the boundary, gives this pattern. The host lag in the two slots was 6.8 and 7.6 ms.
+- The pacer gives the same pattern by design: it sends a deferred datagram at the boundary, and counts it in the admitting slot. It defers only if queue and serialization exceed 2 ms and reach the boundary.
+  All links had 1,000 kbit/s and none was reported slow, so that takes an earlier datagram of the same controller. Within the last 13 ms, that one would have voided the sample or made the difference two.
+  This leaves a queue of about 13 ms with exactly one datagram behind it.
+
+So the race is the likely cause. That is an argument from the code; the two datagrams were not identified. A check that is as strict could keep the exact sum across two adjacent intervals,
+and drop the sample between them only if their differences are +1 and then -1.

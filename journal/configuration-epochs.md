@@ -96,3 +96,19 @@ All are simulated, one run each. 980 controllers add 20 and remove about 20, in 
 - **Replica groups** keep their members where they can. A change that replaces a replica waits for it, or for a release, if no running member has an intact copy.
 - **Catching up.** Decisions and probe replies show a newer epoch, which any peer serves; earlier ones within the retention follow in the background. Meanwhile a controller has no lease and no role, but an acceptor votes.
 - **The cluster file** only starts a controller. It becomes epoch 1 if a majority of the acceptors has the same one; after that, the stored or fetched configuration wins.
+
+## New sites that start after their change
+
+In the audit with 1,000 processes, 19 new sites had the configuration after 1.2 to 2.2 s, and were live 0.8 to 1.1 s later; 2 s are allowed in all. No peer holds a new site's cluster file as a base,
+so the payload is 10 kB, or 13 chunks. A source serves three per slot: five slots, or nine if two sites have drawn the same acceptor.
+
+Such a download now takes each chunk from another idle peer, until three of them have timed out. That alone was not enough, because it waited for the latest of the sources' random windows
+and then missed the earliest. So a source opens its window when such a request arrives, within the range of the draw.
+
+| Slots until the last site has the configuration | One source | Rotation | With the window |
+|---|--:|--:|--:|
+| Distributors alone, without delay: 19 sites among 1,019 | 9 | 2 | At most 3 (the test's limit) |
+| 125 real processes on a loaded host: 2 sites, 15 chunks of 130 bytes | Not measured | 4 | 2 |
+
+Clusters with trunks and payloads of up to six chunks keep one source. A round trip of 20 ms allows few more chunks per slot than before, because a receiver asks for one at a time.
+A cluster file cannot replace the download: it lacks the replica groups, the term and the start slot.

@@ -51,6 +51,10 @@ type download struct {
 	// failureCount counts the timeouts since the last chunk. The next one expires at the start of retrySlot.
 	failureCount int
 	retrySlot    model.Slot
+	// isRotating is set while source has replaced lastSender, which sent the last chunk. rotationFailures counts the timeouts of such sources.
+	isRotating       bool
+	lastSender       model.NodeID
+	rotationFailures int
 }
 
 // Distributor belongs to one controller.
@@ -80,6 +84,9 @@ func (d *Distributor) StartSlot() {
 	// One timeout is most likely a lost datagram, if the source has served before.
 	if running.failureCount++; running.failureCount > 1 || running.received == nil {
 		running.source = d.choosePeer()
+	} else if running.isRotating {
+		running.source, running.isRotating = running.lastSender, false
+		running.rotationFailures++
 	}
 	d.SetTimer(timerRequest, 0, d.schedule.DrawQuietTime())
 }
@@ -126,7 +133,8 @@ func (d *Distributor) sendRequest() {
 	timeout := timeoutSlots + model.GetSlot(2*d.schedule.GetOwnPath().GetHop(d.schedule.GetTiming().Core))
 	if running.received != nil {
 		request.Checksum, request.Offset = running.received.checksum, len(running.received.data)
-	} else if running.IsUrgent {
+	}
+	if running.isRotating || running.received == nil && running.IsUrgent {
 		timeout = 1
 	}
 	if running.Announcement.Hash == 0 {
@@ -144,6 +152,10 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 		return
 	}
 	if chunk.Offset == 0 && (running.received == nil || from == running.source && chunk.Checksum != running.received.checksum) {
+		// Peers that compress differently would restart a rotating download with every chunk.
+		if running.received != nil {
+			running.rotationFailures = maxRotationFailures
+		}
 		running.received = &payload{key: chunk.Key, base: chunk.Base, checksum: chunk.Checksum, size: chunk.Size}
 	}
 	received := running.received
@@ -152,11 +164,14 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 	}
 	received.data = append(received.data, chunk.Data...)
 	running.source, running.failureCount, running.retrySlot = from, 0, 0
+	running.lastSender, running.isRotating = from, false
 	if d.scheduleServing(); len(received.data) < received.size {
 		// A slow link takes one chunk per slot.
 		delay := time.Duration(0)
 		if 2*d.getLinkTime(d.ctx.ID, from, len(chunk.Data)) > maxLinkTime {
 			delay = model.SlotDuration / 2
+		} else if d.canRotateSource() {
+			running.source, running.isRotating = d.chooseEstablishedPeer(), true
 		}
 		d.SetTimer(timerRequest, 0, d.ctx.Now+delay)
 		return

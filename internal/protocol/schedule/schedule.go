@@ -219,6 +219,14 @@ func (s *Schedule) ChooseAcceptor() (acceptor model.NodeID) {
 
 // DrawQuietTime returns a time in this slot for background traffic, between one decision and the next.
 func (s *Schedule) DrawQuietTime() time.Duration {
-	offset := s.timing.Announce + s.timing.Spread + 2*s.timing.RoundTrip + s.ctx.DrawDuration(model.SlotDuration/5)
+	return s.GetQuietTime(s.ctx.DrawDuration(MaxQuietDelay))
+}
+
+// MaxQuietDelay is the range over which DrawQuietTime spreads its results.
+const MaxQuietDelay = model.SlotDuration / 5
+
+// GetQuietTime returns the earliest time for background traffic plus delay, wrapped into this slot.
+func (s *Schedule) GetQuietTime(delay time.Duration) time.Duration {
+	offset := s.timing.Announce + s.timing.Spread + 2*s.timing.RoundTrip + delay
 	return s.ctx.Slot.GetStart() + offset%model.SlotDuration
 }
