@@ -20,6 +20,8 @@ const (
 	probesPerBackoff = 8
 	// implausibleTimestampLimit is the implausibleTimestampCount that starts checks.
 	implausibleTimestampLimit = 3
+	// quietAttemptLimit is the retryCount from which drawProbeTime can leave the quiet part of the slot.
+	quietAttemptLimit = 2
 )
 
 type attempts struct {
@@ -103,9 +105,19 @@ func (s *Synchronizer) StartSlot() {
 			s.SetTimer(timerProbe, 0, s.ctx.Now+s.ctx.DrawDuration(s.schedule.GetTiming().RoundTrip))
 		}
 	case (s.isRenewalDue() || s.isCheckDue()) && !s.HasTimer(timerProbe, 0):
-		// A controller that already runs leaves the decision's part of the slot alone.
-		s.SetTimer(timerProbe, 0, s.schedule.DrawQuietTime())
+		s.SetTimer(timerProbe, 0, s.drawProbeTime())
 	}
+}
+
+// drawProbeTime returns a time after the slot's decision. On a narrow link a relay's broadcast is still queued then, which widens
+// every frame, so after quietAttemptLimit attempts a dependent whose verification has ended, or is about to, draws from the whole slot.
+func (s *Synchronizer) drawProbeTime() time.Duration {
+	now := s.ctx.Instant
+	isUrgent := s.getVerifiedUntil(&s.frame, now, s.bound) < now.Monotonic+2*timeconst.ProbeTimeout
+	if !s.isAcceptor && s.retryCount >= quietAttemptLimit && isUrgent {
+		return s.ctx.Now + s.ctx.DrawDuration(model.SlotDuration)
+	}
+	return s.schedule.DrawQuietTime()
 }
 
 // HandleTimer sends the probes that are due.

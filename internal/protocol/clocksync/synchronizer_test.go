@@ -354,3 +354,23 @@ func TestFrameThatDelaysVotesIsRenewedBeforeTheRosterShowsTheRecovery(t *testing
 		t.Errorf("width=%v, expected at most %v", f.GetFrame().GetWidth(), clock.MaxVoteLead)
 	}
 }
+
+// On a narrow link, a relay's broadcast is still queued at the time that DrawQuietTime returns.
+func TestDependentVerifiesItsClockWithAQueueDuringTheQuietTime(t *testing.T) {
+	f := newFixture(false)
+	idleRoundTrip, queuedRoundTrip := f.roundTrip, 200*time.Millisecond
+	quietOffset := f.Schedule.DrawQuietTime() - f.Slot.GetStart()
+	f.getReply = func(model.NodeID, time.Duration) *wire.ProbeReply {
+		f.roundTrip = idleRoundTrip
+		if !f.GetFrame().Measured || (f.Now-f.Slot.GetStart()-quietOffset).Abs() <= model.SlotDuration/5 {
+			f.roundTrip = queuedRoundTrip
+		}
+		return newReply(f.Now + f.roundTrip - idleRoundTrip/2)
+	}
+	if unverified := f.runFor(time.Minute); unverified < queuedRoundTrip || unverified > 15*time.Second {
+		t.Errorf("unverified for %v with %d probes, expected %v to 15s", unverified, f.probeCount, queuedRoundTrip)
+	}
+	if unverified := f.runFor(2 * clock.Validity); unverified > 0 {
+		t.Errorf("unverified for %v during the renewals, expected 0", unverified)
+	}
+}
