@@ -83,3 +83,9 @@ The first slot of an epoch still has the previous committee, proposers, caps and
 | 5 | Totals cover the members. A controller keeps the budget of the epoch that it holds. Within 8 slots of a change, the higher of the two limits applies |
 
 A change does not move the [bounds of the output](../journal/output-bounds.md#the-bounds-in-detail), except that a removed site's requests end and a lower confirmation count can raise them.
+
+## 1,020 real processes
+
+`reconfiguration.yaml` first ran on ten machines of 8 cores (33aaa1a): in force after 5.3, 3.0 and 13.6 s, but with 11 of 400 slots late and host delays of up to 186 ms.
+A controller takes about 1.6 ms to decompress and parse a configuration, 2.1 ms to decode the names and addresses, and 3.5 ms to build the topology, and 12 of them shared each core.
+On 24 machines (164e6bf) no slot was late, and the longest host delay was 39 ms. That work was not optimized in between.

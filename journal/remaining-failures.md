@@ -9,6 +9,7 @@
 | f83557a | 60 | 220 of 36,043 | The first with configuration changes |
 | b365cec | 60 | 42 of 28,340 | |
 | 164e6bf | 1,000 | 48 of 24,528 | `--seed 5000001 --slots 10000000`, stopped after 11.7 million slots |
+| dfb7b9f | 1,000 | 8 of 4,970 | After the fixes below. Not traced: no start or recovery in 6000066, 6001110, 6001309, 6002138, 6002633, 6003007 and 6004383; the round bound in 6003227 |
 
 **The mistake:** the intermediate campaigns drew almost no large clusters, so their falling rate said nothing about those. In the last one, 28 of the 48 failed runs have
 290 controllers or more, although such runs are about 3% of all. That is a failure rate of about 4% for large clusters, and 0.08% for the others. The next campaigns should draw mostly large ones.
