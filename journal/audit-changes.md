@@ -77,3 +77,12 @@ With 1,000 processes, two slots each had one datagram more than the kernel count
 
 So the race is the likely cause. That is an argument from the code; the two datagrams were not identified. A check that is as strict could keep the exact sum across two adjacent intervals,
 and drop the sample between them only if their differences are +1 and then -1.
+
+## Two whole runs on 1,000 processes
+
+Both had seed 6301, and neither found a wrong decision, mark or output.
+
+| Commit | Failed checks |
+|---|---|
+| 164e6bf | New sites were live after up to 3.1 s in `add-sites`, which failed six checks. `counts-kernel` was off by one in three slots. During host lag, one slot was late, one lacked a count, and four counted out a healthy controller |
+| dfb7b9f | `add-sites` passes. `counts-kernel`: 7,194 against the kernel's 7,195 in `raise-max-faults`. During host lag of 81 and 103 ms, two marks counted out healthy controllers, and 15 controllers missed the 2 s after a restart, the reported one by 44 ms |
