@@ -224,8 +224,8 @@ func (v verdictTarget) getEnd() time.Duration { return v.timing.GetVerdictEnd(v.
 // is time. Otherwise, and for a steady anchor, it is the next slot's. ok is false if sendTime is too late for both.
 func (c *Certifier) selectVerdict(round *certifierSlot, sendTime time.Duration) (target verdictTarget, ok bool) {
 	// The roster can lack a slowdown that the certifier has already measured.
-	core := round.layout.Timing.Core
-	sendTime += max(0, c.schedule.GetOwnPath().GetHop(core)-round.layout.Timing.Hop+time.Duration(len(round.layout.Heads))*(c.schedule.GetOwnPath().SerializationDelay-core.SerializationDelay))
+	own, core := c.schedule.GetOwnPath(), round.layout.Timing.Core
+	sendTime += max(0, own.GetHop(core)-round.layout.Timing.Hop+time.Duration(len(round.layout.Heads))*(own.SerializationDelay-core.SerializationDelay))
 	target = verdictTarget{round.anchor.GetSlot(), round.anchor.GetDueSlot(), &round.layout.Timing}
 	if !round.anchor.IsSteady && !round.isVerdictIssued && sendTime <= target.getEnd()+timeconst.SkewAllowance/2 {
 		return target, true

@@ -80,7 +80,7 @@ func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt ti
 		}
 	}
 	// If twice as many controllers are silent as have acknowledged, the certifier is probably cut off itself.
-	if len(silent) == 0 || len(silent) >= 2*(c.schedule.Topology.Cluster.CountMembers()-len(round.listMissing())) {
+	if len(silent) == 0 || len(silent) >= 2*(c.schedule.Topology.Cluster.CountMembers()-round.countMissing()) {
 		return nil, model.Never
 	}
 	timing := &round.layout.Timing

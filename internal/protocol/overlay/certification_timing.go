@@ -108,7 +108,7 @@ func (b *builder) deriveActionDelay() {
 		timing.Uncertainty = max(timing.Uncertainty, uncertainty)
 		timing.SlowestHop = max(timing.SlowestHop, position.Hop)
 		repairTime := 2 * position.Hop
-		if b.getPathAt(index).LossPercent >= lossyPercent && !position.IsSlow {
+		if position.IsLossy && !position.IsSlow {
 			repairTime += toleratedOutage
 		}
 		leaseTime = max(leaseTime, timing.GetPullOffset(position)+repairTime+uncertainty)
@@ -135,6 +135,11 @@ func (b *builder) deriveActionDelay() {
 // GetPullOffset returns the offset at which the occupant of position asks its peers for the decision.
 func (t *Timing) GetPullOffset(position *Position) time.Duration {
 	return max(t.Announce+max(position.Arrival, t.Spread)+t.getHostJitter()+t.getQueueAllowance(), position.pullFloor)
+}
+
+// getRepairEnd returns the offset by which the first pull of position is answered.
+func (t *Timing) getRepairEnd(position *Position) time.Duration {
+	return t.GetPullOffset(position) + 2*position.Hop
 }
 
 // getHostJitter returns what timeconst.MinHop adds to the two hops of a broadcast. On very fast links, a clock offset would otherwise make every controller pull.

@@ -48,19 +48,18 @@ func (b *builder) deriveArrivals() {
 // be too late. A relay's loss makes its whole subtree ask, and one of those attempts may fail, so it needs time for a second attempt.
 func (b *builder) countCopies(index int) int {
 	position, path, timing := &b.Positions[index], b.getPathAt(index), &b.Timing
-	arrival, repairEnd := timing.Announce+position.Arrival, timing.GetPullOffset(position)+2*position.Hop
-	isLossy := path.LossPercent >= lossyPercent
+	arrival, repairEnd := timing.Announce+position.Arrival, timing.getRepairEnd(position)
 	switch {
 	case b.core.HasTightBudget() && !b.isRingIdle && !position.IsSlow:
 		// The copies would take the budget of the senders' other roles.
 		return 0
-	case position.IsHead() || !position.IsLeaf() && !isLossy && repairEnd+2*position.Hop <= model.DecisionDeadline:
+	case position.IsHead() || !position.IsLeaf() && !position.IsLossy && repairEnd+2*position.Hop <= model.DecisionDeadline:
 		return 0
 	case !position.IsLeaf():
 		return 1
 	case path.Budget < model.MinBudgetPerSlot || repairEnd <= model.DecisionDeadline || !position.IsSlow && arrival > model.DecisionDeadline:
 		return 0
-	case path.Budget < minCopyBudget || position.IsSlow && !isLossy && b.links.IsPreferred(b.occupants[index]):
+	case path.Budget < minCopyBudget || position.IsSlow && !position.IsLossy && b.links.IsPreferred(b.occupants[index]):
 		return 1
 	default:
 		return maxCopies

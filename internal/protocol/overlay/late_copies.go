@@ -14,7 +14,7 @@ func (b *builder) assignLateCopies() {
 	var leaves []int
 	for index := range b.Positions {
 		position := &b.Positions[index]
-		if position.IsLeaf() && !position.IsSlow && b.getPathAt(index).Budget >= minCopyBudget && b.Timing.GetPullOffset(position)+2*position.Hop <= model.DecisionDeadline {
+		if position.IsLeaf() && !position.IsSlow && b.getPathAt(index).Budget >= minCopyBudget && b.Timing.getRepairEnd(position) <= model.DecisionDeadline {
 			leaves = append(leaves, index)
 		}
 	}

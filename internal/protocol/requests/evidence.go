@@ -50,10 +50,7 @@ func (r *Registry) findCertificate(anchor *Anchor) *Certificate {
 
 // selectMembers returns the members of site's group for which isSelected holds. A stored state can name a site that the configuration no longer has.
 func (r *Registry) selectMembers(site model.NodeID, isSelected func(model.NodeID) bool) (members shedding.MemberMask) {
-	if int(site) >= len(r.config.Groups) {
-		return 0
-	}
-	for index, id := range r.config.Groups[site] {
+	for index, id := range findGroup(r.config.Groups, site) {
 		if isSelected(id) {
 			members |= 1 << index
 		}

@@ -64,10 +64,10 @@ func GetSmallest(samples []Slowdown, rank int) Slowdown {
 	if len(samples) == 0 {
 		return Slowdown{}
 	}
-	getMedian := func(getComponent func(Slowdown) uint8) uint8 {
+	selectComponent := func(getComponent func(Slowdown) uint8) uint8 {
 		return getComponent(slices.SortedFunc(slices.Values(samples), func(a, b Slowdown) int { return cmp.Compare(getComponent(a), getComponent(b)) })[min(rank, len(samples))-1])
 	}
-	return Slowdown{getMedian(func(s Slowdown) uint8 { return s.Delay }), getMedian(func(s Slowdown) uint8 { return s.Serialization })}
+	return Slowdown{selectComponent(func(s Slowdown) uint8 { return s.Delay }), selectComponent(func(s Slowdown) uint8 { return s.Serialization })}
 }
 
 // Defects is a set of reasons to keep roles away from a controller.

@@ -97,12 +97,12 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 	if state.round > 1 {
 		return timing.GetRoundStart(slot, state.round) + timing.Reoffer
 	}
-	allGroups := uint32(1)<<len(c.schedule.GetRoles(slot).Heads) - 1
+	roles := c.schedule.GetRoles(slot)
+	allGroups := uint32(1)<<len(roles.Heads) - 1
 	offered, final := offers.offeredGroups&allGroups, offers.finalGroups&allGroups
 	if final == allGroups {
 		dueOffset := timing.GetDraftEnd()
 		// With an unlisted coordinator, a raise that misses one of the others leaves no majority.
-		roles := c.schedule.GetRoles(slot)
 		if slices.ContainsFunc(roles.Coordinators, roles.Source.Roster.Unlisted.Contains) {
 			dueOffset = timing.Collect
 		}

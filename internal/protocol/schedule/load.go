@@ -52,7 +52,7 @@ func (s *Schedule) isNarrow(id model.NodeID, slowdown roster.Slowdown) bool {
 
 // ObserveReportedSlowdown takes the slowdown in a report of id. In a stall, no roster can record it.
 func (s *Schedule) ObserveReportedSlowdown(id model.NodeID, slowdown roster.Slowdown) {
-	if slowdown.Serialization > 0 && slices.Contains(s.Topology.Committee, id) && s.isNarrow(id, slowdown) {
+	if s.Topology.IsAcceptor(id) && s.isNarrow(id, slowdown) {
 		s.narrowReporters[id] = true
 	} else {
 		delete(s.narrowReporters, id)
