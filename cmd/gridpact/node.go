@@ -174,7 +174,7 @@ func (o *nodeOptions) runController(signalContext context.Context, logOutput io.
 			defer cancel()
 			// A refused proposal is absent from the history, which is where the lab reads the result.
 			lab.ServeCommands(func(request model.ProposalRequest) {
-				_, _, _ = controller.SetProposal(ctx, request)
+				_, _, _, _ = controller.SetProposal(ctx, request)
 			})
 		}()
 	}

@@ -19,7 +19,7 @@ func (s *service) setProposal(request *http.Request) (client.ProposalRange, erro
 	}
 	var first, last model.Slot
 	err := s.runWrite(request, proposal.SetpointKilowatts > 0, func(source model.Source) (err error) {
-		first, last, err = s.backend.SetProposal(request.Context(), model.ProposalRequest{Source: source, Kilowatts: uint32(proposal.SetpointKilowatts), SlotCount: proposal.SlotCount})
+		first, last, _, err = s.backend.SetProposal(request.Context(), model.ProposalRequest{Source: source, Kilowatts: uint32(proposal.SetpointKilowatts), SlotCount: proposal.SlotCount})
 		return err
 	})
 	return client.ProposalRange{FirstSlot: int64(first), LastSlot: int64(last)}, err
@@ -28,7 +28,7 @@ func (s *service) setProposal(request *http.Request) (client.ProposalRange, erro
 func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, error) {
 	var last model.Slot
 	err := s.runWrite(request, false, func(source model.Source) (err error) {
-		last, err = s.backend.WithdrawProposal(request.Context(), source)
+		last, _, err = s.backend.WithdrawProposal(request.Context(), source)
 		return err
 	})
 	return client.Withdrawal{LastSlot: int64(last)}, err

@@ -9,14 +9,26 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// WriteTimeout is how long Backend.SetProposal and Backend.WithdrawProposal wait for the site's replicas.
+// WriteTimeout is how long a Confirmation waits for the site's replicas.
 const WriteTimeout = 3 * time.Second
+
+// Confirmation delivers one result of a proposal or withdrawal that is in force, and need not be read. The result is nil once the
+// site and a quorum of its replicas have synced the write or a later one of its source, or at once if no hold is at stake. If
+// WriteTimeout passes or the controller stops first, it wraps ErrOutcomeUnknown: the write stays in force, but a crash can lose it.
+type Confirmation <-chan error
+
+// NewConfirmation returns a Confirmation that already has its result.
+func NewConfirmation(result error) Confirmation {
+	confirmation := make(chan error, 1)
+	confirmation <- result
+	return confirmation
+}
 
 // Backend is the controller behind the servers. Its methods are called concurrently.
 //
 // An error wraps model.ErrRefused if the policy or a limit forbids a request, and
 // model.ErrUndeliverable if the request cannot reach the coordinators now. Any other
-// error, except ErrOutcomeUnknown and those of ExecuteCommand, means that the controller is stopping.
+// error, except those of ExecuteCommand, means that the controller is stopping.
 type Backend interface {
 	// GetConfiguration returns the configuration in force. A later call can return another one.
 	GetConfiguration() *Configuration
@@ -36,13 +48,10 @@ type Backend interface {
 
 	// SetProposal replaces the proposal of request.Source from the next cut-off. The caller
 	// has checked Kilowatts against Cluster.MaxSetpointKilowatts, and that SlotCount is positive.
-	//
-	// A write that changes a hold takes effect at once, but blocks until the site and a quorum of its replicas have synced it. If
-	// WriteTimeout passes, ctx ends or the controller stops first, the error wraps ErrOutcomeUnknown, and the slots are valid:
-	// the write stays in force, but a crash can lose it. After any other error nothing has changed.
-	SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, err error)
-	// WithdrawProposal returns the last slot for which a proposal of source can have stood. It blocks and fails as SetProposal does.
-	WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, error)
+	// It does not block, so a source's next write never waits for this one's confirmation. After an error nothing has changed.
+	SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, confirmation Confirmation, err error)
+	// WithdrawProposal returns the last slot for which a proposal of source can have stood. Otherwise it is like SetProposal.
+	WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, Confirmation, error)
 	// ExecuteCommand returns the slot whose decision reflects command, and for an order waits until that slot is applied.
 	// When ctx ends, the controller stops offering the command. An error can also wrap model.ErrCommandExpired,
 	// model.ErrCommandSuperseded, ErrOutcomeUnknown or ErrOrderNotApplied.

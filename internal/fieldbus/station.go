@@ -115,7 +115,7 @@ func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatt
 	}
 	source := model.Source{Interface: s.protocol, Name: write.Connection.Host.String()}
 	return s.writeGuard.RunWrite(source.Name, write, func() error {
-		_, _, err := s.controller.SetProposal(ctx, model.ProposalRequest{Source: source, Kilowatts: kilowatts, SlotCount: s.proposalSlotCount, HoldsUntilLowered: true})
+		_, _, _, err := s.controller.SetProposal(ctx, model.ProposalRequest{Source: source, Kilowatts: kilowatts, SlotCount: s.proposalSlotCount, HoldsUntilLowered: true})
 		if err == nil {
 			s.lastProposal.Store(&kilowatts)
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/fieldbus/fieldbustest"
@@ -27,7 +28,7 @@ const (
 // echoBackend makes each proposal the output at once.
 type echoBackend struct{ *backendtest.Backend }
 
-func (b echoBackend) SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
+func (b echoBackend) SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, _ backend.Confirmation, err error) {
 	output := fieldbustest.NewOutput(request.Kilowatts)
 	output.ChangedAt = (backendtest.CurrentSlot + 5).GetStart()
 	b.SetOutput(output)

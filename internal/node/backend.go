@@ -55,16 +55,16 @@ func (n *Node) GetRecord(_ context.Context, slot model.Slot) (record model.SlotR
 }
 
 // SetProposal implements backend.Backend.
-func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
+func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, _ backend.Confirmation, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
 		first, last, err = n.engine.SetProposal(now, request, &n.output)
 		n.auditLog.RecordProposal(now.Wall, request, first, err)
 	})
-	return first, last, cmp.Or(stopError, err)
+	return first, last, backend.NewConfirmation(nil), cmp.Or(stopError, err)
 }
 
 // WithdrawProposal implements backend.Backend.
-func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, err error) {
+func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, _ backend.Confirmation, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
 		if n.engine.GetMaintenanceState() != model.MaintenanceOff {
 			err = errInMaintenance
@@ -74,7 +74,7 @@ func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last mo
 		last = n.engine.WithdrawProposal(now, source, &n.output)
 		n.auditLog.RecordWithdrawal(now.Wall, source, last)
 	})
-	return last, cmp.Or(stopError, err)
+	return last, backend.NewConfirmation(nil), cmp.Or(stopError, err)
 }
 
 // runAuditLog syncs when the history does, which is in the part of a slot without votes.

@@ -34,13 +34,18 @@ func newEntry(at time.Duration, source model.Source, action client.AuditAction, 
 	return entry
 }
 
+func newProposalEntry(at time.Duration, request model.ProposalRequest, err error) client.AuditEntry {
+	entry := newEntry(at, request.Source, client.AuditPropose, err)
+	entry.SetpointKilowatts, entry.SlotCount, entry.HoldsUntilLowered = new(int64(request.Kilowatts)), request.SlotCount, request.HoldsUntilLowered
+	return entry
+}
+
 // RecordProposal takes the arguments and results of a SetProposal call at the Unix time at. The lab's own workload is not recorded.
 func (l *Log) RecordProposal(at time.Duration, request model.ProposalRequest, first model.Slot, err error) {
 	if request.Source.Interface == model.InterfaceLab {
 		return
 	}
-	entry := newEntry(at, request.Source, client.AuditPropose, err)
-	entry.SetpointKilowatts, entry.SlotCount, entry.HoldsUntilLowered = new(int64(request.Kilowatts)), request.SlotCount, request.HoldsUntilLowered
+	entry := newProposalEntry(at, request, err)
 	if err == nil {
 		entry.Slot = int64(first)
 	}
@@ -57,6 +62,20 @@ func (l *Log) RecordWithdrawal(at time.Duration, source model.Source, last model
 // RecordRefusedWithdrawal records that the controller refused a withdrawal with err at the Unix time at.
 func (l *Log) RecordRefusedWithdrawal(at time.Duration, source model.Source, err error) {
 	l.addProposalEntry(model.ProposalRequest{Source: source}, newEntry(at, source, client.AuditWithdraw, err))
+}
+
+// RecordUnconfirmedWrite records that the confirmation of an accepted request failed with err at the Unix time at.
+// The request of a withdrawal has only its Source.
+func (l *Log) RecordUnconfirmedWrite(at time.Duration, request model.ProposalRequest, err error) {
+	if request.Source.Interface == model.InterfaceLab {
+		return
+	}
+	entry := newProposalEntry(at, request, err)
+	if request.SlotCount == 0 {
+		entry = newEntry(at, request.Source, client.AuditWithdraw, err)
+	}
+	entry.Outcome = client.AuditUnknown
+	l.addProposalEntry(request, entry)
 }
 
 // RecordMaintenance records that the controller entered or left maintenance at the Unix time at, or refused that with err.
@@ -77,7 +96,7 @@ func (l *Log) addProposalEntry(request model.ProposalRequest, entry client.Audit
 	// Only a source's last request before a cut-off has an effect, so it replaces the entries of the others.
 	mutable, slot := l.proposals.queue[l.proposals.frozenCount:], getSlot(entry)
 	for index := len(mutable) - 1; index >= 0 && getSlot(mutable[index]) == slot; index-- {
-		if earlier := &mutable[index]; earlier.Interface == entry.Interface && earlier.Source == entry.Source && earlier.Slot == entry.Slot {
+		if earlier := &mutable[index]; earlier.Interface == entry.Interface && earlier.Source == entry.Source && earlier.Slot == entry.Slot && earlier.Outcome == entry.Outcome {
 			entry.Sequence, entry.SupersededCount = earlier.Sequence, earlier.SupersededCount+1
 			*earlier = entry
 			return
@@ -148,11 +167,20 @@ type lastRequest struct {
 	outcome    client.AuditOutcome
 	firstSlot  int64
 	recordedAt time.Time
+	// isUnconfirmed is set once an entry with AuditUnknown follows the one of recordedAt.
+	isUnconfirmed bool
 }
 
 // observeRequest reports whether entry only repeats the source's last request, and so needs no record.
 func (f refreshFilter) observeRequest(request model.ProposalRequest, entry client.AuditEntry) (isRefresh bool) {
 	last, found := f[request.Source]
+	if entry.Outcome == client.AuditUnknown {
+		if last.request == request {
+			isRefresh, last.isUnconfirmed = last.isUnconfirmed, true
+			f[request.Source] = last
+		}
+		return isRefresh
+	}
 	hasLapsed := !request.HoldsUntilLowered && entry.Slot > last.firstSlot+request.SlotCount
 	isRecent := entry.Time.Sub(last.recordedAt).Abs() < RefreshInterval
 	isRefresh = found && last.request == request && last.outcome == entry.Outcome && (request.Kilowatts == 0 || isRecent && !hasLapsed)

@@ -26,8 +26,10 @@ type State struct {
 	OutputSpans []model.OutputSpan
 	// Error, unless nil, is returned by every call.
 	Error error
-	// RequestError, unless nil, is returned by SetProposal, ExecuteCommand and the calls for a configuration.
+	// RequestError, unless nil, is returned by SetProposal, WithdrawProposal, ExecuteCommand and the calls for a configuration.
 	RequestError error
+	// Confirmation, unless nil, is that of every write. Otherwise each write is confirmed at once.
+	Confirmation backend.Confirmation
 	// LastCommandSlot is the Slot of the last accepted command.
 	LastCommandSlot model.Slot
 }
@@ -144,19 +146,21 @@ func (b *Backend) ListHistory(_ context.Context, first, last model.Slot) (record
 }
 
 // SetProposal implements backend.Backend.
-func (b *Backend) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
+func (b *Backend) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, _ backend.Confirmation, err error) {
 	slot, err := b.acceptRequest(func() { b.proposals = append(b.proposals, request) })
-	return slot + 1, slot + model.Slot(request.SlotCount), err
+	return slot + 1, slot + model.Slot(request.SlotCount), b.getConfirmation(), err
 }
 
 // WithdrawProposal implements backend.Backend.
-func (b *Backend) WithdrawProposal(_ context.Context, source model.Source) (model.Slot, error) {
+func (b *Backend) WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, backend.Confirmation, error) {
+	_, last, confirmation, err := b.SetProposal(ctx, model.ProposalRequest{Source: source})
+	return last, confirmation, err
+}
+
+func (b *Backend) getConfirmation() backend.Confirmation {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.state.Error == nil {
-		b.proposals = append(b.proposals, model.ProposalRequest{Source: source})
-	}
-	return b.state.Status.Slot, b.state.Error
+	return cmp.Or(b.state.Confirmation, backend.NewConfirmation(nil))
 }
 
 // ExecuteCommand implements backend.Backend. It returns the next slot at once.

@@ -23,22 +23,22 @@ func (l *Lab) WrapBackend(controller backend.Backend) backend.Backend {
 	return &recordingBackend{Backend: controller, lab: l}
 }
 
-func (b *recordingBackend) SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, err error) {
+func (b *recordingBackend) SetProposal(ctx context.Context, request model.ProposalRequest) (first, last model.Slot, confirmation backend.Confirmation, err error) {
 	request.HoldsUntilLowered = request.HoldsUntilLowered || b.lab.server.Settings.HoldsUntilLowered
-	first, last, err = b.Backend.SetProposal(ctx, request)
+	first, last, confirmation, err = b.Backend.SetProposal(ctx, request)
 	if err == nil && (request.SlotCount > 1 || request.HoldsUntilLowered || b.hasRecordedHold.Load()) {
 		b.hasRecordedHold.Store(true)
 		b.lab.writeRecord(history.NewProposalRecord(&request, first, last))
 	}
-	return first, last, err
+	return first, last, confirmation, err
 }
 
-func (b *recordingBackend) WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, error) {
-	last, err := b.Backend.WithdrawProposal(ctx, source)
+func (b *recordingBackend) WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, backend.Confirmation, error) {
+	last, confirmation, err := b.Backend.WithdrawProposal(ctx, source)
 	if err == nil {
 		b.lab.writeRecord(history.NewWithdrawalRecord(last))
 	}
-	return last, err
+	return last, confirmation, err
 }
 
 // ExecuteCommand records the command before the call, which returns only after its effect.
