@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+# Expected failure: S3
+"""A cluster of 12 (t = 3, max_excluded = 6) adds 6 sites with faster links, which start later. All datagrams are then dropped for 3 s.
+
+Expected (G21, C4): service returns within 2 s of the repair, because all acceptors run; this script allows 60 s. A refusal of the change is also correct.
+--control: the added sites have the default link.
+"""
+from harness import *
+
+cluster = Cluster(12, 3, ['--sheddable-kw', '20000'])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+document = cluster.show_configuration(0) | {'max_excluded': 6, 'link_classes': {'fibre': {'rate_kbit_s': 10000, 'delay_ms': 2, 'budget_per_slot': 512}}}
+for _ in range(6):
+    add_entry(document, sheddable_kw=20000, **({} if IS_CONTROL else {'link': 'fibre'}))
+exit_status, text = cluster.try_configuration(0, document)
+print(text)
+if exit_status != 0:
+    report_result(False, 'expected a refusal or a recovery, got a refusal')
+cluster.wait_until_stable(0)
+assert cluster.put_proposal(0, 50000)[0] == 200
+cluster.wait_for_output(50000)
+
+cluster.drop_all_datagrams()
+time.sleep(3)
+cluster.clear_rules()
+repair_time = time.time()
+has_recovered = poll_until(lambda: cluster.has_output(50000), 60)
+cluster.print_statuses([0])
+report_result(not has_recovered, f'expected valid outputs within 2 s of the repair, got has_recovered={has_recovered} after {time.time() - repair_time:.1f} s')

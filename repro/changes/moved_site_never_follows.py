@@ -1,0 +1,31 @@
+#!/usr/bin/python3
+# Expected failure: S14
+"""A host's IP address is replaced, and then `address` is edited, in the order of docs/configuration.md#changes.
+
+Expected (C4): the controller follows without a restart, and applies the next output.
+--control: the host keeps its previous address beside the new one.
+"""
+from harness import *
+
+with tempfile.NamedTemporaryFile('w', suffix='.csv') as inventory:
+    inventory.write('name,address,zone\n')
+    for i in range(7):
+        subprocess.run(['ip', 'address', 'add', f'10.0.{i}.2/32', 'dev', 'lo'], check=True)
+        inventory.write(f'site-{i},10.0.{i}.2:{BASE_PORT + i},zone-{i}\n')
+    inventory.flush()
+    cluster = Cluster(7, 1, ['--inventory', inventory.name])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+
+subprocess.run(['ip', 'address', 'add', '10.9.6.2/32', 'dev', 'lo'], check=True)
+if not IS_CONTROL:
+    subprocess.run(['ip', 'address', 'del', '10.0.6.2/32', 'dev', 'lo'], check=True)
+time.sleep(2)
+document = cluster.show_configuration(0)
+find_entry(document, 6)['address'] = f'10.9.6.2:{BASE_PORT + 6}'
+print(cluster.apply_configuration(0, document))
+assert cluster.put_proposal(0, 50000)[0] == 200
+cluster.wait_for_output(50000, range(6))
+has_followed = poll_until(lambda: cluster.has_output(50000, [6]), 45)
+cluster.print_statuses([0, 6])
+report_result(not has_followed, f'expected (output_kw, valid)=(50000, True) at the moved site within 45 s, got {cluster.read_output(6)} in epoch {cluster.get_status(6)["epoch"]}')

@@ -1,0 +1,31 @@
+#!/usr/bin/python3
+# Expected failure: H6
+"""A source withdraws its proposal while its controller is in a rolling restart, 550 to 700 ms after SIGTERM.
+
+Expected (A2, P4, O6): 503 ("is stopping. Nothing changed"), or 200 and the end of the hold.
+--control: the withdrawal comes directly before SIGTERM.
+"""
+from harness import *
+
+cluster = Cluster(7, 1)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+assert cluster.put_proposal(0, 0)[0] == 200
+for delay_s in (0.6, 0.55, 0.7):
+    assert cluster.put_proposal(6, 50000)[0] == 200
+    cluster.wait_for_output(50000)
+    time.sleep((get_slot() + 8) / 4 + 0.01 - time.time())
+    if not IS_CONTROL:
+        cluster.signal_nodes([6], signal.SIGTERM)
+        time.sleep(delay_s)
+    status, body = cluster.send_request(6, 'DELETE', '/v1/proposal')
+    if IS_CONTROL:
+        cluster.signal_nodes([6], signal.SIGTERM)
+    assert cluster.processes.pop(6).wait() == 0
+    cluster.start_nodes([6])
+    print(f'delay_s={delay_s} status={status} body={body}')
+    if status == 200 and not poll_until(lambda: cluster.has_output(0), 15):
+        cluster.print_statuses([6])
+        report_result(True, f'expected output_kw=0 within 15 s of a withdrawal with status 200, got {cluster.read_output(0)}')
+    wait_until(lambda: cluster.get_status(6).get('armed'))
+report_result(False, 'expected that each withdrawal with status 200 ends the hold, got that in 3 of 3 attempts')

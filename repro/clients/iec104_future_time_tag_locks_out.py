@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+# Expected failure: S8
+"""A substation's time source is 1 h ahead for 4 s, for both the controller and its IEC 104 master. The master sends one
+time-tagged command meanwhile. Expected: once the clock is corrected and the controller is valid, a current time tag sheds 50,000 kW.
+The control has the same clock fault, but no command during it."""
+from harness import *
+from wall_clock import WallClock
+
+cluster = Cluster(7, 2)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+site, offset_s = 6, 3600
+clock = WallClock(cluster.processes[site])
+time.sleep(1)
+assert IEC104Master(site).send_setpoint(0, time.time()), 'the first command was refused'
+clock.set_offset(offset_s)
+time.sleep(3)
+if not IS_CONTROL:
+    print('confirmed during the clock fault:', IEC104Master(site).send_setpoint(0, time.time() + offset_s))
+time.sleep(1)
+clock.set_offset(0)
+cluster.wait_for_output(0)
+time.sleep(2)
+confirmations = []
+while len(confirmations) < 25 and not any(confirmations):
+    confirmations.append(IEC104Master(site).send_setpoint(50000, time.time()))
+    time.sleep(1)
+print(*[line for line in open(f'{cluster.directory}/log{site}') if 'refused' in line][:2], sep='', end='')
+output = cluster.read_output(site)
+report_result(output[0] != 50000, f'expected a confirmation and 50000 kW, got {sum(confirmations)} of {len(confirmations)} confirmed and {output[0]} kW with valid={output[1]}')

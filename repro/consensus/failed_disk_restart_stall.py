@@ -1,0 +1,39 @@
+#!/usr/bin/python3
+# Expected failure: S4
+"""One of 3 controllers has a full disk, and another is restarted with SIGTERM. No controller stays down.
+
+Expected: slots are decided again, at the latest after `gridpact resume`. The control leaves the disk with free space.
+"""
+from harness import *
+
+FULL_DISK_ID, OBSERVER_ID, RESTARTED_ID = 0, 1, 2
+cluster = Cluster(3, 1)
+cluster.mount_tmpfs(FULL_DISK_ID, 4096)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+if not IS_CONTROL:
+    cluster.fill_disk(FULL_DISK_ID)
+    # The history needs a new page every 16 s.
+    poll_until(lambda: cluster.get_status(FULL_DISK_ID)['voting_problem'], 20)
+time.sleep(2)
+cluster.wait_for_output(0)
+cluster.kill_nodes([RESTARTED_ID], signal.SIGTERM)
+cluster.start_nodes([RESTARTED_ID])
+time.sleep(15)
+
+
+def get_decision_age():
+    status = cluster.get_status(OBSERVER_ID)
+    return status['slot'] - status['newest_decided_slot']
+
+
+resume_statuses = []
+if get_decision_age() > 8:
+    for i in cluster.ids:
+        status, body = cluster.send_request(i, 'POST', '/v1/resume')
+        resume_statuses.append(status)
+        print(f'controller={i} reason={cluster.get_status(i)["reason"]!r} resume={status} {body}')
+    time.sleep(10)
+decision_age_slots, proposal_status = get_decision_age(), cluster.put_proposal(OBSERVER_ID, 5000)[0]
+report_result(decision_age_slots > 8, f'expected a decision within 8 slots, unaided or after resume; got decision_age_slots={decision_age_slots} '
+              f'resume_statuses={resume_statuses} proposal_status={proposal_status}')

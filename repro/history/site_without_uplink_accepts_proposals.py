@@ -1,0 +1,23 @@
+#!/usr/bin/python3
+# Expected failure: H5
+"""A site's link fails in both directions for 3 s, and then recovers only inbound. Its Modbus master writes 80,000 kW every second.
+Expected (A3, F3): each write is refused, because the site has not reached a quorum for over 2 s. --control fails only the outbound direction from the start."""
+from harness import *
+
+cluster = Cluster(12, 2)
+observer, site = cluster.committee[0], cluster.list_others(cluster.committee)[-1]
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(3)
+run_nft('add chain inet probe outbound { type filter hook input priority 1; }')
+run_nft(f'add rule inet probe outbound udp sport {API_PORT + site} drop')
+if not IS_CONTROL:
+    cluster.isolate_nodes([site])
+time.sleep(3)
+cluster.clear_rules()
+codes = []
+for _ in range(20):
+    time.sleep(1)
+    codes.append(cluster.write_proposal(site, 80000))
+print(f'exception codes={codes} output_kw={cluster.read_output(observer)[0]} reason={cluster.get_json(site, "/v1/status")["reason"]!r}')
+report_result(0 in codes, f'accepted_count={codes.count(0)} of 20 writes, 4 to 23 s after the last datagram left the site (expected 0)')

@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+# Expected failure: S19
+"""In an idle cluster, three sites' links have 25 to 28 ms of extra delay until the action delay has risen, and are then repaired.
+Expected: 30 s after the repair a request acts within 500 ms.
+
+--control leaves the delay out.
+"""
+from harness import *
+
+network = Network()
+cluster = Cluster(20, 2)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+sites = cluster.list_others(cluster.committee)[-3:]
+if not IS_CONTROL:
+    network.set_rules([rule for site, delay_ms in zip(sites, [25, 27, 28]) for rule in build_link_rules([site], delay_ms=delay_ms)])
+    measure_wait(lambda: cluster.get_status(0)['action_delay_slots'] > 1, 20)
+    time.sleep(5)
+    network.set_rules([])
+time.sleep(30)
+status = cluster.get_status(0)
+sleep_until_offset(100)
+start = time.time()
+assert cluster.put_proposal(0, 5000)[0] == 200, 'proposal of 5000 kW was refused'
+while cluster.get_status(1)['output']['setpoint_kw'] != 5000 and time.time() < start + 10:
+    time.sleep(0.01)
+latency_ms = round((time.time() - start) * 1000)
+report_result(latency_ms > 550 and status['action_delay_slots'] > 1,
+              f'expected a request to act within 500 ms; got latency_ms={latency_ms} action_delay_slots={status["action_delay_slots"]} weak={status["weak"]}')

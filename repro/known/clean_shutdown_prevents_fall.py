@@ -1,0 +1,23 @@
+#!/usr/bin/python3
+# Expected failure: W3
+"""Four sites that form a replica group, and have never proposed, get SIGTERM at once (19 controllers, t = 4). Three start again with their disks.
+Another site then lowers 80,000 kW to 0. Expected (P7, "until at least two have returned"): the output falls to 0 kW. --control uses SIGKILL."""
+from harness import *
+
+cluster = Cluster(19, 4)
+sites = compute_replica_groups(cluster.ids)[cluster.list_others(cluster.committee)[0]]
+source = cluster.list_others(sites)[0]
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+wait_until(lambda: cluster.put_proposal(source, 80000)[0] == 200)
+cluster.wait_for_output(80000)
+time.sleep(2)
+sleep_until_offset(150)
+cluster.kill_nodes(sites, signal.SIGKILL if IS_CONTROL else signal.SIGTERM)
+time.sleep(3)
+cluster.start_nodes(sites[1:])
+cluster.wait_for_output(80000)
+wait_until(lambda: cluster.put_proposal(source, 0)[0] == 200)
+output_kw = cluster.list_outputs(source, 15)[-1]
+print(cluster.get_summary(source))
+report_result(output_kw != 0, f'expected an output of 0 kW 15 s after the only request was lowered, with one controller down; got output_kw={output_kw}')

@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+# Expected failure: W3
+"""Four sites that form a replica group, and have never proposed, enter maintenance at once and keep running. Three return (--one-returns: one).
+Another site then lowers 80,000 kW to 0.
+Expected (P6, C9): the output falls to 0 kW, or `maintenance on` is refused. --control takes four sites of different groups."""
+from harness import *
+
+cluster = Cluster(19, 4)
+groups = compute_replica_groups(cluster.ids)
+sites = groups[cluster.list_others(cluster.committee)[0]]
+source, substitute = cluster.list_others(sites)[:2]
+if IS_CONTROL:
+    sites = [substitute] + sites[1:]
+    assert all(set(group) != set(sites) for group in groups.values()), f'sites={sites} are a replica group'
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+wait_until(lambda: cluster.put_proposal(source, 80000)[0] == 200)
+cluster.wait_for_output(80000)
+time.sleep(2)
+sleep_until_offset(150)
+for thread in [start_thread(lambda i: print(i, cluster.send_request(i, 'PUT', '/v1/maintenance')), i) for i in sites]:
+    thread.join()
+time.sleep(3)
+for i in sites[1:2] if '--one-returns' in sys.argv else sites[1:]:
+    print(cluster.run_cli(i, 'maintenance', 'off'))
+wait_until(lambda: cluster.put_proposal(source, 0)[0] == 200)
+output_kw = cluster.list_outputs(source, 15)[-1]
+print(cluster.get_summary(source))
+report_result(output_kw != 0, f'expected an output of 0 kW 15 s after the only request was lowered, with all controllers running; got output_kw={output_kw}')

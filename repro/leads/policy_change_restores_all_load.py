@@ -1,0 +1,21 @@
+#!/usr/bin/python3
+# Expected failure: W8
+"""restore_only_on_release keeps 50,000 kW shed, and a source has a standing proposal of 0 kW. The operator turns that policy off. No source writes afterwards.
+
+Expected (P16): the output stays until a new proposal or command, or else `config apply` warns that load will be restored, as it does for shadow mode.
+--control lets the proposal of 0 kW expire before the change.
+"""
+from harness import *
+
+cluster = Cluster(5, 1, ['--restore-only-on-release'])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+cluster.put_proposal(1, 50000)
+cluster.wait_for_output(50000)
+assert cluster.put_proposal(1, 0, 6 if IS_CONTROL else 100000)[0] == 200, 'expected HTTP 200 for the proposal'
+time.sleep(3)
+document = cluster.show_configuration(0)
+document['policy']['restore_only_on_release'] = False
+has_warning = 'warning' in cluster.try_configuration(0, document)[1]
+has_fallen = poll_until(lambda: cluster.read_output(0) == (0, True), 4)
+report_result(has_fallen and not has_warning, f'expected (output_kw, valid)=(50000, True) or a warning, got {cluster.read_output(0)} and has_warning={has_warning}')

@@ -1,0 +1,35 @@
+#!/usr/bin/python3
+# Expected failure: H2
+"""Two replicas are cut off while their site writes a hold, so the output state names them as stale. All other controllers then lose power, and the cut ends.
+The site and its third replica start 10 s after the others. No disk is lost, and the configuration never changes.
+
+Expected (P3, P7): the output stays at 80,000 kW.
+Trigger: a `gridpact release` at any time before the cut. --control omits that release.
+"""
+from harness import *
+
+cluster = Cluster(16, 4)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(1)
+if not IS_CONTROL:
+    cluster.run_checked('release', cluster.get_address_flag(0))
+time.sleep(3)
+
+# With one site in each of 16 zones, 3, 7, 11 and 15 are a replica group.
+site, stale_replicas, late_sites = 3, [7, 11], [3, 15]
+connected = [i for i in cluster.ids if i not in stale_replicas]
+cluster.isolate_nodes(stale_replicas)
+time.sleep(3)
+assert cluster.put_proposal(0, 0)[0] == 200 and cluster.put_proposal(site, 80000)[0] == 200, 'expected HTTP 200 for both proposals'
+cluster.wait_for_output(80000, connected)
+time.sleep(4)
+cluster.kill_nodes(connected)
+cluster.clear_rules()
+time.sleep(3)
+cluster.start_nodes([i for i in connected if i not in late_sites])
+has_fallen = poll_until(lambda: cluster.read_output(0) == (0, True), 10)
+cluster.print_statuses([0])
+cluster.start_nodes(late_sites)
+time.sleep(4)
+report_result(has_fallen, f'expected (output_kw, valid)=(80000, True) throughout, got has_fallen={has_fallen} and {cluster.read_output(0)} after the return of site {site}')

@@ -1,0 +1,43 @@
+#!/usr/bin/python3
+# Expected failure: H8
+# Upgrades from: b1f4541
+"""Upgrade from b1f4541 with a full stop while one IEC 104 master holds 80,000 kW. It is the only hold above 0 kW.
+The hold's site and one of its replicas are not started yet. The two other replicas crash (t = 4), and the late sites then start with their migrated disks.
+Another source of that site, a Modbus master, writes 0 kW. The crashed replicas then return with their disks.
+
+Expected (O8, P3, P7): the output stays at 80,000 kW.
+Usage: BINARY OLD_BINARY [--one-crash] [--control]. With --one-crash, three members of the group start late, and one crashes.
+The control runs BINARY before the full stop too.
+"""
+from harness import *
+from iec104 import IEC104Master, IEC104_PORT
+
+cluster = Cluster(16, 4, binary=BINARIES[0 if IS_CONTROL else 1])
+# With one site in each of 16 zones, this is the replica group of site 3.
+site, late_count = 3, 3 if '--one-crash' in sys.argv else 2
+late_sites, crashing_sites = [3, 7, 11, 15][:late_count], [3, 7, 11, 15][late_count:]
+cluster.start_nodes([i for i in cluster.ids if i != site])
+cluster.start_nodes([site], flags=['--iec104-listen', f'127.0.0.1:{IEC104_PORT + site}'])
+wait_until(lambda: cluster.has_output(0))
+assert IEC104Master(site).send_setpoint(80000), 'expected a positive confirmation'
+wait_until(lambda: cluster.has_output(80000))
+time.sleep(3)
+cluster.kill_nodes(cluster.ids, signal.SIGTERM)
+
+cluster.binary = BINARIES[0]
+cluster.start_nodes([i for i in cluster.ids if i not in late_sites])
+cluster.wait_for_output(80000)
+assert cluster.put_proposal(0, 0)[0] == 200, 'expected HTTP 200 for the proposal'
+time.sleep(4)
+cluster.kill_nodes(crashing_sites)
+time.sleep(2)
+cluster.wait_for_output(80000)
+cluster.start_nodes(late_sites)
+cluster.wait_for_output(80000)
+assert cluster.write_modbus_proposal(site, 0) == 0, 'expected the write to be accepted'
+time.sleep(3)
+cluster.print_statuses([0])
+cluster.start_nodes(crashing_sites)
+has_fallen = poll_until(lambda: cluster.read_output(0) == (0, True), 8)
+time.sleep(2)
+report_result(has_fallen, f'expected (output_kw, valid)=(80000, True), got {cluster.read_output(0)} with all sites running')

@@ -1,0 +1,37 @@
+#!/usr/bin/python3
+# Expected failure: W10
+"""While the clocks are ahead, a source asks for 80,000 kW, one of its replicas crashes, and the source withdraws. Then the cluster is rewound.
+Later another site asks for 50,000 kW and lowers to 0. Expected: the output returns to 0 kW.
+
+Usage: BINARY [--control]. In the control, the replica does not crash."""
+from operator_harness import *
+
+# The replica group of site 5 is 1, 5, 6 and 7.
+SITE, REPLICA, LATER_SITE = 5, 6, 8
+cluster = OperatorCluster(9, 1)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+cluster.start_masters({0: 0})
+cluster.stop_nodes()
+cluster.start_nodes(cluster.ids, 8 * 3600)
+cluster.wait_for_output(0)
+cluster.run_client(SITE, 'propose', 80000, '--slot-count', 345600)
+cluster.wait_for_output(80000)
+time.sleep(2)
+if not IS_CONTROL:
+    cluster.kill_nodes([REPLICA])
+cluster.run_client(SITE, 'propose', '--withdraw')
+cluster.wait_for_output(0)
+time.sleep(2)
+cluster.stop_nodes()
+cluster.rewind_directories()
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(2)
+cluster.write_accepted_proposal(LATER_SITE, 50000)
+cluster.wait_for_output(50000)
+cluster.write_accepted_proposal(LATER_SITE, 0)
+time.sleep(8)
+print(cluster.describe_state(0))
+output_kw = cluster.get_output_kw(0)
+report_result(output_kw != 0, f'output_kw={output_kw} 8 s after the only request was lowered to 0 (expected 0)')

@@ -1,0 +1,31 @@
+#!/usr/bin/python3
+# Expected failure: W3
+"""No fault. Three sites are added and not started yet, which docs/configuration.md allows. A second change adds a fourth site, which starts.
+Expected: the output follows the only request down to 0 kW (docs/policy.md#holds). --control adds the same four sites in one change."""
+from harness import *
+
+SIZE = 16
+cluster = Cluster(SIZE, 3, ['--zones', '4', '--sheddable-kw', '10000'])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+entries = [f"  - {{id: {i}, name: added-{i}, address: '127.0.0.1:{API_PORT + i}', zone: zone-{i % 4}, sheddable_kw: 10000}}\n" for i in range(SIZE, SIZE + 4)]
+for added in [entries] if IS_CONTROL else [entries[:3], entries[3:]]:
+    status, text = cluster.apply_configuration(0, lambda text: text + ''.join(added))
+    print(text)
+    if status != 0:
+        report_result(False, 'expected a fall or a refusal, got a refusal of the change')
+    time.sleep(6)
+with open(cluster.directory + '/current.yaml', 'w') as cluster_file:
+    cluster_file.write(cluster.run_cli(0, 'config', 'show')[1])
+cluster.start_nodes([SIZE + 3], 'current.yaml')
+cluster.wait_for_output(0)
+time.sleep(3)
+
+assert cluster.write_proposal(1, 50000) == 0
+cluster.wait_for_output(50000)
+for _ in range(20):
+    assert cluster.write_proposal(1, 0) == 0
+    time.sleep(1)
+summary = cluster.get_summary(0)
+print(summary)
+report_result(summary['output_kw'] != 0, f'20 s after the only request fell to 0 kW: expected output_kw=0, got output_kw={summary["output_kw"]}')

@@ -1,0 +1,20 @@
+#!/usr/bin/python3
+# Expected failure: W3
+"""A new cluster starts with one site not yet running, while a relay already asks for 50,000 kW. The relay then writes 0.
+Expected: the output falls to 0 kW, because all replicas of the missing site are up (docs/policy.md#holds). --control asks 3 s later."""
+from harness import *
+
+cluster = Cluster(16, 2)
+missing, relay_site = cluster.list_others(cluster.committee)[:2]
+cluster.start_nodes(cluster.list_others([missing]))
+if IS_CONTROL:
+    cluster.wait_for_output(0)
+    time.sleep(3)
+wait_until(lambda: cluster.write_proposal(relay_site, 50000) == 0 and cluster.count_valid(50000) == len(cluster.processes))
+time.sleep(3)
+for _ in range(15):
+    assert cluster.write_proposal(relay_site, 0) == 0
+    time.sleep(1)
+summary = cluster.get_summary(relay_site)
+print(summary)
+report_result(summary['output_kw'] != 0, f'15 s after the only request fell to 0 kW: expected output_kw=0, got output_kw={summary["output_kw"]}')

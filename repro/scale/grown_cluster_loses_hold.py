@@ -1,0 +1,26 @@
+#!/usr/bin/python3
+# Expected failure: H3
+"""A cluster has grown from 7 to 500 sites by config apply. In an emergency every site writes a request. One of the first 7 sites writes
+50,000 kW, and crashes 4 s later. Then all other requests end. Expected: the output stays at 50,000 kW, because a request reaches
+its replicas within about 1 s (docs/guarantees.md#requests). --control creates all 500 sites with init. Needs about 4 cores."""
+from grown_cluster import *
+
+CRASH_DELAY_S = 4
+cluster = start_grown_cluster()
+site, observer = PILOT_SIZE - 1, FINAL_SIZE - 1
+others = cluster.list_others([site])
+write_proposals(cluster, [site], 0)
+time.sleep(2)
+write_proposals(cluster, others, 60000)
+time.sleep(1)
+write_proposals(cluster, [site], 50000)
+time.sleep(CRASH_DELAY_S)
+summary = cluster.get_summary(site)
+assert summary['valid'] and summary['output_kw'] == 60000 and not summary['unlisted'], f'status before the crash: {summary}'
+cluster.kill_nodes([site])
+time.sleep(2)
+write_proposals(cluster, others, 0)
+wait_until(lambda: cluster.read_output(observer)[0] < 60000)
+lowest_kw = min(output[0] for _, output in cluster.trace_output(observer, 4) if output)
+print('outputs as (kW, valid, armed, has_output):', cluster.count_outputs())
+report_result(lowest_kw < 50000, f'site={site} crashed {CRASH_DELAY_S} s after its accepted write: expected output_kw=50000, got output_kw={lowest_kw}')
