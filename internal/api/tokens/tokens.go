@@ -69,7 +69,7 @@ func ReadFile(path string) (Set, error) {
 
 func parseFile(content string) (Set, error) {
 	content = strings.TrimPrefix(content, "\ufeff")
-	if fields := strings.Fields(content); len(fields) == 1 {
+	if fields := strings.Fields(content); len(fields) == 1 && !strings.HasPrefix(fields[0], "#") {
 		token, err := parseToken([]string{DefaultName, RolePropose.String(), fields[0]})
 		return Set{token}, err
 	}

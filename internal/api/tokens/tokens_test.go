@@ -12,6 +12,8 @@ const secret = "secret-0123456789"
 var errorsByInvalidFile = map[string]string{
 	"":                                  "no token found",
 	"# a comment\n":                     "no token found",
+	"#" + secret:                        "no token found",
+	strings.Repeat("#", 40) + "\n":      "no token found",
 	"secret":                            "16 to 512",
 	secret + "é":                        "16 to 512",
 	secret + "\nb read " + secret + "x": "line 1: field count=1",
@@ -42,7 +44,7 @@ func TestInvalidFileIsRefusedWithoutQuotingIt(t *testing.T) {
 }
 
 func TestSingleTokenCanProposeButIsNoAdmin(t *testing.T) {
-	for _, expected := range []string{secret, "#" + secret} {
+	for _, expected := range []string{secret, secret + "#"} {
 		set, err := parseFile("\ufeff" + expected + "\r\n")
 		if token, found := set.FindBySecret(expected); err != nil || !found || token.Name != DefaultName || token.Role != RolePropose {
 			t.Errorf("secret=%q: token=%+v error=%v, expected the default name and the role propose", expected, token, err)
