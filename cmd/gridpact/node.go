@@ -119,18 +119,17 @@ func (o *nodeOptions) openHost(start, file *config.Config) (node.Host, error) {
 }
 
 // startAPI listens on --api-listen, or else on the controller's port in start and in each later epoch.
-func (o *nodeOptions) startAPI(ctx context.Context, start *config.Config, served backend.Backend) (*movableAPI, error) {
+func (o *nodeOptions) startAPI(ctx context.Context, start *config.Config, served backend.Backend) (*api.Server, error) {
 	options, address := o.api, start.GetAPIAddress(model.NodeID(o.id))
 	options.Address = cmp.Or(options.Address, address.String())
 	server, err := api.Start(options, served)
 	if err != nil {
 		return nil, err
 	}
-	movable := &movableAPI{}
-	if movable.Store(server); o.api.Address == "" {
-		go movable.followPort(ctx, address, options, served)
+	if o.api.Address == "" {
+		go followPort(ctx, server, address.Port(), served, options.Logger)
 	}
-	return movable, nil
+	return server, nil
 }
 
 func (o *nodeOptions) runController(signalContext context.Context, logOutput io.Writer) (err error) {
@@ -182,13 +181,13 @@ func (o *nodeOptions) runController(signalContext context.Context, logOutput io.
 	if err != nil {
 		return newUsageError(err)
 	}
-	defer func() { _ = apiServer.Load().Close() }()
+	defer func() { _ = apiServer.Close() }()
 	fieldbusServers, err := o.fieldbus.startServers(served, options.Logger)
 	if err != nil {
 		return newUsageError(err)
 	}
 	defer fieldbusServers.closeServers()
-	options.Logger.Info("started", "version", getVersion(), "api", apiServer.Load().GetAddress().String(), "data_directory", o.dataDirectory)
+	options.Logger.Info("started", "version", getVersion(), "api", apiServer.GetAddress().String(), "data_directory", o.dataDirectory)
 	go serveReloads(ctx, reloadSignals, controller, apiServer, options.Logger)
 	go notifyServiceManager(ctx, controller, options.Logger)
 	o.leaveAtSignal(ctx, signalContext, controller, cancel)

@@ -2,23 +2,20 @@ package main
 
 import (
 	"context"
-	"net/netip"
-	"sync/atomic"
+	"log/slog"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/backend"
-	"github.com/mistral-grid/gridpact/internal/node"
+	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// movableAPI is a controller's API server, which is replaced when its port changes.
-type movableAPI struct {
-	atomic.Pointer[api.Server]
-}
+const apiBindRetryInterval = time.Second
 
-// followPort moves the API to the controller's port in each new epoch, until ctx ends. address is that of the present server.
-func (m *movableAPI) followPort(ctx context.Context, address netip.AddrPort, options api.Options, controller backend.Backend) {
+// followPort moves server from port to the controller's port in each new epoch, until ctx ends.
+func followPort(ctx context.Context, server *api.Server, port uint16, controller backend.Backend, logger *slog.Logger) {
+	bindWarning := inbound.NewWarning(logger, "cannot move the API; retrying every second")
 	changed := make(chan struct{}, 1)
 	defer controller.ObserveEvents(func(event *model.Event) {
 		if event.Kind == model.EventConfigurationChanged && len(changed) == 0 {
@@ -26,23 +23,22 @@ func (m *movableAPI) followPort(ctx context.Context, address netip.AddrPort, opt
 		}
 	})()
 	for {
+		var retry <-chan time.Time
 		current := controller.GetConfiguration()
-		if moved := netip.AddrPortFrom(address.Addr(), current.Content.Controllers[current.ID].Address.Port()); moved != address {
-			options.Address = moved.String()
-			if server, err := api.Start(options, controller); err != nil {
-				options.Logger.Error("cannot move the API; keeping its address", "api", address.String(), "error", err)
+		if moved := current.Content.Controllers[current.ID].Address.Port(); moved != port {
+			if err := server.ChangePort(ctx, moved); err != nil {
+				bindWarning.Log("api", server.GetAddress().String(), "error", err)
+				retry = time.After(apiBindRetryInterval)
 			} else {
-				previous := m.Swap(server)
-				// The previous server can still owe the reply to this change.
-				time.AfterFunc(node.AddressOverlap, func() { _ = previous.Close() })
-				options.Logger.Info("moved the API", "api", options.Address)
-				address = moved
+				logger.Info("moved the API", "api", server.GetAddress().String())
+				port = moved
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-retry:
 		}
 	}
 }

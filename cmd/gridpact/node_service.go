@@ -9,6 +9,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
+	"github.com/mistral-grid/gridpact/internal/api"
 	"github.com/mistral-grid/gridpact/internal/node"
 	"github.com/mistral-grid/gridpact/internal/node/logqueue"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
@@ -33,7 +34,7 @@ func (o *nodeOptions) queueErrorOutput(command *cobra.Command) io.Writer {
 }
 
 // serveReloads reloads the keys, the certificate and the tokens at each signal, until ctx ends.
-func serveReloads(ctx context.Context, signals <-chan os.Signal, controller *node.Node, apiServer *movableAPI, logger *slog.Logger) {
+func serveReloads(ctx context.Context, signals <-chan os.Signal, controller *node.Node, apiServer *api.Server, logger *slog.Logger) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -41,7 +42,7 @@ func serveReloads(ctx context.Context, signals <-chan os.Signal, controller *nod
 		case <-signals:
 		}
 		controller.Reload()
-		if err := apiServer.Load().Reload(); err != nil {
+		if err := apiServer.Reload(); err != nil {
 			logger.Error("cannot reload the API's credentials; keeping the loaded ones", "error", err)
 		} else {
 			logger.Info("reloaded the API's credentials")

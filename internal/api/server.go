@@ -36,7 +36,6 @@ type Options struct {
 type Server struct {
 	httpServer *http.Server
 	service    *service
-	address    net.Addr
 	endStreams context.CancelFunc
 }
 
@@ -69,7 +68,7 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 	}
 	handlers := newService(credentials, controller, tcpListener)
 	context.AfterFunc(ctx, controller.ObserveEvents(handlers.events.addEvent))
-	server := &Server{service: handlers, address: listener.Addr(), endStreams: cancel, httpServer: &http.Server{
+	server := &Server{service: handlers, endStreams: cancel, httpServer: &http.Server{
 		Handler:           handlers.newHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: readTimeout,
@@ -94,7 +93,14 @@ func Start(options Options, controller backend.Backend) (*Server, error) {
 func (s *Server) Reload() error { return s.service.credentials.loadFiles() }
 
 // GetAddress returns the bound address.
-func (s *Server) GetAddress() net.Addr { return s.address }
+func (s *Server) GetAddress() net.Addr { return s.service.listener.Addr() }
+
+// ChangePort makes the server listen on port instead of its present one. Open connections are served as before.
+func (s *Server) ChangePort(ctx context.Context, port uint16) error {
+	address := *s.GetAddress().(*net.TCPAddr)
+	address.Port = int(port)
+	return s.service.listener.BindAddress(ctx, address.String())
+}
 
 // Close ends the event streams, gives other requests 200 ms to finish, and closes all connections.
 func (s *Server) Close() error {

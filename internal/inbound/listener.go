@@ -35,7 +35,7 @@ type Options struct {
 // Listener accepts TCP connections. At a limit it evicts another connection instead of refusing the new one.
 // It is safe for concurrent use.
 type Listener struct {
-	socket        *net.TCPListener
+	socket        atomic.Pointer[net.TCPListener]
 	options       Options
 	acceptLimiter *rate.Limiter
 	evictionCount atomic.Uint64
@@ -48,25 +48,41 @@ type Listener struct {
 
 // Listen binds address. ctx bounds only the resolution of a host name.
 func Listen(ctx context.Context, address string, options Options) (*Listener, error) {
-	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if err != nil {
+	l := &Listener{options: options, acceptLimiter: rate.NewLimiter(rate.Limit(options.AcceptsPerSecond), options.AcceptBurst)}
+	if err := l.BindAddress(ctx, address); err != nil {
 		return nil, err
 	}
-	l := &Listener{socket: socket.(*net.TCPListener), options: options, acceptLimiter: rate.NewLimiter(rate.Limit(options.AcceptsPerSecond), options.AcceptBurst)}
-	if options.BacklogLength > 0 {
-		// Package net takes the backlog from net.core.somaxconn. A second listen call replaces it.
-		rawSocket, _ := l.socket.SyscallConn()
-		_ = rawSocket.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), options.BacklogLength) })
-	}
 	return l, nil
+}
+
+// BindAddress makes the listener accept on address instead of its present one. The accepted connections stay open.
+func (l *Listener) BindAddress(ctx context.Context, address string) error {
+	bound, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	socket := bound.(*net.TCPListener)
+	if l.options.BacklogLength > 0 {
+		// Package net takes the backlog from net.core.somaxconn. A second listen call replaces it.
+		rawSocket, _ := socket.SyscallConn()
+		_ = rawSocket.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), l.options.BacklogLength) })
+	}
+	if previous := l.socket.Swap(socket); previous != nil && previous.Close() != nil {
+		_ = socket.Close()
+		return net.ErrClosed
+	}
+	return nil
 }
 
 // AcceptConnection returns the next connection of an admitted host.
 func (l *Listener) AcceptConnection() (*Conn, error) {
 	for {
 		time.Sleep(l.acceptLimiter.Reserve().Delay())
-		socket, err := l.socket.AcceptTCP()
-		if err != nil {
+		bound := l.socket.Load()
+		socket, err := bound.AcceptTCP()
+		if err != nil && bound != l.socket.Load() {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		host := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
@@ -94,7 +110,7 @@ func (l *Listener) GetConnectionCount() int {
 func (l *Listener) GetEvictionCount() uint64 { return l.evictionCount.Load() }
 
 // Addr returns the bound address.
-func (l *Listener) Addr() net.Addr { return l.socket.Addr() }
+func (l *Listener) Addr() net.Addr { return l.socket.Load().Addr() }
 
 // Close leaves the accepted connections open.
-func (l *Listener) Close() error { return l.socket.Close() }
+func (l *Listener) Close() error { return l.socket.Load().Close() }
