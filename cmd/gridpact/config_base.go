@@ -86,7 +86,15 @@ func isReversal(earlier, later client.ConfigurationChange) bool {
 	}
 	switch {
 	case isEntry(earlier) && isEntry(later) && earlier.New == "":
-		return later.Old == "" && strings.EqualFold(earlier.Site, later.Site)
+		return later.Old == "" && config.IsSameName(earlier.Site, later.Site)
+	case isEntry(earlier) && earlier.New == "" && config.IsSameName(earlier.Site, later.Site):
+		// The file gives a site that has returned a value of its removed entry.
+		_, key, _ := strings.Cut(later.Key, "].")
+		field := ", " + key + ": " + later.New
+		return strings.Contains(earlier.Old, field+", ") || strings.HasSuffix(earlier.Old, field+"}")
+	case strings.HasSuffix(earlier.Key, "].name") && isEntry(later):
+		// An inventory undoes a rename by removing the site, and adding one with the old name.
+		return earlier.Key == later.Key+".name" || later.Old == "" && config.IsSameName(earlier.Old, later.Site)
 	case isEntry(earlier) && earlier.Old == "" && later.Key == earlier.Key+".name":
 		// The file has added another site under the same ID.
 		return true

@@ -10,10 +10,11 @@ import (
 
 func TestOutdatedFileIsRefusedOnlyIfItUndoesAChange(t *testing.T) {
 	epochs := []client.Epoch{
-		{Number: 2, Source: "first", Changes: []config.Change{{Key: "depth", Old: "2", New: "3"}, {Key: "controllers[4]", Site: "Epsom", Old: "{id: 4}"}}},
+		{Number: 2, Source: "first", Changes: []config.Change{{Key: "depth", Old: "2", New: "3"}, {Key: "controllers[4]", Site: "Epsom", Old: "{id: 4, zone: North}"}}},
 		{Number: 3, Source: "second", Changes: []config.Change{
 			{Key: "depth", Old: "3", New: "4"}, {Key: "controllers[6]", Site: "Gosport", New: "{id: 6}"}, {Key: "committee", Old: "1"}, {Key: "committee", New: "5"},
 		}},
+		{Number: 4, Source: "third", Changes: []config.Change{{Key: "controllers[2].name", Site: "Riverside", Old: "St. John", New: "Riverside"}}},
 	}
 	for _, test := range []struct {
 		source    string
@@ -28,6 +29,11 @@ func TestOutdatedFileIsRefusedOnlyIfItUndoesAChange(t *testing.T) {
 		{"", config.Change{Key: "controllers[3]", Site: "Derby", Old: "{id: 3}"}, false},
 		{"", config.Change{Key: "controllers[7]", Site: "EPSOM", New: "{id: 7}"}, true},
 		{"", config.Change{Key: "controllers[7]", Site: "Hove", New: "{id: 7}"}, false},
+		{"", config.Change{Key: "controllers[2]", Site: "Riverside", Old: "{id: 2}"}, true},
+		{"", config.Change{Key: "controllers[7]", Site: "St John", New: "{id: 7}"}, true},
+		// The removed site has returned under ID 7.
+		{"", config.Change{Key: "controllers[7].zone", Site: "Epsom", Old: "South", New: "North"}, true},
+		{"", config.Change{Key: "controllers[7].zone", Site: "Epsom", Old: "South", New: "Nor"}, false},
 		// Two files have each appended a site under ID 6.
 		{"", config.Change{Key: "controllers[6].name", Site: "Hove", Old: "Gosport", New: "Hove"}, true},
 		{"", config.Change{Key: "controllers[6].zone", Site: "Gosport", Old: "North", New: "South"}, false},

@@ -106,12 +106,22 @@ func (i *inventory) checkRemovals(current *Config) error {
 		return fmt.Errorf("it lacks %d of the %d sites in force, such as %q, expected at most half: list the whole cluster, or remove the sites with a cluster file", len(removed), memberCount, i.rows[removed[0]].Name)
 	}
 	for _, added := range i.rows[len(current.Controllers):] {
-		if index := slices.IndexFunc(removed, func(id model.NodeID) bool { return i.rows[id].Address == added.Address }); index >= 0 {
+		if index := slices.IndexFunc(removed, func(id model.NodeID) bool { return added.hasAddressOf(current, id) }); index >= 0 {
 			return fmt.Errorf("line %d: the new name %q has the address of %q: to rename that site, edit its name in a cluster file; to replace it, remove it first", added.line, added.Name, i.rows[removed[index]].Name)
 		}
 	}
 	return nil
 }
+
+// hasAddressOf compares the ports only if the row states one, and another member shares the IP address of id.
+func (r *inventoryRow) hasAddressOf(current *Config, id model.NodeID) bool {
+	hasSameHost := func(member model.NodeID) bool { return current.Controllers[member].Address.Addr() == r.Address.Addr() }
+	return hasSameHost(id) && (r.hasDefaultPort || r.Address == current.Controllers[id].Address ||
+		!slices.ContainsFunc(current.Cluster.ListMembers(), func(other model.NodeID) bool { return other != id && hasSameHost(other) }))
+}
+
+// IsSameName reports whether an inventory can take both names for that of one site.
+func IsSameName(first, second string) bool { return foldLabel(first) == foldLabel(second) }
 
 // inheritValues fills the empty cells of known sites from current, and those of new sites from the defaults.
 // In an inventory that describes any link, an empty cell stands for the default link, as at init.

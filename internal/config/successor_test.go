@@ -85,6 +85,8 @@ func TestUpdatedInventoryKeepsIDsAndUnstatedValues(t *testing.T) {
 		{"Corby,10.0.0.3,South,7,\n" + first + others, "[controllers[5] (Fulham): removed {id: 5, name: Fulham, address: 10.0.0.6:7000, zone: West, sheddable_kw: 50} " +
 			"controllers[6] (Corby): added {id: 6, name: Corby, address: 10.0.0.3:7000, zone: South, sheddable_kw: 7}]"},
 		{first + others + "Fullham,10.0.0.6,West,,\n", `line 6: the new name "Fullham" has the address of "Fulham"`},
+		{first + strings.Replace(others, "Bexley", "Riverside", 1) + last, `line 5: the new name "Riverside" has the address of "Bexley"`},
+		{first + others + "Fullham,10.0.0.6:7005,West,,\n", `line 6: the new name "Fullham" has the address of "Fulham"`},
 		{first + last + "Gosport,10.0.0.7,West,,\n", "it lacks 3 of the 5 sites in force"},
 		{first + others + "BEXLEY,10.0.0.9,West,,\n", `line 6: name="BEXLEY" duplicates line 5`},
 	} {
