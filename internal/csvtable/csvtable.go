@@ -43,7 +43,7 @@ type Column struct {
 type Format struct {
 	// Encoding is a WHATWG label, or empty for UTF-8. A byte order mark overrides it.
 	Encoding string
-	// DecimalMark defaults to a point in a file that commas separate.
+	// DecimalMark defaults to a point in a file that commas separate, unless one of its numbers has a decimal comma.
 	DecimalMark numeral.DecimalMark
 }
 
@@ -100,7 +100,7 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 		parseError, isParseError := errors.AsType[*csv.ParseError](err)
 		switch {
 		case errors.Is(err, io.EOF) && limited.N > 0:
-			return totalLines, nil
+			return totalLines, h.marks.checkConsistency()
 		case limited.N == 0:
 			return nil, fmt.Errorf("after line %d: the next row exceeds the limit of %d bytes, or a quote is not closed", max(row.Line, h.line), maxRowSizeBytes)
 		case isParseError:

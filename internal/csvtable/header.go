@@ -25,6 +25,7 @@ type header struct {
 	indexes []int
 	// factors holds the factor of each column's unit, or 0 while the unit is unknown.
 	factors []float64
+	marks   markEvidence
 }
 
 // findHeader returns the first line that names every required column, and the text after it.
@@ -89,13 +90,6 @@ func (h *header) matchColumns() (missing []string, err error) {
 		}
 	}
 	return missing, err
-}
-
-func (h *header) getDecimalMark() numeral.DecimalMark {
-	if h.statedMark == numeral.MarkUnknown && h.separator == ',' {
-		return numeral.MarkPoint
-	}
-	return h.statedMark
 }
 
 func (h *header) listOtherColumns() (names []string) {

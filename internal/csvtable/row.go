@@ -58,7 +58,7 @@ func (r Row) splitUnit(column int) (text string, factor float64, err error) {
 // ParseNumber returns the value of a field in the unit of its column. It must be from low to high.
 func (r Row) ParseNumber(column int, low, high float64) (float64, error) {
 	return r.parseField(column, low, high, func(text string, factor float64) (float64, error) {
-		value, err := numeral.ParseFloat(text, r.header.getDecimalMark())
+		value, err := numeral.ParseFloat(text, r.header.getDecimalMark(text, factor))
 		// Rounding removes the binary error of the product, as in 2.048 * 1000.
 		return math.Round(value*factor*1e9) / 1e9, err
 	})
@@ -68,10 +68,10 @@ func (r Row) ParseNumber(column int, low, high float64) (float64, error) {
 func (r Row) ParseInteger(column, low, high int) (int, error) {
 	value, err := r.parseField(column, float64(low), float64(high), func(text string, factor float64) (float64, error) {
 		if factor == 1 {
-			value, err := numeral.ParseInt(text, r.header.getDecimalMark())
+			value, err := numeral.ParseInt(text, r.header.getDecimalMark(text, factor))
 			return float64(value), err
 		}
-		value, err := numeral.ParseFloat(text, r.header.getDecimalMark())
+		value, err := numeral.ParseFloat(text, r.header.getDecimalMark(text, factor))
 		if value *= factor; math.Abs(value-math.Round(value)) > 1e-6 {
 			err = errors.New("expected an integer after the conversion of its unit")
 		}
@@ -83,7 +83,7 @@ func (r Row) ParseInteger(column, low, high int) (int, error) {
 // ParseRounded is ParseInteger that rounds a fraction. In the column's own unit, it reads 12.000 only with a stated decimal mark.
 func (r Row) ParseRounded(column int, low, high float64) (float64, error) {
 	return r.parseField(column, low, high, func(text string, factor float64) (float64, error) {
-		mark := r.header.getDecimalMark()
+		mark := r.header.getDecimalMark(text, factor)
 		if factor == 1 && strings.Contains(text, ".") {
 			mark = r.header.statedMark
 		}
@@ -96,6 +96,9 @@ func (r Row) parseField(column int, low, high float64, parse func(text string, f
 	text, factor, err := r.splitUnit(column)
 	if err == nil {
 		value, err = parse(text, factor)
+	}
+	if err == nil && r.header.statedMark == numeral.MarkUnknown {
+		r.header.marks.observeNumber(r, column, text)
 	}
 	if err == nil && (value < low || value > high) {
 		err = fmt.Errorf("expected %.12g to %.12g", low, high)

@@ -76,6 +76,13 @@ func Normalize(text string, mark DecimalMark) (string, error) {
 	return strings.TrimPrefix(parts[1], "+") + digits + parts[3] + parts[4], nil
 }
 
+// HasDecimalComma reports whether the only reading of the number text has a decimal comma, or points that separate thousands.
+func HasDecimalComma(text string) (bool, error) {
+	literal, err := Normalize(text, MarkUnknown)
+	index := strings.LastIndexAny(text, ".,")
+	return err == nil && index >= 0 && (text[index] == ',') == strings.Contains(literal, "."), err
+}
+
 // ParseFloat returns a finite number.
 func ParseFloat(text string, mark DecimalMark) (float64, error) {
 	literal, err := Normalize(text, mark)
