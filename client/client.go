@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -21,6 +22,17 @@ const (
 	maxErrorBytes  = 4096
 )
 
+// ControllerHeader is the request header that names the controller for which a request is meant. Any other controller replies with status 421.
+const ControllerHeader = "Gridpact-Controller"
+
+// errProxyReply marks a status 503 that lacks the controller's JSON error, and so does not mean that nothing changed.
+var errProxyReply = errors.New("which is not the controller's own reply")
+
+// FormatControllerIdentity returns a value of ControllerHeader.
+func FormatControllerIdentity(clusterID string, id int) string {
+	return fmt.Sprintf("%s/%d", url.PathEscape(clusterID), id)
+}
+
 // Options configures a Client. The zero value suits a controller on loopback.
 type Options struct {
 	// Token is sent as a bearer token if it is not empty.
@@ -29,6 +41,8 @@ type Options struct {
 	TLSConfig *tls.Config
 	// Timeout limits each request except the event stream. The default is 10 s.
 	Timeout time.Duration
+	// ControllerIdentity is sent in ControllerHeader if it is not empty.
+	ControllerIdentity string
 }
 
 // Client calls one controller. It is safe for concurrent use.
@@ -88,17 +102,18 @@ func newClient(baseURL string, options Options) *Client {
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 // SetProposal replaces the proposal of this client's token for slotCount slots from the next cut-off.
+// After an error that wraps ErrOutcomeUnknown the proposal can be in force, but a crash can lose it: repeat the call.
 func (c *Client) SetProposal(ctx context.Context, kilowatts, slotCount int64) (ProposalRange, error) {
 	body, err := json.Marshal(Proposal{SetpointKilowatts: kilowatts, SlotCount: slotCount})
 	if err != nil {
 		return ProposalRange{}, err
 	}
-	return requestJSON[ProposalRange](ctx, c, http.MethodPut, "/v1/proposal", body)
+	return sendCommand[ProposalRange](ctx, c, http.MethodPut, "/v1/proposal", body, http.Header{})
 }
 
-// WithdrawProposal withdraws the proposal of this client's token from the next cut-off.
+// WithdrawProposal withdraws the proposal of this client's token from the next cut-off. Its errors are those of SetProposal.
 func (c *Client) WithdrawProposal(ctx context.Context) (Withdrawal, error) {
-	return requestJSON[Withdrawal](ctx, c, http.MethodDelete, "/v1/proposal", nil)
+	return sendCommand[Withdrawal](ctx, c, http.MethodDelete, "/v1/proposal", nil, http.Header{})
 }
 
 // GetStatus returns the controller's state.
@@ -162,6 +177,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	if c.options.Token != "" {
 		header.Set("Authorization", "Bearer "+c.options.Token)
 	}
+	if c.options.ControllerIdentity != "" {
+		header.Set(ControllerHeader, c.options.ControllerIdentity)
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil || response.StatusCode == http.StatusOK {
 		return response, err
@@ -169,8 +187,11 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	defer func() { _ = response.Body.Close() }()
 	replyError := &Error{StatusCode: response.StatusCode}
 	content, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	if json.Unmarshal(content, replyError) != nil {
+	if json.Unmarshal(content, replyError) != nil || replyError.Message == "" {
 		replyError.Message = fmt.Sprintf("%q", bytes.TrimSpace(content))
+		if response.StatusCode == http.StatusServiceUnavailable {
+			return nil, fmt.Errorf("%w, %w", replyError, errProxyReply)
+		}
 	}
 	return nil, replyError
 }

@@ -99,3 +99,20 @@ func TestNewRefusesBadAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheControllersOwnRefusalIsADefiniteFailure(t *testing.T) {
+	const controllerBody = `{"error": "cause"}`
+	for _, test := range []struct {
+		statusCode int
+		body       string
+		isUnknown  bool
+	}{
+		{409, controllerBody, false}, {503, controllerBody, false}, {413, "<html>", false},
+		{500, "", true}, {502, "<html>", true}, {502, controllerBody, true}, {503, "upstream reset", true}, {503, `{"message": "reset"}`, true}, {504, controllerBody, true},
+	} {
+		controller := startScriptedServer(t, func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, test.body, test.statusCode) })
+		if _, err := controller.EnterMaintenance(t.Context()); errors.Is(err, ErrOutcomeUnknown) != test.isUnknown || !HasStatusCode(err, test.statusCode) {
+			t.Errorf("%+v: error=%v", test, err)
+		}
+	}
+}

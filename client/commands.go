@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// ErrOutcomeUnknown is wrapped by the error of a command that may or may not take effect.
+// ErrOutcomeUnknown is wrapped by the error of a command, proposal or withdrawal that may or may not take effect.
 var ErrOutcomeUnknown = errors.New("the command may still take effect")
 
 // CommandSlotHeader is the request header with the slot in which a command was issued. The
@@ -92,8 +92,14 @@ func sendCommand[Reply any](ctx context.Context, c *Client, method, path string,
 	var isSent atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }})
 	result, err := requestJSONWithHeader[Reply](ctx, c, method, path, body, header)
-	if HasStatusCode(err, http.StatusGatewayTimeout) || err != nil && isSent.Load() && !errors.As(err, new(*Error)) {
+	if err != nil && isSent.Load() && !isRefusal(err) {
 		err = fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 	}
 	return result, err
+}
+
+// isRefusal reports whether err is a reply that means that nothing changed. A proxy can send any 5xx status after it has forwarded the request.
+func isRefusal(err error) bool {
+	reply, ok := errors.AsType[*Error](err)
+	return ok && (reply.StatusCode < http.StatusInternalServerError || reply.StatusCode == http.StatusServiceUnavailable && !errors.Is(err, errProxyReply))
 }

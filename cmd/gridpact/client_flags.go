@@ -77,6 +77,8 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 		if options.TLSConfig, err = f.applyClusterFile(); err != nil {
 			return nil, err
 		}
+		// If the API is on loopback, every ID with this port has the same address.
+		options.ControllerIdentity = client.FormatControllerIdentity(f.clusterConfig.ClusterID, f.id)
 	}
 	if f.caFile != "" {
 		if options.TLSConfig, err = newTLSConfig(x509.NewCertPool(), f.caFile); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/config"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 var localSource = model.Source{Interface: model.InterfaceHTTP, Name: "local"}
@@ -127,12 +128,29 @@ func TestClientCommandCredentials(t *testing.T) {
 		t.Fatal(err)
 	}
 	clusterConfig.API.TLSCertificateFile, clusterConfig.API.TLSKeyFile, clusterConfig.API.TokenFile = credentials.CertificateFile, credentials.KeyFile, credentials.TokenFile
+	clusterConfig.ClusterID = controller.GetConfiguration().Content.ClusterID
 	path, err := config.WriteDirectory(t.TempDir(), clusterConfig)
 	if err != nil {
 		t.Fatal(err)
 	}
 	runCommand(t, "status --id 1 --config "+path, 0, "live")
 	runCommand(t, "status --id 3 --config "+path, exitUsage, "--id=3")
+}
+
+func TestCommandForAConfiguredControllerIsRefusedByAnother(t *testing.T) {
+	controller := startFakeController(t, apitest.Credentials{})
+	// The running controller has ID 1, and each file puts another controller at its address.
+	for id, clusterID := range map[int]string{2: controller.GetConfiguration().Content.ClusterID, 1: "réseau"} {
+		clusterConfig, err := config.NewLoopback(model.NewCluster(3, 1, 1), controller.server.GetAddress().(*net.TCPAddr).Port-id)
+		testutil.RequireNoError(t, err)
+		clusterConfig.ClusterID = clusterID
+		path, err := config.WriteDirectory(t.TempDir(), clusterConfig)
+		testutil.RequireNoError(t, err)
+		for _, command := range []string{"propose --withdraw", "maintenance on", "slots", "audit"} {
+			runCommand(t, fmt.Sprintf("%s --config %s --id %d", command, path, id), exitFailure, "this is controller 1")
+		}
+	}
+	testutil.RequireEqual(t, "proposals", controller.ListProposals(), nil)
 }
 
 func TestEscapeForSpreadsheet(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
 	"github.com/mistral-grid/gridpact/internal/inbound"
@@ -57,6 +58,20 @@ func (s *service) requireRole(role tokens.Role, next http.HandlerFunc) http.Hand
 		s.forbiddenCount.Add(1)
 		logDenial(s.roleWarning, request, "token_name", token.Name, "role", token.Role)
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusForbidden, "token %q has the role %v, and this request needs the role %v in the controller's token file", token.Name, token.Role, role))
+	}
+}
+
+// requireOwnIdentity refuses a request whose client.ControllerHeader names another controller.
+func (s *service) requireOwnIdentity(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		identity, own := request.Header.Get(client.ControllerHeader), s.backend.GetConfiguration()
+		if identity == "" || identity == client.FormatControllerIdentity(own.Content.ClusterID, int(own.ID)) {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusMisdirectedRequest,
+			"the request is for cluster_id/id=%.200s, but this is controller %d of cluster %s; an API on loopback is reachable only from its controller's own host",
+			identity, own.ID, own.Content.ClusterID))
 	}
 }
 

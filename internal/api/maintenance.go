@@ -8,6 +8,8 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/admission"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // newMaintenanceHandler takes this controller out of service, or puts it back.
@@ -25,6 +27,11 @@ func (s *service) newMaintenanceHandler(isOn bool) http.HandlerFunc {
 			return client.CommandResult{}, convertRequestError(err)
 		}
 		status, err := s.backend.GetStatus(request.Context())
-		return client.CommandResult{Slot: int64(status.Slot), Controller: new(convertSite(s.backend.GetConfiguration(), status.ID)), NotArmedReason: status.Reason}, err
+		if err != nil {
+			// The controller is stopping, but it has stored the change.
+			status.Slot, status.Reason = model.GetSlot(timeutil.GetUnixTime()), err.Error()
+		}
+		configuration := s.backend.GetConfiguration()
+		return client.CommandResult{Slot: int64(status.Slot), Controller: new(convertSite(configuration, configuration.ID)), NotArmedReason: status.Reason}, nil
 	})
 }

@@ -1,12 +1,15 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func (f *fixture) assertBodyContains(path string, expectedTexts ...string) {
@@ -32,6 +35,23 @@ func TestMaintenanceAppliesOnlyToTheAddressedController(t *testing.T) {
 	f.assertBodyContains("/v1/status", `"maintenance":"off"`)
 	f.backend.UpdateState(func(state *backendtest.State) { state.RequestError = fmt.Errorf("%w: no quorum", model.ErrRefused) })
 	f.assertError(f.sendRequest("PUT", "/v1/maintenance", ""), 409, "no quorum")
+}
+
+// stoppingBackend stops as soon as it has changed the maintenance state.
+type stoppingBackend struct{ *backendtest.Backend }
+
+func (b stoppingBackend) SetMaintenance(context.Context, bool, model.Source) error {
+	b.UpdateState(func(state *backendtest.State) { state.Status, state.Error = model.Status{}, errors.New("stopping") })
+	return nil
+}
+
+func TestStoredMaintenanceChangeIsConfirmedDuringAShutdown(t *testing.T) {
+	fake := backendtest.NewBackend()
+	result, err := startFixtureWithBackend(t, newOptions(), fake, stoppingBackend{fake}).client.LeaveMaintenance(t.Context())
+	testutil.RequireNoError(t, err)
+	if result.Controller.ID != 1 || result.Slot == 0 || result.NotArmedReason != "stopping" {
+		t.Errorf("result=%+v controller=%+v, expected controller 1, a slot, and the shutdown as the reason", result, result.Controller)
+	}
 }
 
 func TestStatusAndMetricsShowTheVersions(t *testing.T) {

@@ -13,32 +13,50 @@ import (
 )
 
 func (s *service) setProposal(request *http.Request) (client.ProposalRange, error) {
-	proposal := client.Proposal{SlotCount: 1}
-	if err := readBody(request, listProposalFields(&proposal, s.backend.GetConfiguration().Cluster.MaxSetpointKilowatts)...); err != nil {
+	body := client.Proposal{SlotCount: 1}
+	if err := readBody(request, listProposalFields(&body, s.backend.GetConfiguration().Cluster.MaxSetpointKilowatts)...); err != nil {
 		return client.ProposalRange{}, err
 	}
+	proposal := model.ProposalRequest{Source: getSource(request), Kilowatts: uint32(body.SetpointKilowatts), SlotCount: body.SlotCount}
 	var first, last model.Slot
-	err := s.runWrite(request, proposal.SetpointKilowatts > 0, func(source model.Source) (err error) {
-		first, last, _, err = s.backend.SetProposal(request.Context(), model.ProposalRequest{Source: source, Kilowatts: uint32(proposal.SetpointKilowatts), SlotCount: proposal.SlotCount})
-		return err
+	err := s.runWrite(request, proposal, func() (confirmation backend.Confirmation, err error) {
+		first, last, confirmation, err = s.backend.SetProposal(request.Context(), proposal)
+		return confirmation, err
 	})
 	return client.ProposalRange{FirstSlot: int64(first), LastSlot: int64(last)}, err
 }
 
 func (s *service) withdrawProposal(request *http.Request) (client.Withdrawal, error) {
+	if err := readBody(request); err != nil {
+		return client.Withdrawal{}, err
+	}
+	source := getSource(request)
 	var last model.Slot
-	err := s.runWrite(request, false, func(source model.Source) (err error) {
-		last, _, err = s.backend.WithdrawProposal(request.Context(), source)
-		return err
+	err := s.runWrite(request, model.ProposalRequest{Source: source}, func() (confirmation backend.Confirmation, err error) {
+		last, confirmation, err = s.backend.WithdrawProposal(request.Context(), source)
+		return confirmation, err
 	})
 	return client.Withdrawal{LastSlot: int64(last)}, err
 }
 
-// runWrite calls applyWrite, unless the request is superseded or its client is gone.
-func (s *service) runWrite(request *http.Request, shedsLoad bool, applyWrite func(model.Source) error) error {
-	source, write := getSource(request), admission.NewWrite(request)
-	write.ShedsLoad = shedsLoad
-	return convertRequestError(s.writeGuard.RunWrite(source.Name, write, func() error { return applyWrite(source) }))
+// runWrite calls applyWrite and waits for its confirmation, unless the request is superseded or its client is gone.
+func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest, applyWrite func() (backend.Confirmation, error)) error {
+	if err := checkNoQuery(request); err != nil {
+		return err
+	}
+	write := admission.NewWrite(request)
+	write.ShedsLoad = proposal.Kilowatts > 0
+	var confirmation backend.Confirmation
+	err := s.writeGuard.RunWrite(proposal.Source.Name, write, func() (err error) {
+		confirmation, err = applyWrite()
+		return err
+	})
+	if err == nil {
+		admission.LeaveLane(request)
+		admission.PinConnection(request)
+		err = <-confirmation
+	}
+	return convertRequestError(err)
 }
 
 // listProposalFields describes the body of a proposal or an order.

@@ -2,12 +2,16 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 var errorsByInvalidBody = map[string]string{
@@ -42,6 +46,9 @@ func TestInvalidProposalIsRefused(t *testing.T) {
 		f.assertError(f.sendRequest("PUT", "/v1/proposal", body), 400, substring)
 	}
 	f.assertError(f.sendRequest("PUT", "/v1/proposal", `{"setpoint_kw": 1}`+strings.Repeat(" ", maxBodyBytes)), 400, "limit of 1024 bytes")
+	f.assertError(f.sendRequest("PUT", "/v1/proposal?slot_count=40", `{"setpoint_kw": 1}`), 400, "query")
+	f.assertError(f.sendRequest("DELETE", "/v1/proposal?controller=2", ""), 400, "query")
+	f.assertError(f.sendRequest("DELETE", "/v1/proposal", `{"controller": 2}`), 400, "unknown")
 	if proposals := f.backend.ListProposals(); len(proposals) != 0 {
 		t.Errorf("proposals=%v, expected none", proposals)
 	}
@@ -55,6 +62,29 @@ func TestProposalReachesBackend(t *testing.T) {
 	expected := []model.ProposalRequest{{Source: localSource, SlotCount: 1}, {Source: localSource, Kilowatts: 100_000_000, SlotCount: 40}, {Source: localSource}}
 	if actual := f.backend.ListProposals(); !slices.Equal(actual, expected) {
 		t.Errorf("proposals=%v, expected %v", actual, expected)
+	}
+}
+
+func TestWriteWithoutConfirmationHasAnUnknownOutcomeAndDelaysNoOtherRequest(t *testing.T) {
+	f := startFixture(t, newOptions())
+	confirmation, results := make(chan error, 2), make(chan error, 2)
+	f.backend.UpdateState(func(state *backendtest.State) { state.Confirmation = confirmation })
+	go func() {
+		_, err := f.client.WithdrawProposal(t.Context())
+		results <- err
+	}()
+	testutil.WaitUntil(t, ioTimeout, "the withdrawal is in force", func() bool { return len(f.backend.ListProposals()) == 1 })
+	go func() {
+		_, err := f.client.SetProposal(t.Context(), 5000, 40)
+		results <- err
+	}()
+	testutil.WaitUntil(t, ioTimeout, "the proposal is in force", func() bool { return len(f.backend.ListProposals()) == 2 })
+	f.assertBodyContains("/v1/output", "armed")
+	for range 2 {
+		confirmation <- backend.ErrOutcomeUnknown
+		if err := <-results; !errors.Is(err, client.ErrOutcomeUnknown) || !client.HasStatusCode(err, 504) {
+			t.Errorf("error=%v, expected status 504 and ErrOutcomeUnknown", err)
+		}
 	}
 }
 

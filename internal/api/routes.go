@@ -93,7 +93,7 @@ func (s *service) newHandler() http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusNotFound, "path=%q does not exist", request.URL.Path))
 	})
-	return newLoggingBrowserGuard(s.requireToken(mux), s.credentials.options.Logger)
+	return newLoggingBrowserGuard(s.requireToken(s.requireOwnIdentity(mux)), s.credentials.options.Logger)
 }
 
 func newGetRoute(handler http.HandlerFunc) handlersByMethod {

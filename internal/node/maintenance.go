@@ -53,7 +53,9 @@ func (n *Node) storeMaintenance(isOn bool) error {
 		return fmt.Errorf("cannot store the maintenance state: %w", err)
 	}
 	n.logger.Info("maintenance changed", "on", isOn)
-	return n.callEngine(func(now model.Instant) { n.engine.SetMaintenance(now, isOn, &n.output) })
+	// If the controller has stopped meanwhile, the stored state applies at its next start.
+	_ = n.callEngine(func(now model.Instant) { n.engine.SetMaintenance(now, isOn, &n.output) })
+	return nil
 }
 
 // awaitMaintenance waits until no slot needs the controller. It ends the maintenance if other controllers have reached a limit first.
