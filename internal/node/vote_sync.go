@@ -28,6 +28,7 @@ type voteBatch struct {
 // queueVotes keeps the votes also after a failure. The engine holds them in memory, and takes them for durable after a recovery.
 func (n *Node) queueVotes(output *protocol.Effects) error {
 	n.store.BufferSeal(output.Seal)
+	n.store.BufferRecoveryState(output.RecoveryState)
 	batch := &n.pendingVotes
 	*batch = voteBatch{output.SyncSequence, max(batch.horizon, output.Horizon), append(batch.votes, output.Votes...)}
 	sendSignal(n.votesQueued)

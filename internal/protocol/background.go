@@ -21,7 +21,9 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	case *wire.Horizon:
 		e.acceptor.HandleHorizon(m.Slot)
 	case *wire.Probe:
-		e.clock.HandleProbe(from, m)
+		if e.clock.HandleProbe(from, m); m.Origin > 0 {
+			e.catchUp.ExtendHistory(m.Origin)
+		}
 	case *wire.ProbeReply:
 		// The acceptors that this controller would ask may have missed the new term too, or be gone.
 		if e.clock.HandleProbeReply(from, m); m.Term > e.log.Terms.GetNewest().ID {

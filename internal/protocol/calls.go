@@ -72,7 +72,6 @@ func (e *Engine) HandleDiskRecovery(now model.Instant, effects *Effects) {
 
 // HandleCorruption reports that synced history was found corrupt. The engine refills it from peers.
 func (e *Engine) HandleCorruption() {
-	e.log.HandleCorruption()
 	e.catchUp.Rescan()
 }
 

@@ -81,7 +81,7 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 		started.engine = protocol.NewEngine(protocol.Config{
 			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
 			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput,
-			MaxProtocolVersion: started.maxProtocolVersion,
+			RecoveryState: recovered.RecoveryState, MaxProtocolVersion: started.maxProtocolVersion,
 		}, c.getInstant(id))
 	}
 }
@@ -139,6 +139,7 @@ func (c *cluster) applyOutput(id model.NodeID) {
 	store.BufferOutputs(c.getInstant(id), c.output.Events)
 	if store.RaisePrunedEnd(c.output.PrunedEnd); c.output.SyncSequence != 0 {
 		store.BufferSeal(c.output.Seal)
+		store.BufferRecoveryState(c.output.RecoveryState)
 		testutil.RequireNoError(c.t, store.AppendVotes(c.output.Horizon, c.output.Votes))
 	}
 	if c.output.RequestSequence != 0 {

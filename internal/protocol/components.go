@@ -51,10 +51,11 @@ type Config struct {
 	Configurations []model.ConfigurationRecord
 	Authenticator  wire.Authenticator
 	History        model.History
-	// Horizon, Votes and Seal come from the vote log.
-	Horizon model.Slot
-	Votes   []model.Vote
-	Seal    model.Seal
+	// Horizon, Votes, Seal and RecoveryState come from the vote log.
+	Horizon       model.Slot
+	Votes         []model.Vote
+	Seal          model.Seal
+	RecoveryState model.RecoveryState
 	// Requests holds the newest stored record of each site, in any order.
 	Requests []model.RequestRecord
 	// Disk is the state of the vote log at the start. It is never model.DiskCurrent.
@@ -146,6 +147,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.absence = absence.New(ctx, e.schedule, config.IsInMaintenance)
 	e.decisions.SetLastOutput(config.LastOutput)
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
+	e.log.RestoreRecoveryState(config.RecoveryState)
 	e.restoreTerms(&config)
 	e.clock = clocksync.New(ctx, e.schedule, e.log)
 	frame := e.clock.GetFrame()

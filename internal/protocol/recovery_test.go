@@ -94,18 +94,3 @@ func TestMinorityVoteBecomesTheOutputOnlyIfItsSlotDecidesIt(t *testing.T) {
 		t.Error("inheritedCount=0, expected runs in which the output continues the minority's vote")
 	}
 }
-
-func TestAcceptorThatHasFoundCorruptionDoesNotCompleteARecoveryQuorum(t *testing.T) {
-	for _, isCorrupt := range []bool{false, true} {
-		c := startZoneCluster(t, 3, 1)
-		c.stopMembers(2)
-		slot := c.stallAfterMinorityVote(0, 5*time.Second) + 2
-		if isCorrupt {
-			c.members[1].engine.HandleCorruption()
-		}
-		c.runFor(20 * time.Second)
-		if _, found := c.members[0].store.GetDecision(slot); found == isCorrupt {
-			t.Errorf("isCorrupt=%t: found=%t, expected a pending slot only after corruption", isCorrupt, found)
-		}
-	}
-}

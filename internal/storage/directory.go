@@ -56,7 +56,7 @@ func readDirectory(fs FS, path string) (*dataDirectory, error) {
 func (d *dataDirectory) claimOwnership(expected Identity, retentionSlots int64) error {
 	if d.header.version == 0 {
 		d.header = directoryHeader{
-			clusterID: expected.ClusterID, controllerID: expected.ControllerID, rewindSlot: expected.RewindSlot,
+			clusterID: expected.ClusterID, controllerID: expected.ControllerID, rewindSlot: expected.RewindSlot, creationSlot: model.UnknownSlot,
 			version: formatVersion, segmentSlots: chooseSegmentSlots(retentionSlots), retentionSlots: model.Slot(retentionSlots),
 		}
 		return d.writeHeader()

@@ -38,6 +38,9 @@ type history struct {
 	version uint64
 	// endSlot is above every slot whose cell was ever written.
 	endSlot model.Slot
+	// written holds the slots that are known to have been stored, and are not pruned.
+	written      slotSet
+	creationSlot model.Slot
 	// oldestSlot is the cached result of findOldestSlot, if isOldestKnown.
 	oldestSlot    model.Slot
 	isOldestKnown bool
@@ -47,7 +50,7 @@ type history struct {
 }
 
 func openHistory(directory *dataDirectory, retentionSlots model.Slot) *history {
-	h := &history{retentionSlots: retentionSlots, buffer: map[model.Slot]bufferedRecord{}}
+	h := &history{retentionSlots: retentionSlots, creationSlot: directory.header.creationSlot, buffer: map[model.Slot]bufferedRecord{}}
 	h.segments = newSegmentSet(directory.fs, directory.path, directory.names, model.Slot(directory.header.segmentSlots), &h.mutex)
 	h.prunedEnd.Store(int64(directory.header.prunedEnd))
 	h.mutex.Lock()
@@ -64,6 +67,6 @@ func (h *history) closeSegments() error {
 	defer h.mutex.Unlock()
 	clear(h.buffer)
 	h.version++
-	h.segments.isClosed, h.segments.starts, h.isOldestKnown = true, nil, false
+	h.segments.isClosed, h.segments.starts, h.written, h.isOldestKnown = true, nil, nil, false
 	return h.segments.evictSegments(0)
 }

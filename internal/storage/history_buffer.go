@@ -30,7 +30,12 @@ type bufferedRecord struct {
 // A full buffer rejects further slots with ErrBufferFull. It never drops a
 // record, because an acceptor retires its vote once it can read the decision.
 // After an error the other records are still added.
-func (h *history) BufferRecords(records []model.SlotRecord) error {
+func (s *Store) BufferRecords(records []model.SlotRecord) error {
+	s.votes.bufferDecisions(records)
+	return s.bufferRecords(records)
+}
+
+func (h *history) bufferRecords(records []model.SlotRecord) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var firstErr error
@@ -60,6 +65,7 @@ func (h *history) bufferRecord(record model.SlotRecord) error {
 		return fmt.Errorf("%w: %d records wait for the disk", ErrBufferFull, len(h.buffer))
 	}
 	h.version++
+	h.markWritten(&record)
 	h.buffer[record.Slot] = bufferedRecord{record, h.version}
 	h.oldestSlot = min(h.oldestSlot, record.Slot)
 	return nil

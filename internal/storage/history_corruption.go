@@ -12,6 +12,7 @@ const maxReportedSlots = 4096
 
 var (
 	errCorruptDecision = errors.New("decision fails its checksum")
+	errLostDecision    = errors.New("stored decision is zeroed or missing")
 	errCorruptDetails  = errors.New("details fail their checksum")
 	errCorruptList     = errors.New("lists fail their checksum")
 )

@@ -15,17 +15,17 @@ func (h *history) RaisePrunedEnd(end model.Slot) {
 	}
 }
 
-// savePrunedEnd durably raises the result of GetPrunedEnd to at least end, and stores the retention with it. It requires syncMutex.
+// savePrunedEnd durably raises the result of GetPrunedEnd to at least end, and stores the retention and the creation slot with it. It requires syncMutex.
 func (s *Store) savePrunedEnd(end model.Slot) error {
 	s.RaisePrunedEnd(end)
 	header := &s.directory.header
 	stored := *header
-	if header.retentionSlots, header.prunedEnd = s.getRetention(), s.GetPrunedEnd(); *header == stored {
+	if header.retentionSlots, header.prunedEnd, header.creationSlot = s.getRetention(), s.GetPrunedEnd(), s.GetCreationSlot(); *header == stored {
 		return nil
 	}
 	err := s.directory.writeHeader()
 	if err != nil {
-		header.retentionSlots, header.prunedEnd = stored.retentionSlots, stored.prunedEnd
+		*header = stored
 	}
 	return err
 }

@@ -129,13 +129,47 @@ func (h *history) FindNewestMissing(low, high model.Slot) (model.Slot, bool) {
 		}
 		first := max(low, high-maxSpanSlots+1, h.segments.getStart(high))
 		h.readCells(first, buffer[:(high-first+1)*cellSizeBytes])
+		last := high
+		for high >= first && h.hasDecision(buffer[(high-first)*cellSizeBytes:], high) {
+			high--
+		}
+		// This adds the records of earlier processes.
+		if h.written.addRange(high+1, last); high >= first {
+			return high, true
+		}
+	}
+	return 0, false
+}
+
+// FindNewestStored implements model.History. It reads only the segments that exist.
+func (h *history) FindNewestStored(low, high model.Slot) (newest model.Slot, found bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for slot := range h.buffer {
+		if low <= slot && slot <= high {
+			newest, found, low = slot, true, slot+1
+		}
+	}
+	buffer := spanBuffers.Get().(*spanBuffer)
+	defer spanBuffers.Put(buffer)
+	for high >= low {
+		count, _ := slices.BinarySearch(h.segments.starts, high+1)
+		if count == 0 {
+			break
+		}
+		start := h.segments.starts[count-1]
+		if high = min(high, start+h.segments.segmentSlots-1, h.endSlot-1); high < low {
+			break
+		}
+		first := max(low, high-maxSpanSlots+1, h.segments.getStart(high))
+		h.readCells(first, buffer[:(high-first+1)*cellSizeBytes])
 		for ; high >= first; high-- {
-			if !h.hasDecision(buffer[(high-first)*cellSizeBytes:], high) {
+			if _, isStored := decodeDecision(buffer[(high-first)*cellSizeBytes:], high); isStored {
 				return high, true
 			}
 		}
 	}
-	return 0, false
+	return newest, found
 }
 
 // GetOldestSlot implements model.History.
@@ -234,13 +268,17 @@ func (h *history) hasDecision(cell []byte, slot model.Slot) bool {
 }
 
 // resolveCell returns what the cell of slot will hold after the next flush. A buffered record
-// has its lists already. It reports a cell that is neither valid, unwritten nor about to be written.
+// has its lists already. It reports a cell that is invalid or has lost its decision, unless it is about to be written.
 func (h *history) resolveCell(cell []byte, slot model.Slot) storedCell {
 	stored := decodeCell(cell, slot)
 	buffered, isBuffered := h.buffer[slot]
 	if !isBuffered {
-		if !stored.hasDecision && !isUnwritten(cell[:cellSizeBytes]) {
+		switch _, wasWritten := h.written.findNewest(slot, slot); {
+		case stored.hasDecision:
+		case !isUnwritten(cell[:cellSizeBytes]):
 			h.reportCorruption(slot, errCorruptDecision)
+		case wasWritten && h.corruption.causes[slot] == "":
+			h.reportCorruption(slot, errLostDecision)
 		}
 		return stored
 	}

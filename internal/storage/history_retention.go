@@ -60,6 +60,6 @@ func (h *history) detachSegmentBefore(end model.Slot) (start model.Slot, isDetac
 	h.version++
 	h.isOldestKnown = false
 	h.pending.segmentStarts = slices.DeleteFunc(h.pending.segmentStarts, func(pendingStart model.Slot) bool { return pendingStart == start })
-	segments.starts = segments.starts[1:]
+	segments.starts, h.written = segments.starts[1:], h.written.intersectRange(start+segments.segmentSlots, noSlot)
 	return start, true, segments.evictSegments(0)
 }

@@ -42,6 +42,8 @@ type directoryHeader struct {
 	rewindSlot   model.Slot
 	// retentionSlots is the last one in force, or 0 before format version 3. prunedEnd is model.History.GetPrunedEnd.
 	retentionSlots, prunedEnd model.Slot
+	// creationSlot is model.History.GetCreationSlot, or 0 for a directory from before format version 4.
+	creationSlot model.Slot
 	// isRewinding is set while Rewind has changed only some files.
 	isRewinding bool
 }
@@ -51,7 +53,7 @@ type directoryHeader struct {
 //
 //	0 magic (8) | 8 version (4) | 12 slots per segment (4) | 16 controller ID (2)
 //	18 cluster ID length (1) | 19 cluster ID, zero padding
-//	483 retention slots (8) | 491 pruned end (8) | 499 is rewinding (1) | 500 rewind slot (8) | 508 checksum (4)
+//	475 creation slot (8) | 483 retention slots (8) | 491 pruned end (8) | 499 is rewinding (1) | 500 rewind slot (8) | 508 checksum (4)
 func encodeIdentityFile(header directoryHeader) []byte {
 	block := make([]byte, identitySizeBytes)
 	copy(block, identityMagic)
@@ -60,6 +62,7 @@ func encodeIdentityFile(header directoryHeader) []byte {
 	byteOrder.PutUint16(block[16:], uint16(header.controllerID))
 	block[18] = byte(len(header.clusterID))
 	copy(block[19:], header.clusterID)
+	byteOrder.PutUint64(block[475:], uint64(header.creationSlot))
 	byteOrder.PutUint64(block[483:], uint64(header.retentionSlots))
 	byteOrder.PutUint64(block[491:], uint64(header.prunedEnd))
 	block[499] = encodeBool(header.isRewinding)
@@ -79,6 +82,7 @@ func decodeIdentityFile(contents []byte) (directoryHeader, error) {
 			controllerID:   model.NodeID(byteOrder.Uint16(block[16:])),
 			version:        byteOrder.Uint32(block[8:]),
 			segmentSlots:   byteOrder.Uint32(block[12:]),
+			creationSlot:   model.Slot(byteOrder.Uint64(block[475:])),
 			retentionSlots: model.Slot(byteOrder.Uint64(block[483:])),
 			prunedEnd:      model.Slot(byteOrder.Uint64(block[491:])),
 			isRewinding:    block[499] != 0,

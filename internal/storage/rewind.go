@@ -101,6 +101,7 @@ func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.
 		}
 	}
 	d.header.isRewinding, d.header.rewindSlot, d.header.prunedEnd = false, identity.RewindSlot, min(d.header.prunedEnd, report.FirstSlot)
+	d.header.creationSlot = min(d.header.creationSlot, report.FirstSlot)
 	return report, d.writeHeader()
 }
 
@@ -155,6 +156,9 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 	first := report.FirstSlot
 	log.directory, log.generation, log.horizon, log.isCorrupt = d.path, current.generation, min(log.horizon, first), false
 	maps.DeleteFunc(log.votes, func(slot model.Slot, _ model.Vote) bool { return slot >= first })
+	maps.DeleteFunc(log.decisions, func(slot model.Slot, _ model.Decision) bool { return slot >= first })
+	state := &log.recoveryState
+	log.syncedSlots, state.Promise.Through, state.LostThrough = log.syncedSlots.intersectRange(0, first-1), min(state.Promise.Through, first-1), min(state.LostThrough, first-1)
 	report.PreviousHorizon, report.VoteCount = original.Horizon, len(original.Votes)-len(log.votes)
 	for _, vote := range original.Votes {
 		if vote.Slot >= first && hasOutputState(vote) {

@@ -40,6 +40,8 @@ type Recovered struct {
 	Votes []model.Vote
 	// Seal is the last one appended, or zero.
 	Seal model.Seal
+	// RecoveryState is the last one appended, or zero.
+	RecoveryState model.RecoveryState
 	// Disk is model.DiskEmpty without a vote log, model.DiskLost with one that is corrupt before its last append, and otherwise
 	// model.DiskUnconfirmed. Every Open reports the first two until AppendVotes has been called.
 	Disk model.DiskState
@@ -145,11 +147,12 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	s.directory.scheduleMigration()
 	s.history = openHistory(s.directory, s.directory.header.retentionSlots)
 	s.scheduleRetentionChange(model.Slot(retentionSlots))
+	s.written = s.votes.syncedSlots.intersectRange(s.GetPrunedEnd(), noSlot)
 	var journalErr error
 	s.outputJournal, journalErr = openOutputJournal(s.directory, s.history)
 	recovered.LastOutput = s.newest.output
 	recovered.LastOutput.Armed, recovered.LastOutput.Valid = false, false
-	recovered.Corruption = errors.Join(recovered.Corruption, s.directory.corruption, journalErr)
+	recovered.Corruption = errors.Join(recovered.Corruption, s.directory.corruption, journalErr, s.restoreDecisions())
 	return recovered, nil
 }
 

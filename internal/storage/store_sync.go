@@ -53,12 +53,13 @@ func (s *Store) syncAndRelease() error {
 			decidedSlots = append(decidedSlots, slot)
 		}
 	}
+	flushed := s.listFlushedSlots()
 	newestSlot, err := s.syncSegments()
 	if err != nil {
 		return err
 	}
 	retentionStart, err := s.pruneHistory(newestSlot)
-	s.votes.releaseVotes(decidedSlots, retentionStart)
+	s.votes.releaseVotes(decidedSlots, flushed, retentionStart)
 	if retentionStart > 0 {
 		// The search reads a cold segment, so it must not be left to the event loop.
 		s.GetOldestSlot()
@@ -75,7 +76,7 @@ func (s *Store) Recover() error {
 	if err := s.rewriteFailedFiles(); err != nil {
 		return err
 	}
-	return s.SyncHistory()
+	return errors.Join(s.restoreDecisions(), s.SyncHistory())
 }
 
 func (s *Store) rewriteFailedFiles() error {

@@ -19,7 +19,7 @@ const (
 
 type entryKind uint8
 
-// Format version 1 has only the first two kinds, and version 2 the first four, with the same layout.
+// Format version 1 has only the first two kinds, version 2 the first four, and version 3 the first six, with the same layout.
 const (
 	kindHorizon entryKind = iota + 2
 	kindVote
@@ -29,6 +29,9 @@ const (
 	// kindAdoptedVote is a kindVoteWithOutput with model.Vote.IsAdopted.
 	kindAdoptedVote
 	kindSeal
+	kindRecoveryState
+	kindDecision
+	kindSyncedSlots
 )
 
 // voteEntry is one record of the vote log. Its checksum is valid without its neighbours.
@@ -61,7 +64,7 @@ func decodeVoteEntry(block []byte, index uint32) (voteEntry, bool) {
 		index: index, generation: byteOrder.Uint32(block), batchStart: byteOrder.Uint32(block[4:]), batchEnd: byteOrder.Uint32(block[8:]),
 		kind: entryKind(block[59]), payload: [payloadSizeBytes]byte(block[12:]),
 	}
-	return entry, entry.kind >= kindHorizon && entry.kind <= kindSeal && entry.batchStart <= index && index < entry.batchEnd
+	return entry, entry.kind >= kindHorizon && entry.kind <= kindSyncedSlots && entry.batchStart <= index && index < entry.batchEnd
 }
 
 // appendVoteEntries appends the kinds and payloads of one batch. A batch without votes has one entry, for the horizon.
@@ -117,7 +120,7 @@ func appendOutputEntries(entries []voteEntry, output model.OutputState, epoch mo
 
 // getHorizon returns 0 for an entry that has none.
 func (e *voteEntry) getHorizon() model.Slot {
-	if e.kind == kindOutput || e.kind == kindSeal {
+	if e.kind == kindOutput || e.kind >= kindSeal {
 		return 0
 	}
 	return model.Slot(byteOrder.Uint64(e.payload[:]))

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,6 +19,9 @@ import (
 const MaxVotesPerAppend = 1024
 
 const minVoteFileEntries = 2 * MaxVotesPerAppend
+
+// paddingEntry fills the unused part of a file, so that zeros are corruption. Before format version 4, zeros filled it.
+const paddingEntry = "gridpact vote log: this entry is preallocated and not yet used.\n"
 
 // Generation g is in voteFileNames[g%2].
 var voteFileNames = [2]string{"votes-0", "votes-1"}
@@ -53,6 +57,14 @@ type voteLog struct {
 	// isSealBuffered is set until an append has taken seal.
 	seal           model.Seal
 	isSealBuffered bool
+	// isRecoveryStateBuffered is set until an append has taken recoveryState.
+	recoveryState           model.RecoveryState
+	isRecoveryStateBuffered bool
+	// decisions holds those of the slots in votes. No append has taken those of bufferedDecisionSlots yet.
+	decisions             map[model.Slot]model.Decision
+	bufferedDecisionSlots []model.Slot
+	// syncedSlots holds the slots that the history has synced, and so all whose votes are released.
+	syncedSlots slotSet
 }
 
 func (l *voteLog) getPath(generation uint32) string {
@@ -74,17 +86,23 @@ func (l *voteLog) appendVotes(horizon model.Slot, votes []model.Vote) error {
 		l.votes[vote.Slot] = vote
 	}
 	l.votesMutex.Unlock()
-	l.entries = l.appendSealEntry(appendVoteEntries(l.entries[:0], l.horizon, votes), false)
+	l.entries = l.appendStateEntries(appendVoteEntries(l.entries[:0], l.horizon, votes), false)
 	switch {
 	case l.failure != nil:
 		return l.failure
 	case l.files[0] == nil:
 		return l.recordFailure(l.replaceFiles())
-	case l.nextIndex+len(l.entries) > l.capacities[l.generation%2]:
+	case l.nextIndex+len(l.entries) >= l.capacities[l.generation%2]:
+		// The last entry stays padding, and so marks the format and the end of the file.
 		return l.recordFailure(l.compactLog())
 	default:
 		return l.recordFailure(l.writeBatch(l.entries, 0))
 	}
+}
+
+// appendStateEntries appends what a batch or a snapshot holds besides its votes.
+func (l *voteLog) appendStateEntries(entries []voteEntry, isSnapshot bool) []voteEntry {
+	return l.appendDecisionEntries(l.appendRecoveryStateEntry(l.appendSealEntry(entries, isSnapshot), isSnapshot), isSnapshot)
 }
 
 // waitForAppend returns once the append in progress, if any, has ended.
@@ -124,11 +142,11 @@ func (l *voteLog) rewriteLog() error {
 func computeCapacity(snapshot []voteEntry) int { return max(minVoteFileEntries, 2*len(snapshot)) }
 
 // encodeBatch encodes entries at nextIndex and advances it. The result is
-// zero-padded to at least paddedEntries, and is valid until the next call.
+// padded to at least paddedEntries, and is valid until the next call.
 func (l *voteLog) encodeBatch(entries []voteEntry, paddedEntries int) []byte {
 	var batch []byte
 	if paddedEntries > 0 {
-		batch = make([]byte, paddedEntries*entrySizeBytes)
+		batch = bytes.Repeat([]byte(paddingEntry), paddedEntries)
 	} else {
 		l.buffer = slices.Grow(l.buffer[:0], len(entries)*entrySizeBytes)
 		batch = l.buffer[:len(entries)*entrySizeBytes]
@@ -152,7 +170,7 @@ func (l *voteLog) writeBatch(entries []voteEntry, paddedEntries int) error {
 func (l *voteLog) startGeneration() []voteEntry {
 	l.generation++
 	l.nextIndex = 0
-	return l.appendSealEntry(appendVoteEntries(nil, l.horizon, l.listVotes()), true)
+	return l.appendStateEntries(appendVoteEntries(nil, l.horizon, l.listVotes()), true)
 }
 
 func (l *voteLog) compactLog() error {
@@ -177,7 +195,7 @@ func (l *voteLog) replaceFiles() (err error) {
 		}
 	}()
 	capacity := computeCapacity(snapshot)
-	for offset, contents := range [][]byte{l.encodeBatch(snapshot, capacity), make([]byte, capacity*entrySizeBytes)} {
+	for offset, contents := range [][]byte{l.encodeBatch(snapshot, capacity), bytes.Repeat([]byte(paddingEntry), capacity)} {
 		generation := l.generation + uint32(offset)
 		if err := replaceFile(l.fs, l.getPath(generation), contents); err != nil {
 			return err
@@ -213,9 +231,16 @@ func hasOutputState(vote model.Vote) bool { return vote.Accepted != 0 && vote.Va
 // releaseVotes omits decidedSlots and the slots below retentionStart from later generations, except the
 // newest of them that has an output state. That vote carries the holds through a restart of the whole
 // cluster. A newer open vote is no substitute, because one without an output state can replace it.
-func (l *voteLog) releaseVotes(decidedSlots []model.Slot, retentionStart model.Slot) {
+func (l *voteLog) releaseVotes(decidedSlots []model.Slot, synced slotSet, retentionStart model.Slot) {
 	l.votesMutex.Lock()
 	defer l.votesMutex.Unlock()
+	for _, added := range synced {
+		l.syncedSlots.addRange(added.first, added.last)
+	}
+	for _, slot := range decidedSlots {
+		l.syncedSlots.addRange(slot, slot)
+	}
+	l.syncedSlots = l.syncedSlots.intersectRange(retentionStart, noSlot)
 	released := append(slices.Clip(decidedSlots), l.retainedSlot)
 	for slot := range l.votes {
 		if slot < retentionStart {
@@ -229,6 +254,7 @@ func (l *voteLog) releaseVotes(decidedSlots []model.Slot, retentionStart model.S
 		}
 		delete(l.votes, slot)
 	}
+	maps.DeleteFunc(l.decisions, func(slot model.Slot, _ model.Decision) bool { return l.votes[slot].Slot != slot })
 	if l.retainedSlot = retained.Slot; retained.Slot != 0 {
 		l.votes[retained.Slot] = retained
 	}

@@ -1,16 +1,18 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maxTornEntries is the longest append, in entries, that counts as torn if none of its entries is intact. It fits one vote.
-const maxTornEntries = 8
+// maxTornEntries is the longest append, in entries, that counts as torn if none of its entries is intact. It fits one vote, a recovery state and three decisions.
+const maxTornEntries = 12
 
 // voteFileScan is the newest generation in one file.
 type voteFileScan struct {
@@ -26,15 +28,15 @@ type voteFileScan struct {
 }
 
 // scanVoteFile relies on entries being written atomically: an interrupted
-// append leaves each one new or old, and both have a valid checksum or are zeros.
-func scanVoteFile(contents []byte) voteFileScan {
+// append leaves each one new or old, and both have a valid checksum or are padding. Zeros are padding only from index paddedCount on.
+func scanVoteFile(contents []byte, paddedCount uint32) voteFileScan {
 	var scan voteFileScan
 	var corruptIndexes []uint32
 	index := uint32(0)
 	for block := range slices.Chunk(contents, entrySizeBytes) {
 		entry, valid := decodeVoteEntry(block, index)
 		switch {
-		case !valid && !isUnwritten(block):
+		case !valid && string(block) != paddingEntry && (index < paddedCount || !isUnwritten(block)):
 			corruptIndexes = append(corruptIndexes, index)
 		case valid && entry.generation > scan.generation:
 			scan.generation, scan.entries = entry.generation, append(scan.entries[:0], entry)
@@ -59,9 +61,35 @@ func scanVoteFile(contents []byte) voteFileScan {
 	return scan
 }
 
+// scanVoteFiles counts zeros as corruption wherever a synced write has put an entry or paddingEntry.
+func scanVoteFiles(contents [2][]byte) [2]voteFileScan {
+	scans := [2]voteFileScan{scanVoteFile(contents[0], 0), scanVoteFile(contents[1], 0)}
+	hasPadding := [2]bool{bytes.Contains(contents[0], []byte(paddingEntry)), bytes.Contains(contents[1], []byte(paddingEntry))}
+	for parity, scan := range scans {
+		other := scans[1-parity]
+		// An interrupted migration leaves the older generation in format version 3.
+		isPadded := hasPadding[parity] || hasPadding[1-parity] && (scan.generation == 0 || scan.generation > other.generation)
+		switch {
+		case isPadded && !hasPadding[parity] && len(contents[parity]) > 0, scan.generation == 0 && other.generation == 0:
+			scans[parity].corruptCount, scans[parity].isDamagedBeforeTail = max(scan.corruptCount, 1), true
+		case isPadded && scan.generation > other.generation && scan.hasAppend():
+			scans[parity] = scanVoteFile(contents[parity], math.MaxUint32)
+		case isPadded:
+			// An interrupted snapshot can leave zeros in the part by which it extends the file.
+			scans[parity] = scanVoteFile(contents[parity], minVoteFileEntries)
+		}
+	}
+	return scans
+}
+
+// hasAppend reports whether an append follows the snapshot, which was therefore complete.
+func (s *voteFileScan) hasAppend() bool {
+	return len(s.entries) > 0 && s.entries[len(s.entries)-1].batchStart > 0
+}
+
 // readVoteLog writes nothing. What it returns is durable only after rewriteLog.
 func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
-	log := &voteLog{fs: fs, directory: directory, votes: map[model.Slot]model.Vote{}}
+	log := &voteLog{fs: fs, directory: directory, votes: map[model.Slot]model.Vote{}, decisions: map[model.Slot]model.Decision{}}
 	var contents [2][]byte
 	for parity := range contents {
 		var err error
@@ -81,7 +109,7 @@ func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
 
 func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
 	var recovered Recovered
-	scans := [2]voteFileScan{scanVoteFile(contents[0]), scanVoteFile(contents[1])}
+	scans := scanVoteFiles(contents)
 	l.generation = max(scans[0].generation, scans[1].generation)
 	for parity, scan := range scans {
 		path := l.getPath(uint32(parity))
@@ -93,7 +121,7 @@ func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
 			recovered.Disk = model.DiskLost
 		}
 		// Generation 1 creates votes-1 first, so a crash can leave it without votes-0.
-		if size := len(contents[parity]); size < minVoteFileEntries*entrySizeBytes && (parity == 1 || l.generation != 1) {
+		if size := len(contents[parity]); size < minVoteFileEntries*entrySizeBytes && (parity == 1 || l.generation != 1 || scans[1].hasAppend()) {
 			recovered.Disk = model.DiskLost
 			recovered.Corruption = errors.Join(recovered.Corruption,
 				fmt.Errorf("vote log %s: size=%d bytes, expected at least %d", path, size, minVoteFileEntries*entrySizeBytes))
@@ -109,17 +137,24 @@ func (l *voteLog) replayFiles(contents [2][]byte) Recovered {
 		l.replayEntries(older.entries)
 	}
 	l.replayEntries(newer.entries)
-	recovered.Horizon, recovered.Votes, recovered.Seal = l.horizon, l.listVotes(), l.seal
+	recovered.Horizon, recovered.Votes, recovered.Seal, recovered.RecoveryState = l.horizon, l.listVotes(), l.seal, l.recoveryState
 	return recovered
 }
 
 func (l *voteLog) replayEntries(entries []voteEntry) {
 	for index := range entries {
 		l.horizon = max(l.horizon, entries[index].getHorizon())
-		if vote, isComplete := decodeVote(entries[index:]); isComplete {
-			l.votes[vote.Slot] = vote
-		} else if entries[index].kind == kindSeal {
-			l.seal = decodeSeal(entries[index].payload[:])
+		switch entry := &entries[index]; entry.kind {
+		case kindSeal:
+			l.seal = decodeSeal(entry.payload[:])
+		case kindRecoveryState:
+			l.recoveryState = decodeRecoveryState(entry.payload[:])
+		case kindDecision, kindSyncedSlots:
+			l.replayDecisionEntry(entry)
+		default:
+			if vote, isComplete := decodeVote(entries[index:]); isComplete {
+				l.votes[vote.Slot] = vote
+			}
 		}
 	}
 }

@@ -86,7 +86,7 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 	if config.Requests, config.Disk = recovered.Requests, recovered.Disk; host.disk.hasToken {
 		config.Disk = model.DiskUnused
 	}
-	config.Seal, config.Configurations = recovered.Seal, recovered.Configurations
+	config.Seal, config.RecoveryState, config.Configurations = recovered.Seal, recovered.RecoveryState, recovered.Configurations
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
@@ -157,6 +157,7 @@ func (s *shard) reportDiskFailure(host *controller) {
 func (s *shard) requestSync(host *controller) {
 	host.disk.hasToken = false
 	host.process.writer.store.BufferSeal(s.output.Seal)
+	host.process.writer.store.BufferRecoveryState(s.output.RecoveryState)
 	waiting := &host.process.writer.waiting
 	waiting.sequence, waiting.horizon = s.output.SyncSequence, max(waiting.horizon, s.output.Horizon)
 	waiting.votes = append(waiting.votes, s.output.Votes...)

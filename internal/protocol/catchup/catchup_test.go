@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -109,5 +110,59 @@ func TestRescanRefillsACorruptRecord(t *testing.T) {
 	f.Rescan()
 	if fetchCount := f.fetchFrom(server, 10); fetchCount != 1 || !f.Decisions.HasStoredDecision(corrupt) {
 		t.Errorf("%d fetches, expected one that restores the record", fetchCount)
+	}
+}
+
+func TestDecisionsBehindALongOutageAreFetched(t *testing.T) {
+	const outageStart = slot - 100_000
+	for _, test := range []struct{ stored, timeoutSlots model.Slot }{{outageStart + 5, 8}, {outageStart + 50_000, 400}} {
+		f, server := newFixture(0), newFixture(1)
+		f.History.Store(outageStart-100, outageStart, 100)
+		server.History.Store(test.stored, test.stored, 100)
+		f.ExtendHistory(outageStart - 100)
+		if f.fetchFrom(server, test.timeoutSlots); !f.Decisions.HasStoredDecision(test.stored) {
+			t.Errorf("slot%d is still missing after %d slots", test.stored-slot, test.timeoutSlots)
+		}
+	}
+}
+
+func TestEachOfManyOpenGapsIsFetchedOnceItIsClosed(t *testing.T) {
+	const gapCount, origin = 100, slot - 1000
+	f, server := newFixture(0), newFixture(1)
+	for index := range model.Slot(gapCount) {
+		f.History.Store(origin+10*index+1, origin+10*index+9, 100)
+	}
+	server.History.Store(origin, origin, 100)
+	f.ExtendHistory(origin)
+	if f.fetchFrom(server, 1000); !f.Decisions.HasStoredDecision(origin) {
+		t.Fatal("the oldest slot is still missing")
+	}
+	for _, g := range f.ListOpenGaps() {
+		if run, found := f.FindMissingRun(g); found && (run.First != run.Last || f.Decisions.HasStoredDecision(run.Last)) {
+			t.Fatalf("run=%+v, expected one missing slot", run)
+		}
+	}
+	for index := model.Slot(0); index < gapCount; index += 7 {
+		server.History.Store(origin+10*index, origin+10*index, 100)
+	}
+	f.fetchFrom(server, 8000)
+	for index := model.Slot(0); index < gapCount; index += 7 {
+		if !f.Decisions.HasStoredDecision(origin + 10*index) {
+			t.Errorf("gap %d is still missing", index)
+		}
+	}
+}
+
+func TestGapIsFetchedAfterTheClockStepsBack(t *testing.T) {
+	f, server := newFixture(0), newFixture(1)
+	server.History.Store(slot-10, slot-1, 100)
+	f.ExtendHistory(slot - 10)
+	f.Slot += 2 * model.Slot(f.Topology.Cluster.RetentionSlots)
+	f.CatchUp.StartSlot()
+	f.HandleTimer(step.Timer{})
+	f.ClearTimers()
+	f.Slot = slot
+	if f.fetchFrom(server, 10); !f.Decisions.HasStoredDecision(slot - 10) {
+		t.Error("the slots that the wrong clock took for expired are still missing")
 	}
 }

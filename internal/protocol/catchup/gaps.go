@@ -5,17 +5,15 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
-	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
-	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 const (
+	// maxGaps bounds the memory. Beyond it, neighbouring gaps are merged, and the cursor still visits all their slots.
 	maxGaps = 64
 	// scanSlots is how much history one step reads in search of a missing slot.
 	scanSlots = 4096
@@ -28,10 +26,17 @@ const (
 // Gap is a range of slots in which the history may lack decisions.
 type Gap struct {
 	First, Last model.Slot
-	// attempts counts the fetches since the last progress. If it is positive, the whole range was missing.
+	// attempts counts the fetches since the last progress.
 	attempts int
-	retryAt  model.Slot
+	// retryAt is a value of CatchUp.slotCount.
+	retryAt model.Slot
+	// cursor descends from Last to First, and wraps.
+	cursor model.Slot
+	// isMerged is set if the gap includes stored slots although it is open.
+	isMerged bool
 }
+
+func (g *Gap) isOpen() bool { return g.attempts >= minOpenAttempts }
 
 const timerFetch step.TimerKind = 0
 
@@ -49,6 +54,10 @@ type CatchUp struct {
 	gaps                   []Gap
 	origin, trackedThrough model.Slot
 	needsRescan            bool
+	// retentionStart is that of the previous slot.
+	retentionStart model.Slot
+	// slotCount counts the slots since the start, so no step of the clock changes a timeout.
+	slotCount model.Slot
 }
 
 // New returns a catch-up that knows of no history.
@@ -59,28 +68,21 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, learnOutcome Outcom
 // Rescan searches the whole history again, after corruption was found.
 func (c *CatchUp) Rescan() { c.needsRescan = true }
 
-// ListOpenGaps returns the gaps that peers could not fill.
-func (c *CatchUp) ListOpenGaps() []Gap {
-	return slices.DeleteFunc(slices.Clone(c.gaps), func(g Gap) bool { return g.attempts < minOpenAttempts })
-}
-
 // ExtendHistory records that the cluster's history starts no later than origin.
 func (c *CatchUp) ExtendHistory(origin model.Slot) {
 	if c.origin == 0 {
 		c.origin, c.trackedThrough = origin, origin-1
 	} else if origin < c.origin {
-		if len(c.gaps) < maxGaps {
-			c.gaps = slices.Insert(c.gaps, 0, Gap{First: origin, Last: c.origin - 1})
-		} else {
-			c.gaps[0] = Gap{First: origin, Last: c.gaps[0].Last}
-		}
+		c.gaps = slices.Insert(c.gaps, 0, Gap{First: origin, Last: c.origin - 1})
 		c.origin = origin
 	}
 }
 
 // trackEndedSlots adds the slots that ended without a decision to the gaps.
 func (c *CatchUp) trackEndedSlots() {
-	if c.needsRescan {
+	// After a step back or a rise of the retention, the gaps lack slots that had counted as tracked or expired.
+	previousStart := c.retentionStart
+	if c.retentionStart = c.decisions.GetRetentionStart(); c.needsRescan || c.retentionStart < previousStart || c.trackedThrough > c.ctx.Slot {
 		c.gaps, c.trackedThrough, c.needsRescan = nil, c.origin-1, false
 	}
 	// On a slow link, a slot's decision is not due until a later slot.
@@ -94,19 +96,40 @@ func (c *CatchUp) trackEndedSlots() {
 		return
 	}
 	// If every decision is late, each slot adds to the newest gap. It must still take turns with the older ones.
-	if newest := len(c.gaps) - 1; newest >= 0 && (c.gaps[newest].Last == first-1 || len(c.gaps) >= maxGaps) {
-		c.gaps[newest] = Gap{First: c.gaps[newest].First, Last: last, retryAt: min(c.gaps[newest].retryAt, c.ctx.Slot)}
+	if newest := len(c.gaps) - 1; newest >= 0 && c.gaps[newest].Last == first-1 {
+		g := &c.gaps[newest]
+		g.Last, g.attempts, g.retryAt = last, g.attempts%g.countAttemptsPerCycle(), min(g.retryAt, c.slotCount)
 	} else {
-		c.gaps = append(c.gaps, Gap{First: first, Last: last, retryAt: c.ctx.Slot})
+		c.gaps = append(c.gaps, Gap{First: first, Last: last, retryAt: c.slotCount})
+	}
+}
+
+// mergeExcessGaps merges the neighbours whose fetches have failed most often.
+func (c *CatchUp) mergeExcessGaps() {
+	countAttempts := func(index int) int { return min(c.gaps[index].attempts, c.gaps[index+1].attempts) }
+	for len(c.gaps) > maxGaps {
+		index := 0
+		for candidate := range len(c.gaps) - 1 {
+			if countAttempts(candidate) > countAttempts(index) {
+				index = candidate
+			}
+		}
+		merged := c.gaps[index]
+		merged.Last, merged.attempts, merged.isMerged = c.gaps[index+1].Last, max(countAttempts(index), minOpenAttempts), true
+		if c.gaps[index+1].isMerged {
+			merged.cursor = c.gaps[index+1].cursor
+		}
+		c.gaps = slices.Replace(c.gaps, index, index+2, merged)
 	}
 }
 
 // StartSlot schedules a fetch, if there is a gap.
 func (c *CatchUp) StartSlot() {
-	if c.origin == 0 {
+	if c.slotCount++; c.origin == 0 {
 		return
 	}
 	c.trackEndedSlots()
+	c.mergeExcessGaps()
 	c.assertGapsAscend()
 	if len(c.gaps) > 0 && (c.ctx.Slot+model.Slot(c.ctx.ID))%model.GetSlot(c.ctx.Backoff.GetDelay(model.SlotDuration, 0)) == 0 {
 		c.SetTimer(timerFetch, 0, c.schedule.DrawQuietTime())
@@ -121,67 +144,18 @@ func (c *CatchUp) assertGapsAscend() {
 	}
 }
 
-// mayAskAcceptor draws a sample of the other controllers whose fetches take at most a quarter of the committee's budgets.
-func (c *CatchUp) mayAskAcceptor() bool {
-	topology := c.schedule.Topology
-	budgetPerSlot := c.schedule.GetTiming().Core.Budget
-	for _, id := range topology.Committee {
-		budgetPerSlot = min(budgetPerSlot, topology.Cluster.GetLink(id).BudgetPerSlot)
-	}
-	size, capacity := topology.Cluster.CountMembers(), len(topology.Committee)*budgetPerSlot/4
-	// Under tight budgets, the duties of most acceptors leave no room, so the fetches meet at the others.
-	if c.schedule.HasTightBudget() {
-		capacity /= 4
-	}
-	return topology.IsAcceptor(c.ctx.ID) || size <= capacity || c.ctx.Random.IntN(size) < capacity
-}
-
-// HandleTimer asks one peer for the gap that has waited longest, the newest first among equals.
-func (c *CatchUp) HandleTimer(step.Timer) {
-	for range 4 {
-		index := -1
-		for candidate, g := range c.gaps {
-			if g.retryAt <= c.ctx.Slot && (index < 0 || g.retryAt <= c.gaps[index].retryAt) {
-				index = candidate
-			}
-		}
-		if index < 0 {
-			return
-		}
-		if g := c.narrowGap(index); g != nil {
-			// Acceptors are the first to hold a slot that was closed.
-			peer := c.schedule.ChooseIdlePeer()
-			if g.attempts%2 == 1 && c.mayAskAcceptor() {
-				peer = c.schedule.ChooseAcceptor()
-			}
-			if c.ctx.Send(peer, budget.CatchUp, &wire.Fetch{Last: g.Last, Count: g.GetFetchCount()}) {
-				g.attempts++
-				g.retryAt = c.ctx.Slot + 1 + model.Slot(min(g.attempts/timeconst.FetchAttemptsPerStep, timeconst.MaxFetchPeriod))
-			}
-			return
-		}
-	}
-}
-
-// GetFetchCount returns how many of the gap's newest slots one request covers.
-func (g *Gap) GetFetchCount() int { return int(min(g.Last-g.First+1, consensus.MaxRecoverySlots)) }
-
-// narrowGap drops the stored slots from the end of a gap, and splits off its
-// newest run of missing slots. It returns that run, or nil if it found none.
+// narrowGap drops the stored slots from the end of a gap, and splits off its newest
+// run of missing slots. It returns the gap that ends with that run, or nil if it found none.
 func (c *CatchUp) narrowGap(index int) *Gap {
 	g := &c.gaps[index]
 	g.First = max(g.First, c.decisions.GetRetentionStart())
 	if g.attempts >= maxPrunedAttempts {
 		g.First = max(g.First, c.decisions.History.GetPrunedEnd())
 	}
-	if g.First > g.Last {
-		c.gaps = slices.Delete(c.gaps, index, index+1)
-		return nil
-	}
 	scanStart := max(g.First, g.Last-scanSlots+1)
 	newest, found := c.decisions.History.FindNewestMissing(scanStart, g.Last)
 	if !found {
-		if g.Last, g.retryAt = scanStart-1, c.ctx.Slot; g.First > g.Last {
+		if g.Last, g.retryAt = scanStart-1, c.slotCount; g.First > g.Last {
 			c.gaps = slices.Delete(c.gaps, index, index+1)
 		}
 		return nil
@@ -189,21 +163,26 @@ func (c *CatchUp) narrowGap(index int) *Gap {
 	if newest < g.Last {
 		g.Last, g.attempts = newest, 0
 	}
-	oldest := newest
-	for oldest > g.First && newest-oldest+1 < consensus.MaxRecoverySlots && !c.decisions.HasStoredDecision(oldest-1) {
-		oldest--
+	if g.isOpen() {
+		return g
 	}
-	if oldest > g.First && len(c.gaps) < maxGaps {
-		older := Gap{First: g.First, Last: oldest - 1, retryAt: c.ctx.Slot}
-		g.First = oldest
-		// A gap that grows during an outage would otherwise leave one short remainder per fetch.
-		if index > 0 && c.gaps[index-1].Last == older.First-1 {
-			older.First = c.gaps[index-1].First
-			c.gaps[index-1] = older
-		} else {
-			c.gaps = slices.Insert(c.gaps, index, older)
-			index++
-		}
+	// While fetches succeed, the search for the run's start covers only one request.
+	searchStart := g.First
+	if g.attempts == 0 {
+		searchStart = max(g.First, g.Last-consensus.MaxRecoverySlots)
 	}
-	return &c.gaps[index]
+	stored, found := c.decisions.History.FindNewestStored(searchStart, g.Last)
+	if !found {
+		return g
+	}
+	older := Gap{First: g.First, Last: stored, retryAt: c.slotCount}
+	g.First, g.isMerged = stored+1, false
+	// A gap that grows during an outage would otherwise leave one short remainder per fetch.
+	if index > 0 && c.gaps[index-1].Last == older.First-1 {
+		older.First = c.gaps[index-1].First
+		c.gaps[index-1] = older
+		return g
+	}
+	c.gaps = slices.Insert(c.gaps, index, older)
+	return &c.gaps[index+1]
 }

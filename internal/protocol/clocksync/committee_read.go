@@ -180,7 +180,7 @@ func (s *Synchronizer) probeNextMember(isEligible func(index int) bool) bool {
 		if id != s.ctx.ID && s.isProbeDue(target, read.waiters[0].arrivedAt) && isEligible(read.cursor) {
 			target.unansweredCount++
 			target.probedAt = s.ctx.Instant.Monotonic
-			return s.ctx.Send(id, budget.Probe, &wire.Probe{Term: s.term.ID, Token: s.createToken(), IsWaitingForDisks: s.hasObservedDiskWait()})
+			return s.ctx.Send(id, budget.Probe, &wire.Probe{Term: s.term.ID, Token: s.createToken(), IsWaitingForDisks: s.hasObservedDiskWait(), Origin: s.findEarlierOrigin()})
 		}
 	}
 	return false

@@ -17,7 +17,7 @@ func (s *Synchronizer) probeAcceptor() {
 		s.attemptedAt = s.probedAt
 	}
 	s.unansweredCount++
-	s.ctx.Send(s.chooseAcceptor(), budget.Probe, &wire.Probe{Term: s.term.ID, Token: s.createToken(), ForCommittee: !s.isAcceptor, RequestsFloor: !s.log.Guard.HasFloor()})
+	s.ctx.Send(s.chooseAcceptor(), budget.Probe, &wire.Probe{Term: s.term.ID, Token: s.createToken(), ForCommittee: !s.isAcceptor, RequestsFloor: !s.log.Guard.HasFloor(), Origin: s.findEarlierOrigin()})
 }
 
 // chooseAcceptor takes the acceptors in turn, so that a dead or faulty one is not asked twice before the others.

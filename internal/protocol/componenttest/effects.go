@@ -41,13 +41,14 @@ func (f *Fixture) TakeEvents(kind model.EventKind) []model.Event {
 
 // History is a model.History that holds every record of a fixture's effects.
 type History struct {
-	// IsCorrupt is the result of HasCorruption.
-	IsCorrupt bool
+	// CreationSlot is the result of GetCreationSlot.
+	CreationSlot model.Slot
 	// PrunedEnd is the least result of GetPrunedEnd.
 	PrunedEnd model.Slot
 
 	effects *step.Effects
 	records map[model.Slot]model.SlotRecord
+	deleted []model.Slot
 }
 
 func (h *History) getRecords() map[model.Slot]model.SlotRecord {
@@ -66,7 +67,10 @@ func (h *History) Store(first, last model.Slot, kilowatts uint32) {
 }
 
 // Delete removes a record, as corruption does.
-func (h *History) Delete(slot model.Slot) { delete(h.getRecords(), slot) }
+func (h *History) Delete(slot model.Slot) {
+	delete(h.getRecords(), slot)
+	h.deleted = append(h.deleted, slot)
+}
 
 // GetRecord implements model.History.
 func (h *History) GetRecord(slot model.Slot) (model.SlotRecord, bool) {
@@ -90,8 +94,29 @@ func (h *History) FindNewestMissing(low, high model.Slot) (model.Slot, bool) {
 	return 0, false
 }
 
-// HasCorruption implements model.History.
-func (h *History) HasCorruption() bool { return h.IsCorrupt }
+// FindNewestStored implements model.History.
+func (h *History) FindNewestStored(low, high model.Slot) (newest model.Slot, found bool) {
+	for slot := range h.getRecords() {
+		if low <= slot && slot <= high {
+			newest, found = max(newest, slot), true
+		}
+	}
+	return newest, found
+}
+
+// FindNewestWritten implements model.History.
+func (h *History) FindNewestWritten(low, high model.Slot) model.Slot {
+	newest, _ := h.FindNewestStored(low, high)
+	for _, slot := range h.deleted {
+		if low <= slot && slot <= high {
+			newest = max(newest, slot)
+		}
+	}
+	return newest
+}
+
+// GetCreationSlot implements model.History.
+func (h *History) GetCreationSlot() model.Slot { return h.CreationSlot }
 
 // GetOldestSlot implements model.History.
 func (h *History) GetOldestSlot() (model.Slot, bool) {

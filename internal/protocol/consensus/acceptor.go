@@ -21,6 +21,8 @@ type Acceptor struct {
 	newestBound model.Slot
 	// promisedAdoptionBallot is the highest adoption ballot of the rounds that the acceptor has promised.
 	promisedAdoptionBallot model.Ballot
+	// recoveryPromise takes no memory per slot, so any number of recovery attempts can stay unfinished.
+	recoveryPromise model.RecoveryPromise
 }
 
 type instance struct {
@@ -39,7 +41,9 @@ type proposal struct {
 func NewAcceptor(preparedSetSize int, votes []model.Vote) *Acceptor {
 	a := &Acceptor{preparedSetSize: preparedSetSize, instances: map[model.Slot]*instance{}}
 	for _, vote := range votes {
-		a.getInstance(vote.Slot).vote = vote
+		if a.getInstance(vote.Slot).vote = vote; IsRecoveryBallot(vote.Promised) {
+			a.RaiseRecoveryPromise(model.RecoveryPromise{Ballot: vote.Promised, Through: vote.Slot})
+		}
 	}
 	return a
 }
@@ -52,6 +56,9 @@ func (a *Acceptor) getInstance(slot model.Slot) *instance {
 	if state == nil {
 		state = &instance{vote: model.Vote{Slot: slot}}
 		a.instances[slot] = state
+	}
+	if slot <= a.recoveryPromise.Through {
+		state.vote.Promised = max(state.vote.Promised, a.recoveryPromise.Ballot)
 	}
 	return state
 }
@@ -127,11 +134,15 @@ func (a *Acceptor) GetPredecessor(slot model.Slot) (newest Predecessor) {
 	return newest
 }
 
-// ListSlots returns the slots that have a vote, in ascending order.
+// HasAccepted reports whether the acceptor holds a vote, or a copy of one, for slot.
+func (a *Acceptor) HasAccepted(slot model.Slot) bool {
+	return a.instances[slot] != nil && a.instances[slot].vote.Accepted != 0
+}
+
+// ListSlots returns the slots that have a vote or a promise of a round, in ascending order.
 func (a *Acceptor) ListSlots() []model.Slot { return slices.Sorted(maps.Keys(a.instances)) }
 
-// Retire drops the vote of a slot whose decision is in the caller's history,
-// or that is past retention.
+// Retire drops a slot whose decision is in the caller's history, that has no vote, or that is past retention.
 func (a *Acceptor) Retire(slot model.Slot) {
 	a.newestRetired.Merge(newPredecessor(a.getInstance(slot).vote))
 	delete(a.instances, slot)

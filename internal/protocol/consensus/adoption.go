@@ -20,8 +20,8 @@ type Holding struct {
 	IsCopy bool
 	// IsFinal states that the acceptor casts no further vote in the rounds of the vote's slot.
 	IsFinal bool
-	// MayHaveLostVote states that a restart or a disk fault may have removed a higher vote of that slot.
-	MayHaveLostVote bool
+	// Integrity states whether a restart or a disk fault may have removed a higher vote of that slot.
+	Integrity Integrity
 }
 
 // holder is an acceptor's newest promise that reports the coordinator's predecessor.
@@ -51,7 +51,7 @@ func (a *Acceptor) Adopt(predecessor Predecessor, mayAccept bool) (changed model
 	return *vote, true
 }
 
-// DescribeHolding returns how the acceptor holds predecessor. The caller sets MayHaveLostVote.
+// DescribeHolding returns how the acceptor holds predecessor. The caller sets Integrity.
 func (a *Acceptor) DescribeHolding(predecessor Predecessor) Holding {
 	if state := a.instances[predecessor.Slot]; state != nil && newPredecessor(state.vote) == predecessor.GetVote() {
 		return Holding{IsCopy: state.vote.IsAdopted, IsFinal: !IsRoundBallot(state.vote.Promised)}
@@ -104,7 +104,8 @@ const (
 
 // GetAdoptionStage returns the stage of the result of GetPredecessor in round.
 func (c *Coordinator) GetAdoptionStage(quorums Quorums, round int) AdoptionStage {
-	var voterCount, finalCount, preparedCount, restartedCount int
+	var voterCount, finalCount int
+	var prepared integrityTally
 	for _, h := range c.holders {
 		if !h.IsCopy {
 			voterCount++
@@ -112,17 +113,14 @@ func (c *Coordinator) GetAdoptionStage(quorums Quorums, round int) AdoptionStage
 		if !h.IsFinal {
 			continue
 		}
-		if finalCount++; h.round != round {
-			continue
-		}
-		if preparedCount++; h.MayHaveLostVote {
-			restartedCount++
+		if finalCount++; h.round == round {
+			prepared.addReply(h.Integrity)
 		}
 	}
 	switch {
 	case voterCount >= c.quorum:
 		return AdoptionIsChosen
-	case preparedCount >= quorums.GetRecoveryQuorum(restartedCount):
+	case prepared.hasQuorum(quorums):
 		return AdoptionIsPrepared
 	case finalCount >= c.quorum:
 		return AdoptionHasCopies

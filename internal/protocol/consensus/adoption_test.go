@@ -34,7 +34,7 @@ func TestVoterIsFinalOnlyOnceItRefusesTheRounds(t *testing.T) {
 }
 
 func TestAdoptionBallotNeedsARecoveryQuorumOfFinalHoldersInOneRound(t *testing.T) {
-	voter, finalCopy, restartedCopy := consensus.Holding{}, consensus.Holding{IsCopy: true, IsFinal: true}, consensus.Holding{IsCopy: true, IsFinal: true, MayHaveLostVote: true}
+	voter, finalCopy, restartedCopy := consensus.Holding{}, consensus.Holding{IsCopy: true, IsFinal: true}, consensus.Holding{IsCopy: true, IsFinal: true, Integrity: consensus.IntegrityRestarted}
 	for _, test := range []struct {
 		holdings []consensus.Holding
 		rounds   []int

@@ -16,6 +16,10 @@ const (
 
 	firstAdoptionBallot model.Ballot = 1 << 59
 	firstRecoveryBallot model.Ballot = 1 << 60
+	// rewindBallotStep exceeds the slot and the leader of any recovery ballot.
+	rewindBallotStep model.Ballot = 1 << 52
+	// maxBallotLeadSlots exceeds the difference between the clocks of two leaders.
+	maxBallotLeadSlots = 16
 )
 
 // GetGatheredBallot returns the ballot that a round uses after a quorum of promises.
@@ -38,5 +42,16 @@ func GetRecoveryBallot(attemptSlot model.Slot, leader model.NodeID) model.Ballot
 	return firstRecoveryBallot | model.Ballot(attemptSlot)<<16 | model.Ballot(leader)
 }
 
-// IsRecoveryBallot reports whether GetRecoveryBallot can have returned ballot.
+// GetNextRecoveryBallot is GetRecoveryBallot for the acceptor's own attempt. Its high bits count
+// the rewinds, so that it exceeds a promise that was made while the clocks ran ahead.
+func (a *Acceptor) GetNextRecoveryBallot(attemptSlot model.Slot, leader model.NodeID) model.Ballot {
+	promised := max(a.recoveryPromise.Ballot, firstRecoveryBallot)
+	offset := (promised - firstRecoveryBallot) / rewindBallotStep * rewindBallotStep
+	if promised > offset+GetRecoveryBallot(attemptSlot+maxBallotLeadSlots, leader) {
+		offset += rewindBallotStep
+	}
+	return offset + GetRecoveryBallot(attemptSlot, leader)
+}
+
+// IsRecoveryBallot reports whether ballot is above every adoption ballot.
 func IsRecoveryBallot(ballot model.Ballot) bool { return ballot >= firstRecoveryBallot }

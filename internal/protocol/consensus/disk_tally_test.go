@@ -40,8 +40,8 @@ func TestAdoptedVoteIsRecoveredButCountsTowardNoChosenValue(t *testing.T) {
 		if _, hasAccepted := acceptor.Accept(slot, consensus.GetGatheredBallot(5), model.Value{}); hasPromised || hasAccepted {
 			t.Errorf("hasPromised=%t hasAccepted=%t after the adoption, expected no part in the rounds", hasPromised, hasAccepted)
 		}
-		_, runs, _ := acceptor.PrepareRange(slot, 1, ballot)
-		leader.HandlePromise(id, false, runs)
+		runs, _ := acceptor.PrepareRange(slot, 1, ballot)
+		leader.HandlePromise(id, consensus.Reply{}, slot, runs)
 	}
 	if len(leader.ListChosen()) != 0 || len(leader.Runs) != 1 || leader.Runs[0].Value != vote.Value {
 		t.Errorf("chosen=%+v runs=%+v, expected an accept phase for the adopted value", leader.ListChosen(), leader.Runs)

@@ -119,9 +119,10 @@ func (m *acceptorModel) newRestart(keptCount int) acceptorInput {
 func (m *acceptorModel) newPromiseRequest(ballot model.Ballot, scheduleIndex int) acceptorInput {
 	return func(p *acceptorProcess) {
 		if consensus.IsRecoveryBallot(ballot) {
-			if votes, runs, ok := p.acceptor.PrepareRange(exploredSlot, 1, ballot); ok {
+			if runs, ok := p.acceptor.PrepareRange(exploredSlot, 1, ballot); ok {
 				if m.config.defect != defectUnsyncedRecovery {
-					p.appendVotes(votes...)
+					// NewAcceptor restores the promise from a vote that has it.
+					p.appendVotes(model.Vote{Slot: exploredSlot, Promised: p.acceptor.GetRecoveryPromise().Ballot, Accepted: runs[0].Accepted, Value: runs[0].Value})
 				}
 				report := consensus.Report{Accepted: runs[0].Accepted, Value: runs[0].Value}
 				p.sendReply(reply{report: report, recoveryBallot: ballot, restarted: !p.guard.IsAboveFloor(exploredSlot)})

@@ -241,7 +241,7 @@ func (m *coordinatorModel) evaluateRecovery(ballotIndex int, sequence []received
 	for valueIndex, value := range exploredValues {
 		accepting[valueIndex] = consensus.NewRecoveryLeader(m.quorums, clusterSize, ballot, exploredSlot, 1)
 		for sender := range model.NodeID(acceptorCount) {
-			accepting[valueIndex].HandlePromise(sender, false, []consensus.Run{{Count: 1, Accepted: consensus.PreparedBallot, Value: value}})
+			accepting[valueIndex].HandlePromise(sender, consensus.Reply{}, exploredSlot, []consensus.Run{{Count: 1, Accepted: consensus.PreparedBallot, Value: value}})
 		}
 	}
 	for _, received := range sequence {
@@ -249,15 +249,15 @@ func (m *coordinatorModel) evaluateRecovery(ballotIndex int, sequence []received
 		switch {
 		case received.recoveryBallot != ballot:
 		case received.isRecoveryVote:
-			if leader := accepting[valueIndex]; leader.HandleAccepted(received.sender, received.restarted) {
+			if leader := accepting[valueIndex]; leader.HandleAccepted(received.sender, consensus.Reply{Restarted: received.restarted}) {
 				result.decided |= 1 << m.getValueIndex(leader.Runs[0].Value)
 			}
-		case preparing.HandlePromise(received.sender, received.restarted, []consensus.Run{{Count: 1, Accepted: received.report.Accepted, Value: received.report.Value}}):
+		case preparing.HandlePromise(received.sender, consensus.Reply{Restarted: received.restarted}, exploredSlot, []consensus.Run{{Count: 1, Accepted: received.report.Accepted, Value: received.report.Value}}):
 			result.proposals[0] |= proposal{ballotIndex, 0, m.getValueIndex(preparing.Runs[0].Value)}.getBit()
 		}
 	}
 	for witness := range model.NodeID(m.config.witnessCount) {
-		if preparing.HandleWitness(acceptorCount + witness) {
+		if preparing.HandleWitness(acceptorCount+witness, consensus.Reply{}) {
 			result.witnessed |= proposal{ballotIndex, 0, m.getValueIndex(preparing.Runs[0].Value)}.getBit()
 		}
 	}

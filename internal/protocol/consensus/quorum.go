@@ -42,9 +42,36 @@ func (q Quorums) GetOldDiskLimit() int { return max(q.GetSlack(), 1) }
 // majority, so it tolerates GetSlack() old or empty disks.
 func (q Quorums) GetHorizonQuorum() int { return q.CommitteeSize - q.MaxFaults }
 
-// GetRecoveryQuorum returns the replies that each phase of recovery needs when
-// restartedCount of the repliers have restarted since the slot. It intersects
-// every majority in an intact disk if at most MaxFaults disks are old or empty.
-func (q Quorums) GetRecoveryQuorum(restartedCount int) int {
-	return q.Majority + min(restartedCount, q.MaxFaults)
+// GetRecoveryQuorum returns the replies that each phase of recovery needs when restartedCount of the repliers may have lost their vote,
+// and lostCount of those know that they have. A majority of the repliers is then intact if at most MaxFaults disks are lost, or none is old.
+func (q Quorums) GetRecoveryQuorum(restartedCount, lostCount int) int {
+	return q.Majority + max(lostCount, min(restartedCount, q.MaxFaults))
+}
+
+// Integrity is what a controller knows about its vote and its decision of a slot. The values are part of the wire format.
+type Integrity uint8
+
+const (
+	// IntegrityIntact means that the running process has seen every write for the slot.
+	IntegrityIntact Integrity = iota
+	// IntegrityRestarted means that the disk can be an old copy.
+	IntegrityRestarted
+	// IntegrityLost means that the disk has been empty or corrupt since the slot, or has lost the slot's record.
+	IntegrityLost
+)
+
+// integrityTally counts the replies to one phase of recovery or adoption.
+type integrityTally struct{ replyCount, restartedCount, lostCount int }
+
+func (t *integrityTally) addReply(integrity Integrity) {
+	if t.replyCount++; integrity != IntegrityIntact {
+		t.restartedCount++
+	}
+	if integrity == IntegrityLost {
+		t.lostCount++
+	}
+}
+
+func (t *integrityTally) hasQuorum(quorums Quorums) bool {
+	return t.replyCount >= quorums.GetRecoveryQuorum(t.restartedCount, t.lostCount)
 }

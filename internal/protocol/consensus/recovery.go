@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -14,8 +16,6 @@ const (
 	MaxRuns = 16
 	// maxRunStateBytes bounds their encoded output states, so that the message fits in a datagram.
 	maxRunStateBytes = 3 * model.MaxOutputStateBytes
-	// maxOpenVotes bounds the memory that unfinished recovery attempts can take.
-	maxOpenVotes = 8 * MaxRecoverySlots
 )
 
 // Run is a sequence of consecutive slots that have the same accepted ballot and value.
@@ -65,37 +65,39 @@ func ExpandRuns(first model.Slot, runs []Run) []model.Vote {
 	return votes
 }
 
-// PrepareRange promises a recovery ballot for count slots, none of which is
-// decided in the caller's history. The caller syncs votes, then replies with runs.
-func (a *Acceptor) PrepareRange(first model.Slot, count int, ballot model.Ballot) (votes []model.Vote, runs []Run, ok bool) {
-	newCount := 0
-	for slot := first; slot < first+model.Slot(count); slot++ {
-		if state := a.instances[slot]; state == nil {
-			newCount++
-		} else if state.vote.Promised > ballot {
-			return nil, nil, false
+// GetRecoveryPromise returns the promise that the caller stores.
+func (a *Acceptor) GetRecoveryPromise() model.RecoveryPromise { return a.recoveryPromise }
+
+// RaiseRecoveryPromise adds promise to the acceptor's. Promising a ballot for more slots than its leader has asked for is safe, as in Multi-Paxos.
+func (a *Acceptor) RaiseRecoveryPromise(promise model.RecoveryPromise) {
+	a.recoveryPromise = model.RecoveryPromise{Ballot: max(a.recoveryPromise.Ballot, promise.Ballot), Through: max(a.recoveryPromise.Through, promise.Through)}
+}
+
+// PrepareRange promises a recovery ballot for count slots, none of which is decided
+// in the caller's history. The caller syncs GetRecoveryPromise, then replies with runs.
+func (a *Acceptor) PrepareRange(first model.Slot, count int, ballot model.Ballot) (runs []Run, ok bool) {
+	if ballot < a.recoveryPromise.Ballot {
+		return nil, false
+	}
+	a.RaiseRecoveryPromise(model.RecoveryPromise{Ballot: ballot, Through: first + model.Slot(count) - 1})
+	votes := make([]model.Vote, count)
+	for index := range votes {
+		if state := a.instances[first+model.Slot(index)]; state != nil {
+			votes[index] = state.vote
 		}
 	}
-	if newCount > 0 && len(a.instances)+newCount > maxOpenVotes {
-		return nil, nil, false
-	}
-	for slot := first; slot < first+model.Slot(count); slot++ {
-		vote := &a.getInstance(slot).vote
-		vote.Promised = ballot
-		votes = append(votes, *vote)
-	}
-	return votes, compressVotes(votes), true
+	return compressVotes(votes), true
 }
 
 // AcceptRange accepts the values of runs in a recovery ballot. The caller syncs votes before it replies.
 func (a *Acceptor) AcceptRange(first model.Slot, runs []Run, ballot model.Ballot) (votes []model.Vote, ok bool) {
-	values := ExpandRuns(first, runs)
-	if votes, _, ok = a.PrepareRange(first, len(values), ballot); !ok {
+	votes = ExpandRuns(first, runs)
+	if _, ok = a.PrepareRange(first, len(votes), ballot); !ok {
 		return nil, false
 	}
 	for index := range votes {
-		votes[index].Accepted, votes[index].Value, votes[index].IsAdopted = ballot, values[index].Value, false
-		a.instances[votes[index].Slot].vote = votes[index]
+		votes[index].Promised, votes[index].Accepted, votes[index].IsAdopted = ballot, ballot, false
+		a.getInstance(votes[index].Slot).vote = votes[index]
 	}
 	return votes, true
 }
@@ -110,13 +112,20 @@ type RecoveryLeader struct {
 
 	quorums Quorums
 	highest []model.Vote
-	// voteCounts holds, for each slot, how many repliers accepted the ballot in highest.
-	voteCounts     []int
-	repliers       []model.NodeID
-	restartedCount int
-	// witnesses holds the controllers that have stated that their histories lack the range.
-	witnesses     map[model.NodeID]bool
-	witnessQuorum int
+	// voteCounts holds how many repliers have accepted each ballot of the rounds.
+	voteCounts map[slotBallot]int
+	// chosen holds the votes that the promises prove to be decisions.
+	chosen   map[model.Slot]model.Vote
+	repliers []model.NodeID
+	tally    integrityTally
+	// witnesses holds the controllers that have stated that their histories lack the range. lostWitnessCount of them have lost data since.
+	witnesses                     map[model.NodeID]bool
+	lostWitnessCount, clusterSize int
+}
+
+type slotBallot struct {
+	slot   model.Slot
+	ballot model.Ballot
 }
 
 // NewRecoveryLeader starts the prepare phase for count slots from first.
@@ -124,8 +133,8 @@ func NewRecoveryLeader(quorums Quorums, clusterSize int, ballot model.Ballot, fi
 	if !IsRecoveryBallot(ballot) || count < 1 || count > MaxRecoverySlots {
 		panic(fmt.Sprintf("consensus: attempt with ballot=%d count=%d, expected a recovery ballot and 1 to %d slots", ballot, count, MaxRecoverySlots))
 	}
-	return &RecoveryLeader{Ballot: ballot, First: first, quorums: quorums, highest: make([]model.Vote, count), voteCounts: make([]int, count),
-		witnesses: map[model.NodeID]bool{}, witnessQuorum: clusterSize - quorums.MaxFaults}
+	return &RecoveryLeader{Ballot: ballot, First: first, quorums: quorums, highest: make([]model.Vote, count),
+		voteCounts: map[slotBallot]int{}, chosen: map[model.Slot]model.Vote{}, witnesses: map[model.NodeID]bool{}, clusterSize: clusterSize}
 }
 
 // GetCount returns the length of the range. It shrinks when a reply covers only a prefix.
@@ -136,68 +145,95 @@ func (c *RecoveryLeader) HasReplied(acceptor model.NodeID) bool {
 	return slices.Contains(c.repliers, acceptor)
 }
 
-func (c *RecoveryLeader) countReply(acceptor model.NodeID, restarted bool) (hasQuorum bool) {
-	c.repliers = append(c.repliers, acceptor)
-	if restarted {
-		c.restartedCount++
+// Reply describes the disk behind an answer to a leader.
+type Reply struct {
+	// Restarted states that the disk can be older than a slot of the range.
+	Restarted bool
+	// LostThrough is the last slot of the range that has IntegrityLost, or 0.
+	LostThrough model.Slot
+}
+
+// GetIntegrity returns the integrity of the slots from first on.
+func (r Reply) GetIntegrity(first model.Slot) Integrity {
+	switch {
+	case r.LostThrough >= first:
+		return IntegrityLost
+	case r.Restarted:
+		return IntegrityRestarted
+	default:
+		return IntegrityIntact
 	}
-	return c.hasQuorum()
 }
 
-func (c *RecoveryLeader) hasQuorum() bool {
-	return len(c.repliers) >= c.quorums.GetRecoveryQuorum(c.restartedCount)
+func (c *RecoveryLeader) countReply(acceptor model.NodeID, reply Reply) (hasQuorum bool) {
+	c.repliers = append(c.repliers, acceptor)
+	c.tally.addReply(reply.GetIntegrity(c.First))
+	return c.tally.hasQuorum(c.quorums)
 }
 
-// HandlePromise records a reply to the prepare phase, and reports whether it starts the accept phase.
-func (c *RecoveryLeader) HandlePromise(acceptor model.NodeID, restarted bool, runs []Run) bool {
-	votes := ExpandRuns(c.First, runs)
-	if c.Runs != nil || c.HasReplied(acceptor) || len(votes) == 0 {
+// HandlePromise records a reply to the prepare phase, whose runs start at first. It reports whether that starts the accept phase.
+func (c *RecoveryLeader) HandlePromise(acceptor model.NodeID, reply Reply, first model.Slot, runs []Run) bool {
+	votes := slices.DeleteFunc(ExpandRuns(first, runs), func(vote model.Vote) bool { return vote.Slot < c.First })
+	if c.Runs != nil || c.HasReplied(acceptor) || len(votes) == 0 || first > c.First {
 		return false
 	}
 	c.highest = c.highest[:min(len(c.highest), len(votes))]
-	for index := range c.highest {
-		if votes[index].Accepted > c.highest[index].Accepted {
-			c.highest[index], c.voteCounts[index] = votes[index], 0
-		}
-		if votes[index].Accepted != 0 && votes[index].Accepted == c.highest[index].Accepted && !votes[index].IsAdopted {
-			c.voteCounts[index]++
+	for index, vote := range votes[:len(c.highest)] {
+		if c.countVote(vote); vote.Accepted > c.highest[index].Accepted {
+			c.highest[index] = vote
 		}
 	}
-	c.countReply(acceptor, restarted)
-	return c.HandleWitness(acceptor)
+	// Slots that more than t acceptors have lost may never get a quorum. They must not keep the later ones open.
+	if skipCount := reply.LostThrough + 1 - c.First; c.tally.lostCount >= c.quorums.MaxFaults && skipCount > 0 && skipCount < model.Slot(len(c.highest)) {
+		c.First, c.highest = c.First+skipCount, c.highest[skipCount:]
+	}
+	c.countReply(acceptor, reply)
+	return c.HandleWitness(acceptor, reply)
 }
 
-// NeedsWitnesses reports whether the prepare phase has its quorum, but more than t of the repliers have
-// restarted. Their disks may all be old, so the histories of the other controllers must be asked too.
-func (c *RecoveryLeader) NeedsWitnesses() bool {
-	return c.Runs == nil && c.hasQuorum() && c.restartedCount > c.quorums.MaxFaults && len(c.witnesses) < c.witnessQuorum
+func (c *RecoveryLeader) countVote(vote model.Vote) {
+	key := slotBallot{vote.Slot, vote.Accepted}
+	if vote.Accepted != 0 && IsRoundBallot(vote.Accepted) && !vote.IsAdopted {
+		c.voteCounts[key]++
+	}
+	if vote.Accepted == DecidedBallot || c.voteCounts[key] >= c.quorums.Majority {
+		c.chosen[vote.Slot] = vote
+	}
 }
+
+// NeedsWitnesses reports whether the prepare phase has its quorum, but more than t of the repliers have restarted. Their disks may all be old,
+// so the histories of the other controllers must be asked too: all but t that have lost nothing, or else all.
+func (c *RecoveryLeader) NeedsWitnesses() bool {
+	hasWitnesses := len(c.witnesses)-c.lostWitnessCount >= c.clusterSize-c.quorums.MaxFaults || len(c.witnesses) >= c.clusterSize
+	return c.Runs == nil && c.tally.hasQuorum(c.quorums) && c.tally.restartedCount > c.quorums.MaxFaults && !hasWitnesses
+}
+
+// AddRemovedAcceptor counts a replier that is no member any more, so that it does not replace a member among the witnesses.
+func (c *RecoveryLeader) AddRemovedAcceptor() { c.clusterSize++ }
 
 // IsWitness reports whether a controller has stated that its history lacks the range.
 func (c *RecoveryLeader) IsWitness(id model.NodeID) bool { return c.witnesses[id] }
 
 // HandleWitness records that a controller's history lacks the range, and reports whether that starts the accept phase.
-func (c *RecoveryLeader) HandleWitness(id model.NodeID) bool {
-	if c.witnesses[id] = true; c.Runs != nil || !c.hasQuorum() || c.NeedsWitnesses() {
+func (c *RecoveryLeader) HandleWitness(id model.NodeID, reply Reply) bool {
+	if !c.witnesses[id] && reply.GetIntegrity(c.First) == IntegrityLost {
+		c.lostWitnessCount++
+	}
+	if c.witnesses[id] = true; c.Runs != nil || !c.tally.hasQuorum(c.quorums) || c.NeedsWitnesses() {
 		return false
 	}
-	c.Runs, c.repliers, c.restartedCount = compressVotes(c.highest), nil, 0
+	c.Runs, c.repliers, c.tally = compressVotes(c.highest), nil, integrityTally{}
 	return true
 }
 
-// ListChosen returns, newest first and at most MaxRuns, the votes that a majority
-// has reported from one round. They are decisions, whatever the other disks hold,
-// so they come back even while too few acceptors are up to close the other slots.
-func (c *RecoveryLeader) ListChosen() (chosen []model.Vote) {
-	for index, vote := range slices.Backward(c.highest) {
-		if c.voteCounts[index] >= c.quorums.Majority && IsRoundBallot(vote.Accepted) && len(chosen) < MaxRuns {
-			chosen = append(chosen, vote)
-		}
-	}
-	return chosen
+// ListChosen returns, newest first and at most MaxRuns, the votes that a majority has reported from one round, and the copies of decisions.
+// They are decisions, whatever the other disks hold, so they come back even while too few acceptors are up to close the other slots.
+func (c *RecoveryLeader) ListChosen() []model.Vote {
+	chosen := slices.SortedFunc(maps.Values(c.chosen), func(a, b model.Vote) int { return cmp.Compare(b.Slot, a.Slot) })
+	return chosen[:min(len(chosen), MaxRuns)]
 }
 
 // HandleAccepted records a reply to the accept phase, and reports whether Runs is chosen.
-func (c *RecoveryLeader) HandleAccepted(acceptor model.NodeID, restarted bool) bool {
-	return c.Runs != nil && !c.HasReplied(acceptor) && c.countReply(acceptor, restarted)
+func (c *RecoveryLeader) HandleAccepted(acceptor model.NodeID, reply Reply) bool {
+	return c.Runs != nil && !c.HasReplied(acceptor) && c.countReply(acceptor, reply)
 }

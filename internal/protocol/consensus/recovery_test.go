@@ -20,15 +20,15 @@ func recoverRange(leader *RecoveryLeader, acceptors []*Acceptor, isRestarted []b
 		if leader.Runs != nil || !isReachable() {
 			continue
 		}
-		if _, runs, ok := acceptor.PrepareRange(leader.First, leader.GetCount(), leader.Ballot); ok {
-			leader.HandlePromise(model.NodeID(id), isRestarted[id], runs)
+		if runs, ok := acceptor.PrepareRange(leader.First, leader.GetCount(), leader.Ballot); ok {
+			leader.HandlePromise(model.NodeID(id), Reply{Restarted: isRestarted[id]}, leader.First, runs)
 		}
 	}
 	for id, acceptor := range slices.Backward(acceptors) {
 		if leader.Runs == nil || !isReachable() {
 			continue
 		}
-		if _, ok := acceptor.AcceptRange(leader.First, leader.Runs, leader.Ballot); ok && leader.HandleAccepted(model.NodeID(id), isRestarted[id]) {
+		if _, ok := acceptor.AcceptRange(leader.First, leader.Runs, leader.Ballot); ok && leader.HandleAccepted(model.NodeID(id), Reply{Restarted: isRestarted[id]}) {
 			return ExpandRuns(leader.First, leader.Runs)
 		}
 	}
@@ -78,11 +78,11 @@ func TestRecoveryCountsEachAcceptorOnceAndWaitsLongerForRestartedOnes(t *testing
 	for restartedCount, expectedCount := range []int{4, 5, 6, 6} {
 		leader, replyCount := NewRecoveryLeader(quorums, quorums.CommitteeSize, GetRecoveryBallot(1, 0), firstOpenSlot, MaxRecoverySlots), 0
 		for ; leader.Runs == nil; replyCount++ {
-			if leader.HandleAccepted(model.NodeID(replyCount), false) {
+			if leader.HandleAccepted(model.NodeID(replyCount), Reply{}) {
 				t.Fatal("a value is chosen in the prepare phase")
 			}
 			for range 2 {
-				leader.HandlePromise(model.NodeID(replyCount), replyCount < restartedCount, runs)
+				leader.HandlePromise(model.NodeID(replyCount), Reply{Restarted: replyCount < restartedCount}, firstOpenSlot, runs)
 			}
 		}
 		if replyCount != expectedCount || !slices.Equal(leader.Runs, runs) {
@@ -93,13 +93,15 @@ func TestRecoveryCountsEachAcceptorOnceAndWaitsLongerForRestartedOnes(t *testing
 
 func TestRecoveryPromiseEndsTheRoundsAndLowerAttempts(t *testing.T) {
 	acceptor, ballot := NewAcceptor(3, nil), GetRecoveryBallot(5, 1)
-	votes, _, _ := acceptor.PrepareRange(firstOpenSlot, 2, ballot)
-	for name, acceptor := range map[string]*Acceptor{"running": acceptor, "restarted": NewAcceptor(3, votes)} {
+	acceptor.PrepareRange(firstOpenSlot, 2, ballot)
+	restarted, migrated := NewAcceptor(3, nil), NewAcceptor(3, []model.Vote{{Slot: firstOpenSlot, Promised: ballot}})
+	restarted.RaiseRecoveryPromise(acceptor.GetRecoveryPromise())
+	for name, acceptor := range map[string]*Acceptor{"running": acceptor, "restarted": restarted, "format 3": migrated} {
 		_, hasPromised := acceptor.Promise(firstOpenSlot, MaxRound)
 		acceptor.HandleProposal(firstOpenSlot, 0, GetGatheredBallot(MaxRound), newSetpoint(1))
 		_, hasVoted := acceptor.HandleProposal(firstOpenSlot, 1, GetGatheredBallot(MaxRound), newSetpoint(1))
 		_, hasAccepted := acceptor.AcceptRange(firstOpenSlot-5, []Run{{Count: 6}}, GetRecoveryBallot(5, 0))
-		if hasPromised || hasVoted || hasAccepted || len(acceptor.ListSlots()) != 2 {
+		if hasPromised || hasVoted || hasAccepted || len(acceptor.ListSlots()) != 1 {
 			t.Errorf("%s: hasPromised=%t hasVoted=%t hasAccepted=%t slots=%v, expected no change", name, hasPromised, hasVoted, hasAccepted, acceptor.ListSlots())
 		}
 	}
@@ -110,9 +112,9 @@ func TestAbandonedAttemptsTakeBoundedMemory(t *testing.T) {
 	for index := range model.Slot(100) {
 		acceptor.PrepareRange(firstOpenSlot+index*MaxRecoverySlots, MaxRecoverySlots, GetRecoveryBallot(index, 0))
 	}
-	_, _, canRetry := acceptor.PrepareRange(firstOpenSlot, MaxRecoverySlots, GetRecoveryBallot(100, 0))
-	if count := len(acceptor.ListSlots()); count > maxOpenVotes || !canRetry {
-		t.Errorf("%d open votes and canRetry=%t, expected at most %d, and a retry of a held range", count, canRetry, maxOpenVotes)
+	_, canContinue := acceptor.PrepareRange(firstOpenSlot+100*MaxRecoverySlots, MaxRecoverySlots, GetRecoveryBallot(100, 0))
+	if count := len(acceptor.ListSlots()); count > 0 || !canContinue {
+		t.Errorf("%d open votes and canContinue=%t, expected none, and a promise for a further range", count, canContinue)
 	}
 }
 
@@ -124,9 +126,9 @@ func TestRecoveryAsksAllButTControllersOnceMoreThanTAcceptorsHaveRestarted(t *te
 		for ; leader.Runs == nil && id < clusterSize; id++ {
 			for range 2 {
 				if int(id) < quorums.CommitteeSize {
-					leader.HandlePromise(id, int(id) < restartedCount, []Run{{Count: 1}})
+					leader.HandlePromise(id, Reply{Restarted: int(id) < restartedCount}, firstOpenSlot, []Run{{Count: 1}})
 				} else {
-					leader.HandleWitness(id)
+					leader.HandleWitness(id, Reply{})
 				}
 			}
 		}
@@ -140,8 +142,73 @@ func TestWitnessesDoNotReplacePromises(t *testing.T) {
 	const clusterSize = 20
 	leader := NewRecoveryLeader(NewQuorums(clusterSize, 2), clusterSize, GetRecoveryBallot(1, 0), firstOpenSlot, 1)
 	for id := range model.NodeID(clusterSize) {
-		if leader.HandleWitness(id) {
+		if leader.HandleWitness(id, Reply{}) {
 			t.Fatalf("the accept phase starts after %d witnesses, expected a quorum of promises", id+1)
+		}
+	}
+}
+
+func TestLostDisksNeverCompleteAQuorum(t *testing.T) {
+	quorums := NewQuorums(7, 2)
+	for lostCount := range quorums.CommitteeSize + 1 {
+		leader := NewRecoveryLeader(quorums, quorums.CommitteeSize, GetRecoveryBallot(1, 0), firstOpenSlot, 1)
+		for id := range quorums.CommitteeSize {
+			var reply Reply
+			if id < lostCount {
+				reply.LostThrough = firstOpenSlot
+			}
+			leader.HandlePromise(model.NodeID(id), reply, firstOpenSlot, []Run{{Count: 1}})
+		}
+		if expected := quorums.CommitteeSize-lostCount >= quorums.Majority; (leader.Runs != nil) != expected {
+			t.Errorf("lostCount=%d: runs=%+v, expected an accept phase: %t", lostCount, leader.Runs, expected)
+		}
+	}
+}
+
+func TestSlotsAfterALossOfAllDisksAreRecovered(t *testing.T) {
+	leader := NewRecoveryLeader(NewQuorums(5, 1), 5, GetRecoveryBallot(1, 0), firstOpenSlot, 10)
+	runs := []Run{{Count: 9}, {Count: 1, Accepted: PreparedBallot, Value: newSetpoint(7)}}
+	for id := range model.NodeID(5) {
+		leader.HandlePromise(id, Reply{LostThrough: firstOpenSlot + 3}, firstOpenSlot, runs)
+	}
+	if leader.First != firstOpenSlot+4 || !slices.Equal(leader.Runs, []Run{{Count: 5}, runs[1]}) {
+		t.Errorf("first=%d runs=%+v, expected the last 6 slots", leader.First, leader.Runs)
+	}
+}
+
+func TestControllersWithLostDisksAreWitnessesOnlyIfAllAnswer(t *testing.T) {
+	const clusterSize = 9
+	leader := NewRecoveryLeader(NewQuorums(clusterSize, 1), clusterSize, GetRecoveryBallot(1, 0), firstOpenSlot, 1)
+	for id := range model.NodeID(5) {
+		leader.HandlePromise(id, Reply{Restarted: true}, firstOpenSlot, []Run{{Count: 1}})
+	}
+	for id := model.NodeID(5); id < clusterSize; id++ {
+		if isPrepared := leader.HandleWitness(id, Reply{LostThrough: firstOpenSlot}); isPrepared != (id == clusterSize-1) {
+			t.Errorf("witness=%d: isPrepared=%t, expected the accept phase after the last", id, isPrepared)
+		}
+	}
+}
+
+func TestHigherBallotDoesNotHideAChosenValue(t *testing.T) {
+	vote := Run{Count: 1, Accepted: PreparedBallot, Value: newSetpoint(7)}
+	later, decided := Run{Count: 1, Accepted: GetGatheredBallot(3), Value: vote.Value}, Run{Count: 1, Accepted: DecidedBallot, Value: vote.Value, IsAdopted: true}
+	for _, promises := range [][]Run{{vote, later, vote, vote, vote}, {decided}} {
+		leader := NewRecoveryLeader(NewQuorums(7, 3), 7, GetRecoveryBallot(1, 0), firstOpenSlot, 1)
+		for id, run := range promises {
+			leader.HandlePromise(model.NodeID(id), Reply{Restarted: true}, firstOpenSlot, []Run{run})
+			if chosen := leader.ListChosen(); (len(chosen) == 1) != (id == len(promises)-1) {
+				t.Errorf("promises=%+v: chosen=%+v after %d, expected a value after the last", promises, chosen, id+1)
+			}
+		}
+	}
+}
+
+func TestBallotAfterARewindExceedsThePromiseOfTheWrongClock(t *testing.T) {
+	const slot = 7_200_000_000
+	acceptor := NewAcceptor(3, nil)
+	for _, attemptSlot := range []model.Slot{slot + 14_400, slot, slot + 1, slot + 14_400, slot + 2} {
+		if _, ok := acceptor.PrepareRange(firstOpenSlot, 1, acceptor.GetNextRecoveryBallot(attemptSlot, 0)); !ok {
+			t.Errorf("attemptSlot=%d: promise=%+v refuses the acceptor's own ballot", attemptSlot, acceptor.GetRecoveryPromise())
 		}
 	}
 }

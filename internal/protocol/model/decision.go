@@ -114,9 +114,12 @@ type History interface {
 	// FindNewestMissing returns the highest slot in [low, high] for which
 	// GetDecision returns false. The range has at most 4,096 slots.
 	FindNewestMissing(low, high Slot) (Slot, bool)
-	// HasCorruption reports whether a read has found a corrupt record that the
-	// driver has not yet passed on to the engine.
-	HasCorruption() bool
+	// FindNewestStored returns the highest slot in [low, high] for which GetDecision returns true.
+	FindNewestStored(low, high Slot) (Slot, bool)
+	// FindNewestWritten returns the highest slot in [low, high] that the history is known to have stored, even if that record is lost, or 0.
+	FindNewestWritten(low, high Slot) Slot
+	// GetCreationSlot returns the last slot whose decision the controller can have stored on an earlier disk. It is UnknownSlot before the first record.
+	GetCreationSlot() Slot
 	// GetOldestSlot returns false if nothing is stored.
 	GetOldestSlot() (Slot, bool)
 	// GetPrunedEnd returns the slot below which decisions and votes may have been deleted under any retention, or 0.

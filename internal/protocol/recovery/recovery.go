@@ -49,6 +49,8 @@ type Recovery struct {
 	replyBytes int
 	// holdUntil is when this acceptor may start an attempt, after another's for the slots up to heldLast.
 	holdUntil, heldLast model.Slot
+	// slotCount counts the slots since the start. expiresAt and holdUntil are values of it, so no step of the clock changes them.
+	slotCount model.Slot
 }
 
 // New returns a recovery that closes the gaps that catchUp cannot fill.
@@ -59,10 +61,10 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log, c
 // StartSlot starts or continues an attempt.
 func (r *Recovery) StartSlot() {
 	slot := r.ctx.Slot
-	if r.attempt != nil && (slot >= r.expiresAt || r.attempt.First < r.decisions.History.GetPrunedEnd()) {
+	if r.slotCount++; r.attempt != nil && (r.slotCount >= r.expiresAt || r.attempt.First < r.decisions.History.GetPrunedEnd()) {
 		r.attempt = nil
 	}
-	if r.attempt == nil && slot >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.schedule.GetRoles(slot).GetAcceptors()[0] == r.ctx.ID {
+	if r.attempt == nil && r.slotCount >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.schedule.GetRoles(slot).GetAcceptors()[0] == r.ctx.ID {
 		r.startAttempt()
 	}
 	if r.attempt != nil {
@@ -81,15 +83,17 @@ func (r *Recovery) startAttempt() {
 	if len(candidates) == 0 {
 		return
 	}
-	chosen := candidates[r.ctx.Random.IntN(len(candidates))]
-	r.term = r.log.Terms.Find(chosen.Last)
+	chosen, found := r.catchUp.FindMissingRun(candidates[r.ctx.Random.IntN(len(candidates))])
+	if r.term = r.log.Terms.Find(chosen.Last); !found || chosen.Last < oldest || r.term == nil {
+		return
+	}
 	chosen.First = max(chosen.First, oldest, r.term.FirstSlot)
 	if chosen.Last >= r.ctx.Slot {
 		panic(fmt.Sprintf("recovery: gap=%+v, expected one that ends before the current slot %d", chosen, r.ctx.Slot))
 	}
 	count := chosen.GetFetchCount()
-	r.attempt = consensus.NewRecoveryLeader(r.term.Quorums, r.schedule.Topology.Cluster.CountMembers(), consensus.GetRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
-	r.cursor, r.expiresAt = 0, r.ctx.Slot+timeconst.RecoveryTimeoutSlots
+	r.attempt = consensus.NewRecoveryLeader(r.term.Quorums, r.schedule.Topology.Cluster.CountMembers(), r.log.Acceptor.GetNextRecoveryBallot(r.ctx.Slot, r.ctx.ID), chosen.Last+1-model.Slot(count), count)
+	r.cursor, r.expiresAt = 0, r.slotCount+timeconst.RecoveryTimeoutSlots
 }
 
 // HandleTimer sends the next burst to those that have not answered the current phase.
@@ -144,36 +148,41 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 	}
 	// A search for witnesses asks every controller, with a quarter of the leader's budget.
 	searchSlots := model.Slot(5 * r.schedule.Topology.Cluster.CountMembers() / r.schedule.Topology.Cluster.GetLink(from).BudgetPerSlot)
-	r.holdUntil, r.heldLast = r.ctx.Slot+timeconst.RecoveryDeferralSlots+searchSlots, first+model.Slot(count)-1
+	r.holdUntil, r.heldLast = r.slotCount+timeconst.RecoveryDeferralSlots+searchSlots, first+model.Slot(count)-1
 	// A vote is dropped once its decision is stored, so the decision is the answer, or that it may have been pruned.
 	if r.catchUp.SendHistory(from, r.heldLast, count) {
-		r.holdUntil = r.ctx.Slot + timeconst.RecoveryDeferralSlots
+		r.holdUntil = r.slotCount + timeconst.RecoveryDeferralSlots
 		return
 	}
-	reply := &wire.RecoverReply{Ballot: request.Ballot}
-	term := r.log.Terms.Find(first)
-	if term == nil || term != r.log.Terms.Find(r.heldLast) {
-		return
+	if term := r.log.Terms.Find(first); term != nil && term == r.log.Terms.Find(r.heldLast) {
+		r.answerRequest(from, request, term)
 	}
-	if !term.IsAcceptor(r.ctx.ID) {
-		r.ctx.Reply(from, budget.Reply, reply)
-		return
-	}
-	if !r.log.CanVote() {
-		return
-	}
-	// A decision that corruption removed is a lost vote, and the read above may have been the first to notice.
-	reply.Restarted = r.log.MayHaveLostVote(first) || r.decisions.History.HasCorruption()
-	var votes []model.Vote
-	var ok bool
-	if len(request.Runs) == 0 {
-		votes, reply.Runs, ok = r.log.Acceptor.PrepareRange(first, count, request.Ballot)
-	} else {
-		votes, ok = r.log.Acceptor.AcceptRange(first, request.Runs, request.Ballot)
-	}
-	if ok {
-		r.catchUp.ExtendHistory(first)
-		r.log.Persist(0, votes, func() { r.ctx.Reply(from, budget.Reply, reply) })
+}
+
+// answerRequest answers for a range of term that the history lacks.
+func (r *Recovery) answerRequest(from model.NodeID, request *wire.Recover, term *terms.Term) {
+	first, last, history := request.First, request.First+model.Slot(request.Count)-1, r.decisions.History
+	reply := &wire.RecoverReply{Ballot: request.Ballot, First: first}
+	sendReply := func() { r.ctx.Reply(from, budget.Reply, reply) }
+	switch {
+	case !term.IsAcceptor(r.ctx.ID):
+		reply.LostThrough = max(history.FindNewestWritten(first, last), min(history.GetCreationSlot(), last))
+		sendReply()
+	case r.log.CanVote():
+		reply.Reply = r.log.DescribeVotes(first, last)
+		// The vote for a decision that the history has lost may have been dropped.
+		reply.LostThrough = max(reply.LostThrough, history.FindNewestWritten(first, last))
+		var votes []model.Vote
+		var ok bool
+		if len(request.Runs) == 0 {
+			reply.Runs, ok = r.log.Acceptor.PrepareRange(first, request.Count, request.Ballot)
+		} else {
+			votes, ok = r.log.Acceptor.AcceptRange(first, request.Runs, request.Ballot)
+		}
+		if ok {
+			r.catchUp.ExtendHistory(first)
+			r.log.Persist(0, votes, sendReply)
+		}
 	}
 }
 
@@ -184,19 +193,22 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 		return
 	}
 	if !attempt.IsWitness(from) {
-		r.expiresAt = r.ctx.Slot + timeconst.RecoveryTimeoutSlots
+		r.expiresAt = r.slotCount + timeconst.RecoveryTimeoutSlots
+		if !r.schedule.Topology.Cluster.IsMember(from) {
+			attempt.AddRemovedAcceptor()
+		}
 	}
 	var runs []wire.DecisionRun
 	isPrepared := false
 	switch {
 	case !r.term.IsAcceptor(from):
-		isPrepared = attempt.HandleWitness(from)
+		isPrepared = attempt.HandleWitness(from, reply.Reply)
 	case len(reply.Runs) > 0:
-		isPrepared, r.replyBytes = attempt.HandlePromise(from, reply.Restarted, reply.Runs), estimateBytes(reply.Runs)
+		isPrepared, r.replyBytes = attempt.HandlePromise(from, reply.Reply, reply.First, reply.Runs), estimateBytes(reply.Runs)
 		for _, vote := range attempt.ListChosen() {
 			runs = append(runs, wire.DecisionRun{Last: vote.Slot, Count: 1, Decision: model.Decision{Proposal: vote.Value.Proposal}})
 		}
-	case attempt.HandleAccepted(from, reply.Restarted):
+	case attempt.HandleAccepted(from, reply.Reply):
 		last := attempt.First - 1
 		for _, run := range attempt.Runs {
 			last += model.Slot(run.Count)
@@ -206,7 +218,7 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	if len(runs) > 0 {
 		r.announceBatch(&wire.Batch{Runs: runs})
 	} else if isPrepared {
-		r.cursor, r.expiresAt = 0, r.ctx.Slot+timeconst.RecoveryTimeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
+		r.cursor, r.expiresAt = 0, r.slotCount+timeconst.RecoveryTimeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
 		r.SetTimer(timerRequests, 0, r.ctx.Now)
 	}
 }
@@ -225,7 +237,7 @@ func (r *Recovery) announceBatch(batch *wire.Batch) {
 // FinishSlot ends an attempt whose range turns out to hold a decided slot.
 func (r *Recovery) FinishSlot(decided model.Slot) {
 	if decided == r.heldLast {
-		r.holdUntil = min(r.holdUntil, r.ctx.Slot+timeconst.RecoveryDeferralSlots)
+		r.holdUntil = min(r.holdUntil, r.slotCount+timeconst.RecoveryDeferralSlots)
 	}
 	if attempt := r.attempt; attempt != nil && decided >= attempt.First && decided < attempt.First+model.Slot(attempt.GetCount()) {
 		r.attempt = nil

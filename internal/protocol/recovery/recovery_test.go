@@ -129,7 +129,7 @@ func TestAcceptorThatMayHaveLostItsVoteDoesNotCompleteAMajority(t *testing.T) {
 	for name, c := range map[string]*cluster{"restarted": newCluster(1), "corrupt": newCluster(0), "failed disk": newCluster(0)} {
 		switch log := c.members[c.committee[0]].log; name {
 		case "corrupt":
-			log.HandleCorruption()
+			c.members[c.committee[0]].History.Delete(openSlot)
 		case "failed disk":
 			log.HandleFailure(errors.New("input/output error"))
 		}
@@ -189,9 +189,11 @@ func TestRepliesToAnotherBallotDoNotCount(t *testing.T) {
 	}
 }
 
-func TestCorruptionThatTheEngineHasNotSeenYetCountsAsALostVote(t *testing.T) {
+func TestDecisionThatMostAcceptorsHaveLostIsNotRefused(t *testing.T) {
 	c := newCluster(0)
-	c.cutOff, c.members[c.committee[0]].History.IsCorrupt = c.committee[3:], true
+	for _, id := range c.committee[:3] {
+		c.members[id].History.Delete(openSlot)
+	}
 	if decision, found := c.recoverSlot(); found {
 		t.Errorf("decision=%+v, expected a pending slot", decision)
 	}
@@ -203,14 +205,17 @@ func TestBothPhasesAreAnsweredOnlyAfterTheirVotesAreSynced(t *testing.T) {
 	value := model.Value{Proposal: model.Proposal{Kilowatts: 700, Present: true}}
 	for _, phase := range []struct {
 		runs     []consensus.Run
-		expected model.Vote
+		expected []model.Vote
 	}{
-		{nil, model.Vote{Slot: openSlot, Promised: ballot}},
-		{[]consensus.Run{{Count: 1, Value: value}}, model.Vote{Slot: openSlot, Promised: ballot, Accepted: ballot, Value: value}},
+		{nil, nil},
+		{[]consensus.Run{{Count: 1, Value: value}}, []model.Vote{{Slot: openSlot, Promised: ballot, Accepted: ballot, Value: value}}},
 	} {
 		acceptor.Effects.Reset()
 		acceptor.recovery.HandleRequest(c.committee[1], &wire.Recover{Ballot: ballot, First: openSlot, Count: 1, Runs: phase.runs})
-		if !slices.Equal(acceptor.Effects.Votes, []model.Vote{phase.expected}) || len(acceptor.Outbox) > 0 {
+		if promise := acceptor.Effects.RecoveryState.Promise; promise != (model.RecoveryPromise{Ballot: ballot, Through: openSlot}) {
+			t.Fatalf("stored promise=%+v, expected ballot=%d through slot=%d", promise, ballot, openSlot)
+		}
+		if !slices.Equal(acceptor.Effects.Votes, phase.expected) || len(acceptor.Outbox) > 0 {
 			t.Fatalf("votes=%+v and %d datagrams before the sync, expected %+v and none", acceptor.Effects.Votes, len(acceptor.Outbox), phase.expected)
 		}
 		acceptor.log.HandleSync(acceptor.Effects.SyncSequence)

@@ -98,7 +98,7 @@ func (p *participant) hasRounds(slot model.Slot) bool {
 func (a *Acceptor) describeHolding(predecessor consensus.Predecessor) (holding consensus.Holding) {
 	if predecessor.Slot != 0 && predecessor.Ballot != consensus.DecidedBallot {
 		holding = a.log.Acceptor.DescribeHolding(predecessor)
-		holding.MayHaveLostVote = a.log.MayHaveLostVote(predecessor.Slot)
+		holding.Integrity = a.log.DescribeVotes(predecessor.Slot, predecessor.Slot).GetIntegrity(predecessor.Slot)
 	}
 	return holding
 }

@@ -30,6 +30,8 @@ type Effects struct {
 	Votes        []model.Vote
 	// Seal, if it is present, is part of that write, and replaces the stored one.
 	Seal model.Seal
+	// RecoveryState is part of that write too.
+	RecoveryState model.RecoveryState
 	// If RequestSequence is not 0, the caller stores Requests, syncs them, and then passes RequestSequence to
 	// HandleRequestSync. It may merge consecutive writes and confirm only the last. No vote's sync may wait for this one.
 	RequestSequence uint64

@@ -1,12 +1,14 @@
 package votelog
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// waiverSlots is for how long an operator's resume command lowers the quorum of a horizon read. It covers the retries of all other controllers.
-const waiverSlots = 240
+// waiverDuration is for how long an operator's resume command lowers the quorum of a horizon read. It covers the retries of all other controllers.
+const waiverDuration = time.Minute
 
 // GetDiskStatus returns what the controller states about its disk.
 func (l *Log) GetDiskStatus() model.DiskStatus { return l.disk }
@@ -75,10 +77,10 @@ func (l *Log) IsUninformed(predecessor consensus.Predecessor) bool {
 }
 
 // WaiveHorizonQuorum applies an operator's resume command to the horizon reads.
-func (l *Log) WaiveHorizonQuorum() { l.waivedThrough = l.ctx.Slot + waiverSlots }
+func (l *Log) WaiveHorizonQuorum() { l.waivedUntil = l.ctx.Instant.Monotonic + waiverDuration }
 
 // IsQuorumWaived reports whether an operator's resume command is in effect.
-func (l *Log) IsQuorumWaived() bool { return l.ctx.Slot <= l.waivedThrough }
+func (l *Log) IsQuorumWaived() bool { return l.ctx.Instant.Monotonic < l.waivedUntil }
 
 // IsHorizonReadComplete reports whether the answers in tally show every horizon that a majority has stored.
 func (l *Log) IsHorizonReadComplete(quorums consensus.Quorums, tally *consensus.DiskTally) bool {

@@ -18,6 +18,7 @@ func (l *Log) CompleteHorizonRead(quorumHorizon, startSlot model.Slot) {
 	if !l.guard.HasFloor() {
 		l.startFloor = max(quorumHorizon, l.Terms.GetCurrent().GetInheritedHorizon(), l.Horizon, startSlot)
 		l.guard.SetFloor(l.startFloor)
+		l.lostThrough = min(l.lostThrough, l.startFloor)
 		l.updateDiskState()
 	}
 }
@@ -27,11 +28,3 @@ func (l *Log) ObserveHorizon(horizon model.Slot) { l.guard.RaiseHorizon(horizon)
 
 // ExcludeThrough keeps the controller from acting again in the slots up to slot, whose state it has dropped or may have lost.
 func (l *Log) ExcludeThrough(slot model.Slot) { l.guard.ExcludeThrough(slot) }
-
-// HandleCorruption records that a vote or decision of any slot up to the current one may be gone.
-func (l *Log) HandleCorruption() { l.corruptThrough = max(l.corruptThrough, l.ctx.Slot) }
-
-// MayHaveLostVote reports whether a restart or a disk fault may have removed the vote or the decision of slot.
-func (l *Log) MayHaveLostVote(slot model.Slot) bool {
-	return !l.guard.IsAboveFloor(slot) || slot <= l.corruptThrough
-}

@@ -70,6 +70,7 @@ func (l *Log) AdoptConfigurations(configurations []*model.Configuration) (hasNew
 func (l *Log) createAcceptor() {
 	if l.Acceptor == nil {
 		l.Acceptor = consensus.NewAcceptor(consensus.CoordinatorsPerRound, nil)
+		l.Acceptor.RaiseRecoveryPromise(l.writtenRecoveryState.Promise)
 	}
 }
 

@@ -49,13 +49,15 @@ type Log struct {
 	disk       model.DiskStatus
 	// newestState is the newest output state that this process knows to be decided, or has got while it caught up.
 	newestState consensus.Predecessor
-	// waivedThrough is the last slot in which a horizon read needs only a majority of current disks.
-	waivedThrough model.Slot
-	// corruptThrough is the newest slot whose vote or decision a disk fault may have removed.
-	corruptThrough    model.Slot
-	ctx               *step.Context
-	requested, synced uint64
-	held              []heldAction
+	// waivedUntil is the monotonic time until which a horizon read needs only a majority of current disks.
+	waivedUntil time.Duration
+	// lostThrough is that of model.RecoveryState. expiredThrough is the newest open slot whose vote this process has dropped as past retention.
+	lostThrough, expiredThrough model.Slot
+	// writtenRecoveryState is the last one that was passed to the disk.
+	writtenRecoveryState model.RecoveryState
+	ctx                  *step.Context
+	requested, synced    uint64
+	held                 []heldAction
 	// slowScore rises by 2 with each slow sync, and falls by 1 with each fast one.
 	slowScore    int
 	slowDuration time.Duration
@@ -74,10 +76,10 @@ func (l *Log) CanVote() bool {
 	return l.Acceptor != nil && l.Guard.HasFloor() && l.disk.State.HasVoteLog() && l.Failure == nil && !l.IsStalled(l.ctx.Instant.Monotonic)
 }
 
-// Persist writes votes and raises the stored horizon. It calls run once they, and all earlier writes, are synced.
+// Persist writes votes and the recovery state, and raises the stored horizon. It calls run once they, and all earlier writes, are synced.
 func (l *Log) Persist(horizon model.Slot, votes []model.Vote, run func()) {
 	l.assertWritable(votes)
-	if horizon > l.Horizon || len(votes) > 0 {
+	if horizon > l.Horizon || len(votes) > 0 || l.getRecoveryState() != l.writtenRecoveryState {
 		l.Horizon = max(l.Horizon, horizon)
 		l.disk.HasData = l.disk.HasData || len(votes) > 0
 		l.requestSync(votes)
@@ -93,6 +95,8 @@ func (l *Log) requestSync(votes []model.Vote) {
 	l.requested++
 	effects := l.ctx.Effects
 	effects.SyncSequence, effects.Horizon, effects.Votes = l.requested, l.Horizon, append(effects.Votes, votes...)
+	l.writtenRecoveryState = l.getRecoveryState()
+	effects.RecoveryState = l.writtenRecoveryState
 }
 
 func (l *Log) assertWritable(votes []model.Vote) {
@@ -137,7 +141,7 @@ func (l *Log) HandleFailure(cause error) {
 
 // HandleRecovery resumes voting. The unconfirmed writes may be lost, so their slots are treated as after a restart.
 func (l *Log) HandleRecovery() {
-	l.Failure, l.held, l.synced, l.corruptThrough = nil, nil, l.requested, l.ctx.Slot+1
+	l.Failure, l.held, l.synced = nil, nil, l.requested
 	l.ExcludeThrough(l.ctx.Slot + 1)
 	// The stored horizon can lag too. The next report waits for this write.
 	if l.Acceptor != nil && l.disk.State.HasVoteLog() {
@@ -163,7 +167,7 @@ func (l *Log) GetSlowSync(monotonic time.Duration) time.Duration {
 	}
 }
 
-// RetireVotes drops the votes of inactive slots that the history can answer for, or that are past retention.
+// RetireVotes drops the inactive slots that the history can answer for, that have no vote, or that are past retention.
 func (l *Log) RetireVotes(slotSchedule *schedule.Schedule) {
 	if l.Acceptor == nil || l.ctx.Slot%retirePeriodSlots != 0 || !l.Guard.HasFloor() {
 		return
@@ -177,7 +181,11 @@ func (l *Log) RetireVotes(slotSchedule *schedule.Schedule) {
 			// An earlier process can have stored the decision.
 			l.DiscardOverruledVote(slot, decision.Proposal)
 		}
-		if isStored || slot < slotSchedule.Decisions.GetRetentionStart() {
+		if isStored || !l.Acceptor.HasAccepted(slot) {
+			l.Acceptor.Retire(slot)
+		} else if slot < slotSchedule.Decisions.GetRetentionStart() {
+			// The retention can rise, or the clock go back.
+			l.expiredThrough = max(l.expiredThrough, slot)
 			l.Acceptor.Retire(slot)
 		}
 	}

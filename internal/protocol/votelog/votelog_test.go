@@ -74,7 +74,7 @@ func TestRecoveryExcludesTheSlotsOfLostWritesAndRewritesTheHorizon(t *testing.T)
 	}
 	f.Effects.Reset()
 	log.HandleRecovery()
-	if !log.CanVote() || log.Guard.Permits(slot+1) || !log.Guard.Permits(slot+2) || !log.MayHaveLostVote(slot+1) || f.Effects.SyncSequence == 0 || f.Effects.Horizon != slot+2 {
+	if !log.CanVote() || log.Guard.Permits(slot+1) || !log.Guard.Permits(slot+2) || !log.DescribeVotes(slot+1, slot+1).Restarted || f.Effects.SyncSequence == 0 || f.Effects.Horizon != slot+2 {
 		t.Errorf("log=%+v effects=%+v, expected votes from slot+2, after a write of the horizon", *log, *f.Effects)
 	}
 	log.HandleSync(f.Effects.SyncSequence)

@@ -113,7 +113,7 @@ func (m *Report) code(c *coder) {
 			c.codeValue(&m.Predecessor.Value)
 		}
 		if hasPredecessor && m.Predecessor.Ballot != consensus.DecidedBallot {
-			c.codeFlags(&m.Holding.IsCopy, &m.Holding.IsFinal, &m.Holding.MayHaveLostVote)
+			c.codeHolding(&m.Holding)
 		}
 		codeOptional(hasApplied, &m.Predecessor.Applied, c.codeAppliedOutput)
 		c.require(!hasApplied || m.Predecessor.Applied.Slot < m.Slot)

@@ -15,6 +15,14 @@ func (c *coder) codeDiskStatus(disk *model.DiskStatus, flags ...*bool) {
 	}
 }
 
+func (c *coder) codeHolding(holding *consensus.Holding) {
+	integrity := int(holding.Integrity)
+	if c.codeIndexAndFlags(&integrity, &holding.IsCopy, &holding.IsFinal); c.isDecoding {
+		c.require(integrity <= int(consensus.IntegrityLost))
+		holding.Integrity = consensus.Integrity(integrity)
+	}
+}
+
 // codePredecessor codes a predecessor, or none.
 func (c *coder) codePredecessor(predecessor *consensus.Predecessor) {
 	if c.codeSlot(&predecessor.Slot); predecessor.Slot == 0 {

@@ -59,7 +59,7 @@ func listExamples() []Message {
 		&Report{Slot: testSlot, Report: consensus.Report{Round: 2, Binding: true, Predecessor: consensus.Predecessor{Slot: testSlot, Ballot: consensus.PreparedBallot, Value: value}}},
 		&Report{Slot: testSlot, Slowdown: roster.Slowdown{Delay: 90}, Report: consensus.Report{
 			Round: 1, Binding: true, IsUninformed: true, Predecessor: consensus.Predecessor{Slot: testSlot - 1, Ballot: 2, Value: value}}},
-		&Report{Slot: testSlot, Report: consensus.Report{Round: 1, Binding: true, Holding: consensus.Holding{IsCopy: true, IsFinal: true, MayHaveLostVote: true},
+		&Report{Slot: testSlot, Report: consensus.Report{Round: 1, Binding: true, Holding: consensus.Holding{IsCopy: true, IsFinal: true, Integrity: consensus.IntegrityLost},
 			Predecessor: consensus.Predecessor{Slot: testSlot - 9, Ballot: consensus.GetAdoptionBallot(testSlot, 1), Value: value, Applied: consensus.AppliedOutput{Slot: testSlot - 5, Kilowatts: 700}}}},
 		&StateReply{Newest: consensus.Predecessor{Applied: consensus.AppliedOutput{Slot: testSlot - 5, Kilowatts: 700}}},
 		&Horizon{Slot: testSlot + 2},
@@ -96,7 +96,8 @@ func listExamples() []Message {
 		&Batch{Runs: []DecisionRun{
 			{Last: testSlot - 50, Count: 2, Decision: model.Decision{Proposal: proposal, Round: 2, HasOutput: true, OutputKilowatts: 800_000}}, {Last: testSlot - 52, Count: 900}}},
 		&Recover{Ballot: recoveryBallot, First: testSlot - 2000, Count: consensus.MaxRecoverySlots, Runs: runs},
-		&RecoverReply{Ballot: recoveryBallot, Restarted: true, Runs: runs},
+		&Probe{Origin: testSlot - 1000},
+		&RecoverReply{Ballot: recoveryBallot, Reply: consensus.Reply{Restarted: true, LostThrough: testSlot - 5}, First: testSlot - 9, Runs: runs},
 		&ProbeReply{Disk: model.DiskStatus{State: model.DiskLost, HasData: true}, IsWaitingForDisks: true},
 		&StateRequest{Token: 5, Floor: testSlot - 1},
 		&StateReply{Token: 5, Disk: model.DiskStatus{State: model.DiskEmpty}},
@@ -180,7 +181,7 @@ func TestLargestRecoveryMessagesFitInADatagram(t *testing.T) {
 				Output: model.OutputState{Present: true, Kilowatts: 1 << 30, Encoded: strings.Repeat("x", stateBytes)},
 			}})
 		}
-		_, runs, _ := consensus.NewAcceptor(consensus.CoordinatorsPerRound, votes).PrepareRange(0, len(votes), ballot)
+		runs, _ := consensus.NewAcceptor(consensus.CoordinatorsPerRound, votes).PrepareRange(0, len(votes), ballot)
 		if size := len(sealMessages(&Recover{Ballot: ballot, Count: consensus.MaxRecoverySlots, Runs: runs})); size > MaxDatagramBytes || len(runs) == 0 {
 			t.Fatalf("stateBytes=%d: %d runs take %d bytes, expected at least 1 run in at most %d", stateBytes, len(runs), size, MaxDatagramBytes)
 		}

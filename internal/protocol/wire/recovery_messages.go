@@ -19,14 +19,17 @@ type Probe struct {
 	ForCommittee, RequestsFloor bool
 	// IsWaitingForDisks is that of ProbeReply, as the sender's own reads have shown it.
 	IsWaitingForDisks bool
+	// Origin is the sender's oldest stored decision, or 0 if the committee is known to have one as old.
+	Origin model.Slot
 }
 
 func (m *Probe) code(c *coder) {
-	hasTerm := m.Term != 0
-	if c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks, &m.IsTermQuery, &hasTerm); hasTerm {
+	hasTerm, hasOrigin := m.Term != 0, m.Origin != 0
+	if c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks, &m.IsTermQuery, &hasTerm, &hasOrigin); hasTerm {
 		codeUnsigned(c, &m.Term, math.MaxUint32)
 	}
 	codeUnsigned(c, &m.Token, math.MaxUint64)
+	codeOptional(hasOrigin, &m.Origin, c.codeSlot)
 }
 
 // ProbeReply answers a Probe. It is accepted at any clock offset.
@@ -131,13 +134,16 @@ func (m *Recover) code(c *coder) {
 // From a controller outside the committee, it states that its history lacks the range.
 type RecoverReply struct {
 	Ballot model.Ballot
-	// Restarted states that the sender may have lost its votes for the range.
-	Restarted bool
-	Runs      []consensus.Run
+	consensus.Reply
+	// First is the slot at which Runs start.
+	First model.Slot
+	Runs  []consensus.Run
 }
 
 func (m *RecoverReply) code(c *coder) {
 	c.codeFlags(&m.Restarted)
 	c.codeBallot(&m.Ballot)
+	c.codeSlot(&m.LostThrough)
+	c.codeSlot(&m.First)
 	c.codeRuns(&m.Runs)
 }

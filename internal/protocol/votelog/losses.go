@@ -1,0 +1,29 @@
+package votelog
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// RestoreRecoveryState takes the stored state. An empty or corrupt disk has lost the votes of all slots up to the coming floor.
+func (l *Log) RestoreRecoveryState(stored model.RecoveryState) {
+	if l.lostThrough = stored.LostThrough; l.disk.State == model.DiskEmpty || l.disk.State == model.DiskLost {
+		l.lostThrough = model.UnknownSlot
+	}
+	if l.writtenRecoveryState = stored; l.Acceptor != nil {
+		l.Acceptor.RaiseRecoveryPromise(stored.Promise)
+	}
+}
+
+func (l *Log) getRecoveryState() model.RecoveryState {
+	return model.RecoveryState{Promise: l.Acceptor.GetRecoveryPromise(), LostThrough: l.lostThrough}
+}
+
+// DescribeVotes states how far the votes for the slots from first to last can be incomplete.
+func (l *Log) DescribeVotes(first, last model.Slot) consensus.Reply {
+	reply := consensus.Reply{Restarted: !l.guard.IsAboveFloor(first)}
+	if lostThrough := max(l.lostThrough, l.expiredThrough); lostThrough >= first {
+		reply.LostThrough = min(lostThrough, last)
+	}
+	return reply
+}

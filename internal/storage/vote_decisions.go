@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// The history is synced rarely, and after a power cut of all controllers, votes alone restore a decision only if nearly all acceptors
+// return. So the vote log is also a write-ahead log: the decision of a slot that has a vote joins the next append, and is released with that vote.
+
+// bufferDecisions makes the next append store the new decisions among records.
+func (l *voteLog) bufferDecisions(records []model.SlotRecord) {
+	l.votesMutex.Lock()
+	defer l.votesMutex.Unlock()
+	for index := range records {
+		record := &records[index]
+		_, hasVote := l.votes[record.Slot]
+		if logged, isLogged := l.decisions[record.Slot]; hasVote && record.Slot != l.retainedSlot && (!isLogged || record.HasOutput && !logged.HasOutput) {
+			l.decisions[record.Slot], l.bufferedDecisionSlots = record.Decision, append(l.bufferedDecisionSlots, record.Slot)
+		}
+	}
+}
+
+// appendDecisionEntries appends the buffered decisions to a batch. To a snapshot it appends all of them, and the slots that the history has synced.
+//
+//	decision: 0 slot (8) | 8 the decision of a history cell (16)
+//	synced slots: 0 first (8) | 8 last (8)
+func (l *voteLog) appendDecisionEntries(entries []voteEntry, isSnapshot bool) []voteEntry {
+	l.votesMutex.Lock()
+	defer l.votesMutex.Unlock()
+	slots := l.bufferedDecisionSlots
+	if l.bufferedDecisionSlots = slots[:0]; isSnapshot {
+		slots = slices.Sorted(maps.Keys(l.decisions))
+		for _, synced := range l.syncedSlots {
+			entry := voteEntry{kind: kindSyncedSlots}
+			byteOrder.PutUint64(entry.payload[:], uint64(synced.first))
+			byteOrder.PutUint64(entry.payload[8:], uint64(synced.last))
+			entries = append(entries, entry)
+		}
+	}
+	for _, slot := range slots {
+		if decision, isNeeded := l.decisions[slot]; isNeeded {
+			entry := voteEntry{kind: kindDecision}
+			byteOrder.PutUint64(entry.payload[:], uint64(slot))
+			encodeDecision(entry.payload[8:], slot, decision)
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+func (l *voteLog) replayDecisionEntry(entry *voteEntry) {
+	slot := model.Slot(byteOrder.Uint64(entry.payload[:]))
+	if entry.kind == kindSyncedSlots {
+		l.syncedSlots.addRange(slot, model.Slot(byteOrder.Uint64(entry.payload[8:])))
+	} else if decision, isValid := decodeDecision(entry.payload[8:], slot); isValid {
+		l.decisions[slot] = decision
+	}
+}
+
+// restoreDecisions puts the decisions of the vote log that the history has lost into its write buffer.
+func (s *Store) restoreDecisions() error {
+	s.votes.votesMutex.Lock()
+	decisions := maps.Clone(s.votes.decisions)
+	s.votes.votesMutex.Unlock()
+	var records []model.SlotRecord
+	for _, slot := range slices.Sorted(maps.Keys(decisions)) {
+		if _, isStored := s.GetDecision(slot); !isStored && slot >= s.GetPrunedEnd() {
+			records = append(records, model.SlotRecord{Slot: slot, Decision: decisions[slot]})
+		}
+	}
+	return s.bufferRecords(records)
+}
