@@ -64,18 +64,20 @@ func (n *Node) waitForAuditSync(ctx context.Context) {
 	n.auditLog.WaitForCommandSync(ctx)
 }
 
-// waitForOrder returns nil once the output reflects the order of kilowatts that slot decided.
+// waitForOrder returns nil once the output reflects the order of kilowatts that slot decided. The
+// order has replaced the previous one in any case, so an error never says that it has had no effect.
 func (n *Node) waitForOrder(ctx context.Context, kilowatts uint32, slot model.Slot) error {
-	var appliedKilowatts uint32
+	// A slot that leaves the output as it is can be skipped, so the output before it counts too.
+	var highestKilowatts uint32
 	isApplied := n.waitForOutput(ctx, applyTimeout, func(output backend.Output) bool {
-		appliedKilowatts = output.Kilowatts
+		highestKilowatts = max(highestKilowatts, output.Kilowatts)
 		return output.Slot >= slot
 	})
 	switch {
 	case !isApplied:
 		return fmt.Errorf("%w: slot %d takes effect when the cluster is armed again, unless a release ends the order first", backend.ErrOrderNotApplied, slot)
-	case appliedKilowatts < kilowatts:
-		return fmt.Errorf("%w: slot %d decided the order, but it ended before this controller applied it", model.ErrCommandExpired, slot)
+	case highestKilowatts < kilowatts:
+		return fmt.Errorf("%w here: it replaced the previous order in slot %d, and ended before this controller applied it; other controllers can have applied it", backend.ErrOrderNotApplied, slot)
 	default:
 		return nil
 	}

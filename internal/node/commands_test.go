@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -80,6 +81,20 @@ func TestOperatorCommandsChangeOutputEverywhere(t *testing.T) {
 		"local release accepted", "local release decided", "local order accepted", "local order decided",
 		"local block accepted", "local block decided", "local unblock accepted", "local unblock decided",
 	})
+}
+
+func TestShortOrderThatEndsThePreviousOneIsNotRefused(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.startAll(nil)
+	c.runClientCommand(1, 0, "release")
+	// Only every second steady slot is applied, so one of two orders in slots of different parity is skipped.
+	for parity := range model.Slot(2) {
+		c.runClientCommand(1, 0, "order", "5000")
+		steadySlot := model.Slot(c.getStatus(1).Slot)/2*2 + 8 + parity
+		testutil.WaitUntil(t, conditionTimeout, "the slots are steady", func() bool { return model.Slot(c.getStatus(1).Slot) >= steadySlot })
+		c.runClientCommand(1, 0, "order", "5000", "--slot-count", "1")
+		c.waitForSheddingState([]int{1}, 0, func(status client.Status) bool { return status.Order == nil })
+	}
 }
 
 func TestControllerWithoutQuorumRefusesRequests(t *testing.T) {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R1
 """The origin of a 2 s order receives no datagrams for 2.5 s, starting just after it has accepted the order.
 Expected: if the reply is 409 or 503 ("does not take effect"), no controller sheds the ordered load."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R1
 """An order of 60,000 kW stands. A second order, 90,000 kW for 8 slots, goes through a controller whose inbound link fails for 3 s.
 Expected (A2): after status 409 or 503 nothing has changed, so the output stays at 60,000 kW. --control omits the link fault."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R1
 """Without any fault, an operator ends a standing order of 60,000 kW by replacing it with one that lasts 1 or 2 slots.
 Expected: a reply of 409 means that nothing changed (docs/api.md#http). --control lets the second order last 8 slots."""
 from harness import *
