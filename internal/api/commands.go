@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -119,7 +120,7 @@ func (s *service) getStatusOrSlot(request *http.Request) (any, error) {
 	}
 }
 
-// findController resolves an ID, a name, "id:ID" or "name:NAME". It refuses a selector that fits two controllers.
+// findController resolves an ID, a name, "id:ID" or "name:NAME". It refuses a selector that fits two members.
 func findController(configuration *backend.Configuration, selector string) (model.NodeID, error) {
 	var matches []model.NodeID
 	for index := range configuration.Cluster.GetSize() {
@@ -128,6 +129,11 @@ func findController(configuration *backend.Configuration, selector string) (mode
 		if strings.TrimPrefix(selector, "id:") == digits || name != "" && (selector == name || selector == "name:"+name) {
 			matches = append(matches, id)
 		}
+	}
+	// A site that was removed and added again has its name under both IDs.
+	isRemoved := func(id model.NodeID) bool { return !configuration.Cluster.IsMember(id) }
+	if members := slices.DeleteFunc(slices.Clone(matches), isRemoved); len(members) > 0 {
+		matches = members
 	}
 	switch len(matches) {
 	case 1:

@@ -76,6 +76,18 @@ func TestControllerSelector(t *testing.T) {
 	f.assertError(f.sendRequest("PUT", "/v1/blocked/3", ""), 400, "fits the controllers [0 3]")
 }
 
+func TestNameOfAReplacedSiteSelectsTheMember(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.UpdateConfiguration(func(configuration *backend.Configuration) {
+		configuration.Names, configuration.Cluster.Removed = []string{"north", "east", "south", "north"}, []model.NodeID{0}
+	})
+	for selector, expected := range map[string]int{"north": 3, "name:north": 3, "0": 0} {
+		result, err := f.client.BlockProposer(t.Context(), selector)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "controller of "+selector, result.Controller.ID, expected)
+	}
+}
+
 func TestBackendErrorsHaveStatusAndCause(t *testing.T) {
 	f := startFixture(t, newOptions())
 	for cause, statusCode := range map[error]int{

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R14
 """A site is removed, and added again under its name with the next id, as the messages of `config apply` advise.
 
 Expected (A6, P10): `gridpact block NAME` blocks the only member with that name.
