@@ -152,7 +152,7 @@ func (c *checker) createObservation(slot Slot, proposals []standingProposal) bou
 	output, hasOutput := c.outputs[slot]
 	seen.IsDecided, seen.Decision = outcome.isKnown(), model.Decision{Proposal: convertOutcome(outcome), HasOutput: hasOutput, OutputKilowatts: uint32(output)}
 	seen.IsFaultFree = c.isFaultFree(getRecoveryPeriod(slot, slotLength)) && c.HostLag[slot] <= recoveryLagLimit
-	if c.appliedAt[slot] != 0 {
+	if seen.MayHaveLateMark = true; c.appliedAt[slot] != 0 {
 		seen.ActionDelay = int(getSlot(c.appliedAt[slot]+eventTimeTolerance) - slot)
 	}
 	if marks := c.marks[markKey{slot, 1}]; marks != nil {

@@ -76,6 +76,9 @@ func (e *Engine) explainDisarming() string {
 	if limit := e.schedule.Topology.Cluster.MaxExcluded; len(members.OmitInTransition(members.Unlisted)) > limit {
 		return fmt.Sprintf("no setpoint can be applied: %d controllers are down, cut off or configured differently, and max_excluded is %d", len(members.Unlisted), limit)
 	}
+	if e.actuation.IsWithholding() {
+		return "the output rose while no setpoint could be applied, and is applied once a census shows that its requests still stand"
+	}
 	return "no setpoint can be applied: no recent certificate has arrived, because the acknowledgements of some controllers are missing or late"
 }
 

@@ -38,7 +38,7 @@ func (e *Engine) findAnchor(slot model.Slot) requests.Anchor {
 // observeValue must precede the acknowledgement of a decision, because replicas adopt the requests that it names.
 func (e *Engine) observeValue(decide *wire.Decide) {
 	for _, result := range e.requests.ObserveValue(decide.Slot, decide.Value, decide.IsTimely) {
-		event := model.Event{Kind: model.EventCommandDone, Slot: decide.Slot, CommandID: result.ID, CommandError: result.Error}
+		event := model.Event{Kind: model.EventCommandDone, Slot: result.Slot, CommandID: result.ID, CommandError: result.Error}
 		if result.Error != nil {
 			event.Kind = model.EventCommandFailed
 		}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H10
 """With confirmation_count 2, one site has a standing proposal of 50,000 kW. max_setpoint_kw is lowered to 45,000. A second site proposes 30,000 kW.
 
 Expected (P12, docs/policy.md: a lower maximum "applies to new proposals and orders"): the second highest proposal, 30,000 kW, is shed.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W8
 """With restore_only_on_release and steps, a release starts the restoration. The operator enlarges the step, and a source then proposes 0 kW.
 
 Expected (P13: a release lifts the wait "until the output reaches the demand"; after a change, "the fall resumes with the next setpoint or command"): the output reaches 0 kW.

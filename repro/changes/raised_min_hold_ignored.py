@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W8
 """While load is shed, the operator raises policy.min_hold_ms from 2 s to 10 minutes. The source then lowers its request.
 
 Expected (P13): a fall waits until min_hold_ms after the last increase, so the output stays.

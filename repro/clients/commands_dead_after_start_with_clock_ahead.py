@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S8
 """A controller starts with its clock 1 h ahead (control: correct). The clock is corrected 2 s later.
 Expected: once it is armed and valid, an order, a release and a block through it take effect."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R6
 """A release goes through a controller whose inbound link fails for 2 s.
 Expected (docs/api.md): the reply and the audit log name the slot that decided the release. --control omits the link fault."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W1
 """More than max_excluded sites are cut off, so the cluster decides but is disarmed. A Modbus master writes 80,000 kW, and 0 kW one second later.
 The links return 15 s after that. Expected (P4, P5): no output rises, because the request ended long before. --control omits the write of 80,000 kW."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H11
 """A dead site holds 50,000 kW. confirmation_count goes from 1 to 2. Two other sites ask for 80,000 kW, and then for 0.
 Expected (P3, P4): the output returns to 50,000 kW, because nothing has ended the hold. --control leaves the configuration unchanged."""
 from harness import *

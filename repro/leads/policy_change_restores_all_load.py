@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W8
 """restore_only_on_release keeps 50,000 kW shed, and a source has a standing proposal of 0 kW. The operator turns that policy off. No source writes afterwards.
 
 Expected (P16): the output stays until a new proposal or command, or else `config apply` warns that load will be restored, as it does for shadow mode.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S8
 """One controller starts with its clock 1 h ahead, and the clock is corrected 3 s later. The controller is then live, armed and valid.
 Expected: it executes operator commands (docs/policy.md#commands). --control starts it with the clock 1 h behind."""
 from harness import *

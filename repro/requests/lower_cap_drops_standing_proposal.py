@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H10
 """With confirmation_count 2, site A proposes 80,000 kW for an hour. max_setpoint_kw is lowered to 70,000, and site B proposes 60,000 kW.
 Expected: 60,000 kW, because a lower maximum "applies to new proposals and orders" (docs/policy.md). --control lowers it to 90,000."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W2
 """A request begins while more than max_excluded sites are cut off. It is applied when they return 16 s later, and is then lowered.
 Expected: equipment keeps the load shed for min_hold_ms=15000 (docs/policy.md#restoration). --control makes the request after the return."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W8
 """With restore_only_on_release and steps, an operator releases, and then raises restore_step_kw. A relay then proposes 0 kW each second.
 Expected: "The fall resumes with the next setpoint or command" (docs/policy.md). --control makes an unrelated change instead."""
 from harness import *

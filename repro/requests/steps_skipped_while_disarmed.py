@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W2
 """More than max_excluded sites are cut off for 20 s during a stepped restoration, while the acceptors keep deciding.
 Expected: equipment sees at most one step of 10,000 kW in each 2 s, also after an outage (docs/policy.md#restoration).
 --control also cuts off a majority of the acceptors, so that nothing is decided during the outage."""

@@ -56,7 +56,7 @@ func (c *Checker) listAdmittingFiles(slot model.Slot) []*model.Cluster {
 	return c.epochs.files
 }
 
-// checkSlotEpoch requires that a slot with an output names the epoch that the start slots give it, and that a setpoint is a member's, within its cap.
+// checkSlotEpoch requires that a slot with an output names the epoch that the start slots give it, and that a setpoint is a member's, within the cap under which it was accepted.
 func (c *Checker) checkSlotEpoch(slot model.Slot) {
 	entry, expected := c.outcomes.getEntry(slot), c.epochs.GetEpoch(slot)
 	// At the end of a run, the controllers that have decided an epoch's first slots may still be fetching it.
@@ -66,7 +66,7 @@ func (c *Checker) checkSlotEpoch(slot model.Slot) {
 	}
 	decision := entry.decision
 	isAdmitted := func(file *model.Cluster) bool {
-		return file.IsMember(decision.Proposer) && decision.Kilowatts <= file.GetProposalCap(decision.Proposer)
+		return file.IsMember(decision.Proposer) && decision.Kilowatts <= max(file.GetProposalCap(decision.Proposer), c.bounds.GetAcceptedKilowatts(decision.Proposer))
 	}
 	if decision.Present && !slices.ContainsFunc(c.listAdmittingFiles(slot), isAdmitted) {
 		c.addViolation(newViolation(PromiseValidity, slot, listIDs(entry.reporter), "the setpoint is %s, which is no member or has a lower cap", formatProposal(decision)))

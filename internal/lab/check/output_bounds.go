@@ -78,6 +78,7 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 	seen.IsFaultFree = c.isMeasured(state.slot) && state.slot < c.presentSlot-1 && !c.header.HasSlowLinks && !state.hasDisturbance && !c.hasDownParticipant(state) &&
 		state.cost.hostDelay <= model.SlotDuration/10
 	seen.IsLossless = seen.IsFaultFree && !state.hasLateDatagram() && !state.rounds.followsLateDatagram
+	seen.MayHaveLateMark = !seen.IsLossless
 	c.checkProgress(seen)
 	seen.Absent.InPlaceUnion(state.rounds.unlisted)
 	seen.Absent.InPlaceIntersection(c.getParticipants(state.slot))

@@ -6,14 +6,11 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
-	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 )
-
-// armedSlots is for how many slots after its anchor is due a certificate keeps the controller armed.
-const armedSlots = 4
 
 // Standing is what the flags depend on besides the decisions.
 type Standing struct {
@@ -53,35 +50,44 @@ func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, 
 
 func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
 
-// applyNewest applies the newest slot that is due, is known to depth 1, and whose verdict's boundary has come.
+// isWithheld reports whether entry would raise the output, and must not.
+func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
+	if entry.Value.Output.Kilowatts <= a.output.Kilowatts {
+		return false
+	}
+	state := shedding.DecodeState(entry.GetSlot(), entry.Value)
+	// The first certificate after a gap also marks the slots from before it. They are the newest with an output if its anchor has none.
+	return state.IsWithheld() || !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
+}
+
+// IsWithholding reports whether the newest marked slot would raise the output, and must not.
+func (a *Actuation) IsWithholding() bool {
+	entry := a.decisions.FindNewestMarked(a.ctx.Slot, 0)
+	return entry != nil && a.decisions.IsMarkRecent(entry, a.ctx.Slot) && a.isWithheld(entry)
+}
+
+// applyNewest applies the newest marked slot, unless that is withheld.
 func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
-	oldest := a.ctx.Slot - 2 - knowledge.WindowSlots
+	var appliedSlot model.Slot
 	if a.hasApplied() {
-		oldest = max(oldest, a.output.Slot)
+		appliedSlot = a.output.Slot
 	}
 	// A frame that is slightly ahead of the wall clock can come from a fast oscillator, so a slot must then be due by both.
 	currentSlot := a.ctx.Slot
 	if lead := a.ctx.Slot.GetStart() - a.ctx.Instant.Wall; lead > 0 && lead < time.Second {
 		currentSlot = model.GetSlot(a.ctx.Instant.Wall)
 	}
-	for slot := currentSlot - 1; slot > oldest; slot-- {
-		entry := a.decisions.FindDecided(slot)
-		if entry == nil || entry.Level == 0 || !entry.Record.HasOutput || !entry.HasValue() || max(entry.ActSlot, entry.GetDueSlot()) > currentSlot {
-			continue
-		}
-		// The slot's own configuration gives the share and the shadow mode. A new member can mark a slot from before its epoch.
-		if a.decisions.FindTopology(entry.Value.Epoch) == nil {
-			continue
-		}
-		if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 {
-			a.output.ChangedAt = since
-		}
-		a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = slot, entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
-		a.recordApplied(entry, since)
-		a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision})
-		return true
+	entry := a.decisions.FindNewestMarked(currentSlot, appliedSlot)
+	if entry == nil || a.isWithheld(entry) {
+		return false
 	}
-	return false
+	if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 {
+		a.output.ChangedAt = since
+	}
+	a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = entry.GetSlot(), entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
+	a.recordApplied(entry, since)
+	a.ctx.Emit(model.Event{Kind: model.EventApplied, At: a.ctx.ConvertToMonotonic(since), Slot: a.output.Slot, Epoch: a.output.Epoch, Decision: entry.Record.Decision})
+	return true
 }
 
 // leavesOutput reports whether entry is known to give no controller another output. No controller applies a value without an output state.
@@ -137,7 +143,7 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 		output.KnownDepth = entry.Record.KnownDepth
 	}
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
-	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+armedSlots
+	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+shedding.ArmedSlots
 	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
 	return output
 }

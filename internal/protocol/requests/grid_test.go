@@ -61,6 +61,9 @@ type grid struct {
 	// isLost decides on each replication datagram and verdict, and isListed on each controller's place in a roster.
 	isLost   func() bool
 	isListed func(model.NodeID) bool
+	// While isDisarmed is set, slots are decided without certificates. marked holds the recent slots that have one.
+	isDisarmed bool
+	marked     []requests.Anchor
 }
 
 func newGrid(t failer, size int, policy model.Policy) *grid {
@@ -166,6 +169,18 @@ func (g *grid) collectOffers() {
 	}
 }
 
+// getProgress returns the mark that is in force in the next slot.
+func (g *grid) getProgress() shedding.Progress {
+	progress := shedding.Progress{ActionDelay: g.actionDelay}
+	g.marked = slices.DeleteFunc(g.marked, func(anchor requests.Anchor) bool { return anchor.Slot+g.actionDelay+shedding.ArmedSlots < g.slot })
+	for _, anchor := range g.marked {
+		if anchor.Slot+g.actionDelay <= g.slot {
+			progress.MarkedSlot, progress.MarkedValue = anchor.Slot, anchor.Value
+		}
+	}
+	return progress
+}
+
 func (g *grid) decideValue(coordinator model.NodeID) requests.Anchor {
 	next := &roster.Roster{ID: roster.Name{Anchor: g.slot - 1, ActionDelay: g.actionDelay, Lookback: g.actionDelay}.GetID()}
 	for id := range model.NodeID(len(g.controllers)) {
@@ -177,6 +192,7 @@ func (g *grid) decideValue(coordinator model.NodeID) requests.Anchor {
 		g.members = next
 	}
 	value := model.Value{Roster: g.members.ID}
+	g.base.Progress = g.getProgress()
 	value.Proposal, value.Output = shedding.Decide(g.cluster, g.slot, g.base, g.offer, g.controllers[coordinator].GetEvidence(g.slot))
 	g.base, g.anchors[g.slot] = shedding.Base{Slot: g.slot, Value: value}, requests.Anchor{Slot: g.slot, Value: value, Roster: g.members}
 	return g.anchors[g.slot]
@@ -201,6 +217,10 @@ func (g *grid) certifyAnchor(anchor requests.Anchor, learners []model.NodeID) {
 			}
 		}
 	}
+	if g.isDisarmed {
+		return
+	}
+	g.marked = append(g.marked, anchor)
 	certificate := requests.Certificate{Anchor: anchor.Slot, Toggles: anchor.Roster.Unlisted.Toggle(excluded), Census: g.controllers[learners[0]].CertifyCensus(anchor, merged)}
 	for _, id := range learners {
 		if !g.isLost() {

@@ -13,15 +13,12 @@ import (
 
 // AdoptConfiguration takes the cluster and the replica groups in force, and the groups of the pending configuration, or nil.
 func (r *Registry) AdoptConfiguration(cluster *model.Cluster, groups, pendingGroups [][]model.NodeID) {
-	// As after a restart, a request above the cap is no longer offered, and stays on record until its source writes again.
-	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
-		newest, _ := known.findWrite(shedding.Forever, &r.observed)
-		return !cluster.IsMember(r.config.ID) || newest.request.Kilowatts > cluster.GetProposalCap(r.config.ID)
-	})
-	if cluster.IsMember(r.config.ID) {
-		r.config.Cluster, r.config.Groups = cluster, groups
-		r.Replicas.setGroups(groups, pendingGroups, true)
+	if !cluster.IsMember(r.config.ID) {
+		r.sources = nil
+		return
 	}
+	r.config.Cluster, r.config.Groups = cluster, groups
+	r.Replicas.setGroups(groups, pendingGroups, true)
 }
 
 // IsHandoverComplete reports whether the controller has verified each incoming copy, or has merged those of all outgoing members into it.

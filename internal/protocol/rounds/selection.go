@@ -161,13 +161,22 @@ func (c *Coordinator) selectValueOrWait(slot model.Slot, state *coordinatorSlot)
 	}
 	value := model.Value{Roster: c.selectRoster(slot, state, &epoch, &base), Epoch: epoch.State}
 	value.Proposal, value.Output = shedding.Decide(epoch.Cluster, slot,
-		shedding.Base{Slot: base.Slot, Value: base.Value}, state.offers.content, c.GetEvidence(slot))
+		shedding.Base{Slot: base.Slot, Value: base.Value, Progress: c.getProgress(slot, value.Roster)}, state.offers.content, c.GetEvidence(slot))
 	// The previous committee has adopted a vote before it handed that over. No other committee may run a ballot for its slot.
 	if base.Slot >= state.term.FirstSlot && c.inheritsUndecidedSetpoint(slot, base, value) && !c.isAdoptionComplete(state) {
 		value.Output = model.OutputState{}
 		return value, !c.awaitPredecessor(slot, state, base)
 	}
 	return value, true
+}
+
+// getProgress returns what this controller's marks show to the value of slot, whose roster is rosterID.
+func (c *Coordinator) getProgress(slot model.Slot, rosterID model.RosterID) shedding.Progress {
+	progress := shedding.Progress{ActionDelay: roster.ParseID(rosterID).ActionDelay}
+	if marked := c.decisions.FindNewestMarked(slot, 0); marked != nil && c.decisions.IsMarkRecent(marked, slot) {
+		progress.MarkedSlot, progress.MarkedValue = marked.GetSlot(), marked.Value
+	}
+	return progress
 }
 
 // getMinLookback returns the lookback with which slot covers that of its predecessor.
@@ -241,6 +250,11 @@ func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, m
 // isSteady reports whether value changes neither the output nor the roster, and no fall waits for its census.
 func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 	if state := shedding.DecodeState(slot, value); state.IsAwaitingCensus() {
+		return false
+	}
+	// The slot after a withheld one can change the output that equipment sees.
+	previous := c.decisions.GetPredecessor(slot)
+	if state := shedding.DecodeState(previous.Slot, previous.Value); state.IsWithheld() {
 		return false
 	}
 	members := c.decisions.FindRoster(value.Roster)

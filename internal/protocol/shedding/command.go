@@ -72,7 +72,7 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 		return
 	}
 	c := commands[index]
-	s.lastCommand, s.isPinned = c.receipt, false
+	s.lastCommand, s.lastCommandDelay, s.isPinned = c.receipt, s.slot-c.issued-1, false
 	switch c.kind {
 	case model.CommandRelease:
 		s.endAllRequests()
@@ -93,7 +93,7 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 
 // endAllRequests ends the order, and every request whose first slot is at most that of s.
 func (s *State) endAllRequests() {
-	s.floor, s.retained, s.order, s.releasedThrough, s.unblocked = 0, 0, order{}, s.slot, nil
+	s.floor, s.earlierFloor, s.retained, s.order, s.releasedThrough, s.unblocked = 0, earlierFloor{}, 0, order{}, s.slot, nil
 	s.discardEarlierCensuses()
 }
 

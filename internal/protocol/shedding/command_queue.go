@@ -27,6 +27,8 @@ type queuedCommand struct {
 type CommandResult struct {
 	ID    uint64
 	Error error
+	// Slot is the slot that applied the command, or else one that shows its failure.
+	Slot model.Slot
 }
 
 // CommandQueue holds one controller's commands until they are applied or fail. The zero value is empty.
@@ -34,7 +36,8 @@ type CommandQueue struct {
 	// entries is in the order of compareCommands.
 	entries []queuedCommand
 	lastID  uint64
-	// firstSlot is that of this process's first offer. An earlier process has offered for no later slot.
+	// firstSlot is that of this process's first offer after a decision, or 0. Before a decision, its clock can be wrong
+	// by any amount. An earlier process has offered for no later slot.
 	firstSlot model.Slot
 }
 
@@ -93,6 +96,9 @@ func (q *CommandQueue) Cancel(id uint64) {
 
 // AddOldest adds to offer, the offer for slot, the oldest command that observed does not rule out.
 func (q *CommandQueue) AddOldest(cluster *model.Cluster, observed *State, slot model.Slot, offer *Offer) {
+	if observed.slot == 0 {
+		return
+	}
 	q.firstSlot = cmp.Or(q.firstSlot, slot)
 	for index := range q.entries {
 		entry := &q.entries[index]
@@ -118,11 +124,11 @@ func (q *CommandQueue) CollectResults(cluster *model.Cluster, observed *State) (
 		}
 		switch err := observed.checkCommand(cluster, slot+1, entry.command); {
 		case observed.lastCommand == entry.receipt && entry.lastOffered != 0:
-			results = append(results, CommandResult{ID: entry.id})
+			results = append(results, CommandResult{ID: entry.id, Slot: entry.issued + 1 + observed.lastCommandDelay})
 		case err == nil || slot < entry.lastOffered:
 			pending = append(pending, entry)
 		case entry.checkedThrough >= entry.lastOffered:
-			results = append(results, CommandResult{entry.id, err})
+			results = append(results, CommandResult{entry.id, err, slot})
 		}
 	}
 	q.entries = pending

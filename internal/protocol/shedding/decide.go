@@ -11,6 +11,8 @@ import (
 type Base struct {
 	Slot  model.Slot
 	Value model.Value
+	// Progress says how far the marks have followed the decisions.
+	Progress Progress
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -19,6 +21,8 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
 	s.adoptConfiguration(cluster)
 	s.advanceTo(slot)
+	s.startMissingTimers(&cluster.Policy, base.Progress.ActionDelay, base.Value.Epoch.Stage.IsPending())
+	s.observeProgress(base.Slot, &base.Progress)
 	s.applyOldestCommand(cluster, offer.commands, evidence)
 	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool {
 		return r.Last < slot || s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
@@ -46,7 +50,8 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if s.floor == 0 {
 		s.staleReplicas, s.omitsStaleReplicas = nil, false
 	}
-	s.output = s.advanceOutput(&cluster.Policy, slot, s.output, s.getDemand())
+	s.advanceOutput(&cluster.Policy, base.Progress.ActionDelay)
+	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
 	return s.setpoint, s.encode()
 }
 
@@ -60,10 +65,15 @@ func (s *State) adoptConfiguration(cluster *model.Cluster) {
 	checksum := computePolicyChecksum(&cluster.Policy)
 	if s.policyChecksum != 0 && s.policyChecksum != checksum {
 		s.retained, s.isPinned = s.output, true
+		// A proposal that already stands would end the pin at once, so the load then keeps waiting for its release.
+		s.isAwaitingRelease = s.isAwaitingRelease && s.setpoint.Present
 	}
 	s.isShadow, s.policyChecksum = cluster.Policy.IsShadow, checksum
 	// A floor needs no more sites than confirmed it.
 	s.confirmationCount = min(s.confirmationCount, cluster.GetConfirmationCount())
+	if s.earlierFloor.confirmationCount >= s.confirmationCount {
+		s.earlierFloor = earlierFloor{}
+	}
 }
 
 // advanceTo makes s the state of a later, refused slot.
@@ -73,7 +83,7 @@ func (s *State) advanceTo(slot model.Slot) {
 		s.order = order{}
 	}
 	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
-		s.lastCommand = receipt{}
+		s.lastCommand, s.lastCommandDelay = receipt{}, 0
 	}
 	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return slot-u.through >= maxUnblockAge })
 }
@@ -81,9 +91,31 @@ func (s *State) advanceTo(slot model.Slot) {
 // raiseFloor raises the floor to what requests confirm. They must be standing, and have been active in one slot.
 func (s *State) raiseFloor(requests ranking, confirmationCount int) {
 	if confirmed := requests.getConfirmed(confirmationCount); confirmed > s.floor {
+		if s.floor > 0 && s.confirmationCount < confirmationCount {
+			s.earlierFloor = earlierFloor{s.floor, cmp.Or(s.earlierFloor.confirmationCount, s.confirmationCount)}
+		}
 		s.floor, s.confirmationCount = confirmed, confirmationCount
 		s.discardEarlierCensuses()
 		s.protectRequests(requests[:confirmationCount])
+	}
+}
+
+// lowerFloor lowers the floor to what requests confirm. They must be the highest of a census that states every site.
+func (s *State) lowerFloor(requests ranking) {
+	earlier := &s.earlierFloor
+	if earlier.kilowatts > 0 {
+		earlier.kilowatts = min(earlier.kilowatts, max(requests.getConfirmed(earlier.confirmationCount), s.peak))
+	}
+	// A census without an effect leaves the state as it is, so that a coordinator that lacks it proposes the same value.
+	if confirmed := max(requests.getConfirmed(s.confirmationCount), earlier.kilowatts, s.peak); confirmed < s.floor || s.peak > s.getStandingSetpoint() {
+		s.floor = min(s.floor, confirmed)
+		s.discardEarlierCensuses()
+	}
+	switch earlier.kilowatts {
+	case 0:
+		*earlier = earlierFloor{}
+	case s.floor:
+		s.confirmationCount, *earlier = earlier.confirmationCount, earlierFloor{}
 	}
 }
 

@@ -94,11 +94,7 @@ func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	})
 	s.updateStaleReplicas(evidence)
 	if requests, blockers := s.mergeCensuses(evidence); s.canLowerFloor(&evidence.CertifiedCensus) && len(blockers) == 0 {
-		// A census without an effect leaves the state as it is, so that a coordinator that lacks it proposes the same value.
-		if confirmed := max(requests.getConfirmed(s.confirmationCount), s.peak); confirmed < s.floor || s.peak > s.getStandingSetpoint() {
-			s.floor = min(s.floor, confirmed)
-			s.discardEarlierCensuses()
-		}
+		s.lowerFloor(requests)
 	}
 	if census.hasStandingRequest && !s.setpoint.Present && !s.isPinned {
 		s.retained = 0

@@ -47,8 +47,11 @@ func buildLargestState() State {
 	const high, lastSite = math.MaxUint32 - 9, model.MaxControllers - 1
 	s := State{
 		slot: testSlot, output: high + 9, floor: high + 1, confirmationCount: 8, censusFrom: testSlot, peak: high, retained: high, isPinned: true, isShadow: true,
-		restoration: restoration{testSlot + maxTimerSlots, testSlot + maxTimerSlots, true, math.MaxUint16},
-		order:       order{high, testSlot + MaxStandingSlots - 1, lastSite, model.InterfaceLab, true}, releasedThrough: 1, lastCommand: receipt{lastSite, testSlot},
+		restoration: restoration{
+			minHold: timer{start: testSlot - maxTimerSlots}, step: timer{start: testSlot - maxTimerSlots, isPending: true},
+			isMinHoldLifted: true, isAwaitingRelease: true, isAuthorized: true, policyChecksum: math.MaxUint16,
+		},
+		order: order{high, testSlot + MaxStandingSlots - 1, lastSite, model.InterfaceLab, true}, releasedThrough: 1, lastCommand: receipt{lastSite, testSlot},
 	}
 	for index := range model.NodeID(MaxBlockedControllers) {
 		s.unblocked = append(s.unblocked, unblock{9000 + index, testSlot - maxUnblockAge + 1})

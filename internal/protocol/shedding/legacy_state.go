@@ -51,8 +51,7 @@ func (s *State) readLegacySections(r *fieldReader, flags uint64) {
 	}
 	s.releasedThrough = s.slot - readIfSet(r, flags, legacyRelease, MaxStandingSlots, s.slot)
 	demand := readIfSet(r, flags, legacyRestoring, uint64(s.output), s.output)
-	s.minHoldEnd = s.slot + readIfSet[model.Slot](r, flags, legacyMinHold, maxTimerSlots, 0)
-	s.stepEnd = s.slot + readIfSet[model.Slot](r, flags, legacyStep, maxTimerSlots, 0)
+	s.minHold, s.step = r.readLegacyTimer(flags, legacyMinHold), r.readLegacyTimer(flags, legacyStep)
 	if flags&legacyBlocked != 0 {
 		s.blocked = readSortedList(r, MaxBlockedControllers, r.readController, cmp.Compare)
 	}

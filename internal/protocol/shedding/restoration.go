@@ -9,10 +9,44 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// restoration is the state of the restoration policy, which delays each fall of the output.
+// timer measures the time for which equipment has seen a change of the output. The zero value knows of no change.
+type timer struct {
+	// start is the slot that decided the change while isPending, and then the slot in which it was applied.
+	start     model.Slot
+	isPending bool
+	// legacyEnd is the first slot that may fall, in a state of data format 2 or 3. Those have no start.
+	legacyEnd model.Slot
+}
+
+// observeApplied takes appliedSlot, whose output has been applied by slot.
+func (t *timer) observeApplied(appliedSlot, slot model.Slot) {
+	if t.isPending && appliedSlot >= t.start {
+		*t = timer{start: slot}
+	}
+}
+
+// hasElapsed reports whether the change is at least duration old in dueSlot.
+func (t *timer) hasElapsed(duration time.Duration, dueSlot model.Slot) bool {
+	return duration <= 0 || t.start == 0 || !t.isPending && dueSlot >= t.start+countSlots(duration)
+}
+
+// convertLegacyEnd gives the timer the start from which it elapses at legacyEnd.
+func (t *timer) convertLegacyEnd(duration time.Duration, slot, actionDelay model.Slot) {
+	if t.legacyEnd != 0 {
+		*t = timer{start: min(slot, t.legacyEnd+actionDelay-countSlots(duration))}
+	}
+}
+
+// restoration is the state of the restoration policy, which delays each fall of the output. It has no timer unless the policy delays falls.
 type restoration struct {
-	// minHoldEnd and stepEnd are the first slots in which the minimum hold and the step interval allow a fall.
-	minHoldEnd, stepEnd model.Slot
+	// minHold starts at the last rise, and step at the last step. Their durations are those of the policy in force.
+	minHold, step timer
+	// isMinHoldLifted means that a release or an order has followed the last rise.
+	isMinHoldLifted bool
+	// unappliedKilowatts is the part of the output that stems from rises which no mark has covered.
+	unappliedKilowatts uint32
+	// isAwaitingRelease means that the output is above the demand, and falls only after a release or an order.
+	isAwaitingRelease bool
 	// isAuthorized means that a release or an order has allowed the fall that is under way.
 	isAuthorized bool
 	// policyChecksum identifies the policy under which the output is above the demand. It is 0 otherwise, or if the policy is unknown.
@@ -36,24 +70,62 @@ func countSlots(duration time.Duration) model.Slot {
 	return min(model.Slot((duration-1)/model.SlotDuration)+1, maxTimerSlots)
 }
 
-// authorizeFall lifts the minimum hold and the wait for a release. The steps still apply.
-func (r *restoration) authorizeFall() { r.minHoldEnd, r.isAuthorized = 0, true }
+func delaysFalls(policy *model.Policy) bool {
+	return policy.MinHold > 0 || policy.RestoreStepKilowatts > 0 || policy.RestoresOnlyOnRelease
+}
 
-// advanceOutput returns the output of slot. It rises to demand at once, and falls as policy allows.
-// After a gap in the slots it still falls by one step only.
-func (r *restoration) advanceOutput(policy *model.Policy, slot model.Slot, output, demand uint32) uint32 {
-	minHoldEnd, stepEnd := slot+countSlots(policy.MinHold), slot+countSlots(policy.RestoreInterval)
-	// The policy can have changed since the timers were started.
-	r.minHoldEnd, r.stepEnd = min(r.minHoldEnd, minHoldEnd), min(r.stepEnd, stepEnd)
-	mayFall := slot >= r.minHoldEnd && slot >= r.stepEnd && (r.isAuthorized || !policy.RestoresOnlyOnRelease)
+// authorizeFall lifts the minimum hold and the wait for a release. The steps still apply.
+func (r *restoration) authorizeFall() { r.isMinHoldLifted, r.isAuthorized = true, true }
+
+// startMissingTimers completes a state that was decided without a restoration policy, or has an earlier format.
+// mayHaveNewPolicy states that the policy can differ from that of the previous state.
+func (s *State) startMissingTimers(policy *model.Policy, actionDelay model.Slot, mayHaveNewPolicy bool) {
 	switch {
-	case demand > output:
-		output, r.minHoldEnd = demand, minHoldEnd
-	case demand < output && mayFall && policy.RestoreStepKilowatts == 0:
-		output = demand
-	case demand < output && mayFall:
-		output, r.stepEnd = output-min(output-demand, policy.RestoreStepKilowatts), stepEnd
+	case s.minHold != timer{} || s.output == 0:
+	case mayHaveNewPolicy:
+		// The last rise can be of any earlier slot.
+		s.minHold = timer{start: s.slot, isPending: true}
+	default:
+		s.minHold.legacyEnd = s.slot
 	}
-	r.isAuthorized = r.isAuthorized && output > demand
-	return output
+	s.minHold.convertLegacyEnd(policy.MinHold, s.slot, actionDelay)
+	s.step.convertLegacyEnd(policy.RestoreInterval, s.slot, actionDelay)
+}
+
+// advanceOutput raises the output to the demand at once, and lowers it as policy allows. The slot is due after actionDelay slots.
+// After a gap in the slots or in the marks it still falls by one step only.
+func (s *State) advanceOutput(policy *model.Policy, actionDelay model.Slot) {
+	demand, dueSlot, change := s.getDemand(), s.slot+actionDelay, timer{start: s.slot, isPending: true}
+	needsRelease := (policy.RestoresOnlyOnRelease || s.isAwaitingRelease) && !s.isAuthorized
+	mayFall := demand < s.output && !needsRelease && (s.isMinHoldLifted || s.minHold.hasElapsed(policy.MinHold, dueSlot))
+	switch {
+	case demand > s.output:
+		s.unappliedKilowatts += demand - s.output
+		s.output, s.minHold, s.isMinHoldLifted, s.isAuthorized = demand, change, false, false
+	case mayFall && policy.RestoreStepKilowatts == 0:
+		s.lowerOutput(s.output - demand)
+	case mayFall && !s.step.isPending && s.step.hasElapsed(policy.RestoreInterval, dueSlot):
+		s.lowerOutput(min(s.output-demand, policy.RestoreStepKilowatts))
+		s.step = change
+	}
+	// A pinned output only equals the demand until the fall resumes.
+	isRestoring := s.output > demand || s.isPinned
+	s.isAuthorized, s.isAwaitingRelease = s.isAuthorized && isRestoring, needsRelease && isRestoring
+	s.deleteUnusedTimers(policy, dueSlot)
+}
+
+// lowerOutput restores kilowatts, the unapplied ones first.
+func (s *State) lowerOutput(kilowatts uint32) {
+	s.output -= kilowatts
+	s.unappliedKilowatts -= min(s.unappliedKilowatts, kilowatts)
+}
+
+// deleteUnusedTimers keeps the value small, and independent of the marks unless policy needs them.
+func (s *State) deleteUnusedTimers(policy *model.Policy, dueSlot model.Slot) {
+	if !delaysFalls(policy) || s.output == 0 {
+		s.minHold, s.isMinHoldLifted, s.unappliedKilowatts = timer{}, false, 0
+	}
+	if policy.RestoreStepKilowatts == 0 || s.output == 0 && s.step.hasElapsed(policy.RestoreInterval, dueSlot) {
+		s.step = timer{}
+	}
 }

@@ -32,6 +32,13 @@ type unblock struct {
 	through model.Slot
 }
 
+// earlierFloor is a floor that a rise under a higher confirmation count has replaced. The zero value is "none".
+// Several such floors count as the highest, with the lowest count.
+type earlierFloor struct {
+	kilowatts         uint32
+	confirmationCount int
+}
+
 // State is the decoded value of one slot, in absolute slots. Its size does not depend on the number of requests.
 type State struct {
 	slot     model.Slot
@@ -43,6 +50,7 @@ type State struct {
 	// floor is a value that confirmationCount sites have asked for in standing requests. It falls only by a census or a release.
 	floor             uint32
 	confirmationCount int
+	earlierFloor      earlierFloor
 	// A census may lower the floor if its anchor is at least censusFrom, but not below
 	// peak, the highest standing setpoint from that slot on, whose requests it may not include.
 	censusFrom model.Slot
@@ -62,6 +70,7 @@ type State struct {
 	isPinned bool
 	isShadow bool
 	restoration
+	withholding withholding
 
 	order order
 	// releasedThrough is the slot of the last release, or 0.
@@ -71,6 +80,8 @@ type State struct {
 	unblocked []unblock
 	// lastCommand is zero once every older command has expired.
 	lastCommand receipt
+	// lastCommandDelay counts the slots between that of lastCommand and the one that applied it. It is -1 if they are the same.
+	lastCommandDelay model.Slot
 }
 
 // GetSlot returns the slot of the state.
@@ -141,6 +152,7 @@ func DetachState(slot model.Slot, value model.Value) model.OutputState {
 // request on record can have caused a change of the output, so that stays until a new setpoint or a command, and until a census.
 func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputState {
 	s := DecodeState(base.Slot, base.Value)
+	s.withholding, s.unappliedKilowatts = withholding{}, 0
 	if s.advanceTo(slot); s.output == kilowatts {
 		return s.encode()
 	}
@@ -148,6 +160,9 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 		s.order = order{}
 	}
 	s.output, s.floor, s.confirmationCount, s.retained, s.isPinned, s.restoration = kilowatts, kilowatts, 1, kilowatts, kilowatts > 0, restoration{}
+	// The change can have been a rise or a step, and a controller has applied it.
+	change := timer{start: slot, isPending: true}
+	s.minHold, s.step, s.earlierFloor = change, change, earlierFloor{}
 	s.discardEarlierCensuses()
 	return s.encode()
 }

@@ -33,7 +33,7 @@ const (
 	flagRelease
 	// flagRestoring: the checksum of the policy that keeps the output above the demand.
 	flagRestoring
-	// flagMinHold and flagStep: the slots until the timer ends.
+	// flagMinHold and flagStep: the slots until the timer's legacyEnd.
 	flagMinHold
 	flagStep
 	// flagOrder: origin and flags (the interface, orderHasOrigin), kW, lifetime.
@@ -51,6 +51,19 @@ const (
 	// flagStaleReplicas: count, site and flags (the members)...
 	flagStaleReplicas
 	flagOmitsStaleReplicas
+	// flagMinHoldStart and flagStepStart: varint(age of the timer's start * 2 + 1 if it is pending).
+	flagMinHoldStart
+	flagStepStart
+	flagMinHoldLifted
+	flagAwaitingRelease
+	// flagUnapplied: kW.
+	flagUnapplied
+	// flagWithheld: the slots until lastMarkSlot, age of disarmedSlot, kW.
+	flagWithheld
+	// flagEarlierFloor: varint(kW * 8 + its confirmation count - 1).
+	flagEarlierFloor
+	// flagCommandDelay: lastCommandDelay plus 1.
+	flagCommandDelay
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -61,6 +74,7 @@ const (
 )
 
 // encode returns the state. Beside a long block list, it omits stale replicas, unreplicated requests and then waivers until the encoding fits.
+// Last, it takes the whole output for applied, and none of it for requested. Both only delay a change.
 func (s *State) encode() model.OutputState {
 	var storage [model.MaxOutputStateBytes]byte
 	encoded := s.appendSections(storage[:0])
@@ -69,8 +83,12 @@ func (s *State) encode() model.OutputState {
 			s.staleReplicas, s.omitsStaleReplicas = s.staleReplicas[1:], true
 		} else if count := len(s.unreplicated); count > 0 {
 			s.unreplicated = s.unreplicated[:count-1]
+		} else if count := len(s.waived); count > 0 {
+			s.waived = s.waived[:count-1]
 		} else {
-			s.waived = s.waived[:len(s.waived)-1]
+			s.unappliedKilowatts, s.withholding.requestedKilowatts = 0, 0
+			encoded = s.appendSections(storage[:0])
+			break
 		}
 	}
 	return model.OutputState{Present: true, Kilowatts: s.output, Encoded: string(encoded)}
@@ -84,10 +102,13 @@ func (s *State) getFlags() uint64 {
 		packBit(s.CanFloorFall() && s.slot-s.censusFrom < MaxCensusAge, flagCensusFrom) |
 		packBit(len(s.unreplicated) > 0, flagUnreplicated) | packBit(s.retained != s.setpoint.Kilowatts, flagRetained) |
 		packBit(s.releasedThrough != 0, flagRelease) | packBit(s.output > s.getDemand(), flagRestoring) |
-		packBit(s.minHoldEnd > s.slot+1, flagMinHold) | packBit(s.stepEnd > s.slot+1, flagStep) |
+		packBit(s.minHold.legacyEnd > s.slot+1, flagMinHold) | packBit(s.step.legacyEnd > s.slot+1, flagStep) |
 		packBit(s.order.isPresent(), flagOrder) | packBit(s.lastCommand != receipt{}, flagCommand) |
 		packBit(len(s.blocked) > 0, flagBlocked) | packBit(s.isAuthorized, flagAuthorized) | packBit(s.isShadow, flagShadow) |
 		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned) |
+		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
+		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unappliedKilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
+		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) |
 		packBit(len(s.staleReplicas) > 0, flagStaleReplicas) | packBit(s.omitsStaleReplicas, flagOmitsStaleReplicas)
 }
 
@@ -109,8 +130,8 @@ func (s *State) appendSections(buffer []byte) []byte {
 	appendIfSet(flagRetained, int64(s.retained))
 	appendIfSet(flagRelease, int64(s.slot-s.releasedThrough))
 	appendIfSet(flagRestoring, int64(s.policyChecksum))
-	appendIfSet(flagMinHold, int64(s.minHoldEnd-s.slot))
-	appendIfSet(flagStep, int64(s.stepEnd-s.slot))
+	appendIfSet(flagMinHold, int64(s.minHold.legacyEnd-s.slot))
+	appendIfSet(flagStep, int64(s.step.legacyEnd-s.slot))
 	if flags&flagOrder != 0 {
 		buffer = appendSiteAndFlags(buffer, s.order.origin, uint64(s.order.sourceInterface)|packBit(s.order.hasOrigin, orderHasOrigin))
 		buffer = appendLifetime(appendVarint(buffer, s.order.kilowatts), s.slot, s.order.last)
@@ -120,7 +141,20 @@ func (s *State) appendSections(buffer []byte) []byte {
 	buffer = appendList(appendSites(appendSites(buffer, s.blocked), s.waived), s.unblocked, func(buffer []byte, u unblock) []byte {
 		return appendVarint(appendVarint(buffer, u.site), s.slot-u.through)
 	})
-	return appendGroupSubsets(buffer, s.staleReplicas)
+	buffer = appendGroupSubsets(buffer, s.staleReplicas)
+	appendIfSet(flagMinHoldStart, s.packTimer(s.minHold))
+	appendIfSet(flagStepStart, s.packTimer(s.step))
+	appendIfSet(flagUnapplied, int64(s.unappliedKilowatts))
+	appendIfSet(flagWithheld, int64(max(0, s.withholding.lastMarkSlot-s.slot)))
+	appendIfSet(flagWithheld, int64(s.slot-s.withholding.disarmedSlot))
+	appendIfSet(flagWithheld, int64(s.withholding.requestedKilowatts))
+	appendIfSet(flagEarlierFloor, int64(s.earlierFloor.kilowatts)*model.MaxConfirmationCount+int64(s.earlierFloor.confirmationCount-1))
+	appendIfSet(flagCommandDelay, int64(s.lastCommandDelay+1))
+	return buffer
+}
+
+func (s *State) packTimer(t timer) int64 {
+	return 2*int64(min(s.slot-t.start, maxTimerSlots)) + int64(packBit(t.isPending, 1))
 }
 
 func (s *State) appendUnreplicated(buffer []byte, r Request) []byte {
@@ -154,6 +188,7 @@ func DecodeState(slot model.Slot, value model.Value) State {
 		if flags&flagStaleReplicas != 0 {
 			s.staleReplicas = reader.readGroupSubsets()
 		}
+		s.readProgressSections(reader, flags)
 	} else {
 		s.readLegacySections(reader, flags)
 	}
@@ -195,8 +230,7 @@ func (s *State) readFloorSections(r *fieldReader, flags uint64) {
 func (s *State) readCommandSections(r *fieldReader, flags uint64) {
 	s.releasedThrough = s.slot - readIfSet(r, flags, flagRelease, uint64(s.slot), s.slot)
 	s.policyChecksum = readIfSet[uint16](r, flags, flagRestoring, math.MaxUint16, 0)
-	s.minHoldEnd = s.slot + readIfSet[model.Slot](r, flags, flagMinHold, maxTimerSlots, 0)
-	s.stepEnd = s.slot + readIfSet[model.Slot](r, flags, flagStep, maxTimerSlots, 0)
+	s.minHold, s.step = r.readLegacyTimer(flags, flagMinHold), r.readLegacyTimer(flags, flagStep)
 	s.isAuthorized, s.isShadow = flags&flagAuthorized != 0, flags&flagShadow != 0
 	if flags&flagOrder != 0 {
 		origin, orderFlags := r.readSiteAndFlags()
@@ -214,6 +248,35 @@ func (s *State) readCommandSections(r *fieldReader, flags uint64) {
 	if flags&flagUnblocked != 0 {
 		s.unblocked = readSortedList(r, MaxBlockedControllers-len(s.blocked), func() unblock { return unblock{r.readController(), r.readAge(maxUnblockAge)} }, compareUnblocks)
 	}
+}
+
+// readLegacyTimer reads the slots until a timer ends, if flags has flag.
+func (r *fieldReader) readLegacyTimer(flags, flag uint64) timer {
+	return timer{legacyEnd: r.slot + readIfSet(r, flags, flag, maxTimerSlots, -r.slot)}
+}
+
+func (r *fieldReader) readTimer() timer {
+	packed := r.readVarint(2*maxTimerSlots + 1)
+	return timer{start: r.slot - model.Slot(packed/2), isPending: packed%2 == 1}
+}
+
+func (s *State) readProgressSections(r *fieldReader, flags uint64) {
+	if flags&flagMinHoldStart != 0 {
+		s.minHold = r.readTimer()
+	}
+	if flags&flagStepStart != 0 {
+		s.step = r.readTimer()
+	}
+	s.isMinHoldLifted, s.isAwaitingRelease = flags&flagMinHoldLifted != 0, flags&flagAwaitingRelease != 0
+	s.unappliedKilowatts = readIfSet[uint32](r, flags, flagUnapplied, uint64(s.output), 0)
+	if flags&flagWithheld != 0 {
+		s.withholding = withholding{s.slot + model.Slot(r.readVarint(math.MaxInt8)), r.readAge(math.MaxInt8), r.readKilowatts()}
+	}
+	if flags&flagEarlierFloor != 0 {
+		packed := r.readVarint(uint64(s.floor) * model.MaxConfirmationCount)
+		s.earlierFloor = earlierFloor{uint32(packed / model.MaxConfirmationCount), int(packed%model.MaxConfirmationCount) + 1}
+	}
+	s.lastCommandDelay = readIfSet[model.Slot](r, flags, flagCommandDelay, model.CommandLifetimeSlots, 1) - 1
 }
 
 func compareUnblocks(a, b unblock) int { return cmp.Compare(a.site, b.site) }

@@ -9,10 +9,11 @@
 //   - the last setpoint, which a refused slot keeps unless some site has a standing request;
 //   - the operator's order.
 //
-// The output follows the demand as the restoration policy allows.
+// The output follows the demand as the restoration policy allows. Its timers and steps are those that equipment has seen.
 package bounds
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -59,6 +60,8 @@ type Observation struct {
 	MarkDelay, ActionDelay int
 	// IsFaultFree means that no fault had an effect, and that no link is slower than declared. IsLossless adds that no datagram was lost or late.
 	IsFaultFree, IsLossless bool
+	// MayHaveLateMark means that the coordinators of the next slots can have got the mark late, or not at all.
+	MayHaveLateMark bool
 	// Proposals holds each controller's proposal for the slot.
 	Proposals []model.Proposal
 	// Absent holds the controllers that were down at any time in the slot, or that its roster or one of its marks counts out.
@@ -92,16 +95,18 @@ type Expectation struct {
 type slotSummary struct {
 	levels
 	actionDelay int
+	// highestWithoutHold bounds the last setpoint and the order.
+	highestWithoutHold uint32
 }
 
 // Model follows one cluster from its first start. Add the records of a slot, and of all slots that
 // are less than 48 slots later, before Advance takes that slot.
 type Model struct {
 	policy model.Policy
-	// nextAdmission is the new cluster during the first slot of an epoch, and otherwise nil.
-	nextAdmission *model.Cluster
-	requests      requestLog
-	commands      commandLog
+	// nextAdmission is the new cluster during the first slot of an epoch, and otherwise nil. previousAdmission is the cluster before it.
+	previousAdmission, nextAdmission *model.Cluster
+	requests                         requestLog
+	commands                         commandLog
 	// recent holds the last recentSlotCount slots, oldest first.
 	recent []slotSummary
 	// markedRun is the number of consecutive slots, up to the newest, that have an output and a timely mark.
@@ -135,8 +140,9 @@ func (m *Model) Advance(seen *Observation) Expectation {
 		m.requests.adoptConfirmingRequests(seen)
 	}
 	m.applyCommands(seen)
+	m.restoration.applied.slot = cmp.Or(m.restoration.applied.slot, seen.Slot-1)
 	present := m.requests.getLevels(seen)
-	m.recent = append(m.recent[max(0, len(m.recent)+1-recentSlotCount):], slotSummary{present, min(seen.ActionDelay, maxActionDelay)})
+	m.recent = append(m.recent[max(0, len(m.recent)+1-recentSlotCount):], slotSummary{levels: present, actionDelay: min(seen.ActionDelay, maxActionDelay)})
 	m.markedRun = extendRun(m.markedRun, isMarked && !m.commands.isPending(seen.Slot))
 	isComplete, isVerifiable := m.requests.canStateAllSites(seen)
 	m.completeRun, m.verifiableRun = extendRun(m.completeRun, m.markedRun > 0 && isComplete), extendRun(m.verifiableRun, m.markedRun > 0 && isVerifiable)
@@ -150,15 +156,16 @@ func (m *Model) Advance(seen *Observation) Expectation {
 	if seen.IsLossless && m.markedRun >= m.getResponseSlots() && seen.Absent.None() {
 		demand.Low = max(demand.Low, present.proposed)
 	}
-	m.restoration.limitTimers(&m.policy, seen.Slot, seen.Decision.HasOutput)
-	expected.Output = m.restoration.getOutputRange(&m.policy, seen.Slot, demand)
+	m.recent[len(m.recent)-1].highestWithoutHold = max(m.lastSetpoint.High, expected.Order.High)
+	expected.Output = m.restoration.getOutputRange(&m.policy, seen, demand)
+	expected.Output.High = min(expected.Output.High, m.getRiseLimit(seen))
 	// The next slot continues either a slot without an output, or the one before that.
 	output := expected.Output.getUnion(m.restoration.output)
 	if m.restoration.demand = demand.getUnion(m.restoration.demand); seen.Decision.HasOutput {
 		output, m.restoration.demand = Range{seen.Decision.OutputKilowatts, seen.Decision.OutputKilowatts}, demand
 		m.observeOutput(output.High, &expected)
 	}
-	m.restoration.advanceSlot(&m.policy, seen.Slot, demand, output)
+	m.advanceRestoration(seen, demand, output)
 	if m.nextAdmission != nil {
 		m.adoptAdmission()
 	}
@@ -257,7 +264,7 @@ func (m *Model) observeOutput(kilowatts uint32, expected *Expectation) {
 		expected.Output.High, expected.OpenSince = kilowatts, m.openSince
 	}
 	if m.openKilowatts > 0 {
-		m.restoration.allowHiddenRise(&m.policy, m.requests.slot)
+		m.restoration.allowHiddenRise(m.requests.slot)
 		if m.lastSetpointSlot < m.requests.slot {
 			m.lastSetpoint.High, m.lastSetpointSlot = max(m.lastSetpoint.High, m.openKilowatts), m.requests.slot
 		}

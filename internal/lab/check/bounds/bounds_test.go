@@ -278,7 +278,7 @@ func TestSlotWithoutAnOutputNeedNotRestoreAStep(t *testing.T) {
 	f.proposals[0].Kilowatts = 0
 	f.decideSlots(1, 0, 900)
 	f.advanceSlot(model.Decision{}, true)
-	f.requireBounds(f.decideSlots(1, 0, 800), 700, 800)
+	f.requireBounds(f.decideSlots(1, 0, 800), 800, 800)
 }
 
 func TestProposalOfASlotThatClosesAsRefusedNeverBecomesTheOutput(t *testing.T) {

@@ -7,13 +7,17 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// maxStallSlots is the longest time for which a controller without decisions accepts proposals.
+const maxStallSlots = maxActionDelay + 4
+
 // ChangeConfiguration must precede Advance for startSlot, the first slot of the epoch of next. That slot has the restoration policy
 // and the replica groups of next, but admits proposals by the members, caps and confirmation count of previous.
 func (m *Model) ChangeConfiguration(previous, next *model.Cluster, startSlot model.Slot) {
 	if !hasSameRestoration(&m.policy, &next.Policy) {
 		m.pinOutput(startSlot)
+		m.restoration.changePolicy(&m.policy, startSlot)
 	}
-	m.policy, m.nextAdmission = next.Policy, next
+	m.policy, m.previousAdmission, m.nextAdmission = next.Policy, previous, next
 	groups := make([][]model.NodeID, previous.GetSize())
 	for id := range groups {
 		groups[id] = m.requests.sites[id][0].group
@@ -41,6 +45,7 @@ func (m *Model) pinOutput(slot model.Slot) {
 // adoptAdmission runs after the first slot of an epoch.
 func (m *Model) adoptAdmission() {
 	log, count := &m.requests, m.nextAdmission.GetConfirmationCount()
+	log.previousAdmission, log.admissionSlot = m.previousAdmission, log.slot
 	log.admission, log.confirmationCount, m.nextAdmission = m.nextAdmission, count, nil
 	log.minFloorCount, log.maxFloorCount = min(log.minFloorCount, count), min(log.maxFloorCount, count)
 	// A census of a recent slot can raise the floor under the new count.
@@ -63,14 +68,38 @@ func (l *requestLog) getCap(id int) uint32 {
 	if l.admission == nil {
 		return model.NoProposalCap
 	}
-	return l.admission.GetProposalCap(model.NodeID(id))
+	return max(l.admission.GetProposalCap(model.NodeID(id)), l.getAcceptedKilowatts(id))
 }
 
-// applyAdmission ends the writes of a removed site, as a block does. A write above the site's cap stays on record, but may no longer be offered.
+// exceedsCap reports whether controller id must have refused w. It applies the previous cap until it has a decision of the new epoch, or is in a stall.
+func (l *requestLog) exceedsCap(id model.NodeID, w *write) bool {
+	if l.admission == nil || w.first.earliest <= l.admissionSlot+maxStallSlots && w.kilowatts.High <= l.previousAdmission.GetProposalCap(id) {
+		return false
+	}
+	return w.kilowatts.High > l.admission.GetProposalCap(id)
+}
+
+// GetAcceptedKilowatts returns the highest proposal that controller id can still offer, of those that were within its cap when they began.
+func (m *Model) GetAcceptedKilowatts(id model.NodeID) uint32 {
+	return m.requests.getAcceptedKilowatts(int(id))
+}
+
+func (l *requestLog) getAcceptedKilowatts(id int) (kilowatts uint32) {
+	for _, owner := range l.sites[id] {
+		for _, w := range owner.writes {
+			if !w.mayBeDropped && l.slot < w.activeEnd.latest {
+				kilowatts = max(kilowatts, w.kilowatts.High)
+			}
+		}
+	}
+	return kilowatts
+}
+
+// applyAdmission ends the writes of a removed site, as a block does. A lower cap does not apply to the writes that have begun.
 func (l *requestLog) applyAdmission(owner *source) {
 	for index := range owner.writes {
 		w := &owner.writes[index]
-		w.mayBeDropped = w.mayBeDropped || !l.isAdmitted(owner.site, w.kilowatts.High)
+		w.mayBeDropped = w.mayBeDropped || !l.isAdmitted(owner.site, 0)
 	}
 	if len(owner.group) == 0 {
 		owner.allowEnd(l.slot)

@@ -30,6 +30,9 @@ type requestLog struct {
 	// admission has the members and caps of the present slot. It is nil in the first epoch, in which the first initialSize sites may propose any value.
 	admission                      *model.Cluster
 	initialSize, confirmationCount int
+	// previousAdmission applied through admissionSlot.
+	previousAdmission *model.Cluster
+	admissionSlot     model.Slot
 	// The floor stays while as many sites hold it as confirmed it, or as any later epoch requires. That number is from minFloorCount to maxFloorCount.
 	minFloorCount, maxFloorCount int
 	// sites holds the sources of each controller, and sources those of all.
@@ -111,6 +114,7 @@ func (l *requestLog) beginSlot(seen *Observation, floor Range) {
 	for _, owner := range l.sources {
 		for len(owner.upcoming) > 0 && owner.upcoming[0].first.earliest <= l.slot {
 			l.newestFirstSlot = max(l.newestFirstSlot, owner.upcoming[0].first.latest)
+			owner.upcoming[0].mayBeDropped = l.exceedsCap(model.NodeID(owner.site), &owner.upcoming[0])
 			owner.writes, owner.upcoming = append(owner.writes, owner.upcoming[0]), owner.upcoming[1:]
 		}
 		if len(owner.writes) > 0 {

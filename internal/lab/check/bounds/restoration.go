@@ -6,14 +6,27 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// restoration follows the state of the restoration policy. It is exact while the demand is known and each slot has an output.
+// timerLimit bounds how long a minimum hold or a step interval may delay a fall. It runs once the coordinators have seen its change applied.
+type timerLimit struct {
+	// changeSlot is the newest slot that can have made the change. A fall must be decided within the duration from latestStart, unless isPending.
+	changeSlot, latestStart model.Slot
+	isPending               bool
+}
+
+func (t *timerLimit) hasElapsed(duration time.Duration, slot model.Slot) bool {
+	return t.changeSlot == 0 || !t.isPending && slot >= t.latestStart+max(1, countSlots(duration))
+}
+
+// restoration follows the state of the restoration policy. It is exact while the demand is known and each slot is applied at the next boundary.
 type restoration struct {
 	// demand covers the newest slot with an output, and all later ones.
 	output, demand Range
-	// minHoldEnd and stepEnd are the first slots in which the minimum hold and the step interval allow a fall.
-	minHoldEnd, stepEnd slotRange
-	// A release or an order authorizes a fall until the output has reached the demand.
-	mayBeAuthorized, isAuthorized bool
+	applied        appliedOutput
+	minHold, step  timerLimit
+	// A release or an order authorizes a fall until the output has reached the demand, and lifts the minimum hold until the next rise.
+	mayBeAuthorized, isAuthorized, mayBeLifted, isLifted bool
+	// mayAwaitRelease is set while load can wait for the release that an earlier policy required.
+	mayAwaitRelease bool
 }
 
 // countSlots rounds up.
@@ -21,30 +34,43 @@ func countSlots(duration time.Duration) model.Slot {
 	return model.GetSlot(duration + model.SlotDuration - 1)
 }
 
+func delaysFalls(policy *model.Policy) bool {
+	return policy.MinHold > 0 || policy.RestoreStepKilowatts > 0 || policy.RestoresOnlyOnRelease
+}
+
 // authorizeFall takes a release or an order that the present slot can have applied, or certainly has.
 func (r *restoration) authorizeFall(isCertain bool) {
-	if r.minHoldEnd.earliest, r.mayBeAuthorized = 0, true; isCertain {
-		r.minHoldEnd.latest, r.isAuthorized = 0, true
+	if r.mayBeLifted, r.mayBeAuthorized = true, true; isCertain {
+		r.isLifted, r.isAuthorized = true, true
 	}
+}
+
+// allowRise takes a rise that slot can have made.
+func (r *restoration) allowRise(slot model.Slot) {
+	r.minHold, r.isLifted = timerLimit{changeSlot: slot, isPending: true}, false
 }
 
 // allowHiddenRise takes a rise that an undecided slot before slot can have made.
-func (r *restoration) allowHiddenRise(policy *model.Policy, slot model.Slot) {
-	r.minHoldEnd.latest, r.stepEnd.latest, r.isAuthorized = slot+countSlots(policy.MinHold), slot+countSlots(policy.RestoreInterval), false
+func (r *restoration) allowHiddenRise(slot model.Slot) {
+	r.allowRise(slot)
+	r.step, r.isAuthorized = r.minHold, false
 }
 
-// limitTimers shortens the timers that an earlier policy has started to the durations of policy. Only a slot with an output is certain to do that.
-func (r *restoration) limitTimers(policy *model.Policy, slot model.Slot, hasOutput bool) {
-	limitTimer := func(end *slotRange, duration time.Duration) {
-		if end.earliest = min(end.earliest, slot+countSlots(duration)); hasOutput {
-			end.latest = min(end.latest, slot+countSlots(duration))
-		}
+// changePolicy takes the first slot of another restoration policy.
+func (r *restoration) changePolicy(previous *model.Policy, slot model.Slot) {
+	r.mayAwaitRelease = r.mayAwaitRelease || previous.RestoresOnlyOnRelease
+	r.applied.lowestAllowed = min(r.applied.lowestAllowed, r.applied.lowestDecided)
+	// The time of a rise is not kept without a policy, nor that of a step once the load is restored.
+	if !delaysFalls(previous) {
+		r.allowRise(slot)
 	}
-	limitTimer(&r.minHoldEnd, policy.MinHold)
-	limitTimer(&r.stepEnd, policy.RestoreInterval)
+	if previous.RestoreStepKilowatts == 0 || r.applied.kilowatts == 0 || r.applied.riseSlot > r.applied.fallSlot {
+		r.applied.fallSlot = 0
+	}
 }
 
-func (r *restoration) getOutputRange(policy *model.Policy, slot model.Slot, demand Range) Range {
+// getOutputRange takes the lower bound from what equipment has seen, and the upper one from the decided slots.
+func (r *restoration) getOutputRange(policy *model.Policy, seen *Observation, demand Range) Range {
 	getLimit := func(output uint32, mayFall bool) uint32 {
 		switch {
 		case !mayFall:
@@ -54,26 +80,52 @@ func (r *restoration) getOutputRange(policy *model.Policy, slot model.Slot, dema
 		}
 		return output - min(output, policy.RestoreStepKilowatts)
 	}
-	mayFall := slot >= max(r.minHoldEnd.earliest, r.stepEnd.earliest) && (r.mayBeAuthorized || !policy.RestoresOnlyOnRelease)
-	mustFall := slot >= max(r.minHoldEnd.latest, r.stepEnd.latest) && (r.isAuthorized || !policy.RestoresOnlyOnRelease)
-	return Range{max(demand.Low, getLimit(r.output.Low, mayFall)), max(demand.High, getLimit(r.output.High, mustFall))}
+	applied, hasSteps := &r.applied, policy.RestoreStepKilowatts > 0
+	mayFall := (r.mayBeLifted || mayHaveElapsed(applied.riseSlot, policy.MinHold, seen)) &&
+		(!hasSteps || mayHaveElapsed(applied.fallSlot, policy.RestoreInterval, seen)) && (r.mayBeAuthorized || !policy.RestoresOnlyOnRelease)
+	mustFall := (r.isLifted || policy.MinHold == 0 || r.minHold.hasElapsed(policy.MinHold, seen.Slot)) &&
+		(!hasSteps || r.step.hasElapsed(policy.RestoreInterval, seen.Slot)) && (r.isAuthorized || !policy.RestoresOnlyOnRelease && !r.mayAwaitRelease)
+	// A fall that an unapplied slot was allowed stays so, under the policy and the commands of that slot.
+	if seen.ActionDelay != 0 || r.mayBeLifted || r.mayBeAuthorized {
+		applied.lowestAllowed = min(applied.lowestAllowed, getLimit(applied.kilowatts, mayFall))
+	}
+	lowest := getLimit(r.output.Low, mayFall && (r.mayBeLifted || policy.MinHold == 0 || r.output.Low <= applied.kilowatts))
+	if applied.isInterrupted(seen.Slot) {
+		// The policy does not protect a rise that was never applied.
+		lowest = min(lowest, applied.lowestDecided, getLimit(applied.kilowatts, mayFall))
+	}
+	if seen.ActionDelay != 0 {
+		lowest = max(lowest, applied.lowestAllowed)
+	}
+	return Range{max(demand.Low, lowest), max(demand.High, getLimit(r.output.High, mustFall))}
 }
 
-// advanceSlot takes the slot's output, which is a range only if the decision has none.
-func (r *restoration) advanceSlot(policy *model.Policy, slot model.Slot, demand, output Range) {
-	startTimer := func(end *slotRange, duration time.Duration, isPossible, isCertain bool) {
-		if isPossible {
-			end.latest = slot + countSlots(duration)
-		}
-		if isCertain {
-			end.earliest = end.latest
+// advanceRestoration takes the slot's output, which is a range only if the decision has none.
+func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
+	r, slot := &m.restoration, seen.Slot
+	isExact := !seen.MayHaveLateMark && seen.ActionDelay > 0 && !r.applied.isInterrupted(slot) && (!r.minHold.isPending || r.minHold.changeSlot > r.applied.slot)
+	// A rise that waits for its application is made again in each slot.
+	if output.High > r.output.Low || output.High > r.applied.lowestDecided && r.applied.isInterrupted(slot) {
+		r.allowRise(slot)
+	}
+	if output.Low < r.output.High {
+		r.step = timerLimit{changeSlot: slot, isPending: true}
+	}
+	// If the output exceeds the demand, an undecided slot has made the rise, at an unknown time.
+	if output.Low > r.output.High && output.Low <= demand.High {
+		r.mayBeLifted = false
+	}
+	responseSlots := m.getResponseSlots()
+	for _, limit := range []*timerLimit{&r.minHold, &r.step} {
+		if limit.isPending && isExact {
+			limit.latestStart, limit.isPending = slot+model.Slot(seen.ActionDelay)-1, false
+		} else if limit.isPending && seen.ActionDelay > 0 && m.markedRun >= 2*responseSlots && int(slot-limit.changeSlot) >= responseSlots {
+			limit.latestStart, limit.isPending = slot, false
 		}
 	}
-	startTimer(&r.minHoldEnd, policy.MinHold, output.High > r.output.Low, output.Low > r.output.High)
-	startTimer(&r.stepEnd, policy.RestoreInterval, output.Low < r.output.High, output.High < r.output.Low)
-	if output.Low > demand.High && output.Low > r.output.High {
-		// An undecided slot has made the rise, at an unknown time.
-		r.minHoldEnd.earliest = 0
-	}
-	r.output, r.mayBeAuthorized, r.isAuthorized = output, r.mayBeAuthorized && output.High > demand.Low, r.isAuthorized && output.Low > demand.High
+	mayRestore := output.High > demand.Low || m.mayBePinned
+	r.mayBeAuthorized, r.mayAwaitRelease = r.mayBeAuthorized && mayRestore, r.mayAwaitRelease && mayRestore
+	r.isAuthorized = r.isAuthorized && (output.Low > demand.High || m.isPinned && output.High <= r.output.Low)
+	r.output = output
+	r.applied.advanceSlot(seen, output, m.markedRun > 0)
 }

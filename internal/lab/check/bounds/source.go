@@ -27,7 +27,7 @@ type write struct {
 	crashSlot model.Slot
 	// isEnded is set once a command has certainly ended it. One that begins in the slot of a command can still be that slot's setpoint.
 	isEnded bool
-	// mayBeDropped is set once a slot has not admitted it. A controller drops such a write as soon as it has that configuration.
+	// mayBeDropped is set if it exceeds its cap, or once its site is no member.
 	mayBeDropped bool
 	// stored holds the members that have it on a disk that they have kept.
 	// continuous holds those that have it, and have been running and listed since.

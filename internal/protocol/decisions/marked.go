@@ -1,0 +1,28 @@
+package decisions
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+// FindNewestMarked returns the newest entry with an output that is due during slot, is known to depth 1, and whose verdict's boundary has come.
+// It returns nil if there is none after the slot appliedSlot.
+func (t *Table) FindNewestMarked(slot, appliedSlot model.Slot) *Entry {
+	for earlier := slot - 1; earlier > max(appliedSlot, slot-2-knowledge.WindowSlots); earlier-- {
+		entry := t.FindDecided(earlier)
+		if entry == nil || entry.Level == 0 || !entry.Record.HasOutput || !entry.HasValue() || max(entry.ActSlot, entry.GetDueSlot()) > slot {
+			continue
+		}
+		// The slot's own configuration gives the share and the shadow mode. A new member can mark a slot from before its epoch.
+		if t.FindTopology(entry.Value.Epoch) != nil {
+			return entry
+		}
+	}
+	return nil
+}
+
+// IsMarkRecent reports whether the mark of entry can keep a controller armed during slot.
+func (t *Table) IsMarkRecent(entry *Entry, slot model.Slot) bool {
+	return slot <= max(entry.GetDueSlot(), entry.GetSlot()+t.GetActionDelay())+shedding.ArmedSlots
+}

@@ -1,0 +1,189 @@
+package requests_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// listAppliedOutputs runs slotCount slots, and returns the output in each of a controller that starts with kilowatts and gets every certificate.
+func (g *grid) listAppliedOutputs(kilowatts uint32, slotCount int) (outputs []uint32) {
+	for range slotCount {
+		g.runSlots(1)
+		progress := g.getProgress()
+		state := shedding.DecodeState(progress.MarkedSlot, progress.MarkedValue)
+		if progress.MarkedSlot != 0 && (!state.IsWithheld() || progress.MarkedValue.Output.Kilowatts < kilowatts) {
+			kilowatts = progress.MarkedValue.Output.Kilowatts
+		}
+		outputs = append(outputs, kilowatts)
+	}
+	return outputs
+}
+
+// runWithEachPolicy runs test on a disarmed grid, with each kind of restoration policy and several action delays.
+func runWithEachPolicy(t *testing.T, test func(*testing.T, *grid)) {
+	for name, policy := range map[string]model.Policy{
+		"no policy": {}, "only on release": {RestoresOnlyOnRelease: true}, "minimum hold": {MinHold: time.Hour}, "steps": {RestoreStepKilowatts: 10, RestoreInterval: time.Hour},
+	} {
+		for _, actionDelay := range []model.Slot{1, 4, 15} {
+			t.Run(fmt.Sprintf("%s, actionDelay=%d", name, actionDelay), func(t *testing.T) {
+				g := newGridWithZeroProposer(t, policy)
+				g.actionDelay = actionDelay
+				g.runSlots(40)
+				g.isDisarmed = true
+				test(t, g)
+			})
+		}
+	}
+}
+
+func TestRequestThatEndedWhileDisarmedShedsNothing(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, g *grid) {
+		for _, kilowatts := range []uint32{800, 600, 0} {
+			g.writeRegister(1, kilowatts)
+			g.runSlots(20)
+		}
+		g.isDisarmed = false
+		testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(0, 80)), []uint32{0})
+		g.requireOutput(1, 0)
+	})
+}
+
+func TestHoldFromADisarmedPeriodIsAppliedAfterOneCensus(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, g *grid) {
+		g.writeRegister(1, 800)
+		g.runSlots(60)
+		g.isDisarmed = false
+		testutil.RequireEqual(t, "slots until the rise", slices.Index(g.listAppliedOutputs(0, 80), 800)+1, 2*int(g.actionDelay))
+	})
+}
+
+func TestCurrentProposalIsAppliedWithTheFirstCertificate(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, g *grid) {
+		g.proposeLoad(1, 800, 1000)
+		g.runSlots(60)
+		g.isDisarmed = false
+		testutil.RequireEqual(t, "slots until the rise", slices.Index(g.listAppliedOutputs(0, 80), 800)+1, int(g.actionDelay))
+	})
+}
+
+func TestHoldOfAnAbsentGroupIsAppliedWithoutACensus(t *testing.T) {
+	g := newGrid(t, 9, model.Policy{})
+	for id := range model.NodeID(9) {
+		g.proposeLoad(id, 0, 1000)
+	}
+	g.isDisarmed = true
+	g.writeRegister(1, 800)
+	g.runSlots(20)
+	for _, id := range g.groups[1] {
+		g.controllers[id].isDown = true
+	}
+	g.isDisarmed = false
+	testutil.RequireEqual(t, "slots until the rise", slices.Index(g.listAppliedOutputs(0, 20), 800)+1, 14)
+}
+
+func TestStepsWaitWhileNothingIsApplied(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{RestoreStepKilowatts: 100, RestoreInterval: time.Second})
+	g.proposeLoad(1, 400, 1)
+	g.runSlots(3)
+	g.isDisarmed = true
+	g.runSlots(40)
+	g.isDisarmed = false
+	testutil.RequireEqual(t, "applied outputs", g.listAppliedOutputs(300, 9), []uint32{200, 200, 200, 200, 100, 100, 100, 100, 0})
+}
+
+func TestMinHoldStartsWhenTheRiseIsApplied(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{MinHold: time.Second})
+	g.isDisarmed = true
+	g.proposeLoad(1, 400, 41)
+	g.runSlots(40)
+	g.isDisarmed = false
+	testutil.RequireEqual(t, "applied outputs", g.listAppliedOutputs(0, 5), []uint32{400, 400, 400, 400, 0})
+}
+
+func TestRiseThatWasAppliedJustBeforeAStallKeepsItsSteps(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{RestoreStepKilowatts: 100, RestoreInterval: time.Second})
+	g.proposeLoad(1, 400, 1)
+	g.runSlots(1)
+	g.slot += 1000
+	g.isDisarmed = true
+	g.runSlots(20)
+	g.isDisarmed = false
+	testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(400, 40)), []uint32{300, 200, 100, 0})
+}
+
+func TestRaisedMinHoldProtectsLoadThatIsAlreadyShed(t *testing.T) {
+	// Without a policy, the time of the rise is unknown, and the minimum hold counts from the change.
+	for minHold, expectedSlots := range map[time.Duration]int{time.Second: 20, 0: 40} {
+		g := newGridWithZeroProposer(t, model.Policy{MinHold: minHold})
+		g.proposeLoad(1, 400, 25)
+		g.requireOutput(20, 400)
+		g.base.Value.Epoch.Stage, g.cluster.Policy.MinHold = model.StagePreparing, 10*time.Second
+		g.requireOutput(expectedSlots, 400)
+		g.requireOutput(1, 0)
+	}
+}
+
+func TestChangedPolicyKeepsARelease(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{RestoresOnlyOnRelease: true, RestoreStepKilowatts: 100, RestoreInterval: time.Second})
+	g.writeRegister(1, 400)
+	g.requireOutput(4, 400)
+	g.submitCommand(2, releaseCommand)
+	g.requireOutput(1, 300)
+	g.cluster.Policy.RestoreStepKilowatts, g.cluster.Policy.MinHold = 200, time.Hour
+	g.requireOutput(8, 300)
+	g.writeRegister(1, 0)
+	g.requireOutput(4, 100)
+	g.requireOutput(1, 0)
+}
+
+func TestOldProposalRestoresNoLoadThatWasWaitingForARelease(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true})
+	g.proposeLoad(1, 400, 1)
+	g.requireOutput(4, 400)
+	g.cluster.Policy.RestoresOnlyOnRelease = false
+	g.requireOutput(20, 400)
+	g.submitCommand(2, releaseCommand)
+	g.requireOutput(1, 0)
+	for _, kilowatts := range []uint32{400, 0} {
+		g.proposeLoad(1, kilowatts, 1)
+		g.requireOutput(1, kilowatts)
+	}
+}
+
+func TestLowerCapKeepsAStandingProposal(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{ConfirmationCount: 2})
+	g.proposeLoad(1, 800, 1000)
+	g.requireOutput(4, 0)
+	g.cluster.MaxSetpointKilowatts = 700
+	g.controllers[1].AdoptConfiguration(g.cluster, g.groups, nil)
+	g.proposeLoad(2, 600, 1000)
+	g.requireOutput(4, 600)
+}
+
+func TestHoldOutlastsRisesUnderHigherConfirmationCounts(t *testing.T) {
+	g := newGrid(t, 7, model.Policy{})
+	g.writeRegister(6, 500)
+	g.requireOutput(10, 500)
+	g.controllers[6].isDown = true
+	writeRegisters := func(siteCount int, kilowatts uint32) {
+		for id := range model.NodeID(siteCount) {
+			g.writeRegister(id, kilowatts)
+		}
+	}
+	for count := 2; count <= 3; count++ {
+		g.cluster.Policy.ConfirmationCount = count
+		writeRegisters(count, uint32(400*count))
+		g.requireOutput(6, uint32(400*count))
+	}
+	writeRegisters(3, 0)
+	g.requireFall(500)
+	g.requireOutput(20, 500)
+	g.submitCommand(2, model.Command{Kind: model.CommandBlock, Target: 6})
+	g.requireFall(0)
+}

@@ -1,0 +1,89 @@
+package shedding
+
+import "github.com/mistral-grid/gridpact/internal/protocol/model"
+
+// Offers raise the floor without a certificate, but only a census lowers it. So after a time without certificates, the output
+// can stem from requests that have long ended, and that no controller has applied. Such a state is withheld: it raises no
+// controller's output. The output is not lowered instead, because a certificate that the coordinators have missed can have applied it.
+// spec/restoration.pml models these rules together with those of restoration.go.
+
+const (
+	// ArmedSlots is for how many slots after its anchor is due a certificate keeps a controller armed.
+	ArmedSlots = 4
+	// maxMarkDelaySlots is how long after its due slot a slot's own certificate can mark it.
+	maxMarkDelaySlots = 2
+	// verificationSlots allows restarted controllers to verify their copies before a census.
+	verificationSlots = 8
+)
+
+// Progress is what the coordinator of a slot knows about the application of the earlier ones. The zero value knows of none.
+type Progress struct {
+	// ActionDelay is that of the slot.
+	ActionDelay model.Slot
+	// MarkedSlot is the newest slot with an output whose mark is in force, or 0 if that is too old to keep a controller armed.
+	MarkedSlot  model.Slot
+	MarkedValue model.Value
+}
+
+// withholding describes an unbroken run of withheld states. The zero value is "not withheld".
+type withholding struct {
+	// lastMarkSlot is the last slot in which the mark of a state from before the run can come into force.
+	lastMarkSlot model.Slot
+	// disarmedSlot is the newest slot that was decided without a recent mark.
+	disarmedSlot model.Slot
+	// requestedKilowatts is the highest value that a setpoint or a census has shown since.
+	requestedKilowatts uint32
+}
+
+// IsWithheld reports whether a controller with a lower output must not apply the state.
+func (s *State) IsWithheld() bool { return s.withholding != withholding{} }
+
+// observeProgress tells the restoration policy what equipment has seen. baseSlot is the slot from whose state s derives.
+func (s *State) observeProgress(baseSlot model.Slot, progress *Progress) {
+	if marked := DecodeState(progress.MarkedSlot, progress.MarkedValue); !marked.IsWithheld() {
+		s.minHold.observeApplied(marked.slot, s.slot)
+		s.step.observeApplied(marked.slot, s.slot)
+		s.unappliedKilowatts = min(s.unappliedKilowatts, s.output-min(s.output, marked.output))
+	}
+	switch {
+	case s.IsWithheld() && baseSlot >= s.withholding.lastMarkSlot:
+		// This load was never shed, so the policy does not delay its fall. It rises again if the demand still has it.
+		s.output, s.unappliedKilowatts = s.output-s.unappliedKilowatts, 0
+	case s.slot-baseSlot > ArmedSlots-maxMarkDelaySlots+1:
+		// A mark can have come into force and expired between the two slots.
+		s.unappliedKilowatts = 0
+	}
+}
+
+// updateWithholding runs once the output is known. A state is withheld from the first slot without a recent mark, until current requests
+// account for its output. An absent replica group can prevent that, so the run also ends after the time of two censuses.
+func (s *State) updateWithholding(policy *model.Policy, progress *Progress, evidence *Evidence) {
+	run := &s.withholding
+	if progress.MarkedSlot == 0 {
+		if !s.IsWithheld() {
+			run.lastMarkSlot = s.slot - 1 + progress.ActionDelay + maxMarkDelaySlots
+		}
+		run.disarmedSlot, run.requestedKilowatts = s.slot, 0
+	} else {
+		run.requestedKilowatts = max(run.requestedKilowatts, s.setpoint.Kilowatts, s.getCertifiedDemand(evidence))
+	}
+	isRequested := s.output <= max(run.requestedKilowatts, s.setpoint.Kilowatts, s.order.kilowatts)
+	// Without a timer, the state does not follow which outputs were applied.
+	isApplied := delaysFalls(policy) && !s.minHold.isPending
+	if isApplied || isRequested || s.slot-run.disarmedSlot > 2*progress.ActionDelay+2+verificationSlots {
+		*run = withholding{}
+	}
+}
+
+// getCertifiedDemand returns the value that the holds in the census of evidence confirm, or the last setpoint if that is
+// higher and the census has not ended it. A certificate omits only a census that confirms its anchor's floor.
+func (s *State) getCertifiedDemand(evidence *Evidence) uint32 {
+	switch {
+	case !evidence.isUsableIn(s.slot):
+		return 0
+	case !evidence.Census.IsPresent():
+		return max(s.retained, evidence.AnchorFloor)
+	default:
+		return max(s.retained, evidence.Census.requests.getConfirmed(s.confirmationCount))
+	}
+}

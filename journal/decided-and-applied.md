@@ -1,0 +1,3 @@
+# Decided and applied
+
+The comments of `internal/protocol/shedding/withholding.go` and `restoration.go` state the rules.
