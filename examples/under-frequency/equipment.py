@@ -1,7 +1,9 @@
 """A site's equipment, wired as docs/wiring.md describes: a frequency relay that proposes, and load that follows the share."""
 
+import contextlib
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from cluster import Cluster, Site
@@ -40,23 +42,39 @@ class Equipment(threading.Thread):
         self._shed_kilowatts = 0
 
     def run(self) -> None:
+        """The relay has its own connection, so that a write that waits for its confirmation delays no read."""
+        if self.site.has_relay:
+            threading.Thread(target=self._run_relay).start()
         while not self.is_stopping:
-            try:
-                with self._cluster.open_gateway(self.site) as gateway:
-                    self._follow_output(gateway)
-            except OSError:
+            if not self._use_gateway(self._follow_output):
                 self._record_reading(None)  # The load stays as it is.
                 time.sleep(RECONNECT_INTERVAL_SECONDS)
 
-    def _follow_output(self, gateway: Gateway) -> None:
-        """Proposes again on each connection, because a controller forgets its proposals when it restarts."""
-        accepted_kilowatts, repeat_time, was_armed = None, 0.0, False
-        arming_deadline = time.monotonic() + ARMING_TIMEOUT_SECONDS
+    def _run_relay(self) -> None:
+        while not self.is_stopping and not self._use_gateway(self._write_proposals):
+            time.sleep(RECONNECT_INTERVAL_SECONDS)
+
+    def _use_gateway(self, run_session: Callable[[Gateway], None]) -> bool:
+        """Returns False if the connection failed."""
+        with contextlib.suppress(OSError), self._cluster.open_gateway(self.site) as gateway:
+            run_session(gateway)
+            return True
+        return False
+
+    def _write_proposals(self, gateway: Gateway) -> None:
+        """Proposes again on each connection, because a proposal from before a controller's restart cannot shed more."""
+        confirmed_kilowatts, repeat_time = None, 0.0
         while not self.is_stopping:
             kilowatts = compute_proposal(self.frequency_hertz)
-            is_due = kilowatts != accepted_kilowatts or time.monotonic() >= repeat_time
-            if self.site.has_relay and is_due and gateway.set_proposal(kilowatts):
-                accepted_kilowatts, repeat_time = kilowatts, time.monotonic() + gateway.repeat_interval_seconds
+            if kilowatts != confirmed_kilowatts or time.monotonic() >= repeat_time:
+                # An unconfirmed write can have replaced the last confirmed one.
+                confirmed_kilowatts = kilowatts if gateway.set_proposal(kilowatts) else None
+                repeat_time = time.monotonic() + gateway.repeat_interval_seconds
+            gateway.read_output()  # It paces the loop, and detects a lost connection.
+
+    def _follow_output(self, gateway: Gateway) -> None:
+        was_armed, arming_deadline = False, time.monotonic() + ARMING_TIMEOUT_SECONDS
+        while not self.is_stopping:
             if reading := gateway.read_output():
                 # A restarted controller can show an old output until it is armed. One that stays unarmed may only shed more.
                 was_armed = was_armed or reading.is_armed

@@ -1,6 +1,5 @@
 """The two ways in which a site's equipment reaches its controller. Both raise OSError if the connection fails."""
 
-import select
 import time
 from dataclasses import dataclass
 
@@ -9,6 +8,7 @@ from pymodbus.client import ModbusTcpClient
 from pymodbus.exceptions import ModbusException
 
 TIMEOUT_SECONDS = 2
+READ_TIMEOUT_SECONDS = 1
 POLL_INTERVAL_SECONDS = 0.02
 
 
@@ -27,22 +27,30 @@ class ModbusGateway:
     repeat_interval_seconds = 1.0
 
     def __init__(self, host: str, port: int, source_host: str = "127.0.0.1") -> None:
-        self._client = ModbusTcpClient(host, port, timeout=TIMEOUT_SECONDS, source_address=(source_host, 0))
+        # Each client connects at its first request. The reply to a write can take 0.8 s longer than that to a read.
+        self._reader = ModbusTcpClient(host, port, timeout=READ_TIMEOUT_SECONDS, source_address=(source_host, 0))
+        self._writer = ModbusTcpClient(host, port, timeout=TIMEOUT_SECONDS, source_address=(source_host, 0))
 
     def close(self) -> None:
-        self._client.close()
+        self._reader.close()
+        self._writer.close()
 
     def set_proposal(self, kilowatts: int) -> bool:
+        """Returns False if the proposal is refused or not confirmed."""
         try:
-            return not self._client.write_registers(0, list(divmod(kilowatts, 1 << 16)), slave=1).isError()
+            response = self._writer.write_registers(0, list(divmod(kilowatts, 1 << 16)), slave=1)
         except ModbusException as error:
             raise ConnectionError(error) from error
+        # pymodbus returns a timeout instead of raising it, and would reconnect unnoticed.
+        if isinstance(response, ModbusException):
+            raise ConnectionError(response)
+        return not response.isError()
 
     def read_output(self) -> Reading | None:
         """Returns None if the controller has no output."""
         time.sleep(POLL_INTERVAL_SECONDS)
         try:
-            response = self._client.read_input_registers(0, 15, slave=1)
+            response = self._reader.read_input_registers(0, 15, slave=1)
         except ModbusException as error:
             raise ConnectionError(error) from error
         if response.isError():
@@ -71,7 +79,7 @@ class IEC104Gateway:
 
     def read_output(self) -> Reading | None:
         """Returns None if the controller has no output."""
-        if select.select([self._master], [], [], POLL_INTERVAL_SECONDS)[0]:
+        if self._master.wait_for_frame(POLL_INTERVAL_SECONDS):
             self._master.receive_frame()
         output, share = self._master.points[iec104_master.OUTPUT_ADDRESS], self._master.points[iec104_master.SHARE_ADDRESS]
         if "SB" in output.quality:

@@ -1,6 +1,8 @@
 """A minimal IEC 60870-5-104 controlling station on scapy's codec. It shares no code with the controller."""
 
+import select
 import socket
+import time
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 
@@ -11,6 +13,7 @@ OUTPUT_ADDRESS = 1000
 SHARE_ADDRESS = 1001
 PROPOSAL_ADDRESS = 2000
 STATION_INTERROGATION = 20
+T3_SECONDS = 1
 SEQUENCE_MODULUS = 1 << 15
 FIRST_COMMAND_TYPE = iec104.IEC104_IO_ID_C_SC_NA_1
 
@@ -43,15 +46,25 @@ class Master:
         self.common_address = common_address
         self._send_sequence = 0
         self._receive_sequence = 0
+        self._t1_seconds = timeout_seconds
+        self._deadline, self._is_testing = time.monotonic() + T3_SECONDS, False
         self._socket = socket.create_connection((host, port), timeout_seconds)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.sendall(bytes(iec104.IEC104_U_Message(startdt_act=1)))
         while not self.receive_frame().fields.get("startdt_con"):
             pass
 
-    def fileno(self) -> int:
-        """Lets select() wait for a frame."""
-        return self._socket.fileno()
+    def wait_for_frame(self, duration_seconds: float) -> bool:
+        """Returns whether a frame has arrived. Tests a silent station after t3, because one that loses power closes no connection."""
+        if select.select([self._socket], [], [], duration_seconds)[0]:
+            self._deadline, self._is_testing = time.monotonic() + T3_SECONDS, False
+            return True
+        if time.monotonic() >= self._deadline:
+            if self._is_testing:
+                raise TimeoutError(f"no TESTFR con within t1={self._t1_seconds} s")
+            self._socket.sendall(bytes(iec104.IEC104_U_Message(testfr_act=1)))
+            self._deadline, self._is_testing = time.monotonic() + self._t1_seconds, True
+        return False
 
     def close(self) -> None:
         self._socket.close()
@@ -67,6 +80,8 @@ class Master:
 
     def receive_frame(self) -> Packet:
         """Returns the next frame, after acknowledging it and storing its points."""
+        while not self.wait_for_frame(T3_SECONDS):
+            pass
         header = self._receive_bytes(2)
         frame = iec104.iec104_decode(header + self._receive_bytes(header[1]))
         if frame.fields.get("testfr_act"):

@@ -30,6 +30,8 @@ func TestRealControllers(t *testing.T) {
 	})
 }
 
+func TestExampleGateways(t *testing.T) { fieldbustest.RunPython(t, "testdata/test_gateways.py") }
+
 // writeSyntheticTrace returns the path of a dip that alternates between the relay's stages of 30,000 and 60,000 kW.
 func writeSyntheticTrace(t *testing.T) string {
 	content, sampleTime := "dtm,f\n", time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
