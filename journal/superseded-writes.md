@@ -76,18 +76,18 @@ The three transfer states and the frames that each permits were compared with th
 
 ## The rules in detail
 
-A write is refused in these cases:
+These are the rules since the fixes of [H13](bug-h13-delayed-write-replaces-newer.md) and [R5](bug-r5-guard-refuses-legitimate-writes.md). A write is refused in these cases:
 
 | A write | Exception |
 |---|---|
 | Its client has closed the connection, or its sending side | The connection is less than 250 ms old, and no newer write has run |
-| It reached the host before the source's last write | By at most 250 ms, and it did not wait for an IEC 104 window |
-| The source last wrote on another connection, while this one was open | See below |
+| It reached the host before the source's last write | By at most 250 ms, and it did not wait for an IEC 104 window. The next case still applies |
+| The source last wrote on another connection, while this one was open | It equals that write, or see below |
 
 In the last case a late write looks like a new one, so the client may have to repeat it:
 
 | Protocol | It runs at once if | Otherwise |
 |---|---|---|
 | IEC 104 | Since that other write, the master has started the connection, or acknowledged a newer I frame on it | A negative confirmation. Repeat the command |
-| Modbus | It comes from the controller's own address | Exception 6, and the connection is closed. Reconnect and repeat |
-| HTTP | The same; or the connection's last reply followed that other write, or is less than 200 ms old | 307 to the same URL, which most libraries follow; 409 if the other connection was opened while this one seemed idle, unless a proposal above 0 kW follows that within 200 ms |
+| Modbus | | Exception 6, and the connection is closed. Reconnect and repeat |
+| HTTP | The connection's last reply followed that other write; or it is less than 200 ms old, and the proposal is higher and no shorter | 307 to the same URL, which most libraries follow; 409 if the other connection was opened while this one seemed idle, unless a proposal above 0 kW follows that within 200 ms |

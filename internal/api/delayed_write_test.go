@@ -1,8 +1,13 @@
 package api
 
 import (
+	"bufio"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,4 +50,58 @@ func TestProposalOnAConnectionThatItsClientLeftOpenDoesNotReplaceALaterOne(t *te
 		kilowatts = append(kilowatts, proposal.Kilowatts)
 	}
 	testutil.RequireEqual(t, "proposed kW", kilowatts, []uint32{1, 2, 3, 3, 4})
+}
+
+func formatRawProposal(kilowatts int) string {
+	return formatRawRequest("PUT /v1/proposal", fmt.Sprintf(`{"setpoint_kw": %d}`, kilowatts))
+}
+
+// readStatusCode consumes one reply.
+func (f *fixture) readStatusCode(connection rawConnection) int {
+	f.Helper()
+	response, err := http.ReadResponse(connection.reader, nil)
+	testutil.RequireNoError(f, err)
+	testutil.RequireNoError(f, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestReplyThatFollowsARequestDoesNotProveItCurrent(t *testing.T) {
+	for name, request := range map[string]string{
+		"interim reply": strings.Replace(formatRawProposal(0), "Host:", "Expect: 100-continue\r\nHost:", 1),
+		"pipelining":    healthRequest + formatRawProposal(0),
+	} {
+		// Host 1 is the controller's own address.
+		for _, host := range []byte{1, 2} {
+			f := startFixture(t, newOptions())
+			abandoned := f.openConnection(host, "")
+			testutil.RequireEqual(t, "status", f.readStatusCode(f.openConnection(host, formatRawProposal(5000))), http.StatusOK)
+			_, _ = io.WriteString(abandoned, request)
+			f.readStatusCode(abandoned)
+			if statusCode := f.readStatusCode(abandoned); len(f.backend.ListProposals()) != 1 {
+				t.Errorf("%s, host=%d: status=%d, expected a refusal", name, host, statusCode)
+			}
+		}
+	}
+}
+
+func TestConnectionIsNotIdleWhileItsReplyIsInTransit(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, newOptions())
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1)
+		})
+	}}
+	socket, err := dialer.DialContext(t.Context(), "tcp", f.server.GetAddress().String())
+	testutil.RequireNoError(t, err)
+	defer socket.Close()
+	// The reply fits in the server's send buffer, but not in the client's receive buffer.
+	slow := rawConnection{Conn: socket, reader: bufio.NewReader(socket)}
+	_, _ = io.WriteString(slow, formatRawRequest("GET /v1/slots?last=50", ""))
+	time.Sleep(time.Second)
+	testutil.RequireEqual(t, "status", f.readStatusCode(f.openConnection(2, formatRawProposal(5000))), http.StatusOK)
+	f.readStatusCode(slow)
+	time.Sleep(time.Second)
+	_, _ = io.WriteString(slow, formatRawProposal(0))
+	testutil.RequireEqual(t, "status", f.readStatusCode(slow), http.StatusTemporaryRedirect)
 }

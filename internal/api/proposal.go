@@ -45,7 +45,7 @@ func (s *service) runWrite(request *http.Request, proposal model.ProposalRequest
 		return err
 	}
 	write := admission.NewWrite(request)
-	write.ShedsLoad = proposal.Kilowatts > 0
+	write.Proposal = proposal
 	var confirmation backend.Confirmation
 	err := s.writeGuard.RunWrite(proposal.Source.Name, write, func() (err error) {
 		confirmation, err = applyWrite()

@@ -16,6 +16,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
 // Options configures a station.
@@ -98,29 +99,38 @@ func (s *Station) Close() {
 	s.goroutines.Wait()
 }
 
-// CheckProposal returns an error that wraps model.ErrRefused if kilowatts exceeds this controller's cap.
-func (s *Station) CheckProposal(kilowatts uint32) error {
-	configuration := s.controller.GetConfiguration()
-	if capKilowatts := configuration.Cluster.GetProposalCap(configuration.ID); kilowatts > capKilowatts {
-		return fmt.Errorf("%w: proposal=%d kW, expected at most this controller's cap of %d kW", model.ErrRefused, kilowatts, capKilowatts)
-	}
-	return nil
+// newRequest identifies a master by its IP address, so its proposal and its hold outlast the connection.
+func (s *Station) newRequest(master netip.Addr, kilowatts uint32) model.ProposalRequest {
+	source := model.Source{Interface: s.protocol, Name: master.String()}
+	return model.ProposalRequest{Source: source, Kilowatts: kilowatts, SlotCount: s.proposalSlotCount, HoldsUntilLowered: true}
 }
 
-// SetProposal replaces the proposal of the master that sent write, unless write is superseded. A master is identified by
-// its IP address, so its proposal and its hold outlast the connection. The errors are those of backend.Backend.
-func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatts uint32) error {
-	if err := s.CheckProposal(kilowatts); err != nil {
-		return err
+// CheckProposal returns an error that wraps model.ErrRefused if kilowatts exceeds this controller's cap, and records it in the audit log.
+func (s *Station) CheckProposal(master netip.Addr, kilowatts uint32) error {
+	configuration := s.controller.GetConfiguration()
+	capKilowatts := configuration.Cluster.GetProposalCap(configuration.ID)
+	if kilowatts <= capKilowatts {
+		return nil
 	}
-	source := model.Source{Interface: s.protocol, Name: write.Connection.Host.String()}
-	return s.writeGuard.RunWrite(source.Name, write, func() error {
-		_, _, _, err := s.controller.SetProposal(ctx, model.ProposalRequest{Source: source, Kilowatts: kilowatts, SlotCount: s.proposalSlotCount, HoldsUntilLowered: true})
-		if err == nil {
+	err := fmt.Errorf("%w: proposal=%d kW, expected at most this controller's cap of %d kW", model.ErrRefused, kilowatts, capKilowatts)
+	s.controller.GetAuditLog().RecordProposal(timeutil.GetUnixTime(), s.newRequest(master, kilowatts), 0, err)
+	return err
+}
+
+// SetProposal replaces the proposal of the master that sent write, unless write is superseded.
+// The errors are those of backend.Backend and inbound.WriteGuard.
+func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatts uint32) (confirmation backend.Confirmation, err error) {
+	if err := s.CheckProposal(write.Connection.Host, kilowatts); err != nil {
+		return nil, err
+	}
+	write.Proposal = s.newRequest(write.Connection.Host, kilowatts)
+	err = s.writeGuard.RunWrite(write.Proposal.Source.Name, write, func() (err error) {
+		if _, _, confirmation, err = s.controller.SetProposal(ctx, write.Proposal); err == nil {
 			s.lastProposal.Store(&kilowatts)
 		}
 		return err
 	})
+	return confirmation, err
 }
 
 // GetLastProposal returns the last value that was accepted from any master, or nil.

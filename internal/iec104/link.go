@@ -23,6 +23,8 @@ const (
 	maxQueueLength = 4096
 	// asduHeaderBytes is the length of the type, the structure qualifier, the cause and the common address.
 	asduHeaderBytes = 6
+	// apciBytes is the length of a frame without its ASDU.
+	apciBytes = 6
 )
 
 var (
@@ -44,7 +46,9 @@ const (
 type receivedFrame struct {
 	apci.Frame
 	receivedAt time.Time
-	err        error
+	// offset is the number of bytes that precede the frame on its connection.
+	offset uint64
+	err    error
 }
 
 // receivedRequest is the ASDU of an I frame. It has at least asduHeaderBytes.
@@ -73,6 +77,9 @@ type link struct {
 	sendDeadlines []time.Time
 	// provenSendTime is when the newest frame was sent that the master has provably received. Its further requests are newer.
 	provenSendTime time.Time
+	// startedAt is when STARTDT con was sent, or zero after the first I frame since. startOffset is the number of bytes received by then.
+	startedAt   time.Time
+	startOffset uint64
 	// These are the ends of t1 for TESTFR act, of t2 and of t3. Each is zero while its timeout is not running.
 	testDeadline, acknowledgementDeadline, idleDeadline time.Time
 }
@@ -87,19 +94,20 @@ func openLink(ctx context.Context, connection *fieldbus.Connection, parameters a
 
 func (l *link) readFrames(ctx context.Context) {
 	reader := bufio.NewReaderSize(l.connection, 2*apci.MaxFrameLength)
-	for {
+	for offset := uint64(0); ; {
 		frame, err := apci.ReadFrame(reader)
 		if errors.Is(err, apci.ErrInvalidStart) || errors.Is(err, apci.ErrInvalidLength) || errors.Is(err, apci.ErrInvalidControl) {
 			err = fmt.Errorf("%w: %w", errProtocol, err)
 		}
 		select {
-		case l.frames <- receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), err: err}:
+		case l.frames <- receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), offset: offset, err: err}:
 		case <-ctx.Done():
 			return
 		}
 		if err != nil {
 			return
 		}
+		offset += apciBytes + uint64(len(frame.ASDU))
 	}
 }
 

@@ -15,6 +15,8 @@ func (l *link) handleFrame(received receivedFrame) {
 		l.recordFailure(received.err)
 	case received.Format == apci.FormatI:
 		l.handleInformation(received)
+	case received.Format == apci.FormatS && l.state == transferStopped:
+		l.recordProtocolError("S frame while data transfer is stopped, expected STARTDT act first")
 	case received.Format == apci.FormatS:
 		l.handleAcknowledgement(received.RecvSeq)
 	default:
@@ -43,6 +45,11 @@ func (l *link) handleInformation(received receivedFrame) {
 }
 
 func (l *link) queueRequest(received receivedFrame) {
+	// A master must send no I frame before it has STARTDT con. That proves nothing about one whose first I frame came earlier.
+	if received.offset >= l.startOffset && l.startedAt.After(l.provenSendTime) {
+		l.provenSendTime = l.startedAt
+	}
+	l.startedAt = time.Time{}
 	l.requests = append(l.requests, receivedRequest{encoded: received.ASDU, isFirstAfterStart: l.isFirstAfterStart, arrival: inbound.Write{
 		Connection: l.connection.Conn, ReceivedAt: received.receivedAt, SentAfter: l.provenSendTime, WasBlocked: !l.canSend(),
 	}})
@@ -78,8 +85,7 @@ func (l *link) handleControl(function apci.UFunction) {
 		l.testDeadline = time.Time{}
 	case apci.StartDTAct:
 		if l.state == transferStopped {
-			// The master sends no I frame before it has the confirmation.
-			l.provenSendTime = time.Now()
+			l.startedAt, l.startOffset = time.Now(), l.connection.GetReceivedByteCount()
 		}
 		l.state = transferStarted
 		l.writeFrame(apci.NewU(apci.StartDTCon))

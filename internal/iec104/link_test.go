@@ -13,6 +13,7 @@ import (
 	"github.com/otfabric/go-iec104/apci"
 	"github.com/otfabric/go-iec104/asdu"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/fieldbus/fieldbustest"
 	"github.com/mistral-grid/gridpact/internal/testutil"
@@ -202,6 +203,16 @@ func TestFirstCommandAfterASwitchToTheStandbyConnectionRuns(t *testing.T) {
 	requireProposedKilowatts(t, controller, 5000, 7)
 }
 
+func TestCommandThatDidNotWaitForTheStartConfirmationDoesNotReplaceALaterOne(t *testing.T) {
+	delayed, active, controller := startMasters(t, newTestOptions(), 12)
+	requireFrames(t, delayed, stopActivation, stopConfirmation)
+	active.sendRequest(newExecute(5000))
+	active.requireMessages(executed)
+	requireFrames(t, delayed, startActivation+"68 12 0000 0000 32 01 0600 0100 d00700 00000000 00", startConfirmation)
+	delayed.requireMessages(refused)
+	requireProposedKilowatts(t, controller, 5000)
+}
+
 func TestOlderTimeTagIsRefusedOnEveryConnection(t *testing.T) {
 	first, second, controller := startMasters(t, newTestOptions(), 12)
 	now := time.Now()
@@ -227,6 +238,52 @@ func TestValuesAreReadWhenWindowOpens(t *testing.T) {
 	master.requireMessages("3 1000=500 1001=100 1002=500 1003=100")
 	master.sendAcknowledgement()
 	master.requireMessages("5 1000=500")
+}
+
+func TestReportPrecedesABacklogOfCommands(t *testing.T) {
+	master, observer, controller := startMasters(t, newTestOptions(), 2)
+	// After one unacknowledged reply, the window always fills between a confirmation and its termination.
+	master.sendRequest(newRead(1000))
+	for range 4 {
+		master.sendRequest(newExecute(7))
+	}
+	master.requireMessages("5 1000=120000; 7")
+	controller.SetOutput(fieldbustest.NewOutput(0))
+	observer.requireMessages("3 1000=0 1001=0 1002=0 1003=0")
+	master.sendAcknowledgement()
+	master.requireMessages("10; 3 1000=0 1001=0 1002=0 1003=0")
+}
+
+func TestPendingConfirmationDelaysOnlyTheRepliesToLaterCommands(t *testing.T) {
+	master, _, controller := startMasters(t, newTestOptions(), 12)
+	confirmation := make(chan error, 2)
+	controller.UpdateState(func(state *backendtest.State) { state.Confirmation = confirmation })
+	for _, request := range []*asdu.ASDU{newExecute(1), newExecute(-1), newExecute(2), newRead(1000)} {
+		master.sendRequest(request)
+	}
+	master.requireMessages("5 1000=120000")
+	requireProposedKilowatts(t, controller, 1, 2)
+	controller.SetOutput(fieldbustest.NewOutput(0))
+	master.requireMessages("3 1000=0 1001=0 1002=0 1003=0")
+	confirmation <- backend.ErrOutcomeUnknown
+	master.requireMessages("10 negative; " + refused)
+	confirmation <- nil
+	master.requireMessages(executed)
+
+	master.sendAcknowledgement()
+	master.sendRequest(newExecute(3))
+	master.writeFrame(apci.NewU(apci.StopDTAct))
+	master.requireControl(apci.StopDTCon)
+	requireFrames(t, master, startActivation, startConfirmation)
+	master.sendRequest(newSelect(4))
+	master.requireMessages(confirmed)
+}
+
+func TestAcknowledgementWhileStoppedClosesConnection(t *testing.T) {
+	master, _, _ := startMasters(t, newTestOptions(), 12)
+	requireFrames(t, master, stopActivation, stopConfirmation)
+	master.sendAcknowledgement()
+	fieldbustest.RequireDisconnected(t, master)
 }
 
 func TestLongQueueWithholdsAcknowledgements(t *testing.T) {

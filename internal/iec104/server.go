@@ -67,12 +67,28 @@ func Start(options Options, controller backend.Backend) (*fieldbus.Station, erro
 func serveSession(ctx context.Context, masterLink *link, current *session, changes <-chan backend.Output) {
 	ticker := time.NewTicker(model.SlotDuration)
 	defer ticker.Stop()
-	for isReportDue := false; masterLink.err == nil; {
+	for isReportDue := false; masterLink.err == nil && ctx.Err() == nil; {
+		// A backlog of requests can keep the loop from reaching the select below.
+		select {
+		case <-changes:
+			isReportDue = true
+		case <-ticker.C:
+			isReportDue = true
+		default:
+		}
 		if isReportDue && masterLink.canSend() {
 			// Points can change while a report waits for the window, so another report follows one that sent anything.
 			isReportDue, _ = current.reporter.sendChanges(ctx)
 		}
-		if next, found := masterLink.takeRequest(); found {
+		var nextResult backend.Confirmation
+		if masterLink.canSend() {
+			nextResult = current.getNextResult()
+		} else if masterLink.state != transferStarted {
+			current.pendingCommands = nil
+		}
+		if len(nextResult) > 0 {
+			current.answerCommand(<-nextResult)
+		} else if next, found := masterLink.takeRequest(); found {
 			current.handleRequest(ctx, next)
 		} else if masterLink.err == nil && (!isReportDue || !masterLink.canSend()) {
 			select {
@@ -80,10 +96,10 @@ func serveSession(ctx context.Context, masterLink *link, current *session, chang
 				masterLink.handleFrame(received)
 			case <-masterLink.resetTimer():
 				masterLink.handleTimer()
-			case _, isOpen := <-changes:
-				if isReportDue = true; !isOpen {
-					return
-				}
+			case result := <-nextResult:
+				current.answerCommand(result)
+			case <-changes:
+				isReportDue = true
 			case <-ticker.C:
 				isReportDue = true
 			}

@@ -52,6 +52,8 @@ type session struct {
 	rejectionWarning *inbound.Warning
 	// arrival is that of the request which is being handled.
 	arrival inbound.Write
+	// pendingCommands holds the unanswered setpoint commands, oldest first. The input rate and backend.WriteTimeout bound it.
+	pendingCommands []pendingCommand
 }
 
 func newSession(ctx context.Context, connection masterConnection, station *fieldbus.Station, options Options, rejectionWarning *inbound.Warning) *session {
@@ -145,37 +147,4 @@ func (s *session) refuseClockSynchronization(_ context.Context, request *asdu.AS
 
 func (s *session) confirmTestCommand(_ context.Context, request *asdu.ASDU) {
 	s.sendConfirmation(request, true)
-}
-
-func (s *session) handleSetpoint(ctx context.Context, request *asdu.ASDU) {
-	if request.Cause == asdu.CauseDeactivation {
-		s.sendConfirmation(request, s.selector.cancelSelection(time.Now()))
-		return
-	}
-	err := s.activateSetpoint(ctx, request, time.Now())
-	s.sendConfirmation(request, err == nil)
-	if err != nil {
-		s.selector.cancelSelection(time.Now())
-		s.station.LogRefusal(s.arrival.Connection.Host, err)
-	} else if !request.First().(asdu.SetpointFloat).Select {
-		s.sendReply(request.Reply(asdu.CauseActivationTerm, false))
-	}
-}
-
-// activateSetpoint performs a select or an execute command.
-func (s *session) activateSetpoint(ctx context.Context, request *asdu.ASDU, now time.Time) error {
-	kilowatts, err := parseSetpoint(request, now)
-	if err != nil {
-		return err
-	}
-	command := request.First().(asdu.SetpointFloat)
-	if command.Select {
-		s.selector.selectSetpoint(kilowatts, now)
-		return s.station.CheckProposal(kilowatts)
-	}
-	if err := s.selector.consumeSelection(kilowatts, now); err != nil {
-		return err
-	}
-	s.arrival.TimeTag = command.Time.Time
-	return s.station.SetProposal(ctx, s.arrival, kilowatts)
 }

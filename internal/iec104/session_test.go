@@ -90,6 +90,9 @@ func summarizeMessages(messages []*asdu.ASDU) string {
 
 func (f sessionFixture) handleRequest(encoded []byte) {
 	f.session.handleRequest(f.t.Context(), receivedRequest{encoded: encoded, arrival: inbound.Write{Connection: f.socket, ReceivedAt: time.Now()}})
+	if result := f.session.getNextResult(); result != nil {
+		f.session.answerCommand(<-result)
+	}
 }
 
 func (f sessionFixture) requireReplies(request *asdu.ASDU, expected string) {

@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"github.com/otfabric/go-iec104/asdu"
+
+	"github.com/mistral-grid/gridpact/internal/inbound"
 )
 
-const (
-	// selectTimeout is the longest time from a select command to its execute command.
-	selectTimeout = 30 * time.Second
-	// maxCommandSkew bounds the difference between a command's time tag and the host clock.
-	maxCommandSkew = 10 * time.Second
-)
+// selectTimeout is the longest time from a select command to its execute command.
+const selectTimeout = 30 * time.Second
 
 // parseSetpoint returns the value of a setpoint command, rounded to the nearest kW, because a master
 // that scales MW to kW produces values such as 1500.0001. It refuses a value between 0 and 1 kW:
@@ -24,9 +22,9 @@ func parseSetpoint(request *asdu.ASDU, now time.Time) (kilowatts uint32, err err
 	if request.Test {
 		return 0, errors.New("the command has the test bit, so it must not control the process")
 	}
-	if request.Type == asdu.C_SE_TC_1 && (command.Time.Invalid || now.Sub(command.Time.Time).Abs() > maxCommandSkew) {
+	if request.Type == asdu.C_SE_TC_1 && (command.Time.Invalid || now.Sub(command.Time.Time).Abs() > inbound.MaxTimeTagSkew) {
 		return 0, fmt.Errorf("time tag=%s with invalid=%t, expected a valid UTC time within %v of %s",
-			command.Time.Format(time.RFC3339), command.Time.Invalid, maxCommandSkew, now.UTC().Format(time.RFC3339))
+			command.Time.Format(time.RFC3339), command.Time.Invalid, inbound.MaxTimeTagSkew, now.UTC().Format(time.RFC3339))
 	}
 	// NaN fails every comparison.
 	if value := float64(command.Value); value == 0 || value >= 1 && value <= math.MaxUint32 {

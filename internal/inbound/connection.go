@@ -36,8 +36,8 @@ type Conn struct {
 	acceptEvent uint64
 	lastEvent   atomic.Uint64
 	isPinned    atomic.Bool
-	// repliedAt is nil before the first Write.
-	repliedAt atomic.Pointer[time.Time]
+	// repliedAt is nil before the first Write, and closedAt before Close.
+	repliedAt, closedAt atomic.Pointer[time.Time]
 }
 
 func newConn(listener *Listener, socket *net.TCPConn, host netip.Addr) *Conn {
@@ -74,6 +74,7 @@ func (c *Conn) CloseWrite() error { return c.socket.CloseWrite() }
 // Close removes the connection from its listener's limits.
 func (c *Conn) Close() error {
 	c.cancel()
+	c.closedAt.CompareAndSwap(nil, new(time.Now()))
 	c.listener.removeConnection(c)
 	return c.Conn.Close()
 }
@@ -88,9 +89,13 @@ func (c *Conn) GetReceiveTime() time.Time {
 // GetReplyTime returns when the last Write began, or else when the connection was opened.
 func (c *Conn) GetReplyTime() time.Time { return *cmp.Or(c.repliedAt.Load(), &c.openedAt) }
 
-// IsFromSameHost reports whether both ends have one IP address, so that no network delays the connection's data.
-func (c *Conn) IsFromSameHost() bool {
-	return c.LocalAddr().(*net.TCPAddr).IP.Equal(c.RemoteAddr().(*net.TCPAddr).IP)
+// GetReceivedByteCount includes the bytes that the host has received, but that Read has not returned.
+func (c *Conn) GetReceivedByteCount() uint64 { return c.readTCPInfo().Bytes_received }
+
+// GetSendProgress returns how many written bytes the client's host has acknowledged, and whether that is all of them.
+func (c *Conn) GetSendProgress() (acknowledgedByteCount uint64, isComplete bool) {
+	info := c.readTCPInfo()
+	return info.Bytes_acked, info.Unacked == 0 && info.Notsent_bytes == 0
 }
 
 // isClosedByClient reports whether a FIN or a reset has arrived, even behind unread data.

@@ -17,6 +17,8 @@ const (
 	concurrencyWindow = model.SlotDuration
 	// MinRetransmissionTimeout is that of Linux. A request that arrives sooner after it can have been sent was not retransmitted.
 	MinRetransmissionTimeout = 200 * time.Millisecond
+	// MaxTimeTagSkew bounds the difference between a write's time tag and the host clock.
+	MaxTimeTagSkew = 10 * time.Second
 	// maxTrackedSources bounds a WriteGuard. Beyond it, the source with the oldest write is forgotten.
 	maxTrackedSources = 1024
 )
@@ -33,10 +35,12 @@ type Write struct {
 	ReceivedAt time.Time
 	// SentAfter is the time of the last reply that the client provably had when it sent the request, or zero.
 	SentAfter time.Time
+	// IdleSince is when the delivery of the connection's last reply ended, or zero.
+	IdleSince time.Time
 	// IsUndelayed is set if ReceivedAt can stand for the time of sending.
 	IsUndelayed bool
-	// ShedsLoad is set for a proposal above 0 kW whose client can have a connection pool.
-	ShedsLoad bool
+	// Proposal has only its Source for a withdrawal.
+	Proposal model.ProposalRequest
 	// TimeTag is the time of sending by the client's clock, or zero.
 	TimeTag time.Time
 	// WasBlocked is set if the request had to wait for its own client, so that it is not concurrent with any later one.
@@ -59,26 +63,38 @@ func (w Write) CheckClient() error {
 }
 
 // canPrecede reports whether the client can have sent w before other, although other ran first.
-// The kernel's times cannot order other and the opening of w's connection within kernelTick. A current w then counts
-// as the later write, so that a client with one connection per write is not probed.
+// The kernel's times cannot order other and the opening of w's connection within kernelTick. w then counts as the later
+// write if it is current, or if other's connection closed at about that time, as with a client that connects for each write.
 func (w Write) canPrecede(other sourceState) bool {
+	if other.connection == nil || other.connection == w.Connection {
+		return other.isUnordered
+	}
 	margin := -kernelTick
-	if w.IsCurrent() {
+	if closedAt := other.connection.closedAt.Load(); w.IsCurrent() || closedAt != nil && closedAt.Sub(w.Connection.openedAt) < concurrencyWindow {
 		margin = kernelTick
 	}
-	return other.acceptEvent > w.Connection.acceptEvent ||
-		other.acceptEvent != 0 && other.acceptEvent < w.Connection.acceptEvent && other.receivedAt.After(w.Connection.openedAt.Add(margin))
+	return other.connection.acceptEvent > w.Connection.acceptEvent || other.receivedAt.After(w.Connection.openedAt.Add(margin))
 }
 
-// checkSendOrder returns an error that wraps ErrOrderUnknown unless w was sent after other, or concurrently with it.
+// isProvablyLater reports whether the client sent w after other.
+func (w Write) isProvablyLater(other sourceState) bool {
+	return !w.canPrecede(other) || !other.receivedAt.After(w.SentAfter)
+}
+
+// isUndelayedRise reports whether w asks for more than other, and is at worst concurrent with it.
+func (w Write) isUndelayedRise(other sourceState) bool {
+	return w.IsUndelayed && w.Proposal.Kilowatts > other.proposal.Kilowatts && w.Proposal.SlotCount >= other.proposal.SlotCount
+}
+
+// checkSendOrder returns an error that wraps ErrOrderUnknown unless w was sent after other, or their order does no harm.
 func (w Write) checkSendOrder(other sourceState) error {
 	switch {
-	case w.IsUndelayed || !w.canPrecede(other) || !other.receivedAt.After(w.SentAfter):
+	case w.isProvablyLater(other) || w.Proposal == other.proposal || w.isUndelayedRise(other):
 		return nil
-	case w.ShedsLoad && w.ReceivedAt.Sub(other.openedAt) < MinRetransmissionTimeout:
+	case w.Proposal.Kilowatts > 0 && w.ReceivedAt.Sub(other.connection.openedAt) < MinRetransmissionTimeout:
 		// A pool can have opened the other connection because w occupied this one.
 		return ErrOrderUnknown
-	case other.openedAt.Sub(w.SentAfter) > concurrencyWindow:
+	case other.connection.openedAt.Sub(w.IdleSince) > concurrencyWindow:
 		// A pool opens no connection while one is idle, so the client has replaced this one. Its library must not repeat the request by itself.
 		return fmt.Errorf("%w: %w", model.ErrRefused, ErrOrderUnknown)
 	default:
@@ -88,8 +104,12 @@ func (w Write) checkSendOrder(other sourceState) error {
 
 // sourceState describes the last write of a source. It is the zero value before the first one.
 type sourceState struct {
-	acceptEvent                   uint64
-	openedAt, receivedAt, timeTag time.Time
+	connection *Conn
+	proposal   model.ProposalRequest
+	// receivedAt is the latest of all writes that have run.
+	receivedAt, timeTag time.Time
+	// isUnordered is set if the write may have been sent before its predecessor. So may the next one on its connection.
+	isUnordered bool
 }
 
 // WriteGuard keeps a source's older write from replacing its newer one. TCP orders the writes on one connection, but a
@@ -104,12 +124,12 @@ type WriteGuard struct {
 
 // RunWrite returns the result of applyWrite, or an error that wraps model.ErrRefused if write is superseded or its client is gone,
 // or one that wraps ErrOrderUnknown if it may be superseded.
-// It calls write.ProbeClient only if another connection of source has written since write's connection last did or was opened.
+// applyWrite must not block.
 func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() error) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var probeError error
-	if write.IsUndelayed && write.canPrecede(g.sources[source]) {
+	if last := g.sources[source]; write.isUndelayedRise(last) && !write.isProvablyLater(last) {
 		g.mutex.Unlock()
 		probeError = write.ProbeClient()
 		g.mutex.Lock()
@@ -118,9 +138,10 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 	switch lead := last.receivedAt.Sub(write.ReceivedAt); {
 	case probeError != nil, write.Connection.isClosedByClient() && (write.canPrecede(last) || !write.IsCurrent()):
 		return errClientClosed
-	case last.acceptEvent != write.Connection.acceptEvent && (lead > concurrencyWindow || lead > 0 && write.WasBlocked):
+	case last.connection != write.Connection && (lead > concurrencyWindow || lead > 0 && write.WasBlocked):
 		return fmt.Errorf("%w: superseded by a request of the same source that arrived %v later", model.ErrRefused, lead.Round(time.Millisecond))
-	case !write.TimeTag.IsZero() && write.TimeTag.Before(last.timeTag):
+	case !write.TimeTag.IsZero() && write.TimeTag.Before(last.timeTag) && time.Until(last.timeTag) <= MaxTimeTagSkew:
+		// A stored tag that is further ahead precedes a backward step of the host clock.
 		return fmt.Errorf("%w: time tag=%s, expected at least the %s of the source's last request",
 			model.ErrRefused, write.TimeTag.Format(time.RFC3339Nano), last.timeTag.Format(time.RFC3339Nano))
 	}
@@ -128,7 +149,11 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 		return err
 	}
 	// A write supersedes the earlier ones even if applyWrite fails: the client has replaced them.
-	last.acceptEvent, last.openedAt, last.receivedAt = write.Connection.acceptEvent, write.Connection.openedAt, write.ReceivedAt
+	last.isUnordered = !write.isProvablyLater(last)
+	last.connection, last.proposal = write.Connection, write.Proposal
+	if write.ReceivedAt.After(last.receivedAt) {
+		last.receivedAt = write.ReceivedAt
+	}
 	if !write.TimeTag.IsZero() {
 		last.timeTag = write.TimeTag
 	}

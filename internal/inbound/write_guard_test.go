@@ -18,8 +18,9 @@ const ioTimeout = 30 * time.Second
 
 type guardFixture struct {
 	*testing.T
-	listener *Listener
-	guard    WriteGuard
+	listener      *Listener
+	guard         WriteGuard
+	lastKilowatts uint32
 }
 
 func newGuardFixture(t *testing.T) *guardFixture {
@@ -56,9 +57,11 @@ func newWrite(connection *Conn, receivedAt time.Time) Write {
 	}}
 }
 
-// requireResult expects write to run if expectedCause is empty, and otherwise a refusal that contains it.
+// requireResult expects write to run if expectedCause is empty, and otherwise a refusal that contains it. Each write is a rise.
 func (f *guardFixture) requireResult(source string, write Write, expectedCause string) {
 	f.Helper()
+	f.lastKilowatts++
+	write.Proposal.Kilowatts = f.lastKilowatts
 	var hasRun bool
 	err := f.guard.RunWrite(source, write, func() error {
 		hasRun = true
@@ -93,8 +96,11 @@ func TestPooledConnectionsAlternateAndOnlySwitchIsProbed(t *testing.T) {
 	_, first := f.openConnection()
 	_, second := f.openConnection()
 	var probedIndexes []int
+	replyTimes := map[*Conn]time.Time{}
 	for index, connection := range []*Conn{first, first, second, second, first} {
-		f.requireResult("a", Write{Connection: connection, ReceivedAt: time.Now().Add(time.Minute), IsUndelayed: true, ProbeClient: func() error {
+		sentAfter := replyTimes[connection]
+		replyTimes[connection] = time.Now().Add(time.Minute)
+		f.requireResult("a", Write{Connection: connection, SentAfter: sentAfter, ReceivedAt: replyTimes[connection], IsUndelayed: true, ProbeClient: func() error {
 			probedIndexes = append(probedIndexes, index)
 			return nil
 		}}, "")
@@ -172,7 +178,7 @@ func TestWriteOfAnOpenConnectionRunsOnlyIfItProvablyFollowsTheLastOne(t *testing
 	writtenAt := time.Now().Add(time.Minute)
 	f.requireResult("a", Write{Connection: newServer, ReceivedAt: writtenAt}, "")
 	for sentAfter, expectedIsFinal := range map[time.Time]bool{newServer.openedAt.Add(-time.Second): true, newServer.openedAt: false, writtenAt.Add(-1): false} {
-		err := f.guard.RunWrite("a", Write{Connection: oldServer, SentAfter: sentAfter, ReceivedAt: writtenAt.Add(time.Second)}, func() error { return nil })
+		err := f.guard.RunWrite("a", Write{Connection: oldServer, SentAfter: sentAfter, IdleSince: sentAfter, ReceivedAt: writtenAt.Add(time.Second)}, func() error { return nil })
 		if !errors.Is(err, ErrOrderUnknown) || errors.Is(err, model.ErrRefused) != expectedIsFinal {
 			t.Errorf("error=%v, expected an unknown order, and a final refusal=%t", err, expectedIsFinal)
 		}
@@ -187,9 +193,35 @@ func TestConcurrentRequestToShedOnAPooledConnectionCanBeRepeated(t *testing.T) {
 	openedAt := newServer.openedAt
 	f.requireResult("a", Write{Connection: newServer, ReceivedAt: openedAt}, "")
 	for delay, expectedIsFinal := range map[time.Duration]bool{0: false, MinRetransmissionTimeout - 1: false, MinRetransmissionTimeout: true} {
-		write := Write{Connection: pooledServer, SentAfter: openedAt.Add(-time.Second), ReceivedAt: openedAt.Add(delay), ShedsLoad: true}
+		write := Write{Connection: pooledServer, SentAfter: openedAt.Add(-time.Second), ReceivedAt: openedAt.Add(delay), Proposal: model.ProposalRequest{Kilowatts: 7}}
 		if err := f.guard.RunWrite("a", write, func() error { return nil }); !errors.Is(err, ErrOrderUnknown) || errors.Is(err, model.ErrRefused) != expectedIsFinal {
 			t.Errorf("delay=%v: error=%v, expected an unknown order, and a final refusal=%t", delay, err, expectedIsFinal)
+		}
+	}
+}
+
+func TestTimeTagFromBeforeABackwardClockStepIsIgnored(t *testing.T) {
+	f := newGuardFixture(t)
+	_, server := f.openConnection()
+	now := time.Now().Round(0)
+	f.requireResult("a", Write{Connection: server, TimeTag: now.Add(time.Hour)}, "")
+	f.requireResult("a", Write{Connection: server, TimeTag: now}, "")
+	f.requireResult("a", Write{Connection: server, TimeTag: now.Add(-time.Second)}, "time tag")
+}
+
+func TestConcurrentWriteRunsOnlyIfItAsksForNoLess(t *testing.T) {
+	f := newGuardFixture(t)
+	_, first := f.openConnection()
+	_, second := f.openConnection()
+	for proposal, isRefused := range map[model.ProposalRequest]bool{
+		{}: true, {Kilowatts: 4, SlotCount: 40}: true, {Kilowatts: 6, SlotCount: 1}: true, {Kilowatts: 5, SlotCount: 40}: false, {Kilowatts: 6, SlotCount: 40}: false,
+	} {
+		var guard WriteGuard
+		newer, older := newWrite(second, time.Now()), newWrite(first, time.Now().Add(-concurrencyWindow/2))
+		newer.Proposal, older.Proposal = model.ProposalRequest{Kilowatts: 5, SlotCount: 40}, proposal
+		testutil.RequireNoError(t, guard.RunWrite("a", newer, func() error { return nil }))
+		if err := guard.RunWrite("a", older, func() error { return nil }); errors.Is(err, ErrOrderUnknown) != isRefused {
+			t.Errorf("proposal=%+v: error=%v, expected a refusal=%t", proposal, err, isRefused)
 		}
 	}
 }

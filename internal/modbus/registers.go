@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
@@ -22,6 +23,7 @@ const (
 	exceptionIllegalAddress  = 2
 	exceptionIllegalValue    = 3
 	exceptionServerFailure   = 4
+	exceptionAcknowledge     = 5
 	exceptionServerBusy      = 6
 
 	maxReadRegisters = 125
@@ -120,17 +122,21 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte 
 	if address != 0 || count != 2 {
 		return encodeException(request[0], exceptionIllegalAddress)
 	}
-	kilowatts := binary.BigEndian.Uint32(values)
-	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), IsUndelayed: m.connection.IsFromSameHost(), ProbeClient: func() error {
-		m.connection.WaitForPendingClose()
-		return nil
-	}}
-	if err := m.station.SetProposal(ctx, write, kilowatts); err != nil {
+	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime()}
+	confirmation, err := m.station.SetProposal(ctx, write, binary.BigEndian.Uint32(values))
+	if err != nil {
 		m.station.LogRefusal(m.connection.Host, err)
 		m.mayBeAbandoned = errors.Is(err, inbound.ErrOrderUnknown)
 		return encodeException(request[0], getExceptionCode(err))
 	}
-	return request[:5]
+	select {
+	case err := <-confirmation:
+		if err == nil {
+			return request[:5]
+		}
+	case <-time.After(confirmationTimeout):
+	}
+	return encodeException(request[0], exceptionAcknowledge)
 }
 
 // getExceptionCode tells the master whether repeating a refused proposal can succeed.

@@ -15,6 +15,8 @@ const (
 	idleTimeout = 2 * time.Minute
 	// requestTimeout runs from the first byte of a request to the last byte of its response.
 	requestTimeout = 5 * time.Second
+	// confirmationTimeout is below the usual response timeout of a master, 1 s.
+	confirmationTimeout = 800 * time.Millisecond
 )
 
 // DefaultProposalLifetime suits a master that writes its proposal about once a second.

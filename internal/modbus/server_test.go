@@ -9,7 +9,9 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
@@ -155,6 +157,53 @@ func TestWritesOfAConnectionThatItsMasterLeftOpenDoNotReplaceALaterOne(t *testin
 	fieldbustest.RequireDisconnected(t, abandoned)
 	testutil.RequireEqual(t, "proposals", controller.ListProposals(), []model.ProposalRequest{newProposal(host, 5000)})
 	assertResponse(t, fieldbustest.DialFrom(t, host, server.GetAddress()), writeZero, written)
+}
+
+func TestOnlyAnUnchangedValueIsAcceptedOnAlternatingConnections(t *testing.T) {
+	const writeZero, writeLoad, written = "10 0000 0002 04 00000000", "10 0000 0002 04 00001388", "10 0000 0002"
+	for _, host := range []string{"127.0.0.1", "127.0.0.2"} {
+		server, controller := startServer(t)
+		first, second := fieldbustest.DialFrom(t, host, server.GetAddress()), fieldbustest.DialFrom(t, host, server.GetAddress())
+		time.Sleep(model.SlotDuration)
+		for _, connection := range []net.Conn{second, first, second, first} {
+			assertResponse(t, connection, writeLoad, written)
+		}
+		// Either connection can be the abandoned one.
+		assertResponse(t, first, writeZero, "90 06")
+		assertResponse(t, second, writeZero, "90 06")
+		testutil.RequireEqual(t, "proposal count", len(controller.ListProposals()), 4)
+	}
+}
+
+func TestMasterThatReconnectsAfterEachWriteIsServed(t *testing.T) {
+	t.Parallel()
+	server, _ := startServer(t)
+	for kilowatts := range 4 {
+		connection := fieldbustest.DialFrom(t, "127.0.0.2", server.GetAddress())
+		time.Sleep(2 * model.SlotDuration)
+		assertResponse(t, connection, fmt.Sprintf("10 0000 0002 04 %08x", kilowatts), "10 0000 0002")
+		_ = connection.Close()
+	}
+}
+
+func TestUnconfirmedWriteGetsExceptionFive(t *testing.T) {
+	t.Parallel()
+	server, controller := startServer(t)
+	connection := dialServer(t, server)
+	for _, confirmation := range []backend.Confirmation{make(chan error), backend.NewConfirmation(backend.ErrOutcomeUnknown)} {
+		controller.UpdateState(func(state *backendtest.State) { state.Confirmation = confirmation })
+		assertResponse(t, connection, "10 0000 0002 04 00000007", "90 05")
+		assertResponse(t, connection, "03 0000 0002", "03 04 00000007")
+	}
+}
+
+func TestProposalAboveTheCapIsAudited(t *testing.T) {
+	server, controller := startServer(t)
+	assertResponse(t, dialServer(t, server), "10 0000 0002 04 000f4241", "90 03")
+	page, _ := controller.GetAuditLog().ListEntries(client.AuditQuery{Count: 2})
+	if len(page.Entries) != 1 || page.Entries[0].Outcome != client.AuditRefused || page.Entries[0].Source != "127.0.0.1" {
+		t.Errorf("entries=%+v, expected the refusal of the master's proposal", page.Entries)
+	}
 }
 
 func TestBrokenFrameClosesConnection(t *testing.T) {

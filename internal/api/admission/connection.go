@@ -18,6 +18,7 @@ type connection struct {
 	usage usageAccount
 	// hostUsage is shared by the connections of host, so that a reconnect does not reset it.
 	hostUsage *usageAccount
+	times     exchangeTimes
 
 	// mutex guards the fields below, and is held during the wait for a lane.
 	mutex sync.Mutex

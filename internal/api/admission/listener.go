@@ -38,5 +38,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: accepted, defaultLane: l.lane, ctx: accepted.GetContext(), hostUsage: accepted.HostState.(*usageAccount)}, nil
+	return &connection{
+		Conn: accepted, defaultLane: l.lane, ctx: accepted.GetContext(), hostUsage: accepted.HostState.(*usageAccount),
+		times: exchangeTimes{socket: accepted, sentAfter: accepted.GetReplyTime()},
+	}, nil
 }

@@ -29,7 +29,9 @@ func ConfigureServer(server *http.Server, prepareBody func(http.ResponseWriter, 
 	}
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
-			unwrapConnection(socket).setServing(false)
+			current := unwrapConnection(socket)
+			current.setServing(false)
+			current.times.observeReply()
 		}
 	}
 	next := server.Handler
@@ -37,7 +39,9 @@ func ConfigureServer(server *http.Server, prepareBody func(http.ResponseWriter, 
 		current := getConnection(request)
 		defer current.SetPinned(false)
 		defer current.leaveLane()
+		repliedAt := current.GetReplyTime()
 		buffered, err := bufferBody(writer, request, prepareBody(writer, request))
+		current.times.observeRequest(repliedAt)
 		current.setServing(true)
 		EnterDefaultLane(request)
 		if err != nil {
@@ -96,17 +100,16 @@ func PinConnection(request *http.Request) { getConnection(request).SetPinned(tru
 // NewWrite describes request, which changes the controller's state. The request holds no lane while its client is probed.
 func NewWrite(request *http.Request) inbound.Write {
 	current := getConnection(request)
-	// An HTTP/1.1 client sends a request only once it has the reply to the previous one.
-	sentAfter, receivedAt := current.GetReplyTime(), current.GetReceiveTime()
-	isUndelayed := current.IsFromSameHost() || receivedAt.Sub(sentAfter) < inbound.MinRetransmissionTimeout
-	return inbound.Write{Connection: current.Conn, SentAfter: sentAfter, ReceivedAt: receivedAt, IsUndelayed: isUndelayed, ProbeClient: func() error {
+	write := current.times.newWrite()
+	write.ProbeClient = func() error {
 		current.leaveLane()
 		current.WaitForPendingClose()
 		if !current.enterLane(current.defaultLane) {
 			return net.ErrClosed
 		}
 		return nil
-	}}
+	}
+	return write
 }
 
 func getConnection(request *http.Request) *connection {

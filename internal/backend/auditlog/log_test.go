@@ -286,3 +286,15 @@ func FuzzParseSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestUnconfirmedWriteIsRecordedOncePerRefreshInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLog(t, memfs.New())
+		for slotOffset := range model.Slot(3) {
+			f.recordProposal(slotOffset, relay, 5, nil)
+			f.RecordUnconfirmedWrite((firstSlot + slotOffset).GetStart(), model.ProposalRequest{Source: relay, Kilowatts: 5, SlotCount: 20}, context.DeadlineExceeded)
+		}
+		f.RecordUnconfirmedWrite((firstSlot + 3).GetStart(), model.ProposalRequest{Source: alice}, context.DeadlineExceeded)
+		testutil.RequireEqual(t, "entries", listSummaries(t, f.Log), []string{"1 192.0.2.7 propose 5 accepted", "2 192.0.2.7 propose 5 unknown", "3 alice withdraw unknown"})
+	})
+}

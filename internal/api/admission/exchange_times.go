@@ -1,0 +1,74 @@
+package admission
+
+import (
+	"sync"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/inbound"
+)
+
+const deliveryPollInterval = 100 * time.Millisecond
+
+// exchangeTimes derives, from the requests and replies of one connection, the times by which inbound.WriteGuard orders writes.
+type exchangeTimes struct {
+	socket *inbound.Conn
+
+	mutex sync.Mutex
+	// sentAfter and idleSince are those of inbound.Write.
+	sentAfter, idleSince time.Time
+	// receivedByteCount is that at the end of the last request.
+	receivedByteCount uint64
+	// deliveryTimer runs until the client's host has acknowledged the last reply. It is nil before the first one.
+	deliveryTimer         *time.Timer
+	polledAt              time.Time
+	acknowledgedByteCount uint64
+}
+
+// observeRequest takes a complete request. repliedAt is the time of the last write before its header was read, so not that of its "100 Continue".
+func (e *exchangeTimes) observeRequest(repliedAt time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	previousCount := e.receivedByteCount
+	if e.receivedByteCount = e.socket.GetReceivedByteCount(); previousCount == 0 {
+		// A TLS client can send its first request before it has the server's last handshake message.
+		e.idleSince = repliedAt
+	} else if e.receivedByteCount > previousCount {
+		// The request is not pipelined, so the client had the reply to the previous one.
+		e.sentAfter = repliedAt
+	}
+}
+
+// observeReply takes a reply that is wholly in the kernel.
+func (e *exchangeTimes) observeReply() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := time.Now()
+	if e.idleSince, e.polledAt = now, now; e.deliveryTimer == nil {
+		e.deliveryTimer = time.AfterFunc(deliveryPollInterval, e.pollDelivery)
+	} else {
+		e.deliveryTimer.Reset(deliveryPollInterval)
+	}
+}
+
+// pollDelivery exists because the kernel does not keep the time of the last acknowledgement of data.
+func (e *exchangeTimes) pollDelivery() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	byteCount, isComplete := e.socket.GetSendProgress()
+	if byteCount > e.acknowledgedByteCount {
+		e.acknowledgedByteCount, e.idleSince = byteCount, e.polledAt
+	}
+	if e.polledAt = time.Now(); !isComplete {
+		e.deliveryTimer.Reset(deliveryPollInterval)
+	}
+}
+
+func (e *exchangeTimes) newWrite() inbound.Write {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	receivedAt := e.socket.GetReceiveTime()
+	return inbound.Write{
+		Connection: e.socket, SentAfter: e.sentAfter, IdleSince: e.idleSince, ReceivedAt: receivedAt,
+		IsUndelayed: receivedAt.Sub(e.sentAfter) < inbound.MinRetransmissionTimeout,
+	}
+}
