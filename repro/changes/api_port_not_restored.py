@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S18
 """A site's port is changed, and the change is reverted at once.
 
 Expected (C4; docs/configuration.md: the API listens "on the TCP port with the number of the controller's UDP port"): the API returns to the first port.

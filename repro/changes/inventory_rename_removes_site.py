@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H9
 """An inventory without ports has a new name at the address of a site whose port differs from the first controller's.
 
 Expected (C5): the inventory is refused, because it "has a new name at a removed site's address".

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H9
 """Epoch 2 renames a site, and epoch 3 moves it. The inventory from `init` is then applied with one edited load.
 
 Expected (C2): the file is refused, because it would undo both changes.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W11
 """The host of Dover's controller loses power, so no FIN or RST reaches the example's IEC 104 gateway, and the controller starts again.
 Then the cluster sheds 60,000 kW. Expected: Dover's equipment reconnects, and follows its share. The control delivers the FIN.
 

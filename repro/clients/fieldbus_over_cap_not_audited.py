@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: X3
 """HTTP, Modbus and IEC 104 sources each propose 95,000 kW at a site with a cap of 90,000 kW (control: 80,000 kW).
 Expected: the audit log has an entry of each interface."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S8
 """A substation's time source is 1 h ahead for 4 s, for both the controller and its IEC 104 master. The master sends one
 time-tagged command meanwhile. Expected: once the clock is corrected and the controller is valid, a current time tag sheds 50,000 kW.
 The control has the same clock fault, but no command during it."""

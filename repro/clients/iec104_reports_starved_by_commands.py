@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W5
 """An IEC 104 master with the default k=12 and w=8 repeats its setpoint of 0 kW every 10 ms, and reads its socket every 100 ms.
 Another site raises the output in steps. Expected: object 1000 reports each within 3 s, because the window opens ten times per second.
 The control repeats the setpoint every 100 ms."""

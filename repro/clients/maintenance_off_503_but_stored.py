@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R6
 """`maintenance off` waits on a controller whose uplink is still unplugged, and the controller gets SIGTERM meanwhile (control: afterwards).
 Expected: after 503, "nothing changed", it restarts in maintenance."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R5
 """A Modbus master uses one connection at a time. After each write it closes, connects again at once (control: after 50 ms),
 and writes 0.5 s later. Expected: no exception, because it never writes on another connection while one is open."""
 from harness import *

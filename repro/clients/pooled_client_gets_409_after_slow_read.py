@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R5
 """One client with a LIFO connection pool, on a 256 kbit/s link. It proposes once per second, one request at a time.
 Each second it also reads 50 slots, which takes about 0.5 s (control: 1 slot). Expected: no proposal is refused."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R6
 """`gridpact order` goes through a reverse proxy. The controller is killed after it has offered the order, so the proxy replies 502.
 Expected: the CLI says that the command may still take effect, because it does. In the control, the proxy closes the connection instead."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: X2
 """A controller's port is moved, and then its admin token is removed with SIGHUP. Expected: that token fails at once on every port.
 The control changes the site's name instead of its port."""
 from harness import *

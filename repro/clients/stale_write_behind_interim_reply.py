@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H13
 """A source's write of 0 kW is held up for 3 s by packet loss, on a connection that stays open. The source writes 5,000 kW on a new one.
 HTTP: the old request has "Expect: 100-continue". IEC 104: the old command directly follows STARTDT act.
 Expected: the retransmitted write is refused (docs/wiring.md#delayed-writes). The control omits the header, and waits for STARTDT con."""

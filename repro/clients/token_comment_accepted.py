@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: X1
 """An operator revokes the only token of a token file by commenting it out, and restarts the controller.
 Expected: the controller refuses the file, or no request is authorized. The control's comment has a space after the '#'."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W11
 """The example's Modbus equipment (examples/under-frequency) sheds its share. Its controller loses power 0.5 s later, between a read and the relay's next write, and is back after 3 s.
 The journal entry of that change is not synced yet (O15 allows 5 s), so the script puts back the journal from before it. The control link returns 2 s after the controller.
 

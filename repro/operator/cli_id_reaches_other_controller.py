@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W4
 """The default deployment of docs/deployment.md: an inventory without ports, and the API on loopback. On the host of controller 0, an operator runs
 the example of `gridpact propose --help`: `gridpact propose --withdraw --config cluster.yaml --id 2`.
 Expected: the command fails or reaches controller 2. The hold of controller 0 stays.
