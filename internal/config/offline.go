@@ -30,7 +30,7 @@ func BuildOfflineSuccessor(stored *model.Configuration, edited *Config) (success
 		before.MaxFaults != after.MaxFaults || current.ProtocolVersion != next.ProtocolVersion:
 		err = errors.New("only `gridpact config apply` can change the members, committee, max_faults or protocol_version")
 	default:
-		err = overlay.CheckCapacity(after)
+		err = overlay.CheckCapacityChange(before, after)
 	}
 	return model.Configuration{
 		Epoch: stored.Epoch + 1, ConfigurationContent: Encode(next), Origin: after.Committee[0],

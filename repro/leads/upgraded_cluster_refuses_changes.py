@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S13
 # Upgrades from: b1f4541
 """A cluster of 7 (t = 2) on 128 kbit/s links with 100 ms of delay, which b1f4541 accepted, is upgraded in shadow mode. The operator then leaves shadow mode.
 It tries `config apply`, then `config offline`, and then an edit of the cluster file with a full stop, which is how b1f4541 did it.

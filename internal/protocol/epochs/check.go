@@ -23,7 +23,7 @@ func completeSuccessor(current, next *model.Cluster) error {
 		return err
 	}
 	next.Committee = membership.UpdateCommittee(current, next)
-	return overlay.CheckCapacity(next)
+	return overlay.CheckCapacityChange(current, next)
 }
 
 // checkAbsences returns an error if next would end the certificates that current allows under the roster members.

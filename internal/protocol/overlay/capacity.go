@@ -14,21 +14,46 @@ func CheckCapacity(cluster *model.Cluster) error {
 	if err := membership.CheckCapacity(cluster); err != nil {
 		return err
 	}
-	topology := NewTopology(*cluster)
-	tree := topology.GetTree(0, topology.Initial)
-	if err := topology.checkGatherBudget(tree); err != nil {
-		return err
-	}
-	if cycle := max(tree.Timing.cycle, topology.getLongCycle(tree)); cycle > model.SlotDuration {
-		return fmt.Errorf("max_faults=%d needs %d ms per slot on these links for the votes of %d acceptors, expected at most %d ms; lower max_faults, confirmation_count or delay_ms, or raise rate_kbit_s",
-			cluster.MaxFaults, cycle.Milliseconds()+1, topology.Quorums.Majority, model.SlotDuration.Milliseconds())
-	}
-	return nil
+	return measureOverload(cluster).err
 }
 
-// checkGatherBudget returns an error if a gather exceeds the budget of a coordinator that is an acceptor too.
+// CheckCapacityChange is CheckCapacity for next, but accepts an overload that is no worse than that of current.
+// An earlier release can have created such a cluster, and its policy and members must remain changeable.
+func CheckCapacityChange(current, next *model.Cluster) error {
+	if err := membership.CheckCapacity(next); err != nil {
+		return err
+	}
+	after := measureOverload(next)
+	if after.err == nil {
+		return nil
+	}
+	if before := measureOverload(current); after.datagramCount <= before.datagramCount && after.duration <= before.duration {
+		return nil
+	}
+	return after.err
+}
+
+// overload is the excess of a gather over the budget, and of a cycle over the slot duration. err describes one that is positive.
+type overload struct {
+	datagramCount int
+	duration      time.Duration
+	err           error
+}
+
+func measureOverload(cluster *model.Cluster) overload {
+	topology := NewTopology(*cluster)
+	tree := topology.GetTree(0, topology.Initial)
+	excess, cycle := topology.measureGatherOverload(tree), max(tree.Timing.cycle, topology.getLongCycle(tree))
+	if excess.duration = max(0, cycle-model.SlotDuration); excess.duration > 0 && excess.err == nil {
+		excess.err = fmt.Errorf("max_faults=%d needs %d ms per slot on these links for the votes of %d acceptors, expected at most %d ms; lower max_faults, confirmation_count or delay_ms, or raise rate_kbit_s",
+			cluster.MaxFaults, cycle.Milliseconds()+1, topology.Quorums.Majority, model.SlotDuration.Milliseconds())
+	}
+	return excess
+}
+
+// measureGatherOverload returns the most by which a gather exceeds the budget of a coordinator that is an acceptor too.
 // Its link would drop the next slot's proposals, so that each gather would cause another.
-func (t *Topology) checkGatherBudget(tree *Tree) error {
+func (t *Topology) measureGatherOverload(tree *Tree) (excess overload) {
 	const decisionAndVerdict = 2
 	load := len(t.Committee) - 1 + len(tree.Heads) + t.PreparedSetSize + decisionAndVerdict
 	if tree.Timing.AlwaysGathers {
@@ -42,12 +67,13 @@ func (t *Topology) checkGatherBudget(tree *Tree) error {
 		if tree.Timing.AlwaysGathers {
 			budget = min(budget, int(model.SlotDuration/max(1, link.GetSerializationTime(t.getLongPayloadBytes()))))
 		}
-		if t.isAcceptor[id] && budget < load {
-			return fmt.Errorf("max_faults=%d needs budget_per_slot of at least %d where an acceptor also coordinates, for the reports of %d acceptors and its other duties, but the link of id=%d carries %d; lower max_faults or delay_ms, or raise budget_per_slot or rate_kbit_s",
+		if t.isAcceptor[id] && load-budget > excess.datagramCount {
+			excess.datagramCount = load - budget
+			excess.err = fmt.Errorf("max_faults=%d needs budget_per_slot of at least %d where an acceptor also coordinates, for the reports of %d acceptors and its other duties, but the link of id=%d carries %d; lower max_faults or delay_ms, or raise budget_per_slot or rate_kbit_s",
 				t.Cluster.MaxFaults, load, len(t.Committee), id, budget)
 		}
 	}
-	return nil
+	return excess
 }
 
 // getLongCycle returns the time from one decision to the next while the values name changing requests: the proposals

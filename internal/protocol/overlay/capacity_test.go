@@ -44,3 +44,21 @@ func TestCapacityCountsLongValuesAndGathers(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadedClusterAcceptsChangesThatAddNoOverload(t *testing.T) {
+	buildCluster := func(delayMs, budget int, isShadow bool) *model.Cluster {
+		cluster := model.NewCluster(30, 7, 1)
+		cluster.Link.Delay, cluster.Link.BudgetPerSlot, cluster.Policy.IsShadow = time.Duration(delayMs)*time.Millisecond, budget, isShadow
+		return &cluster
+	}
+	current := buildCluster(140, 30, true)
+	for _, test := range []struct {
+		delayMs, budget int
+		isAccepted      bool
+	}{{140, 30, true}, {135, 31, true}, {145, 30, false}, {140, 24, false}, {145, 128, false}} {
+		next := buildCluster(test.delayMs, test.budget, false)
+		if err := CheckCapacityChange(current, next); CheckCapacity(next) == nil || test.isAccepted != (err == nil) {
+			t.Errorf("%+v: err=%v, and without the current cluster err=%v", test, err, CheckCapacity(next))
+		}
+	}
+}
