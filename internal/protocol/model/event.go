@@ -43,6 +43,8 @@ const (
 	EventConfigurationChanged
 	// EventConfigurationStored: the controller has received Configuration, which is pending, or else that of an earlier epoch.
 	EventConfigurationStored
+	// EventWritesConfirmed: the proposals and withdrawals of this process up to the write CommandID are confirmed.
+	EventWritesConfirmed
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
