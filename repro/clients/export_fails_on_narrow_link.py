@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R8
 """`gridpact slots --timeout 10m` exports one hour of history over a link of 256 kbit/s (control: 8,000 kbit/s). Expected: all 14,000 slots.
 To get that history quickly, the cluster restarts with all clocks 1 h later, and recovery closes the skipped slots."""
 from harness import *

@@ -2,12 +2,17 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/inbound"
 )
+
+const writeDeadlineExtension = 10 * time.Second
 
 // connection never holds a lane's lock while it waits for its client.
 type connection struct {
@@ -19,6 +24,8 @@ type connection struct {
 	// hostUsage is shared by the connections of host, so that a reconnect does not reset it.
 	hostUsage *usageAccount
 	times     exchangeTimes
+	// acknowledgedAtDeadline is the number of acknowledged bytes when a write deadline last expired.
+	acknowledgedAtDeadline atomic.Uint64
 
 	// mutex guards the fields below, and is held during the wait for a lane.
 	mutex sync.Mutex
@@ -48,9 +55,19 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func (c *connection) Write(buffer []byte) (int, error) {
+// Write extends an expired deadline if the client has acknowledged data since the last extension, so a narrow link does not cut a reply short.
+func (c *connection) Write(buffer []byte) (writtenCount int, _ error) {
 	c.leaveLane()
-	return c.Conn.Write(buffer)
+	for {
+		byteCount, err := c.Conn.Write(buffer[writtenCount:])
+		if writtenCount += byteCount; !errors.Is(err, os.ErrDeadlineExceeded) {
+			return writtenCount, err
+		}
+		if acknowledgedCount, _ := c.GetSendProgress(); c.acknowledgedAtDeadline.Swap(acknowledgedCount) >= acknowledgedCount {
+			return writtenCount, err
+		}
+		_ = c.SetWriteDeadline(time.Now().Add(writeDeadlineExtension))
+	}
 }
 
 func (c *connection) Close() error {
