@@ -90,7 +90,9 @@ groups:
         annotations:
           summary: "A site's proposals have been blocked for an hour. gridpact status names it."
       - alert: GridpactMaintenanceLeftOn
-        expr: max by (job) (gridpact_maintenance + gridpact_maintenance_controllers * gridpact_live) > 0
+        expr: >-
+          max by (job) (gridpact_maintenance + gridpact_maintenance_controllers * gridpact_live
+          or last_over_time(gridpact_maintenance[1d]) and on (job, instance) up == 0) > 0
         for: 8h
         labels: {severity: warning}
         annotations:

@@ -272,6 +272,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact}
             exp_annotations: {summary: "Shadow mode has been on for an hour. Equipment sees 0 kW, so no load would be shed."}
+  # A restart of all others makes the cluster forget that controller a is off for maintenance.
+  - interval: 1m
+    input_series:
+      - {series: 'gridpact_maintenance{job="gridpact",instance="a"}', values: 1x9 stale}
+      - {series: 'gridpact_live{job="gridpact",instance="b"}', values: 1x530}
+      - {series: 'gridpact_maintenance{job="gridpact",instance="b"}', values: 0x530}
+      - {series: 'gridpact_maintenance_controllers{job="gridpact",instance="b"}', values: 1x20 0x509}
+      - {series: 'up{job="gridpact",instance="a"}', values: 1x9 0x520}
+    alert_rule_test:
+      - alertname: GridpactMaintenanceLeftOn
+        eval_time: 520m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gridpact}
+            exp_annotations: {summary: "Sites have been in maintenance for 8 hours, and shed no load. gridpact status names them."}
   # Controller a enters maintenance and is switched off. Only the duration raises an alert.
   - interval: 1m
     input_series:

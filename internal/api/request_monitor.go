@@ -31,13 +31,15 @@ func (m *requestMonitor) addEvent(event *model.Event) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if event.Kind == model.EventOutputChanged {
-		m.outputKilowatts = event.Output.Kilowatts
-		return
+		if m.outputKilowatts = event.Output.Kilowatts; m.lowestKilowatts <= m.outputKilowatts {
+			m.lowestKilowatts = 0 // The wait has ended, even if the output falls before the next proposal.
+		}
+	} else if event.Decision.Kilowatts > m.outputKilowatts {
+		if gap := event.Slot - m.lastSlot; gap < 0 || gap > maxProposalGapSlots || m.lowestKilowatts == 0 {
+			m.sinceSlot, m.lowestKilowatts = event.Slot, event.Decision.Kilowatts
+		}
+		m.lastSlot, m.lowestKilowatts = event.Slot, min(m.lowestKilowatts, event.Decision.Kilowatts)
 	}
-	if gap := event.Slot - m.lastSlot; gap < 0 || gap > maxProposalGapSlots || m.lowestKilowatts <= m.outputKilowatts {
-		m.sinceSlot, m.lowestKilowatts = event.Slot, event.Decision.Kilowatts
-	}
-	m.lastSlot, m.lowestKilowatts = event.Slot, min(m.lowestKilowatts, event.Decision.Kilowatts)
 }
 
 // findUnservedRequest returns nil if there is none at the time of status.

@@ -37,3 +37,14 @@ func TestOnlyOverdueRequestIsUnserved(t *testing.T) {
 		testutil.RequireEqual(t, name, monitor.findUnservedRequest(&status), test.expected)
 	}
 }
+
+func TestRepeatedShortRequestThatIsServedEachTimeIsNotUnserved(t *testing.T) {
+	var monitor requestMonitor
+	for slot := model.Slot(1000); slot < 1040; slot += 6 {
+		monitor.addEvent(new(newProposedEvent(slot, 120_000)))
+		testutil.RequireEqual(t, "unserved request", monitor.findUnservedRequest(&model.Status{Slot: slot, ActionDelay: 1}), nil)
+		for _, kilowatts := range []uint32{120_000, 0} {
+			monitor.addEvent(&model.Event{Kind: model.EventOutputChanged, Output: model.Actuation{Kilowatts: kilowatts}})
+		}
+	}
+}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R9
 """A site is in maintenance and switched off. All other controllers then restart together, as after a power cut or a full stop. A real Prometheus evaluates the rules.
 
 Expected (O22): an alert about the site is still pending, either GridpactMaintenanceLeftOn or GridpactControllerDown.
