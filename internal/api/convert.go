@@ -69,7 +69,11 @@ func convertEvent(configuration *backend.Configuration, id string, event *model.
 	case client.EventLive:
 		return reply
 	case client.EventOutput:
-		reply.Output, reply.Armed = new(convertOutput(configuration, event.Output, model.GetSlot(event.At))), new(event.Output.Armed)
+		output := event.Output
+		if output.Valid {
+			output.ValidUntil = event.Until.Round(time.Microsecond)
+		}
+		reply.Output, reply.Armed = new(convertOutput(configuration, output, model.GetSlot(event.At))), new(output.Armed)
 		return reply
 	case client.EventFenced:
 		reply.Reason = event.Reason

@@ -96,6 +96,16 @@ func TestOutputEventsAreOptionalAndHideShadowedLoad(t *testing.T) {
 	}
 }
 
+func TestValidOutputEventSaysUntilWhen(t *testing.T) {
+	f := startFixture(t, newOptions())
+	until := (currentSlot + 1).GetStart()
+	f.publishEvents(model.Event{Kind: model.EventOutputChanged, Until: until, Output: model.Actuation{Valid: true}}, model.Event{Kind: model.EventOutputChanged, Until: until})
+	events := f.collectEvents(client.WatchOptions{Replay: true, IncludeOutput: true}, 2)
+	if valid, invalid := events[0].Output.ValidUntil, events[1].Output.ValidUntil; valid == nil || !valid.Equal(convertTime(until)) || invalid != nil {
+		t.Errorf("valid_until=%v and %v, expected the slot's end and nil", valid, invalid)
+	}
+}
+
 func TestStreamResumesAndReportsLoss(t *testing.T) {
 	f := startFixture(t, newOptions())
 	f.publishDecisions(1, 3)

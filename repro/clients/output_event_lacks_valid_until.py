@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R10
 """Expected: an `output` event with valid=true has valid_until, as in the status. The control reads /v1/output instead."""
 from harness import *
 

@@ -159,7 +159,7 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 	if end := min(a.currentUntil, standing.LeaseEnd); a.reported.Valid && end < at-time.Millisecond {
 		lapsed := a.reported
 		lapsed.Valid, lapsed.Armed = false, standing.LeaseEnd > at
-		a.reportOutput(end, lapsed)
+		a.reportOutput(end, end, lapsed)
 	}
 	hasApplied := a.applyNewest(since)
 	a.isOutputStale, a.lastSlot = !hasApplied && (a.isOutputStale || ctx.Slot < a.lastSlot), ctx.Slot
@@ -177,14 +177,14 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 			ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: at})
 		}
 	}
-	a.reportOutput(at, output)
+	a.reportOutput(at, min(a.currentUntil, standing.LeaseEnd), output)
 }
 
-func (a *Actuation) reportOutput(at time.Duration, output model.Actuation) {
+func (a *Actuation) reportOutput(at, validUntil time.Duration, output model.Actuation) {
 	// Another epoch can have other shares, or shadow mode.
 	if last := &a.reported; !a.hasReported || last.Kilowatts != output.Kilowatts || last.Epoch != output.Epoch || last.Armed != output.Armed || last.Valid != output.Valid {
 		a.hasReported, a.reported = true, output
-		a.ctx.Emit(model.Event{Kind: model.EventOutputChanged, At: at, Slot: output.Slot, Output: output})
+		a.ctx.Emit(model.Event{Kind: model.EventOutputChanged, At: at, Until: validUntil, Slot: output.Slot, Output: output})
 	}
 }
 

@@ -243,6 +243,8 @@ func TestEachChangeOfTheValueOrAFlagIsReported(t *testing.T) {
 		f.TakeEvents(0)
 		if output, events := f.readOutput(during), f.TakeEvents(model.EventOutputChanged); len(events) != 1 || events[0].Output != output {
 			t.Errorf("slot+%d: events=%+v, expected one with %+v", during-slot, events, output)
+		} else if expected := f.subject.GetCurrentUntil(); output.Valid && events[0].Until != expected {
+			t.Errorf("slot+%d: the event is valid until %v, expected %v", during-slot, events[0].Until, expected)
 		}
 	}
 	f.decideSlot(slot+1, 200, 1)
