@@ -25,7 +25,7 @@ type requestMonitor struct {
 
 // addEvent is an observer of the backend's events.
 func (m *requestMonitor) addEvent(event *model.Event) {
-	if event.Kind != model.EventProposed && event.Kind != model.EventOutputChanged {
+	if event.Kind != model.EventProposed && event.Kind != model.EventProposalUndeliverable && event.Kind != model.EventOutputChanged {
 		return
 	}
 	m.mutex.Lock()

@@ -48,3 +48,16 @@ func TestRepeatedShortRequestThatIsServedEachTimeIsNotUnserved(t *testing.T) {
 		}
 	}
 }
+
+func TestUndeliverableRiseBesideAServedProposalIsUnserved(t *testing.T) {
+	var monitor requestMonitor
+	status := model.Status{ActionDelay: 1, Output: model.Actuation{Kilowatts: 20}}
+	monitor.addEvent(&model.Event{Kind: model.EventOutputChanged, Output: status.Output})
+	for status.Slot = 1000; status.Slot < 1040; status.Slot++ {
+		monitor.addEvent(new(newProposedEvent(status.Slot, 20)))
+		refusal := newProposedEvent(status.Slot, 80)
+		refusal.Kind = model.EventProposalUndeliverable
+		monitor.addEvent(&refusal)
+	}
+	testutil.RequireEqual(t, "unserved request", monitor.findUnservedRequest(&status), &client.UnservedRequest{Kilowatts: 80, SinceSlot: 1000})
+}

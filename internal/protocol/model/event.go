@@ -45,6 +45,8 @@ const (
 	EventConfigurationStored
 	// EventWritesConfirmed: the proposals and withdrawals of this process up to the write CommandID are confirmed.
 	EventWritesConfirmed
+	// EventProposalUndeliverable: during Slot, this controller was in service, but could not deliver Decision.Proposal.
+	EventProposalUndeliverable
 )
 
 // Event reports a change of the controller's state. At and Until are monotonic times.
