@@ -129,5 +129,8 @@ func formatRewindReport(report storage.RewindReport) string {
 	if report.Output.Present {
 		text += fmt.Sprintf("\nKept the output of %d kW and its holds.", report.Output.Kilowatts)
 	}
+	if report.Corruption != nil {
+		text += fmt.Sprintf("\nVotes may be missing; check the disk: %v", report.Corruption)
+	}
 	return text
 }

@@ -133,7 +133,8 @@ func (d *dataDirectory) listRewoundConfigurations(identity Identity, first model
 			continue
 		}
 		if termStart := configuration.GetTermFirstSlot(); termStart > first {
-			return nil, fmt.Errorf("the rewind starts at slot %d, expected at least %d, where the committee changed; wait until then, or start a new cluster with `gridpact init`", first, termStart)
+			return nil, fmt.Errorf("the rewind starts at slot %d, expected at least %d, where the committee changed; "+
+				"delete the last rewind line of the key file on every controller, start them and wait until the votes resume, or start a new cluster with `gridpact init`", first, termStart)
 		}
 		if item := (catalog.Item{Configuration: configuration, Record: record.Encoded}); item.StartSlot > first {
 			rewound = append(rewound, model.ConfigurationRecord{Epoch: record.Epoch, Encoded: item.BuildCommitted(first).Record})

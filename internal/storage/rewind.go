@@ -25,6 +25,8 @@ type RewindReport struct {
 	RecordCount, VoteCount int
 	// Output is the output state that was carried over from a vote that was set aside, or zero.
 	Output model.OutputState
+	// Corruption describes damage to the vote log, or is nil.
+	Corruption error
 }
 
 // Rewind sets aside the horizon, votes and history from a slot on, so that the slots can be decided anew. That is safe only
@@ -67,7 +69,7 @@ func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.
 			"and of the one that prepared the rewind, and prepare it again if that one was ahead", report.FirstSlot, currentSlot)
 	}
 	if !isTimeConfirmed && !d.header.isRewinding {
-		if err := d.checkClockJump(report.FirstSlot); err != nil {
+		if err := d.checkClockJump(report.FirstSlot, currentSlot); err != nil {
 			return report, err
 		}
 	}
@@ -154,7 +156,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 		return err
 	}
 	first := report.FirstSlot
-	log.directory, log.generation, log.horizon, log.isCorrupt = d.path, current.generation, min(log.horizon, first), false
+	log.directory, log.generation, log.horizon, log.isCorrupt = d.path, max(current.generation, 1), min(log.horizon, first), false
 	maps.DeleteFunc(log.votes, func(slot model.Slot, _ model.Vote) bool { return slot >= first })
 	maps.DeleteFunc(log.decisions, func(slot model.Slot, _ model.Decision) bool { return slot >= first })
 	state := &log.recoveryState
@@ -168,7 +170,12 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output, Epoch: vote.Value.Epoch}}
 		}
 	}
-	return errors.Join(log.rewriteLog(), log.closeLog())
+	report.Corruption = original.Corruption
+	if err := errors.Join(log.rewriteLog(), log.closeLog()); err != nil || original.Disk != model.DiskLost {
+		return err
+	}
+	// The snapshot lacks the lost votes. A truncated previous generation keeps the log from counting as complete.
+	return replaceFile(d.fs, log.getPath(log.generation-1), nil)
 }
 
 // rewindHistory stores the first slot as refused on every controller, so that recovery has no reason to decide it.

@@ -153,3 +153,29 @@ func TestRewindMovesLaterRequestsToItsFirstSlot(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "requests", recovered.Requests, buildRecords(rewindSlot))
 }
+
+func TestCorruptVoteLogStaysCorruptAfterARewind(t *testing.T) {
+	for _, names := range [][]string{{"votes-1"}, {"votes-0", "votes-1"}} {
+		disk := createFutureDisk(t, futureSlot)
+		for _, name := range names {
+			editFile(t, disk, name, 0, 4096, func(block []byte) { clear(block) })
+		}
+		report, err := rewindDisk(disk, rewindSlot)
+		testutil.RequireNoError(t, err)
+		_, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "disk state", recovered.Disk, model.DiskLost)
+		testutil.RequireEqual(t, "the rewind and the start report it", []bool{report.Corruption != nil, recovered.Corruption != nil}, []bool{true, true})
+	}
+}
+
+func TestRewindPreparedInAnEarlierOutageNeedsConfirmation(t *testing.T) {
+	const trueSlot = rewindSlot + 1000
+	disk := memfs.New()
+	store, _ := openBoundStore(t, disk, testCommittee)
+	writeAndSyncRecords(t, store, slices.Concat(makeRecords(baseSlot, 10), makeRecords(trueSlot, 10), makeRecords(futureSlot, 10)))
+	_, err := storage.Rewind(disk.Clone(), dataDirectory, getRewoundIdentity(rewindSlot), []model.Slot{rewindSlot}, trueSlot+100, false)
+	if !errors.Is(err, storage.ErrUnprovenRewind) {
+		t.Fatalf("err=%v, expected ErrUnprovenRewind", err)
+	}
+}

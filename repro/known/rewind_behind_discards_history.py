@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D11
 """`rewind prepare` runs on a clock that is 1 h behind, a time at which the cluster was off (amd64).
 
 The cluster runs at -2 h, at the true time, where it decides 80,000 kW, and at +8 h. It is then rewound without --confirm-time.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D11
 """The cluster runs 8 h ahead. Acceptors 3 and 4 of 5 are off while an operator blocks a site and orders 50,000 kW. The vote logs of acceptors 0 and 1 are then truncated,
 and the operator rewinds by docs/rewind.md. Acceptor 2, which has an intact disk, starts 8 s after the others. A master writes 0 kW each second.
 

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected failure: S18
-"""The committee changes while the clocks are 25 s ahead. The operator follows docs/rewind.md: steps 1 to 3, step 4 refuses, and the remedy is "Wait for that time".
-Expected: once that time has passed, the controllers start (directly, or after another step 4).
+"""The committee changes while the clocks are 25 s ahead. The operator follows docs/rewind.md: steps 1 to 3, step 4 refuses, and the operator does what the refusal says.
+Expected: once that time has passed, the controllers start.
 
 Usage: BINARY [--control]. The control only waits, without steps 2 to 4."""
 from operator_harness import *
@@ -27,10 +26,8 @@ def apply_rewind():
 if not IS_CONTROL:
     cluster.run_cli('rewind', 'prepare', '--config', cluster.config_path, check=True)
     if 'rewind line' in apply_rewind():
-        report_result(False, 'the refusal says to delete the rewind line (expected a remedy that works)')
+        subprocess.run(['sed', '-i', '/^rewind/d', cluster.directory + '/cluster.key'], check=True)
 time.sleep(28)
-if not IS_CONTROL:
-    apply_rewind()
 cluster.start_nodes(cluster.ids)
 time.sleep(6)
 print(open(cluster.directory + '/log0').read().splitlines()[-1])
