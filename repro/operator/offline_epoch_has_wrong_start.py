@@ -1,0 +1,47 @@
+#!/usr/bin/python3
+# Expected failure: N9
+"""`config offline prepare` runs on a host whose clock is 1 h ahead. The change leaves shadow mode. All controllers run with correct clocks.
+An order sheds 70,000 kW. One site is cut off, and restarts.
+Expected: it shows its last output, 70,000 kW, and the slot of the order reads as epoch 2.
+
+Usage: BINARY [--control] [--early]. The control prepares with a correct clock. With --early all clocks are correct, but the record is prepared
+before the stop, which nothing refuses. Expected then: a slot that was decided in between still reads as epoch 1."""
+from operator_harness import *
+
+
+def prepare_record(clock_offset_s):
+    edited_path, data_directory = cluster.directory + '/edited.yaml', cluster.get_data_directory(cluster.committee[0])
+    with open(edited_path, 'w') as edited_file:
+        edited_file.write(cluster.run_cli('config', 'show', '--data-dir', data_directory, check=True).stdout.replace('shadow: true', 'shadow: false'))
+    assert start_process([cluster.binary, 'config', 'offline', 'prepare', edited_path, '--data-dir', data_directory, '--out', record_path], clock_offset_s).wait() == 0
+
+
+def submit_order(kilowatts):
+    return json.loads(cluster.run_client(0, 'order', kilowatts, '--json').stdout)['slot']
+
+
+is_early = '--early' in sys.argv and not IS_CONTROL
+cluster = OperatorCluster(7, 1, ['--shadow'])
+record_path, site = cluster.directory + '/record', cluster.list_others(cluster.committee)[-1]
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(1)
+if is_early:
+    prepare_record(0)
+time.sleep(1)
+shadow_slot = submit_order(50000)
+cluster.stop_nodes()
+if not is_early:
+    prepare_record(0 if IS_CONTROL else 3600)
+for i in cluster.ids:
+    cluster.run_cli('config', 'offline', 'install', record_path, '--data-dir', cluster.get_data_directory(i), check=True)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+order_slot = submit_order(70000)
+cluster.wait_for_output(70000)
+cluster.stop_nodes([site])
+cluster.isolate_nodes([site])
+cluster.start_nodes([site])
+wait_until(lambda: cluster.read_output(site))
+output_kw, epochs = cluster.read_output(site)[0], [cluster.get_json(0, f'/v1/slots/{slot}')['epoch'] for slot in (shadow_slot, order_slot)]
+report_result(output_kw != 70000 or epochs != [1, 2], f'output_kw={output_kw} after the restart (expected 70000), epochs={epochs} of the two orders (expected [1, 2])')

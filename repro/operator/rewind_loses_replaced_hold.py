@@ -1,0 +1,32 @@
+#!/usr/bin/python3
+# Expected failure: N2
+"""While the clocks are 8 h ahead, an HTTP source proposes 80,000 kW for 10 s. One replica crashes. The source replaces its proposal by 30,000 kW for 40 minutes.
+The cluster is rewound (docs/rewind.md), and every site starts. Expected: the hold of 30,000 kW is kept, as `rewind apply` prints.
+
+Usage: BINARY [--control]. The control runs with correct clocks, and restarts without a rewind."""
+from operator_harness import *
+
+cluster = OperatorCluster(4, 1)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+cluster.stop_nodes()
+cluster.start_nodes(cluster.ids, 0 if IS_CONTROL else 8 * 3600)
+cluster.wait_for_output(0)
+source, (replica,) = cluster.committee[0], cluster.list_others(cluster.committee)
+time.sleep(1)
+wait_until(lambda: cluster.put_proposal(source, 80000, 40)[0] == 200)
+cluster.wait_for_output(80000)
+time.sleep(2)
+cluster.kill_nodes([replica])
+wait_until(lambda: cluster.put_proposal(source, 30000, 9600)[0] == 200)
+cluster.wait_for_output(30000)
+time.sleep(2)
+cluster.stop_nodes()
+if not IS_CONTROL:
+    print(cluster.rewind_directories()[source])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(30000)
+time.sleep(13)
+print(cluster.describe_state(source))
+output_kw = cluster.get_output_kw(source)
+report_result(output_kw != 30000, f'output_kw={output_kw} 13 s after the start (expected 30000)')
