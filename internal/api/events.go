@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -15,7 +16,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-const eventBatchSize = 32
+const (
+	eventBatchSize = 32
+	// outputStreamSyncTimeout keeps a slow disk from delaying equipment that follows a stream.
+	outputStreamSyncTimeout = 20 * time.Millisecond
+)
 
 // serveEvents streams until the client disconnects, its token is removed, it is evicted, or a write exceeds writeTimeout.
 func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request) {
@@ -43,11 +48,13 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 	defer heartbeat.Stop()
 	buffer := make([]model.Event, eventBatchSize)
 	for {
+		events, lostCount, published := s.events.readEvents(cursor, buffer)
+		admission.LeaveLane(request)
+		s.waitUntilDecisionsSynced(request.Context(), events, includesOutput)
 		admission.EnterDefaultLane(request)
 		if _, isAuthorized := s.findToken(request); !isAuthorized {
 			return
 		}
-		events, lostCount, published := s.events.readEvents(cursor, buffer)
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if lostCount > 0 {
 			cursor += lostCount
@@ -73,6 +80,21 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 			_, _ = io.WriteString(writer, ": heartbeat\n\n")
 		case <-request.Context().Done():
 			return
+		}
+	}
+}
+
+// waitUntilDecisionsSynced makes the decisions among events durable before the stream reports them.
+func (s *service) waitUntilDecisionsSynced(ctx context.Context, events []model.Event, includesOutput bool) {
+	if includesOutput {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, outputStreamSyncTimeout)
+		defer cancel()
+	}
+	for index := range events {
+		if events[index].Kind == model.EventDecided {
+			// Only the wait is needed. An error means that the controller is stopping, which syncs too.
+			_, _, _ = s.backend.GetRecord(ctx, events[index].Slot)
 		}
 	}
 }

@@ -38,6 +38,7 @@ type Backend interface {
 	GetOutput(ctx context.Context) (Output, error)
 	// GetRecord returns false if the outcome of slot is not known here, which includes
 	// future slots and corrupt records. The caller applies the retention limit.
+	// It waits until the decision is synced, unless the disk has failed or stalls, or ctx ends.
 	GetRecord(ctx context.Context, slot model.Slot) (model.SlotRecord, bool, error)
 	// ListHistory returns, for the slots from first to last, what GetRecord finds, and what the controller output meanwhile.
 	ListHistory(ctx context.Context, first, last model.Slot) ([]model.SlotRecord, []model.OutputSpan, error)

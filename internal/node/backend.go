@@ -46,10 +46,13 @@ func (n *Node) GetOutput(context.Context) (backend.Output, error) {
 }
 
 // GetRecord implements backend.Backend. It reads the disk without holding the mutex.
-func (n *Node) GetRecord(_ context.Context, slot model.Slot) (record model.SlotRecord, found bool, err error) {
+func (n *Node) GetRecord(ctx context.Context, slot model.Slot) (record model.SlotRecord, found bool, err error) {
 	err = n.callEngine(func(model.Instant) { record, found = n.engine.GetRecentRecord(slot) })
 	if err == nil && !found {
 		record, found = n.store.GetRecord(slot)
+	}
+	if found {
+		n.waitUntilSynced(ctx, slot)
 	}
 	return record, found, err
 }

@@ -161,6 +161,6 @@ func (n *Node) publishConfiguration(now model.Instant) {
 			"(difference 1 of %d: %s). Run `gridpact config apply` with the file, or restart with the output of `gridpact config show`", epoch, len(changes), changes[0])
 	}
 	n.configuration.Store(&published)
-	n.store.SetRetention(model.Slot(published.Cluster.RetentionSlots))
+	n.adoptRetention(&published)
 	n.updateAddresses(now)
 }

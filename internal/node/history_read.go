@@ -27,6 +27,9 @@ func (n *Node) ListHistory(ctx context.Context, first, last model.Slot) ([]model
 			records[index] = record
 		}
 	}
+	for index := range records {
+		n.waitUntilSynced(ctx, records[index].Slot)
+	}
 	spans, err := n.store.ListOutputSpans(first.GetStart(), (last + 1).GetStart(), readAt)
 	return records, spans, err
 }

@@ -60,6 +60,7 @@ type Node struct {
 	flushes                                           *flushHandoff
 	files                                             hostio.FS
 	diskMonitor                                       diskMonitor
+	reportSyncs                                       reportSyncs
 	// firstStartToken, unless empty, must be removed before the first write to the vote log. Only runVoteSyncs changes it.
 	firstStartToken config.FirstStartToken
 	// hasDiskFailed changes only under the mutex.

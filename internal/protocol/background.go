@@ -21,9 +21,8 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	case *wire.Horizon:
 		e.acceptor.HandleHorizon(m.Slot)
 	case *wire.Probe:
-		if e.clock.HandleProbe(from, m); m.Origin > 0 {
-			e.catchUp.ExtendHistory(m.Origin)
-		}
+		e.clock.HandleProbe(from, m)
+		e.catchUp.ExtendHistory(m.Origin)
 	case *wire.ProbeReply:
 		// The acceptors that this controller would ask may have missed the new term too, or be gone.
 		if e.clock.HandleProbeReply(from, m); m.Term > e.log.Terms.GetNewest().ID {
@@ -54,6 +53,7 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 		e.transfer.HandleRequest(from, m)
 	case *wire.StateReply:
 		e.transfer.HandleReply(from, m)
+		e.catchUp.ExtendHistory(m.Origin)
 	case *wire.Resume:
 		e.transfer.HandleResume(m)
 	case *wire.Recover:
@@ -66,9 +66,7 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 // adoptClockReading does what a new frame or floor allows.
 func (e *Engine) adoptClockReading() {
 	e.clock.HasUnhandledReading = false
-	if e.clock.Origin != 0 {
-		e.catchUp.ExtendHistory(e.clock.Origin)
-	}
+	e.catchUp.ExtendHistory(e.clock.Origin)
 	if e.epochs.AwaitsMembership() {
 		e.log.PrepareToJoin()
 	}
@@ -80,6 +78,7 @@ func (e *Engine) adoptClockReading() {
 	}
 	// A frame can change the protocol's time.
 	e.observeTime(e.ctx.Instant)
+	e.transfer.StartPoll()
 	e.lease.Renew()
 	e.marker.UseAllPending()
 	e.isOutputDirty = true

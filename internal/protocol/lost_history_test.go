@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -151,4 +152,43 @@ func TestDecisionsSurviveAPowerCutAfterWhichMaxFaultsStayDown(t *testing.T) {
 		actual.Round = expected.Round
 		testutil.RequireEqual(t, "decision", actual, expected)
 	}
+}
+
+func TestOldDisksRevertNoOutputThatARunningControllerHolds(t *testing.T) {
+	for delay := range 6 {
+		c := startZoneCluster(t, 6, 1)
+		c.stopMembers(4, 1)
+		c.runFor(2 * time.Second)
+		oldFiles := []*memfs.FS{c.members[2].files.Clone(), c.members[3].files.Clone()}
+		c.proposeOnce(shedKilowatts)
+		c.runFor(2 * time.Second)
+		c.waitForOutputs(shedKilowatts)
+		c.stopMembers(0, 2, 3)
+		c.members[2].files, c.members[3].files = oldFiles[0], oldFiles[1]
+		c.runFor(2*time.Second + time.Duration(delay)*model.SlotDuration)
+		c.startMembers(listIDs(1, 5)...)
+		c.waitForOutputs(shedKilowatts)
+	}
+}
+
+func TestRemovedAcceptorsWithEmptyDisksLetRecoveryCloseTheirSlots(t *testing.T) {
+	c := startTermCluster(t)
+	c.loseMessages(func(_, _ model.NodeID, message wire.Message) bool {
+		_, isRecover := message.(*wire.Recover)
+		return isRecover
+	})
+	c.stopMembers(c.listRunning()...)
+	c.runFor(5 * time.Second)
+	c.startStopped()
+	c.requireConvergence(8 * time.Second)
+	first := c.getNewest().Cluster
+	c.submitRemovalOfCommittee()
+	c.runUntil("epoch 2", 15*time.Second, func() bool { return c.getNewest().Epoch == 2 })
+	c.requireConvergence(15 * time.Second)
+	erased := first.Committee[:first.MaxFaults]
+	c.stopMembers(erased...)
+	c.eraseDisks(model.DiskEmpty, erased...)
+	c.startMembers(erased...)
+	c.isLost = nil
+	c.requireAllSlotsClosed()
 }

@@ -147,6 +147,8 @@ func TestRaisingTheRetentionOfAnOpenStoreReopensNoSlot(t *testing.T) {
 	writeAndSyncRecords(t, store, makeRecords(baseSlot, 40))
 	store.SetRetention(model.DefaultRetentionSlots)
 	expected := baseSlot + 40 - max(shortRetention, model.MinRetentionSlots)
+	testutil.RequireEqual(t, "pruned end while the earlier retention is not known to have been in force", store.GetPrunedEnd(), model.Slot(0))
+	store.MarkExpired(expected)
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), expected)
 	testutil.RequireNoError(t, store.SyncHistory())
 	disk.LosePower()

@@ -36,27 +36,29 @@ func (h *history) getRetention() model.Slot {
 	return h.retentionSlots
 }
 
-// SetRetention changes the retention; the next SyncHistory makes that durable. If it rises, the slots before the oldest stored one that were
-// past the previous retention count as pruned: earlier formats did not record their deletions, and a replaced disk never fetched them.
+// SetRetention changes the retention; the next SyncHistory makes that durable.
 func (h *history) SetRetention(retentionSlots model.Slot) {
-	var oldest model.Slot
-	var hasRisen bool
-	if retentionSlots > h.getRetention() {
-		oldest, hasRisen = h.GetOldestSlot()
-	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if hasRisen {
-		h.RaisePrunedEnd(min(oldest, h.endSlot-max(h.retentionSlots, model.MinRetentionSlots)))
-	}
 	h.retentionSlots = retentionSlots
+}
+
+// MarkExpired counts the slots before end as pruned, as far as they precede the oldest stored one.
+func (h *history) MarkExpired(end model.Slot) {
+	oldest, _ := h.GetOldestSlot()
+	h.RaisePrunedEnd(min(oldest, end))
 }
 
 // scheduleRetentionChange is SetRetention during Open.
 func (s *Store) scheduleRetentionChange(retentionSlots model.Slot) {
-	if header := &s.directory.header; header.retentionSlots != retentionSlots {
-		s.SetRetention(retentionSlots)
-		header.retentionSlots, header.prunedEnd = retentionSlots, s.GetPrunedEnd()
-		s.directory.scheduleWrite(identityFileName, encodeIdentityFile(*header))
+	header := &s.directory.header
+	if header.retentionSlots == retentionSlots {
+		return
 	}
+	// Format versions 1 and 2 recorded neither their retention nor their deletions.
+	if s.SetRetention(retentionSlots); header.retentionSlots == 0 {
+		s.MarkExpired(s.endSlot - model.MinRetentionSlots)
+	}
+	header.retentionSlots, header.prunedEnd = retentionSlots, s.GetPrunedEnd()
+	s.directory.scheduleWrite(identityFileName, encodeIdentityFile(*header))
 }

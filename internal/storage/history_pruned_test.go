@@ -32,6 +32,7 @@ func TestHigherRetentionDoesNotExtendTheHistoryOfAReplacedDisk(t *testing.T) {
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), model.Slot(0))
 	disk.LosePower()
 	store, _ = openDirectory(t, disk, dataDirectory, 100*shortRetention)
+	store.MarkExpired(baseSlot + 10)
 	testutil.RequireEqual(t, "pruned end after the change", store.GetPrunedEnd(), baseSlot)
 
 	store.RaisePrunedEnd(baseSlot + 5)
@@ -40,4 +41,17 @@ func TestHigherRetentionDoesNotExtendTheHistoryOfAReplacedDisk(t *testing.T) {
 	disk.LosePower()
 	store, _ = openDirectory(t, disk, dataDirectory, 100*shortRetention)
 	testutil.RequireEqual(t, "pruned end of a peer", store.GetPrunedEnd(), baseSlot+5)
+}
+
+func TestRetentionOfAnOutdatedClusterFilePrunesNothing(t *testing.T) {
+	disk, store := createStore(t)
+	records := makeRecords(baseSlot, 4*shortRetention)
+	writeAndSyncRecords(t, store, records[:1])
+	store.SetRetention(100 * shortRetention)
+	writeAndSyncRecords(t, store, records[:len(records)-1])
+	disk.LosePower()
+	store, _ = openStore(t, disk)
+	writeAndSyncRecords(t, store, records[len(records)-1:])
+	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), model.Slot(0))
+	requireRecords(t, store, records)
 }

@@ -141,6 +141,9 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 		retentionSlots = committed.Cluster.RetentionSlots
 	} else if err = s.directory.bindCommittee(identity); err != nil {
 		return recovered, err
+	} else {
+		// The cluster file can be outdated.
+		retentionSlots = max(retentionSlots, int64(s.directory.header.retentionSlots))
 	}
 	s.requests = readRequestTable(fs, path)
 	recovered.Requests = s.requests.listRecords()

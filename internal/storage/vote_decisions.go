@@ -60,6 +60,15 @@ func (l *voteLog) replayDecisionEntry(entry *voteEntry) {
 	}
 }
 
+// HasUnsyncedDecision reports whether slot has a decision that only the next SyncHistory makes durable.
+func (s *Store) HasUnsyncedDecision(slot model.Slot) bool {
+	isWritten := s.FindNewestWritten(slot, slot) != 0
+	s.votes.votesMutex.Lock()
+	defer s.votes.votesMutex.Unlock()
+	_, isSynced := s.votes.syncedSlots.findNewest(slot, slot)
+	return isWritten && !isSynced
+}
+
 // restoreDecisions puts the decisions of the vote log that the history has lost into its write buffer.
 func (s *Store) restoreDecisions() error {
 	s.votes.votesMutex.Lock()

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D8
 """After a cut of 6 h, 5 of 7 controllers return. One of them had been down 3 s before the others.
 
 Expected: it fetches the decisions that it missed, which all its running peers store. The control has a cut of 1 minute.

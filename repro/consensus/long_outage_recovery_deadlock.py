@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S7
 """After a long power cut, the controllers return in stages. Recovery then never closes a slot, although all are up.
 
 Default: a cut of 1 h, 5 of 7 controllers run for 55 s, a cut of 5 h, all 7 return. The control returns all 7 both times.

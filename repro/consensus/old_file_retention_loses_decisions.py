@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D6 (intermittent)
 """The retention was raised with `config apply`. Later the power fails for 1 h, and one disk of 5 is replaced.
 
 That controller starts from the cluster file of its installation, which has the earlier retention.

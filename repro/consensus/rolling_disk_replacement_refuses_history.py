@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D1
 """Disks are replaced one at a time, each after the previous controller votes and is valid again. Then the last controller is restarted.
 
 At most t = 1 controller is down or not voting at any time, and every slot had been stored by all 5 before.

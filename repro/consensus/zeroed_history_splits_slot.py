@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D3
 """The history pages of one running acceptor read as zeros. Recovery then closes its decided slots as refused.
 
 Controller 2 is cut off while 0 and 1 decide. The cells of those slots are zeroed on the disk of 1. Then 0 is down while 2 returns.

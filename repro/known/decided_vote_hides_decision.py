@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D4
 """An acceptor with a replaced disk catches up 0.3 s before a power cut of all (7 controllers, t = 3). One other controller stays down.
 
 The power cut is as in reported_decisions_unreadable.py, and needs root and a loop device.

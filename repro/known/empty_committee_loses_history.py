@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D8
 """All five acceptors get empty disks while four other controllers keep the history. The operator runs `resume`.
 Expected (B18, G19): within 30 s every controller returns the earlier decisions. --control leaves one acceptor its disk."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D4
 """After a power cut of all controllers with at most t staying down, reported decisions read `pending` everywhere (19 controllers, t = 4).
 
 The data directories are on one ext4 image. The power cut is SIGKILL, and a copy of the image as the block device has it. This needs root and a loop device.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D7
 """Two acceptors with old disks revert an applied output, although a controller with the current one never stops (6 controllers, t = 1, 5 acceptors).
 
 Two acceptors are down while the other three decide an order of 80,000 kW. Those three go down. Two of them return with older copies of their disks, beside the first two.

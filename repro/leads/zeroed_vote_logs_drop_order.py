@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D3
 """Acceptors 3 and 4 of 5 are off while an operator blocks a site and orders 50,000 kW. After a power cut, the vote files of acceptors 0 and 1 read as zeros.
 Acceptor 2, which has an intact disk, starts 8 s after the others. A master writes 0 kW each second. No disk is an old copy.
 

@@ -68,8 +68,11 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, learnOutcome Outcom
 // Rescan searches the whole history again, after corruption was found.
 func (c *CatchUp) Rescan() { c.needsRescan = true }
 
-// ExtendHistory records that the cluster's history starts no later than origin.
+// ExtendHistory records that the cluster's history starts no later than origin. It ignores 0, which is no slot.
 func (c *CatchUp) ExtendHistory(origin model.Slot) {
+	if origin <= 0 {
+		return
+	}
 	if c.origin == 0 {
 		c.origin, c.trackedThrough = origin, origin-1
 	} else if origin < c.origin {

@@ -50,7 +50,9 @@ func (a *Acceptor) GetNextRecoveryBallot(attemptSlot model.Slot, leader model.No
 	if promised > offset+GetRecoveryBallot(attemptSlot+maxBallotLeadSlots, leader) {
 		offset += rewindBallotStep
 	}
-	return offset + GetRecoveryBallot(attemptSlot, leader)
+	// The sum wraps only after a promise that no correct leader has asked for.
+	ballot := GetRecoveryBallot(attemptSlot, leader)
+	return max(ballot, offset+ballot)
 }
 
 // IsRecoveryBallot reports whether ballot is above every adoption ballot.

@@ -154,21 +154,21 @@ func (r *Recovery) HandleRequest(from model.NodeID, request *wire.Recover) {
 		r.holdUntil = r.slotCount + timeconst.RecoveryDeferralSlots
 		return
 	}
-	if term := r.log.Terms.Find(first); term != nil && term == r.log.Terms.Find(r.heldLast) {
-		r.answerRequest(from, request, term)
-	}
+	r.answerRequest(from, request)
 }
 
-// answerRequest answers for a range of term that the history lacks.
-func (r *Recovery) answerRequest(from model.NodeID, request *wire.Recover, term *terms.Term) {
+// answerRequest answers for a range that the history lacks.
+func (r *Recovery) answerRequest(from model.NodeID, request *wire.Recover) {
 	first, last, history := request.First, request.First+model.Slot(request.Count)-1, r.decisions.History
 	reply := &wire.RecoverReply{Ballot: request.Ballot, First: first}
 	sendReply := func() { r.ctx.Reply(from, budget.Reply, reply) }
-	switch {
-	case !term.IsAcceptor(r.ctx.ID):
-		reply.LostThrough = max(history.FindNewestWritten(first, last), min(history.GetCreationSlot(), last))
+	switch term := r.log.Terms.Find(first); {
+	case term != r.log.Terms.Find(last):
+	case term != nil && !term.IsAcceptor(r.ctx.ID) || r.log.HasNoVotes():
+		// A removed acceptor with an empty disk never catches up, and may not even know its term.
+		reply.IsWitness, reply.LostThrough = true, max(history.FindNewestWritten(first, last), min(history.GetCreationSlot(), last))
 		sendReply()
-	case r.log.CanVote():
+	case term != nil && r.log.CanVote():
 		reply.Reply = r.log.DescribeVotes(first, last)
 		// The vote for a decision that the history has lost may have been dropped.
 		reply.LostThrough = max(reply.LostThrough, history.FindNewestWritten(first, last))
@@ -196,6 +196,12 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 		r.expiresAt = r.slotCount + timeconst.RecoveryTimeoutSlots
 		if !r.schedule.Topology.Cluster.IsMember(from) {
 			attempt.AddRemovedAcceptor()
+		}
+	}
+	// An acceptor without votes has lost them all. Its promise and its vote would count for nothing, so it need not store them.
+	if reply.IsWitness && r.term.IsAcceptor(from) {
+		if reply = (&wire.RecoverReply{Reply: consensus.Reply{LostThrough: model.UnknownSlot}, First: attempt.First}); attempt.Runs == nil {
+			reply.Runs = []consensus.Run{{Count: attempt.GetCount()}}
 		}
 	}
 	var runs []wire.DecisionRun

@@ -7,7 +7,7 @@ import (
 
 // canReportIn reports whether the acceptor takes part in the gathers of slot.
 func (a *Acceptor) canReportIn(slot model.Slot) bool {
-	if !a.log.CanVoteIn(slot) || !a.log.Guard.IsAboveFloor(slot) {
+	if !a.log.CanVoteIn(slot) || !a.log.Guard.IsAboveFloor(slot) || a.log.DefersPromises() {
 		return false
 	}
 	_, hasPredecessor := a.findPredecessor(slot)

@@ -54,7 +54,7 @@ func (t *Transfer) updateHandoverRead() (isDue bool) {
 		newest.Merge(h.GetNewest())
 		t.finishHandover(newest)
 	}
-	return t.handover != nil && t.isRequestSlot(max(t.handover.term.FirstSlot, t.ctx.Slot-model.Slot(t.slotCount)))
+	return t.handover != nil && t.isRequestSlot(int(min(t.ctx.Slot-t.handover.term.FirstSlot, model.Slot(t.slotCount))))
 }
 
 func (t *Transfer) startHandoverRead(term *terms.Term) {

@@ -1,5 +1,5 @@
 // Package statetransfer reads the newest output state from the other controllers, for an acceptor whose
-// disk is empty or corrupt. While slots are decided, a decision does that, and this package sends nothing.
+// disk is empty, corrupt or possibly old. While slots are decided, a decision does that, and this package sends nothing.
 //
 // A read ends in one of three ways:
 //
@@ -9,6 +9,8 @@
 package statetransfer
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -32,10 +34,11 @@ const (
 
 // read is one attempt to collect the answers.
 type read struct {
-	request     *wire.StateRequest
-	term        *terms.Term
-	startSlot   model.Slot
-	hasAnswered map[model.NodeID]bool
+	request *wire.StateRequest
+	term    *terms.Term
+	// startSlotCount is Transfer.slotCount at the start of the read.
+	startSlotCount int
+	hasAnswered    map[model.NodeID]bool
 	// tally counts the acceptors' answers, and noDataCount all answers that are evidence of a first start.
 	tally       consensus.DiskTally
 	noDataCount int
@@ -56,10 +59,14 @@ type Transfer struct {
 	log      *votelog.Log
 	// slotCount counts the slots since the start.
 	slotCount int
+	// startedAt is the monotonic time of the start.
+	startedAt time.Duration
 	// read is nil unless one is in progress.
 	read *read
 	// handover is nil unless a read from the previous committee is in progress.
 	handover *handoverRead
+	// poll is nil until the acceptor has needed one.
+	poll *poll
 	// isResuming is set from a resume command until the disk is current.
 	isResuming bool
 	// command is nil unless this controller is passing a resume command to the acceptors.
@@ -69,12 +76,13 @@ type Transfer struct {
 
 // New returns the transfer for the acceptor of log. Outside the committee it only answers, and passes commands on.
 func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *Transfer {
-	return &Transfer{ctx: ctx, schedule: slotSchedule, log: log}
+	return &Transfer{ctx: ctx, schedule: slotSchedule, log: log, startedAt: ctx.Instant.Monotonic}
 }
 
 // StartSlot starts, continues or drops the read.
 func (t *Transfer) StartSlot() {
 	t.slotCount++
+	t.continuePoll()
 	state, floor := t.log.GetDiskStatus().State, model.Slot(0)
 	if t.isResuming = t.isResuming && state != model.DiskCurrent; t.log.Guard.IsAboveFloor(t.ctx.Slot) {
 		floor = t.log.Guard.GetFloor()
@@ -85,17 +93,17 @@ func (t *Transfer) StartSlot() {
 	case state == model.DiskUnused && floor == 0 && !t.isResuming:
 		// The horizon read shows a first start with tokens, and needs the budget.
 	case t.read == nil || t.read.request.Floor != floor || t.read.term != t.log.Terms.GetCurrent():
-		t.read = &read{request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, term: t.log.Terms.GetCurrent(), startSlot: t.ctx.Slot, hasAnswered: map[model.NodeID]bool{}}
+		t.read = &read{request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, term: t.log.Terms.GetCurrent(), startSlotCount: t.slotCount, hasAnswered: map[model.NodeID]bool{}}
 	default:
 		t.finishIfComplete()
 	}
-	if t.updateHandoverRead() || t.command != nil || t.read != nil && t.isRequestSlot(t.read.startSlot) {
+	if t.updateHandoverRead() || t.command != nil || t.read != nil && t.isRequestSlot(t.slotCount-t.read.startSlotCount) {
 		t.SetTimer(timerRequests, 0, t.schedule.DrawQuietTime())
 	}
 }
 
-func (t *Transfer) isRequestSlot(startSlot model.Slot) bool {
-	return t.ctx.Slot < startSlot+eagerSlots || t.ctx.Slot%slowPeriodSlots == 0
+func (t *Transfer) isRequestSlot(elapsedSlots int) bool {
+	return elapsedSlots < eagerSlots || t.ctx.Slot%slowPeriodSlots == 0
 }
 
 // HandleTimer sends this slot's requests.
@@ -143,6 +151,10 @@ func (t *Transfer) continueSweep(s *sweep, message wire.Message, receiverCount i
 
 // HandleRequest answers with the newest state that the controller knows.
 func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) {
+	if request.IsPoll {
+		t.sendState(from, request, t.schedule.Decisions.GetPredecessor(request.Floor+1))
+		return
+	}
 	if request.Floor > t.ctx.Slot {
 		return
 	}
@@ -158,13 +170,21 @@ func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) 
 }
 
 func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
-	t.ctx.Reply(to, budget.Reply, &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: t.getNewestState()})
+	t.sendState(to, request, t.getNewestState())
+}
+
+func (t *Transfer) sendState(to model.NodeID, request *wire.StateRequest, newest consensus.Predecessor) {
+	origin, _ := t.schedule.Decisions.History.GetOldestSlot()
+	t.ctx.Reply(to, budget.Reply, &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin})
 }
 
 // HandleReply counts an answer to the read in progress.
 func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 	if t.handover != nil && reply.Token == t.handover.token {
 		t.handleHandoverReply(from, reply)
+	}
+	if t.poll != nil && reply.Token == t.poll.token {
+		t.handlePollReply(from, reply)
 	}
 	r := t.read
 	if r == nil || reply.Token != r.request.Token || r.hasAnswered[from] {
@@ -197,6 +217,7 @@ func (t *Transfer) finishIfComplete() {
 			return
 		}
 		t.log.FinishCatchUp(newest, model.DiskUnconfirmed)
+		t.StartPoll()
 	default:
 		return
 	}
@@ -211,7 +232,7 @@ func (t *Transfer) SubmitResume() {
 
 // HandleResume starts a read that needs only a majority of answers, whatever their disks. It ignores a command from before this process's start.
 func (t *Transfer) HandleResume(command *wire.Resume) {
-	if t.log.Acceptor == nil || command.Slot <= t.ctx.Slot-model.Slot(t.slotCount) {
+	if t.log.Acceptor == nil || command.Slot < model.GetSlot(t.ctx.ConvertToProtocolTime(t.startedAt)) {
 		return
 	}
 	if t.log.WaiveHorizonQuorum(); !t.isResuming && t.log.GetDiskStatus().State != model.DiskCurrent {

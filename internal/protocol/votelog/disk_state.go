@@ -13,14 +13,31 @@ const waiverDuration = time.Minute
 // GetDiskStatus returns what the controller states about its disk.
 func (l *Log) GetDiskStatus() model.DiskStatus { return l.disk }
 
-// ObserveState takes a value that was decided. One from the floor on derives from
+// ObserveState takes a value that was decided, or an output that was applied. A value from the floor on derives from
 // every output for which an earlier process has voted, so it makes the disk current, even an empty one.
 func (l *Log) ObserveState(state consensus.Predecessor) {
-	if state.Value.Output.Present {
+	if state.Value.Output.Present || state.Applied.Slot != 0 {
+		l.syncChangedDecision(state)
 		l.disk.HasData = true
 		l.newestState.Merge(state)
 		l.updateDiskState()
 	}
+}
+
+// syncChangedDecision starts a sync for a decision with a new setpoint. Any other decision reaches the vote log with the next vote.
+func (l *Log) syncChangedDecision(decided consensus.Predecessor) {
+	isChanged := decided.Slot > l.newestState.Slot && decided.Value.Present && decided.Value.Kilowatts != l.newestState.Value.Kilowatts
+	if isChanged && l.CanVote() && l.Acceptor.HasAccepted(decided.Slot) && l.GetSlowSync(l.ctx.Instant.Monotonic) == 0 {
+		l.requestSync(nil)
+	}
+}
+
+// DeferPromises keeps the acceptor out of the gathers until a monotonic time, while a newer state can arrive.
+func (l *Log) DeferPromises(until time.Duration) { l.promisesDeferredUntil = until }
+
+// DefersPromises reports whether the acceptor still waits for a newer state.
+func (l *Log) DefersPromises() bool {
+	return l.disk.State != model.DiskCurrent && l.ctx.Instant.Monotonic < l.promisesDeferredUntil
 }
 
 func (l *Log) updateDiskState() {

@@ -27,3 +27,6 @@ func (l *Log) DescribeVotes(first, last model.Slot) consensus.Reply {
 	}
 	return reply
 }
+
+// HasNoVotes reports whether the controller lacks a vote log that counts.
+func (l *Log) HasNoVotes() bool { return l.Acceptor == nil || !l.disk.State.HasVoteLog() }

@@ -51,6 +51,8 @@ type Log struct {
 	newestState consensus.Predecessor
 	// waivedUntil is the monotonic time until which a horizon read needs only a majority of current disks.
 	waivedUntil time.Duration
+	// promisesDeferredUntil is a monotonic time.
+	promisesDeferredUntil time.Duration
 	// lostThrough is that of model.RecoveryState. expiredThrough is the newest open slot whose vote this process has dropped as past retention.
 	lostThrough, expiredThrough model.Slot
 	// writtenRecoveryState is the last one that was passed to the disk.

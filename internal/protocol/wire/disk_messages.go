@@ -48,12 +48,14 @@ type StateRequest struct {
 	// IsHandover marks the read of a new committee, whose term begins after Floor. The receiver stores a copy of WriteBack, unless that is none.
 	IsHandover bool
 	WriteBack  consensus.Predecessor
+	// IsPoll asks only for the newest decided state up to Floor, and makes no vote late.
+	IsPoll bool
 }
 
 func (m *StateRequest) code(c *coder) {
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	c.codeSlot(&m.Floor)
-	if c.codeFlags(&m.IsHandover); m.IsHandover {
+	if c.codeFlags(&m.IsHandover, &m.IsPoll); m.IsHandover {
 		c.codePredecessor(&m.WriteBack)
 		c.require(m.WriteBack.Slot <= m.Floor)
 	}
@@ -64,6 +66,8 @@ type StateReply struct {
 	Token  uint64
 	Disk   model.DiskStatus
 	Newest consensus.Predecessor
+	// Origin is the sender's oldest stored decision, or 0.
+	Origin model.Slot
 }
 
 func (m *StateReply) code(c *coder) {
@@ -71,6 +75,7 @@ func (m *StateReply) code(c *coder) {
 	c.codeDiskStatus(&m.Disk)
 	c.codePredecessor(&m.Newest)
 	c.codeAppliedOutput(&m.Newest.Applied)
+	c.codeSlot(&m.Origin)
 }
 
 // Adopt asks an acceptor to store a vote from which a later slot's output is about to derive.

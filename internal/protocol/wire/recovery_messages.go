@@ -131,17 +131,18 @@ func (m *Recover) code(c *coder) {
 }
 
 // RecoverReply is a promise, with the sender's votes in Runs, or without Runs an acceptance.
-// From a controller outside the committee, it states that its history lacks the range.
 type RecoverReply struct {
 	Ballot model.Ballot
 	consensus.Reply
+	// IsWitness makes the reply state only that the sender's history lacks the range.
+	IsWitness bool
 	// First is the slot at which Runs start.
 	First model.Slot
 	Runs  []consensus.Run
 }
 
 func (m *RecoverReply) code(c *coder) {
-	c.codeFlags(&m.Restarted)
+	c.codeFlags(&m.Restarted, &m.IsWitness)
 	c.codeBallot(&m.Ballot)
 	c.codeSlot(&m.LostThrough)
 	c.codeSlot(&m.First)
