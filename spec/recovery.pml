@@ -37,19 +37,9 @@ byte lost_disk_count, old_disk_count;
 /* Step arguments and temporaries. They are 0 between steps. */
 byte acceptor, ballot, vote, reply_count, restarted_count, lost_count;
 
-#ifdef BROKEN_LOST_PROMISE_COUNTS
-#define PROMISE_QUORUM (QUORUM + MIN(restarted_count, MAX_FAULTS))
-#else
-#define PROMISE_QUORUM RECOVERY_QUORUM
-#endif
-
-#ifdef BROKEN_LOST_VOTE_COUNTS
-#define VOTE_QUORUM (QUORUM + MIN(restarted_count, MAX_FAULTS))
-#else
-#define VOTE_QUORUM RECOVERY_QUORUM
-#endif
-
-#ifdef BROKEN_ONLY_KNOWN_LOSSES_COUNT
+#ifdef BROKEN_LOSS_COUNTS_AS_RESTART
+#define RECOVERY_QUORUM (QUORUM + MIN(restarted_count, MAX_FAULTS))
+#elif defined(BROKEN_ONLY_KNOWN_LOSSES_COUNT)
 #define RECOVERY_QUORUM (QUORUM + lost_count)
 #else
 #define RECOVERY_QUORUM (QUORUM + MAX(lost_count, MIN(restarted_count, MAX_FAULTS)))
@@ -72,7 +62,7 @@ inline propose_value() {
 		fi
 	}
 	if
-	:: reply_count >= PROMISE_QUORUM ->
+	:: reply_count >= RECOVERY_QUORUM ->
 		proposed_vote[ballot] = VOTE(ballot, vote % 2);
 		for (acceptor : 0 .. ACCEPTORS - 1) {
 			FIELD(acceptor, SENT_PROMISE(ballot)) = 0
@@ -88,9 +78,9 @@ inline send_vote(integrity) {
 		count_acceptors(reply_count, FIELD(row, SENT_VOTE(ballot)) != 0);
 		count_acceptors(restarted_count, FIELD(row, SENT_VOTE(ballot)) > 1 + INTACT);
 		count_acceptors(lost_count, FIELD(row, SENT_VOTE(ballot)) == 1 + LOST);
-		outcomes = outcomes | (reply_count >= VOTE_QUORUM -> BIT(proposed_vote[ballot] % 2) : 0);
+		outcomes = outcomes | (reply_count >= RECOVERY_QUORUM -> BIT(proposed_vote[ballot] % 2) : 0);
 		assert(outcomes != 3);
-		CHECK_GOAL(GOAL_CLOSED_BEYOND_MAX_FAULTS, reply_count >= VOTE_QUORUM && lost_count > MAX_FAULTS)
+		CHECK_GOAL(GOAL_CLOSED_BEYOND_MAX_FAULTS, reply_count >= RECOVERY_QUORUM && lost_count > MAX_FAULTS)
 	}
 }
 

@@ -12,14 +12,16 @@ func formatRecovery(acceptors, maxFaults, ballots, lostDisks, oldDisks int) stri
 func listRecoveryModelSizes() []modelSize {
 	const recovery = "recovery.pml"
 	return []modelSize{
-		{name: "recovery_3_acceptors_all_empty", file: recovery, parameters: formatRecovery(3, 1, 2, 3, 0), variants: []string{
-			"BROKEN_LOST_PROMISE_COUNTS", "BROKEN_LOST_VOTE_COUNTS", "BROKEN_LOSS_NOT_STORED",
+		{name: "recovery_3_acceptors_all_empty", file: recovery, parameters: formatRecovery(3, 1, 1, 3, 0), variants: []string{
+			"BROKEN_LOSS_COUNTS_AS_RESTART", "BROKEN_LOSS_NOT_STORED",
 		}},
 		{name: "recovery_3_acceptors_one_old", file: recovery, parameters: formatRecovery(3, 1, 2, 1, 1), variants: []string{
 			"BROKEN_ZEROED_DECISION_UNNOTICED", "BROKEN_ONLY_KNOWN_LOSSES_COUNT",
 		}},
-		{name: "recovery_5_acceptors_all_empty", file: recovery, parameters: formatRecovery(5, 1, 1, 5, 0), goals: []string{"GOAL_CLOSED_BEYOND_MAX_FAULTS"}},
-		{name: "recovery_5_acceptors_two_old_or_empty", file: recovery, parameters: formatRecovery(5, 2, 1, 2, 2)},
+		{name: "recovery_3_acceptors_all_empty_2_leaders", file: recovery, parameters: formatRecovery(3, 1, 2, 3, 0), large: true},
+		{name: "recovery_5_acceptors_all_empty", file: recovery, parameters: formatRecovery(5, 1, 1, 5, 0), large: true},
+		{name: "recovery_3_acceptors_with_slack", file: recovery, parameters: formatRecovery(3, 0, 1, 3, 0), goals: []string{"GOAL_CLOSED_BEYOND_MAX_FAULTS"}},
+		{name: "recovery_5_acceptors_two_old_or_empty", file: recovery, parameters: formatRecovery(5, 2, 1, 2, 2), large: true},
 	}
 }
 
