@@ -32,6 +32,8 @@ type Actuation struct {
 	// output has no flags. value is that of its slot, or zero for the output from before the start.
 	output model.Actuation
 	value  model.Value
+	// isShadow is the mode of the applied slot.
+	isShadow bool
 	// lastSlot is the slot of the last Update. isOutputStale is set from a step back to an earlier slot until the
 	// next slot is applied, because controllers that step back at different times have applied different slots.
 	lastSlot      model.Slot
@@ -81,7 +83,10 @@ func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
 	if entry == nil || a.isWithheld(entry) {
 		return false
 	}
-	if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 {
+	wasShadow := a.isShadow
+	a.isShadow = a.decisions.FindTopology(entry.Value.Epoch).Cluster.Policy.IsShadow
+	// Equipment sees 0 kW in shadow mode.
+	if entry.Record.OutputKilowatts != a.output.Kilowatts || a.output.ChangedAt == 0 || a.hasApplied() && a.isShadow != wasShadow && a.output.Kilowatts > 0 {
 		a.output.ChangedAt = since
 	}
 	a.output.Slot, a.output.Kilowatts, a.output.Epoch, a.value = entry.GetSlot(), entry.Record.OutputKilowatts, entry.Value.Epoch.GetEpoch(), entry.Value
