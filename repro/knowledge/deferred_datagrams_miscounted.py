@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R2
 """A fault-free cluster of 7 on 64 kbit/s links that are declared as such. Expected: each complete count equals the number
 of datagrams that the kernel saw leave in that slot. A send can race with a boundary, so a tenth of the slots may differ.
 

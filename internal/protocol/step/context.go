@@ -24,7 +24,7 @@ type Bundle struct {
 	CopyIndex int
 	// QueueTime is how long the datagram is expected to wait for the link. Its timestamp includes that.
 	QueueTime time.Duration
-	// AdmittedSlot is the slot to whose budget and counts a deferred datagram belongs, and 0 for any other.
+	// AdmittedSlot is the slot in which a datagram was first deferred, and 0 for any other.
 	AdmittedSlot model.Slot
 	messages     [maxBundleLength + 1]wire.Message
 	length       int

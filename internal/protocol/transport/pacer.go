@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -19,6 +20,8 @@ type pacer struct {
 	// deferred is in send order. Its first bundle leaves at releaseAt.
 	deferred  []step.Bundle
 	releaseAt time.Duration
+	// chargedSlot is the slot whose budget has admitted all of deferred.
+	chargedSlot model.Slot
 }
 
 // GetNextRelease returns the protocol time at which Flush must be called again, or model.Never.
@@ -29,10 +32,6 @@ func (p *pacer) GetNextRelease() time.Duration {
 	return p.releaseAt
 }
 
-func (p *pacer) hasDeferred(slot model.Slot) bool {
-	return len(p.deferred) > 0 && p.deferred[0].AdmittedSlot <= slot
-}
-
 func hasOffer(bundle *step.Bundle) bool {
 	return slices.ContainsFunc(bundle.GetMessages(), func(message wire.Message) bool {
 		_, isOffer := message.(*wire.Offer)
@@ -41,6 +40,7 @@ func hasOffer(bundle *step.Bundle) bool {
 }
 
 // requeueDeferred inserts the deferred bundles into the outbox, behind its last offer. It drops those from before a pause or a clock step.
+// A link meters a datagram when it leaves, so the budget of a new slot must admit each bundle again.
 func (p *pacer) requeueDeferred(ctx *step.Context) {
 	if len(p.deferred) == 0 {
 		return
@@ -50,7 +50,8 @@ func (p *pacer) requeueDeferred(ctx *step.Context) {
 		index--
 	}
 	recent := slices.DeleteFunc(p.deferred, func(bundle step.Bundle) bool {
-		return bundle.AdmittedSlot < ctx.Slot-1 || bundle.AdmittedSlot > ctx.Slot
+		return bundle.AdmittedSlot < ctx.Slot-1 || bundle.AdmittedSlot > ctx.Slot ||
+			p.chargedSlot != ctx.Slot && !ctx.Governor.Admit(budget.Current)
 	})
 	ctx.Outbox, p.deferred = slices.Insert(ctx.Outbox, index, recent...), p.deferred[:0]
 }
@@ -75,7 +76,7 @@ func (p *pacer) deferBundle(ctx *step.Context, meter Meter, bundle *step.Bundle)
 			return false
 		}
 	}
-	bundle.AdmittedSlot = admittedSlot
+	bundle.AdmittedSlot, p.chargedSlot = admittedSlot, ctx.Slot
 	p.deferred = append(p.deferred, *bundle)
 	return true
 }

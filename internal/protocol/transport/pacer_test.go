@@ -70,7 +70,7 @@ func (l *narrowLink) checkSent(t *testing.T, expected []model.NodeID, expectedCo
 func TestOfferOvertakesABurstThatCrossesTheCutOff(t *testing.T) {
 	link := startBurst()
 	link.sendOfferAt(link.GetNextRelease())
-	link.checkSent(t, []model.NodeID{1, 2, offerReceiver, 3, 4, 5, 6}, burstLength)
+	link.checkSent(t, []model.NodeID{1, 2, offerReceiver, 3, 4, 5, 6}, 2)
 }
 
 func TestRelayPacesABurstUntilItsOffer(t *testing.T) {
@@ -78,16 +78,29 @@ func TestRelayPacesABurstUntilItsOffer(t *testing.T) {
 	link.ctx.OfferDeadline = cutOff + model.SlotDuration/2
 	link.flushAt(link.GetNextRelease())
 	link.flushAt(link.GetNextRelease())
-	if _, isExact := link.GetSent(link.ctx, pacedSlot); isExact || link.freeAt != cutOff+2*datagramTime {
-		t.Errorf("isExact=%t busyTime=%v, expected an open count, and two datagrams without a gap", isExact, link.freeAt-cutOff)
+	if _, isExact := link.GetSent(link.ctx, pacedSlot); !isExact || link.freeAt != cutOff+2*datagramTime {
+		t.Errorf("isExact=%t busyTime=%v, expected a final count, and two datagrams without a gap", isExact, link.freeAt-cutOff)
 	}
 	link.ctx.OfferDeadline = 0
 	link.sendOfferAt(link.ctx.Now + time.Millisecond)
-	link.checkSent(t, []model.NodeID{1, 2, 3, 4, offerReceiver, 5, 6}, burstLength)
+	link.checkSent(t, []model.NodeID{1, 2, 3, 4, offerReceiver, 5, 6}, 2)
 }
 
 func TestDeferredDatagramsAreNeitherSentNorCountedAfterAPause(t *testing.T) {
 	link := startBurst()
 	link.flushAt((pacedSlot + 2).GetStart())
 	link.checkSent(t, []model.NodeID{1, 2}, 2)
+}
+
+func TestDeferredDatagramsAreCountedAndChargedInTheSlotInWhichTheyLeave(t *testing.T) {
+	for budgetPerSlot, expected := range map[int]uint32{4: 4, 3: 3} {
+		link := startBurst()
+		link.ctx.Governor = budget.NewGovernor(budgetPerSlot)
+		link.flushAt(link.GetNextRelease())
+		link.sendOfferAt(link.ctx.Now + time.Millisecond)
+		link.flushAt((pacedSlot + 2).GetStart())
+		if counts, isExact := link.GetSent(link.ctx, pacedSlot+1); !isExact || counts.Datagrams != expected {
+			t.Errorf("budgetPerSlot=%d: counts=%+v isExact=%t, expected exactly %d datagrams", budgetPerSlot, counts, isExact, expected)
+		}
+	}
 }

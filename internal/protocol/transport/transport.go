@@ -2,7 +2,6 @@
 package transport
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -77,12 +76,12 @@ type Meter interface {
 // Flush seals the outbox into the effects.
 func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 	t.requeueDeferred(ctx)
+	slot := ctx.Slot
 	for index := 0; index < len(ctx.Outbox); index++ {
 		bundle := &ctx.Outbox[index]
 		if t.deferBundle(ctx, meter, bundle) {
 			continue
 		}
-		slot := cmp.Or(bundle.AdmittedSlot, ctx.Slot)
 		meter.Stamp(bundle)
 		payload := t.endpoint.Seal(bundle.To, ctx.Now+bundle.QueueTime+time.Duration(bundle.CopyIndex)*time.Millisecond, bundle.GetMessages()...)
 		if len(payload) > wire.MaxDatagramBytes {
@@ -122,7 +121,7 @@ func (t *Transport) InvalidateCounts(from, to model.Slot) {
 
 // GetSent returns what the controller sent in slot, and false unless that is exact and final.
 func (t *Transport) GetSent(ctx *step.Context, slot model.Slot) (model.Counts, bool) {
-	if slot < t.exactFrom || slot >= ctx.Slot || slot <= ctx.Slot-countedSlots || t.hasDeferred(slot) {
+	if slot < t.exactFrom || slot >= ctx.Slot || slot <= ctx.Slot-countedSlots {
 		return model.Counts{}, false
 	}
 	if counts := &t.counts[uint64(slot)%countedSlots]; counts.slot == slot {
