@@ -32,6 +32,7 @@ func TestVariantsReadLikeTheCleanFile(t *testing.T) {
 		"other columns":     "load|note|name|\n1|x|a|\n2||b|\n",
 		"units":             "name,load\n(text),[kW]\na,1\nb,2\n",
 		"name before alias": "load,name,setpoint_kw\n7,a,1\n8,b,2\n",
+		"trailing commas":   "name,load\na,1,\nb,2,,\n,,,\n",
 		"repeated header":   "name,load\na,1\nname,load\nb,2\n",
 	} {
 		if rows, err := readRows(text); err != nil || !reflect.DeepEqual(rows, expected) {
@@ -42,12 +43,14 @@ func TestVariantsReadLikeTheCleanFile(t *testing.T) {
 
 func TestErrorsNameTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                              "missing columns name, setpoint_kw",
-		"name;kw\na;1\n":                "missing columns setpoint_kw",
-		"name,load,Load (MW)\n":         `line 1: more than one column matches "setpoint_kw": "load" and "Load (MW)"`,
-		"title\nname,load\n\na,1,000\n": "line 4: 3 fields, expected at most 2",
-		"name,load\na,1\n\"b,2\n":       "line 3: extraneous or missing \"",
-		strings.Repeat("x", 1<<17):      "line 1: length=",
+		"":                                               "missing columns name, setpoint_kw",
+		"name;kw\na;1\n":                                 "missing columns setpoint_kw",
+		"name,load,Load (MW)\n":                          `line 1: more than one column matches "setpoint_kw": "load" and "Load (MW)"`,
+		"title\nname,load\n\na,1,000\n":                  "line 4: 3 fields, expected at most 2",
+		"name,load,zone\na,12,500,\n":                    "line 2: 4 fields, expected at most 3",
+		"name,load,zone\na,12,000\n":                     `line 2: setpoint_kw="12", followed by "000"`,
+		"name,load\na,1\n\"b,2\n":                        "line 3: extraneous or missing \"",
+		strings.Repeat("x", 1<<17):                       "line 1: length=",
 		"name,load\n" + strings.Repeat(",", 1<<20):       "after line 1: the next row exceeds the limit",
 		"name,load\n" + strings.Repeat("\"\n\",", 1<<20): "after line 1: the next row exceeds the limit",
 		"name,setpoint_kw\n-,MW\n":                       `line 2: unit="MW" contradicts the header "setpoint_kw"`,

@@ -19,17 +19,34 @@ type Row struct {
 	header *header
 }
 
-func (r Row) setFields(record []string) error {
-	if len(record) > r.header.fieldCount {
-		return fmt.Errorf("%d fields, expected at most %d as in the header; quote a value that contains %q", len(record), r.header.fieldCount, r.header.separator)
+// setFields takes a record without its trailing empty fields, which fieldCount includes. Those can
+// exceed the header only if no unquoted number, such as 12,000, can have shifted the fields after it.
+func (r Row) setFields(record []string, fieldCount int) error {
+	if len(record) > r.header.fieldCount || fieldCount > r.header.fieldCount && r.header.canHaveSplitNumber(record) {
+		return fmt.Errorf("%d fields, expected at most %d as in the header; quote a value that contains %q", fieldCount, r.header.fieldCount, r.header.separator)
 	}
 	for column, index := range r.header.indexes {
-		r.Fields[column] = ""
-		if index >= 0 && index < len(record) {
-			r.Fields[column] = record[index]
+		if r.Fields[column] = ""; index < 0 || index >= len(record) {
+			continue
+		}
+		r.Fields[column] = record[index]
+		// A row that omits its last empty field has the right count, but no value is written as 000.
+		if next := index + 1; r.header.columns[column].Units != nil && next < len(record) &&
+			len(record[next]) == 3 && record[next][0] == '0' && r.header.canHaveSplitNumber(record[index:next+1]) && !strings.Contains(record[next], ".") {
+			return r.WrapError(column, fmt.Errorf("followed by %q: quote a number that contains a comma, or else remove the leading zeros", record[next]))
 		}
 	}
 	return nil
+}
+
+// canHaveSplitNumber reports whether one of fields is a number that a comma and a digit follow.
+func (h *header) canHaveSplitNumber(fields []string) bool {
+	for index := 1; h.separator == ',' && index < len(fields); index++ {
+		if _, err := numeral.Normalize(fields[index-1], numeral.MarkPoint); err == nil && strings.IndexAny(fields[index], "0123456789") == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // WrapError puts the name and the text of a field before err.

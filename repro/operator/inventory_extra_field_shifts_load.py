@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N5
 """A hand-edited inventory has an unquoted thousands separator: `12,000` as a load, before an empty proposal_cap_kw cell. The row has 6 fields, and the header 5.
 Expected: `config apply` refuses the line, as it does if the last cell is filled, or reads 12,000 kW. The site keeps a fifth of the output, and may propose.
 

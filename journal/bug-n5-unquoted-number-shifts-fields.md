@@ -1,0 +1,9 @@
+# N5: an unquoted `12,000` shifted an inventory row
+
+- **Found by** a model tester of the operator's tools.
+- **Symptom:** before an empty cap, it became a load of 12 kW and a cap of 0.
+- **Cause:** trailing empty fields were removed before the fields were counted.
+- **Fix:** they count if a number in the row is followed by a comma and a digit. A value with a unit that is followed by a field such as `000` is refused too, because a row that omits its last comma has the right count.
+- **Tests:** `TestErrorsNameTheCause`; repro/operator/inventory_extra_field_shifts_load.py.
+
+Counting every trailing field would refuse harmless trailing separators. `12,500` as the last two fields of a complete row is valid CSV for two values, and is read as those.
