@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -98,6 +99,9 @@ func isReversal(earlier, later client.ConfigurationChange) bool {
 	case isEntry(earlier) && earlier.Old == "" && later.Key == earlier.Key+".name":
 		// The file has added another site under the same ID.
 		return true
+	case earlier.Key == later.Key && strings.HasSuffix(earlier.Key, "].sheddable_kw"):
+		// An absent load is listed as 0 once any site has one.
+		return cmp.Or(earlier.Old, "0") == cmp.Or(later.New, "0")
 	case earlier.Key == config.CommitteeKey && earlier.New != later.Old:
 		return false
 	default:

@@ -15,6 +15,7 @@ func TestOutdatedFileIsRefusedOnlyIfItUndoesAChange(t *testing.T) {
 			{Key: "depth", Old: "3", New: "4"}, {Key: "controllers[6]", Site: "Gosport", New: "{id: 6}"}, {Key: "committee", Old: "1"}, {Key: "committee", New: "5"},
 		}},
 		{Number: 4, Source: "third", Changes: []config.Change{{Key: "controllers[2].name", Site: "Riverside", Old: "St. John", New: "Riverside"}}},
+		{Number: 5, Source: "fourth", Changes: []config.Change{{Key: "controllers[0].sheddable_kw", New: "10"}, {Key: "controllers[1].sheddable_kw", Old: "0", New: "10"}}},
 	}
 	for _, test := range []struct {
 		source    string
@@ -34,6 +35,8 @@ func TestOutdatedFileIsRefusedOnlyIfItUndoesAChange(t *testing.T) {
 		// The removed site has returned under ID 7.
 		{"", config.Change{Key: "controllers[7].zone", Site: "Epsom", Old: "South", New: "North"}, true},
 		{"", config.Change{Key: "controllers[7].zone", Site: "Epsom", Old: "South", New: "Nor"}, false},
+		{"", config.Change{Key: "controllers[0].sheddable_kw", Old: "10", New: "0"}, true},
+		{"", config.Change{Key: "controllers[1].sheddable_kw", Old: "10"}, true},
 		// Two files have each appended a site under ID 6.
 		{"", config.Change{Key: "controllers[6].name", Site: "Hove", Old: "Gosport", New: "Hove"}, true},
 		{"", config.Change{Key: "controllers[6].zone", Site: "Gosport", Old: "North", New: "South"}, false},

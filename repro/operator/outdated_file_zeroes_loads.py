@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N8
 """A cluster starts without sheddable loads. Two operators each save `config show`. The first enters the loads of four sites, and applies the file.
 The second enters the load of the fifth site in the outdated file, and applies it while 20,000 kW are shed.
 Expected: the second file is refused, because it would undo epoch 2. The four sites keep their shares.
