@@ -78,14 +78,14 @@ func (n *node) readInputRegisters() *Status {
 	}
 }
 
-// writeHoldingRegisters reports whether the controller answered with an exception.
+// writeHoldingRegisters reports whether the controller answered that nothing changed.
 func (n *node) writeHoldingRegisters(proposal *Proposal) (isRefused bool) {
-	const exceptionFlag = 0x80
+	const exceptionFlag, outcomeUnknown = 0x80, 5
 	request := encodeModbusWrite(proposal.SetpointKilowatts)
 	proposal.Sent = getNow()
 	reply, err := n.exchangeModbus(request)
 	proposal.Received, proposal.Answered = getNow(), err == nil && bytes.Equal(reply, request[:5])
 	proposal.FirstSlot, proposal.LastSlot = getSlot(proposal.Sent)+1, getSlot(proposal.Sent)+modbusProposalSlots
 	proposal.SlotCount = modbusProposalSlots
-	return err == nil && bytes.HasPrefix(reply, []byte{request[0] | exceptionFlag})
+	return err == nil && bytes.HasPrefix(reply, []byte{request[0] | exceptionFlag}) && !bytes.Equal(reply[1:], []byte{outcomeUnknown})
 }

@@ -11,8 +11,8 @@ import (
 // replicationLength exceeds the 5 s after which the reference specification requires a copy of a request.
 const replicationLength = 6 * time.Second
 
-// After a network failure, a FIN follows the retransmitted data by a round trip, closeDelay. A controller waits closeWaitLimit for it.
-const closeDelay, closeWaitLimit = 3 * time.Millisecond, 20 * time.Millisecond
+// After a network failure, a FIN follows the retransmitted data by a round trip, closeDelay.
+const closeDelay = 3 * time.Millisecond
 
 // drawOrdinaryControllers returns count distinct controllers on ordinary links.
 func (i *injector) drawOrdinaryControllers(count int) []int {
@@ -106,16 +106,9 @@ func (i *injector) deliverSupersededWrites() {
 		// A write fails only if the controller has closed the connection, which also drops the request.
 		_, _ = connection.Write(message[:1])
 		i.establishOutput(target.Controller, Proposal{SetpointKilowatts: i.createSetpoint(int64(50 + index)), SlotCount: daySlots, Modbus: isModbus})
-		sent := getNow()
 		_, _ = connection.Write(message[1:])
 		time.Sleep(closeDelay)
 		connection.Close()
-		if closed := getNow(); closed-sent > closeWaitLimit {
-			// Host lag has delayed the close, so the write may run.
-			target.mutex.Lock()
-			target.Proposals = append(target.Proposals, Proposal{Sent: sent, Received: closed, Modbus: isModbus, SlotCount: emergencySlotCount})
-			target.mutex.Unlock()
-		}
 		time.Sleep(time.Second + 2*slotLength)
 	}
 	i.releaseHolds(target.Controller)

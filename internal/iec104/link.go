@@ -99,8 +99,13 @@ func (l *link) readFrames(ctx context.Context) {
 		if errors.Is(err, apci.ErrInvalidStart) || errors.Is(err, apci.ErrInvalidLength) || errors.Is(err, apci.ErrInvalidControl) {
 			err = fmt.Errorf("%w: %w", errProtocol, err)
 		}
+		received := receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), offset: offset, err: err}
+		if len(frame.ASDU) > 0 && requestTypes[asdu.TypeID(frame.ASDU[0])].objectAddress == proposalAddress {
+			// On this goroutine, the wait delays no report.
+			l.connection.WaitForPendingClose()
+		}
 		select {
-		case l.frames <- receivedFrame{Frame: frame, receivedAt: l.connection.GetReceiveTime(), offset: offset, err: err}:
+		case l.frames <- received:
 		case <-ctx.Done():
 			return
 		}

@@ -14,9 +14,11 @@ import (
 const (
 	// kernelTick is the coarsest resolution of the times in TCP_INFO, that of a kernel with CONFIG_HZ=100.
 	kernelTick = 10 * time.Millisecond
-	// closeWaitMargin covers the queues and the retransmitted segments that can precede a FIN.
-	closeWaitMargin = 20 * time.Millisecond
-	maxCloseWait    = 500 * time.Millisecond
+	// The margin of a wait for a FIN covers the queues and the retransmitted segments that can precede it. Within
+	// its bounds it is closeWaitMarginFactor round trips, because most writes pay it.
+	minCloseWaitMargin, maxCloseWaitMargin = 2 * time.Millisecond, 20 * time.Millisecond
+	closeWaitMarginFactor                  = 40
+	maxCloseWait                           = 500 * time.Millisecond
 )
 
 // Conn is an accepted connection. It is safe for concurrent use.
@@ -36,8 +38,8 @@ type Conn struct {
 	acceptEvent uint64
 	lastEvent   atomic.Uint64
 	isPinned    atomic.Bool
-	// repliedAt is nil before the first Write, and closedAt before Close.
-	repliedAt, closedAt atomic.Pointer[time.Time]
+	// repliedAt is nil before the first Write, closedAt before Close, and probedAt before WaitForPendingClose.
+	repliedAt, closedAt, probedAt atomic.Pointer[time.Time]
 }
 
 func newConn(listener *Listener, socket *net.TCPConn, host netip.Addr) *Conn {
@@ -104,9 +106,15 @@ func (c *Conn) isClosedByClient() bool { return c.readTCPInfo().State != unix.BP
 // WaitForPendingClose gives the FIN of a client that has closed the connection the time to arrive. After
 // a network failure, TCP retransmits one segment, and sends the rest only when that one is acknowledged.
 func (c *Conn) WaitForPendingClose() {
+	// Whatever the client sent before the last wait has arrived during it, and nothing since has been retransmitted.
+	if probedAt := c.probedAt.Load(); probedAt != nil && time.Since(*probedAt) < MinRetransmissionTimeout {
+		return
+	}
 	// The option sends a delayed acknowledgement at once.
 	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
-	time.Sleep(min(2*time.Duration(c.readTCPInfo().Min_rtt)*time.Microsecond+closeWaitMargin, maxCloseWait))
+	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
+	time.Sleep(min(2*roundTrip+min(max(closeWaitMarginFactor*roundTrip, minCloseWaitMargin), maxCloseWaitMargin), maxCloseWait))
+	c.probedAt.Store(new(time.Now()))
 }
 
 // readTCPInfo returns the zero value after Close.

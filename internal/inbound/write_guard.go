@@ -46,7 +46,7 @@ type Write struct {
 	// WasBlocked is set if the request had to wait for its own client, so that it is not concurrent with any later one.
 	WasBlocked bool
 	// ProbeClient returns when a close by the client that preceded the call has arrived. An error means that the client is gone.
-	// RunWrite calls it only if IsUndelayed.
+	// It is nil if the server has called Conn.WaitForPendingClose since the request arrived.
 	ProbeClient func() error
 }
 
@@ -84,6 +84,11 @@ func (w Write) isProvablyLater(other sourceState) bool {
 // isUndelayedRise reports whether w asks for more than other, and is at worst concurrent with it.
 func (w Write) isUndelayedRise(other sourceState) bool {
 	return w.IsUndelayed && w.Proposal.Kilowatts > other.proposal.Kilowatts && w.Proposal.SlotCount >= other.proposal.SlotCount
+}
+
+// needsProbe reports whether w can have been retransmitted, or would run although it can precede other.
+func (w Write) needsProbe(other sourceState) bool {
+	return w.ProbeClient != nil && (!w.IsUndelayed && !w.IsCurrent() || w.isUndelayedRise(other) && !w.isProvablyLater(other))
 }
 
 // checkSendOrder returns an error that wraps ErrOrderUnknown unless w was sent after other, or their order does no harm.
@@ -129,7 +134,7 @@ func (g *WriteGuard) RunWrite(source string, write Write, applyWrite func() erro
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var probeError error
-	if last := g.sources[source]; write.isUndelayedRise(last) && !write.isProvablyLater(last) {
+	if write.needsProbe(g.sources[source]) {
 		g.mutex.Unlock()
 		probeError = write.ProbeClient()
 		g.mutex.Lock()

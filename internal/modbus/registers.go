@@ -122,7 +122,10 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte 
 	if address != 0 || count != 2 {
 		return encodeException(request[0], exceptionIllegalAddress)
 	}
-	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime()}
+	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), ProbeClient: func() error {
+		m.connection.WaitForPendingClose()
+		return nil
+	}}
 	confirmation, err := m.station.SetProposal(ctx, write, binary.BigEndian.Uint32(values))
 	if err != nil {
 		m.station.LogRefusal(m.connection.Host, err)

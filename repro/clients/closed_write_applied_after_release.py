@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N12
 """The LAN drops a client's segments. The client writes 80,000 kW, times out after 1 s and closes, as docs/wiring.md requires.
 An operator then runs `release`. The LAN recovers, and TCP retransmits the write. No segment is lost after the repair.
 Expected on Modbus, IEC 104 and HTTP: the write is refused because its client has closed (F10), and the output stays 0 kW.

@@ -1,0 +1,15 @@
+# N12: a write ran although its client had closed
+
+- **Found by** a model tester that checked a record of clients' requests.
+- **Symptom:** a client timed out during a LAN outage and closed, and an operator ran `release`. TCP then retransmitted the write, which shed 80,000 kW, on all three protocols.
+- **Cause:** after a retransmission timeout, the FIN follows only when the data is acknowledged. The server waited for it only after a switch of connections.
+- **Fix:** every write that can have been retransmitted waits for a FIN first. A connection waits at most once in 200 ms, so a backlog is not slowed. IEC 104 waits in its reader, so reports go on.
+- **Tests:** `TestRetransmittedWriteOfAClientThatHasClosedRunsOnNoProtocol`; repro/clients/closed_write_applied_after_release.py.
+
+Cost: two round trips and a margin for each such write. The margin was 20 ms, which would make 8% of writes miss their cut-off, so it is now 40 round trips, from 2 to 20 ms.
+The median of 20 Modbus writes over loopback rose from 0.46 to 2.6 ms. Long round trips were not measured.
+
+Skipping the wait for an unchanged value was a wrong idea: after a release, that value sheds load again.
+If the FIN or the acknowledgement is lost as well, the write still runs, unless the source has written since. Only a time tag can tell it from a new one.
+
+The audit permitted a superseded write if host lag delayed its close by 20 ms. That tolerance is gone, because the order of writes no longer depends on the close.
