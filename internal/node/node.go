@@ -82,6 +82,7 @@ type Node struct {
 	keys                  config.Keys
 	pendingVotes          voteBatch
 	pendingRequests       protocol.RequestBatch
+	unconfirmedWrites     []unconfirmedWrite
 	pendingConfigurations configurationBatch
 	epochs                epochState
 	addresses             addressBook
@@ -190,6 +191,7 @@ func (n *Node) stopLoop() {
 func (n *Node) stopLoopLocked() {
 	if !n.isStopped {
 		n.isStopped = true
+		n.resolveWrites(n.readClock(), nil)
 		n.store.BufferStop(n.readClock().Wall)
 		n.options.Host.Transport.SetDeadline(0)
 	}
