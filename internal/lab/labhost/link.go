@@ -46,6 +46,7 @@ func newEmulatedLink(id model.NodeID, addresses []netip.AddrPort, zones []int, s
 		network: settings.Network, profiles: make([]linkmodel.Profile, len(addresses)), recorder: recorder,
 	}
 	link.access = linkmodel.NewAccessLink(id, link.profiles, settings.Seed)
+	link.access.Zones = zones
 	for peer, address := range addresses {
 		link.idsByAddress[address] = model.NodeID(peer)
 	}
@@ -92,21 +93,25 @@ func (l *emulatedLink) passTrunk(now model.Instant, trunk *linkmodel.TrunkQueue,
 // holdDatagram offers a datagram to the egress.
 func (l *emulatedLink) holdDatagram(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) {
 	l.refreshProfiles()
-	size := len(datagram.Payload)
+	size, to := len(datagram.Payload), datagram.To
+	// A site that was added after the launch has no emulated link, so only the sender's applies.
+	if int(to) >= len(l.profiles) {
+		to = l.id
+	}
 	traffic := l.recorder.getTraffic(datagram.Slot)
 	traffic.AddSent(datagram.Payload)
-	transmission := l.access.Send(now.Monotonic, datagram.Slot, datagram.To, size)
+	transmission := l.access.Send(now.Monotonic, datagram.Slot, to, size)
 	traffic.QueueDelay = max(traffic.QueueDelay, transmission.Departure-now.Monotonic)
 	if transmission.Fate != linkmodel.FateForwarded {
 		traffic.LostDatagrams++
 	}
 	for _, arrival := range transmission.Arrivals[:transmission.CopyCount] {
 		held := heldDatagram{slot: datagram.Slot, peer: address, payload: datagram.Payload}
-		if l.usesTrunks(datagram.To) {
+		if l.usesTrunks(to) {
 			held.due, held.delay = transmission.Departure, arrival-transmission.Departure
 			l.enqueueDatagram(&l.departures, held, linkmodel.FateForwarded)
 		} else {
-			held.due = arrival + l.profiles[datagram.To].GetSerializationTime(size)
+			held.due = arrival + l.profiles[to].GetSerializationTime(size)
 			l.enqueueDatagram(&l.egress, held, linkmodel.FateForwarded)
 		}
 	}

@@ -169,3 +169,14 @@ func TestLinkChangeReachesBothEnds(t *testing.T) {
 		testutil.RequireEqual(t, "deliveries", network.listDeliveries(), []time.Duration{expected, expected + receiver.GetSerializationTime(payloadBytes)})
 	}
 }
+
+func TestDatagramToASiteAddedAfterTheLaunchIsSent(t *testing.T) {
+	const addedID = 2
+	network := newTestNetwork(t, []linkmodel.Profile{newLosslessProfile(1000), newLosslessProfile(1000)}, 1000)
+	sender, address := network.links[0], netip.AddrPortFrom(netip.IPv6Loopback(), addedID)
+	sender.holdDatagram(network.readClock(0), address, &protocol.Datagram{To: addedID, Slot: testSlot, Payload: make([]byte, payloadBytes)})
+	network.elapsed = model.SlotDuration
+	if sent, isDue := sender.takeOutgoing(network.readClock(0)); !isDue || sent.peer != address {
+		t.Errorf("isDue=%t peer=%v, expected a datagram to %v", isDue, sent.peer, address)
+	}
+}

@@ -23,6 +23,8 @@ type Profile struct {
 	DuplicatePercent float64
 	// Burst, if not 0, replaces random loss with outages of that length, for half of LossPercent of the time.
 	Burst time.Duration
+	// ZoneDelay adds to the delay to and from other zones.
+	ZoneDelay time.Duration `json:",omitempty"`
 }
 
 // getRandomLossPercent returns the loss that is drawn for each datagram.
@@ -62,6 +64,10 @@ type Transmission struct {
 
 // AccessLink is both directions of one controller's link. It is not safe for concurrent use.
 type AccessLink struct {
+	// Zones holds the zone of each controller. It may be nil if no profile has a ZoneDelay.
+	Zones []int
+
+	id              model.NodeID
 	egress, ingress queue
 	profile         *Profile
 	outageSeed      uint64
@@ -74,7 +80,7 @@ type AccessLink struct {
 // controller, and is shared, not copied.
 func NewAccessLink(id model.NodeID, profiles []Profile, seed uint64) *AccessLink {
 	random := rand.New(rand.NewPCG(seed, uint64(id)))
-	return &AccessLink{profile: &profiles[id], profiles: profiles, random: random, outageSeed: random.Uint64()}
+	return &AccessLink{id: id, profile: &profiles[id], profiles: profiles, random: random, outageSeed: random.Uint64()}
 }
 
 // SetProfile changes the link of any controller, in the slice that NewAccessLink received.
@@ -99,8 +105,12 @@ func (l *AccessLink) Send(now time.Duration, slot model.Slot, to model.NodeID, p
 	if l.drawPercent(max(own.DuplicatePercent, peer.DuplicatePercent)) {
 		transmission.CopyCount = 2
 	}
+	delay := max(own.Delay, peer.Delay)
+	if zoneDelay := max(own.ZoneDelay, peer.ZoneDelay); zoneDelay > 0 && l.Zones[l.id] != l.Zones[to] {
+		delay += zoneDelay
+	}
 	for index := range transmission.CopyCount {
-		transmission.Arrivals[index] = departure + max(own.Delay, peer.Delay) + l.drawDuration(max(own.Jitter, peer.Jitter)) + l.drawReorderDelay()
+		transmission.Arrivals[index] = departure + delay + l.drawDuration(max(own.Jitter, peer.Jitter)) + l.drawReorderDelay()
 	}
 	return transmission
 }

@@ -177,3 +177,16 @@ func TestTrunkQueueSerializesAndBoundsItsBacklog(t *testing.T) {
 		t.Errorf("fate=%v, expected %v", fate, FateQueueFull)
 	}
 }
+
+func TestZoneDelayAppliesOnlyBetweenZones(t *testing.T) {
+	const zoneDelay = 80 * time.Millisecond
+	base := Profile{Link: model.Link{RateKbitPerSecond: 1000, BudgetPerSlot: 8}}
+	profiles := []Profile{base, {Link: base.Link, ZoneDelay: zoneDelay}, {Link: base.Link, ZoneDelay: zoneDelay}, base}
+	link := NewAccessLink(0, profiles, 1)
+	link.Zones = []int{0, 0, 1, 1}
+	for to, expected := range map[model.NodeID]time.Duration{1: 0, 2: zoneDelay, 3: 0} {
+		if sent := link.Send(0, 0, to, payloadBytes); sent.Arrivals[0]-sent.Departure != expected {
+			t.Errorf("to=%d: delay=%v, expected %v", to, sent.Arrivals[0]-sent.Departure, expected)
+		}
+	}
+}

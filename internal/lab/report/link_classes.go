@@ -18,6 +18,7 @@ type LinkClass struct {
 	BudgetPerSlot     int     `json:"budget_per_slot"`
 	OverheadBytes     int     `json:"overhead_bytes"`
 	BurstMs           float64 `json:"burst_ms"`
+	ZoneDelayMs       float64 `json:"zone_delay_ms,omitempty"`
 
 	Controllers    int         `json:"controllers"`
 	OnTimeFraction float64     `json:"on_time_fraction"`
@@ -49,7 +50,7 @@ func summarizeLinkClasses(rows []SlotResult, links *history.LinkClasses) []LinkC
 		classes[index] = LinkClass{
 			RateKbitPerSecond: profile.RateKbitPerSecond, DelayMs: timeutil.ConvertToMilliseconds(profile.Delay), JitterMs: timeutil.ConvertToMilliseconds(profile.Jitter),
 			LossPercent: profile.LossPercent, DuplicatePercent: profile.DuplicatePercent, BudgetPerSlot: profile.BudgetPerSlot,
-			OverheadBytes: profile.OverheadBytes, BurstMs: timeutil.ConvertToMilliseconds(profile.Burst),
+			OverheadBytes: profile.OverheadBytes, BurstMs: timeutil.ConvertToMilliseconds(profile.Burst), ZoneDelayMs: timeutil.ConvertToMilliseconds(profile.ZoneDelay),
 		}
 	}
 	for _, index := range links.Indexes {

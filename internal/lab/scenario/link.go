@@ -20,6 +20,7 @@ type Link struct {
 	BudgetPerSlot     *int     `yaml:"budget_per_slot,omitempty"`
 	OverheadBytes     *int     `yaml:"overhead_bytes,omitempty"`
 	BurstMs           *float64 `yaml:"burst_ms,omitempty"`
+	ZoneDelayMs       *float64 `yaml:"zone_delay_ms,omitempty"`
 }
 
 // LinkOverride changes the links of some controllers for the whole run.
@@ -107,6 +108,9 @@ func (l *Link) UpdateProfile(profile *linkmodel.Profile) {
 	if l.BurstMs != nil {
 		profile.Burst = ConvertMilliseconds(*l.BurstMs)
 	}
+	if l.ZoneDelayMs != nil {
+		profile.ZoneDelay = ConvertMilliseconds(*l.ZoneDelayMs)
+	}
 	if l.DelayMs != nil {
 		profile.Delay = ConvertMilliseconds(*l.DelayMs)
 	}
@@ -126,6 +130,7 @@ func (l *Link) validate() error {
 		checkOptionalRange("budget_per_slot", l.BudgetPerSlot, 1, 1e6),
 		checkOptionalRange("overhead_bytes", l.OverheadBytes, 0, model.MaxOverheadBytes),
 		checkOptionalRange("burst_ms", l.BurstMs, 0, 60_000),
+		checkOptionalRange("zone_delay_ms", l.ZoneDelayMs, 0, 10_000),
 	)
 }
 
@@ -140,7 +145,7 @@ func (s *Scenario) HasSlowLinks() bool {
 		return slices.ContainsFunc(cluster.ListMembers(), func(id model.NodeID) bool {
 			profile, declared := &profiles[id], cluster.GetLink(id)
 			return profile.RateKbitPerSecond < declared.RateKbitPerSecond || profile.Delay > declared.Delay || profile.Jitter > declared.Jitter ||
-				profile.OverheadBytes > declared.OverheadBytes || profile.BudgetPerSlot < declared.BudgetPerSlot
+				profile.OverheadBytes > declared.OverheadBytes || profile.BudgetPerSlot < declared.BudgetPerSlot || profile.ZoneDelay > 0
 		})
 	})
 }

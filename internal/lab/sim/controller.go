@@ -64,6 +64,7 @@ func (s *shard) addController(id model.NodeID) {
 		link:  linkmodel.NewAccessLink(id, s.profiles, s.random.Uint64()),
 		disk:  disk{files: memfs.New(), hasToken: s.topology.IsAcceptor(id)},
 	}
+	s.controllers[id].link.Zones = s.trunks.zones
 	if s.cluster.IsMember(id) {
 		s.scheduleLaunch(&s.controllers[id])
 	}
