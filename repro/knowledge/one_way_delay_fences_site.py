@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S15
 """One site's uplink has 120 ms of undeclared delay, and its downlink none. All clocks are exact. The site restarts.
 Expected: it is armed once the roster records the slowdown.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S19
 """In an idle cluster, three sites' links have 25 to 28 ms of extra delay until the action delay has risen, and are then repaired.
 Expected: 30 s after the repair a request acts within 500 ms.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S2
 """12 controllers in 3 zones. The paths between the zones get 80 ms of undeclared delay, and those within a zone stay fast.
 Nothing is lost or down. Expected: the roster records the slowdown, and all controllers shed a new request.
 

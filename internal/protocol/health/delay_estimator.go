@@ -74,10 +74,7 @@ func (e *delayEstimator) observeSample(sample *delaySample) (shortest time.Durat
 	}
 	// A single peer, such as a leaf's parent, has many peers itself, and would have reported its own link by now.
 	isOwnLink := run.peerChanges > 1 || model.GetSlot(sample.arrivedAt-run.firstRoundTripAt) >= timeconst.ReactionSlots
-	if shortest, isSlower = run.shortest, isOwnLink && run.totalExcess >= timeconst.MinTotalLateness; isSlower {
-		*e = delayEstimator{latest: shortest}
-	}
-	return shortest, isSlower
+	return run.shortest, isOwnLink && run.totalExcess >= timeconst.MinTotalLateness
 }
 
 // isAsDeclared reports whether the last round trips need no slowdown at all.

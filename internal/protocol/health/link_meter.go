@@ -44,9 +44,10 @@ type LinkMeter struct {
 
 	// measured is the result, and agreed the slowdown in the newest roster.
 	measured, agreed roster.Slowdown
-	delay            delayEstimator
-	rate             rateEstimator
-	peers            map[model.NodeID]peerRecord
+	// delay takes the samples of all peers, and remoteDelay those of other zones. Either raises the slowdown. Only remoteDelay lowers it, because the paths within a zone stay fast when its trunk is slow.
+	delay, remoteDelay delayEstimator
+	rate               rateEstimator
+	peers              map[model.NodeID]peerRecord
 	// egressFreeAt is the monotonic time at which the link will have transmitted all that was sent.
 	egressFreeAt time.Duration
 	// lastArrival is the monotonic arrival time of the last datagram, lastSentAt its timestamp and lastDelay its one-way delay.
@@ -56,6 +57,9 @@ type LinkMeter struct {
 	hostDelay time.Duration
 	// peakSocketWait is the longest wait of a datagram for the process. It halves in each slot.
 	peakSocketWait time.Duration
+	// remoteSampleSlot is the slot of the last round trip that remoteDelay has taken.
+	remoteSampleSlot model.Slot
+	hasLocalQuorum   bool
 }
 
 // NewLinkMeter returns a meter without evidence.
@@ -93,9 +97,9 @@ func (m *LinkMeter) setDelay(delay uint8) {
 func (m *LinkMeter) AdoptRoster(members *roster.Roster) {
 	agreed, measured := members.GetSlowdown(m.ctx.ID), m.measured
 	if agreed.Delay > m.agreed.Delay {
-		measured.Delay, m.delay.declaredCount = agreed.Delay, 0
+		measured.Delay, m.delay.declaredCount, m.remoteDelay.declaredCount = agreed.Delay, 0, 0
 	} else if agreed.Delay < m.agreed.Delay {
-		measured.Delay = max(agreed.Delay, min(measured.Delay, m.quantizeDelay(m.delay.latest)))
+		measured.Delay = max(agreed.Delay, min(measured.Delay, m.quantizeDelay(m.remoteDelay.latest)))
 	}
 	isRateStale := m.ctx.Slot-m.rate.confirmedSlot > timeconst.ReactionSlots
 	if agreed.Serialization > m.agreed.Serialization || agreed.Serialization < m.agreed.Serialization && isRateStale {
@@ -110,12 +114,15 @@ func (m *LinkMeter) StartSlot() {
 	// The limit keeps a single pause from hiding a slow link.
 	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*timeconst.SkewAllowance) - m.hostDelay) / timeconst.ReactionSlots
 	m.peakSocketWait /= 2
+	m.hasLocalQuorum = m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
 	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
 		age := m.ctx.Slot - max(peer.sentSlot, peer.receivedSlot)
 		return age < 0 || age > timeconst.ReactionSlots
 	})
-	if mean, isComplete := m.delay.finishSlot(); isComplete {
-		if next := (roster.Slowdown{Delay: m.quantizeDelay(mean - 2*m.hostDelay), Serialization: m.measured.Serialization}); m.measured.Exceeds(next) || next.Exceeds(m.measured) {
+	for _, estimator := range []*delayEstimator{&m.remoteDelay, &m.delay} {
+		mean, isComplete := estimator.finishSlot()
+		next := roster.Slowdown{Delay: m.quantizeDelay(mean - 2*m.hostDelay), Serialization: m.measured.Serialization}
+		if isComplete && (next.Exceeds(m.measured) || estimator == &m.remoteDelay && m.measured.Exceeds(next)) {
 			m.setSlowdown(next)
 		}
 	}
@@ -124,15 +131,32 @@ func (m *LinkMeter) StartSlot() {
 	case m.ctx.Backoff.GetLevel() > 0 || m.schedule.IsStalled():
 	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%timeconst.ConditionPeriod == 0:
 		m.SetTimer(timerRateCheck, 0, m.schedule.DrawQuietTime())
-	case !members.Lists(m.ctx.ID):
+	case !members.Lists(m.ctx.ID) || m.needsRemoteSample():
 		m.SetTimer(timerDelayCheck, 0, m.schedule.DrawQuietTime())
 	}
 }
 
-// HandleTimer pulls an item, for the two cases in which no traffic is left to measure. Nobody
-// answers a controller that is unlisted, and one that has lost its roles for a low rate receives no bursts.
+// needsRemoteSample reports whether a measured delay lacks the round trips that could end it. They are requested in each slot while the last one shows a recovery.
+func (m *LinkMeter) needsRemoteSample() bool {
+	maxAge := model.Slot(timeconst.ReactionSlots)
+	if m.measured.Exceeds(roster.Slowdown{Delay: m.quantizeDelay(m.remoteDelay.latest), Serialization: m.measured.Serialization}) {
+		maxAge = 0
+	}
+	return m.measured.Delay > 0 && (m.ctx.Slot-m.remoteSampleSlot > maxAge || m.ctx.Slot < m.remoteSampleSlot)
+}
+
+// isRemote reports whether peer is in another zone. Any peer counts if the own zone has most of the acceptors, because the rounds then do without the trunk.
+func (m *LinkMeter) isRemote(peer model.NodeID) bool {
+	return m.hasLocalQuorum || !m.schedule.Topology.Cluster.AreInSameZone(m.ctx.ID, peer)
+}
+
+// HandleTimer pulls an item, if no traffic is left to measure. Nobody answers a controller that
+// is unlisted, and one that has lost its roles has few round trips and receives no bursts.
 func (m *LinkMeter) HandleTimer(timer step.Timer) {
 	peer, pull := m.schedule.ChooseIdlePeer(), &wire.Pull{Slot: m.schedule.Decisions.NewestDecided, Item: wire.ItemDecision}
+	if timer.Kind == timerDelayCheck && !m.isRemote(peer) {
+		peer = m.schedule.ChoosePeer(m.isRemote)
+	}
 	if timer.Kind == timerRateCheck && m.schedule.GetOwnPath().IsNarrow() {
 		// The answer to a pull of the decision holds the verdict too, and a burst of those could fill a narrow link for most of a slot.
 		pull.Slot, pull.Item = m.ctx.Slot-m.schedule.Decisions.GetActionDelay(), wire.ItemVerdict
@@ -202,7 +226,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	m.peers[received.Sender] = peer
 
 	sample := delaySample{
-		peer: received.Sender, delay: mean, arrivedAt: arrivedAt,
+		peer: received.Sender, delay: mean + getAsymmetryMargin(delay, mean, declared), arrivedAt: arrivedAt,
 		declaredLimit: declared + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
 		hostDelay: max(m.hostDelay, m.peakSocketWait),
 	}
@@ -215,11 +239,30 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	if isQueued && mean > sample.ownLimit {
 		return
 	}
-	if shortest, isSlower := m.delay.observeSample(&sample); isSlower {
+	m.observeDelay(&sample)
+}
+
+func (m *LinkMeter) observeDelay(sample *delaySample) {
+	shortest, isSlower := m.delay.observeSample(sample)
+	if m.isRemote(sample.peer) && !isSlower {
+		if shortest, isSlower = m.remoteDelay.observeSample(sample); sample.isRoundTrip {
+			m.remoteSampleSlot = m.ctx.Slot
+		}
+		// While the own zone is on time, one late peer shows only that peer's link.
+		isSlower = isSlower && m.remoteDelay.run.peerChanges > 1
+	}
+	if isSlower {
+		m.delay, m.remoteDelay = delayEstimator{latest: shortest}, delayEstimator{latest: shortest}
 		m.setDelay(m.quantizeDelay(shortest))
-	} else if m.delay.isAsDeclared() {
+	} else if m.remoteDelay.isAsDeclared() && m.delay.isAsDeclared() {
 		m.setDelay(0)
 	}
+}
+
+// getAsymmetryMargin returns what the slower direction of a late round trip needs beyond mean. The clock bound follows the slowdown,
+// and must cover that direction. A clock offset looks the same, so the margin is at most the lateness of mean against declared.
+func getAsymmetryMargin(delay, mean, declared time.Duration) time.Duration {
+	return max(0, min((delay-mean).Abs(), mean-declared)-timeconst.ClockTolerance)
 }
 
 // quantizeDelay returns the slowdown that allows for a one-way delay, with a margin of a quarter for the jitter that comes with it.

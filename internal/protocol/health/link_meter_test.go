@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/backoff"
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
@@ -58,7 +59,7 @@ func TestMeterFindsALongerDelayAndItsRecovery(t *testing.T) {
 	}{{cellularDelay, cellularDelay, 2}, {11 * time.Millisecond, 11 * time.Millisecond, 8}, {referenceDelay, 2 * cellularDelay, 9}} {
 		f := newMeter()
 		f.exchange(test.roundTripCount, test.inbound, test.outbound, 1, 2)
-		path, actual := f.Schedule.GetOwnPath(), (test.inbound+test.outbound)/2
+		path, actual := f.Schedule.GetOwnPath(), max(test.inbound, test.outbound)
 		if scheduled := path.Delay + path.Jitter; scheduled < actual || scheduled > actual*3/2 {
 			t.Errorf("%+v: delay=%v, expected %v to %v", test, scheduled, actual, actual*3/2)
 		}
@@ -135,5 +136,18 @@ func TestOnlyALateDatagramIsEchoed(t *testing.T) {
 		if f.Stamp(&f.Outbox[0]); len(f.Outbox[0].GetMessages()) != expectedCount {
 			t.Errorf("transit=%v: messages=%v, expected %d", transit, f.Outbox[0].GetMessages(), expectedCount)
 		}
+	}
+}
+
+func TestSlowLinkWithoutRoundTripsRequestsThem(t *testing.T) {
+	f := newMeter()
+	f.exchange(2, cellularDelay, cellularDelay, 1, 2)
+	for range 8 {
+		f.Decide(f.Slot, 0)
+		f.Backoff = backoff.Backoff{}
+		f.RunUntil(f.Now+model.SlotDuration, f.LinkMeter)
+	}
+	if pulls := componenttest.TakeSent[*wire.Pull](f.Fixture); len(pulls.Messages) == 0 {
+		t.Error("no pull in 8 slots, expected a round trip that can show the recovery")
 	}
 }

@@ -129,6 +129,17 @@ func (t *Topology) IsAcceptor(id model.NodeID) bool {
 	return int(id) < len(t.isAcceptor) && t.isAcceptor[id]
 }
 
+// HasQuorumInZoneOf reports whether a majority of the committee is in the zone of id.
+func (t *Topology) HasQuorumInZoneOf(id model.NodeID) bool {
+	localCount := 0
+	for _, acceptor := range t.Committee {
+		if t.Cluster.AreInSameZone(id, acceptor) {
+			localCount++
+		}
+	}
+	return localCount >= t.Quorums.Majority
+}
+
 // getCached returns the item of cache that matches, or builds it and drops the least recently built one.
 func getCached[T any](cache *[]*T, capacity int, matches func(*T) bool, build func() *T) *T {
 	for _, item := range slices.Backward(*cache) {
