@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S3
 """A cluster of 12 (t = 3, max_excluded = 6) adds 6 sites with faster links, which start later. All datagrams are then dropped for 3 s.
 
 Expected (G21, C4): service returns within 2 s of the repair, because all acceptors run; this script allows 60 s. A refusal of the change is also correct.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S3
 """A cluster of 9 adds 600 sites with sheddable_kw 0, as its refusal of sites with loads advises. They do not run yet. All datagrams are then dropped for 5 s, up to three times.
 
 Expected (G21, C4): service returns within 2 s of each repair; this script allows 10 s. A refusal of the change is also correct.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S3
 """Three sites without a load were added and do not run yet (max_excluded = 2). Datagrams are dropped for 400 ms at the start slot of a later committee change.
 
 Expected (G21, C6; docs/architecture.md: added sites count toward max_excluded only "after a restart of the whole cluster"): service returns, and a request is shed.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S19
 """One site's link gets 120 ms of delay for 4 s, and the site then crashes. All remaining links are as declared.
 Expected: 30 s later a request acts within 500 ms, as after any other crash.
 

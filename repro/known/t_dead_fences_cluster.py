@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S1
 """t acceptors die and stay down on narrow links. The survivors do not return to service.
 
   default                       31 controllers, t = 15, links of 128 kbit/s exactly as declared, no other fault

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S3
 """Three sites without a load were added and do not run yet (max_excluded = 2). All links then have 60 ms of additional delay for 5 s, three times. Nothing restarts, and no datagram is lost.
 
 Expected (G21, G26, C4; docs/architecture.md: added sites count toward max_excluded only "after a restart of the whole cluster"): a later request is shed.

@@ -164,6 +164,14 @@ func (b *Broadcast) Announce(entry *decisions.Entry, index int) {
 			}
 		}
 	}
+	// The tree can be broken, and nobody pulls in a stall. Acceptors that lacked the decision would name other coordinators for the next slots.
+	if index < consensus.CoordinatorsPerRound && b.decisions.FindDecided(slot-1) == nil && b.schedule.AreRolesFailing() && b.schedule.HasStarted() {
+		for _, id := range b.schedule.GetRoles(slot + 1).GetAcceptors() {
+			if layout.Roster.Lists(id) && !slices.Contains(receivers, id) {
+				receivers = append(receivers, id)
+			}
+		}
+	}
 	if entry.Record.Round <= 2 && index < len(layout.Heads) {
 		state.isHead, state.group = true, index
 	}

@@ -18,7 +18,7 @@ import (
 func (b *Broadcast) describeRoster(entry *decisions.Entry) *wire.Roster {
 	source := b.schedule.FindRoundSource(entry.GetSlot())
 	switch {
-	case entry.Roster == nil || entry.Roster.GetName().IsInitial():
+	case entry.Roster == nil || entry.Roster.GetName().IsSelfContained():
 		return nil
 	case source == nil:
 		return decisions.DescribeRoster(entry.Roster, nil)

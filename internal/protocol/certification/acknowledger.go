@@ -106,11 +106,18 @@ func NewAcknowledger(ctx *step.Context, slotSchedule *schedule.Schedule, marker 
 func (a *Acknowledger) StartSlot() {
 	a.slots.Retain(a.schedule.IsActive)
 	members, _ := a.decisions.GetNewestRoster()
-	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || a.ctx.Slot%2 != 0 {
+	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || a.ctx.Slot%2 != 0 || members.GetAbsence(a.ctx.ID) != 0 && a.reporter.IsAbsent() {
 		return
 	}
 	ack := &wire.Ack{Anchor: a.ctx.Slot, Statement: knowledge.NewReturningStatement(a.ctx.ID)}
-	if a.addCondition(&ack.Statement, members); len(ack.Requests) > 0 && ack.Requests[0].Slowdown.Exceeds(members.GetSlowdown(a.ctx.ID)) {
+	a.addCondition(&ack.Statement, members)
+	// Certifier.listSilent would otherwise drop the recorded slowdown.
+	recorded := members.Conditions.Find(a.ctx.ID)
+	isRenewalDue := recorded.Slowdown != (roster.Slowdown{}) && a.ctx.Slot%timeconst.ConditionPeriod == 0
+	if isRenewalDue && len(ack.Requests) == 0 {
+		ack.Requests = roster.Entries{{ID: a.ctx.ID, Condition: recorded}}
+	}
+	if isRenewalDue || len(ack.Requests) > 0 && ack.Requests[0].Slowdown.Exceeds(members.GetSlowdown(a.ctx.ID)) {
 		a.ctx.SendToAll(a.schedule.GetRoles(a.ctx.Slot+1).GetCertifiers(), a.schedule.GetClass(a.ctx.Slot), ack)
 	}
 }
@@ -130,8 +137,10 @@ func (a *Acknowledger) HandleTimer(timer step.Timer) {
 }
 
 // isCurrent reports whether the round of anchor can still yield a certificate or timely counts.
+// While no slot is marked, a late decision has a round too, because only a draft can correct the roster.
 func isCurrent(ctx *step.Context, slotSchedule *schedule.Schedule, anchor *decisions.Entry) bool {
-	return ctx.Slot <= max(anchor.GetDueSlot(), anchor.GetSlot()+slotSchedule.GetTiming().ActionDelay)+1
+	maxAge := max(anchor.GetDueSlot()-anchor.GetSlot(), slotSchedule.GetTiming().ActionDelay) + 1
+	return ctx.Slot <= anchor.GetSlot()+maxAge || ctx.Slot <= model.GetSlot(anchor.Record.DecidedAt)+maxAge && slotSchedule.AreRolesFailing()
 }
 
 // skipsRound reports whether a slot has no acknowledgement round. That holds for every second steady slot, and saves a fifth of the traffic.

@@ -26,6 +26,7 @@ const (
 	timerExpiry
 	timerCertify
 	timerFinalTotal
+	timerRepeatDraft
 )
 
 // certifierSlot is the root of one acknowledgement round. The three certifiers work independently.
@@ -60,6 +61,8 @@ type Certifier struct {
 	schedule  *schedule.Schedule
 	log       *votelog.Log
 	slots     step.SlotStates[certifierSlot]
+	// pending is the last draft that was sent, or nil once it is obsolete.
+	pending *sentDraft
 	// Flaps observes every roster, so that any controller can draft the next.
 	Flaps roster.FlapTracker
 	// CertifyCensus returns the census that a certificate carries, given the merged one. By default it carries none.
@@ -74,16 +77,22 @@ func NewCertifier(ctx *step.Context, slotSchedule *schedule.Schedule, log *votel
 		CertifyCensus: func(*decisions.Entry, shedding.Census) shedding.Census { return shedding.Census{} }}
 }
 
-// StartSlot drops old state.
-func (c *Certifier) StartSlot() { c.slots.Retain(c.schedule.IsActive) }
+// StartSlot drops old state, and schedules the repetition of a pending draft.
+func (c *Certifier) StartSlot() {
+	if c.slots.Retain(c.schedule.IsActive); c.pending != nil {
+		c.SetTimer(timerRepeatDraft, 0, c.ctx.Slot.GetStart()+model.SlotDuration/4)
+	}
+}
 
 // HandleTimer runs a timer that is due.
 func (c *Certifier) HandleTimer(timer step.Timer) {
 	round := c.slots.Find(timer.Slot)
-	if round == nil {
+	if round == nil && timer.Kind != timerRepeatDraft {
 		return
 	}
 	switch timer.Kind {
+	case timerRepeatDraft:
+		c.repeatDraft()
 	case timerPoll:
 		c.pollMissing(round)
 	case timerDraft:

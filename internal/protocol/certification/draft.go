@@ -23,6 +23,8 @@ type drafting struct {
 	// draft is nil until the certifier has drafted. It is sent only if it changes the roster, or contradicts another's.
 	draft   *roster.Roster
 	hasSent bool
+	// baseID names the roster from which draft derives.
+	baseID model.RosterID
 	// nextEpoch is the epoch state to which draft belongs.
 	nextEpoch model.EpochState
 	// competingMissing is the most controllers that another certifier's draft leaves out.
@@ -73,7 +75,24 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 			observation.Failed = append(observation.Failed, id)
 		}
 	}
+	observation.Requests = c.listSilent(round, base, observation.Missing).Override(observation.Requests)
 	return observation
+}
+
+// listSilent returns the requests that end the slowdowns of those of missing that have been unlisted for
+// timeconst.ConditionPeriod. A controller that is down cannot request that, and its link would lengthen everyone's action delay.
+func (c *Certifier) listSilent(round *certifierSlot, base *roster.Roster, missing roster.Set) (requests roster.Entries) {
+	slot := round.anchor.GetSlot()
+	earlier := c.decisions.GetDecidedRoster(slot - timeconst.ConditionPeriod)
+	if slot%timeconst.ConditionPeriod != 0 || earlier == nil {
+		return nil
+	}
+	for _, entry := range base.Conditions {
+		if entry.Slowdown != (roster.Slowdown{}) && missing.Contains(entry.ID) && !base.Lists(entry.ID) && !earlier.Lists(entry.ID) && earlier.Conditions.Find(entry.ID) == entry.Condition {
+			requests = append(requests, roster.Entry{ID: entry.ID, Condition: roster.Condition{Defects: entry.Defects}})
+		}
+	}
+	return requests
 }
 
 // chooseActionDelay returns the action delay of draft. It is one slot longer than scheduled from a round
@@ -100,6 +119,9 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.decisions.MatchesSchedule(base) || base.Topology != round.anchor.Roster.Topology {
 		return
 	}
+	if c.postponeDraft(round) {
+		return
+	}
 	// A draft that the budget kept from some coordinators would divide them, so it waits for the next slot's budget.
 	if round.target > c.ctx.Slot && c.ctx.Governor.GetRemaining(c.schedule.GetClass(round.target)) < c.schedule.Topology.PreparedSetSize {
 		round.draftAt = (c.ctx.Slot + 1).GetStart()
@@ -117,7 +139,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
-	draft.ID, round.draft = name.GetID(), draft
+	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID
 	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback
 	if !draft.HasSameContent(base) || round.nextEpoch != round.anchor.Value.Epoch || !hasSameTiming || baseName.IsInitial() || slot-baseName.Anchor > maxRosterAge || round.competingMissing > draft.CountMissing() {
 		c.sendDraft(round)
@@ -127,16 +149,24 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 func (c *Certifier) sendDraft(round *certifierSlot) {
 	round.hasSent = true
 	// The coordinators of a later slot than the next may lack the newest roster, but they hold the anchor's.
-	members, class := decisions.DescribeRoster(round.draft, round.anchor.Roster), c.schedule.GetClass(round.target)
-	draft := &wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID, BaseEpoch: round.anchor.Value.Epoch, NextEpoch: round.nextEpoch}
-	roles := c.schedule.GetRoles(round.target)
+	c.pending = &sentDraft{
+		members: decisions.DescribeRoster(round.draft, round.anchor.Roster), baseID: round.baseID,
+		draft: wire.Draft{Slot: round.target, Anchor: round.anchor.GetSlot(), ID: round.draft.ID, BaseEpoch: round.anchor.Value.Epoch, NextEpoch: round.nextEpoch},
+	}
+	c.sendPendingDraft(c.schedule.GetRoles(round.anchor.GetSlot() + 1).GetCertifiers())
+}
+
+// sendPendingDraft addresses the coordinators of the draft's slot, and certifiers.
+func (c *Certifier) sendPendingDraft(certifiers []model.NodeID) {
+	members, draft := c.pending.members, new(c.pending.draft)
+	roles, class := c.schedule.GetRoles(draft.Slot), c.schedule.GetClass(draft.Slot)
 	receivers := roles.Coordinators
 	for later := 2; later <= c.schedule.GetLastDraftRound(draft.Anchor); later++ {
 		receivers = slices.Concat(receivers, roles.GetCoordinators(later))
 	}
 	// A draft that overtook its roster in another datagram would be ignored.
 	c.ctx.CloseBundles()
-	for _, id := range roster.NewSet(slices.Concat(receivers, c.schedule.GetRoles(draft.Anchor+1).GetCertifiers())) {
+	for _, id := range roster.NewSet(slices.Concat(receivers, certifiers)) {
 		c.ctx.Send(id, class, members)
 		c.ctx.Send(id, class, draft)
 	}

@@ -3,7 +3,9 @@ package certification
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // redraftForSlowLink drafts again, for a later slot, if requests shows a slow link after a draft that changed nothing.
@@ -17,5 +19,57 @@ func (c *Certifier) redraftForSlowLink(round *certifierSlot, requests roster.Ent
 	if slices.ContainsFunc(c.schedule.SelectRequests(round.anchor.GetSlot(), requests), isSlower) {
 		round.draft = nil
 		c.scheduleDraft(round, c.ctx.Now)
+	}
+}
+
+// redraftForTimeouts drafts again, for a later slot, if more controllers have timed out than canUnlistBeforeTimeout accepts, after a draft
+// that changed nothing. The later rounds inherit the timeouts, but often only after their own drafts.
+func (c *Certifier) redraftForTimeouts(round *certifierSlot) {
+	if round.draft != nil && !round.hasSent && len(round.timedOut) > c.schedule.Topology.Cluster.MaxFaults {
+		round.draft = nil
+		c.scheduleDraft(round, c.ctx.Now)
+	}
+}
+
+// postponeDraft moves the draft behind the round's timeouts and reports whether it has. It does so if no later
+// round may run to inherit them, and while the committee has the roles, because the draft returns them to the ring.
+func (c *Certifier) postponeDraft(round *certifierSlot) bool {
+	if !c.schedule.AreRolesFailing() && !round.anchor.Roster.GetName().HasCommitteeRoles() || len(c.listAwaited(round)) == 0 {
+		return false
+	}
+	slot := round.anchor.GetSlot()
+	if !c.HasTimer(timerExpiry, slot) && !c.HasTimer(timerPoll, slot) || !c.schedule.IsActive(slot-1) {
+		return false
+	}
+	c.scheduleDraft(round, c.ctx.Now+round.layout.Timing.Hop)
+	return true
+}
+
+// sentDraft holds the two messages of a draft that derives from the roster baseID.
+type sentDraft struct {
+	members *wire.Roster
+	draft   wire.Draft
+	baseID  model.RosterID
+}
+
+// isObsolete reports whether the roster has changed since pending was drafted, or a later round has had a certificate.
+func (c *Certifier) isObsolete(pending *sentDraft) bool {
+	for slot := c.ctx.Slot; slot > pending.draft.Anchor && c.schedule.IsActive(slot); slot-- {
+		if entry := c.decisions.FindDecided(slot); entry != nil && entry.Level > 0 {
+			return true
+		}
+	}
+	newest, _ := c.decisions.GetNewestRoster()
+	return newest.ID != pending.baseID
+}
+
+// repeatDraft offers the pending draft for the next slot. While the roster gives roles to controllers that are down, most slots stay undecided.
+func (c *Certifier) repeatDraft() {
+	switch target := c.ctx.Slot + 1; {
+	case c.isObsolete(c.pending):
+		c.pending = nil
+	case target > c.pending.draft.Slot && c.schedule.AreRolesFailing() && c.schedule.GathersInStall(target):
+		c.pending.draft.Slot = target
+		c.sendPendingDraft(nil)
 	}
 }

@@ -64,6 +64,13 @@ func (r *certifierSlot) getTimeout(index int) time.Duration {
 	return max(askedAt+model.ToleratedPause, sent.firstAt+position.Hop) + position.Hop
 }
 
+// mayBeCutOff reports whether silentCount is twice the number of acknowledgements, and these include no majority of the acceptors.
+func (c *Certifier) mayBeCutOff(round *certifierSlot, silentCount int) bool {
+	topology := c.schedule.Topology.GetTopologyOf(round.anchor.Roster)
+	return silentCount >= 2*(topology.Cluster.CountMembers()-round.countMissing()) &&
+		len(slices.DeleteFunc(slices.Clone(topology.Committee), round.listMissing().Contains)) < topology.Quorums.Majority
+}
+
 // findExpiry returns the awaited positions whose timeouts expire next, and when the round stops waiting for them. That can be model.Never.
 func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt time.Duration) {
 	// Another certifier has heard from the missing controllers, or has reported their timeouts.
@@ -79,11 +86,14 @@ func (c *Certifier) findExpiry(round *certifierSlot) (silent []int, expiresAt ti
 			silent, expiresAt = append(silent, index), max(expiresAt, timeout)
 		}
 	}
-	// If twice as many controllers are silent as have acknowledged, the certifier is probably cut off itself.
-	if len(silent) == 0 || len(silent) >= 2*(c.schedule.Topology.Cluster.CountMembers()-round.countMissing()) {
+	if len(silent) == 0 || c.mayBeCutOff(round, len(silent)) {
 		return nil, model.Never
 	}
 	timing := &round.layout.Timing
+	if c.schedule.AreRolesFailing() {
+		// The queues that have made the decision late also delay the polls and the acknowledgements.
+		expiresAt += c.ctx.Backoff.StretchRoundTimeout(timing.AckTime) - timing.AckTime
+	}
 	if round.isSlow() {
 		// The missing acknowledgements can be in the same queues as those that are still arriving.
 		expiresAt = max(expiresAt, round.lastLateAckAt+timing.AckTime)
@@ -110,6 +120,7 @@ func (c *Certifier) expireTimeouts(round *certifierSlot) {
 		return
 	}
 	round.timedOut = round.timedOut.Union(round.listOccupants(silent))
+	c.redraftForTimeouts(round)
 	c.tryCertify(round)
 	for later := round.anchor.GetSlot() + 1; later <= c.ctx.Slot; later++ {
 		if entry := c.decisions.FindDecided(later); entry != nil && entry.Roster != nil && isCurrent(c.ctx, c.schedule, entry) {

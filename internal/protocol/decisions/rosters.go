@@ -32,7 +32,7 @@ func (t *Table) FindRoster(id model.RosterID) *roster.Roster {
 	if id == t.Topology.Initial.ID {
 		return t.Topology.Initial
 	}
-	if name := roster.ParseID(id); name.IsInitial() {
+	if name := roster.ParseID(id); name.IsSelfContained() {
 		return name.GetInitial()
 	}
 	for _, members := range slices.Backward(t.cache) {

@@ -27,7 +27,7 @@ type Roles struct {
 	certifiers []model.NodeID
 	topology   *Topology
 	ringStart  int
-	// balanced precedes the ring if its members have other roles.
+	// balanced precedes the ring if its members have other roles, or if the roster gives the roles to the committee.
 	balanced []model.NodeID
 	// The first pairCount of acceptors have the next pairCount as their partners.
 	acceptors []model.NodeID
@@ -51,7 +51,9 @@ func getRingStart(stepCount uint64, stride, length int) int {
 
 func (t *Topology) buildRoles(slot model.Slot, source *Layout) *Roles {
 	roles := &Roles{Slot: slot, Source: source, topology: t, ringStart: getRingStart(uint64(slot), t.stride, len(source.ring))}
-	if !source.isRingIdle {
+	if source.Roster.GetName().HasCommitteeRoles() {
+		roles.balanced = t.listCommitteeCandidates(slot)
+	} else if !source.isRingIdle {
 		roles.balanced = t.balanceCandidates(slot, source)
 	}
 	headsEnd := t.PreparedSetSize + len(source.Heads)
@@ -198,10 +200,12 @@ func (r *Roles) ListDuties(layout *Layout, next *Roles) (duties []model.Duty) {
 		addDuty(id, model.RoleCoordinator, timing.Collect+timing.Core.getBurst(timing.ProposeFanOut))
 	}
 	for group, id := range r.Heads {
+		// The heads follow the previous roster, whose tree can have more groups than layout.
+		end := getSendEnd(layout.Heads[group%len(layout.Heads)])
 		if group < consensus.CoordinatorsPerRound {
-			addDuty(id, model.RoleCoordinator, getSendEnd(layout.Heads[group]))
+			addDuty(id, model.RoleCoordinator, end)
 		}
-		addDuty(id, model.RoleRelay, getSendEnd(layout.Heads[group]))
+		addDuty(id, model.RoleRelay, end)
 	}
 	for index, id := range r.GetAcceptors() {
 		addDuty(id, model.RoleAcceptor, timing.Collect+timing.Hop+timing.Core.getBurst(index)+timeconst.HostAllowance)

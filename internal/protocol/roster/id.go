@@ -1,6 +1,11 @@
 package roster
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"fmt"
+	"hash/crc32"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // A roster ID is part of every decided value. It names one list, and states the two timing
 // parameters that a controller needs even before it has the list:
@@ -9,10 +14,14 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 const (
 	// UnknownID marks a decision that came from a history or from recovery, which store no rosters.
 	UnknownID model.RosterID = 0
-	// InitialAuthor is the author of a roster that lists every controller. Other authors are certifier indexes.
+	// InitialAuthor is the author of a roster that no certifier has drafted. Other authors are certifier indexes.
 	InitialAuthor = 3
 	// MaxActionDelay bounds Name.ActionDelay and Name.Lookback.
 	MaxActionDelay = 15
+	// transitionsFlag is set in the Anchor of an initial roster that unlists controllers in transition. A hash of those and of the digest then replaces the digest.
+	transitionsFlag model.Slot = 1 << 48
+	// committeeRolesFlag is set in the Anchor of an initial roster that gives the rotating roles to the acceptors.
+	committeeRolesFlag model.Slot = 1 << 49
 )
 
 // Name is a roster ID in parts.
@@ -37,8 +46,14 @@ func ParseID(id model.RosterID) Name {
 	return Name{Anchor: model.Slot(id >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
 }
 
-// IsInitial reports whether the name is that of a roster that lists every controller.
+// IsInitial reports whether the name is that of a roster that lists every controller that is not in transition.
 func (n Name) IsInitial() bool { return n.Author == InitialAuthor }
+
+// IsSelfContained reports whether the name states the whole roster, so that no message has to carry it.
+func (n Name) IsSelfContained() bool { return n.IsInitial() && n.Anchor&transitionsFlag == 0 }
+
+// HasCommitteeRoles reports whether the roster gives the rotating roles to the acceptors.
+func (n Name) HasCommitteeRoles() bool { return n.IsInitial() && n.Anchor&committeeRolesFlag != 0 }
 
 // GetMinLookback returns the least Lookback that a later slot than one with this name may decide.
 func (n Name) GetMinLookback() model.Slot { return max(n.ActionDelay, n.Lookback-1) }
@@ -49,7 +64,27 @@ func NewInitial(digest uint32, network Slowdown, actionDelay, lookback model.Slo
 	return Name{Anchor: content, Author: InitialAuthor, ActionDelay: actionDelay, Lookback: max(actionDelay, lookback)}.GetInitial()
 }
 
-// GetInitial returns the roster of an initial name, which states all of it.
+// AddCommitteeRoles returns the initial roster r with an ID for which Name.HasCommitteeRoles holds.
+func (r *Roster) AddCommitteeRoles() *Roster {
+	flagged, name := new(*r), r.GetName()
+	name.Anchor |= committeeRolesFlag
+	flagged.ID = name.GetID()
+	return flagged
+}
+
+// AddTransitions returns the initial roster r with ids unlisted for a transition. Equal arguments give equal IDs.
+func (r *Roster) AddTransitions(ids Set) *Roster {
+	if len(ids) == 0 {
+		return r
+	}
+	extended, name := new(*r), r.GetName()
+	extended.UnlistForTransition(ids)
+	name.Anchor ^= transitionsFlag | model.Slot(crc32.ChecksumIEEE(fmt.Append(nil, ids)))
+	extended.ID = name.GetID()
+	return extended
+}
+
+// GetInitial returns the roster of a self-contained name. For any other initial name, only its Network is right.
 func (n Name) GetInitial() *Roster {
 	return &Roster{ID: n.GetID(), Digest: uint32(n.Anchor), Network: Slowdown{Delay: uint8(n.Anchor >> 40), Serialization: uint8(n.Anchor >> 32)}}
 }

@@ -34,8 +34,9 @@ type acceptorSlot struct {
 	isSteady bool
 	// isPaired is set while the report of vote is left to a pair.
 	isPaired bool
-	// isUnbound is set if the last report was no promise.
-	isUnbound bool
+	// isUnbound is set if the last report was no promise. reportedSlot is the slot in which that was sent.
+	isUnbound    bool
+	reportedSlot model.Slot
 	// firstProposalAt is when the first proposal arrived, or 0.
 	firstProposalAt time.Duration
 	roundClock
@@ -118,7 +119,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		return
 	}
 	report := consensus.Report{Round: round}
-	if state.isUnbound = !a.mayActIn(slot); !state.isUnbound {
+	if state.isUnbound, state.reportedSlot = !a.mayActIn(slot), a.ctx.Slot; !state.isUnbound {
 		vote, ok := a.log.Acceptor.Promise(slot, round)
 		if !ok {
 			return
@@ -142,13 +143,14 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 func (a *Acceptor) HandleHorizon(slot model.Slot) {
 	a.log.ObserveHorizon(slot)
 	state, at := a.slots.Find(slot), a.ctx.Now
+	if state == nil || !state.isUnbound || a.HasTimer(timerPromise, slot) {
+		return
+	}
 	// A coordinator's budget may have room for only one report from each acceptor in a slot.
 	if timing := a.schedule.GetTiming(); 3*len(a.schedule.Topology.Committee) > timing.Core.Budget {
-		at = (a.ctx.Slot + 1).GetStart() + timeconst.SkewAllowance
+		at = max(at, (state.reportedSlot+1).GetStart()+timeconst.SkewAllowance)
 	}
-	if state != nil && state.isUnbound && !a.HasTimer(timerPromise, slot) {
-		a.SetTimer(timerPromise, slot, at)
-	}
+	a.SetTimer(timerPromise, slot, at)
 }
 
 // HandlePropose takes a proposal for an active slot, and reports whether the acceptor has voted for it.

@@ -51,6 +51,8 @@ type selection struct {
 	draftAnchor model.Slot
 	// proposedRoster is that of the last proposal, if it is new.
 	proposedRoster *roster.Roster
+	// initial is the last initial roster that the coordinator has selected.
+	initial *roster.Roster
 	// slowdowns are those that the acceptors of a gathered ballot have measured.
 	slowdowns []roster.Slowdown
 }
@@ -215,12 +217,30 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
 	// The few promises that reach a prepared ballot come from the slowest acceptors, and say nothing about the rest.
+	hasRingFailed := c.schedule.HasRingFailed(members)
 	measured, hasQuorum := c.getCommitteeSlowdown(state.slowdowns), len(state.slowdowns) >= c.schedule.Topology.Quorums.Majority
 	if members != nil && members.Digest == epoch.Topology.Initial.Digest && (!hasQuorum || !c.isScheduleWrong(slot, members, measured)) {
-		return baseID
+		if !hasRingFailed {
+			return baseID
+		}
+		measured = members.Network
 	}
-	initial := &roster.Roster{Network: measured}
-	return roster.NewInitial(epoch.Topology.Initial.Digest, measured, epoch.Topology.GetTree(slot, initial).Timing.ActionDelay, max(lookback, 0)).ID
+	actionDelay := epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.ActionDelay
+	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddTransitions(c.listNeverListed(epoch.Topology, base.Value.Roster))
+	if hasRingFailed || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
+		state.initial = state.initial.AddCommitteeRoles()
+	}
+	return state.initial.ID
+}
+
+// listNeverListed returns the members of topology that were added and never listed. It returns none if the newest known roster is much older than baseID.
+func (c *Coordinator) listNeverListed(topology *overlay.Topology, baseID model.RosterID) roster.Set {
+	members, slot := c.decisions.GetNewestRoster()
+	name := roster.ParseID(baseID)
+	if isOutdated := name.IsSelfContained() || !name.IsInitial() && slot < name.Anchor-timeconst.StaleSlots; slot == 0 || members.ID != baseID && isOutdated {
+		return nil
+	}
+	return topology.ConvertRoster(&topology.GetTopologyOf(members).Cluster, members).ListAbsent(roster.DefectInTransition)
 }
 
 // getCommitteeSlowdown returns the median of the acceptors' slowdowns. In a stall it returns the
@@ -264,7 +284,11 @@ func (c *Coordinator) isSteady(slot model.Slot, value model.Value) bool {
 // passOnRoster gives a roster that the previous slot did not have to those who announce the decision.
 func (c *Coordinator) passOnRoster(slot model.Slot, state *coordinatorSlot, propose *wire.Propose) {
 	members := c.decisions.FindRoster(propose.Value.Roster)
-	if members == nil || members == c.decisions.GetDecidedRoster(slot-1) || members.GetName().IsInitial() {
+	if members == nil && state.initial != nil && state.initial.ID == propose.Value.Roster {
+		members = state.initial
+		c.sendRoster(slot, members, []model.NodeID{c.ctx.ID})
+	}
+	if members == nil || members == c.decisions.GetDecidedRoster(slot-1) || members.GetName().IsSelfContained() {
 		return
 	}
 	roles, timing := c.schedule.GetRoles(slot), c.schedule.GetTiming()

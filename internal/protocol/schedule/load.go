@@ -66,7 +66,7 @@ func (s *Schedule) MayGather(slot model.Slot) bool {
 	case !s.HasTightBudget():
 		return true
 	case s.IsStalled():
-		return slot == s.getStallGatherSlot()
+		return slot == getStallGatherSlot(s.ctx.Slot)
 	case slot < newest:
 		return s.ctx.Backoff.GetLevel() == 0
 	default:
@@ -76,10 +76,10 @@ func (s *Schedule) MayGather(slot model.Slot) bool {
 
 // getStallGatherSlot returns the newest of the slots that gather in a stall, one in timeconst.StaleSlots. Their phase
 // shifts, or a ring whose size is a multiple of that would start at only a few of its members.
-func (s *Schedule) getStallGatherSlot() model.Slot {
+func getStallGatherSlot(current model.Slot) model.Slot {
 	const phaseSlots = timeconst.StaleSlots*timeconst.StaleSlots + 1
-	offset := s.ctx.Slot % phaseSlots
-	return s.ctx.Slot - offset + min(offset/timeconst.StaleSlots, timeconst.StaleSlots-1)*timeconst.StaleSlots
+	offset := current % phaseSlots
+	return current - offset + min(offset/timeconst.StaleSlots, timeconst.StaleSlots-1)*timeconst.StaleSlots
 }
 
 // IsInGatherChain reports whether slot is the one that MayGather selects under tight budgets, or waits for that one.
@@ -88,7 +88,7 @@ func (s *Schedule) IsInGatherChain(slot model.Slot) bool {
 		return false
 	}
 	if s.IsStalled() {
-		return slot >= s.getStallGatherSlot()
+		return slot >= getStallGatherSlot(s.ctx.Slot)
 	}
 	return slot > s.Decisions.NewestDecided && !s.timing.AlwaysGathers
 }

@@ -114,6 +114,9 @@ func (s *Schedule) RunsRounds(slot model.Slot) bool {
 // can stop round 1 for good, and then only a later round can decide the roster that takes the roles from them.
 // That is presumed once round 1 has failed in two slots in a row.
 func (s *Schedule) GetLastDraftRound(anchor model.Slot) int {
+	if s.AreRolesFailing() {
+		return min(4, s.Topology.Cluster.MaxFaults/2+2)
+	}
 	entry, previous := s.Decisions.FindDecided(anchor), s.Decisions.FindDecided(anchor-1)
 	if entry == nil || entry.Record.Round <= 2 || previous != nil && previous.Record.Round <= 2 {
 		return 1

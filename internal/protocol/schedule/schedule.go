@@ -36,6 +36,11 @@ type Schedule struct {
 	narrowReporters map[model.NodeID]bool
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
 	measured roster.Slowdown
+	// startedSlotCount counts the calls of StartSlot.
+	startedSlotCount model.Slot
+	// irregularCount counts the periods with decisions since the roster last changed, or round 1 last succeeded. countedSlot is the newest decided slot that it includes.
+	irregularCount int
+	countedSlot    model.Slot
 	// termTopology is nil, or belongs to the newest term, which begins with termFirstSlot.
 	termTopology  *overlay.Topology
 	termFirstSlot model.Slot
@@ -51,6 +56,8 @@ func New(ctx *step.Context, table *decisions.Table) *Schedule {
 // StartSlot updates the backoff, and chooses the timing and the active slots.
 func (s *Schedule) StartSlot() {
 	s.ctx.Backoff.ObserveSlot(s.getDueSlotOutcome())
+	s.startedSlotCount++
+	s.countIrregularDecisions()
 	if s.updateTiming(); s.oldestActive >= s.ctx.Slot {
 		// The time has gone back. The guard excludes the slots in which the controller has acted.
 		s.oldestActive = 0
@@ -63,7 +70,7 @@ func (s *Schedule) StartSlot() {
 // AdoptNewestRoster must follow each decisions.Writer.ResolveRoster that returns true.
 func (s *Schedule) AdoptNewestRoster() {
 	if newest, _ := s.Decisions.GetNewestRoster(); newest != s.newest {
-		s.newest = newest
+		s.newest, s.irregularCount = newest, 0
 		s.updateTiming()
 	}
 }
@@ -82,7 +89,7 @@ func (s *Schedule) IsActive(slot model.Slot) bool {
 	return slot <= s.ctx.Slot+1 && slot >= max(s.oldestActive, s.ctx.Slot-s.timing.ActiveSlots)
 }
 
-// GetStaleAge returns the age from which a slot no longer chooses roles.
+// GetStaleAge returns the age of the newest decision beyond which the cluster is stalled.
 func (s *Schedule) GetStaleAge() model.Slot {
 	return timeconst.StaleSlots + min(s.maxDecisionSlots, max(s.Decisions.GetActionDelay(), s.timing.ActionDelay))
 }
@@ -111,7 +118,12 @@ func (s *Schedule) GetSendLimit() int {
 
 // FindRoundSource returns the nearest earlier slot whose roster is known, or nil after a stall.
 func (s *Schedule) FindRoundSource(slot model.Slot) *decisions.Entry {
-	for earlier := slot - 1; earlier >= slot-s.GetStaleAge(); earlier-- {
+	oldest := slot - s.GetStaleAge()
+	// Under tight budgets, the decision that ends a stall is stale on arrival. Its roster must still choose the roles of the next gathers.
+	if s.maxDecisionSlots < roster.MaxActionDelay {
+		oldest -= 2 * timeconst.StaleSlots
+	}
+	for earlier := slot - 1; earlier >= oldest; earlier-- {
 		if entry := s.Decisions.FindDecided(earlier); entry != nil && entry.Roster != nil {
 			return entry
 		}
@@ -120,14 +132,17 @@ func (s *Schedule) FindRoundSource(slot model.Slot) *decisions.Entry {
 }
 
 // getRoundRoster returns the roster that chooses the roles of slot. After a stall it is
-// the initial one, so that controllers that hold different rosters still name the same coordinators.
+// an initial one, so that controllers that hold different rosters still name the same coordinators.
 func (s *Schedule) getRoundRoster(slot model.Slot) *roster.Roster {
-	members := s.Topology.Initial
-	if source := s.FindRoundSource(slot); source != nil {
+	members, source := s.Topology.Initial, s.FindRoundSource(slot)
+	if source != nil {
 		members = source.Roster
 	}
 	if s.IsFromEarlierTerm(slot, members) {
-		return s.termTopology.Initial
+		members = s.termTopology.Initial
+	}
+	if source == nil && s.isCommitteeTurn(slot) {
+		return members.AddCommitteeRoles()
 	}
 	return members
 }
@@ -141,7 +156,7 @@ func (s *Schedule) GetRoles(slot model.Slot) *overlay.Roles {
 func (s *Schedule) GetHead(slot model.Slot, group int) model.NodeID {
 	members := s.getRoundRoster(slot)
 	// A controller that has just returned knows only the slot's own roster, which is nearly the previous one.
-	if own := s.Decisions.GetDecidedRoster(slot); members == s.Topology.Initial && own != nil {
+	if own := s.Decisions.GetDecidedRoster(slot); own != nil && (members == s.Topology.Initial || s.FindRoundSource(slot) == nil) {
 		members = own
 	}
 	heads := s.Topology.GetRoles(slot, members).Heads

@@ -1,0 +1,60 @@
+package schedule
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
+)
+
+const (
+	// maxIrregularCount is the irregularCount from which the ring counts as failed. Each of those decisions has had other certifiers.
+	maxIrregularCount = 4
+	// roleCycleSlots is coprime to the periods of the backoff and of the gathers of a stall.
+	roleCycleSlots = 5
+	// startupSlots is for how long after a start only the ring has the roles. The clock probes of a mass restart
+	// fill the budgets of the acceptors, and a coordinator that has kept running can hold a newer state than their disks.
+	startupSlots = 40
+)
+
+// isCommitteeTurn reports whether the acceptors take the roles of slot in a stall. They alternate with the ring, because their links can be too slow for the roles.
+func (s *Schedule) isCommitteeTurn(slot model.Slot) bool {
+	return slot%roleCycleSlots%2 == 0 && s.startedSlotCount+slot-s.ctx.Slot > startupSlots
+}
+
+// HasStarted reports whether the controller has run for startupSlots.
+func (s *Schedule) HasStarted() bool { return s.startedSlotCount > startupSlots }
+
+// isRegular reports whether round 1 has decided slot with the roles of a decided roster.
+func (s *Schedule) isRegular(slot model.Slot) bool {
+	entry := s.Decisions.FindDecided(slot)
+	return entry != nil && entry.HasValue() && entry.Record.Round <= 2 && s.FindRoundSource(slot) != nil
+}
+
+// countIrregularDecisions counts at most one decision in timeconst.StaleSlots.
+func (s *Schedule) countIrregularDecisions() {
+	if newest := s.Decisions.NewestDecided; s.isRegular(newest) {
+		s.irregularCount, s.countedSlot = 0, newest
+	} else if newest >= s.countedSlot+timeconst.StaleSlots {
+		s.irregularCount, s.countedSlot = s.irregularCount+1, newest
+	}
+}
+
+// HasRingFailed reports whether members probably gives all rotating roles to controllers that are down. No certifier is then left to correct it.
+func (s *Schedule) HasRingFailed(members *roster.Roster) bool {
+	return members == s.newest && !members.GetName().HasCommitteeRoles() && s.irregularCount >= maxIrregularCount && s.AreRolesFailing() && !s.Topology.GetLayout(s.ctx.Slot, members).RotatesOverCommittee(s.Topology.Committee)
+}
+
+// AreRolesFailing reports whether none of the recent slots is marked. The acknowledgement rounds and the coordinators of the next slots will then probably fail too.
+func (s *Schedule) AreRolesFailing() bool {
+	for slot := s.ctx.Slot; slot >= s.ctx.Slot-s.GetStaleAge()-timeconst.ReactionSlots; slot-- {
+		if entry := s.Decisions.FindDecided(slot); entry != nil && entry.Level > 0 {
+			return false
+		}
+	}
+	return s.IsStalled() || s.ctx.Backoff.GetLevel() > 0
+}
+
+// GathersInStall reports whether slot runs rounds if the cluster is stalled at its start.
+func (s *Schedule) GathersInStall(slot model.Slot) bool {
+	return !s.HasTightBudget() || slot == getStallGatherSlot(slot)
+}
