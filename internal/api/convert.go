@@ -10,9 +10,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
-func (s *service) convertRecord(record model.SlotRecord) client.Slot {
+func convertRecord(current *backend.Configuration, record model.SlotRecord) client.Slot {
 	counts := record.Counts
-	configuration, epoch := s.backend.GetConfiguration().GetSlotConfiguration(record.Slot)
+	configuration, epoch := current.GetSlotConfiguration(record.Slot)
 	slot := client.Slot{
 		Slot:       int64(record.Slot),
 		StartTime:  getStartTime(record.Slot),

@@ -31,7 +31,8 @@ func (s *service) getHistory(request *http.Request) (*client.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	return record.NewHistory(configuration, first, last, slices.Values(records), spans), nil
+	configuration, err = s.getSlotConfigurations(request.Context())
+	return record.NewHistory(configuration, first, last, slices.Values(records), spans), err
 }
 
 func parseHistoryRange(query url.Values) (first, last model.Slot, err error) {

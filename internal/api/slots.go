@@ -9,6 +9,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -62,6 +63,7 @@ func parseSlotRange(query url.Values, currentSlot int64) (first, count int64, er
 func (s *service) readSlots(ctx context.Context, status model.Status, first, count model.Slot) ([]client.Slot, error) {
 	retention := model.Slot(s.backend.GetConfiguration().Cluster.RetentionSlots)
 	var slots []client.Slot
+	recordsByIndex := map[int]model.SlotRecord{}
 	for offset := range count {
 		slot := first + offset
 		// A stored slot expires by the newest decision, so a clock that is far ahead hides no record.
@@ -73,7 +75,7 @@ func (s *service) readSlots(ctx context.Context, status model.Status, first, cou
 		case err != nil:
 			return nil, err
 		case found:
-			slots = append(slots, s.convertRecord(record))
+			recordsByIndex[len(slots)], slots = record, append(slots, client.Slot{})
 		case slot >= max(status.Slot-retention, status.PrunedEnd):
 			slots = append(slots, newPendingSlot(slot))
 		}
@@ -81,7 +83,17 @@ func (s *service) readSlots(ctx context.Context, status model.Status, first, cou
 	if len(slots) == 0 {
 		return nil, jsonreply.NewError(http.StatusGone, "slot=%d is past the retention of %d slots, or was deleted under a shorter one; the current slot is %d", first+count-1, retention, status.Slot)
 	}
-	return slots, nil
+	configuration, err := s.getSlotConfigurations(ctx)
+	for index, record := range recordsByIndex {
+		slots[index] = convertRecord(configuration, record)
+	}
+	return slots, err
+}
+
+// getSlotConfigurations returns the view that gives the epochs of the records that have been read so far.
+func (s *service) getSlotConfigurations(ctx context.Context) (*backend.Configuration, error) {
+	status, err := s.backend.GetStatus(ctx)
+	return s.backend.GetConfiguration().LimitToKnownSlots(&status), err
 }
 
 func newPendingSlot(slot model.Slot) client.Slot {

@@ -23,6 +23,8 @@ type Configuration struct {
 	FileState client.ClusterFileState
 	// BeforeStart, unless nil, is the configuration under which the previous process applied its last output.
 	BeforeStart *Configuration
+	// uncertainFromSlot, unless 0, is the first slot that can belong to a later epoch.
+	uncertainFromSlot model.Slot
 }
 
 // NewConfiguration returns the view of controller id on record.
@@ -53,9 +55,23 @@ func (c *Configuration) FindEpoch(epoch uint32) *Configuration {
 	return nil
 }
 
+// LimitToKnownSlots returns a view whose GetSlotConfiguration allows for a later epoch that the controller lacks. status must be newer than the slots' records.
+func (c *Configuration) LimitToKnownSlots(status *model.Status) *Configuration {
+	// A live controller has the epoch in force, and fetches only the pending one.
+	if !status.Configuration.IsFetching || status.Live && status.Configuration.Stage.IsPending() {
+		return c
+	}
+	view := *c
+	view.uncertainFromSlot = max(status.Output.Slot, c.Record.StartSlot) + 1
+	return &view
+}
+
 // GetSlotConfiguration returns the configuration that was in force in slot. If the
 // controller cannot tell, because it lacks an epoch, that is the next one that it holds, and epoch is 0.
 func (c *Configuration) GetSlotConfiguration(slot model.Slot) (configuration *Configuration, epoch uint32) {
+	if c.uncertainFromSlot != 0 && slot >= c.uncertainFromSlot {
+		return c, 0
+	}
 	configuration = c
 	for index, held := range slices.Backward(c.Epochs) {
 		if index < len(c.Epochs)-1 && held.Record.Epoch+1 != configuration.Record.Epoch {

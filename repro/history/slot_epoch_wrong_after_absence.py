@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R10
 """A controller is cut off during a configuration change, and is read while it catches up.
 Expected (C1; docs/api.md: "A controller that lacks that epoch omits it"): no slot from the change on has the previous epoch. --control omits the cut."""
 from harness import *

@@ -1,0 +1,22 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/backend/backendtest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestControllerThatLacksTheEpochInForceOmitsThatOfUnappliedSlots(t *testing.T) {
+	f := startFixture(t, newOptions())
+	f.backend.UpdateState(func(state *backendtest.State) {
+		state.Status.Configuration.IsFetching, state.Status.Output.Slot = true, currentSlot-2
+	})
+	for slot, expected := range map[model.Slot]int64{currentSlot - 2: 1, currentSlot - 1: 0} {
+		f.backend.AddRecord(model.SlotRecord{Slot: slot})
+		reply, err := f.client.GetSlot(t.Context(), int64(slot))
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "epoch", reply.Epoch, expected)
+	}
+}
