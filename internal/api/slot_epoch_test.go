@@ -9,14 +9,16 @@ import (
 )
 
 func TestControllerThatLacksTheEpochInForceOmitsThatOfUnappliedSlots(t *testing.T) {
-	f := startFixture(t, newOptions())
-	f.backend.UpdateState(func(state *backendtest.State) {
-		state.Status.Configuration.IsFetching, state.Status.Output.Slot = true, currentSlot-2
-	})
-	for slot, expected := range map[model.Slot]int64{currentSlot - 2: 1, currentSlot - 1: 0} {
-		f.backend.AddRecord(model.SlotRecord{Slot: slot})
-		reply, err := f.client.GetSlot(t.Context(), int64(slot))
-		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "epoch", reply.Epoch, expected)
+	for _, hasDecision := range []bool{true, false} {
+		f := startFixture(t, newOptions())
+		f.backend.UpdateState(func(state *backendtest.State) {
+			state.Status.Live, state.Status.Configuration.IsFetching, state.Status.Output.Slot = hasDecision, hasDecision, currentSlot-2
+		})
+		for slot, expected := range map[model.Slot]int64{currentSlot - 2: 1, currentSlot - 1: 0} {
+			f.backend.AddRecord(model.SlotRecord{Slot: slot})
+			reply, err := f.client.GetSlot(t.Context(), int64(slot))
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "epoch", reply.Epoch, expected)
+		}
 	}
 }

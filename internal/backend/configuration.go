@@ -57,8 +57,8 @@ func (c *Configuration) FindEpoch(epoch uint32) *Configuration {
 
 // LimitToKnownSlots returns a view whose GetSlotConfiguration allows for a later epoch that the controller lacks. status must be newer than the slots' records.
 func (c *Configuration) LimitToKnownSlots(status *model.Status) *Configuration {
-	// A live controller has the epoch in force, and fetches only the pending one.
-	if !status.Configuration.IsFetching || status.Live && status.Configuration.Stage.IsPending() {
+	// A fenced controller can fetch history before any decision has told it of the epoch in force.
+	if status.Live && (!status.Configuration.IsFetching || status.Configuration.Stage.IsPending()) {
 		return c
 	}
 	view := *c
