@@ -66,14 +66,13 @@ func (c *checker) getLastPossibleHoldSlot(proposal *request) Slot {
 // checkHolds checks that an applied setpoint stays a floor until one of the requests behind it ends. Unlike the lower
 // bound, it allows no fault to erase such a request.
 func (c *checker) checkHolds(standing map[Slot][]standingProposal) {
-	lastSlots, confirmationCounts := map[Outcome]Slot{}, map[Outcome]int{}
+	lastSlots := map[Outcome]Slot{}
 	for _, slot := range c.listSlots() {
 		if c.appliedAt[slot] == 0 {
 			continue
 		}
 		for held, last := range lastSlots {
-			// Once the output has risen under a higher confirmation count, that count applies to all holds.
-			if last < slot || c.getConfirmationCount(slot) > confirmationCounts[held] && c.outputs[slot] > held.SetpointKilowatts {
+			if last < slot {
 				delete(lastSlots, held)
 			} else if !c.verify(holdCheck, c.outputs[slot] >= held.SetpointKilowatts) {
 				c.addFinding(holdCheck, slot, "the output fell to %d kW, and controller %d holds %d kW", c.outputs[slot], held.Proposer, held.SetpointKilowatts)
@@ -88,7 +87,7 @@ func (c *checker) checkHolds(standing map[Slot][]standingProposal) {
 			}
 		}
 		if len(candidates) > 0 {
-			lastSlots[outcome], confirmationCounts[outcome] = max(lastSlots[outcome], slices.Min(candidates)), c.getConfirmationCount(slot)
+			lastSlots[outcome] = max(lastSlots[outcome], slices.Min(candidates))
 		}
 	}
 }
@@ -101,6 +100,10 @@ func (c *checker) checkOutputOrigins(requests []*request) {
 	}
 	for _, slot := range c.listSlots() {
 		output, outcome := c.outputs[slot], c.outcomes[slot]
+		// The bounds judge an output that a restoration policy keeps up.
+		if policy := &c.getEpoch(slot).Cluster.Policy; policy.MinHold > 0 || policy.RestoreStepKilowatts > 0 {
+			continue
+		}
 		// The bounds are exact for an order.
 		if c.appliedAt[slot] == 0 || output == 0 || slices.ContainsFunc(c.Commands, func(command Command) bool { return command.SetpointKilowatts == output }) {
 			continue

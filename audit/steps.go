@@ -87,6 +87,7 @@ var faultSteps = map[string]faultStep{
 	"raise-max-faults":      {scopeChanging, (*injector).raiseMaxFaults},
 	"restart-during-change": {scopeChanging, (*injector).restartDuringChange},
 	"concurrent-changes":    {scopeChanging, (*injector).applyConcurrently},
+	"disarmed-restoration":  {scopeChanging, (*injector).restoreAcrossDisarming},
 	"missed-epochs":         {scopeChanging, (*injector).missEpochs},
 }
 
