@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
@@ -18,6 +19,8 @@ type Host struct {
 	FS        storage.FS
 	Kernel    Kernel
 	Observer  Observer
+	// BootID changes whenever unsynced writes can have been lost. It is empty if it is unknown.
+	BootID string
 }
 
 // Clock reads the wall and monotonic clocks. It must be safe for concurrent use.
@@ -93,5 +96,6 @@ func OpenHost(options HostOptions) (Host, error) {
 	if err != nil {
 		return Host{}, err
 	}
-	return Host{Clock: clock, Transport: transport, FS: storage.OSFS{}, Kernel: hostio.Kernel{}, Observer: nullObserver{}}, nil
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, each start counts as a reboot.
+	return Host{BootID: string(bootID), Clock: clock, Transport: transport, FS: storage.OSFS{}, Kernel: hostio.Kernel{}, Observer: nullObserver{}}, nil
 }

@@ -50,11 +50,11 @@ type Options struct {
 
 // Node is one controller.
 type Node struct {
-	options         Options
-	store           *storage.Store
-	logger          *slog.Logger
-	log             *logLimits
-	reloadRequested chan struct{}
+	options                              Options
+	store                                *storage.Store
+	logger                               *slog.Logger
+	log                                  *logLimits
+	reloadRequested, outputSyncRequested chan struct{}
 	// These wake the goroutines that sync pendingVotes, pendingRequests and pendingConfigurations.
 	votesQueued, requestsQueued, configurationsQueued chan struct{}
 	flushes                                           *flushHandoff
@@ -93,6 +93,7 @@ type Node struct {
 	failure error
 	// journaledKilowatts is the newest output in the journal's buffer.
 	journaledKilowatts uint32
+	outputChanges      outputChanges
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
 	loopReached chan struct{}
 }
@@ -108,7 +109,8 @@ func Open(options Options) (*Node, error) {
 	n := &Node{
 		options: options, files: hostio.FS{FS: options.Host.FS}, logger: options.Logger, log: newLogLimits(), votesQueued: make(chan struct{}, 1), flushes: newFlushHandoff(),
 		requestsQueued: make(chan struct{}, 1), reloadRequested: make(chan struct{}, 1), configurationsQueued: make(chan struct{}, 1),
-		keyring: wire.NewKeyring(clusterConfig.ClusterID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
+		outputSyncRequested: make(chan struct{}, 1),
+		keyring:             wire.NewKeyring(clusterConfig.ClusterID), addresses: addressBook{redirects: map[model.NodeID]timedAddress{}},
 	}
 	n.setKeys(keys)
 	identity := storage.Identity{ClusterID: clusterConfig.ClusterID, ControllerID: options.ID, Committee: storage.NewCommittee(&clusterConfig.Cluster), RewindSlot: keys.GetRewindSlot()}
@@ -169,7 +171,7 @@ func (n *Node) classifyEmptyDisk(start *config.Config) model.DiskState {
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runReloads, n.runAuditLog} {
+	for _, work := range []func(context.Context){n.runVoteSyncs, n.runRequestSyncs, n.runConfigurationSyncs, n.runHistoryFlushes, n.runHistorySyncs, n.runOutputSyncs, n.runReloads, n.runAuditLog} {
 		workers.Go(func() { work(ctx) })
 	}
 	context.AfterFunc(ctx, n.stopLoop)

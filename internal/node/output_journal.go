@@ -15,6 +15,7 @@ func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKi
 			n.store.BufferShadowMode(now.Wall+event.At-now.Monotonic, n.GetConfiguration().GetOutputConfiguration(output).Cluster.Policy.IsShadow)
 		}
 	}
+	n.journalChanging(now, events)
 	if !hasChanged {
 		return false
 	}
@@ -31,6 +32,7 @@ func (n *Node) journalHeartbeat() {
 	_ = n.callEngine(func(now model.Instant) {
 		n.engine.ObserveClock(now, &n.output)
 		n.applyOutput(now)
+		n.journalSettled(now)
 		n.store.BufferHeartbeat(now.Wall)
 	})
 }
@@ -40,6 +42,11 @@ func (n *Node) journalStart(lastOutput model.Actuation, isShadow bool) model.Act
 	if !isShadow && n.store.DiscardShadowOutput() {
 		lastOutput.Kilowatts = 0
 	}
+	if lastOutput.IsOutdated = n.store.CheckBoot(n.options.Host.BootID); lastOutput.IsOutdated {
+		n.logger.Warn("showing no output until a slot is applied: power failed during a change of the output, or the end of the output journal is corrupt",
+			"data_directory", n.options.DataDirectory, "stored_kw", lastOutput.Kilowatts)
+	}
+	n.outputChanges = outputChanges{output: lastOutput}
 	n.store.BufferStart(n.readClock().Wall)
 	n.journaledKilowatts = lastOutput.Kilowatts
 	return lastOutput

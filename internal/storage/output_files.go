@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -47,6 +48,22 @@ func (t entryTable) getEntry(index int) outputEntry {
 	return decodeOutputEntry(t[index*outputEntrySizeBytes:min((index+1)*outputEntrySizeBytes, len(t))], index)
 }
 
+// decodeEntry is entries.getEntry, and reports a corrupt entry once. One of zeros was never written.
+func (j *outputJournal) decodeEntry(file journalFile, entries entryTable, index int) outputEntry {
+	entry := entries.getEntry(index)
+	if entry.state != 0 || entries[:min((index+1)*outputEntrySizeBytes, len(entries))].countEntries() <= index {
+		return entry
+	}
+	if _, isReported := j.reportedEntries.LoadOrStore(locatedEntry{file: file, index: index}, nil); !isReported {
+		j.records.mutex.Lock()
+		defer j.records.mutex.Unlock()
+		reports := &j.records.corruption
+		reports.recordCount++
+		reports.first = cmp.Or(reports.first, fmt.Errorf("output journal %s: entry %d fails its checksum, so the output of that time is unknown", j.getFilePath(file), index))
+	}
+	return entry
+}
+
 // readEntries returns the entries of file, the unsynced ones included.
 func (j *outputJournal) readEntries(file journalFile, unsynced []locatedEntry) (entryTable, error) {
 	contents, err := readFile(j.fs, j.getFilePath(file))
@@ -82,6 +99,7 @@ func (j *outputJournal) flushJournal() error {
 		j.writtenCount += count
 		j.journalMutex.Unlock()
 	}
+	j.writeBootID()
 	return nil
 }
 

@@ -22,11 +22,14 @@ type outputJournal struct {
 	fs           FS
 	path         string
 	segmentSlots model.Slot
+	// records collects the reports of corrupt entries.
+	records *history
 
 	// journalWriteMutex is held across writes, and guards the fields down to isJournalClosed. It is locked before journalMutex.
 	journalWriteMutex sync.Mutex
 	handle            File
 	handleFile        journalFile
+	unwrittenBootID   string
 	isJournalClosed   bool
 
 	// journalMutex guards the fields below. It is never held across I/O.
@@ -39,9 +42,11 @@ type outputJournal struct {
 	unsynced     []locatedEntry
 	writtenCount int
 	// hasOverflowed is set while entries are dropped.
-	hasOverflowed bool
-	newest        outputEntry
-	isShadow      bool
+	hasOverflowed        bool
+	newest               outputEntry
+	isShadow, isChanging bool
+	// reportedEntries holds the corrupt entries that were reported.
+	reportedEntries sync.Map
 }
 
 type locatedEntry struct {
@@ -78,6 +83,7 @@ func (j *outputJournal) BufferStop(now time.Duration) {
 func (j *outputJournal) bufferRunState(now time.Duration, state model.RunState) {
 	entry := outputEntry{at: now, state: state, isStart: state == model.RunStateRunning, output: j.newest.output}
 	entry.output.Armed, entry.output.Valid = false, false
+	j.isChanging = j.isChanging && state == model.RunStateCrashed
 	j.bufferEntry(entry)
 }
 
@@ -91,6 +97,14 @@ func (j *outputJournal) BufferShadowMode(now time.Duration, isShadow bool) {
 	}
 }
 
+// BufferChanging records whether, from the Unix time now on, the output can change before the next sync. See CheckBoot.
+func (j *outputJournal) BufferChanging(now time.Duration, isChanging bool) {
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	j.isChanging = isChanging
+	j.bufferEntry(outputEntry{at: now, state: model.RunStateRunning, output: j.newest.output})
+}
+
 // BufferOutputs records each EventOutputChanged of an engine call at now, and returns the last, if there is one.
 func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (output model.Actuation, hasChanged bool) {
 	for index := range events {
@@ -98,6 +112,9 @@ func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (
 			entry := outputEntry{at: now.Wall + event.At - now.Monotonic, state: model.RunStateRunning, output: event.Output}
 			entry.output.ValidUntil = 0
 			j.journalMutex.Lock()
+			if entry.output.Slot == 0 && j.newest.output.IsOutdated {
+				entry.output = j.newest.output
+			}
 			j.bufferEntry(entry)
 			j.journalMutex.Unlock()
 			output, hasChanged = event.Output, true
@@ -116,7 +133,7 @@ func (j *outputJournal) BufferHeartbeat(now time.Duration) {
 }
 
 func (j *outputJournal) bufferEntry(entry outputEntry) {
-	entry.isShadow = j.isShadow
+	entry.isShadow, entry.isChanging = j.isShadow, j.isChanging
 	j.newest = entry
 	if len(j.unsynced) >= maxUnsyncedEntries {
 		j.hasOverflowed = true

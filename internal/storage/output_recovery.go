@@ -13,26 +13,30 @@ import (
 // openOutputJournal finds the newest entry, and buffers the end of a process that did not stop
 // cleanly. An unreadable file gives an error along with a usable journal.
 func openOutputJournal(directory *dataDirectory, records *history) (*outputJournal, error) {
-	j := &outputJournal{fs: directory.fs, path: directory.path, segmentSlots: model.Slot(directory.header.segmentSlots)}
+	j := &outputJournal{fs: directory.fs, path: directory.path, segmentSlots: model.Slot(directory.header.segmentSlots), records: records}
 	for _, name := range directory.names {
 		if file, isJournal := parseJournalFileName(name); isJournal {
 			j.files = append(j.files, file)
 		}
 	}
 	slices.SortFunc(j.files, func(a, b journalFile) int { return cmp.Compare(a.sequence, b.sequence) })
-	err := j.loadNewestEntry()
-	j.isShadow = j.newest.isShadow
-	switch j.newest.state {
-	case 0:
+	isLast, err := j.loadNewestEntry()
+	j.isShadow, j.isChanging = j.newest.isShadow, j.newest.isChanging
+	if j.newest.state == 0 {
 		j.newest.output = records.findNewestAppliedOutput()
-	case model.RunStateRunning:
+	}
+	if !isLast || j.newest.output.Armed && records.hasAppliedOtherOutput(j.newest.output) {
+		j.newest.output.IsOutdated = true
+	}
+	if j.newest.state == model.RunStateRunning {
 		j.bufferRunState(records.findLastActivity(j.newest.at), model.RunStateCrashed)
-	case model.RunStateStopped, model.RunStateCrashed:
 	}
 	return j, err
 }
 
-func (j *outputJournal) loadNewestEntry() (err error) {
+// loadNewestEntry loads the newest intact entry. isLast is false if a corrupt or unreadable one follows it.
+func (j *outputJournal) loadNewestEntry() (isLast bool, err error) {
+	isLast = true
 	for position, file := range slices.Backward(j.files) {
 		entries, readErr := j.readEntries(file, nil)
 		if position == len(j.files)-1 {
@@ -42,16 +46,33 @@ func (j *outputJournal) loadNewestEntry() (err error) {
 			}
 		}
 		if readErr != nil {
-			err = errors.Join(err, fmt.Errorf("read output journal: %w", readErr))
+			isLast, err = false, errors.Join(err, fmt.Errorf("read output journal: %w", readErr))
 		}
 		for index := entries.countEntries() - 1; index >= 0; index-- {
-			if entry := entries.getEntry(index); entry.state != 0 {
+			if entry := j.decodeEntry(file, entries, index); entry.state != 0 {
 				j.newest = entry
-				return err
+				return isLast, err
 			}
+			isLast = false
 		}
 	}
-	return err
+	return isLast, err
+}
+
+// hasAppliedOtherOutput reports whether one of the last slots was applied after output, and changed it. The journal has then lost its end.
+func (h *history) hasAppliedOtherOutput(output model.Actuation) bool {
+	applied := h.findAppliedOutput(max(output.Slot+1, h.endSlot-model.Slot(maxEntryGap/model.SlotDuration)), h.endSlot-1)
+	return applied.Slot != 0 && applied.Kilowatts != output.Kilowatts
+}
+
+// findAppliedOutput returns the output of the last applied slot from first to last, or zero.
+func (h *history) findAppliedOutput(first, last model.Slot) (output model.Actuation) {
+	for record := range h.ListRecords(first, last) {
+		if record.AppliedAt != 0 && record.HasOutput {
+			output = model.Actuation{Slot: record.Slot, Kilowatts: record.OutputKilowatts, KnownDepth: record.KnownDepth}
+		}
+	}
+	return output
 }
 
 // findLastActivity returns the last Unix time within maxEntryGap after since at which the controller learned a decision, or since.
@@ -71,13 +92,7 @@ func (h *history) findNewestAppliedOutput() model.Actuation {
 	const searchSlots = model.Slot(24 * time.Hour / model.SlotDuration)
 	starts := h.segments.starts
 	for _, start := range slices.Backward(starts[max(len(starts)-int(searchSlots/h.segments.segmentSlots)-1, 0):]) {
-		var output model.Actuation
-		for record := range h.ListRecords(start, start+h.segments.segmentSlots-1) {
-			if record.AppliedAt != 0 && record.HasOutput {
-				output = model.Actuation{Slot: record.Slot, Kilowatts: record.OutputKilowatts, KnownDepth: record.KnownDepth}
-			}
-		}
-		if output.Slot != 0 {
+		if output := h.findAppliedOutput(start, start+h.segments.segmentSlots-1); output.Slot != 0 {
 			return output
 		}
 	}

@@ -40,7 +40,7 @@ func (j *outputJournal) ListOutputSpans(from, until, now time.Duration) ([]model
 				first = max(end-1, 0)
 			}
 			for index := first; index < end; index++ {
-				builder.addEntry(entries.getEntry(index))
+				builder.addEntry(j.decodeEntry(file, entries, index))
 			}
 		}
 		wasRelevant = isRelevant

@@ -39,7 +39,7 @@ func createFutureDisk(t *testing.T, lastSlot model.Slot) *memfs.FS {
 	store, _ := openBoundStore(t, disk, testCommittee)
 	votes := append(makeVotes(rewindSlot-2, 4), model.Vote{Slot: lastSlot, Promised: 3, Accepted: 1, Value: heldValue})
 	testutil.RequireNoError(t, store.AppendVotes(lastSlot+8, votes))
-	bufferOutput(store, 8*3600, 60_000, true)
+	bufferOutput(store, 8*3600+3, 60_000, true)
 	writeAndSyncRecords(t, store, slices.Concat(makeRecords(baseSlot, 98), makeRecords(rewindSlot, 200), makeRecords(futureSlot, 10)))
 	return disk.Clone()
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D9
 """A site that outputs 50,000 kW is killed, and one bit of the last entry of its output journal flips. It restarts while it is cut off.
 Expected: the corruption is reported (exit status 1 of `slots --data-dir`, and the log), and the site does not serve the earlier 0 kW as its output.
 

@@ -60,7 +60,9 @@ func (c *impliedStatus) hasReportedOutput(output *model.Actuation) bool {
 
 // auditStart requires that a new process shows the output from its disk, invalid.
 func (s *shard) auditStart(host *controller, stored model.Actuation) {
-	s.observeClock(host)
+	if s.observeClock(host); stored.IsOutdated {
+		stored.Kilowatts = 0
+	}
 	if expected := (model.Actuation{Kilowatts: stored.Kilowatts}); !host.process.impliedStatus.hasReportedOutput(&expected) {
 		s.failRun("controller=%d starts with the output %+v, expected the stored %d kW, neither armed nor valid", host.id, host.process.impliedStatus.reported, stored.Kilowatts)
 	}

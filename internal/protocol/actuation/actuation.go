@@ -45,8 +45,11 @@ type Actuation struct {
 	currentUntil time.Duration
 }
 
-// New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied.
+// New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied. It shows none if lastOutput is outdated.
 func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, recordApplied func(*decisions.Entry, time.Duration)) *Actuation {
+	if lastOutput.IsOutdated {
+		lastOutput = model.Actuation{}
+	}
 	return &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied, output: model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}}
 }
 

@@ -31,6 +31,8 @@ type Actuation struct {
 	KnownDepth uint8
 	// Armed is set while a new setpoint could be applied. Valid implies Armed.
 	Armed, Valid bool
+	// IsOutdated marks an output from before the start after which equipment may have seen another. It is never shown.
+	IsOutdated bool
 	// ChangedAt is the Unix time at which Kilowatts last changed here, or 0.
 	ChangedAt time.Duration
 	// ValidUntil is a Unix time, or 0 if the output is invalid.

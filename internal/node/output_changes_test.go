@@ -1,0 +1,50 @@
+package node
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+func TestEveryChangeOfTheOutputIsFlaggedFromItsDecision(t *testing.T) {
+	const slotCount = 2000
+	for seed := range uint64(40) {
+		random, actionDelay := rand.New(rand.NewPCG(seed, 0)), model.Slot(1+seed%4)
+		var changes outputChanges
+		decisions, settleCount := make([]model.Event, slotCount), 0
+		decisions[0] = model.Event{Kind: model.EventDecided, Epoch: 1, Decision: model.Decision{HasOutput: true}}
+		for slot := model.Slot(1); slot < slotCount; slot++ {
+			now := slot.GetStart()
+			if slot > actionDelay {
+				applied, previous := decisions[slot-actionDelay], decisions[slot-actionDelay-1]
+				if (applied.Decision != previous.Decision || applied.Epoch != previous.Epoch) && !changes.isChanging {
+					t.Fatalf("seed=%d: slot=%d changes the output without the flag", seed, applied.Slot)
+				}
+				applied.Kind = model.EventApplied
+				changes.observeEvent(now, &applied)
+			}
+			decided := &decisions[slot]
+			*decided = decisions[slot-1]
+			if decided.Slot = slot; slot < slotCount-40 && random.Uint64N(1+seed) == 0 {
+				decided.Decision.OutputKilowatts = random.Uint32N(3)
+				decided.Epoch += random.Uint32N(5) / 4
+			}
+			if changes.observeEvent(now, decided); changes.trySettle(now) {
+				settleCount++
+			}
+		}
+		if maxCount := settleBurst + int(slotCount*model.SlotDuration/historySyncInterval); changes.isChanging || settleCount > maxCount {
+			t.Errorf("seed=%d: isChanging=%t settleCount=%d, expected false and at most %d", seed, changes.isChanging, settleCount, maxCount)
+		}
+	}
+}
+
+func TestDecisionThatIsNeverAppliedLosesItsFlag(t *testing.T) {
+	var changes outputChanges
+	changes.observeEvent(0, &model.Event{Kind: model.EventDecided, Slot: 1, Decision: model.Decision{HasOutput: true, OutputKilowatts: 5}})
+	if changes.trySettle(time.Second) || !changes.trySettle(time.Minute) {
+		t.Errorf("changes=%+v, expected the flag after 1 s, and none after 1 minute", changes)
+	}
+}

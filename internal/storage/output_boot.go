@@ -1,0 +1,30 @@
+package storage
+
+import "path/filepath"
+
+// bootFileName holds the kernel's boot ID at the last start. It is never synced, because a power loss changes that ID anyway.
+const bootFileName = "boot"
+
+// CheckBoot reports whether the last output is outdated. It makes it so if the output was changing, and the host has
+// rebooted since, because the entry of the change can then be lost. An empty bootID counts as a reboot. It precedes BufferStart.
+func (j *outputJournal) CheckBoot(bootID string) (isOutdated bool) {
+	stored, err := readFile(j.fs, filepath.Join(j.path, bootFileName))
+	if err != nil || bootID == "" || string(stored) != bootID {
+		j.unwrittenBootID = bootID
+		j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.isChanging
+	}
+	return j.newest.output.IsOutdated
+}
+
+// writeBootID follows the write of the entry that holds the result of CheckBoot. It requires
+// journalWriteMutex. It ignores errors, which only make the next start count as a reboot.
+func (j *outputJournal) writeBootID() {
+	if j.unwrittenBootID == "" {
+		return
+	}
+	if file, err := j.fs.OpenFile(filepath.Join(j.path, bootFileName), true); err == nil {
+		_, _ = file.WriteAt([]byte(j.unwrittenBootID), 0)
+		_ = file.Close()
+	}
+	j.unwrittenBootID = ""
+}
