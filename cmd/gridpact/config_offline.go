@@ -52,7 +52,11 @@ func newOfflinePrepareCommand() *cobra.Command {
 			return newUsageError(fmt.Errorf("%s: %w", arguments[0], err))
 		}
 		next.Author = record.FormatAuthor("offline", describeSource(arguments[0]))
-		item := catalog.NewItem(next).BuildCommitted(max(stored.Record.StartSlot, model.GetSlot(timeutil.GetUnixTime())) + 1)
+		currentSlot := model.GetSlot(timeutil.GetUnixTime())
+		item := catalog.NewItem(next).BuildCommitted(max(stored.Record.StartSlot, currentSlot) + 1)
+		if err := explainLock(storage.CheckInstallation(storage.OSFS{IsReadOnly: true}, *dataDirectory, stored.Content.ClusterID, item, currentSlot)); err != nil {
+			return err
+		}
 		if err := os.WriteFile(*recordPath, item.Record, 0o644); err != nil {
 			return err
 		}
@@ -61,6 +65,13 @@ func newOfflinePrepareCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+func explainLock(err error) error {
+	if errors.Is(err, storage.ErrLocked) {
+		return fmt.Errorf("%w; stop every controller first", err)
+	}
+	return err
 }
 
 func readOfflineRecord(path string) (item *catalog.Item, clusterID string, err error) {
@@ -87,9 +98,7 @@ func newOfflineInstallCommand() *cobra.Command {
 		if err := errors.Join(err, checkDirectoryOwner(*dataDirectory)); err != nil {
 			return newUsageError(err)
 		}
-		if err := storage.InstallConfiguration(storage.OSFS{}, *dataDirectory, clusterID, item); errors.Is(err, storage.ErrLocked) {
-			return fmt.Errorf("%w; stop every controller first", err)
-		} else if err != nil {
+		if err := explainLock(storage.InstallConfiguration(storage.OSFS{}, *dataDirectory, clusterID, item, model.GetSlot(timeutil.GetUnixTime()))); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Installed epoch %d, hash %016x.\n", item.Epoch, item.Hash)

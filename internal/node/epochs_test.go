@@ -206,11 +206,17 @@ func TestAllAddressesAreChangedOffline(t *testing.T) {
 		_, err := os.Stat(filepath.Join(cluster.getPath("data", 1), "configuration-1"))
 		return err == nil
 	})
-	runProgram(t, 0, []string{"config", "offline", "prepare", path, "--data-dir", cluster.getPath("data", 1), "--out", recordPath}, "Wrote epoch 2")
+	arguments = []string{"config", "offline", "prepare", path, "--data-dir", cluster.getPath("data", 1), "--out", recordPath}
+	runProgram(t, 1, arguments, "stop every controller")
+	cluster.processes[1].stop(syscall.SIGKILL)
+	cluster.processes[2].stop(syscall.SIGKILL)
+	runProgram(t, 0, arguments, "Wrote epoch 2")
 	for id := range 3 {
 		arguments := []string{"config", "offline", "install", recordPath, "--data-dir", cluster.getPath("data", id)}
-		runProgram(t, 1, arguments, "stop every controller")
-		cluster.processes[id].stop(syscall.SIGKILL)
+		if id == 0 {
+			runProgram(t, 1, arguments, "stop every controller")
+			cluster.processes[id].stop(syscall.SIGKILL)
+		}
 		runProgram(t, 0, arguments)
 	}
 	cluster.restartControllers(0, 1, 2)

@@ -3,40 +3,88 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// InstallConfiguration stores the committed item in the directory of a stopped controller of the cluster clusterID.
-// It refuses a directory which shows that the cluster has, or may have, another configuration for that epoch. It can be repeated.
-func InstallConfiguration(fs FS, directory, clusterID string, item *catalog.Item) error {
-	lock, err := fs.LockDirectory(directory)
+// maxInstallLeadSlots is how far the start of an installed epoch may be after the installing host's present.
+const maxInstallLeadSlots = model.Slot(time.Second / model.SlotDuration)
+
+// InstallConfiguration stores the committed item in the directory of a stopped controller of the cluster clusterID, during currentSlot.
+// It refuses a directory which shows that the cluster has, or may have, another configuration for that epoch or its slots. It can be repeated.
+func InstallConfiguration(fs FS, directory, clusterID string, item *catalog.Item, currentSlot model.Slot) error {
+	return useLockedDirectory(fs, directory, func(d *dataDirectory) error {
+		if err := d.checkInstallation(clusterID, item, currentSlot); err != nil {
+			return err
+		}
+		if err := d.deleteOtherPredecessor(item); err != nil {
+			return err
+		}
+		return d.writeCheckedFile(formatConfigurationName(item.Epoch), item.Record)
+	})
+}
+
+// CheckInstallation returns the refusal of InstallConfiguration, and writes nothing.
+func CheckInstallation(fs FS, directory, clusterID string, item *catalog.Item, currentSlot model.Slot) error {
+	return useLockedDirectory(fs, directory, func(d *dataDirectory) error { return d.checkInstallation(clusterID, item, currentSlot) })
+}
+
+func useLockedDirectory(fs FS, path string, use func(*dataDirectory) error) error {
+	lock, err := fs.LockDirectory(path)
 	if err == nil {
-		err = errors.Join(installConfiguration(fs, directory, clusterID, item), lock.Close())
+		var d *dataDirectory
+		if d, err = readExistingDirectory(fs, path); err == nil {
+			err = use(d)
+		}
+		err = errors.Join(err, lock.Close())
 	}
 	if err != nil {
-		return fmt.Errorf("data directory %s: %w", directory, err)
+		return fmt.Errorf("data directory %s: %w", path, err)
 	}
 	return nil
 }
 
-func installConfiguration(fs FS, path, clusterID string, item *catalog.Item) error {
-	d, err := readExistingDirectory(fs, path)
-	if err != nil {
-		return err
-	}
+func (d *dataDirectory) checkInstallation(clusterID string, item *catalog.Item, currentSlot model.Slot) error {
 	records, readError := d.readConfigurations(RecentEpochs)
-	_, recovered, voteError := readVoteLog(fs, path)
+	_, recovered, voteError := readVoteLog(d.fs, d.path)
 	if err := errors.Join(d.checkOwner(Identity{ClusterID: clusterID, ControllerID: d.header.controllerID}), readError, voteError); err != nil {
 		return err
 	}
+	slots := openHistory(d, 0)
+	defer func() { _ = slots.closeSegments() }() // Nothing is written to them.
 	switch newest := FindNewestCommitted(records); {
 	case d.header.version != formatVersion:
 		return fmt.Errorf("%w: version=%d, expected %d; start this release on it once", ErrUnsupportedFormat, d.header.version, formatVersion)
-	case newest != nil && newest.Epoch >= item.Epoch && (newest.Hash != item.Hash || newest.StartSlot != item.StartSlot):
+	case newest != nil && newest.Hash == item.Hash && newest.StartSlot == item.StartSlot:
+		return nil
+	case newest != nil && newest.Epoch >= item.Epoch:
 		return fmt.Errorf("it holds another configuration as epoch %d, expected an epoch below %d; prepare the change from this directory, and install that record everywhere", newest.Epoch, item.Epoch)
 	case recovered.Seal.IsPresent() && recovered.Seal.Term >= item.Term:
-		return fmt.Errorf("a change of the committee to epoch %d is under way, and must be completed first", recovered.Seal.Successor.Epoch)
+		return fmt.Errorf("a change of the committee to epoch %d is under way; %s, and start the controllers to complete that change first", recovered.Seal.Successor.Epoch, describeRemoval(item))
+	case item.StartSlot > currentSlot+maxInstallLeadSlots:
+		return fmt.Errorf("the record starts at slot %d, but this host's clock is in slot %d; correct the clocks, %s, and prepare it again", item.StartSlot, currentSlot, describeRemoval(item))
+	case slices.ContainsFunc(slots.segments.starts, func(start model.Slot) bool {
+		return slots.hasRoundDecision(max(start, item.StartSlot), start+slots.segments.segmentSlots-1)
+	}):
+		return fmt.Errorf("the record starts at slot %d, expected a slot after all decisions; stop every controller, correct the clocks, %s, and prepare it again", item.StartSlot, describeRemoval(item))
 	}
-	return d.writeCheckedFile(formatConfigurationName(item.Epoch), item.Record)
+	return nil
+}
+
+func describeRemoval(item *catalog.Item) string {
+	return fmt.Sprintf("delete the file %q from each directory that has taken this record", formatConfigurationName(item.Epoch))
+}
+
+// deleteOtherPredecessor deletes the newest epoch if it is an offline one from which item was not prepared.
+// It can be a record that other directories refused. The controller fetches the true one from its peers.
+func (d *dataDirectory) deleteOtherPredecessor(item *catalog.Item) error {
+	records, err := d.readConfigurations(RecentEpochs)
+	if newest := FindNewestCommitted(records); newest != nil && newest.Predecessor != 0 && newest.Epoch < item.Epoch && newest.Hash != item.Predecessor {
+		return removeIfPresent(d.fs, filepath.Join(d.path, formatConfigurationName(newest.Epoch)))
+	}
+	return err
 }

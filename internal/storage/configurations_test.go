@@ -124,10 +124,10 @@ func TestRewindMovesFutureEpochsAndRefusesAFutureCommittee(t *testing.T) {
 func TestInstallRefusesASecondConfigurationOfAnEpoch(t *testing.T) {
 	disk, item := memfs.New(), newPendingItem(2, 0, "first").BuildCommitted(baseSlot)
 	install := func(item *catalog.Item) error {
-		return storage.InstallConfiguration(disk, dataDirectory, testIdentity.ClusterID, item)
+		return storage.InstallConfiguration(disk, dataDirectory, testIdentity.ClusterID, item, baseSlot)
 	}
 	saveConfigurations(t, disk, newPendingItem(1, 0, "").BuildCommitted(0), newPendingItem(2, 0, "abandoned"))
-	requireErrorText(t, storage.InstallConfiguration(disk, dataDirectory, "other", item), `of cluster "other"`)
+	requireErrorText(t, storage.InstallConfiguration(disk, dataDirectory, "other", item, baseSlot), `of cluster "other"`)
 	testutil.RequireNoError(t, install(item))
 	testutil.RequireNoError(t, install(item))
 	requireErrorText(t, install(item.BuildCommitted(baseSlot+1)), "another configuration as epoch 2")
@@ -139,6 +139,41 @@ func TestInstallRefusesASecondConfigurationOfAnEpoch(t *testing.T) {
 	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
 	disk.LosePower()
 	requireErrorText(t, install(newPendingItem(3, 0, "").BuildCommitted(baseSlot)), "change of the committee")
+	requireErrorText(t, storage.CheckInstallation(disk, dataDirectory, testIdentity.ClusterID, newPendingItem(3, 0, "").BuildCommitted(baseSlot), baseSlot), `delete the file "configuration-3"`)
+}
+
+func TestInstallRefusesAStartThatIsNotBetweenTheDecisionsAndThePresent(t *testing.T) {
+	disk := memfs.New()
+	store, _ := openStore(t, disk)
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 40))
+	disk.LosePower()
+	installAt := func(start model.Slot) error {
+		return storage.InstallConfiguration(disk, dataDirectory, testIdentity.ClusterID, newPendingItem(2, 0, "").BuildCommitted(start), baseSlot+100)
+	}
+	requireErrorText(t, installAt(baseSlot+39), "expected a slot after all decisions")
+	requireErrorText(t, installAt(baseSlot+105), "this host's clock")
+	testutil.RequireNoError(t, installAt(baseSlot+40))
+}
+
+func TestInstallDeletesAnOfflineEpochThatIsNotItsPredecessor(t *testing.T) {
+	buildOffline := func(predecessor *catalog.Item) *catalog.Item {
+		configuration := *newPendingItem(predecessor.Epoch+1, 0, "").Configuration
+		configuration.Predecessor = predecessor.Hash
+		return catalog.NewItem(configuration).BuildCommitted(baseSlot)
+	}
+	first := newPendingItem(1, 0, "").BuildCommitted(0)
+	offline := buildOffline(first)
+	afterOffline, afterOnline := buildOffline(offline), buildOffline(newPendingItem(2, 0, "online"))
+	for item, expected := range map[*catalog.Item][]model.ConfigurationRecord{
+		afterOffline: {getRecord(first), getRecord(offline), getRecord(afterOffline)}, afterOnline: {getRecord(first), getRecord(afterOnline)},
+	} {
+		disk := memfs.New()
+		saveConfigurations(t, disk, first, offline)
+		testutil.RequireNoError(t, storage.InstallConfiguration(disk, dataDirectory, testIdentity.ClusterID, item, baseSlot))
+		records, err := storage.ReadConfigurations(disk, dataDirectory, storage.AllEpochs)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "records", records, expected)
+	}
 }
 
 func TestRaisingTheRetentionOfAnOpenStoreReopensNoSlot(t *testing.T) {

@@ -36,23 +36,15 @@ type RewindReport struct {
 // is rewound to the lowest one that it has not had, unless that is after currentSlot. An interrupted call leaves a directory that
 // Open refuses, and can be repeated. Unless isTimeConfirmed, the history must show that the clocks jumped over that slot.
 func Rewind(fs FS, directory string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool) (RewindReport, error) {
-	lock, err := fs.LockDirectory(directory)
 	var report RewindReport
-	if err == nil {
-		report, err = rewindDirectory(fs, directory, identity, rewindSlots, currentSlot, isTimeConfirmed)
-		err = errors.Join(err, lock.Close())
-	}
-	if err != nil {
-		return RewindReport{}, fmt.Errorf("data directory %s: %w", directory, err)
-	}
-	return report, nil
+	err := useLockedDirectory(fs, directory, func(d *dataDirectory) (err error) {
+		report, err = d.rewindDirectory(identity, rewindSlots, currentSlot, isTimeConfirmed)
+		return err
+	})
+	return report, err
 }
 
-func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool) (report RewindReport, err error) {
-	d, err := readExistingDirectory(fs, path)
-	if err != nil {
-		return report, err
-	}
+func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.Slot, currentSlot model.Slot, isTimeConfirmed bool) (report RewindReport, err error) {
 	if err := d.checkOwner(identity); err != nil {
 		return report, err
 	}
@@ -73,7 +65,7 @@ func rewindDirectory(fs FS, path string, identity Identity, rewindSlots []model.
 			return report, err
 		}
 	}
-	report.ArchivePath = filepath.Join(path, fmt.Sprint("rewound-", report.FirstSlot))
+	report.ArchivePath = filepath.Join(d.path, fmt.Sprint("rewound-", report.FirstSlot))
 	configurations, err := d.listRewoundConfigurations(identity, report.FirstSlot)
 	if err != nil {
 		return report, err

@@ -1,17 +1,15 @@
 #!/usr/bin/python3
-# Expected failure: N14
 """The documented steps of `config offline` must not stop a cluster permanently while a change of the committee is sealed.
 
 Trigger: acceptor 0 is down, and `config apply` replaces it. The network fails after the seal, and all controllers are stopped.
-The operator follows `config offline --help`. Acceptor 0, which has no seal, takes the record. Acceptor 1 refuses it, because
-the change of the committee "must be completed first". The operator therefore starts all controllers on the repaired network.
+The operator follows `config offline --help`. If acceptor 1 refuses to prepare the record, acceptor 0 does, which has no seal.
+Acceptor 0 takes the record, and acceptor 1 refuses it. The operator does what the refusal says, and starts all controllers on the repaired network.
 Control: the same without `config offline install`.
 Expected: a new request is shed at all controllers within 20 s, or at the latest 10 s after `resume`.
 """
 from harness import *
 
 SUCCESSION_KIND = 28
-STEP_CHOSEN = 4
 
 cluster = Cluster(7, 1)
 cluster.start_nodes(cluster.ids)
@@ -24,7 +22,7 @@ document = cluster.show_configuration(origin)
 document['committee'] = cluster.committee[1:] + [next(i for i in cluster.ids if i not in cluster.committee)]
 start_thread(cluster.try_configuration, origin, document)
 # The network fails after the seal and before the choice. To make that instant repeatable, requests of phase 2 (accept) are dropped in advance.
-run_nft(f'add rule inet probe input meta l4proto udp @th,64,8 {3 << 5 | SUCCESSION_KIND} @th,104,24 0x020002 counter drop')
+run_nft(f'add rule inet probe input meta l4proto udp @th,67,5 {SUCCESSION_KIND} @th,104,24 0x020002 counter drop')
 wait_until(lambda: 'packets 0 ' not in run_nft('list chain inet probe input'))
 cluster.drop_all_datagrams()
 time.sleep(1)
@@ -34,12 +32,14 @@ document = parse_cluster_file(cluster.run_checked('config', 'show', '--data-dir'
 assert document['epoch'] == 1, f'stored epoch={document["epoch"]}, expected 1'
 document['link']['delay_ms'] = 6
 record_path = cluster.directory + '/record'
-status, text = cluster.run_command('config', 'offline', 'prepare', cluster.write_cluster_file(document), '--data-dir', cluster.get_data_directory(origin), '--out', record_path)
-print(f'prepare on sealed acceptor {origin}: status={status}')
-for i in [] if IS_CONTROL or status != 0 else cluster.committee:
+assert any(cluster.run_command('config', 'offline', 'prepare', cluster.write_cluster_file(document), '--data-dir', cluster.get_data_directory(i), '--out', record_path)[0] == 0
+           for i in (origin, absent)), 'expected a record'
+for i in [] if IS_CONTROL else cluster.committee:
     status, text = cluster.run_command('config', 'offline', 'install', record_path, '--data-dir', cluster.get_data_directory(i))
     print(f'install on acceptor {i}: status={status} {text}')
     if status != 0:
+        for name in re.findall(r'delete the file "(.*?)"', text):
+            os.remove(f'{cluster.get_data_directory(absent)}/{name}')
         break
 
 

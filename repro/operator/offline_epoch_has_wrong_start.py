@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-# Expected failure: N9
 """`config offline prepare` runs on a host whose clock is 1 h ahead. The change leaves shadow mode. All controllers run with correct clocks.
 An order sheds 70,000 kW. One site is cut off, and restarts.
 Expected: it shows its last output, 70,000 kW, and the slot of the order reads as epoch 2.
 
 Usage: BINARY [--control] [--early]. The control prepares with a correct clock. With --early all clocks are correct, but the record is prepared
-before the stop, which nothing refuses. Expected then: a slot that was decided in between still reads as epoch 1."""
+before the stop. After a refusal, the operator prepares it again correctly.
+Expected then: a slot that was decided in between still reads as epoch 1."""
 from operator_harness import *
 
 
@@ -13,7 +13,7 @@ def prepare_record(clock_offset_s):
     edited_path, data_directory = cluster.directory + '/edited.yaml', cluster.get_data_directory(cluster.committee[0])
     with open(edited_path, 'w') as edited_file:
         edited_file.write(cluster.run_cli('config', 'show', '--data-dir', data_directory, check=True).stdout.replace('shadow: true', 'shadow: false'))
-    assert start_process([cluster.binary, 'config', 'offline', 'prepare', edited_path, '--data-dir', data_directory, '--out', record_path], clock_offset_s).wait() == 0
+    return start_process([cluster.binary, 'config', 'offline', 'prepare', edited_path, '--data-dir', data_directory, '--out', record_path], clock_offset_s).wait() == 0
 
 
 def submit_order(kilowatts):
@@ -33,6 +33,8 @@ shadow_slot = submit_order(50000)
 cluster.stop_nodes()
 if not is_early:
     prepare_record(0 if IS_CONTROL else 3600)
+if cluster.run_cli('config', 'offline', 'install', record_path, '--data-dir', cluster.get_data_directory(0)).returncode:
+    assert not IS_CONTROL and prepare_record(0), 'expected a correct record to be accepted'
 for i in cluster.ids:
     cluster.run_cli('config', 'offline', 'install', record_path, '--data-dir', cluster.get_data_directory(i), check=True)
 cluster.start_nodes(cluster.ids)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N10
 """An acceptor misses epoch 2. After a full stop, the operator prepares an offline change there, and installs it. The next acceptor refuses the record, and says:
 "prepare the change from this directory, and install that record everywhere". The operator does so.
 Expected: every controller gives a slot the same epoch, and shows the same epoch 2.

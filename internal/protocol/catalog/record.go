@@ -34,8 +34,9 @@ type document struct {
 	Cluster       model.Cluster
 	LinkIndexes   []int
 	ReplicaGroups [][]model.NodeID
-	Term          model.TermID `json:",omitempty"`
-	TermFirstSlot model.Slot   `json:",omitempty"`
+	Term          model.TermID            `json:",omitempty"`
+	TermFirstSlot model.Slot              `json:",omitempty"`
+	Predecessor   model.ConfigurationHash `json:",omitempty"`
 }
 
 func computeHash(body []byte) model.ConfigurationHash {
@@ -48,6 +49,7 @@ func encodeBody(configuration *model.Configuration) []byte {
 	encoded := document{
 		Epoch: configuration.Epoch, ProtocolVersion: configuration.ProtocolVersion, Origin: configuration.Origin, Author: configuration.Author,
 		Cluster: configuration.Cluster, ReplicaGroups: configuration.ReplicaGroups, Term: configuration.Term, TermFirstSlot: configuration.TermFirstSlot,
+		Predecessor: configuration.Predecessor,
 	}
 	// Equal cluster files must have equal hashes, and JSON tells an empty list from nil.
 	policy := &encoded.Cluster.Policy
@@ -92,7 +94,7 @@ func ParseRecord(record []byte) (*model.Configuration, error) {
 	return &model.Configuration{
 		Epoch: decoded.Epoch, Hash: computeHash(body), Origin: decoded.Origin, ReplicaGroups: decoded.ReplicaGroups, Term: decoded.Term, TermFirstSlot: decoded.TermFirstSlot,
 		ConfigurationContent: model.ConfigurationContent{Cluster: decoded.Cluster, ProtocolVersion: decoded.ProtocolVersion, Attachment: attachment, Author: decoded.Author},
-		IsCommitted:          record[1] == 1, StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])),
+		IsCommitted:          record[1] == 1, StartSlot: model.Slot(binary.BigEndian.Uint64(record[2:])), Predecessor: decoded.Predecessor,
 	}, nil
 }
 

@@ -43,6 +43,8 @@ type Configuration struct {
 	Term          TermID
 	// TermFirstSlot is the result of GetTermFirstSlot, or 0 in an epoch that begins its term.
 	TermFirstSlot Slot
+	// Predecessor is the configuration from which an offline change was prepared, and 0 for any other.
+	Predecessor ConfigurationHash
 
 	// IsCommitted states that this is the one configuration of Epoch. It is false for a
 	// change that is being prepared, and for a cluster file that no decision has confirmed yet.
