@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Runs alone: 500 processes
 # Expected failure: W3
 """A cluster has grown from 7 to 500 sites by config apply. One of the first 7 sites restarts during an emergency, and is valid again.
 Then all requests end. Expected: the output falls within 3 s; docs/policy.md#holds allows 2L+2 slots more than a rise, and L+1 for a crash.
