@@ -5,6 +5,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
@@ -21,8 +22,10 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	case *wire.Horizon:
 		e.acceptor.HandleHorizon(m.Slot)
 	case *wire.Probe:
-		e.clock.HandleProbe(from, m)
-		e.catchUp.ExtendHistory(m.Origin)
+		if e.clock.HandleProbe(from, m); m.Origin != 0 {
+			e.catchUp.ExtendHistory(m.Origin)
+			e.log.ObserveData()
+		}
 	case *wire.ProbeReply:
 		// The acceptors that this controller would ask may have missed the new term too, or be gone.
 		if e.clock.HandleProbeReply(from, m); m.Term > e.log.Terms.GetNewest().ID {
@@ -52,8 +55,7 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	case *wire.StateRequest:
 		e.transfer.HandleRequest(from, m)
 	case *wire.StateReply:
-		e.transfer.HandleReply(from, m)
-		e.catchUp.ExtendHistory(m.Origin)
+		e.handleStateReply(from, m)
 	case *wire.Resume:
 		e.transfer.HandleResume(m)
 	case *wire.Recover:
@@ -61,6 +63,22 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 	case *wire.RecoverReply:
 		e.recovery.HandleReply(from, m)
 	}
+}
+
+// handleStateReply also learns of an epoch and a history that every acceptor has lost.
+func (e *Engine) handleStateReply(from model.NodeID, reply *wire.StateReply) {
+	if reply.Configuration.Epoch > max(e.epochs.GetKnownEpoch(), 1) {
+		e.epochs.ObserveConfigurationID(reply.Configuration)
+		e.distributor.ObserveHolder(from)
+	}
+	e.passConfigurationToTransfer()
+	e.transfer.HandleReply(from, reply)
+	e.catchUp.ExtendHistory(reply.Origin)
+}
+
+func (e *Engine) passConfigurationToTransfer() {
+	e.transfer.Configuration = e.epochs.GetConfigurationID()
+	e.transfer.IsFetching = e.transfer.Configuration.Epoch > e.catalog.GetCurrent().Epoch
 }
 
 // adoptClockReading does what a new frame or floor allows.
@@ -78,6 +96,8 @@ func (e *Engine) adoptClockReading() {
 	}
 	// A frame can change the protocol's time.
 	e.observeTime(e.ctx.Instant)
+	report := e.clock.LastDiskReport
+	e.transfer.HasFailedPeer = e.transfer.HasFailedPeer || report.HasFailed || report.SyncDuration >= votelog.StalledSync
 	e.transfer.StartPoll()
 	e.lease.Renew()
 	e.marker.UseAllPending()

@@ -147,6 +147,8 @@ func (e *Engine) explainConfiguration() string {
 		return fmt.Sprintf("the cluster runs protocol version %d, and this build implements up to %d; upgrade it", current.ProtocolVersion, e.epochs.MaxProtocolVersion)
 	case e.epochs.GetKnownEpoch() > 0 && (committed == nil || committed.Epoch < e.epochs.GetKnownEpoch()):
 		return fmt.Sprintf("the controller is fetching the configuration of epoch %d from its peers", e.epochs.GetKnownEpoch())
+	case e.log.Terms.IsOutdated() && committed == nil:
+		return "the cluster has changed its committee since this cluster file was written. If this persists, restart with the output of `gridpact config show` at a running controller"
 	case e.epochs.IsFileRefuted():
 		return fmt.Sprintf("the configuration of epoch %d does not have this controller; add it with gridpact config apply", committed.Epoch)
 	case e.epochs.HasContradiction && !e.log.Guard.HasFloor():

@@ -42,6 +42,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 		e.catchUp.StartSlot()
 	}
 	e.recovery.StartSlot()
+	e.passConfigurationToTransfer()
 	e.transfer.StartSlot()
 	e.linkMeter.StartSlot()
 	e.lossMeter.StartSlot()

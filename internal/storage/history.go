@@ -21,6 +21,8 @@ type history struct {
 	retentionSlots model.Slot
 	// prunedEnd is the result of GetPrunedEnd. That in the identity file can be lower, but is above every deleted segment.
 	prunedEnd atomic.Int64
+	// savedCheckpointSlot is that of the durable checkpoint. Store.syncMutex guards it.
+	savedCheckpointSlot model.Slot
 	// isOutageSegment caches the results of countOutageSegments by the start of each segment.
 	isOutageSegment map[model.Slot]bool
 
@@ -41,6 +43,7 @@ type history struct {
 	// written holds the slots that are known to have been stored, and are not pruned.
 	written      slotSet
 	creationSlot model.Slot
+	checkpoint   model.Checkpoint
 	// oldestSlot is the cached result of findOldestSlot, if isOldestKnown.
 	oldestSlot    model.Slot
 	isOldestKnown bool
@@ -53,6 +56,8 @@ func openHistory(directory *dataDirectory, retentionSlots model.Slot) *history {
 	h := &history{retentionSlots: retentionSlots, creationSlot: directory.header.creationSlot, buffer: map[model.Slot]bufferedRecord{}}
 	h.segments = newSegmentSet(directory.fs, directory.path, directory.names, model.Slot(directory.header.segmentSlots), &h.mutex)
 	h.prunedEnd.Store(int64(directory.header.prunedEnd))
+	h.checkpoint = directory.readCheckpoint()
+	h.savedCheckpointSlot = h.checkpoint.Slot
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.endSlot = h.findEndSlot()

@@ -48,6 +48,9 @@ func (h *history) bufferRecords(records []model.SlotRecord) error {
 }
 
 func (h *history) bufferRecord(record model.SlotRecord) error {
+	if record.CheckpointValue != nil {
+		h.checkpoint, record.CheckpointValue = model.Checkpoint{Slot: record.Slot, Value: *record.CheckpointValue}, nil
+	}
 	previous, isBuffered := h.buffer[record.Slot]
 	switch {
 	case h.segments.isClosed:

@@ -28,7 +28,7 @@ func (s *Store) WriteRecords(records []model.SlotRecord) error {
 // After one failed sync every call fails, and no vote is released, until Recover succeeds.
 func (s *Store) SyncHistory() error { return s.flushAndSync(s.syncAndRelease) }
 
-// SyncOutputs is the part of SyncHistory that makes the journal entries durable. It syncs nothing if there are no new ones.
+// SyncOutputs is the part of SyncHistory that makes the journal entries and the checkpoint durable. It syncs nothing if there are no new ones.
 func (s *Store) SyncOutputs() error { return s.flushAndSync(s.syncJournal) }
 
 func (s *Store) flushAndSync(sync func() error) error {
@@ -38,6 +38,8 @@ func (s *Store) flushAndSync(sync func() error) error {
 	if s.syncFailure == nil && s.isWritable.Load() {
 		if err := sync(); err != nil {
 			s.syncFailure = fmt.Errorf("sync history: %w", err)
+		} else {
+			flushErr = errors.Join(flushErr, s.saveCheckpoint())
 		}
 	}
 	return errors.Join(flushErr, s.syncFailure)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D2
 """A cluster grows from 3 to 9 sites with t = 3. The 3 original sites then restart with empty disks and their installed cluster file.
 
 Expected (G1, G12, O3): they join the running cluster or stay invalid. No slot has two outcomes, and valid outputs are equal.

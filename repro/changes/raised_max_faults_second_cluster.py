@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D2
 """A cluster of 12 raises t from 1 to 4. Four of its first acceptors then restart with empty disks and their installed cluster file, and are cut off for 6 s.
 
 Expected (G1, G12): they stay invalid until they reach the others. No slot has two outcomes.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S4
 """One of 3 controllers has a full disk, and another is restarted with SIGTERM. No controller stays down.
 
 Expected: slots are decided again, at the latest after `gridpact resume`. The control leaves the disk with free space.

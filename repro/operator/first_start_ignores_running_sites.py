@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N7
 """An order sheds 70,000 kW. The acceptors' hosts are reinstalled from the directory that `init` wrote: empty disks, and their first-start tokens.
 The two other controllers run throughout, are reachable and have data.
 Expected: no new cluster starts, because that needs that "no controller that they reach has data" (docs/deployment.md#first-start). The output stays.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D10
 """An order of 80,000 kW and a block stand. After a power cut all acceptors have empty disks; the four other controllers keep theirs, and an idle master writes 0 kW.
 Expected: after `gridpact resume` the cluster continues the 80,000 kW that the running controllers hold.
 

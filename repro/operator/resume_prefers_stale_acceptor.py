@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N3
 """One acceptor is switched off. An order of 70,000 kW follows. The other acceptors lose their disks, and all nine start, as docs/deployment.md#lost-disks asks.
 The two other controllers have run throughout, and have the order. The operator runs `resume`.
 Expected: the output stays 70,000 kW, because only "an output that only missing controllers stored is lost".

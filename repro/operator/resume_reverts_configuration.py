@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N1
 """A cluster is commissioned in shadow mode, and leaves it with `config apply`. A site outside the committee holds 70,000 kW.
 After a full stop the acceptors have empty disks and their installed cluster file, and the operator runs `resume`.
 Expected: the cluster continues in epoch 2 with 70,000 kW, which the two other running controllers have stored.

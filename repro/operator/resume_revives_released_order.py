@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N4
 """An order of 60,000 kW and a block stand while the committee is changed. Both are ended later. Another site then holds 70,000 kW.
 After a full stop the new acceptors have empty disks, and the operator runs `resume`. The site lowers its request to 0.
 Expected: the output falls to 0 kW, and nobody is blocked.

@@ -15,12 +15,12 @@ import (
 func (s *Synchronizer) observeDisks(tally *consensus.DiskTally, since time.Duration) {
 	quorums, monotonic := s.term.Quorums, s.ctx.Instant.Monotonic
 	if s.log.GetDiskStatus().State == model.DiskUnused && tally.ShowsFirstStart(quorums) {
-		s.log.FinishCatchUp(consensus.Predecessor{}, model.DiskCurrent)
+		s.log.ObserveTokenQuorum()
 	}
 	switch answerCount := tally.CountAnswers(); {
 	case s.log.IsHorizonReadComplete(quorums, tally) || tally.HasCurrentMajority(quorums):
 		s.EndDiskWait()
-	case answerCount == quorums.CommitteeSize || answerCount >= quorums.Majority && monotonic-since >= model.SlotDuration:
+	case answerCount == quorums.CommitteeSize || tally.HasLostMajority(quorums) || answerCount >= quorums.Majority && monotonic-since >= model.SlotDuration:
 		s.observedDiskWaitUntil = monotonic + timeconst.DiskWaitValidity
 	}
 }

@@ -128,3 +128,6 @@ func (h *History) GetOldestSlot() (model.Slot, bool) {
 
 // GetPrunedEnd implements model.History.
 func (h *History) GetPrunedEnd() model.Slot { return max(h.PrunedEnd, h.effects.PrunedEnd) }
+
+// GetCheckpoint implements model.History.
+func (h *History) GetCheckpoint() model.Checkpoint { return model.Checkpoint{} }

@@ -27,6 +27,17 @@ func (t *DiskTally) HasCurrentMajority(q Quorums) bool {
 	return t.counts[model.DiskCurrent] >= q.Majority
 }
 
+// HasLostMajority reports whether the cluster has data, and a majority has no vote log.
+func (t *DiskTally) HasLostMajority(q Quorums) bool {
+	return t.hasData && t.CountAnswers()-t.counts[model.DiskCurrent]-t.counts[model.DiskUnconfirmed] >= q.Majority
+}
+
+// HasPromiseQuorum reports whether promises of the same acceptors would let a coordinator choose a predecessor.
+func (t *DiskTally) HasPromiseQuorum(q Quorums) bool {
+	unconfirmedCount := t.counts[model.DiskUnconfirmed]
+	return t.counts[model.DiskCurrent]+unconfirmedCount >= q.Majority+min(unconfirmedCount, q.GetOldDiskLimit())
+}
+
 // CoversEveryMajority reports whether the answers show all that any majority has stored.
 //
 // A disk without a vote log counts for nothing. Each unconfirmed one raises the quorum, up to the old disks that the slack covers

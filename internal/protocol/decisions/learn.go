@@ -45,10 +45,10 @@ func (w *Writer) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 	if decide.IsTimely {
 		w.NewestTimely = max(w.NewestTimely, decide.Slot)
 	}
-	if value.Output.Present {
+	if w.recordDecision(entry, decision); value.Output.Present {
+		w.updateCheckpoint(entry)
 		w.newestValue.Merge(consensus.Predecessor{Slot: decide.Slot, Ballot: consensus.DecidedBallot, Value: *value})
 	}
-	w.recordDecision(entry, decision)
 	return true
 }
 

@@ -80,6 +80,8 @@ type Table struct {
 	dirty []model.Slot
 	// newestValue outlasts the window, so that holds survive an outage of any length.
 	newestValue consensus.Predecessor
+	// checkpointCommandSlot is that of the last command in the checkpoint that this process has stored.
+	checkpointCommandSlot model.Slot
 	rosters
 }
 

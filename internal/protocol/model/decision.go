@@ -91,7 +91,9 @@ type Counts struct {
 type SlotRecord struct {
 	Slot Slot
 	Decision
-	KnownDepth uint8
+	// CheckpointValue, unless it is nil, becomes the checkpoint of the history. No read returns it.
+	CheckpointValue *Value
+	KnownDepth      uint8
 	// Excluded lists, in ascending order, the controllers that this
 	// controller's marks of the slot counted out. It is immutable.
 	Excluded []NodeID
@@ -102,6 +104,12 @@ type SlotRecord struct {
 	// Counts is the exact total of all controllers but the Uncounted, which are ascending and immutable.
 	Counts    Counts
 	Uncounted []NodeID
+}
+
+// Checkpoint is a decided value that a controller stores, because its output alone lacks the order, the blocks and the epoch. The zero value is "none".
+type Checkpoint struct {
+	Slot  Slot
+	Value Value
 }
 
 // History is the protocol's read access to stored decisions. It must include
@@ -120,6 +128,8 @@ type History interface {
 	FindNewestWritten(low, high Slot) Slot
 	// GetCreationSlot returns the last slot whose decision the controller can have stored on an earlier disk. It is UnknownSlot before the first record.
 	GetCreationSlot() Slot
+	// GetCheckpoint returns the last SlotRecord.CheckpointValue and its slot.
+	GetCheckpoint() Checkpoint
 	// GetOldestSlot returns false if nothing is stored.
 	GetOldestSlot() (Slot, bool)
 	// GetPrunedEnd returns the slot below which decisions and votes may have been deleted under any retention, or 0.

@@ -27,7 +27,7 @@ type handoverRead struct {
 
 func (t *Transfer) getNewestState() consensus.Predecessor {
 	newest := t.log.GetPredecessor(math.MaxInt64)
-	newest.Merge(t.schedule.Decisions.GetPredecessor(math.MaxInt64))
+	newest.Merge(t.schedule.Decisions.GetStoredPredecessor(math.MaxInt64))
 	return newest
 }
 

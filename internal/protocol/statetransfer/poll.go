@@ -1,15 +1,16 @@
 package statetransfer
 
 import (
-	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
 // The quorum of promises covers only a few old disks, but any controller can hold the newest state. So an acceptor that restarts
 // while nothing is decided polls the others. It promises once all have answered or the first are overdue, and polls on until a slot is decided.
+// Tokens can have been restored from a copy, so a first start with tokens polls too, and takes place only if nobody has data.
 
 // poll is the search for a decided state that the acceptor's disk may lack.
 type poll struct {
@@ -19,7 +20,7 @@ type poll struct {
 }
 
 func (t *Transfer) needsPoll() bool {
-	return t.log.IsAcceptor() && t.log.Guard.HasFloor() && t.log.GetDiskStatus().State == model.DiskUnconfirmed && t.schedule.IsStalled()
+	return t.log.IsAcceptor() && t.log.Guard.HasFloor() && (t.log.GetDiskStatus().State == model.DiskUnconfirmed || t.log.MayBeFirstStart()) && t.schedule.IsStalled()
 }
 
 // StartPoll starts the poll if it is needed. It must follow the horizon read, which shows that the acceptor reaches the others.
@@ -42,13 +43,18 @@ func (t *Transfer) continuePoll() {
 		t.sendPollRequests()
 	}
 	t.StartPoll()
+	t.finishFirstStart()
+}
+
+func (t *Transfer) finishFirstStart() {
+	if t.poll != nil && t.log.MayBeFirstStart() && !t.log.DefersPromises() {
+		t.log.FinishCatchUp(consensus.Predecessor{}, model.DiskCurrent)
+	}
 }
 
 func (t *Transfer) sendPollRequests() {
 	p, term := t.poll, t.log.Terms.GetCurrent()
-	// The acceptors begin at equal distances, so that their first requests together reach every controller.
-	size := term.Cluster.GetSize()
-	offset := slices.Index(term.Committee, t.ctx.ID) * size / len(term.Committee)
+	size, offset := term.Cluster.GetSize(), t.getSweepOffset()
 	t.continueSweep(&p.sweep, &wire.StateRequest{Token: p.token, Floor: t.ctx.Slot - 1, IsPoll: true}, size, func(index int) (model.NodeID, bool) {
 		id := model.NodeID((index + offset) % size)
 		return id, !p.hasAnswered[id] && term.Cluster.IsMember(id)
@@ -56,8 +62,11 @@ func (t *Transfer) sendPollRequests() {
 }
 
 func (t *Transfer) handlePollReply(from model.NodeID, reply *wire.StateReply) {
-	t.log.ObserveState(reply.Newest)
+	if t.log.ObserveState(reply.Newest); reply.Disk.HasData {
+		t.log.ObserveData()
+	}
 	if t.poll.hasAnswered[from] = true; len(t.poll.hasAnswered) >= t.log.Terms.GetCurrent().Cluster.CountMembers() {
 		t.log.DeferPromises(0)
+		t.finishFirstStart()
 	}
 }

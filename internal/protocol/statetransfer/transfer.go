@@ -1,14 +1,16 @@
 // Package statetransfer reads the newest output state from the other controllers, for an acceptor whose
 // disk is empty, corrupt or possibly old. While slots are decided, a decision does that, and this package sends nothing.
 //
-// A read ends in one of three ways:
+// A read ends in one of four ways:
 //
 //   - The answers cover every majority. The acceptor then counts like one that has restarted with its disk.
+//   - The answers are a quorum of promises, one of which a failed disk withholds. The restarted acceptor is then current.
 //   - So many controllers have no data that the cluster cannot have applied an output: a first start without tokens.
 //   - An operator has given the resume command. The acceptor continues from the newest state that it has found.
 package statetransfer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
@@ -28,6 +30,8 @@ const (
 	startDelaySlots = 2
 	// requestsPerPeer is how often every acceptor is asked before a read ends without its answer.
 	requestsPerPeer = 4
+	// maxResumeSweeps bounds the search among the other controllers. The acceptors divide it, so together they ask each several times.
+	maxResumeSweeps = 16
 	// After eagerSlots, a read sends requests only in every slowPeriodSlots-th slot, because it can last for days on a metered link.
 	eagerSlots, slowPeriodSlots = 240, 4
 )
@@ -54,6 +58,12 @@ type sweep struct{ cursor, completedCount int }
 // Transfer belongs to one controller.
 type Transfer struct {
 	step.Timers
+	// Configuration is the newest that the controller knows of. IsFetching is set while it lacks that. The caller keeps both current.
+	Configuration wire.ConfigurationID
+	IsFetching    bool
+	// HasFailedPeer is set by the caller once an acceptor has reported a disk that keeps it from promising.
+	HasFailedPeer bool
+
 	ctx      *step.Context
 	schedule *schedule.Schedule
 	log      *votelog.Log
@@ -69,6 +79,8 @@ type Transfer struct {
 	poll *poll
 	// isResuming is set from a resume command until the disk is current.
 	isResuming bool
+	// firstStartSlotCount is the value of slotCount from which a read can prove a first start without tokens, or 0 until one has suggested it.
+	firstStartSlotCount int
 	// command is nil unless this controller is passing a resume command to the acceptors.
 	command      *wire.Resume
 	commandSweep sweep
@@ -83,14 +95,15 @@ func New(ctx *step.Context, slotSchedule *schedule.Schedule, log *votelog.Log) *
 func (t *Transfer) StartSlot() {
 	t.slotCount++
 	t.continuePoll()
+	t.announceCluster()
 	state, floor := t.log.GetDiskStatus().State, model.Slot(0)
 	if t.isResuming = t.isResuming && state != model.DiskCurrent; t.log.Guard.IsAboveFloor(t.ctx.Slot) {
 		floor = t.log.Guard.GetFloor()
 	}
 	switch {
-	case !t.log.IsAcceptor() || state.HasVoteLog() && !t.isResuming || !t.schedule.IsStalled() || t.slotCount <= startDelaySlots:
+	case !t.log.IsAcceptor() || state.HasVoteLog() && !t.isResuming && !t.needsConfirmation() || !t.schedule.IsStalled() || t.slotCount <= startDelaySlots:
 		t.read = nil
-	case state == model.DiskUnused && floor == 0 && !t.isResuming:
+	case state == model.DiskUnused && (floor == 0 || t.log.MayBeFirstStart()) && !t.isResuming:
 		// The horizon read shows a first start with tokens, and needs the budget.
 	case t.read == nil || t.read.request.Floor != floor || t.read.term != t.log.Terms.GetCurrent():
 		t.read = &read{request: &wire.StateRequest{Token: t.ctx.Random.Uint64(), Floor: floor}, term: t.log.Terms.GetCurrent(), startSlotCount: t.slotCount, hasAnswered: map[model.NodeID]bool{}}
@@ -100,6 +113,11 @@ func (t *Transfer) StartSlot() {
 	if t.updateHandoverRead() || t.command != nil || t.read != nil && t.isRequestSlot(t.slotCount-t.read.startSlotCount) {
 		t.SetTimer(timerRequests, 0, t.schedule.DrawQuietTime())
 	}
+}
+
+// needsConfirmation reports whether a read must replace the further promise that a restarted acceptor requires. An acceptor with a failed disk can answer only the read.
+func (t *Transfer) needsConfirmation() bool {
+	return t.HasFailedPeer && t.log.GetDiskStatus().State == model.DiskUnconfirmed && t.log.CanVote() && !t.log.DefersPromises()
 }
 
 func (t *Transfer) isRequestSlot(elapsedSlots int) bool {
@@ -122,19 +140,24 @@ func (t *Transfer) HandleTimer(step.Timer) {
 	if r == nil {
 		return
 	}
-	// Each acceptor begins with another receiver, so that their requests do not exceed one receiver's budget together.
-	offset := int(r.request.Token % uint64(term.Cluster.GetSize()))
-	// Without data on any acceptor, the other controllers are the evidence for or against a first start.
-	if !r.hasData && r.acceptors.completedCount > 0 || t.isResuming && r.others != (sweep{}) {
+	offset := t.getSweepOffset()
+	// Without data on any acceptor, the other controllers are the evidence for or against a first start. Any of them can hold the state to resume from.
+	if !r.hasData && r.acceptors.completedCount > 0 || t.isResuming {
 		t.continueSweep(&r.others, r.request, term.Cluster.GetSize(), func(index int) (model.NodeID, bool) {
 			id := model.NodeID((index + offset) % term.Cluster.GetSize())
 			return id, !r.hasAnswered[id] && !term.IsAcceptor(id) && term.Cluster.IsMember(id)
 		})
 	}
 	t.continueSweep(&r.acceptors, r.request, len(term.Committee), func(index int) (model.NodeID, bool) {
-		id := term.Committee[(index+offset)%len(term.Committee)]
+		id := term.Committee[(index+offset*len(term.Committee)/term.Cluster.GetSize())%len(term.Committee)]
 		return id, !r.hasAnswered[id]
 	})
+}
+
+// getSweepOffset lets the acceptors begin at equal distances. Their first requests then reach every controller, and exceed no receiver's budget.
+func (t *Transfer) getSweepOffset() int {
+	term := t.log.Terms.GetCurrent()
+	return max(slices.Index(term.Committee, t.ctx.ID), 0) * term.Cluster.GetSize() / len(term.Committee)
 }
 
 // continueSweep sends message to the next receivers that need it, with at most an eighth of the slot's budget.
@@ -152,7 +175,7 @@ func (t *Transfer) continueSweep(s *sweep, message wire.Message, receiverCount i
 // HandleRequest answers with the newest state that the controller knows.
 func (t *Transfer) HandleRequest(from model.NodeID, request *wire.StateRequest) {
 	if request.IsPoll {
-		t.sendState(from, request, t.schedule.Decisions.GetPredecessor(request.Floor+1))
+		t.sendState(from, request, t.schedule.Decisions.GetStoredPredecessor(request.Floor+1))
 		return
 	}
 	if request.Floor > t.ctx.Slot {
@@ -175,7 +198,7 @@ func (t *Transfer) sendReply(to model.NodeID, request *wire.StateRequest) {
 
 func (t *Transfer) sendState(to model.NodeID, request *wire.StateRequest, newest consensus.Predecessor) {
 	origin, _ := t.schedule.Decisions.History.GetOldestSlot()
-	t.ctx.Reply(to, budget.Reply, &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin})
+	t.ctx.Reply(to, budget.Reply, &wire.StateReply{Token: request.Token, Disk: t.log.GetDiskStatus(), Newest: newest, Origin: origin, Configuration: t.Configuration})
 }
 
 // HandleReply counts an answer to the read in progress.
@@ -203,21 +226,33 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 func (t *Transfer) finishIfComplete() {
 	r, term, state := t.read, t.read.term, t.log.GetDiskStatus().State
 	hasAskedAll := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= term.Quorums.Majority
-	// All but max_excluded controllers have stored each applied slot. This many without data would mean more than max_faults lost disks.
-	witnessQuorum := min(term.Cluster.MaxExcluded+term.Cluster.MaxFaults+1, term.Cluster.CountMembers())
-	isFirstStart := !r.hasData && state != model.DiskLost && r.noDataCount >= witnessQuorum && r.tally.CountAnswers() >= term.Quorums.GetHorizonQuorum()
+	hasAskedOthers := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.others.completedCount > 1 || r.acceptors.completedCount > maxResumeSweeps
 	switch {
 	case state == model.DiskCurrent:
-	case hasAskedAll && (t.isResuming || isFirstStart):
+	case t.IsFetching || t.log.Terms.IsOutdated():
+		return
+	case hasAskedAll && t.isResuming && hasAskedOthers:
+		if r.hasData {
+			t.log.DistrustToken()
+		}
 		t.log.FinishCatchUp(r.newest, model.DiskCurrent)
+	case hasAskedAll && !t.isResuming && t.showsFirstStart(r):
+		if !t.confirmFirstStart(r) {
+			return
+		}
 	case !t.isResuming && r.request.Floor != 0 && r.tally.CoversEveryMajority(term.Quorums):
 		// With a vote log, the acceptor would also count for a read of the previous committee.
 		newest, isHandedOver := t.log.ApplyHandover(max(t.ctx.Slot, term.FirstSlot), r.newest)
-		if !isHandedOver {
+		switch {
+		case isHandedOver && !state.HasVoteLog():
+			t.log.FinishCatchUp(newest, model.DiskUnconfirmed)
+			t.StartPoll()
+		case isHandedOver && t.needsConfirmation() && r.tally.HasPromiseQuorum(term.Quorums):
+			// A current disk also counts for the horizon reads of others.
+			t.log.Persist(r.request.Floor, nil, func() { t.log.FinishCatchUp(newest, model.DiskCurrent) })
+		default:
 			return
 		}
-		t.log.FinishCatchUp(newest, model.DiskUnconfirmed)
-		t.StartPoll()
 	default:
 		return
 	}

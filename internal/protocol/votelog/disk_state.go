@@ -13,6 +13,17 @@ const waiverDuration = time.Minute
 // GetDiskStatus returns what the controller states about its disk.
 func (l *Log) GetDiskStatus() model.DiskStatus { return l.disk }
 
+// ObserveData records that another controller has data, which excludes a first start.
+func (l *Log) ObserveData() { l.disk.HasData = true }
+
+// ObserveTokenQuorum records that consensus.DiskTally.ShowsFirstStart has held.
+func (l *Log) ObserveTokenQuorum() { l.hasTokenQuorum = true }
+
+// MayBeFirstStart reports whether the tokens show a first start that no data has refuted.
+func (l *Log) MayBeFirstStart() bool {
+	return l.hasTokenQuorum && l.disk.State == model.DiskUnused && !l.disk.HasData
+}
+
 // ObserveState takes a value that was decided, or an output that was applied. A value from the floor on derives from
 // every output for which an earlier process has voted, so it makes the disk current, even an empty one.
 func (l *Log) ObserveState(state consensus.Predecessor) {

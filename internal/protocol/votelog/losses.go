@@ -1,6 +1,8 @@
 package votelog
 
 import (
+	"cmp"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -30,3 +32,10 @@ func (l *Log) DescribeVotes(first, last model.Slot) consensus.Reply {
 
 // HasNoVotes reports whether the controller lacks a vote log that counts.
 func (l *Log) HasNoVotes() bool { return l.Acceptor == nil || !l.disk.State.HasVoteLog() }
+
+// DistrustToken counts a disk with a first-start token as lost. A cluster that resumes from data has had its first start.
+func (l *Log) DistrustToken() {
+	if l.disk.State == model.DiskUnused {
+		l.lostThrough = cmp.Or(l.startFloor, model.UnknownSlot)
+	}
+}

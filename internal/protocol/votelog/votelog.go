@@ -50,7 +50,8 @@ type Log struct {
 	// newestState is the newest output state that this process knows to be decided, or has got while it caught up.
 	newestState consensus.Predecessor
 	// waivedUntil is the monotonic time until which a horizon read needs only a majority of current disks.
-	waivedUntil time.Duration
+	waivedUntil    time.Duration
+	hasTokenQuorum bool
 	// promisesDeferredUntil is a monotonic time.
 	promisesDeferredUntil time.Duration
 	// lostThrough is that of model.RecoveryState. expiredThrough is the newest open slot whose vote this process has dropped as past retention.

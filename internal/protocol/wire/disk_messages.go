@@ -67,7 +67,8 @@ type StateReply struct {
 	Disk   model.DiskStatus
 	Newest consensus.Predecessor
 	// Origin is the sender's oldest stored decision, or 0.
-	Origin model.Slot
+	Origin        model.Slot
+	Configuration ConfigurationID
 }
 
 func (m *StateReply) code(c *coder) {
@@ -76,6 +77,8 @@ func (m *StateReply) code(c *coder) {
 	c.codePredecessor(&m.Newest)
 	c.codeAppliedOutput(&m.Newest.Applied)
 	c.codeSlot(&m.Origin)
+	c.codeUint32(&m.Configuration.Epoch)
+	c.codeUint32(&m.Configuration.ShortHash)
 }
 
 // Adopt asks an acceptor to store a vote from which a later slot's output is about to derive.

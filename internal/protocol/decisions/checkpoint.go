@@ -1,0 +1,31 @@
+package decisions
+
+import (
+	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+// updateCheckpoint stores the value of entry if a command or an epoch can have changed since the newest known value.
+func (w *Writer) updateCheckpoint(entry *Entry) {
+	slot, previous := entry.GetSlot(), &w.newestValue
+	if slot <= previous.Slot {
+		return
+	}
+	state := shedding.DecodeState(slot, entry.Value)
+	// A state names a command for longer than that command's lifetime.
+	if commandSlot := state.GetLastCommandSlot(); commandSlot > w.checkpointCommandSlot || slot-previous.Slot > model.CommandLifetimeSlots || entry.Value.Epoch != previous.Value.Epoch {
+		record := entry.Record
+		record.CheckpointValue = new(entry.Value)
+		w.ctx.Effects.Records, w.checkpointCommandSlot = append(w.ctx.Effects.Records, record), commandSlot
+	}
+}
+
+// GetStoredPredecessor is GetPredecessor with the checkpoint of an earlier process, for acceptors that may have lost every vote.
+func (t *Table) GetStoredPredecessor(slot model.Slot) consensus.Predecessor {
+	newest := t.GetPredecessor(slot)
+	if checkpoint := t.History.GetCheckpoint(); checkpoint.Slot != 0 && checkpoint.Slot < slot {
+		newest.Merge(consensus.Predecessor{Slot: checkpoint.Slot, Ballot: consensus.DecidedBallot, Value: checkpoint.Value})
+	}
+	return newest
+}

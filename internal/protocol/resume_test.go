@@ -1,0 +1,125 @@
+package protocol_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func (c *cluster) executeCommand(id model.NodeID, command model.Command) {
+	_, err := c.members[id].engine.SubmitCommand(c.getInstant(id), command, &c.output)
+	c.applyOutput(id)
+	testutil.RequireNoError(c.t, err)
+	c.runFor(2 * time.Second)
+}
+
+// restrictCoordinators keeps all but the first 5 controllers, which are the acceptors, from proposing their own state.
+func (c *cluster) restrictCoordinators() {
+	c.loseMessages(func(from, _ model.NodeID, message wire.Message) bool {
+		propose, isPropose := message.(*wire.Propose)
+		return isPropose && from >= 5 && propose.Ballot > 1
+	})
+}
+
+func TestResumeKeepsTheOrderBlocksAndEpochOfAnyRunningController(t *testing.T) {
+	for _, isPowerCut := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPowerCut=", isPowerCut), func(t *testing.T) {
+			c := startZoneCluster(t, 7, 1)
+			c.executeCommand(6, model.Command{Kind: model.CommandBlock, Target: 1})
+			c.stopMembers(4)
+			watchChanges(c).applyChange(0, changeDepth)
+			c.onEvent = nil
+			c.executeCommand(6, model.Command{Kind: model.CommandUnblock, Target: 1})
+			c.executeCommand(6, model.Command{Kind: model.CommandBlock, Target: 2})
+			c.executeCommand(6, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+			expected := c.getStatus(6)
+			if c.stopMembers(listIDs(0, 4)...); isPowerCut {
+				c.stopMembers(5, 6)
+				c.startMembers(5, 6)
+			}
+			c.eraseDisks(model.DiskEmpty, listIDs(0, 4)...)
+			c.restrictCoordinators()
+			c.startMembers(listIDs(0, 5)...)
+			c.runFor(5 * time.Second)
+			testutil.RequireNoError(t, c.submitResume(0))
+			c.waitForOutputs(shedKilowatts)
+			actual := c.getStatus(0)
+			testutil.RequireEqual(t, "order, blocks and epoch", []any{actual.Shedding.Order, actual.Shedding.Blocked, actual.Configuration.Current.Epoch}, []any{expected.Shedding.Order, expected.Shedding.Blocked, uint32(2)})
+		})
+	}
+}
+
+func TestRestoredTokensStartNoClusterBesideControllersWithData(t *testing.T) {
+	c := startZoneCluster(t, 7, 1)
+	slot := c.decideSlots()
+	c.stopMembers(listIDs(0, 5)...)
+	c.eraseDisks(model.DiskUnused, listIDs(0, 5)...)
+	c.restrictCoordinators()
+	c.runFor(6 * time.Second)
+	c.startMembers(listIDs(0, 5)...)
+	c.checkWaitsForDisks()
+	testutil.RequireNoError(t, c.submitResume(0))
+	c.waitForOutputs(shedKilowatts)
+	c.runFor(10 * time.Second)
+	c.requireDecision(slot, listIDs(0, 7)...)
+}
+
+// requireNoSecondCluster starts the first 4 acceptors with empty disks. Of the others, they reach only the added controllers.
+func (c *cluster) requireNoSecondCluster(fileSize model.NodeID) {
+	c.t.Helper()
+	c.onEvent = nil
+	c.stopMembers(listIDs(0, 4)...)
+	c.eraseDisks(model.DiskEmpty, listIDs(0, 4)...)
+	c.runFor(5 * time.Second)
+	c.loseMessages(func(from, to model.NodeID, _ wire.Message) bool { return from < 4 != (to < 4) && from < fileSize })
+	c.startMembers(listIDs(0, 4)...)
+	c.runFor(30 * time.Second)
+	for _, id := range listIDs(0, 4) {
+		if status := c.getStatus(id); status.NewestDecidedSlot != 0 {
+			c.t.Errorf("controller=%d has decided slot=%d, expected none", id, status.NewestDecidedSlot)
+		}
+	}
+}
+
+func raiseMaxFaults(next *model.Cluster) {
+	next.MaxFaults, next.MaxExcluded, next.Committee = 4, 4, nil
+}
+
+func TestEmptyDisksStartNoSecondClusterAfterMaxFaultsHasRisen(t *testing.T) {
+	c := startZoneCluster(t, 12, 1)
+	watchChanges(c).applyChange(0, raiseMaxFaults)
+	c.requireNoSecondCluster(12)
+}
+
+func TestOriginalSitesOfAGrownClusterStartNoSecondCluster(t *testing.T) {
+	c := watchChanges(startZoneCluster(t, 5, 1))
+	c.applyChange(0, addMembers(7))
+	c.requireConvergence(20 * time.Second)
+	c.applyChange(0, raiseMaxFaults)
+	c.requireNoSecondCluster(5)
+}
+
+func TestRestartBesideAFailedDiskStopsNoDecisions(t *testing.T) {
+	for _, isOldDisk := range []bool{false, true} {
+		c := startZoneCluster(t, 3, 1)
+		oldFiles := c.members[2].files.Clone()
+		// Only the failed disk and the restarted one have the order.
+		c.loseMessages(func(from, to model.NodeID, _ wire.Message) bool { return from == 1 || to == 1 })
+		c.runFor(3 * time.Second)
+		c.executeCommand(0, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+		c.members[0].engine.HandleDiskFailure(c.getInstant(0), syscall.EIO, &c.output)
+		c.applyOutput(0)
+		if c.stopMembers(2); isOldDisk {
+			c.members[2].files = oldFiles
+		}
+		c.runFor(5 * time.Second)
+		c.isLost = nil
+		c.startMembers(2)
+		c.waitForOutputs(shedKilowatts)
+	}
+}

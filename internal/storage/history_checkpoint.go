@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+const checkpointFileName = "checkpoint"
+
+// GetCheckpoint implements model.History.
+func (h *history) GetCheckpoint() model.Checkpoint {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.checkpoint
+}
+
+// encodeCheckpoint names the directory's last rewind, because a further one voids the checkpoint.
+//
+//	0 rewind slot (8) | 8 the payloads of the entries of one vote
+func encodeCheckpoint(rewindSlot model.Slot, checkpoint model.Checkpoint) []byte {
+	payload := byteOrder.AppendUint64(nil, uint64(rewindSlot))
+	for _, entry := range appendVoteEntries(nil, 0, []model.Vote{{Slot: checkpoint.Slot, Value: checkpoint.Value}}) {
+		payload = append(payload, entry.payload[:]...)
+	}
+	return payload
+}
+
+// readCheckpoint returns none for a corrupt file, and reports that. The next decision replaces it.
+func (d *dataDirectory) readCheckpoint() model.Checkpoint {
+	payload, err := d.readCheckedFile(checkpointFileName)
+	if err != nil {
+		d.corruption = errors.Join(d.corruption, fmt.Errorf("data directory %s: file %q is unreadable", d.path, checkpointFileName))
+	}
+	if len(payload) < 8+payloadSizeBytes || model.Slot(byteOrder.Uint64(payload)) != d.header.rewindSlot {
+		return model.Checkpoint{}
+	}
+	var entries []voteEntry
+	for chunk := range slices.Chunk(payload[8:], payloadSizeBytes) {
+		entries = append(entries, voteEntry{index: uint32(len(entries)), kind: kindOutput})
+		copy(entries[len(entries)-1].payload[:], chunk)
+	}
+	entries[0].kind = kindVoteWithOutput
+	vote, _ := decodeVote(entries)
+	return model.Checkpoint{Slot: vote.Slot, Value: vote.Value}
+}
+
+// saveCheckpoint requires syncMutex.
+func (s *Store) saveCheckpoint() error {
+	checkpoint := s.GetCheckpoint()
+	if checkpoint.Slot == s.savedCheckpointSlot {
+		return nil
+	}
+	if err := s.directory.writeCheckedFile(checkpointFileName, encodeCheckpoint(s.directory.header.rewindSlot, checkpoint)); err != nil {
+		return fmt.Errorf("write checkpoint: %w", err)
+	}
+	s.savedCheckpointSlot = checkpoint.Slot
+	return nil
+}
