@@ -18,6 +18,7 @@
  *
  * Parameters: ACCEPTORS, MAX_FAULTS, SLOTS, GATHERED_BALLOTS, RECOVERED_SLOTS (a mask). LOST_DISKS are old ones, which
  * nobody notices, and EMPTY_DISKS those whose acceptors catch up. Neither is combined with RECOVERED_SLOTS.
+ * With CONFIRMATION, a restarted acceptor can become informed by a read. It is not combined with EMPTY_DISKS.
  * Each BROKEN_ macro removes one rule.
  */
 #ifndef EMPTY_DISKS
@@ -44,7 +45,7 @@
 /* Fields of an acceptor. */
 #define FIRST_TIMELY_SLOT 0 /* votes for earlier slots are late */
 #define FIRST_USABLE_SLOT 1 /* the restart floor */
-#define DISK 2              /* one of the three constants below */
+#define DISK 2              /* one of the five constants below */
 #define HAS_ANSWERED 3      /* the state read in progress */
 #define PROMISED(slot) (4 + 2 * (slot))
 #define VOTED_ROUND(slot) (5 + 2 * (slot))
@@ -53,6 +54,9 @@
 #define HAS_LOG 0
 #define EMPTY 1
 #define READING 2
+#define CONFIRMING 3
+#define CONFIRMED 4
+#define HAS_VOTE_LOG (FIELD(acceptor, DISK) != EMPTY && FIELD(acceptor, DISK) != READING)
 
 #include "committee.h"
 
@@ -99,7 +103,7 @@ hidden byte slot_index, other;
 #ifdef BROKEN_UNINFORMED_PROMISE_COUNTS
 #define IS_UNINFORMED false
 #else
-#define IS_UNINFORMED (FIELD(acceptor, FIRST_USABLE_SLOT) > 0 && report < ROUND(FIELD(acceptor, FIRST_USABLE_SLOT) - 1, 0))
+#define IS_UNINFORMED (FIELD(acceptor, DISK) != CONFIRMED && FIELD(acceptor, FIRST_USABLE_SLOT) > 0 && report < ROUND(FIELD(acceptor, FIRST_USABLE_SLOT) - 1, 0))
 #endif
 
 #if defined(ADOPTION) && !defined(BROKEN_MINORITY_VOTE_INHERITED)
@@ -130,7 +134,7 @@ hidden byte slot_index, other;
 #ifdef BROKEN_EMPTY_DISK_REPLIES
 #define COUNTS_FOR_QUORUMS true
 #else
-#define COUNTS_FOR_QUORUMS (FIELD(acceptor, DISK) == HAS_LOG)
+#define COUNTS_FOR_QUORUMS HAS_VOTE_LOG
 #endif
 
 /* Raises result to the newest vote with a state that reporter has for a slot below limit. */
@@ -247,8 +251,8 @@ inline answer_read() {
 	find_newest_vote(report, acceptor, SLOTS);
 	read_newest = MAX(read_newest, report);
 	read_answer_count++;
-	read_log_count = read_log_count + (FIELD(acceptor, DISK) == HAS_LOG);
-	read_unconfirmed_count = read_unconfirmed_count + (FIELD(acceptor, DISK) == HAS_LOG && IS_UNINFORMED)
+	read_log_count = read_log_count + HAS_VOTE_LOG;
+	read_unconfirmed_count = read_unconfirmed_count + (HAS_VOTE_LOG && IS_UNINFORMED)
 }
 
 inline finish_read() {
@@ -302,6 +306,12 @@ inline check_inheritance() {
 #define MAY_VOTE (MAY_REPLY && HAS_VOTES && value_of[round] != 0 && FIELD(acceptor, VOTED_ROUND(slot)) < round)
 #define MAY_PREPARE (ballot == 0 && value_of[round] == 0)
 
+#ifdef BROKEN_MAJORITY_CONFIRMS_DISK
+#define CONFIRMATION_QUORUM QUORUM
+#else
+#define CONFIRMATION_QUORUM (QUORUM + MIN(read_unconfirmed_count, OLD_DISK_LIMIT))
+#endif
+
 active proctype run_slots() {
 	do
 	:: atomic {
@@ -324,13 +334,19 @@ active proctype run_slots() {
 			report = (report > 0 && HAS_STATE(DECISION(report - 1)) -> DECISION(report - 1) : 0);
 			d_step { send_promise() }
 		:: MAY_VOTE -> d_step { send_vote() }
-		:: round == 1 && lost_disk_count < LOST_DISKS -> d_step { lost_disk_count++; restart_without_votes() }
+		:: round == 1 && lost_disk_count < LOST_DISKS && FIELD(acceptor, DISK) < CONFIRMING -> d_step { lost_disk_count++; restart_without_votes() }
 		:: round == 1 && empty_disk_count < EMPTY_DISKS && FIELD(acceptor, DISK) == HAS_LOG ->
 			d_step { empty_disk_count++; restart_without_votes(); FIELD(acceptor, DISK) = EMPTY }
 		:: round == 1 && !is_reading && FIELD(acceptor, DISK) == EMPTY ->
 			is_reading = true; read_floor = FIELD(acceptor, FIRST_USABLE_SLOT); FIELD(acceptor, DISK) = READING
 		:: round == 1 && is_reading && !FIELD(acceptor, HAS_ANSWERED) -> d_step { answer_read() }
 		:: round == 1 && FIELD(acceptor, DISK) == READING && IS_READ_COMPLETE -> d_step { finish_read() }
+#ifdef CONFIRMATION
+		:: round == 1 && !is_reading && FIELD(acceptor, DISK) == HAS_LOG && FIELD(acceptor, FIRST_USABLE_SLOT) > 0 ->
+			is_reading = true; read_floor = FIELD(acceptor, FIRST_USABLE_SLOT); FIELD(acceptor, DISK) = CONFIRMING
+		:: round == 1 && FIELD(acceptor, DISK) == CONFIRMING && read_log_count >= CONFIRMATION_QUORUM ->
+			d_step { finish_read(); FIELD(acceptor, DISK) = CONFIRMED }
+#endif
 #ifdef ADOPTION
 		:: slot < SLOTS - 1 && HAS_STATE(round) -> d_step { adopt_vote(round) }
 #endif

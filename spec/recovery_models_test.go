@@ -15,6 +15,7 @@ func listRecoveryModelSizes() []modelSize {
 		{name: "recovery_3_acceptors_all_empty", file: recovery, parameters: formatRecovery(3, 1, 1, 3, 0), variants: []string{
 			"BROKEN_LOSS_COUNTS_AS_RESTART", "BROKEN_LOSS_NOT_STORED",
 		}},
+		{name: "chain_2_slots_confirmed_disk", file: "chain.pml", parameters: formatChain(3, 2, 1, 0, 1) + " CONFIRMATION", variants: []string{"BROKEN_MAJORITY_CONFIRMS_DISK"}},
 		{name: "recovery_3_acceptors_one_old", file: recovery, parameters: formatRecovery(3, 1, 2, 1, 1), variants: []string{
 			"BROKEN_ZEROED_DECISION_UNNOTICED", "BROKEN_ONLY_KNOWN_LOSSES_COUNT",
 		}},

@@ -3,6 +3,8 @@ package node
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/mistral-grid/gridpact/internal/storage"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 // write waits for the file system's journal, as a sync does. It is safe for concurrent use.
 type diskMonitor struct {
 	runningCount atomic.Int32
+	// isOutOfSpace is set while the last write of buffered data has found the disk full.
+	isOutOfSpace atomic.Bool
 	// lastSlowEnd is when the last slow operation ended, or nil.
 	lastSlowEnd atomic.Pointer[time.Time]
 }
@@ -29,6 +33,16 @@ func (m *diskMonitor) observeOperation(operation func() error) error {
 	err := operation()
 	if time.Since(start) >= slowOperationThreshold {
 		m.lastSlowEnd.Store(new(time.Now()))
+	}
+	return err
+}
+
+// observeBufferedWrite is observeOperation for data that can wait in memory, for which a full disk is no failure.
+func (m *diskMonitor) observeBufferedWrite(operation func() error) error {
+	err := m.observeOperation(operation)
+	isOutOfSpace := storage.IsOutOfSpace(err)
+	if m.isOutOfSpace.Store(isOutOfSpace); isOutOfSpace {
+		return nil
 	}
 	return err
 }

@@ -156,8 +156,15 @@ func TestControllerKeepsLearningAfterDiskOperationsFailOrStall(t *testing.T) {
 	}
 }
 
+// refuseAllWrites makes even the writes into preallocated space fail.
+func refuseAllWrites(disk *memfs.FS, isFull bool) {
+	if disk.SetHook(nil); isFull {
+		setOperationHook(disk, memfs.OperationWrite, func() error { return syscall.ENOSPC })
+	}
+}
+
 func TestControllerVotesAgainAfterDiskFaultEnds(t *testing.T) {
-	for name, setFault := range map[string]func(*memfs.FS, bool){"full disk": (*memfs.FS).SetFull, "failing syncs": (*memfs.FS).SetSyncFailure} {
+	for name, setFault := range map[string]func(*memfs.FS, bool){"full copy-on-write disk": refuseAllWrites, "failing syncs": (*memfs.FS).SetSyncFailure} {
 		t.Run(name, func(t *testing.T) {
 			cluster, disk := newDiskTest(t)
 			controller := cluster.startMemoryController(disk, true)

@@ -94,7 +94,7 @@ func (n *Node) storeRecords(output *protocol.Effects, hasNewKilowatts bool) erro
 	return err
 }
 
-func (n *Node) flushRecords() error { return n.diskMonitor.observeOperation(n.store.FlushRecords) }
+func (n *Node) flushRecords() error { return n.diskMonitor.observeBufferedWrite(n.store.FlushRecords) }
 
 func (n *Node) runHistoryFlushes(ctx context.Context) {
 	n.flushes.serveRequests(ctx, n.flushRecords, func(err error) {

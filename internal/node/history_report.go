@@ -28,7 +28,7 @@ type reportSyncs struct {
 func (n *Node) waitUntilSynced(ctx context.Context, slot model.Slot) {
 	// The first sync can have begun before the decision arrived.
 	for range 2 {
-		if !n.store.HasUnsyncedDecision(slot) || n.hasDiskFailed.Load() {
+		if !n.store.HasUnsyncedDecision(slot) || n.hasDiskFailed.Load() || n.diskMonitor.isOutOfSpace.Load() {
 			return
 		}
 		running := n.joinReportSync()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -27,6 +28,7 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 }
 
 func (n *Node) runHistorySyncs(ctx context.Context) {
+	defer n.bufferFinalRecords()
 	offset, usageSavedAt := getHistorySyncOffset(n.options.ID), time.Now()
 	for count := int(n.options.ID); timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval); count++ {
 		n.journalHeartbeat()
@@ -34,7 +36,7 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 		if count%syncsPerFullSync == 0 {
 			sync = n.store.SyncHistory
 		}
-		err := n.diskMonitor.observeOperation(sync)
+		err := n.diskMonitor.observeBufferedWrite(sync)
 		n.reportStoredConflicts()
 		if time.Since(usageSavedAt) >= usageSaveInterval && !n.hasDiskFailed.Load() {
 			usageSavedAt = time.Now()
@@ -53,4 +55,12 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 			}
 		})
 	}
+}
+
+// bufferFinalRecords passes the newest marks and counts to the last sync.
+func (n *Node) bufferFinalRecords() {
+	n.stopLoop()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.failure = errors.Join(n.failure, n.store.BufferRecords(n.engine.ListUnstoredRecords()))
 }

@@ -140,3 +140,6 @@ func (e *Engine) getCondition() roster.Condition {
 	}
 	return condition
 }
+
+// ListUnstoredRecords returns what the driver must store before it discards the engine.
+func (e *Engine) ListUnstoredRecords() []model.SlotRecord { return e.decisions.ListUnstoredRecords() }

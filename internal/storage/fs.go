@@ -59,6 +59,15 @@ func readFile(fs FS, path string) ([]byte, error) {
 }
 
 func readContents(file File) ([]byte, error) {
+	contents, err := allocateContents(file)
+	if err != nil {
+		return nil, err
+	}
+	return contents, readPadded(file, contents, 0)
+}
+
+// allocateContents returns a buffer of the size of file.
+func allocateContents(file File) ([]byte, error) {
 	size, err := file.GetSize()
 	if err != nil {
 		return nil, err
@@ -66,8 +75,7 @@ func readContents(file File) ([]byte, error) {
 	if size > maxFileSizeBytes {
 		return nil, fmt.Errorf("file size=%d bytes, expected at most %d", size, maxFileSizeBytes)
 	}
-	contents := make([]byte, size)
-	return contents, readPadded(file, contents, 0)
+	return make([]byte, size), nil
 }
 
 // syncFile uses its own handle, so that no other handle is busy while it stalls.

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -13,6 +14,7 @@ const maxReportedSlots = 4096
 var (
 	errCorruptDecision = errors.New("decision fails its checksum")
 	errLostDecision    = errors.New("stored decision is zeroed or missing")
+	errUnreadableBlock = fmt.Errorf("block is unreadable: %w", syscall.EIO)
 	errCorruptDetails  = errors.New("details fail their checksum")
 	errCorruptList     = errors.New("lists fail their checksum")
 )

@@ -16,16 +16,24 @@ func (h *history) hasRoundDecision(first, last model.Slot) bool {
 	return false
 }
 
-// countOutageSegments counts the segments that hold only slots which recovery closed. After the clocks jump ahead,
-// recovery fills up to a whole retention with them, although no time has passed. It requires Store.syncMutex.
+// edgeSlots is the length of a segment's first and last part, in which a running cluster decides a slot.
+const edgeSlots = 16
+
+// countOutageSegments counts the segments through which the cluster has not run. Each jump of the clocks leaves two that are partly used,
+// and recovery fills up to a whole retention between them, although no time has passed. It requires Store.syncMutex.
 func (h *history) countOutageSegments() (count int) {
 	h.mutex.Lock()
 	starts := slices.Clone(h.segments.starts)
 	h.mutex.Unlock()
 	isOutage := make(map[model.Slot]bool, len(starts))
-	for _, start := range starts {
+	for index, start := range starts {
+		// The history begins within its oldest segment, and has yet to fill the newest.
+		if index == 0 || index == len(starts)-1 {
+			continue
+		}
 		cached, isCached := h.isOutageSegment[start]
-		if isOutage[start] = cached || !isCached && !h.hasRoundDecision(start, start+h.segments.segmentSlots-1); isOutage[start] {
+		end := start + h.segments.segmentSlots
+		if isOutage[start] = cached || !isCached && (!h.hasRoundDecision(start, start+edgeSlots-1) || !h.hasRoundDecision(end-edgeSlots, end-1)); isOutage[start] {
 			count++
 		}
 	}

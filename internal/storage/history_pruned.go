@@ -1,6 +1,12 @@
 package storage
 
-import "github.com/mistral-grid/gridpact/internal/protocol/model"
+import (
+	"errors"
+	"path/filepath"
+	"syscall"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
 
 // A pruned slot reads like one that was never decided. The identity file therefore
 // records where the pruned slots end, so that a higher retention does not make them look open.
@@ -24,10 +30,26 @@ func (s *Store) savePrunedEnd(end model.Slot) error {
 		return nil
 	}
 	err := s.directory.writeHeader()
+	if errors.Is(err, syscall.ENOSPC) {
+		err = s.directory.overwriteHeader()
+	}
 	if err != nil {
 		*header = stored
 	}
 	return err
+}
+
+// overwriteHeader needs no free space, so a full disk can delete its expired segments. It writes one copy at a time, so a crash leaves one intact.
+func (d *dataDirectory) overwriteHeader() error {
+	file, err := d.fs.OpenFile(filepath.Join(d.path, identityFileName), false)
+	if err != nil {
+		return err
+	}
+	block := encodeIdentityFile(d.header)[:identitySizeBytes]
+	for index := int64(0); index < identityCopyCount && err == nil; index++ {
+		err = writeAndSync(file, block, index*identitySizeBytes)
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (h *history) getRetention() model.Slot {

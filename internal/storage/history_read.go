@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -255,7 +256,9 @@ func (h *history) readCells(first model.Slot, cells []byte) {
 		if err == nil {
 			return
 		}
-		h.reportCorruption(first, err)
+		if h.reportCorruption(first, err); errors.Is(err, errUnreadableBlock) {
+			return
+		}
 		break
 	}
 	clear(cells)
@@ -290,4 +293,10 @@ func (h *history) resolveCell(cell []byte, slot model.Slot) storedCell {
 		}
 	}
 	return storedCell{SlotRecord: record, hasDecision: true, hasDetails: true}
+}
+
+// TryRead implements model.History without a timeout. A driver whose disk can stall replaces it.
+func (h *history) TryRead(read func()) bool {
+	read()
+	return true
 }

@@ -28,6 +28,8 @@ type segment struct {
 	// recentLists holds the lists written last, newest first, for reuse by
 	// neighbouring slots. Only the holder of writeMutex uses it.
 	recentLists [4]storedLists
+	// hasZeroedBlock is set until that is reported. Only the holder of writeMutex uses it.
+	hasZeroedBlock bool
 	// hasCorruptList is set by a read, so that a rewrite does not reuse the corrupt copy.
 	hasCorruptList atomic.Bool
 }
@@ -152,6 +154,11 @@ func (s *segment) releaseReference() error {
 
 func (s *segment) getCellOffset(slot model.Slot) int64 { return int64(slot-s.start) * cellSizeBytes }
 
+// readCells fills the readable cells also if it returns errUnreadableBlock.
 func (s *segment) readCells(first model.Slot, cells []byte) error {
-	return readPadded(s.file, cells, s.getCellOffset(first))
+	unreadable, err := readBlocks(s.file, cells, s.getCellOffset(first))
+	if len(unreadable) > 0 {
+		return errUnreadableBlock
+	}
+	return err
 }

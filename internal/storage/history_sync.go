@@ -25,6 +25,10 @@ func (p *pendingSync) addSegment(start model.Slot) {
 func (h *history) scheduleSyncIfWritten(slot model.Slot) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if _, isBuffered := h.buffer[slot]; isBuffered {
+		return false
+	}
+	// The read unlocks mutex.
 	found := h.readCell(slot).hasDecision
 	if _, isBuffered := h.buffer[slot]; isBuffered || !found {
 		return false
@@ -88,7 +92,10 @@ func (h *history) rewriteUnsyncedSegments() error {
 func (s *segment) rewriteContents() error {
 	// The failed sync can have discarded these lists.
 	clear(s.recentLists[:])
-	contents, err := readContents(s.file)
+	contents, err := allocateContents(s.file)
+	if err == nil {
+		err = s.readAndRepair(contents, 0)
+	}
 	if err == nil {
 		_, err = s.file.WriteAt(contents, 0)
 	}

@@ -29,10 +29,15 @@ func (h *history) flushSpan(sorted []bufferedRecord) error {
 	first, last := sorted[0].Slot, sorted[len(sorted)-1].Slot
 	isNewSegment := !h.segments.hasSegment(first)
 	var conflicts []error
+	var hasZeroedBlock bool
 	err := h.segments.useSegment(first, true, func(target *segment) (err error) {
 		conflicts, err = target.writeSpan(sorted)
+		hasZeroedBlock, target.hasZeroedBlock = target.hasZeroedBlock, false
 		return err
 	})
+	if hasZeroedBlock {
+		h.reportCorruption(first, errUnreadableBlock)
+	}
 	// This follows the write, so that a concurrent sync cannot take the segment too early.
 	if h.segments.hasSegment(first) {
 		h.pending.addSegment(h.segments.getStart(first))
@@ -64,7 +69,7 @@ func (s *segment) writeSpan(sorted []bufferedRecord) (conflicts []error, err err
 	buffer := spanBuffers.Get().(*spanBuffer)
 	defer spanBuffers.Put(buffer)
 	cells := buffer[:(last-first+1)*cellSizeBytes]
-	if err := s.readCells(first, cells); err != nil {
+	if err := s.readAndRepair(cells, s.getCellOffset(first)); err != nil {
 		return nil, err
 	}
 	var listErr error

@@ -3,9 +3,17 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
+
+var errSyncFailed = errors.New("sync history")
+
+// IsOutOfSpace reports whether err, from FlushRecords, SyncOutputs or SyncHistory, only means that data waits in memory for free space. Votes can continue.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) && !errors.Is(err, errSyncFailed)
+}
 
 // FlushRecords writes the records and journal entries buffered before the call, without
 // syncing. No read and no Buffer method waits for it. What a failed write
@@ -37,7 +45,7 @@ func (s *Store) flushAndSync(sync func() error) error {
 	defer s.syncMutex.Unlock()
 	if s.syncFailure == nil && s.isWritable.Load() {
 		if err := sync(); err != nil {
-			s.syncFailure = fmt.Errorf("sync history: %w", err)
+			s.syncFailure = fmt.Errorf("%w: %w", errSyncFailed, err)
 		} else {
 			flushErr = errors.Join(flushErr, s.saveCheckpoint())
 		}

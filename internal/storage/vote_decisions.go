@@ -10,6 +10,11 @@ import (
 // The history is synced rarely, and after a power cut of all controllers, votes alone restore a decision only if nearly all acceptors
 // return. So the vote log is also a write-ahead log: the decision of a slot that has a vote joins the next append, and is released with that vote.
 
+const (
+	followingSlotsOffset = 8 + decisionSizeBytes
+	followingSlotCount   = 8 * (payloadSizeBytes - followingSlotsOffset)
+)
+
 // bufferDecisions makes the next append store the new decisions among records.
 func (l *voteLog) bufferDecisions(records []model.SlotRecord) {
 	l.votesMutex.Lock()
@@ -23,9 +28,21 @@ func (l *voteLog) bufferDecisions(records []model.SlotRecord) {
 	}
 }
 
+// maxUnreleasedVotes exceeds the votes between two syncs of the history.
+const maxUnreleasedVotes = 256
+
+// replaceVotesByDecisions keeps a snapshot within the preallocated space while the history cannot be written.
+func (l *voteLog) replaceVotesByDecisions() {
+	l.votesMutex.Lock()
+	defer l.votesMutex.Unlock()
+	if len(l.votes) > maxUnreleasedVotes {
+		l.dropVotes(slices.Collect(maps.Keys(l.decisions)), 0)
+	}
+}
+
 // appendDecisionEntries appends the buffered decisions to a batch. To a snapshot it appends all of them, and the slots that the history has synced.
 //
-//	decision: 0 slot (8) | 8 the decision of a history cell (16)
+//	decision: 0 slot (8) | 8 the decision of a history cell (16) | 24 one bit for each following slot that has it too (23)
 //	synced slots: 0 first (8) | 8 last (8)
 func (l *voteLog) appendDecisionEntries(entries []voteEntry, isSnapshot bool) []voteEntry {
 	l.votesMutex.Lock()
@@ -40,8 +57,12 @@ func (l *voteLog) appendDecisionEntries(entries []voteEntry, isSnapshot bool) []
 			entries = append(entries, entry)
 		}
 	}
+	// The key is a decision, and the value the index of its newest entry.
+	indexes := map[model.Decision]int{}
 	for _, slot := range slots {
-		if decision, isNeeded := l.decisions[slot]; isNeeded {
+		decision, isNeeded := l.decisions[slot]
+		if index, found := indexes[decision]; isNeeded && (!found || !entries[index].addDecidedSlot(slot)) {
+			indexes[decision] = len(entries)
 			entry := voteEntry{kind: kindDecision}
 			byteOrder.PutUint64(entry.payload[:], uint64(slot))
 			encodeDecision(entry.payload[8:], slot, decision)
@@ -51,12 +72,27 @@ func (l *voteLog) appendDecisionEntries(entries []voteEntry, isSnapshot bool) []
 	return entries
 }
 
+// addDecidedSlot sets the bit of slot in a decision's entry, or reports false if it has none.
+func (e *voteEntry) addDecidedSlot(slot model.Slot) bool {
+	bit := slot - model.Slot(byteOrder.Uint64(e.payload[:])) - 1
+	if bit < 0 || bit >= followingSlotCount {
+		return false
+	}
+	e.payload[followingSlotsOffset+bit/8] |= 1 << (bit % 8)
+	return true
+}
+
 func (l *voteLog) replayDecisionEntry(entry *voteEntry) {
 	slot := model.Slot(byteOrder.Uint64(entry.payload[:]))
 	if entry.kind == kindSyncedSlots {
 		l.syncedSlots.addRange(slot, model.Slot(byteOrder.Uint64(entry.payload[8:])))
 	} else if decision, isValid := decodeDecision(entry.payload[8:], slot); isValid {
 		l.decisions[slot] = decision
+		for bit := range model.Slot(followingSlotCount) {
+			if entry.payload[followingSlotsOffset+bit/8]>>(bit%8)&1 != 0 {
+				l.decisions[slot+1+bit] = decision
+			}
+		}
 	}
 }
 

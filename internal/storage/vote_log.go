@@ -60,7 +60,7 @@ type voteLog struct {
 	// isRecoveryStateBuffered is set until an append has taken recoveryState.
 	recoveryState           model.RecoveryState
 	isRecoveryStateBuffered bool
-	// decisions holds those of the slots in votes. No append has taken those of bufferedDecisionSlots yet.
+	// decisions holds those of voted slots until the history has synced them. No append has taken those of bufferedDecisionSlots yet.
 	decisions             map[model.Slot]model.Decision
 	bufferedDecisionSlots []model.Slot
 	// syncedSlots holds the slots that the history has synced, and so all whose votes are released.
@@ -170,6 +170,7 @@ func (l *voteLog) writeBatch(entries []voteEntry, paddedEntries int) error {
 func (l *voteLog) startGeneration() []voteEntry {
 	l.generation++
 	l.nextIndex = 0
+	l.replaceVotesByDecisions()
 	return l.appendStateEntries(appendVoteEntries(nil, l.horizon, l.listVotes()), true)
 }
 
@@ -219,11 +220,14 @@ func (l *voteLog) listVotes() []model.Vote {
 	return slices.SortedFunc(maps.Values(l.votes), func(a, b model.Vote) int { return cmp.Compare(a.Slot, b.Slot) })
 }
 
-// listOpenSlots returns, in ascending order, the slots whose votes wait for a synced decision.
+// listOpenSlots returns, in ascending order, the slots whose votes or decisions wait for a sync of the history.
 func (l *voteLog) listOpenSlots() []model.Slot {
 	l.votesMutex.Lock()
 	defer l.votesMutex.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.votes)), func(slot model.Slot) bool { return slot == l.retainedSlot })
+	slots := slices.DeleteFunc(slices.Collect(maps.Keys(l.votes)), func(slot model.Slot) bool { return slot == l.retainedSlot })
+	slots = slices.AppendSeq(slots, maps.Keys(l.decisions))
+	slices.Sort(slots)
+	return slices.Compact(slots)
 }
 
 func hasOutputState(vote model.Vote) bool { return vote.Accepted != 0 && vote.Value.Output.Present }
@@ -241,6 +245,15 @@ func (l *voteLog) releaseVotes(decidedSlots []model.Slot, synced slotSet, retent
 		l.syncedSlots.addRange(slot, slot)
 	}
 	l.syncedSlots = l.syncedSlots.intersectRange(retentionStart, noSlot)
+	for _, slot := range decidedSlots {
+		delete(l.decisions, slot)
+	}
+	maps.DeleteFunc(l.decisions, func(slot model.Slot, _ model.Decision) bool { return slot < retentionStart })
+	l.dropVotes(decidedSlots, retentionStart)
+}
+
+// dropVotes requires votesMutex.
+func (l *voteLog) dropVotes(decidedSlots []model.Slot, retentionStart model.Slot) {
 	released := append(slices.Clip(decidedSlots), l.retainedSlot)
 	for slot := range l.votes {
 		if slot < retentionStart {
@@ -254,7 +267,6 @@ func (l *voteLog) releaseVotes(decidedSlots []model.Slot, synced slotSet, retent
 		}
 		delete(l.votes, slot)
 	}
-	maps.DeleteFunc(l.decisions, func(slot model.Slot, _ model.Decision) bool { return l.votes[slot].Slot != slot })
 	if l.retainedSlot = retained.Slot; retained.Slot != 0 {
 		l.votes[retained.Slot] = retained
 	}

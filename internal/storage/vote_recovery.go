@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -95,6 +96,9 @@ func readVoteLog(fs FS, directory string) (*voteLog, Recovered, error) {
 		var err error
 		if contents[parity], err = readFile(fs, log.getPath(uint32(parity))); err == nil {
 			log.hasFiles = true
+		} else if errors.Is(err, syscall.EIO) {
+			// An unreadable file counts as a corrupt one.
+			log.hasFiles, contents[parity] = true, []byte{0xff}
 		} else if !errors.Is(err, os.ErrNotExist) {
 			return nil, Recovered{}, err
 		}

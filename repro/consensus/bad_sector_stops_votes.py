@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S11
 """One block of old history is unreadable (EIO) until it is written again. Every write and sync of the disk succeeds.
 
 Expected: the decisions are fetched again, and the acceptor votes. The control has no unreadable block.

@@ -12,8 +12,10 @@ cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 if not IS_CONTROL:
     cluster.fill_disk(FULL_DISK_ID)
-    # The history needs a new page every 16 s.
-    poll_until(lambda: cluster.get_status(FULL_DISK_ID)['voting_problem'], 20)
+    # A start rewrites the vote log, which needs free space.
+    cluster.kill_nodes([FULL_DISK_ID])
+    cluster.start_nodes([FULL_DISK_ID])
+    wait_until(lambda: 'disk failed' in cluster.get_status(FULL_DISK_ID).get('voting_problem', ''))
 time.sleep(2)
 cluster.wait_for_output(0)
 cluster.kill_nodes([RESTARTED_ID], signal.SIGTERM)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S11
 """A controller's disk is full, and holds history segments that are past the retention.
 
 Expected: it deletes them like its peers, and votes again. The control leaves free space.
@@ -18,7 +17,8 @@ def list_segments(i):
 
 segment_start_s = time.time() // SEGMENT_S * SEGMENT_S
 # The last run starts 15 s before the end of a segment, whose successor makes the oldest one expire.
-for age in range(6, 0, -1):
+# Up to 6 partly used segments do not count toward the retention.
+for age in range(12, 0, -1):
     cluster.kill_nodes(list(cluster.processes))
     cluster.start_nodes(cluster.ids, segment_start_s - age * SEGMENT_S - 15 - int(time.time()))
     cluster.wait_for_output(0)

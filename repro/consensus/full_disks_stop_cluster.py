@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S11
 """The disks of 3 of 5 acceptors become full while they run.
 
 Expected (docs/storage.md#failures): votes use preallocated space and the history is buffered for 65,536 slots, so a request still sheds load.

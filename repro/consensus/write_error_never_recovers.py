@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S11
 """The device fails the writes of one history block until the controller has noticed, and then works again.
 
 Expected: the acceptor votes again within 30 s, without a restart. The control fails no write.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: D15
 """Of three controllers one is down. The other two get SIGTERM just after shedding, and one restarts. Expected (O15, audit check slot-fields): the slot shows the known_depth and applied_at
 that the controller reported before the shutdown. --control cuts all links 2 s before the shutdown, so that no mark is recent."""
 from harness import *

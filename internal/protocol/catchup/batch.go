@@ -8,12 +8,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
 
-// SendHistory sends the stored decisions among count slots from last downward, and states if the range reaches into pruned history.
-// It reports false only if this history has never held one of the slots.
-func (c *CatchUp) SendHistory(to model.NodeID, last model.Slot, count int) bool {
+// readRuns returns the stored decisions among count slots from last downward, as far as they fit one batch.
+func readRuns(history model.History, last model.Slot, count int) []wire.DecisionRun {
 	var runs []wire.DecisionRun
 	for slot := last; slot > max(0, last-model.Slot(count)); slot-- {
-		decision, found := c.decisions.History.GetDecision(slot)
+		decision, found := history.GetDecision(slot)
 		if !found {
 			continue
 		}
@@ -24,6 +23,16 @@ func (c *CatchUp) SendHistory(to model.NodeID, last model.Slot, count int) bool 
 		} else {
 			break
 		}
+	}
+	return runs
+}
+
+// SendHistory sends the stored decisions among count slots from last downward, and states if the range reaches into pruned history.
+// It reports false only if it has read that the history lacks all of the slots, and has not pruned them.
+func (c *CatchUp) SendHistory(to model.NodeID, last model.Slot, count int) bool {
+	var runs []wire.DecisionRun
+	if history := c.decisions.History; !history.TryRead(func() { runs = readRuns(history, last, count) }) {
+		return true
 	}
 	if len(runs) > 0 {
 		c.ctx.Reply(to, budget.Reply, &wire.Batch{Runs: runs})
@@ -46,6 +55,11 @@ func (c *CatchUp) HandlePruned(pruned *wire.Pruned) {
 // HandleBatch stores past decisions, and returns the slots that are new.
 func (c *CatchUp) HandleBatch(from model.NodeID, batch *wire.Batch) (learned []model.Slot) {
 	for _, run := range batch.Runs {
+		// This brings old cells into the cache, so that learnOutcome does not wait for the disk.
+		first, history := run.Last-model.Slot(run.Count)+1, c.decisions.History
+		if !c.decisions.IsInWindow(first) && !history.TryRead(func() { history.FindNewestStored(first, run.Last) }) {
+			break
+		}
 		knownCount := len(learned)
 		for slot := run.Last; slot > run.Last-model.Slot(run.Count); slot-- {
 			if c.learnOutcome(from, slot, run.Decision) {

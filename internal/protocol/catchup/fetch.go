@@ -53,17 +53,10 @@ func (c *CatchUp) ListOpenGaps() (open []Gap) {
 	return open
 }
 
-// FindMissingRun returns the newest consecutive missing slots of g that fit one request. If it finds none in one step, it returns false and the slots that it has read.
-func (c *CatchUp) FindMissingRun(g Gap) (run Gap, found bool) {
-	scanStart := max(g.First, g.Last-scanSlots+1)
-	if run.Last, found = c.decisions.History.FindNewestMissing(scanStart, g.Last); !found {
-		return Gap{First: scanStart, Last: g.Last}, false
-	}
-	run.First = max(g.First, run.Last-consensus.MaxRecoverySlots+1)
-	if stored, isStored := c.decisions.History.FindNewestStored(run.First, run.Last); isStored {
-		run.First = stored + 1
-	}
-	return run, true
+// FindMissingRun returns the newest consecutive missing slots of g that fit one request. It returns false if one step finds none.
+func (c *CatchUp) FindMissingRun(g Gap) (Gap, bool) {
+	run, _ := c.scanGap(g, consensus.MaxRecoverySlots)
+	return Gap{First: run.first, Last: run.last}, run.isMissing
 }
 
 // mayAskAcceptor draws a sample of the other controllers whose fetches take at most a quarter of the committee's budgets.
@@ -115,14 +108,18 @@ func (c *CatchUp) HandleTimer(step.Timer) {
 // fetchNextWindow reports whether the window had a missing slot.
 func (c *CatchUp) fetchNextWindow(g *Gap) bool {
 	window, isRepeated := g.attempts%g.countAttemptsPerCycle()/minOpenAttempts, g.attempts%2 == 1
-	run, found := c.FindMissingRun(g.cutAtWindow(window))
+	run, isRead := c.scanGap(g.cutAtWindow(window), consensus.MaxRecoverySlots)
+	if !isRead {
+		return false
+	}
+	found := run.isMissing
 	if found {
 		// Acceptors are the first to hold a slot that was closed. While the gap grows, they need their links for the rounds.
 		peer := c.schedule.ChooseIdlePeer()
 		if isRepeated && g.Last < c.trackedThrough && c.mayAskAcceptor() {
 			peer = c.schedule.ChooseAcceptor()
 		}
-		if !c.ctx.Send(peer, budget.CatchUp, &wire.Fetch{Last: run.Last, Count: run.GetFetchCount()}) {
+		if !c.ctx.Send(peer, budget.CatchUp, &wire.Fetch{Last: run.last, Count: int(run.last - run.first + 1)}) {
 			return true
 		}
 		// The period grows with the attempts per window.
@@ -130,7 +127,7 @@ func (c *CatchUp) fetchNextWindow(g *Gap) bool {
 		g.retryAt = c.slotCount + 1 + min(stepCount, timeconst.MaxFetchPeriod)
 	}
 	if window == cursorWindow && (isRepeated || !found) {
-		g.cursor = run.First - 1
+		g.cursor = run.first - 1
 	}
 	if found || window != cursorWindow {
 		g.attempts++

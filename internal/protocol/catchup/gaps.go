@@ -155,31 +155,29 @@ func (c *CatchUp) narrowGap(index int) *Gap {
 	if g.attempts >= maxPrunedAttempts {
 		g.First = max(g.First, c.decisions.History.GetPrunedEnd())
 	}
-	scanStart := max(g.First, g.Last-scanSlots+1)
-	newest, found := c.decisions.History.FindNewestMissing(scanStart, g.Last)
-	if !found {
-		if g.Last, g.retryAt = scanStart-1, c.slotCount; g.First > g.Last {
+	// While fetches succeed, the search for the run's start covers only one request.
+	maxCount := model.Slot(consensus.MaxRecoverySlots + 1)
+	if g.attempts == minOpenAttempts-1 {
+		maxCount = g.Last - g.First + 1
+	}
+	run, isRead := c.scanGap(*g, maxCount)
+	if !isRead {
+		return nil
+	}
+	if !run.isMissing {
+		if g.Last, g.retryAt = run.first-1, c.slotCount; g.First > g.Last {
 			c.gaps = slices.Delete(c.gaps, index, index+1)
 		}
 		return nil
 	}
-	if newest < g.Last {
-		g.Last, g.attempts = newest, 0
+	if run.last < g.Last {
+		g.Last, g.attempts = run.last, 0
 	}
-	if g.isOpen() {
+	if g.isOpen() || !run.followsStored {
 		return g
 	}
-	// While fetches succeed, the search for the run's start covers only one request.
-	searchStart := g.First
-	if g.attempts == 0 {
-		searchStart = max(g.First, g.Last-consensus.MaxRecoverySlots)
-	}
-	stored, found := c.decisions.History.FindNewestStored(searchStart, g.Last)
-	if !found {
-		return g
-	}
-	older := Gap{First: g.First, Last: stored, retryAt: c.slotCount}
-	g.First, g.isMerged = stored+1, false
+	older := Gap{First: g.First, Last: run.first - 1, retryAt: c.slotCount}
+	g.First, g.isMerged = run.first, false
 	// A gap that grows during an outage would otherwise leave one short remainder per fetch.
 	if index > 0 && c.gaps[index-1].Last == older.First-1 {
 		older.First = c.gaps[index-1].First

@@ -131,3 +131,9 @@ func (h *History) GetPrunedEnd() model.Slot { return max(h.PrunedEnd, h.effects.
 
 // GetCheckpoint implements model.History.
 func (h *History) GetCheckpoint() model.Checkpoint { return model.Checkpoint{} }
+
+// TryRead implements model.History.
+func (h *History) TryRead(read func()) bool {
+	read()
+	return true
+}

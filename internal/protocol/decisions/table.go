@@ -216,3 +216,13 @@ func (t *Table) GetLevels(anchor model.Slot) (levels knowledge.Levels) {
 	}
 	return levels
 }
+
+// ListUnstoredRecords returns the records whose newest changes the history lacks.
+func (t *Table) ListUnstoredRecords() (records []model.SlotRecord) {
+	for index := range t.entries {
+		if entry := &t.entries[index]; entry.isDirty {
+			records = append(records, entry.Record)
+		}
+	}
+	return records
+}

@@ -128,6 +128,9 @@ type History interface {
 	FindNewestWritten(low, high Slot) Slot
 	// GetCreationSlot returns the last slot whose decision the controller can have stored on an earlier disk. It is UnknownSlot before the first record.
 	GetCreationSlot() Slot
+	// TryRead runs read, which reads old slots, and returns false if the disk does not answer in time.
+	// read can then still be running, so it may use only the History, and variables that the caller then ignores.
+	TryRead(read func()) bool
 	// GetCheckpoint returns the last SlotRecord.CheckpointValue and its slot.
 	GetCheckpoint() Checkpoint
 	// GetOldestSlot returns false if nothing is stored.

@@ -13,13 +13,14 @@ const (
 	HostProblemNeighborLimits HostProblemKind = "neighbor_limits"
 	HostProblemClusterFile    HostProblemKind = "cluster_file"
 	HostProblemListenAddress  HostProblemKind = "listen_address"
+	HostProblemDiskFull       HostProblemKind = "disk_full"
 )
 
 // ListHostProblemKinds returns every kind.
 func ListHostProblemKinds() []HostProblemKind {
 	return []HostProblemKind{
 		HostProblemDuplicateID, HostProblemSendFailure, HostProblemReceiveDrops, HostProblemClockRate, HostProblemLeapSecond, HostProblemNeighborLimits,
-		HostProblemClusterFile, HostProblemListenAddress,
+		HostProblemClusterFile, HostProblemListenAddress, HostProblemDiskFull,
 	}
 }
 

@@ -1,0 +1,107 @@
+package storage_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestRepeatedClockJumpsPruneNothingWithinTheRetention(t *testing.T) {
+	_, store := createStore(t)
+	const trueEnd = baseSlot + 3*shortRetention
+	writeAndSyncRecords(t, store, makeRecords(baseSlot, 3*shortRetention))
+	for jump := range model.Slot(6) {
+		writeAndSyncRecords(t, store, makeRecords(trueEnd+(jump+1)*10*shortRetention+100, 10))
+	}
+	requireRecords(t, store, makeRecords(trueEnd-shortRetention, shortRetention))
+}
+
+func TestFullDiskDeletesItsExpiredSegments(t *testing.T) {
+	disk, store := createStore(t)
+	testutil.RequireNoError(t, store.WriteRecords(makeRecords(baseSlot, 3*shortRetention)))
+	disk.SetFull(true)
+	testutil.RequireNoError(t, store.SyncHistory())
+	oldest, _ := store.GetOldestSlot()
+	disk.LosePower()
+	disk.SetFull(false)
+	if store, _ = openStore(t, disk); oldest == baseSlot || store.GetPrunedEnd() != oldest {
+		t.Errorf("oldest=%d prunedEnd=%d, expected the same slot after %d", oldest, store.GetPrunedEnd(), baseSlot)
+	}
+}
+
+func TestFullDiskKeepsVotesAndDecisionsDurable(t *testing.T) {
+	const slotCount = 5000
+	disk, store := createStore(t)
+	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
+	disk.SetFull(true)
+	getDecision := func(slot model.Slot) model.Decision { return makeRecord(baseSlot + slot/100%3).Decision }
+	for slot := baseSlot; slot < baseSlot+slotCount; slot++ {
+		testutil.RequireNoError(t, store.AppendVotes(slot, makeOutputVotes(slot, 1)))
+		testutil.RequireNoError(t, store.BufferRecords([]model.SlotRecord{{Slot: slot, Decision: getDecision(slot)}}))
+	}
+	testutil.RequireEqual(t, "is out of space", storage.IsOutOfSpace(store.SyncHistory()), true)
+	testutil.RequireNoError(t, store.AppendVotes(0, nil))
+	disk.LosePower()
+	disk.SetFull(false)
+	store, _ = openStore(t, disk)
+	for slot := baseSlot; slot < baseSlot+slotCount; slot++ {
+		decision, _ := store.GetDecision(slot)
+		testutil.RequireEqual(t, "decision", decision, getDecision(slot))
+	}
+}
+
+// badBlockFS fails the reads of the second block of a segment, and the writes of a part of it, until it is written whole.
+type badBlockFS struct {
+	*memfs.FS
+	isBad bool
+}
+
+type badBlockFile struct {
+	storage.File
+	fs *badBlockFS
+}
+
+func (fs *badBlockFS) OpenFile(path string, create bool) (storage.File, error) {
+	file, err := fs.FS.OpenFile(path, create)
+	if err != nil || !strings.HasSuffix(path, baseSegmentName) {
+		return file, err
+	}
+	return badBlockFile{file, fs}, nil
+}
+
+func (f badBlockFile) touchesBadBlock(buffer []byte, offset int64) bool {
+	return f.fs.isBad && offset < 8192 && offset+int64(len(buffer)) > 4096
+}
+
+func (f badBlockFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.touchesBadBlock(buffer, offset) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f badBlockFile) WriteAt(buffer []byte, offset int64) (int, error) {
+	if f.fs.isBad = f.fs.isBad && (offset > 4096 || offset+int64(len(buffer)) < 8192); f.touchesBadBlock(buffer, offset) {
+		return 0, syscall.EIO
+	}
+	return f.File.WriteAt(buffer, offset)
+}
+
+func TestUnreadableBlockLosesOnlyItsSlotsAndIsRewritten(t *testing.T) {
+	disk := &badBlockFS{FS: memfs.New()}
+	store, _ := openDirectory(t, disk, dataDirectory, shortRetention)
+	records := makeRecords(baseSlot, 200)
+	writeAndSyncRecords(t, store, records)
+	disk.isBad = true
+	missing, _ := store.FindNewestMissing(baseSlot, baseSlot+199)
+	testutil.RequireEqual(t, "newest missing slot", missing, baseSlot+127)
+	for index := 127; index >= 64; index-- {
+		writeAndSyncRecords(t, store, records[index:index+1])
+	}
+	requireRecords(t, store, records)
+}
