@@ -140,7 +140,7 @@ func (p *Peers) ListProblems(monotonic time.Duration) (problems []model.PeerProb
 			problems = append(problems, model.PeerProblem{ID: id, Reason: entry.reason})
 		}
 	}
-	newest, _ := p.decisions.GetNewestRoster()
+	newest, newestSlot := p.decisions.GetNewestRoster()
 	for _, id := range newest.Unlisted {
 		if newest.GetAbsence(id) == 0 {
 			problems = append(problems, model.PeerProblem{ID: id, Reason: problemAbsent})
@@ -149,6 +149,16 @@ func (p *Peers) ListProblems(monotonic time.Duration) (problems []model.PeerProb
 	for _, entry := range newest.Conditions {
 		if entry.Defects&roster.DefectMaintenance == 0 {
 			problems = append(problems, model.PeerProblem{ID: entry.ID, Reason: describeCondition(entry.Condition)})
+		}
+	}
+	// A peer that only sometimes acknowledges in time is listed in some slots.
+	for slot := newestSlot - timeconst.ReactionSlots; slot < newestSlot; slot++ {
+		if earlier := p.decisions.GetDecidedRoster(slot); earlier != nil && earlier != newest {
+			for _, id := range earlier.Unlisted {
+				if newest.Lists(id) && !isAbsencePlanned(earlier, id) {
+					problems = append(problems, model.PeerProblem{ID: id, Reason: problemAbsent})
+				}
+			}
 		}
 	}
 	slices.SortStableFunc(problems, func(a, b model.PeerProblem) int { return cmp.Compare(a.ID, b.ID) })
