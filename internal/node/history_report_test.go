@@ -1,13 +1,18 @@
 package node_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -54,4 +59,33 @@ func TestAcceptorWithAFullDiskVotesAndNamesTheProblem(t *testing.T) {
 	// From here on, each quorum needs the vote of controller 2.
 	cluster.processes[1].stop(syscall.SIGKILL)
 	controller.waitForRecord(getCurrentSlot() + 4)
+}
+
+func TestStalledReadOfOldHistoryDoesNotBlockTheEventLoop(t *testing.T) {
+	cluster, disk := newDiskTest(t)
+	store, _, err := storage.Open(disk, memoryDirectory, storage.Identity{ClusterID: cluster.config.ClusterID, ControllerID: 2}, cluster.config.Cluster.RetentionSlots)
+	testutil.RequireNoError(t, err)
+	oldSlot := getCurrentSlot() - 100_000
+	testutil.RequireNoError(t, errors.Join(store.WriteRecords([]model.SlotRecord{{Slot: oldSlot}}), store.SyncHistory(), store.Close()))
+	cluster.waitForLiveness(0, true)
+	controller := cluster.startMemoryController(disk, true)
+	ctx, endStall := context.WithCancel(t.Context())
+	defer endStall()
+	var isStalled atomic.Bool
+	var newestDecided atomic.Int64
+	defer controller.ObserveEvents(func(event *model.Event) {
+		if event.Kind == model.EventDecided {
+			newestDecided.Store(max(newestDecided.Load(), int64(event.Slot)))
+		}
+	})()
+	disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationRead && strings.HasSuffix(path, fmt.Sprint("history-", oldSlot-oldSlot%16384)) {
+			isStalled.Store(true)
+			<-ctx.Done()
+		}
+		return nil
+	})
+	testutil.WaitUntil(t, conditionTimeout, "a read of old history", isStalled.Load)
+	slot := getCurrentSlot() + 4
+	testutil.WaitUntil(t, conditionTimeout, "a later decision", func() bool { return newestDecided.Load() >= int64(slot) })
 }

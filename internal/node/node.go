@@ -143,7 +143,7 @@ func (n *Node) startEngine(recovered storage.Recovered) error {
 	lastOutput := n.journalStart(recovered.LastOutput, start.Cluster.Policy.IsShadow)
 	now := n.readClock()
 	n.engine = protocol.NewEngine(protocol.Config{
-		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: n.store,
+		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},
 		Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: lastOutput, Seed: rand.Uint64(),
 		RecoveryState: recovered.RecoveryState, IsInMaintenance: n.store.WasInMaintenance(),
 	}, now)

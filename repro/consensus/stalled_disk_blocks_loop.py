@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S12
 """The block device of one running controller stalls, while a peer with a replaced disk fetches old history.
 
 Expected: the controller with the stalled disk still learns, reports and applies a new output. The control replaces no disk.
