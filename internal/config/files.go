@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,7 +55,8 @@ func replacePrivateFile(path string, content []byte) error {
 	if err := syscall.Stat(path, &status); err != nil {
 		return fmt.Errorf("stat %s: %w", path, err)
 	}
-	temporaryPath := path + ".new"
+	// The name is unique, so that the file of an interrupted command blocks no later one.
+	temporaryPath := path + ".new-" + rand.Text()
 	if err := createFile(temporaryPath, content, 0o600); err != nil {
 		return err
 	}

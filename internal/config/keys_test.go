@@ -19,6 +19,8 @@ func acceptsKey(keys Keys, key Key) bool {
 func TestConsecutiveRotationStepsAcceptEachOther(t *testing.T) {
 	first := Keys{Signing: generateKey()}
 	path := writeTemporaryFile(t, string(first.formatFile()))
+	// An interrupted command has left its temporary file.
+	testutil.RequireNoError(t, createFile(path+".new", nil, 0o600))
 	before := first
 	steps := []func(Keys) (Keys, error){Keys.AddNext, Keys.ActivateNext, Keys.RetirePrevious}
 	for index, step := range steps {
