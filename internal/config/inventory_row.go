@@ -42,7 +42,7 @@ var (
 
 	inventoryColumns = []csvtable.Column{
 		columnName:        {Name: "name", Aliases: []string{"substation", "substation name", "site", "site name", "station", "station name", "controller name"}},
-		columnAddress:     {Name: "address", Aliases: []string{"ip", "ip address", "ip addr", "ipv4", "ipv4 address", "ipv6", "ipv6 address", "host"}},
+		columnAddress:     {Name: "address", IsData: isAddress, Aliases: []string{"ip", "ip address", "ip addr", "ipv4", "ipv4 address", "ipv6", "ipv6 address", "host"}},
 		columnZone:        {Name: "zone", Aliases: []string{"zone name", "region", "region name", "area", "district"}},
 		columnPort:        {Name: "port", Optional: true, Aliases: []string{"udp port"}},
 		columnID:          {Name: "id", Optional: true, Aliases: []string{"controller id"}},
@@ -143,6 +143,11 @@ func parseInventoryRow(row csvtable.Row, defaultPort int) (inventoryRow, error) 
 	_, hostError := netip.ParseAddr(row.Fields[columnAddress])
 	parsed.hasDefaultPort = hostError == nil && row.Fields[columnPort] == ""
 	return parsed, cmp.Or(parser.failure, addressError)
+}
+
+func isAddress(text string) bool {
+	_, err := parseInventoryAddress(text, nil, DefaultBasePort)
+	return err == nil
 }
 
 // parseInventoryAddress gives an address without a port the one of the port column, or else defaultPort.

@@ -37,6 +37,8 @@ type Column struct {
 	// Units is nil for a column without a unit. Otherwise Name implies the factor 1, and an
 	// alias needs a unit: after it in the header, in a row of units, or after each value.
 	Units Units
+	// IsData, unless nil, recognizes a value that only a data row has. Read refuses such a row in the title lines or inside a quoted field.
+	IsData func(text string) bool
 }
 
 // Format holds what cannot be told from the content of a file.
@@ -81,7 +83,11 @@ func Read(content []byte, format Format, columns []Column, visit func(Row) error
 	if _, err := io.Copy(&text, transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(encoding.NewDecoder()))); err != nil {
 		return Skipped{}, err
 	}
-	header, body, err := findHeader(unifyLineEndings(text.String()), columns)
+	unified := unifyLineEndings(text.String())
+	header, body, err := findHeader(unified, columns)
+	if err == nil {
+		err = header.checkTitleLines(unified[:len(unified)-len(body)])
+	}
 	if err != nil {
 		return Skipped{}, err
 	}
@@ -113,7 +119,7 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 			continue
 		}
 		rowCount++
-		switch err = row.setFields(record, fieldCount); {
+		switch err = cmp.Or(h.checkQuotedLines(record), row.setFields(record, fieldCount)); {
 		case err != nil:
 		case rowCount == 1 && row.holdsUnits():
 			err = h.setUnits(row.Fields)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N17
 """A complete inventory is sorted by name together with its header row, so that two sites precede the header. One of them holds 20,000 kW.
 Expected: `config apply` refuses the file or finds no change, because it lists every site. The output stays. `init` on it omits no site without a warning.
 
