@@ -96,6 +96,8 @@ type Frame struct {
 	UpdatedAt time.Duration
 	// ExpiresAt is the monotonic time at which the oldest reading behind Interval expires.
 	ExpiresAt time.Duration
+	// CommitteeSkew is how far other controllers' frames can be from this one, because they are those of another committee.
+	CommitteeSkew time.Duration
 }
 
 // GetInterval returns the interval at a later monotonic time, widened by drift.

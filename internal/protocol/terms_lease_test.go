@@ -1,0 +1,32 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
+)
+
+func TestLeasesEndEarlierWhileFramesOfTwoCommitteesAreInUse(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	// The monotonic clock runs with the slots, so the remainder shows the offset of a lease's end.
+	var endOffset time.Duration
+	c.onEvent = func(id model.NodeID, event *model.Event) {
+		if c.checkEvent(id, event); id == 8 && event.Kind == model.EventLease {
+			endOffset = event.Until % model.SlotDuration
+		}
+	}
+	c.runChecked(time.Second)
+	usualOffset := endOffset
+	c.applyChange(0, func(next *model.Cluster) { next.MaxFaults, next.Committee = 1, next.Committee[:5] })
+	c.requireConvergence(30 * time.Second)
+	for _, expected := range []time.Duration{timeconst.ClockTolerance, 0} {
+		if margin := usualOffset - endOffset; (margin - expected).Abs() >= timeconst.ClockTolerance/2 {
+			t.Errorf("leases end earlier by %v, expected about %v", margin, expected)
+		}
+		c.runChecked(clock.Validity)
+	}
+}
