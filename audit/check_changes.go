@@ -30,8 +30,10 @@ func (c *checker) getEpoch(slot Slot) *Epoch {
 	return &c.epochs[index]
 }
 
-// getConfirmationCount follows the specification, in which an epoch's first slot admits proposals under the previous epoch.
-func (c *checker) getConfirmationCount(slot Slot) int { return c.getEpoch(slot - 1).ConfirmationCount }
+// getConfirmationCount follows the specification, in which an epoch's first slot needs the higher of the two counts.
+func (c *checker) getConfirmationCount(slot Slot) int {
+	return max(c.getEpoch(slot-1).ConfirmationCount, c.getEpoch(slot).ConfirmationCount)
+}
 
 // getRemovalSlot returns the first slot without controller, or noLastSlot.
 func (c *checker) getRemovalSlot(controller int) Slot {

@@ -49,3 +49,16 @@ func TestNoTestRequestReachesEquipmentWhenShadowModeEnds(t *testing.T) {
 	c.applyChange(0, func(next *model.Cluster) { next.Policy.IsShadow = false })
 	c.requireConvergence(6 * time.Second)
 }
+
+func TestFirstSlotOfAnEpochNeedsItsHigherConfirmationCount(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	c.writeRegister(8, 700, shedding.MaxStandingSlots)
+	c.writeRegister(9, 600, shedding.MaxStandingSlots)
+	c.runChecked(2 * time.Second)
+	c.applyChange(0, func(next *model.Cluster) { next.Policy.ConfirmationCount = 2 })
+	c.requireConvergence(6 * time.Second)
+	if decision, _ := c.members[0].store.GetDecision(c.getNewest().StartSlot); decision.Kilowatts != 600 {
+		t.Errorf("decision=%+v, expected the second highest proposal, 600 kW", decision)
+	}
+}

@@ -114,7 +114,7 @@ func (c *Collection) passCutOff(slot model.Slot) {
 	if !c.schedule.RunsRounds(slot) {
 		return
 	}
-	state.relay.isDirty = state.relay.content.Merge(&own, &c.schedule.Topology.Cluster) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
+	state.relay.isDirty = state.relay.content.Merge(&own, c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster)) || state.relay.isDirty || c.IsLeaving && state.layout.Roster.Lists(c.ctx.ID)
 	c.forwardAsRelay(slot, state)
 	if needsBackup {
 		c.sendUp(slot, state.layout, state.layout.GetBackupParent(state.layout.GetIndex(c.ctx.ID)), &wire.Offer{Slot: slot, Hops: 1, Content: own})
@@ -137,7 +137,7 @@ func (c *Collection) HandleOffer(from model.NodeID, offer *wire.Offer) {
 	}
 	content := offer.Content
 	content.RemoveInadmissible(&c.schedule.Topology.Cluster, c.requests.GetObserved())
-	target.isDirty = target.content.Merge(&content, &c.schedule.Topology.Cluster) || target.isDirty
+	target.isDirty = target.content.Merge(&content, c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster)) || target.isDirty
 	target.queueTime += c.getSerializationTime(offer)
 	target.recordOffer(from, offer, c.ctx.Now-offer.Slot.GetStart())
 	if state.layout != nil {

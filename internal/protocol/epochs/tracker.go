@@ -132,6 +132,14 @@ func (t *Tracker) ObserveTimely(slot model.Slot, state model.EpochState, hasFloo
 		t.AddItem(t.Catalog.GetCurrent().BuildCommitted(0))
 	}
 	t.commitPending()
+	t.publishPendingCluster()
+}
+
+func (t *Tracker) publishPendingCluster() {
+	t.ctx.PendingCluster = nil
+	if pending := t.GetPending(); pending != nil {
+		t.ctx.PendingCluster = &pending.Cluster
+	}
 }
 
 func (t *Tracker) commitPending() {
@@ -194,6 +202,7 @@ func (t *Tracker) AddItem(item *catalog.Item) {
 		return held == nil || held.Epoch+1 < t.getCommittedEpoch()
 	})
 	t.commitPending()
+	t.publishPendingCluster()
 }
 
 // HandleSync confirms the writes up to an Effects.ConfigurationSequence.

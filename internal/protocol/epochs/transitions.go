@@ -148,10 +148,11 @@ func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftI
 }
 
 // getTransitionCluster returns the parameters of an epoch's first slot. Its offers were made and merged under previous,
-// so its members, caps and confirmation count still apply. Otherwise an offer that has just become inadmissible would hide all others.
+// so its members and caps still apply. Otherwise an offer that has just become inadmissible would hide all others.
+// The slot needs the higher of the two confirmation counts.
 func getTransitionCluster(previous, next *model.Cluster) *model.Cluster {
 	cluster := *previous
 	cluster.Policy = next.Policy
-	cluster.Policy.ConfirmationCount, cluster.Policy.ProposalCaps = previous.Policy.ConfirmationCount, previous.Policy.ProposalCaps
+	cluster.Policy.ConfirmationCount, cluster.Policy.ProposalCaps = max(previous.Policy.ConfirmationCount, next.Policy.ConfirmationCount), previous.Policy.ProposalCaps
 	return &cluster
 }

@@ -65,7 +65,7 @@ func (c *Coordinator) HandleOffer(offer *wire.Offer) {
 		state.offers = roundOffers{round: offer.Round}
 	}
 	if offer.Round == state.offers.round {
-		state.offers.addOffer(offer, &c.schedule.Topology.Cluster, c.ctx.Now)
+		state.offers.addOffer(offer, c.ctx.SelectOfferCluster(&c.schedule.Topology.Cluster), c.ctx.Now)
 		c.tryPropose(offer.Slot, state)
 	}
 }

@@ -52,6 +52,8 @@ type Context struct {
 	ReceivedAt time.Duration
 	// OfferDeadline is until when the controller can have to send an offer as a relay or a head.
 	OfferDeadline time.Duration
+	// PendingCluster is that of the configuration that is being prepared, or nil.
+	PendingCluster *model.Cluster
 	// Backoff is the retry policy of all components.
 	Backoff backoff.Backoff
 	Effects *Effects
@@ -123,6 +125,15 @@ func (c *Context) enqueue(bundle Bundle, class budget.Class, message wire.Messag
 	bundle.messages[0], bundle.length = message, 1
 	c.Outbox = append(c.Outbox, bundle)
 	return true
+}
+
+// SelectOfferCluster returns the cluster under which offers are merged. Any slot can be the first of the
+// pending epoch, so its offers must keep enough proposals for the higher of the two confirmation counts.
+func (c *Context) SelectOfferCluster(current *model.Cluster) *model.Cluster {
+	if c.PendingCluster != nil && c.PendingCluster.GetConfirmationCount() > current.GetConfirmationCount() {
+		return c.PendingCluster
+	}
+	return current
 }
 
 // Emit publishes an event. Its time defaults to the present.

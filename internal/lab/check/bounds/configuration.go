@@ -11,13 +11,14 @@ import (
 const maxStallSlots = maxActionDelay + 4
 
 // ChangeConfiguration must precede Advance for startSlot, the first slot of the epoch of next. That slot has the restoration policy
-// and the replica groups of next, but admits proposals by the members, caps and confirmation count of previous.
+// and the replica groups of next, but admits proposals by the members and caps of previous, and by the higher confirmation count.
 func (m *Model) ChangeConfiguration(previous, next *model.Cluster, startSlot model.Slot) {
 	if !hasSameRestoration(&m.policy, &next.Policy) {
 		m.pinOutput(startSlot)
 		m.restoration.changePolicy(&m.policy, startSlot)
 	}
 	m.policy, m.previousAdmission, m.nextAdmission = next.Policy, previous, next
+	m.requests.confirmationCount = max(m.requests.confirmationCount, next.GetConfirmationCount())
 	groups := make([][]model.NodeID, previous.GetSize())
 	for id := range groups {
 		groups[id] = m.requests.sites[id][0].group
