@@ -140,7 +140,13 @@ func (n *Node) startEngine(recovered storage.Recovered) error {
 	if recovered.Disk == model.DiskEmpty && topology.IsAcceptor(id) {
 		recovered.Disk = n.classifyEmptyDisk(start)
 	}
-	lastOutput := n.journalStart(recovered.LastOutput, start.Cluster.Policy.IsShadow)
+	if !start.Cluster.Policy.IsShadow && n.store.DiscardShadowOutput() {
+		if err := checkShadowExit(&recovered); err != nil {
+			return err
+		}
+		recovered.LastOutput.Kilowatts = 0
+	}
+	lastOutput := n.journalStart(recovered.LastOutput)
 	now := n.readClock()
 	n.engine = protocol.NewEngine(protocol.Config{
 		ID: id, Topology: topology, Attachment: config.Encode(start).Attachment, Configurations: recovered.Configurations, Authenticator: n.keyring, History: &engineHistory{Store: n.store},

@@ -38,10 +38,7 @@ func (n *Node) journalHeartbeat() {
 }
 
 // journalStart records the start of the process with lastOutput, and returns the output that the engine continues.
-func (n *Node) journalStart(lastOutput model.Actuation, isShadow bool) model.Actuation {
-	if !isShadow && n.store.DiscardShadowOutput() {
-		lastOutput.Kilowatts = 0
-	}
+func (n *Node) journalStart(lastOutput model.Actuation) model.Actuation {
 	if lastOutput.IsOutdated = n.store.CheckBoot(n.options.Host.BootID); lastOutput.IsOutdated {
 		n.logger.Warn("showing no output until a slot is applied: power failed during a change of the output, or the end of the output journal is corrupt",
 			"data_directory", n.options.DataDirectory, "stored_kw", lastOutput.Kilowatts)
