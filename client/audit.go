@@ -69,6 +69,8 @@ type AuditQuery struct {
 	Count int
 	// Before, unless 0, is the lowest sequence number that does not match.
 	Before int64
+	// FirstSlot and LastSlot, unless 0, bound the slot of an entry's Time, inclusive.
+	FirstSlot, LastSlot int64
 	// CommandsOnly omits proposals and withdrawals.
 	CommandsOnly bool
 }
@@ -84,5 +86,8 @@ type AuditPage struct {
 // ListAuditEntries returns at most MaxAuditEntries entries of the controller's audit log.
 func (c *Client) ListAuditEntries(ctx context.Context, query AuditQuery) (AuditPage, error) {
 	path := fmt.Sprintf("/v1/audit?last=%d&before=%d&commands=%t", query.Count, query.Before, query.CommandsOnly)
+	if query.FirstSlot != 0 || query.LastSlot != 0 {
+		path += fmt.Sprintf("&from=%d&to=%d", query.FirstSlot, query.LastSlot)
+	}
 	return requestJSON[AuditPage](ctx, c, http.MethodGet, path, nil)
 }

@@ -13,6 +13,9 @@ import (
 // MaxHistorySlots is the most slots in one reply of GET /v1/history.
 const MaxHistorySlots = 4096
 
+// MaxCrashDelay is the longest time from a process's last stored activity to its end: the intervals of the journal's entries and of its syncs.
+const MaxCrashDelay = 35 * time.Second
+
 const slotDuration = 250 * time.Millisecond
 
 // RunState says whether a controller's process ran.
@@ -34,16 +37,18 @@ type OutputSpan struct {
 	SiteOutput
 }
 
-// SiteOutput is what a controller showed to its equipment. Only State is set unless it is RunStateRunning.
+// SiteOutput is what a controller showed to its equipment. Only State and LastActivity are set unless it is RunStateRunning.
 type SiteOutput struct {
 	State RunState `json:"state"`
-	// AppliedSlot is the slot that was applied when the output or a flag last changed, or 0.
+	// AppliedSlot is the slot that was applied when the output or a flag last changed. It is 0 if the controller showed no output.
 	AppliedSlot int64 `json:"applied_slot,omitzero"`
 	// Kilowatts is the decided output. Equipment saw 0 instead if IsShadow.
 	Kilowatts int64 `json:"output_kw"`
 	Armed     bool  `json:"armed"`
 	Valid     bool  `json:"valid"`
 	IsShadow  bool  `json:"shadow,omitzero"`
+	// LastActivity is when RunStateCrashed began, in Unix microseconds. The process can have run for up to MaxCrashDelay longer.
+	LastActivity int64 `json:"last_activity_us,omitzero"`
 }
 
 // Indexes of a HistoryRow. Times are Unix microseconds, and an absent value is -1.
@@ -85,7 +90,9 @@ type History struct {
 	Controller Site  `json:"controller"`
 	FirstSlot  int64 `json:"first_slot"`
 	LastSlot   int64 `json:"last_slot"`
-	// Rows is ascending by slot. A slot without a row is pending.
+	// A slot without a row was deleted if it precedes PrunedEnd, and is otherwise pending.
+	PrunedEnd int64 `json:"pruned_end,omitzero"`
+	// Rows is ascending by slot.
 	Rows  []HistoryRow `json:"rows"`
 	Lists [][]int      `json:"lists"`
 	// ProposerNames holds the last name under which each proposer appears in Rows.
@@ -147,7 +154,7 @@ func getSlotStart(slot int64) time.Time {
 	return time.UnixMilli(slot * slotDuration.Milliseconds()).UTC()
 }
 
-// IterateSlots yields every slot from FirstSlot to LastSlot, with its SiteOutput. The slots share their lists.
+// IterateSlots yields every slot from FirstSlot to LastSlot that was not deleted, with its SiteOutput. The slots share their lists.
 func (h *History) IterateSlots() iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
 		rows, emptyList := h.Rows, []int{}
@@ -157,6 +164,8 @@ func (h *History) IterateSlots() iter.Seq[Slot] {
 			if len(rows) > 0 && rows[0][ColumnSlot] == number {
 				h.expandRow(&rows[0], &slot)
 				rows = rows[1:]
+			} else if number < h.PrunedEnd {
+				continue
 			}
 			if !yield(slot) {
 				return

@@ -24,13 +24,10 @@ type siteCommand struct {
 // gatherAudit adds the site's requests in the range to the report and, unless outputDirectory is empty, writes their entries.
 func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site client.Site, outputDirectory string) error {
 	var entries []client.AuditEntry
-	query := client.AuditQuery{Count: client.MaxAuditEntries}
+	query := client.AuditQuery{Count: client.MaxAuditEntries, FirstSlot: r.FirstSlot, LastSlot: r.LastSlot}
 	isDamaged, err := visitAuditEntries(ctx, source, query, func(entry client.AuditEntry) bool {
-		slot := getSlotNumber(entry.Time)
-		if slot >= r.FirstSlot && slot <= r.LastSlot {
-			entries = append(entries, entry)
-		}
-		return slot >= r.FirstSlot
+		entries = append(entries, entry)
+		return true
 	})
 	if isDamaged {
 		err = errors.Join(err, errors.New("the audit log has damaged lines, so entries can be missing"))

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -104,8 +103,12 @@ func writeSummaryFile(directory string, first int64, summaries []record.SlotSumm
 				strconv.Itoa(summary.First.Round), formatInteger(summary.First.Latency.Milliseconds()), formatInteger(summary.Last.Latency.Milliseconds()), strconv.Itoa(summary.Last.SiteID),
 			}
 		}
+		state := summary.State
+		if state == "" && summary.SiteCount > 0 {
+			state = client.StatePending
+		}
 		cells := append([]string{
-			formatInteger(slot), formatSlotStart(slot), string(cmp.Or(summary.State, client.StatePending)),
+			formatInteger(slot), formatSlotStart(slot), string(state),
 			formatOptionalInteger(summary.SetpointKilowatts), formatOptionalInteger(summary.Proposer), formatOptionalInteger(summary.OutputKilowatts),
 		}, timing...)
 		file.writeRow(append(cells, strconv.Itoa(summary.LateCount), strconv.Itoa(summary.DownCount), summary.DescribeProblem()))

@@ -50,8 +50,9 @@ func reportInstant(command *cobra.Command, sources *recordSources, instant time.
 		for slot := range history.IterateSlots() {
 			report.Sites = append(report.Sites, siteInstant{history.Controller, history.FindOutput(instant), slot})
 			report.summary.AddSite(history.Controller.ID, &slot)
+			return nil
 		}
-		return nil
+		return newPastRetentionError(report.Slot, report.Slot)
 	})
 	if len(report.Sites) == 0 {
 		return nil
@@ -68,7 +69,7 @@ func (r *instantReport) formatText() string {
 	fmt.Fprintln(table, "SITE\tOUTPUT\tSLOT_STATE\tROUND\tDECIDED_MS\tKNOWN_DEPTH")
 	siteCounts := map[string]int{}
 	for _, site := range r.Sites {
-		output, round, latency := describeSiteOutput(site.Output), "-", "-"
+		output, round, latency := describeSiteOutput(site.Output, r.Time), "-", "-"
 		if site.Slot.State != client.StatePending {
 			round = strconv.Itoa(site.Slot.Round)
 		}
@@ -87,12 +88,16 @@ func (r *instantReport) formatText() string {
 	return text.String()
 }
 
-func describeSiteOutput(output *client.SiteOutput) string {
+func describeSiteOutput(output *client.SiteOutput, instant time.Time) string {
 	switch {
 	case output == nil:
 		return "unknown"
+	case record.MayHaveRun(output, instant):
+		return "not running (crashed), or about to crash"
 	case output.State != client.RunStateRunning:
 		return fmt.Sprintf("not running (%s)", escapeForTerminal(string(output.State)))
+	case output.AppliedSlot == 0:
+		return "no output"
 	}
 	flags := "invalid, not armed"
 	if output.Valid {

@@ -32,6 +32,8 @@ type rangeReport struct {
 	// mutex guards all other fields while the sources are read.
 	mutex sync.Mutex
 	event *record.Event
+	// epochsFirstSlot is the slot from which the event's epochs were read.
+	epochsFirstSlot int64
 }
 
 type lateSlot struct {
@@ -49,7 +51,7 @@ func reportRange(command *cobra.Command, sources *recordSources, first, last int
 			return newUsageError(err)
 		}
 	}
-	report := &rangeReport{FirstSlot: first, LastSlot: last, LateSlots: []lateSlot{}, Commands: []siteCommand{}, Requests: []record.Request{}, event: sources.newEvent(first, last)}
+	report := &rangeReport{FirstSlot: first, epochsFirstSlot: first, LastSlot: last, LateSlots: []lateSlot{}, Commands: []siteCommand{}, Requests: []record.Request{}, event: sources.newEvent(first, last)}
 	sources.readSources(func(source *recordSource) error {
 		return report.gatherSite(command.Context(), sources, source, outputDirectory)
 	})
@@ -70,6 +72,12 @@ func (r *rangeReport) gatherSite(ctx context.Context, sources *recordSources, so
 	var site client.Site
 	hasPage := false
 	for history, pageErr := range client.IterateHistory(ctx, source, r.FirstSlot, r.LastSlot) {
+		if pageErr == nil && len(history.Rows) == 0 && history.LastSlot < history.PrunedEnd {
+			continue
+		}
+		if pageErr == nil {
+			pageErr = r.readAppliedEpochs(ctx, sources, history)
+		}
 		if pageErr == nil && !hasPage {
 			if pageErr = sources.claimSite(history.Controller, source); pageErr == nil && outputDirectory != "" {
 				files, pageErr = createSiteFiles(outputDirectory, history.Controller.ID)
@@ -90,9 +98,26 @@ func (r *rangeReport) gatherSite(ctx context.Context, sources *recordSources, so
 		return err
 	}
 	if !hasPage {
-		return fmt.Errorf("slots %d to %d are past retention", r.FirstSlot, r.LastSlot)
+		return newPastRetentionError(r.FirstSlot, r.LastSlot)
 	}
 	return r.gatherAudit(ctx, source, site, outputDirectory)
+}
+
+// readAppliedEpochs reads the epochs from before the range whose shares a site that was cut off still showed in it.
+func (r *rangeReport) readAppliedEpochs(ctx context.Context, sources *recordSources, history *client.History) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, span := range history.Outputs {
+		if span.AppliedSlot != 0 && span.AppliedSlot < r.epochsFirstSlot && r.event.LacksEpoch(span.AppliedSlot) {
+			epochs, err := sources.readEpochs(ctx, span.AppliedSlot, r.epochsFirstSlot)
+			if err != nil {
+				return fmt.Errorf("read the configuration of slot=%d: %w", span.AppliedSlot, err)
+			}
+			r.epochsFirstSlot = span.AppliedSlot
+			r.event.AddEarlierEpochs(epochs)
+		}
+	}
+	return nil
 }
 
 func (r *rangeReport) addHistory(history *client.History, isNewSite bool) {
@@ -108,9 +133,7 @@ func (r *rangeReport) addHistory(history *client.History, isNewSite bool) {
 func (r *rangeReport) computeResults() {
 	slices.SortStableFunc(r.Commands, func(a, b siteCommand) int { return a.Time.Compare(b.Time) })
 	slices.SortStableFunc(r.Requests, func(a, b record.Request) int { return cmp.Or(a.Time.Compare(b.Time), a.Site.ID-b.Site.ID) })
-	for index := range r.Requests {
-		r.event.SetEffect(&r.Requests[index])
-	}
+	r.event.SetEffects(r.Requests)
 	for offset := range r.event.Summaries {
 		if problem := r.event.Summaries[offset].DescribeProblem(); problem != "" {
 			r.LateSlots = append(r.LateSlots, lateSlot{r.FirstSlot + int64(offset), problem})

@@ -38,10 +38,13 @@ func writeSiteDirectory(t *testing.T, id model.NodeID, isCutOff bool) string {
 		}
 		testutil.RequireNoError(t, store.BufferRecords([]model.SlotRecord{record}))
 	}
-	if !isCutOff {
-		output := model.Actuation{Slot: recordStart, Kilowatts: 60_000, Armed: true, Valid: true}
-		store.BufferOutputs(model.Instant{Wall: start + model.SlotDuration}, []model.Event{{Kind: model.EventOutputChanged, Output: output}})
+	output := model.Actuation{Slot: recordStart, Kilowatts: 60_000, Armed: true, Valid: true}
+	if isCutOff {
+		output = model.Actuation{Slot: recordStart - 1}
 	}
+	store.BufferOutputs(model.Instant{Wall: start + model.SlotDuration}, []model.Event{{Kind: model.EventOutputChanged, Output: output}})
+	output.Valid = false
+	store.BufferOutputs(model.Instant{Wall: start + 10*time.Second}, []model.Event{{Kind: model.EventOutputChanged, Output: output}})
 	store.BufferStop(start + 21*time.Second)
 	testutil.RequireNoError(t, errors.Join(store.SyncHistory(), store.Close()))
 	return path
@@ -60,6 +63,9 @@ func TestExportOfStoppedControllerSaysWhatTheSiteOutput(t *testing.T) {
 	contents[39*64] ^= 1
 	testutil.RequireNoError(t, os.WriteFile(segmentPath, contents, 0o600))
 	runCommand(t, "slots --data-dir "+directory, exitFailure, "6400000038", "1 records are corrupt")
+	directory = writeSiteDirectory(t, 0, false)
+	testutil.RequireNoError(t, os.Truncate(filepath.Join(directory, filepath.Base(segmentPath)), 64))
+	runCommand(t, fmt.Sprintf("slots --from %d --to %d --data-dir %s", recordStart, recordStart+39, directory), exitFailure, "truncated or missing")
 }
 
 func TestRecordAnswersForAnInstant(t *testing.T) {
@@ -82,8 +88,9 @@ func TestRecordGathersARangeAndNamesWhatItCannotRead(t *testing.T) {
 	runCommand(t, arguments+" "+stopped.address, exitFailure, "6400000000  2020-09-13T12:26:40.000Z  10s ", "agreement was on time", "1 of 3 controllers could not be read", "connection refused")
 	for name, expected := range map[string]string{
 		"site-0-outputs.csv": `from,until,site_state,site_output_kw,site_armed,site_valid,site_shadow
-2020-09-13T12:26:40.000Z,2020-09-13T12:26:40.250Z,running,0,false,false,false
-2020-09-13T12:26:40.250Z,2020-09-13T12:27:01.000Z,running,60000,true,true,false
+2020-09-13T12:26:40.000Z,2020-09-13T12:26:40.250Z,running,,false,false,false
+2020-09-13T12:26:40.250Z,2020-09-13T12:26:50.000Z,running,60000,true,true,false
+2020-09-13T12:26:50.000Z,2020-09-13T12:27:01.000Z,running,60000,true,false,false
 2020-09-13T12:27:01.000Z,2020-09-13T12:43:44.250Z,stopped,,,,
 `,
 		"site-4-slots.csv": runCommand(t, "slots --format csv --last 1 --data-dir "+directory, 0)[:100],
@@ -123,13 +130,30 @@ func TestRecordIncludesTheRequestsOfItsRange(t *testing.T) {
 			log.RecordSubmission(slot.GetStart(), auditlog.Command{Command: model.Command{Kind: model.CommandRelease, Source: localSource}}, nil)
 		}
 	}
+	// A later boot has a clock in 1970.
+	log.RecordMaintenance(time.Minute, localSource, true, nil)
 	arguments := fmt.Sprintf("record --from %d --to %d %s", first, first+1, controller.address)
 	for _, flags := range []string{"", " --out " + outputDirectory} {
-		runCommand(t, arguments+flags, 0, `2027-01-15T07:47:30.250Z  1 (B\x1b[2J)  http:local   release`, "http:=relay  propose 5 kW for 250ms  NOT APPLIED")
+		runCommand(t, arguments+flags, 0, `2027-01-15T07:47:30.250Z  1 (B\x1b[2J)  http:local   release`, "http:=relay  propose 5 kW for 250ms  unknown: the cluster's output", "propose 6 kW for 250ms  NOT APPLIED")
 	}
 	contents, err := os.ReadFile(filepath.Join(outputDirectory, "site-1-audit.csv"))
 	testutil.RequireNoError(t, err)
 	if lines := strings.Split(string(contents), "\n"); len(lines) != 5 || !strings.HasPrefix(lines[1], "2027-01-15T07:47:30.000Z,6,http,'=relay,propose,accepted,5,7199997001,") {
 		t.Errorf("lines=%q, expected a header, 2 proposals and a release", lines)
 	}
+}
+
+func TestPrunedSlotsAreNotExportedAsPending(t *testing.T) {
+	const prunedEnd = backendtest.CurrentSlot - 100
+	controller := startFakeController(t, apitest.Credentials{})
+	controller.UpdateState(func(state *backendtest.State) { state.Status.PrunedEnd = prunedEnd })
+	formatRange := func(last model.Slot) string {
+		return fmt.Sprintf(" --from %d --to %d %s", prunedEnd-3, last, controller.address)
+	}
+	for _, command := range []string{"slots", "record"} {
+		runCommand(t, command+formatRange(prunedEnd-1), exitFailure, "past retention")
+	}
+	output := runCommand(t, "slots --format csv"+formatRange(prunedEnd), 0, "3 of the slots")
+	testutil.RequireEqual(t, "pending slots", strings.Count(output, "pending"), 1)
+	runCommand(t, "record"+formatRange(prunedEnd), 0, "1 of the 4 slots")
 }

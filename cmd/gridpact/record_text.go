@@ -92,6 +92,10 @@ func describeEffect(request *record.Request) string {
 		return fmt.Sprintf("applied at %s (after %v), output %d kW", request.AppliedAt.Format("15:04:05.000Z07:00"), delay, *request.OutputKilowatts)
 	case request.Outcome == client.AuditRefused || request.Outcome == client.AuditUnknown:
 		return fmt.Sprintf("%s: %s", request.Outcome, request.Error)
+	case request.IsMaintenance():
+		return "done"
+	case request.UnknownReason != "":
+		return "unknown: " + request.UnknownReason
 	}
 	return "NOT APPLIED in this range"
 }
@@ -145,12 +149,18 @@ func (r *rangeReport) listConclusions() (lines []string) {
 			addLine("Shares need --config with a cluster file that lists sheddable loads.")
 		}
 	}
+	if slotCount, decidedKilowatts := r.event.CountUnknownOutputs(); slotCount > 0 {
+		addLine("The cluster's output is UNKNOWN for %s, because too few sites were read, ran, or have a record of that time.", formatSlotCount(slotCount))
+		if decidedKilowatts > 0 {
+			addLine("In that time, the cluster decided outputs of up to %d kW.", decidedKilowatts)
+		}
+	}
 	if peak, slotCount := r.findPeakPeriod(func(period record.OutputPeriod) *int64 { return period.UntakenKilowatts }); slotCount > 0 {
 		addLine("NOT TAKEN by any site: up to %d of %d kW, from %s. Shares were missing for %s.",
 			*peak.UntakenKilowatts, *peak.OutputKilowatts, formatSlotStart(peak.FirstSlot), formatSlotCount(slotCount))
 	}
 	if peak, slotCount := r.findPeakPeriod(func(period record.OutputPeriod) *int64 { return period.UnconfirmedKilowatts }); slotCount > 0 {
-		addLine("Up to %d kW are unconfirmed, because their sites have no record of that time or were not read.", *peak.UnconfirmedKilowatts)
+		addLine("Up to %d kW are unconfirmed, because their sites had no output, have no record of that time or were not read.", *peak.UnconfirmedKilowatts)
 	}
 	if r.OmittedRequestCount > 0 {
 		addLine("%d requests beyond the first %d of a site are omitted. --out writes all.", r.OmittedRequestCount, maxRequestsPerSite)

@@ -53,7 +53,7 @@ func newSlotsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeSlots(command.OutOrStdout(), client.IterateSlots(command.Context(), source, first, last))
+			return writeSlots(command.OutOrStdout(), iterateExportedSlots(command, source, first, last))
 		}
 		if *dataDirectory != "" {
 			return exportDirectory(*dataDirectory, exportSlots)
@@ -68,6 +68,27 @@ func newSlotsCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("from", "last")
 	command.MarkFlagsMutuallyExclusive("format", "json")
 	return command
+}
+
+// iterateExportedSlots is client.IterateSlots, and says how many slots that has skipped. It fails if all were.
+func iterateExportedSlots(command *cobra.Command, source client.HistorySource, first, last int64) slotSequence {
+	return func(yield func(client.Slot, error) bool) {
+		var slotCount int64
+		for slot, err := range client.IterateSlots(command.Context(), source, first, last) {
+			if slotCount++; !yield(slot, err) || err != nil {
+				return
+			}
+		}
+		if slotCount == 0 {
+			yield(client.Slot{}, newPastRetentionError(first, last))
+		} else if slotCount <= last-first {
+			command.PrintErrf("gridpact: %d of the slots %d to %d are past retention, and were not exported\n", last-first+1-slotCount, first, last)
+		}
+	}
+}
+
+func newPastRetentionError(first, last int64) error {
+	return fmt.Errorf("slots %d to %d are past retention, or were deleted under a shorter one", first, last)
 }
 
 func exportDirectory(path string, exportSlots func(client.HistorySource, slotBounds) error) error {

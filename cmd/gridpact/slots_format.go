@@ -105,9 +105,12 @@ func (f *slotFormatter) appendSiteOutput(cells []string, output *client.SiteOutp
 		return append(cells, "", "", "", "", "")
 	case output.State != client.RunStateRunning:
 		return append(cells, f.formatText(string(output.State)), "", "", "", "")
-	default:
-		return append(cells, string(output.State), formatInteger(output.Kilowatts), strconv.FormatBool(output.Armed), strconv.FormatBool(output.Valid), strconv.FormatBool(output.IsShadow))
 	}
+	kilowatts := ""
+	if output.AppliedSlot != 0 {
+		kilowatts = formatInteger(output.Kilowatts)
+	}
+	return append(cells, string(output.State), kilowatts, strconv.FormatBool(output.Armed), strconv.FormatBool(output.Valid), strconv.FormatBool(output.IsShadow))
 }
 
 func writeSlotCSV(output io.Writer, slots slotSequence) error {

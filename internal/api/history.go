@@ -31,8 +31,13 @@ func (s *service) getHistory(request *http.Request) (*client.History, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(records) == 0 && last < status.PrunedEnd {
+		return nil, jsonreply.NewError(http.StatusGone, "slot=%d was deleted under a shorter retention; the deleted slots end before %d", last, status.PrunedEnd)
+	}
 	configuration, err = s.getSlotConfigurations(request.Context())
-	return record.NewHistory(configuration, first, last, slices.Values(records), spans), err
+	history := record.NewHistory(configuration, first, last, slices.Values(records), spans)
+	history.PrunedEnd = int64(status.PrunedEnd)
+	return history, err
 }
 
 func parseHistoryRange(query url.Values) (first, last model.Slot, err error) {

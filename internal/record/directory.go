@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/storage"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
@@ -19,6 +21,8 @@ type Directory struct {
 	*storage.Reader
 	configuration backend.Configuration
 	auditLog      *auditlog.Log
+	// lostSlot is a slot that a read has found lost, or 0.
+	lostSlot atomic.Int64
 }
 
 // OpenDirectory opens path without write access. names holds the controllers' names by ID, or is nil. Stored configurations replace it.
@@ -33,7 +37,7 @@ func OpenDirectory(path string, names []string) (*Directory, error) {
 	if err := errors.Join(err, readError); err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}
-	return &Directory{reader, *cmp.Or(stored, &backend.Configuration{ID: reader.ControllerID, Names: names}), auditLog}, nil
+	return &Directory{Reader: reader, configuration: *cmp.Or(stored, &backend.Configuration{ID: reader.ControllerID, Names: names}), auditLog: auditLog}, nil
 }
 
 // ListEpochStarts returns the stored, committed configurations.
@@ -56,13 +60,38 @@ func (d *Directory) GetHistory(_ context.Context, first, last int64) (*client.Hi
 	if err != nil {
 		return nil, err
 	}
-	return NewHistory(&d.configuration, firstSlot, lastSlot, d.ListRecords(firstSlot, lastSlot), spans), nil
+	history := NewHistory(&d.configuration, firstSlot, lastSlot, d.ListRecords(firstSlot, lastSlot), spans)
+	history.PrunedEnd = int64(d.GetPrunedEnd())
+	d.lostSlot.CompareAndSwap(0, findLostSlot(history))
+	return history, nil
 }
 
-// CheckCorruption returns an error if the reads so far found a corrupt record.
+// findLostSlot returns a pending slot whose decision the output journal proves to have been stored, or 0. A truncated or deleted segment fails no checksum.
+func findLostSlot(history *client.History) int64 {
+	isApplied := map[int64]bool{}
+	for _, span := range history.Outputs {
+		isApplied[span.AppliedSlot] = true
+	}
+	var validPendingCount int64
+	for slot := range history.IterateSlots() {
+		if validPendingCount++; slot.State != client.StatePending || slot.SiteOutput == nil || !slot.SiteOutput.Valid {
+			validPendingCount = 0
+		}
+		// A valid output needs the decision of the slot that is due.
+		if slot.State == client.StatePending && isApplied[slot.Slot] || validPendingCount > int64(roster.MaxActionDelay) {
+			return slot.Slot
+		}
+	}
+	return 0
+}
+
+// CheckCorruption returns an error if the reads so far found a corrupt or lost record.
 func (d *Directory) CheckCorruption() error {
 	if recordCount, first := d.TakeCorruption(); recordCount > 0 {
 		return fmt.Errorf("%d records are corrupt, and read as pending or without details; the first: %w", recordCount, first)
+	}
+	if slot := d.lostSlot.Load(); slot != 0 {
+		return fmt.Errorf("decided slots around slot=%d read as pending: a history file is truncated or missing, or power failed before its sync", slot)
 	}
 	return nil
 }

@@ -24,10 +24,10 @@ type Event struct {
 // SiteResult is one site's part in an Event.
 type SiteResult struct {
 	client.Site
-	// ShareKilowatts is the site's share of the event's highest output, or nil without sheddable loads.
+	// ShareKilowatts is the site's share of the event's highest output, or nil without sheddable loads or a known output.
 	ShareKilowatts *int64 `json:"share_kw"`
 	// OutputKilowatts is the highest output that the site showed to its equipment, first at AppliedAt, and
-	// TakenKilowatts is its share of that. They are nil if the site has no record of a time at which it ran.
+	// TakenKilowatts is its share of that. They are nil if the site has no record of a time at which it had an output.
 	OutputKilowatts *int64     `json:"output_kw"`
 	TakenKilowatts  *int64     `json:"taken_kw"`
 	AppliedAt       *time.Time `json:"applied_at"`
@@ -66,19 +66,27 @@ func (e *Event) AddHistory(history *client.History) {
 			continue
 		}
 		e.Summaries[slot.Slot-e.FirstSlot].AddSite(site.ID, &slot)
-		e.outputs[slot.Slot-e.FirstSlot].addSite(&slot, getLoad(e.getOutputCluster(slot.Slot), site.ID))
-		site.addSlot(&slot)
+		e.outputs[slot.Slot-e.FirstSlot].addMarks(&slot)
+		if site.addSlot(&slot) {
+			e.addSiteOutput(site.ID, &slot)
+		}
 	}
 	for _, span := range history.Outputs {
-		if kilowatts := getEquipmentKilowatts(&span.SiteOutput); span.State == client.RunStateRunning && (site.OutputKilowatts == nil || kilowatts > *site.OutputKilowatts) {
+		// The journal is synced more often than the slots, so it can be all that a power loss has left.
+		if offset := span.AppliedSlot - e.FirstSlot; span.Armed && offset >= 0 && offset < int64(len(e.outputs)) {
+			e.outputs[offset].addApplication(span.From, span.Kilowatts)
+		}
+		if kilowatts := getEquipmentKilowatts(&span.SiteOutput); span.AppliedSlot != 0 && (site.OutputKilowatts == nil || kilowatts > *site.OutputKilowatts) {
 			site.OutputKilowatts, site.AppliedAt = &kilowatts, new(time.UnixMicro(span.From).UTC())
 			site.TakenKilowatts = getShare(e.epochs.getCluster(span.AppliedSlot), site.ID, kilowatts)
 		}
 	}
 }
 
-// getOutputCluster returns the configuration that gives the shares during slot, in which the previous slot is applied at the earliest.
-func (e *Event) getOutputCluster(slot int64) *model.Cluster { return e.epochs.getCluster(slot - 1) }
+// getOutputCluster returns the configuration that gives the shares of the cluster's output at offset.
+func (e *Event) getOutputCluster(offset int) *model.Cluster {
+	return e.epochs.getCluster(e.outputs[offset].appliedSlot)
+}
 
 // getLoad returns 0 for a site without a sheddable load.
 func getLoad(cluster *model.Cluster, id int) int64 {
@@ -104,21 +112,31 @@ func getEquipmentKilowatts(output *client.SiteOutput) int64 {
 	return output.Kilowatts
 }
 
-func (s *SiteResult) addSlot(slot *client.Slot) {
+// MayHaveRun reports whether output is that of a crashed site which can still have run at instant.
+func MayHaveRun(output *client.SiteOutput, instant time.Time) bool {
+	return output.State == client.RunStateCrashed && instant.Sub(time.UnixMicro(output.LastActivity)) < client.MaxCrashDelay
+}
+
+// addSlot reports whether the record shows how much the site took. Equipment keeps its load while its controller has no output.
+func (s *SiteResult) addSlot(slot *client.Slot) bool {
 	switch output := slot.SiteOutput; {
 	case output == nil:
-		return
+		return false
 	case output.State != client.RunStateRunning:
 		s.StoppedSlots++
 	case !output.Armed:
 		s.DisarmedSlots++
 	}
 	s.UnknownSlots--
+	if output := slot.SiteOutput; MayHaveRun(output, slot.StartTime) || output.State == client.RunStateRunning && output.AppliedSlot == 0 {
+		return false
+	}
 	if last := len(s.recordedRanges) - 1; last >= 0 && s.recordedRanges[last] == slot.Slot {
 		s.recordedRanges[last]++
 	} else {
 		s.recordedRanges = append(s.recordedRanges, slot.Slot, slot.Slot+1)
 	}
+	return true
 }
 
 // hasRecord accepts a nil site.
@@ -132,10 +150,10 @@ func (s *SiteResult) hasRecord(slot int64) bool {
 
 // ListSites returns the sites in ascending order.
 func (e *Event) ListSites() []SiteResult {
-	highestOffset := 0
+	highestOffset := -1
 	countedOutSlots := map[int]int64{}
 	for offset, countedOut := range e.iterateCountedOut() {
-		if e.outputs[offset].kilowatts > e.outputs[highestOffset].kilowatts {
+		if e.isOutputKnown(offset) && (highestOffset < 0 || e.outputs[offset].kilowatts > e.outputs[highestOffset].kilowatts) {
 			highestOffset = offset
 		}
 		for _, id := range countedOut {
@@ -145,7 +163,9 @@ func (e *Event) ListSites() []SiteResult {
 	results := make([]SiteResult, 0, len(e.sites))
 	for id, site := range e.sites {
 		result := *site
-		result.ShareKilowatts = getShare(e.getOutputCluster(e.FirstSlot+int64(highestOffset)), id, e.outputs[highestOffset].kilowatts)
+		if highestOffset >= 0 {
+			result.ShareKilowatts = getShare(e.getOutputCluster(highestOffset), id, e.outputs[highestOffset].kilowatts)
+		}
 		result.CountedOutSlots = countedOutSlots[id]
 		results = append(results, result)
 	}

@@ -59,3 +59,15 @@ func (e Epochs) GetSite(id int, slot int64) client.Site {
 	}
 	return site
 }
+
+// LacksEpoch reports whether slot precedes the event's first epoch.
+func (e *Event) LacksEpoch(slot int64) bool { return len(e.epochs) > 0 && slot < e.epochs[0].Slot }
+
+// AddEarlierEpochs adds those of epochs that precede the event's first one.
+func (e *Event) AddEarlierEpochs(epochs Epochs) {
+	for _, epoch := range slices.Backward(epochs) {
+		if e.LacksEpoch(epoch.Slot) {
+			e.epochs = append(Epochs{epoch}, e.epochs...)
+		}
+	}
+}

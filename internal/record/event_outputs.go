@@ -14,19 +14,26 @@ import (
 
 // slotOutputs combines what the sites output at the midpoint of one slot, and when they applied that slot.
 type slotOutputs struct {
-	// kilowatts is the cluster's output: that of the running site with the newest appliedSlot. hasOutput is false if no site is known to have run.
+	// kilowatts is the cluster's output, if isOutputKnown: that of a valid site, or else of the site with the newest appliedSlot.
 	kilowatts, appliedSlot int64
-	hasOutput              bool
+	isValid                bool
+	// outputCount counts the sites that showed an output.
+	outputCount int
 	// levels sums the sheddable load of the sites with a record, by the output that their equipment saw.
 	levels []outputLevel
 	// countedOut is the longest list among the marks of the sites that applied the slot.
 	countedOut []int
+	hasMarks   bool
 	// firstAppliedAt is in Unix microseconds, or 0 if no site applied the slot.
-	firstAppliedAt int64
-	proposerName   string
+	firstAppliedAt, appliedKilowatts int64
+	proposerName                     string
 }
 
-type outputLevel struct{ outputKilowatts, loadKilowatts int64 }
+type outputLevel struct {
+	// cluster is that of the sites' applied slot, and gives their loads.
+	cluster                        *model.Cluster
+	outputKilowatts, loadKilowatts int64
+}
 
 // OutputPeriod is a range of slots with one output, and one amount that was not taken.
 type OutputPeriod struct {
@@ -49,28 +56,58 @@ type OutputBalance struct {
 	UnconfirmedKilowatts *int64 `json:"unconfirmed_kw"`
 }
 
-func (o *slotOutputs) addSite(slot *client.Slot, loadKilowatts int64) {
+func (o *slotOutputs) addMarks(slot *client.Slot) {
 	o.proposerName = cmp.Or(o.proposerName, slot.ProposerName)
 	// A slot that was never applied can have been marked long after, when the absent sites had returned.
-	if slot.AppliedAt != nil && (o.firstAppliedAt == 0 || len(slot.Excluded) > len(o.countedOut)) {
-		o.countedOut = slot.Excluded
-	}
-	if slot.AppliedAt != nil && (o.firstAppliedAt == 0 || slot.AppliedAt.UnixMicro() < o.firstAppliedAt) {
-		o.firstAppliedAt = slot.AppliedAt.UnixMicro()
-	}
-	output := slot.SiteOutput
-	if output == nil {
+	if slot.AppliedAt == nil || slot.OutputKilowatts == nil {
 		return
 	}
-	if output.State == client.RunStateRunning && (!o.hasOutput || output.AppliedSlot > o.appliedSlot) {
-		o.kilowatts, o.appliedSlot, o.hasOutput = output.Kilowatts, output.AppliedSlot, true
+	if o.hasMarks = true; len(slot.Excluded) > len(o.countedOut) {
+		o.countedOut = slot.Excluded
 	}
-	kilowatts := getEquipmentKilowatts(output)
-	if index := slices.IndexFunc(o.levels, func(level outputLevel) bool { return level.outputKilowatts == kilowatts }); index >= 0 {
-		o.levels[index].loadKilowatts += loadKilowatts
-	} else {
-		o.levels = append(o.levels, outputLevel{kilowatts, loadKilowatts})
+	o.addApplication(slot.AppliedAt.UnixMicro(), *slot.OutputKilowatts)
+}
+
+func (o *slotOutputs) addApplication(appliedAt, kilowatts int64) {
+	if o.firstAppliedAt == 0 || appliedAt < o.firstAppliedAt {
+		o.firstAppliedAt, o.appliedKilowatts = appliedAt, kilowatts
 	}
+}
+
+func (e *Event) addSiteOutput(siteID int, slot *client.Slot) {
+	o, output := &e.outputs[slot.Slot-e.FirstSlot], slot.SiteOutput
+	// An output from a later slot is left from a wrong clock.
+	if output.AppliedSlot != 0 && output.AppliedSlot <= slot.Slot {
+		if o.outputCount++; output.Valid && !o.isValid || output.Valid == o.isValid && output.AppliedSlot > o.appliedSlot {
+			o.kilowatts, o.appliedSlot, o.isValid = output.Kilowatts, output.AppliedSlot, output.Valid
+		}
+	}
+	kilowatts, cluster := getEquipmentKilowatts(output), e.epochs.getCluster(cmp.Or(output.AppliedSlot, slot.Slot))
+	index := slices.IndexFunc(o.levels, func(level outputLevel) bool { return level.outputKilowatts == kilowatts && level.cluster == cluster })
+	if index < 0 {
+		index, o.levels = len(o.levels), append(o.levels, outputLevel{cluster: cluster, outputKilowatts: kilowatts})
+	}
+	o.levels[index].loadKilowatts += getLoad(cluster, siteID)
+}
+
+// isOutputKnown is false if all sites that show an output at offset can have been cut off from a cluster with another one.
+func (e *Event) isOutputKnown(offset int) bool {
+	outputs, decided := &e.outputs[offset], e.Summaries[max(offset-1, 0)].OutputKilowatts
+	memberCount := e.getOutputCluster(offset).CountMembers()
+	return outputs.isValid || memberCount > 0 && 2*outputs.outputCount > memberCount || outputs.outputCount > 0 && decided != nil && *decided == outputs.kilowatts
+}
+
+// CountUnknownOutputs returns the number of slots in which the cluster's output is unknown, and the highest output that they decided.
+func (e *Event) CountUnknownOutputs() (slotCount, decidedKilowatts int64) {
+	for offset := range e.outputs {
+		if e.isOutputKnown(offset) {
+			continue
+		}
+		if slotCount++; e.Summaries[offset].OutputKilowatts != nil {
+			decidedKilowatts = max(decidedKilowatts, *e.Summaries[offset].OutputKilowatts)
+		}
+	}
+	return slotCount, decidedKilowatts
 }
 
 // iterateCountedOut yields each slot's offset, and whom the newest applied slot up to there counted out.
@@ -78,7 +115,7 @@ func (e *Event) iterateCountedOut() iter.Seq2[int, []int] {
 	return func(yield func(int, []int) bool) {
 		var countedOut []int
 		for offset := range e.outputs {
-			if e.outputs[offset].firstAppliedAt != 0 {
+			if e.outputs[offset].hasMarks {
 				countedOut = e.outputs[offset].countedOut
 			}
 			if !yield(offset, countedOut) {
@@ -89,31 +126,49 @@ func (e *Event) iterateCountedOut() iter.Seq2[int, []int] {
 }
 
 // computeBalance scales sums of loads, so a result can differ from the sum of the rounded shares by less than 1 kW per site.
-func (e *Event) computeBalance(offset int, countedOut []int, totalLoad int64) OutputBalance {
-	outputs := &e.outputs[offset]
-	if !outputs.hasOutput {
+func (e *Event) computeBalance(offset int, countedOut []int, totalLoads map[*model.Cluster]int64) OutputBalance {
+	if !e.isOutputKnown(offset) {
 		return OutputBalance{}
 	}
+	outputs, cluster := &e.outputs[offset], e.getOutputCluster(offset)
 	balance := OutputBalance{OutputKilowatts: new(outputs.kilowatts)}
-	if totalLoad == 0 {
+	if totalLoads[cluster] == 0 {
 		return balance
 	}
-	getShare := func(outputKilowatts, loadKilowatts int64) float64 {
-		return float64(min(outputKilowatts, totalLoad)) * float64(loadKilowatts) / float64(totalLoad)
+	getShare := func(level outputLevel) float64 {
+		totalLoad := max(totalLoads[level.cluster], 1)
+		return float64(min(level.outputKilowatts, outputs.kilowatts, totalLoad)) * float64(level.loadKilowatts) / float64(totalLoad)
 	}
-	untaken, unconfirmedLoad := float64(outputs.kilowatts), totalLoad
+	untaken := float64(outputs.kilowatts)
 	for _, level := range outputs.levels {
-		untaken -= getShare(min(level.outputKilowatts, outputs.kilowatts), level.loadKilowatts)
-		unconfirmedLoad -= level.loadKilowatts
+		untaken -= getShare(level)
 	}
+	unconfirmed := getShare(outputLevel{cluster, outputs.kilowatts, totalLoads[cluster] - e.sumConfirmedLoad(offset, countedOut)})
+	balance.UntakenKilowatts, balance.UnconfirmedKilowatts = new(int64(math.Round(max(untaken-unconfirmed, 0)))), new(int64(math.Round(unconfirmed)))
+	return balance
+}
+
+// sumConfirmedLoad returns the load, in the output's configuration, of the sites that have a record or were counted out.
+func (e *Event) sumConfirmedLoad(offset int, countedOut []int) (loadKilowatts int64) {
+	slot, cluster, levels := e.FirstSlot+int64(offset), e.getOutputCluster(offset), e.outputs[offset].levels
 	for _, id := range countedOut {
-		if !e.sites[id].hasRecord(e.FirstSlot + int64(offset)) {
-			unconfirmedLoad -= getLoad(e.getOutputCluster(e.FirstSlot+int64(offset)), id)
+		if !e.sites[id].hasRecord(slot) {
+			loadKilowatts += getLoad(cluster, id)
 		}
 	}
-	unconfirmed := getShare(outputs.kilowatts, unconfirmedLoad)
-	balance.UntakenKilowatts, balance.UnconfirmedKilowatts = new(int64(math.Round(untaken-unconfirmed))), new(int64(math.Round(unconfirmed)))
-	return balance
+	// The levels spare a visit to every site in every slot.
+	if !slices.ContainsFunc(levels, func(level outputLevel) bool { return level.cluster != cluster }) {
+		for _, level := range levels {
+			loadKilowatts += level.loadKilowatts
+		}
+		return loadKilowatts
+	}
+	for id, site := range e.sites {
+		if site.hasRecord(slot) {
+			loadKilowatts += getLoad(cluster, id)
+		}
+	}
+	return loadKilowatts
 }
 
 // findProposer returns nil unless the applied slot lies within the event and has the output as its setpoint.
@@ -131,16 +186,14 @@ func (e *Event) findProposer(outputs *slotOutputs) *client.Site {
 
 // ListOutputPeriods returns consecutive periods that cover all slots.
 func (e *Event) ListOutputPeriods() (periods []OutputPeriod) {
-	var totalLoad int64
-	var cluster *model.Cluster
-	for offset, countedOut := range e.iterateCountedOut() {
-		if next := e.getOutputCluster(e.FirstSlot + int64(offset)); next != cluster {
-			cluster, totalLoad = next, 0
-			for id := range cluster.Policy.SheddableKilowatts {
-				totalLoad += getLoad(cluster, id)
-			}
+	totalLoads := map[*model.Cluster]int64{}
+	for _, epoch := range e.epochs {
+		for _, load := range epoch.Cluster.Policy.SheddableKilowatts {
+			totalLoads[&epoch.Cluster] += int64(load)
 		}
-		balance, slot := e.computeBalance(offset, countedOut, totalLoad), e.FirstSlot+int64(offset)
+	}
+	for offset, countedOut := range e.iterateCountedOut() {
+		balance, slot := e.computeBalance(offset, countedOut, totalLoads), e.FirstSlot+int64(offset)
 		if last := len(periods) - 1; last >= 0 && reflect.DeepEqual(periods[last].OutputBalance, balance) {
 			periods[last].SlotCount++
 		} else {

@@ -3,12 +3,15 @@ package record
 import (
 	"math"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
+
+const refreshSlotCount = int64(auditlog.RefreshInterval / model.SlotDuration)
 
 // Request is a proposal, a withdrawal or a command that a site received, with its effect.
 type Request struct {
@@ -19,11 +22,14 @@ type Request struct {
 	// value. OutputKilowatts is that output. Both are nil if that did not happen while the request stood, within the event.
 	AppliedAt       *time.Time `json:"applied_at"`
 	OutputKilowatts *int64     `json:"output_kw"`
+	// UnknownReason is set if AppliedAt is nil, but the record cannot rule out that the request was applied.
+	UnknownReason string `json:"unknown_reason,omitzero"`
 
-	// endSlot is the first slot in which the request cannot have stood any more.
-	endSlot int64
-	// refreshedAt is the time of the request's last entry.
-	refreshedAt time.Time
+	// The entries show that the request stood until recordedEndSlot. Repetitions that the log omits can have extended it until endSlot. Both are exclusive.
+	recordedEndSlot, endSlot int64
+	// These are the time and the slot of the request's last entry.
+	refreshedAt   time.Time
+	refreshedSlot int64
 }
 
 // IsCommand is false for a proposal or a withdrawal.
@@ -31,15 +37,14 @@ func IsCommand(entry *client.AuditEntry) bool {
 	return entry.Action != client.AuditPropose && entry.Action != client.AuditWithdraw
 }
 
-// getEndSlot allows for the repetitions of a proposal that the audit log omits.
-func getEndSlot(entry *client.AuditEntry) int64 {
-	switch {
-	case entry.SlotCount == 0 || entry.HoldsUntilLowered:
-		return math.MaxInt64
-	case IsCommand(entry):
-		return entry.Slot + entry.SlotCount
+func (r *Request) setLastEntry(entry *client.AuditEntry) {
+	r.refreshedAt, r.refreshedSlot = entry.Time, entry.Slot
+	r.recordedEndSlot, r.endSlot = entry.Slot+entry.SlotCount, entry.Slot+entry.SlotCount
+	if entry.SlotCount == 0 || entry.HoldsUntilLowered {
+		r.recordedEndSlot, r.endSlot = math.MaxInt64, math.MaxInt64
+	} else if !IsCommand(entry) {
+		r.endSlot += refreshSlotCount
 	}
-	return entry.Slot + entry.SlotCount + int64(auditlog.RefreshInterval/model.SlotDuration)
 }
 
 // ListRequests turns a site's ascending audit entries into requests. It merges a command's two entries, and a proposal's repetitions.
@@ -55,13 +60,14 @@ func ListRequests(site client.Site, entries []client.AuditEntry) (requests []Req
 		if hasEarlier && requests[index].mergeEntry(&entry) {
 			continue
 		}
-		// A refused proposal leaves the previous one standing.
-		if entry.Outcome != client.AuditRefused {
+		// A refused proposal leaves the previous one standing, and so does the timeout of an earlier one.
+		if entry.Outcome != client.AuditRefused && entry.Outcome != client.AuditUnknown {
 			if lastIndexes[key] = len(requests); hasEarlier && !key.isCommand {
 				requests[index].endSlot = min(requests[index].endSlot, entry.Slot)
 			}
 		}
-		requests = append(requests, Request{Site: site, AuditEntry: entry, endSlot: getEndSlot(&entry), refreshedAt: entry.Time})
+		requests = append(requests, Request{Site: site, AuditEntry: entry})
+		requests[len(requests)-1].setLastEntry(&entry)
 	}
 	return requests
 }
@@ -74,27 +80,80 @@ func (r *Request) mergeEntry(entry *client.AuditEntry) bool {
 		return false
 	case IsCommand(entry) && !isAccepted:
 		r.Outcome, r.Slot, r.Error = entry.Outcome, entry.Slot, entry.Error
+	case entry.Outcome == client.AuditUnknown:
+		// A write acts without its confirmation.
+		r.Error = entry.Error
+		return true
 	// The log records a repetition once per RefreshInterval. An entry at another time follows a lapse or a command, and so is a new request.
 	case IsCommand(entry) || !isAccepted || entry.Time.Sub(r.refreshedAt) < auditlog.RefreshInterval || entry.Time.Sub(r.refreshedAt) >= 2*auditlog.RefreshInterval || entry.Slot > r.endSlot:
 		return false
 	}
-	r.endSlot, r.refreshedAt = getEndSlot(entry), entry.Time
+	r.setLastEntry(entry)
 	return true
 }
 
-// SetEffect sets request.AppliedAt and request.OutputKilowatts. It requires every site's history.
+// isEndedBy takes a decided command.
+func (r *Request) isEndedBy(command *Request) bool {
+	switch {
+	case command.Slot < r.refreshedSlot || !command.Time.After(r.refreshedAt):
+		return false
+	case r.Action == client.AuditPropose:
+		return command.Action == client.AuditRelease || command.Action == client.AuditBlock && command.Controller != nil && command.Controller.ID == r.Site.ID
+	}
+	return r.Action == client.AuditOrder && (command.Action == client.AuditRelease || command.Action == client.AuditOrder)
+}
+
+// SetEffects is SetEffect for the requests of all sites, whose commands end each other's requests.
+func (e *Event) SetEffects(requests []Request) {
+	commands := slices.DeleteFunc(slices.Clone(requests), func(request Request) bool { return request.Outcome != client.AuditDecided })
+	for index := range requests {
+		request := &requests[index]
+		for _, command := range commands {
+			if !request.isEndedBy(&command) {
+				continue
+			}
+			endSlot := command.Slot
+			// A proposal that is renewed after another site's release counts as a repetition in the log.
+			if request.Action == client.AuditPropose && command.Action == client.AuditRelease && command.Site.ID != request.Site.ID {
+				endSlot = request.refreshedSlot + refreshSlotCount
+			}
+			request.recordedEndSlot, request.endSlot = min(request.recordedEndSlot, command.Slot), min(request.endSlot, max(endSlot, command.Slot))
+		}
+		e.SetEffect(request)
+	}
+}
+
+// SetEffect sets request.AppliedAt and request.OutputKilowatts, or request.UnknownReason. It requires every site's history.
 func (e *Event) SetEffect(request *Request) {
 	var requestedKilowatts int64
 	if request.SetpointKilowatts != nil {
 		requestedKilowatts = *request.SetpointKilowatts
 	}
-	if request.Slot == 0 || request.Outcome == client.AuditRefused {
+	if request.Outcome == client.AuditRefused || request.IsMaintenance() {
 		return
 	}
-	for offset := max(request.Slot-e.FirstSlot, 0); offset < min(int64(len(e.outputs)), request.endSlot-e.FirstSlot); offset++ {
-		if output, appliedAt := e.Summaries[offset].OutputKilowatts, e.outputs[offset].firstAppliedAt; output != nil && *output >= requestedKilowatts && appliedAt != 0 {
-			request.AppliedAt, request.OutputKilowatts = new(time.UnixMicro(appliedAt).UTC()), output
+	if request.Slot == 0 {
+		request.UnknownReason = "the audit log has no outcome in this range"
+		return
+	}
+	for slot := max(request.Slot, e.FirstSlot); slot < min(e.FirstSlot+int64(len(e.outputs)), request.endSlot); slot++ {
+		offset := int(slot - e.FirstSlot)
+		switch outputs, summary := &e.outputs[offset], &e.Summaries[offset]; {
+		case outputs.firstAppliedAt == 0:
+			if !e.isOutputKnown(offset) && (summary.OutputKilowatts == nil || *summary.OutputKilowatts >= requestedKilowatts) {
+				request.UnknownReason = "the cluster's output of that time is not in the record"
+			}
+		case outputs.appliedKilowatts < requestedKilowatts:
+		case slot < request.recordedEndSlot || summary.Proposer != nil && *summary.Proposer == request.Site.ID && *summary.SetpointKilowatts == requestedKilowatts:
+			request.AppliedAt, request.OutputKilowatts, request.UnknownReason = new(time.UnixMicro(outputs.firstAppliedAt).UTC()), &outputs.appliedKilowatts, ""
 			return
+		default:
+			request.UnknownReason = "it ended unserved, unless its source repeated it"
 		}
 	}
+}
+
+// IsMaintenance reports whether the request enters or leaves maintenance, which needs no slot.
+func (r *Request) IsMaintenance() bool {
+	return r.Action == client.AuditEnterMaintenance || r.Action == client.AuditLeaveMaintenance
 }

@@ -55,6 +55,8 @@ func TestUntakenAndUnconfirmedShares(t *testing.T) {
 		"site 1 is in shadow mode":    {func(span *model.OutputSpan) { span.IsShadow = true }, 45_000, 0},
 		"site 1 keeps a lower output": {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 30_000 }, 36_000, 0},
 		"site 1 keeps a higher one":   {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 100_000 }, 18_000, 0},
+		"site 1 has no output":        {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 0, 0 }, 18_000, 27_000},
+		"site 1 may still run":        {func(span *model.OutputSpan) { span.State, span.LastActivity = model.RunStateCrashed, span.From }, 18_000, 27_000},
 		"site 1 has no record":        {func(span *model.OutputSpan) { span.Until = span.From }, 18_000, 27_000},
 	} {
 		event, span := newTestEvent(), spanAfterRise
@@ -105,4 +107,70 @@ func TestRequestsAreMergedAndMatchedWithTheOutput(t *testing.T) {
 		"standing 90000 accepted, applied after 2.5s", "standing 999000 refused", "lowered 80000 accepted",
 		"lowered 0 accepted, applied after 500ms", "operator 50000 decided, applied after 750ms",
 	})
+}
+
+func TestSiteWithAWrongClockDoesNotSetTheOutput(t *testing.T) {
+	event := newTestEvent()
+	event.AddHistory(newSiteHistory(1, model.OutputSpan{From: firstSlot.GetStart(), Until: endSlot.GetStart(), State: model.RunStateRunning, Slot: endSlot + 50}))
+	testutil.RequireEqual(t, "share", event.ListSites()[0].ShareKilowatts, new(int64(45_000)))
+}
+
+func TestCutOffSiteAloneLeavesTheOutputUnknown(t *testing.T) {
+	event, span := NewEvent(newTestEvent().epochs, int64(firstSlot), int64(endSlot-1)), spanBeforeRise
+	span.Until = endSlot.GetStart()
+	event.AddHistory(newSiteHistory(1, span))
+	periods := event.ListOutputPeriods()
+	testutil.RequireEqual(t, "balance", periods[len(periods)-1].OutputBalance, OutputBalance{})
+	slotCount, decidedKilowatts := event.CountUnknownOutputs()
+	testutil.RequireEqual(t, "unknown slots and decided kW", []int64{slotCount, decidedKilowatts}, []int64{29, 90_000})
+}
+
+func TestJournalAloneShowsThatARequestWasApplied(t *testing.T) {
+	event, span := NewEvent(nil, int64(firstSlot), int64(endSlot-1)), spanAfterRise
+	span.Armed = true
+	history := newSiteHistory(0, spanBeforeRise, span)
+	history.Rows = nil
+	event.AddHistory(history)
+	requests := ListRequests(client.Site{}, []client.AuditEntry{{Action: client.AuditOrder, Outcome: client.AuditDecided, Slot: int64(riseSlot), SetpointKilowatts: new(int64(90_000))}})
+	event.SetEffects(requests)
+	testutil.RequireEqual(t, "output", requests[0].OutputKilowatts, new(int64(90_000)))
+}
+
+func TestCutOffSiteKeepsTheShareOfItsEpoch(t *testing.T) {
+	raised := &config.Config{Cluster: model.Cluster{Policy: model.Policy{SheddableKilowatts: []uint32{50_000, 130_000, 20_000}}}}
+	event, span := NewEvent(Epochs{{int64(firstSlot - 10), raised}}, int64(firstSlot), int64(endSlot-1)), spanAfterRise
+	event.AddEarlierEpochs(newTestEvent().epochs)
+	span.Slot = firstSlot - 20
+	event.AddHistory(newSiteHistory(0, spanAfterRise))
+	event.AddHistory(newSiteHistory(1, span))
+	event.AddHistory(newSiteHistory(2, spanAfterRise))
+	testutil.RequireEqual(t, "balance", event.ListOutputPeriods()[1].OutputBalance, OutputBalance{new(int64(90_000)), new(int64(58_500 - 27_000)), new(int64(0))})
+}
+
+func TestOnlyAStandingRequestIsApplied(t *testing.T) {
+	for name, test := range map[string]struct {
+		slotCount            int64
+		laterSiteID          int
+		later                client.AuditEntry
+		isApplied, isUnknown bool
+	}{
+		"released":            {later: client.AuditEntry{Action: client.AuditRelease, Outcome: client.AuditDecided}},
+		"released elsewhere":  {laterSiteID: 1, later: client.AuditEntry{Action: client.AuditRelease, Outcome: client.AuditDecided}, isUnknown: true},
+		"release was refused": {later: client.AuditEntry{Action: client.AuditRelease, Outcome: client.AuditRefused}, isApplied: true},
+		"blocked":             {laterSiteID: 1, later: client.AuditEntry{Action: client.AuditBlock, Outcome: client.AuditDecided, Controller: &client.Site{}}},
+		"another is blocked":  {later: client.AuditEntry{Action: client.AuditBlock, Outcome: client.AuditDecided, Controller: &client.Site{ID: 1}}, isApplied: true},
+		"expired":             {slotCount: 1, later: client.AuditEntry{Action: client.AuditUnblock}, isUnknown: true},
+		"not confirmed":       {later: client.AuditEntry{Action: client.AuditPropose, Outcome: client.AuditUnknown, SetpointKilowatts: new(int64(50_000))}, isApplied: true},
+	} {
+		entries := [2][]client.AuditEntry{{{
+			Action: client.AuditPropose, Outcome: client.AuditAccepted, Slot: int64(firstSlot), SlotCount: test.slotCount, SetpointKilowatts: new(int64(50_000)),
+		}}}
+		if test.later.Time = time.Unix(1, 0); test.later.Outcome == client.AuditDecided {
+			test.later.Slot = int64(firstSlot + 4)
+		}
+		entries[test.laterSiteID] = append(entries[test.laterSiteID], test.later)
+		requests := append(ListRequests(client.Site{}, entries[0]), ListRequests(client.Site{ID: 1}, entries[1])...)
+		newTestEvent().SetEffects(requests)
+		testutil.RequireEqual(t, name, []bool{requests[0].AppliedAt != nil, requests[0].UnknownReason != ""}, []bool{test.isApplied, test.isUnknown})
+	}
 }

@@ -134,7 +134,7 @@ func (s *SlotSummary) findCause() string {
 	switch {
 	case s.HasConflict:
 		return "the sites have different outcomes, which violates agreement"
-	case s.UnknownCount == s.SiteCount && s.State != "":
+	case s.SiteCount == 0, s.UnknownCount == s.SiteCount && s.State != "":
 		return ""
 	case s.State == "":
 		return "no site has an outcome"
@@ -150,6 +150,8 @@ func (s *SlotSummary) findCause() string {
 		return "no round reached a quorum of the committee; recovery closed the slot after {latency}"
 	case s.First.Round > faultFreeRound:
 		return fmt.Sprintf("agreement took %d rounds and {latency}: earlier coordinators were down, or their messages late or lost", s.First.Round)
+	case s.First.Latency > model.DecisionDeadline && s.ArmedCount == 0:
+		return "agreement needed no extra round, but arrived after {latency}: the sites that were read were cut off, or the committee was slow"
 	case s.First.Latency > model.DecisionDeadline:
 		return "agreement needed no extra round, but took {latency}: the committee's links, disks or hosts were slow"
 	}

@@ -204,3 +204,29 @@ func TestOutputOfShadowModeIsDiscardedOnceAndForGood(t *testing.T) {
 		store.BufferShadowMode(getTime(2), false)
 	}
 }
+
+func TestBootWithAWrongClockLeavesOnlyItsOwnTimeUnknown(t *testing.T) {
+	for _, offsetSeconds := range []int64{-1_700_000_000, -86_400, -20, 3600} {
+		disk, store := createStore(t)
+		bufferOutput(store, 0, 700, true)
+		bufferOutput(store, 15, 0, false)
+		for _, seconds := range [][2]int64{{20, 22 + offsetSeconds}, {30 + offsetSeconds, 32}} {
+			store.BufferStop(getTime(seconds[0]))
+			testutil.RequireNoError(t, store.SyncOutputs())
+			disk.LosePower()
+			store, _ = openStore(t, disk)
+			store.BufferStart(getTime(seconds[1]))
+		}
+		bufferOutput(store, 34, 0, true)
+		requireSpans(t, store, -100, 40, "0..15 running 700 kW armed valid", "15..20 running 0 kW", "32..34 running 0 kW", "34..40 running 0 kW armed valid")
+	}
+}
+
+func TestLastSyncedOutputHasASpanAfterAPowerLoss(t *testing.T) {
+	disk, store := createStore(t)
+	bufferOutput(store, 1, 700, true)
+	testutil.RequireNoError(t, store.SyncOutputs())
+	disk.LosePower()
+	store, _ = openStore(t, disk)
+	requireSpans(t, store, 0, 10, "1..1 running 700 kW armed valid", "1..10 crashed 700 kW")
+}

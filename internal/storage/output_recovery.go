@@ -29,7 +29,8 @@ func openOutputJournal(directory *dataDirectory, records *history) (*outputJourn
 		j.newest.output.IsOutdated = true
 	}
 	if j.newest.state == model.RunStateRunning {
-		j.bufferRunState(records.findLastActivity(j.newest.at), model.RunStateCrashed)
+		// The last output has a span even without later evidence.
+		j.bufferRunState(max(records.findLastActivity(j.newest.at), j.newest.at+model.SlotDuration), model.RunStateCrashed)
 	}
 	return j, err
 }

@@ -8,70 +8,136 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// maxBackwardStep exceeds the error of a verified clock, by which an entry can precede the one before it.
+const maxBackwardStep = time.Second
+
 // ListOutputSpans returns the spans in [from, until), cut to that range, in order of recording. The last span ends at the
-// Unix time now. The output is unknown at a time that no span covers. Spans overlap if the clock stepped back.
+// Unix time now. The output is unknown at a time that no span covers. Spans overlap if the whole cluster's clocks stepped back.
 func (j *outputJournal) ListOutputSpans(from, until, now time.Duration) ([]model.OutputSpan, error) {
 	j.journalMutex.Lock()
 	files, unsynced := j.files, j.unsynced
 	builder := spanBuilder{from: from, until: until}
-	end := outputEntry{at: now, state: model.RunStateRunning}
+	end := outputEntry{at: max(now, j.newest.at), state: model.RunStateRunning}
 	if j.hasOverflowed {
 		end.state = 0
 	}
 	j.journalMutex.Unlock()
-	wasRelevant := false
+	entries := make([][]outputEntry, len(files))
 	for position, file := range files {
 		// The last span of a file ends in the next file.
-		isRelevant := file.start.GetStart() < until &&
-			(position == len(files)-1 || from < (max(file.start, files[position+1].start)+j.segmentSlots).GetStart())
-		if isRelevant || wasRelevant {
-			entries, err := j.readEntries(file, unsynced)
-			if err != nil {
-				return nil, fmt.Errorf("read output journal: %w", err)
-			}
-			if position > 0 && files[position-1].sequence != file.sequence-1 || !wasRelevant {
-				builder.addEntry(outputEntry{})
-			}
-			// Of a file outside the range, only the entry next to a neighbour can matter.
-			first, end := 0, entries.countEntries()
-			if !isRelevant {
-				end = min(end, 1)
-			} else if (file.start+j.segmentSlots).GetStart() <= from && !wasRelevant {
-				first = max(end-1, 0)
-			}
-			for index := first; index < end; index++ {
-				builder.addEntry(j.decodeEntry(file, entries, index))
+		if file.start.GetStart() >= until || position < len(files)-1 && from >= (max(file.start, files[position+1].start)+j.segmentSlots).GetStart() {
+			continue
+		}
+		// The nearest armed entries before and after the file decide which of its times are true.
+		for _, step := range []int{-1, 1} {
+			for other := position; other >= 0 && other < len(files); other += step {
+				if entries[other] == nil {
+					var err error
+					if entries[other], err = j.decodeFile(files[other], unsynced); err != nil {
+						return nil, fmt.Errorf("read output journal: %w", err)
+					}
+				}
+				if other != position && slices.ContainsFunc(entries[other], func(entry outputEntry) bool { return entry.output.Armed }) {
+					break
+				}
 			}
 		}
-		wasRelevant = isRelevant
 	}
-	if wasRelevant {
-		builder.addEntry(end)
+	for position, file := range files {
+		if entries[position] == nil || position > 0 && files[position-1].sequence != file.sequence-1 {
+			builder.addEntry(outputEntry{})
+		}
+		for _, entry := range entries[position] {
+			builder.addEntry(entry)
+		}
 	}
+	builder.addEntry(end)
+	builder.flushEntries()
 	return slices.Clip(builder.spans), nil
 }
 
-// spanBuilder turns each pair of consecutive entries into a span.
+func (j *outputJournal) decodeFile(file journalFile, unsynced []locatedEntry) ([]outputEntry, error) {
+	table, err := j.readEntries(file, unsynced)
+	entries := make([]outputEntry, table.countEntries())
+	for index := range entries {
+		entries[index] = j.decodeEntry(file, table, index)
+	}
+	return entries, err
+}
+
+// spanBuilder turns each pair of consecutive entries into a span, unless their times can be wrong.
 type spanBuilder struct {
 	from, until time.Duration
-	previous    outputEntry
-	spans       []model.OutputSpan
+	// pending holds the entries from the last armed one on. Only an armed controller is known to have a verified clock.
+	pending []outputEntry
+	spans   []model.OutputSpan
 }
 
 func (b *spanBuilder) addEntry(next outputEntry) {
-	entry := b.previous
-	b.previous = next
-	// A start that follows no stop or crash entry, and a long gap, mean lost entries, a pause or a clock step.
-	if entry.state == 0 || next.state == 0 || entry.state == model.RunStateRunning && (next.isStart || next.at-entry.at > maxEntryGap) {
+	if b.pending = append(b.pending, next); next.output.Armed {
+		b.flushEntries()
+	}
+}
+
+// flushEntries adds the spans between the pending entries. If their times run backwards, some clock was wrong, and the
+// entries do not show which. Only the spans that continue an armed entry within its process are added then.
+func (b *spanBuilder) flushEntries() {
+	entries, last := b.pending, len(b.pending)-1
+	unknownFirst, unknownEnd := 0, 0
+	if hasBackwardStep(entries) {
+		for entries[0].output.Armed && unknownFirst < last && isContinuous(&entries[unknownFirst], &entries[unknownFirst+1]) {
+			unknownFirst++
+		}
+		for unknownEnd = last; entries[last].output.Armed && unknownEnd > 0 && isContinuous(&entries[unknownEnd-1], &entries[unknownEnd]); unknownEnd-- {
+			// A short step forward, which corrects the clock, looks continuous.
+			if entries[0].output.Armed && entries[unknownEnd-1].at < entries[unknownFirst].at-maxBackwardStep {
+				break
+			}
+		}
+	}
+	for index := range last {
+		if index < unknownFirst || index >= unknownEnd {
+			b.addSpan(&entries[index], &entries[index+1])
+		}
+	}
+	b.pending = append(entries[:0], entries[last])
+}
+
+func hasBackwardStep(entries []outputEntry) bool {
+	var highest time.Duration
+	for _, entry := range entries {
+		if highest = max(highest, entry.at); entry.state != 0 && entry.at < highest-maxBackwardStep {
+			return true
+		}
+	}
+	return false
+}
+
+// isContinuous reports whether one process ran from entry to next. A start that follows no stop
+// or crash entry, and a long gap, mean lost entries, a pause or a clock step.
+func isContinuous(entry, next *outputEntry) bool {
+	return entry.state == model.RunStateRunning && next.state != 0 && !next.isStart && next.at-entry.at >= -maxBackwardStep && next.at-entry.at <= maxEntryGap
+}
+
+func (b *spanBuilder) addSpan(entry, next *outputEntry) {
+	output := entry.output
+	// A stop can last for any time, so only the applied slot shows that it does not begin too early.
+	isDown := entry.state != 0 && entry.state != model.RunStateRunning && next.state != 0 && output.Slot != 0 && entry.at >= output.Slot.GetStart()
+	if !isDown && !isContinuous(entry, next) {
 		return
 	}
-	output := entry.output
+	if output.IsOutdated {
+		output = model.Actuation{}
+	}
 	span := model.OutputSpan{
 		From: max(entry.at, b.from), Until: min(next.at, b.until), State: entry.state,
 		Slot: output.Slot, Kilowatts: output.Kilowatts, Armed: output.Armed, Valid: output.Valid, IsShadow: entry.isShadow,
 	}
 	if span.From >= span.Until {
 		return
+	}
+	if entry.state == model.RunStateCrashed {
+		span.LastActivity = entry.at
 	}
 	if count := len(b.spans); count > 0 {
 		last, continued := &b.spans[count-1], span

@@ -59,6 +59,9 @@ func (r *Reader) GetSlotRange() (oldest, newest model.Slot, found bool) {
 	return oldest, r.records.endSlot - 1, found
 }
 
+// GetPrunedEnd is Store.GetPrunedEnd.
+func (r *Reader) GetPrunedEnd() model.Slot { return r.records.GetPrunedEnd() }
+
 // ListRecords is Store.ListRecords.
 func (r *Reader) ListRecords(first, last model.Slot) iter.Seq[model.SlotRecord] {
 	return r.records.ListRecords(first, last)

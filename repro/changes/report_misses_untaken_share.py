@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R7
 """While 80,000 kW are shed and one site is cut off, its sheddable_kw rises from 20,000 to 100,000. The other sites' shares fall, and its own stays.
 
 Expected (O18): the event report states the load that no site took.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R3
 """All sites shed 50,000 kW by an order, and lose power 10 s later. The journals have synced that change (every 5 s); the histories have not (every 30 s).
 The script puts back the history files from 6 s after the start. Controllers 0 to 2 sync none from 5 to 20 s after their start.
 

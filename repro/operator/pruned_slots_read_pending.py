@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R8
 """Slots are decided and pruned under retention_slots=1024. Then the retention is raised.
 Expected: GET /v1/history and `gridpact slots` do not report the pruned slots as pending (docs/storage.md: "a pruned slot stays 410").
 

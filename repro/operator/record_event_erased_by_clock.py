@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R3
 """All 7 sites shed 70,000 kW for 4 s. Afterwards one site reboots with a clock that is 20 s behind, and is fenced.
 Expected: the event report still shows the event, which the six other sites have recorded.
 

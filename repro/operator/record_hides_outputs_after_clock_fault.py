@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R4
 """A site takes its share of 70,000 kW. Later it boots with its clock in 1970, and is restarted once the clock is set.
 Expected: its record still shows that it ran and output 70,000 kW during the event.
 

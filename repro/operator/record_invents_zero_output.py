@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R7
 """A site with a replaced disk is cut off during an event. A read returns no output, so its equipment keeps its load (docs/wiring.md).
 Expected: the record does not say that the site output 0 kW.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R4
 """A site receives a Modbus request, an order and a release. Later it reboots with a clock that is one day behind, while its master keeps writing.
 Expected: after the clock is corrected, the event report still lists these three requests, or fails.
 

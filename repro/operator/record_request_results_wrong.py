@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R7
 """Three requests have a known result: a maintenance that succeeded, and an unconfirmed Modbus proposal and an unconfirmed one-slot proposal that had ended before an order.
 Expected: the event report does not print NOT APPLIED for the maintenance, and no time of application for the two ended proposals.
 

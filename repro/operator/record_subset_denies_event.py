@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R3
 """One site is cut off while the others shed 70,000 kW. Its history has the decisions afterwards.
 Expected: `record --ids SITE` does not report an output of 0 kW with nothing untaken for those slots.
 

@@ -123,12 +123,17 @@ func (l *Log) ListEntries(query client.AuditQuery) (client.AuditPage, error) {
 		page.Entries = append(page.Entries, source.queue...)
 	}
 	l.mutex.Unlock()
+	// A clock can have been wrong, so times do not order the entries.
+	isOmitted := func(entry client.AuditEntry) bool {
+		slot := max(int64(getSlot(entry)), 0)
+		return entry.Sequence >= before || slot < query.FirstSlot || slot > cmp.Or(query.LastSlot, math.MaxInt64)
+	}
 	for _, source := range streams {
-		if err := source.files.readEntries(before, query.Count, &page); err != nil {
+		if err := source.files.readEntries(before, query.Count, isOmitted, &page); err != nil {
 			return page, fmt.Errorf("read the audit log: %w", err)
 		}
 	}
-	entries := slices.DeleteFunc(page.Entries, func(entry client.AuditEntry) bool { return entry.Sequence >= before })
+	entries := slices.DeleteFunc(page.Entries, isOmitted)
 	slices.SortFunc(entries, func(a, b client.AuditEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	entries = slices.CompactFunc(entries, func(a, b client.AuditEntry) bool { return a.Sequence == b.Sequence })
 	page.Entries = entries[max(len(entries)-query.Count, 0):]

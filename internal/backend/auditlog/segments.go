@@ -99,8 +99,8 @@ func parseSegment(content []byte) (entries []client.AuditEntry, damagedLineCount
 	return entries, damagedLineCount
 }
 
-// readEntries adds to page at least the newest count entries whose sequence number is below before, or all of them.
-func (s *segmentFiles) readEntries(before int64, count int, page *client.AuditPage) error {
+// readEntries adds to page at least the newest count entries that are not omitted, or all of them. isOmitted must hold from the sequence number before on.
+func (s *segmentFiles) readEntries(before int64, count int, isOmitted func(client.AuditEntry) bool, page *client.AuditPage) error {
 	segments, err := s.listSegments()
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (s *segmentFiles) readEntries(before int64, count int, page *client.AuditPa
 			page.DamagedLineCount++
 		}
 		entries, damagedLineCount := parseSegment(content)
-		entries = slices.DeleteFunc(entries, func(entry client.AuditEntry) bool { return entry.Sequence >= before })
+		entries = slices.DeleteFunc(entries, isOmitted)
 		page.Entries, page.DamagedLineCount = append(page.Entries, entries...), page.DamagedLineCount+damagedLineCount
 		count -= len(entries)
 	}

@@ -26,4 +26,6 @@ type OutputSpan struct {
 	Armed, Valid bool
 	// IsShadow is set if equipment saw 0 kW instead of Kilowatts.
 	IsShadow bool
+	// LastActivity is when RunStateCrashed began, also if From is later. It is 0 in other states.
+	LastActivity time.Duration
 }
