@@ -16,3 +16,4 @@
 | Report only once t+1 disks have logged the decision | A third round in each slot, against the bound of f+2 |
 
 So one case remains: the last slot before a cut, if all its reporters stay down and fewer than a majority of its votes can be read. It is `pending`, never different, and returns with them.
+With 20 other seeds, the scenarios of 9500920 and 9501423 each fail 5 times on bdbd3e2, and now never.

@@ -8,12 +8,15 @@ import (
 )
 
 // coldReadTimeout is how long the event loop waits for a read of old history. A slower read fills the page cache for the next attempt.
-const coldReadTimeout = 20 * time.Millisecond
+// A slow processor needs longer even for cached data, so the duration of the previous read is added, up to maxColdReadTimeout.
+const coldReadTimeout, maxColdReadTimeout = 20 * time.Millisecond, 100 * time.Millisecond
 
 // engineHistory keeps a stalled disk from blocking the event loop.
 type engineHistory struct {
 	*storage.Store
 	isReading atomic.Bool
+	// previousDuration belongs to whoever has set isReading.
+	previousDuration time.Duration
 }
 
 // TryRead implements model.History.
@@ -21,16 +24,18 @@ func (h *engineHistory) TryRead(read func()) bool {
 	if h.isReading.Swap(true) {
 		return false
 	}
-	done := make(chan struct{})
+	done, timeout := make(chan struct{}), min(coldReadTimeout+h.previousDuration, maxColdReadTimeout)
 	go func() {
+		start := time.Now()
 		read()
+		h.previousDuration = time.Since(start)
 		h.isReading.Store(false)
 		close(done)
 	}()
 	select {
 	case <-done:
 		return true
-	case <-time.After(coldReadTimeout):
+	case <-time.After(timeout):
 		return false
 	}
 }
