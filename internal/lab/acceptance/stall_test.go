@@ -76,3 +76,20 @@ faults: [{at_slot: 4, action: link_change, target: {ids: [19]}, link: {delay_ms:
 		t.Errorf("action_delay=%d before the crash and %d after 12 s, expected above 1 and 1", before, after)
 	}
 }
+
+func TestClusterStartsOnNarrowLinks(t *testing.T) {
+	t.Parallel()
+	for name, text := range map[string]string{
+		"probes exceed the acceptors' links": `controllers: 500
+max_faults: 1
+link: {rate_kbit_s: 10000, delay_ms: 0, loss_percent: 0, budget_per_slot: 512}
+link_overrides: [{target: {role: acceptor, count: 5}, rate_kbit_s: 64}]`,
+		"the horizon and the proposals exceed one budget": "controllers: 130\nmax_faults: 24\nlink: {rate_kbit_s: 128, delay_ms: 10, loss_percent: 1}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// The simulator fails a run whose controllers are not all live within 60 s.
+			runSimulation(t, parseScenario(t, "slots: 1\nproposals: {pattern: single, slot_count: 8}\n%s", text), sim.Options{})
+		})
+	}
+}

@@ -75,6 +75,10 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 			observation.Failed = append(observation.Failed, id)
 		}
 	}
+	// Where tight links are congested, so many timeouts show queues. Unlisting the controllers would add long rosters to those.
+	if len(observation.Failed) > c.schedule.Topology.Cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.AreRolesFailing() {
+		observation.Failed = slices.DeleteFunc(observation.Failed, func(id model.NodeID) bool { return round.polls[round.layout.GetIndex(id)].count == 0 })
+	}
 	observation.Requests = c.listSilent(round, base, observation.Missing).Override(observation.Requests)
 	return observation
 }
@@ -115,8 +119,10 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 	}
 	slot, cluster := round.anchor.GetSlot(), &c.schedule.Topology.Cluster
 	base, _ := c.decisions.GetNewestRoster()
+	// On slow links, the coordinators take drafts for longer than a slot.
+	isOverdue := c.ctx.Now >= round.target.GetStart()+max(model.SlotDuration, round.layout.Timing.GetDraftEnd())
 	// The guard keeps a restarted certifier from giving one ID to a second roster.
-	if !c.log.Guard.Permits(slot) || round.target < c.ctx.Slot || !c.decisions.MatchesSchedule(base) || base.Topology != round.anchor.Roster.Topology {
+	if !c.log.Guard.Permits(slot) || isOverdue || !c.decisions.MatchesSchedule(base) || base.Topology != round.anchor.Roster.Topology {
 		return
 	}
 	if c.postponeDraft(round) {

@@ -22,6 +22,8 @@ const (
 	implausibleTimestampLimit = 3
 	// quietAttemptLimit is the retryCount from which drawProbeTime can leave the quiet part of the slot.
 	quietAttemptLimit = 2
+	// minAcceptorCapacity is how many probes a link of 64 kbit/s answers in a slot.
+	minAcceptorCapacity = 24
 )
 
 type attempts struct {
@@ -35,6 +37,8 @@ type attempts struct {
 	attemptedAt, probedAt time.Duration
 	// retryCount counts the attempts in a row whose frame did not suffice, and unansweredCount the probes since the last frame.
 	retryCount, unansweredCount int
+	// overloadDelay is the least time between a dependent's attempts. It is 0 unless the last reply has waited in a queue.
+	overloadDelay time.Duration
 	// implausibleTimestampCount rises with each decision whose age does not fit the schedule, and is halved by any other.
 	implausibleTimestampCount int
 	isCheckPending            bool
@@ -83,6 +87,15 @@ func (s *Synchronizer) getServiceTime(probeCount int) time.Duration {
 	return 2 * model.SlotDuration * time.Duration(probeCount) / time.Duration(len(s.term.Committee)*s.schedule.GetTiming().Core.Budget)
 }
 
+// observeRoundTrip spaces a dependent's attempts after a late reply, so that those of all controllers take an eighth of the narrowest
+// possible acceptors' links. The real links can be far slower than declared, and no roster states that until the clocks are verified.
+func (s *Synchronizer) observeRoundTrip(roundTrip time.Duration) {
+	if s.overloadDelay = 0; !s.isAcceptor && roundTrip > s.getRoundTrip()+model.SlotDuration {
+		period := 8 * model.SlotDuration * time.Duration(s.schedule.Topology.Cluster.CountMembers()) / time.Duration(len(s.term.Committee)*minAcceptorCapacity)
+		s.overloadDelay = min(period/2+s.ctx.DrawDuration(period), clock.RefreshAge)
+	}
+}
+
 // isOwnTurn holds in one of at least minPeriod slots. If all controllers probe in their turns, that takes an eighth of the committee's budget.
 func (s *Synchronizer) isOwnTurn(minPeriod model.Slot) bool {
 	committeeSize := len(s.term.Committee)
@@ -126,7 +139,7 @@ func (s *Synchronizer) HandleTimer(step.Timer) {
 	case s.isAcceptor && (s.isSearching() || s.isRenewalDue()):
 		s.startOwnRead()
 	case s.isSearching():
-		if s.ctx.Instant.Monotonic-s.attemptedAt >= s.getSearchDelay() {
+		if s.ctx.Instant.Monotonic-s.attemptedAt >= max(s.getSearchDelay(), s.overloadDelay) {
 			s.probeAcceptor()
 		}
 		s.SetTimer(timerProbe, 0, s.ctx.Now+2*s.getRoundTrip())
@@ -165,7 +178,7 @@ func (s *Synchronizer) isRenewalDue() bool {
 	now := s.ctx.Instant
 	elapsed, delay := now.Monotonic-s.attemptedAt, s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.retryCount+s.unansweredCount/probesPerBackoff)
 	if !s.IsVerifiedAt(now) {
-		return elapsed >= delay
+		return elapsed >= max(delay, s.overloadDelay)
 	}
 	// The next attempt comes halfway to the end of the verification at the latest, and only then once the backoff is at its limit.
 	isHalfway := elapsed >= s.frame.GetVerifiedUntil(now, s.bound)-now.Monotonic

@@ -98,7 +98,12 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 		s.addWaiter(added)
 		s.continueRead(0)
 		// A reply without a horizon ends the sender's search, and lets it acknowledge before the read is complete.
-		if probe.RequestsFloor && s.ctx.Governor.GetRemaining(budget.Reply) > len(s.read.waiters) {
+		// Under overload it also shows the sender the queue.
+		reservedCount := len(s.read.waiters)
+		if reservedCount >= maxWaiters {
+			reservedCount = min(reservedCount, s.schedule.GetSendLimit()/4)
+		}
+		if probe.RequestsFloor && s.ctx.Governor.GetRemaining(budget.Reply) > reservedCount {
 			s.replyToDependent(added, reading{horizon: s.log.Horizon})
 		}
 	default:

@@ -61,6 +61,9 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 		return
 	}
 	monotonic, sentAt := s.ctx.Instant.Monotonic, time.Duration(reply.Token-s.tokenSalt)
+	if sentAt >= s.startedAt && sentAt <= monotonic-reply.Hold {
+		s.observeRoundTrip(monotonic - sentAt - reply.Hold)
+	}
 	if sentAt < max(monotonic-timeconst.ProbeTimeout, s.startedAt) || sentAt > monotonic-reply.Hold || !s.term.IsAcceptor(from) || !s.ObserveConfigurationID(from, reply.Configuration) {
 		return
 	}

@@ -74,10 +74,12 @@ func (s *Schedule) MayGather(slot model.Slot) bool {
 	}
 }
 
+// phaseSlots is the period of the slots that gather in a stall.
+const phaseSlots = timeconst.StaleSlots*timeconst.StaleSlots + 1
+
 // getStallGatherSlot returns the newest of the slots that gather in a stall, one in timeconst.StaleSlots. Their phase
 // shifts, or a ring whose size is a multiple of that would start at only a few of its members.
 func getStallGatherSlot(current model.Slot) model.Slot {
-	const phaseSlots = timeconst.StaleSlots*timeconst.StaleSlots + 1
 	offset := current % phaseSlots
 	return current - offset + min(offset/timeconst.StaleSlots, timeconst.StaleSlots-1)*timeconst.StaleSlots
 }

@@ -21,6 +21,12 @@ func (s *Schedule) isCommitteeTurn(slot model.Slot) bool {
 	return slot%roleCycleSlots%2 == 0 && s.startedSlotCount+slot-s.ctx.Slot > startupSlots
 }
 
+// keepsNarrowTiming reports whether a stall follows the narrow links that the newest roster records. The rounds of the declared links would
+// overload those. In one of three phases it does not, so that controllers with different rosters have the same timeouts.
+func (s *Schedule) keepsNarrowTiming() bool {
+	return s.maxDecisionSlots < roster.MaxActionDelay && s.ctx.Slot/phaseSlots%3 != 0
+}
+
 // HasStarted reports whether the controller has run for startupSlots.
 func (s *Schedule) HasStarted() bool { return s.startedSlotCount > startupSlots }
 

@@ -36,11 +36,13 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	return backoff.SlotLate
 }
 
-// updateTiming follows the newest roster. In a stall it follows the configuration alone, because the controllers can hold different rosters.
+// updateTiming follows the newest roster. In a stall it follows the configuration, because the controllers can hold different rosters, unless keepsNarrowTiming holds.
 func (s *Schedule) updateTiming() {
 	s.timing = &s.Topology.GetTree(s.ctx.Slot, s.newest).Timing
 	if s.maxDecisionSlots = getMaxDecisionSlots(s.timing); s.IsStalled() {
-		s.timing = &s.Topology.GetTree(s.ctx.Slot, s.Topology.Initial).Timing
+		if initial := &s.Topology.GetTree(s.ctx.Slot, s.Topology.Initial).Timing; initial.Round >= s.timing.Round || !s.keepsNarrowTiming() {
+			s.timing = initial
+		}
 	}
 	if s.timing.Round <= 0 || s.timing.SecondRound < s.timing.Round || s.timing.ActiveSlots <= s.timing.ActionDelay {
 		panic(fmt.Sprintf("schedule: round=%v secondRound=%v activeSlots=%d actionDelay=%d, expected 0 < round <= secondRound and activeSlots > actionDelay",
