@@ -16,8 +16,15 @@ func (e *Engine) CheckMaintenance() error {
 	if e.schedule.IsStalled() || e.explainConfiguration() != "" {
 		return fmt.Errorf("%w: without a current roster, it cannot tell whether the cluster needs it: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
 	}
-	if err := e.absence.CheckLimits(); err != nil {
+	if err := e.absence.CheckLimits(roster.DefectMaintenance); err != nil {
 		return fmt.Errorf("%w: without controller %d, %w", model.ErrRefused, e.ctx.ID, err)
+	}
+	// A controller that lacks the pending configuration has not confirmed it, and in maintenance it will not.
+	if pending := e.epochs.GetPending(); pending != nil && pending.BeginsTerm() {
+		members, _ := e.decisions.GetNewestRoster()
+		if err := members.CheckCommittee(e.ctx.ID, roster.DefectMaintenance, pending.Cluster.Committee, pending.Cluster.MaxFaults); err != nil {
+			return fmt.Errorf("%w: without controller %d in the committee of the pending epoch %d, %w", model.ErrRefused, e.ctx.ID, pending.Epoch, err)
+		}
 	}
 	return nil
 }

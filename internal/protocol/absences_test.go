@@ -37,6 +37,15 @@ func (c *changingCluster) shutDownMembers(timeout time.Duration, ids ...model.No
 	})
 }
 
+// failDisks returns once the roster has had the time to record the failures.
+func (c *changingCluster) failDisks(ids ...model.NodeID) {
+	for _, id := range ids {
+		c.members[id].engine.HandleDiskFailure(c.getInstant(id), errors.New("injected disk failure"), &c.output)
+		c.applyOutput(id)
+	}
+	c.runChecked(2 * time.Second)
+}
+
 func requireRefusal(t *testing.T, err error, reason string) {
 	t.Helper()
 	if !errors.Is(err, model.ErrRefused) || !strings.Contains(err.Error(), reason) {
@@ -71,11 +80,15 @@ func TestMaintenanceFencesAtOnceAndKeepsTheHoldsOfTheSite(t *testing.T) {
 
 func TestConcurrentMaintenanceStaysWithinTheLimits(t *testing.T) {
 	t.Parallel()
-	for reason, expectedCount := range map[string]int{"a quorum needs 4": 3, "max_excluded is 4": 4} {
+	for reason, expectedCount := range map[string]int{"a quorum needs 4": 1, "max_faults is 2": 2, "max_excluded is 4": 4} {
 		c := startChangingCluster(t)
 		ids := c.listPlainMembers()
-		if strings.Contains(reason, "quorum") {
+		if !strings.Contains(reason, "max_excluded") {
 			ids = c.getNewest().Cluster.Committee
+		}
+		if strings.Contains(reason, "quorum") {
+			c.failDisks(ids[:2]...)
+			ids = ids[2:]
 		}
 		for _, id := range ids {
 			testutil.RequireNoError(t, c.members[id].engine.CheckMaintenance())
@@ -104,4 +117,58 @@ func TestShutdownEndsSoonWithoutAWorkingCluster(t *testing.T) {
 	}
 	c.shutDownMembers(0, 2)
 	c.shutDownMembers(2*time.Second, c.listRunning()...)
+}
+
+func TestMaintenanceCountsEveryFailedDisk(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	c.applyChange(0, func(next *model.Cluster) { next.MaxExcluded = 6 })
+	// From a third of the controllers on, the roster omits the defects that only affect roles.
+	c.setMaintenance(true, c.listPlainMembers()[:4]...)
+	c.runChecked(3 * time.Second)
+	committee := c.getNewest().Cluster.Committee
+	c.failDisks(committee[:3]...)
+	requireRefusal(t, c.members[committee[3]].engine.CheckMaintenance(), "a quorum needs 4")
+}
+
+func TestRepeatedMaintenanceIsRefusedWhileTheQuorumNeedsTheVote(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	committee := c.getNewest().Cluster.Committee
+	c.setMaintenance(true, committee[0])
+	c.runChecked(2 * time.Second)
+	testutil.RequireNoError(t, c.members[committee[0]].engine.CheckMaintenance())
+	c.stopMembers(committee[1:4]...)
+	c.runChecked(4 * time.Second)
+	requireRefusal(t, c.members[committee[0]].engine.CheckMaintenance(), "a quorum needs 4")
+}
+
+// submitNewCommittee returns the change's author, and the acceptors that it adds.
+func (c *termCluster) submitNewCommittee() (author string, added []model.NodeID) {
+	author, err := c.submitChange(c.holder, func(next *model.Cluster) {
+		c.replaceCommittee(next)
+		added = next.Committee
+	})
+	testutil.RequireNoError(c.t, err)
+	return author, added
+}
+
+func TestMaintenanceRespectsTheScheduledCommittee(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	_, added := c.submitNewCommittee()
+	c.runUntil("a scheduled change", 10*time.Second, func() bool { return c.getStatus(added[2]).Configuration.Stage == model.StageScheduled })
+	c.setMaintenance(true, added[:2]...)
+	c.runChecked(2 * time.Second)
+	requireRefusal(t, c.members[added[2]].engine.CheckMaintenance(), "pending epoch 2")
+}
+
+func TestAcceptorsInMaintenanceConfirmNoNewCommittee(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	author, added := c.submitNewCommittee()
+	c.setMaintenance(true, added[:4]...)
+	if err := c.awaitResult(author, 30*time.Second); !errors.Is(err, model.ErrCommandExpired) {
+		t.Fatalf("error=%v, expected an abandoned change with 4 of its 7 acceptors in maintenance", err)
+	}
 }

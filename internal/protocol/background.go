@@ -132,7 +132,8 @@ func (e *Engine) fetchMissedSlots(entry *decisions.Entry) {
 func (e *Engine) getCondition() roster.Condition {
 	condition := roster.Condition{Slowdown: e.linkMeter.GetSlowdown(), Defects: e.absence.GetRequested()}
 	for index, isPresent := range []bool{
-		e.lossMeter.IsLossy(), e.log.GetSlowSync(e.ctx.Instant.Monotonic) > 0, e.log.Failure != nil, e.clock.GetFrame().Refutes(e.ctx.Instant, e.clock.GetBound()),
+		e.lossMeter.IsLossy(), e.log.GetSlowSync(e.ctx.Instant.Monotonic) > 0, e.log.Failure != nil || e.log.IsStalled(e.ctx.Instant.Monotonic),
+		e.clock.GetFrame().Refutes(e.ctx.Instant, e.clock.GetBound()),
 	} {
 		if isPresent {
 			condition.Defects |= 1 << index

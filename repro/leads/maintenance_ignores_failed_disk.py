@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S9
 """Of 5 acceptors, one is in maintenance and off. The disk of a second then fails (RLIMIT_FSIZE = 0), and its status says that it does not vote.
 The operator asks for maintenance of a third, and switches it off if the reply permits that.
 

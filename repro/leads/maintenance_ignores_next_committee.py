@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S9
 """A change of the committee is sealed, and begins in about 5 s. Meanwhile 4 of the 7 new acceptors enter maintenance (max_excluded = 4), and are switched off as the replies permit.
 
 Expected (C10): the last `maintenance on` is refused, because no majority would remain; or else the cluster still sheds load.

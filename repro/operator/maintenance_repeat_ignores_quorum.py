@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N11
 """In a cluster of 3, one acceptor is in maintenance, where it still votes. Another one crashes. Before switching the first off, the operator repeats `maintenance on`.
 Expected: the command is refused, because no majority would remain. It must not print that the controller "can be switched off".
 

@@ -55,10 +55,10 @@ func (a *Absence) GetRequested() roster.Defects {
 	}
 }
 
-// CheckLimits returns an error if the cluster needs this controller, by the newest roster.
-func (a *Absence) CheckLimits() error {
+// CheckLimits returns an error if the cluster cannot afford a planned absence of this controller, by the newest roster.
+func (a *Absence) CheckLimits(absence roster.Defects) error {
 	members, _ := a.decisions.GetNewestRoster()
-	return members.CheckAbsence(a.ctx.ID, &a.schedule.Topology.Cluster, a.schedule.Topology.Committee)
+	return members.CheckAbsence(a.ctx.ID, absence, &a.schedule.Topology.Cluster, a.schedule.Topology.Committee)
 }
 
 // HasLeft reports whether the newest roster records the requested absence, and no duty from an earlier one remains.
@@ -92,7 +92,7 @@ func (a *Absence) IsCatchingUp(guard votelog.GuardReader, markedAnchor model.Slo
 
 // CanStop reports whether a shutdown has begun, and has nothing to gain from waiting any longer.
 func (a *Absence) CanStop() bool {
-	return a.shutdownDeadline != model.Never && (a.ctx.Instant.Monotonic >= a.shutdownDeadline || a.schedule.IsStalled() || a.HasLeft() || a.CheckLimits() != nil)
+	return a.shutdownDeadline != model.Never && (a.ctx.Instant.Monotonic >= a.shutdownDeadline || a.schedule.IsStalled() || a.HasLeft() || a.CheckLimits(a.GetRequested()) != nil)
 }
 
 // GetMaintenanceState returns how far the roster has followed IsInMaintenance.

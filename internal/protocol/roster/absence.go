@@ -27,25 +27,35 @@ func (r *Roster) ListAbsent(absences Defects) (ids Set) {
 	return ids
 }
 
-// ChangesAbsence reports whether request begins or ends a planned absence.
+// ChangesAbsence reports whether request begins or ends a planned absence, or reports a failed disk, which limits the absences.
 func (r *Roster) ChangesAbsence(request Entry) bool {
-	return request.Defects&PlannedAbsences != r.GetAbsence(request.ID)
+	return request.Defects&PlannedAbsences != r.GetAbsence(request.ID) || request.Defects&^r.Conditions.Find(request.ID).Defects&DefectFailedDisk != 0
 }
 
-// CheckAbsence returns an error if the cluster needs id, given the controllers that are unlisted already.
-func (r *Roster) CheckAbsence(id model.NodeID, cluster *model.Cluster, committee []model.NodeID) error {
-	if !r.Lists(id) {
-		return nil
+// CheckAbsence returns an error if the cluster cannot afford the planned absence of id, given the controllers that are unlisted already.
+func (r *Roster) CheckAbsence(id model.NodeID, absence Defects, cluster *model.Cluster, committee []model.NodeID) error {
+	if err := r.CheckCommittee(id, absence, committee, cluster.MaxFaults); err != nil {
+		return err
 	}
-	isVoting := func(acceptor model.NodeID) bool {
-		return r.Lists(acceptor) && r.Conditions.Find(acceptor).Defects&DefectFailedDisk == 0
-	}
-	unavailable, majority := slices.DeleteFunc(slices.Clone(committee), isVoting), len(committee)/2+1
-	if remainingCount := len(committee) - len(unavailable) - 1; remainingCount < majority && isVoting(id) && slices.Contains(committee, id) {
-		return fmt.Errorf("%d of the %d acceptors would remain, and a quorum needs %d; the acceptors %v are down, in maintenance or without a disk", remainingCount, len(committee), majority, unavailable)
-	}
-	if absentCount := len(r.OmitInTransition(r.Unlisted)) + 1; absentCount > cluster.MaxExcluded {
+	if absentCount := len(r.OmitInTransition(r.Unlisted)) + 1; r.Lists(id) && absentCount > cluster.MaxExcluded {
 		return fmt.Errorf("the number of controllers that are down or in maintenance would be %d, and max_excluded is %d: no setpoint could be applied", absentCount, cluster.MaxExcluded)
+	}
+	return nil
+}
+
+// CheckCommittee returns an error if committee needs id. That can also be an unlisted controller, which votes while it runs.
+// Only maintenance is limited to maxFaults acceptors, because a refusal does not prevent a shutdown.
+func (r *Roster) CheckCommittee(id model.NodeID, absence Defects, committee []model.NodeID, maxFaults int) error {
+	hasDisk := func(acceptor model.NodeID) bool { return r.Conditions.Find(acceptor).Defects&DefectFailedDisk == 0 }
+	others := slices.DeleteFunc(slices.Clone(committee), func(acceptor model.NodeID) bool { return acceptor == id })
+	unlisted := slices.DeleteFunc(slices.Clone(others), r.Lists)
+	unavailable := slices.DeleteFunc(slices.Clone(others), func(acceptor model.NodeID) bool { return r.Lists(acceptor) && hasDisk(acceptor) })
+	switch remainingCount, majority := len(others)-len(unavailable), len(committee)/2+1; {
+	case !slices.Contains(committee, id):
+	case remainingCount < majority && hasDisk(id):
+		return fmt.Errorf("%d of the %d acceptors would remain, and a quorum needs %d; the acceptors %v are down, in maintenance or without a disk", remainingCount, len(committee), majority, unavailable)
+	case absence == DefectMaintenance && len(unlisted) >= maxFaults:
+		return fmt.Errorf("the number of absent acceptors would be %d, and max_faults is %d: a controller that restarts would stay fenced; the acceptors %v are down or in maintenance", len(unlisted)+1, maxFaults, unlisted)
 	}
 	return nil
 }
@@ -56,7 +66,7 @@ func (r *Roster) admitAbsences(base *Roster, cluster *model.Cluster, committee [
 	requesters := r.ListAbsent(PlannedAbsences)
 	r.Unlisted = r.Unlisted.Union(slices.DeleteFunc(slices.Clone(requesters), base.Lists))
 	for _, id := range requesters {
-		if r.CheckAbsence(id, cluster, committee) == nil {
+		if !r.Lists(id) || r.CheckAbsence(id, r.GetAbsence(id), cluster, committee) == nil {
 			r.Unlisted = r.Unlisted.Union(Set{id})
 			continue
 		}

@@ -108,9 +108,9 @@ func (r *Roster) GetRequest(id model.NodeID, measured Condition, memberCount int
 	if measured.Slowdown = measured.Slowdown.removeCovered(r.Network); measured.Slowdown.Serialization == 0 && int(measured.Slowdown.Delay) <= int(r.Network.Delay)+toleratedDelay {
 		measured.Slowdown.Delay = 0
 	}
-	// A defect only keeps roles away. Once a third of the controllers have one, the rest must share the roles anyway.
+	// Most defects only keep roles away. Once a third of the controllers have one, the rest must share the roles anyway. CheckAbsence needs the others.
 	if measured.Defects != 0 && current == (Condition{}) && r.Conditions.countDefects() >= max(memberCount/3, 1) {
-		measured.Defects &= PlannedAbsences
+		measured.Defects &= PlannedAbsences | DefectFailedDisk
 	}
 	// The votes of this round can lower Network. The rounds would then be too short for a slow acceptor to ever get an entry.
 	// So it also asks for a delay that Network covers. A draft drops that request unless it lowers Network.

@@ -72,7 +72,11 @@ func (s *Sealing) HandleMessage(from model.NodeID, message *wire.Succession) {
 
 // answerCheck answers only if the controller could vote for the candidate's committee, and its clock agrees with the current one's.
 // A site that is no member yet gets no decisions, and so no candidate. Its answer confirms only its vote log.
+// One with a planned absence does not answer, because it can be switched off at any time.
 func (s *Sealing) answerCheck(from model.NodeID, check *wire.Succession) {
+	if members, _ := s.schedule.Decisions.GetNewestRoster(); members.GetAbsence(s.ctx.ID) != 0 {
+		return
+	}
 	hasDisk := s.log.Guard.HasFloor() && s.log.Failure == nil && s.log.GetDiskStatus().State.HasVoteLog()
 	if hasDisk && (s.tracker.AwaitsMembership() || s.tracker.FindSynced(check.Request.Successor.Hash) != nil && s.isClockVerified(s.ctx.Instant)) {
 		s.log.CreateVoteLog(func() {
