@@ -35,7 +35,11 @@ func (c *checker) checkBounds(requests []*request, standing map[Slot][]standingP
 	for _, seen := range c.listObservations(standing) {
 		slot := Slot(seen.Slot)
 		if epoch := c.getEpoch(slot); epoch.StartSlot == slot {
-			reference.ChangeConfiguration(&c.getEpoch(slot-1).Cluster, &epoch.Cluster, seen.Slot)
+			var absent []model.NodeID
+			for id := range seen.Absent.EachSet() {
+				absent = append(absent, model.NodeID(id))
+			}
+			reference.ChangeConfiguration(&c.getEpoch(slot-1).Cluster, &epoch.Cluster, seen.Slot, absent)
 		}
 		expected := reference.Advance(&seen)
 		if !c.verify(validityCheck, seen.Decision.Kilowatts <= expected.MaxSetpointKilowatts) {

@@ -1,31 +1,25 @@
 /*
  * The record of one site with one source, and its replica group, as in package requests. Member 0 is the site.
- * Any member can be unlisted and listed again, and can restart with its disk, an empty one or an old one.
- * A write is protected once all listed members have it: by replication, or by adoption from a decision.
+ * Any member can restart with its disk, an empty one or an old one. A write is confirmed once all members but one have it.
  *
  * Properties:
- * 1. A verified copy holds at least the protected write, or a lower one that followed it. So one such statement suffices for a fall.
- * 2. Once all members exchange their copies, these are verified and equal, and no write from before the protected one is back.
+ * 1. Any verified copies that suffice for a fall hold at least the confirmed write, or a lower one that followed it. The site's holds no earlier one.
+ * 2. Once all members exchange their copies, these are verified and equal, and no write from before the confirmed one is back.
  *
- * It assumes that one member that has the protected write stays listed, and keeps its disk. NO_INTACT_MEMBER drops that.
- * With ANY_ROSTER, every member can be unlisted, and at most LACKING_MEMBERS, by default 1, have missed or lost the protected write.
- * With ANY_ROSTER and NO_OLD_DISK, all but one can lack it, but the site has stored it, and every lost disk is known to be empty.
+ * It assumes that at most LOST_DISKS members lose their disks. quorums.pml covers syncs, the age of acknowledgements and changes of the group.
+ * Only writes and publications advance the slot.
  *
- * Only writes and publications advance the slot. A crash before a sync is a restart with an old disk.
- *
- * Parameters: MEMBERS, MAX_LOAD, WRITES, RESTARTS. Each BROKEN_ macro removes one rule.
+ * Parameters: MEMBERS, MAX_LOAD, WRITES, RESTARTS, LOST_DISKS. Each BROKEN_ macro removes one rule.
  */
 #include "bits.h"
 #include "goals.h"
+#include "replicas.h"
 
 #define RECORD_RESTORED 1
 #define STATED_AFTER_ADOPTION 2
 #define WITHDRAWAL_BEFORE_VERIFICATION 3
-#define VERIFIED_BY_PAIR 4
+#define CONFIRMED_BEFORE_VERIFICATION 4
 
-#define SITE 0
-#define ALL_MEMBERS (BIT(MEMBERS) - 1)
-#define COUNT_MEMBERS(mask) (HAS(mask, 0) + HAS(mask, 1) + HAS(mask, 2) + HAS(mask, 3))
 #define FOR_MEMBERS(index) for (index : 0 .. MEMBERS - 1)
 
 /* first is 0 if the record has no request. A load of 0 stands for a withdrawal. */
@@ -37,55 +31,27 @@ typedef Record { byte version, first, load }
 #define OWN copies[SITE]
 
 Record copies[MEMBERS], old_disk;
-byte listed = ALL_MEMBERS, verified = ALL_MEMBERS, from_empty_disk;
+byte verified = ALL_MEMBERS, intact = ALL_MEMBERS;
+Answers answers[MEMBERS];
 
-/* The senders of a copy since a member's start or return, and those of them without an empty disk. They are 0 for a verified member. */
-byte answered[MEMBERS], answered_with_disk[MEMBERS];
+/* The site's process. write_first is 0 until it accepts a write, and acknowledged until it publishes that. */
+byte write_first, write_load, acknowledged;
+bool has_published, is_unconfirmed;
 
-/* The members with an answer from a verified copy, or from the site's disk. */
-byte has_verified_answer;
+byte slot, write_count, restart_count, lost_count;
 
-/* State.staleReplicas. */
-byte stale_replicas;
-
-/* The site's process. write_first is 0 until it accepts a write. */
-byte write_first, write_load;
-bool has_published;
-
-byte slot, write_count, restart_count;
-
-/* History variables: the range of the writes since the protected one, and the members that had it and are intact. */
-byte min_load, max_load, intact = ALL_MEMBERS;
+/* History variables: the range of the writes since the confirmed one. */
+byte min_load, max_load;
 
 /* Step arguments and temporaries. They are 0 between steps. */
-Record received, swapped;
-byte member, peer, with_disk, next_stale;
-bool is_replicated;
+Record received, swapped, previous;
+byte member, peer, lacking;
 
 #ifdef BROKEN_COUNTER_AS_VERSION
 #define NEXT_VERSION (OWN.version + 1)
 #else
 #define NEXT_VERSION (slot + 1)
 #endif
-
-#ifndef LACKING_MEMBERS
-#define LACKING_MEMBERS 1
-#endif
-
-#if defined(ANY_ROSTER) && !defined(NO_OLD_DISK)
-#define MIN_INTACT (MEMBERS - LACKING_MEMBERS)
-#elif defined(NO_INTACT_MEMBER)
-#define MIN_INTACT 0
-#else
-#define MIN_INTACT 1
-#endif
-#define MAY_FAIL(index) (COUNT_MEMBERS(intact & ~BIT(index)) >= MIN_INTACT)
-#ifdef NO_OLD_DISK
-#define HAS_OLD_DISKS false
-#else
-#define HAS_OLD_DISKS true
-#endif
-#define MAY_PROTECT (COUNT_MEMBERS(listed) >= MAX(1, MIN_INTACT) && (HAS_OLD_DISKS || HAS(listed, SITE)))
 
 /* Record.Merge of received into a member's copy. */
 inline merge_received(index) {
@@ -105,71 +71,29 @@ inline merge_received(index) {
 	fi
 }
 
-inline clear_answers(index) { answered[index] = 0; answered_with_disk[index] = 0; CLEAR_BIT(has_verified_answer, index) }
-
-/* A replica discards its answers when it is listed again. The model does so while it is unlisted, which saves states. */
-#ifdef BROKEN_ANSWER_FROM_BEFORE_RETURN
-#define KEEPS_ANSWERS(index) true
-#else
-#define KEEPS_ANSWERS(index) HAS(listed | BIT(SITE), index)
-#endif
-
+/* A replica acknowledges only a record that its own does not supersede. A record that changes the site's ends its publication. */
 inline send_copy(sender, receiver) {
-	COPY(received, copies[sender]); merge_received(receiver);
+	COPY(received, copies[sender]); COPY(previous, OWN); merge_received(receiver);
 	if
-	:: !HAS(verified, receiver) && sender != receiver && KEEPS_ANSWERS(receiver) ->
-		SET_BIT(answered[receiver], sender);
-		has_verified_answer = has_verified_answer | HAS(verified | BIT(SITE) & ~from_empty_disk, sender) << receiver;
-		answered_with_disk[receiver] = (HAS(has_verified_answer, receiver) -> 0 : answered_with_disk[receiver] | BIT(sender) & ~from_empty_disk)
+	:: !IS_EQUAL(previous, OWN) -> acknowledged = 0
+	:: sender == SITE && acknowledged != 0 && IS_EQUAL(copies[receiver], OWN) -> SET_BIT(acknowledged, receiver)
+	:: else
+	fi;
+	if
+	:: !HAS(verified, receiver) && sender != receiver -> add_answer(receiver, sender)
 	:: else
 	fi
 }
 
-#ifdef BROKEN_VERIFIED_BY_ONE_ANSWER
-#define HAS_ALL_LISTED_ANSWERS(index) (answered[index] != 0)
-#else
-#define HAS_ALL_LISTED_ANSWERS(index) ((listed & ~answered[index] & ~BIT(index)) == 0)
-#endif
-#ifdef BROKEN_SOLE_MEMBER_VERIFIED
-#define IS_SOLE_MEMBER_VERIFIED true
-#else
-#define IS_SOLE_MEMBER_VERIFIED false
-#endif
-
-/* Replicas.hasEnoughAnswers, while there is a floor. */
 inline verify_copy(index) {
-	with_disk = answered_with_disk[index] | BIT(index) & ~from_empty_disk;
 	if
-	:: HAS(listed, index) && HAS_ALL_LISTED_ANSWERS(index) && (answered[index] == 0 -> IS_SOLE_MEMBER_VERIFIED :
-			HAS(has_verified_answer, index) || (answered[index] | BIT(index)) == ALL_MEMBERS ||
-			HAS(with_disk, SITE) || COUNT_MEMBERS(with_disk) >= 2 && (with_disk & ~stale_replicas) != 0) ->
-		CHECK_GOAL(VERIFIED_BY_PAIR, verified == 0 && !HAS(with_disk, SITE) && !HAS(answered[index] | BIT(index), SITE) && min_load > 0);
-		SET_BIT(verified, index); CLEAR_BIT(from_empty_disk, index); clear_answers(index)
+	:: HAS_ENOUGH_ANSWERS(index, ALL_MEMBERS) -> SET_BIT(verified, index); SET_BIT(intact, index); clear_answers(index)
 	:: else
 	fi
-}
-
-/* State.updateStaleReplicas, then Replicas.observeState. */
-inline set_stale_replicas() {
-	next_stale = (COUNT_MEMBERS(next_stale) >= 2 -> next_stale : 0);
-#ifndef BROKEN_ANSWER_FROM_STALE_REPLICA_KEPT
-	FOR_MEMBERS(peer) {
-		if
-		:: next_stale != stale_replicas -> clear_answers(peer)
-		:: else
-		fi
-	}
-#endif
-#ifndef BROKEN_NO_STALE_REPLICAS
-	stale_replicas = next_stale;
-#endif
-	next_stale = 0
 }
 
 #ifdef BROKEN_PUBLISHED_BEFORE_VERIFICATION
 #define MAY_PUBLISH true
-#elif defined(BROKEN_PUBLISHED_WITHOUT_ANSWER)
-#define MAY_PUBLISH (HAS(verified, SITE) || HAS_ALL_LISTED_ANSWERS(SITE))
 #else
 #define MAY_PUBLISH HAS(verified, SITE)
 #endif
@@ -182,80 +106,60 @@ inline publish_record() {
 		received.load = (write_first > 0 -> write_load : OWN.load);
 		received.first = (received.load == 0 -> 0 : (write_first > 0 -> write_first : OWN.first));
 		if
-		:: !has_published && OWN.version + OWN.first > 0 || received.load != OWN.load || received.load > 0 && received.first != OWN.first ->
+		:: !has_published && OWN.version + OWN.first > 0 || is_unconfirmed && acknowledged == 0 ||
+				received.load != OWN.load || received.load > 0 && received.first != OWN.first ->
 			COPY(OWN, received); has_published = true; slot++
 		:: else
 		fi
-	:: !MAY_PUBLISH && write_first > 0 && write_load + OWN.load > 0 ->
+	:: !MAY_PUBLISH && write_first > 0 && (write_load + OWN.load > 0 || is_unconfirmed) ->
 		CHECK_GOAL(WITHDRAWAL_BEFORE_VERIFICATION, write_load == 0);
 		SET_RECORD(received, 0, write_first, write_load); merge_received(SITE)
 	:: else
-	fi
+	fi;
+	acknowledged = acknowledged | is_unconfirmed
 }
 
-inline protect_write() {
-	min_load = write_load; max_load = write_load; intact = listed;
-	next_stale = stale_replicas | ALL_MEMBERS & ~listed & ~BIT(SITE); set_stale_replicas()
-}
-
-inline adopt_write() {
-	FOR_MEMBERS(member) {
-		if
-		:: HAS(listed, member) -> SET_RECORD(received, 0, write_first, write_load); merge_received(member)
-		:: else
-		fi
-	}
-	protect_write()
-}
-
-inline protect_if_replicated() {
-	is_replicated = MAX(OWN.version, OWN.first) >= write_first && OWN.load == write_load;
-	FOR_MEMBERS(member) { is_replicated = is_replicated && (!HAS(listed, member) || IS_EQUAL(copies[member], OWN)) }
-	if
-	:: is_replicated -> protect_write()
-	:: else
-	fi
+inline confirm_write() {
+	CHECK_GOAL(CONFIRMED_BEFORE_VERIFICATION, !HAS(verified, SITE));
+	min_load = write_load; max_load = write_load; is_unconfirmed = false; acknowledged = 0
 }
 
 inline restart_member() {
 	restart_count++; CLEAR_BIT(verified, member); clear_answers(member);
 	if
-	:: member == SITE -> write_first = 0; write_load = 0; has_published = false
-	:: else
+	:: member == SITE -> write_first = 0; write_load = 0; has_published = false; is_unconfirmed = false; acknowledged = 0
+	:: else -> CLEAR_BIT(acknowledged, member)
 	fi;
 	if
 	:: skip
-	:: HAS_OLD_DISKS && MAY_FAIL(member) -> CLEAR_BIT(intact, member); COPY(copies[member], old_disk)
-	:: MAY_FAIL(member) ->
-#if defined(NO_OLD_DISK) && !defined(BROKEN_EMPTY_DISK_COUNTS)
-		SET_BIT(from_empty_disk, member);
-#endif
-		CLEAR_BIT(intact, member); SET_RECORD(copies[member], 0, 0, 0)
+	:: lost_count < LOST_DISKS -> lost_count++; SET_BIT(intact, member); COPY(copies[member], old_disk)
+	:: lost_count < LOST_DISKS ->
+		lost_count++; CLEAR_BIT(intact, member); SET_RECORD(copies[member], 0, 0, 0)
 	fi;
 	if
-	:: restart_count == RESTARTS -> SET_RECORD(old_disk, 0, 0, 0)
+	:: restart_count == RESTARTS || lost_count == LOST_DISKS -> SET_RECORD(old_disk, 0, 0, 0)
 	:: else
 	fi
 }
 
 #ifdef BROKEN_UNVERIFIED_COPY_COUNTS
-#define STATING_MEMBERS listed
+#define STATING_MEMBERS ALL_MEMBERS
 #else
-#define STATING_MEMBERS (listed & verified)
+#define STATING_MEMBERS verified
 #endif
+#define STATED_LOAD(index) (index == SITE && write_first > 0 -> write_load : copies[index].load)
 
 /* Property 1. */
 inline check_statements() {
-	FOR_MEMBERS(member) {
-		assert(!HAS(STATING_MEMBERS, member) || (member == SITE && write_first > 0 -> write_load : copies[member].load) >= min_load)
-	}
-	CHECK_GOAL(RECORD_RESTORED, HAS(STATING_MEMBERS & ~intact, SITE) && min_load > 0 && write_first == 0);
-	CHECK_GOAL(STATED_AFTER_ADOPTION, HAS(STATING_MEMBERS, 1) && min_load > 0 && copies[1].first > copies[1].version)
+	FOR_MEMBERS(member) { lacking = lacking | (STATED_LOAD(member) < min_load) << member }
+	assert(!MAY_STATE(STATING_MEMBERS & lacking));
+	assert(!HAS(verified, SITE) || STATED_LOAD(SITE) <= max_load);
+	CHECK_GOAL(RECORD_RESTORED, HAS(verified, SITE) && lost_count == restart_count && min_load > 0 && write_first == 0);
+	CHECK_GOAL(STATED_AFTER_ADOPTION, HAS(verified, 1) && copies[1].load > 0 && copies[1].first > copies[1].version)
 }
 
 /* Property 2. It ends in the initial state, so that its exchanges add no states. */
 inline check_convergence() {
-	listed = ALL_MEMBERS;
 	FOR_MEMBERS(member) {
 		FOR_MEMBERS(peer) { send_copy(peer, member) }
 		verify_copy(member)
@@ -267,8 +171,8 @@ inline check_convergence() {
 
 	FOR_MEMBERS(member) { SET_RECORD(copies[member], 0, 0, 0) }
 	SET_RECORD(old_disk, 0, 0, 0);
-	write_first = 0; write_load = 0; has_published = false; slot = 0; write_count = 0; restart_count = 0; stale_replicas = 0;
-	protect_write()
+	write_first = 0; write_load = 0; has_published = false; slot = 0; write_count = 0; restart_count = 0; lost_count = 0;
+	confirm_write()
 }
 
 active proctype run_group() {
@@ -277,40 +181,25 @@ active proctype run_group() {
 		if
 		:: write_count < WRITES ->
 			select(write_load : 0 .. MAX_LOAD);
-			write_first = NEXT_VERSION; slot++; write_count++;
+			write_first = NEXT_VERSION; slot++; write_count++; is_unconfirmed = true; acknowledged = 0;
 			min_load = MIN(min_load, write_load); max_load = MAX(max_load, write_load)
 		:: d_step { publish_record() }
-		:: d_step { write_load > 0 && MAY_PROTECT -> adopt_write() }
-		:: d_step { write_first > 0 && MAY_PROTECT -> protect_if_replicated() }
+		:: d_step { is_unconfirmed && HAS_WRITE_QUORUM(acknowledged) -> confirm_write() }
 		:: d_step { check_convergence() }
 		:: select(member : 0 .. MEMBERS - 1);
 			if
 			:: select(peer : 1 .. MEMBERS - 1); peer = (member + peer) % MEMBERS; d_step { send_copy(peer, member) }
 			:: !HAS(verified, member) -> verify_copy(member)
-			:: HAS(verified & stale_replicas, member) -> d_step { next_stale = stale_replicas & ~BIT(member); set_stale_replicas() }
-			:: SET_BIT(listed, member)
-#ifdef ANY_ROSTER
-			:: HAS(listed, member) ->
-#else
-			:: HAS(listed, member) && MAY_FAIL(member) -> CLEAR_BIT(intact, member);
-#endif
-#ifndef BROKEN_VERIFIED_WHILE_UNLISTED
-				verified = verified & (BIT(SITE) | ~BIT(member));
-#endif
-				CLEAR_BIT(listed, member);
-				if
-				:: !KEEPS_ANSWERS(member) -> clear_answers(member)
-				:: else
-				fi
-			:: HAS_OLD_DISKS && restart_count < RESTARTS -> COPY(old_disk, copies[member])
+			:: d_step { write_load > 0 && member != SITE -> SET_RECORD(received, 0, write_first, write_load); merge_received(member) }
+			:: restart_count < RESTARTS && lost_count < LOST_DISKS -> COPY(old_disk, copies[member])
 			:: restart_count < RESTARTS -> restart_member()
 			fi
 		fi;
 		skip;
 		d_step {
 			check_statements();
-			SET_RECORD(received, 0, 0, 0); SET_RECORD(swapped, 0, 0, 0);
-			member = 0; peer = 0; with_disk = 0; is_replicated = false
+			SET_RECORD(received, 0, 0, 0); SET_RECORD(swapped, 0, 0, 0); SET_RECORD(previous, 0, 0, 0);
+			member = 0; peer = 0; lacking = 0
 		}
 	}
 	od

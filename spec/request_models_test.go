@@ -10,7 +10,12 @@ func formatRecords(members, maxLoad, writes, restarts int) string {
 	return fmt.Sprintf("MEMBERS=%d MAX_LOAD=%d WRITES=%d RESTARTS=%d", members, maxLoad, writes, restarts)
 }
 
+func formatQuorums(members, restarts, lostDisks, oldDisks int) string {
+	return fmt.Sprintf("MEMBERS=%d RESTARTS=%d LOST_DISKS=%d OLD_DISKS=%d", members, restarts, lostDisks, oldDisks)
+}
+
 func listRequestModelSizes() []modelSize {
+	const quorums = "quorums.pml"
 	const requests, records, commands = "requests.pml", "records.pml", "commands.pml"
 	const allOptions = " EXTRA_SITE OVERDUE RELEASES BLOCKS ORDERS"
 	return []modelSize{
@@ -36,20 +41,24 @@ func listRequestModelSizes() []modelSize {
 			"BROKEN_NAMED_AT_CONFIRMED_VALUE",
 		}},
 
-		{name: "records_2_members", file: records, parameters: formatRecords(2, 2, 2, 2), variants: []string{
+		{name: "records_3_members", file: records, parameters: formatRecords(3, 1, 2, 2) + " LOST_DISKS=1", variants: []string{
 			"BROKEN_UNVERIFIED_COPY_COUNTS", "BROKEN_PUBLISHED_BEFORE_VERIFICATION", "BROKEN_COUNTER_AS_VERSION",
 			"BROKEN_ADOPTED_REQUEST_DROPPED", "BROKEN_ENDED_REQUEST_MERGED",
-		}, goals: []string{"RECORD_RESTORED", "STATED_AFTER_ADOPTION", "WITHDRAWAL_BEFORE_VERIFICATION"}},
-		{name: "records_3_members", file: records, parameters: formatRecords(3, 1, 1, 2), variants: []string{"BROKEN_VERIFIED_BY_ONE_ANSWER"}},
-		{name: "records_3_members_any_roster", file: records, parameters: formatRecords(3, 1, 2, 1) + " ANY_ROSTER", variants: []string{
-			"BROKEN_SOLE_MEMBER_VERIFIED", "BROKEN_ANSWER_FROM_BEFORE_RETURN", "BROKEN_PUBLISHED_WITHOUT_ANSWER", "BROKEN_VERIFIED_WHILE_UNLISTED",
-		}},
-		{name: "records_3_members_no_old_disk", file: records, parameters: formatRecords(3, 1, 1, 2) + " ANY_ROSTER NO_OLD_DISK", variants: []string{
-			"BROKEN_NO_STALE_REPLICAS", "BROKEN_EMPTY_DISK_COUNTS", "BROKEN_ANSWER_FROM_STALE_REPLICA_KEPT",
-		}, goals: []string{"VERIFIED_BY_PAIR"}},
-		{name: "records_4_members_no_old_disk", file: records, parameters: formatRecords(4, 1, 1, 0) + " ANY_ROSTER NO_OLD_DISK", large: true},
-		{name: "records_3_members_2_writes", file: records, parameters: formatRecords(3, 1, 2, 1), large: true},
-		{name: "records_4_members_any_roster", file: records, parameters: formatRecords(4, 1, 1, 1) + " ANY_ROSTER", large: true},
+		}, goals: []string{"RECORD_RESTORED", "STATED_AFTER_ADOPTION", "WITHDRAWAL_BEFORE_VERIFICATION", "CONFIRMED_BEFORE_VERIFICATION"}},
+		{name: "records_4_members", file: records, parameters: formatRecords(4, 1, 1, 2) + " LOST_DISKS=1"},
+		{name: "records_4_members_2_writes", file: records, parameters: formatRecords(4, 1, 2, 1) + " LOST_DISKS=1"},
+
+		{name: "quorums_4_members", file: quorums, parameters: formatQuorums(4, 2, 2, 1), variants: []string{
+			"BROKEN_SMALL_WRITE_QUORUM", "BROKEN_ACKNOWLEDGED_BEFORE_SYNC", "BROKEN_ONE_REPLICA_STATES", "BROKEN_ONE_REPLICA_VERIFIES",
+			"BROKEN_TWO_DISKS_VERIFY", "BROKEN_ACKNOWLEDGEMENT_NEVER_EXPIRES",
+		}, goals: []string{"STATED_BY_REPLICAS", "VERIFIED_BY_DISKS"}},
+		{name: "quorums_4_members_3_restarts", file: quorums, parameters: formatQuorums(4, 3, 2, 1), large: true, variants: []string{"BROKEN_EMPTY_DISK_FORGOTTEN"}},
+		{name: "quorums_3_members_change", file: quorums, parameters: formatQuorums(3, 1, 1, 1) + " CHANGE RELEASE", variants: []string{
+			"BROKEN_NO_JOINT_QUORUM", "BROKEN_RELEASE_VERIFIES_LATER_COPY",
+		}, goals: []string{"STATED_BY_INCOMING_REPLICA", "CONFIRMED_WITHOUT_SITE_DISK"}},
+		{name: "quorums_3_members_change_3_restarts", file: quorums, parameters: formatQuorums(3, 3, 1, 1) + " CHANGE RELEASE", large: true},
+		{name: "quorums_4_members_change", file: quorums, parameters: formatQuorums(4, 1, 2, 1) + " CHANGE"},
+		{name: "quorums_4_members_change_2_restarts", file: quorums, parameters: formatQuorums(4, 2, 2, 1) + " CHANGE", large: true},
 
 		{name: "commands_2_origins", file: commands, parameters: "ORIGINS=2 SLOTS=6 LIFETIME=3", variants: []string{
 			"BROKEN_ORDER_OF_ARRIVAL", "BROKEN_EQUAL_SLOT_ACCEPTED", "BROKEN_NO_EXPIRY", "BROKEN_SHORT_RECEIPT",

@@ -2,7 +2,7 @@
  * The floor, the census and the effects of commands, for any number of slots, as in shedding.Decide.
  * Each site has one source, whose requests last until its next write, and one replica. In any slot its
  * offer can be lost, it can be unlisted, and a certificate can exclude it or its replica. A site that
- * dies or restarts is one whose request lapses. records.pml covers disks and verification.
+ * dies or restarts is one whose request lapses. The replica stands for a read quorum; quorums.pml and records.pml cover those, and disks.
  *
  * Properties:
  * 1. Silence never restores load: the output is at least every value that was confirmed, for as long as

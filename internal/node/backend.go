@@ -58,26 +58,27 @@ func (n *Node) GetRecord(ctx context.Context, slot model.Slot) (record model.Slo
 }
 
 // SetProposal implements backend.Backend.
-func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, _ backend.Confirmation, err error) {
+func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, confirmation backend.Confirmation, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
 		first, last, err = n.engine.SetProposal(now, request, &n.output)
-		n.auditLog.RecordProposal(now.Wall, request, first, err)
+		if n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
+			confirmation = n.trackWrite(now, request)
+		}
 	})
-	return first, last, backend.NewConfirmation(nil), cmp.Or(stopError, err)
+	return first, last, confirmation, cmp.Or(stopError, err)
 }
 
 // WithdrawProposal implements backend.Backend.
-func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, _ backend.Confirmation, err error) {
+func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last model.Slot, confirmation backend.Confirmation, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
-		if n.engine.GetMaintenanceState() != model.MaintenanceOff {
-			err = errInMaintenance
+		if last, err = n.engine.WithdrawProposal(now, source, &n.output); err != nil {
 			n.auditLog.RecordRefusedWithdrawal(now.Wall, source, err)
 			return
 		}
-		last = n.engine.WithdrawProposal(now, source, &n.output)
+		confirmation = n.trackWrite(now, model.ProposalRequest{Source: source})
 		n.auditLog.RecordWithdrawal(now.Wall, source, last)
 	})
-	return last, backend.NewConfirmation(nil), cmp.Or(stopError, err)
+	return last, confirmation, cmp.Or(stopError, err)
 }
 
 // runAuditLog syncs when the history does, which is in the part of a slot without votes.

@@ -18,6 +18,16 @@ type unconfirmedWrite struct {
 	result   chan error
 }
 
+// trackWrite returns the confirmation of the write that the engine has just accepted. It requires the mutex.
+func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest) backend.Confirmation {
+	write := unconfirmedWrite{n.engine.GetUnconfirmedWrite(request.Source), request, now.Monotonic + backend.WriteTimeout, make(chan error, 1)}
+	if write.id == 0 {
+		return backend.NewConfirmation(nil)
+	}
+	n.unconfirmedWrites = append(n.unconfirmedWrites, write)
+	return write.result
+}
+
 // resolveWrites delivers the results that events and the time establish. It requires the mutex.
 func (n *Node) resolveWrites(now model.Instant, events []model.Event) {
 	if len(n.unconfirmedWrites) == 0 {
@@ -34,7 +44,7 @@ func (n *Node) resolveWrites(now model.Instant, events []model.Event) {
 		case write.id <= confirmedID:
 			write.result <- nil
 		case now.Monotonic >= write.deadline || n.isStopped:
-			err := fmt.Errorf("%w: the write is not stored", backend.ErrOutcomeUnknown)
+			err := fmt.Errorf("%w: %s", backend.ErrOutcomeUnknown, n.engine.ExplainUnconfirmedWrite())
 			n.auditLog.RecordUnconfirmedWrite(now.Wall, write.request, err)
 			write.result <- err
 		default:

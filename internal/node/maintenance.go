@@ -14,8 +14,6 @@ import (
 // maintenanceTimeout is how long the reply waits for the roster. It is below the timeouts of the API and its client.
 const maintenanceTimeout = 8 * time.Second
 
-var errInMaintenance = fmt.Errorf("%w: it is in maintenance, and its holds stand until it is back or an operator releases them", model.ErrUndeliverable)
-
 // SetMaintenance implements backend.Backend.
 func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Source) error {
 	err := fmt.Errorf("%w: the maintenance of this controller is being changed", model.ErrCommandSuperseded)

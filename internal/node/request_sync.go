@@ -10,15 +10,21 @@ import (
 )
 
 const (
-	// requestSyncIdleFactor keeps the syncs of request records to a tenth of the time, so that they cannot saturate a slow disk.
-	requestSyncIdleFactor = 9
-	// maxRequestSyncIdleTime bounds for how long that delays a record.
-	maxRequestSyncIdleTime = 2 * time.Second
+	// requestSyncIdleFactor keeps the syncs of request records to a quarter of the time, so that they cannot saturate a slow disk.
+	requestSyncIdleFactor = 3
+	// maxRequestSyncIdleTime bounds for how long that delays a record, for which a client can be waiting.
+	maxRequestSyncIdleTime = time.Second
+	// requestSyncWindowEnd is the offset in a slot from which a sync could delay the next slot's vote.
+	requestSyncWindowEnd = 235 * time.Millisecond
 )
 
-// getRequestSyncDelay returns the time from unixTime until the first instant after idleTime that lies between the votes of two slots.
+// getRequestSyncDelay returns the time from unixTime until the first instant from idleTime on that lies between the votes of two slots.
 func getRequestSyncDelay(id model.NodeID, unixTime, idleTime time.Duration) time.Duration {
-	return idleTime + model.SlotDuration - (unixTime+idleTime-getHistorySyncOffset(id))%model.SlotDuration
+	windowStart := getHistorySyncOffset(id) % model.SlotDuration
+	if elapsed := (unixTime + idleTime - windowStart) % model.SlotDuration; elapsed >= requestSyncWindowEnd-windowStart {
+		return idleTime + model.SlotDuration - elapsed
+	}
+	return idleTime
 }
 
 // queueRequests hands the request records of output to runRequestSyncs.
@@ -27,7 +33,7 @@ func (n *Node) queueRequests(output *protocol.Effects) {
 	sendSignal(n.requestsQueued)
 }
 
-// runRequestSyncs has its own goroutine, and syncs at most once in a slot, so that no vote waits for it on the disk either.
+// runRequestSyncs has its own goroutine, and syncs between the votes of two slots, so that no vote waits for it on the disk either.
 // It repeats a failed write until it succeeds.
 func (n *Node) runRequestSyncs(ctx context.Context) {
 	var idleUntil time.Time

@@ -77,12 +77,14 @@ func (e *Engine) HandleCorruption() {
 
 // checkDeliverable returns an error that wraps model.ErrUndeliverable unless the controller knows the time and reaches the others.
 func (e *Engine) checkDeliverable() error {
-	if e.explainConfiguration() != "" || e.explainAbsence() != "" || !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() && (!e.clock.HasRecentReply() || e.decisions.NewestDecided != 0) {
+	// Without a state, the controller cannot tell whether it is blocked.
+	if e.explainConfiguration() != "" || e.explainAbsence() != "" || !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() || e.requests.GetObserved().GetSlot() == 0 {
 		return fmt.Errorf("%w: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
 	}
 	_, newestSlot := e.decisions.GetNewestRoster()
 	for slot := newestSlot; slot > newestSlot-undeliveredSlots-e.decisions.GetActionDelay(); slot-- {
-		if members := e.decisions.GetDecidedRoster(slot); members == nil || members.Lists(e.ctx.ID) {
+		// A controller without an uplink gets the decisions, but cannot ask for their roster.
+		if members := e.decisions.GetDecidedRoster(slot); members == nil && e.clock.HasRecentReply() || members != nil && members.Lists(e.ctx.ID) {
 			return nil
 		}
 	}
@@ -93,15 +95,21 @@ func (e *Engine) checkDeliverable() error {
 func (e *Engine) SetProposal(now model.Instant, request model.ProposalRequest, effects *Effects) (first, last model.Slot, err error) {
 	defer e.beginCall(now, effects).endCall()
 	if err := e.checkDeliverable(); err != nil {
+		if e.explainAbsence() == "" {
+			e.ctx.Emit(model.Event{Kind: model.EventProposalUndeliverable, Slot: e.ctx.Slot, Decision: model.Decision{Proposal: model.Proposal{Kilowatts: request.Kilowatts}}})
+		}
 		return 0, 0, err
 	}
 	return e.collection.SetProposal(request)
 }
 
 // WithdrawProposal ends a source's proposal and holds from the next cut-off, and returns the last slot for which one can stand.
-func (e *Engine) WithdrawProposal(now model.Instant, source model.Source, effects *Effects) model.Slot {
+func (e *Engine) WithdrawProposal(now model.Instant, source model.Source, effects *Effects) (last model.Slot, err error) {
 	defer e.beginCall(now, effects).endCall()
-	return e.collection.WithdrawProposal(source)
+	if err := e.checkDeliverable(); err != nil {
+		return 0, err
+	}
+	return e.collection.WithdrawProposal(source), nil
 }
 
 // SubmitCommand starts an operator's command. EventCommandDone or EventCommandFailed reports its end under the returned ID.
@@ -112,6 +120,10 @@ func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects
 	}
 	if err := e.checkDeliverable(); err != nil {
 		return 0, err
+	}
+	if command.Kind == model.CommandRelease {
+		// A site that has passed a cut-off accepts proposals for the slot after it, which a release in that slot would spare.
+		e.requests.DeferCommands(e.collection.GetNewestCutOffSlot())
 	}
 	return e.requests.SubmitCommand(command, e.ctx.Slot)
 }
@@ -206,6 +218,7 @@ func (e *Engine) endCall() {
 		record := &e.ctx.Effects.Records[index]
 		e.log.DiscardOverruledVote(record.Slot, record.Proposal)
 	}
+	e.confirmWrites()
 	e.replicator.FlushWrites()
 	e.dropUndeliverable()
 	e.transport.Flush(&e.ctx, e.linkMeter)

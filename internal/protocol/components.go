@@ -153,7 +153,8 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	frame := e.clock.GetFrame()
 
 	e.requests = requests.NewRegistry(requests.Config{
-		Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, Disk: getRequestDiskState(&config, acceptor), FindAnchor: e.findEvidenceAnchor,
+		Cluster: cluster, ID: config.ID, Groups: topology.ReplicaGroups, Stored: config.Requests, Seed: config.Seed, FindAnchor: e.findEvidenceAnchor,
+		Clock: requests.Clock{GetMonotonic: func() time.Duration { return ctx.Instant.Monotonic }, HasFrame: func() bool { return frame.IsCurrent(ctx.Instant) }},
 	})
 	e.replicator = requests.NewReplicator(ctx, e.schedule, e.requests.Replicas)
 	e.collection = collection.New(ctx, e.schedule, e.requests)

@@ -43,12 +43,3 @@ func (e *Engine) submitResume() (commandID uint64, err error) {
 	e.transfer.SubmitResume()
 	return resumeCommandID, nil
 }
-
-// getRequestDiskState returns the state of the disk from which config.Requests comes.
-// Only an acceptor has a vote log. For any other controller, a stored output shows that the disk is not empty.
-func getRequestDiskState(config *Config, acceptor *consensus.Acceptor) model.DiskState {
-	if acceptor == nil && config.LastOutput.Slot != 0 {
-		return model.DiskUnconfirmed
-	}
-	return config.Disk
-}

@@ -14,7 +14,7 @@ func TestProposalStandsFromTheNextCutOffUntilItEnds(t *testing.T) {
 	first, _, _ := c.members[6].engine.SetProposal(c.getInstant(6), model.ProposalRequest{Kilowatts: 700, SlotCount: 2}, &c.output)
 	_, _, _ = c.members[2].engine.SetProposal(c.getInstant(2), model.ProposalRequest{Kilowatts: 300, SlotCount: 100}, &c.output)
 	c.runFor(3 * model.SlotDuration)
-	c.members[2].engine.WithdrawProposal(c.getInstant(2), model.Source{}, &c.output)
+	_, _ = c.members[2].engine.WithdrawProposal(c.getInstant(2), model.Source{}, &c.output)
 	c.runFor(2 * time.Second)
 	high, low := model.Proposal{Kilowatts: 700, Proposer: 6, Present: true}, model.Proposal{Kilowatts: 300, Proposer: 2, Present: true}
 	for id := range c.members {

@@ -13,7 +13,31 @@ import (
 // HandleRequestSync confirms the writes up to an Effects.RequestSequence.
 func (e *Engine) HandleRequestSync(now model.Instant, sequence uint64, effects *Effects) {
 	defer e.beginCall(now, effects).endCall()
-	e.requests.Replicas.HandleSync(sequence)
+	e.replicator.HandleSync(sequence)
+}
+
+// GetUnconfirmedWrite returns the ID that model.EventWritesConfirmed must reach to confirm the last proposal or withdrawal of source, or 0 if that is confirmed.
+// A write that is not confirmed within 4 s stays in force, and may be confirmed only once its source repeats it.
+func (e *Engine) GetUnconfirmedWrite(source model.Source) uint64 {
+	return e.requests.GetUnconfirmedWrite(source)
+}
+
+// ExplainUnconfirmedWrite says what the last write waits for.
+func (e *Engine) ExplainUnconfirmedWrite() string {
+	if e.epochs.GetStatus().IsFetching {
+		return "the write is in force, but the controller must fetch a configuration to know its replicas"
+	}
+	return e.requests.ExplainUnconfirmedWrite()
+}
+
+// confirmWrites waits for a configuration that the decisions name, because an incoming replica can already have verified its copy without the write.
+func (e *Engine) confirmWrites() {
+	if !e.requests.Replicas.IsConfirming() || e.epochs.GetStatus().IsFetching {
+		return
+	}
+	if writeID := e.requests.ConfirmWrites(e.ctx.Slot); writeID != 0 {
+		e.ctx.Emit(model.Event{Kind: model.EventWritesConfirmed, Slot: e.ctx.Slot, CommandID: writeID})
+	}
 }
 
 // CancelCommand stops offering a command whose client has gone. An offer that was already sent can still be applied.

@@ -94,7 +94,9 @@ func TestRelayThatWritesZeroDoesNotCancelAnOperatorsProposal(t *testing.T) {
 		c.runFor(time.Second)
 		c.checkOutputs(700)
 	}
-	c.members[id].engine.WithdrawProposal(c.getInstant(id), operator, &c.output)
+	if _, err := c.members[id].engine.WithdrawProposal(c.getInstant(id), operator, &c.output); err != nil {
+		t.Fatal(err)
+	}
 	c.runFor(time.Second)
 	c.checkOutputs(0)
 }

@@ -127,7 +127,7 @@ func FuzzDecodeRequestTable(f *testing.F) {
 			putChecksum(contents, 0)
 		}
 		generation, encoded := decodeRequestTable(contents)
-		records := (&requestTable{encoded: encoded}).listRecords()
+		records := (&requestTable{records: encoded}).listRecords()
 		if actualGeneration, actual := decodeRequestTable(encodeRequestTable(generation, records)); actualGeneration != generation || !maps.Equal(actual, encoded) {
 			t.Errorf("generation=%d records=%v, expected %d and %v", actualGeneration, actual, generation, encoded)
 		}

@@ -189,7 +189,7 @@ func TestVersion3DirectoryOpensWhole(t *testing.T) {
 	votes := makeOutputVotes(baseSlot+40, 2)
 	votes[1].IsAdopted = true
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: votes, Requests: makeRequests(1),
+		Horizon: baseSlot + 43, Votes: votes, Requests: append(makeRequests(1), model.MigratedRequestsMarker),
 		LastOutput: model.Actuation{Slot: baseSlot + 39, Kilowatts: makeRecord(baseSlot + 39).OutputKilowatts, KnownDepth: 2},
 	})
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), baseSlot-20)

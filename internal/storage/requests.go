@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +19,10 @@ var requestFileNames = [2]string{"requests-0", "requests-1"}
 const (
 	requestHeaderSizeBytes       = 12
 	requestRecordHeaderSizeBytes = 4
+	// requestIntactBit is set in the length of a record that is intact.
+	requestIntactBit = 1 << 15
+	// unflaggedRequestsVersion is the format version whose table has no such bits. Earlier ones have no table.
+	unflaggedRequestsVersion = 3
 )
 
 // requestTable holds the newest request record of each site. Each save overwrites the older of two
@@ -32,7 +35,7 @@ type requestTable struct {
 	mutex sync.Mutex
 	// generation is that of the newest durable table.
 	generation uint64
-	encoded    map[model.NodeID]string
+	records    map[model.NodeID]model.RequestRecord
 	// hasDurableName is set for a file whose directory entry this process has synced.
 	hasDurableName [2]bool
 	isClosed       bool
@@ -41,11 +44,15 @@ type requestTable struct {
 // encodeRequestTable returns the start of a file. The rest of the file is left from a longer table.
 //
 //	table: 0 generation (8) | 8 size of the table (4) | 12 records | checksum (4)
-//	record: 0 site (2) | 2 length of encoded (2) | 4 encoded
+//	record: 0 site (2) | 2 length of encoded, and requestIntactBit (2) | 4 encoded
 func encodeRequestTable(generation uint64, records []model.RequestRecord) []byte {
 	block := make([]byte, requestHeaderSizeBytes)
 	for _, record := range records {
-		block = append(byteOrder.AppendUint16(byteOrder.AppendUint16(block, uint16(record.Site)), uint16(len(record.Encoded))), record.Encoded...)
+		length := uint16(len(record.Encoded))
+		if record.IsIntact {
+			length |= requestIntactBit
+		}
+		block = append(byteOrder.AppendUint16(byteOrder.AppendUint16(block, uint16(record.Site)), length), record.Encoded...)
 	}
 	block = append(block, zeroBytes[:checksumSizeBytes]...)
 	byteOrder.PutUint64(block, generation)
@@ -55,7 +62,7 @@ func encodeRequestTable(generation uint64, records []model.RequestRecord) []byte
 }
 
 // decodeRequestTable returns generation 0 for a file that is torn or corrupt.
-func decodeRequestTable(contents []byte) (generation uint64, encoded map[model.NodeID]string) {
+func decodeRequestTable(contents []byte) (generation uint64, records map[model.NodeID]model.RequestRecord) {
 	if len(contents) < requestHeaderSizeBytes {
 		return 0, nil
 	}
@@ -63,36 +70,67 @@ func decodeRequestTable(contents []byte) (generation uint64, encoded map[model.N
 	if size < requestHeaderSizeBytes+checksumSizeBytes || size > int64(len(contents)) || !verifyChecksum(contents[:size], 0) {
 		return 0, nil
 	}
-	encoded = map[model.NodeID]string{}
+	records = map[model.NodeID]model.RequestRecord{}
 	for rest := contents[requestHeaderSizeBytes : size-checksumSizeBytes]; len(rest) >= requestRecordHeaderSizeBytes; {
-		end := requestRecordHeaderSizeBytes + int(byteOrder.Uint16(rest[2:]))
+		site, length := model.NodeID(byteOrder.Uint16(rest)), byteOrder.Uint16(rest[2:])
+		end := requestRecordHeaderSizeBytes + int(length&^requestIntactBit)
 		if end > len(rest) {
 			return 0, nil
 		}
-		encoded[model.NodeID(byteOrder.Uint16(rest))] = string(rest[requestRecordHeaderSizeBytes:end])
+		records[site] = model.RequestRecord{Site: site, Encoded: string(rest[requestRecordHeaderSizeBytes:end]), IsIntact: length&requestIntactBit != 0}
 		rest = rest[end:]
 	}
-	return byteOrder.Uint64(contents), encoded
+	return byteOrder.Uint64(contents), records
 }
 
-// readRequestTable passes over a file that cannot be read or synced, because the replica group holds the same records.
-func readRequestTable(fs FS, directory string) *requestTable {
-	table := &requestTable{fs: fs, directory: directory, encoded: map[model.NodeID]string{}}
+// readRequestTable passes over a file that is corrupt, or cannot be read or synced, because the
+// replica group holds the same records. That file can have been the newer one, so no record is intact then.
+func readRequestTable(fs FS, directory string) (table *requestTable, isComplete bool) {
+	table = &requestTable{fs: fs, directory: directory, records: map[model.NodeID]model.RequestRecord{}}
+	hasUnwrittenFile, hasLostFile := false, false
 	for _, name := range requestFileNames {
 		path := filepath.Join(directory, name)
 		contents, err := readFile(fs, path)
+		switch generation, records := decodeRequestTable(contents); {
+		case errors.Is(err, os.ErrNotExist), err == nil && len(contents) == 0:
+			hasUnwrittenFile = true
 		// A killed process can have left the file unsynced. The engine takes its records for durable, and the next save overwrites the other file.
-		if generation, encoded := decodeRequestTable(contents); err == nil && generation > table.generation && syncFile(fs, path) == nil {
-			table.generation, table.encoded = generation, encoded
+		case err != nil, generation == 0, syncFile(fs, path) != nil:
+			hasLostFile = true
+		case generation > table.generation:
+			table.generation, table.records = generation, records
 		}
+	}
+	isComplete = !hasLostFile && (!hasUnwrittenFile || table.generation <= 1)
+	for _, record := range table.records {
+		record.IsIntact = record.IsIntact && isComplete
+		table.putRecord(record)
+	}
+	return table, isComplete
+}
+
+// openRequestTable must precede scheduleMigration.
+func (d *dataDirectory) openRequestTable() *requestTable {
+	table, isComplete := readRequestTable(d.fs, d.path)
+	if d.header.version == unflaggedRequestsVersion && isComplete {
+		table.putRecord(model.MigratedRequestsMarker)
+		table.generation++
+		d.scheduleWrite(requestFileNames[table.generation%2], encodeRequestTable(table.generation, table.listRecords()))
 	}
 	return table
 }
 
+// putRecord requires mutex, or exclusive access.
+func (t *requestTable) putRecord(record model.RequestRecord) {
+	if t.records[record.Site] = record; record == (model.RequestRecord{Site: record.Site}) {
+		delete(t.records, record.Site)
+	}
+}
+
 // listRecords returns the records in ascending order of their sites. It requires mutex, or exclusive access.
 func (t *requestTable) listRecords() (records []model.RequestRecord) {
-	for _, site := range slices.Sorted(maps.Keys(t.encoded)) {
-		records = append(records, model.RequestRecord{Site: site, Encoded: t.encoded[site]})
+	for _, site := range slices.Sorted(maps.Keys(t.records)) {
+		records = append(records, t.records[site])
 	}
 	return records
 }
@@ -123,20 +161,18 @@ func (t *requestTable) closeTable() {
 	t.isClosed = true
 }
 
-// SaveRequests durably and atomically replaces the records of their sites. An empty record deletes that of its
-// site. It starts after a running AppendVotes, and delays no later one. The records of a failed call are stored by the next call.
+// SaveRequests durably and atomically replaces the records of their sites. It
+// starts after a running AppendVotes, and delays no later one. The records of a failed call are stored by the next call.
 func (s *Store) SaveRequests(records []model.RequestRecord) error {
 	s.votes.waitForAppend()
 	table := s.requests
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for _, record := range records {
-		if len(record.Encoded) > math.MaxUint16 {
-			return fmt.Errorf("request record of site=%d has %d bytes, expected at most %d", record.Site, len(record.Encoded), math.MaxUint16)
+		if len(record.Encoded) >= requestIntactBit {
+			return fmt.Errorf("request record of site=%d has %d bytes, expected less than %d", record.Site, len(record.Encoded), requestIntactBit)
 		}
-		if table.encoded[record.Site] = record.Encoded; record.Encoded == "" {
-			delete(table.encoded, record.Site)
-		}
+		table.putRecord(record)
 	}
 	if !s.isWritable.Load() {
 		return s.prepareFailure
@@ -149,13 +185,14 @@ func (s *Store) SaveRequests(records []model.RequestRecord) error {
 
 // rewindRequests moves the requests from after the first slot to that slot, because no release would end them before their time.
 func (d *dataDirectory) rewindRequests(report *RewindReport) error {
-	table := readRequestTable(d.fs, d.path)
-	if len(table.encoded) == 0 {
+	table, _ := readRequestTable(d.fs, d.path)
+	if len(table.records) == 0 {
 		return nil
 	}
-	for site, encoded := range table.encoded {
-		if record, ok := shedding.ParseRecord(site, encoded); ok {
-			table.encoded[site] = record.Rewind(report.FirstSlot).Encode()
+	for site, stored := range table.records {
+		if record, ok := shedding.ParseRecord(site, stored.Encoded); ok {
+			stored.Encoded = record.Rewind(report.FirstSlot).Encode()
+			table.putRecord(stored)
 		}
 	}
 	return table.writeGeneration()

@@ -50,3 +50,26 @@ func TestSavedOrLoadedRequestRecordsSurviveEveryCrash(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRecordIsIntactAfterTheLossOfEitherRequestFile(t *testing.T) {
+	for _, name := range []string{"", "requests-0", "requests-1"} {
+		for _, contents := range []string{"", "corrupt"} {
+			disk := memfs.New()
+			store, _ := openBoundStore(t, disk, testCommittee)
+			expected := []model.RequestRecord{{Site: 1, IsIntact: true}, {Site: 2, Encoded: "hold", IsIntact: true}}
+			for range 3 {
+				testutil.RequireNoError(t, store.SaveRequests(expected))
+			}
+			if disk.LosePower(); name != "" {
+				testutil.RequireNoError(t, disk.RemoveFile(dataDirectory+"/"+name))
+				file, err := disk.OpenFile(dataDirectory+"/"+name, true)
+				testutil.RequireNoError(t, err)
+				_, err = file.WriteAt([]byte(contents), 0)
+				testutil.RequireNoError(t, err)
+				expected = []model.RequestRecord{{Site: 2, Encoded: "hold"}}
+			}
+			_, recovered := openBoundStore(t, disk, testCommittee)
+			testutil.RequireEqual(t, "requests without "+name, recovered.Requests, expected)
+		}
+	}
+}

@@ -145,7 +145,7 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 		// The cluster file can be outdated.
 		retentionSlots = max(retentionSlots, int64(s.directory.header.retentionSlots))
 	}
-	s.requests = readRequestTable(fs, path)
+	s.requests = s.directory.openRequestTable()
 	recovered.Requests = s.requests.listRecords()
 	s.directory.scheduleMigration()
 	s.history = openHistory(s.directory, s.directory.header.retentionSlots)

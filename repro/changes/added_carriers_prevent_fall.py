@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W3
 """A cluster on narrow links adds 4 running sites with fast links, while load is shed and one other site is stopped. The only request is then lowered to 0 kW.
 
 Expected (P6, P7): the output falls, because only one site is absent, and all its previous and new replicas run.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H2
 """A site with a hold and its three replicas are down (t = 4). The operator removes one of the dead replicas from the configuration.
 
 Expected (P3, P7, P16): the output stays at the hold. The change may wait, be refused or come into force.

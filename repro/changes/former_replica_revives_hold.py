@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W6
 """A replica is off while a change takes it out of a site's replica group, and while that site's source ends its hold. It returns while the site is in maintenance.
 
 Expected (P4, P6): the ended hold stays ended, so the output falls to 0 kW after another site's request has ended.

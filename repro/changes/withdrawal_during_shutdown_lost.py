@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H6
 """A source withdraws its proposal while its controller is in a rolling restart, 550 to 700 ms after SIGTERM.
 
 Expected (A2, P4, O6): 503 ("is stopping. Nothing changed"), or 200 and the end of the hold.

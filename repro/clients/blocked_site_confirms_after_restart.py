@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H5
 """A blocked controller restarts. Its IEC 104 master reconnects, and repeats 50,000 kW until that is confirmed (docs/wiring.md).
 Expected: no confirmation while the site is blocked, so the master's repetition sheds 50,000 kW after the unblock."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N13
 """An operator ends a site's holds with `block` and `unblock` while its controller is paused for under 1 s.
 After both replies, a source of that site proposes 70,000 kW for 10,000 slots, and gets 200.
 Expected: 70,000 kW are shed, because `unblock` admits new proposals (P10, P3). The control omits the pause."""

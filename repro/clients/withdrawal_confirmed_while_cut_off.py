@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H6
 """A source withdraws its 80,000 kW proposal on a controller that has been cut off for 4 s, and refuses proposals with 503.
 Expected: the withdrawal is refused too, or the hold does not stand after the reply's last_slot."""
 from harness import *

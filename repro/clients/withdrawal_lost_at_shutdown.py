@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H6
 """A source withdraws its 80,000 kW proposal in the last slot of its controller's graceful shutdown (SIGTERM).
 Expected: the withdrawal is refused (503, no reply), or the hold ends. The control withdraws just before SIGTERM."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H7
 """A controller boots with its clock 1 h ahead and its uplink still down. Its HTTP source withdraws its earlier proposal, and gets 200.
 The uplink and the clock recover. The source then proposes 50,000 kW for 24 h, which is shed for 8 s. Then the controller stops.
 Expected: the hold keeps the output at 50,000 kW. The control has the same faults, but withdraws after the recovery."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R10
 """One controller without a request is killed while a silent Modbus master has a hold. All other controllers run.
 Expected (docs/api.md: "absent with all its replicas"): absent_groups stays empty. --control omits the kills."""
 from harness import *

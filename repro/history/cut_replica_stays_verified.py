@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H1
 """A replica is cut off before a hold is written. All other controllers lose power, and return; the hold's site and its two other replicas start 4 s later (t = 4).
 The cut ends during the outage. No disk is lost. Expected (P3, P7): the output stays at 80,000 kW. --control also restarts the replica that was cut off."""
 from harness import *

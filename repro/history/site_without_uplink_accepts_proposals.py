@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H5
 """A site's link fails in both directions for 3 s, and then recovers only inbound. Its Modbus master writes 80,000 kW every second.
 Expected (A3, F3): each write is refused, because the site has not reached a quorum for over 2 s. --control fails only the outbound direction from the start."""
 from harness import *

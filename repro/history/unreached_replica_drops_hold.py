@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H1
 """One pair of sites, a holder and one of its replicas, cannot exchange datagrams. The holder asks for 60,000 kW below another site's 80,000 kW.
 8 s later the holder and its two other replicas go down (t = 4), and the other site writes 0. No disk is lost.
 Expected (P3, docs/guarantees.md#requests): the output stays at 60,000 kW or more. --control omits the link fault."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H3
 """A site accepts a Modbus request of 60,000 kW below another site's 80,000 kW, and is killed 150 ms after its reply. It restarts with its disk. The other site writes 0.
 Expected (P3, "a hold outlasts its source, its controller"): the output falls to 60,000 kW and no further.
   --stay-down    the site does not restart

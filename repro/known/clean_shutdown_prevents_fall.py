@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W3
 """Four sites that form a replica group, and have never proposed, get SIGTERM at once (19 controllers, t = 4). Three start again with their disks.
 Another site then lowers 80,000 kW to 0. Expected (P7, "until at least two have returned"): the output falls to 0 kW. --control uses SIGKILL."""
 from harness import *

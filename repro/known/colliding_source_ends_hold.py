@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H12
 """Two Modbus masters of one controller have addresses with the same 14-bit hash. One holds 80,000 kW. The controller restarts, and the other writes 0.
 Expected (P4, "the same source can still end its hold, and no other source can"): the output stays. --control uses an address that does not collide."""
 import itertools, zlib

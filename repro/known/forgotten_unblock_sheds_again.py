@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W6
 """A site with a standing proposal of 80,000 kW is cut off, blocked and unblocked. 32 running sites are then each blocked and unblocked. The cut heals.
 Expected (P10, "unblock: accepts the site's new proposals again"): the output stays at 0 kW; a block may be refused. --control blocks 31 sites."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W3
 """Four sites that form a replica group, and have never proposed, enter maintenance at once and keep running. Three return (--one-returns: one).
 Another site then lowers 80,000 kW to 0.
 Expected (P6, C9): the output falls to 0 kW, or `maintenance on` is refused. --control takes four sites of different groups."""

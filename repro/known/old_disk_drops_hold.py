@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H4
 """A site that has lost its requests and one stale replica verify each other while the other two replicas are down (19 controllers, t = 4).
 
 Another site proposes 0 kW throughout. One replica is down while the site's master asks for 80,000 kW. The site and the other two replicas go down. The site returns beside the stale replica:

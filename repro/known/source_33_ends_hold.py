@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H12
 """33 Modbus masters of one controller each write a value. The controller restarts. All but the first, which has the lowest, then write 0.
 Expected (P2, P4): the output stays at the first master's 10,000 kW; the 33rd write may be refused. --control has 32 masters."""
 from harness import *

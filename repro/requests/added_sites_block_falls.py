@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W3
 """No fault. Three sites are added and not started yet, which docs/configuration.md allows. A second change adds a fourth site, which starts.
 Expected: the output follows the only request down to 0 kW (docs/policy.md#holds). --control adds the same four sites in one change."""
 from harness import *

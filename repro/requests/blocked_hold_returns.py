@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W6
 """An operator ends the hold of a dead site with block, and unblocks it. The site restarts over an hour later.
 Expected: the hold stays ended, so the output returns to 0 kW after the next emergency (docs/policy.md#commands).
 

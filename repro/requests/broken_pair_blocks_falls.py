@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W3
 """The path between two controllers of one replica group is cut, and one of them restarts. All controllers stay live and valid.
 Expected: the output follows a third site's request down to 0 kW (docs/policy.md#holds). --control restarts without the cut."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W6
 """A replica fails during an emergency, and the operator declares its slower backup link, which takes it out of its replica groups.
 The site later lowers its hold to 0 kW, and goes into maintenance. The former replica then returns.
 Expected: the output returns to 0 kW after the next emergency (docs/policy.md#holds). --control changes the replica's name instead of its link."""

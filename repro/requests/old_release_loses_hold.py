@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H2
 """A site with a hold is down with its three replicas, and an operator removes one of those replicas from the configuration.
 The trigger is one release at any earlier time, as in step 6 of the commissioning. --control omits it.
 Expected: the output stays at 80,000 kW, and the change waits or is refused (docs/architecture.md#configuration-epochs)."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W9
 """A proposal is accepted at a site with a declared delay of 100 ms. After that reply, an operator releases at another controller.
 Expected: the release ends every standing proposal (docs/policy.md#commands). The trigger is a proposal late in a slot; --control sends it early."""
 from harness import *

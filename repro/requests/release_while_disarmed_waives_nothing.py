@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W9
 """A whole replica group is down, and an operator releases while more than max_excluded sites are absent. All but that group then return.
 Expected: the release "disregards each group that is absent at that time", so a later request can fall (docs/policy.md#holds).
 --control releases before the other sites are cut off."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H5
 """A blocked site restarts, and its Modbus master writes on connecting, as docs/wiring.md asks.
 Expected: every write is refused (docs/policy.md#commands). --control lets the master connect 2 s later."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H5
 """A majority of the acceptors is down, and a site restarts. Its Modbus master writes 80,000 kW from 3 s later.
 Expected: each write is refused, because no quorum has been reached for 2 s (audit/README.md, undeliverable). --control omits the restart."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H6
 """A client withdraws its proposal while its controller handles SIGTERM, as in a rolling restart.
 Expected: the withdrawal is refused, or the hold ends (docs/policy.md#holds). --control withdraws just before the signal."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H7
 """A site boots with its clock 1 h ahead and its uplink still down, and its client withdraws a proposal. Clock and uplink then recover.
 Expected: a later hold of that client outlasts the site's crash (docs/policy.md#holds). --control boots with a correct clock."""
 from harness import *

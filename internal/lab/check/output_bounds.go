@@ -83,7 +83,8 @@ func (c *Checker) checkOutputBounds(state *slotState) {
 	seen.Absent.InPlaceUnion(state.rounds.unlisted)
 	seen.Absent.InPlaceIntersection(c.getParticipants(state.slot))
 	for ; c.boundsEpoch < c.epochs.GetEpoch(state.slot).Number; c.boundsEpoch++ {
-		c.bounds.ChangeConfiguration(c.epochs.FindByNumber(c.boundsEpoch).Cluster, c.epochs.FindByNumber(c.boundsEpoch+1).Cluster, state.slot)
+		next := c.epochs.FindByNumber(c.boundsEpoch + 1)
+		c.bounds.ChangeConfiguration(c.epochs.FindByNumber(c.boundsEpoch).Cluster, next.Cluster, state.slot, c.epochs.unlisted[next.FileIndex])
 	}
 	expected := c.bounds.Advance(seen)
 	for _, file := range c.listAdmittingFiles(state.slot) {

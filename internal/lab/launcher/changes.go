@@ -70,7 +70,11 @@ func (c *localCluster) applyChange(ctx context.Context, origin *controller, inde
 	if err != nil {
 		return err
 	}
-	origin.addRecord(history.Record{Kind: history.KindConfigurationRequested, ClusterDigest: history.ComputeClusterDigest(&edited.Cluster)})
+	request := history.Record{Kind: history.KindConfigurationRequested, ClusterDigest: history.ComputeClusterDigest(&edited.Cluster)}
+	for _, id := range status.Unlisted {
+		request.Excluded = append(request.Excluded, model.NodeID(id))
+	}
+	origin.addRecord(request)
 	_, err = origin.api.ApplyConfiguration(ctx, client.ConfigurationRequest{ClusterFile: string(content), Source: fmt.Sprintf("changes[%d]", index)})
 	return err
 }

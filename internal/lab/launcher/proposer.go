@@ -48,8 +48,8 @@ type proposer struct {
 
 // proposalState is the proposer's state for one controller.
 type proposalState struct {
-	// isBusy is true while a request awaits its reply. That bounds the goroutines, and keeps an older value from replacing a newer one.
-	isBusy atomic.Bool
+	// awaited is the one request that awaits its reply, or nil. That bounds the goroutines, and keeps an older value from replacing a newer one.
+	awaited atomic.Pointer[model.Proposal]
 	// hasEarlyCutOff is set once a request that was answered before a slot's start has missed that slot.
 	hasEarlyCutOff atomic.Bool
 	// standing is the last accepted proposal of a standing pattern, or nil.
@@ -151,12 +151,16 @@ func (p *proposer) submitRequest(ctx context.Context, slot model.Slot, proposal 
 	if !member.canAnswer() {
 		return
 	}
-	p.countRequest(&p.submittedCount, slot, proposal)
 	state, holder := &member.proposals, member.process.Load()
-	if !state.isBusy.CompareAndSwap(false, true) {
+	// The reply to the same request for an earlier slot can have waited for the replicas.
+	if awaited := state.awaited.Load(); p.settings.IsStanding() && awaited != nil && *awaited == proposal || !member.needsRequest(slot, proposal) {
 		return
 	}
-	defer state.isBusy.Store(false)
+	p.countRequest(&p.submittedCount, slot, proposal)
+	if !state.awaited.CompareAndSwap(nil, &proposal) {
+		return
+	}
+	defer state.awaited.Store(nil)
 	if !proposal.Present {
 		if _, err := member.api.WithdrawProposal(ctx); err == nil {
 			state.standing.Store(nil)

@@ -69,11 +69,15 @@ func (s *shard) submitProposal(host *controller, kilowatts uint32) {
 }
 
 func (s *shard) withdrawProposal(host *controller) {
-	if host.canAnswer() {
-		host.process.standing = standingProposal{}
-		s.recordRequest(host, history.NewWithdrawalRecord(host.process.engine.WithdrawProposal(host.clock.getInstant(s.now), labSource, &s.output)))
-		s.applyOutput(host)
+	if !host.canAnswer() {
+		return
 	}
+	// A refused withdrawal is repeated in the next slot.
+	if last, err := host.process.engine.WithdrawProposal(host.clock.getInstant(s.now), labSource, &s.output); err == nil {
+		host.process.standing = standingProposal{}
+		s.recordRequest(host, history.NewWithdrawalRecord(last))
+	}
+	s.applyOutput(host)
 }
 
 func (s *shard) recordRequest(host *controller, record history.Record) {

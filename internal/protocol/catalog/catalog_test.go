@@ -71,7 +71,7 @@ func FuzzParseRecord(f *testing.F) {
 		if parsed, err := ParseRecord(record); err == nil {
 			base.DeriveTopology(parsed)
 			cluster := &parsed.Cluster
-			testutil.RequireNoError(t, membership.ValidateReplicaGroups(cluster, membership.UpdateReplicaGroups(cluster, parsed.ReplicaGroups, cluster)))
+			testutil.RequireNoError(t, membership.ValidateReplicaGroups(cluster, membership.UpdateReplicaGroups(cluster, parsed.ReplicaGroups, cluster, cluster.IsMember)))
 		}
 	})
 }

@@ -28,7 +28,8 @@ type fixture struct {
 func newUndecidedFixture(choose func(*overlay.Topology) model.NodeID) *fixture {
 	topology := componenttest.NewTopology()
 	f := &fixture{Fixture: componenttest.New(topology, choose(topology)), layout: componenttest.GetLayout(topology)}
-	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, Groups: topology.ReplicaGroups})
+	registry := requests.NewRegistry(requests.Config{Cluster: &topology.Cluster, ID: f.ID, Groups: topology.ReplicaGroups,
+		Clock: requests.Clock{GetMonotonic: func() time.Duration { return 0 }, HasFrame: func() bool { return true }}})
 	f.Collection = collection.New(f.Context, f.Schedule, registry)
 	return f
 }

@@ -13,6 +13,15 @@ func (c *Collection) getFirstSlot() model.Slot {
 	return c.ctx.Slot + 1
 }
 
+// GetNewestCutOffSlot returns the newest slot whose cut-off any controller has passed.
+func (c *Collection) GetNewestCutOffSlot() (slot model.Slot) {
+	layout := c.schedule.GetLayout(c.ctx.Slot)
+	for index := range layout.Positions {
+		slot = max(slot, model.GetSlot(c.ctx.Now+layout.Positions[index].Lead))
+	}
+	return slot
+}
+
 // SetProposal replaces a source's proposal from the next cut-off.
 func (c *Collection) SetProposal(request model.ProposalRequest) (first, last model.Slot, err error) {
 	first = c.getFirstSlot()

@@ -29,7 +29,7 @@ func newGrid() (*catalog.Catalog, *catalog.Item) {
 	cluster.Committee, cluster.Zones = current.Cluster.Committee, slices.Concat(cluster.Zones, make([]int, 20))
 	addSites()
 	content := model.ConfigurationContent{Cluster: cluster, ProtocolVersion: 1, Attachment: attachment}
-	return items, catalog.NewItem(model.Configuration{Epoch: 2, ConfigurationContent: content, ReplicaGroups: membership.UpdateReplicaGroups(&current.Cluster, current.ReplicaGroups, &cluster)})
+	return items, catalog.NewItem(model.Configuration{Epoch: 2, ConfigurationContent: content, ReplicaGroups: membership.UpdateReplicaGroups(&current.Cluster, current.ReplicaGroups, &cluster, current.Cluster.IsMember)})
 }
 
 func TestPayloadIsAboutAsLargeAsTheDifference(t *testing.T) {

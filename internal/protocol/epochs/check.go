@@ -55,14 +55,14 @@ func checkShares(current, next *model.Cluster, members *roster.Roster) error {
 }
 
 // buildSuccessor returns the configuration that follows current, or why there can be none with content. An empty committee keeps as much of the current one as it can.
-func buildSuccessor(current *model.Configuration, content model.ConfigurationContent, origin model.NodeID) (*catalog.Item, error) {
+func buildSuccessor(current *model.Configuration, content model.ConfigurationContent, origin model.NodeID, members *roster.Roster) (*catalog.Item, error) {
 	if len(content.Author) > model.MaxAuthorBytes {
 		return nil, fmt.Errorf("author has %d bytes, expected at most %d", len(content.Author), model.MaxAuthorBytes)
 	}
 	if err := completeSuccessor(&current.Cluster, &content.Cluster); err != nil {
 		return nil, err
 	}
-	groups := membership.UpdateReplicaGroups(&current.Cluster, current.ReplicaGroups, &content.Cluster)
+	groups := membership.UpdateReplicaGroups(&current.Cluster, current.ReplicaGroups, &content.Cluster, members.Lists)
 	next := model.Configuration{Epoch: current.Epoch + 1, ConfigurationContent: content, Origin: origin, ReplicaGroups: groups, Term: model.TermID(current.Epoch)}
 	if content.Cluster.MaxFaults == current.Cluster.MaxFaults && slices.Equal(content.Cluster.Committee, current.Cluster.Committee) {
 		next.Term, next.TermFirstSlot = current.Term, current.GetTermFirstSlot()

@@ -64,8 +64,9 @@ func (s *Submitter) BuildItem(change *model.ConfigurationChange) (*catalog.Item,
 	case state.Stage.IsPending():
 		return nil, describeRival(state.Origin)
 	}
-	item, err := buildSuccessor(current.Configuration, change.ConfigurationContent, s.ctx.ID)
-	if members, _ := s.schedule.Decisions.GetNewestRoster(); err == nil {
+	members, _ := s.schedule.Decisions.GetNewestRoster()
+	item, err := buildSuccessor(current.Configuration, change.ConfigurationContent, s.ctx.ID, members)
+	if err == nil {
 		err = cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), checkAbsences(&current.Cluster, &item.Cluster, members), checkShares(&current.Cluster, &item.Cluster, members))
 		if item.BeginsTerm() {
 			err = cmp.Or(err, checkAcceptors("present", &current.Cluster, &current.Cluster, members), checkAcceptors("new", &item.Cluster, &current.Cluster, members))

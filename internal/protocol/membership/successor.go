@@ -8,6 +8,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// maxRecordsPerCarrier exceeds the number of records that GetReplicaGroups gives a carrier.
+const maxRecordsPerCarrier = maxSitesPerCarrier * ReplicaGroupSize
+
 // ValidateReplicaGroups returns an error unless each member of cluster has a group of distinct members that begins with itself, and no other ID has one.
 func ValidateReplicaGroups(cluster *model.Cluster, groups [][]model.NodeID) error {
 	if len(groups) != cluster.GetSize() {
@@ -28,22 +31,26 @@ func ValidateReplicaGroups(cluster *model.Cluster, groups [][]model.NodeID) erro
 	return nil
 }
 
-// UpdateReplicaGroups returns the groups for next, the successor of a cluster that has groups.
+// UpdateReplicaGroups returns the groups for next, the successor of a cluster that has groups. isListed reports whether a member of previous runs.
 //
-// GetReplicaGroups would move nearly every record if one site is added. So a replica stays while it is a carrier and, if its zone or that
-// of another member has changed, alone in its zone. A vacancy goes to the carrier with the fewest records, preferably one that already runs, in a further zone.
-func UpdateReplicaGroups(previous *model.Cluster, groups [][]model.NodeID, next *model.Cluster) [][]model.NodeID {
-	carriers := listCarriers(next)
+// GetReplicaGroups would move nearly every record if one site is added. So a replica stays while it is a carrier, has at most maxRecordsPerCarrier records and,
+// if its zone or that of another member has changed, is alone in its zone. It also stays if no running controller is a better one, because no other can take over its copy.
+// A vacancy goes to the controller with the fewest records, preferably a running one, then a carrier, then one with room, then one in a further zone.
+func UpdateReplicaGroups(previous *model.Cluster, groups [][]model.NodeID, next *model.Cluster, isListed func(model.NodeID) bool) [][]model.NodeID {
+	isCarrier := make([]bool, next.GetSize())
+	for _, id := range listCarriers(next) {
+		isCarrier[id] = true
+	}
 	updated, recordCounts := make([][]model.NodeID, next.GetSize()), make([]int, next.GetSize())
+	groups = slices.Concat(groups, make([][]model.NodeID, max(0, next.GetSize()-len(groups))))
 	members := next.ListMembers()
 	for _, site := range members {
 		updated[site] = []model.NodeID{site}
-		for rank := 1; int(site) < len(groups) && rank < len(groups[site]); rank++ {
-			replica := groups[site][rank]
+		for _, replica := range groups[site] {
 			hasJoinedZone := func(id model.NodeID) bool {
 				return next.Zones[id] == next.Zones[replica] && previous.Zones[id] != previous.Zones[replica]
 			}
-			if _, isCarrier := slices.BinarySearch(carriers, replica); isCarrier && !slices.ContainsFunc(updated[site], hasJoinedZone) {
+			if replica != site && isCarrier[replica] && recordCounts[replica] < maxRecordsPerCarrier && !slices.ContainsFunc(updated[site], hasJoinedZone) {
 				updated[site] = append(updated[site], replica)
 				recordCounts[replica]++
 			}
@@ -51,34 +58,41 @@ func UpdateReplicaGroups(previous *model.Cluster, groups [][]model.NodeID, next 
 	}
 	for _, site := range members {
 		getPenalty := func(candidate model.NodeID) (penalty int) {
-			if slices.ContainsFunc(updated[site], func(id model.NodeID) bool { return next.Zones[id] == next.Zones[candidate] }) {
-				penalty++
+			for _, isUnsuitable := range [...]bool{
+				slices.Contains(updated[site], candidate),
+				!slices.Contains(groups[site], candidate) && (!previous.IsMember(candidate) || !isListed(candidate)),
+				!isCarrier[candidate],
+				recordCounts[candidate] >= maxRecordsPerCarrier,
+				slices.ContainsFunc(updated[site], func(id model.NodeID) bool { return next.Zones[id] == next.Zones[candidate] }),
+				!slices.Contains(groups[site], candidate),
+			} {
+				if penalty *= 2; isUnsuitable {
+					penalty++
+				}
 			}
-			if !previous.IsMember(candidate) {
-				penalty += 2
-			}
-			return penalty
+			return penalty*len(members) + recordCounts[candidate]
 		}
-		for len(updated[site]) < min(ReplicaGroupSize, len(carriers)) {
-			candidates := slices.DeleteFunc(slices.Clone(carriers), func(id model.NodeID) bool { return slices.Contains(updated[site], id) })
-			replica := slices.MinFunc(candidates, func(a, b model.NodeID) int {
-				return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), cmp.Compare(recordCounts[a], recordCounts[b]))
-			})
+		for len(updated[site]) < min(ReplicaGroupSize, len(members)) {
+			replica := slices.MinFunc(members, func(a, b model.NodeID) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
 			updated[site] = append(updated[site], replica)
 			recordCounts[replica]++
-		}
-		if int(site) < len(groups) {
-			restoreRanks(updated[site], groups[site])
 		}
 	}
 	return updated
 }
 
-// restoreRanks gives the members that remain their indexes in previous, by which the output state names stale replicas.
-func restoreRanks(group, previous []model.NodeID) {
-	for rank, id := range previous[:min(len(previous), len(group))] {
-		if index := slices.Index(group, id); index >= 0 {
-			group[rank], group[index] = id, group[rank]
+// GetPublicationPeriod returns the distance between the slots in which site may send its record to its
+// replicas. If all sites do, records take at most a quarter of the capacity of any replica's link.
+func GetPublicationPeriod(cluster *model.Cluster, groups [][]model.NodeID, site model.NodeID) int {
+	period := 1
+	for _, replica := range groups[site][1:] {
+		recordCount := 0
+		for _, group := range groups {
+			if slices.Index(group, replica) > 0 {
+				recordCount++
+			}
 		}
+		period = max(period, 1+(recordCount-1)/max(ReplicaGroupSize, cluster.GetLink(replica).GetCapacity()/4))
 	}
+	return period
 }

@@ -1,6 +1,9 @@
 package model
 
-import "errors"
+import (
+	"errors"
+	"math"
+)
 
 // Interface is the protocol through which a client reaches a controller.
 type Interface uint8
@@ -77,15 +80,20 @@ var (
 )
 
 // MaxRequestRecordBytes bounds RequestRecord.Encoded.
-const MaxRequestRecordBytes = 640
+const MaxRequestRecordBytes = 808
 
 // RequestRecord is a controller's durable copy of the standing requests of Site.
-// A later RequestRecord for Site replaces it, and one with an empty Encoded deletes it.
+// A later RequestRecord for Site replaces it, and one with neither Encoded nor IsIntact deletes it.
 type RequestRecord struct {
 	Site NodeID
 	// Encoded is opaque to storage. Only package requests interprets it.
 	Encoded string
+	// IsIntact states that the copy was verified once, and that this disk has kept it since. It can still be an old one.
+	IsIntact bool
 }
+
+// MigratedRequestsMarker is among the records of data format 3, which stored no IsIntact. All copies of such a disk are intact, also those without a record.
+var MigratedRequestsMarker = RequestRecord{Site: math.MaxUint16, IsIntact: true}
 
 // Hold is a standing request or an order that keeps the output up.
 type Hold struct {
@@ -112,7 +120,7 @@ type SheddingStatus struct {
 	AreOwnersUnknown bool
 	// IsFallPending is set if no known requests keep the floor, which waits for a complete census.
 	IsFallPending bool
-	// AbsentGroups lists the sites that prevent a fall, because neither they nor their replicas can state their requests.
+	// AbsentGroups lists the sites that prevent a fall, because neither they nor two of their replicas can state their requests.
 	AbsentGroups []NodeID
 	// RetainedKilowatts is what a refused slot keeps of the last setpoint, or of the output before a change of the configuration.
 	RetainedKilowatts uint32

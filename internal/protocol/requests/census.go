@@ -1,6 +1,8 @@
 package requests
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
@@ -13,6 +15,8 @@ const (
 	statusCensusSlots = roster.MaxActionDelay + 4
 	// refreshSlots is how often a certificate repeats an unchanged census, for the status of controllers that have missed it.
 	refreshSlots = 8
+	// minUnstatedSlots exceeds the time in which a crashed site is unlisted, or a restarted one verifies its copies.
+	minUnstatedSlots = 10
 )
 
 // Certificate is the part of a certificate that concerns the requests.
@@ -52,20 +56,22 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 	state := shedding.DecodeState(anchor.Slot, anchor.Value)
 	stated := shedding.NewStatement(r.config.Cluster, &state)
 	for _, request := range r.sources.listActive(anchor.Slot, &state) {
-		stated.AddActive(request, r.Replicas.isReplicated(request))
+		stated.AddActive(r.Replicas.shortenTag(request), r.Replicas.isReplicated(request))
 	}
-	// No fall waits for an unlisted controller, whose copies can be stale.
+	if state.IsUnblocked(r.config.ID) && !r.hasPurgedEndedRequests(&state) {
+		stated.AddUnpurgedSite()
+	}
+	// No fall waits for an unlisted controller.
 	if anchor.Roster != nil && !anchor.Roster.Lists(r.config.ID) {
 		return stated.GetCensus()
 	}
 	for _, held := range r.Replicas.copies {
 		// A replica's copy can be a few slots old, and would delay a fall. So a listed site states its requests alone.
-		isStated := held.site == r.config.ID || anchor.Roster == nil || !anchor.Roster.Lists(held.site)
-		if !held.isVerified {
-			stated.AddUnverified(held.site, held.ownMask, isStated)
-		}
-		if !isStated {
+		if held.isFormer() || held.site != r.config.ID && anchor.Roster != nil && anchor.Roster.Lists(held.site) {
 			continue
+		}
+		if !held.isVerified && !held.lacksNoHold {
+			stated.AddUnverified(held.site, held.ownMask)
 		}
 		recorded := held.record.Requests
 		if held.site == r.config.ID {
@@ -76,6 +82,13 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 		}
 	}
 	return stated.GetCensus()
+}
+
+// hasPurgedEndedRequests reports whether a write quorum has stored a version of the site's record without the requests that state has ended.
+func (r *Registry) hasPurgedEndedRequests(state *shedding.State) bool {
+	own := r.Replicas.getOwn()
+	return r.observed.GetSlot() >= state.GetSlot() && own.isVerified && (r.hasPublished || own.encoded == "") &&
+		!slices.ContainsFunc(own.record.Requests, func(request shedding.Request) bool { return request.Last >= state.GetSlot() && state.HasEnded(request) }) && r.Replicas.isOwnRecordStored()
 }
 
 // CertifyCensus returns the census for a certificate of anchor, given the merged statements.
@@ -116,5 +129,27 @@ func (r *Registry) Describe(applied Anchor, slot model.Slot) model.SheddingStatu
 		anchor := r.config.FindAnchor(newest.Anchor)
 		evidence.Census, evidence.AnchorFloor = newest.Census, anchor.getFloor()
 	}
-	return state.Describe(evidence)
+	status := state.Describe(evidence)
+	unstated := status.AbsentGroups
+	status.AbsentGroups = nil
+	if len(unstated) > 0 {
+		lasting := roster.Set(evidence.Absent).Union(r.listUnstatedBefore(evidence.Anchor-minUnstatedSlots, slot))
+		for _, site := range unstated {
+			if lasting.Contains(site) {
+				status.AbsentGroups = append(status.AbsentGroups, site)
+			}
+		}
+	}
+	return status
+}
+
+// listUnstatedBefore returns the unstated sites of the newest census whose anchor is at most last, during slot.
+func (r *Registry) listUnstatedBefore(last, slot model.Slot) []model.NodeID {
+	for ; last > slot-keptRounds; last-- {
+		anchor := r.config.FindAnchor(last)
+		if certificate := r.findCertificate(&anchor); certificate != nil && certificate.Census.IsPresent() {
+			return r.buildCertifiedCensus(&anchor, certificate).Unstated
+		}
+	}
+	return nil
 }

@@ -154,6 +154,9 @@ func TestBlockListIsBounded(t *testing.T) {
 			g.runSlots(1)
 		}
 	}
+	requireRefusal(t, g.tryCommand(0, model.Command{Kind: model.CommandBlock, Target: 40}), "32 are unblocked")
+	g.slot += 60 * 4
+	g.runSlots(2)
 	for target := range model.NodeID(shedding.MaxBlockedControllers) {
 		g.submitCommand(0, model.Command{Kind: model.CommandBlock, Target: 40 + target})
 		g.runSlots(1)

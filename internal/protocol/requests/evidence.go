@@ -12,8 +12,7 @@ import (
 // After the action delay has fallen, an anchor is due as soon as a later slot is, so that no fall waits for the former delay.
 func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 	var maxLaterFloor uint32
-	var laterRosters []*roster.Roster
-	dueSlot := shedding.Forever
+	absent, dueSlot := r.listAbsentGroups(slot), shedding.Forever
 	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
 		anchor := r.config.FindAnchor(earlier)
 		certificate := r.findCertificate(&anchor)
@@ -21,22 +20,32 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 			dueSlot = min(dueSlot, earlier+anchor.Roster.GetName().ActionDelay)
 		}
 		if certificate == nil || dueSlot > slot {
-			if maxLaterFloor = max(maxLaterFloor, anchor.getFloor()); anchor.Roster != nil {
-				laterRosters = append(laterRosters, anchor.Roster)
-			}
+			maxLaterFloor = max(maxLaterFloor, anchor.getFloor())
 			continue
 		}
 		state, excluded := shedding.DecodeState(earlier, anchor.Value), anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 		evidence := &shedding.Evidence{
 			CertifiedCensus: r.buildCertifiedCensus(&anchor, certificate), DueSlot: dueSlot, MaxLaterFloor: maxLaterFloor,
-			Excluded: excluded, Adopted: r.listAdopted(&state, anchor.Roster, excluded),
+			Excluded: excluded, Absent: absent, Adopted: r.listAdopted(&state, anchor.Roster, excluded),
 		}
 		evidence.Earlier = r.listEarlierCensuses(&evidence.CertifiedCensus, slot)
-		evidence.UnlistedReplicas = r.listUnlistedReplicas(anchor.Roster, evidence)
-		evidence.VerifiedReplicas = r.listVerifiedReplicas(state.GetStaleReplicas(), append(laterRosters, anchor.Roster), evidence)
 		return evidence
 	}
-	return &shedding.Evidence{}
+	return &shedding.Evidence{Absent: absent}
+}
+
+// listAbsentGroups returns shedding.Evidence.Absent for slot.
+func (r *Registry) listAbsentGroups(slot model.Slot) []model.NodeID {
+	for earlier := slot - 1; earlier > slot-keptRounds; earlier-- {
+		if members := r.config.FindAnchor(earlier).Roster; members != nil {
+			return slices.DeleteFunc(slices.Clone(members.Unlisted), func(site model.NodeID) bool { return r.hasReadQuorum(site, r.selectMembers(site, members.Lists)) })
+		}
+	}
+	return nil
+}
+
+func (r *Registry) hasReadQuorum(site model.NodeID, members shedding.MemberMask) bool {
+	return members.HasReadQuorum(len(findGroup(r.config.Groups, site)))
 }
 
 // findCertificate returns nil unless the anchor's roster and certificate are known. The statements
@@ -58,7 +67,7 @@ func (r *Registry) selectMembers(site model.NodeID, isSelected func(model.NodeID
 	return members
 }
 
-// buildCertifiedCensus finds the sites for which the census has no verified statement: their own if they are listed, and else that of any replica.
+// buildCertifiedCensus finds the sites for which the census has no verified statement: their own if they are listed, and else those of two replicas.
 func (r *Registry) buildCertifiedCensus(anchor *Anchor, certificate *Certificate) shedding.CertifiedCensus {
 	silent, unverified := anchor.Roster.Unlisted.Union(certificate.Toggles), certificate.Census.GetUnverified()
 	candidates := slices.Clone(silent)
@@ -67,7 +76,7 @@ func (r *Registry) buildCertifiedCensus(anchor *Anchor, certificate *Certificate
 	}
 	unstated := slices.DeleteFunc(candidates, func(site model.NodeID) bool {
 		verified := r.selectMembers(site, func(id model.NodeID) bool { return !silent.Contains(id) }) &^ unverified.GetMembers(site)
-		return verified&shedding.SiteMask != 0 || verified != 0 && !anchor.Roster.Lists(site)
+		return verified&shedding.SiteMask != 0 || r.hasReadQuorum(site, verified) && !anchor.Roster.Lists(site)
 	})
 	return shedding.CertifiedCensus{Anchor: anchor.Slot, AnchorFloor: anchor.getFloor(), Census: certificate.Census, Unstated: unstated}
 }
@@ -87,42 +96,7 @@ func (r *Registry) listEarlierCensuses(newest *shedding.CertifiedCensus, slot mo
 // listAdopted returns shedding.Evidence.Adopted, given the state and the roster of the anchor.
 func (r *Registry) listAdopted(state *shedding.State, members *roster.Roster, excluded roster.Set) []shedding.Request {
 	return slices.DeleteFunc(state.ListUnreplicated(), func(request shedding.Request) bool {
-		listed := r.selectMembers(request.Site, members.Lists) &^ shedding.SiteMask
-		return len(findGroup(r.config.Groups, request.Site)) > 0 && (listed == 0 || listed&r.selectMembers(request.Site, excluded.Contains) != 0)
+		listed, groupSize := r.selectMembers(request.Site, members.Lists)&^shedding.SiteMask, len(findGroup(r.config.Groups, request.Site))
+		return groupSize > 0 && ((listed|shedding.SiteMask).CountMembers() < shedding.GetWriteQuorum(groupSize) || listed&r.selectMembers(request.Site, excluded.Contains) != 0)
 	})
-}
-
-// listUnlistedReplicas returns evidence.UnlistedReplicas, given the roster of the anchor.
-func (r *Registry) listUnlistedReplicas(members *roster.Roster, evidence *shedding.Evidence) (subsets []shedding.GroupSubset) {
-	if evidence.AnchorFloor == 0 || len(members.Unlisted) == 0 {
-		return nil
-	}
-	// The roster can be of another epoch, with more controllers.
-	isUnlisted := make([]bool, max(len(r.config.Groups), int(slices.Max(members.Unlisted))+1))
-	for _, id := range members.Unlisted {
-		isUnlisted[id] = true
-	}
-	for site := range model.NodeID(len(r.config.Groups)) {
-		unlisted := r.selectMembers(site, func(id model.NodeID) bool { return isUnlisted[id] }) &^ shedding.SiteMask
-		if unlisted != 0 && (!roster.Set(evidence.Excluded).Contains(site) ||
-			slices.ContainsFunc(evidence.Adopted, func(request shedding.Request) bool { return request.Site == site })) {
-			subsets = append(subsets, shedding.GroupSubset{Site: site, Members: unlisted})
-		}
-	}
-	return subsets
-}
-
-// listVerifiedReplicas returns evidence.VerifiedReplicas, given the stale replicas of the anchor, and the rosters from the anchor on.
-func (r *Registry) listVerifiedReplicas(stale shedding.GroupSubsets, rosters []*roster.Roster, evidence *shedding.Evidence) (verified shedding.GroupSubsets) {
-	unverified := evidence.Census.GetUnverified()
-	if unverified.IsFull() {
-		return nil
-	}
-	for _, subset := range stale {
-		present := r.selectMembers(subset.Site, func(id model.NodeID) bool {
-			return !slices.Contains(evidence.Excluded, id) && !slices.ContainsFunc(rosters, func(members *roster.Roster) bool { return !members.Lists(id) })
-		})
-		verified.AddMembers(subset.Site, subset.Members&present&^unverified.GetMembers(subset.Site))
-	}
-	return verified
 }

@@ -2,9 +2,11 @@ package requests
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -12,36 +14,46 @@ import (
 const (
 	// retrySlots is the time in which a peer syncs a record and has had a turn to confirm it. It doubles up to maxRetryDoublings times.
 	retrySlots, maxRetryDoublings = membership.ReplicaGroupSize + 1, 2
-	// queryRetrySlots is the first timeout of a verification's query. Falls wait for the answer, so it grows only to retrySlots.
-	queryRetrySlots model.Slot = 2
+	// urgentRetrySlots is the first timeout of a query or of an unconfirmed write. Falls or clients wait for the answer, so it grows only to retrySlots.
+	urgentRetrySlots = 2
 	// maxRecordBytes is the size from which a message takes no further record, so that it delays a slot's datagrams only briefly.
 	maxRecordBytes = 160
+	// A controller sends each peer one datagram in turnSlots on average, however many records change. So that is one per slot in a
+	// uniform cluster. For unconfirmed writes it sends up to burstFactor times as many, from what it has left unused in up to creditSlots.
+	turnSlots, burstFactor, creditSlots = membership.ReplicaGroupSize - 1, 2, 6
 )
+
+// answer is a member's last answer to a query of this process. isVerified and isIntact are the flags of that wire.Copy.
+type answer struct{ hasAnswered, isVerified, isIntact bool }
 
 // member is what a controller knows of another member's copy of one record.
 type member struct {
 	id   model.NodeID
 	mask shedding.MemberMask
-	// isOutgoing is set for an incoming copy if the pending configuration takes the member out of the group.
+	// isOutgoing is set if the pending configuration takes the member out of the group.
 	isOutgoing bool
 	// syncedChecksum is that of the record on the member's disk. It is 0, as for an empty record, while that is unknown.
 	syncedChecksum uint32
-	// hasAnswered is set once the member has sent its record to this process. The other two are the flags of that wire.Copy.
-	hasAnswered, isVerified, isFromEmptyDisk bool
-	// needsRecord and needsConfirmation are set until the member's last message is answered.
-	needsRecord, needsConfirmation bool
-	// attemptCount counts the records sent since the member's last message. The next is not sent before retrySlot.
-	attemptCount int
-	retrySlot    model.Slot
+	// acknowledgedSentAt is the monotonic time at which the newest stamped record was sent that the member has synced.
+	acknowledgedSentAt time.Duration
+	answer
+	// needsRecord, needsConfirmation and needsEcho are set until the member's last message, which had stamp, is answered.
+	needsRecord, needsConfirmation, needsEcho bool
+	stamp                                     uint32
+	// attemptCount counts the records sent since the member's last message. The last was sent in sentTick, which is 0 if the next need not wait.
+	attemptCount, sentTick int
 }
 
-// getRetrySlots returns the timeout of the next record that is sent to peer.
-func (c *recordCopy) getRetrySlots(peer *member) model.Slot {
-	doublingCount := min(peer.attemptCount, maxRetryDoublings)
-	if !c.isVerified && !peer.hasAnswered {
-		return min(queryRetrySlots<<doublingCount, retrySlots)
+// getRetrySlots returns the timeout of the last record that was sent to peer.
+func (r *Replicas) getRetrySlots(held *recordCopy, peer *member) int {
+	switch doublingCount := min(max(0, peer.attemptCount-1), maxRetryDoublings); {
+	case r.needsAcknowledgement(held, peer), !held.isVerified && !peer.hasAnswered && r.members.Lists(peer.id):
+		return min(urgentRetrySlots<<doublingCount, retrySlots)
+	case !held.isVerified && held.lacksNoHold:
+		return retrySlots << maxRetryDoublings
+	default:
+		return retrySlots << doublingCount
 	}
-	return retrySlots << doublingCount
 }
 
 func (c *recordCopy) findMember(id model.NodeID) *member {
@@ -51,68 +63,127 @@ func (c *recordCopy) findMember(id model.NodeID) *member {
 	return nil
 }
 
-// needsAnswer reports whether peer must be asked for its copy. If all answers together verify nothing, the query is repeated, because the peer can become verified.
+// isReachable reports whether peer is likely to run.
+func (r *Replicas) isReachable(peer *member) bool {
+	return r.members.Lists(peer.id) || r.members.GetAbsence(peer.id) == roster.DefectMaintenance
+}
+
+// getFirstQueryTime returns the monotonic time from which the answer to a query counts. See ackLifetime. The site itself has every write that it can still confirm.
+func (r *Replicas) getFirstQueryTime(held *recordCopy, peer *member) time.Duration {
+	if held.site == r.id || held.site == peer.id {
+		return r.clock.startedAt
+	}
+	return r.clock.startedAt + ackLifetime
+}
+
+// needsAnswer reports whether peer must be asked for its copy. A site and its replica always compare theirs after
+// a start. While the answers verify nothing, the query is repeated, because the peer can become verified.
 func (r *Replicas) needsAnswer(held *recordCopy, peer *member) bool {
-	return !peer.hasAnswered || !held.isVerified && !peer.needsRecord && r.members.Lists(r.id) && !r.isAwaitingAnswer(held)
+	if held.isVerified {
+		return !peer.hasAnswered && (held.site == r.id || held.site == peer.id)
+	}
+	return (!peer.hasAnswered || !peer.needsRecord) && r.clock.GetMonotonic() >= r.getFirstQueryTime(held, peer)
 }
 
-// isRecordDue reports whether peer must be sent the record in slot. While the
-// site is listed, it alone spreads its record. Otherwise the replicas do, in case only some have the last version.
-func (r *Replicas) isRecordDue(held *recordCopy, peer *member, slot model.Slot) bool {
-	isBehind := peer.syncedChecksum != held.checksum && (held.site == r.id || !r.members.Lists(held.site))
-	return peer.needsRecord || (isBehind || r.needsAnswer(held, peer)) && slot >= peer.retrySlot && r.members.Lists(peer.id)
+// isRecordDue reports whether peer must be sent the record. While the site is listed, it
+// alone spreads its record. Otherwise the replicas do, in case only some have the last version.
+func (r *Replicas) isRecordDue(held *recordCopy, peer *member) bool {
+	isBehind := peer.syncedChecksum != held.checksum && !r.members.Lists(held.site)
+	if held.site == r.id {
+		isBehind = (peer.syncedChecksum != held.checksum || r.needsAcknowledgement(held, peer)) && (r.tick+int(r.id))%r.publicationPeriod == 0
+	}
+	return peer.needsRecord || (isBehind || r.needsAnswer(held, peer)) && r.isReachable(peer) && (peer.sentTick == 0 || r.tick >= peer.sentTick+r.getRetrySlots(held, peer))
 }
 
-func (r *Replicas) isConfirmationDue(held *recordCopy, peer *member) bool {
-	return peer.needsConfirmation && held.sequence <= r.syncedSequence
+func (r *Replicas) getSendRate() int { return (len(r.peers) + turnSlots - 1) / turnSlots }
+
+// StartSlot renews the allowance, and advances the timeouts. They count calls, because the slot number can go back.
+func (r *Replicas) StartSlot(hasSpareCapacity bool) {
+	r.tick++
+	r.credit = min(r.credit+r.getSendRate(), creditSlots*r.getSendRate())
+	// A site whose writes come faster than their confirmations would only spend its credit at the start of an emergency.
+	if r.allowance = r.getSendRate(); hasSpareCapacity && len(r.publications) <= 1 {
+		r.allowance = min(r.credit, burstFactor*r.getSendRate())
+	}
 }
 
-// HasPendingMessages reports whether anything is to be sent in slot, now or after a sync.
-func (r *Replicas) HasPendingMessages(slot model.Slot) bool {
+// HasPendingMessages reports whether anything is to be sent in this slot, now or after a sync.
+func (r *Replicas) HasPendingMessages() bool {
 	return slices.ContainsFunc(r.copies, func(held *recordCopy) bool {
-		return slices.ContainsFunc(held.members, func(peer member) bool { return peer.needsConfirmation || r.isRecordDue(held, &peer, slot) })
+		for index := range held.members {
+			if peer := &held.members[index]; peer.needsConfirmation || r.isRecordDue(held, peer) {
+				return true
+			}
+		}
+		return false
 	})
 }
 
-// SendMessages passes at most maxCount messages of slot to send. Each peer gets a turn at least every third slot, so
-// a controller of a uniform cluster sends one datagram per slot however many records change. A verification asks all peers at once.
-func (r *Replicas) SendMessages(slot model.Slot, maxCount int, send func(to model.NodeID, message *wire.Replicate)) {
-	const turnSlots = membership.ReplicaGroupSize - 1
-	remainingCount := min(maxCount, (len(r.peers)+turnSlots-1)/turnSlots)
-	if r.IsVerifying() {
-		remainingCount = maxCount
+// SendMessages passes at most maxCount messages to send, first those for which a client waits. A verification asks all peers at once.
+func (r *Replicas) SendMessages(maxCount int, send func(to model.NodeID, message *wire.Replicate)) {
+	own := r.getOwn()
+	sentCount := r.sendInTurn(min(maxCount, r.allowance), send, func(id model.NodeID) bool {
+		peer := own.findMember(id)
+		return peer != nil && r.needsAcknowledgement(own, peer) && r.isRecordDue(own, peer) || r.isAcknowledgementDue(id)
+	})
+	if maxCount -= sentCount; !r.IsVerifying() {
+		maxCount = min(maxCount, r.allowance, r.getSendRate()-sentCount)
 	}
-	for visitedCount := 0; visitedCount < len(r.peers) && remainingCount > 0; visitedCount++ {
-		peer := r.peers[r.nextPeer]
-		r.nextPeer = (r.nextPeer + 1) % len(r.peers)
-		if message := r.BuildMessage(peer, slot); message != nil {
-			send(peer, message)
-			remainingCount--
-		}
-	}
+	r.sendInTurn(maxCount, send, func(model.NodeID) bool { return true })
 }
 
-// BuildMessage returns what is due for a peer in slot, or nil. The caller must send it.
-func (r *Replicas) BuildMessage(to model.NodeID, slot model.Slot) *wire.Replicate {
+// SendAcknowledgements is SendMessages for only the sites that wait for an acknowledgement.
+func (r *Replicas) SendAcknowledgements(maxCount int, send func(to model.NodeID, message *wire.Replicate)) {
+	r.sendInTurn(min(maxCount, r.allowance), send, r.isAcknowledgementDue)
+}
+
+func (r *Replicas) sendInTurn(maxCount int, send func(model.NodeID, *wire.Replicate), isSelected func(model.NodeID) bool) (sentCount int) {
+	for visitedCount := 0; visitedCount < len(r.peers) && sentCount < maxCount; visitedCount++ {
+		peer := r.peers[r.nextPeer]
+		if r.nextPeer = (r.nextPeer + 1) % len(r.peers); !isSelected(peer) {
+			continue
+		}
+		if message := r.BuildMessage(peer); message != nil {
+			send(peer, message)
+			sentCount, r.credit, r.allowance = sentCount+1, max(0, r.credit-1), max(0, r.allowance-1)
+		}
+	}
+	return sentCount
+}
+
+func (r *Replicas) isAcknowledgementDue(site model.NodeID) bool {
+	held := r.findCopy(site)
+	return held != nil && !held.isFormer() && held.findMember(site).needsEcho && r.isSynced(held)
+}
+
+// BuildMessage returns what is due for a peer, or nil. The caller must send it.
+func (r *Replicas) BuildMessage(to model.NodeID) *wire.Replicate {
 	var copies []wire.Copy
 	recordBytes := 0
 	for _, held := range r.copies {
-		peer, isSynced := held.findMember(to), held.sequence <= r.syncedSequence
+		peer, stated := held.findMember(to), wire.Copy{Site: held.site, IsSynced: r.isSynced(held)}
 		switch {
 		case peer == nil || len(copies) == wire.MaxCopies:
 			continue
-		case r.isRecordDue(held, peer, slot) && recordBytes < maxRecordBytes:
-			copies = append(copies, wire.Copy{
-				Site: held.site, HasRecord: true, Record: held.encoded, IsSynced: isSynced, IsQuery: r.needsAnswer(held, peer),
-				IsVerified: held.isVerified, IsFromEmptyDisk: held.isFromEmptyDisk,
-			})
-			peer.needsRecord, peer.retrySlot = false, slot+held.getRetrySlots(peer)
+		case r.isRecordDue(held, peer) && recordBytes < maxRecordBytes:
+			stated.HasRecord, stated.Record, stated.IsQuery, stated.IsVerified, stated.IsIntact = true, held.encoded, r.needsAnswer(held, peer), held.isVerified, held.isIntact
+			if stated.HasStamp = stated.IsQuery || r.needsAcknowledgement(held, peer); stated.HasStamp {
+				stated.Stamp = r.clock.getStamp()
+			}
+			peer.needsRecord, peer.sentTick = false, r.tick
 			peer.attemptCount++
 			recordBytes += len(held.encoded)
-		case r.isConfirmationDue(held, peer):
-			copies = append(copies, wire.Copy{Site: held.site, Checksum: held.checksum})
+		case peer.needsConfirmation && stated.IsSynced && !peer.needsRecord:
+			stated.Checksum = held.checksum
+		default:
+			continue
 		}
-		peer.needsConfirmation = peer.needsConfirmation && !isSynced
+		if stated.HasEcho = peer.needsEcho; stated.HasEcho {
+			stated.Echo = peer.stamp
+		}
+		if copies = append(copies, stated); stated.IsSynced {
+			peer.needsConfirmation, peer.needsEcho = false, false
+		}
 	}
 	if len(copies) == 0 {
 		return nil
@@ -125,29 +196,35 @@ func (r *Replicas) BuildMessage(to model.NodeID, slot model.Slot) *wire.Replicat
 func (r *Replicas) HandleMessage(from model.NodeID, message *wire.Replicate) (hasQuery bool) {
 	for _, stated := range message.Copies {
 		if held := r.findCopy(stated.Site); held != nil && held.findMember(from) != nil {
-			r.mergeCopy(held, held.findMember(from), stated)
+			r.mergeCopy(held, held.findMember(from), &stated)
 			hasQuery = hasQuery || stated.IsQuery
 		}
 	}
 	return hasQuery
 }
 
-func (r *Replicas) mergeCopy(held *recordCopy, peer *member, stated wire.Copy) {
-	if !stated.HasRecord {
-		peer.syncedChecksum, peer.attemptCount = stated.Checksum, 0
-		return
-	}
+func (r *Replicas) mergeCopy(held *recordCopy, peer *member, stated *wire.Copy) {
 	record, ok := shedding.ParseRecord(held.site, stated.Record)
 	if !ok {
 		return
 	}
-	*peer = member{
-		id: peer.id, mask: peer.mask, isOutgoing: peer.isOutgoing, needsRecord: peer.needsRecord, retrySlot: peer.retrySlot,
-		hasAnswered: true, isVerified: stated.IsVerified, isFromEmptyDisk: stated.IsFromEmptyDisk,
+	peer.syncedChecksum, peer.attemptCount = stated.Checksum, 0
+	if stated.HasRecord {
+		if stated.IsSynced {
+			peer.syncedChecksum = computeChecksum(stated.Record)
+		}
+		if stated.HasStamp {
+			peer.stamp, peer.needsEcho = stated.Stamp, true
+		}
+		r.mergeRecord(held, record)
+		peer.needsRecord, peer.needsConfirmation = peer.needsRecord || stated.IsQuery || held.encoded != stated.Record, held.encoded != "" || peer.needsEcho
 	}
-	if stated.IsSynced {
-		peer.syncedChecksum = computeChecksum(stated.Record)
+	if sentAt, isOwnStamp := r.clock.parseEcho(stated.Echo); stated.HasEcho && isOwnStamp {
+		if stated.HasRecord && sentAt >= r.getFirstQueryTime(held, peer) {
+			peer.answer = answer{true, stated.IsVerified, stated.IsIntact}
+		}
+		if stated.IsSynced {
+			peer.acknowledgedSentAt = max(peer.acknowledgedSentAt, sentAt)
+		}
 	}
-	r.storeRecord(held, held.record.Merge(record))
-	peer.needsRecord, peer.needsConfirmation = peer.needsRecord || stated.IsQuery || held.encoded != stated.Record, held.encoded != ""
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -37,6 +38,7 @@ type controller struct {
 	disk map[model.NodeID]model.RequestRecord
 	// A controller that is cut off runs, but neither sends nor receives. One that loses offers or is deaf lacks only those, or all decisions.
 	isDown, isCutOff, losesOffers, isDeaf bool
+	lacksFrame                            bool
 	lastProposal                          model.Proposal
 	results                               []shedding.CommandResult
 }
@@ -51,16 +53,19 @@ type grid struct {
 	controllers []controller
 	actionDelay model.Slot
 	// slot is the next slot.
-	slot    model.Slot
-	base    shedding.Base
-	members *roster.Roster
-	anchors map[model.Slot]requests.Anchor
+	slot       model.Slot
+	slotOffset time.Duration
+	base       shedding.Base
+	members    *roster.Roster
+	anchors    map[model.Slot]requests.Anchor
 	// offer and offerCount are those of the last slot.
 	offer      shedding.Offer
 	offerCount int
 	// isLost decides on each replication datagram and verdict, and isListed on each controller's place in a roster.
 	isLost   func() bool
 	isListed func(model.NodeID) bool
+	// No records pass between the two controllers of brokenPath.
+	brokenPath [2]model.NodeID
 	// While isDisarmed is set, slots are decided without certificates. marked holds the recent slots that have one.
 	isDisarmed bool
 	marked     []requests.Anchor
@@ -70,13 +75,13 @@ func newGrid(t failer, size int, policy model.Policy) *grid {
 	cluster := model.NewCluster(size, 1, min(size, 5))
 	cluster.Policy = policy
 	g := &grid{t: t, cluster: &cluster, groups: membership.GetReplicaGroups(&cluster), controllers: make([]controller, size), actionDelay: 1,
-		slot: firstTestSlot - 4, members: &roster.Roster{}, anchors: map[model.Slot]requests.Anchor{}, isLost: func() bool { return false }}
+		slot: firstTestSlot - 8, members: &roster.Roster{}, anchors: map[model.Slot]requests.Anchor{}, isLost: func() bool { return false }}
 	g.isListed = func(id model.NodeID) bool { return g.controllers[id].isReachable() && !g.controllers[id].isDeaf }
 	for id := range model.NodeID(size) {
 		g.controllers[id].disk = map[model.NodeID]model.RequestRecord{}
 		g.restartController(id)
 	}
-	g.runSlots(4)
+	g.runSlots(8)
 	return g
 }
 
@@ -87,14 +92,22 @@ func newGridWithZeroProposer(t failer, policy model.Policy) *grid {
 	return g
 }
 
-func (g *grid) restartController(id model.NodeID) { g.restartWithDisk(id, model.DiskUnconfirmed) }
-
-func (g *grid) restartWithDisk(id model.NodeID, diskState model.DiskState) {
+func (g *grid) restartController(id model.NodeID) {
 	disk := g.controllers[id].disk
 	stored := slices.SortedFunc(maps.Values(disk), func(a, b model.RequestRecord) int { return cmp.Compare(a.Site, b.Site) })
 	g.controllers[id] = controller{disk: disk, Registry: requests.NewRegistry(requests.Config{
-		Cluster: g.cluster, ID: id, Groups: g.groups, Stored: stored, Disk: diskState, FindAnchor: func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+		Cluster: g.cluster, ID: id, Groups: g.groups, Stored: stored, Seed: uint64(g.readClock()), FindAnchor: func(slot model.Slot) requests.Anchor { return g.anchors[slot] },
+		Clock: requests.Clock{GetMonotonic: g.readClock, HasFrame: func() bool { return !g.controllers[id].lacksFrame }},
 	})}
+}
+
+func (g *grid) readClock() time.Duration {
+	return time.Hour + (g.slot - firstTestSlot).GetStart() + g.slotOffset
+}
+
+func (g *grid) restartWithEmptyDisk(id model.NodeID) {
+	clear(g.controllers[id].disk)
+	g.restartController(id)
 }
 
 func (g *grid) restartCluster() {
@@ -209,7 +222,7 @@ func (g *grid) certifyAnchor(anchor requests.Anchor, learners []model.NodeID) {
 			continue
 		}
 		c.results = append(c.results, c.ObserveValue(anchor.Slot, anchor.Value, true)...)
-		c.Replicas.ObserveRoster(anchor.Roster)
+		c.Replicas.ObserveRoster(anchor.Roster, anchor.Slot)
 		if stated := c.GetCensus(anchor); stated.IsPresent() {
 			parsed, _, ok := shedding.ParseCensus(stated.Append(nil, anchor.Slot), anchor.Slot, g.cluster.GetSize())
 			if merged.Merge(&parsed); !ok {
@@ -231,12 +244,15 @@ func (g *grid) certifyAnchor(anchor requests.Anchor, learners []model.NodeID) {
 
 func (g *grid) deliverRecords(from, to model.NodeID, message *wire.Replicate) {
 	receiver := g.controllers[to]
-	if message != nil && g.controllers[from].isReachable() && receiver.isReachable() && !g.isLost() && receiver.Replicas.HandleMessage(from, message) {
-		g.deliverRecords(to, from, receiver.Replicas.BuildMessage(from, g.slot))
+	isPathBroken := slices.Contains(g.brokenPath[:], from) && slices.Contains(g.brokenPath[:], to)
+	if message != nil && !isPathBroken && g.controllers[from].isReachable() && receiver.isReachable() && !g.isLost() && receiver.Replicas.HandleMessage(from, message) {
+		g.deliverRecords(to, from, receiver.Replicas.BuildMessage(from))
 	}
 }
 
 func (g *grid) replicateRecords() {
+	g.slotOffset = model.SlotDuration / 2
+	defer func() { g.slotOffset = 0 }()
 	for id := range model.NodeID(len(g.controllers)) {
 		c := &g.controllers[id]
 		if c.isDown {
@@ -247,7 +263,13 @@ func (g *grid) replicateRecords() {
 			c.disk[written.Site] = written
 		}
 		c.Replicas.HandleSync(sequence)
-		c.Replicas.SendMessages(g.slot, 8, func(to model.NodeID, message *wire.Replicate) { g.deliverRecords(id, to, message) })
+		send := func(to model.NodeID, message *wire.Replicate) { g.deliverRecords(id, to, message) }
+		c.Replicas.SendAcknowledgements(64, send)
+		if c.Replicas.IsConfirming() {
+			c.ConfirmWrites(g.slot)
+		}
+		c.Replicas.StartSlot(true)
+		c.Replicas.SendMessages(8, send)
 	}
 }
 

@@ -3,13 +3,14 @@ package requests
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // While a configuration is prepared, a controller that it adds to a replica group is an incoming replica. It verifies its copy against
-// the group in force, like a member with an empty disk, and gets every later write. Its own answers verify nothing, so it has no mask.
+// the group in force, like a member with an empty disk, and every later write needs a quorum of both groups. Its own answers verify nothing, so it has no mask.
 
 // AdoptConfiguration takes the cluster and the replica groups in force, and the groups of the pending configuration, or nil.
 func (r *Registry) AdoptConfiguration(cluster *model.Cluster, groups, pendingGroups [][]model.NodeID) {
@@ -18,14 +19,15 @@ func (r *Registry) AdoptConfiguration(cluster *model.Cluster, groups, pendingGro
 		return
 	}
 	r.config.Cluster, r.config.Groups = cluster, groups
-	r.Replicas.setGroups(groups, pendingGroups, true)
+	r.Replicas.setGroups(cluster, groups, pendingGroups)
+	clear(r.stored[:])
 }
 
 // IsHandoverComplete reports whether the controller has verified each incoming copy, or has merged those of all outgoing members into it.
-// The members that stay can verify it later. An unlisted controller verifies all copies when it returns.
+// The members that stay can verify it later. An unlisted controller verifies all copies when it returns. No change waits for a copy that lacks no hold.
 func (r *Replicas) IsHandoverComplete() bool {
 	return !r.members.Lists(r.id) || !slices.ContainsFunc(r.copies, func(held *recordCopy) bool {
-		return held.isIncoming && !held.isVerified &&
+		return held.isIncoming && !held.isVerified && !held.isReleased && !held.lacksNoHold &&
 			(r.isAwaitingAnswer(held) || slices.ContainsFunc(held.members, func(peer member) bool { return peer.isOutgoing && !peer.hasAnswered }))
 	})
 }
@@ -39,7 +41,11 @@ func findGroup(groups [][]model.NodeID, site model.NodeID) []model.NodeID {
 }
 
 // setGroups adds the copies that groups and pendingGroups give this controller, and updates the members of all copies.
-func (r *Replicas) setGroups(groups, pendingGroups [][]model.NodeID, isDiskEmpty bool) {
+func (r *Replicas) setGroups(cluster *model.Cluster, groups, pendingGroups [][]model.NodeID) {
+	if pendingGroups == nil {
+		pendingGroups = groups
+	}
+	r.publicationPeriod = membership.GetPublicationPeriod(cluster, groups, r.id)
 	for _, group := range slices.Concat(groups[r.id:r.id+1], groups, pendingGroups) {
 		if slices.Contains(group, r.id) && r.findCopy(group[0]) == nil {
 			r.copies = append(r.copies, &recordCopy{site: group[0]})
@@ -48,17 +54,24 @@ func (r *Replicas) setGroups(groups, pendingGroups [][]model.NodeID, isDiskEmpty
 	previousPeers := r.peers
 	r.peers = nil
 	for _, held := range r.copies {
-		group := findGroup(groups, held.site)
+		group, pendingGroup := findGroup(groups, held.site), findGroup(pendingGroups, held.site)
 		// A new member is not reachable before its epoch.
-		incoming := slices.DeleteFunc(slices.Clone(findGroup(pendingGroups, held.site)), func(id model.NodeID) bool {
-			return slices.Contains(group, id) || len(findGroup(groups, id)) == 0
+		incoming := slices.DeleteFunc(slices.Clone(pendingGroup), func(id model.NodeID) bool {
+			return slices.Contains(group, id) || len(findGroup(groups, id)) == 0 || len(group) == 0
 		})
-		if held.isFormer() {
-			held.isVerified, held.isFromEmptyDisk = false, isDiskEmpty
-		}
+		wasMember, wasOfAddedSite := held.ownMask != 0, held.isOfAddedSite
 		held.setMembers(r.id, group, incoming)
+		held.groupSize, held.pendingGroupSize, held.isOfAddedSite = len(group), len(pendingGroup), len(group) == 0 && slices.Contains(pendingGroup, r.id)
+		if !wasMember && held.ownMask != 0 || held.isFormer() {
+			held.tenure = tenure{}
+		}
+		// A former replica misses writes without counting as the one member that a quorum may lack. An added site has no writes yet.
+		if held.isFormer() || wasOfAddedSite {
+			held.isVerified = held.ownMask != 0
+			r.setIntact(held, held.isVerified)
+		}
 		for index, peer := range held.members {
-			held.members[index].isOutgoing = held.isIncoming && !slices.Contains(pendingGroups[held.site], peer.id)
+			held.members[index].isOutgoing = len(pendingGroup) > 0 && !slices.Contains(pendingGroup, peer.id)
 			r.peers = r.peers.Union(roster.Set{peer.id})
 		}
 	}
@@ -85,11 +98,16 @@ func (c *recordCopy) setMembers(own model.NodeID, group, incoming []model.NodeID
 	} else if c.ownMask != 0 {
 		ids = slices.Concat(group, incoming)
 	}
+	// Answers from another group need not intersect the write quorums of this one.
+	hasGroupChanged := slices.ContainsFunc(c.members, func(peer member) bool { return (peer.mask == 0) != (getMask(peer.id) == 0) })
 	var members []member
 	for _, id := range ids {
 		peer := member{id: id}
 		if known := c.findMember(id); known != nil {
 			peer = *known
+		}
+		if hasGroupChanged && !c.isVerified {
+			peer.answer = answer{}
 		}
 		if peer.mask = getMask(id); id != own {
 			members = append(members, peer)

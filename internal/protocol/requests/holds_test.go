@@ -79,9 +79,12 @@ func TestAbsentGroupPreventsAFallUntilAReleaseWaivesIt(t *testing.T) {
 	}
 	setDown(true)
 	writer := g.listLearners()[0]
+	setDown(false)
 	raiseAndLower := func() {
 		g.writeRegister(writer, 500)
-		g.requireOutput(5, 500)
+		g.requireOutput(1, 500)
+		setDown(true)
+		g.requireOutput(4, 500)
 		g.writeRegister(writer, 0)
 	}
 	raiseAndLower()
@@ -94,7 +97,6 @@ func TestAbsentGroupPreventsAFallUntilAReleaseWaivesIt(t *testing.T) {
 
 	setDown(false)
 	g.runSlots(2)
-	setDown(true)
 	raiseAndLower()
 	g.requireOutput(30, 500)
 }
@@ -165,7 +167,7 @@ func TestIdenticalRewritesAndOneSlotProposalsAreNotReplicated(t *testing.T) {
 		g.proposeLoad(2, uint32(index), 1)
 		g.collectOffers()
 		for id := range g.controllers {
-			if index > 5 && g.controllers[id].Replicas.HasPendingMessages(g.slot) {
+			if index > 5 && g.controllers[id].Replicas.HasPendingMessages() {
 				t.Fatalf("slot=%d: controller=%d has a message to send", index, id)
 			}
 		}

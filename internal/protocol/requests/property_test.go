@@ -31,10 +31,9 @@ type trial struct {
 	lastCommandSlot                                 model.Slot
 	isBlocked                                       [siteCount]bool
 	violation                                       error
-	// isCompared is set for a controller that has had time to compare its copies with others since its last absence.
-	isCompared [siteCount]bool
-	// mayBeStale is set for the replicas of a site that were unlisted together, until they are compared.
-	mayBeStale [siteCount][siteCount]bool
+	// isVerified is set for the members of a site's group that have had time to verify their copies since their start. hasLostDisk is set until then.
+	isVerified, hasLostDisk [siteCount][siteCount]bool
+	calmSlotCount           int
 }
 
 func (r *trial) drawBool(probability float64) bool { return r.random.Float64() < probability }
@@ -72,26 +71,31 @@ func (r *trial) startPhase() {
 	}
 }
 
-func (r *trial) recordAbsence(id model.NodeID, isDiskLost bool) {
-	r.isCompared[id] = false
+func (r *trial) recordCrash(id model.NodeID, isDiskLost, isDiskOld bool) {
 	for site := range model.NodeID(siteCount) {
+		if r.isVerified[site][id] = false; !isDiskLost || !slices.Contains(r.groups[site], id) {
+			continue
+		}
+		r.hasLostDisk[site][id] = true
 		r.visitWrites(site, func(written *clientWrite) {
-			written.holders = slices.DeleteFunc(written.holders, func(holder model.NodeID) bool { return holder == id })
-			written.disks = slices.DeleteFunc(written.disks, func(holder model.NodeID) bool { return holder == id && isDiskLost })
+			if written.lostDiskCount++; isDiskOld {
+				written.oldDiskCount++
+			}
 		})
 	}
 }
 
 func (r *trial) crashController(id model.NodeID) {
 	isDiskLost := r.drawBool(r.diskLoss)
+	isDiskOld := isDiskLost && r.drawBool(0.5)
 	if isDiskLost {
-		if clear(r.controllers[id].disk); r.drawBool(0.5) {
+		if clear(r.controllers[id].disk); isDiskOld {
 			maps.Copy(r.controllers[id].disk, r.oldDisks[id])
 		}
 	}
 	r.restartController(id)
 	r.controllers[id].isDown = r.drawBool(0.6)
-	r.recordAbsence(id, isDiskLost)
+	r.recordCrash(id, isDiskLost, isDiskOld)
 	r.visitWrites(id, func(written *clientWrite) {
 		written.activeLast, written.hasLostProcess = min(written.activeLast, r.slot-1), true
 	})
@@ -134,6 +138,7 @@ func (r *trial) submitWrite() {
 	}
 	last := r.slot + model.Slot(request.SlotCount) - 1
 	written := &clientWrite{kilowatts: request.Kilowatts, first: r.slot, last: last, activeLast: last, endedAt: shedding.Forever}
+	written.isWaiting = r.controllers[site].GetUnconfirmedWrite(request.Source) != 0
 	if request.HoldsUntilLowered {
 		written.last = shedding.Forever
 	}
@@ -217,39 +222,41 @@ func (r *trial) observeSetpoint(slot model.Slot, setpoint model.Proposal) (stand
 	}
 	// A request that its site takes for replicated is not named, so a replica that has just returned may lack it.
 	if standingSetpoint > 0 && len(named) == 1 && named[0].first == slot && !named[0].isRewrite {
-		named[0].holders = r.listPresentMembers(setpoint.Proposer)
+		named[0].isStored = named[0].isStored || len(r.listPresentMembers(setpoint.Proposer)) >= 3
 	}
 	return standingSetpoint
 }
 
-// observeRoster counts the healthy slots, and protects the writes that have had time to replicate.
+// canVerify reports whether the present members of site's group can verify their copies, and so state the site.
+func (r *trial) canVerify(site model.NodeID, present []model.NodeID) bool {
+	verified := slices.DeleteFunc(slices.Clone(present), func(id model.NodeID) bool { return !r.isVerified[site][id] })
+	intact := slices.DeleteFunc(slices.Clone(present), func(id model.NodeID) bool { return r.hasLostDisk[site][id] })
+	return slices.Contains(verified, site) || len(verified) >= 2 || len(intact) >= 3 || len(present) == 4
+}
+
+// observeRoster counts the healthy slots, and protects the writes that are confirmed or have had time to replicate.
 func (r *trial) observeRoster(slot model.Slot) {
 	r.healthySlotCount++
 	for site := range model.NodeID(siteCount) {
-		if !r.members.Lists(site) {
-			r.recordAbsence(site, false)
-		}
-		if unlisted := slices.DeleteFunc(slices.Clone(r.groups[site][1:]), func(id model.NodeID) bool {
-			r.mayBeStale[site][id] = r.mayBeStale[site][id] && !r.isCompared[id]
-			return r.members.Lists(id) && !r.mayBeStale[site][id]
-		}); len(unlisted) >= 2 {
-			for _, id := range unlisted {
-				r.mayBeStale[site][id], r.isCompared[id] = true, false
-			}
-		}
 		present := r.listPresentMembers(site)
-		if !r.isCalm || !slices.ContainsFunc(present, func(id model.NodeID) bool { return !r.mayBeStale[site][id] }) || len(present) == 1 && !r.isCompared[present[0]] {
+		if !r.isCalm || !r.canVerify(site, present) {
 			r.healthySlotCount = 0
+		} else if r.calmSlotCount >= r.repairSlots {
+			for _, id := range present {
+				r.isVerified[site][id], r.hasLostDisk[site][id] = true, false
+			}
 		}
 	}
 	for site := range model.NodeID(siteCount) {
-		r.isCompared[site] = r.isCompared[site] || r.members.Lists(site) && r.healthySlotCount >= r.repairSlots
-		for _, history := range r.writes[site] {
-			if len(history) == 0 || r.healthySlotCount < r.repairSlots {
+		for index, history := range r.writes[site] {
+			if len(history) == 0 {
 				continue
 			}
-			if newest := history[len(history)-1]; slot >= newest.first+replicationSlots && (!newest.hasLostProcess || newest.isProtected()) {
-				newest.holders, newest.disks = r.listPresentMembers(site), r.listPresentMembers(site)
+			newest := history[len(history)-1]
+			isConfirmed := newest.isWaiting && !newest.hasLostProcess && r.controllers[site].GetUnconfirmedWrite([]model.Source{relay, operator}[index]) == 0
+			isReplicated := r.healthySlotCount >= r.repairSlots && slot >= newest.first+replicationSlots && len(r.listPresentMembers(site)) >= 3
+			if isConfirmed || isReplicated && (!newest.hasLostProcess || newest.isProtected()) {
+				newest.isWaiting, newest.isStored, newest.lostDiskCount, newest.oldDiskCount = false, true, 0, 0
 			}
 		}
 	}
@@ -258,6 +265,9 @@ func (r *trial) observeRoster(slot model.Slot) {
 func (r *trial) runCheckedSlot() error {
 	if r.drawBool(0.02) || !r.isCalm && r.drawBool(0.06) {
 		r.startPhase()
+	}
+	if r.calmSlotCount++; !r.isCalm {
+		r.calmSlotCount = 0
 	}
 	r.injectFaults()
 	for r.drawBool(r.writeRate) {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -20,12 +19,14 @@ type clientWrite struct {
 	first, last, activeLast, endedAt model.Slot
 	// isRewrite is set if the source's previous write has the same value. hasLostProcess is set once the controller has crashed.
 	isRewrite, hasLostProcess bool
-	// holders are the members of the site's group that have got the write, and have been running and listed since. disks have kept it on their disks.
-	holders, disks []model.NodeID
+	// isWaiting is set if its client has to wait for a confirmation. isStored is set once that has come, or three members must have the write.
+	isWaiting, isStored bool
+	// These count the members that have since lost their disks, and those of them that have got an old one.
+	lostDiskCount, oldDiskCount int
 }
 
 func (w *clientWrite) isProtected() bool {
-	return len(w.holders) > 0 || len(w.disks) == membership.ReplicaGroupSize
+	return w.isStored && w.lostDiskCount <= 2 && w.oldDiskCount <= 1
 }
 
 func (w *clientWrite) isActiveIn(slot model.Slot) bool {

@@ -26,8 +26,9 @@ type Config struct {
 	// Groups is the result of membership.GetReplicaGroups.
 	Groups [][]model.NodeID
 	Stored []model.RequestRecord
-	// Disk is the state of the disk that Stored comes from.
-	Disk model.DiskState
+	Clock  Clock
+	// Seed must differ at each start.
+	Seed uint64
 	// FindAnchor returns a recent decided slot, or the zero value.
 	FindAnchor func(model.Slot) Anchor
 }
@@ -40,11 +41,14 @@ type Registry struct {
 	config   Config
 	sources  sources
 	commands shedding.CommandQueue
+	// skippedCommandSlot is a slot for which no command is offered.
+	skippedCommandSlot model.Slot
 	// observed is the newest state from which all later slots derive.
 	observed shedding.State
 	// hasPublished is set once this process has published a record.
 	hasPublished bool
 	censuses
+	confirmations
 }
 
 // NewRegistry returns a registry without active requests.
@@ -68,28 +72,31 @@ func (r *Registry) SetProposal(request model.ProposalRequest, first model.Slot) 
 	if r.observed.IsBlocked(id) {
 		return fmt.Errorf("%w: an operator has blocked the proposals of controller %d", model.ErrRefused, id)
 	}
-	if err := r.sources.checkLimit(request.Source, first, &r.observed); err != nil {
-		return err
-	}
 	next := write{from: first, activeLast: first + model.Slot(request.SlotCount) - 1}
 	next.request = shedding.Request{Site: id, Source: shedding.ComputeSourceTag(request.Source), Kilowatts: request.Kilowatts, First: first, Last: next.activeLast}
 	if request.HoldsUntilLowered {
 		next.request.Last = shedding.Forever
 	}
-	r.sources.addWrite(request.Source, next, &r.observed)
+	if err := r.sources.checkLimits(request.Source, next.request, r.Replicas.getOwn().record.Requests, &r.observed); err != nil {
+		return err
+	}
+	r.acceptWrite(request.Source, next)
 	return nil
 }
 
 // WithdrawProposal ends the request of source from slot first on, also one from before a restart.
 func (r *Registry) WithdrawProposal(source model.Source, first model.Slot) {
 	withdrawal := write{request: shedding.Request{Site: r.config.ID, Source: shedding.ComputeSourceTag(source)}, from: first, activeLast: first - 1}
-	r.sources.addWrite(source, withdrawal, &r.observed)
+	r.acceptWrite(source, withdrawal)
 }
 
 // SubmitCommand queues a command that arrives during slot, and returns the ID under which ObserveValue reports its outcome.
 func (r *Registry) SubmitCommand(command model.Command, slot model.Slot) (uint64, error) {
 	return r.commands.Submit(r.config.Cluster, &r.observed, r.config.ID, slot, command)
 }
+
+// DeferCommands offers no command for slot.
+func (r *Registry) DeferCommands(slot model.Slot) { r.skippedCommandSlot = slot }
 
 // CancelCommand stops offering a command.
 func (r *Registry) CancelCommand(id uint64) { r.commands.Cancel(id) }
@@ -104,12 +111,12 @@ func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely boo
 	if !isTimely || !value.Output.Present || slot <= r.observed.GetSlot() {
 		return nil
 	}
-	r.Replicas.observeState(&state, &r.observed)
-	// The state can forget an unblock, so the site itself deletes what the block has ended.
+	r.Replicas.observeState(&state, r.doesFloorCoverHolds())
+	// The state can forget an unblock, so the site itself deletes what the block has ended. A later write can follow the unblock.
 	r.observed = state
 	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
 		newest, _ := known.findWrite(shedding.Forever, &state)
-		return state.HasEnded(newest.request)
+		return newest.from <= slot && state.HasEnded(newest.request)
 	})
 	return r.commands.CollectResults(r.config.Cluster, &r.observed)
 }
@@ -126,34 +133,40 @@ type Submission struct {
 // PassCutOff publishes the site's record, and returns its submission for slot. previous is the Proposal
 // for the slot before. An unchanged proposal is suppressed by a state that is at most maxStateAge slots old.
 func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxStateAge model.Slot) (submission Submission) {
-	r.publishRecord(slot)
+	if r.config.Clock.HasFrame() && r.publishRecord(slot) && !r.observed.IsBlocked(r.config.ID) {
+		r.addPublication(slot)
+	}
 	if active := r.sources.listActive(slot, &r.observed); len(active) > 0 {
 		highest := active[0]
 		submission = Submission{
-			Proposal: highest.GetProposal(), Offer: shedding.NewRequestOffer(r.config.Cluster, slot, highest, r.Replicas.isReplicated(highest)),
+			Proposal: highest.GetProposal(), Offer: shedding.NewRequestOffer(r.config.Cluster, slot, r.Replicas.shortenTag(highest), r.Replicas.isReplicated(highest)),
 			IsSuppressible: r.observed.Suppresses(highest) && slot-r.observed.GetSlot() <= maxStateAge,
 		}
 		if submission.IsSuppressible && submission.Proposal == previous && !submission.Offer.HasSpare() {
 			submission.Offer = shedding.Offer{}
 		}
 	}
-	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
+	if slot != r.skippedCommandSlot {
+		r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
+	}
 	return submission
 }
 
-// publishRecord makes the standing requests of slot the site's record. A new version would end the requests
-// that an old or empty disk lacks. So until the record is verified against a replica's, the writes are added to it one by one.
-func (r *Registry) publishRecord(slot model.Slot) {
+// publishRecord makes the standing requests of slot the site's record. A new version would end the requests that an old or empty disk
+// lacks. So until the record is verified, the writes are added to it one by one, which fails if it has a later version or no room.
+func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
 	own := r.Replicas.getOwn()
-	if !own.isVerified || !own.hasAnswer() {
-		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: r.sources.listChanges(own.record.Requests, slot, &r.observed)}))
-		return
+	if !own.isVerified {
+		changes := r.sources.listChanges(own.record.Requests, slot, &r.observed)
+		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: changes}))
+		return !slices.ContainsFunc(changes, func(change shedding.Request) bool { return !slices.Contains(own.record.Requests, change) })
 	}
-	next := shedding.NewRecord(max(slot, own.record.Version+1), r.sources.listStanding(own.record.Requests, slot, &r.observed))
+	next := shedding.NewRecord(own.record.GetNextVersion(slot), r.sources.listStanding(own.record.Requests, slot, &r.observed))
 	unexpired := slices.DeleteFunc(slices.Clone(own.record.Requests), func(request shedding.Request) bool { return request.Last < slot })
-	// The first version of a process also supersedes whatever a replica that was absent during the verification holds.
-	if !r.hasPublished && own.encoded != "" || !slices.Equal(next.Requests, unexpired) {
+	// The first version of a process, and that of a withdrawal, also supersede whatever a replica that was absent during the verification holds.
+	if !r.hasPublished && own.encoded != "" || r.hasUnpublishedWrite() || !slices.Equal(next.Requests, unexpired) {
 		r.hasPublished = true
 		r.Replicas.storeRecord(own, next)
 	}
+	return true
 }

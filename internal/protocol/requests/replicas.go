@@ -2,7 +2,9 @@ package requests
 
 import (
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -17,18 +19,26 @@ type recordCopy struct {
 	checksum uint32
 	// sequence is that of the write that stores the record.
 	sequence uint64
-	// verification.go has the rules of isVerified. isFromEmptyDisk is set from a start with an empty or corrupt disk until the verification.
-	isVerified, isFromEmptyDisk bool
-	// ownMask is this controller as a member of the site's group. staleMembers holds the group's stale replicas in the newest state.
-	ownMask, staleMembers shedding.MemberMask
+	// verification.go has the rules of isVerified. isIntact is model.RequestRecord.IsIntact.
+	isVerified, isIntact bool
+	tenure
+	// ownMask is this controller as a member of the site's group.
+	ownMask shedding.MemberMask
 	// members holds the other members of the site's group. It is empty for a stored copy of a group that a new configuration has changed.
 	members []member
-	// isIncoming is set while only the pending configuration has this controller in the group.
-	isIncoming bool
+	// Without a pending configuration, the pending group is the one in force.
+	groupSize, pendingGroupSize int
+	// isIncoming is set while only the pending configuration has this controller in the group. isOfAddedSite is set instead if only that has the site.
+	isIncoming, isOfAddedSite bool
 }
 
-func (c *recordCopy) hasAnswer() bool {
-	return slices.ContainsFunc(c.members, func(peer member) bool { return peer.hasAnswered })
+// tenure is what the decisions have shown since this process became a member of a group, or its incoming replica.
+type tenure struct {
+	// heldSince is the first slot with a frame and a roster, or 0.
+	heldSince model.Slot
+	// isReleased is set once a release has ended all earlier writes. lacksNoHold is set once the floor has shown that none of them is a confirmed hold above 0 kW.
+	// Such a copy can still have an ended hold, so it may be stated, but verifies no other.
+	isReleased, lacksNoHold, hasSeenZeroFloor bool
 }
 
 func (c *recordCopy) selectMembers(isSelected func(member) bool) (members shedding.MemberMask) {
@@ -50,12 +60,14 @@ type Replicas struct {
 	nextPeer int
 	// members is the newest roster that the caller has passed.
 	members *roster.Roster
-	// hasSeenRelease is set if a release has ended the requests that the controller missed in its last absence.
-	hasSeenRelease bool
-	// hasCurrentState is set if a state has been observed since the start and that absence. hasFloor is set if the newest one has a floor.
-	hasCurrentState, hasFloor bool
-	// omitsStaleReplicas is State.OmitsStaleReplicas of that state.
-	omitsStaleReplicas bool
+	clock   stampClock
+	// tick counts the slots of this process. The site spreads its record only in one of publicationPeriod slots.
+	tick, publicationPeriod int
+	// credit is the number of datagrams that the controller has saved up, and allowance how many of them it may still send in this slot.
+	credit, allowance int
+	// publications holds those with unconfirmed writes, oldest first. No client waits for them after the monotonic confirmationDeadline.
+	publications         []publication
+	confirmationDeadline time.Duration
 	// writes holds the records that the caller has not taken yet. It confirms them by their sequence.
 	writes                          []model.RequestRecord
 	writtenSequence, syncedSequence uint64
@@ -64,20 +76,25 @@ type Replicas struct {
 func computeChecksum(encoded string) uint32 { return crc32.ChecksumIEEE([]byte(encoded)) }
 
 func newReplicas(config *Config) *Replicas {
-	id, groups := config.ID, config.Groups
-	r := &Replicas{id: id, members: &roster.Roster{}}
-	r.setGroups(groups, nil, config.Disk == model.DiskEmpty || config.Disk == model.DiskLost)
+	r := &Replicas{id: config.ID, members: &roster.Roster{}, tick: 1}
+	r.clock = stampClock{config.Clock, config.Clock.GetMonotonic(), uint32(rand.NewPCG(config.Seed, 0).Uint64())}
+	r.setGroups(config.Cluster, config.Groups, nil)
 	for _, entry := range config.Stored {
 		// An unreadable record counts as a lost one, which the verification restores.
 		record, ok := shedding.ParseRecord(entry.Site, entry.Encoded)
-		if !ok || int(entry.Site) >= len(groups) {
+		if !ok || int(entry.Site) >= len(config.Groups) {
+			r.queueWrite(&recordCopy{site: entry.Site})
 			continue
 		}
 		if r.findCopy(entry.Site) == nil {
 			r.copies = append(r.copies, &recordCopy{site: entry.Site})
 		}
 		held := r.findCopy(entry.Site)
-		held.record, held.encoded, held.checksum = record, entry.Encoded, computeChecksum(entry.Encoded)
+		held.record, held.encoded, held.checksum, held.isIntact = record, entry.Encoded, computeChecksum(entry.Encoded), entry.IsIntact
+	}
+	isMigrated := slices.Contains(config.Stored, model.MigratedRequestsMarker)
+	for _, held := range r.copies {
+		r.setIntact(held, (held.isIntact || isMigrated) && !held.isFormer())
 	}
 	return r
 }
@@ -91,20 +108,41 @@ func (r *Replicas) findCopy(site model.NodeID) *recordCopy {
 	return nil
 }
 
+func (r *Replicas) queueWrite(held *recordCopy) {
+	r.writtenSequence++
+	r.writes, held.sequence = append(r.writes, model.RequestRecord{Site: held.site, Encoded: held.encoded, IsIntact: held.isIntact}), r.writtenSequence
+}
+
+func (r *Replicas) isSynced(held *recordCopy) bool { return held.sequence <= r.syncedSequence }
+
+func (r *Replicas) setIntact(held *recordCopy, isIntact bool) {
+	if held.isIntact != isIntact {
+		held.isIntact = isIntact
+		r.queueWrite(held)
+	}
+}
+
 // storeRecord replaces a copy, and writes it to the disk if it has changed.
-func (r *Replicas) storeRecord(held *recordCopy, record shedding.Record) {
+func (r *Replicas) storeRecord(held *recordCopy, record shedding.Record) (hasChanged bool) {
 	encoded := record.Encode()
 	if encoded == held.encoded {
-		return
+		return false
 	}
-	r.writtenSequence++
-	r.writes = append(r.writes, model.RequestRecord{Site: held.site, Encoded: encoded})
-	held.record, held.encoded, held.checksum, held.sequence = record, encoded, computeChecksum(encoded), r.writtenSequence
+	held.record, held.encoded, held.checksum = record, encoded, computeChecksum(encoded)
+	r.queueWrite(held)
 	for index := range held.members {
 		// A new record does not wait for the timeout of the previous one, unless the member has stopped answering.
 		if peer := &held.members[index]; peer.attemptCount <= 1 {
-			peer.retrySlot = 0
+			peer.sentTick = 0
 		}
+	}
+	return true
+}
+
+// mergeRecord adds a record from a peer or a decision. That can supersede the site's writes, which must then be published again.
+func (r *Replicas) mergeRecord(held *recordCopy, record shedding.Record) {
+	if r.storeRecord(held, held.record.Merge(record)) && held.site == r.id {
+		r.publications = nil
 	}
 }
 
@@ -120,21 +158,33 @@ func (r *Replicas) HandleSync(sequence uint64) { r.syncedSequence = max(r.synced
 // adoptRequest adds a request that a decision names, unless the copy of its site is newer.
 func (r *Replicas) adoptRequest(request shedding.Request) {
 	if held := r.findCopy(request.Site); held != nil {
-		r.storeRecord(held, held.record.Merge(shedding.Record{Requests: []shedding.Request{request}}))
+		r.mergeRecord(held, shedding.Record{Requests: []shedding.Request{request}})
 	}
 }
 
-// isReplicated reports whether the listed replicas, at least one, have all synced a request of this controller.
+// isReplicated reports whether a write quorum and all listed replicas have synced a request of this controller.
 func (r *Replicas) isReplicated(request shedding.Request) bool {
 	own := r.getOwn()
-	return slices.Contains(own.record.Requests, request) && slices.ContainsFunc(own.members, func(peer member) bool { return r.members.Lists(peer.id) }) &&
+	return slices.Contains(own.record.Requests, request) && r.isOwnRecordStored() &&
 		!slices.ContainsFunc(own.members, func(peer member) bool { return peer.syncedChecksum != own.checksum && r.members.Lists(peer.id) })
+}
+
+// shortenTag returns a request of this controller as offers and censuses name it. Every vote would carry the extension of
+// its tag, so that is left out unless an adoption could replace the hold of another source with the same short tag.
+func (r *Replicas) shortenTag(request shedding.Request) shedding.Request {
+	own, short := r.getOwn(), request.Source.OmitExtension()
+	if own.isVerified && !slices.ContainsFunc(own.record.Requests, func(other shedding.Request) bool {
+		return other.Source != request.Source && short.Matches(other.Source)
+	}) {
+		request.Source = short
+	}
+	return request
 }
 
 // deleteFormerCopies deletes the copies of groups that this controller has left, once their sites are back to replicate them anew.
 func (r *Replicas) deleteFormerCopies(isPresent func(model.NodeID) bool) {
 	r.copies = slices.DeleteFunc(r.copies, func(held *recordCopy) bool {
-		isDeleted := held.isFormer() && isPresent(held.site)
+		isDeleted := held.isFormer() && !held.isOfAddedSite && isPresent(held.site)
 		if isDeleted {
 			r.storeRecord(held, shedding.Record{})
 		}

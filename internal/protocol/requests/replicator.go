@@ -26,7 +26,7 @@ func NewReplicator(ctx *step.Context, slotSchedule *schedule.Schedule, replicas 
 
 // StartSlot schedules the slot's messages.
 func (r *Replicator) StartSlot() {
-	if r.observeRoster() && r.replicas.HasPendingMessages(r.ctx.Slot) && r.ctx.Slot%r.getPeriod() == 0 {
+	if r.replicas.StartSlot(r.hasSpareCapacity()); r.observeRoster() && r.replicas.HasPendingMessages() && r.ctx.Slot%r.getPeriod() == 0 {
 		r.SetTimer(timerSend, 0, r.schedule.DrawQuietTime())
 	}
 }
@@ -46,26 +46,48 @@ func (r *Replicator) getPeriod() model.Slot {
 func (r *Replicator) observeRoster() bool {
 	source := r.schedule.FindRoundSource(r.ctx.Slot + 1)
 	if source != nil {
-		r.replicas.ObserveRoster(source.Roster)
+		r.replicas.ObserveRoster(source.Roster, r.ctx.Slot)
 	}
 	return source != nil
 }
 
 // HandleTimer runs a timer that is due.
 func (r *Replicator) HandleTimer(step.Timer) {
-	r.replicas.SendMessages(r.ctx.Slot, r.ctx.Governor.GetRemaining(budget.Replication), func(to model.NodeID, message *wire.Replicate) {
+	r.replicas.SendMessages(r.ctx.Governor.GetRemaining(budget.Replication), func(to model.NodeID, message *wire.Replicate) {
 		r.ctx.Send(to, budget.Replication, message)
 	})
 }
 
 // HandleMessage takes a peer's records.
 func (r *Replicator) HandleMessage(from model.NodeID, message *wire.Replicate) {
-	if r.replicas.HandleMessage(from, message) && r.ctx.Governor.GetRemaining(budget.Reply) > 0 {
-		if answer := r.replicas.BuildMessage(from, r.ctx.Slot); answer != nil {
-			r.ctx.Reply(from, budget.Reply, answer)
+	hasQuery := r.replicas.HandleMessage(from, message)
+	if r.observeRoster(); hasQuery && r.ctx.Governor.GetRemaining(budget.Reply) > 0 {
+		if answer := r.replicas.BuildMessage(from); answer != nil {
+			r.sendReply(from, answer)
 		}
 	}
-	r.observeRoster()
+	r.sendAcknowledgements()
+}
+
+// HandleSync confirms the writes up to sequence.
+func (r *Replicator) HandleSync(sequence uint64) {
+	r.replicas.HandleSync(sequence)
+	r.sendAcknowledgements()
+}
+
+func (r *Replicator) hasSpareCapacity() bool {
+	return !r.schedule.GetOwnPath().HasTightBudget() && r.getPeriod() == 1
+}
+
+// sendAcknowledgements does not wait for the quiet time, if the link allows that.
+func (r *Replicator) sendAcknowledgements() {
+	if r.hasSpareCapacity() {
+		r.replicas.SendAcknowledgements(r.ctx.Governor.GetRemaining(budget.Reply), r.sendReply)
+	}
+}
+
+func (r *Replicator) sendReply(to model.NodeID, message *wire.Replicate) {
+	r.ctx.Reply(to, budget.Reply, message)
 }
 
 // FlushWrites moves the changed records into the effects.

@@ -26,10 +26,19 @@ type write struct {
 	from, activeLast model.Slot
 }
 
+func (w *write) isWithdrawal() bool { return w.activeLast < w.from }
+
+// replacesHold reports whether earlier is a hold of the write's source that would otherwise still stand.
+func (w *write) replacesHold(earlier shedding.Request) bool {
+	return w.request.Source.Matches(earlier.Source) && earlier.IsStanding() && earlier.Last >= w.from
+}
+
 // source holds the writes of one client, ascending by slot. There is at least one.
 type source struct {
 	name   model.Source
 	writes []write
+	// writeID is that of the last write that has changed the source's hold, or 0 once that is confirmed.
+	writeID uint64
 }
 
 // findWrite returns the write that is in force in slot.
@@ -56,9 +65,17 @@ func (s *source) isActiveFrom(slot model.Slot, state *shedding.State) bool {
 // sources holds what the clients of this process have written, ordered by the time of the last write. It is not persisted.
 type sources []source
 
-// checkLimit returns an error that wraps model.ErrRefused if name may not add a request from slot first on.
-func (s sources) checkLimit(name model.Source, first model.Slot, state *shedding.State) error {
-	otherCount := 0
+func (s sources) findIndex(name model.Source) int {
+	return slices.IndexFunc(s, func(known source) bool { return known.name == name })
+}
+
+func (s sources) hasWriteAfter(slot model.Slot) bool {
+	return slices.ContainsFunc(s, func(known source) bool { return known.writes[len(known.writes)-1].from > slot })
+}
+
+// checkLimits returns an error that wraps model.ErrRefused if name may not add request. recorded is the site's record.
+func (s sources) checkLimits(name model.Source, request shedding.Request, recorded []shedding.Request, state *shedding.State) error {
+	first, otherCount := request.First, 0
 	for _, other := range s {
 		if other.name != name && other.isActiveFrom(first, state) {
 			otherCount++
@@ -67,14 +84,23 @@ func (s sources) checkLimit(name model.Source, first model.Slot, state *shedding
 	if otherCount >= MaxActiveSources {
 		return fmt.Errorf("%w: %d other sources have a proposal on this controller, which is the limit", model.ErrRefused, otherCount)
 	}
+	if !request.IsStanding() || request.Kilowatts == 0 {
+		return nil
+	}
+	otherHolds := slices.DeleteFunc(s.listStanding(recorded, first, state), func(r shedding.Request) bool { return r.Kilowatts == 0 || request.Source.Matches(r.Source) })
+	if len(otherHolds) >= shedding.MaxHoldsPerSite {
+		return fmt.Errorf("%w: %d other sources have a hold above 0 kW on this controller, which is the limit; a release ends them", model.ErrRefused, len(otherHolds))
+	}
 	return nil
 }
 
-func (s *sources) addWrite(name model.Source, next write, state *shedding.State) {
-	writer := source{name: name}
-	index := slices.IndexFunc(*s, func(known source) bool { return known.name == name })
+// addWrite reports whether next must be stored before it is confirmed. recorded is the site's record.
+func (s *sources) addWrite(name model.Source, next write, recorded []shedding.Request, state *shedding.State) (added *source, changesHold bool) {
+	writer, index := source{name: name}, s.findIndex(name)
+	var newest shedding.Request
 	if index >= 0 {
 		writer = (*s)[index]
+		newest = writer.writes[len(writer.writes)-1].request
 	} else if len(*s) == maxKnownSources {
 		// As after a restart, the evicted source's request stays on record until its next write.
 		index = max(0, slices.IndexFunc(*s, func(known source) bool { return !known.isActiveFrom(next.from, state) }))
@@ -90,6 +116,10 @@ func (s *sources) addWrite(name model.Source, next write, state *shedding.State)
 	}
 	writer.writes = append(slices.Delete(writer.writes, 0, max(0, len(writer.writes)+1-maxWrites)), next)
 	*s = append(*s, writer)
+	if changesHold = next.request != newest; !next.request.IsStanding() && !next.isWithdrawal() {
+		changesHold = next.replacesHold(newest) || newest == shedding.Request{} && slices.ContainsFunc(recorded, next.replacesHold)
+	}
+	return &(*s)[len(*s)-1], changesHold
 }
 
 // listActive returns the requests that are within their lifetime in slot, highest first. A standing request wins a tie.
@@ -115,7 +145,7 @@ func (s sources) listStanding(recorded []shedding.Request, slot model.Slot, stat
 	var written []shedding.Request
 	for index := range s {
 		if found, isPresent := s[index].findWrite(slot, state); isPresent {
-			recorded = slices.DeleteFunc(recorded, func(r shedding.Request) bool { return r.Source == found.request.Source })
+			recorded = slices.DeleteFunc(recorded, func(r shedding.Request) bool { return found.request.Source.Matches(r.Source) })
 			if found.request.IsStanding() {
 				written = append(written, found.request)
 			}
@@ -126,15 +156,13 @@ func (s sources) listStanding(recorded []shedding.Request, slot model.Slot, stat
 	return slices.CompactFunc(standing, func(a, b shedding.Request) bool { return a.Source == b.Source })
 }
 
-// listChanges returns the sources' standing requests in slot, and a request of one slot for each of recorded that a write has ended.
+// listChanges returns the sources' standing requests in slot, and a tombstone, which is a request of one slot, for each hold that a write can have ended.
 func (s sources) listChanges(recorded []shedding.Request, slot model.Slot, state *shedding.State) []shedding.Request {
 	changes := s.listStanding(nil, slot, state)
 	for index := range s {
 		found, isPresent := s[index].findWrite(slot, state)
-		isStandingOfSource := func(r shedding.Request) bool {
-			return r.Source == found.request.Source && r.IsStanding() && r.Last >= slot
-		}
-		if isPresent && slices.ContainsFunc(recorded, isStandingOfSource) && !slices.ContainsFunc(changes, isStandingOfSource) {
+		hasChange := slices.ContainsFunc(changes, func(r shedding.Request) bool { return r.Source == found.request.Source })
+		if isPresent && !hasChange && (s[index].writeID != 0 || slices.ContainsFunc(recorded, found.replacesHold)) {
 			changes = append(changes, shedding.Request{Site: found.request.Site, Source: found.request.Source, First: found.from, Last: found.from})
 		}
 	}

@@ -69,13 +69,48 @@ func TestSourceDoesNotEndTheHoldOfAnotherWithTheSameTag(t *testing.T) {
 	var first, second model.Source
 	for index := 0; first.Name == ""; index++ {
 		second = model.Source{Name: fmt.Sprint("token", index)}
-		first, namesByTag[shedding.ComputeSourceTag(second)] = namesByTag[shedding.ComputeSourceTag(second)], second
+		tag := shedding.ComputeSourceTag(second).OmitExtension()
+		first, namesByTag[tag] = namesByTag[tag], second
 	}
 	g := newGridWithZeroProposer(t, model.Policy{})
 	g.requireNoError(g.setRequest(1, model.ProposalRequest{Source: first, Kilowatts: 100, SlotCount: 1, HoldsUntilLowered: true}))
 	g.requireOutput(2, 100)
 	g.requireNoError(g.setRequest(1, model.ProposalRequest{Source: second, Kilowatts: 50, SlotCount: 5}))
 	g.requireOutput(10, 100)
+	for _, restartSite := range []func(model.NodeID){g.restartController, g.restartWithEmptyDisk} {
+		for _, delaySlots := range []int{0, 8} {
+			restartSite(1)
+			g.runSlots(delaySlots)
+			g.proposeLoad(4, 0, 1000)
+			g.requireNoError(g.setRequest(1, model.ProposalRequest{Source: second, Kilowatts: 50, SlotCount: 5}))
+			g.requireOutput(1, 100)
+			g.controllers[1].isDown = true
+			g.requireOutput(20, 100)
+		}
+	}
+	g.restartController(1)
+	g.controllers[1].WithdrawProposal(first, g.slot)
+	g.runSlots(8)
+	g.requireOutput(4, 0)
+}
+
+func TestThirtyThirdHoldIsRefusedAlsoAfterARestart(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	writeHold := func(index int, kilowatts uint32) error {
+		g.runSlots(1)
+		return g.setRequest(1, model.ProposalRequest{Source: model.Source{Name: fmt.Sprint(index)}, Kilowatts: kilowatts, SlotCount: 1, HoldsUntilLowered: true})
+	}
+	for index := range shedding.MaxHoldsPerSite {
+		g.requireNoError(writeHold(index, uint32(100+index)))
+	}
+	g.runSlots(4)
+	g.restartController(1)
+	requireRefusal(t, writeHold(100, 500), "32 other sources")
+	for index := 100; index > 0; index-- {
+		g.requireNoError(writeHold(index, 0))
+	}
+	g.runSlots(8)
+	g.requireOutput(4, 100)
 }
 
 func TestObserveIgnoresOlderAndStatelessSlots(t *testing.T) {

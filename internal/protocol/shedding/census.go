@@ -10,6 +10,8 @@ type Census struct {
 	requests ranking
 	// hasStandingRequest is set if any site has a standing request on record, one of 0 kW included.
 	hasStandingRequest bool
+	// hasUnpurgedSite is set if the record of any unblocked site can still have a request that the block has ended.
+	hasUnpurgedSite bool
 	// unverified holds the members whose copy of a site's record can lack requests.
 	unverified GroupSubsets
 }
@@ -25,6 +27,7 @@ func (c *Census) Merge(other *Census) {
 	c.limit = max(c.limit, other.limit)
 	c.requests.merge(other.requests, c.limit)
 	c.hasStandingRequest = c.hasStandingRequest || other.hasStandingRequest
+	c.hasUnpurgedSite = c.hasUnpurgedSite || other.hasUnpurgedSite
 	for _, subset := range other.unverified {
 		c.unverified.AddMembers(subset.Site, subset.Members)
 	}
@@ -40,6 +43,7 @@ const (
 	censusHasRequests        = 1 << 3
 	censusHasStandingRequest = 1 << 4
 	censusHasUnverified      = 1 << 5
+	censusHasUnpurgedSite    = 1 << 6
 
 	interfaceMask       = 3
 	requestHasSource    = 1 << 2
@@ -49,7 +53,7 @@ const (
 // Append encodes a census of anchor that is present.
 func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
-		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified))
+		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified)|packBit(c.hasUnpurgedSite, censusHasUnpurgedSite))
 	buffer = appendGroupSubsets(buffer, c.unverified)
 	for index, request := range c.requests {
 		buffer = appendSiteAndFlags(buffer, request.Site, uint64(request.Source.GetInterface())|
@@ -65,7 +69,8 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	header := reader.readVarint(2*censusHasUnverified - 1)
+	header := reader.readVarint(2*censusHasUnpurgedSite - 1)
+	census.hasUnpurgedSite = header&censusHasUnpurgedSite != 0
 	census.limit, census.hasStandingRequest = int(header&censusLimitMask)+1, header&censusHasStandingRequest != 0
 	if header&censusHasUnverified != 0 {
 		census.unverified = reader.readGroupSubsets()

@@ -13,10 +13,10 @@ const (
 	receiptLifetimeSlots = model.CommandLifetimeSlots + 8
 	// MaxBlockedControllers bounds State.blocked and State.unblocked together.
 	MaxBlockedControllers = 32
-	// An unblock is forgotten once it is an hour old and its site, which has then deleted the ended
-	// requests, acknowledges. That of a site that never returns is forgotten after two years.
-	minUnblockAge, maxUnblockAge = 3600 * 4, 1 << 28
-	// maxWaivedSites is twice the expected number of absent groups if half of 1,000 controllers are down.
+	// An unblock is forgotten once it is a minute old, and its site acknowledges that a write quorum has
+	// deleted the ended requests. That of a site that never returns is forgotten after two years.
+	minUnblockAge, maxUnblockAge = 60 * 4, 1 << 28
+	// maxWaivedSites exceeds the expected number of sites without a read quorum if a third of 1,000 controllers are down.
 	maxWaivedSites = 128
 )
 
@@ -60,6 +60,9 @@ func (s *State) checkCommand(cluster *model.Cluster, slot model.Slot, c command)
 		return fmt.Errorf("%w: an operator has blocked controller %d; give the order through another one", model.ErrRefused, c.origin)
 	case c.kind == model.CommandBlock && len(s.blocked) == MaxBlockedControllers && !s.IsBlocked(c.target):
 		return fmt.Errorf("%w: %d controllers are blocked, which is the limit", model.ErrRefused, MaxBlockedControllers)
+	case c.kind == model.CommandBlock && len(s.blocked)+len(s.unblocked) == MaxBlockedControllers && !s.IsBlocked(c.target) && !s.IsUnblocked(c.target):
+		return fmt.Errorf("%w: %d controllers are blocked and %d are unblocked, which is the limit; an unblocked one counts for a minute and until it has returned, or until a release",
+			model.ErrRefused, len(s.blocked), len(s.unblocked))
 	default:
 		return nil
 	}
@@ -76,7 +79,7 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 	switch c.kind {
 	case model.CommandRelease:
 		s.endAllRequests()
-		s.waived = slices.Clone(evidence.Unstated[:min(len(evidence.Unstated), maxWaivedSites)])
+		s.waiveSites(evidence.Unstated, evidence.Absent)
 		s.authorizeFall()
 	case model.CommandOrder:
 		s.order, s.retained = order{kilowatts: c.kilowatts, last: Forever, origin: c.origin, sourceInterface: c.sourceInterface, hasOrigin: true}, 0
@@ -89,6 +92,12 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 	case model.CommandUnblock:
 		s.unblockSite(c.target)
 	}
+}
+
+// waiveSites makes the union of lists the waived sites, as far as there is room.
+func (s *State) waiveSites(lists ...[]model.NodeID) {
+	sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+	s.waived = sites[:min(len(sites), maxWaivedSites)]
 }
 
 // endAllRequests ends the order, and every request whose first slot is at most that of s.
@@ -104,10 +113,6 @@ func (s *State) blockSite(site model.NodeID) {
 	}
 	s.blocked = slices.Insert(s.blocked, index, site)
 	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return u.site == site })
-	if len(s.blocked)+len(s.unblocked) > MaxBlockedControllers {
-		oldest := slices.MinFunc(s.unblocked, func(a, b unblock) int { return cmp.Compare(a.through, b.through) })
-		s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return u == oldest })
-	}
 	s.discardEarlierCensuses()
 }
 

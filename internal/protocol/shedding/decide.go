@@ -25,9 +25,11 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.observeProgress(base.Slot, &base.Progress)
 	s.applyOldestCommand(cluster, offer.commands, evidence)
 	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool {
-		return r.Last < slot || s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
+		return s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
 	})
 
+	// No hold is confirmed before the floor has reached it, so the groups that are absent when the floor rises from 0 kW have none.
+	hasNoHold := s.floor == 0 && confirmationCount == 1
 	offer.RemoveInadmissible(cluster, &s)
 	confirming := offer.candidates[:min(len(offer.candidates), confirmationCount)]
 	if len(confirming) == confirmationCount {
@@ -47,8 +49,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if s.setpoint.Present {
 		s.protectRequests(confirming)
 	}
-	if s.floor == 0 {
-		s.staleReplicas, s.omitsStaleReplicas = nil, false
+	if hasNoHold && s.floor > 0 {
+		s.waiveSites(s.waived, slices.DeleteFunc(slices.Clone(evidence.Absent), func(site model.NodeID) bool {
+			return slices.Concat(confirming, offer.overdue, evidence.Census.requests).containsSite(site)
+		}))
 	}
 	s.advanceOutput(&cluster.Policy, base.Progress.ActionDelay)
 	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
@@ -85,6 +89,7 @@ func (s *State) advanceTo(slot model.Slot) {
 	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
 		s.lastCommand, s.lastCommandDelay = receipt{}, 0
 	}
+	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool { return r.Last < slot })
 	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return slot-u.through >= maxUnblockAge })
 }
 

@@ -9,16 +9,13 @@ import (
 // evidenceLifetimeSlots is the number of slots, from its anchor's due slot on, in which a certificate is evidence.
 const evidenceLifetimeSlots = 3
 
-// ReplicaQuorum is the number of unverified replicas that can verify each other's copies while the rest of their group is absent.
-const ReplicaQuorum = 2
-
 // CertifiedCensus is the census of one certificate.
 type CertifiedCensus struct {
 	Anchor model.Slot
 	// AnchorFloor is the floor of the anchor. A request in Census that exceeds it was active in that slot.
 	AnchorFloor uint32
 	Census      Census
-	// Unstated holds the ascending sites whose requests neither they nor a replica have stated in Census from a verified copy.
+	// Unstated holds the ascending sites whose requests neither they nor two replicas have stated in Census from verified copies.
 	Unstated []model.NodeID
 }
 
@@ -33,12 +30,10 @@ type Evidence struct {
 	MaxLaterFloor uint32
 	// Excluded holds the ascending controllers that have not acknowledged the anchor.
 	Excluded []model.NodeID
-	// Adopted holds the requests that the anchor names, and whose listed replicas, at least one, have all acknowledged it.
+	// Adopted holds the requests that the anchor names, and whose listed replicas, enough for a write quorum, have all acknowledged it.
 	Adopted []Request
-	// UnlistedReplicas holds those of each site whose record can have changed, because it has acknowledged the anchor or has a request in Adopted.
-	UnlistedReplicas []GroupSubset
-	// VerifiedReplicas holds the anchor's stale replicas that have acknowledged it with a verified copy, and have been listed since.
-	VerifiedReplicas GroupSubsets
+	// Absent holds the ascending sites of whose groups the newest roster lists no read quorum. It needs no certificate.
+	Absent []model.NodeID
 }
 
 func (e *Evidence) isUsableIn(slot model.Slot) bool {
@@ -69,30 +64,15 @@ func (s *State) mergeCensuses(evidence *Evidence) (requests ranking, blockers []
 	return requests, blockers
 }
 
-// updateStaleReplicas removes the replicas that evidence shows as verified, and adds the unlisted ones while there is room.
-func (s *State) updateStaleReplicas(evidence *Evidence) {
-	var next GroupSubsets
-	for _, subset := range slices.Concat(s.staleReplicas, evidence.UnlistedReplicas) {
-		stale := (subset.Members | s.staleReplicas.GetMembers(subset.Site)) &^ evidence.VerifiedReplicas.GetMembers(subset.Site)
-		switch {
-		case stale.CountMembers() < ReplicaQuorum:
-		case next.IsFull() && next.GetMembers(subset.Site) == 0:
-			s.omitsStaleReplicas = true
-		default:
-			next.AddMembers(subset.Site, stale)
-		}
-	}
-	s.staleReplicas = next
-}
-
 // applyEvidence moves the floor to what the census confirms. The setpoint of s must be set.
 func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	census := &evidence.Census
-	s.waived = slices.DeleteFunc(s.waived, func(site model.NodeID) bool { return !slices.Contains(evidence.Unstated, site) })
-	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool {
-		return evidence.Anchor >= u.through+minUnblockAge && !slices.Contains(evidence.Excluded, u.site)
+	s.waived = slices.DeleteFunc(s.waived, func(site model.NodeID) bool {
+		return evidence.Anchor >= s.releasedThrough && !slices.Contains(evidence.Unstated, site)
 	})
-	s.updateStaleReplicas(evidence)
+	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool {
+		return evidence.Anchor >= u.through+minUnblockAge && !slices.Contains(evidence.Excluded, u.site) && !census.hasUnpurgedSite
+	})
 	if requests, blockers := s.mergeCensuses(evidence); s.canLowerFloor(&evidence.CertifiedCensus) && len(blockers) == 0 {
 		s.lowerFloor(requests)
 	}

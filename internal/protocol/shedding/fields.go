@@ -1,6 +1,7 @@
 package shedding
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -11,13 +12,18 @@ import (
 // Offers, censuses, records and states share these fields, each relative to one slot:
 //
 //	varint    unsigned LEB128
-//	tag       2 bytes, high byte first
+//	short tag bits 15-0 of a tag, high byte first
+//	extension bits 47-16 of a tag, high byte first
+//	tag       a short tag, or two zero bytes, a short tag and its extension
 //	age       varint: the slot minus an earlier or equal slot
 //	lifetime  varint: 0 for Forever, else the number of slots from the slot to the last one, inclusive
 //	sites     count, then each ascending site as a varint above the previous one
 
 // maxAge bounds an age, at 272 years.
 const maxAge = 1 << 35
+
+// extendedTagPrefix is no valid short tag.
+const extendedTagPrefix = "\x00\x00"
 
 // packBit returns bit if isSet, else 0.
 func packBit(isSet bool, bit uint64) uint64 {
@@ -31,8 +37,19 @@ func appendVarint[T ~int | ~int64 | ~uint16 | ~uint32 | ~uint64](buffer []byte, 
 	return binary.AppendUvarint(buffer, uint64(value))
 }
 
-func appendTag(buffer []byte, tag SourceTag) []byte {
+func appendShortTag(buffer []byte, tag SourceTag) []byte {
 	return binary.BigEndian.AppendUint16(buffer, uint16(tag))
+}
+
+func appendTagExtension(buffer []byte, tag SourceTag) []byte {
+	return binary.BigEndian.AppendUint32(buffer, uint32(tag>>tagExtensionShift))
+}
+
+func appendTag(buffer []byte, tag SourceTag) []byte {
+	if !tag.hasExtension() {
+		return appendShortTag(buffer, tag)
+	}
+	return appendTagExtension(appendShortTag(append(buffer, extendedTagPrefix...), tag), tag)
 }
 
 // appendSiteAndFlags packs 4 bits of flags below the site. That takes 2 bytes in a cluster of up to 1,024.
@@ -143,11 +160,27 @@ func (r *fieldReader) readInterface() model.Interface {
 	return model.Interface(r.readVarint(uint64(model.InterfaceLab)))
 }
 
-// readTag reads a tag that identifies a source.
-func (r *fieldReader) readTag() SourceTag {
+func (r *fieldReader) readShortTag() SourceTag {
 	high, low := r.readByte(), r.readByte()
 	r.requireTrue(low != 0)
 	return SourceTag(high)<<8 | SourceTag(low)
+}
+
+// readTagExtension returns the bits that complete the result of readShortTag.
+func (r *fieldReader) readTagExtension() (extension SourceTag) {
+	for range 4 {
+		extension = extension<<8 | SourceTag(r.readByte())
+	}
+	return extension << tagExtensionShift
+}
+
+// readTag reads a tag that identifies a source.
+func (r *fieldReader) readTag() SourceTag {
+	var isExtended bool
+	if r.buffer, isExtended = bytes.CutPrefix(r.buffer, []byte(extendedTagPrefix)); isExtended {
+		return r.readShortTag() | r.readTagExtension()
+	}
+	return r.readShortTag()
 }
 
 // readAge returns the earlier slot, which is less than limit slots old.

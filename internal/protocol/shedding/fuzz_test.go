@@ -9,7 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-const exampleCensus = "\x39\x01\x56\x1d\x84\x07\x00\x40\x01\x02\x21\x64\x09"
+const exampleCensus = "\x39\x01\x56\x1d\x84\x07\x00\x00\x00\x40\x01\x00\x00\x00\x07\x02\x21\x64\x09"
 
 func FuzzParseOffer(f *testing.F) {
 	example := buildExampleOffer()
@@ -85,7 +85,7 @@ func FuzzDecide(f *testing.F) {
 			Proposal: model.Proposal{Kilowatts: kilowatts / 2, Proposer: 1, Present: true}, Output: model.OutputState{Present: true, Kilowatts: kilowatts, Encoded: encoded},
 		}}
 		offer, _, _ := ParseOffer(offerData, slot, cluster.GetSize())
-		evidence := &Evidence{CertifiedCensus: CertifiedCensus{Anchor: slot - 1, AnchorFloor: kilowatts * (gap % 2)}, DueSlot: slot, UnlistedReplicas: []GroupSubset{{5, 6}}}
+		evidence := &Evidence{CertifiedCensus: CertifiedCensus{Anchor: slot - 1, AnchorFloor: kilowatts * (gap % 2)}, DueSlot: slot, Absent: []model.NodeID{5}}
 		evidence.Census, _, _ = ParseCensus(censusData, slot-1, cluster.GetSize())
 
 		setpoint, output := Decide(cluster, slot, base, offer, evidence)

@@ -8,7 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// maxGroupSubsets bounds the length of GroupSubsets, and so the size of a census and of a state.
+// maxGroupSubsets bounds the length of GroupSubsets, and so the size of a census.
 const maxGroupSubsets = 16
 
 // MemberMask has bit i for member i of a replica group.
@@ -19,6 +19,14 @@ const SiteMask MemberMask = 1
 
 // CountMembers returns the number of set bits.
 func (m MemberMask) CountMembers() int { return bits.OnesCount8(uint8(m)) }
+
+// HasReadQuorum reports whether m intersects every write quorum of a group of groupSize: it has the site, or two replicas, or the only one.
+func (m MemberMask) HasReadQuorum(groupSize int) bool {
+	return m&SiteMask != 0 || m.CountMembers()+GetWriteQuorum(groupSize) > groupSize
+}
+
+// GetWriteQuorum returns how many members of a group of groupSize must sync a write before it is confirmed: all but one, and not the site alone.
+func GetWriteQuorum(groupSize int) int { return max(2, groupSize-1) }
 
 // GroupSubset holds at least one member of the replica group of Site.
 type GroupSubset struct {

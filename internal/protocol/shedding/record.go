@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// maxRecordedRequests bounds a record, which keeps the highest requests.
-	maxRecordedRequests = 32
+	// MaxHoldsPerSite bounds the sources of one controller with a hold above 0 kW.
+	MaxHoldsPerSite = 32
+	// maxRecordedRequests bounds a record, which keeps the highest requests. It has room for adopted requests beside those that they have replaced.
+	maxRecordedRequests = MaxHoldsPerSite + 8
 	// maxRecordSlot keeps slot arithmetic far from overflow.
 	maxRecordSlot = 1<<42 - 1
 )
@@ -35,8 +37,16 @@ func NewRecord(version model.Slot, requests []Request) Record {
 	return Record{version, requests}
 }
 
+// GetNextVersion returns a version for the cut-off of slot that supersedes all of r, also what was stored under a clock that was ahead.
+func (r Record) GetNextVersion(slot model.Slot) model.Slot {
+	for _, request := range r.Requests {
+		slot = max(slot, request.First)
+	}
+	return max(slot, r.Version+1)
+}
+
 // Merge returns the newer of two records of one site, with those requests of the other that it cannot know of.
-// It is commutative and idempotent, so copies that are exchanged converge.
+// A source keeps the extension of its tag. Merge is commutative and idempotent, so copies that are exchanged converge.
 func (r Record) Merge(other Record) Record {
 	if other.Version > r.Version {
 		r, other = other, r
@@ -48,7 +58,10 @@ func (r Record) Merge(other Record) Record {
 		case index < 0:
 			requests = append(requests, request)
 		case request.supersedes(requests[index]):
+			request.Source = max(request.Source, requests[index].Source)
 			requests[index] = request
+		default:
+			requests[index].Source = max(request.Source, requests[index].Source)
 		}
 	}
 	return NewRecord(r.Version, requests)
@@ -69,16 +82,22 @@ func (r Record) Rewind(slot model.Slot) Record {
 
 // Encode returns the form of the record on the wire and on disk. It is empty for the zero value, and else has the fields of fields.go:
 //
-//	record   version, [count, request...]
-//	request  tag, kW, first slot, lifetime from the first slot
+//	record   version, [count, request..., [the extension of each request's tag...]]
+//	request  short tag, kW, first slot, lifetime from the first slot
 func (r Record) Encode() string {
 	if r.Version == 0 && len(r.Requests) == 0 {
 		return ""
 	}
-	return string(appendList(appendVarint(nil, r.Version), r.Requests, func(buffer []byte, request Request) []byte {
-		buffer = appendVarint(appendVarint(appendTag(buffer, request.Source), request.Kilowatts), request.First)
+	encoded := appendList(appendVarint(nil, r.Version), r.Requests, func(buffer []byte, request Request) []byte {
+		buffer = appendVarint(appendVarint(appendShortTag(buffer, request.Source), request.Kilowatts), request.First)
 		return appendLifetime(buffer, request.First, request.Last)
-	}))
+	})
+	if slices.ContainsFunc(r.Requests, func(request Request) bool { return request.Source.hasExtension() }) {
+		for _, request := range r.Requests {
+			encoded = appendTagExtension(encoded, request.Source)
+		}
+	}
+	return string(encoded)
 }
 
 // ParseRecord decodes a record of site. ok is false for malformed input.
@@ -88,12 +107,20 @@ func ParseRecord(site model.NodeID, encoded string) (record Record, ok bool) {
 	}
 	reader := &fieldReader{buffer: []byte(encoded)}
 	if record.Version = model.Slot(reader.readVarint(maxRecordSlot)); len(reader.buffer) > 0 {
-		record.Requests = readSortedList(reader, maxRecordedRequests, func() Request {
-			request := Request{Site: site, Source: reader.readTag(), Kilowatts: reader.readKilowatts(), First: model.Slot(reader.readVarint(maxRecordSlot))}
-			reader.slot = request.First
-			request.Last = reader.readLifetime()
-			return request
-		}, compareSources)
+		record.Requests = make([]Request, reader.readCount(maxRecordedRequests))
+	}
+	for index := range record.Requests {
+		request := Request{Site: site, Source: reader.readShortTag(), Kilowatts: reader.readKilowatts(), First: model.Slot(reader.readVarint(maxRecordSlot))}
+		reader.slot = request.First
+		request.Last = reader.readLifetime()
+		record.Requests[index] = request
+	}
+	hasExtensions := len(reader.buffer) > 0
+	for index := range record.Requests {
+		if hasExtensions {
+			record.Requests[index].Source |= reader.readTagExtension()
+		}
+		reader.requireTrue(index == 0 || compareSources(record.Requests[index-1], record.Requests[index]) < 0)
 	}
 	if !reader.isComplete() {
 		return Record{}, false

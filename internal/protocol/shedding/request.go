@@ -33,7 +33,7 @@ func (r Request) IsStanding() bool { return r.Last > r.First }
 func (r Request) HasSource() bool { return r.Source&0xff != 0 }
 
 func (r Request) hasSameSource(other Request) bool {
-	return r.Site == other.Site && r.Source == other.Source
+	return r.Site == other.Site && r.Source.Matches(other.Source)
 }
 
 // supersedes orders the requests of one source. Of two with the same first slot, the higher wins.

@@ -57,12 +57,8 @@ type State struct {
 	peak       uint32
 	// unreplicated holds decided requests that their replicas may lack, in the order of CompareRequests.
 	unreplicated []Request
-	// waived holds the ascending sites that were absent with their replicas at the last release and ever since.
+	// waived holds the ascending sites that no read quorum could state at the last release, or rise from 0 kW, and ever since. They confirm no hold.
 	waived []model.NodeID
-	// staleReplicas holds the replicas that can have missed a request of a site, if they are enough to verify each other. It is empty without a floor.
-	staleReplicas GroupSubsets
-	// omitsStaleReplicas is set from the slot in which staleReplicas had no room for a site until the floor is 0.
-	omitsStaleReplicas bool
 
 	// retained is the last setpoint, which refused slots keep. If isPinned, it is the
 	// output from before a change of the configuration, and no census ends it.
@@ -99,11 +95,18 @@ func (s *State) GetFloor() uint32 { return s.floor }
 // ListUnreplicated returns the requests that the members of their replica groups must adopt before they acknowledge the slot.
 func (s *State) ListUnreplicated() []Request { return s.unreplicated }
 
-// GetStaleReplicas returns the replicas that must not verify each other's copies.
-func (s *State) GetStaleReplicas() GroupSubsets { return s.staleReplicas }
+// IsWaived reports whether the floor can fall without a statement about site.
+func (s *State) IsWaived(site model.NodeID) bool { return slices.Contains(s.waived, site) }
 
-// OmitsStaleReplicas reports whether any replica can be stale, because there were more than GetStaleReplicas can name.
-func (s *State) OmitsStaleReplicas() bool { return s.omitsStaleReplicas }
+// ProtectsRequest reports whether the floor has reached request, and no census from before its first slot can lower the floor below it.
+func (s *State) ProtectsRequest(request Request, actionDelay model.Slot) bool {
+	return s.floor >= request.Kilowatts && (s.peak >= request.Kilowatts || max(s.censusFrom, s.slot+2-actionDelay-evidenceLifetimeSlots) >= request.First)
+}
+
+// IsUnblocked reports whether the state still ends the requests that site had at an unblock.
+func (s *State) IsUnblocked(site model.NodeID) bool {
+	return slices.ContainsFunc(s.unblocked, func(u unblock) bool { return u.site == site })
+}
 
 // IsBlocked reports whether an operator has blocked site.
 func (s *State) IsBlocked(site model.NodeID) bool { return slices.Contains(s.blocked, site) }

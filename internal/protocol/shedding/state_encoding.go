@@ -48,7 +48,7 @@ const (
 	// flagUnblocked: count, (site, age)...
 	flagUnblocked
 	flagPinned
-	// flagStaleReplicas: count, site and flags (the members)...
+	// flagStaleReplicas: count, site and flags (the members)... Only data format 3 has these two, and they are ignored.
 	flagStaleReplicas
 	flagOmitsStaleReplicas
 	// flagMinHoldStart and flagStepStart: varint(age of the timer's start * 2 + 1 if it is pending).
@@ -73,15 +73,13 @@ const (
 	orderHasOrigin                                         = 4
 )
 
-// encode returns the state. Beside a long block list, it omits stale replicas, unreplicated requests and then waivers until the encoding fits.
+// encode returns the state. Beside a long block list, it omits unreplicated requests and then waivers until the encoding fits.
 // Last, it takes the whole output for applied, and none of it for requested. Both only delay a change.
 func (s *State) encode() model.OutputState {
 	var storage [model.MaxOutputStateBytes]byte
 	encoded := s.appendSections(storage[:0])
 	for ; len(encoded) > model.MaxOutputStateBytes; encoded = s.appendSections(storage[:0]) {
-		if len(s.staleReplicas) > 0 {
-			s.staleReplicas, s.omitsStaleReplicas = s.staleReplicas[1:], true
-		} else if count := len(s.unreplicated); count > 0 {
+		if count := len(s.unreplicated); count > 0 {
 			s.unreplicated = s.unreplicated[:count-1]
 		} else if count := len(s.waived); count > 0 {
 			s.waived = s.waived[:count-1]
@@ -108,8 +106,7 @@ func (s *State) getFlags() uint64 {
 		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned) |
 		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
 		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unappliedKilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
-		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) |
-		packBit(len(s.staleReplicas) > 0, flagStaleReplicas) | packBit(s.omitsStaleReplicas, flagOmitsStaleReplicas)
+		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -141,7 +138,6 @@ func (s *State) appendSections(buffer []byte) []byte {
 	buffer = appendList(appendSites(appendSites(buffer, s.blocked), s.waived), s.unblocked, func(buffer []byte, u unblock) []byte {
 		return appendVarint(appendVarint(buffer, u.site), s.slot-u.through)
 	})
-	buffer = appendGroupSubsets(buffer, s.staleReplicas)
 	appendIfSet(flagMinHoldStart, s.packTimer(s.minHold))
 	appendIfSet(flagStepStart, s.packTimer(s.step))
 	appendIfSet(flagUnapplied, int64(s.unappliedKilowatts))
@@ -184,9 +180,8 @@ func DecodeState(slot model.Slot, value model.Value) State {
 	if flags := reader.readVarint(allFlags); flags&formatMarker == formatMarker {
 		s.readFloorSections(reader, flags)
 		s.readCommandSections(reader, flags)
-		s.omitsStaleReplicas = flags&flagOmitsStaleReplicas != 0
 		if flags&flagStaleReplicas != 0 {
-			s.staleReplicas = reader.readGroupSubsets()
+			reader.readGroupSubsets()
 		}
 		s.readProgressSections(reader, flags)
 	} else {

@@ -44,17 +44,19 @@ func (s *Statement) AddRecorded(request Request) {
 	s.AddActive(request, true)
 }
 
-// AddUnverified states that member's copy of the record of site can lack requests. That matters
-// if the statement includes the copy and the floor can fall, or if the anchor has member as a stale replica.
-func (s *Statement) AddUnverified(site model.NodeID, member MemberMask, isCopyStated bool) {
-	if (isCopyStated && s.anchor.CanFloorFall() || s.anchor.staleReplicas.GetMembers(site)&member != 0) && !s.anchor.IsBlocked(site) {
+// AddUnpurgedSite states that the controller's unblock must not be forgotten yet.
+func (s *Statement) AddUnpurgedSite() { s.census.hasUnpurgedSite = true }
+
+// AddUnverified states that member's copy of the record of site, which the statement includes, can lack requests. That matters if the floor can fall.
+func (s *Statement) AddUnverified(site model.NodeID, member MemberMask) {
+	if s.anchor.CanFloorFall() && !s.anchor.IsBlocked(site) {
 		s.census.unverified.AddMembers(site, member)
 	}
 }
 
 // GetCensus returns the statement.
 func (s *Statement) GetCensus() Census {
-	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && len(s.census.unverified) == 0 {
+	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnpurgedSite && len(s.census.unverified) == 0 {
 		return Census{}
 	}
 	return s.census
@@ -64,8 +66,7 @@ func (s *Statement) GetCensus() Census {
 // only names the holds in the status. So it is left out if there is no floor, or if it equals recent, which everyone has received.
 func CertifyCensus(cluster *model.Cluster, anchor *State, merged, recent Census) Census {
 	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
-	hasEffect := merged.hasStandingRequest || merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
-		len(anchor.staleReplicas) > 0 && len(merged.unverified) > 0 ||
+	hasEffect := merged.hasStandingRequest || merged.hasUnpurgedSite || merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
 		anchor.CanFloorFall() && (merged.requests.getConfirmed(anchor.confirmationCount) < anchor.floor || anchor.peak > anchor.getStandingSetpoint())
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.unverified, recent.unverified)
 	if !hasEffect && (anchor.floor == 0 || isRepetition) {

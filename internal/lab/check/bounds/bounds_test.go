@@ -337,9 +337,9 @@ func TestLoweredRequestMustRestoreLoadWhileControllersKeepRestarting(t *testing.
 	f.requireBounds(f.decideSlots(1, 0, 0), 0, 0)
 }
 
-func TestTwoStaleReplicasMustKeepARequest(t *testing.T) {
+func TestTwoReplicasOfWhichOneIsStaleMustKeepARequest(t *testing.T) {
 	f := newFixture(t, model.Policy{})
-	f.killSites(2, 3)
+	f.killSites(3)
 	f.writeRequest(0, 80_000, daySlots)
 	f.writeRequest(7, 0, daySlots)
 	f.decideSlots(replicationSlots+1, 0, 80_000)

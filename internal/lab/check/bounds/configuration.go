@@ -12,7 +12,8 @@ const maxStallSlots = maxActionDelay + 4
 
 // ChangeConfiguration must precede Advance for startSlot, the first slot of the epoch of next. That slot has the restoration policy
 // and the replica groups of next, but admits proposals by the members and caps of previous, and by the higher confirmation count.
-func (m *Model) ChangeConfiguration(previous, next *model.Cluster, startSlot model.Slot) {
+// unlisted holds the controllers that were unlisted when the change was requested.
+func (m *Model) ChangeConfiguration(previous, next *model.Cluster, startSlot model.Slot, unlisted []model.NodeID) {
 	if !hasSameRestoration(&m.policy, &next.Policy) {
 		m.pinOutput(startSlot)
 		m.restoration.changePolicy(&m.policy, startSlot)
@@ -23,7 +24,7 @@ func (m *Model) ChangeConfiguration(previous, next *model.Cluster, startSlot mod
 	for id := range groups {
 		groups[id] = m.requests.sites[id][0].group
 	}
-	for id, group := range membership.UpdateReplicaGroups(previous, groups, next) {
+	for id, group := range membership.UpdateReplicaGroups(previous, groups, next, func(id model.NodeID) bool { return !slices.Contains(unlisted, id) }) {
 		m.requests.replaceGroup(id, group)
 	}
 }
@@ -113,7 +114,7 @@ func (l *requestLog) applyAdmission(owner *source) {
 // replaceGroup keeps what is known of the members that remain. A new one is like one with an empty disk, unless it must have taken over a verified copy.
 func (l *requestLog) replaceGroup(id int, group []model.NodeID) {
 	site, first := &l.replicas[id], l.sites[id][0]
-	previous, canHandOver := first.group, site.verified&first.selectMembers(l.isLongReliable) != 0
+	previous, canHandOver := first.group, (site.verified & first.selectMembers(l.isLongReliable)).hasReadQuorum()
 	convertSet := func(members memberSet) memberSet {
 		return first.selectMembers(func(member uint) bool {
 			index := slices.Index(previous, model.NodeID(member))
@@ -128,7 +129,7 @@ func (l *requestLog) replaceGroup(id int, group []model.NodeID) {
 		}
 	}
 	added := first.getAllMembers() &^ convertSet(^memberSet(0))
-	site.verified, site.stale, site.diskLost = convertSet(site.verified), convertSet(site.stale), convertSet(site.diskLost)|added
+	site.verified, site.diskLost = convertSet(site.verified), convertSet(site.diskLost)|added
 	if canHandOver {
 		site.verified |= added & first.selectMembers(l.isLongReliable)
 	}

@@ -12,7 +12,7 @@ func (f *fixture) changeConfiguration(edit func(*model.Cluster)) {
 	previous := model.NewCluster(siteCount, 1, 1)
 	next := previous
 	edit(&next)
-	f.model.ChangeConfiguration(&previous, &next, f.slot)
+	f.model.ChangeConfiguration(&previous, &next, f.slot, nil)
 }
 
 // newHoldingFixture returns a cluster in which site 0 has held 80,000 kW for long, and site 7 asks for 10,000 kW.

@@ -2,9 +2,6 @@ package bounds
 
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
-// maxStaleGroups is the documented number of sites whose stale replicas the cluster tracks.
-const maxStaleGroups = 16
-
 // replica is a controller, and the members of its own replica group.
 type replica struct {
 	// reliableSince is the first of the consecutive slots in which it has been armed, listed and free of faults.
@@ -12,22 +9,19 @@ type replica struct {
 	reliableSince, disturbedSlot model.Slot
 	// isUnverified is set from a start until it must have verified its own record. isCrashLooping adds that it has started again meanwhile.
 	isUnverified, isCrashLooping bool
-	// verified holds the members that must have verified their copy since their last absence. Of the others,
-	// stale holds the replicas that were absent together while the record could change, and diskLost the members that have lost a disk.
-	verified, stale, diskLost memberSet
+	// verified holds the members that must have verified their copy since their last start. diskLost holds those of the others that have lost a disk.
+	verified, diskLost memberSet
 }
+
+// hasReadQuorum reports whether s has the site or two replicas.
+func (s memberSet) hasReadQuorum() bool { return s&1 != 0 || s.getSize() >= 2 }
 
 // canVerify reports whether members can verify their copies by exchanging them.
-func (l *requestLog) canVerify(r *replica, members, group memberSet) bool {
-	withDisk, replicaQuorum := members&^r.diskLost, 2
-	if l.mayOmitStaleReplicas {
-		replicaQuorum = 3
-	}
-	return members&r.verified != 0 || members == group || members.getSize() >= 2 && withDisk&1 != 0 || withDisk.getSize() >= replicaQuorum && withDisk&^r.stale != 0
+func (r *replica) canVerify(members, group memberSet) bool {
+	return (members & r.verified).hasReadQuorum() || members == group || (members&^r.diskLost).getSize() >= 3
 }
 
-// updateReplicas returns the number of groups with stale replicas.
-func (l *requestLog) updateReplicas(seen *Observation) (staleGroupCount int) {
+func (l *requestLog) updateReplicas(seen *Observation) {
 	unreliable := seen.Absent.Union(seen.Disarmed).Union(seen.Impaired)
 	for id := range unreliable.EachSet() {
 		l.replicas[id].reliableSince = l.slot + 1
@@ -38,23 +32,16 @@ func (l *requestLog) updateReplicas(seen *Observation) (staleGroupCount int) {
 		if owner.selectMembers(unreliable.Test)&^absent != 0 {
 			site.disturbedSlot = l.slot
 		}
-		site.verified, site.diskLost = site.verified&^absent, site.diskLost|owner.selectMembers(seen.DiskLost.Test)
-		if stale := site.stale | absent&^1; stale.getSize() >= 2 && absent != group {
-			site.stale = stale
-		}
-		if reliable := owner.selectMembers(l.isLongReliable); l.canVerify(site, reliable, group) {
-			site.verified, site.stale, site.diskLost = site.verified|reliable, site.stale&^reliable, site.diskLost&^reliable
+		site.verified, site.diskLost = site.verified&^owner.selectMembers(seen.Started.Test), site.diskLost|owner.selectMembers(seen.DiskLost.Test)
+		if reliable := owner.selectMembers(l.isLongReliable); site.canVerify(reliable, group) {
+			site.verified, site.diskLost = site.verified|reliable, site.diskLost&^reliable
 		}
 		if seen.Started.Test(uint(id)) {
 			site.isUnverified, site.isCrashLooping = true, site.isUnverified
 		} else if site.verified&1 != 0 && l.slot-site.disturbedSlot >= replicationSlots {
 			site.isUnverified, site.isCrashLooping = false, false
 		}
-		if site.stale.getSize() >= 2 {
-			staleGroupCount++
-		}
 	}
-	return staleGroupCount
 }
 
 func (l *requestLog) isLongReliable(id uint) bool {
@@ -63,8 +50,8 @@ func (l *requestLog) isLongReliable(id uint) bool {
 
 func (l *requestLog) hasRestarted(id uint) bool { return l.replicas[id].isUnverified }
 
-// canStateAllSites reports as isComplete that each site has verified its record, or is absent and has a listed replica whose copy is verified, or needs only one exchange.
-// isVerifiable also allows sites that have restarted once, and have such a replica and no member with a fault.
+// canStateAllSites reports as isComplete that each site has verified its record, or is absent and has two listed replicas whose copies are verified, or need only one exchange.
+// isVerifiable also allows sites that have restarted once, and have such replicas and no member with a fault.
 func (l *requestLog) canStateAllSites(seen *Observation) (isComplete, isVerifiable bool) {
 	isComplete = true
 	for id := range l.sites {
@@ -74,8 +61,8 @@ func (l *requestLog) canStateAllSites(seen *Observation) (isComplete, isVerifiab
 		// A controller that restarts quickly is absent in the slot, and yet listed.
 		switch isListed := present&1 != 0 || seen.Started.Test(uint(id)); {
 		case len(owner.group) == 0, isListed && !site.isUnverified:
-		case !isListed && !isImpaired && l.canVerify(site, present, owner.getAllMembers()) && present&owner.selectMembers(l.hasRestarted) == 0:
-		case present&site.verified == 0 || isListed && (site.isCrashLooping || isImpaired):
+		case !isListed && !isImpaired && site.canVerify(present, owner.getAllMembers()) && present&owner.selectMembers(l.hasRestarted) == 0:
+		case !(present & site.verified).hasReadQuorum() || isListed && (site.isCrashLooping || isImpaired):
 			return false, false
 		case isListed:
 			isComplete = false

@@ -41,9 +41,8 @@ type requestLog struct {
 	replicas []replica
 	// slot is the present slot. No write that has begun by then has a first slot after newestFirstSlot.
 	slot, newestFirstSlot model.Slot
-	// hasFloor is set if the floor is certainly positive. mayOmitStaleReplicas is set
-	// if more than maxStaleGroups groups have had stale replicas at once since it was certainly 0.
-	hasFloor, mayOmitStaleReplicas bool
+	// hasFloor is set if the floor is certainly positive.
+	hasFloor bool
 }
 
 func newRequestLog(groups [][]model.NodeID, confirmationCount int) requestLog {
@@ -109,8 +108,8 @@ func (m *Model) AddCrash(id model.NodeID, slot model.Slot) {
 
 func (l *requestLog) beginSlot(seen *Observation, floor Range) {
 	l.slot = seen.Slot
-	staleGroupCount := l.updateReplicas(seen)
-	l.hasFloor, l.mayOmitStaleReplicas = floor.Low > 0, l.mayOmitStaleReplicas && floor.High > 0 || staleGroupCount > maxStaleGroups
+	l.updateReplicas(seen)
+	l.hasFloor = floor.Low > 0
 	for _, owner := range l.sources {
 		for len(owner.upcoming) > 0 && owner.upcoming[0].first.earliest <= l.slot {
 			l.newestFirstSlot = max(l.newestFirstSlot, owner.upcoming[0].first.latest)
@@ -134,7 +133,7 @@ func (l *requestLog) updateCopies(owner *source, seen *Observation) {
 			replicated = reliable
 		}
 		w.stored, w.continuous = w.stored&^diskLost|replicated, w.continuous&^absent|replicated
-		w.isDurable = (w.isDurable || replicated.getSize() >= 2) && diskLost == 0 && l.hasFloor
+		w.isDurable = (w.isDurable || replicated.getSize() >= max(2, len(owner.group)-1)) && diskLost == 0 && l.hasFloor
 	}
 	if current := owner.findCurrentWrite(l.slot); current != nil && seen.Decision.HasOutput {
 		current.continuous |= 1 &^ absent

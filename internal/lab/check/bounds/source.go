@@ -32,7 +32,7 @@ type write struct {
 	// stored holds the members that have it on a disk that they have kept.
 	// continuous holds those that have it, and have been running and listed since.
 	stored, continuous memberSet
-	// isDurable is set once the site and a replica have stored it, until a member loses its disk. Replicas that lack it must then not end it.
+	// isDurable is set once all members but one have stored it, until a member loses its disk. Replicas that lack it must then not end it.
 	isDurable bool
 }
 

@@ -1,0 +1,189 @@
+package requests
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+// A write is offered at once. It is stored once all members of the site's group but one have synced
+// it, and confirmed once a decision from then on shows that the output will not fall below it.
+
+const (
+	// ackLifetime is how long after the site has sent its record an acknowledgement of it counts. A process queries other replicas only
+	// this long after its start, so a write that is confirmed with the acknowledgement of a lost disk is among the answers.
+	ackLifetime = time.Second
+	// confirmationTimeout is how long after a client's last unconfirmed write the site asks for acknowledgements.
+	confirmationTimeout = 4 * time.Second
+	// storedLifetimeSlots is by how many slots a decision that confirms a write can follow the slot in which that counted as stored.
+	storedLifetimeSlots = 2
+	// maxPublications covers those whose acknowledgements have not expired.
+	maxPublications = int(ackLifetime/model.SlotDuration) + 1
+)
+
+// publication states that the site's record has reflected the writes up to writeID since the cut-off of slot, at a monotonic time.
+type publication struct {
+	writeID uint64
+	slot    model.Slot
+	at      time.Duration
+}
+
+// storedWrite states that a write quorum had synced the writes up to writeID in slot, which is not before their first slot.
+type storedWrite struct {
+	writeID uint64
+	slot    model.Slot
+}
+
+// confirmations numbers the writes that change a hold, from 1.
+type confirmations struct {
+	lastWriteID, confirmedWriteID uint64
+	// stored has each slot at the index of getRoundIndex.
+	stored [keptRounds]storedWrite
+}
+
+// GetUnconfirmedWrite returns the ID that ConfirmWrites must reach to confirm the newest write of name, or 0 if that is confirmed.
+func (r *Registry) GetUnconfirmedWrite(name model.Source) uint64 {
+	if index := r.sources.findIndex(name); index >= 0 {
+		return r.sources[index].writeID
+	}
+	return 0
+}
+
+// acceptWrite makes next the newest write of name.
+func (r *Registry) acceptWrite(name model.Source, next write) {
+	if writer, changesHold := r.sources.addWrite(name, next, r.Replicas.getOwn().record.Requests, &r.observed); changesHold {
+		r.lastWriteID++
+		writer.writeID = r.lastWriteID
+	}
+	if r.GetUnconfirmedWrite(name) != 0 {
+		r.Replicas.confirmationDeadline = r.config.Clock.GetMonotonic() + confirmationTimeout
+	}
+}
+
+// hasUnpublishedWrite reports whether an unconfirmed write is in no publication.
+func (r *Registry) hasUnpublishedWrite() bool {
+	return r.lastWriteID > max(r.confirmedWriteID, r.Replicas.getNewestPublication().writeID)
+}
+
+// addPublication follows the cut-off of slot, if the site's record reflects the writes that are in force then.
+func (r *Registry) addPublication(slot model.Slot) {
+	if published := &r.Replicas.publications; r.hasUnpublishedWrite() && !r.sources.hasWriteAfter(slot) {
+		*published = append((*published)[max(0, len(*published)+1-maxPublications):], publication{r.lastWriteID, slot, r.config.Clock.GetMonotonic()})
+	}
+}
+
+// ConfirmWrites returns the ID up to which the writes are confirmed during slot, or 0 if that has not changed since the last call.
+func (r *Registry) ConfirmWrites(slot model.Slot) (writeID uint64) {
+	for _, published := range r.Replicas.publications {
+		if storedSlot := max(slot, published.slot); r.Replicas.isStored(published) {
+			r.stored[getRoundIndex(storedSlot)] = storedWrite{published.writeID, storedSlot}
+		}
+	}
+	anchor := r.config.FindAnchor(r.observed.GetSlot())
+	// The replicas of an unlisted site can have stated the anchor before they had the write.
+	lastSlot := anchor.Slot - 1
+	if anchor.Roster != nil && anchor.Roster.Lists(r.config.ID) {
+		lastSlot++
+	}
+	for _, stored := range r.stored {
+		if stored.slot >= anchor.Slot-storedLifetimeSlots && stored.slot <= lastSlot {
+			writeID = max(writeID, stored.writeID)
+		}
+	}
+	if writeID <= r.confirmedWriteID || !r.isServed(&anchor) {
+		return 0
+	}
+	r.confirmedWriteID = writeID
+	for index := range r.sources {
+		if r.sources[index].writeID <= writeID {
+			r.sources[index].writeID = 0
+		}
+	}
+	r.Replicas.publications = slices.DeleteFunc(r.Replicas.publications, func(published publication) bool { return published.writeID <= writeID })
+	return writeID
+}
+
+// isServed reports whether the holds for which clients wait will keep the output up from anchor on, which is the observed slot, even
+// if the site fails. A request on record never raises the floor. So if one site suffices for a rise, that must have happened.
+func (r *Registry) isServed(anchor *Anchor) bool {
+	state, actionDelay := &r.observed, roster.ParseID(anchor.Value.Roster).ActionDelay
+	return !state.IsBlocked(r.config.ID) && !slices.ContainsFunc(r.sources, func(writer source) bool {
+		found, _ := writer.findWrite(anchor.Slot, state)
+		isAwaited := writer.writeID != 0 && (anchor.Slot-found.from).GetStart() < confirmationTimeout
+		isHold := found.request.IsStanding() && found.request.Kilowatts > 0 && found.request.Last >= anchor.Slot && !state.HasEnded(found.request)
+		return isAwaited && isHold && (state.IsWaived(r.config.ID) || r.doesFloorCoverHolds() && !state.ProtectsRequest(found.request, actionDelay))
+	})
+}
+
+func (r *Registry) doesFloorCoverHolds() bool { return r.config.Cluster.GetConfirmationCount() == 1 }
+
+// ExplainUnconfirmedWrite says what the newest write waits for.
+func (r *Registry) ExplainUnconfirmedWrite() string {
+	own := r.Replicas.getOwn()
+	if r.Replicas.isOwnRecordStored() {
+		return "the write is stored, but no decision that reflects it has arrived"
+	}
+	var lacking []model.NodeID
+	if !r.Replicas.isSynced(own) {
+		lacking = append(lacking, r.config.ID)
+	}
+	for _, peer := range own.members {
+		if peer.syncedChecksum != own.checksum {
+			lacking = append(lacking, peer.id)
+		}
+	}
+	return fmt.Sprintf("the write is in force, but a crash can lose it, because the controllers %v of this site's replica group have not stored it", lacking)
+}
+
+func (r *Replicas) getNewestPublication() publication {
+	if len(r.publications) == 0 {
+		return publication{}
+	}
+	return r.publications[len(r.publications)-1]
+}
+
+// IsConfirming reports whether a client can be waiting for a published write.
+func (r *Replicas) IsConfirming() bool {
+	return len(r.publications) > 0 && r.clock.GetMonotonic() < r.confirmationDeadline
+}
+
+func (r *Replicas) hasAcknowledged(peer *member, published publication) bool {
+	return peer.acknowledgedSentAt > published.at && r.clock.GetMonotonic()-peer.acknowledgedSentAt < ackLifetime
+}
+
+func (r *Replicas) isStored(published publication) bool {
+	own := r.getOwn()
+	return own.hasWriteQuorum(r.isSynced(own), func(peer *member) bool { return r.hasAcknowledged(peer, published) })
+}
+
+// isOwnRecordStored reports whether a write quorum has stated at any time that it has synced the site's record.
+func (r *Replicas) isOwnRecordStored() bool {
+	own := r.getOwn()
+	return own.hasWriteQuorum(r.isSynced(own), func(peer *member) bool { return peer.syncedChecksum == own.checksum })
+}
+
+// needsAcknowledgement reports whether a client waits for peer to sync held.
+func (r *Replicas) needsAcknowledgement(held *recordCopy, peer *member) bool {
+	return held.site == r.id && r.IsConfirming() && !r.hasAcknowledged(peer, r.getNewestPublication()) &&
+		!r.isStored(r.getNewestPublication()) && held.hasWriteQuorum(true, r.isReachable)
+}
+
+// hasWriteQuorum reports whether at most one member lacks a write, both of the group in force and of the pending one. c must be the site's copy.
+func (c *recordCopy) hasWriteQuorum(isOnSite bool, hasWrite func(*member) bool) bool {
+	count, pendingCount := 0, 0
+	if isOnSite {
+		count, pendingCount = 1, 1
+	}
+	for index := range c.members {
+		if peer := &c.members[index]; hasWrite(peer) {
+			if count += peer.mask.CountMembers(); !peer.isOutgoing {
+				pendingCount++
+			}
+		}
+	}
+	return count >= shedding.GetWriteQuorum(c.groupSize) && pendingCount >= shedding.GetWriteQuorum(c.pendingGroupSize)
+}
