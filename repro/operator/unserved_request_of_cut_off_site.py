@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R9
 """A site is cut off, and its Modbus master asks for 80,000 kW once per second for 15 s. The output stays 0 kW.
 Expected: gridpact_request_unserved_seconds exceeds 5 at that site, so that GridpactRequestNotServed fires.
 
