@@ -90,6 +90,7 @@ Output      0 kW, held and invalid; from slot 7199999998 at depth 1, 500ms old
 Share       0 kW at this site
 Shadow mode on: equipment sees 0 kW; otherwise the output would be 700 kW, 140 kW of it at this site
 Changed     2027-01-15T07:59:50.000Z
+As of       2027-01-15T07:59:59.500Z; the holds, the order, the blocks, the link and the peers can have changed since
 Setpoint    100 kW, proposed by 2 (C)
 Order       700 kW from 1 (B) over http, through slot 7200000004 (1s left)
 Hold        600 kW from 0 (A) over modbus, until it is lowered or released

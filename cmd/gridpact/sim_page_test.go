@@ -56,3 +56,17 @@ faults: [{at_slot: 10, action: coordinator_chain, count: 9}]`)
 	page.WaitForText("#slowest tbody tr", "Coordinators failed or were unreachable: 9 controllers failed over")
 	page.WaitUntil("timelineView.slots[10].faultCounts[1] < 9")
 }
+
+func TestReportFollowsChangesOfTheConfiguration(t *testing.T) {
+	page := openSimulatedReport(t, `controllers: 20
+max_faults: 2
+slots: 160
+link: {loss_percent: 0}
+changes:
+  - {at_slot: 10, remove: {ids: [19]}}
+  - {at_slot: 60, max_faults: 3, depth: 4}`)
+	page.WaitForText("#chart-faults", "tolerated: 2, then 3")
+	page.WaitForText("#chart-calls", "lower bound for gossip alone: 54, then 51, then 85")
+	page.WaitForText("#figures", "Known to depth 2, then 4")
+	page.WaitForText("#problems", "None.")
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -131,6 +132,9 @@ func (t *statusText) addShedding(status client.Status) {
 		t.addLine("Holds", "unknown, as are the order and the blocks: no slot has been applied since the start")
 		return
 	}
+	if !status.Armed && status.Output.Slot != 0 {
+		t.addLine("As of", "%s; the holds, the order, the blocks, the link and the peers can have changed since", formatSlotStart(status.Output.Slot))
+	}
 	if setpoint := status.Setpoint; setpoint != nil {
 		t.addLine("Setpoint", "%d kW, proposed by %s", setpoint.Kilowatts, formatSite(setpoint.Proposer))
 	} else if status.RetainedKilowatts > 0 {
@@ -141,7 +145,9 @@ func (t *statusText) addShedding(status client.Status) {
 	}
 	for _, hold := range status.Holds {
 		text := formatHold(hold, status.Slot, "until it is lowered or released")
-		if hold.IsOwnerAbsent {
+		if hold.IsOwnerAbsent && dashboard.IsOwnerInMaintenance(&status, hold) {
+			text += "; that site is in maintenance, and a block of it ends the hold"
+		} else if hold.IsOwnerAbsent {
 			text += "; that site is down or cut off, and a block of it ends the hold"
 		} else if hold.Owner == nil && status.IsFallPending {
 			text = fmt.Sprintf("%d kW that no site confirms any more, until every site is accounted for", hold.Kilowatts)

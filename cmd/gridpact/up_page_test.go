@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -42,4 +45,44 @@ func TestUpPageShowsOutputThroughOutage(t *testing.T) {
 	testutil.RequireNoError(t, up.Process.Signal(syscall.SIGINT))
 	up.requireExitStatus(0)
 	page.WaitForText("#stale-notice", "Not updating")
+}
+
+func TestUpPageFollowsChangesOfTheConfiguration(t *testing.T) {
+	t.Parallel()
+	up := startLauncher(t, "up", "--controllers", "7")
+	page := browsertest.OpenPage(t, up.waitForOutput(`Dashboard: (\S+)`)[1])
+	addressFlags := strings.Fields(up.waitForOutput(`  \S+ (propose .*)`)[1])[4:]
+	applyEdit := func(pattern, replacement string) {
+		content := startLauncher(t, append([]string{"config", "show"}, addressFlags...)...).requireExitStatus(0).readOutput()
+		path := filepath.Join(t.TempDir(), "cluster.yaml")
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(regexp.MustCompile(pattern).ReplaceAllString(content, replacement)), 0o600))
+		startLauncher(t, append([]string{"config", "apply", path}, addressFlags...)...).requireExitStatus(0)
+	}
+	applyEdit("controller-3", "renamed")
+	applyEdit(`.*\{id: 2,.*`, "")
+	page.WaitForText("#figures", "6 of 6", "Broken promises\n0")
+	applyEdit("depth: 2", "depth: 3")
+	up.waitForOutput(`healthy 6\n`)
+	page.WaitForText("#chart-calls", "then 16")
+	page.WaitUntil("dashboard.timelineView.slots.some((slot) => slot.knownDepth === 3)")
+	page.WaitForText("#figures", "Broken promises\n0")
+	testutil.RequireNoError(t, up.Process.Signal(syscall.SIGINT))
+	up.requireExitStatus(0)
+}
+
+func TestUpPageGivesNoEarlierReasonForAPausedController(t *testing.T) {
+	t.Parallel()
+	up := startLauncher(t, "up", "--controllers", "7")
+	page := browsertest.OpenPage(t, up.waitForOutput(`Dashboard: (\S+)`)[1])
+	addressFlags := strings.Fields(up.waitForOutput(`  \S+ (propose .*)`)[1])[4:]
+	page.WaitForText("#figures", "7 of 7")
+	startLauncher(t, append([]string{"maintenance", "on"}, addressFlags...)...).requireExitStatus(0)
+	page.WaitForText("#problems", "0\tfenced", "maintenance")
+	startLauncher(t, append([]string{"maintenance", "off"}, addressFlags...)...).requireExitStatus(0)
+	page.WaitForText("#figures", "7 of 7")
+	processID := up.findControllers()[0]
+	testutil.RequireEqual(t, "controller 0 was found", processID > 0, true)
+	testutil.RequireNoError(t, syscall.Kill(processID, syscall.SIGSTOP))
+	defer func() { testutil.RequireNoError(t, syscall.Kill(processID, syscall.SIGCONT)) }()
+	page.WaitForText("#problems", "0\tfenced\tno lease, and the process does not answer")
 }

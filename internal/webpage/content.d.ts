@@ -12,13 +12,13 @@ type EncodedSlot = [
   rounds: number, calls: number, datagrams: number, linkDatagrams: number, linkBudget: number, cause: string, faultCounts?: number[],
 ];
 
-interface Timeline {
+interface Limits { depth: number; max_faults: number; call_bound: number }
+
+interface Timeline extends Limits {
   first_slot: number;
   slots?: EncodedSlot[];
   cluster_wide: boolean;
-  depth: number;
-  max_faults: number;
-  call_bound: number;
+  earlier_limits?: (Limits & { end_index: number })[];
   fault_names?: string[];
 }
 

@@ -63,6 +63,19 @@ func (s Slot) MarshalJSON() ([]byte, error) {
 	return json.Marshal(values)
 }
 
+// Limits are the parameters of a configuration that the charts show.
+type Limits struct {
+	Depth     int `json:"depth"`
+	MaxFaults int `json:"max_faults"`
+	CallBound int `json:"call_bound"`
+}
+
+// EarlierLimits end before Timeline.Slots[EndIndex].
+type EarlierLimits struct {
+	Limits
+	EndIndex int `json:"end_index"`
+}
+
 // Timeline holds consecutive slots, and the limits with which the charts compare them.
 type Timeline struct {
 	// FirstSlot is the absolute number of Slots[0].
@@ -71,9 +84,9 @@ type Timeline struct {
 	// ClusterWide is true if latency and depth are those of the last healthy
 	// controller, and false if they are the serving controller's own.
 	ClusterWide bool `json:"cluster_wide"`
-	Depth       int  `json:"depth"`
-	MaxFaults   int  `json:"max_faults"`
-	CallBound   int  `json:"call_bound"`
+	// Limits apply to the slots after those of EarlierLimits, which is ascending.
+	Limits
+	EarlierLimits []EarlierLimits `json:"earlier_limits,omitempty"`
 	// FaultNames is set only if ClusterWide.
 	FaultNames []string `json:"fault_names,omitempty"`
 }

@@ -165,3 +165,44 @@ func BenchmarkSnapshotOfThousandControllers(b *testing.B) {
 		b.ReportMetric(float64(byteCount), "B/reply")
 	}
 }
+
+func TestPageStatesNothingOutdatedAsCurrent(t *testing.T) {
+	controller := newController()
+	controller.UpdateState(func(state *backendtest.State) {
+		status := &state.Status
+		status.Shedding.Holds = []model.Hold{{Kilowatts: shedKilowatts, Owner: 3, HasOwner: true, IsOwnerAbsent: true}}
+		status.InMaintenance, status.Shedding.Blocked, status.Link.MeasuredRoundTrip = []model.NodeID{3}, []model.NodeID{2}, 23*time.Millisecond
+	})
+	page := browsertest.OpenPage(t, startServer(t, controller))
+	page.WaitForText("#holds", "D (controller 3) over http, which is in maintenance")
+	page.WaitForText("#notices", "Blocked. The proposals of C")
+	page.WaitForText("#figures", "Link round trip\n23 ms")
+
+	controller.UpdateState(func(state *backendtest.State) {
+		state.Status.Slot, state.Status.Live, state.Status.Output.Armed = presentSlot+400, false, false
+	})
+	page.WaitForText("#notices", "Blocked. As of 07:59:59 UTC; later changes are unknown here.")
+	page.WaitForText("#figures", "Link round trip\nunknown")
+}
+
+func TestPageRaisesNoAlarmForRepeatedShortRequestsThatAreServed(t *testing.T) {
+	controller := newController()
+	page := browsertest.OpenPage(t, startServer(t, controller))
+	publishSlots := func(first model.Slot, interval model.Slot, outputs ...uint32) {
+		for slot := first; slot <= first+36; slot += interval {
+			events := []model.Event{{Kind: model.EventProposed, Slot: slot, Decision: backendtest.NewDecision(120_000)}}
+			for _, kilowatts := range outputs {
+				events = append(events, model.Event{Kind: model.EventOutputChanged, Output: model.Actuation{Slot: slot, Kilowatts: kilowatts}})
+			}
+			controller.Publish(model.Instant{}, events)
+		}
+		controller.UpdateState(func(state *backendtest.State) {
+			state.Status.Slot, state.Status.VotingProblem = first+37, fmt.Sprint("marker ", first)
+		})
+		page.WaitForText("#notices", fmt.Sprint("marker ", first))
+	}
+	publishSlots(presentSlot, 6, 120_000, 0)
+	page.WaitUntil(`!document.getElementById("notices").innerText.includes("not being served")`)
+	publishSlots(presentSlot+40, 1)
+	page.WaitForText("#notices", "not being served")
+}

@@ -48,13 +48,15 @@ func (v *ControllerView) GetSnapshot(status *client.Status, cluster *client.Clus
 	timeline.Depth, timeline.MaxFaults, timeline.CallBound = cluster.Depth, cluster.MaxFaults, cluster.Bounds.GossipCalls
 	controllers := convertControllers(status, cluster.Controllers)
 	rosterFigure, isRosterOutdated := NewLiveCountFigure("In the roster", controllers, cluster.MaxFaults), lacksRecentDecision(status, presentSlot)
+	link := status.Link
 	if isRosterOutdated {
+		link.Measured.RoundTripMilliseconds = nil
 		rosterFigure = webpage.Figure{Label: rosterFigure.Label, Value: "unknown", Note: "no recent decision"}
 	}
 	return Snapshot{Output: NewOutput(status, presentSlot), Controllers: controllers, IsRosterOutdated: isRosterOutdated, Content: webpage.Content{
 		Title: fmt.Sprint("Controller ", status.ID), Subtitle: status.Name, Timeline: timeline,
 		Notices: slices.Concat(ListClusterNotices(status, presentSlot), listControllerNotices(status), []webpage.Notice{v.missLog.GetTargetNotice()}),
-		Figures: append(ListSlotFigures(&timeline), rosterFigure, newLinkFigure(&status.Link)),
+		Figures: append(ListSlotFigures(&timeline), rosterFigure, newLinkFigure(&link)),
 		Tables:  []webpage.Table{NewHoldTable(status), NewProblemTable(controllers), v.missLog.GetTable()},
 	}}, nil
 }

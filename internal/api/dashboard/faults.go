@@ -92,7 +92,7 @@ func (h *handler) injectFault(request *http.Request) (FaultResult, error) {
 	if err != nil {
 		return FaultResult{}, err
 	}
-	fault, err := decodeFault(request.Body, len(snapshot.Controllers))
+	fault, err := decodeFault(request.Body, countControllerIDs(snapshot.Controllers))
 	if err != nil {
 		return FaultResult{}, jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	}
@@ -122,4 +122,12 @@ func decodeFault(body io.Reader, controllerCount int) (FaultRequest, error) {
 		return fault, fmt.Errorf("controllers: expected one or more IDs from 0 to %d", controllerCount-1)
 	}
 	return fault, nil
+}
+
+// countControllerIDs includes the IDs of removed controllers below the highest one.
+func countControllerIDs(controllers []Controller) int {
+	if len(controllers) == 0 {
+		return 0
+	}
+	return int(controllers[len(controllers)-1].ID) + 1
 }

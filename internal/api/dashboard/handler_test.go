@@ -29,7 +29,7 @@ func newTestSnapshot(controllerCount int) Snapshot {
 		Output: Output{Flags: []Flag{{"valid", webpage.LevelGood}}, Lines: []string{markup}},
 		Content: webpage.Content{
 			Title: markup, Subtitle: markup, Notices: []webpage.Notice{{Title: markup, Text: markup}}, Figures: []webpage.Figure{{Label: markup, Value: markup}},
-			Timeline: webpage.Timeline{FirstSlot: testFirstSlot, ClusterWide: true, Depth: 2, CallBound: bounds.GetGossipCalls(controllerCount, 2)},
+			Timeline: webpage.Timeline{FirstSlot: testFirstSlot, ClusterWide: true, Limits: webpage.Limits{Depth: 2, CallBound: bounds.GetGossipCalls(controllerCount, 2)}},
 		},
 	}
 	for id := range controllerCount {

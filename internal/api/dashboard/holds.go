@@ -28,11 +28,18 @@ func describeEnd(hold client.Hold, condition string) string {
 	return time.Unix(0, int64(model.Slot(*hold.LastSlot+1).GetStart())).UTC().Format("2006-01-02 15:04:05 UTC")
 }
 
+// IsOwnerInMaintenance takes one of status.Holds.
+func IsOwnerInMaintenance(status *client.Status, hold client.Hold) bool {
+	return hold.Owner != nil && slices.Contains(status.InMaintenance, hold.Owner.ID)
+}
+
 // describeHold takes one of status.Holds.
 func describeHold(status *client.Status, hold client.Hold) (owner, end string) {
 	switch {
 	case hold.Owner == nil && status.IsFallPending:
 		return "a request that no site confirms any more", "every site is accounted for"
+	case hold.IsOwnerAbsent && IsOwnerInMaintenance(status, hold):
+		return describeOwner(hold) + ", which is in maintenance", describeEnd(hold, "the site leaves maintenance and lowers it, or a block or release")
 	case hold.IsOwnerAbsent:
 		return describeOwner(hold) + ", which is down or cut off", describeEnd(hold, "the site returns and lowers it, or a block or release")
 	}
@@ -80,8 +87,13 @@ func describeHoldTable(status *client.Status, hasRows bool) string {
 	case slices.ContainsFunc(status.Holds, func(hold client.Hold) bool { return hold.Owner != nil }):
 		note = "gridpact block SITE ends one site's hold, and the next highest request takes over. gridpact release ends all."
 	}
-	if !status.Armed {
-		note = fmt.Sprintf("As of %s; later changes are unknown here. %s", webpage.FormatTimeOfDay(model.Slot(status.Output.Slot).GetStart()), note)
+	return strings.TrimSpace(describeStateAge(status) + note)
+}
+
+// describeStateAge returns the sentence that precedes anything from the applied slot's state, or "" if that state is current.
+func describeStateAge(status *client.Status) string {
+	if status.Armed || status.Output.Slot == 0 {
+		return ""
 	}
-	return strings.TrimSpace(note)
+	return fmt.Sprintf("As of %s; later changes are unknown here. ", webpage.FormatTimeOfDay(model.Slot(status.Output.Slot).GetStart()))
 }

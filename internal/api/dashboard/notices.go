@@ -31,6 +31,7 @@ func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage
 		addNotice(webpage.LevelAlarm, "No new decisions.", "The newest known decision is that of slot %d, %s ago. The output stays as it is.",
 			newest, formatAge(newest.GetStart(), presentSlot))
 	}
+	currentCount := len(notices)
 	if share := status.CountedOutShareKilowatts; share != nil && *share > 0 {
 		addNotice(webpage.LevelAlarm, "Shares fall on sites that are out.", "%s of the output is the share of %s that may not follow it. No other site takes it.",
 			formatKilowatts(*share), webpage.FormatCount(len(status.CountedOut), "controller"))
@@ -43,6 +44,9 @@ func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage
 	}
 	if len(status.Blocked) > 0 {
 		addNotice(webpage.LevelWarning, "Blocked.", "The proposals of %s are ignored.", formatSites(status.Blocked))
+	}
+	for index := currentCount; index < len(notices); index++ {
+		notices[index].Text = describeStateAge(status) + notices[index].Text
 	}
 	return notices
 }

@@ -35,6 +35,9 @@ func (h *Header) CountControllers() int { return h.GetLargestCluster().GetSize()
 
 // GetMaxDepth returns the highest depth of any cluster file.
 func (h *Header) GetMaxDepth() (depth int) {
+	if h.HasUnplannedChanges {
+		return model.MaxDepth
+	}
 	for _, file := range h.ListClusterFiles() {
 		depth = max(depth, file.Depth)
 	}

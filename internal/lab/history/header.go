@@ -17,6 +17,8 @@ type Header struct {
 	Cluster model.Cluster `json:"cluster"`
 	// Changes holds the cluster files that an operator can apply during the run. Cluster is the initial one.
 	Changes []model.Cluster `json:"changes,omitempty"`
+	// HasUnplannedChanges is set if an operator can apply other files too. Such a run has no history file.
+	HasUnplannedChanges bool `json:"-"`
 	// SlotCount is the number of measured slots, or 0 for a run without a planned end.
 	SlotCount int64 `json:"slot_count"`
 	// Simulated is false for real processes, whose last records a SIGKILL can lose.

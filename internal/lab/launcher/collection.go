@@ -30,7 +30,7 @@ func (c *localCluster) startCollection(sink recordSink) (stop func()) {
 		}
 		// After a stall of the launcher, the batch can span more than the sink's reorder window.
 		if timeutil.GetUnixTime()-previousStart > model.SlotDuration*3/2 {
-			slices.SortStableFunc(batch, func(a, b history.Record) int { return cmp.Compare(a.At, b.At) })
+			sortRecordsByTime(batch)
 		}
 		sink.Add(batch...)
 		sink.Advance(start)
@@ -44,4 +44,8 @@ func (c *localCluster) startCollection(sink recordSink) (stop func()) {
 		stopTask()
 		flushRecords()
 	}
+}
+
+func sortRecordsByTime(records []history.Record) {
+	slices.SortStableFunc(records, func(a, b history.Record) int { return cmp.Compare(a.At, b.At) })
 }

@@ -72,14 +72,15 @@ func RunDemo(ctx context.Context, options DemoOptions) (err error) {
 	defer func() { err = errors.Join(err, cluster.close()) }()
 	terminal := newDemoTerminal(cluster, &options, fmt.Sprintf("http://%s/", listener.Addr()))
 	recorder, err := report.NewRecorder(report.Options{
-		Header: history.Header{Name: source.Name, Seed: source.Seed, Cluster: cluster.cluster}, OnSlot: terminal.printSlot,
+		Header: history.Header{Name: source.Name, Seed: source.Seed, Cluster: cluster.cluster, HasUnplannedChanges: true}, OnSlot: terminal.printSlot,
 		ReorderWindow: 2 * model.SlotDuration,
 	})
 	if err != nil {
 		return err
 	}
-	stopCollection := cluster.startCollection(recorder)
-	err = serveDemo(runContext, newDemoBackend(cluster, recorder, terminal), listener, options.StartTimeout)
+	backend := newDemoBackend(cluster, recorder, terminal)
+	stopCollection := cluster.startCollection(&epochFollower{demoBackend: backend, epoch: 1})
+	err = serveDemo(runContext, backend, listener, options.StartTimeout)
 	terminal.close()
 	stopCollection()
 	if ctx.Err() != nil || errors.Is(err, errOutputClosed) {

@@ -3,6 +3,7 @@ package launcher
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -40,12 +41,29 @@ func (o *statusObserver) observeControllers(ctx context.Context) {
 }
 
 func (o *statusObserver) updateStatuses(ctx context.Context, requestTimeout time.Duration) {
-	replies := readStatuses(ctx, o.listTargets(), requestTimeout)
+	targets := o.listTargets()
+	replies := readStatuses(ctx, targets, requestTimeout)
 	// A fault can have hit the reference alone, so its invalid output is published only after others were asked.
 	if !slices.ContainsFunc(replies, hasValidOutput) {
 		replies = append(replies, readStatuses(ctx, o.drawReferenceCandidates(), requestTimeout)...)
 	}
 	o.addReplies(replies)
+	o.discardOutdatedStatuses(targets, replies)
+}
+
+// discardOutdatedStatuses keeps the reason of an earlier fence from explaining a later one.
+func (o *statusObserver) discardOutdatedStatuses(targets []*controller, replies []*client.Status) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	now := timeutil.GetUnixTime()
+	maps.DeleteFunc(o.statusesByID, func(id model.NodeID, _ client.Status) bool {
+		return !o.cluster.controllers[id].canAnswer() || o.cluster.controllers[id].hasLease(now)
+	})
+	for _, member := range targets {
+		if !slices.ContainsFunc(replies, func(status *client.Status) bool { return status.ID == int(member.id) }) {
+			o.statusesByID[member.id] = client.Status{Reason: "no lease, and the process does not answer"}
+		}
+	}
 }
 
 func hasValidOutput(status *client.Status) bool { return status.Output.Valid }

@@ -19,19 +19,27 @@ const maxStatusAgeSlots = 2
 // GetSnapshot implements dashboard.Source. It completes the recorder's snapshot with the controllers' statuses.
 func (b *demoBackend) GetSnapshot(context.Context) (dashboard.Snapshot, error) {
 	snapshot, reference, presentSlot := b.recorder.GetSnapshot(), b.observer.getReference(), model.GetSlot(timeutil.GetUnixTime())
-	snapshot.Title, snapshot.Subtitle = "Local cluster", fmt.Sprintf("%d controller processes on one host, with emulated links", len(snapshot.Controllers))
+	snapshot.Title, snapshot.Subtitle = "Local cluster", fmt.Sprintf("%d controller processes on one host, with emulated links", len(b.cluster.controllers))
 	snapshot.Output = newDemoOutput(&reference, presentSlot)
 	for _, duty := range b.roster.listDuties(presentSlot) {
-		if roles := &snapshot.Controllers[duty.ID].Roles; !slices.Contains(*roles, duty.Role) {
-			*roles = append(*roles, duty.Role)
+		if controller := findControllerCell(snapshot.Controllers, int(duty.ID)); !slices.Contains(controller.Roles, duty.Role) {
+			controller.Roles = append(controller.Roles, duty.Role)
 		}
 	}
 	b.addReasons(snapshot.Controllers, &reference)
 	snapshot.Notices = append(dashboard.ListClusterNotices(&reference, presentSlot), snapshot.Notices...)
-	liveCount := dashboard.NewLiveCountFigure("Live controllers", snapshot.Controllers, b.cluster.cluster.MaxFaults)
+	liveCount := dashboard.NewLiveCountFigure("Live controllers", snapshot.Controllers, snapshot.Timeline.MaxFaults)
 	snapshot.Figures = slices.Concat(dashboard.ListSlotFigures(&snapshot.Timeline), []webpage.Figure{liveCount}, snapshot.Figures)
 	snapshot.Tables = append([]webpage.Table{dashboard.NewHoldTable(&reference), dashboard.NewProblemTable(snapshot.Controllers)}, snapshot.Tables...)
 	return snapshot, nil
+}
+
+// findControllerCell returns a cell that is not shown if controllers lacks id.
+func findControllerCell(controllers []dashboard.Controller, id int) *dashboard.Controller {
+	if index, found := slices.BinarySearchFunc(controllers, id, func(controller dashboard.Controller, id int) int { return int(controller.ID) - id }); found {
+		return &controllers[index]
+	}
+	return &dashboard.Controller{}
 }
 
 func newDemoOutput(reference *client.Status, presentSlot model.Slot) dashboard.Output {
@@ -52,13 +60,13 @@ func (b *demoBackend) addReasons(controllers []dashboard.Controller, reference *
 		}
 	}
 	for _, id := range reference.Weak {
-		if controller := &controllers[id]; controller.State == dashboard.StateLive {
+		if controller := findControllerCell(controllers, id); controller.State == dashboard.StateLive {
 			controller.State, controller.Detail = dashboard.StateWeak, "the roster gives it no heavy role"
 		}
 	}
 	for _, problem := range reference.PeerProblems {
-		if problem.ID < len(controllers) && slices.Contains([]dashboard.State{dashboard.StateLive, dashboard.StateWeak}, controllers[problem.ID].State) {
-			controllers[problem.ID].Detail = problem.Reason
+		if controller := findControllerCell(controllers, problem.ID); controller.State == dashboard.StateLive || controller.State == dashboard.StateWeak {
+			controller.Detail = problem.Reason
 		}
 	}
 }

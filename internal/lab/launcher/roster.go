@@ -18,6 +18,8 @@ type rosterTracker struct {
 	cluster *localCluster
 	// sourceIndex selects the controller that gave the last current roster. Only followRoster uses it.
 	sourceIndex int
+	// clusterFile is that of topology, or nil before the first roster. Only followRoster uses it.
+	clusterFile *model.Cluster
 
 	mutex          sync.Mutex
 	topology       *overlay.Topology
@@ -42,9 +44,8 @@ func (r *rosterTracker) followRoster(ctx context.Context) {
 func (r *rosterTracker) adoptRoster(status *client.Status) {
 	source, topology := r.cluster.controllers[r.sourceIndex], r.topology
 	source.collectRecords(source.process.Load())
-	// No two cluster files have the same retention.
-	if cluster := source.getObservation().cluster; cluster.RetentionSlots != topology.Cluster.RetentionSlots {
-		topology = overlay.NewTopology(*cluster)
+	if cluster := source.getObservation().cluster; cluster != r.clusterFile {
+		r.clusterFile, topology = cluster, overlay.NewTopology(*cluster)
 	}
 	isNoMember := func(id model.NodeID) bool { return !topology.Cluster.IsMember(id) }
 	r.mutex.Lock()

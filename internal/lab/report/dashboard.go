@@ -43,16 +43,18 @@ func (m *meter) describeActiveFaults(id int) string {
 	return strings.Join(parts, "; ")
 }
 
-func (m *meter) listControllers() []dashboard.Controller {
-	controllers := make([]dashboard.Controller, len(m.controllers))
-	for id := range controllers {
+// listControllers returns the members of the present epoch.
+func (m *meter) listControllers() (controllers []dashboard.Controller) {
+	epoch := m.epochs.GetEpoch(m.presentSlot)
+	for member := range epoch.Members.EachSet() {
+		id := int(member)
 		controller := dashboard.Controller{
-			ID: model.NodeID(id), Zone: strconv.Itoa(m.header.GetLargestCluster().Zones[id]), State: m.getControllerState(id), Detail: m.describeActiveFaults(id),
+			ID: model.NodeID(id), Zone: strconv.Itoa(epoch.Zones[id]), State: m.getControllerState(id), Detail: m.describeActiveFaults(id),
 		}
 		if controller.State == dashboard.StateFenced && controller.Detail == "" {
 			controller.Detail = "no lease"
 		}
-		controllers[id] = controller
+		controllers = append(controllers, controller)
 	}
 	return controllers
 }
@@ -88,9 +90,15 @@ func (r *Recorder) GetSnapshot() dashboard.Snapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := r.checker.GetResult()
+	notices := listViolationNotices(&result)
+	if r.isCheckSuspended {
+		notices = append(notices, webpage.Notice{
+			Level: webpage.LevelWarning, Title: "Promises are no longer checked.", Text: "A change has added controllers that this program does not run. This page leaves them out.",
+		})
+	}
 	return dashboard.Snapshot{Controllers: r.meter.listControllers(), Content: webpage.Content{
-		Notices:  append(listViolationNotices(&result), r.missLog.GetTargetNotice()),
-		Timeline: newTimeline(r.meter.header, r.meter.listRecentRows(), true), Tables: []webpage.Table{r.missLog.GetTable()},
+		Notices:  append(notices, r.missLog.GetTargetNotice()),
+		Timeline: r.meter.newTimeline(r.meter.listRecentRows(), true), Tables: []webpage.Table{r.missLog.GetTable()},
 		Figures: []webpage.Figure{{
 			Label: "Broken promises", Value: webpage.FormatNumber(result.ViolationCount), Level: webpage.GetLevelIf(result.ViolationCount > 0, webpage.LevelAlarm),
 			Note: webpage.FormatCount(result.Coverage.Decisions, "decision") + " checked",

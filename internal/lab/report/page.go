@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +21,7 @@ func formatSeconds(offset time.Duration) string { return fmt.Sprintf("%.2f s", o
 
 // newPage returns the content of report.html.
 func (m *meter) newPage(summary *Summary, rows []SlotResult) *htmlreport.Report {
-	timeline := newTimeline(m.header, rows, false)
+	timeline := m.newTimeline(rows, false)
 	headline, evidence := summary.describeVerdict()
 	controllers := m.finalControllers
 	if controllers == nil {
@@ -62,7 +63,7 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 		newLatencyFigure("Request to shedding, p99.9", summary.ShedMs, summary.RequestRises, "rise"),
 		newLatencyFigure("Outputs changed, p99.9", summary.ActionMs, summary.OutputChanges, "change"),
 		{
-			Label: fmt.Sprint("Known to depth ", timeline.Depth), Value: webpage.FormatFraction(summary.KnownFraction),
+			Label: "Known to depth " + formatDepths(timeline), Value: webpage.FormatFraction(summary.KnownFraction),
 			Note: webpage.FormatFraction(summary.AppliedFraction) + " applied at the slot's end",
 		},
 		{
@@ -75,6 +76,14 @@ func listPageFigures(summary *Summary, rows []SlotResult, timeline *webpage.Time
 		},
 		newBusiestLinkFigure(summary, rows),
 	}
+}
+
+func formatDepths(timeline *webpage.Timeline) string {
+	var depths []string
+	for _, limits := range timeline.EarlierLimits {
+		depths = append(depths, fmt.Sprint(limits.Depth))
+	}
+	return strings.Join(slices.Compact(append(depths, fmt.Sprint(timeline.Depth))), ", then ")
 }
 
 // newBusiestLinkFigure shows the link that used the highest share of its budget.

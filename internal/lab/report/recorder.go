@@ -6,12 +6,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/lab/check"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // Names of the result files, beside history.FileName.
@@ -51,6 +53,8 @@ type Recorder struct {
 	// invalidRecord describes the first record that was discarded.
 	invalidRecord error
 	isClosed      bool
+	// isCheckSuspended is set once the cluster has controllers whose records are missing.
+	isCheckSuspended bool
 }
 
 // NewRecorder validates the header and creates the history file. It removes
@@ -105,8 +109,24 @@ func (r *Recorder) processRecord(record *history.Record) {
 	if r.writer != nil {
 		r.writer.WriteRecord(record)
 	}
-	r.checker.CheckRecord(record)
+	if !r.isCheckSuspended {
+		r.checker.CheckRecord(record)
+	}
 	r.meter.addRecord(record)
+}
+
+// AddClusterFile precedes the records that name an unplanned file by digest. If the
+// file adds controllers, the checks end, and only the other controllers are measured.
+func (r *Recorder) AddClusterFile(file model.Cluster, digest uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if size := len(r.meter.controllers); file.GetSize() > size {
+		r.isCheckSuspended = true
+		file.Zones, file.Removed = file.Zones[:size], slices.DeleteFunc(slices.Clone(file.Removed), func(id model.NodeID) bool { return int(id) >= size })
+	}
+	r.checker.AddClusterFile(&file, digest)
+	r.meter.epochs.AddClusterFile(&file, digest)
+	r.meter.changes = append(r.meter.changes, Change{InForceMs: never})
 }
 
 // Advance states that the true time is now, so that results flow while no records arrive.

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/plan/bounds"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/webpage"
@@ -63,17 +62,22 @@ func (r *SlotResult) convertToPageSlot(isLive bool) webpage.Slot {
 }
 
 // newTimeline requires consecutive rows.
-func newTimeline(header *history.Header, rows []SlotResult, isLive bool) webpage.Timeline {
-	cluster := &header.Cluster
-	timeline := webpage.Timeline{
-		Slots: make([]webpage.Slot, len(rows)), ClusterWide: true, Depth: cluster.Depth, MaxFaults: cluster.MaxFaults,
-		CallBound: bounds.GetGossipCalls(cluster.GetSize(), cluster.Depth), FaultNames: faultNames[:],
-	}
-	for index := range rows {
-		timeline.Slots[index] = rows[index].convertToPageSlot(isLive)
-	}
+func (m *meter) newTimeline(rows []SlotResult, isLive bool) webpage.Timeline {
+	timeline := webpage.Timeline{Slots: make([]webpage.Slot, len(rows)), ClusterWide: true, FaultNames: faultNames[:]}
 	if len(rows) > 0 {
 		timeline.FirstSlot = rows[0].Slot
 	}
+	timeline.Limits = m.getLimits(timeline.FirstSlot)
+	for index := range rows {
+		timeline.Slots[index] = rows[index].convertToPageSlot(isLive)
+		if limits := m.getLimits(rows[index].Slot); limits != timeline.Limits {
+			timeline.EarlierLimits, timeline.Limits = append(timeline.EarlierLimits, webpage.EarlierLimits{Limits: timeline.Limits, EndIndex: index}), limits
+		}
+	}
 	return timeline
+}
+
+func (m *meter) getLimits(slot model.Slot) webpage.Limits {
+	epoch := m.epochs.GetEpoch(slot)
+	return webpage.Limits{Depth: epoch.Depth, MaxFaults: epoch.MaxFaults, CallBound: bounds.GetGossipCalls(epoch.CountMembers(), epoch.Depth)}
 }

@@ -26,17 +26,22 @@ const referenceStyles = { limit: { color: "warning", dashes: [6, 4] }, "lower-bo
 /**
  * @param {uPlot} plot
  * @param {ReferenceLine} reference
+ * @param {number} firstPosition The x of the first slot.
  */
-function drawReferenceLine(plot, { kind, value }) {
+function drawReferenceLine(plot, { kind, value, earlierSteps = [] }, firstPosition) {
   const { color, dashes } = referenceStyles[kind];
   const { ctx: context, bbox: box } = plot;
-  const y = plot.valToPos(value, "y", true);
   context.save();
   Object.assign(context, { strokeStyle: getColor(color), lineWidth: 1.5 * uPlot.pxRatio });
   context.setLineDash(dashes.map((length) => length * uPlot.pxRatio));
   context.beginPath();
-  context.moveTo(box.left, y);
-  context.lineTo(box.left + box.width, y);
+  let x = box.left;
+  for (const step of [...earlierSteps, { value, endIndex: Infinity }]) {
+    const y = plot.valToPos(step.value, "y", true);
+    context.moveTo(x, y);
+    x = Math.min(Math.max(plot.valToPos(firstPosition + step.endIndex, "x", true), x), box.left + box.width);
+    context.lineTo(x, y);
+  }
   context.stroke();
   context.restore();
 }
@@ -48,15 +53,15 @@ class Chart {
    * @param {HTMLElement} parent
    */
   constructor(definition, view, parent) {
-    const { reference, series } = definition;
+    const { series } = definition;
     this.definition = definition;
     this.view = view;
     this.readout = createElement("span", "readout note");
     this.container = createElement("div", "plot");
     this.highlight = createElement("div", "highlight");
     this.legendEntries = series.map(({ label, shape, color }) => Object.assign(createLegendEntry(shape, color, label ?? ""), { hidden: true }));
-    const referenceEntries = reference ? [createLegendEntry(reference.kind, referenceStyles[reference.kind].color, reference.label)] : [];
-    const legend = createElement("p", "note legend", definition.note, ...this.legendEntries, ...referenceEntries);
+    this.referenceEntry = Object.assign(createElement("span", ""), { hidden: true });
+    const legend = createElement("p", "note legend", definition.note, ...this.legendEntries, this.referenceEntry);
     const heading = createElement("div", "chart-heading", createElement("h2", "", definition.title), this.readout);
     parent.append(Object.assign(createElement("section", definition.isWide ? "card wide" : "card", heading, legend, this.container), { id: `chart-${definition.id}` }));
 
@@ -71,15 +76,14 @@ class Chart {
   /** @returns {uPlot.Options} */
   getOptions() {
     const { definition, view } = this;
-    const { reference } = definition;
     const axis = { stroke: getColor("muted"), font: "11px system-ui, sans-serif", grid: { stroke: getColor("grid-line"), width: 1 }, ticks: { show: false } };
-    const minimumTop = reference?.value ?? definition.minimumTop ?? 0;
+    const getMinimumTop = ({ reference, minimumTop } = this.definition) => Math.max(reference?.value ?? minimumTop ?? 0, ...(reference?.earlierSteps ?? []).map(({ value }) => value));
     return {
       width: this.container.clientWidth, height: this.container.clientHeight, padding: [8, 24, 0, 0], legend: { show: false },
       cursor: { x: false, y: false, points: { show: false }, drag: { x: view.isRecorded, setScale: false, dist: 4 }, bind: { dblclick: () => () => { view.resetRange(); return null; } } },
       scales: {
         x: { time: false, range: () => view.range },
-        y: { range: (_plot, _low, high) => [0, 1.15 * (Math.max(high ?? 0, minimumTop) || 1)] },
+        y: { range: (_plot, _low, high) => [0, 1.15 * (Math.max(high ?? 0, getMinimumTop()) || 1)] },
       },
       axes: [
         { ...axis, size: 22, space: 70, incrs: timeTickSteps, values: (_plot, ticks) => ticks.map((tick) => view.formatTime(tick)) },
@@ -87,7 +91,7 @@ class Chart {
       ],
       series: [{}, ...definition.series.map(({ shape, color }) => ({ fill: getColor(color), width: 0, paths: pathBuilders[shape], points: { show: false } }))],
       hooks: {
-        draw: [(plot) => reference && drawReferenceLine(plot, reference), () => this.renderSelection()],
+        draw: [(plot) => this.definition.reference && drawReferenceLine(plot, this.definition.reference, view.firstPosition), () => this.renderSelection()],
         setSelect: [(plot) => {
           const { left, width } = plot.select;
           if (width > 0) {
@@ -97,6 +101,17 @@ class Chart {
         }],
       },
     };
+  }
+
+  /** @param {ChartDefinition} definition It differs from the present one only in the limits of the configuration. */
+  updateDefinition(definition) {
+    const { reference } = definition;
+    this.definition = definition;
+    if (reference && reference.label !== this.referenceEntry.textContent) {
+      const entry = createLegendEntry(reference.kind, referenceStyles[reference.kind].color, reference.label);
+      this.referenceEntry.replaceWith(entry);
+      this.referenceEntry = entry;
+    }
   }
 
   updateSize() {

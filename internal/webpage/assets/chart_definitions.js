@@ -18,7 +18,23 @@ function decodeSlot([outcome, setpointKilowatts, outputKilowatts, decisionMs, kn
  * @property {(slot: Slot) => number | null} getValue
  */
 
-/** @typedef {{ kind: "limit" | "lower-bound", value: number, label: string }} ReferenceLine A horizontal line, which the y axis always includes. */
+/**
+ * A horizontal line, which the y axis always includes. Each of earlierSteps replaces value before a slot.
+ * @typedef {{ kind: "limit" | "lower-bound", value: number, label: string, earlierSteps?: { value: number, endIndex: number }[] }} ReferenceLine
+ */
+
+/**
+ * @param {Timeline} timeline
+ * @param {keyof Limits} key
+ * @param {ReferenceLine["kind"]} kind
+ * @param {string} name
+ * @returns {ReferenceLine}
+ */
+function defineReferenceLine(timeline, key, kind, name) {
+  const earlierSteps = (timeline.earlier_limits ?? []).map((limits) => ({ value: limits[key], endIndex: limits.end_index }));
+  const values = [...earlierSteps.map(({ value }) => value), timeline[key]].filter((value, index, all) => value !== all[index - 1]);
+  return { kind, value: timeline[key], earlierSteps, label: `${name}: ${values.map((value) => formatNumber(value)).join(", then ")}` };
+}
 
 /**
  * @typedef {object} ChartDefinition
@@ -75,7 +91,8 @@ function listServiceCharts({ cluster_wide: isClusterWide }) {
  * @param {Timeline} timeline
  * @returns {ChartDefinition}
  */
-function getFaultChart({ fault_names: names = [], max_faults: maxFaults }) {
+function getFaultChart(timeline) {
+  const { fault_names: names = [] } = timeline;
   return {
     id: "faults", title: "Controllers with a fault", note: "", isWide: true, hasIntegerTicks: true,
     // The bars are stacked: each includes the later kinds, which are drawn over it.
@@ -83,7 +100,7 @@ function getFaultChart({ fault_names: names = [], max_faults: maxFaults }) {
       label, shape: "bars", color: `fault-${index}`,
       getValue: ({ faultCounts }) => (faultCounts?.[index] ? faultCounts.slice(index).reduce((sum, count) => sum + count) : null),
     })),
-    reference: { kind: "limit", value: maxFaults, label: `tolerated: ${maxFaults}` },
+    reference: defineReferenceLine(timeline, "max_faults", "limit", "tolerated"),
     formatValue: ({ faultCounts = [] }) => faultCounts.flatMap((count, index) => (count > 0 ? [`${formatNumber(count)} ${names[index]}`] : [])).join(", ") || "none",
   };
 }
@@ -108,7 +125,7 @@ const linkChart = {
  * @returns {ChartDefinition[]}
  */
 function listChartDefinitions(timeline) {
-  const { cluster_wide: isClusterWide, call_bound: callBound } = timeline;
+  const { cluster_wide: isClusterWide } = timeline;
   return [
     ...listServiceCharts(timeline),
     ...(isClusterWide ? [getFaultChart(timeline)] : []),
@@ -119,7 +136,7 @@ function listChartDefinitions(timeline) {
     },
     {
       id: "calls", title: "Calls", note: "Whole cluster.",
-      reference: { kind: "lower-bound", value: callBound, label: `lower bound for gossip alone: ${formatNumber(callBound)}` },
+      reference: defineReferenceLine(timeline, "call_bound", "lower-bound", "lower bound for gossip alone"),
       ...defineCountSeries((slot) => slot.calls), formatValue: (slot) => `${formatCount(slot.calls)}; datagrams ${formatCount(slot.datagrams)}`,
     },
     ...(isClusterWide ? [linkChart] : []),

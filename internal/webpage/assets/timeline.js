@@ -54,13 +54,15 @@ class TimelineView {
   }
 
   /** @param {Timeline} timeline */
-  setTimeline({ first_slot: firstSlot, slots = [] }) {
+  setTimeline(timeline) {
+    const { first_slot: firstSlot, slots = [] } = timeline;
     this.firstSlot = firstSlot;
     this.firstPosition = this.isRecorded ? 0 : firstSlot;
     this.slots = slots.map(decodeSlot);
     const positions = slots.map((_slot, index) => this.firstPosition + index);
-    for (const chart of this.charts) {
-      chart.renderSlots(positions);
+    for (const [index, definition] of listChartDefinitions(timeline).entries()) {
+      this.charts[index].updateDefinition(definition);
+      this.charts[index].renderSlots(positions);
     }
     this.resetRange();
     this.renderSelection();
