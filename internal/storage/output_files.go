@@ -79,7 +79,7 @@ func (j *outputJournal) readEntries(file journalFile, unsynced []locatedEntry) (
 	return contents, nil
 }
 
-// flushJournal makes one write for each run of consecutive entries.
+// flushJournal makes one write for each run of consecutive entries in a page.
 func (j *outputJournal) flushJournal() error {
 	j.journalWriteMutex.Lock()
 	defer j.journalWriteMutex.Unlock()
@@ -88,10 +88,11 @@ func (j *outputJournal) flushJournal() error {
 	j.journalMutex.Unlock()
 	for len(remaining) > 0 {
 		first, count := remaining[0], 1
-		for count < len(remaining) && remaining[count].file == first.file && remaining[count].index == first.index+count {
+		for count < len(remaining) && remaining[count].file == first.file && remaining[count].index == first.index+count && remaining[count].index%entriesPerPage != 0 {
 			count++
 		}
 		if err := j.writeEntries(remaining[:count]); err != nil {
+			j.supersedeLastEntry()
 			return fmt.Errorf("write output journal: %w", err)
 		}
 		remaining = remaining[count:]

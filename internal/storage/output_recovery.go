@@ -25,7 +25,7 @@ func openOutputJournal(directory *dataDirectory, records *history) (*outputJourn
 	if j.newest.state == 0 {
 		j.newest.output = records.findNewestAppliedOutput()
 	}
-	if !isLast || j.newest.output.Armed && records.hasAppliedOtherOutput(j.newest.output) {
+	if !isLast || j.newest.isSuperseded || j.newest.output.Armed && records.hasAppliedOtherOutput(j.newest.output) {
 		j.newest.output.IsOutdated = true
 	}
 	if j.newest.state == model.RunStateRunning {

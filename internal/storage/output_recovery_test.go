@@ -65,3 +65,33 @@ func TestOnlyARebootDuringAChangeOutdatesTheOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestFullDiskNeverBringsBackAnEarlierOutput(t *testing.T) {
+	// The entries end within the allocated page, after it, or in a file that cannot be written at all.
+	for _, entryCount := range []int64{100, 127, 128, 140, 3000} {
+		for _, lastKilowatts := range []uint32{500, 80_000} {
+			disk, store := createStore(t)
+			bufferOutput(store, 0, 500, true)
+			testutil.RequireNoError(t, store.SyncOutputs())
+			disk.SetFull(true)
+			for index := range entryCount - 1 {
+				bufferOutput(store, index/10, 500, true)
+			}
+			bufferOutput(store, entryCount/10, lastKilowatts, true)
+			isWritten := store.SyncOutputs() == nil
+			restarted := disk.Clone()
+			restarted.LosePower()
+			restarted.SetFull(false)
+			_, recovered := openStore(t, restarted)
+			if output := recovered.LastOutput; output.IsOutdated != (!isWritten && lastKilowatts != 500) || !output.IsOutdated && output.Kilowatts != lastKilowatts {
+				t.Errorf("entryCount=%d isWritten=%t: output=%+v, expected %d kW, or outdated after an unwritten change", entryCount, isWritten, output, lastKilowatts)
+			}
+
+			disk.SetFull(false)
+			testutil.RequireNoError(t, store.SyncOutputs())
+			disk.LosePower()
+			_, recovered = openStore(t, disk)
+			testutil.RequireEqual(t, "output with free space", []any{recovered.LastOutput.Kilowatts, recovered.LastOutput.IsOutdated}, []any{lastKilowatts, false})
+		}
+	}
+}

@@ -20,6 +20,9 @@ func IsOutOfSpace(err error) bool {
 // contained stays in the buffer, and the next call writes it again.
 func (s *Store) FlushRecords() error {
 	if !s.isWritable.Load() {
+		s.journalWriteMutex.Lock()
+		defer s.journalWriteMutex.Unlock()
+		s.supersedeLastEntry()
 		return s.prepareFailure
 	}
 	return errors.Join(s.flushJournal(), s.flushRecords())

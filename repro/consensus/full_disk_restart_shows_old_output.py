@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N22
 """A controller's disk is full. The output changes until the last block of its journal is used up, and then rises to 80,000 kW. The controller restarts while it is cut off.
 
 Expected (G14, D9): it shows 80,000 kW or no output, never an earlier one. The control has free space.
