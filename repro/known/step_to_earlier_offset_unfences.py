@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: T8
 """Controller 3 of 7 has an undeclared link of 30 ms plus up to 25 ms of jitter. It restarts with a clock that is 34 ms ahead, which that link cannot reveal.
 10 s later the clock is corrected. After a further 2 s it steps by +34 ms for 5 s.
 Expected (G23): a clock that steps by over 25 ms while its controller runs is fenced. --control restarts with a correct clock."""

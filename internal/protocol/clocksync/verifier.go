@@ -26,6 +26,19 @@ type verifier struct {
 	expected clock.Frame
 	// correctionCount counts the last frames in a row that were centered on a clock that expected refutes.
 	correctionCount int
+	// lastInstant is the previous argument of observeWallClock.
+	lastInstant model.Instant
+}
+
+// observeWallClock keeps a step back to expected from ending a fence, if the frame shows that the clock has left the better position.
+func (v *verifier) observeWallClock(now model.Instant) {
+	previous := v.lastInstant
+	v.lastInstant = now
+	from, to, middle := previous.Wall-previous.Monotonic, now.Wall-now.Monotonic, v.frame.GetMiddle()
+	if (to-from).Abs() > timeconst.ClockTolerance && v.frame.Measured && v.hasStepped(previous) && !v.hasStepped(now) && (from-middle).Abs() < (to-middle).Abs() {
+		v.expectWallClock(previous)
+		v.correctionCount = 0
+	}
 }
 
 // hasStepped reports whether the wall clock is away from where the monotonic clock and the earlier frames put it.

@@ -113,3 +113,20 @@ func TestFrameOfAFaultyAcceptorFencesOnlyUntilTheNextFrame(t *testing.T) {
 		t.Error("not verified by the next frame")
 	}
 }
+
+func TestStepBackEndsAFenceOnlyIfItIsTheCorrection(t *testing.T) {
+	for startOffset, expected := range map[time.Duration]bool{0: true, 34 * ms: false} {
+		host, step := verifiedHost{now: model.Instant{Wall: startOffset}}, 34*ms-2*startOffset
+		host.observeRoundTrip(100*ms, 100*ms)
+		for _, change := range []time.Duration{0, step, -step} {
+			host.now.Wall += change
+			host.observeWallClock(host.now)
+		}
+		for index := range 2 * correctionFrameCount {
+			if host.isVerified() != expected {
+				t.Fatalf("startOffset=%v: isVerified=%t after %d frames, expected %t", startOffset, !expected, index, expected)
+			}
+			host.observeRoundTrip(100*ms, 100*ms)
+		}
+	}
+}
