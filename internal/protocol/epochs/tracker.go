@@ -7,6 +7,7 @@ package epochs
 
 import (
 	"maps"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
@@ -18,8 +19,8 @@ import (
 )
 
 const (
-	// syncTimeoutSlots is how long a change waits for a controller's disk. Without the record, that controller fetches it again after a restart.
-	syncTimeoutSlots = 8
+	// syncTimeout is how long a change waits for a controller's disk. Without the record, that controller fetches it again after a restart.
+	syncTimeout = 2 * time.Second
 	// requiredSlots is for how long a controller fetches the configuration of a vote from which it had to continue.
 	requiredSlots = 32
 )
@@ -48,9 +49,9 @@ type Tracker struct {
 	// successor is the last configuration that is known to be chosen as the first of a term.
 	successor  model.Successor
 	topologies map[model.ConfigurationHash]*overlay.Topology
-	// The last write was in writtenSlot.
+	// writtenAt is the monotonic time of the last write.
 	writtenSequence, syncedSequence uint64
-	writtenSlot                     model.Slot
+	writtenAt                       time.Duration
 }
 
 // NewTracker returns a tracker that has seen no decision.
@@ -189,7 +190,7 @@ func (t *Tracker) AddItem(item *catalog.Item) {
 	if item.IsCommitted && item.Epoch >= t.known.Epoch && item != t.Catalog.GetScheduled() {
 		t.known = getID(item)
 	}
-	t.writtenSequence, t.writtenSlot, t.HasUnhandledChange = t.writtenSequence+1, t.ctx.Slot, true
+	t.writtenSequence, t.writtenAt, t.HasUnhandledChange = t.writtenSequence+1, t.ctx.Instant.Monotonic, true
 	effects := t.ctx.Effects
 	effects.ConfigurationSequence, effects.Configurations = t.writtenSequence, append(effects.Configurations, model.ConfigurationRecord{Epoch: item.Epoch, Encoded: item.Record})
 	event := model.Event{Kind: model.EventConfigurationStored, Slot: item.StartSlot, Configuration: item.Configuration}
@@ -220,5 +221,5 @@ func (t *Tracker) GetReadiness(state model.EpochState) knowledge.Readiness {
 	if item == nil || state.Stage == model.StageStarting && !item.IsCommitted {
 		return knowledge.Readiness{HasUnready: true}
 	}
-	return knowledge.Readiness{HasUnready: !isSynced && t.ctx.Slot < t.writtenSlot+syncTimeoutSlots, HasSyncedHolder: isSynced}
+	return knowledge.Readiness{HasUnready: !isSynced && t.ctx.Instant.Monotonic < t.writtenAt+syncTimeout, HasSyncedHolder: isSynced}
 }

@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -39,8 +40,8 @@ type leadership struct {
 	// attempt is nil unless this controller leads one.
 	attempt       *attempt
 	highestBallot model.Ballot
-	// holdUntil is when this acceptor may start an attempt, after another's.
-	holdUntil model.Slot
+	// holdUntil is the monotonic time from which this acceptor may start an attempt, after another's.
+	holdUntil time.Duration
 	// requestQuota is how many more requests this slot allows.
 	requestQuota int
 }
@@ -77,7 +78,7 @@ func (s *Sealing) getEarliestStart() model.Slot {
 // yieldToLeader keeps this acceptor from competing with the leader of ballot, unless it leads a higher one.
 func (s *Sealing) yieldToLeader(leader model.NodeID, ballot model.Ballot) {
 	if s.highestBallot = max(s.highestBallot, ballot); leader != s.ctx.ID && (s.attempt == nil || s.attempt.message.Request.Ballot < ballot) {
-		s.attempt, s.holdUntil = nil, s.ctx.Slot+(silentSweeps+1)*s.getSweepSlots()
+		s.attempt, s.holdUntil = nil, s.ctx.ConvertToMonotonic((s.ctx.Slot+(silentSweeps+1)*s.getSweepSlots()).GetStart()-timeconst.SkewAllowance)
 	}
 }
 
@@ -97,7 +98,7 @@ func (s *Sealing) StartSlot() {
 	if isChosen && s.attempt == nil && s.schedule.IsStalled() && s.isChoiceScheduled() && (wasChoosing || s.isFirstAcceptor()) {
 		s.announceChoice(s.log.Terms.GetCurrent().Committee)
 	}
-	if hasTurn && !isChosen && s.attempt == nil && s.ctx.Slot >= s.holdUntil && s.log.CanVote() {
+	if hasTurn && !isChosen && s.attempt == nil && s.ctx.Instant.Monotonic >= s.holdUntil && s.log.CanVote() {
 		s.startAttempt(state, seal)
 	}
 	if hasTurn || isChosen && s.attempt != nil || state.Stage == model.StageChecking && state == s.checkedState {
