@@ -28,6 +28,7 @@ type addressBook struct {
 	// configured is indexed by ID. It has the zero address for a removed controller whose address a member has taken over.
 	configured []netip.AddrPort
 	// redirects lets a controller that has missed the change of its own address receive the replies from which it learns it.
+	// It also holds the peers that a missed epoch has added.
 	redirects map[model.NodeID]timedAddress
 	// prefersFile is set while the cluster file is of a later epoch than the stored configuration.
 	prefersFile bool
@@ -49,6 +50,14 @@ func (b *addressBook) getDestination(now time.Duration, id model.NodeID) netip.A
 		return redirect.address
 	}
 	return b.getConfigured(id)
+}
+
+// observeClaimedSource takes the source of a datagram that is not authentic, because its tag can bind a missed term.
+// For an ID without any address, it applies only to the term query that the same engine call sends.
+func (b *addressBook) observeClaimedSource(now time.Duration, sender model.NodeID, source netip.AddrPort) {
+	if !b.getDestination(now, sender).IsValid() {
+		b.redirects[sender] = timedAddress{source, now + time.Nanosecond}
+	}
 }
 
 // listAddresses returns the addresses of the first configuration, followed by those of the IDs that only the later ones have.
@@ -106,10 +115,11 @@ func getAddress(configuration *backend.Configuration, id model.NodeID) netip.Add
 	return configuration.Content.Controllers[id].Address
 }
 
-// observeSource takes the source address of an authentic datagram. Only an address that an epoch has given to sender can redirect its datagrams.
+// observeSource takes the source address of an authentic datagram. If sender has a configured address, only one that an epoch has given to it can redirect its datagrams.
 func (n *Node) observeSource(now model.Instant, sender model.NodeID, source netip.AddrPort) {
 	configured := n.addresses.getConfigured(sender)
 	if !configured.IsValid() {
+		n.addresses.redirects[sender] = timedAddress{source, now.Monotonic + redirectTimeout}
 		return
 	}
 	n.sources.ObserveDatagram(now.Monotonic, sender, configured, source)

@@ -40,7 +40,7 @@ type Transport interface {
 	// Send never blocks. A datagram that the kernel does not send is lost, and counted in GetDrops.
 	Send(now model.Instant, address netip.AddrPort, datagram *protocol.Datagram) (isAccepted bool)
 	// SetAddresses listens on addresses, as far as it can bind them, and on no others. Send then uses the first.
-	// If that cannot be bound, it returns the error and keeps the present ones too.
+	// If that cannot be bound, it returns the error and keeps the present ones too. While the host has lost the first, the wildcard address replaces it.
 	SetAddresses(addresses []netip.AddrPort) error
 	GetDrops() hostio.Drops
 	Close() error

@@ -75,6 +75,8 @@ func (n *Node) deliverDatagram(now model.Instant, packet *hostio.Packet) {
 	}
 	if sender, isAuthentic := n.engine.HandleDatagram(now, packet.Payload, max(0, now.Wall-packet.ReceivedAt), &n.output); isAuthentic {
 		n.observeSource(now, sender, packet.From)
+	} else {
+		n.addresses.observeClaimedSource(now.Monotonic, sender, packet.From)
 	}
 	n.applyOutput(now)
 }

@@ -134,8 +134,20 @@ func (e *Engine) dropUndeliverable() {
 		size = pending.Cluster.GetSize()
 	}
 	e.ctx.Outbox = slices.DeleteFunc(e.ctx.Outbox, func(bundle step.Bundle) bool {
-		return e.epochs.IsOutdated() || isRemoved && !e.isFormerAcceptorDuty(&bundle) || int(bundle.To) >= size
+		return e.epochs.IsOutdated() || isRemoved && !e.isFormerAcceptorDuty(&bundle) || int(bundle.To) >= size && !isEpochRequest(&bundle)
 	})
+}
+
+// isEpochRequest reports whether bundle asks for a later epoch. The driver sends that to a controller of such an epoch at the source address of its datagrams.
+func isEpochRequest(bundle *step.Bundle) bool {
+	switch message := bundle.GetMessages()[0].(type) {
+	case *wire.Probe:
+		return message.IsTermQuery
+	case *wire.ChunkRequest:
+		return true
+	default:
+		return false
+	}
 }
 
 // explainConfiguration says why the configuration keeps the controller from being live, or returns "".

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S14
 """A host's IP address is replaced, and then `address` is edited, in the order of docs/configuration.md#changes.
 
 Expected (C4): the controller follows without a restart, and applies the next output.

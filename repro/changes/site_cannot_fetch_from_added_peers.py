@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S14
 """A site is stopped while 6 sites are added, and the 5 previous acceptors are then removed and switched off. It returns with its disk and the output of `config show`.
 
 Expected (C7, G19; docs/architecture.md: "A controller that has missed an epoch fetches it from any peer"): it applies the current output.

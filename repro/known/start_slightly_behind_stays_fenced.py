@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N18
 """A cluster that starts with its disks and with clocks that are behind must be armed within 2 s of their correction.
 
 Trigger: all controllers restart with clocks that are 8 s behind, which are corrected 2 s later. No slot is decided in between.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N16
 """A controller with a wrong clock must follow the output and report its clock, also after it has missed a change of the committee.
 
 Trigger: controller 6 is down during a change of the committee, and starts with its disk and a clock that is 5 s behind.

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Runs alone: 500 processes
-# Expected failure: S14 (intermittent)
 """500 sites in 20 zones with trunks: a quarter on fibre, the others on 64 kbit/s. 30 fibre sites are down during one change of the
 loads and caps, and restart in an emergency. Expected: each is live within 2 s (docs/guarantees.md#what-to-expect-under-faults); the
 script allows 5 s. --control declares no trunks. Needs about 4 cores."""

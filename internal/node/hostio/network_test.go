@@ -132,3 +132,28 @@ func TestNeighborTableCountsDistinctHostsOnTheSubnet(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "table", actual, expected)
 }
+
+func TestTransportUsesEveryAddressWhileTheHostHasLostItsOwn(t *testing.T) {
+	if !enterNamespace(t, "ip link set lo up; ip address add 10.0.0.2/32 dev lo; ip address add 10.9.0.2/32 dev lo") {
+		return
+	}
+	previous, next := netip.MustParseAddrPort("10.0.0.2:12000"), netip.MustParseAddrPort("10.9.0.2:12000")
+	peer, peerAddress := listenOnFreePort(t, "127.0.0.1")
+	transport, err := OpenTransport(previous, 0, new(Clock))
+	testutil.RequireNoError(t, err)
+	defer transport.Close()
+	testutil.RequireNoError(t, exec.Command("ip", "address", "del", "10.0.0.2/32", "dev", "lo").Run())
+	if err := transport.SetAddresses([]netip.AddrPort{previous}); err == nil {
+		t.Error("no error, expected one for the lost address")
+	}
+	testutil.RequireNoError(t, peer.Send(next, []byte{1}))
+	testutil.WaitUntil(t, 10*time.Second, "a datagram arrives at the new address", func() bool {
+		packets, _ := transport.ReceiveBatch()
+		return len(packets) > 0
+	})
+	testutil.RequireEqual(t, "isAccepted", transport.Send(model.Instant{}, peerAddress, &protocol.Datagram{Payload: []byte{1}}), true)
+	testutil.RequireNoError(t, transport.SetAddresses([]netip.AddrPort{next}))
+	if len(transport.sockets) != 1 || transport.sockets[0].address != next {
+		t.Errorf("%d sockets, the first on %s, expected only one on %s", len(transport.sockets), transport.sockets[0].address, next)
+	}
+}

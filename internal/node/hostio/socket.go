@@ -55,8 +55,8 @@ type Socket struct {
 // MaxDSCP is the highest differentiated services code point.
 const MaxDSCP = 63
 
-// Listen binds a socket to address. Its datagrams carry dscp.
-func Listen(address netip.AddrPort, dscp uint8) (*Socket, error) {
+// Listen binds a socket to address. Its datagrams carry dscp. Its address may overlap those of siblings, as a wildcard address does.
+func Listen(address netip.AddrPort, dscp uint8, siblings ...*Socket) (*Socket, error) {
 	descriptor, err := unix.Socket(getFamily(address), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("create UDP socket: %w", err)
@@ -75,11 +75,16 @@ func Listen(address netip.AddrPort, dscp uint8) (*Socket, error) {
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
 		// Microseconds suffice, and QEMU's user mode lacks SO_TIMESTAMPNS.
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1))
-	encoded := encodeAddress(address)
-	if _, _, errno := unix.RawSyscall(unix.SYS_BIND, uintptr(descriptor), uintptr(unsafe.Pointer(&encoded)), uintptr(len(encoded))); errno != 0 {
-		err = errno
+	// The option is set only for the bind, so that no other process can share the port.
+	setAddressReuse := func(value int) (err error) {
+		for _, sibling := range siblings {
+			if sibling.address.Port() == address.Port() {
+				err = errors.Join(err, unix.SetsockoptInt(sibling.descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, value), unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, value))
+			}
+		}
+		return err
 	}
-	if err != nil {
+	if err = errors.Join(err, setAddressReuse(1), bindDescriptor(descriptor, address), setAddressReuse(0)); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on UDP %s: %w", address, err), unix.Close(descriptor))
 	}
 	socket := &Socket{descriptor: descriptor, address: address}
@@ -87,6 +92,20 @@ func Listen(address netip.AddrPort, dscp uint8) (*Socket, error) {
 		socket.resetHeader(index)
 	}
 	return socket, nil
+}
+
+func bindDescriptor(descriptor int, address netip.AddrPort) error {
+	encoded := encodeAddress(address)
+	if _, _, errno := unix.RawSyscall(unix.SYS_BIND, uintptr(descriptor), uintptr(unsafe.Pointer(&encoded)), uintptr(len(encoded))); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// hasLostAddress reports whether the socket's IP address has been removed from the host.
+func (s *Socket) hasLostAddress() bool {
+	descriptor, err := unix.Socket(getFamily(s.address), unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	return err == nil && errors.Is(errors.Join(bindDescriptor(descriptor, netip.AddrPortFrom(s.address.Addr(), 0)), unix.Close(descriptor)), unix.EADDRNOTAVAIL)
 }
 
 func (s *Socket) resetHeader(index int) {

@@ -2,6 +2,7 @@ package hostio
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -89,11 +90,15 @@ func (t *Transport) SetAddresses(addresses []netip.AddrPort) error {
 		// A failure is reported once the address is the first one.
 		_, _ = t.bindSocket(address)
 	}
-	index, err := t.bindSocket(addresses[0])
+	err := t.selectSender(addresses[0])
 	if err != nil {
 		return err
 	}
-	t.sockets[0], t.sockets[index] = t.sockets[index], t.sockets[0]
+	// The epoch that names the host's new address arrives only at that address.
+	if t.sockets[0].hasLostAddress() {
+		wildcard := netip.PrefixFrom(addresses[0].Addr(), 0).Masked().Addr()
+		return errors.Join(fmt.Errorf("the host no longer has the address %s", addresses[0].Addr()), t.selectSender(netip.AddrPortFrom(wildcard, addresses[0].Port())))
+	}
 	t.sockets = slices.DeleteFunc(t.sockets, func(socket *Socket) bool {
 		if slices.Contains(addresses, socket.address) {
 			return false
@@ -105,12 +110,21 @@ func (t *Transport) SetAddresses(addresses []netip.AddrPort) error {
 	return err
 }
 
+// selectSender makes Send use the socket with address.
+func (t *Transport) selectSender(address netip.AddrPort) error {
+	index, err := t.bindSocket(address)
+	if err == nil {
+		t.sockets[0], t.sockets[index] = t.sockets[index], t.sockets[0]
+	}
+	return err
+}
+
 // bindSocket returns the index of the socket with address, which it opens if necessary.
 func (t *Transport) bindSocket(address netip.AddrPort) (int, error) {
 	if index := slices.IndexFunc(t.sockets, func(socket *Socket) bool { return socket.address == address }); index >= 0 {
 		return index, nil
 	}
-	socket, err := Listen(address, t.dscp)
+	socket, err := Listen(address, t.dscp, t.sockets...)
 	if err != nil {
 		return 0, err
 	}

@@ -1,6 +1,7 @@
 package clocksync
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -80,7 +81,9 @@ func (s *Synchronizer) takeOwnSample() sample {
 	// Withhold a clock that a valid frame refutes, because two frames could then verify disjoint clock ranges.
 	isRefuted := frame.IsCurrent(now) && frame.Refutes(now, s.GetBound())
 	// Also withhold one that starts before the stored votes. A majority of those would give the other controllers a time in which nobody may vote.
-	isBehindVotes := !frame.Measured && now.Wall+clock.MaxHorizonLead < s.log.Horizon.GetStart()
+	// Their frames would then refute the corrected clocks. A horizon can be seconds ahead of a correct clock, but a vote cannot.
+	isBehindVotes := !frame.Measured && (now.Wall+clock.MaxHorizonLead < s.log.Horizon.GetStart() ||
+		now.Wall+clock.MaxVoteLead+s.GetBound() < s.log.GetPredecessor(math.MaxInt64).Slot.GetStart())
 	return sample{sentAt: now.Monotonic, hasClock: !isRefuted && !isBehindVotes, interval: clock.Interval{Low: offset, High: offset}, horizon: s.log.Horizon, origin: origin, disk: s.log.GetDiskStatus()}
 }
 

@@ -39,9 +39,10 @@ func (s *Synchronizer) answerOtherTerm(from model.NodeID, probe *wire.Probe) {
 	}
 }
 
-// QueryTerm compares terms with a peer whose datagram has failed the tag.
+// QueryTerm compares terms with a peer whose datagram has failed the tag. A later epoch can have added that peer, and removed all others.
 func (s *Synchronizer) QueryTerm(peer model.NodeID) {
-	if (s.ctx.Slot >= s.termQuerySlot+timeconst.MinClockCheckPeriod || s.ctx.Slot < s.termQuerySlot) && peer != s.ctx.ID && s.term.Cluster.IsMember(peer) {
+	mayBeMember := s.term.Cluster.IsMember(peer) || int(peer) >= s.term.Cluster.GetSize()
+	if (s.ctx.Slot >= s.termQuerySlot+timeconst.MinClockCheckPeriod || s.ctx.Slot < s.termQuerySlot) && peer != s.ctx.ID && mayBeMember {
 		s.termQuerySlot = s.ctx.Slot
 		s.ctx.Send(peer, budget.Probe, &wire.Probe{Term: s.term.ID, IsTermQuery: true})
 	}

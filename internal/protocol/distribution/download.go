@@ -110,10 +110,10 @@ func (d *Distributor) UpdateNeed() {
 	d.SetTimer(timerRequest, 0, max(d.ctx.Now, d.schedule.DrawQuietTime()))
 }
 
-// ObserveHolder takes a peer that is known to be ahead. A download that has no chunk yet asks it at once.
+// ObserveHolder takes a peer that is known to be ahead. A download that has no chunk yet, or has lost its source, asks it at once.
 func (d *Distributor) ObserveHolder(holder model.NodeID) {
-	if d.UpdateNeed(); d.download.Key.Epoch != 0 && d.download.received == nil {
-		d.download = download{Need: d.download.Need, source: holder}
+	if d.UpdateNeed(); d.download.Key.Epoch != 0 && (d.download.received == nil || d.download.failureCount > 1) {
+		d.download = download{Need: d.download.Need, received: d.download.received, source: holder, rotationFailures: d.download.rotationFailures}
 		d.SetTimer(timerRequest, 0, d.ctx.Now)
 	}
 }

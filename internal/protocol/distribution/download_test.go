@@ -2,6 +2,7 @@ package distribution
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,5 +86,24 @@ func TestNewSitesFetchALargeConfigurationWithinThreeSlots(t *testing.T) {
 func TestRotatingDownloadFinishesWhilePeersAreDown(t *testing.T) {
 	if slotCount := countJoinSlots(func(id model.NodeID) bool { return id%7 < 2 }); slotCount > 16 {
 		t.Errorf("the last download took %d slots, expected at most 16", slotCount)
+	}
+}
+
+func TestFastSiteBehindATrunkAsksNoNarrowPeer(t *testing.T) {
+	const size, fastPeriod = 200, 7
+	cluster := model.NewCluster(size, 3, 4)
+	cluster.TrunkKbitPerSecond, cluster.Links = 2000, slices.Repeat([]model.Link{cluster.Link}, size)
+	for id := range cluster.Links {
+		if cluster.Links[id].RateKbitPerSecond, cluster.Links[id].BudgetPerSlot = 64, 16; id%fastPeriod == 0 {
+			cluster.Links[id].RateKbitPerSecond, cluster.Links[id].BudgetPerSlot = 10_000, 512
+		}
+	}
+	topology := overlay.NewTopology(cluster)
+	c := &testController{fixture: componenttest.New(topology, 0), items: catalog.New(0, topology, nil, nil)}
+	c.distributor = New(c.fixture.Context, c.fixture.Schedule, c.items, c)
+	for range 100 {
+		if peer := c.distributor.choosePeer(); peer%fastPeriod != 0 {
+			t.Fatalf("peer=%d has link=%+v, expected one with 10000 kbit/s", peer, cluster.Links[peer])
+		}
 	}
 }

@@ -40,9 +40,15 @@ func (d *Distributor) choosePeer() model.NodeID {
 		// The acceptors are the only peers in an old cluster file that are likely to be members still. They are spared while slots are decided.
 		return d.schedule.ChooseAcceptor()
 	case topology.Cluster.TrunkKbitPerSecond > 0 && turn != 3:
-		if local := slices.DeleteFunc(d.rankServers(d.ctx.Slot), func(id model.NodeID) bool { return id == d.ctx.ID || !d.isLocal(d.ctx.ID, id) }); len(local) > 0 {
-			return local[d.ctx.Random.IntN((len(local)+1)/2)]
+		// A peer in the own zone spares the trunk, but one on a narrow link would send smaller chunks than the trunk allows.
+		remote := d.schedule.ChooseIdlePeer()
+		local := slices.DeleteFunc(d.rankServers(d.ctx.Slot), func(id model.NodeID) bool {
+			return id == d.ctx.ID || !d.isLocal(d.ctx.ID, id) || d.getChunkBytes(id) < d.getChunkBytes(remote)
+		})
+		if len(local) == 0 {
+			return remote
 		}
+		return local[d.ctx.Random.IntN((len(local)+1)/2)]
 	}
 	return d.schedule.ChooseIdlePeer()
 }

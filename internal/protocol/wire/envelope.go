@@ -9,7 +9,7 @@
 // further message of a kind that it does not know, so later versions can append messages.
 //
 // Fixed-width fields are big-endian. The timestamp is in Unix milliseconds.
-// Only probes carry all 48 bits; otherwise the receiver takes the high bits from
+// Only probes and configuration transfers carry all 48 bits; otherwise the receiver takes the high bits from
 // its own clock. The tag covers the receiver, the whole timestamp, the committee
 // of that time and the rest of the datagram.
 package wire

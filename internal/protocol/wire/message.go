@@ -97,13 +97,13 @@ func getKind(message Message) kind {
 	return found
 }
 
-// hasFullTimestamp reports whether the kind must be readable at any clock offset.
-func (k kind) hasFullTimestamp() bool { return k == kindProbe || k == kindProbeReply }
+// hasFullTimestamp reports whether the kind must be readable at any clock offset. A controller gets the committee's time only once it has the committee's configuration.
+func (k kind) hasFullTimestamp() bool {
+	return k == kindProbe || k == kindProbeReply || k == kindChunkRequest || k == kindChunk
+}
 
 // bindsTerm is false for the kinds by which a controller learns of a change of the committee.
-func (k kind) bindsTerm() bool {
-	return !k.hasFullTimestamp() && k != kindChunkRequest && k != kindChunk
-}
+func (k kind) bindsTerm() bool { return !k.hasFullTimestamp() }
 
 // CanBundle reports whether message may share a datagram with others. Those whose tag binds no term travel alone, but for an Echo.
 func CanBundle(message Message) bool {
