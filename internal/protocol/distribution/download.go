@@ -46,8 +46,9 @@ type Receiver interface {
 type download struct {
 	Need
 	// received is nil before the first chunk.
-	received *payload
-	source   model.NodeID
+	received   *payload
+	isComplete bool
+	source     model.NodeID
 	// failureCount counts the timeouts since the last chunk. The next one expires at the start of retrySlot.
 	failureCount int
 	retrySlot    model.Slot
@@ -65,6 +66,8 @@ type Distributor struct {
 	catalog  *catalog.Catalog
 	receiver Receiver
 	download download
+	// interrupted is the last incomplete payload whose need has ended, as in each stall, or nil.
+	interrupted *payload
 	server
 }
 
@@ -99,11 +102,23 @@ func (d *Distributor) UpdateNeed() {
 		return
 	}
 	d.CancelTimer(timerRequest, 0)
+	previous := d.download
+	if previous.received != nil {
+		d.interrupted = previous.received
+	}
 	if d.download = (download{Need: need}); need.Key.Epoch == 0 {
 		return
 	}
+	if d.interrupted != nil && d.interrupted.key == need.Key {
+		d.download.received, d.interrupted = d.interrupted, nil
+	}
 	parent, depth := d.findParent(need.Announcement)
-	if depth == 0 {
+	switch {
+	case depth > 0:
+	case previous.isComplete && need.Key.Epoch < previous.Key.Epoch:
+		// The peer that had one epoch probably has the earlier ones. Most idle peers can be new sites that lack them too.
+		parent = previous.lastSender
+	default:
 		parent = d.choosePeer()
 	}
 	d.download.source, d.download.retrySlot = parent, d.ctx.Slot+model.Slot(2*depth)
@@ -180,6 +195,7 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 	if item, err := received.decompressItem(d.catalog); err == nil {
 		d.cachePayload(received)
 		d.receiver.AddItem(item)
+		running.isComplete = true
 	}
 	running.received = nil
 	d.UpdateNeed()

@@ -18,10 +18,11 @@ type testController struct {
 	fixture     *componenttest.Fixture
 	items       *catalog.Catalog
 	distributor *Distributor
+	isSuspended bool
 }
 
 func (c *testController) GetNeed(bool) Need {
-	if c.items.FindCommitted(2) != nil {
+	if c.items.FindCommitted(2) != nil || c.isSuspended {
 		return Need{}
 	}
 	return Need{Key: wire.ConfigurationKey{Epoch: 2}, Base: 1, IsUrgent: true}
@@ -105,5 +106,20 @@ func TestFastSiteBehindATrunkAsksNoNarrowPeer(t *testing.T) {
 		if peer := c.distributor.choosePeer(); peer%fastPeriod != 0 {
 			t.Fatalf("peer=%d has link=%+v, expected one with 10000 kbit/s", peer, cluster.Links[peer])
 		}
+	}
+}
+
+func TestInterruptedDownloadKeepsItsChunks(t *testing.T) {
+	topology := overlay.NewTopology(model.NewCluster(7, 1, 2))
+	c := &testController{fixture: componenttest.New(topology, 0), items: catalog.New(0, topology, nil, nil)}
+	c.distributor = New(c.fixture.Context, c.fixture.Schedule, c.items, c)
+	c.distributor.UpdateNeed()
+	c.distributor.HandleChunk(1, &wire.Chunk{ChunkRequest: wire.ChunkRequest{Key: wire.ConfigurationKey{Epoch: 2}}, Size: 1000, Data: "chunk"})
+	for _, c.isSuspended = range []bool{true, false} {
+		c.distributor.UpdateNeed()
+	}
+	c.distributor.sendRequest()
+	if request := componenttest.TakeSent[*wire.ChunkRequest](c.fixture).Messages[0]; request.Offset != len("chunk") {
+		t.Errorf("request=%+v, expected Offset=5", request)
 	}
 }

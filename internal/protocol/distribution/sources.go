@@ -36,8 +36,8 @@ func (d *Distributor) choosePeer() model.NodeID {
 	case running.Announcement.Hash != 0 && d.ctx.Random.IntN(topology.Cluster.CountMembers()) < 2:
 		// The origin can be the only holder. If all ask at once, two of them ask it.
 		return running.Announcement.Origin
-	case running.IsUrgent && d.schedule.IsStalled() == (turn != 3):
-		// The acceptors are the only peers in an old cluster file that are likely to be members still. They are spared while slots are decided.
+	case running.IsUrgent && d.schedule.IsStalled() == (turn != 3), !running.IsUrgent && running.Key.Hash == 0 && turn == 2:
+		// The acceptors are the only peers in an old cluster file that are likely to be members still, and the likeliest to hold earlier epochs. They are spared while slots are decided.
 		return d.schedule.ChooseAcceptor()
 	case topology.Cluster.TrunkKbitPerSecond > 0 && turn != 3:
 		// A peer in the own zone spares the trunk, but one on a narrow link would send smaller chunks than the trunk allows.
