@@ -81,7 +81,7 @@ func (e *Engine) checkDeliverable() error {
 	if e.explainConfiguration() != "" || e.explainAbsence() != "" || !e.clock.GetFrame().IsCurrent(e.ctx.Instant) || e.schedule.IsStalled() || e.requests.GetObserved().GetSlot() == 0 {
 		return fmt.Errorf("%w: %s", model.ErrUndeliverable, e.explainFence(e.ctx.Instant))
 	}
-	_, newestSlot := e.decisions.GetNewestRoster()
+	newestSlot := e.decisions.NewestDecided
 	for slot := newestSlot; slot > newestSlot-undeliveredSlots-e.decisions.GetActionDelay(); slot-- {
 		// A controller without an uplink gets the decisions, but cannot ask for their roster.
 		if members := e.decisions.GetDecidedRoster(slot); members == nil && e.clock.HasRecentReply() || members != nil && members.Lists(e.ctx.ID) {

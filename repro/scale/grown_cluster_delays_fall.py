@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # Runs alone: 500 processes
-# Expected failure: W3
 """A cluster has grown from 7 to 500 sites by config apply. One of the first 7 sites restarts during an emergency, and is valid again.
 Then all requests end. Expected: the output falls within 3 s; docs/policy.md#holds allows 2L+2 slots more than a rise, and L+1 for a crash.
 --control creates all 500 sites with init. Needs about 4 cores."""
@@ -14,8 +13,8 @@ time.sleep(2)
 cluster.kill_nodes([site], signal.SIGTERM)
 cluster.start_nodes([site])
 cluster.wait_for_output(60000, [site])
-write_proposals(cluster, [observer], 0)
 start = time.time()
+write_proposals(cluster, [observer], 0)
 wait_until(lambda: cluster.read_output(observer)[0] == 0 or time.time() > start + 20, 30)
 fall_delay_s = time.time() - start
 report_result(fall_delay_s > 3, f'expected fall_delay_s<=3, got fall_delay_s={fall_delay_s:.1f}')

@@ -81,10 +81,8 @@ func UpdateReplicaGroups(previous *model.Cluster, groups [][]model.NodeID, next 
 	return updated
 }
 
-// GetPublicationPeriod returns the distance between the slots in which site may send its record to its
-// replicas. If all sites do, records take at most a quarter of the capacity of any replica's link.
-func GetPublicationPeriod(cluster *model.Cluster, groups [][]model.NodeID, site model.NodeID) int {
-	period := 1
+// GetReplicaLoad returns the highest share of its link's capacity that a replica of site needs to receive each of its records once in a slot.
+func GetReplicaLoad(cluster *model.Cluster, groups [][]model.NodeID, site model.NodeID) (load float64) {
 	for _, replica := range groups[site][1:] {
 		recordCount := 0
 		for _, group := range groups {
@@ -92,7 +90,7 @@ func GetPublicationPeriod(cluster *model.Cluster, groups [][]model.NodeID, site 
 				recordCount++
 			}
 		}
-		period = max(period, 1+(recordCount-1)/max(ReplicaGroupSize, cluster.GetLink(replica).GetCapacity()/4))
+		load = max(load, float64(recordCount)/float64(max(1, cluster.GetLink(replica).GetCapacity())))
 	}
-	return period
+	return load
 }

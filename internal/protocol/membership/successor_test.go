@@ -69,9 +69,9 @@ func TestNextUpdateRelievesThePilotSitesOfAGrownCluster(t *testing.T) {
 	pilot := model.NewCluster(7, 2, 1)
 	grown := addSites(pilot, 493, pilot.Link)
 	groups := UpdateReplicaGroups(&pilot, GetReplicaGroups(&pilot), &grown, pilot.IsMember)
-	testutil.RequireEqual(t, "the sites take turns", GetPublicationPeriod(&grown, groups, 499) > 1, true)
+	testutil.RequireEqual(t, "the pilot sites are overloaded", GetReplicaLoad(&grown, groups, 499) > 1, true)
 	groups = UpdateReplicaGroups(&grown, groups, &grown, grown.IsMember)
 	for _, site := range grown.ListMembers() {
-		testutil.RequireEqual(t, "period", GetPublicationPeriod(&grown, groups, site), 1)
+		testutil.RequireEqual(t, "the load is at most a quarter", GetReplicaLoad(&grown, groups, site) <= 0.25, true)
 	}
 }

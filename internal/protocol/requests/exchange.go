@@ -21,6 +21,8 @@ const (
 	// A controller sends each peer one datagram in turnSlots on average, however many records change. So that is one per slot in a
 	// uniform cluster. For unconfirmed writes it sends up to burstFactor times as many, from what it has left unused in up to creditSlots.
 	turnSlots, burstFactor, creditSlots = membership.ReplicaGroupSize - 1, 2, 6
+	// A site sends no burst to replicas whose membership.GetReplicaLoad exceeds maxBurstLoad. It also skips slots if the turns of all their sites would exceed maxPacedLoad.
+	maxBurstLoad, maxPacedLoad = 1.0 / 4, 2.0 / 3
 )
 
 // answer is a member's last answer to a query of this process. isVerified and isIntact are the flags of that wire.Copy.
@@ -102,7 +104,7 @@ func (r *Replicas) StartSlot(hasSpareCapacity bool) {
 	r.tick++
 	r.credit = min(r.credit+r.getSendRate(), creditSlots*r.getSendRate())
 	// A site whose writes come faster than their confirmations would only spend its credit at the start of an emergency.
-	if r.allowance = r.getSendRate(); hasSpareCapacity && len(r.publications) <= 1 {
+	if r.allowance = r.getSendRate(); hasSpareCapacity && !r.hasBusyReplica && len(r.publications) <= 1 {
 		r.allowance = min(r.credit, burstFactor*r.getSendRate())
 	}
 }

@@ -45,7 +45,8 @@ func (r *Replicas) setGroups(cluster *model.Cluster, groups, pendingGroups [][]m
 	if pendingGroups == nil {
 		pendingGroups = groups
 	}
-	r.publicationPeriod = membership.GetPublicationPeriod(cluster, groups, r.id)
+	load := membership.GetReplicaLoad(cluster, groups, r.id)
+	r.hasBusyReplica, r.publicationPeriod = load > maxBurstLoad, 1+int(load/turnSlots/maxPacedLoad)
 	for _, group := range slices.Concat(groups[r.id:r.id+1], groups, pendingGroups) {
 		if slices.Contains(group, r.id) && r.findCopy(group[0]) == nil {
 			r.copies = append(r.copies, &recordCopy{site: group[0]})
@@ -75,9 +76,11 @@ func (r *Replicas) setGroups(cluster *model.Cluster, groups, pendingGroups [][]m
 			r.peers = r.peers.Union(roster.Set{peer.id})
 		}
 	}
-	// The members of a clique begin with different peers.
+	// The members of a clique begin with different peers, and so do the added sites that share their replicas.
 	if successor, _ := slices.BinarySearch(r.peers, r.id); !slices.Equal(r.peers, previousPeers) {
-		r.nextPeer = successor % len(r.peers)
+		if r.nextPeer = successor % len(r.peers); r.hasBusyReplica {
+			r.nextPeer = int(r.clock.base % uint32(len(r.peers)))
+		}
 	}
 }
 
