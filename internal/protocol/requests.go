@@ -71,7 +71,9 @@ func (e *Engine) observeValue(decide *wire.Decide) {
 }
 
 func (e *Engine) getCensus(anchor *decisions.Entry) shedding.Census {
-	return e.requests.GetCensus(e.findAnchor(anchor.GetSlot()))
+	census, state := e.requests.GetCensus(e.findAnchor(anchor.GetSlot())), shedding.DecodeState(anchor.GetSlot(), anchor.Value)
+	census.AddAppliedOutput(&state, e.actuation.GetLastOutput())
+	return census
 }
 
 func (e *Engine) certifyCensus(anchor *decisions.Entry, merged shedding.Census) shedding.Census {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N19
 """No fault. A one-slot proposal of 120,000 kW gets 200. An operator then sends `release` before the same cut-off, and gets 200.
 Expected: 0 kW 3 s later, because no proposal stands (P9). The control sends the release one slot later."""
 from harness import *

@@ -106,11 +106,11 @@ func (c *Checker) closeSlots(last model.Slot) {
 		if state == nil {
 			continue
 		}
-		c.checkSlotEpoch(slot)
 		c.checkRoundBound(state)
 		c.checkSlotCost(state)
 		c.checkCounts(state)
 		c.checkOutputBounds(state)
+		c.checkSlotEpoch(slot)
 		c.window[uint64(slot)%uint64(len(c.window))] = nil
 	}
 }

@@ -34,6 +34,8 @@ type Actuation struct {
 	value  model.Value
 	// isShadow is the mode of the applied slot.
 	isShadow bool
+	// isLastOutputLost means that the output from before the start is unknown.
+	isLastOutputLost bool
 	// lastSlot is the slot of the last Update. isOutputStale is set from a step back to an earlier slot until the
 	// next slot is applied, because controllers that step back at different times have applied different slots.
 	lastSlot      model.Slot
@@ -47,25 +49,27 @@ type Actuation struct {
 
 // New returns an actuation that shows lastOutput, flagged invalid, until a slot is applied. It shows none if lastOutput is outdated.
 func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, recordApplied func(*decisions.Entry, time.Duration)) *Actuation {
-	if lastOutput.IsOutdated {
-		lastOutput = model.Actuation{}
+	a := &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied, isLastOutputLost: lastOutput.IsOutdated}
+	if !lastOutput.IsOutdated {
+		a.output = model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}
 	}
-	return &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied, output: model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}}
+	return a
 }
 
 func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
 
-// isWithheld reports whether entry would raise the output, and must not.
+// isWithheld reports whether entry would change the output, and must not.
 func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
-	if entry.Value.Output.Kilowatts <= a.output.Kilowatts {
+	kilowatts := entry.Value.Output.Kilowatts
+	if kilowatts == a.output.Kilowatts {
 		return false
 	}
 	state := shedding.DecodeState(entry.GetSlot(), entry.Value)
 	// The first certificate after a gap also marks the slots from before it. They are the newest with an output if its anchor has none.
-	return state.IsWithheld() || !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
+	return state.IsWithheld() || kilowatts > a.output.Kilowatts && !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
 }
 
-// IsWithholding reports whether the newest marked slot would raise the output, and must not.
+// IsWithholding reports whether the newest marked slot would change the output, and must not.
 func (a *Actuation) IsWithholding() bool {
 	entry := a.decisions.FindNewestMarked(a.ctx.Slot, 0)
 	return entry != nil && a.decisions.IsMarkRecent(entry, a.ctx.Slot) && a.isWithheld(entry)
@@ -153,6 +157,13 @@ func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
 	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+shedding.ArmedSlots
 	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
+	return output
+}
+
+// GetLastOutput returns the last output that this process or the previous one has applied. Its only flag is IsOutdated.
+func (a *Actuation) GetLastOutput() model.Actuation {
+	output := a.output
+	output.IsOutdated = a.isLastOutputLost && !a.hasApplied()
 	return output
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestWithheldStateNeverRaisesTheOutput(t *testing.T) {
-	for kilowatts, expected := range map[uint32]uint32{50: 50, 100: 100, 200: 100} {
+func TestWithheldStateNeverChangesTheOutput(t *testing.T) {
+	for kilowatts, expected := range map[uint32]uint32{50: 100, 100: 100, 200: 100} {
 		f := newFixture(t)
 		decide := componenttest.NewDecide(slot+20, kilowatts, f.NewRoster(slot+19, 1, roster.Roster{}))
 		base := shedding.Base{Slot: slot + 19, Value: decide.Value}

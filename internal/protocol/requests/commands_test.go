@@ -51,14 +51,14 @@ func TestReleaseEndsARecordedRequestForGood(t *testing.T) {
 	g.requireFall(0)
 }
 
-func TestReleaseSparesAOneSlotProposalAndALaterRewrite(t *testing.T) {
+func TestReleaseSparesALaterRewrite(t *testing.T) {
 	g := newGrid(t, 5, model.Policy{})
 	g.writeRegister(1, 500)
 	g.requireOutput(2, 500)
 	g.proposeLoad(3, 700, 1)
 	g.submitCommand(2, releaseCommand)
 	g.controllers[1].isDeaf = true
-	g.requireOutput(1, 700)
+	g.requireOutput(1, 0)
 	g.controllers[1].isDeaf = false
 	g.writeRegister(1, 500)
 	g.runSlots(1)

@@ -69,6 +69,8 @@ type grid struct {
 	// While isDisarmed is set, slots are decided without certificates. marked holds the recent slots that have one.
 	isDisarmed bool
 	marked     []requests.Anchor
+	// statedOutput is the output that each controller states in its census.
+	statedOutput model.Actuation
 }
 
 func newGrid(t failer, size int, policy model.Policy) *grid {
@@ -223,7 +225,8 @@ func (g *grid) certifyAnchor(anchor requests.Anchor, learners []model.NodeID) {
 		}
 		c.results = append(c.results, c.ObserveValue(anchor.Slot, anchor.Value, true)...)
 		c.Replicas.ObserveRoster(anchor.Roster, anchor.Slot)
-		if stated := c.GetCensus(anchor); stated.IsPresent() {
+		stated := c.GetCensus(anchor)
+		if stated.AddAppliedOutput(c.GetObserved(), g.statedOutput); stated.IsPresent() {
 			parsed, _, ok := shedding.ParseCensus(stated.Append(nil, anchor.Slot), anchor.Slot, g.cluster.GetSize())
 			if merged.Merge(&parsed); !ok {
 				g.t.Fatalf("census=%+v cannot be parsed", stated)

@@ -17,7 +17,7 @@ func (g *grid) listAppliedOutputs(kilowatts uint32, slotCount int) (outputs []ui
 		g.runSlots(1)
 		progress := g.getProgress()
 		state := shedding.DecodeState(progress.MarkedSlot, progress.MarkedValue)
-		if progress.MarkedSlot != 0 && (!state.IsWithheld() || progress.MarkedValue.Output.Kilowatts < kilowatts) {
+		if progress.MarkedSlot != 0 && !state.IsWithheld() {
 			kilowatts = progress.MarkedValue.Output.Kilowatts
 		}
 		outputs = append(outputs, kilowatts)
@@ -106,15 +106,39 @@ func TestMinHoldStartsWhenTheRiseIsApplied(t *testing.T) {
 	testutil.RequireEqual(t, "applied outputs", g.listAppliedOutputs(0, 5), []uint32{400, 400, 400, 400, 0})
 }
 
-func TestRiseThatWasAppliedJustBeforeAStallKeepsItsSteps(t *testing.T) {
-	g := newGridWithZeroProposer(t, model.Policy{RestoreStepKilowatts: 100, RestoreInterval: time.Second})
-	g.proposeLoad(1, 400, 1)
-	g.runSlots(1)
-	g.slot += 1000
-	g.isDisarmed = true
-	g.runSlots(20)
-	g.isDisarmed = false
-	testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(400, 40)), []uint32{300, 200, 100, 0})
+func TestRiseJustBeforeAStallKeepsItsStepsOnlyIfAControllerHasAppliedIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		kilowatts uint32
+		age       model.Slot
+		expected  []uint32
+	}{
+		"applied": {400, 0, []uint32{400, 300, 200, 100, 0}}, "unapplied": {0, 1, []uint32{0}}, "output of an earlier event": {400, 100, []uint32{400, 0}},
+	} {
+		g := newGridWithZeroProposer(t, model.Policy{RestoreStepKilowatts: 100, RestoreInterval: time.Second})
+		g.proposeLoad(1, 400, 1)
+		g.statedOutput = model.Actuation{Slot: g.slot - test.age, Kilowatts: test.kilowatts}
+		g.runSlots(1)
+		g.slot += 1000
+		testutil.RequireEqual(t, name+": outputs", slices.Compact(g.listAppliedOutputs(test.kilowatts, 40)), test.expected)
+	}
+}
+
+func TestReleaseEndsAOneSlotProposalForItsOwnSlot(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{})
+	g.proposeLoad(3, 700, 1)
+	g.submitCommand(2, releaseCommand)
+	g.requireOutput(1, 0)
+	g.proposeLoad(3, 600, 1)
+	g.requireOutput(4, 600)
+}
+
+func TestTestProposalForTheFirstSlotAfterShadowModeShedsNothing(t *testing.T) {
+	for _, slotCount := range []int64{1, 1000} {
+		g := newGrid(t, 5, model.Policy{IsShadow: true})
+		g.proposeLoad(3, 700, slotCount)
+		g.cluster.Policy.IsShadow = false
+		g.requireOutput(10, 0)
+	}
 }
 
 func TestRaisedMinHoldProtectsLoadThatIsAlreadyShed(t *testing.T) {

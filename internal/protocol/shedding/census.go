@@ -12,6 +12,8 @@ type Census struct {
 	hasStandingRequest bool
 	// hasUnpurgedSite is set if the record of any unblocked site can still have a request that the block has ended.
 	hasUnpurgedSite bool
+	// appliedKilowatts is the highest output of any controller, of those that the anchor takes for unapplied.
+	appliedKilowatts uint32
 	// unverified holds the members whose copy of a site's record can lack requests.
 	unverified GroupSubsets
 }
@@ -28,6 +30,7 @@ func (c *Census) Merge(other *Census) {
 	c.requests.merge(other.requests, c.limit)
 	c.hasStandingRequest = c.hasStandingRequest || other.hasStandingRequest
 	c.hasUnpurgedSite = c.hasUnpurgedSite || other.hasUnpurgedSite
+	c.appliedKilowatts = max(c.appliedKilowatts, other.appliedKilowatts)
 	for _, subset := range other.unverified {
 		c.unverified.AddMembers(subset.Site, subset.Members)
 	}
@@ -35,7 +38,7 @@ func (c *Census) Merge(other *Census) {
 
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
-//	census   header byte, [count, varint(site * 16 + unverified members)...], request...
+//	census   header varint, [applied kW], [count, varint(site * 16 + unverified members)...], request...
 //	header   bits 2-0: the limit minus 1; above them the census flags
 //	request  varint(site * 16 + request flags + interface), kW, lifetime; with its source also tag, age of the first slot
 const (
@@ -44,6 +47,7 @@ const (
 	censusHasStandingRequest = 1 << 4
 	censusHasUnverified      = 1 << 5
 	censusHasUnpurgedSite    = 1 << 6
+	censusHasApplied         = 1 << 7
 
 	interfaceMask       = 3
 	requestHasSource    = 1 << 2
@@ -53,7 +57,11 @@ const (
 // Append encodes a census of anchor that is present.
 func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
-		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified)|packBit(c.hasUnpurgedSite, censusHasUnpurgedSite))
+		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified)|packBit(c.hasUnpurgedSite, censusHasUnpurgedSite)|
+		packBit(c.appliedKilowatts > 0, censusHasApplied))
+	if c.appliedKilowatts > 0 {
+		buffer = appendVarint(buffer, c.appliedKilowatts)
+	}
 	buffer = appendGroupSubsets(buffer, c.unverified)
 	for index, request := range c.requests {
 		buffer = appendSiteAndFlags(buffer, request.Site, uint64(request.Source.GetInterface())|
@@ -69,7 +77,10 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	header := reader.readVarint(2*censusHasUnpurgedSite - 1)
+	header := reader.readVarint(2*censusHasApplied - 1)
+	if header&censusHasApplied != 0 {
+		census.appliedKilowatts = reader.readKilowatts()
+	}
 	census.hasUnpurgedSite = header&censusHasUnpurgedSite != 0
 	census.limit, census.hasStandingRequest = int(header&censusLimitMask)+1, header&censusHasStandingRequest != 0
 	if header&censusHasUnverified != 0 {

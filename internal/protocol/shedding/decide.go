@@ -19,10 +19,10 @@ type Base struct {
 // which is always present. It is deterministic. base.Slot must be less than slot.
 func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
 	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
-	s.adoptConfiguration(cluster)
+	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
 	s.startMissingTimers(&cluster.Policy, base.Progress.ActionDelay, base.Value.Epoch.Stage.IsPending())
-	s.observeProgress(base.Slot, &base.Progress)
+	s.observeProgress(&base.Progress, evidence)
 	s.applyOldestCommand(cluster, offer.commands, evidence)
 	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool {
 		return s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
@@ -31,6 +31,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	// No hold is confirmed before the floor has reached it, so the groups that are absent when the floor rises from 0 kW have none.
 	hasNoHold := s.floor == 0 && confirmationCount == 1
 	offer.RemoveInadmissible(cluster, &s)
+	// A proposal for this slot alone can precede the release too, and refused slots would retain it.
+	if s.releasedThrough == slot {
+		offer.candidates = offer.candidates.removeFunc(func(r Request) bool { return r.Kilowatts > 0 })
+	}
 	confirming := offer.candidates[:min(len(offer.candidates), confirmationCount)]
 	if len(confirming) == confirmationCount {
 		s.setpoint = confirming[confirmationCount-1].GetProposal()
@@ -60,9 +64,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 }
 
 // adoptConfiguration keeps a configuration that differs from that of the state from moving the output that equipment sees.
-func (s *State) adoptConfiguration(cluster *model.Cluster) {
-	// Equipment has seen 0 kW, and the requests and orders so far were tests.
+func (s *State) adoptConfiguration(cluster *model.Cluster, slot model.Slot) {
+	// Equipment has seen 0 kW, and the requests and orders so far were tests. So are those for slot, the first outside shadow mode.
 	if s.isShadow && !cluster.Policy.IsShadow {
+		s.slot = slot
 		s.endAllRequests()
 		s.output, s.restoration, s.isPinned = 0, restoration{}, false
 	}

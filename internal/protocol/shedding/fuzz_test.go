@@ -72,6 +72,31 @@ func TestLargestStateFitsByOmittingOnlyUnreplicatedRequestsAndWaivers(t *testing
 	testutil.RequireEqual(t, "state", decoded, buildLargestState())
 }
 
+func TestLargestWithheldStateFits(t *testing.T) {
+	s := buildLargestState()
+	s.earlierFloor, s.lastCommandDelay = earlierFloor{s.floor - 1, 7}, -1
+	s.withholding = withholding{testSlot + 16, testSlot, 0}
+	expected := s
+	s.unapplied, s.withholding.requestedKilowatts = unappliedRise{s.floor, 1}, s.floor
+	output := s.encode()
+	testutil.RequireEqual(t, "fits", len(output.Encoded) <= model.MaxOutputStateBytes, true)
+	testutil.RequireEqual(t, "state", DecodeState(testSlot, model.Value{Output: output}), expected)
+}
+
+func TestTimersOfDataFormat3EndAsStored(t *testing.T) {
+	cluster := newTestCluster(1)
+	cluster.Policy.MinHold, cluster.Policy.RestoreStepKilowatts, cluster.Policy.RestoreInterval = time.Hour, 100, time.Hour
+	for flag, fallAge := range map[uint64]model.Slot{flagMinHold: 9, flagStep: 9, flagRetained: 1} {
+		encoded := appendVarint(appendVarint(nil, formatMarker|flag), 9)
+		base := Base{Slot: testSlot, Value: model.Value{Output: model.OutputState{Present: true, Kilowatts: 500, Encoded: string(encoded)}}}
+		for ; base.Value.Output.Kilowatts == 500 && base.Slot < testSlot+20; base.Slot++ {
+			base.Progress = Progress{ActionDelay: 2, MarkedSlot: base.Slot, MarkedValue: base.Value}
+			base.Value.Proposal, base.Value.Output = Decide(cluster, base.Slot+1, base, Offer{}, &Evidence{})
+		}
+		testutil.RequireEqual(t, "slots until the fall", base.Slot-testSlot, fallAge)
+	}
+}
+
 // FuzzDecide checks that any base, offer and census give a bounded, readable and canonical state.
 func FuzzDecide(f *testing.F) {
 	largest, example := buildLargestState(), buildExampleOffer()

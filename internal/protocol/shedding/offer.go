@@ -97,7 +97,7 @@ func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
 	isInadmissible := func(r Request) bool {
 		// A standing request keeps the cap under which its site has accepted it.
 		exceedsCap := !r.IsStanding() && r.Kilowatts > cluster.GetProposalCap(r.Site)
-		// The other candidates have no first slot: a one-slot proposal is too new for a release, and 0 kW hides nothing.
+		// The other candidates have no first slot: a one-slot proposal is too new for an earlier release, and 0 kW hides nothing.
 		return !cluster.IsMember(r.Site) || exceedsCap || state.IsBlocked(r.Site) || r.IsStanding() && r.Kilowatts > 0 && state.HasEnded(r)
 	}
 	o.candidates, o.overdue = o.candidates.removeFunc(isInadmissible), o.overdue.removeFunc(isInadmissible)

@@ -43,8 +43,7 @@ type restoration struct {
 	minHold, step timer
 	// isMinHoldLifted means that a release or an order has followed the last rise.
 	isMinHoldLifted bool
-	// unappliedKilowatts is the part of the output that stems from rises which no mark has covered.
-	unappliedKilowatts uint32
+	unapplied       unappliedRise
 	// isAwaitingRelease means that the output is above the demand, and falls only after a release or an order.
 	isAwaitingRelease bool
 	// isAuthorized means that a release or an order has allowed the fall that is under way.
@@ -100,7 +99,7 @@ func (s *State) advanceOutput(policy *model.Policy, actionDelay model.Slot) {
 	mayFall := demand < s.output && !needsRelease && (s.isMinHoldLifted || s.minHold.hasElapsed(policy.MinHold, dueSlot))
 	switch {
 	case demand > s.output:
-		s.unappliedKilowatts += demand - s.output
+		s.unapplied.setKilowatts(s.unapplied.kilowatts+demand-s.output, s.slot)
 		s.output, s.minHold, s.isMinHoldLifted, s.isAuthorized = demand, change, false, false
 	case mayFall && policy.RestoreStepKilowatts == 0:
 		s.lowerOutput(s.output - demand)
@@ -117,13 +116,13 @@ func (s *State) advanceOutput(policy *model.Policy, actionDelay model.Slot) {
 // lowerOutput restores kilowatts, the unapplied ones first.
 func (s *State) lowerOutput(kilowatts uint32) {
 	s.output -= kilowatts
-	s.unappliedKilowatts -= min(s.unappliedKilowatts, kilowatts)
+	s.unapplied.setKilowatts(s.unapplied.kilowatts-min(s.unapplied.kilowatts, kilowatts), s.slot)
 }
 
 // deleteUnusedTimers keeps the value small, and independent of the marks unless policy needs them.
 func (s *State) deleteUnusedTimers(policy *model.Policy, dueSlot model.Slot) {
 	if !delaysFalls(policy) || s.output == 0 {
-		s.minHold, s.isMinHoldLifted, s.unappliedKilowatts = timer{}, false, 0
+		s.minHold, s.isMinHoldLifted, s.unapplied = timer{}, false, unappliedRise{}
 	}
 	if policy.RestoreStepKilowatts == 0 || s.output == 0 && s.step.hasElapsed(policy.RestoreInterval, dueSlot) {
 		s.step = timer{}

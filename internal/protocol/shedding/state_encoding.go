@@ -56,9 +56,9 @@ const (
 	flagStepStart
 	flagMinHoldLifted
 	flagAwaitingRelease
-	// flagUnapplied: kW.
+	// flagUnapplied: kW, age of the first slot.
 	flagUnapplied
-	// flagWithheld: the slots until lastMarkSlot, age of disarmedSlot, kW.
+	// flagWithheld: the slots until lastMarkSlot plus MaxCensusAge, age of disarmedSlot, kW.
 	flagWithheld
 	// flagEarlierFloor: varint(kW * 8 + its confirmation count - 1).
 	flagEarlierFloor
@@ -84,7 +84,7 @@ func (s *State) encode() model.OutputState {
 		} else if count := len(s.waived); count > 0 {
 			s.waived = s.waived[:count-1]
 		} else {
-			s.unappliedKilowatts, s.withholding.requestedKilowatts = 0, 0
+			s.unapplied, s.withholding.requestedKilowatts = unappliedRise{}, 0
 			encoded = s.appendSections(storage[:0])
 			break
 		}
@@ -105,7 +105,7 @@ func (s *State) getFlags() uint64 {
 		packBit(len(s.blocked) > 0, flagBlocked) | packBit(s.isAuthorized, flagAuthorized) | packBit(s.isShadow, flagShadow) |
 		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned) |
 		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
-		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unappliedKilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
+		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unapplied.kilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
 		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay)
 }
 
@@ -140,8 +140,9 @@ func (s *State) appendSections(buffer []byte) []byte {
 	})
 	appendIfSet(flagMinHoldStart, s.packTimer(s.minHold))
 	appendIfSet(flagStepStart, s.packTimer(s.step))
-	appendIfSet(flagUnapplied, int64(s.unappliedKilowatts))
-	appendIfSet(flagWithheld, int64(max(0, s.withholding.lastMarkSlot-s.slot)))
+	appendIfSet(flagUnapplied, int64(s.unapplied.kilowatts))
+	appendIfSet(flagUnapplied, int64(s.slot-s.unapplied.firstSlot))
+	appendIfSet(flagWithheld, int64(max(0, s.withholding.lastMarkSlot-s.slot+MaxCensusAge)))
 	appendIfSet(flagWithheld, int64(s.slot-s.withholding.disarmedSlot))
 	appendIfSet(flagWithheld, int64(s.withholding.requestedKilowatts))
 	appendIfSet(flagEarlierFloor, int64(s.earlierFloor.kilowatts)*model.MaxConfirmationCount+int64(s.earlierFloor.confirmationCount-1))
@@ -263,9 +264,11 @@ func (s *State) readProgressSections(r *fieldReader, flags uint64) {
 		s.step = r.readTimer()
 	}
 	s.isMinHoldLifted, s.isAwaitingRelease = flags&flagMinHoldLifted != 0, flags&flagAwaitingRelease != 0
-	s.unappliedKilowatts = readIfSet[uint32](r, flags, flagUnapplied, uint64(s.output), 0)
+	if flags&flagUnapplied != 0 {
+		s.unapplied.setKilowatts(uint32(r.readVarint(uint64(s.output))), r.readAge(maxAge))
+	}
 	if flags&flagWithheld != 0 {
-		s.withholding = withholding{s.slot + model.Slot(r.readVarint(math.MaxInt8)), r.readAge(math.MaxInt8), r.readKilowatts()}
+		s.withholding = withholding{s.slot - MaxCensusAge + model.Slot(r.readVarint(math.MaxInt8)), r.readAge(math.MaxInt8), r.readKilowatts()}
 	}
 	if flags&flagEarlierFloor != 0 {
 		packed := r.readVarint(uint64(s.floor) * model.MaxConfirmationCount)

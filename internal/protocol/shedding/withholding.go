@@ -3,7 +3,7 @@ package shedding
 import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 // Offers raise the floor without a certificate, but only a census lowers it. So after a time without certificates, the output
-// can stem from requests that have long ended, and that no controller has applied. Such a state is withheld: it raises no
+// can stem from requests that have long ended, and that no controller has applied. Such a state is withheld: it changes no
 // controller's output. The output is not lowered instead, because a certificate that the coordinators have missed can have applied it.
 // spec/restoration.pml models these rules together with those of restoration.go.
 
@@ -35,25 +35,8 @@ type withholding struct {
 	requestedKilowatts uint32
 }
 
-// IsWithheld reports whether a controller with a lower output must not apply the state.
+// IsWithheld reports whether a controller with another output must not apply the state.
 func (s *State) IsWithheld() bool { return s.withholding != withholding{} }
-
-// observeProgress tells the restoration policy what equipment has seen. baseSlot is the slot from whose state s derives.
-func (s *State) observeProgress(baseSlot model.Slot, progress *Progress) {
-	if marked := DecodeState(progress.MarkedSlot, progress.MarkedValue); !marked.IsWithheld() {
-		s.minHold.observeApplied(marked.slot, s.slot)
-		s.step.observeApplied(marked.slot, s.slot)
-		s.unappliedKilowatts = min(s.unappliedKilowatts, s.output-min(s.output, marked.output))
-	}
-	switch {
-	case s.IsWithheld() && baseSlot >= s.withholding.lastMarkSlot:
-		// This load was never shed, so the policy does not delay its fall. It rises again if the demand still has it.
-		s.output, s.unappliedKilowatts = s.output-s.unappliedKilowatts, 0
-	case s.slot-baseSlot > ArmedSlots-maxMarkDelaySlots+1:
-		// A mark can have come into force and expired between the two slots.
-		s.unappliedKilowatts = 0
-	}
-}
 
 // updateWithholding runs once the output is known. A state is withheld from the first slot without a recent mark, until current requests
 // account for its output. An absent replica group can prevent that, so the run also ends after the time of two censuses.
@@ -68,8 +51,8 @@ func (s *State) updateWithholding(policy *model.Policy, progress *Progress, evid
 		run.requestedKilowatts = max(run.requestedKilowatts, s.setpoint.Kilowatts, s.getCertifiedDemand(evidence))
 	}
 	isRequested := s.output <= max(run.requestedKilowatts, s.setpoint.Kilowatts, s.order.kilowatts)
-	// Without a timer, the state does not follow which outputs were applied.
-	isApplied := delaysFalls(policy) && !s.minHold.isPending
+	// Without a restoration policy, the state does not follow which outputs were applied.
+	isApplied := delaysFalls(policy) && s.unapplied.kilowatts == 0
 	if isApplied || isRequested || s.slot-run.disarmedSlot > 2*progress.ActionDelay+2+verificationSlots {
 		*run = withholding{}
 	}

@@ -14,8 +14,6 @@ const (
 	censusWaitSlots = 12
 	// maxMarkDelaySlots is how long after its due slot a slot's own certificate can mark it.
 	maxMarkDelaySlots = 2
-	// decisionGapSlots is the number of slots without an output, after which the coordinators cannot tell what was applied.
-	decisionGapSlots = 3
 )
 
 // appliedOutput follows what equipment sees at the controller that is the first to apply each slot.
@@ -27,9 +25,8 @@ type appliedOutput struct {
 	riseSlot, fallSlot model.Slot
 
 	// The other fields cover the slots since. lowestAllowed is the lowest output that the restoration policy has allowed.
-	lowestAllowed, lowestDecided    uint32
-	firstMarkedSlot, lastOutputSlot model.Slot
-	hasDecisionGap                  bool
+	lowestAllowed, lowestDecided uint32
+	firstMarkedSlot              model.Slot
 }
 
 func (a *appliedOutput) isInterrupted(slot model.Slot) bool { return slot-a.slot >= interruptionSlots }
@@ -45,13 +42,10 @@ func mayHaveElapsed(start model.Slot, duration time.Duration, seen *Observation)
 
 func (a *appliedOutput) advanceSlot(seen *Observation, output Range, isMarked bool) {
 	if seen.ActionDelay == 0 || !seen.Decision.HasOutput {
-		if seen.Decision.HasOutput {
-			a.lastOutputSlot = seen.Slot
-		}
 		if isMarked && a.firstMarkedSlot == 0 {
 			a.firstMarkedSlot = seen.Slot
 		}
-		a.lowestDecided, a.hasDecisionGap = min(a.lowestDecided, output.Low), a.hasDecisionGap || seen.Slot-a.lastOutputSlot >= decisionGapSlots
+		a.lowestDecided = min(a.lowestDecided, output.Low)
 		return
 	}
 	appliedSlot, kilowatts := seen.Slot+model.Slot(seen.ActionDelay), seen.Decision.OutputKilowatts
@@ -65,14 +59,14 @@ func (a *appliedOutput) advanceSlot(seen *Observation, output Range, isMarked bo
 	} else if kilowatts < a.kilowatts {
 		fallSlot = appliedSlot
 	}
-	*a = appliedOutput{kilowatts: kilowatts, slot: seen.Slot, riseSlot: riseSlot, fallSlot: fallSlot, lowestAllowed: kilowatts, lowestDecided: kilowatts, lastOutputSlot: seen.Slot}
+	*a = appliedOutput{kilowatts: kilowatts, slot: seen.Slot, riseSlot: riseSlot, fallSlot: fallSlot, lowestAllowed: kilowatts, lowestDecided: kilowatts}
 }
 
 // getRiseLimit returns the highest output that may be applied in seen: requests that have long ended must not raise it.
 func (m *Model) getRiseLimit(seen *Observation) uint32 {
 	applied := &m.restoration.applied
 	hasWaitExpired := applied.firstMarkedSlot != 0 && seen.Slot-applied.firstMarkedSlot > censusWaitSlots
-	if seen.ActionDelay == 0 || !applied.isInterrupted(seen.Slot) || hasWaitExpired || applied.hasDecisionGap && delaysFalls(&m.policy) {
+	if seen.ActionDelay == 0 || !applied.isInterrupted(seen.Slot) || hasWaitExpired {
 		return math.MaxUint32
 	}
 	limit := applied.kilowatts

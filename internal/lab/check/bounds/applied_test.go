@@ -1,0 +1,45 @@
+package bounds
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// decideUnappliedSlots decides count slots with the proposal of site 0 and outputKilowatts, which get no mark.
+func (f *fixture) decideUnappliedSlots(count int, outputKilowatts uint32) {
+	for range count {
+		seen := NewObservation(f.slot, siteCount)
+		seen.Decision, seen.IsDecided = model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: outputKilowatts}, true
+		copy(seen.Proposals, f.proposals[:])
+		f.slot++
+		f.model.Advance(&seen)
+	}
+}
+
+func TestRequestThatEndedLongAgoMustNotBeApplied(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	f.writeRequest(0, 1000, daySlots)
+	f.decideUnappliedSlots(4, 1000)
+	f.writeRequest(0, 0, daySlots)
+	f.decideUnappliedSlots(60, 1000)
+	f.requireBounds(f.decideSlots(1, 0, 0), 0, 0)
+}
+
+func TestUnappliedSlotsCountForNoStepAndNoMinHold(t *testing.T) {
+	for expected, policy := range map[uint32]model.Policy{900: {RestoreStepKilowatts: 100, RestoreInterval: time.Second}, 1000: {MinHold: time.Second}} {
+		f := newFixture(t, policy)
+		f.proposals[0] = model.Proposal{Kilowatts: 1000, Present: true}
+		f.decideUnappliedSlots(20, 1000)
+		f.decideSlots(1, 0, 1000)
+		f.proposals[0].Kilowatts = 0
+		if policy.MinHold == 0 {
+			f.decideUnappliedSlots(4, 900)
+			f.decideUnappliedSlots(4, 800)
+		}
+		if low := f.advanceSlot(model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: 700}, true).Output.Low; low != expected {
+			t.Errorf("policy=%+v: lower bound=%d kW, expected %d", policy, low, expected)
+		}
+	}
+}
