@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H8
 # Upgrades from: b1f4541
 """Upgrade from b1f4541 with a full stop while one IEC 104 master holds 80,000 kW. It is the only hold above 0 kW.
 The hold's site and one of its replicas are not started yet. The two other replicas crash (t = 4), and the late sites then start with their migrated disks.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: H8
 # Upgrades from: b1f4541
 """Upgrade from b1f4541 with a full stop. Sites hold 80,000 and 60,000 kW for an hour, and a third site's Modbus master writes 10,000 kW once per second.
 The upgraded controllers start in the order of their ids, 2 per second. Later the source of 80,000 kW withdraws.

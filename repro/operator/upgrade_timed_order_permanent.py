@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W7
 # Upgrades from: b1f4541
 """Upgrade from b1f4541 with nine Modbus holds of at most 5,000 kW and an order of 100,000 kW for 15 s. Expected: the order still expires.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W7
 # Upgrades from: b1f4541
 """confirmation_count is 2, and one site alone still asks for 80,000 kW. An order of 30,000 kW stands during the upgrade from b1f4541.
 Expected: the output returns to 0 kW when the order expires, because no second site confirms anything.

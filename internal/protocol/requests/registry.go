@@ -156,7 +156,8 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 // lacks. So until the record is verified, the writes are added to it one by one, which fails if it has a later version or no room.
 func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
 	own := r.Replicas.getOwn()
-	if !own.isVerified {
+	// The first state can name holds that no disk has, because an earlier data format kept them only there.
+	if !own.isVerified || r.observed.GetSlot() == 0 {
 		changes := r.sources.listChanges(own.record.Requests, slot, &r.observed)
 		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: changes}))
 		return !slices.ContainsFunc(changes, func(change shedding.Request) bool { return !slices.Contains(own.record.Requests, change) })

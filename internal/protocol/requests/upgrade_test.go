@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// The encoded states of this file were written by the release that has data format 2.
+// The encoded states of this file have data format 2. That release wrote those which are one literal.
 
 // newUpgradedGrid returns a grid that has just started without request records, from a vote for the given value.
 func newUpgradedGrid(t *testing.T, policy model.Policy, setpoint model.Proposal, kilowatts uint32, encodedHex string) *grid {
@@ -41,7 +42,7 @@ func TestUpgradeKeepsAHoldOfADeadSite(t *testing.T) {
 }
 
 func TestUpgradeKeepsEachHoldWithItsSource(t *testing.T) {
-	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 80_000, "0202e0d40300a09c01dd070000020251f303019b")
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 80_000, twoLegacyHolds)
 	g.requireOutput(20, 80_000)
 	testutil.RequireEqual(t, "holds", g.getStatus().Holds, []model.Hold{{Kilowatts: 80_000, Owner: 2, HasOwner: true, LastSlot: firstTestSlot + 987}})
 	g.controllers[2].WithdrawProposal(operator, g.slot)
@@ -61,15 +62,57 @@ func TestUpgradeKeepsOrdersBlocksAndTheMinimumHold(t *testing.T) {
 	g.requireOutput(1, 0)
 }
 
-func TestUpgradeTurnsTheHoldsBeyondTheHighestEightIntoAnOrder(t *testing.T) {
+func TestUpgradeKeepsMoreThanEightHoldsWithTheirSources(t *testing.T) {
 	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{Kilowatts: 10_000, Proposer: 9, Present: true}, 10_000,
 		"0206d00f00d00f00d00f00d00f00e80700e807000f000a00664a0651f307485e077f16087aaa084d1d0954d00963410a5e170b69b2")
 	g.requireOutput(20, 10_000)
-	for id := range model.NodeID(10) {
-		g.endLegacyHold(id)
+	for id := range model.NodeID(9) {
+		g.endLegacyHold(id + 1)
 	}
 	g.requireFall(2000)
-	testutil.RequireEqual(t, "order", g.getStatus().Order, model.Hold{Kilowatts: 2000})
+	testutil.RequireEqual(t, "has an order", g.getStatus().HasOrder, false)
+	g.endLegacyHold(0)
+	g.requireFall(0)
+}
+
+// In this state, site 1 holds 60,000 kW over Modbus, and site 2 holds 80,000 kW over HTTP.
+const twoLegacyHolds = "0202e0d40300a09c01dd070000020251f303019b"
+
+func TestUpgradeKeepsAHoldWhoseGroupStartsAfterOtherSitesHaveWritten(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 80_000, twoLegacyHolds)
+	for _, id := range g.groups[1] {
+		g.controllers[id].isDown = true
+	}
+	for index := range model.NodeID(4) {
+		g.proposeLoad(70+index, 90_000+uint32(index), 8)
+		g.requireOutput(2, 90_000+uint32(index))
+	}
+	for _, id := range g.groups[1] {
+		g.restartController(id)
+	}
+	g.proposeLoad(1, 0, 8)
+	g.controllers[2].WithdrawProposal(operator, g.slot)
+	g.runSlots(30)
+	g.requireOutput(10, 60_000)
+	g.endLegacyHold(1)
+	g.requireFall(0)
+}
+
+func TestUpgradeTakesNoUnconfirmedHoldForAFloor(t *testing.T) {
+	// Site 1 alone holds 80,000 kW, beside an order of 30,000 kW with 10 slots left.
+	g := newUpgradedGrid(t, model.Policy{ConfirmationCount: 2}, model.Proposal{}, 30_000, "8201"+"0180f104000000010151f3"+"0000b0ea010b")
+	g.requireOutput(10, 30_000)
+	g.requireOutput(10, 0)
+}
+
+func TestUpgradeKeepsAnOrderApartFromAHoldWithoutAnOwner(t *testing.T) {
+	// A permanent hold of 1,000 kW without an owner, beside an order of 30,000 kW with 10 slots left.
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 30_000, "8201"+"01e80700000100"+"0000b0ea010b")
+	g.requireOutput(10, 30_000)
+	g.requireOutput(30, 1000)
+	testutil.RequireEqual(t, "is a fall pending", g.getStatus().IsFallPending, false)
+	g.submitCommand(0, releaseCommand)
+	g.requireOutput(2, 0)
 }
 
 func TestStateWithoutKnownSourcesBecomesAnOrder(t *testing.T) {
@@ -86,4 +129,19 @@ func TestStateWithoutKnownSourcesBecomesAnOrder(t *testing.T) {
 			g.requireOutput(2, 0)
 		})
 	}
+}
+
+func TestUpgradeKeepsAHoldWhoseSiteTakesAWriteBeforeTheFirstState(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 80_000, twoLegacyHolds)
+	g.proposeLoad(1, 0, 100)
+	for range 12 {
+		// A decision without an output state names a roster too.
+		for id := range g.controllers {
+			g.controllers[id].Replicas.ObserveRoster(&roster.Roster{}, g.slot)
+		}
+		g.runSlot(false)
+	}
+	g.controllers[2].WithdrawProposal(operator, g.slot)
+	g.runSlots(10)
+	g.requireOutput(10, 60_000)
 }

@@ -24,7 +24,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s.startMissingTimers(&cluster.Policy, base.Progress.ActionDelay, base.Value.Epoch.Stage.IsPending())
 	s.observeProgress(&base.Progress, evidence)
 	s.applyOldestCommand(cluster, offer.commands, evidence)
-	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool {
+	s.deleteNamedRequests(func(r Request) bool {
 		return s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
 	})
 
@@ -80,6 +80,7 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, slot model.Slot) {
 	s.isShadow, s.policyChecksum = cluster.Policy.IsShadow, checksum
 	// A floor needs no more sites than confirmed it.
 	s.confirmationCount = min(s.confirmationCount, cluster.GetConfirmationCount())
+	s.confirmInherited()
 	if s.earlierFloor.confirmationCount >= s.confirmationCount {
 		s.earlierFloor = earlierFloor{}
 	}
@@ -94,7 +95,7 @@ func (s *State) advanceTo(slot model.Slot) {
 	if slot >= s.lastCommand.issued+receiptLifetimeSlots {
 		s.lastCommand, s.lastCommandDelay = receipt{}, 0
 	}
-	s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool { return r.Last < slot })
+	s.deleteNamedRequests(func(r Request) bool { return r.Last < slot })
 	s.unblocked = slices.DeleteFunc(s.unblocked, func(u unblock) bool { return slot-u.through >= maxUnblockAge })
 }
 
@@ -117,7 +118,7 @@ func (s *State) lowerFloor(requests ranking) {
 		earlier.kilowatts = min(earlier.kilowatts, max(requests.getConfirmed(earlier.confirmationCount), s.peak))
 	}
 	// A census without an effect leaves the state as it is, so that a coordinator that lacks it proposes the same value.
-	if confirmed := max(requests.getConfirmed(s.confirmationCount), earlier.kilowatts, s.peak); confirmed < s.floor || s.peak > s.getStandingSetpoint() {
+	if confirmed := max(requests.getConfirmed(s.confirmationCount), earlier.kilowatts, s.peak, s.getOwnerlessKilowatts()); confirmed < s.floor || s.peak > s.getStandingSetpoint() {
 		s.floor = min(s.floor, confirmed)
 		s.discardEarlierCensuses()
 	}

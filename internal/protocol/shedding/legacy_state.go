@@ -3,9 +3,6 @@ package shedding
 import (
 	"cmp"
 	"math"
-	"slices"
-
-	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // The votes in a data directory of format 2 have a state with a table of holds. It is
@@ -13,10 +10,7 @@ import (
 const (
 	// legacySoleHold: tag, lifetime. The only hold has the value and the proposer of the slot's setpoint.
 	legacySoleHold = 1 << iota
-	// legacyHoldTable: count, level..., a mask of the merged levels, a mask of the levels with a hold without an owner, count, owner...
-	//
-	//	level  kW above the previous level, lifetime
-	//	owner  varint(controller above the previous owner's * level count + level index), tag
+	// legacyHoldTable: the table of inherited.go.
 	legacyHoldTable
 	// legacyRelease: age.
 	legacyRelease
@@ -37,7 +31,7 @@ const (
 	allLegacyFlags = 1<<iota - 1
 )
 
-const maxLegacyLevels, maxLegacyReceipts = 6, 8
+const maxLegacyReceipts = 8
 
 func (s *State) readLegacySections(r *fieldReader, flags uint64) {
 	r.requireTrue(flags <= allLegacyFlags)
@@ -47,7 +41,7 @@ func (s *State) readLegacySections(r *fieldReader, flags uint64) {
 		r.requireTrue(s.setpoint.Present)
 	}
 	if flags&legacyHoldTable != 0 {
-		holds = r.readLegacyHoldTable(flags&legacyShortTags != 0)
+		holds = r.readHoldTable(s.slot, flags&legacyShortTags != 0)
 	}
 	s.releasedThrough = s.slot - readIfSet(r, flags, legacyRelease, MaxStandingSlots, s.slot)
 	demand := readIfSet(r, flags, legacyRestoring, uint64(s.output), s.output)
@@ -64,60 +58,5 @@ func (s *State) readLegacySections(r *fieldReader, flags uint64) {
 		r.readVarint(math.MaxUint16)
 	}
 	s.isAuthorized, s.retained = flags&legacyAuthorized != 0, uint32(packBit(demand > s.order.kilowatts, uint64(demand)))
-	s.convertLegacyHolds(holds, demand)
-}
-
-// readLegacyHoldTable returns the holds. Those whose source the table does not identify have no Source.
-func (r *fieldReader) readLegacyHoldTable(hasShortTags bool) (holds []Request) {
-	levels := make([]Request, r.readCount(maxLegacyLevels))
-	var kilowatts uint32
-	for index := range levels {
-		kilowatts += uint32(r.readVarint(uint64(^kilowatts)))
-		levels[index] = Request{Kilowatts: kilowatts, First: r.slot, Last: r.readLifetime()}
-	}
-	_, ownerlessMask := r.readByte(), r.readByte()
-	site := 0
-	for range r.readVarint(model.MaxOutputStateBytes / 2) {
-		packed := int(r.readVarint(uint64(r.clusterSize * maxLegacyLevels)))
-		hold := levels[packed%len(levels)]
-		site += packed / len(levels)
-		r.requireTrue(site < r.clusterSize)
-		if hold.Site = model.NodeID(site); hasShortTags {
-			r.readByte()
-		} else {
-			hold.Source = r.readTag()
-		}
-		holds = append(holds, hold)
-	}
-	for index, level := range levels {
-		if ownerlessMask>>index&1 != 0 {
-			holds = append(holds, level)
-		}
-	}
-	return holds
-}
-
-// convertLegacyHolds turns the highest holds into unreplicated requests, which their replica groups adopt,
-// so that their sources can still end them. The others, and those without a source, become part of the order.
-func (s *State) convertLegacyHolds(holds []Request, demand uint32) {
-	slices.SortFunc(holds, CompareRequests)
-	var confirming ranking
-	for _, hold := range holds {
-		if hold.Kilowatts = min(hold.Kilowatts, demand); hold.Kilowatts == 0 {
-			break
-		}
-		// A record has one request for each source, and the lower hold of a source stems from its earlier request.
-		if slices.ContainsFunc(s.unreplicated, hold.hasSameSource) {
-			continue
-		}
-		if !hold.HasSource() || len(s.unreplicated) == model.MaxConfirmationCount {
-			s.order.kilowatts, s.order.last = max(s.order.kilowatts, hold.Kilowatts), max(s.order.last, hold.Last)
-			continue
-		}
-		if s.unreplicated, s.floor = append(s.unreplicated, hold), max(s.floor, hold.Kilowatts); hold.Kilowatts == s.floor {
-			confirming.merge(ranking{hold}, model.MaxConfirmationCount)
-		}
-	}
-	slices.SortFunc(s.unreplicated, CompareRequests)
-	s.confirmationCount = max(1, len(confirming))
+	s.inheritHolds(holds, demand)
 }

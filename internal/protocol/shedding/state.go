@@ -57,6 +57,9 @@ type State struct {
 	peak       uint32
 	// unreplicated holds decided requests that their replicas may lack, in the order of CompareRequests.
 	unreplicated []Request
+	// inherited.go has the rules of inherited. isFloorUnconfirmed is set from inheritHolds until confirmInherited, and is not encoded.
+	inherited          []Request
+	isFloorUnconfirmed bool
 	// waived holds the ascending sites that no read quorum could state at the last release, or rise from 0 kW, and ever since. They confirm no hold.
 	waived []model.NodeID
 
@@ -93,7 +96,9 @@ func (s *State) IsStanding() bool { return s.isStanding }
 func (s *State) GetFloor() uint32 { return s.floor }
 
 // ListUnreplicated returns the requests that the members of their replica groups must adopt before they acknowledge the slot.
-func (s *State) ListUnreplicated() []Request { return s.unreplicated }
+func (s *State) ListUnreplicated() []Request {
+	return slices.DeleteFunc(slices.Concat(s.unreplicated, s.inherited), func(r Request) bool { return !r.HasSource() })
+}
 
 // IsWaived reports whether the floor can fall without a statement about site.
 func (s *State) IsWaived(site model.NodeID) bool { return slices.Contains(s.waived, site) }

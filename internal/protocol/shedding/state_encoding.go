@@ -64,6 +64,8 @@ const (
 	flagEarlierFloor
 	// flagCommandDelay: lastCommandDelay plus 1.
 	flagCommandDelay
+	// flagInherited: age, the table of inherited.go.
+	flagInherited
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -73,7 +75,7 @@ const (
 	orderHasOrigin                                         = 4
 )
 
-// encode returns the state. Beside a long block list, it omits unreplicated requests and then waivers until the encoding fits.
+// encode returns the state. Beside a long block list, it omits unreplicated requests and waivers, and then shrinks the inherited holds, until the encoding fits.
 // Last, it takes the whole output for applied, and none of it for requested. Both only delay a change.
 func (s *State) encode() model.OutputState {
 	var storage [model.MaxOutputStateBytes]byte
@@ -83,6 +85,8 @@ func (s *State) encode() model.OutputState {
 			s.unreplicated = s.unreplicated[:count-1]
 		} else if count := len(s.waived); count > 0 {
 			s.waived = s.waived[:count-1]
+		} else if len(s.inherited) > 0 {
+			s.shrinkInherited()
 		} else {
 			s.unapplied, s.withholding.requestedKilowatts = unappliedRise{}, 0
 			encoded = s.appendSections(storage[:0])
@@ -106,7 +110,7 @@ func (s *State) getFlags() uint64 {
 		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned) |
 		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
 		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unapplied.kilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
-		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay)
+		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) | packBit(len(s.inherited) > 0, flagInherited)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -147,7 +151,7 @@ func (s *State) appendSections(buffer []byte) []byte {
 	appendIfSet(flagWithheld, int64(s.withholding.requestedKilowatts))
 	appendIfSet(flagEarlierFloor, int64(s.earlierFloor.kilowatts)*model.MaxConfirmationCount+int64(s.earlierFloor.confirmationCount-1))
 	appendIfSet(flagCommandDelay, int64(s.lastCommandDelay+1))
-	return buffer
+	return s.appendInherited(buffer)
 }
 
 func (s *State) packTimer(t timer) int64 {
@@ -185,6 +189,9 @@ func DecodeState(slot model.Slot, value model.Value) State {
 			reader.readGroupSubsets()
 		}
 		s.readProgressSections(reader, flags)
+		if flags&flagInherited != 0 {
+			s.inherited = reader.readHoldTable(reader.readAge(maxAge), false)
+		}
 	} else {
 		s.readLegacySections(reader, flags)
 	}

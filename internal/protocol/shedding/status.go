@@ -34,7 +34,7 @@ func (s *State) Describe(evidence *Evidence) model.SheddingStatus {
 		}
 	default:
 		status.Holds = []model.Hold{{Kilowatts: s.floor}}
-		status.IsFallPending = census.IsPresent() && evidence.AnchorFloor >= s.floor
+		status.IsFallPending = census.IsPresent() && evidence.AnchorFloor >= s.floor && s.getOwnerlessKilowatts() < s.floor
 		status.AreOwnersUnknown = !status.IsFallPending
 	}
 	return status

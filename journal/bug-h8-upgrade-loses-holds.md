@@ -1,0 +1,22 @@
+# H8: the upgrade from b1f4541 lost holds
+
+- **Found by** two model testers: one of the operator's tools, and one who followed the others' leads.
+- **Symptom:** after a staggered start, a hold of 60,000 kW was gone, which showed only when the higher one ended. With two replicas down, a sole hold of 80,000 kW became a valid 0 kW.
+- **Causes:**
+  1. b1f4541 kept holds only in the output state. They became unreplicated requests, which any new request may displace, on the assumption that the site has them on disk.
+  2. A migrated directory has no request table, but counted as an intact, empty copy.
+  3. A site could publish a version of its record before it had seen any state. That version ended the hold that it had not adopted yet. This was found by reading, during the fix.
+- **Fix:** the state keeps all such holds in a table of their own until a write quorum of each group has acknowledged them. A directory of format 1 or 2 counts as empty for holds. A site publishes no version before its first state.
+- **Tests:** `TestUpgradeKeepsAHoldWhoseGroupStartsAfterOtherSitesHaveWritten`, `TestUpgradeKeepsAHoldWhoseSiteTakesAWriteBeforeTheFirstState`, `TestUpgradeKeepsMoreThanEightHoldsWithTheirSources`;
+  the `upgrade_*` scripts in repro/, which CI runs with the binaries of both releases.
+- **Cost:** a value is as long as b1f4541's while a hold's group is absent.
+
+| Option | Assessment |
+|---|---|
+| Flag the converted requests, so that none is displaced | Keeps only eight, at up to 14 bytes each |
+| Turn every hold into an order | Loses nothing, but no source could restore load |
+| Copy the holds into the request table when a directory is migrated | Only acceptors have the state, and they can have stopped in different slots |
+| **Keep b1f4541's table** | About 3 bytes for each hold, and the reader existed |
+
+From about 70 holds on, b1f4541 stored one byte of each source's tag, which does not identify it. Those holds stay until they expire, or until a release.
+A replica acknowledges a slot before it has synced what it adopted from it. An inherited hold is therefore lost if every running member of its group loses power before that sync.
