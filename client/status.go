@@ -140,7 +140,7 @@ type Status struct {
 	RetainedKilowatts int64 `json:"retained_kw"`
 	// IsFallPending is true while a hold whose requests have ended waits for word of every site.
 	IsFallPending bool `json:"fall_pending"`
-	// AbsentGroups lists the sites that prevent a fall, because they and all their replicas are absent.
+	// AbsentGroups lists the sites that prevent a fall, because neither they nor two of their replicas can state their requests.
 	AbsentGroups []Site `json:"absent_groups"`
 	// UnservedRequest is nil unless this site has asked for more than the output for a second longer than the action delay.
 	UnservedRequest *UnservedRequest `json:"unserved_request"`

@@ -82,7 +82,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The output cannot fall, because a site is absent with all its replicas. gridpact status names it."
+          summary: "The output cannot fall, because too few of the controllers that store a site's requests are present. gridpact status names the site."
       - alert: GridpactBlockLeftOn
         expr: max by (job) (gridpact_blocked_controllers and gridpact_live == 1) > 0
         for: 1h

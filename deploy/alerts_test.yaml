@@ -248,7 +248,7 @@ tests:
         eval_time: 22m
         exp_alerts:
           - exp_labels: {severity: warning, job: gridpact}
-            exp_annotations: {summary: "The output cannot fall, because a site is absent with all its replicas. gridpact status names it."}
+            exp_annotations: {summary: "The output cannot fall, because too few of the controllers that store a site's requests are present. gridpact status names the site."}
   - interval: 1m
     input_series:
       - {series: 'gridpact_blocked_controllers{job="gridpact",instance="a"}', values: 0x20 1x70}

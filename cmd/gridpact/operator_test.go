@@ -112,9 +112,9 @@ Counted out 0 3 (may not follow the output, with 5000 kW of sheddable load)
 	}
 	for expected, shedding := range map[string]model.SheddingStatus{
 		"the slot was refused, which keeps the last setpoint of 700 kW": {RetainedKilowatts: 700},
-		"Holds       unknown":                   {IsUnknown: true},
-		"that site is down or cut off":          {Holds: []model.Hold{{Kilowatts: 700, HasOwner: true, IsOwnerAbsent: true}}},
-		"3 (D) and all its replicas are absent": {AbsentGroups: []model.NodeID{3}},
+		"Holds       unknown":               {IsUnknown: true},
+		"that site is down or cut off":      {Holds: []model.Hold{{Kilowatts: 700, HasOwner: true, IsOwnerAbsent: true}}},
+		"the requests of 3 (D) are unknown": {AbsentGroups: []model.NodeID{3}},
 	} {
 		controller.UpdateState(func(state *backendtest.State) { state.Status.Shedding = shedding })
 		runCommand(t, "status "+controller.address, 0, expected)

@@ -155,7 +155,7 @@ func (t *statusText) addShedding(status client.Status) {
 		t.addLine("Hold", "%s", text)
 	}
 	for _, site := range status.AbsentGroups {
-		t.addLine("No fall", "%s and all its replicas are absent, so its requests are unknown", formatSite(site))
+		t.addLine("No fall", "the requests of %s are unknown until more of its replicas return; gridpact release ends the wait", formatSite(site))
 	}
 	if status.Restoring {
 		t.addLine("Restoring", "the restoration policy keeps the output above the setpoint and the holds")

@@ -79,7 +79,7 @@ func (s metricSink) addShedding(shedding model.SheddingStatus) {
 	}
 	s.addGauge("holds", "Holds behind the output.", float64(len(shedding.Holds)))
 	s.addPower("absent_site_hold_watts", "Highest hold behind the output whose site is down or cut off.", &absentHoldKilowatts)
-	s.addGauge("absent_groups", "Sites that prevent a fall of the output, because they and all their replicas are absent.", float64(len(shedding.AbsentGroups)))
+	s.addGauge("absent_groups", "Sites that prevent a fall of the output, because neither they nor two of their replicas can state their requests.", float64(len(shedding.AbsentGroups)))
 	s.addGauge("blocked_controllers", "Controllers whose proposals an operator has blocked.", float64(len(shedding.Blocked)))
 	s.addFlag("order_active", "1 while an operator's order stands.", shedding.HasOrder, nil)
 	s.addFlag("restoring", "1 while the restoration policy keeps the output above the setpoint and the holds.", shedding.IsRestoring, nil)

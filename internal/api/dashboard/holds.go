@@ -66,7 +66,7 @@ func NewHoldTable(status *client.Status) webpage.Table {
 		addRow(false, "Restoration", "the policy, which delays a fall", "the output reaches the demand")
 	}
 	if len(status.AbsentGroups) > 0 {
-		addRow(true, "Unknown requests", formatSites(status.AbsentGroups), "each site or one of its replicas returns, or a block or release")
+		addRow(true, "Unknown requests", formatSites(status.AbsentGroups), "enough of the controllers that store them return, or a block or release")
 	}
 	if len(status.Blocked) > 0 {
 		addRow(true, "Blocked proposals", formatSites(status.Blocked), "gridpact unblock")

@@ -40,7 +40,7 @@ func ListClusterNotices(status *client.Status, presentSlot model.Slot) []webpage
 			webpage.FormatCount(len(status.CountedOut), "controller"), formatKilowatts(*load))
 	}
 	if len(status.AbsentGroups) > 0 {
-		addNotice(webpage.LevelWarning, "Load cannot be restored.", "The requests of %s are unknown, because each is absent with all its replicas.", webpage.FormatCount(len(status.AbsentGroups), "site"))
+		addNotice(webpage.LevelWarning, "Load cannot be restored.", "The requests of %s are unknown, because too few of the controllers that store them are present.", webpage.FormatCount(len(status.AbsentGroups), "site"))
 	}
 	if len(status.Blocked) > 0 {
 		addNotice(webpage.LevelWarning, "Blocked.", "The proposals of %s are ignored.", formatSites(status.Blocked))
