@@ -59,7 +59,7 @@ func runSearch(t *testing.T, modelFile, macros, optimizationFlag string) searchR
 	runProgram("spin", append(spinArguments, "-a", modelFile)...)
 	// Each model is one process, so partial order reduction has nothing to remove.
 	runProgram("gcc", optimizationFlag, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=4096", "-o", "pan", "pan.c")
-	output := runProgram("./pan", "-m200000", "-w22", "-n")
+	output := runProgram("./pan", "-m1000000", "-w22", "-n")
 
 	states, errorCount := statesPattern.FindStringSubmatch(output), errorCountPattern.FindStringSubmatch(output)
 	if states == nil || errorCount == nil {
