@@ -5,7 +5,7 @@
 - **Cause:** the evidence for a first start came from the cluster file: its members, and its t. With tokens, only acceptors were asked.
 - **Fix:** from epoch 2 on, members take turns to announce the cluster to each absent one, once per second. A first start without tokens needs a majority of the controllers, waits 3 s for announcements, and reads again. One with tokens polls the other controllers first.
 - **Tests:** `TestOriginalSitesOfAGrownClusterStartNoSecondCluster`, `TestEmptyDisksStartNoSecondClusterAfterMaxFaultsHasRisen`, `TestRestoredTokensStartNoClusterBesideControllersWithData`; repro/changes/*_second_cluster.py, repro/operator/first_start_ignores_running_sites.py.
-- **Cost:** without tokens, 501 of 1,000 controllers must run instead of 91, and the start takes the 3 s and a second read longer. With tokens it takes up to one slot longer.
+- **Cost:** without tokens, 501 of 1,000 controllers must run instead of 91, and real processes were valid after 4.3 s instead of 0.7 with 3 controllers, and 6.3 s instead of 2.0 with 100 (one run each). With tokens it takes up to one slot longer.
 
 Impossible: if most of the first sites of a grown cluster are empty and cut off from all others, they see exactly what they saw at their first start. Only a used token or a newer cluster file tells them.
 A start with restored tokens does not wait for announcements, which would add 3 s to every new cluster.
