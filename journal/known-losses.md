@@ -9,7 +9,7 @@ A reply is intact, restarted or lost. Lost ones count as restarted too. Both pha
 
     majority + max(lost, min(restarted, t))
 
-replies. A majority of them is then intact if at most t disks are lost, or none is old. A lost witness counts only if every member answers.
+replies. A majority of them is then intact if at most t disks are lost, or none is old. More than t lost witnesses count only if every member answers.
 `recovery.pml` confirms the quorum, and fails with one empty disk beyond t old ones. The rule for witnesses is only tested.
 
 | Loss | How it is known | Stored in |
@@ -35,6 +35,7 @@ Directories of format 3 have none of these, and count as intact.
 
 - Weakening only the first phase's quorum was expected to split a slot. With 3 acceptors and 2 leaders it did not (4.8 million states): a loss lasts, so the second phase then fails. The broken variant weakens both.
 - A first start without tokens seemed to need an exception. It needs none: the first voted slot is above the floors of a majority.
+- At first no lost witness counted unless every member answered. See [N24](bug-n24-replaced-witness-blocks-recovery.md).
 
 ## Timeouts
 

@@ -123,3 +123,20 @@ func TestRestartBesideAFailedDiskStopsNoDecisions(t *testing.T) {
 		c.waitForOutputs(shedKilowatts)
 	}
 }
+
+func TestResumeKeepsAHoldThatBeganUnderAnOrder(t *testing.T) {
+	c := startZoneCluster(t, 9, 1)
+	c.executeCommand(8, model.Command{Kind: model.CommandOrder, Kilowatts: 2 * shedKilowatts, SlotCount: 100})
+	_, err := c.setProposal(5, model.ProposalRequest{Kilowatts: shedKilowatts, SlotCount: 1000})
+	testutil.RequireNoError(t, err)
+	c.runFor(3 * time.Second)
+	c.stopMembers(listIDs(0, 9)...)
+	c.eraseDisks(model.DiskEmpty, listIDs(0, 5)...)
+	c.startMembers(listIDs(0, 9)...)
+	c.runFor(5 * time.Second)
+	testutil.RequireNoError(t, c.submitResume(0))
+	c.runFor(30 * time.Second)
+	if output := c.getStatus(5).Output; !output.Valid || output.Kilowatts < shedKilowatts {
+		t.Errorf("output=%+v, expected at least a valid %d kW", output, shedKilowatts)
+	}
+}

@@ -58,7 +58,8 @@ func TestFullDiskKeepsVotesAndDecisionsDurable(t *testing.T) {
 // badBlockFS fails the reads of the second block of a segment, and the writes of a part of it, until it is written whole.
 type badBlockFS struct {
 	*memfs.FS
-	isBad bool
+	isBad           bool
+	failedReadCount int
 }
 
 type badBlockFile struct {
@@ -79,7 +80,8 @@ func (f badBlockFile) touchesBadBlock(buffer []byte, offset int64) bool {
 }
 
 func (f badBlockFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if f.touchesBadBlock(buffer, offset) {
+	if len(buffer) > 0 && f.touchesBadBlock(buffer, offset) {
+		f.fs.failedReadCount++
 		return 0, syscall.EIO
 	}
 	return f.File.ReadAt(buffer, offset)
@@ -100,6 +102,9 @@ func TestUnreadableBlockLosesOnlyItsSlotsAndIsRewritten(t *testing.T) {
 	disk.isBad = true
 	missing, _ := store.FindNewestMissing(baseSlot, baseSlot+199)
 	testutil.RequireEqual(t, "newest missing slot", missing, baseSlot+127)
+	disk.failedReadCount = 0
+	store.FindNewestStored(baseSlot, baseSlot+127)
+	testutil.RequireEqual(t, "further reads of the bad block", disk.failedReadCount, 0)
 	for index := 127; index >= 64; index-- {
 		writeAndSyncRecords(t, store, records[index:index+1])
 	}

@@ -28,12 +28,34 @@ func readBlocks(file File, buffer []byte, offset int64) (unreadable []int64, err
 	return unreadable, nil
 }
 
+// readKnownBlocks is readBlocks, except that it skips the blocks that have failed before. A drive can retry each read of one for seconds.
+func (s *segment) readKnownBlocks(buffer []byte, offset int64) (hasUnreadable bool, err error) {
+	end := offset + int64(len(buffer))
+	for block := offset - offset%blockSizeBytes; block < end; block += blockSizeBytes {
+		if _, hasFailed := s.unreadableBlocks.Load(block); hasFailed && len(buffer) > 0 {
+			first, next := max(block, offset)-offset, min(block+blockSizeBytes, end)-offset
+			clear(buffer[first:next])
+			_, earlierErr := s.readKnownBlocks(buffer[:first], offset)
+			_, laterErr := s.readKnownBlocks(buffer[next:], offset+next)
+			return true, errors.Join(earlierErr, laterErr)
+		}
+	}
+	unreadable, err := readBlocks(s.file, buffer, offset)
+	for _, block := range unreadable {
+		s.unreadableBlocks.Store(block, true)
+	}
+	return len(unreadable) > 0, err
+}
+
 // readAndRepair is readBlocks for a caller that is about to write the range.
 func (s *segment) readAndRepair(buffer []byte, offset int64) error {
 	unreadable, err := readBlocks(s.file, buffer, offset)
 	for index := 0; index < len(unreadable) && err == nil; index++ {
 		s.hasZeroedBlock = true
 		_, err = s.file.WriteAt(make([]byte, blockSizeBytes), unreadable[index])
+	}
+	for block := offset - offset%blockSizeBytes; block < offset+int64(len(buffer)) && err == nil; block += blockSizeBytes {
+		s.unreadableBlocks.Delete(block)
 	}
 	return err
 }

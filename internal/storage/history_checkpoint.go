@@ -57,5 +57,6 @@ func (s *Store) saveCheckpoint() error {
 		return fmt.Errorf("write checkpoint: %w", err)
 	}
 	s.savedCheckpointSlot = checkpoint.Slot
-	return nil
+	// The first checkpoint comes with the first record. Without its creation slot, the directory would count as a new one after a kill.
+	return s.savePrunedEnd(0)
 }

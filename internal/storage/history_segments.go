@@ -28,6 +28,8 @@ type segment struct {
 	// recentLists holds the lists written last, newest first, for reuse by
 	// neighbouring slots. Only the holder of writeMutex uses it.
 	recentLists [4]storedLists
+	// unreadableBlocks has the offset of each block whose read has failed, until the next write to it.
+	unreadableBlocks sync.Map
 	// hasZeroedBlock is set until that is reported. Only the holder of writeMutex uses it.
 	hasZeroedBlock bool
 	// hasCorruptList is set by a read, so that a rewrite does not reuse the corrupt copy.
@@ -156,8 +158,8 @@ func (s *segment) getCellOffset(slot model.Slot) int64 { return int64(slot-s.sta
 
 // readCells fills the readable cells also if it returns errUnreadableBlock.
 func (s *segment) readCells(first model.Slot, cells []byte) error {
-	unreadable, err := readBlocks(s.file, cells, s.getCellOffset(first))
-	if len(unreadable) > 0 {
+	hasUnreadable, err := s.readKnownBlocks(cells, s.getCellOffset(first))
+	if hasUnreadable && err == nil {
 		return errUnreadableBlock
 	}
 	return err

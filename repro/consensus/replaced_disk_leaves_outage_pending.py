@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N24
 """All 9 controllers (t = 1) are down for 5 s. All 5 acceptors return with their disks. Outside the committee, one site stays down, and another returns with an empty disk.
 
 Expected (G21; docs/guarantees.md: recovery needs "all but t of the controllers"): the slots of the outage close within 30 s. In the control, that site keeps its disk.

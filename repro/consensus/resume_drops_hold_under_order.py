@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N20
 """A timed order of 60,000 kW stands, and site 5 then places a hold of 40,000 kW. After a power cut the acceptors have empty disks; sites 5 to 8 keep theirs.
 The operator runs `gridpact resume`, and the order expires afterwards.
 

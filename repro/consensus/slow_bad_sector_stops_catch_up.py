@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N21
 """One block of old history is unreadable until it is written again, and each read of it fails after 50 ms, as a drive retries before it reports EIO.
 
 Expected (G19, docs/storage.md#failures): the block's decisions are fetched again within 30 s, and so are the slots that the controller misses in a later cut of 25 s.

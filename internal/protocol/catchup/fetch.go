@@ -110,6 +110,7 @@ func (c *CatchUp) fetchNextWindow(g *Gap) bool {
 	window, isRepeated := g.attempts%g.countAttemptsPerCycle()/minOpenAttempts, g.attempts%2 == 1
 	run, isRead := c.scanGap(g.cutAtWindow(window), consensus.MaxRecoverySlots)
 	if !isRead {
+		g.retryAt = c.slotCount + 1
 		return false
 	}
 	found := run.isMissing

@@ -162,6 +162,7 @@ func (c *CatchUp) narrowGap(index int) *Gap {
 	}
 	run, isRead := c.scanGap(*g, maxCount)
 	if !isRead {
+		g.retryAt = c.slotCount + 1
 		return nil
 	}
 	if !run.isMissing {

@@ -25,6 +25,7 @@ type Acceptor struct {
 	recoveryPromise model.RecoveryPromise
 }
 
+// instance has a vote without a slot if the slots of one run of recovery share it.
 type instance struct {
 	vote      model.Vote
 	proposals []proposal
@@ -51,10 +52,20 @@ func NewAcceptor(preparedSetSize int, votes []model.Vote) *Acceptor {
 // SetPreparedSetSize sets the number of coordinators of PreparedBallot for the following calls of HandleProposal.
 func (a *Acceptor) SetPreparedSetSize(size int) { a.preparedSetSize = size }
 
+// getVote returns a vote without ballots if slot has none.
+func (a *Acceptor) getVote(slot model.Slot) (vote model.Vote) {
+	if state := a.instances[slot]; state != nil {
+		vote = state.vote
+	}
+	vote.Slot = slot
+	return vote
+}
+
+// getInstance returns an instance that only slot has.
 func (a *Acceptor) getInstance(slot model.Slot) *instance {
 	state := a.instances[slot]
-	if state == nil {
-		state = &instance{vote: model.Vote{Slot: slot}}
+	if state == nil || state.vote.Slot != slot {
+		state = &instance{vote: a.getVote(slot)}
 		a.instances[slot] = state
 	}
 	if slot <= a.recoveryPromise.Through {
@@ -126,18 +137,16 @@ func (a *Acceptor) GetPredecessor(slot model.Slot) (newest Predecessor) {
 	if a.newestRetired.Slot < slot {
 		newest = a.newestRetired
 	}
-	for earlier, state := range a.instances {
+	for earlier := range a.instances {
 		if earlier < slot {
-			newest.Merge(newPredecessor(state.vote))
+			newest.Merge(newPredecessor(a.getVote(earlier)))
 		}
 	}
 	return newest
 }
 
 // HasAccepted reports whether the acceptor holds a vote, or a copy of one, for slot.
-func (a *Acceptor) HasAccepted(slot model.Slot) bool {
-	return a.instances[slot] != nil && a.instances[slot].vote.Accepted != 0
-}
+func (a *Acceptor) HasAccepted(slot model.Slot) bool { return a.getVote(slot).Accepted != 0 }
 
 // ListSlots returns the slots that have a vote or a promise of a round, in ascending order.
 func (a *Acceptor) ListSlots() []model.Slot { return slices.Sorted(maps.Keys(a.instances)) }

@@ -53,8 +53,8 @@ func (a *Acceptor) Adopt(predecessor Predecessor, mayAccept bool) (changed model
 
 // DescribeHolding returns how the acceptor holds predecessor. The caller sets Integrity.
 func (a *Acceptor) DescribeHolding(predecessor Predecessor) Holding {
-	if state := a.instances[predecessor.Slot]; state != nil && newPredecessor(state.vote) == predecessor.GetVote() {
-		return Holding{IsCopy: state.vote.IsAdopted, IsFinal: !IsRoundBallot(state.vote.Promised)}
+	if vote := a.getVote(predecessor.Slot); vote.Accepted != 0 && newPredecessor(vote) == predecessor.GetVote() {
+		return Holding{IsCopy: vote.IsAdopted, IsFinal: !IsRoundBallot(vote.Promised)}
 	}
 	// A retired vote has the decided setpoint.
 	isRetired := a.newestRetired == predecessor.GetVote()
@@ -64,10 +64,10 @@ func (a *Acceptor) DescribeHolding(predecessor Predecessor) Holding {
 // DiscardOverruledVote replaces a vote for another setpoint than the decided one by a copy of the decision, so that no later slot continues it.
 // The caller stores a vote that has changed.
 func (a *Acceptor) DiscardOverruledVote(slot model.Slot, decided model.Proposal) (changed model.Vote, hasChanged bool) {
-	state := a.instances[slot]
-	if state == nil || !newPredecessor(state.vote).IsOverruled(slot, decided) {
+	if !newPredecessor(a.getVote(slot)).IsOverruled(slot, decided) {
 		return model.Vote{}, false
 	}
+	state := a.getInstance(slot)
 	state.vote.Accepted, state.vote.Value, state.vote.IsAdopted = DecidedBallot, model.Value{Proposal: decided}, true
 	return state.vote, true
 }

@@ -82,9 +82,7 @@ func (a *Acceptor) PrepareRange(first model.Slot, count int, ballot model.Ballot
 	a.RaiseRecoveryPromise(model.RecoveryPromise{Ballot: ballot, Through: first + model.Slot(count) - 1})
 	votes := make([]model.Vote, count)
 	for index := range votes {
-		if state := a.instances[first+model.Slot(index)]; state != nil {
-			votes[index] = state.vote
-		}
+		votes[index] = a.getVote(first + model.Slot(index))
 	}
 	return compressVotes(votes), true
 }
@@ -95,9 +93,13 @@ func (a *Acceptor) AcceptRange(first model.Slot, runs []Run, ballot model.Ballot
 	if _, ok = a.PrepareRange(first, len(votes), ballot); !ok {
 		return nil, false
 	}
+	var shared *instance
 	for index := range votes {
 		votes[index].Promised, votes[index].Accepted, votes[index].IsAdopted = ballot, ballot, false
-		a.getInstance(votes[index].Slot).vote = votes[index]
+		if shared == nil || shared.vote.Value != votes[index].Value {
+			shared = &instance{vote: model.Vote{Promised: ballot, Accepted: ballot, Value: votes[index].Value}}
+		}
+		a.instances[votes[index].Slot] = shared
 	}
 	return votes, true
 }
@@ -202,9 +204,9 @@ func (c *RecoveryLeader) countVote(vote model.Vote) {
 }
 
 // NeedsWitnesses reports whether the prepare phase has its quorum, but more than t of the repliers have restarted. Their disks may all be old,
-// so the histories of the other controllers must be asked too: all but t that have lost nothing, or else all.
+// so the histories of the other controllers must be asked too: all but t, or all if more than t of those have lost data.
 func (c *RecoveryLeader) NeedsWitnesses() bool {
-	hasWitnesses := len(c.witnesses)-c.lostWitnessCount >= c.clusterSize-c.quorums.MaxFaults || len(c.witnesses) >= c.clusterSize
+	hasWitnesses := len(c.witnesses) >= c.clusterSize-c.quorums.MaxFaults && c.lostWitnessCount <= c.quorums.MaxFaults || len(c.witnesses) >= c.clusterSize
 	return c.Runs == nil && c.tally.hasQuorum(c.quorums) && c.tally.restartedCount > c.quorums.MaxFaults && !hasWitnesses
 }
 

@@ -176,7 +176,7 @@ func TestSlotsAfterALossOfAllDisksAreRecovered(t *testing.T) {
 	}
 }
 
-func TestControllersWithLostDisksAreWitnessesOnlyIfAllAnswer(t *testing.T) {
+func TestMoreThanTLostDisksAreWitnessesOnlyIfAllAnswer(t *testing.T) {
 	const clusterSize = 9
 	leader := NewRecoveryLeader(NewQuorums(clusterSize, 1), clusterSize, GetRecoveryBallot(1, 0), firstOpenSlot, 1)
 	for id := range model.NodeID(5) {
@@ -210,5 +210,17 @@ func TestBallotAfterARewindExceedsThePromiseOfTheWrongClock(t *testing.T) {
 		if _, ok := acceptor.PrepareRange(firstOpenSlot, 1, acceptor.GetNextRecoveryBallot(attemptSlot, 0)); !ok {
 			t.Errorf("attemptSlot=%d: promise=%+v refuses the acceptor's own ballot", attemptSlot, acceptor.GetRecoveryPromise())
 		}
+	}
+}
+
+func TestTLostWitnessesBesideTAbsentControllersDelayNoRecovery(t *testing.T) {
+	const clusterSize = 9
+	leader := NewRecoveryLeader(NewQuorums(clusterSize, 1), clusterSize, GetRecoveryBallot(1, 0), firstOpenSlot, 1)
+	for id := range model.NodeID(5) {
+		leader.HandlePromise(id, Reply{Restarted: true}, firstOpenSlot, []Run{{Count: 1}})
+	}
+	leader.HandleWitness(5, Reply{LostThrough: firstOpenSlot})
+	if leader.HandleWitness(6, Reply{}) || !leader.HandleWitness(7, Reply{}) {
+		t.Errorf("runs=%+v, expected the accept phase after exactly 8 controllers", leader.Runs)
 	}
 }

@@ -22,6 +22,7 @@ func resolveAppliedOutput(base consensus.Predecessor) consensus.Predecessor {
 		return base
 	}
 	output := shedding.RecoverState(shedding.Base{Slot: base.Slot, Value: base.Value}, base.Applied.Slot, base.Applied.Kilowatts)
+	output = shedding.ProtectLaterHolds(shedding.Base{Slot: base.Applied.Slot, Value: model.Value{Output: output}})
 	return consensus.Predecessor{Slot: base.Applied.Slot, Value: model.Value{Output: output, Epoch: base.Value.Epoch}}
 }
 
