@@ -7,12 +7,28 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
+	"github.com/mistral-grid/gridpact/internal/protocol/epochs"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
+// buildConfiguration does not block the event loop, however large change is.
+func (n *Node) buildConfiguration(change *model.ConfigurationChange) (item *catalog.Item, err error) {
+	var builder epochs.Builder
+	stopError := n.callEngine(func(model.Instant) { builder, err = n.engine.GetConfigurationBuilder(change.BaseEpoch) })
+	if err := cmp.Or(stopError, err); err != nil {
+		return nil, err
+	}
+	return builder.BuildItem(change.ConfigurationContent)
+}
+
 // CheckConfiguration implements backend.Backend.
-func (n *Node) CheckConfiguration(_ context.Context, change *model.ConfigurationChange) (err error) {
-	stopError := n.callEngine(func(model.Instant) { err = n.engine.CheckConfiguration(change) })
+func (n *Node) CheckConfiguration(_ context.Context, change *model.ConfigurationChange) error {
+	item, err := n.buildConfiguration(change)
+	if err != nil {
+		return err
+	}
+	stopError := n.callEngine(func(model.Instant) { err = n.engine.CheckConfiguration(item) })
 	return cmp.Or(stopError, err)
 }
 
@@ -20,9 +36,13 @@ func (n *Node) CheckConfiguration(_ context.Context, change *model.Configuration
 func (n *Node) ApplyConfiguration(ctx context.Context, change *model.ConfigurationChange, source model.Source) (err error) {
 	audited := auditlog.Command{Command: model.Command{Source: source}, Epoch: change.BaseEpoch + 1}
 	var pending backend.PendingCommand
+	item, err := n.buildConfiguration(change)
 	stopError := n.callEngine(func(now model.Instant) {
 		var commandID uint64
-		if commandID, err = n.engine.SubmitConfiguration(now, change, &n.output); err == nil {
+		if err == nil {
+			commandID, err = n.engine.SubmitBuiltConfiguration(now, item, &n.output)
+		}
+		if err == nil {
 			pending = n.hub.TrackCommand(commandID)
 		}
 		n.auditLog.RecordSubmission(now.Wall, audited, err)

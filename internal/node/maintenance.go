@@ -17,9 +17,10 @@ const maintenanceTimeout = 8 * time.Second
 // SetMaintenance implements backend.Backend.
 func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Source) error {
 	err := fmt.Errorf("%w: the maintenance of this controller is being changed", model.ErrCommandSuperseded)
+	wasOn := false
 	if n.maintenanceMutex.TryLock() {
 		defer n.maintenanceMutex.Unlock()
-		if err = n.checkMaintenance(isOn); err == nil {
+		if wasOn, err = n.checkMaintenance(isOn); err == nil {
 			err = n.storeMaintenance(isOn)
 		}
 	}
@@ -30,19 +31,22 @@ func (n *Node) SetMaintenance(ctx context.Context, isOn bool, source model.Sourc
 	}
 	if !isOn {
 		n.waitForOutput(ctx, maintenanceTimeout, func(output backend.Output) bool { return output.Armed })
+	} else if wasOn {
+		// A later refusal must not end a maintenance that an earlier reply has confirmed.
+		return nil
 	} else if err = n.awaitMaintenance(context.WithoutCancel(ctx)); errors.Is(err, model.ErrRefused) {
 		n.auditLog.RecordMaintenance(n.readClock().Wall, source, isOn, err)
 	}
 	return err
 }
 
-func (n *Node) checkMaintenance(isOn bool) (err error) {
+func (n *Node) checkMaintenance(isOn bool) (wasOn bool, err error) {
 	stopError := n.callEngine(func(model.Instant) {
 		if isOn {
-			err = n.engine.CheckMaintenance()
+			wasOn, err = n.engine.GetMaintenanceState() == model.MaintenanceOn, n.engine.CheckMaintenance()
 		}
 	})
-	return cmp.Or(stopError, err)
+	return wasOn, cmp.Or(stopError, err)
 }
 
 // storeMaintenance changes the disk first, so that no restart reverts what the cluster has seen.

@@ -27,6 +27,7 @@ func (e *Engine) dispatchBackground(from model.NodeID, message wire.Message) {
 			e.log.ObserveData()
 		}
 	case *wire.ProbeReply:
+		e.submitter.HandleProbeReply(m)
 		// The acceptors that this controller would ask may have missed the new term too, or be gone.
 		if e.clock.HandleProbeReply(from, m); m.Term > e.log.Terms.GetNewest().ID {
 			e.distributor.ObserveHolder(from)

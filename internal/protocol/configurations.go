@@ -1,11 +1,13 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
+	"github.com/mistral-grid/gridpact/internal/protocol/epochs"
 	"github.com/mistral-grid/gridpact/internal/protocol/health"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -35,28 +37,38 @@ func (e *Engine) ListConfigurations() (configurations []*model.Configuration) {
 	return configurations
 }
 
-func (e *Engine) buildConfiguration(change *model.ConfigurationChange) (*catalog.Item, error) {
-	if err := e.checkDeliverable(); err != nil {
-		return nil, err
-	}
-	return e.submitter.BuildItem(change)
+// GetConfigurationBuilder returns the builder for a change of baseEpoch. A driver with an event loop runs it outside that.
+func (e *Engine) GetConfigurationBuilder(baseEpoch uint32) (epochs.Builder, error) {
+	return e.submitter.GetBuilder(), cmp.Or(e.checkDeliverable(), e.submitter.CheckBase(baseEpoch))
 }
 
-// CheckConfiguration returns the error with which SubmitConfiguration would refuse change now. It changes no state.
-func (e *Engine) CheckConfiguration(change *model.ConfigurationChange) error {
-	_, err := e.buildConfiguration(change)
-	return err
+// CheckConfiguration returns the error with which SubmitBuiltConfiguration would refuse item now. It changes no state.
+func (e *Engine) CheckConfiguration(item *catalog.Item) error {
+	return cmp.Or(e.checkDeliverable(), e.submitter.CheckItem(item))
 }
 
-// SubmitConfiguration starts a change of the configuration. An error wraps model.ErrRefused, model.ErrCommandSuperseded or model.ErrUndeliverable.
+// SubmitBuiltConfiguration starts a change of the configuration. An error wraps model.ErrRefused, model.ErrCommandSuperseded or model.ErrUndeliverable.
 // Under the returned ID, EventCommandDone reports the Configuration once it is in force, and EventCommandFailed that it never will be.
-func (e *Engine) SubmitConfiguration(now model.Instant, change *model.ConfigurationChange, effects *Effects) (uint64, error) {
+func (e *Engine) SubmitBuiltConfiguration(now model.Instant, item *catalog.Item, effects *Effects) (uint64, error) {
 	defer e.beginCall(now, effects).endCall()
-	item, err := e.buildConfiguration(change)
-	if err != nil {
+	if err := e.CheckConfiguration(item); err != nil {
 		return 0, err
 	}
 	return e.submitter.SubmitItem(item), nil
+}
+
+// SubmitConfiguration builds change, and passes it to SubmitBuiltConfiguration.
+func (e *Engine) SubmitConfiguration(now model.Instant, change *model.ConfigurationChange, effects *Effects) (uint64, error) {
+	e.ObserveClock(now, effects)
+	builder, err := e.GetConfigurationBuilder(change.BaseEpoch)
+	if err != nil {
+		return 0, err
+	}
+	item, err := builder.BuildItem(change.ConfigurationContent)
+	if err != nil {
+		return 0, err
+	}
+	return e.SubmitBuiltConfiguration(now, item, effects)
 }
 
 // HandleConfigurationSync confirms the writes up to an Effects.ConfigurationSequence.

@@ -44,7 +44,7 @@ func TestImpossibleChangesAreRefusedWithTheReason(t *testing.T) {
 		}
 	}
 	stale := &model.ConfigurationChange{BaseEpoch: 1, ConfigurationContent: c.getNewest().ConfigurationContent}
-	if err := c.members[0].engine.CheckConfiguration(stale); !errors.Is(err, model.ErrCommandSuperseded) {
+	if _, err := c.members[0].engine.GetConfigurationBuilder(stale.BaseEpoch); !errors.Is(err, model.ErrCommandSuperseded) {
 		t.Errorf("error=%v, expected that a change of epoch 1 is superseded", err)
 	}
 }

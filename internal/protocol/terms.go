@@ -58,7 +58,7 @@ func (e *Engine) isFormerAcceptorDuty(bundle *step.Bundle) bool {
 		// After the loss of its disk, the controller may not know that it was an acceptor.
 		return true
 	case *wire.Probe:
-		return e.log.Acceptor != nil && (message.IsTermQuery || !e.log.Guard.HasFloor())
+		return e.log.Acceptor != nil && (message.IsTermQuery || !e.log.Guard.HasFloor()) || message.IsTermQuery && e.submitter.FindUnconfirmedTerm() != nil
 	case *wire.ChunkRequest:
 		return e.log.Acceptor != nil && e.log.Terms.IsOutdated()
 	default:

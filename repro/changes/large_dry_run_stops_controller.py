@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S12
 """`config apply --dry-run` checks a file that adds 6,000 sites, within the limit of 10,000.
 
 Expected (C1: a dry run changes nothing): the controller that checks it stays armed, and no mark counts it out.

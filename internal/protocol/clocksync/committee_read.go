@@ -94,7 +94,7 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 		s.answerOtherTerm(from, probe)
 	case probe.IsTermQuery:
 		// The cluster file of a new site can name another committee for the first term.
-		s.sendReply(from, &wire.ProbeReply{})
+		s.answerTermQuery(from)
 	case !s.isAcceptor:
 	case probe.ForCommittee:
 		added := waiter{id: from, token: probe.Token, arrivedAt: s.ctx.Instant.Monotonic, requestsFloor: probe.RequestsFloor}

@@ -33,10 +33,14 @@ func (s *Synchronizer) matchTerm(stated model.TermID) bool {
 // answerOtherTerm makes whichever of the two controllers is behind receive a reply, which names the other's configuration.
 func (s *Synchronizer) answerOtherTerm(from model.NodeID, probe *wire.Probe) {
 	if probe.Term < s.term.ID {
-		s.sendReply(from, &wire.ProbeReply{})
+		s.answerTermQuery(from)
 	} else {
 		s.ctx.Reply(from, budget.Reply, &wire.Probe{Term: s.term.ID, IsTermQuery: true})
 	}
+}
+
+func (s *Synchronizer) answerTermQuery(from model.NodeID) {
+	s.sendReply(from, &wire.ProbeReply{Horizon: s.decisions.NewestDecided})
 }
 
 // QueryTerm compares terms with a peer whose datagram has failed the tag. A later epoch can have added that peer, and removed all others.

@@ -7,6 +7,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -29,6 +30,8 @@ type submission struct {
 	// announcedSlot is the first slot that has named item, or 0. lastStage is that of the last such slot.
 	announcedSlot model.Slot
 	lastStage     model.EpochStage
+	// reportedSlot is the newest slot that the reply to a term query has stated as decided.
+	reportedSlot model.Slot
 }
 
 // Submitter is the origin's part in a change.
@@ -51,34 +54,62 @@ func describeRival(origin model.NodeID) error {
 	return fmt.Errorf("%w: a change of the configuration through controller %d is in progress", model.ErrCommandSuperseded, origin)
 }
 
-// BuildItem returns the configuration that change asks for, or why the cluster cannot take it now.
-func (s *Submitter) BuildItem(change *model.ConfigurationChange) (*catalog.Item, error) {
-	current, state := s.tracker.Catalog.GetCurrent(), s.tracker.newest
-	switch {
+// CheckBase returns why the cluster can take no change of baseEpoch now.
+func (s *Submitter) CheckBase(baseEpoch uint32) error {
+	switch current, state := s.tracker.Catalog.GetCurrent(), s.tracker.newest; {
 	case !current.IsCommitted || current.Epoch != state.GetEpoch() || s.tracker.newestSlot == 0:
-		return nil, fmt.Errorf("%w: no decision has confirmed its configuration yet", model.ErrUndeliverable)
-	case change.BaseEpoch != current.Epoch:
-		return nil, fmt.Errorf("%w: the change is based on epoch=%d, expected %d, which is in force", model.ErrCommandSuperseded, change.BaseEpoch, current.Epoch)
+		return fmt.Errorf("%w: no decision has confirmed its configuration yet", model.ErrUndeliverable)
+	case baseEpoch != current.Epoch:
+		return fmt.Errorf("%w: the change is based on epoch=%d, expected %d, which is in force", model.ErrCommandSuperseded, baseEpoch, current.Epoch)
 	case s.running != nil:
-		return nil, describeRival(s.ctx.ID)
+		return describeRival(s.ctx.ID)
 	case state.Stage.IsPending():
-		return nil, describeRival(state.Origin)
+		return describeRival(state.Origin)
+	default:
+		return nil
 	}
+}
+
+// Builder holds the immutable state from which a change derives, so it can be used concurrently with the engine.
+type Builder struct {
+	current *model.Configuration
+	members *roster.Roster
+	origin  model.NodeID
+}
+
+// GetBuilder returns the builder for the configuration in force.
+func (s *Submitter) GetBuilder() Builder {
 	members, _ := s.schedule.Decisions.GetNewestRoster()
-	item, err := buildSuccessor(current.Configuration, change.ConfigurationContent, s.ctx.ID, members)
-	if err == nil {
-		err = cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), checkAbsences(&current.Cluster, &item.Cluster, members), checkShares(&current.Cluster, &item.Cluster, members))
-		if item.BeginsTerm() {
-			err = cmp.Or(err, checkAcceptors("present", &current.Cluster, &current.Cluster, members), checkAcceptors("new", &item.Cluster, &current.Cluster, members))
-		}
-	}
+	return Builder{s.tracker.Catalog.GetCurrent().Configuration, members, s.ctx.ID}
+}
+
+// BuildItem returns the next configuration, or why it cannot have content. That takes seconds for thousands of added sites.
+func (b Builder) BuildItem(content model.ConfigurationContent) (*catalog.Item, error) {
+	item, err := buildSuccessor(b.current, content, b.origin, b.members)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}
 	return item, nil
 }
 
-// SubmitItem starts the change to a result of BuildItem, and returns its command ID.
+// CheckItem returns why the cluster cannot take a result of BuildItem now.
+func (s *Submitter) CheckItem(item *catalog.Item) error {
+	if err := s.CheckBase(item.Epoch - 1); err != nil {
+		return err
+	}
+	current := &s.tracker.Catalog.GetCurrent().Cluster
+	members, _ := s.schedule.Decisions.GetNewestRoster()
+	err := cmp.Or(s.tracker.checkVersion(&item.ConfigurationContent, members), checkAbsences(current, &item.Cluster, members), checkShares(current, &item.Cluster, members))
+	if item.BeginsTerm() {
+		err = cmp.Or(err, checkAcceptors("present", current, current, members), checkAcceptors("new", &item.Cluster, current, members))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", model.ErrRefused, err)
+	}
+	return nil
+}
+
+// SubmitItem starts the change to an item that CheckItem accepts, and returns its command ID.
 func (s *Submitter) SubmitItem(item *catalog.Item) uint64 {
 	s.running = &submission{item: item, lastSlot: s.ctx.Slot + requestSlots}
 	s.commandID++
@@ -92,8 +123,11 @@ func (s *Submitter) StartSlot() {
 	}
 }
 
-// HandleTimer asks the coordinators of the next slot to announce the change.
+// HandleTimer asks the coordinators of the next slot to announce the change, or a new acceptor whether it is in force.
 func (s *Submitter) HandleTimer(step.Timer) {
+	if next := s.FindUnconfirmedTerm(); next != nil && s.ctx.Slot > next.StartSlot {
+		s.ctx.Send(next.Cluster.Committee[s.ctx.Random.IntN(len(next.Cluster.Committee))], budget.Probe, &wire.Probe{Term: next.Term, IsTermQuery: true})
+	}
 	running, state, slot := s.running, s.tracker.newest, s.ctx.Slot+1
 	if running == nil || running.announcedSlot != 0 || slot > running.lastSlot || state.Stage != model.StageStable || state.GetEpoch()+1 != running.item.Epoch {
 		return
@@ -101,6 +135,24 @@ func (s *Submitter) HandleTimer(step.Timer) {
 	running.lastRequested = slot
 	next := model.EpochState{ChangeCount: state.ChangeCount, Stage: model.StagePreparing, Hash: running.item.Hash, Origin: s.ctx.ID}
 	s.ctx.SendToAll(s.schedule.GetRoles(slot).Coordinators, budget.Current, &wire.Draft{Slot: slot, BaseEpoch: state, NextEpoch: next})
+}
+
+// FindUnconfirmedTerm returns the running change if it is committed, begins a term and removes this controller, and else nil.
+func (s *Submitter) FindUnconfirmedTerm() *catalog.Item {
+	if s.running == nil {
+		return nil
+	}
+	if committed := s.tracker.Catalog.FindCommitted(s.running.item.Epoch); committed != nil && committed.BeginsTerm() && !committed.Cluster.IsMember(s.ctx.ID) {
+		return committed
+	}
+	return nil
+}
+
+// HandleProbeReply takes the reply to any probe.
+func (s *Submitter) HandleProbeReply(reply *wire.ProbeReply) {
+	if s.running != nil && reply.Token == 0 {
+		s.running.reportedSlot = max(s.running.reportedSlot, reply.Horizon)
+	}
 }
 
 // UpdateResult follows the tracker's newest timely slot, from which all later ones derive.
@@ -113,8 +165,10 @@ func (s *Submitter) UpdateResult() {
 	case committed != nil && committed.Hash != running.item.Hash:
 		s.reportResult(fmt.Errorf("%w: epoch %d is a change through controller %d", model.ErrCommandSuperseded, committed.Epoch, committed.Origin))
 	case committed != nil:
-		// A removed controller gets no further decisions.
-		if !committed.Cluster.IsMember(s.ctx.ID) {
+		// A removed controller gets no further decisions. Only a new committee is committed before its first one.
+		if s.FindUnconfirmedTerm() != nil {
+			slot = running.reportedSlot
+		} else if !committed.Cluster.IsMember(s.ctx.ID) {
 			slot = s.ctx.Slot
 		}
 		// By then the other controllers have applied the epoch's first slot too.

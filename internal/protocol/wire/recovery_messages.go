@@ -12,7 +12,7 @@ import (
 type Probe struct {
 	// Token is returned in the reply. It is unique to one start of the sender.
 	Token uint64
-	// Term is the sender's current one. The reply to IsTermQuery has no token, and states only the term and the configuration.
+	// Term is the sender's current one. The reply to IsTermQuery has no token, and states only the term, the configuration and, as Horizon, the newest decided slot.
 	Term        model.TermID
 	IsTermQuery bool
 	// ForCommittee asks for what a majority holds. RequestsFloor also asks for a horizon read that starts after this probe.
