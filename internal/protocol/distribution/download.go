@@ -198,9 +198,5 @@ func (d *Distributor) HandleChunk(from model.NodeID, chunk *wire.Chunk) {
 		running.isComplete = true
 	}
 	running.received = nil
-	completed := running.Need
-	// The holder of one earlier epoch is likely to have the one before. A random peer can be a new site that lacks both.
-	if d.UpdateNeed(); !completed.IsUrgent && running.Key.Epoch < completed.Key.Epoch {
-		running.source = from
-	}
+	d.UpdateNeed()
 }
