@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // Generation g is in requestFileNames[g%2].
@@ -181,19 +180,4 @@ func (s *Store) SaveRequests(records []model.RequestRecord) error {
 		return fmt.Errorf("write request records in %s: %w", table.directory, err)
 	}
 	return nil
-}
-
-// rewindRequests moves the requests from after the first slot to that slot, because no release would end them before their time.
-func (d *dataDirectory) rewindRequests(report *RewindReport) error {
-	table, _ := readRequestTable(d.fs, d.path)
-	if len(table.records) == 0 {
-		return nil
-	}
-	for site, stored := range table.records {
-		if record, ok := shedding.ParseRecord(site, stored.Encoded); ok {
-			stored.Encoded = record.Rewind(report.FirstSlot).Encode()
-			table.putRecord(stored)
-		}
-	}
-	return table.writeGeneration()
 }

@@ -70,6 +70,7 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 	if err != nil {
 		return report, err
 	}
+	d.openRequestTable()
 	d.scheduleMigration()
 	if err := d.prepareWrites(); err != nil {
 		return report, err
@@ -84,7 +85,7 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 		}
 	}
 	// These steps read the archive, so that a repeated call has the same result.
-	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindRequests, d.rewindHistory} {
+	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindHistory} {
 		if err := step(&report); err != nil {
 			return report, err
 		}
@@ -158,7 +159,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 		if vote.Slot >= first && hasOutputState(vote) {
 			// Acceptors can have stopped at different slots. The ballot keeps the order of their votes.
 			ballot := model.Ballot(vote.Slot)<<8 | min(vote.Accepted, 255)
-			report.Output = shedding.DetachState(vote.Slot, vote.Value)
+			report.Output = shedding.DetachState(vote.Slot, vote.Value, first)
 			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output, Epoch: vote.Value.Epoch}}
 		}
 	}

@@ -138,22 +138,6 @@ func TestVersion1DirectoryCanBeRewound(t *testing.T) {
 	testutil.RequireEqual(t, "records", slices.Collect(store.ListRecords(baseSlot-99, baseSlot+99)), append(makeVersion1Records()[:30], model.SlotRecord{Slot: baseSlot + 10}))
 }
 
-func TestRewindMovesLaterRequestsToItsFirstSlot(t *testing.T) {
-	buildRecords := func(slot model.Slot) []model.RequestRecord {
-		return []model.RequestRecord{{Site: 3, Encoded: shedding.NewRecord(slot, []shedding.Request{
-			{Source: 1, Kilowatts: 500, First: baseSlot, Last: shedding.Forever}, {Source: 2, Kilowatts: 700, First: slot, Last: slot + 99},
-		}).Encode()}}
-	}
-	disk := createFutureDisk(t, futureSlot+9)
-	store, _ := openBoundStore(t, disk, testCommittee)
-	testutil.RequireNoError(t, errors.Join(store.SaveRequests(buildRecords(futureSlot)), store.Close()))
-	_, err := rewindDisk(disk, rewindSlot)
-	testutil.RequireNoError(t, err)
-	_, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "requests", recovered.Requests, buildRecords(rewindSlot))
-}
-
 func TestCorruptVoteLogStaysCorruptAfterARewind(t *testing.T) {
 	for _, names := range [][]string{{"votes-1"}, {"votes-0", "votes-1"}} {
 		disk := createFutureDisk(t, futureSlot)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N2
 """While the clocks are 8 h ahead, an HTTP source proposes 80,000 kW for 10 s. One replica crashes. The source replaces its proposal by 30,000 kW for 40 minutes.
 The cluster is rewound (docs/rewind.md), and every site starts. Expected: the hold of 30,000 kW is kept, as `rewind apply` prints.
 

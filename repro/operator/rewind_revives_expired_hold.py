@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N6
 """While the clocks are 8 h ahead, an HTTP proposal of 80,000 kW for 15 s expires. A Modbus master at another site holds 30,000 kW.
 The cluster is rewound (docs/rewind.md) with every site present, and the master lowers its request to 0.
 Expected: the output falls to 0 kW, because the HTTP proposal had ended before the rewind.

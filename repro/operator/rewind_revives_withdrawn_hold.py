@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W10
 """While the clocks are ahead, a source asks for 80,000 kW, one of its replicas crashes, and the source withdraws. Then the cluster is rewound.
 Later another site asks for 50,000 kW and lowers to 0. Expected: the output returns to 0 kW.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: W10
 """A dead site's Modbus hold of 80,000 kW is released. Later the cluster starts 8 h ahead and is rewound (docs/rewind.md).
 Then another site asks for 50,000 kW and lowers to 0. Expected: the output returns to 0 kW, because the release has ended the old hold.
 

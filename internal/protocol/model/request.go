@@ -80,7 +80,7 @@ var (
 )
 
 // MaxRequestRecordBytes bounds RequestRecord.Encoded.
-const MaxRequestRecordBytes = 808
+const MaxRequestRecordBytes = 896
 
 // RequestRecord is a controller's durable copy of the standing requests of Site.
 // A later RequestRecord for Site replaces it, and one with neither Encoded nor IsIntact deletes it.

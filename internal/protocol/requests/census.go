@@ -73,7 +73,7 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 		if !held.isVerified && !held.lacksNoHold {
 			stated.AddUnverified(held.site, held.ownMask)
 		}
-		recorded := held.record.Requests
+		recorded := held.record.Rewind(state.GetRewoundSlots()).Requests
 		if held.site == r.config.ID {
 			recorded = r.sources.listStanding(recorded, anchor.Slot, &state)
 		}

@@ -106,7 +106,7 @@ func (r *Registry) CancelCommand(id uint64) { r.commands.Cancel(id) }
 func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely bool) []shedding.CommandResult {
 	state := shedding.DecodeState(slot, value)
 	for _, request := range state.ListUnreplicated() {
-		r.Replicas.adoptRequest(request)
+		r.Replicas.adoptRequest(request, state.GetRewoundSlots())
 	}
 	if !isTimely || !value.Output.Present || slot <= r.observed.GetSlot() {
 		return nil
@@ -159,10 +159,11 @@ func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
 	// The first state can name holds that no disk has, because an earlier data format kept them only there.
 	if !own.isVerified || r.observed.GetSlot() == 0 {
 		changes := r.sources.listChanges(own.record.Requests, slot, &r.observed)
-		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: changes}))
+		r.Replicas.storeRecord(own, own.record.Merge(shedding.Record{Requests: changes, RewoundSlots: own.record.RewoundSlots}))
 		return !slices.ContainsFunc(changes, func(change shedding.Request) bool { return !slices.Contains(own.record.Requests, change) })
 	}
 	next := shedding.NewRecord(own.record.GetNextVersion(slot), r.sources.listStanding(own.record.Requests, slot, &r.observed))
+	next.RewoundSlots = own.record.RewoundSlots
 	unexpired := slices.DeleteFunc(slices.Clone(own.record.Requests), func(request shedding.Request) bool { return request.Last < slot })
 	// The first version of a process, and that of a withdrawal, also supersede whatever a replica that was absent during the verification holds.
 	if !r.hasPublished && own.encoded != "" || r.hasUnpublishedWrite() || !slices.Equal(next.Requests, unexpired) {

@@ -126,10 +126,10 @@ func (r *Replicas) setIntact(held *recordCopy, isIntact bool) {
 // storeRecord replaces a copy, and writes it to the disk if it has changed.
 func (r *Replicas) storeRecord(held *recordCopy, record shedding.Record) (hasChanged bool) {
 	encoded := record.Encode()
-	if encoded == held.encoded {
+	if held.record = record; encoded == held.encoded {
 		return false
 	}
-	held.record, held.encoded, held.checksum = record, encoded, computeChecksum(encoded)
+	held.encoded, held.checksum = encoded, computeChecksum(encoded)
 	r.queueWrite(held)
 	for index := range held.members {
 		// A new record does not wait for the timeout of the previous one, unless the member has stopped answering.
@@ -157,9 +157,9 @@ func (r *Replicas) TakeWrites() (writes []model.RequestRecord, sequence uint64) 
 func (r *Replicas) HandleSync(sequence uint64) { r.syncedSequence = max(r.syncedSequence, sequence) }
 
 // adoptRequest adds a request that a decision names, unless the copy of its site is newer.
-func (r *Replicas) adoptRequest(request shedding.Request) {
+func (r *Replicas) adoptRequest(request shedding.Request, rewoundSlots model.Slot) {
 	if held := r.findCopy(request.Site); held != nil {
-		r.mergeRecord(held, shedding.Record{Requests: []shedding.Request{request}})
+		r.mergeRecord(held, shedding.Record{Requests: []shedding.Request{request}, RewoundSlots: rewoundSlots})
 	}
 }
 

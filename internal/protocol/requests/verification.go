@@ -38,6 +38,9 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 // observeState takes the state of a timely slot. floorCoversHolds states that no write is confirmed before the floor has reached it.
 func (r *Replicas) observeState(state *shedding.State, floorCoversHolds bool) {
 	for _, held := range r.copies {
+		if state.GetRewoundSlots() > held.record.RewoundSlots {
+			r.storeRecord(held, held.record.Rewind(state.GetRewoundSlots()))
+		}
 		held.hasSeenZeroFloor = held.hasSeenZeroFloor || state.GetFloor() == 0
 		if held.heldSince != 0 {
 			held.isReleased = held.isReleased || state.GetReleaseSlot() >= held.heldSince+maxWriteLeadSlots

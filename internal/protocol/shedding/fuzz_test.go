@@ -81,6 +81,8 @@ func TestLargestWithheldStateFits(t *testing.T) {
 	output := s.encode()
 	testutil.RequireEqual(t, "fits", len(output.Encoded) <= model.MaxOutputStateBytes, true)
 	testutil.RequireEqual(t, "state", DecodeState(testSlot, model.Value{Output: output}), expected)
+	s.rewoundSlots = maxRecordSlot
+	testutil.RequireEqual(t, "fits after a rewind", len(s.encode().Encoded) <= model.MaxOutputStateBytes, true)
 }
 
 func TestTimersOfDataFormat3EndAsStored(t *testing.T) {

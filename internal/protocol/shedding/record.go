@@ -14,6 +14,8 @@ const (
 	maxRecordedRequests = MaxHoldsPerSite + 8
 	// maxRecordSlot keeps slot arithmetic far from overflow.
 	maxRecordSlot = 1<<42 - 1
+	// recordIsRewound is a flag above the version.
+	recordIsRewound = maxRecordSlot + 1
 )
 
 // Record holds the standing requests of one site, at most one for each source. It is immutable. The zero value is empty.
@@ -23,6 +25,8 @@ type Record struct {
 	Version model.Slot
 	// Requests is ascending by source. Those that began after Version were adopted from decisions.
 	Requests []Request
+	// RewoundSlots is State.GetRewoundSlots of the states in whose time the slots of the record are.
+	RewoundSlots model.Slot
 }
 
 func compareSources(a, b Request) int { return cmp.Compare(a.Source, b.Source) }
@@ -34,7 +38,7 @@ func NewRecord(version model.Slot, requests []Request) Record {
 		requests = requests[:maxRecordedRequests]
 	}
 	slices.SortFunc(requests, compareSources)
-	return Record{version, requests}
+	return Record{Version: version, Requests: requests}
 }
 
 // GetNextVersion returns a version for the cut-off of slot that supersedes all of r, also what was stored under a clock that was ahead.
@@ -48,7 +52,7 @@ func (r Record) GetNextVersion(slot model.Slot) model.Slot {
 // Merge returns the newer of two records of one site, with those requests of the other that it cannot know of.
 // A source keeps the extension of its tag. Merge is commutative and idempotent, so copies that are exchanged converge.
 func (r Record) Merge(other Record) Record {
-	if other.Version > r.Version {
+	if r, other = r.Rewind(other.RewoundSlots), other.Rewind(r.RewoundSlots); other.Version > r.Version {
 		r, other = other, r
 	}
 	requests := slices.Clone(r.Requests)
@@ -64,31 +68,43 @@ func (r Record) Merge(other Record) Record {
 			requests[index].Source = max(request.Source, requests[index].Source)
 		}
 	}
-	return NewRecord(r.Version, requests)
+	merged := NewRecord(r.Version, requests)
+	merged.RewoundSlots = r.RewoundSlots
+	return merged
 }
 
-// Rewind returns the record for a cluster whose time goes back to slot. A request from a later slot begins in slot instead, with its whole duration.
-func (r Record) Rewind(slot model.Slot) Record {
-	requests := slices.Clone(r.Requests)
-	for index := range requests {
-		request := &requests[index]
-		shift := max(0, request.First-slot)
-		if request.First -= shift; request.Last != Forever {
-			request.Last -= shift
-		}
+// Rewind returns the record in the time of a cluster that has gone back by rewoundSlots in all. Every slot moves
+// as those of the output state have, so versions, releases and lifetimes keep their order. None moves before slot 1.
+func (r Record) Rewind(rewoundSlots model.Slot) Record {
+	if rewoundSlots <= r.RewoundSlots {
+		return r
 	}
-	return Record{min(r.Version, slot), requests}
+	moveSlot := func(slot model.Slot) model.Slot {
+		if slot == 0 || slot == Forever {
+			return slot
+		}
+		return max(1, slot-rewoundSlots+r.RewoundSlots)
+	}
+	requests := slices.Clone(r.Requests)
+	for index, request := range requests {
+		requests[index].First, requests[index].Last = moveSlot(request.First), moveSlot(request.Last)
+	}
+	return Record{moveSlot(r.Version), requests, rewoundSlots}
 }
 
 // Encode returns the form of the record on the wire and on disk. It is empty for the zero value, and else has the fields of fields.go:
 //
-//	record   version, [count, request..., [the extension of each request's tag...]]
+//	record   version and recordIsRewound, [rewound slots], [count, request..., [the extension of each request's tag...]]
 //	request  short tag, kW, first slot, lifetime from the first slot
 func (r Record) Encode() string {
 	if r.Version == 0 && len(r.Requests) == 0 {
 		return ""
 	}
-	encoded := appendList(appendVarint(nil, r.Version), r.Requests, func(buffer []byte, request Request) []byte {
+	encoded := appendVarint(nil, uint64(r.Version)|packBit(r.RewoundSlots > 0, recordIsRewound))
+	if r.RewoundSlots > 0 {
+		encoded = appendVarint(encoded, r.RewoundSlots)
+	}
+	encoded = appendList(encoded, r.Requests, func(buffer []byte, request Request) []byte {
 		buffer = appendVarint(appendVarint(appendShortTag(buffer, request.Source), request.Kilowatts), request.First)
 		return appendLifetime(buffer, request.First, request.Last)
 	})
@@ -106,7 +122,9 @@ func ParseRecord(site model.NodeID, encoded string) (record Record, ok bool) {
 		return Record{}, true
 	}
 	reader := &fieldReader{buffer: []byte(encoded)}
-	if record.Version = model.Slot(reader.readVarint(maxRecordSlot)); len(reader.buffer) > 0 {
+	header := reader.readVarint(recordIsRewound | maxRecordSlot)
+	record.Version, record.RewoundSlots = model.Slot(header&maxRecordSlot), readIfSet[model.Slot](reader, header, recordIsRewound, maxRecordSlot, 0)
+	if len(reader.buffer) > 0 {
 		record.Requests = make([]Request, reader.readCount(maxRecordedRequests))
 	}
 	for index := range record.Requests {

@@ -77,6 +77,8 @@ type State struct {
 	// blocked and unblocked are ascending by site, and disjoint.
 	blocked   []model.NodeID
 	unblocked []unblock
+	// rewoundSlots is by how much all rewinds together have moved the state back.
+	rewoundSlots model.Slot
 	// lastCommand is zero once every older command has expired.
 	lastCommand receipt
 	// lastCommandDelay counts the slots between that of lastCommand and the one that applied it. It is -1 if they are the same.
@@ -88,6 +90,9 @@ func (s *State) GetSlot() model.Slot { return s.slot }
 
 // GetReleaseSlot returns the slot of the last release, or 0.
 func (s *State) GetReleaseSlot() model.Slot { return s.releasedThrough }
+
+// GetRewoundSlots returns by how much all rewinds together have moved the state back.
+func (s *State) GetRewoundSlots() model.Slot { return s.rewoundSlots }
 
 // IsStanding reports whether standing requests confirm the setpoint. An encoded state keeps that only above 0 kW, or with spares.
 func (s *State) IsStanding() bool { return s.isStanding }
@@ -148,10 +153,15 @@ func (s *State) IsAwaitingCensus() bool {
 	return s.CanFloorFall() && s.slot-s.censusFrom < censusTimeoutSlots
 }
 
-// DetachState returns the output state of value, the value of slot, for use in a refused slot. Every
+// DetachState returns the output state of value, the value of slot, for use in target, an earlier, refused slot. Every
 // lifetime and age is relative, so an order lasts as long after that slot as it did after this one.
-func DetachState(slot model.Slot, value model.Value) model.OutputState {
-	s := DecodeState(slot, value)
+func DetachState(slot model.Slot, value model.Value, target model.Slot) model.OutputState {
+	s, distance := DecodeState(slot, value), slot-target
+	s.rewoundSlots = min(s.rewoundSlots+distance, maxRecordSlot)
+	// No age may reach back before slot 1.
+	if s.unreplicated = slices.DeleteFunc(s.unreplicated, func(r Request) bool { return r.First <= distance }); s.releasedThrough <= distance {
+		s.releasedThrough = 0
+	}
 	s.setpoint, s.isStanding, s.hasSpares, s.censusFrom = model.Proposal{}, false, false, slot
 	return s.encode()
 }

@@ -66,6 +66,8 @@ const (
 	flagCommandDelay
 	// flagInherited: age, the table of inherited.go.
 	flagInherited
+	// flagRewound: the number of slots. It precedes the section of flagCommandDelay.
+	flagRewound
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -75,8 +77,12 @@ const (
 	orderHasOrigin                                         = 4
 )
 
+// maxThreeByteAge is the highest age whose varint has 3 bytes.
+const maxThreeByteAge = 1<<21 - 1
+
 // encode returns the state. Beside a long block list, it omits unreplicated requests and waivers, and then shrinks the inherited holds, until the encoding fits.
-// Last, it takes the whole output for applied, and none of it for requested. Both only delay a change.
+// Then it takes the whole output for applied, and none of it for requested. Both only delay a change.
+// Last, an unblock whose site has not returned for 6 days counts as only that old.
 func (s *State) encode() model.OutputState {
 	var storage [model.MaxOutputStateBytes]byte
 	encoded := s.appendSections(storage[:0])
@@ -87,8 +93,12 @@ func (s *State) encode() model.OutputState {
 			s.waived = s.waived[:count-1]
 		} else if len(s.inherited) > 0 {
 			s.shrinkInherited()
-		} else {
+		} else if s.unapplied != (unappliedRise{}) || s.withholding.requestedKilowatts > 0 {
 			s.unapplied, s.withholding.requestedKilowatts = unappliedRise{}, 0
+		} else {
+			for index := range s.unblocked {
+				s.unblocked[index].through = max(s.unblocked[index].through, s.slot-maxThreeByteAge)
+			}
 			encoded = s.appendSections(storage[:0])
 			break
 		}
@@ -110,7 +120,7 @@ func (s *State) getFlags() uint64 {
 		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned) |
 		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
 		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unapplied.kilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
-		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) | packBit(len(s.inherited) > 0, flagInherited)
+		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) | packBit(s.rewoundSlots > 0, flagRewound) | packBit(len(s.inherited) > 0, flagInherited)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -150,6 +160,7 @@ func (s *State) appendSections(buffer []byte) []byte {
 	appendIfSet(flagWithheld, int64(s.slot-s.withholding.disarmedSlot))
 	appendIfSet(flagWithheld, int64(s.withholding.requestedKilowatts))
 	appendIfSet(flagEarlierFloor, int64(s.earlierFloor.kilowatts)*model.MaxConfirmationCount+int64(s.earlierFloor.confirmationCount-1))
+	appendIfSet(flagRewound, int64(s.rewoundSlots))
 	appendIfSet(flagCommandDelay, int64(s.lastCommandDelay+1))
 	return s.appendInherited(buffer)
 }
@@ -281,6 +292,7 @@ func (s *State) readProgressSections(r *fieldReader, flags uint64) {
 		packed := r.readVarint(uint64(s.floor) * model.MaxConfirmationCount)
 		s.earlierFloor = earlierFloor{uint32(packed / model.MaxConfirmationCount), int(packed%model.MaxConfirmationCount) + 1}
 	}
+	s.rewoundSlots = readIfSet[model.Slot](r, flags, flagRewound, maxRecordSlot, 0)
 	s.lastCommandDelay = readIfSet[model.Slot](r, flags, flagCommandDelay, model.CommandLifetimeSlots, 1) - 1
 }
 
