@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func (c *cluster) setClockStep(step time.Duration, ids ...model.NodeID) {
@@ -89,4 +92,23 @@ func TestControllerFetchesEpochsFromPeersThatItDoesNotKnow(t *testing.T) {
 	c.stopMembers(previous...)
 	c.startMembers(site)
 	c.requireConvergence(10 * time.Second)
+}
+
+func TestChangeCompletesIfItsOnlyHolderIsWeak(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	origin, holder := c.listPlainMembers()[1], c.listPlainMembers()[2]
+	c.setClockStep(100*time.Millisecond, holder)
+	c.runChecked(5 * time.Second)
+	c.isLost = func(_ model.NodeID, datagram protocol.Datagram) bool {
+		messages, _ := wire.Decode(datagram.Payload, launchTime+c.elapsed)
+		_, isChunk := messages[0].(*wire.Chunk)
+		return isChunk && datagram.To != holder
+	}
+	_, err := c.submitChange(origin, changeDepth)
+	testutil.RequireNoError(t, err)
+	c.runUntil("a second holder", time.Minute, func() bool { return c.getStatus(holder).Configuration.Pending != nil })
+	c.stopMembers(origin)
+	c.isLost = nil
+	c.runUntil("epoch 2", 40*time.Second, func() bool { return c.getNewest().Epoch == 2 })
 }

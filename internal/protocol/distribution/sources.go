@@ -36,6 +36,12 @@ func (d *Distributor) choosePeer() model.NodeID {
 	case running.Announcement.Hash != 0 && d.ctx.Random.IntN(topology.Cluster.CountMembers()) < 2:
 		// The origin can be the only holder. If all ask at once, two of them ask it.
 		return running.Announcement.Origin
+	case running.failureCount%8 == 7:
+		// The origin can have lost its disk, and the only holder can be a weak or busy peer, which no other case draws.
+		members, _ := d.schedule.Decisions.GetNewestRoster()
+		if peers := slices.DeleteFunc(topology.Cluster.ListMembers(), func(id model.NodeID) bool { return id == d.ctx.ID || !members.Lists(id) }); len(peers) > 0 {
+			return peers[d.ctx.Random.IntN(len(peers))]
+		}
 	case running.IsUrgent && d.schedule.IsStalled() == (turn != 3), !running.IsUrgent && running.Key.Hash == 0 && turn == 2:
 		// The acceptors are the only peers in an old cluster file that are likely to be members still, and the likeliest to hold earlier epochs. They are spared while slots are decided.
 		return d.schedule.ChooseAcceptor()
