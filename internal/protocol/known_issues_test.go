@@ -1,0 +1,94 @@
+package protocol_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// cutPowerAtDecision returns seven controllers after a power cut that followed the decision of slot at once. Only its reporters are still down.
+func cutPowerAtDecision(t *testing.T) (c *cluster, slot model.Slot, reporters []model.NodeID) {
+	const maxFaults = 3
+	c = startZoneCluster(t, 7, maxFaults)
+	c.stopMembers(4, 5, 6)
+	c.runFor(3 * time.Second)
+	slot = c.proposeOnce(shedKilowatts)
+	c.loseMessages(func(_, _ model.NodeID, message wire.Message) bool {
+		decide, isDecide := message.(*wire.Decide)
+		return isDecide && decide.Slot == slot
+	})
+	for deadline := c.elapsed + time.Second; len(reporters) == 0 && c.elapsed < deadline; {
+		c.runFor(stepDuration)
+		reporters = slices.DeleteFunc(listIDs(0, 4), func(id model.NodeID) bool { return !c.hasDecision(id, slot) })
+	}
+	if len(reporters) == 0 || len(reporters) > maxFaults {
+		t.Fatalf("reporters=%v, expected 1 to %d", reporters, maxFaults)
+	}
+	c.stopMembers(reporters...)
+	for id := range c.members {
+		c.members[id].files.LosePower()
+	}
+	c.startMembers(slices.DeleteFunc(listIDs(0, 7), func(id model.NodeID) bool { return slices.Contains(reporters, id) })...)
+	c.runFor(30 * time.Second)
+	return c, slot, reporters
+}
+
+func (c *cluster) hasDecision(id model.NodeID, slot model.Slot) bool {
+	_, found := c.members[id].store.GetDecision(slot)
+	return found
+}
+
+func TestKnownIssueLastSlotBeforeAPowerCutIsPendingWithoutItsReporters(t *testing.T) {
+	c, slot, reporters := cutPowerAtDecision(t)
+	testutil.ExpectFailure(t, "D4", "slot is decided", c.hasDecision(6, slot), false, true)
+	c.startMembers(reporters...)
+	c.runFor(60 * time.Second)
+	c.requireDecision(slot, listIDs(0, 7)...)
+}
+
+func TestKnownIssueStatusDoesNotExplainPendingSlots(t *testing.T) {
+	c, _, _ := cutPowerAtDecision(t)
+	testutil.ExpectFailure(t, "D4", "status mentions pending slots", strings.Contains(fmt.Sprint(c.getStatus(6)), "pending"), false, true)
+}
+
+func TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords(t *testing.T) {
+	const otherKilowatts = 70
+	c := startZoneCluster(t, 7, 3)
+	slot := c.cutAllLinks()
+	c.injectVotes(slot, 100, shedKilowatts, 0)
+	c.injectVotes(slot, 101, otherKilowatts, 5, 6)
+	c.stopMembers(listIDs(0, 7)...)
+	c.runFor(13 * time.Second)
+	// Five restarted acceptors decide new slots, but are no recovery quorum.
+	c.isLost = nil
+	c.startMembers(listIDs(0, 5)...)
+	c.runFor(20 * time.Second)
+	c.startMembers(5, 6)
+	c.runFor(30 * time.Second)
+	testutil.RequireEqual(t, "slot is decided", c.hasDecision(0, slot), true)
+	decision, _ := c.members[0].store.GetDecision(slot)
+	testutil.ExpectFailure(t, "D13", "output kW", c.getStatus(0).Output.Kilowatts, shedKilowatts, decision.Kilowatts)
+}
+
+func TestKnownIssueEmptyCutOffFirstSitesStartASecondCluster(t *testing.T) {
+	c := watchChanges(startZoneCluster(t, 5, 1))
+	c.applyChange(0, addMembers(7))
+	c.requireConvergence(20 * time.Second)
+	c.applyChange(0, raiseMaxFaults)
+	c.executeCommand(11, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+	c.onEvent = nil
+	c.stopMembers(listIDs(0, 4)...)
+	c.eraseDisks(model.DiskEmpty, listIDs(0, 4)...)
+	c.loseMessages(func(from, to model.NodeID, _ wire.Message) bool { return from < 4 != (to < 4) })
+	c.startMembers(listIDs(0, 4)...)
+	c.runFor(30 * time.Second)
+	testutil.RequireEqual(t, "output kW of the other sites", c.getStatus(11).Output.Kilowatts, shedKilowatts)
+	output := c.getStatus(0).Output
+	testutil.ExpectFailure(t, "D2", "is valid at 0 kW", output.Valid && output.Kilowatts == 0, true, false)
+}
