@@ -189,3 +189,19 @@ func TestHeadCoalescesRaisesWhileItsLastOfferOccupiesTheEgress(t *testing.T) {
 		t.Errorf("offers=%v kW, expected 100 and 300", actual)
 	}
 }
+
+func TestRaiseThatCompletesTheSubtreeIsForwardedAtOnce(t *testing.T) {
+	f := newFixture(componenttest.FindRelay)
+	position := f.layout.GetPosition(f.ID)
+	for index := range 3 {
+		f.receiveOffer(199, uint32(index+1), wire.ToRelay)
+		f.takeOffers(next.GetStart() + position.OfferDeadline + time.Duration(index+1)*timeconst.SkewAllowance)
+	}
+	f.receiveOffer(199, 900, wire.ToRelay)
+	for _, child := range position.Children {
+		f.HandleOffer(f.layout.GetOccupant(child), &wire.Offer{Slot: next, Complete: true})
+	}
+	if offers := f.takeOffers(f.Now).Messages; len(offers) != 1 || offers[0].Content.GetHighest().Kilowatts != 900 {
+		t.Errorf("offers=%+v, expected one with 900 kW", offers)
+	}
+}

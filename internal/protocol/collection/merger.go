@@ -94,8 +94,9 @@ func (m *merger) getNextOffer(layout *overlay.Layout, position *overlay.Position
 	if next = stageFinal; m.isComplete(layout, position) {
 		next = stageComplete
 	}
-	if m.finalCount > 0 {
+	if m.finalCount > 0 && (next != stageComplete || m.sentStage == stageComplete) {
 		// Nobody waits for a raise, so only further offers delay it. The interval doubles, so that a position sends few and yet drops none.
+		// The raise that completes the subtree is exempt, because no child can add to it.
 		return next, max(min(min(m.lastOfferAt, receivedAt)+idleTime, position.OfferLimit), m.sentAt+timeconst.SkewAllowance*(1<<(m.finalCount-1)-1))
 	}
 	if next == stageComplete {
