@@ -10,9 +10,13 @@ With 120 ms more in one direction, the site was listed and its slowdown recorded
 
 **Fix:** a late round trip counts with its slower direction, less the clock tolerance. A clock offset looks the same, so the addition is at most the lateness of the mean. A wrong clock on a sound link adds nothing.
 
+**Wrong first attempt:** it took the asymmetry from the datagrams alone. Queues are in one direction too, so congested links recorded twice the delay. On two seeds of a congested cellular network,
+outputs were valid for 45 and 49% of the time, against 73 and 74% without the addition (simulated). Now the clock frame, which keeps the fastest round trips, must show the asymmetry too.
+So a link that becomes asymmetric later fences its site once, briefly, when the old frame expires.
+
 **Cost:** such a link is scheduled as if both directions were slow, which raises the action delay.
 
-**Tests:** `TestMeterFindsALongerDelayAndItsRecovery`, which asserted the mean before; `repro/knowledge/one_way_delay_fences_site.py`.
+**Tests:** `TestMeterSchedulesTheSlowerDirectionIfTheClockFrameShowsIt`; `repro/knowledge/one_way_delay_fences_site.py`.
 
 ## A corrected clock: no fix is possible
 

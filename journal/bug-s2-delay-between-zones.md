@@ -4,7 +4,7 @@
 
 **Cause:** the delay estimator assumed that a slow link delays all peers. One timely datagram from the own zone reset the late run, and four reset the slowdown. Late decisions also had no acknowledgement round.
 
-**Fix:** a second estimator takes only the samples of other zones. It can raise the slowdown, given two late peers, and only it can lower it. A zone that holds a quorum counts all peers.
+**Fix:** a second estimator takes only the samples of other zones. It can raise the slowdown, given two late peers, and only it can lower one that the own zone has not shown. A zone that holds a quorum counts all peers.
 The lab got the link key `zone_delay_ms`.
 
 **Wrong first attempt:** the second estimator also accepted one late peer after 4 slots, as the first does. The child of a faulty relay then blamed its own link.

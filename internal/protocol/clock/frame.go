@@ -135,6 +135,14 @@ func (f *Frame) EstimateTime(now model.Instant) time.Duration {
 	return now.Monotonic + f.GetMiddle()
 }
 
+// GetWallOffset returns the wall clock minus EstimateTime, or 0 unless the frame is measured.
+func (f *Frame) GetWallOffset(now model.Instant) time.Duration {
+	if !f.Measured {
+		return 0
+	}
+	return now.Wall - f.EstimateTime(now)
+}
+
 // GetBounds returns Unix times between which the clocks of a majority lie at a monotonic time.
 // Two majorities share a member, so one controller's Low is never above another's High.
 func (f *Frame) GetBounds(monotonic time.Duration) Interval {

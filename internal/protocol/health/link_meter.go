@@ -39,12 +39,14 @@ type peerRecord struct {
 // The roster is the only lasting record. Without evidence the meter agrees with it, so a restart changes nothing.
 type LinkMeter struct {
 	step.Timers
-	ctx      *step.Context
-	schedule *schedule.Schedule
+	// GetFrameOffset returns the distance of the wall clock from the middle of the clock frame. By default it is 0.
+	GetFrameOffset func() time.Duration
+	ctx            *step.Context
+	schedule       *schedule.Schedule
 
 	// measured is the result, and agreed the slowdown in the newest roster.
 	measured, agreed roster.Slowdown
-	// delay takes the samples of all peers, and remoteDelay those of other zones. Either raises the slowdown. Only remoteDelay lowers it, because the paths within a zone stay fast when its trunk is slow.
+	// delay takes the samples of all peers, and remoteDelay those of other zones. Either raises the slowdown. Unless isSlowInZone, only remoteDelay lowers it, because the paths within a zone stay fast when its trunk is slow.
 	delay, remoteDelay delayEstimator
 	rate               rateEstimator
 	peers              map[model.NodeID]peerRecord
@@ -60,11 +62,13 @@ type LinkMeter struct {
 	// remoteSampleSlot is the slot of the last round trip that remoteDelay has taken.
 	remoteSampleSlot model.Slot
 	hasLocalQuorum   bool
+	// isSlowInZone is set while the measured delay stems from a peer of the own zone.
+	isSlowInZone bool
 }
 
 // NewLinkMeter returns a meter without evidence.
 func NewLinkMeter(ctx *step.Context, slotSchedule *schedule.Schedule) *LinkMeter {
-	return &LinkMeter{ctx: ctx, schedule: slotSchedule, peers: map[model.NodeID]peerRecord{}}
+	return &LinkMeter{ctx: ctx, schedule: slotSchedule, peers: map[model.NodeID]peerRecord{}, GetFrameOffset: func() time.Duration { return 0 }}
 }
 
 // GetSlowdown returns how much slower than declared the link is.
@@ -122,7 +126,7 @@ func (m *LinkMeter) StartSlot() {
 	for _, estimator := range []*delayEstimator{&m.remoteDelay, &m.delay} {
 		mean, isComplete := estimator.finishSlot()
 		next := roster.Slowdown{Delay: m.quantizeDelay(mean - 2*m.hostDelay), Serialization: m.measured.Serialization}
-		if isComplete && (next.Exceeds(m.measured) || estimator == &m.remoteDelay && m.measured.Exceeds(next)) {
+		if isComplete && (next.Exceeds(m.measured) || (estimator == &m.remoteDelay || m.isSlowInZone) && m.measured.Exceeds(next)) {
 			m.setSlowdown(next)
 		}
 	}
@@ -131,7 +135,7 @@ func (m *LinkMeter) StartSlot() {
 	case m.ctx.Backoff.GetLevel() > 0 || m.schedule.IsStalled():
 	case members.Conditions.Find(m.ctx.ID).Slowdown.Serialization > 0 && (m.ctx.Slot+model.Slot(m.ctx.ID))%timeconst.ConditionPeriod == 0:
 		m.SetTimer(timerRateCheck, 0, m.schedule.DrawQuietTime())
-	case !members.Lists(m.ctx.ID) || m.needsRemoteSample():
+	case !members.Lists(m.ctx.ID) || m.needsRemoteSample() && m.schedule.HasRecentMark():
 		m.SetTimer(timerDelayCheck, 0, m.schedule.DrawQuietTime())
 	}
 }
@@ -226,7 +230,7 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	m.peers[received.Sender] = peer
 
 	sample := delaySample{
-		peer: received.Sender, delay: mean + getAsymmetryMargin(delay, mean, declared), arrivedAt: arrivedAt,
+		peer: received.Sender, delay: mean + getAsymmetryMargin(min((delay-mean).Abs(), m.GetFrameOffset().Abs()), mean-declared), arrivedAt: arrivedAt,
 		declaredLimit: declared + wire.TimestampUnit, ownLimit: own.Delay + own.Jitter, pathLimit: max(own.Delay, sender.Delay) + max(own.Jitter, sender.Jitter),
 		hostDelay: max(m.hostDelay, m.peakSocketWait),
 	}
@@ -252,17 +256,19 @@ func (m *LinkMeter) observeDelay(sample *delaySample) {
 		isSlower = isSlower && m.remoteDelay.run.peerChanges > 1
 	}
 	if isSlower {
+		m.isSlowInZone = !m.isRemote(sample.peer) && (m.isSlowInZone || m.measured.Delay == 0)
 		m.delay, m.remoteDelay = delayEstimator{latest: shortest}, delayEstimator{latest: shortest}
 		m.setDelay(m.quantizeDelay(shortest))
-	} else if m.remoteDelay.isAsDeclared() && m.delay.isAsDeclared() {
+	} else if m.delay.isAsDeclared() && (m.isSlowInZone || m.remoteDelay.isAsDeclared()) {
+		m.isSlowInZone = false
 		m.setDelay(0)
 	}
 }
 
-// getAsymmetryMargin returns what the slower direction of a late round trip needs beyond mean. The clock bound follows the slowdown,
-// and must cover that direction. A clock offset looks the same, so the margin is at most the lateness of mean against declared.
-func getAsymmetryMargin(delay, mean, declared time.Duration) time.Duration {
-	return max(0, min((delay-mean).Abs(), mean-declared)-timeconst.ClockTolerance)
+// getAsymmetryMargin returns what the slower direction of a round trip needs beyond the mean, because the clock bound follows the slowdown.
+// A queue looks the same, so the clock frame must show the asymmetry too. So does a clock offset, so the margin is at most the lateness of the mean.
+func getAsymmetryMargin(asymmetry, lateness time.Duration) time.Duration {
+	return max(0, min(asymmetry, lateness)-timeconst.ClockTolerance)
 }
 
 // quantizeDelay returns the slowdown that allows for a one-way delay, with a margin of a quarter for the jitter that comes with it.

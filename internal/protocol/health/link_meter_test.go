@@ -59,13 +59,23 @@ func TestMeterFindsALongerDelayAndItsRecovery(t *testing.T) {
 	}{{cellularDelay, cellularDelay, 2}, {11 * time.Millisecond, 11 * time.Millisecond, 8}, {referenceDelay, 2 * cellularDelay, 9}} {
 		f := newMeter()
 		f.exchange(test.roundTripCount, test.inbound, test.outbound, 1, 2)
-		path, actual := f.Schedule.GetOwnPath(), max(test.inbound, test.outbound)
+		path, actual := f.Schedule.GetOwnPath(), (test.inbound+test.outbound)/2
 		if scheduled := path.Delay + path.Jitter; scheduled < actual || scheduled > actual*3/2 {
 			t.Errorf("%+v: delay=%v, expected %v to %v", test, scheduled, actual, actual*3/2)
 		}
 		if f.exchange(4, referenceDelay, referenceDelay, 1); f.GetSlowdown() != (roster.Slowdown{}) {
 			t.Errorf("%+v: slowdown=%+v after the recovery, expected none", test, f.GetSlowdown())
 		}
+	}
+}
+
+func TestMeterSchedulesTheSlowerDirectionIfTheClockFrameShowsIt(t *testing.T) {
+	const outbound = 2 * cellularDelay
+	f := newMeter()
+	f.GetFrameOffset = func() time.Duration { return (referenceDelay - outbound) / 2 }
+	f.exchange(9, referenceDelay, outbound, 1, 2)
+	if path := f.Schedule.GetOwnPath(); path.Delay+path.Jitter < outbound || path.Delay+path.Jitter > outbound*3/2 {
+		t.Errorf("delay=%v, expected %v to %v", path.Delay+path.Jitter, outbound, outbound*3/2)
 	}
 }
 
@@ -143,7 +153,7 @@ func TestSlowLinkWithoutRoundTripsRequestsThem(t *testing.T) {
 	f := newMeter()
 	f.exchange(2, cellularDelay, cellularDelay, 1, 2)
 	for range 8 {
-		f.Decide(f.Slot, 0)
+		f.Decide(f.Slot, 0).Level = 1
 		f.Backoff = backoff.Backoff{}
 		f.RunUntil(f.Now+model.SlotDuration, f.LinkMeter)
 	}
