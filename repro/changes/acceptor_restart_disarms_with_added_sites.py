@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N23
 """Three sites without a load were added and do not run yet (max_excluded = 2). The 5 acceptors are down for 3 s, up to three times. The 2 other controllers keep running.
 
 Expected (G21; docs/architecture.md: added sites count toward max_excluded only after a restart of the whole cluster): a later request is shed.

@@ -44,7 +44,8 @@ func TestAddedSitesThatNeverRanDoNotCountTowardMaxExcluded(t *testing.T) {
 	t.Parallel()
 	const cluster, neverStarted = "controllers: 10\nmax_faults: 1\n", "faults: [{at_slot: 1, action: kill, target: {ids: [7, 8, 9]}}, "
 	checkRecoveries(t, map[string]string{
-		"slowdown": cluster + "changes: [{at_slot: 2, add: 3}]\n" + neverStarted + "{at_slot: 60, action: link_change, target: {all: true}, link: {delay_ms: 100}, duration_ms: 5000}]",
+		"restart of the acceptors": cluster + "changes: [{at_slot: 2, add: 3}]\n" + neverStarted + "{at_slot: 60, action: kill, target: {role: acceptor, count: 5}, duration_ms: 3000}]",
+		"slowdown":                 cluster + "changes: [{at_slot: 2, add: 3}]\n" + neverStarted + "{at_slot: 60, action: link_change, target: {all: true}, link: {delay_ms: 100}, duration_ms: 5000}]",
 		"outage at the start of a term": cluster + "changes: [{at_slot: 2, add: 3}, {at_slot: 40, origin: 1, replace_acceptors: {ids: [0]}}]\n" +
 			neverStarted + "{at_slot: 66, action: isolate, target: {all: true}, duration_ms: 4000}]",
 	})
@@ -91,5 +92,29 @@ link_overrides: [{target: {role: acceptor, count: 5}, rate_kbit_s: 64}]`,
 			// The simulator fails a run whose controllers are not all live within 60 s.
 			runSimulation(t, parseScenario(t, "slots: 1\nproposals: {pattern: single, slot_count: 8}\n%s", text), sim.Options{})
 		})
+	}
+}
+
+// The values of this emergency take longer than a slot to decide, and stay long until a slot is marked.
+func TestEmergencyOnNarrowLinksDoesNotFenceTheClusterPermanently(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, `controllers: 100
+max_faults: 17
+slots: 280
+policy: {confirmation_count: 4}
+link: {jitter_ms: 5, loss_percent: 1}
+link_overrides: [{target: {all: true}, rate_kbit_s: 128}]
+proposals: {pattern: emergency, per_slot: 100, slot_count: 345600, active_slots: 18, gap_slots: 82, trend: falling, repeat_slots: 1}`)
+	const firstSlot = 140
+	armedCount := 0
+	for _, statuses := range runSimulationWithStatuses(t, source, sim.Options{}).statuses {
+		for index := firstSlot; index < source.Slots; index++ {
+			if statuses[index].Output.Armed {
+				armedCount++
+			}
+		}
+	}
+	if percent := 100 * armedCount / (source.Controllers * (source.Slots - firstSlot)); percent < 50 {
+		t.Errorf("armed in %d%% of the slots from %d on, expected at least 50%%", percent, firstSlot)
 	}
 }

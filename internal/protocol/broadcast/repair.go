@@ -41,7 +41,7 @@ type latenessEstimator struct {
 }
 
 func (e *latenessEstimator) addSample(lateness time.Duration) {
-	e.newest, e.previous = min(lateness, 2*model.SlotDuration), e.newest
+	e.newest, e.previous = lateness, e.newest
 }
 
 // getDelay returns how long after a decision is due the first attempt is made. One late decision does not start the delay, and one on time ends it.
@@ -117,7 +117,7 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 		lateness, b.repairingPeer, b.repairedSlot = 0, from, b.ctx.Slot
 	}
 	if item == wire.ItemDecision {
-		b.lateness.addSample(lateness)
+		b.lateness.addSample(min(lateness, (2 + b.schedule.GetAddedDelay()).GetStart()))
 	}
 	state.dueAt = model.Never
 	b.CancelTimer(step.TimerKind(item), slot)

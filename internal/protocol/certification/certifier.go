@@ -154,7 +154,9 @@ func (c *Certifier) HandleAck(from model.NodeID, ack *wire.Ack) {
 		round.pendingAckCount = max(0, round.pendingAckCount-1)
 	}
 	if round.tally.Add(first, end, &ack.Statement) {
-		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot()) {
+		// The children of a crashed relay answer late because they are polled late, and not because their links are slow.
+		isPromptAnswer := !ack.ForGroup && round.polls[first].count > 0 && !round.hasParentReported(first) && c.ctx.Now <= round.getAnswerTime(first)+round.layout.Timing.Hop/2
+		if c.ctx.Now > round.layout.Timing.GetVerdictEnd(round.anchor.GetDueSlot()) && !isPromptAnswer {
 			round.lateAckCount, round.lastLateAckAt = round.lateAckCount+1, c.ctx.Now
 		}
 		if ack.ForGroup {

@@ -76,7 +76,7 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 		}
 	}
 	// Where tight links are congested, so many timeouts show queues. Unlisting the controllers would add long rosters to those.
-	if len(observation.Failed) > c.schedule.Topology.Cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.AreRolesFailing() {
+	if cluster := &c.schedule.Topology.Cluster; len(observation.Failed) > max(cluster.MaxExcluded, cluster.MaxFaults) || len(observation.Failed) > cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.AreRolesFailing() {
 		observation.Failed = slices.DeleteFunc(observation.Failed, func(id model.NodeID) bool { return round.polls[round.layout.GetIndex(id)].count == 0 })
 	}
 	observation.Requests = c.listSilent(round, base, observation.Missing).Override(observation.Requests)
@@ -107,9 +107,9 @@ func (c *Certifier) chooseActionDelay(round *certifierSlot, base, draft *roster.
 	// On long links a draft precedes the answers to the polls, which can cover a whole group.
 	arePollsOver := c.ctx.Now >= round.anchor.GetSlot().GetStart()+timing.Announce+timing.AckTimeout+timing.RoundTrip+timing.Hop
 	if arePollsOver && awaitedCount > cluster.MaxFaults && (awaitedCount > cluster.CountMembers()/4 || base.GetName().ActionDelay > scheduled) {
-		return min(scheduled+1, roster.MaxActionDelay)
+		scheduled = min(scheduled+1, roster.MaxActionDelay)
 	}
-	return scheduled
+	return max(scheduled, c.getCongestedDelay(round, base, draft))
 }
 
 // draftRoster derives a roster from the newest one and what the round has shown.
@@ -144,6 +144,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 		round.nextEpoch = c.ConcludeRound(round.anchor, round.target, round.tally.Merge().Readiness, cluster.CountMembers()-round.countMissing(), base, draft)
 	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
+	name.HasTransitions = len(draft.ListAbsent(roster.DefectInTransition)) > 0
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID
 	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback

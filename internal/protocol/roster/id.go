@@ -10,7 +10,7 @@ import (
 // A roster ID is part of every decided value. It names one list, and states the two timing
 // parameters that a controller needs even before it has the list:
 //
-//	| anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
+//	| has transitions:1 | anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
 const (
 	// UnknownID marks a decision that came from a history or from recovery, which store no rosters.
 	UnknownID model.RosterID = 0
@@ -18,10 +18,10 @@ const (
 	InitialAuthor = 3
 	// MaxActionDelay bounds Name.ActionDelay and Name.Lookback.
 	MaxActionDelay = 15
-	// transitionsFlag is set in the Anchor of an initial roster that unlists controllers in transition. A hash of those and of the digest then replaces the digest.
-	transitionsFlag model.Slot = 1 << 48
+	// transitionsFlag is Name.HasTransitions in an ID.
+	transitionsFlag model.RosterID = 1 << 62
 	// committeeRolesFlag is set in the Anchor of an initial roster that gives the rotating roles to the acceptors.
-	committeeRolesFlag model.Slot = 1 << 49
+	committeeRolesFlag model.Slot = 1 << 48
 )
 
 // Name is a roster ID in parts.
@@ -34,23 +34,29 @@ type Name struct {
 	ActionDelay model.Slot
 	// Lookback covers the action delays of earlier slots: a+L(a) < s+Lookback for each a < s.
 	Lookback model.Slot
+	// HasTransitions is set if a controller has DefectInTransition, which only the list records. In an initial name, a hash of those controllers then alters the digest.
+	HasTransitions bool
 }
 
 // GetID returns the name as an ID.
 func (n Name) GetID() model.RosterID {
-	return model.RosterID(n.Anchor)<<10 | model.RosterID(n.Author)<<8 | model.RosterID(n.ActionDelay)<<4 | model.RosterID(n.Lookback)
+	id := model.RosterID(n.Anchor)<<10 | model.RosterID(n.Author)<<8 | model.RosterID(n.ActionDelay)<<4 | model.RosterID(n.Lookback)
+	if n.HasTransitions {
+		id |= transitionsFlag
+	}
+	return id
 }
 
 // ParseID is the inverse of Name.GetID.
 func ParseID(id model.RosterID) Name {
-	return Name{Anchor: model.Slot(id >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
+	return Name{HasTransitions: id&transitionsFlag != 0, Anchor: model.Slot(id &^ transitionsFlag >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
 }
 
 // IsInitial reports whether the name is that of a roster that lists every controller that is not in transition.
 func (n Name) IsInitial() bool { return n.Author == InitialAuthor }
 
 // IsSelfContained reports whether the name states the whole roster, so that no message has to carry it.
-func (n Name) IsSelfContained() bool { return n.IsInitial() && n.Anchor&transitionsFlag == 0 }
+func (n Name) IsSelfContained() bool { return n.IsInitial() && !n.HasTransitions }
 
 // HasCommitteeRoles reports whether the roster gives the rotating roles to the acceptors.
 func (n Name) HasCommitteeRoles() bool { return n.IsInitial() && n.Anchor&committeeRolesFlag != 0 }
@@ -79,7 +85,8 @@ func (r *Roster) AddTransitions(ids Set) *Roster {
 	}
 	extended, name := new(*r), r.GetName()
 	extended.UnlistForTransition(ids)
-	name.Anchor ^= transitionsFlag | model.Slot(crc32.ChecksumIEEE(fmt.Append(nil, ids)))
+	name.HasTransitions = true
+	name.Anchor ^= model.Slot(crc32.ChecksumIEEE(fmt.Append(nil, ids)))
 	extended.ID = name.GetID()
 	return extended
 }

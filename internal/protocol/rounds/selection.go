@@ -212,7 +212,7 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 	}
 	members := c.decisions.FindRoster(baseID)
 	// A list that this coordinator lacks may be one that has only just been voted for.
-	if members == nil && baseID != roster.UnknownID && c.schedule.FindRoundSource(slot) != nil {
+	if members == nil && baseID != roster.UnknownID && (c.schedule.FindRoundSource(slot) != nil || c.awaitsHolder(slot, baseID)) {
 		return baseID
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
@@ -231,6 +231,17 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 		state.initial = state.initial.AddCommitteeRoles()
 	}
 	return state.initial.ID
+}
+
+// awaitsHolder reports whether the unknown roster id records transitions, and too few decisions have named it for a pull to have found a holder.
+func (c *Coordinator) awaitsHolder(slot model.Slot, id model.RosterID) bool {
+	decidedCount := 0
+	for earlier := slot - 1; c.decisions.IsInWindow(earlier); earlier-- {
+		if entry := c.decisions.FindDecided(earlier); entry != nil && entry.Value.Roster == id {
+			decidedCount++
+		}
+	}
+	return roster.ParseID(id).HasTransitions && decidedCount < 2*timeconst.ReactionSlots
 }
 
 // listNeverListed returns the members of topology that were added and never listed. It returns none if the newest known roster is much older than baseID.
@@ -264,7 +275,8 @@ func (c *Coordinator) isScheduleWrong(slot model.Slot, members *roster.Roster, m
 		}
 		return measured.Exceeds(c.getCommitteeSlowdown(recorded)) && getRound(&roster.Roster{Network: measured}) > getRound(members)*3/2
 	}
-	return c.ctx.Backoff.IsCongested() && members.Network.Exceeds(measured) && getRound(&roster.Roster{Network: members.Network}) > 2*getRound(&roster.Roster{Network: measured})
+	timing := &c.schedule.Topology.GetTree(slot, members).Timing
+	return (timing.AlwaysGathers || timing.Core.HasTightBudget()) && c.ctx.Backoff.IsCongested() && members.Network.Exceeds(measured) && getRound(&roster.Roster{Network: members.Network}) > 2*getRound(&roster.Roster{Network: measured})
 }
 
 // isSteady reports whether value changes neither the output nor the roster, and no fall waits for its census.

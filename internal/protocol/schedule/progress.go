@@ -50,14 +50,19 @@ func (s *Schedule) HasRingFailed(members *roster.Roster) bool {
 	return members == s.newest && !members.GetName().HasCommitteeRoles() && s.irregularCount >= maxIrregularCount && s.AreRolesFailing() && !s.Topology.GetLayout(s.ctx.Slot, members).RotatesOverCommittee(s.Topology.Committee)
 }
 
-// AreRolesFailing reports whether none of the recent slots is marked. The acknowledgement rounds and the coordinators of the next slots will then probably fail too.
-func (s *Schedule) AreRolesFailing() bool {
+// HasRecentMark reports whether any recent slot is marked.
+func (s *Schedule) HasRecentMark() bool {
 	for slot := s.ctx.Slot; slot >= s.ctx.Slot-s.GetStaleAge()-timeconst.ReactionSlots; slot-- {
 		if entry := s.Decisions.FindDecided(slot); entry != nil && entry.Level > 0 {
-			return false
+			return true
 		}
 	}
-	return s.IsStalled() || s.ctx.Backoff.GetLevel() > 0
+	return false
+}
+
+// AreRolesFailing reports whether the recent slots are late and none is marked. The acknowledgement rounds and the coordinators of the next slots will then probably fail too.
+func (s *Schedule) AreRolesFailing() bool {
+	return (s.IsStalled() || s.ctx.Backoff.GetLevel() > 0) && !s.HasRecentMark()
 }
 
 // GathersInStall reports whether slot runs rounds if the cluster is stalled at its start.

@@ -39,7 +39,7 @@ func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 // updateTiming follows the newest roster. In a stall it follows the configuration, because the controllers can hold different rosters, unless keepsNarrowTiming holds.
 func (s *Schedule) updateTiming() {
 	s.timing = &s.Topology.GetTree(s.ctx.Slot, s.newest).Timing
-	if s.maxDecisionSlots = getMaxDecisionSlots(s.timing); s.IsStalled() {
+	if s.maxDecisionSlots, s.scheduledDelay = getMaxDecisionSlots(s.timing), s.timing.ActionDelay; s.IsStalled() {
 		if initial := &s.Topology.GetTree(s.ctx.Slot, s.Topology.Initial).Timing; initial.Round >= s.timing.Round || !s.keepsNarrowTiming() {
 			s.timing = initial
 		}

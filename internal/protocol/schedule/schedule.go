@@ -30,8 +30,8 @@ type Schedule struct {
 	// newest is the newest decided roster.
 	newest *roster.Roster
 	timing *overlay.Timing
-	// maxDecisionSlots is getMaxDecisionSlots for newest.
-	maxDecisionSlots model.Slot
+	// maxDecisionSlots is getMaxDecisionSlots for newest, and scheduledDelay the action delay that its links need.
+	maxDecisionSlots, scheduledDelay model.Slot
 	// narrowReporters holds the acceptors whose last report stated a low rate.
 	narrowReporters map[model.NodeID]bool
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
@@ -58,11 +58,11 @@ func (s *Schedule) StartSlot() {
 	s.ctx.Backoff.ObserveSlot(s.getDueSlotOutcome())
 	s.startedSlotCount++
 	s.countIrregularDecisions()
-	if s.updateTiming(); s.oldestActive >= s.ctx.Slot {
-		// The time has gone back. The guard excludes the slots in which the controller has acted.
-		s.oldestActive = 0
+	if s.updateTiming(); s.oldestActive == 0 || s.oldestActive >= s.ctx.Slot {
+		// This is the first slot, or the time has gone back. The guard excludes the slots in which the controller has acted.
+		s.oldestActive = s.ctx.Slot - s.timing.ActiveSlots
 	}
-	if s.oldestActive = max(s.oldestActive, s.ctx.Slot-s.timing.ActiveSlots); !s.IsActive(s.ctx.Slot) {
+	if s.oldestActive = max(s.oldestActive, s.ctx.Slot-s.getActiveSlots()); !s.IsActive(s.ctx.Slot) {
 		panic(fmt.Sprintf("schedule: slot=%d oldestActive=%d, expected the current slot to be active", s.ctx.Slot, s.oldestActive))
 	}
 }
@@ -86,12 +86,29 @@ func (s *Schedule) AdoptTopology() {
 
 // IsActive reports whether rounds run for slot. The next slot is active too, because a peer's clock can be slightly ahead.
 func (s *Schedule) IsActive(slot model.Slot) bool {
-	return slot <= s.ctx.Slot+1 && slot >= max(s.oldestActive, s.ctx.Slot-s.timing.ActiveSlots)
+	return slot <= s.ctx.Slot+1 && slot >= max(s.oldestActive, s.ctx.Slot-s.getActiveSlots())
+}
+
+// getActiveSlots returns the age up to which a slot is active. A controller without recent decisions can have missed
+// the roster of a far slower schedule. It would otherwise drop all decisions of that schedule, and so never learn it.
+func (s *Schedule) getActiveSlots() model.Slot {
+	if _, slot := s.Decisions.GetNewestRoster(); slot < s.ctx.Slot-s.GetStaleAge() {
+		return max(s.timing.ActiveSlots, roster.MaxActionDelay+model.GetSlot(timeconst.MaxRetryDelay))
+	}
+	return s.timing.ActiveSlots
 }
 
 // GetStaleAge returns the age of the newest decision beyond which the cluster is stalled.
 func (s *Schedule) GetStaleAge() model.Slot {
-	return timeconst.StaleSlots + min(s.maxDecisionSlots, max(s.Decisions.GetActionDelay(), s.timing.ActionDelay))
+	return timeconst.StaleSlots + min(s.maxDecisionSlots+s.GetAddedDelay(), max(s.Decisions.GetActionDelay(), s.timing.ActionDelay))
+}
+
+// GetAddedDelay returns by how much congestion has raised the action delay. Decisions may lag by as much.
+func (s *Schedule) GetAddedDelay() model.Slot {
+	if added := s.Decisions.GetActionDelay() - s.scheduledDelay; added > 1 {
+		return added
+	}
+	return 0
 }
 
 // IsStalled reports whether no recent slot is known to be decided.

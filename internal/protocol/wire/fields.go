@@ -46,11 +46,11 @@ func (c *coder) codeSetpoint(proposal *model.Proposal) {
 	c.codeNode(&proposal.Proposer)
 }
 
-// codeRosterID codes a recent draft as its age times 4 plus its author, followed by
+// codeRosterID codes a recent draft without transitions as its age times 4 plus its author, followed by
 // its timing if hasTiming. Any other ID is roster.InitialAuthor, followed by the whole ID.
 func (c *coder) codeRosterID(id *model.RosterID, hasTiming bool) {
 	name, packed := roster.ParseID(*id), uint64(roster.InitialAuthor)
-	if age := c.baseSlot - name.Anchor; !name.IsInitial() && age >= 0 && age < 1<<26 {
+	if age := c.baseSlot - name.Anchor; !name.IsInitial() && !name.HasTransitions && age >= 0 && age < 1<<26 {
 		packed = uint64(age)*4 + uint64(name.Author)
 	}
 	if codeUnsigned(c, &packed, 1<<28); packed%4 == roster.InitialAuthor {

@@ -1,0 +1,36 @@
+# S6 and N15: controllers stay fenced after the faults end
+
+**Found by** the campaign, in 15 seeds. A model tester of the core added N15: 32 blocks and unblocks fence a cluster on declared links of 96 kbit/s.
+Both are **partly fixed**; [stall-rules.md](stall-rules.md) lists what is left. All runs here are simulated.
+
+| Cause | Seeds | Fix | Test |
+|---|---|---|---|
+| On the slowest schedules a draft is due after its slot has ended, so every draft was dropped as overdue. The roster kept a slowdown that had long ended | 9600748, 5005163 | A draft is overdue only once the coordinators stop taking drafts | `TestRosterIsDraftedOnTheSlowestLinks` |
+| Clock probes overloaded the acceptors | 5011825 | See [S5](bug-s5-cluster-never-starts.md) | |
+| A stall used the timeouts of the declared links, although the roster recorded 64 kbit/s | 9501923 | It keeps the recorded timing in two of three phases. Failures fell from 8 of 12 seeds to 1 | None of its own |
+| A controller that had missed the roster of a slower schedule dropped all later decisions as too old | 5014078, 7200742 | Without a recent roster, slots stay active for 23 slots. Failures fell from 5 of 24 runs to none | `TestControllerWithoutARecentRosterAcceptsTheDecisionsOfTheSlowestSchedule` |
+| On tight links, long values make each slot take over 250 ms. Decisions fall behind until a stall skips slots. No slot is marked, and without a census the values stay long | 9600619, N15 | While 12 of the last 96 marks are late, the action delay rises, and a stall begins as much later. It falls by one in 16 slots without a late mark | `TestActionDelayRisesWhileMarksOnTightLinksStayLate` |
+
+## The rising action delay
+
+Share of the time with a valid output, and the mean action delay in slots, over 200 slots and 3 seeds:
+
+| Network | Before | After |
+|---|---|---|
+| 150 controllers, 128 kbit/s, an emergency with k = 4 | 0%, 3 | 73%, 11 |
+| N15 | 4%, 5 | 46%, 14 |
+| 250 controllers, 128 kbit/s, budget 32, 2% loss | 82%, 2 | 93%, 5 |
+| 250 controllers, 64 kbit/s | 96%, 4 | 99%, 6 |
+| 200 controllers, 128 kbit/s, 2% loss | 98%, 2 | 99.7%, 6 |
+| 5013848 | 87%, 7 | 95%, 13 |
+| 9501923 | 99%, 7 | **91%**, 9 |
+| 7 of 15 dead, 64 kbit/s | 51%, 7 | 60%, 14 |
+
+**Cost:** on such links a request can take up to 3.75 s to act, a fall is as much later, and a stall fences for longer. Links with a budget of 64 or more are not affected.
+
+| Also tried | Result |
+|---|---|
+| Raising it after 3 late marks | One outage left 64 kbit/s at a delay of 11 |
+| A gather beside the late chain, so that no slot is skipped | The emergency rose to 83%, but N15 fell to 21% |
+
+N15 exceeds what the links carry: its slots take about 300 ms for an hour. Only a shorter state can cure it.
