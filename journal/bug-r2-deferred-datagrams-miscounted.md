@@ -6,3 +6,7 @@
 - **Fix:** a datagram counts in the slot in which it leaves. That slot's budget must admit it again, or it is dropped and counted as throttled. Two tests that asserted the old attribution now assert the new one.
 - **Tests:** `TestDeferredDatagramsAreCountedAndChargedInTheSlotInWhichTheyLeave`; `knowledge/deferred_datagrams_miscounted` (0 of 81 wrong) and `history/counts_in_wrong_slot` (0 of 121) in repro/.
 - **Cost:** a deferred datagram takes budget in both slots.
+
+A datagram leaves, for this count, when the engine hands it to the host. A host that is late at a boundary can still pass it to the kernel in the next slot: one audit run
+with 5 ms of host lag had 123 and 65 against the kernel's 122 and 66. A random driver that goes by timestamps, which include the expected time in the link's queue, saw
+shifted counts in 18 of 22 runs on a starved host, and in 0 of 3 runs of 9 controllers on cores of their own.
