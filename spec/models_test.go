@@ -184,9 +184,7 @@ func TestAssumptionsAreNecessary(t *testing.T) {
 	t.Run("requests_with_unlisted_replica", func(t *testing.T) {
 		expectViolation(t, "requests.pml", formatRequests(1, 1, 1, 1, 1, 1)+" UNLISTED_REPLICA")
 	})
-	t.Run("records_without_intact_member", func(t *testing.T) { expectViolation(t, "records.pml", formatRecords(2, 1, 1, 2)+" NO_INTACT_MEMBER") })
-	t.Run("records_lacking_on_2_members", func(t *testing.T) {
-		expectViolation(t, "records.pml", formatRecords(3, 1, 2, 1)+" ANY_ROSTER LACKING_MEMBERS=2")
-	})
+	t.Run("quorums_2_old_disks", func(t *testing.T) { expectViolation(t, "quorums.pml", formatQuorums(4, 2, 2, 2)) })
+	t.Run("quorums_2_of_3_disks_lost", func(t *testing.T) { expectViolation(t, "quorums.pml", formatQuorums(3, 2, 2, 0)) })
 	t.Run("recovery_beyond_max_faults", func(t *testing.T) { expectViolation(t, "consensus.pml", formatConsensus(3, 1, 2, 1, 1)) })
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N27
 """An operator blocks a site, whose client then withdraws its proposal three times. There is no fault.
 Expected (A2, A3): 200 or a refusal, and not 504, which tells the client to repeat the write. --control leaves out the block."""
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N25
 """Three sites of one replica group are destroyed, with t = 4, confirmation_count 2 and nothing shed. The operator releases, blocks them, and removes one.
 Expected: the change is in force within 30 s, because no hold can exist. --control destroys two sites."""
 from harness import *

@@ -64,9 +64,9 @@ func (r *Registry) acceptWrite(name model.Source, next write) {
 	}
 }
 
-// hasUnpublishedWrite reports whether an unconfirmed write is in no publication.
+// hasUnpublishedWrite reports whether a client can be waiting for a write that is in no publication.
 func (r *Registry) hasUnpublishedWrite() bool {
-	return r.lastWriteID > max(r.confirmedWriteID, r.Replicas.getNewestPublication().writeID)
+	return r.lastWriteID > max(r.confirmedWriteID, r.Replicas.getNewestPublication().writeID) && r.config.Clock.GetMonotonic() < r.Replicas.confirmationDeadline
 }
 
 // addPublication follows the cut-off of slot, if the site's record reflects the writes that are in force then.

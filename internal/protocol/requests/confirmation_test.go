@@ -245,21 +245,69 @@ func TestRestartWithTwoMembersDownPreventsAFallOnlyIfLoadIsShed(t *testing.T) {
 		g.restartCluster()
 		g.setCutOff(true, g.groups[0][2:]...)
 		g.runSlots(12)
-		g.requireOutputAfterEmergency(outsider, expected)
+		if g.requireOutputAfterEmergency(outsider, expected); expected > 0 {
+			testutil.RequireEqual(t, "absent groups", g.getStatus().AbsentGroups, slices.Sorted(slices.Values(g.groups[0][2:])))
+		}
 		g.submitCommand(outsider, releaseCommand)
 		g.runSlots(2)
 		g.requireOutputAfterEmergency(outsider, 0)
 	}
 }
 
-func TestFirstStartWithoutOneSitePreventsNoFall(t *testing.T) {
-	g, outsider := newGridWithOutsider(t)
-	for id := range model.NodeID(len(g.controllers)) {
-		g.restartWithEmptyDisk(id)
+func TestFirstStartWithoutOneOrTwoMembersPreventsNoFall(t *testing.T) {
+	for absentCount := 1; absentCount <= 2; absentCount++ {
+		g, outsider := newGridWithOutsider(t)
+		for id := range model.NodeID(len(g.controllers)) {
+			g.restartWithEmptyDisk(id)
+		}
+		g.setCutOff(true, g.groups[0][:absentCount]...)
+		g.runSlots(1)
+		g.proposeLoad(outsider, 90_000, shedding.MaxStandingSlots)
+		if g.runSlots(12); absentCount == 1 {
+			g.restartController(g.groups[0][1])
+		}
+		g.requireOutputAfterEmergency(outsider, 0)
 	}
-	g.controllers[0].isDown = true
-	g.runSlots(1)
+}
+
+func TestHandoverDoesNotWaitForTheCopyOfABlockedOrWaivedSite(t *testing.T) {
+	for _, command := range []model.Command{releaseCommand, {Kind: model.CommandBlock, Target: 0}} {
+		g, outsider := newGridInEmergency(t)
+		g.setCutOff(true, g.groups[0]...)
+		g.runSlots(4)
+		g.submitCommand(outsider, command)
+		g.runSlots(2)
+		g.proposeLoad(outsider, 90_000, shedding.MaxStandingSlots)
+		g.replaceGroup(append(slices.Clone(g.groups[0][:3]), outsider), true)
+		g.runSlots(2)
+		testutil.RequireEqual(t, "handover is complete", g.controllers[outsider].Replicas.IsHandoverComplete(), true)
+	}
+}
+
+func TestBlockedSiteConfirmsAWithdrawalAndStopsPublishing(t *testing.T) {
+	g := newGridWithZeroProposer(t, model.Policy{})
+	g.writeRegister(1, 500)
+	g.submitCommand(0, model.Command{Kind: model.CommandBlock, Target: 1})
+	g.runSlots(40)
+	stored := g.controllers[1].disk[1]
+	g.controllers[1].WithdrawProposal(relay, g.slot)
+	testutil.RequireEqual(t, "unconfirmed write", g.controllers[1].GetUnconfirmedWrite(relay), 0)
+	g.runSlots(4)
+	testutil.RequireEqual(t, "record", g.controllers[1].disk[1], stored)
+}
+
+func TestReplicaIsNotVerifiedWhileAnAcknowledgementOfItsLostDiskCounts(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	group := g.groups[0]
+	g.setCutOff(true, 0)
+	g.runSlots(4)
+	g.restartWithEmptyDisk(group[1])
+	for range 4 {
+		g.runSlots(1)
+		testutil.RequireEqual(t, "the copy is intact", g.controllers[group[1]].disk[0].IsIntact, false)
+	}
 	g.requireOutputAfterEmergency(outsider, 0)
+	testutil.RequireEqual(t, "the copy is intact", g.controllers[group[1]].disk[0].IsIntact, true)
 }
 
 func TestReleaseWithoutCertificatesWaivesAnAbsentGroup(t *testing.T) {
@@ -328,8 +376,8 @@ func TestCutOffUnderAClockThatIsAheadEndsNoHold(t *testing.T) {
 	g.proposeLoad(0, 60_000, 1000)
 	g.runSlots(8)
 	g.restartController(0)
-	g.runSlots(8)
 	g.controllers[0].lacksFrame = true
+	g.runSlots(8)
 	g.controllers[0].PassCutOff(g.slot+2000, model.Proposal{}, 1)
 	g.controllers[0].lacksFrame = false
 	g.requireOutputAfterEmergency(outsider, 60_000)

@@ -27,7 +27,7 @@ func (r *Registry) AdoptConfiguration(cluster *model.Cluster, groups, pendingGro
 // The members that stay can verify it later. An unlisted controller verifies all copies when it returns. No change waits for a copy that lacks no hold.
 func (r *Replicas) IsHandoverComplete() bool {
 	return !r.members.Lists(r.id) || !slices.ContainsFunc(r.copies, func(held *recordCopy) bool {
-		return held.isIncoming && !held.isVerified && !held.isReleased && !held.lacksNoHold &&
+		return held.isIncoming && !held.isVerified && !held.isReleased && !held.lacksNoHold && !held.isDisregarded &&
 			(r.isAwaitingAnswer(held) || slices.ContainsFunc(held.members, func(peer member) bool { return peer.isOutgoing && !peer.hasAnswered }))
 	})
 }

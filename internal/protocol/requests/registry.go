@@ -86,6 +86,10 @@ func (r *Registry) SetProposal(request model.ProposalRequest, first model.Slot) 
 
 // WithdrawProposal ends the request of source from slot first on, also one from before a restart.
 func (r *Registry) WithdrawProposal(source model.Source, first model.Slot) {
+	// The block has ended the request.
+	if r.observed.IsBlocked(r.config.ID) && r.sources.findIndex(source) < 0 {
+		return
+	}
 	withdrawal := write{request: shedding.Request{Site: r.config.ID, Source: shedding.ComputeSourceTag(source)}, from: first, activeLast: first - 1}
 	r.acceptWrite(source, withdrawal)
 }

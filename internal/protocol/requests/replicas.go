@@ -30,6 +30,8 @@ type recordCopy struct {
 	groupSize, pendingGroupSize int
 	// isIncoming is set while only the pending configuration has this controller in the group. isOfAddedSite is set instead if only that has the site.
 	isIncoming, isOfAddedSite bool
+	// isDisregarded is set while the newest state has blocked or waived the site, which then has no confirmed hold.
+	isDisregarded bool
 }
 
 // tenure is what the decisions have shown since this process became a member of a group, or its incoming replica.

@@ -32,6 +32,10 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 			held.isVerified = true
 			r.setIntact(held, true)
 		}
+		// Two members that have never had a verified copy need not wait for two that have never started.
+		if !held.isIntact && !held.isIncoming && held.isUnused() && held.selectMembers(func(peer member) bool { return peer.isIntact }) == 0 {
+			held.lacksNoHold = held.lacksNoHold || held.selectMembers(func(peer member) bool { return peer.hasAnswered }) != 0
+		}
 	}
 }
 
@@ -41,6 +45,7 @@ func (r *Replicas) observeState(state *shedding.State, floorCoversHolds bool) {
 		if state.GetRewoundSlots() > held.record.RewoundSlots {
 			r.storeRecord(held, held.record.Rewind(state.GetRewoundSlots()))
 		}
+		held.isDisregarded = state.IsBlocked(held.site) || state.IsWaived(held.site)
 		held.hasSeenZeroFloor = held.hasSeenZeroFloor || state.GetFloor() == 0
 		if held.heldSince != 0 {
 			held.isReleased = held.isReleased || state.GetReleaseSlot() >= held.heldSince+maxWriteLeadSlots
@@ -54,6 +59,9 @@ func (r *Replicas) isAwaitingAnswer(held *recordCopy) bool {
 	return slices.ContainsFunc(held.members, func(peer member) bool { return peer.mask != 0 && !peer.hasAnswered && r.members.Lists(peer.id) })
 }
 
+// isUnused reports whether the copy looks like one of a first start: no answer shows that the site has ever published a record, and no load was shed.
+func (c *recordCopy) isUnused() bool { return c.record.Version == 0 && c.hasSeenZeroFloor }
+
 // hasEnoughAnswers reports whether the copies that were merged into held include one with every confirmed write.
 func (c *recordCopy) hasEnoughAnswers() bool {
 	if c.isFormer() {
@@ -65,10 +73,8 @@ func (c *recordCopy) hasEnoughAnswers() bool {
 		intact |= c.ownMask
 	}
 	missingCount := c.selectMembers(func(peer member) bool { return !peer.hasAnswered }).CountMembers()
-	// A group whose site has never published a record cannot wait for a member that has never started.
-	isUnused := missingCount == 1 && c.record.Version == 0 && c.hasSeenZeroFloor
 	// The site can confirm a write without an incoming replica until it knows of that, also after a release.
-	return verified.HasReadQuorum(c.groupSize) || intact.CountMembers() >= diskQuorum || missingCount == 0 || isUnused || c.isReleased && !c.isIncoming
+	return verified.HasReadQuorum(c.groupSize) || intact.CountMembers() >= diskQuorum || missingCount == 0 || missingCount == 1 && c.isUnused() || c.isReleased && !c.isIncoming
 }
 
 // IsVerifying reports whether an unverified copy, which can prevent a fall, waits for the answer of a listed member.

@@ -69,6 +69,7 @@ func listExamples() []Message {
 		&Succession{Step: StepRequest, Term: 4, Request: succession.Request{Phase: succession.PhaseAccept, Ballot: seal.Accepted, Successor: seal.Successor}},
 		&Succession{Step: StepReply, Term: 4, Reply: succession.Reply{Phase: succession.PhasePrepare, Ballot: seal.Promised, Seal: seal, SealedFrom: testSlot + 20, IsRestarted: true}},
 		&Replicate{Copies: []Copy{{Site: 999, HasRecord: true, Record: "\x07", IsSynced: true, IsQuery: true}, {Site: 3, Checksum: math.MaxUint32}}},
+		&Replicate{Copies: []Copy{{HasRecord: true, IsVerified: true, IsIntact: true, HasStamp: true, Stamp: 7, HasEcho: true, Echo: math.MaxUint32}}},
 		&Decide{Slot: testSlot, Value: model.Value{Proposal: proposal, Roster: value.Roster, Output: model.OutputState{Present: true, Kilowatts: 750_000, Encoded: "\x07"}}, Round: 2},
 		&Ack{Anchor: testSlot, Statement: knowledge.Statement{Levels: levels, Census: census}},
 		&Verdict{Slot: testSlot, Certificate: Certificate{Anchor: testSlot, Levels: levels, Census: census}},
