@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N28
 """The policy has a minimum hold, and more than max_excluded sites are paused. A relay asks for 80,000 kW, all links fail for 2 s, and the relay then asks for 0 kW.
 The sites return 10 s later. Expected (P5, W1): the ended request, which no controller has applied, sheds nothing. --control leaves out the outage of 2 s."""
 from harness import *
