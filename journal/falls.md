@@ -84,6 +84,8 @@ new one none in 7,600, of 3 to 36 controllers. A first generator with more fault
 
 ## The resulting rules
 
+[The quorum rule](hold-quorums.md) has since replaced the rows on replication, verification and stale replicas.
+
 | Part | Rule |
 |---|---|
 | Record | A site's standing requests, one per source. Its version is the slot of publication. One-slot proposals and identical rewrites do not change it |
