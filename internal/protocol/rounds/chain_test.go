@@ -64,21 +64,21 @@ func TestSlotHasNoOutputStateWhileTheRoundsOfAMinoritysVoteRun(t *testing.T) {
 
 func TestMinoritysVoteForAnUnchangedSetpointIsAdoptedOnlyIfItAppliesACommand(t *testing.T) {
 	topology := componenttest.NewTopology()
-	for _, hasRelease := range []bool{false, true} {
+	for _, hasOrder := range []bool{false, true} {
 		value := componenttest.NewDecide(slot-2, 100, topology.Initial).Value
 		decided, offer := shedding.DecodeState(slot-2, value), shedding.NewOffer(value.Proposal)
-		if hasRelease {
+		if hasOrder {
 			var commands shedding.CommandQueue
 			// A queue offers no command in its first slot.
 			commands.AddOldest(&topology.Cluster, &decided, slot-2, &offer)
-			_, err := commands.Submit(&topology.Cluster, &decided, 0, slot-2, model.Command{Kind: model.CommandRelease})
+			_, err := commands.Submit(&topology.Cluster, &decided, 0, slot-2, model.Command{Kind: model.CommandOrder})
 			testutil.RequireNoError(t, err)
 			commands.AddOldest(&topology.Cluster, &decided, slot-1, &offer)
 		}
 		value.Proposal, value.Output = shedding.Decide(&topology.Cluster, slot-1, shedding.Base{Slot: slot - 2, Value: value}, offer, &shedding.Evidence{})
 		requests := componenttest.TakeSent[*wire.Adopt](receiveValueOfPreviousSlot(slot-1, 1, value).Fixture).Messages
-		if (len(requests) > 0) != hasRelease {
-			t.Errorf("hasRelease=%t: %d requests to adopt the vote, expected some only with a release", hasRelease, len(requests))
+		if (len(requests) > 0) != hasOrder {
+			t.Errorf("hasOrder=%t: %d requests to adopt the vote, expected some only with an order", hasOrder, len(requests))
 		}
 	}
 }
