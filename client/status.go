@@ -123,6 +123,8 @@ type Status struct {
 	Reason string `json:"reason"`
 	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.
 	VotingProblem string `json:"voting_problem"`
+	// PendingReason says why past slots are pending on this controller, or is empty.
+	PendingReason string `json:"pending_reason,omitempty"`
 	// Roles holds any of "coordinator", "acceptor" and "relay".
 	Roles  []string `json:"roles"`
 	Output Output   `json:"output"`

@@ -7,7 +7,17 @@
 - **Tests:** `TestRepeatedClockJumpsPruneNothingWithinTheRetention`.
 - **Cost:** each outage across the end of a segment keeps up to two more segments.
 
-**The stalled write is not fixed at the reporter.** A report now waits 0.5 s for its sync, and the acceptors have logged the decision, so it is fetched again. Until then the restarted reporter says `pending`.
-Only a controller that reports nothing while its disk stalls would avoid that, against the promise that it still reports. Delaying reads after a start would not help one that is cut off.
+**The stalled write is fixed for reads.** The first fix waited 0.5 s for the sync and then reported anyway. Now `/v1/slots` and `/v1/history` wait up to 4 s, and then answer 503.
+`TestReadFailsWhileTheSyncOfItsDecisionStalls` fails without that. The cost is that other reads of the disk queue behind the wait, and that no export includes the slots of a stall until it ends.
 
-**The two setpoints are not fixed.** [The earlier argument](pruned-slots-and-minority-votes.md#two-setpoints-in-one-slot) still holds with known losses, because it needs only old disks. `chain.pml` shows the case.
+| Option | Verdict |
+|---|---|
+| Answer `pending` until the sync | A stream or the output can already have shown the slot, so it would turn `pending` without any kill |
+| 503 after 0.5 s | A disk whose every sync takes that long would never serve a recent slot |
+| Hold back events too | Equipment follows them, and they are ordered. A stalled disk would make one site miss a switch |
+| 503 on a failed or full disk too | That lasts for days, and the site's record of its outputs then exists only in this process |
+
+So a stream, the page, or a controller whose disk has failed or is full can still report a slot that its restart loses. It says `pending` until it has fetched the slot again.
+`TestKnownIssueControllerReportsADecisionThatItCannotStore` shows it.
+
+**The two setpoints are not fixed.** [The earlier argument](pruned-slots-and-minority-votes.md#two-setpoints-in-one-slot) still holds with known losses, because it needs only old disks. `chain.pml` and `TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords` show the case.

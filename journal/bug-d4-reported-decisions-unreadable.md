@@ -17,3 +17,12 @@
 
 So one case remains: the last slot before a cut, if all its reporters stay down and fewer than a majority of its votes can be read. It is `pending`, never different, and returns with them.
 With 20 other seeds, the scenarios of 9500920 and 9501423 each fail 5 times on bdbd3e2, and now never.
+
+`TestKnownIssueLastSlotBeforeAPowerCutIsPendingWithoutItsReporters` shows that case. No rule for recovery closes it. Of seven acceptors with t=3, two stay down. Three of the others show a vote for A, and two show none:
+
+1. The absent ones voted for A too, and reported it.
+2. The absent ones chose and reported B in a later round, with the two that show no vote, whose disks are old.
+
+Only the last option above, a further round before each report, would avoid the wait. It was not attempted.
+
+The status gave no reason for such slots while the cluster was armed. It now has `pending_reason`, with the recovery quorum: `TestStatusExplainsPendingSlotsUntilTheyAreClosed`.

@@ -60,6 +60,9 @@ func (t *statusText) addState(status client.Status) {
 	if status.VotingProblem != "" {
 		t.addLine("Not voting", "%s", status.VotingProblem)
 	}
+	if status.PendingReason != "" {
+		t.addLine("History", "%s", status.PendingReason)
+	}
 	if count := status.Counters.ConflictingDecisions; count > 0 {
 		t.addLine("CONFLICT", "%d decisions of peers contradict this controller's; see its log", count)
 	}

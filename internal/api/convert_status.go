@@ -18,6 +18,7 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		Armed:                    status.Output.Armed,
 		Reason:                   status.Reason,
 		VotingProblem:            status.VotingProblem,
+		PendingReason:            status.PendingReason,
 		Roles:                    []string{},
 		Output:                   convertOutput(configuration, status.Output, status.Slot),
 		Holds:                    []client.Hold{},

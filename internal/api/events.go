@@ -20,6 +20,8 @@ const (
 	eventBatchSize = 32
 	// outputStreamSyncTimeout keeps a slow disk from delaying equipment that follows a stream.
 	outputStreamSyncTimeout = 20 * time.Millisecond
+	// liveViewSyncTimeout keeps the other streams, the page and the metrics current while the disk stalls.
+	liveViewSyncTimeout = 2 * model.SlotDuration
 )
 
 // serveEvents streams until the client disconnects, its token is removed, it is evicted, or a write exceeds writeTimeout.
@@ -86,14 +88,15 @@ func (s *service) serveEvents(writer http.ResponseWriter, request *http.Request)
 
 // waitUntilDecisionsSynced makes the decisions among events durable before the stream reports them.
 func (s *service) waitUntilDecisionsSynced(ctx context.Context, events []model.Event, includesOutput bool) {
+	timeout := liveViewSyncTimeout
 	if includesOutput {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, outputStreamSyncTimeout)
-		defer cancel()
+		timeout = outputStreamSyncTimeout
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	for index := range events {
 		if events[index].Kind == model.EventDecided {
-			// Only the wait is needed. An error means that the controller is stopping, which syncs too.
+			// Only the wait is needed.
 			_, _, _ = s.backend.GetRecord(ctx, events[index].Slot)
 		}
 	}

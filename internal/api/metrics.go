@@ -59,8 +59,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("controllers", "Configured controllers.", float64(configuration.Cluster.CountMembers()))
 	sink.addGauge("max_faults", "Controllers that may be down at once.", float64(configuration.Cluster.MaxFaults))
 	sink.addGauge("event_subscribers", "Open event streams.", float64(c.subscribers.GetSize()))
+	ctx, cancelWait := context.WithTimeout(ctx, liveViewSyncTimeout)
+	defer cancelWait()
 	for slot := status.Slot; slot > status.Slot-costWindowSlots; slot-- {
-		if record, found, err := c.backend.GetRecord(ctx, slot); err == nil && found && record.Counts.Datagrams > 0 {
+		if record, found, _ := c.backend.GetRecord(ctx, slot); found && record.Counts.Datagrams > 0 {
 			sink.addCost(record.Counts)
 			return
 		}

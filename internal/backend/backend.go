@@ -3,11 +3,15 @@ package backend
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
+
+// ErrUnsynced means that a restart could lose a decision, so that it must not be reported as stored.
+var ErrUnsynced = errors.New("the disk has not synced a requested decision in time; retry, request earlier slots, or use another controller")
 
 // WriteTimeout is how long a Confirmation waits for the site's replicas.
 const WriteTimeout = 3 * time.Second
@@ -28,7 +32,7 @@ func NewConfirmation(result error) Confirmation {
 //
 // An error wraps model.ErrRefused if the policy or a limit forbids a request, and
 // model.ErrUndeliverable if the request cannot reach the coordinators now. Any other
-// error, except those of ExecuteCommand, means that the controller is stopping.
+// error, except ErrUnsynced and those of ExecuteCommand, means that the controller is stopping.
 type Backend interface {
 	// GetConfiguration returns the configuration in force. A later call can return another one.
 	GetConfiguration() *Configuration
@@ -38,9 +42,10 @@ type Backend interface {
 	GetOutput(ctx context.Context) (Output, error)
 	// GetRecord returns false if the outcome of slot is not known here, which includes
 	// future slots and corrupt records. The caller applies the retention limit.
-	// It waits until the decision is synced, unless the disk has failed or stalls, or ctx ends.
+	// It waits until the decision is synced, unless the disk has failed or is full. If the sync stalls or ctx ends, it returns the record with ErrUnsynced.
 	GetRecord(ctx context.Context, slot model.Slot) (model.SlotRecord, bool, error)
 	// ListHistory returns, for the slots from first to last, what GetRecord finds, and what the controller output meanwhile.
+	// The results are complete with ErrUnsynced too.
 	ListHistory(ctx context.Context, first, last model.Slot) ([]model.SlotRecord, []model.OutputSpan, error)
 	// GetAuditLog returns the log in which the backend records each proposal, withdrawal and command.
 	GetAuditLog() *auditlog.Log

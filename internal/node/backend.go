@@ -52,7 +52,7 @@ func (n *Node) GetRecord(ctx context.Context, slot model.Slot) (record model.Slo
 		record, found = n.store.GetRecord(slot)
 	}
 	if found {
-		n.waitUntilSynced(ctx, slot)
+		err = n.waitUntilSynced(ctx, slot)
 	}
 	return record, found, err
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -27,9 +28,10 @@ func (n *Node) ListHistory(ctx context.Context, first, last model.Slot) ([]model
 			records[index] = record
 		}
 	}
-	for index := range records {
-		n.waitUntilSynced(ctx, records[index].Slot)
+	var syncError error
+	for index := 0; index < len(records) && syncError == nil; index++ {
+		syncError = n.waitUntilSynced(ctx, records[index].Slot)
 	}
 	spans, err := n.store.ListOutputSpans(first.GetStart(), (last + 1).GetStart(), readAt)
-	return records, spans, err
+	return records, spans, cmp.Or(err, syncError)
 }

@@ -5,11 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// reportSyncTimeout is the age of a sync from which reports no longer wait for it. The acceptors' disks hold the decisions meanwhile.
-const reportSyncTimeout = 2 * model.SlotDuration
+// reportSyncTimeout is the age of a sync from which reads fail instead of waiting for it. Two such waits fit in the timeout of the client.
+const reportSyncTimeout = 4 * time.Second
 
 // reportSync is one sync of the history for which reports wait.
 type reportSync struct {
@@ -25,21 +26,22 @@ type reportSyncs struct {
 
 // waitUntilSynced precedes each report of a decision to a client, so that a power cut does not make it pending again.
 // A sync of every slot would wear out the flash storage of controllers that nobody reads.
-func (n *Node) waitUntilSynced(ctx context.Context, slot model.Slot) {
+func (n *Node) waitUntilSynced(ctx context.Context, slot model.Slot) error {
 	// The first sync can have begun before the decision arrived.
 	for range 2 {
 		if !n.store.HasUnsyncedDecision(slot) || n.hasDiskFailed.Load() || n.diskMonitor.isOutOfSpace.Load() {
-			return
+			return nil
 		}
 		running := n.joinReportSync()
 		select {
 		case <-running.done:
 		case <-time.After(time.Until(running.deadline)):
-			return
+			return backend.ErrUnsynced
 		case <-ctx.Done():
-			return
+			return backend.ErrUnsynced
 		}
 	}
+	return nil
 }
 
 func (n *Node) joinReportSync() *reportSync {

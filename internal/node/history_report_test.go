@@ -89,3 +89,24 @@ func TestStalledReadOfOldHistoryDoesNotBlockTheEventLoop(t *testing.T) {
 	slot := getCurrentSlot() + 4
 	testutil.WaitUntil(t, conditionTimeout, "a later decision", func() bool { return newestDecided.Load() >= int64(slot) })
 }
+
+func TestReadFailsWhileTheSyncOfItsDecisionStalls(t *testing.T) {
+	cluster, disk := newDiskTest(t)
+	controller := cluster.startMemoryController(disk, true)
+	synced := controller.waitForRecord(getCurrentSlot() + 1).Slot
+	releaseWrites := blockWrites(t, disk)
+	slot := controller.waitForRecord(getCurrentSlot() + 4).Slot
+	_, _, recordError := controller.GetRecord(t.Context(), slot)
+	if _, _, err := controller.ListHistory(t.Context(), synced, slot); recordError == nil || err == nil {
+		t.Errorf("GetRecord: error=%v, ListHistory: error=%v, expected two errors", recordError, err)
+	}
+	_, _, err := controller.ListHistory(t.Context(), synced, synced)
+	testutil.RequireNoError(t, err)
+
+	releaseWrites(nil)
+	testutil.WaitUntil(t, conditionTimeout, "the read succeeds", func() bool {
+		_, _, err := controller.GetRecord(t.Context(), slot)
+		return err == nil
+	})
+	testutil.RequireEqual(t, "decision is stored", cluster.hasStoredDecision(disk.Clone(), slot), true)
+}

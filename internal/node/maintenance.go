@@ -52,7 +52,8 @@ func (n *Node) checkMaintenance(isOn bool) (wasOn bool, err error) {
 // storeMaintenance changes the disk first, so that no restart reverts what the cluster has seen.
 func (n *Node) storeMaintenance(isOn bool) error {
 	if err := n.store.SaveMaintenance(isOn); err != nil {
-		return fmt.Errorf("cannot store the maintenance state: %w", err)
+		// The file can have been renamed or removed before the sync of its directory failed.
+		return fmt.Errorf("%w: cannot store the maintenance state, which can still change at the next start; repeat the command: %w", backend.ErrOutcomeUnknown, err)
 	}
 	n.logger.Info("maintenance changed", "on", isOn)
 	// If the controller has stopped meanwhile, the stored state applies at its next start.

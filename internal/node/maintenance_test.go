@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -8,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -58,4 +62,13 @@ func TestSIGTERMLeavesTheRosterBeforeTheExit(t *testing.T) {
 	})
 	cluster.startController(0, nil)
 	cluster.waitForEpoch(1, 0, 1)
+}
+
+func TestPartlyStoredMaintenanceChangeHasAnUnknownOutcome(t *testing.T) {
+	cluster, disk := newDiskTest(t)
+	controller := cluster.startMemoryController(disk, true)
+	setOperationHook(disk, memfs.OperationSyncDirectory, func() error { return syscall.EIO })
+	if err := controller.SetMaintenance(t.Context(), false, model.Source{}); !errors.Is(err, backend.ErrOutcomeUnknown) || !errors.Is(err, syscall.EIO) {
+		t.Errorf("error=%v, expected an unknown outcome and its cause", err)
+	}
 }

@@ -3,8 +3,10 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
@@ -101,4 +103,19 @@ func (e *Engine) explainAbstention(now model.Instant, slot model.Slot) string {
 	default:
 		return e.explainTermChange()
 	}
+}
+
+// explainPendingSlots describes the newest gap of the history that peers could not fill. explainFence covers the slots after the newest decision.
+func (e *Engine) explainPendingSlots() string {
+	gaps := slices.DeleteFunc(e.catchUp.ListOpenGaps(), func(gap catchup.Gap) bool {
+		return gap.Last >= e.decisions.NewestDecided || gap.Last < e.decisions.History.GetPrunedEnd() || e.schedule.IsActive(gap.Last)
+	})
+	if len(gaps) == 0 {
+		return ""
+	}
+	last := slices.MaxFunc(gaps, func(a, b catchup.Gap) int { return cmp.Compare(a.Last, b.Last) }).Last
+	quorums := cmp.Or(e.log.Terms.Find(last), e.log.Terms.GetCurrent()).Quorums
+	return fmt.Sprintf("some slots up to %d are pending, because no peer has supplied their outcome. Recovery needs %d of their %d acceptors, "+
+		"up to %d after restarts, and more controllers after a loss of disks. If this lasts, start the missing controllers",
+		last, quorums.Majority, quorums.CommitteeSize, quorums.GetRecoveryQuorum(quorums.CommitteeSize, 0))
 }

@@ -1,7 +1,6 @@
 package protocol_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -19,9 +18,15 @@ func cutPowerAtDecision(t *testing.T) (c *cluster, slot model.Slot, reporters []
 	c.stopMembers(4, 5, 6)
 	c.runFor(3 * time.Second)
 	slot = c.proposeOnce(shedKilowatts)
-	c.loseMessages(func(_, _ model.NodeID, message wire.Message) bool {
-		decide, isDecide := message.(*wire.Decide)
-		return isDecide && decide.Slot == slot
+	c.loseMessages(func(_, to model.NodeID, message wire.Message) bool {
+		switch m := message.(type) {
+		case *wire.Decide:
+			return m.Slot == slot
+		case *wire.Report:
+			return m.Slot == slot && to > 1
+		default:
+			return false
+		}
 	})
 	for deadline := c.elapsed + time.Second; len(reporters) == 0 && c.elapsed < deadline; {
 		c.runFor(stepDuration)
@@ -36,6 +41,7 @@ func cutPowerAtDecision(t *testing.T) (c *cluster, slot model.Slot, reporters []
 	}
 	c.startMembers(slices.DeleteFunc(listIDs(0, 7), func(id model.NodeID) bool { return slices.Contains(reporters, id) })...)
 	c.runFor(30 * time.Second)
+	testutil.RequireEqual(t, "is armed", c.getStatus(6).Output.Armed, true)
 	return c, slot, reporters
 }
 
@@ -52,9 +58,18 @@ func TestKnownIssueLastSlotBeforeAPowerCutIsPendingWithoutItsReporters(t *testin
 	c.requireDecision(slot, listIDs(0, 7)...)
 }
 
-func TestKnownIssueStatusDoesNotExplainPendingSlots(t *testing.T) {
-	c, _, _ := cutPowerAtDecision(t)
-	testutil.ExpectFailure(t, "D4", "status mentions pending slots", strings.Contains(fmt.Sprint(c.getStatus(6)), "pending"), false, true)
+func TestStatusExplainsPendingSlotsUntilTheyAreClosed(t *testing.T) {
+	c, _, reporters := cutPowerAtDecision(t)
+	for _, status := range c.listStatuses() {
+		if !strings.Contains(status.PendingReason, "4 of their 7 acceptors, up to 7 after restarts") {
+			t.Errorf("controller=%d: reason=%q, expected the recovery quorum", status.ID, status.PendingReason)
+		}
+	}
+	c.startMembers(reporters...)
+	c.runFor(60 * time.Second)
+	for _, status := range c.listStatuses() {
+		testutil.RequireEqual(t, "reason", status.PendingReason, "")
+	}
 }
 
 func TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords(t *testing.T) {

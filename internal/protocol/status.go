@@ -56,6 +56,7 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 	if status.Configuration.IsRemoved {
 		return status
 	}
+	status.PendingReason = e.explainPendingSlots()
 	roles := e.schedule.GetRoles(status.Slot)
 	status.Coordinators = slices.Concat(roles.Coordinators, roles.GetCoordinators(2))
 	if slices.Contains(status.Coordinators, e.ctx.ID) {

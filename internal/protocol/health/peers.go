@@ -28,6 +28,8 @@ const (
 const (
 	// ProblemRetention is how long a problem stays in the status, and the least time between two events about a peer.
 	ProblemRetention = time.Minute
+	// maxCurrentAge is how long an observed problem explains the absence of a peer, which can have stopped since.
+	maxCurrentAge = 5 * time.Second
 )
 
 const timerReport step.TimerKind = 0
@@ -130,16 +132,41 @@ func (p *Peers) HandleTimer(step.Timer) {
 	p.absent, p.conditions = absent, newest.Conditions
 }
 
-// ListProblems returns the most specific problem of each peer. Maintenance is none.
-func (p *Peers) ListProblems(monotonic time.Duration) (problems []model.PeerProblem) {
-	for _, id := range p.listRejected(monotonic - ProblemRetention) {
+// listObserved returns the problems that this controller has seen itself within maxAge. Flapping lasts while the peer is kept out.
+func (p *Peers) listObserved(monotonic, maxAge time.Duration) (problems []model.PeerProblem) {
+	for _, id := range p.listRejected(monotonic - maxAge) {
 		problems = append(problems, model.PeerProblem{ID: id, Reason: ProblemAuthentication})
 	}
 	for id, entry := range p.observed {
-		if monotonic-entry.seenAt < ProblemRetention && entry.reason != ProblemAuthentication {
+		age := monotonic - entry.seenAt
+		if age < maxAge && entry.reason != ProblemAuthentication || age < timeconst.DampingSlots*model.SlotDuration && entry.reason == ProblemFlapping {
 			problems = append(problems, model.PeerProblem{ID: id, Reason: entry.reason})
 		}
 	}
+	return problems
+}
+
+func comparePeers(a, b model.PeerProblem) int { return cmp.Compare(a.ID, b.ID) }
+
+// keepFirstPerPeer sorts problems by ID.
+func keepFirstPerPeer(problems []model.PeerProblem) []model.PeerProblem {
+	slices.SortStableFunc(problems, comparePeers)
+	return slices.CompactFunc(problems, func(a, b model.PeerProblem) bool { return a.ID == b.ID })
+}
+
+// ListProblems returns the most specific current problem of each peer, followed by one that is no longer seen. Maintenance is none.
+func (p *Peers) ListProblems(monotonic time.Duration) []model.PeerProblem {
+	agreed, earlier := p.listAgreed(), keepFirstPerPeer(p.listObserved(monotonic, ProblemRetention))
+	for index := range agreed {
+		if earlierIndex, found := slices.BinarySearchFunc(earlier, agreed[index], comparePeers); found {
+			agreed[index].Reason += "; seen earlier: " + earlier[earlierIndex].Reason
+		}
+	}
+	return keepFirstPerPeer(slices.Concat(p.listObserved(monotonic, maxCurrentAge), agreed, earlier))
+}
+
+// listAgreed returns the problems that the recent rosters show, the most specific first.
+func (p *Peers) listAgreed() (problems []model.PeerProblem) {
 	newest, newestSlot := p.decisions.GetNewestRoster()
 	for _, id := range newest.Unlisted {
 		if newest.GetAbsence(id) == 0 {
@@ -161,6 +188,5 @@ func (p *Peers) ListProblems(monotonic time.Duration) (problems []model.PeerProb
 			}
 		}
 	}
-	slices.SortStableFunc(problems, func(a, b model.PeerProblem) int { return cmp.Compare(a.ID, b.ID) })
-	return slices.CompactFunc(problems, func(a, b model.PeerProblem) bool { return a.ID == b.ID })
+	return problems
 }

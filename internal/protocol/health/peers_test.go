@@ -49,3 +49,25 @@ func TestEachPeerGetsItsMostSpecificProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestAbsencePrecedesAProblemThatIsNoLongerSeen(t *testing.T) {
+	f := componenttest.New(componenttest.NewTopology(), 0)
+	seenAt := f.Instant.Monotonic
+	peers := health.NewPeers(f.Context, f.Schedule, func(since time.Duration) []model.NodeID {
+		if since > seenAt {
+			return nil
+		}
+		return []model.NodeID{1}
+	})
+	peers.Report(2, health.ProblemClock)
+	peers.Report(3, health.ProblemFlapping)
+	f.Learn(componenttest.NewDecide(f.Slot, 100, f.NewRoster(slot-1, 1, roster.Roster{Unlisted: roster.Set{1, 2, 3}})))
+	for age, expectedIsAbsent := range map[time.Duration][3]bool{time.Second: {}, 10 * time.Second: {true, true, false}, 30 * time.Second: {true, true, true}} {
+		problems := peers.ListProblems(seenAt + age)
+		for index, cause := range []string{health.ProblemAuthentication, health.ProblemClock, health.ProblemFlapping} {
+			if reason := problems[index].Reason; strings.HasPrefix(reason, "it does not acknowledge") != expectedIsAbsent[index] || !strings.HasSuffix(reason, cause) {
+				t.Errorf("age=%v: reason=%q, expected %q, after the absence=%t", age, reason, cause, expectedIsAbsent[index])
+			}
+		}
+	}
+}

@@ -82,6 +82,8 @@ type Status struct {
 	Reason string
 	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.
 	VotingProblem string
+	// PendingReason says why past slots are pending here, or is empty.
+	PendingReason string
 	Roles         []Role
 	Output        Actuation
 	// Shedding is the state behind the output of the applied slot.
