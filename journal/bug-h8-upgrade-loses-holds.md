@@ -19,4 +19,14 @@
 | **Keep b1f4541's table** | About 3 bytes for each hold, and the reader existed |
 
 From about 70 holds on, b1f4541 stored one byte of each source's tag, which does not identify it. Those holds stay until they expire, or until a release.
-A replica acknowledges a slot before it has synced what it adopted from it. An inherited hold is therefore lost if every running member of its group loses power before that sync.
+
+## Two more losses
+
+| Loss | Found by | Fix | Test |
+|---|---|---|---|
+| A group lost power after it had acknowledged a slot, and before it had synced the hold that it adopted from it | A model's reading of the first fix | An acknowledgement flags an unsynced inherited hold, and a certificate with that flag removes none from the state | `TestUpgradeKeepsAHoldUntilItsGroupHasSyncedIt` |
+| A site verified its empty record, and then missed the first decisions. Its replicas adopted its hold, and on its return it stated that it had none | A model's reading, during that fix | The site itself must acknowledge too | `TestUpgradeKeepsAHoldWhoseSiteMissesTheFirstDecisions` |
+
+Without the fixes, 80,000 kW fell to 0 and to 60,000 kW in these tests, which run the registries without a network. Neither loss was shown on real processes.
+Delaying the acknowledgement until the sync would make marks wait for disks. Other requests need no flag, because their writes are confirmed only after the syncs.
+The cost is that the table also stays in each value while a hold's site is absent, or a listed member of any hold's group cannot write its disk.

@@ -65,6 +65,11 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 	if anchor.Roster != nil && !anchor.Roster.Lists(r.config.ID) {
 		return stated.GetCensus()
 	}
+	for _, hold := range state.GetInherited() {
+		if !r.Replicas.trackInheritedSync(hold.Site) {
+			stated.AddUnsyncedHold()
+		}
+	}
 	for _, held := range r.Replicas.copies {
 		// A replica's copy can be a few slots old, and would delay a fall. So a listed site states its requests alone.
 		if held.isFormer() || held.site != r.config.ID && anchor.Roster != nil && anchor.Roster.Lists(held.site) {

@@ -26,7 +26,7 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 		state, excluded := shedding.DecodeState(earlier, anchor.Value), anchor.Roster.Unlisted.Toggle(certificate.Toggles)
 		evidence := &shedding.Evidence{
 			CertifiedCensus: r.buildCertifiedCensus(&anchor, certificate), DueSlot: dueSlot, MaxLaterFloor: maxLaterFloor,
-			Excluded: excluded, Absent: absent, Adopted: r.listAdopted(&state, anchor.Roster, excluded),
+			Excluded: excluded, Absent: absent, Adopted: r.listAdopted(&state, anchor.Roster, excluded, &certificate.Census),
 		}
 		evidence.Earlier = r.listEarlierCensuses(&evidence.CertifiedCensus, slot)
 		return evidence
@@ -93,10 +93,14 @@ func (r *Registry) listEarlierCensuses(newest *shedding.CertifiedCensus, slot mo
 	return censuses
 }
 
-// listAdopted returns shedding.Evidence.Adopted, given the state and the roster of the anchor.
-func (r *Registry) listAdopted(state *shedding.State, members *roster.Roster, excluded roster.Set) []shedding.Request {
+// listAdopted returns shedding.Evidence.Adopted, given the state, the roster and the census of the anchor.
+func (r *Registry) listAdopted(state *shedding.State, members *roster.Roster, excluded roster.Set, census *shedding.Census) []shedding.Request {
 	return slices.DeleteFunc(state.ListUnreplicated(), func(request shedding.Request) bool {
 		listed, groupSize := r.selectMembers(request.Site, members.Lists)&^shedding.SiteMask, len(findGroup(r.config.Groups, request.Site))
+		// Any other request comes from its site, and is confirmed only after its syncs. An inherited hold is confirmed already.
+		if groupSize > 0 && slices.Contains(state.GetInherited(), request) && (census.HasUnsyncedHold() || !members.Lists(request.Site) || excluded.Contains(request.Site)) {
+			return true
+		}
 		return groupSize > 0 && ((listed|shedding.SiteMask).CountMembers() < shedding.GetWriteQuorum(groupSize) || listed&r.selectMembers(request.Site, excluded.Contains) != 0)
 	})
 }

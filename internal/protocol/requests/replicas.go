@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,8 @@ type recordCopy struct {
 	checksum uint32
 	// sequence is that of the write that stores the record.
 	sequence uint64
+	// inheritedSequence is that of a write that stores the site's inherited holds, or 0.
+	inheritedSequence uint64
 	// verification.go has the rules of isVerified. isIntact is model.RequestRecord.IsIntact.
 	isVerified, isIntact bool
 	tenure
@@ -163,6 +166,17 @@ func (r *Replicas) adoptRequest(request shedding.Request, rewoundSlots model.Slo
 	if held := r.findCopy(request.Site); held != nil {
 		r.mergeRecord(held, shedding.Record{Requests: []shedding.Request{request}, RewoundSlots: rewoundSlots})
 	}
+}
+
+// trackInheritedSync follows the adoption of the inherited holds of site, and reports whether they are synced. It ignores
+// later writes, because a record that changes in every slot is never synced when the controller acknowledges.
+func (r *Replicas) trackInheritedSync(site model.NodeID) (isSynced bool) {
+	held := r.findCopy(site)
+	if held == nil {
+		return true
+	}
+	held.inheritedSequence = cmp.Or(held.inheritedSequence, held.sequence)
+	return held.inheritedSequence <= r.syncedSequence
 }
 
 // isReplicated reports whether a write quorum and all listed replicas have synced a request of this controller.

@@ -145,3 +145,34 @@ func TestUpgradeKeepsAHoldWhoseSiteTakesAWriteBeforeTheFirstState(t *testing.T) 
 	g.runSlots(10)
 	g.requireOutput(10, 60_000)
 }
+
+func TestUpgradeKeepsAHoldUntilItsGroupHasSyncedIt(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 80_000, twoLegacyHolds)
+	// No request table is synced in these slots.
+	for range 8 {
+		g.collectOffers()
+		g.certifyAnchor(g.decideValue(0), g.listLearners())
+		g.slot++
+	}
+	g.restartCluster()
+	g.proposeLoad(79, 0, 100)
+	g.requireOutput(30, 80_000)
+	testutil.RequireEqual(t, "requests in the state", len(g.controllers[0].GetObserved().ListUnreplicated()), 0)
+}
+
+func TestUpgradeKeepsAHoldWhoseSiteMissesTheFirstDecisions(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 80_000, twoLegacyHolds)
+	for range 12 {
+		for id := range g.controllers {
+			g.controllers[id].Replicas.ObserveRoster(&roster.Roster{}, g.slot)
+		}
+		g.runSlot(false)
+	}
+	// Site 2 has verified its empty record.
+	g.controllers[2].isCutOff = true
+	g.requireOutput(10, 80_000)
+	g.controllers[2].isCutOff = false
+	g.requireOutput(20, 80_000)
+	g.controllers[2].WithdrawProposal(operator, g.slot)
+	g.requireFall(60_000)
+}

@@ -12,6 +12,8 @@ type Census struct {
 	hasStandingRequest bool
 	// hasUnpurgedSite is set if the record of any unblocked site can still have a request that the block has ended.
 	hasUnpurgedSite bool
+	// hasUnsyncedHold is set if any controller has not synced an inherited hold that it has adopted from the anchor.
+	hasUnsyncedHold bool
 	// appliedKilowatts is the highest output of any controller, of those that the anchor takes for unapplied.
 	appliedKilowatts uint32
 	// unverified holds the members whose copy of a site's record can lack requests.
@@ -20,6 +22,9 @@ type Census struct {
 
 // GetUnverified returns the members whose copy of a site's record can lack requests. If it is full, there can be others.
 func (c *Census) GetUnverified() GroupSubsets { return c.unverified }
+
+// HasUnsyncedHold reports whether any controller has stated Statement.AddUnsyncedHold.
+func (c *Census) HasUnsyncedHold() bool { return c.hasUnsyncedHold }
 
 // IsPresent reports whether c differs from the zero value.
 func (c *Census) IsPresent() bool { return c.limit > 0 }
@@ -30,6 +35,7 @@ func (c *Census) Merge(other *Census) {
 	c.requests.merge(other.requests, c.limit)
 	c.hasStandingRequest = c.hasStandingRequest || other.hasStandingRequest
 	c.hasUnpurgedSite = c.hasUnpurgedSite || other.hasUnpurgedSite
+	c.hasUnsyncedHold = c.hasUnsyncedHold || other.hasUnsyncedHold
 	c.appliedKilowatts = max(c.appliedKilowatts, other.appliedKilowatts)
 	for _, subset := range other.unverified {
 		c.unverified.AddMembers(subset.Site, subset.Members)
@@ -48,6 +54,7 @@ const (
 	censusHasUnverified      = 1 << 5
 	censusHasUnpurgedSite    = 1 << 6
 	censusHasApplied         = 1 << 7
+	censusHasUnsyncedHold    = 1 << 8
 
 	interfaceMask       = 3
 	requestHasSource    = 1 << 2
@@ -58,7 +65,7 @@ const (
 func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
 		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified)|packBit(c.hasUnpurgedSite, censusHasUnpurgedSite)|
-		packBit(c.appliedKilowatts > 0, censusHasApplied))
+		packBit(c.appliedKilowatts > 0, censusHasApplied)|packBit(c.hasUnsyncedHold, censusHasUnsyncedHold))
 	if c.appliedKilowatts > 0 {
 		buffer = appendVarint(buffer, c.appliedKilowatts)
 	}
@@ -77,11 +84,11 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	header := reader.readVarint(2*censusHasApplied - 1)
+	header := reader.readVarint(2*censusHasUnsyncedHold - 1)
 	if header&censusHasApplied != 0 {
 		census.appliedKilowatts = reader.readKilowatts()
 	}
-	census.hasUnpurgedSite = header&censusHasUnpurgedSite != 0
+	census.hasUnpurgedSite, census.hasUnsyncedHold = header&censusHasUnpurgedSite != 0, header&censusHasUnsyncedHold != 0
 	census.limit, census.hasStandingRequest = int(header&censusLimitMask)+1, header&censusHasStandingRequest != 0
 	if header&censusHasUnverified != 0 {
 		census.unverified = reader.readGroupSubsets()

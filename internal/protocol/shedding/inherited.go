@@ -93,6 +93,9 @@ func (s *State) inheritHolds(holds []Request, demand uint32) {
 	}
 }
 
+// GetInherited returns the inherited holds. The caller must not modify them.
+func (s *State) GetInherited() []Request { return s.inherited }
+
 func (s *State) rankInherited() (highest ranking) {
 	highest.merge(s.inherited, model.MaxConfirmationCount)
 	return highest

@@ -47,6 +47,9 @@ func (s *Statement) AddRecorded(request Request) {
 // AddUnpurgedSite states that the controller's unblock must not be forgotten yet.
 func (s *Statement) AddUnpurgedSite() { s.census.hasUnpurgedSite = true }
 
+// AddUnsyncedHold states that the inherited holds must stay in the state, because the controller has not synced one of them.
+func (s *Statement) AddUnsyncedHold() { s.census.hasUnsyncedHold = true }
+
 // AddUnverified states that member's copy of the record of site, which the statement includes, can lack requests. That matters if the floor can fall.
 func (s *Statement) AddUnverified(site model.NodeID, member MemberMask) {
 	if s.anchor.CanFloorFall() && !s.anchor.IsBlocked(site) {
@@ -56,7 +59,7 @@ func (s *Statement) AddUnverified(site model.NodeID, member MemberMask) {
 
 // GetCensus returns the statement.
 func (s *Statement) GetCensus() Census {
-	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnpurgedSite && len(s.census.unverified) == 0 {
+	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnpurgedSite && !s.census.hasUnsyncedHold && len(s.census.unverified) == 0 {
 		return Census{}
 	}
 	return s.census
@@ -66,7 +69,8 @@ func (s *Statement) GetCensus() Census {
 // only names the holds in the status. So it is left out if there is no floor, or if it equals recent, which everyone has received.
 func CertifyCensus(cluster *model.Cluster, anchor *State, merged, recent Census) Census {
 	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
-	hasEffect := merged.appliedKilowatts > 0 || merged.hasStandingRequest || merged.hasUnpurgedSite || merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
+	hasEffect := merged.appliedKilowatts > 0 || merged.hasStandingRequest || merged.hasUnpurgedSite || merged.hasUnsyncedHold ||
+		merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
 		anchor.CanFloorFall() && (merged.requests.getConfirmed(anchor.confirmationCount) < anchor.floor || anchor.peak > anchor.getStandingSetpoint())
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.unverified, recent.unverified)
 	if !hasEffect && (anchor.floor == 0 || isRepetition) {
