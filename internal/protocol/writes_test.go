@@ -94,3 +94,15 @@ func TestReleaseEndsAProposalFromAfterAnEarlyCutOff(t *testing.T) {
 	c.runFor(4 * time.Second)
 	c.checkOutputs(0)
 }
+
+func TestMaintenanceOfAThirdMemberOfAReplicaGroupIsRefused(t *testing.T) {
+	const size = 16
+	topology := overlay.NewTopology(model.NewCluster(size, 4, 4))
+	c := newCluster(t, slices.Repeat([]*overlay.Topology{topology}, size), 1)
+	for rank, id := range topology.ReplicaGroups[0][:3] {
+		c.runFor(4 * time.Second)
+		testutil.RequireEqual(t, "refused", errors.Is(c.members[id].engine.CheckMaintenance(), model.ErrRefused), rank == 2)
+		c.members[id].engine.SetMaintenance(c.getInstant(id), true, &c.output)
+		c.applyOutput(id)
+	}
+}

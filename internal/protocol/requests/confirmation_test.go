@@ -376,8 +376,9 @@ func TestCutOffUnderAClockThatIsAheadEndsNoHold(t *testing.T) {
 	g.proposeLoad(0, 60_000, 1000)
 	g.runSlots(8)
 	g.restartController(0)
-	g.controllers[0].lacksFrame = true
 	g.runSlots(8)
+	g.writeRegister(0, 0)
+	g.controllers[0].lacksFrame = true
 	g.controllers[0].PassCutOff(g.slot+2000, model.Proposal{}, 1)
 	g.controllers[0].lacksFrame = false
 	g.requireOutputAfterEmergency(outsider, 60_000)
