@@ -112,3 +112,18 @@ func TestChangeCompletesIfItsOnlyHolderIsWeak(t *testing.T) {
 	c.isLost = nil
 	c.runUntil("epoch 2", 40*time.Second, func() bool { return c.getNewest().Epoch == 2 })
 }
+
+func TestKnownIssueNewAcceptorsThatMissedTheChangeCountAsLostDisks(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	absent := c.listPlainMembers()[:2]
+	c.stopMembers(absent...)
+	_, added := c.submitNewCommittee()
+	c.runUntilSent(matchProposal(model.StageScheduled, -4))
+	c.stopMembers(c.listRunning()...)
+	c.eraseDisks(model.DiskEmpty, added[2:4]...)
+	c.runFor(5 * time.Second)
+	c.startStopped()
+	c.runChecked(15 * time.Second)
+	testutil.ExpectFailure(t, "S13", "hasDecided", c.getStatus(c.holder).NewestDecidedSlot > c.getNewest().StartSlot, false, true)
+}
