@@ -45,6 +45,9 @@ func (c *Certifier) postponeDraft(round *certifierSlot) bool {
 	return true
 }
 
+// maxDraftAge ends the repetitions of a draft in a long outage, after which its observations are outdated.
+const maxDraftAge = 240
+
 // sentDraft holds the two messages of a draft that derives from the roster baseID.
 type sentDraft struct {
 	members *wire.Roster
@@ -52,7 +55,7 @@ type sentDraft struct {
 	baseID  model.RosterID
 }
 
-// isObsolete reports whether the roster has changed since pending was drafted, or a later round has had a certificate.
+// isObsolete reports whether pending is too old, the roster has changed since, or a later round has had a certificate.
 func (c *Certifier) isObsolete(pending *sentDraft) bool {
 	for slot := c.ctx.Slot; slot > pending.draft.Anchor && c.schedule.IsActive(slot); slot-- {
 		if entry := c.decisions.FindDecided(slot); entry != nil && entry.Level > 0 {
@@ -60,7 +63,7 @@ func (c *Certifier) isObsolete(pending *sentDraft) bool {
 		}
 	}
 	newest, _ := c.decisions.GetNewestRoster()
-	return newest.ID != pending.baseID
+	return newest.ID != pending.baseID || c.ctx.Slot > pending.draft.Anchor+maxDraftAge
 }
 
 // repeatDraft offers the pending draft for the next slot. While the roster gives roles to controllers that are down, most slots stay undecided.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -24,6 +26,8 @@ const (
 	narrowSerialization = 25
 	// These are the shares of such links above which Network states them and below which entries do.
 	minRaisingPercent, maxLoweringPercent = 85, 70
+	// minFastCount fast acceptors suffice to coordinate.
+	minFastCount = 5
 )
 
 // VoteGroup sums one component of the slowdowns of Count controllers.
@@ -82,16 +86,26 @@ func (v ComponentVotes) selectValue(current uint8, voterCount, memberCount int) 
 }
 
 // selectSerialization is selectValue for the rate. Network treats the fast links as slow too, and gives their roles to slow ones.
-// So entries state narrow links if they can, unless nearly all are narrow. needsEntries reports that the lowered value leaves many uncovered.
-func (v ComponentVotes) selectSerialization(current uint8, voterCount, memberCount int) (value uint8, needsEntries bool) {
+// So entries state narrow links if they can, unless nearly all are narrow and can still coordinate.
+// needsEntries reports that the lowered value leaves many uncovered.
+func (v ComponentVotes) selectSerialization(current uint8, voterCount int, cluster *model.Cluster) (value uint8, needsEntries bool) {
+	memberCount := cluster.CountMembers()
 	switch value = v.selectValue(current, voterCount, memberCount); {
 	case memberCount > MaxRequests || value < narrowSerialization:
-	case value > current && 100*int(v.Slower.Count) <= minRaisingPercent*voterCount:
+	case value > current && 100*int(v.Slower.Count) <= minRaisingPercent*voterCount,
+		value > current && voterCount-int(v.Slower.Count) >= minFastCount && !canCoordinate(cluster, value):
 		return current, false
-	case value == current && 100*int(v.Faster.Count) > (100-maxLoweringPercent)*voterCount:
+	case value == current && 100*int(v.Faster.Count) > (100-maxLoweringPercent)*voterCount,
+		value == current && v.Faster.Count >= minFastCount && !canCoordinate(cluster, value):
 		return v.Faster.getMean(), true
 	}
 	return value, false
+}
+
+// canCoordinate reports whether the default link of cluster carries a coordinator's datagrams under a slowdown by serialization.
+func canCoordinate(cluster *model.Cluster, serialization uint8) bool {
+	capacity := model.GetCapacity(cluster.Link.BudgetPerSlot, cluster.Link.GetSerializationTime(model.TypicalPayloadBytes)+time.Duration(serialization)*SerializationUnit)
+	return capacity > model.GetCommitteeSize(cluster.CountMembers(), cluster.MaxFaults)/2+membership.CoordinatorBudgetMargin
 }
 
 // LinkReports is what the acknowledgements of one round state about the links.
@@ -143,7 +157,7 @@ func (e Entries) boundBytes(clusterSize int) (byteCount int) {
 func draftLinks(base *Roster, cluster *model.Cluster, reports *LinkReports) (Slowdown, Entries) {
 	memberCount := cluster.CountMembers()
 	listedAcceptors := slices.DeleteFunc(slices.Clone(reports.Committee), base.Unlisted.Contains)
-	serialization, needsEntries := reports.Votes.Serialization.selectSerialization(base.Network.Serialization, len(listedAcceptors), memberCount)
+	serialization, needsEntries := reports.Votes.Serialization.selectSerialization(base.Network.Serialization, len(listedAcceptors), cluster)
 	network := Slowdown{reports.Votes.Delay.selectValue(base.Network.Delay, memberCount-len(base.Unlisted), memberCount), serialization}
 	// The votes do not name the slow links. So each acceptor keeps its slowdown as an entry, until it withdraws that.
 	var kept Entries

@@ -21,3 +21,17 @@ func TestAcceptorsAreAskedOnlyOnceTheRosterHasLongBeenMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingRosterIsAlsoPulledFromAcceptorsThatTheOutdatedOneUnlists(t *testing.T) {
+	f := componenttest.New(componenttest.NewTopology(), 199)
+	holder := f.Topology.Committee[0]
+	f.Learn(componenttest.NewDecide(f.Slot-50, 0, f.NewRoster(f.Slot-51, 1, roster.Roster{Unlisted: roster.Set{holder}})))
+	unknown := &roster.Roster{ID: roster.Name{Anchor: f.Slot - 40, ActionDelay: 1, Lookback: 1}.GetID()}
+	f.Learn(componenttest.NewDecide(f.Slot-f.Schedule.GetStaleAge(), 0, unknown))
+	for range 1000 {
+		if f.Schedule.ChooseIdlePeer() == holder {
+			return
+		}
+	}
+	t.Errorf("acceptor=%d was never chosen, expected it within 1,000 draws", holder)
+}

@@ -215,7 +215,10 @@ func (s *Schedule) IsBusyRoot(id model.NodeID) bool {
 func (s *Schedule) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
 	// Under the initial roster, all idle peers can be new members that lack the decided roster too, and would only ask each other.
 	if entry := s.Decisions.FindDecided(s.ctx.Slot - s.GetStaleAge()); entry != nil && entry.HasValue() && s.FindRoundSource(s.ctx.Slot+1) == nil && s.ctx.Random.IntN(2) == 0 {
-		return s.ChooseAcceptor()
+		// The newest known roster is outdated, so it must not exclude any acceptor.
+		if acceptor := s.Topology.Committee[s.ctx.Random.IntN(len(s.Topology.Committee))]; acceptor != s.ctx.ID {
+			return acceptor
+		}
 	}
 	roles := s.GetRoles(s.ctx.Slot)
 	peer := model.NodeID((int(s.ctx.ID) + 1) % s.Topology.Cluster.GetSize())
