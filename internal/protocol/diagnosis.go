@@ -8,6 +8,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/catchup"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/votelog"
 )
 
@@ -45,13 +46,25 @@ func (e *Engine) explainFence(now model.Instant) string {
 	case slot <= e.clock.GetStartSlot()+members.GetName().Lookback+2:
 		return "the controller has just started, and waits until certificates from before the start have expired"
 	default:
-		return "the lease has expired: it needs consecutive recent decisions that list this controller"
+		return "the lease has expired: it needs consecutive recent decisions that list this controller" + e.explainSlowLinks()
 	}
 }
 
 // explainStall names the causes for which nothing may be decided. A controller cannot exclude a lost quorum, so it always names that.
 func (e *Engine) explainStall(now model.Instant) string {
-	return "; this controller is cut off or was paused, or the cluster has no quorum" + e.explainWrongAcceptorClocks() + e.explainAcceptorDisks(now)
+	return "; this controller is cut off or was paused, or the cluster has no quorum" + e.explainWrongAcceptorClocks() + e.explainAcceptorDisks(now) + e.explainSlowLinks()
+}
+
+// explainSlowLinks returns the evidence, if any, that the links do not carry the slots in time.
+func (e *Engine) explainSlowLinks() string {
+	switch {
+	case e.schedule.GetAddedDelay() > 0:
+		return fmt.Sprintf("; also, the links are overloaded, which has raised the action delay by %v", e.schedule.GetAddedDelay().GetStart())
+	case e.linkMeter.GetSlowdown() != roster.Slowdown{}:
+		return "; also, this controller's link is slower than declared"
+	default:
+		return ""
+	}
 }
 
 func (e *Engine) explainAcceptorDisks(now model.Instant) string {

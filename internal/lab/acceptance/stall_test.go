@@ -2,9 +2,11 @@ package acceptance_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // checkRecoveries runs each scenario on three seeds, with the simulator's recovery check after 60 s.
@@ -95,26 +97,29 @@ link_overrides: [{target: {role: acceptor, count: 5}, rate_kbit_s: 64}]`,
 	}
 }
 
-// The values of this emergency take longer than a slot to decide, and stay long until a slot is marked.
-func TestEmergencyOnNarrowLinksDoesNotFenceTheClusterPermanently(t *testing.T) {
+func TestRefusalWithALongValueIsDecidedInItsFirstRound(t *testing.T) {
 	t.Parallel()
-	source := parseScenario(t, `controllers: 100
-max_faults: 17
-slots: 280
-policy: {confirmation_count: 4}
-link: {jitter_ms: 5, loss_percent: 1}
-link_overrides: [{target: {all: true}, rate_kbit_s: 128}]
-proposals: {pattern: emergency, per_slot: 100, slot_count: 345600, active_slots: 18, gap_slots: 82, trend: falling, repeat_slots: 1}`)
-	const firstSlot = 140
-	armedCount := 0
-	for _, statuses := range runSimulationWithStatuses(t, source, sim.Options{}).statuses {
-		for index := firstSlot; index < source.Slots; index++ {
-			if statuses[index].Output.Armed {
-				armedCount++
-			}
-		}
+	result := runSimulation(t, parseScenario(t, `controllers: 117
+max_faults: 12
+zones: 17
+slots: 120
+link: {rate_kbit_s: 512, delay_ms: 10, loss_percent: 0}
+policy: {confirmation_count: 8, restore_step_kw: 111176, restore_interval_s: 0.25}
+proposals: {pattern: stages, per_slot: 61, stage_count: 3, mean_hold_slots: 1, active_slots: 10, gap_slots: 3}
+faults: [{at_slot: 8, action: block, target: {ids: [0]}, site: 81}]`), sim.Options{})
+	if result.RoundsMax != 2 {
+		t.Errorf("rounds_max=%d, expected 2", result.RoundsMax)
 	}
-	if percent := 100 * armedCount / (source.Controllers * (source.Slots - firstSlot)); percent < 50 {
-		t.Errorf("armed in %d%% of the slots from %d on, expected at least 50%%", percent, firstSlot)
+}
+
+func TestFenceOnSlowLinksNamesThem(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, smallCluster+"slots: 40\nfaults: [{at_slot: 2, action: link_change, target: {all: true}, link: {delay_ms: 100}}]")
+	isNamed := false
+	runSimulation(t, source, sim.Options{OnStatus: func(_ sim.Time, status model.Status) {
+		isNamed = isNamed || strings.Contains(status.Reason, "slower than declared")
+	}})
+	if !isNamed {
+		t.Error("no reason names the links, expected that while the controllers are fenced")
 	}
 }
