@@ -17,7 +17,7 @@
 
 **Not chosen:** coordinators that keep the newest draft. Only the coordinators of one slot have it, so those of the next would propose different values.
 
-**Measured (simulated):** the case of 31 recovered on 0 of 4 seeds before, and on 30 of 30 after; that of 61 on 3 of 4, and 30 of 30. One traced recovery of the first took 8 s.
+**Measured (simulated):** the case of 31 recovered on 0 of 4 seeds before, and on 30 of 30 after; that of 61 on 3 of 4, and 30 of 30. On 20 seeds each, outputs were invalid for 2 to 45 s (median 8) with undeclared links of 128 kbit/s, and for up to 22 s (median 5) on 512 kbit/s.
 On 4 of those 30 seeds the checker reports a slot of the stall that no round decided, although no datagram was lost. That is the open bug of the round bound, so the test has undeclared links.
 
 **Cost:** while no slot is marked, each certifier with a draft sends about 15 more datagrams per gather, and each announcer one per acceptor.
