@@ -1,0 +1,26 @@
+#!/usr/bin/python3
+# Expected failure: N29
+# Upgrades from: b1f4541
+"""One of 16 controllers of b1f4541 is dead, and a relay at another site holds 60,000 kW. The others are upgraded in one full stop.
+The relay then writes 0 kW, which is confirmed.
+Expected: the output falls to 0 kW, because no replica group lacks more than one member.
+
+Usage: BINARY B1F4541_BINARY [--control]. In the control no controller is dead."""
+from harness import *
+
+RELAY_SITE = 0
+cluster = Cluster(16, 3, binary=BINARIES[1])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+if not IS_CONTROL:
+    cluster.kill_nodes([15])
+running_ids = list(cluster.processes)
+wait_until(lambda: cluster.write_modbus_proposal(RELAY_SITE, 60000) == 0)
+cluster.wait_for_output(60000)
+cluster.kill_nodes(running_ids, signal.SIGTERM)
+cluster.binary = BINARIES[0]
+cluster.start_nodes(running_ids)
+cluster.wait_for_output(60000)
+wait_until(lambda: cluster.write_modbus_proposal(RELAY_SITE, 0) == 0)
+has_fallen = poll_until(lambda: cluster.has_output(0, [RELAY_SITE]), 20)
+report_result(not has_fallen, f'expected output_kw=0 within 20 s of the confirmed write; {cluster.format_status(RELAY_SITE)}')
