@@ -9,3 +9,4 @@
 
 Impossible: if most of the first sites of a grown cluster are empty and cut off from all others, they see exactly what they saw at their first start. Only a used token or a newer cluster file tells them.
 A start with restored tokens does not wait for announcements, which would add 3 s to every new cluster.
+`TestKnownIssueEmptyCutOffFirstSitesStartASecondCluster` shows the impossible case: four empty sites of the first five hear nobody else. In a new cluster of five with one site down, the same four must start.

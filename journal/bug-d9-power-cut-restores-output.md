@@ -19,3 +19,5 @@
   arrives already due and a cut within one sync. Closing it means the first or the fourth option. A file system that loses writes without a reboot counts as a kill. So the rule for reconnected equipment stays.
 - **Tests:** the script; `TestEveryChangeOfTheOutputIsFlaggedFromItsDecision`, `TestOnlyARebootDuringAChangeOutdatesTheOutput`. The simulator does not set the flag.
 - **Cost:** two syncs of one page per change, at most 8 in a burst and then 2 per 5 s, and none while the output changes in every slot. A power cut in the slot around a change leaves the site without an output until it rejoins.
+
+`TestKnownIssuePreviousOutputReturnsIfNoWriteReachedTheDisk` shows what is left. In one run the output stays at 500 kW until the cut. In the other it rises to 80,000 kW, and no write is synced. Both start from the same disk.

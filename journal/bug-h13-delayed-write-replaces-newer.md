@@ -15,3 +15,5 @@ What remains:
 - A client that pipelines, or does not wait for STARTDT con, can have the second part held back by its own kernel until the first is acknowledged. It then arrives after the
   reply, with the same bytes as a new request. Refusing it would refuse every switch to a standby connection.
 - A higher HTTP proposal can overtake a lower one if it arrives within 200 ms of its connection's last reply, and its client is still connected. Such requests are concurrent.
+
+`TestKnownIssueStaleWriteRunsBehindAPipelinedRequest` and `TestKnownIssueStaleCommandRunsBehindAnUnawaitedStart` deliver the segments of the first case.

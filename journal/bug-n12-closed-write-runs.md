@@ -13,3 +13,6 @@ Skipping the wait for an unchanged value was a wrong idea: after a release, that
 If the FIN or the acknowledgement is lost as well, the write still runs, unless the source has written since. Only a time tag can tell it from a new one.
 
 The audit permitted a superseded write if host lag delayed its close by 20 ms. That tolerance is gone, because the order of writes no longer depends on the close.
+
+In one run, a master sends a write at second 0 and closes at second 2, and only the data arrives, at second 5. In another, it sends the write at second 5 and waits.
+The server receives the same segments, and must run the second. `TestKnownIssueAbandonedWriteRunsIfItsFINIsLost` delivers them.

@@ -7,3 +7,4 @@
 - **Tests:** `TestErrorsNameTheCause`; repro/operator/inventory_extra_field_shifts_load.py.
 
 Counting every trailing field would refuse harmless trailing separators. `12,500` as the last two fields of a complete row is valid CSV for two values, and is read as those.
+One user means 12,500 kW and omits the empty cap; another means 12 kW with a cap of 500. Their files are equal, so refusing one refuses both: `TestKnownIssueUnquotedThousandsSeparatorFillsTwoFields`.

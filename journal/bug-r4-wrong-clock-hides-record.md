@@ -11,3 +11,6 @@
 - **Left:** a wrong clock that keeps all entries in order cannot be seen. A request keeps the time of the clock that received it.
 - **Tests:** `TestBootWithAWrongClockLeavesOnlyItsOwnTimeUnknown`, `TestRecordIncludesTheRequestsOfItsRange`; `operator/record_hides_outputs_after_clock_fault`, `operator/record_omits_requests_after_clock_fault`.
 - **Cost:** a page of history reads the journal files up to the nearest armed entries, usually three. A report makes each controller parse its whole audit log.
+
+A cut-off process that runs from second 22 to 30 with a clock 100 s ahead writes the same journal as one that runs from second 122 to 130 with a true clock.
+Only calling every unverified time unknown would avoid the wrong answer, which is the first rejected option. `TestKnownIssueWrongClockThatKeepsTheOrderMisdatesTheRecord` shows it.

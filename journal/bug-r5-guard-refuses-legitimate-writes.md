@@ -10,3 +10,5 @@ A changed value on the other of two open connections must still be repeated. The
 the master has just sent it, or sent it before its last write and TCP has retransmitted it. Accepting the first means accepting [the second](bug-h13-delayed-write-replaces-newer.md).
 
 Reading the send queues of all other connections at each accept would replace the polling, but costs up to 256 system calls for each of 1,000 connections per second.
+
+`TestKnownIssueChangedValueOnTheOtherConnectionIsRefused` shows the remaining refusal.

@@ -9,3 +9,5 @@
 - **Left:** the loss of slots that the site fetched after an absence leaves no such proof. Fewer lost slots than that delay are noticed only if the range has an output from one of them.
 - **Tests:** `TestPrunedSlotsAreNotExportedAsPending`, `TestExportOfStoppedControllerSaysWhatTheSiteOutput`; `operator/pruned_slots_read_pending`.
 - **Cost:** a directory's export also exits with 1 for slots that a power loss dropped before their sync.
+
+`TestKnownIssueTruncationOfFetchedSlotsIsNotReported` shows what is left. Outside the committee, that directory equals one whose site never fetched the slots. A stored length of each segment would tell them apart; it was not attempted.

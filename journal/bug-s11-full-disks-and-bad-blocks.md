@@ -8,4 +8,7 @@
 - **Cost:** a transient read error can cost 64 slots, which are fetched again.
 
 Votes still stop once the vote log is full: by calculation after about 1,000 different decisions. Dropping those instead would lose reported decisions in a power cut.
-Preallocating segments would give 68 minutes, but not for their lists. A controller that starts on a full disk does not vote. The simulator still treats a full disk as a failed one.
+Preallocating segments would give 68 minutes, but not for their lists. `TestKnownIssueFullDiskStopsVotesAfterManyDifferentDecisions` shows the limit. The simulator still treats a full disk as a failed one.
+
+A start on a full disk did not vote either, because it wrote the vote log to new files. It now writes both files back, syncs them, and compacts in place:
+`TestRestartOnAFullDiskVotesAndLosesNoVoteInACrash`, `TestAcceptorVotesAfterARestartOnAFullDisk`. A torn or corrupt log still needs space, because it can depend on the generation that a compaction overwrites.

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"math/rand/v2"
 	"strings"
 	"syscall"
 	"testing"
@@ -109,4 +110,25 @@ func TestUnreadableBlockLosesOnlyItsSlotsAndIsRewritten(t *testing.T) {
 		writeAndSyncRecords(t, store, records[index:index+1])
 	}
 	requireRecords(t, store, records)
+}
+
+func TestRestartOnAFullDiskVotesAndLosesNoVoteInACrash(t *testing.T) {
+	for crashIndex := range 40 {
+		disk, store := createStore(t)
+		votes := makeVotes(baseSlot, 4)
+		for index := range votes {
+			testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes[index:index+1]))
+			disk.SetFull(true)
+			disk.LosePower()
+			store, _ = openStore(t, disk)
+		}
+		disk.KillProcess()
+		failWritesFrom(disk, crashIndex/3)
+		openStore(t, disk)
+		disk.TearWrites(rand.New(rand.NewPCG(1, uint64(crashIndex))), entrySizeBytes)
+		disk.SetHook(nil)
+		_, recovered := openStore(t, disk)
+		testutil.RequireNoError(t, recovered.Corruption)
+		testutil.RequireEqual(t, "votes", recovered.Votes, votes)
+	}
 }

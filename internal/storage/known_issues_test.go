@@ -43,15 +43,6 @@ func TestKnownIssueFullDiskStopsVotesAfterManyDifferentDecisions(t *testing.T) {
 	testutil.ExpectFailure(t, "S11", "vote fails with ENOSPC", errors.Is(err, syscall.ENOSPC), true, false)
 }
 
-func TestKnownIssueRestartOnAFullDiskStopsVotes(t *testing.T) {
-	disk, store := createStore(t)
-	testutil.RequireNoError(t, store.AppendVotes(baseSlot, nil))
-	disk.SetFull(true)
-	disk.KillProcess()
-	store, _ = openStore(t, disk)
-	testutil.ExpectFailure(t, "S11", "vote fails with ENOSPC", errors.Is(store.AppendVotes(baseSlot, makeVotes(baseSlot, 1)), syscall.ENOSPC), true, false)
-}
-
 func TestKnownIssueWrongClockThatKeepsTheOrderMisdatesTheRecord(t *testing.T) {
 	const offsetSeconds = 100
 	disk, store := createStore(t)

@@ -118,7 +118,7 @@ func lockAndOpenStore(fs FS, path string, identity Identity, retentionSlots int6
 		store.prepareFailure = fmt.Errorf("write data directory %s: %w", path, err)
 		recovered.WriteFailure = store.votes.recordFailure(err)
 	} else {
-		recovered.WriteFailure = store.votes.rewriteLog()
+		recovered.WriteFailure = store.votes.startLog(!recovered.TornTail && recovered.Corruption == nil)
 	}
 	return store, recovered, nil
 }

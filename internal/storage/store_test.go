@@ -74,7 +74,15 @@ func TestOpenRepairsIdentityFromEitherCopy(t *testing.T) {
 }
 
 func TestOpenSucceedsReadOnlyOnFailingDisk(t *testing.T) {
-	for expected, setFault := range map[error]func(*memfs.FS, bool){syscall.ENOSPC: (*memfs.FS).SetFull, syscall.EIO: (*memfs.FS).SetSyncFailure} {
+	setCopyOnWriteFull := func(disk *memfs.FS, isFull bool) {
+		disk.SetHook(func(operation memfs.Operation, _ string) error {
+			if isFull && operation == memfs.OperationWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	for expected, setFault := range map[error]func(*memfs.FS, bool){syscall.ENOSPC: setCopyOnWriteFull, syscall.EIO: (*memfs.FS).SetSyncFailure} {
 		disk, store := createStore(t)
 		votes := makeVotes(baseSlot, 3)
 		testutil.RequireNoError(t, store.AppendVotes(baseSlot, votes))
