@@ -94,7 +94,10 @@ func (w Write) needsProbe(other sourceState) bool {
 // checkSendOrder returns an error that wraps ErrOrderUnknown unless w was sent after other, or their order does no harm.
 func (w Write) checkSendOrder(other sourceState) error {
 	switch {
-	case w.isProvablyLater(other) || w.Proposal == other.proposal || w.isUndelayedRise(other):
+	case w.isProvablyLater(other) || w.isUndelayedRise(other):
+		return nil
+	case w.Proposal == other.proposal && w.Connection != other.connection:
+		// A client that stays on this connection must prove the order with its next write, so that a later rise need not.
 		return nil
 	case w.Proposal.Kilowatts > 0 && w.ReceivedAt.Sub(other.connection.openedAt) < MinRetransmissionTimeout:
 		// A pool can have opened the other connection because w occupied this one.

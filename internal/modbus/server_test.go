@@ -175,6 +175,18 @@ func TestOnlyAnUnchangedValueIsAcceptedOnAlternatingConnections(t *testing.T) {
 	}
 }
 
+func TestUnorderedConnectionIsClosedAtAnUnchangedValueInsteadOfARise(t *testing.T) {
+	const writeZero, writeLoad, written = "10 0000 0002 04 00000000", "10 0000 0002 04 00001388", "10 0000 0002"
+	server, _ := startServer(t)
+	openConnection := func() net.Conn { return fieldbustest.DialFrom(t, "127.0.0.2", server.GetAddress()) }
+	master := openConnection()
+	time.Sleep(model.SlotDuration)
+	assertResponse(t, openConnection(), writeZero, written)
+	assertResponse(t, master, writeZero, written)
+	assertResponse(t, master, writeZero, "90 06")
+	assertResponse(t, openConnection(), writeLoad, written)
+}
+
 func TestMasterThatReconnectsAfterEachWriteIsServed(t *testing.T) {
 	t.Parallel()
 	server, _ := startServer(t)

@@ -55,12 +55,16 @@ func ListRequests(site client.Site, entries []client.AuditEntry) (requests []Req
 	}
 	lastIndexes := map[sourceKey]int{}
 	for _, entry := range entries {
+		if entry.Outcome == client.AuditUnknown && !IsCommand(&entry) {
+			markUnconfirmed(requests, &entry)
+			continue
+		}
 		key := sourceKey{entry.Interface, entry.Source, IsCommand(&entry)}
 		index, hasEarlier := lastIndexes[key]
 		if hasEarlier && requests[index].mergeEntry(&entry) {
 			continue
 		}
-		// A refused proposal leaves the previous one standing, and so does the timeout of an earlier one.
+		// A refused proposal leaves the previous one standing.
 		if entry.Outcome != client.AuditRefused && entry.Outcome != client.AuditUnknown {
 			if lastIndexes[key] = len(requests); hasEarlier && !key.isCommand {
 				requests[index].endSlot = min(requests[index].endSlot, entry.Slot)
@@ -72,18 +76,29 @@ func ListRequests(site client.Site, entries []client.AuditEntry) (requests []Req
 	return requests
 }
 
+// markUnconfirmed adds the error of entry to its write, which later ones can have replaced. A write acts without its confirmation.
+func markUnconfirmed(requests []Request, entry *client.AuditEntry) {
+	for index, request := range slices.Backward(requests) {
+		if request.Interface == entry.Interface && request.Source == entry.Source && request.isAcceptedAs(entry) {
+			requests[index].Error = entry.Error
+			return
+		}
+	}
+}
+
+// isAcceptedAs reports whether the request was accepted, and asks for the same as entry.
+func (r *Request) isAcceptedAs(entry *client.AuditEntry) bool {
+	return r.Outcome == client.AuditAccepted && r.Action == entry.Action &&
+		reflect.DeepEqual(r.SetpointKilowatts, entry.SetpointKilowatts) && reflect.DeepEqual(r.Controller, entry.Controller)
+}
+
 // mergeEntry takes a later entry of the same source, and returns false if that is another request.
 func (r *Request) mergeEntry(entry *client.AuditEntry) bool {
-	isSame := r.Action == entry.Action && reflect.DeepEqual(r.SetpointKilowatts, entry.SetpointKilowatts) && reflect.DeepEqual(r.Controller, entry.Controller)
 	switch isAccepted := entry.Outcome == client.AuditAccepted; {
-	case !isSame || r.Outcome != client.AuditAccepted:
+	case !r.isAcceptedAs(entry):
 		return false
 	case IsCommand(entry) && !isAccepted:
 		r.Outcome, r.Slot, r.Error = entry.Outcome, entry.Slot, entry.Error
-	case entry.Outcome == client.AuditUnknown:
-		// A write acts without its confirmation.
-		r.Error = entry.Error
-		return true
 	// The log records a repetition once per RefreshInterval. An entry at another time follows a lapse or a command, and so is a new request.
 	case IsCommand(entry) || !isAccepted || entry.Time.Sub(r.refreshedAt) < auditlog.RefreshInterval || entry.Time.Sub(r.refreshedAt) >= 2*auditlog.RefreshInterval || entry.Slot > r.endSlot:
 		return false

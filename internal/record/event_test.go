@@ -136,6 +136,20 @@ func TestJournalAloneShowsThatARequestWasApplied(t *testing.T) {
 	testutil.RequireEqual(t, "output", requests[0].OutputKilowatts, new(int64(90_000)))
 }
 
+func TestLateUnknownOutcomeIsNoRequest(t *testing.T) {
+	buildEntry := func(outcome client.AuditOutcome, kilowatts int64, cause string) client.AuditEntry {
+		return client.AuditEntry{Action: client.AuditPropose, Outcome: outcome, SetpointKilowatts: &kilowatts, Error: cause}
+	}
+	var entries []client.AuditEntry
+	for _, request := range ListRequests(client.Site{}, []client.AuditEntry{
+		buildEntry(client.AuditUnknown, 10_000, "of an earlier request"),
+		buildEntry(client.AuditAccepted, 30_000, ""), buildEntry(client.AuditAccepted, 0, ""), buildEntry(client.AuditUnknown, 30_000, "timeout"),
+	}) {
+		entries = append(entries, request.AuditEntry)
+	}
+	testutil.RequireEqual(t, "requests", entries, []client.AuditEntry{buildEntry(client.AuditAccepted, 30_000, "timeout"), buildEntry(client.AuditAccepted, 0, "")})
+}
+
 func TestCutOffSiteKeepsTheShareOfItsEpoch(t *testing.T) {
 	raised := &config.Config{Cluster: model.Cluster{Policy: model.Policy{SheddableKilowatts: []uint32{50_000, 130_000, 20_000}}}}
 	event, span := NewEvent(Epochs{{int64(firstSlot - 10), raised}}, int64(firstSlot), int64(endSlot-1)), spanAfterRise

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N32
 """A Modbus master writes 0 kW every second on one connection. A second connection from its address writes 0 kW once, and closes.
 After ten more confirmed writes of 0 kW, the master writes 50,000 kW on its only connection.
 Expected: the write is accepted, because the source has written no other value on another connection (docs/wiring.md#delayed-writes).

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N33
 """Two replicas of a site are down. Its Modbus master writes 30,000 kW once, and 0 kW one second later. Both writes get exception 5, and act.
 Expected: `record --from` lists these two requests in that order, and no request of 30,000 kW after the one of 0 kW.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Upgrades from: b1f4541 bdbd3e2
-"""Upgrade, and go back by the steps of CHANGELOG.md. After the upgrade, a Modbus master holds 90,000 kW, another ends its hold of 50,000 kW, and a site is blocked.
+"""Upgrade, and go back by the steps of CHANGELOG.md. After the upgrade, the maximum is raised, a Modbus master holds 90,000 kW, another ends its hold of 50,000 kW, and a site is blocked.
 
 Expected: equipment only ever reads 90,000 kW, a decided slot gets no other outcome and stays readable, the block stays, and the ended hold does not return.
 Usage: BINARY OLD_BINARY [--control] [--restore-copies]. The control makes the second full stop without going back.
@@ -9,7 +9,7 @@ Usage: BINARY OLD_BINARY [--control] [--restore-copies]. The control makes the s
 from harness import *
 
 new_binary, old_binary = BINARIES
-cluster = Cluster(7, 1, binary=old_binary)
+cluster = Cluster(7, 1, ['--max-setpoint-kw', 60000], binary=old_binary)
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 assert cluster.write_modbus_proposal(4, 50000) == 0, 'expected the write to be accepted'
@@ -20,6 +20,8 @@ for i in cluster.ids:
 cluster.binary = new_binary
 cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(50000)
+cluster.apply_configuration(0, cluster.show_configuration(0) | {'max_setpoint_kw': 90000})
+cluster.wait_until_stable(0)
 for site, kilowatts in [(5, 90000), (4, 0)]:
     wait_until(lambda: cluster.write_modbus_proposal(site, kilowatts) == 0)
 cluster.run_checked('block', 6, cluster.get_address_flag(0))
@@ -27,6 +29,7 @@ cluster.wait_for_output(90000)
 slot = cluster.get_status(0)['output']['slot']
 assert cluster.get_json(0, f'/v1/slots/{slot}')['state'] == 'decided'
 time.sleep(2)
+saved = cluster.show_configuration(0)
 cluster.kill_nodes(cluster.ids, signal.SIGTERM)
 
 values_read, is_reading = set(), True
@@ -48,7 +51,7 @@ def read_like_equipment():
 reader, upgraded = start_thread(read_like_equipment), cluster
 starts_new_cluster = not IS_CONTROL and '--restore-copies' not in sys.argv
 if starts_new_cluster:
-    cluster = Cluster(7, 1, binary=old_binary)
+    cluster = Cluster(7, 1, ['--max-setpoint-kw', saved['max_setpoint_kw']], binary=old_binary)
     cluster.start_nodes(cluster.ids, flags=['--modbus-listen='])
     cluster.wait_for_output(0)
     cluster.run_checked('block', 6, cluster.get_address_flag(0))
