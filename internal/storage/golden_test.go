@@ -71,7 +71,7 @@ func requireVersion1Contents(t *testing.T, store *storage.Store, recovered stora
 	t.Helper()
 	newest := makeRecord(baseSlot + 39)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: makeVotes(baseSlot+35, 6),
+		Horizon: baseSlot + 43, Votes: makeVotes(baseSlot+35, 6), Requests: []model.RequestRecord{{Site: model.MigrationMarkerSite, IsIntact: true}},
 		LastOutput: model.Actuation{Slot: newest.Slot, Kilowatts: newest.Kilowatts, KnownDepth: newest.KnownDepth},
 	})
 	requireRecords(t, store, makeVersion1Records())
@@ -167,6 +167,7 @@ func TestVersion2DirectoryOpensWhole(t *testing.T) {
 	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v2"), testCommittee)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
 		Horizon: baseSlot + 43, Votes: append(makeVotes(baseSlot+35, 3), makeOutputVotes(baseSlot+38, 3)...),
+		Requests:   []model.RequestRecord{{Site: model.MigrationMarkerSite, IsIntact: true}},
 		LastOutput: model.Actuation{Slot: baseSlot + 4, Kilowatts: 60_000, KnownDepth: 1, ChangedAt: getTime(1)},
 	})
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
@@ -189,9 +190,27 @@ func TestVersion3DirectoryOpensWhole(t *testing.T) {
 	votes := makeOutputVotes(baseSlot+40, 2)
 	votes[1].IsAdopted = true
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 43, Votes: votes, Requests: append(makeRequests(1), model.MigratedRequestsMarker),
+		Horizon: baseSlot + 43, Votes: votes, Requests: append(makeRequests(1), model.RequestRecord{Site: model.MigrationMarkerSite, IsMigrated: true}),
 		LastOutput: model.Actuation{Slot: baseSlot + 39, Kilowatts: makeRecord(baseSlot + 39).OutputKilowatts, KnownDepth: 2},
 	})
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), baseSlot-20)
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
+}
+
+func TestOwnRecordOfVersion3IsIntactOnlyAfterAValidZeroOutput(t *testing.T) {
+	for _, isValid := range []bool{false, true} {
+		disk := loadGoldenDisk(t, "v3")
+		identity := readAllFiles(t, disk)["identity"]
+		store, _ := openBoundStore(t, disk, testCommittee)
+		bufferOutput(store, 30, 0, isValid)
+		bufferOutput(store, 31, 500, true)
+		testutil.RequireNoError(t, store.SyncHistory())
+		disk.LosePower()
+		file, err := disk.OpenFile(dataDirectory+"/identity", true)
+		testutil.RequireNoError(t, err)
+		_, err = file.WriteAt([]byte(identity), 0)
+		testutil.RequireNoError(t, err)
+		_, recovered := openBoundStore(t, disk, testCommittee)
+		testutil.RequireEqual(t, "requests", recovered.Requests, append(makeRequests(1), model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: isValid, IsMigrated: true}))
+	}
 }

@@ -18,8 +18,8 @@ var requestFileNames = [2]string{"requests-0", "requests-1"}
 const (
 	requestHeaderSizeBytes       = 12
 	requestRecordHeaderSizeBytes = 4
-	// requestIntactBit is set in the length of a record that is intact.
-	requestIntactBit = 1 << 15
+	// These bits in the length of a record hold IsIntact and IsMigrated.
+	requestIntactBit, requestMigratedBit = 1 << 15, 1 << 14
 	// unflaggedRequestsVersion is the format version whose table has no such bits. Earlier ones have no table.
 	unflaggedRequestsVersion = 3
 )
@@ -43,13 +43,16 @@ type requestTable struct {
 // encodeRequestTable returns the start of a file. The rest of the file is left from a longer table.
 //
 //	table: 0 generation (8) | 8 size of the table (4) | 12 records | checksum (4)
-//	record: 0 site (2) | 2 length of encoded, and requestIntactBit (2) | 4 encoded
+//	record: 0 site (2) | 2 length of encoded, requestIntactBit and requestMigratedBit (2) | 4 encoded
 func encodeRequestTable(generation uint64, records []model.RequestRecord) []byte {
 	block := make([]byte, requestHeaderSizeBytes)
 	for _, record := range records {
 		length := uint16(len(record.Encoded))
 		if record.IsIntact {
 			length |= requestIntactBit
+		}
+		if record.IsMigrated {
+			length |= requestMigratedBit
 		}
 		block = append(byteOrder.AppendUint16(byteOrder.AppendUint16(block, uint16(record.Site)), length), record.Encoded...)
 	}
@@ -72,11 +75,11 @@ func decodeRequestTable(contents []byte) (generation uint64, records map[model.N
 	records = map[model.NodeID]model.RequestRecord{}
 	for rest := contents[requestHeaderSizeBytes : size-checksumSizeBytes]; len(rest) >= requestRecordHeaderSizeBytes; {
 		site, length := model.NodeID(byteOrder.Uint16(rest)), byteOrder.Uint16(rest[2:])
-		end := requestRecordHeaderSizeBytes + int(length&^requestIntactBit)
+		end := requestRecordHeaderSizeBytes + int(length&^(requestIntactBit|requestMigratedBit))
 		if end > len(rest) {
 			return 0, nil
 		}
-		records[site] = model.RequestRecord{Site: site, Encoded: string(rest[requestRecordHeaderSizeBytes:end]), IsIntact: length&requestIntactBit != 0}
+		records[site] = model.RequestRecord{Site: site, Encoded: string(rest[requestRecordHeaderSizeBytes:end]), IsIntact: length&requestIntactBit != 0, IsMigrated: length&requestMigratedBit != 0}
 		rest = rest[end:]
 	}
 	return byteOrder.Uint64(contents), records
@@ -102,7 +105,7 @@ func readRequestTable(fs FS, directory string) (table *requestTable, isComplete 
 	}
 	isComplete = !hasLostFile && (!hasUnwrittenFile || table.generation <= 1)
 	for _, record := range table.records {
-		record.IsIntact = record.IsIntact && isComplete
+		record.IsIntact, record.IsMigrated = record.IsIntact && isComplete, record.IsMigrated && isComplete
 		table.putRecord(record)
 	}
 	return table, isComplete
@@ -111,12 +114,35 @@ func readRequestTable(fs FS, directory string) (table *requestTable, isComplete 
 // openRequestTable must precede scheduleMigration.
 func (d *dataDirectory) openRequestTable() *requestTable {
 	table, isComplete := readRequestTable(d.fs, d.path)
-	if d.header.version == unflaggedRequestsVersion && isComplete {
-		table.putRecord(model.MigratedRequestsMarker)
+	if d.header.version <= unflaggedRequestsVersion && isComplete {
+		// A format without a table has acknowledged no record, so it has lost none. Its holds are in the output state.
+		hasTable := d.header.version == unflaggedRequestsVersion
+		table.putRecord(model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: !hasTable || d.hasRecordedZeroOutput(), IsMigrated: hasTable})
 		table.generation++
 		d.scheduleWrite(requestFileNames[table.generation%2], encodeRequestTable(table.generation, table.listRecords()))
 	}
 	return table
+}
+
+// hasRecordedZeroOutput reports whether the output journal has a valid output of 0 kW. Otherwise
+// the directory can have replaced a disk with a hold that still keeps load shed.
+func (d *dataDirectory) hasRecordedZeroOutput() bool {
+	return slices.ContainsFunc(d.names, func(name string) bool {
+		if _, isJournal := parseJournalFileName(name); !isJournal {
+			return false
+		}
+		contents, err := readFile(d.fs, filepath.Join(d.path, name))
+		if err != nil {
+			return false
+		}
+		entries := entryTable(contents)
+		for index := range entries.countEntries() {
+			if output := entries.getEntry(index).output; output.Valid && output.Kilowatts == 0 {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // putRecord requires mutex, or exclusive access.
@@ -168,8 +194,8 @@ func (s *Store) SaveRequests(records []model.RequestRecord) error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for _, record := range records {
-		if len(record.Encoded) >= requestIntactBit {
-			return fmt.Errorf("request record of site=%d has %d bytes, expected less than %d", record.Site, len(record.Encoded), requestIntactBit)
+		if len(record.Encoded) >= requestMigratedBit {
+			return fmt.Errorf("request record of site=%d has %d bytes, expected less than %d", record.Site, len(record.Encoded), requestMigratedBit)
 		}
 		table.putRecord(record)
 	}

@@ -56,7 +56,7 @@ func TestNoRecordIsIntactAfterTheLossOfEitherRequestFile(t *testing.T) {
 		for _, contents := range []string{"", "corrupt"} {
 			disk := memfs.New()
 			store, _ := openBoundStore(t, disk, testCommittee)
-			expected := []model.RequestRecord{{Site: 1, IsIntact: true}, {Site: 2, Encoded: "hold", IsIntact: true}}
+			expected := []model.RequestRecord{{Site: 1, IsIntact: true}, {Site: 2, Encoded: "hold", IsIntact: true}, {Site: 3, IsMigrated: true}}
 			for range 3 {
 				testutil.RequireNoError(t, store.SaveRequests(expected))
 			}

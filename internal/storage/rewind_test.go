@@ -133,7 +133,7 @@ func TestVersion1DirectoryCanBeRewound(t *testing.T) {
 	store, recovered, err := storage.Open(disk, dataDirectory, getRewoundIdentity(baseSlot+10), shortRetention)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
-		Horizon: baseSlot + 10, LastOutput: model.Actuation{Slot: baseSlot + 10, Kilowatts: makeRecord(baseSlot + 39).Kilowatts, KnownDepth: 2},
+		Horizon: baseSlot + 10, Requests: []model.RequestRecord{{Site: model.MigrationMarkerSite, IsIntact: true}}, LastOutput: model.Actuation{Slot: baseSlot + 10, Kilowatts: makeRecord(baseSlot + 39).Kilowatts, KnownDepth: 2},
 	})
 	testutil.RequireEqual(t, "records", slices.Collect(store.ListRecords(baseSlot-99, baseSlot+99)), append(makeVersion1Records()[:30], model.SlotRecord{Slot: baseSlot + 10}))
 }

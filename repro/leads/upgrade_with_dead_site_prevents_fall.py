@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N29
 # Upgrades from: b1f4541
 """One of 16 controllers of b1f4541 is dead, and a relay at another site holds 60,000 kW. The others are upgraded in one full stop.
 The relay then writes 0 kW, which is confirmed.

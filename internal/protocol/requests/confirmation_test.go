@@ -401,15 +401,16 @@ func TestMigratedDisksAreIntactAndTheirHoldsKeepTheirSources(t *testing.T) {
 	g, outsider := newGridInEmergency(t)
 	hold := shedding.Request{Source: shedding.ComputeSourceTag(relay).OmitExtension(), Kilowatts: 60_000, First: g.slot - 4, Last: shedding.Forever}
 	for id := range model.NodeID(len(g.controllers)) {
-		g.controllers[id].disk = map[model.NodeID]model.RequestRecord{model.MigratedRequestsMarker.Site: model.MigratedRequestsMarker}
+		g.controllers[id].disk = map[model.NodeID]model.RequestRecord{model.MigrationMarkerSite: format3Marker}
 		if slices.Contains(g.groups[0], id) {
 			g.controllers[id].disk[0] = model.RequestRecord{Encoded: shedding.NewRecord(g.slot-4, []shedding.Request{hold}).Encode()}
 		}
 	}
 	g.restartCluster()
+	g.runSlots(12)
 	g.setCutOff(true, 0)
 	g.requireOutputAfterEmergency(outsider, 60_000)
-	testutil.RequireEqual(t, "the marker is still stored", g.controllers[outsider].disk[model.MigratedRequestsMarker.Site].IsIntact, false)
+	testutil.RequireEqual(t, "the marker is still stored", g.controllers[outsider].disk[model.MigrationMarkerSite].IsIntact, false)
 	g.setCutOff(false, 0)
 	g.writeConfirmed(0, 0)
 	g.setCutOff(true, 0)

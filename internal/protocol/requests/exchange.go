@@ -168,7 +168,7 @@ func (r *Replicas) BuildMessage(to model.NodeID) *wire.Replicate {
 		case peer == nil || len(copies) == wire.MaxCopies:
 			continue
 		case r.isRecordDue(held, peer) && recordBytes < maxRecordBytes:
-			stated.HasRecord, stated.Record, stated.IsQuery, stated.IsVerified, stated.IsIntact = true, held.encoded, r.needsAnswer(held, peer), held.isVerified, held.isIntact
+			stated.HasRecord, stated.Record, stated.IsQuery, stated.IsVerified, stated.IsIntact = true, held.encoded, r.needsAnswer(held, peer), held.isVerified, held.isIntactFor(to)
 			if stated.HasStamp = stated.IsQuery || r.needsAcknowledgement(held, peer); stated.HasStamp {
 				stated.Stamp = r.clock.getStamp()
 			}

@@ -22,8 +22,8 @@ type recordCopy struct {
 	sequence uint64
 	// inheritedSequence is that of a write that stores the site's inherited holds, or 0.
 	inheritedSequence uint64
-	// verification.go has the rules of isVerified. isIntact is model.RequestRecord.IsIntact.
-	isVerified, isIntact bool
+	// verification.go has the rules of isVerified. isIntact and isMigrated are the flags of model.RequestRecord.
+	isVerified, isIntact, isMigrated bool
 	tenure
 	// ownMask is this controller as a member of the site's group.
 	ownMask shedding.MemberMask
@@ -85,7 +85,11 @@ func newReplicas(config *Config) *Replicas {
 	r := &Replicas{id: config.ID, members: &roster.Roster{}, tick: 1}
 	r.clock = stampClock{config.Clock, config.Clock.GetMonotonic(), uint32(rand.NewPCG(config.Seed, 0).Uint64())}
 	r.setGroups(config.Cluster, config.Groups, nil)
+	var marker model.RequestRecord
 	for _, entry := range config.Stored {
+		if entry.Site == model.MigrationMarkerSite {
+			marker = entry
+		}
 		// An unreadable record counts as a lost one, which the verification restores.
 		record, ok := shedding.ParseRecord(entry.Site, entry.Encoded)
 		if !ok || int(entry.Site) >= len(config.Groups) {
@@ -97,10 +101,18 @@ func newReplicas(config *Config) *Replicas {
 		}
 		held := r.findCopy(entry.Site)
 		held.record, held.encoded, held.checksum, held.isIntact = record, entry.Encoded, computeChecksum(entry.Encoded), entry.IsIntact
+		held.isMigrated = entry.IsMigrated
 	}
-	isMigrated := slices.Contains(config.Stored, model.MigratedRequestsMarker)
 	for _, held := range r.copies {
-		r.setIntact(held, (held.isIntact || isMigrated) && !held.isFormer())
+		switch {
+		case held.isFormer():
+			r.setIntact(held, false)
+		case marker.IsIntact && (!marker.IsMigrated || held.site == r.id):
+			r.setIntact(held, true)
+		case marker.IsMigrated:
+			held.isMigrated = true
+			r.queueWrite(held)
+		}
 	}
 	return r
 }
@@ -116,14 +128,14 @@ func (r *Replicas) findCopy(site model.NodeID) *recordCopy {
 
 func (r *Replicas) queueWrite(held *recordCopy) {
 	r.writtenSequence++
-	r.writes, held.sequence = append(r.writes, model.RequestRecord{Site: held.site, Encoded: held.encoded, IsIntact: held.isIntact}), r.writtenSequence
+	r.writes, held.sequence = append(r.writes, model.RequestRecord{Site: held.site, Encoded: held.encoded, IsIntact: held.isIntact, IsMigrated: held.isMigrated}), r.writtenSequence
 }
 
 func (r *Replicas) isSynced(held *recordCopy) bool { return held.sequence <= r.syncedSequence }
 
 func (r *Replicas) setIntact(held *recordCopy, isIntact bool) {
-	if held.isIntact != isIntact {
-		held.isIntact = isIntact
+	if held.isIntact != isIntact || held.isMigrated {
+		held.isIntact, held.isMigrated = isIntact, false
 		r.queueWrite(held)
 	}
 }

@@ -14,11 +14,25 @@ import (
 
 // The encoded states of this file have data format 2. That release wrote those which are one literal.
 
+// format3Marker is that of a disk of data format 3 that has recorded an output of 0 kW.
+var format3Marker = model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: true, IsMigrated: true}
+
+// migrateDisks replaces the flags of all stored records with marker.
+func (g *grid) migrateDisks(marker model.RequestRecord) {
+	for _, c := range g.controllers {
+		for site, record := range c.disk {
+			c.disk[site] = model.RequestRecord{Site: site, Encoded: record.Encoded}
+		}
+		c.disk[marker.Site] = marker
+	}
+}
+
 // newUpgradedGrid returns a grid that has just started without request records, from a vote for the given value.
 func newUpgradedGrid(t *testing.T, policy model.Policy, setpoint model.Proposal, kilowatts uint32, encodedHex string) *grid {
 	encoded, err := hex.DecodeString(encodedHex)
 	testutil.RequireNoError(t, err)
 	g := newGrid(t, 80, policy)
+	g.migrateDisks(model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: true})
 	g.restartCluster()
 	g.base = shedding.Base{Slot: g.slot - 1, Value: model.Value{Proposal: setpoint, Output: model.OutputState{Present: true, Kilowatts: kilowatts, Encoded: string(encoded)}}}
 	g.proposeLoad(79, 0, shedding.MaxStandingSlots)
@@ -172,6 +186,74 @@ func TestUpgradeKeepsAHoldWhoseSiteMissesTheFirstDecisions(t *testing.T) {
 	g.controllers[2].isCutOff = true
 	g.requireOutput(10, 80_000)
 	g.controllers[2].isCutOff = false
+	g.requireOutput(20, 80_000)
+	g.controllers[2].WithdrawProposal(operator, g.slot)
+	g.requireFall(60_000)
+}
+
+// storeHold puts a hold of 60,000 kW of site 0 on the disk of one controller.
+func (g *grid) storeHold(id model.NodeID) {
+	hold := shedding.Request{Source: shedding.ComputeSourceTag(relay).OmitExtension(), Kilowatts: 60_000, First: g.slot - 4, Last: shedding.Forever}
+	g.controllers[id].disk[0] = model.RequestRecord{Encoded: shedding.NewRecord(g.slot-4, []shedding.Request{hold}).Encode()}
+}
+
+func (g *grid) restartClusterWithout(id model.NodeID) {
+	g.restartCluster()
+	g.controllers[id].isDown = true
+}
+
+func TestUpgradeWaitsForAHoldThatOnlyItsDeadSiteHasStored(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	g.migrateDisks(format3Marker)
+	g.storeHold(0)
+	for range 2 {
+		g.restartClusterWithout(0)
+		g.requireOutputAfterEmergency(outsider, 90_000)
+		testutil.RequireEqual(t, "absent groups", g.getStatus().AbsentGroups, []model.NodeID{0})
+	}
+	g.restartController(0)
+	g.requireOutputAfterEmergency(outsider, 60_000)
+}
+
+func TestUpgradeWaitsForTheLastReplicaOfASiteWithAReplacedDisk(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	replica := g.groups[0][1]
+	g.migrateDisks(format3Marker)
+	g.controllers[0].disk[model.MigrationMarkerSite] = model.RequestRecord{Site: model.MigrationMarkerSite, IsMigrated: true}
+	g.storeHold(replica)
+	g.restartClusterWithout(replica)
+	g.requireOutput(4, 90_000)
+	g.submitCommand(outsider, model.Command{Kind: model.CommandBlock, Target: replica})
+	g.requireOutputAfterEmergency(outsider, 90_000)
+	g.restartController(replica)
+	g.requireOutputAfterEmergency(outsider, 60_000)
+}
+
+func TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	g.migrateDisks(format3Marker)
+	for range 2 {
+		g.restartClusterWithout(0)
+		g.requireOutput(1, 90_000)
+	}
+	g.submitCommand(outsider, model.Command{Kind: model.CommandBlock, Target: 0})
+	g.requireOutputAfterEmergency(outsider, 0)
+}
+
+func TestDeadSitePreventsNoFallAfterAnUpgradeWithoutAFloor(t *testing.T) {
+	g, outsider := newGridWithOutsider(t)
+	g.migrateDisks(format3Marker)
+	g.restartClusterWithout(0)
+	g.requireOutput(2, 0)
+	g.proposeLoad(outsider, 90_000, shedding.MaxStandingSlots)
+	g.runSlots(4)
+	g.restartClusterWithout(0)
+	g.requireOutputAfterEmergency(outsider, 0)
+}
+
+func TestDeadSitePreventsNoFallAfterAnUpgradeFromFormat2(t *testing.T) {
+	g := newUpgradedGrid(t, model.Policy{}, model.Proposal{}, 80_000, twoLegacyHolds)
+	g.controllers[1].isDown = true
 	g.requireOutput(20, 80_000)
 	g.controllers[2].WithdrawProposal(operator, g.slot)
 	g.requireFall(60_000)

@@ -47,11 +47,20 @@ func (r *Replicas) observeState(state *shedding.State, floorCoversHolds bool) {
 		}
 		held.isDisregarded = state.IsBlocked(held.site) || state.IsWaived(held.site)
 		held.hasSeenZeroFloor = held.hasSeenZeroFloor || state.GetFloor() == 0
+		if held.isMigrated && held.hasSeenZeroFloor {
+			r.setIntact(held, true)
+		}
 		if held.heldSince != 0 {
 			held.isReleased = held.isReleased || state.GetReleaseSlot() >= held.heldSince+maxWriteLeadSlots
 			held.lacksNoHold = held.lacksNoHold || floorCoversHolds && state.GetFloor() == 0 && state.GetSlot() >= held.heldSince+maxConfirmationSlots
 		}
 	}
+}
+
+// isIntactFor reports whether receiver may count the copy for diskQuorum. A hold of data format 3 can be on its site's
+// disk alone. So a migrated copy counts only beside that disk, until a floor of 0 kW shows that no such hold keeps load shed.
+func (c *recordCopy) isIntactFor(receiver model.NodeID) bool {
+	return c.isIntact || c.isMigrated && receiver == c.site
 }
 
 // isAwaitingAnswer reports whether a listed member has not sent its copy yet.

@@ -1,0 +1,23 @@
+# N30: the upgrade from bdbd3e2 lost a hold
+
+- **Found by** a model tester of the operator's tools.
+- **Symptom:** bdbd3e2 accepted a hold while the site's three replicas were down, and the site died. After the upgrade the output fell to a valid 0 kW.
+- **Cause:** every copy of format 3 counted as intact, so three stale ones verified each other. That rule needs a write quorum, which format 3 did not have.
+- **Fix:** such a copy is stored as migrated. It becomes intact when it is verified, or sees a floor of 0 kW. Until then only its site counts it, beside the site's own disk.
+  That disk is intact only if its output journal has a valid 0 kW. Otherwise it can have replaced the disk with the hold during this shed.
+- **Tests:** `TestUpgradeWaitsForAHoldThatOnlyItsDeadSiteHasStored`, `TestUpgradeWaitsForTheLastReplicaOfASiteWithAReplacedDisk`, `TestOwnRecordOfVersion3IsIntactOnlyAfterAValidZeroOutput`,
+  repro/leads/upgrade_forgets_stale_replicas.py. Against needless waits: `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade`,
+  `TestDeadSitePreventsNoFallAfterAnUpgradeWithoutAFloor`, repro/leads/upgrade_with_dead_site_allows_falls.py.
+- **Cost:** if holds keep load shed during the upgrade, falls wait for every site that has not started since, even one without a hold. Its start, `block` or `release` ends the wait.
+
+| Option | Assessment |
+|---|---|
+| Carry bdbd3e2's list of stale replicas | No new wait. But the list was not kept while disarmed or without a floor (H1), and shows no broken path. A request that only the state names can also be displaced. Each loses a hold |
+| Count every disk of format 3 as empty | Safe. But a dead site also leaves three running sites unverified, so blocking it does not help, and a restart in a later shed waits too |
+| Show from a replica's history that the site has been absent since 0 kW | Would spare the wait for a site that died long ago. But that history ends when the replica stopped, and the site can have returned later. Not tried |
+| **Count migrated copies only beside the site's disk** | Needs no list and no wire change |
+
+With untracked staleness, a dead site with a hold and one without leave the same copies and the same state. A rule that reads only those must wait for both, or lose the hold.
+
+Two cases remain, both found by reading. With a `confirmation_count` above 1, a hold that shed nothing at the upgrade is not counted while its site is dead, if all three replicas missed it.
+And a site's disk of format 3 that lacks its own hold, because it is an old copy or had not synced it, still verifies with two replicas that missed it too.

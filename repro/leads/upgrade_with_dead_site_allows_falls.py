@@ -1,0 +1,23 @@
+#!/usr/bin/python3
+# Upgrades from: bdbd3e2
+"""One of 16 controllers of bdbd3e2 is dead. The others are upgraded at 0 kW. A relay then holds 60,000 kW, all of them restart, and it writes 0 kW.
+Expected: the output falls to 0 kW without an operator.
+
+Usage: BINARY BDBD3E2_BINARY [--control]. The control runs BINARY from the start."""
+from harness import *
+
+RELAY_SITE = 0
+cluster = Cluster(16, 3, binary=BINARIES[0 if IS_CONTROL else 1])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+cluster.kill_nodes([15])
+running_ids = list(cluster.processes)
+cluster.binary = BINARIES[0]
+for previous_kw, next_kw in ((0, 60000), (60000, 0)):
+    cluster.wait_for_output(previous_kw)
+    cluster.kill_nodes(running_ids, signal.SIGTERM)
+    cluster.start_nodes(running_ids)
+    cluster.wait_for_output(previous_kw)
+    wait_until(lambda: cluster.write_modbus_proposal(RELAY_SITE, next_kw) == 0)
+has_fallen = poll_until(lambda: cluster.has_output(0, [RELAY_SITE]), 20)
+report_result(not has_fallen, f'expected output_kw=0 within 20 s of the confirmed write; {cluster.format_status(RELAY_SITE)}')
