@@ -6,7 +6,7 @@
   1. b1f4541 kept holds only in the output state. They became unreplicated requests, which any new request may displace, on the assumption that the site has them on disk.
   2. A migrated directory has no request table, but counted as an intact, empty copy.
   3. A site could publish a version of its record before it had seen any state. That version ended the hold that it had not adopted yet. This was found by reading, during the fix.
-- **Fix:** the state keeps all such holds in a table of their own until a write quorum of each group has acknowledged them. A directory of format 1 or 2 counts as empty for holds. A site publishes no version before its first state.
+- **Fix:** the state keeps all such holds in a table of their own until a write quorum of each group has acknowledged them. A directory of format 1 or 2 counted as empty for holds, until [N29](bug-n29-upgrade-with-dead-site-prevents-fall.md). A site publishes no version before its first state.
 - **Tests:** `TestUpgradeKeepsAHoldWhoseGroupStartsAfterOtherSitesHaveWritten`, `TestUpgradeKeepsAHoldWhoseSiteTakesAWriteBeforeTheFirstState`, `TestUpgradeKeepsMoreThanEightHoldsWithTheirSources`;
   the `upgrade_*` scripts in repro/, which CI runs with the binaries of both releases.
 - **Cost:** a value is as long as b1f4541's while a hold's group is absent.
