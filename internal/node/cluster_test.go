@@ -64,6 +64,9 @@ var usedPorts sync.Map
 
 // findFreePort returns a port that is free for TCP and UDP, below the kernel's ephemeral range.
 func findFreePort() uint16 {
+	// A process that a parallel test forks meanwhile would keep the probe sockets bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for {
 		port := uint16(22000 + time.Now().UnixNano()%10000)
 		if _, used := usedPorts.LoadOrStore(port, true); used {

@@ -42,7 +42,14 @@ func (OSFS) LockDirectory(path string) (io.Closer, error) {
 		}
 		return nil, errors.Join(err, directory.Close())
 	}
-	return directory, nil
+	return directoryLock{directory}, nil
+}
+
+type directoryLock struct{ directory *os.File }
+
+// Close unlocks explicitly: a child process between fork and exec holds a duplicate of the descriptor, which would keep the lock.
+func (l directoryLock) Close() error {
+	return errors.Join(unix.Flock(int(l.directory.Fd()), unix.LOCK_UN), l.directory.Close())
 }
 
 // ListDirectory implements FS.
