@@ -6,4 +6,6 @@
 - **Fix:** a line with an IP address in the address column is a data row. One above the header, or a second one within a record, is refused.
 - **Tests:** `TestNoRowIsTakenForATitleOrANote`; repro/operator/sorted_inventory_removes_sites.py.
 
+The first fix missed two adjacent rows that start with `",`. The line break is then the last character of the quoted field, and the record was trimmed before the check. The check now reads the untrimmed record (`TestStrayQuotesBeforeTheAddressHideNoRow`).
+
 Running the whole row parser on title lines would miss a row with a typo. A warning would come after the removal. The lab's proposal files have no value that only data can have, and are not checked.

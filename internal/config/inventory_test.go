@@ -134,13 +134,35 @@ func FuzzInventory(f *testing.F) {
 func TestNoRowIsTakenForATitleOrANote(t *testing.T) {
 	const header, rows = "name,address,zone,note\n", "Derby,10.0.0.4,South\nEpsom,10.0.0.5,South\nFulham,10.0.0.6,West\n"
 	for content, expected := range map[string]string{
-		"Sites,2027\n" + header + "Aston,10.0.0.1,North,\"two\nlines\"\n" + rows:               "<nil>",
+		"Sites,2027\n" + header + "Aston,10.0.0.1,North,\"two\nlines\"\n" + rows:                                           "<nil>",
+		"name,address,gateway,zone\nAston,\"10.0.0.1\n\",10.0.0.254,North\nDerby,10.0.0.4,,South\nFulham,10.0.0.6,,West\n": "<nil>",
+
 		"Sites\nAston,10.0.0.1:7000,North\n" + header + rows:                                   "line 2 is a data row above the header",
 		header + "\"Aston, B\",10.0.0.1,North,\"old\nBexley,10.0.0.2,North,rack 19\"\n" + rows: "line 2: a quoted field includes the next rows",
 	} {
 		options := InventoryOptions{DefaultPort: 7000, SiteDefaults: SiteDefaults{Link: model.NewCluster(3, 1, 1).Link}}
 		if _, _, err := LoadInventory(writeTemporaryFile(t, content), options); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("content=%q: error=%v, expected %s", content, err, expected)
+		}
+	}
+}
+
+func TestStrayQuotesBeforeTheAddressHideNoRow(t *testing.T) {
+	const header, rows = "notes,name,remarks,address,zone\n", ",Derby,,10.0.0.4,South\n,Epsom,,10.0.0.5,South\n,Fulham,,10.0.0.6,West\n"
+	const refusal = "line 2: a quoted field includes the next rows"
+	for firstRows, expected := range map[string]string{
+		"\",Aston,,10.0.0.1,North\n\",Bexley,,10.0.0.2,North\n":           refusal,
+		"\"old,Aston,,10.0.0.1,North\nrack 19\",Bexley,,10.0.0.2,North\n": refusal,
+		",Aston,\",10.0.0.1,North\n,Bexley,\",10.0.0.2,North\n":           refusal,
+		"\"one line\n\",Aston,,10.0.0.1,North\n":                          "<nil>",
+		",Aston,,\"10.0.0.1\n\",North\n":                                  "<nil>",
+	} {
+		for _, separator := range []string{",", ";", "\t"} {
+			content := strings.ReplaceAll(header+firstRows+rows, ",", separator)
+			options := InventoryOptions{DefaultPort: 7000, SiteDefaults: SiteDefaults{Link: model.GetReferenceLink()}}
+			if _, _, err := LoadInventory(writeTemporaryFile(t, content), options); !strings.Contains(fmt.Sprint(err), expected) {
+				t.Errorf("content=%q: error=%v, expected %s", content, err, expected)
+			}
 		}
 	}
 }

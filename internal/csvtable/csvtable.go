@@ -114,12 +114,12 @@ func (h *header) readRows(body string, visit func(Row) error) (totalLines []int,
 		}
 		line, _ := records.FieldPos(0)
 		row.Line = h.line + line
-		fieldCount := len(record)
+		fieldCount, quoteError := len(record), h.checkQuotedLines(record)
 		if record = trimRecord(record); len(record) == 0 || slices.Equal(record, h.names) {
 			continue
 		}
 		rowCount++
-		switch err = cmp.Or(h.checkQuotedLines(record), row.setFields(record, fieldCount)); {
+		switch err = cmp.Or(quoteError, row.setFields(record, fieldCount)); {
 		case err != nil:
 		case rowCount == 1 && row.holdsUnits():
 			err = h.setUnits(row.Fields)

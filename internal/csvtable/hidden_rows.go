@@ -31,6 +31,7 @@ func (h *header) checkTitleLines(text string) error {
 }
 
 // checkQuotedLines refuses a record in which two stray quotes enclose other rows.
+// record must be untrimmed: if the second quote starts a row, the line break is at the end of the field.
 func (h *header) checkQuotedLines(record []string) error {
 	hasLineBreak := func(field string) bool { return strings.Contains(field, "\n") }
 	if !slices.ContainsFunc(record, hasLineBreak) {
@@ -40,6 +41,9 @@ func (h *header) checkQuotedLines(record []string) error {
 	for index, field := range fields {
 		if !hasLineBreak(field) {
 			fields[index] = strings.NewReplacer(separator, "", `"`, "").Replace(field)
+		} else if !strings.Contains(field, separator) {
+			// The field encloses no row, so a line break around its value is only white space.
+			fields[index] = strings.TrimSpace(field)
 		}
 	}
 	if len(h.listDataLines(strings.Join(fields, separator))) > 1 {
