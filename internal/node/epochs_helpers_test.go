@@ -108,6 +108,16 @@ func (c *testCluster) waitForEpoch(epoch int64, ids ...int) {
 	}
 }
 
+// waitForDecidedOutput returns an output whose slot has a proposer. A refused slot leaves a valid output too, and has none.
+func (c *testCluster) waitForDecidedOutput(id int) (output client.Output) {
+	c.t.Helper()
+	c.waitForStatus(id, "applies a decided slot", func(status client.Status) bool {
+		output = status.Output
+		return output.Valid && c.waitForOutcome(id, model.Slot(output.Slot)).State == client.StateDecided
+	})
+	return output
+}
+
 func (c *testCluster) waitForRemoval(ids ...int) {
 	c.t.Helper()
 	for _, id := range ids {

@@ -112,13 +112,13 @@ func TestCommitteeIsReplacedWhileASiteIsOff(t *testing.T) {
 func TestAddressPolicyAndNamesFollowTheEpoch(t *testing.T) {
 	cluster := newRunningCluster(t, 5, 1)
 	path, stalePath := cluster.saveConfiguration(0, "edited.yaml"), cluster.saveConfiguration(0, "stale.yaml")
-	earlierSlot := cluster.getStatus(0).Output.Slot
+	earlierSlot := cluster.waitForDecidedOutput(0).Slot
 	arguments := cluster.listClientArguments(2, "config", "apply", path)
 	editFile(t, path, "name: controller-0", "name: Aston", `(zone: zone-\d)`, "$1, sheddable_kw: 100000")
 	cluster.moveController(path, 2)
 	runProgram(t, 0, arguments, "shares of the output of 120000 kW change")
 	cluster.waitForEpoch(2, 0, 1, 2, 3, 4)
-	output := cluster.getStatus(2).Output
+	output := cluster.waitForDecidedOutput(2)
 	sharedSlot := output.Slot
 	testutil.RequireEqual(t, "share", *output.ShareKilowatts, 24_000)
 	for slot, expected := range map[int64]string{earlierSlot: "1 controller-0", output.Slot: "2 Aston"} {
@@ -133,7 +133,7 @@ func TestAddressPolicyAndNamesFollowTheEpoch(t *testing.T) {
 	editFile(t, path, "shadow: false", "shadow: true")
 	cluster.applyFile(1, path, 0, "shows 0 kW to all equipment")
 	cluster.waitForEpoch(3, 2)
-	output = cluster.getStatus(2).Output
+	output = cluster.waitForDecidedOutput(2)
 	testutil.RequireEqual(t, "output in shadow mode", *output.SetpointKilowatts, 0)
 	history, err := cluster.getClient(2).GetHistory(t.Context(), earlierSlot, output.Slot)
 	testutil.RequireNoError(t, err)
