@@ -1,0 +1,12 @@
+# Tests of real processes on a starved host
+
+Model developers saw two tests fail on an overloaded machine.
+
+`TestAddressPolicyAndNamesFollowTheEpoch` lacked a proposer's name. The lookup of a slot's epoch was suspected, wrongly. The test assumed that the slot of a valid output has a proposer, but a refused slot leaves a valid output too.
+Pausing the only proposer for 240 ms across a slot boundary gave the same message in 3 of 3 runs. The test now samples an output whose slot is decided, with the same assertions, and passed 3 of 3 runs with that pause.
+
+`TestKeyRotationMissesNoSlotWhileAControllerIsDown` had two refused slots in each of two runs. In one, leases expired about once a second before any fault or key change. In the other, they expired in the same second as in the cluster of an unrelated test.
+Late rounds may refuse a slot, and the test needs timely ones. It is unchanged. `.ci/run` now runs the packages with wall-clock deadlines before the simulations, which occupy every core, and no longer beside them.
+That costs the overlap of the two groups. A plain `go test ./...` still mixes them.
+
+Accepting some refused slots would hide the fault that the test looks for. A higher priority for the controllers needs root.
