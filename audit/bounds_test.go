@@ -67,7 +67,21 @@ func removeAppliedEvents(process *Process, slots ...Slot) {
 	process.Events = slices.DeleteFunc(process.Events, func(event Event) bool { return event.Type == eventApplied && slices.Contains(slots, event.Slot) })
 }
 
+// loseTestWrite kills controller 1 directly after its reply to a request that is never shed.
+func loseTestWrite(record *Record, isConfirmed bool) {
+	addIgnoredRequests(record, 1)
+	record.Processes[1].Proposals[0].Unconfirmed = !isConfirmed
+	addTestFaults(record, faultSlow, -200, 9000, 1)
+	record.Processes[1].Killed = getTestInstant(-10)
+}
+
 var badBoundRecords = []badRecord{
+	{"confirmed write is lost", lowerBoundCheck, func(r *Record) { loseTestWrite(r, true) }},
+	{"no confirmation without a fault", proposalAcceptedCheck, func(r *Record) {
+		addIgnoredRequests(r, 1)
+		confirmTestProposals(r)
+		r.Processes[1].Proposals[0].Unconfirmed = true
+	}},
 	{"lowered request restores all load", lowerBoundCheck, func(r *Record) { lowerTestHold(r, int64(lastTestSlot)) }},
 	{"dead runner-up restores load", lowerBoundCheck, loseRunnerUp},
 	{"confirmed request is not shed", lowerBoundCheck, func(r *Record) { confirmTestProposals(r); addIgnoredRequests(r, 1, 2) }},
@@ -105,6 +119,7 @@ var badBoundRecords = []badRecord{
 
 func TestBoundsAcceptCorrectRecords(t *testing.T) {
 	requireNoFindings(t, map[string]func(*Record){
+		"unconfirmed write is lost":    func(r *Record) { loseTestWrite(r, false) },
 		"lowered request":              func(r *Record) { lowerTestHold(r, heldKilowatts/2) },
 		"unconfirmed request":          func(r *Record) { confirmTestProposals(r); addIgnoredRequests(r, 1) },
 		"order for four slots":         func(r *Record) { addTestOrder(r, 4, testSlot+3) },

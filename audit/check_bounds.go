@@ -74,6 +74,9 @@ func addRequests(reference *bounds.Model, requests []*request) {
 		if sent.Modbus {
 			added.SourceIndex = 1
 		}
+		if sent.isConfirmed() {
+			added.ConfirmedAt = sent.Received
+		}
 		first := sent.getFirstSlots()
 		added.EarliestSlot, added.LatestSlot = model.Slot(first.first), model.Slot(first.last)
 		reference.AddClientRequest(added)
@@ -121,6 +124,7 @@ func getDisarmed(seen *bounds.Observation) *bitset.BitSet { return seen.Disarmed
 func getImpaired(seen *bounds.Observation) *bitset.BitSet { return seen.Impaired }
 func getStarted(seen *bounds.Observation) *bitset.BitSet  { return seen.Started }
 func getDiskLost(seen *bounds.Observation) *bitset.BitSet { return seen.DiskLost }
+func getDiskOld(seen *bounds.Observation) *bitset.BitSet  { return seen.DiskOld }
 
 func (c *checker) listObservations(standing map[Slot][]standingProposal) (all observations) {
 	for _, slot := range c.listSlots() {
@@ -184,6 +188,9 @@ func (o observations) addProcess(process *Process) {
 	o.markPeriod(controller, start, getStarted)
 	if process.Disk != diskKept {
 		o.markPeriod(controller, start, getDiskLost)
+	}
+	if process.Disk != diskKept && process.Disk != diskEmpty {
+		o.markPeriod(controller, start, getDiskOld)
 	}
 	fencedSince := process.Started
 	for _, live := range listLiveIntervals(process) {

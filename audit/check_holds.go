@@ -50,7 +50,7 @@ func (c *checker) getFallDeadline(slot Slot) Slot {
 // controller that then had 2 s without a fault.
 func (c *checker) getLastPossibleHoldSlot(proposal *request) Slot {
 	_, last := c.getLastUncommandedSlots(proposal)
-	last = min(last, proposal.getExpirySlot())
+	last = min(last, proposal.getExpirySlot()+proposal.uncertainty)
 	for next := proposal.next; next != nil && getSlot(next.Sent) < last; next = next.next {
 		period := interval{next.Sent, next.Received + recoveryLimit}
 		if next.Answered && !c.hasFault(proposal.process.Controller, period, false) && !c.hasOutage(period) {

@@ -11,7 +11,7 @@ type request struct {
 	process *Process
 	// lead is 1 on a slow link, whose cut-off precedes the start of the slot, and otherwise 0.
 	lead Slot
-	// uncertainty is how many slots later than FirstSlot to LastSlot the range of a Modbus write can be.
+	// uncertainty is how many slots later than FirstSlot to LastSlot the range of a Modbus or unconfirmed write can be.
 	uncertainty Slot
 	// next is the source's next request, possibly to a later process, or nil.
 	next *request
@@ -39,7 +39,7 @@ func (c *checker) listRequests() (requests []*request) {
 				if c.hasSlowLink(process, proposal.Sent) {
 					added.lead = 1
 				}
-				if proposal.Modbus {
+				if proposal.Modbus || proposal.Unconfirmed {
 					tolerance := c.getClockTolerance(process.Controller, interval{proposal.Sent, proposal.Received})
 					shift := getSlot(proposal.Sent) - getSlot(proposal.Sent-tolerance)
 					added.FirstSlot, added.LastSlot = added.FirstSlot-shift, added.LastSlot-shift
@@ -100,7 +100,7 @@ func (r *request) getFirstSlots() slotRange {
 	case !r.Answered:
 		return slotRange{getSlot(r.Sent) + 1, getSlot(min(r.process.Exited, r.Received+time.Minute)) + 1 + r.lead}
 	case r.Withdrawal:
-		return slotRange{r.LastSlot + 1, r.LastSlot + 1}
+		return slotRange{r.LastSlot + 1, r.LastSlot + 1 + r.uncertainty}
 	}
 	return slotRange{r.FirstSlot, r.FirstSlot + r.uncertainty}
 }
@@ -117,7 +117,7 @@ func (r *request) getStandingRange() (first, last, lastCertain Slot) {
 	case !next.Answered:
 		lastCertain = min(lastCertain, getSlot(next.Sent))
 	case next.Withdrawal:
-		last = min(last, next.LastSlot)
+		last, lastCertain = min(last, next.LastSlot+next.uncertainty), min(lastCertain, next.LastSlot)
 	default:
 		last, lastCertain = min(last, next.FirstSlot+next.uncertainty-1), min(lastCertain, next.FirstSlot-1)
 	}
@@ -141,7 +141,7 @@ func (c *checker) checkProposalReply(sent *request) {
 	}
 }
 
-// checkRefusals checks that a proposal is refused by a controller that has been cut off for 2 s, and accepted without faults.
+// checkRefusals checks that a proposal is refused by a controller that has been cut off for 2 s, and confirmed without faults.
 func (c *checker) checkRefusals(process *Process) {
 	for index, proposal := range slices.Concat(process.Proposals, process.RefusedProposals) {
 		period, isRefused := interval{proposal.Sent - recoveryLimit, proposal.Received}, index >= len(process.Proposals)
@@ -150,8 +150,8 @@ func (c *checker) checkRefusals(process *Process) {
 		if isCutOff && proposal.SetpointKilowatts > 0 && !c.verify(undeliverableCheck, !proposal.Answered) {
 			c.addFinding(undeliverableCheck, getSlot(proposal.Sent), "controller %d accepted %+v after 2 s without a link", process.Controller, proposal)
 		}
-		if c.isFaultFree(period) && !c.isAbsent(process.Controller, period) && !c.verify(proposalAcceptedCheck, !isRefused) {
-			c.addFinding(proposalAcceptedCheck, getSlot(proposal.Sent), "controller %d refused %+v without a fault", process.Controller, proposal)
+		if c.isFaultFree(period) && !c.isAbsent(process.Controller, period) && !c.verify(proposalAcceptedCheck, !isRefused && !proposal.Unconfirmed) {
+			c.addFinding(proposalAcceptedCheck, getSlot(proposal.Sent), "controller %d refused or did not confirm %+v without a fault", process.Controller, proposal)
 		}
 	}
 }

@@ -84,8 +84,8 @@ func (n *node) writeHoldingRegisters(proposal *Proposal) (isRefused bool) {
 	request := encodeModbusWrite(proposal.SetpointKilowatts)
 	proposal.Sent = getNow()
 	reply, err := n.exchangeModbus(request)
-	proposal.Received, proposal.Answered = getNow(), err == nil && bytes.Equal(reply, request[:5])
-	proposal.FirstSlot, proposal.LastSlot = getSlot(proposal.Sent)+1, getSlot(proposal.Sent)+modbusProposalSlots
-	proposal.SlotCount = modbusProposalSlots
-	return err == nil && bytes.HasPrefix(reply, []byte{request[0] | exceptionFlag}) && !bytes.Equal(reply[1:], []byte{outcomeUnknown})
+	proposal.Received, proposal.Unconfirmed = getNow(), bytes.Equal(reply, []byte{request[0] | exceptionFlag, outcomeUnknown})
+	proposal.Answered, proposal.SlotCount = proposal.Unconfirmed || err == nil && bytes.Equal(reply, request[:5]), modbusProposalSlots
+	proposal.setEarliestSlots()
+	return err == nil && bytes.HasPrefix(reply, []byte{request[0] | exceptionFlag}) && !proposal.Unconfirmed
 }

@@ -6,10 +6,10 @@ import (
 	"net/http"
 )
 
-// recordProposal sends proposal, unless the process is unreachable or has an unanswered one. It reports whether it was accepted.
-func (n *node) recordProposal(proposal Proposal) bool {
+// recordProposal sends proposal, unless the process is unreachable or has an unanswered one.
+func (n *node) recordProposal(proposal Proposal) (isAccepted, isConfirmed bool) {
 	if !n.reachable.Load() || !n.proposing.CompareAndSwap(false, true) {
-		return false
+		return false, false
 	}
 	send := n.sendProposal
 	if proposal.Modbus {
@@ -24,7 +24,7 @@ func (n *node) recordProposal(proposal Proposal) bool {
 		n.Proposals = append(n.Proposals, proposal)
 	}
 	n.proposing.Store(!proposal.Answered && !isRefused)
-	return proposal.Answered
+	return proposal.Answered, proposal.isConfirmed()
 }
 
 // sendProposal reports whether the controller answered that nothing changed.
@@ -42,5 +42,13 @@ func (n *node) sendProposal(proposal *Proposal) (isRefused bool) {
 	statusCode, content, err := n.fetchReply(method, "/v1/proposal", body, requestTimeout)
 	proposal.Answered = err == nil && statusCode == http.StatusOK && json.Unmarshal(content, &reply) == nil
 	proposal.Received, proposal.FirstSlot, proposal.LastSlot = getNow(), reply.FirstSlot, reply.LastSlot
+	if statusCode == http.StatusGatewayTimeout {
+		proposal.Answered, proposal.Unconfirmed = true, true
+		proposal.setEarliestSlots()
+	}
 	return statusCode == http.StatusServiceUnavailable || statusCode == http.StatusConflict
+}
+
+func (p *Proposal) setEarliestSlots() {
+	p.FirstSlot, p.LastSlot = getSlot(p.Sent)+1, getSlot(p.Sent)+Slot(p.SlotCount)
 }

@@ -206,9 +206,13 @@ type Proposal struct {
 	Withdrawal, Modbus, Answered bool
 	SetpointKilowatts            int64
 	SlotCount                    int
-	// A Modbus reply names no slots, so these count from Sent.
+	// Unconfirmed adds to Answered that the reply was 504 or Modbus exception 5: the write is in force, but a crash can lose it.
+	Unconfirmed bool
+	// Such a reply, like any Modbus reply, names no slots, so these count from Sent.
 	FirstSlot, LastSlot Slot
 }
+
+func (p *Proposal) isConfirmed() bool { return p.Answered && !p.Unconfirmed }
 
 // FaultKind is what the audit did to a controller.
 type FaultKind string

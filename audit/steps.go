@@ -73,6 +73,8 @@ var faultSteps = map[string]faultStep{
 	"lost-offer":        {scopeUnconfirmed, (*injector).loseEqualOffer},
 	"dead-runner-up":    {scopeUnconfirmed, (*injector).killRunnerUp},
 	"superseded-writes": {scopeUnconfirmed, (*injector).deliverSupersededWrites},
+	"stale-replica":     {scopeUnconfirmed, (*injector).failGroupAfterWrites},
+	"unconfirmed-write": {scopeUnconfirmed, (*injector).writeWithoutReplicas},
 	"misfire":           {scopeConfirmed, (*injector).misfireAfterEvent},
 	"block-absent-site": {scopeUnconfirmed, (*injector).blockAbsentSite},
 	"delayed-release":   {scopeAny, (*injector).delayRelease},

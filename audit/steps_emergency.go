@@ -20,7 +20,7 @@ var emergencyRanks = slices.Concat(
 	make([]int64, emergencyOnsetIndex), slices.Repeat([]int64{20}, 10), []int64{22, 24, 26, 28, 30, 32, 34, 36}, slices.Repeat([]int64{40}, 14),
 	[]int64{35, 30, 25, 20}, slices.Repeat([]int64{10}, 10), make([]int64, 4))
 
-// relay is a client that writes its value at each change, every second, and in each slot after a refusal.
+// relay is a client that writes its value at each change, every second, and in each slot until it is confirmed.
 type relay struct {
 	controller int
 	usesModbus bool
@@ -53,8 +53,11 @@ func (c *cluster) runRelay(client relay, first Slot) {
 		sleepUntil((first + Slot(index)).getStart() + client.phase)
 		index = max(index, int(getSlot(getNow())-first))
 		proposal := Proposal{SetpointKilowatts: values[min(index, len(values)-1)], Modbus: client.usesModbus, SlotCount: emergencySlotCount}
-		isDue := proposal.SetpointKilowatts != accepted || index >= acceptedIndex+rewriteSlots
-		if isDue && c.getNode(client.controller).recordProposal(proposal) {
+		if proposal.SetpointKilowatts == accepted && index < acceptedIndex+rewriteSlots {
+			continue
+		}
+		accepted = -1
+		if _, isConfirmed := c.getNode(client.controller).recordProposal(proposal); isConfirmed {
 			accepted, acceptedIndex = proposal.SetpointKilowatts, index
 		}
 	}

@@ -23,13 +23,14 @@ func (i *injector) setLoadPattern(pattern loadPattern) (restore func()) {
 }
 
 // submitProposal repeats proposal until controller accepts it.
-func (i *injector) submitProposal(controller int, proposal Proposal) {
-	for deadline := getNow() + requestTimeout; !i.getNode(controller).recordProposal(proposal); time.Sleep(50 * time.Millisecond) {
-		if getNow() > deadline {
-			i.addError("controller %d did not accept %+v within %v", controller, proposal, requestTimeout)
-			return
+func (i *injector) submitProposal(controller int, proposal Proposal) (isConfirmed bool) {
+	for deadline := getNow() + requestTimeout; getNow() < deadline; time.Sleep(50 * time.Millisecond) {
+		if isAccepted, isConfirmed := i.getNode(controller).recordProposal(proposal); isAccepted {
+			return isConfirmed
 		}
 	}
+	i.addError("controller %d did not accept %+v within %v", controller, proposal, requestTimeout)
+	return false
 }
 
 // establishOutput repeats proposal until it is the output of controller.

@@ -64,6 +64,54 @@ func (i *injector) killRunnerUp() {
 	i.restartNodes(sites[1:], useDisk(diskKept))
 }
 
+// drawReplicaGroup returns a site and its replicas, after making a controller outside them propose 0.
+func (i *injector) drawReplicaGroup() (group []int, outsider int) {
+	for _, member := range i.record.ReplicaGroups[i.drawOrdinaryControllers(1)[0]] {
+		group = append(group, int(member))
+	}
+	outsider = i.drawTargets(anyRole, 1, group)[0]
+	i.submitProposal(outsider, Proposal{SlotCount: daySlots})
+	return group, outsider
+}
+
+// failGroupAfterWrites confirms a hold, and then its withdrawal, while one replica is cut off.
+// Each time, the other members die at the reply and return one by one, the first with an old disk.
+func (i *injector) failGroupAfterWrites() {
+	defer i.setLoadPattern(patternNone)()
+	group, _ := i.drawReplicaGroup()
+	for _, proposal := range []Proposal{{SetpointKilowatts: i.createSetpoint(80), SlotCount: daySlots}, {Withdrawal: true}} {
+		i.backUpDisks(group[2:3])
+		time.Sleep(replicationLength)
+		i.runImpaired(faultCut, newCut(idRange{group[3], group[3]}), func() {
+			time.Sleep(time.Second)
+			if !i.submitProposal(group[0], proposal) {
+				i.addError("controller %d did not confirm %+v, although only its replica %d was cut off", group[0], proposal, group[3])
+			}
+			i.killNodes(group[:3])
+		})
+		for index, disk := range slices.Backward([]Disk{diskKept, diskKept, diskOld}) {
+			i.restartNodes(group[index:index+1], useDisk(disk))
+			time.Sleep(observationLength)
+		}
+	}
+}
+
+// writeWithoutReplicas writes over both interfaces while two replicas of the site are down.
+func (i *injector) writeWithoutReplicas() {
+	defer i.setLoadPattern(patternNone)()
+	group, outsider := i.drawReplicaGroup()
+	i.killNodes(group[2:])
+	time.Sleep(recoveryLimit)
+	for _, isModbus := range []bool{false, true} {
+		if proposal := (Proposal{SetpointKilowatts: i.createSetpoint(60), SlotCount: daySlots, Modbus: isModbus}); i.submitProposal(group[0], proposal) {
+			i.addError("controller %d confirmed %+v while its replicas %v were down", group[0], proposal, group[2:])
+		}
+	}
+	i.restartNodes(group[2:], useDisk(diskKept))
+	time.Sleep(stepInterval)
+	i.releaseHolds(outsider)
+}
+
 // misfireAfterEvent kills one of the sites that confirm an event, and ends the event. One site fewer than the
 // confirmation count then asks, which the dead site's request must not confirm.
 func (i *injector) misfireAfterEvent() {

@@ -36,6 +36,19 @@ func TestQuickCampaign(t *testing.T) {
 	}
 }
 
+func TestReplicaGroupCampaign(t *testing.T) {
+	const runCount = 200
+	result, err := Run(t.Context(), Options{
+		FirstSeed: 1, SlotCount: runCount * SlotsPerRun, WorkerCount: min(4, runtime.GOMAXPROCS(0)), MaxControllers: DefaultMaxControllers, MaxFailures: 3, TargetsReplicaGroup: true,
+	})
+	for _, failure := range result.Failures {
+		t.Errorf("seed=%d: %s", failure.Scenario.Seed, failure.Cause)
+	}
+	if err != nil || result.RunCount != runCount || result.HeldSlotCount < result.SlotCount/20 {
+		t.Errorf("error=%v, %d runs, %d of %d slots with a hold, expected %d runs and at least 5%%", err, result.RunCount, result.HeldSlotCount, result.SlotCount, runCount)
+	}
+}
+
 // Emptying every disk at once is outside the assumptions, and destroys decisions that were reported as saved.
 func TestCampaignFailsWhenEveryDiskLosesSyncedData(t *testing.T) {
 	const runCount = 2

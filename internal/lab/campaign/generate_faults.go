@@ -38,7 +38,7 @@ type faultGenerator struct {
 	blockedIDs []int
 }
 
-func generateFaults(random *rand.Rand, generated *scenario.Scenario, killsPermanently bool) {
+func newFaultGenerator(random *rand.Rand, generated *scenario.Scenario) *faultGenerator {
 	generator := &faultGenerator{random: random, scenario: generated, files: generated.ListClusterFiles()}
 	damagedDiskCount, badClockCount, blockedCount := generated.MaxFaults, generated.Controllers, 2
 	for _, file := range generator.files {
@@ -50,6 +50,11 @@ func generateFaults(random *rand.Rand, generated *scenario.Scenario, killsPerman
 	generator.damagedDiskIDs = generator.drawIDs(damagedDiskCount)
 	generator.badClockIDs = generator.drawIDs(badClockCount)
 	generator.blockedIDs = generator.drawBlockedIDs(blockedCount)
+	return generator
+}
+
+func generateFaults(random *rand.Rand, generated *scenario.Scenario, killsPermanently bool) {
+	generator := newFaultGenerator(random, generated)
 	if killsPermanently {
 		generator.addPermanentKills()
 	}

@@ -23,6 +23,23 @@ func generateNetwork(random *rand.Rand, generated *scenario.Scenario) {
 	}
 }
 
+// addZoneDelay delays the datagrams between zones in an eighth of the runs with several zones. It has its own random stream.
+func addZoneDelay(generated *scenario.Scenario) {
+	random := generated.NewRandom(scenario.StreamCampaignZoneDelay)
+	if generated.Zones == 1 || random.IntN(8) > 0 {
+		return
+	}
+	fault := scenario.Fault{
+		AtSlot: random.IntN(lastFaultSlot), Action: scenario.ActionLinkChange, Link: scenario.Link{ZoneDelayMs: new(drawChoice(random, 10, 30, 60, 80.0))},
+		Target: drawChoice(random, &scenario.Target{All: true}, &scenario.Target{Zone: &scenario.Drawable[int]{Value: random.IntN(generated.Zones)}}),
+	}
+	// The controllers can discover the delay only while the cluster file has the real zones.
+	if random.IntN(2) == 0 || slices.ContainsFunc(generated.Changes, func(change scenario.Change) bool { return change.Zones != nil }) {
+		fault.DurationMs = new(float64(drawBetween(random, slotMs, maxDurationMs)))
+	}
+	generated.Faults = append(generated.Faults, fault)
+}
+
 // undeclareRefusedLinks declares no override if `init` would refuse the declared links under the policy.
 func undeclareRefusedLinks(generated *scenario.Scenario) {
 	if !hasCapacity(generated.GetCluster()) {

@@ -34,6 +34,8 @@ func (c *Checker) observeRecord(record *history.Record) {
 	switch record.Kind {
 	case history.KindRequested:
 		c.bounds.AddRequest(record)
+	case history.KindRequestConfirmed:
+		c.bounds.AddConfirmation(record)
 	case history.KindCommandRequested:
 		c.bounds.AddCommand(record, c.getClockError(id, record.At)-c.committee.step)
 	case history.KindCommandSucceeded:
@@ -49,8 +51,11 @@ func (c *Checker) observeRecord(record *history.Record) {
 		if record.Kind == history.KindStarted {
 			present.observation.Started.Set(uint(id))
 		}
-		if record.Fault == history.FaultDisk {
+		if record.Fault == history.FaultDisk || record.Fault == history.FaultEmptyDisk {
 			present.observation.DiskLost.Set(uint(id))
+		}
+		if record.Fault == history.FaultDisk {
+			present.observation.DiskOld.Set(uint(id))
 		}
 	default:
 	}

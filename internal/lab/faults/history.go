@@ -38,10 +38,14 @@ var historyFaults = map[scenario.Action]history.Fault{
 
 // GetStartFault returns the Fault of the KindStarted record of a restart with disk.
 func GetStartFault(disk scenario.Disk) history.Fault {
-	if disk == scenario.DiskEmpty || disk == scenario.DiskOld {
+	switch disk {
+	case scenario.DiskOld:
 		return history.FaultDisk
+	case scenario.DiskEmpty:
+		return history.FaultEmptyDisk
+	default:
+		return 0
 	}
-	return 0
 }
 
 // GetHistoryFault returns the class under which a history records the fault, or 0 for a tolerated drift or a command.

@@ -49,6 +49,7 @@ type blockLayout struct {
 var layoutsByVersion = map[byte]blockLayout{
 	2:             {fieldCount: 20, kindCount: KindStealTime + 1, migrateRecord: migrateFormat2Record},
 	3:             {fieldCount: 28, kindCount: KindProposalRefused + 1, migrateRecord: migrateFormat3Record},
+	4:             {fieldCount: fieldCount, kindCount: KindConfigurationChanged + 1, migrateRecord: func(*Record) {}},
 	formatVersion: {fieldCount: fieldCount, kindCount: kindCount, migrateRecord: func(*Record) {}},
 }
 

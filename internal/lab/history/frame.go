@@ -17,7 +17,7 @@ import (
 // The header and the trailer are JSON. A block is compressed with Zstandard.
 const (
 	magic         = "GPHISTORY"
-	formatVersion = 4
+	formatVersion = 5
 
 	frameHeader  = 'H'
 	frameBlock   = 'B'

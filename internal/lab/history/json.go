@@ -15,13 +15,13 @@ var kindNames = [kindCount]string{
 	KindMeasurementStarted: "measurement_started", KindReadBack: "read_back", KindReadBackDone: "read_back_done",
 	KindStealTime: "steal_time", KindOutputChanged: "output_changed", KindConflict: "conflict", KindCommandDone: "command_done",
 	KindOutputRead: "output_read", KindRequested: "requested", KindCommandRequested: "command_requested", KindLinkChanged: "link_changed",
-	KindProposalRefused: "proposal_refused", KindCommandSucceeded: "command_succeeded",
+	KindProposalRefused: "proposal_refused", KindCommandSucceeded: "command_succeeded", KindRequestConfirmed: "request_confirmed",
 	KindConfigurationRequested: "configuration_requested", KindConfigurationCommitted: "configuration_committed", KindConfigurationChanged: "configuration_changed",
 }
 
 var faultNames = [FaultLimit]string{
 	FaultKill: "kill", FaultPause: "pause", FaultIsolate: "isolate", FaultPartition: "partition",
-	FaultClock: "clock", FaultDisk: "disk", FaultLink: "link", FaultPlannedAbsence: "planned_absence",
+	FaultClock: "clock", FaultDisk: "disk", FaultLink: "link", FaultPlannedAbsence: "planned_absence", FaultEmptyDisk: "empty_disk",
 }
 
 var commandNames = [...]string{model.CommandRelease: "release", model.CommandOrder: "order", model.CommandBlock: "block", model.CommandUnblock: "unblock"}

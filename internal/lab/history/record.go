@@ -32,7 +32,7 @@ const (
 	KindTraffic
 	// KindStarted: a controller process starts, for the first time or after a
 	// kill, whose fault this ends. It precedes the process's other records.
-	// Fault is FaultDisk if it starts with an empty or old disk in place of its own.
+	// Fault is FaultDisk or FaultEmptyDisk if it starts with an old or an empty disk in place of its own.
 	KindStarted
 	// KindExited: a controller process ended although no fault demanded it.
 	// The controller still counts as healthy. Omit it at the end of a run.
@@ -78,6 +78,8 @@ const (
 	KindConfigurationCommitted
 	// KindConfigurationChanged adds to KindConfigurationCommitted that the epoch is now in force at the controller.
 	KindConfigurationChanged
+	// KindRequestConfirmed: the controller told its client that a request has succeeded; see NewConfirmationRecord. Formats before 5 lack it.
+	KindRequestConfirmed
 
 	kindCount
 )
@@ -106,6 +108,8 @@ const (
 	FaultLink
 	// FaultPlannedAbsence is maintenance, or the time from SIGTERM to the exit, which is a FaultKill.
 	FaultPlannedAbsence
+	// FaultEmptyDisk occurs only in KindStarted. Formats before 5 have FaultDisk instead.
+	FaultEmptyDisk
 
 	// FaultLimit is greater than every Fault.
 	FaultLimit
@@ -266,4 +270,9 @@ func (r *Record) IsSuccessOf(request *Record) bool {
 // NewWithdrawalRecord returns the KindRequested record that ends a controller's proposal after lastSlot.
 func NewWithdrawalRecord(lastSlot model.Slot) Record {
 	return Record{Kind: KindRequested, Slot: lastSlot + 1}
+}
+
+// NewConfirmationRecord returns the KindRequestConfirmed record of request, without At. Its Until is the At of request.
+func NewConfirmationRecord(request *Record) Record {
+	return Record{Kind: KindRequestConfirmed, Controller: request.Controller, Until: request.At}
 }

@@ -28,7 +28,7 @@ func (b *recordingBackend) SetProposal(ctx context.Context, request model.Propos
 	first, last, confirmation, err = b.Backend.SetProposal(ctx, request)
 	if err == nil && (request.SlotCount > 1 || request.HoldsUntilLowered || b.hasRecordedHold.Load()) {
 		b.hasRecordedHold.Store(true)
-		b.lab.writeRecord(history.NewProposalRecord(&request, first, last))
+		confirmation = b.recordWrite(history.NewProposalRecord(&request, first, last), confirmation)
 	}
 	return first, last, confirmation, err
 }
@@ -36,9 +36,23 @@ func (b *recordingBackend) SetProposal(ctx context.Context, request model.Propos
 func (b *recordingBackend) WithdrawProposal(ctx context.Context, source model.Source) (model.Slot, backend.Confirmation, error) {
 	last, confirmation, err := b.Backend.WithdrawProposal(ctx, source)
 	if err == nil {
-		b.lab.writeRecord(history.NewWithdrawalRecord(last))
+		confirmation = b.recordWrite(history.NewWithdrawalRecord(last), confirmation)
 	}
 	return last, confirmation, err
+}
+
+// recordWrite records request, and returns a confirmation that delivers a success only after recording it.
+func (b *recordingBackend) recordWrite(request history.Record, confirmation backend.Confirmation) backend.Confirmation {
+	request = b.lab.writeRecord(request)
+	result := make(chan error, 1)
+	go func() {
+		err := <-confirmation
+		if err == nil {
+			b.lab.writeRecord(history.NewConfirmationRecord(&request))
+		}
+		result <- err
+	}()
+	return result
 }
 
 // ExecuteCommand records the command before the call, which returns only after its effect.

@@ -21,6 +21,7 @@ const (
 	streamChanges
 	StreamCampaignChanges
 	StreamCampaignPermanentKills
+	StreamCampaignZoneDelay
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"errors"
+	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -17,6 +19,12 @@ var labSource = model.Source{Interface: model.InterfaceLab}
 type standingProposal struct {
 	kilowatts uint32
 	lastSlot  model.Slot
+}
+
+// awaitedWrite is a recorded request whose client waits for the confirmation of the engine's write id.
+type awaitedWrite struct {
+	id      uint64
+	request history.Record
 }
 
 // scheduleProposals queues the submissions for a slot. The warm-up repeats the
@@ -57,7 +65,7 @@ func (s *shard) submitProposal(host *controller, kilowatts uint32) {
 	if first, last, err := host.process.engine.SetProposal(host.clock.getInstant(s.now), request, &s.output); err == nil {
 		*standing = standingProposal{kilowatts, last}
 		if request.SlotCount > 1 || request.HoldsUntilLowered {
-			s.recordRequest(host, history.NewProposalRecord(&request, first, last))
+			s.recordWrite(host, history.NewProposalRecord(&request, first, last))
 		}
 	} else if errors.Is(err, model.ErrUndeliverable) {
 		s.recordRequest(host, history.Record{Kind: history.KindProposalRefused, Slot: model.GetSlot(s.now) + 1})
@@ -75,7 +83,7 @@ func (s *shard) withdrawProposal(host *controller) {
 	// A refused withdrawal is repeated in the next slot.
 	if last, err := host.process.engine.WithdrawProposal(host.clock.getInstant(s.now), labSource, &s.output); err == nil {
 		host.process.standing = standingProposal{}
-		s.recordRequest(host, history.NewWithdrawalRecord(last))
+		s.recordWrite(host, history.NewWithdrawalRecord(last))
 	}
 	s.applyOutput(host)
 }
@@ -83,4 +91,24 @@ func (s *shard) withdrawProposal(host *controller) {
 func (s *shard) recordRequest(host *controller, record history.Record) {
 	record.Controller = host.id
 	s.addRecord(record)
+}
+
+// recordWrite records the proposal or withdrawal that the engine has just accepted.
+func (s *shard) recordWrite(host *controller, request history.Record) {
+	running := host.process
+	request.Controller, request.At = host.id, s.now
+	s.addRecord(request)
+	running.awaitedWrites = append(running.awaitedWrites, awaitedWrite{running.engine.GetUnconfirmedWrite(labSource), request})
+	s.confirmWrites(host, 0)
+}
+
+// confirmWrites records the success of the writes up to confirmedID, except those that a node would have answered with a timeout.
+func (s *shard) confirmWrites(host *controller, confirmedID uint64) {
+	host.process.awaitedWrites = slices.DeleteFunc(host.process.awaitedWrites, func(write awaitedWrite) bool {
+		hasTimedOut := s.now-write.request.At > backend.WriteTimeout
+		if write.id <= confirmedID && !hasTimedOut {
+			s.addRecord(history.NewConfirmationRecord(&write.request))
+		}
+		return write.id <= confirmedID || hasTimedOut
+	})
 }

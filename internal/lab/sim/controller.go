@@ -50,6 +50,7 @@ type process struct {
 	writer        diskWriter
 	impliedStatus impliedStatus
 	standing      standingProposal
+	awaitedWrites []awaitedWrite
 	operators     operatorClients
 	// shutdown is nil before SIGTERM.
 	shutdown *shutdown
@@ -177,6 +178,9 @@ func (s *shard) publishEvent(host *controller, published *model.Event) {
 	host.process.impliedStatus.addEvent(published)
 	s.traceEvent(host, published)
 	s.replyToOperator(host, published)
+	if published.Kind == model.EventWritesConfirmed {
+		s.confirmWrites(host, published.CommandID)
+	}
 	now := model.Instant{Wall: s.now, Monotonic: host.clock.getInstant(s.now).Monotonic}
 	if record, isRecorded := history.ConvertEvent(host.id, published, now); isRecorded {
 		if host.clock.drift != 0 && published.Until != 0 {

@@ -1,5 +1,5 @@
 // Package bounds is the reference specification of the output. From what clients can see, that is accepted
-// requests, commands, decisions, marks and output flags, and from the fault schedule, it derives the lowest and the
+// and confirmed requests, commands, decisions, marks and output flags, and from the fault schedule, it derives the lowest and the
 // highest output that each slot may have. An output below the range fails to shed; one above it fails to restore.
 //
 // The specified demand is the highest of three terms, each of which is tracked as a range:
@@ -8,6 +8,8 @@
 //     that is one within its lifetime at a running process. A fall needs the end of a request, never mere silence;
 //   - the last setpoint, which a refused slot keeps unless some site has a standing request;
 //   - the operator's order.
+//
+// A confirmed request, or withdrawal, survives every fault but the loss of too many disks of its replica group; see mayHaveLostWrites.
 //
 // The output follows the demand as the restoration policy allows. Its timers and steps are those that equipment has seen.
 package bounds
@@ -68,15 +70,15 @@ type Observation struct {
 	Absent *bitset.BitSet
 	// Disarmed holds those that were not armed throughout, and Impaired those with any fault but a lasting change of their link.
 	Disarmed, Impaired *bitset.BitSet
-	// Started holds those that started a process, and DiskLost those whose disk was replaced or damaged.
-	Started, DiskLost *bitset.BitSet
+	// Started holds those that started a process, and DiskLost those whose disk was replaced or damaged. DiskOld holds those of the latter whose disk can pass for intact.
+	Started, DiskLost, DiskOld *bitset.BitSet
 }
 
 // NewObservation returns the observation of a slot in which nothing has happened yet.
 func NewObservation(slot model.Slot, size uint) Observation {
 	return Observation{
 		Slot: slot, Proposals: make([]model.Proposal, size),
-		Absent: bitset.New(size), Disarmed: bitset.New(size), Impaired: bitset.New(size), Started: bitset.New(size), DiskLost: bitset.New(size),
+		Absent: bitset.New(size), Disarmed: bitset.New(size), Impaired: bitset.New(size), Started: bitset.New(size), DiskLost: bitset.New(size), DiskOld: bitset.New(size),
 	}
 }
 
@@ -136,7 +138,7 @@ func NewModel(policy model.Policy, replicaGroups [][]model.NodeID) *Model {
 func (m *Model) Advance(seen *Observation) Expectation {
 	// A steady slot can be marked two slots later than others. A later mark comes after a time without certificates.
 	isMarked := seen.Decision.HasOutput && seen.MarkDelay != 0 && seen.MarkDelay <= m.getActionDelay()+2
-	if m.requests.beginSlot(seen, m.floor); isMarked && seen.Decision.Present {
+	if m.requests.beginSlot(seen); isMarked && seen.Decision.Present {
 		m.requests.adoptConfirmingRequests(seen)
 	}
 	m.applyCommands(seen)
@@ -228,7 +230,7 @@ func (m *Model) advanceFloor(seen *Observation, window []slotSummary) {
 		extremes = getExtremes(m.recent[len(m.recent)-slotCount:])
 		m.floor = Range{max(m.floor.Low, extremes.running), min(m.floor.High, extremes.possible)}
 	}
-	m.floor.Low = min(m.floor.Low, present.certain)
+	m.floor.Low = min(max(m.floor.Low, present.confirmed), present.certain)
 }
 
 func (m *Model) advanceLastSetpoint(seen *Observation, window []slotSummary) {

@@ -130,6 +130,7 @@ func (l *requestLog) replaceGroup(id int, group []model.NodeID) {
 	}
 	added := first.getAllMembers() &^ convertSet(^memberSet(0))
 	site.verified, site.diskLost = convertSet(site.verified), convertSet(site.diskLost)|added
+	site.diskOld, site.incoming = convertSet(site.diskOld), convertSet(site.incoming)|added
 	if canHandOver {
 		site.verified |= added & first.selectMembers(l.isLongReliable)
 	}

@@ -11,6 +11,13 @@ type replica struct {
 	isUnverified, isCrashLooping bool
 	// verified holds the members that must have verified their copy since their last start. diskLost holds those of the others that have lost a disk.
 	verified, diskLost memberSet
+	// diskOld holds those of diskLost whose disk can pass for intact, and incoming those that have only joined the group.
+	diskOld, incoming memberSet
+}
+
+// mayHaveLostWrites reports whether the group is beyond the assumptions: since they last verified their copies, two members have got old disks, or all but one have lost theirs.
+func (r *replica) mayHaveLostWrites(groupSize int) bool {
+	return r.diskOld.getSize() >= 2 || r.diskLost != r.incoming && r.diskLost.getSize() >= groupSize-1
 }
 
 // hasReadQuorum reports whether s has the site or two replicas.
@@ -36,6 +43,8 @@ func (l *requestLog) updateReplicas(seen *Observation) {
 		if reliable := owner.selectMembers(l.isLongReliable); site.canVerify(reliable, group) {
 			site.verified, site.diskLost = site.verified|reliable, site.diskLost&^reliable
 		}
+		site.diskOld = (site.diskOld | owner.selectMembers(seen.DiskOld.Test)) & site.diskLost
+		site.incoming &= site.diskLost &^ owner.selectMembers(seen.DiskLost.Test)
 		if seen.Started.Test(uint(id)) {
 			site.isUnverified, site.isCrashLooping = true, site.isUnverified
 		} else if site.verified&1 != 0 && l.slot-site.disturbedSlot >= replicationSlots {

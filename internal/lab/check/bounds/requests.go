@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -17,6 +18,8 @@ type levels struct {
 	proposed, active, running, armed uint32
 	// certain and possible bound the standing requests on record, active or not.
 	certain, possible uint32
+	// confirmed is the highest hold that was just confirmed, if one site suffices for a rise. The floor must have reached it.
+	confirmed uint32
 	// activeSites holds the values from which active is taken, and proposedSites those of proposed and the ones that the slot does not admit.
 	activeSites, proposedSites ConfirmedLevel
 	// highestOneSlot is the highest proposal that is not standing, of any one site.
@@ -41,8 +44,8 @@ type requestLog struct {
 	replicas []replica
 	// slot is the present slot. No write that has begun by then has a first slot after newestFirstSlot.
 	slot, newestFirstSlot model.Slot
-	// hasFloor is set if the floor is certainly positive.
-	hasFloor bool
+	// lastMultiSiteSlot is the last slot in which a rise needed several sites, or 0.
+	lastMultiSiteSlot model.Slot
 }
 
 func newRequestLog(groups [][]model.NodeID, confirmationCount int) requestLog {
@@ -67,6 +70,17 @@ func (m *Model) AddRequest(record *history.Record) {
 	owner.upcoming = append(owner.upcoming, newWrite(record))
 }
 
+// AddConfirmation takes a KindRequestConfirmed record.
+func (m *Model) AddConfirmation(record *history.Record) {
+	upcoming := m.requests.sites[record.Controller][0].upcoming
+	for index := len(upcoming) - 1; index >= 0; index-- {
+		if upcoming[index].requestedAt == record.Until.Truncate(history.Resolution) {
+			upcoming[index].setConfirmationTime(record.At)
+			return
+		}
+	}
+}
+
 // ClientRequest is a proposal or withdrawal as its client knows it.
 type ClientRequest struct {
 	Controller model.NodeID
@@ -78,6 +92,8 @@ type ClientRequest struct {
 	// SlotCount is the lifetime, or 0 for a withdrawal.
 	SlotCount         model.Slot
 	HoldsUntilLowered bool
+	// ConfirmedAt is the time of the reply that reported success, or 0.
+	ConfirmedAt time.Duration
 }
 
 // AddClientRequest takes the requests of each source in the order in which they were sent.
@@ -91,6 +107,9 @@ func (m *Model) AddClientRequest(request ClientRequest) {
 		activeEnd: slotRange{request.EarliestSlot + request.SlotCount, request.LatestSlot + request.SlotCount}, crashSlot: noSlot,
 	}
 	added.setHoldEnd(int64(request.SlotCount), request.HoldsUntilLowered)
+	if request.ConfirmedAt != 0 {
+		added.setConfirmationTime(request.ConfirmedAt)
+	}
 	owner := log.sites[id][request.SourceIndex]
 	owner.upcoming = append(owner.upcoming, added)
 }
@@ -106,10 +125,12 @@ func (m *Model) AddCrash(id model.NodeID, slot model.Slot) {
 	}
 }
 
-func (l *requestLog) beginSlot(seen *Observation, floor Range) {
+func (l *requestLog) beginSlot(seen *Observation) {
 	l.slot = seen.Slot
 	l.updateReplicas(seen)
-	l.hasFloor = floor.Low > 0
+	if l.confirmationCount > 1 {
+		l.lastMultiSiteSlot = l.slot
+	}
 	for _, owner := range l.sources {
 		for len(owner.upcoming) > 0 && owner.upcoming[0].first.earliest <= l.slot {
 			l.newestFirstSlot = max(l.newestFirstSlot, owner.upcoming[0].first.latest)
@@ -126,6 +147,7 @@ func (l *requestLog) beginSlot(seen *Observation, floor Range) {
 func (l *requestLog) updateCopies(owner *source, seen *Observation) {
 	absent, diskLost := owner.selectMembers(seen.Absent.Test), owner.selectMembers(seen.DiskLost.Test)
 	reliable := owner.selectMembers(func(id uint) bool { return l.isLongReliable(id) && !l.replicas[id].isUnverified })
+	mayBeLost := l.replicas[owner.site].mayHaveLostWrites(len(owner.group))
 	var replicated memberSet
 	for index := len(owner.writes) - 1; index >= 0; index-- {
 		w := &owner.writes[index]
@@ -133,7 +155,7 @@ func (l *requestLog) updateCopies(owner *source, seen *Observation) {
 			replicated = reliable
 		}
 		w.stored, w.continuous = w.stored&^diskLost|replicated, w.continuous&^absent|replicated
-		w.isDurable = (w.isDurable || replicated.getSize() >= max(2, len(owner.group)-1)) && diskLost == 0 && l.hasFloor
+		w.isDurable = (w.isDurable || w.confirmedSlot == l.slot || replicated.getSize() >= max(2, len(owner.group)-1)) && !mayBeLost
 	}
 	if current := owner.findCurrentWrite(l.slot); current != nil && seen.Decision.HasOutput {
 		current.continuous |= 1 &^ absent
@@ -207,6 +229,12 @@ func (l *requestLog) getLevels(seen *Observation) (present levels) {
 			present.highestOneSlot = max(present.highestOneSlot, proposal.Kilowatts)
 		}
 		present.mayHaveStandingRequest, present.hasStandingRequest = present.mayHaveStandingRequest || recorded.mayExist, present.hasStandingRequest || recorded.exists
+	}
+	// An unchanged rewrite is confirmed at once, also while a lower confirmation count has yet to raise the floor.
+	if l.lastMultiSiteSlot == 0 || l.slot-l.lastMultiSiteSlot > maxResponseSlots {
+		for _, owner := range l.sources {
+			present.confirmed = max(present.confirmed, owner.getConfirmedKilowatts(l.slot))
+		}
 	}
 	count := l.confirmationCount
 	present.proposed, present.active, present.armed = proposed.GetKilowatts(count), present.activeSites.GetKilowatts(count), armed.GetKilowatts(count)

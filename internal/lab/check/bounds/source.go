@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -32,14 +33,17 @@ type write struct {
 	// stored holds the members that have it on a disk that they have kept.
 	// continuous holds those that have it, and have been running and listed since.
 	stored, continuous memberSet
-	// isDurable is set once all members but one have stored it, until a member loses its disk. Replicas that lack it must then not end it.
+	// requestedAt identifies its record. confirmedSlot is the first slot that starts after its confirmation, or 0.
+	requestedAt   time.Duration
+	confirmedSlot model.Slot
+	// isDurable is set once it is confirmed, or all members but one must have stored it. Members that lack it must then neither end it nor revive an earlier write.
 	isDurable bool
 }
 
 // newWrite allows for a controller whose clock is wrong, or that has an early cut-off.
 func newWrite(record *history.Record) write {
 	nextSlot, kilowatts := model.GetSlot(record.At)+1, record.Decision.Kilowatts
-	created := write{kilowatts: Range{kilowatts, kilowatts}, first: slotRange{min(record.Slot, nextSlot), max(record.Slot, nextSlot)}, crashSlot: noSlot}
+	created := write{kilowatts: Range{kilowatts, kilowatts}, first: slotRange{min(record.Slot, nextSlot), max(record.Slot, nextSlot)}, crashSlot: noSlot, requestedAt: record.At.Truncate(history.Resolution)}
 	lifetimeEnd := record.Slot + model.Slot(record.SlotCount)
 	created.activeEnd = slotRange{lifetimeEnd, lifetimeEnd}
 	if record.Until == model.Never && record.SlotCount == 0 {
@@ -56,6 +60,10 @@ func (w *write) setHoldEnd(slotCount int64, holdsUntilLowered bool) {
 	} else if slotCount > 1 {
 		w.holdEnd = w.activeEnd
 	}
+}
+
+func (w *write) setConfirmationTime(at time.Duration) {
+	w.confirmedSlot = max(model.GetSlot(at)+1, w.first.latest)
 }
 
 // mergeNewer makes w stand for both writes. It keeps the copies of w, because a member with the newer write counts as having the older.
@@ -157,23 +165,29 @@ type recordedRequest struct {
 // getRecordedRequest considers the newest write that no fault so far can have erased, and all later ones.
 func (s *source) getRecordedRequest(slot model.Slot) recordedRequest {
 	request := recordedRequest{kilowatts: Range{Low: math.MaxUint32}, exists: true}
-	isLowFinal := false
 	for index := len(s.writes) - 1; index >= 0; index-- {
 		w := &s.writes[index]
 		if slot < w.holdEnd.latest {
 			request.kilowatts.High, request.mayExist = max(request.kilowatts.High, w.kilowatts.High), true
 		}
-		if request.exists = request.exists && slot < w.holdEnd.earliest; !isLowFinal {
-			if request.kilowatts.Low, isLowFinal = min(request.kilowatts.Low, w.kilowatts.Low), w.isDurable; !request.exists {
-				request.kilowatts.Low = 0
-			}
+		request.kilowatts.Low = min(request.kilowatts.Low, w.kilowatts.Low)
+		if request.exists = request.exists && slot < w.holdEnd.earliest; !request.exists {
+			request.kilowatts.Low = 0
 		}
-		if w.stored == s.getAllMembers() || w.continuous != 0 {
+		if w.isDurable || w.stored == s.getAllMembers() || w.continuous != 0 {
 			return request
 		}
 	}
-	if request.exists = false; !isLowFinal {
-		request.kilowatts.Low = 0
-	}
+	request.exists, request.kilowatts.Low = false, 0
 	return request
+}
+
+// getConfirmedKilowatts returns the hold that was confirmed just before slot, as far as no later write or command can have lowered it.
+func (s *source) getConfirmedKilowatts(slot model.Slot) uint32 {
+	for index := len(s.writes) - 1; index >= 0; index-- {
+		if w := &s.writes[index]; w.confirmedSlot == slot && slot < w.holdEnd.earliest {
+			return min(w.kilowatts.Low, s.getRecordedRequest(slot).kilowatts.Low)
+		}
+	}
+	return 0
 }
