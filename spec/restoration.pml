@@ -39,8 +39,6 @@ byte run_age, timely_slot_count, requested;
 
 /* The source, and what equipment has seen. request_age is that of the last hold of the highest load. */
 byte hold, request_age, applied, applied_rise_age = MIN_HOLD, applied_fall_age = INTERVAL;
-/* Until a decision reflects that the controller has applied a fall, the policy protects the load from before it. */
-bool has_missed_fall;
 /* The ages of the applied slot and of the first unapplied rise, and whether the former is at most the latter. */
 byte applied_age = WINDOW, unapplied_age;
 bool is_applied_slot_newer;
@@ -68,6 +66,11 @@ byte index;
 #define IS_UNAPPLIED (is_withheld && mark_age < WINDOW && mark_age <= run_age)
 #else
 #define IS_UNAPPLIED (is_withheld && mark_age < WINDOW && run_age - mark_age >= DELAY + MAX_MARK_DELAY - 1)
+#endif
+#ifdef BROKEN_OLD_MARK_COUNTS
+#define UNMARKED_RISE 0
+#else
+#define UNMARKED_RISE (mark_age > unapplied_age -> unapplied : 0)
 #endif
 #if defined(BROKEN_OUTPUT_NOT_STATED)
 #define STATED_OUTPUT 0
@@ -102,12 +105,12 @@ inline apply_slot() {
 	applied_age = index; is_applied_slot_newer = is_applied_slot_newer || MAY_APPLY && unapplied > 0 && index <= unapplied_age;
 	if
 	:: MAY_APPLY && outputs[index] > applied ->
-		assert(outputs[index] < LOADS || request_age <= MAX_REQUEST_AGE || has_missed_fall);
-		applied = outputs[index]; applied_rise_age = 0; has_missed_fall = false
+		assert(outputs[index] < LOADS || request_age <= MAX_REQUEST_AGE);
+		applied = outputs[index]; applied_rise_age = 0
 	:: MAY_APPLY && outputs[index] < applied ->
 		assert(applied_rise_age >= MIN_HOLD && applied_fall_age >= INTERVAL && (INTERVAL == 0 || outputs[index] == applied - 1));
 		CHECK_GOAL(LOAD_RESTORED, outputs[index] == 0);
-		applied = outputs[index]; applied_fall_age = 0; has_missed_fall = HAS_POLICY
+		applied = outputs[index]; applied_fall_age = 0
 	:: else
 	fi
 }
@@ -119,12 +122,11 @@ inline learn_mark() {
 inline observe_progress() {
 	if
 	:: is_mark_applied ->
-		has_missed_fall = has_missed_fall && marked_output != applied;
 		if
 		:: unapplied == 0 -> unapplied_age = MIN(mark_age - 1, WINDOW); is_applied_slot_newer = applied_age < mark_age
 		:: else
 		fi;
-		unapplied = (is_rise_pending -> output - MIN(output, marked_output) : 0);
+		unapplied = (is_rise_pending -> MAX(UNMARKED_RISE, output - MIN(output, marked_output)) : 0);
 		if
 		:: is_rise_pending && mark_age <= rise_age -> is_rise_pending = false; rise_age = 0
 		:: else

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N34
 """While more than max_excluded sites are down, a relay asks for 80,000 kW and then for 0 kW, and one further site loses power in between.
 All restart 6 s later. The script gives that site another boot ID by editing the stored one.
 Expected (docs/policy.md#after-an-outage): the ended request sheds nothing. --control keeps the boot ID, as after a crash of the process.

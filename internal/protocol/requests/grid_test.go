@@ -38,7 +38,7 @@ type controller struct {
 	disk map[model.NodeID]model.RequestRecord
 	// A controller that is cut off runs, but neither sends nor receives. One that loses offers or is deaf lacks only those, or all decisions.
 	isDown, isCutOff, losesOffers, isDeaf bool
-	lacksFrame                            bool
+	lacksFrame, hasLostOutput             bool
 	lastProposal                          model.Proposal
 	results                               []shedding.CommandResult
 }
@@ -225,8 +225,9 @@ func (g *grid) certifyAnchor(anchor requests.Anchor, learners []model.NodeID) {
 		}
 		c.results = append(c.results, c.ObserveValue(anchor.Slot, anchor.Value, true)...)
 		c.Replicas.ObserveRoster(anchor.Roster, anchor.Slot)
-		stated := c.GetCensus(anchor)
-		if stated.AddAppliedOutput(c.GetObserved(), g.statedOutput); stated.IsPresent() {
+		stated, output := c.GetCensus(anchor), g.statedOutput
+		output.IsOutdated = c.hasLostOutput
+		if stated.AddAppliedOutput(c.GetObserved(), output); stated.IsPresent() {
 			parsed, _, ok := shedding.ParseCensus(stated.Append(nil, anchor.Slot), anchor.Slot, g.cluster.GetSize())
 			if merged.Merge(&parsed); !ok {
 				g.t.Fatalf("census=%+v cannot be parsed", stated)

@@ -211,3 +211,70 @@ func TestHoldOutlastsRisesUnderHigherConfirmationCounts(t *testing.T) {
 	g.submitCommand(2, model.Command{Kind: model.CommandBlock, Target: 6})
 	g.requireFall(0)
 }
+
+func TestLostOutputCountsAsAppliedOnlyIfNoOutputIsKnown(t *testing.T) {
+	for lostCount, expected := range []uint32{0, 0, 0, 0, 0, 800} {
+		g := newGridWithZeroProposer(t, model.Policy{MinHold: time.Hour})
+		g.runDisarmedRequest(800)
+		for index := range lostCount {
+			g.controllers[2*index%len(g.controllers)].hasLostOutput = true
+		}
+		testutil.RequireEqual(t, fmt.Sprintf("lostCount=%d: highest output", lostCount), slices.Max(g.listAppliedOutputs(0, 40)), expected)
+	}
+}
+
+// runDisarmedRequest runs 40 slots without certificates, in which the relay of controller 1 requests kilowatts and then 0 kW.
+func (g *grid) runDisarmedRequest(kilowatts uint32) {
+	g.isDisarmed = true
+	for _, value := range []uint32{kilowatts, 0} {
+		g.writeRegister(1, value)
+		g.runSlots(20)
+	}
+	g.isDisarmed = false
+}
+
+// runAfterRelease runs test in the slot after a release of 400 kW, with each policy that a release lifts and several action delays.
+func runAfterRelease(t *testing.T, stepKilowatts uint32, test func(*testing.T, *grid)) {
+	for name, policy := range map[string]model.Policy{"only on release": {RestoresOnlyOnRelease: true}, "minimum hold": {MinHold: time.Hour}} {
+		for _, actionDelay := range []model.Slot{1, 4, 15} {
+			t.Run(fmt.Sprintf("%s, stepKilowatts=%d, actionDelay=%d", name, stepKilowatts, actionDelay), func(t *testing.T) {
+				policy.RestoreStepKilowatts, policy.RestoreInterval = stepKilowatts, time.Second
+				g := newGridWithZeroProposer(t, policy)
+				g.actionDelay = actionDelay
+				g.writeRegister(1, 400)
+				g.runSlots(60)
+				g.submitCommand(2, releaseCommand)
+				g.runSlots(1)
+				test(t, g)
+			})
+		}
+	}
+}
+
+func TestReleaseResumesAfterADroppedRise(t *testing.T) {
+	for stepKilowatts, expected := range map[uint32][]uint32{100: {300, 200, 100, 0}, 0: {0}} {
+		for _, isReleaseMarked := range []bool{true, false} {
+			runAfterRelease(t, stepKilowatts, func(t *testing.T, g *grid) {
+				if !isReleaseMarked {
+					g.marked = g.marked[:len(g.marked)-1]
+				}
+				g.runDisarmedRequest(800)
+				testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(expected[0], 200)), expected)
+			})
+		}
+	}
+}
+
+func TestAppliedRiseEndsARelease(t *testing.T) {
+	for _, isRiseMarked := range []bool{true, false} {
+		runAfterRelease(t, 100, func(t *testing.T, g *grid) {
+			if g.isDisarmed = !isRiseMarked; g.isDisarmed {
+				g.statedOutput = model.Actuation{Slot: g.slot, Kilowatts: 600}
+			}
+			g.writeRegister(1, 600)
+			g.requireOutput(1, 600)
+			g.runDisarmedRequest(800)
+			testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(600, 200)), []uint32{600})
+		})
+	}
+}

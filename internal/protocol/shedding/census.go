@@ -16,6 +16,8 @@ type Census struct {
 	hasUnsyncedHold bool
 	// appliedKilowatts is the highest output of any controller, of those that the anchor takes for unapplied.
 	appliedKilowatts uint32
+	// hasKnownOutput is set if any controller that states its output has not lost it. Lost outputs then do not count in appliedKilowatts.
+	hasKnownOutput bool
 	// unverified holds the members whose copy of a site's record can lack requests.
 	unverified GroupSubsets
 }
@@ -36,7 +38,11 @@ func (c *Census) Merge(other *Census) {
 	c.hasStandingRequest = c.hasStandingRequest || other.hasStandingRequest
 	c.hasUnpurgedSite = c.hasUnpurgedSite || other.hasUnpurgedSite
 	c.hasUnsyncedHold = c.hasUnsyncedHold || other.hasUnsyncedHold
-	c.appliedKilowatts = max(c.appliedKilowatts, other.appliedKilowatts)
+	if c.hasKnownOutput == other.hasKnownOutput {
+		c.appliedKilowatts = max(c.appliedKilowatts, other.appliedKilowatts)
+	} else if other.hasKnownOutput {
+		c.appliedKilowatts, c.hasKnownOutput = other.appliedKilowatts, true
+	}
 	for _, subset := range other.unverified {
 		c.unverified.AddMembers(subset.Site, subset.Members)
 	}
@@ -55,6 +61,7 @@ const (
 	censusHasUnpurgedSite    = 1 << 6
 	censusHasApplied         = 1 << 7
 	censusHasUnsyncedHold    = 1 << 8
+	censusHasKnownOutput     = 1 << 9
 
 	interfaceMask       = 3
 	requestHasSource    = 1 << 2
@@ -65,7 +72,7 @@ const (
 func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
 		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified)|packBit(c.hasUnpurgedSite, censusHasUnpurgedSite)|
-		packBit(c.appliedKilowatts > 0, censusHasApplied)|packBit(c.hasUnsyncedHold, censusHasUnsyncedHold))
+		packBit(c.appliedKilowatts > 0, censusHasApplied)|packBit(c.hasUnsyncedHold, censusHasUnsyncedHold)|packBit(c.hasKnownOutput, censusHasKnownOutput))
 	if c.appliedKilowatts > 0 {
 		buffer = appendVarint(buffer, c.appliedKilowatts)
 	}
@@ -84,7 +91,8 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	header := reader.readVarint(2*censusHasUnsyncedHold - 1)
+	header := reader.readVarint(2*censusHasKnownOutput - 1)
+	census.hasKnownOutput = header&censusHasKnownOutput != 0
 	if header&censusHasApplied != 0 {
 		census.appliedKilowatts = reader.readKilowatts()
 	}

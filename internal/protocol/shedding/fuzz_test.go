@@ -77,7 +77,7 @@ func TestLargestWithheldStateFits(t *testing.T) {
 	s.earlierFloor, s.lastCommandDelay = earlierFloor{s.floor - 1, 7}, -1
 	s.withholding = withholding{testSlot + 16, testSlot, 0}
 	expected := s
-	s.unapplied, s.withholding.requestedKilowatts = unappliedRise{s.floor, 1}, s.floor
+	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1}, s.floor, suspendedRelease{1, true}
 	output := s.encode()
 	testutil.RequireEqual(t, "fits", len(output.Encoded) <= model.MaxOutputStateBytes, true)
 	testutil.RequireEqual(t, "state", DecodeState(testSlot, model.Value{Output: output}), expected)

@@ -44,6 +44,7 @@ type restoration struct {
 	// isMinHoldLifted means that a release or an order has followed the last rise.
 	isMinHoldLifted bool
 	unapplied       unappliedRise
+	suspended       suspendedRelease
 	// isAwaitingRelease means that the output is above the demand, and falls only after a release or an order.
 	isAwaitingRelease bool
 	// isAuthorized means that a release or an order has allowed the fall that is under way.
@@ -100,7 +101,8 @@ func (s *State) advanceOutput(policy *model.Policy, actionDelay model.Slot) {
 	switch {
 	case demand > s.output:
 		s.unapplied.setKilowatts(s.unapplied.kilowatts+demand-s.output, s.slot)
-		s.output, s.minHold, s.isMinHoldLifted, s.isAuthorized = demand, change, false, false
+		s.output, s.minHold = demand, change
+		s.suspendRelease()
 	case mayFall && policy.RestoreStepKilowatts == 0:
 		s.lowerOutput(s.output - demand)
 	case mayFall && !s.step.isPending && s.step.hasElapsed(policy.RestoreInterval, dueSlot):
@@ -122,7 +124,7 @@ func (s *State) lowerOutput(kilowatts uint32) {
 // deleteUnusedTimers keeps the value small, and independent of the marks unless policy needs them.
 func (s *State) deleteUnusedTimers(policy *model.Policy, dueSlot model.Slot) {
 	if !delaysFalls(policy) || s.output == 0 {
-		s.minHold, s.isMinHoldLifted, s.unapplied = timer{}, false, unappliedRise{}
+		s.minHold, s.isMinHoldLifted, s.unapplied, s.suspended = timer{}, false, unappliedRise{}, suspendedRelease{}
 	}
 	if policy.RestoreStepKilowatts == 0 || s.output == 0 && s.step.hasElapsed(policy.RestoreInterval, dueSlot) {
 		s.step = timer{}

@@ -170,7 +170,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 // request on record can have caused a change of the output, so that stays until a new setpoint or a command, and until a census.
 func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputState {
 	s := DecodeState(base.Slot, base.Value)
-	s.withholding, s.unapplied = withholding{}, unappliedRise{}
+	s.withholding, s.unapplied, s.suspended = withholding{}, unappliedRise{}, suspendedRelease{}
 	if s.advanceTo(slot); s.output == kilowatts {
 		return s.encode()
 	}

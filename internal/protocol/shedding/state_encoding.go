@@ -68,6 +68,8 @@ const (
 	flagInherited
 	// flagRewound: the number of slots. It precedes the section of flagCommandDelay.
 	flagRewound
+	// flagSuspended: varint(age of riseSlot * 2 + 1 if the fall was authorized). It precedes the section of flagInherited.
+	flagSuspended
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -93,8 +95,8 @@ func (s *State) encode() model.OutputState {
 			s.waived = s.waived[:count-1]
 		} else if len(s.inherited) > 0 {
 			s.shrinkInherited()
-		} else if s.unapplied != (unappliedRise{}) || s.withholding.requestedKilowatts > 0 {
-			s.unapplied, s.withholding.requestedKilowatts = unappliedRise{}, 0
+		} else if s.unapplied != (unappliedRise{}) || s.withholding.requestedKilowatts > 0 || s.suspended.riseSlot != 0 {
+			s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{}, 0, suspendedRelease{}
 		} else {
 			for index := range s.unblocked {
 				s.unblocked[index].through = max(s.unblocked[index].through, s.slot-maxThreeByteAge)
@@ -120,7 +122,8 @@ func (s *State) getFlags() uint64 {
 		packBit(len(s.waived) > 0, flagWaived) | packBit(len(s.unblocked) > 0, flagUnblocked) | packBit(s.isPinned, flagPinned) |
 		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
 		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unapplied.kilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
-		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) | packBit(s.rewoundSlots > 0, flagRewound) | packBit(len(s.inherited) > 0, flagInherited)
+		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) | packBit(s.rewoundSlots > 0, flagRewound) | packBit(len(s.inherited) > 0, flagInherited) |
+		packBit(s.suspended.riseSlot != 0, flagSuspended)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -162,6 +165,7 @@ func (s *State) appendSections(buffer []byte) []byte {
 	appendIfSet(flagEarlierFloor, int64(s.earlierFloor.kilowatts)*model.MaxConfirmationCount+int64(s.earlierFloor.confirmationCount-1))
 	appendIfSet(flagRewound, int64(s.rewoundSlots))
 	appendIfSet(flagCommandDelay, int64(s.lastCommandDelay+1))
+	appendIfSet(flagSuspended, s.packTimer(timer{start: s.suspended.riseSlot, isPending: s.suspended.wasAuthorized}))
 	return s.appendInherited(buffer)
 }
 
@@ -294,6 +298,10 @@ func (s *State) readProgressSections(r *fieldReader, flags uint64) {
 	}
 	s.rewoundSlots = readIfSet[model.Slot](r, flags, flagRewound, maxRecordSlot, 0)
 	s.lastCommandDelay = readIfSet[model.Slot](r, flags, flagCommandDelay, model.CommandLifetimeSlots, 1) - 1
+	if flags&flagSuspended != 0 {
+		packed := r.readTimer()
+		s.suspended = suspendedRelease{packed.start, packed.isPending}
+	}
 }
 
 func compareUnblocks(a, b unblock) int { return cmp.Compare(a.site, b.site) }

@@ -29,20 +29,25 @@ func (c *Census) AddAppliedOutput(anchor *State, output model.Actuation) {
 	if !anchor.IsWithheld() || anchor.unapplied.kilowatts == 0 {
 		return
 	}
-	// The controller's last change is lost, and can have been that rise.
+	c.limit, c.hasKnownOutput = max(c.limit, 1), !output.IsOutdated
+	// The controller's last change is lost, and can have been that rise. Merge prefers any output that is known.
 	if output.IsOutdated {
 		output.Slot, output.Kilowatts = anchor.slot, anchor.output
 	}
 	if output.Slot >= anchor.unapplied.firstSlot && anchor.getExcess(output.Kilowatts) < anchor.unapplied.kilowatts {
-		c.limit, c.appliedKilowatts = max(c.limit, 1), min(output.Kilowatts, anchor.output)
+		c.appliedKilowatts = min(output.Kilowatts, anchor.output)
 	}
 }
 
 // observeProgress tells the restoration policy what equipment has seen.
 func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 	if marked := DecodeState(progress.MarkedSlot, progress.MarkedValue); marked.slot != 0 && !marked.IsWithheld() && marked.isShadow == s.isShadow {
-		if s.minHold.isPending {
-			s.unapplied.setKilowatts(s.getExcess(marked.output), marked.slot+1)
+		if marked.slot >= s.suspended.riseSlot {
+			s.suspended = suspendedRelease{}
+		}
+		// A mark from before the rise covers none of it, because a fall can lie between them.
+		if excess := s.getExcess(marked.output); s.minHold.isPending && (marked.slot >= s.unapplied.firstSlot || excess > s.unapplied.kilowatts) {
+			s.unapplied.setKilowatts(excess, marked.slot+1)
 		}
 		s.minHold.observeApplied(marked.slot, s.slot)
 		s.step.observeApplied(marked.slot, s.slot)
@@ -50,9 +55,13 @@ func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 	if !evidence.isUsableIn(s.slot) {
 		return
 	}
-	s.unapplied.setKilowatts(min(s.unapplied.kilowatts, s.getExcess(evidence.Census.appliedKilowatts)), s.slot)
+	if excess := s.getExcess(evidence.Census.appliedKilowatts); excess < s.unapplied.kilowatts {
+		s.unapplied.setKilowatts(excess, s.slot)
+		s.suspended = suspendedRelease{}
+	}
 	// Nobody who has acknowledged the anchor has applied the rest, or still can. The output rises again if the demand has it.
 	if s.IsWithheld() && evidence.Anchor >= s.withholding.lastMarkSlot {
+		s.resumeRelease()
 		s.lowerOutput(s.unapplied.kilowatts)
 	}
 }

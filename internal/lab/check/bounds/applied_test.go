@@ -43,3 +43,22 @@ func TestUnappliedSlotsCountForNoStepAndNoMinHold(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAppliedRiseEndsARelease(t *testing.T) {
+	for _, policy := range []model.Policy{{RestoreStepKilowatts: 100, MinHold: time.Hour}, {RestoreStepKilowatts: 100, RestoresOnlyOnRelease: true}} {
+		for appliedKilowatts, expected := range map[uint32]uint32{400: 300, 1000: 1000} {
+			f := newFixture(t, policy)
+			f.proposals[0] = model.Proposal{Kilowatts: 400, Present: true}
+			f.decideSlots(1, 0, 400)
+			f.model.restoration.authorizeFall(true)
+			f.proposals[0].Kilowatts = 1000
+			f.decideUnappliedSlots(20, 1000)
+			f.proposals[0].Kilowatts = 0
+			decision := model.Decision{Proposal: f.proposals[0], HasOutput: true, OutputKilowatts: appliedKilowatts}
+			f.advanceSlot(decision, true)
+			if low := f.advanceSlot(decision, true).Output.Low; low != expected {
+				t.Errorf("policy=%+v appliedKilowatts=%d: lower bound=%d kW, expected %d", policy, appliedKilowatts, low, expected)
+			}
+		}
+	}
+}

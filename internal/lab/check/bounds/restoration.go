@@ -27,6 +27,13 @@ type restoration struct {
 	mayBeAuthorized, isAuthorized, mayBeLifted, isLifted bool
 	// mayAwaitRelease is set while load can wait for the release that an earlier policy required.
 	mayAwaitRelease bool
+	suspended       suspendedRelease
+}
+
+// suspendedRelease holds what a rise above kilowatts has ended, until the next applied slot shows whether the rise was dropped.
+type suspendedRelease struct {
+	kilowatts                    uint32
+	mayBeAuthorized, mayBeLifted bool
 }
 
 // countSlots rounds up.
@@ -81,8 +88,10 @@ func (r *restoration) getOutputRange(policy *model.Policy, seen *Observation, de
 		return output - min(output, policy.RestoreStepKilowatts)
 	}
 	applied, hasSteps := &r.applied, policy.RestoreStepKilowatts > 0
-	mayFall := (r.mayBeLifted || mayHaveElapsed(applied.riseSlot, policy.MinHold, seen)) &&
-		(!hasSteps || mayHaveElapsed(applied.fallSlot, policy.RestoreInterval, seen)) && (r.mayBeAuthorized || !policy.RestoresOnlyOnRelease)
+	mayBeLifted := r.mayBeLifted || r.suspended.mayBeLifted && applied.isInterrupted(seen.Slot)
+	mayBeAuthorized := r.mayBeAuthorized || r.suspended.mayBeAuthorized && applied.isInterrupted(seen.Slot)
+	mayFall := (mayBeLifted || mayHaveElapsed(applied.riseSlot, policy.MinHold, seen)) &&
+		(!hasSteps || mayHaveElapsed(applied.fallSlot, policy.RestoreInterval, seen)) && (mayBeAuthorized || !policy.RestoresOnlyOnRelease)
 	mustFall := (r.isLifted || policy.MinHold == 0 || r.minHold.hasElapsed(policy.MinHold, seen.Slot)) &&
 		(!hasSteps || r.step.hasElapsed(policy.RestoreInterval, seen.Slot)) && (r.isAuthorized || !policy.RestoresOnlyOnRelease && !r.mayAwaitRelease)
 	// A fall that an unapplied slot was allowed stays so, under the policy and the commands of that slot.
@@ -100,6 +109,19 @@ func (r *restoration) getOutputRange(policy *model.Policy, seen *Observation, de
 	return Range{max(demand.Low, lowest), max(demand.High, getLimit(r.output.High, mustFall))}
 }
 
+func (r *restoration) updateSuspendedRelease(seen *Observation, output Range) {
+	if output.High > r.output.High && (r.mayBeAuthorized || r.mayBeLifted) {
+		r.suspended = suspendedRelease{r.output.High, r.mayBeAuthorized || r.suspended.mayBeAuthorized, true}
+	}
+	if seen.ActionDelay == 0 || !seen.Decision.HasOutput {
+		return
+	}
+	if output.Low <= r.suspended.kilowatts {
+		r.mayBeAuthorized, r.mayBeLifted = r.mayBeAuthorized || r.suspended.mayBeAuthorized, r.mayBeLifted || r.suspended.mayBeLifted
+	}
+	r.suspended = suspendedRelease{}
+}
+
 // advanceRestoration takes the slot's output, which is a range only if the decision has none.
 func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 	r, slot := &m.restoration, seen.Slot
@@ -111,6 +133,7 @@ func (m *Model) advanceRestoration(seen *Observation, demand, output Range) {
 	if output.Low < r.output.High {
 		r.step = timerLimit{changeSlot: slot, isPending: true}
 	}
+	r.updateSuspendedRelease(seen, output)
 	// If the output exceeds the demand, an undecided slot has made the rise, at an unknown time.
 	if output.Low > r.output.High && output.Low <= demand.High {
 		r.mayBeLifted = false

@@ -1,0 +1,26 @@
+#!/usr/bin/python3
+"""A release restores 40,000 kW in steps. After the first step, more than max_excluded sites go down. A relay asks for 80,000 kW and then for 0 kW, and they restart.
+Expected (docs/policy.md#after-an-outage): the ended request has no effect, and the steps continue to 0 kW. --control leaves out the request."""
+from harness import *
+
+cluster = Cluster(16, 2, ['--min-hold', '10m', '--restore-step-kw', '10000', '--restore-interval', '2s'])
+relay_site, *other_sites = cluster.list_others(cluster.committee)
+group = compute_replica_groups(cluster.ids)[relay_site]
+absent_sites = [site for site in other_sites + cluster.committee if site not in group][:5]
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+wait_until(lambda: cluster.put_proposal(relay_site, 40000)[0] == 200)
+cluster.wait_for_output(40000)
+assert cluster.send_request(relay_site, 'POST', '/v1/release')[0] == 200
+cluster.wait_for_output(30000)
+cluster.kill_nodes(absent_sites)
+time.sleep(5)
+for kilowatts in [0] if IS_CONTROL else [80000, 0]:
+    wait_until(lambda: cluster.put_proposal(relay_site, kilowatts)[0] == 200)
+    time.sleep(2)
+assert cluster.read_output(relay_site)[:3] == (30000, 0, 0), cluster.read_output(relay_site)
+cluster.start_nodes(absent_sites)
+changes = cluster.trace_output(relay_site, 15)
+outputs_kw = [output[0] for _, output in changes if output and output[2]]
+assert outputs_kw, f'never armed: {changes}'
+report_result(max(outputs_kw) > 30000 or outputs_kw[-1] > 0, f'expected steps to 0 kW, got outputs_kw={outputs_kw}')
