@@ -27,4 +27,5 @@ Test: `TestLeasesEndEarlierWhileFramesOfTwoCommitteesAreInUse`. It checks the ma
 ## What is left
 
 - A difference of 16 ms up to the clock bound, which only asymmetric or changing delays let through.
+  `TestKnownIssueLeaseOverlapsACertificateOfAnotherCommittee` gives the lease code such a frame: the lease overlaps the certificate at 17 and 38 ms, and not at 16 ms. No cluster has shown it.
 - Drift far above 100 ppm. An isolated controller has only its own oscillator to end its lease, so some bound on drift must be assumed. Nothing was changed.
