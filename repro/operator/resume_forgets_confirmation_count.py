@@ -1,0 +1,33 @@
+#!/usr/bin/python3
+# Expected failure: N40
+"""With confirmation_count 2, a faulty relay at site 5 asks for 90,000 kW all the time, and sheds nothing alone. Site 6 then asks for 50,000 kW, which is shed.
+After a power cut the acceptors have empty disks, and the operator runs `resume`. Site 6 lowers its request to 0.
+Expected (P12): the output falls to 0 kW, because only one site has a hold above that.
+
+Usage: BINARY [--control]. The control keeps the disks, and so needs no resume."""
+from operator_harness import *
+
+cluster = OperatorCluster(9, 1, ['--confirmation-count', '2'])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+requested = {5: 90000, 6: 0, 7: 0}
+cluster.start_masters(requested)
+time.sleep(3)
+cluster.wait_for_output(0)
+requested[6] = 50000
+cluster.wait_for_output(50000)
+time.sleep(6)
+cluster.kill_nodes(cluster.ids)
+if not IS_CONTROL:
+    cluster.erase_disks(cluster.committee)
+cluster.start_nodes(cluster.ids)
+if not IS_CONTROL:
+    wait_until(lambda: 'gridpact resume' in cluster.get_status(8).get('reason', ''))
+    cluster.run_client(8, 'resume')
+cluster.wait_for_output(50000)
+time.sleep(3)
+requested[6] = 0
+time.sleep(15)
+print(cluster.describe_state(8))
+output_kw = cluster.get_output_kw(8)
+report_result(output_kw != 0, f'output_kw={output_kw} 15 s after one of the two confirming sites lowered its request to 0 (expected 0)')
