@@ -45,6 +45,7 @@ func listRequestModelSizes() []modelSize {
 			"BROKEN_UNVERIFIED_COPY_COUNTS", "BROKEN_PUBLISHED_BEFORE_VERIFICATION", "BROKEN_COUNTER_AS_VERSION",
 			"BROKEN_ADOPTED_REQUEST_DROPPED", "BROKEN_ENDED_REQUEST_MERGED",
 		}, goals: []string{"RECORD_RESTORED", "STATED_AFTER_ADOPTION", "WITHDRAWAL_BEFORE_VERIFICATION", "CONFIRMED_BEFORE_VERIFICATION"}},
+		{name: "records_3_members_2_loads", file: records, parameters: formatRecords(3, 2, 2, 2) + " LOST_DISKS=1"},
 		{name: "records_4_members", file: records, parameters: formatRecords(4, 1, 1, 2) + " LOST_DISKS=1"},
 		{name: "records_4_members_2_writes", file: records, parameters: formatRecords(4, 1, 2, 1) + " LOST_DISKS=1"},
 

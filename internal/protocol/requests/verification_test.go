@@ -35,8 +35,8 @@ func TestTwoStaleReplicasThatReturnTogetherLoseNoHold(t *testing.T) {
 			g.setCutOff(true, current...)
 			g.restartControllers(stale...)
 			g.writeRegister(outsider, 0)
-			g.requireOutput(40, g.getOutput())
-			if absent := g.getStatus().AbsentGroups; g.getOutput() > 80_000 && !slices.Contains(absent, 0) {
+			g.requireOutput(40, max(outsiderKilowatts, 80_000))
+			if absent := g.getStatus().AbsentGroups; outsiderKilowatts > 80_000 && !slices.Contains(absent, 0) {
 				t.Errorf("AbsentGroups=%v, expected site 0", absent)
 			}
 			g.restartControllers(current[1])

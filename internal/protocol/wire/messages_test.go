@@ -266,3 +266,10 @@ func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 		}
 	}
 }
+
+func TestReportOfARestartedAcceptorSurvivesARoundTrip(t *testing.T) {
+	checkRoundTrip(t, &Report{Slot: testSlot, Report: consensus.Report{
+		Round: 1, Binding: true, Holding: consensus.Holding{IsCopy: true, IsFinal: true, Integrity: consensus.IntegrityRestarted},
+		Predecessor: consensus.Predecessor{Slot: testSlot - 1, Ballot: 2, Value: model.Value{Output: model.OutputState{Present: true, Kilowatts: 700}}},
+	}})
+}

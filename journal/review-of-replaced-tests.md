@@ -1,0 +1,95 @@
+# Review of the tests that changed after bdbd3e2
+
+This review is model-labelled. A model that had written none of the changes read the diff of each test, Spin model, checker rule and fault script
+that lost or changed lines, through cbdffe7. No file in scenarios/ and no existing acceptance test changed. A verdict rests on reading unless its row names a run.
+
+## Weaker, and now an expected failure
+
+All follow from [the quorum rule](hold-quorums.md). The strict forms are in internal/protocol/requests/quorum_known_issues_test.go.
+
+| Change | Verdict | Strict form |
+|---|---|---|
+| Both `requests/stale_replicas_untracked_*` scripts pass on 504, whatever the output does | **Weaker, and it hides a regression.** With `--control`, bdbd3e2 replies 200 and keeps 80,000 kW. Now the reply is 504 and the output falls to 0 kW (one run each, on real processes). H1 is fixed only for confirmed writes | `TestKnownIssueUnconfirmedHoldIsLostAlthoughTwoDisksHaveIt` |
+| The checker's `isDurable` needs a confirmation or three copies, instead of two copies. `TestTwoStaleReplicasMustKeepARequest` has one stale replica | **Weaker** in the same case. The old rule stated a promise of bdbd3e2 | The same |
+| `TestOutputStaysWithinTheReferenceBounds` protects a confirmed write or three copies, instead of one listed holder | **Weaker** for unconfirmed writes; stricter for absences and lost disks | The same |
+| `TestTwoReplicasThatHaveCaughtUp...` has three replicas. The checker and the property test expect a fall only with a read quorum | **Weaker.** The old test was right; [N26](bug-n26-two-absent-members.md) argues why the wait is needed | `TestKnownIssueTwoCurrentReplicasAllowNoFallAfterARestartOfTheCluster` |
+| The warm-up of the request tests is 8 slots instead of 4 | **A changed timing that hides failures.** With 4, at 9f66df6, seeds 25, 1049 and 1181 of the property test and one other test miss a fall. Disks count as empty until their first verification, so early faults prevent falls. No failure had too low an output | `TestKnownIssueFaultsJustAfterTheFirstStartPreventAFall` |
+
+## Weaker, and restored
+
+| Change | Restored by |
+|---|---|
+| `records.pml` was no longer searched with two loads | `records_3_members_2_loads`, which holds in 1,135,347 states |
+| `TestTwoStaleReplicasThatReturnTogetherLoseNoHold` skipped an assertion depending on the actual output | The condition and the expected output now come from the test's input |
+| The wire example of a report became `IntegrityLost`, so none had `IntegrityRestarted` | `TestReportOfARestartedAcceptorSurvivesARoundTrip` |
+
+## Weaker, and left
+
+| Change | Reason |
+|---|---|
+| The checker lets a minimum hold or a step end up to two response times later, unless the slot is lossless | Timers now start at a mark whose arrival it cannot see. Its lower bound became stricter |
+| The checker takes a later epoch's replica groups from the origin's roster | The groups now depend on it. The checker is that much less independent |
+| The checker lets a release resume after a dropped rise | The old rule was N36's. The new one permits the fall, and does not require it |
+| `records.pml` lost the groups of two, and seven broken variants | Those variants removed rules that no longer exist; `quorums.pml` has nine for their replacements. Groups of two have no model |
+| The search of the Go acceptor stores a recovery promise as a vote | The real range promise has only unit tests |
+| The launcher does not count a standing proposal that waits behind an equal one | The count is only printed. A real run skips values while a confirmation is pending |
+| `leads/rollback_restores_load` follows another procedure | The old one cannot be made safe ([D12](bug-d12-going-back-restores-load.md)). CI does not run `--restore-copies` |
+| `scale/grown_cluster` repeats a write for 3 s after exception 5 | That reply is new. Both scripts still fail on bdbd3e2 (run) |
+| `TestMigratedDisksAreIntactAndTheirHoldsKeepTheirSources` lets the site run for 12 slots before its cut | That is the documented cost of [N30](bug-n30-upgrade-trusts-stale-copies.md), whose tests assert the wait |
+
+## As strict
+
+| Change | Verdict |
+|---|---|
+| `TestUpdateReplacesOnlyRemovedAndSlowReplicas` ignores ranks | The old form fails (run), but only the deleted tracking of stale replicas needed ranks |
+| `TestAbsentGroupPreventsAFallUntilAReleaseWaivesIt` fails the group after the rise | The old wait was needless, and has its own test |
+| `TestBlockListIsBounded` | The old test asserted W6 |
+| `TestReleaseSparesALaterRewrite`; the adoption test's order instead of a release | The old ones asserted N19 |
+| `TestUpgradeKeepsMoreThanEightHoldsWithTheirSources` | The old test asserted W7 |
+| `TestRewindMovesLaterRequestsToItsFirstSlot` is deleted | It asserted W10. `TestRewindKeepsEachHoldAsItWas` replaces it |
+| `TestConcurrentMaintenanceStaysWithinTheLimits` | Stricter; it still reaches the quorum limit |
+| Three tests of corruption in recovery | They now destroy the record, instead of setting a flag |
+| Three tests of recovery promises | They follow the range promise, and still require the sync |
+| Two tests of retention call `MarkExpired` | The old ones asserted D6 |
+| `TestControllerVotesAgainAfterDiskFaultEnds` and `TestOpenSucceedsReadOnlyOnFailingDisk` fail every write | The old ones asserted S11 |
+| `TestAllAddressesAreChangedOffline` | The old test ran N9's trigger, which must now be refused |
+| `TestAddressPolicyAndNamesFollowTheEpoch` samples decided slots | Same assertions |
+| The fixtures and CSV of the record and slots commands; `createFutureDisk` | The old ones asserted R3 and R7, or had journals that no controller writes |
+| `TestSingleTokenCanProposeButIsNoAdmin` | The old test asserted X1 |
+| Two tests of the pacer | The old ones asserted R2. A new test counts the deferred datagrams |
+| The write guard's fixture has rising values | Same results. Equal and lower values have their own tests |
+| `TestSlotWithoutAnOutputNeedNotRestoreAStep` | Stricter |
+| The checker admits a standing proposal above a lowered cap | The old rule was H10's. The proposal must now act |
+| The checker and the audit follow confirmations, and the higher confirmation count | Stricter |
+| The simulator expects no output after an outdated journal | The old rule was D9's |
+| The audit lost its exceptions for `hold` and for a late close | Stricter |
+| The audit skips `release` and the end of holds under a restoration policy | Only its new step has such a policy |
+| The audit takes 504 and exception 5 for unconfirmed writes | It reports them without a fault |
+| `failed_disk_restart_stall`, `full_disk_never_prunes`, `rewind_refusal_blocks_start`, `release_lets_stale_replicas_verify`, `upgrade_migrated_disk_drops_hold` | Other triggers or replies, with the same requirement. Each still fails on bdbd3e2 (run) |
+| `chain.pml`, `restoration.pml`, the depth of the searches | An added option, a removed exemption, a higher limit |
+| CI runs the tests with real clocks apart from the simulations | Less competing load; the same tests and deadlines |
+| Signatures, format versions, migration markers and texts in all other tests | No assertion is lost |
+
+## Exceptions that the docs gained
+
+| Exception | Backed by |
+|---|---|
+| An unconfirmed write can be lost | **No attempt** to keep bdbd3e2's protection beside the quorums |
+| More faults prevent a fall, also after an upgrade | Arguments that the cases are indistinguishable (N26, N30), and a broken Spin variant |
+| At most two lost disks in a group, one of them old | Spin counterexamples for two old disks, and for two lost of three |
+| With k above 1, two lost disks can lose a hold that sheds nothing | **A choice** in N26, to allow falls after a first start |
+| An ended request is shed while a group is absent, or after all sites lost power | Arguments ([rules](decided-and-applied.md#limits), N34) |
+| A dropped rise restarts the minimum hold | **No attempt**; it has an expected failure (N36) |
+| The last slot before a power cut, or one whose disks are lost, stays `pending` | Arguments (D1, D4). A further round before each report was not attempted |
+| A stalled, failed or full disk reports slots that it can lose | Options rejected by argument (D13) |
+| The previous output can return; a second cluster can start | Arguments that the disks are indistinguishable (D9, D2) |
+| Votes stop on a full disk after about 1,000 changes | Options rejected by argument (S11) |
+| 90 s of fence after a start behind | An argument (N18) |
+| 16 ms between two committees | A measured attempt (D14) |
+| Up to 45 s of fence, or lasting overload, on narrow links | Measured attempts ([stall rules](stall-rules.md), S1, S6) |
+| Slow paths within a zone are not discovered | One option rejected by argument (S2) |
+| A roster records about 130 ms of delay | **Nothing in the journal**; the constant is unchanged |
+| A hold from an earlier release has a 14-bit hash | The name was never stored (H12) |
+| A wrong clock misdates requests; a new port needs the old address; `up` ends its checks after an addition | Options rejected by argument (R4, S14, R11) |
+
+The test of [S1](bug-s1-t-dead-fence-survivors.md) uses undeclared links, because the round bound fails on 4 of 30 seeds with declared ones. That failure has no test.
