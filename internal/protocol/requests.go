@@ -32,7 +32,7 @@ func (e *Engine) ExplainUnconfirmedWrite() string {
 
 // confirmWrites waits for a configuration that the decisions name, because an incoming replica can already have verified its copy without the write.
 func (e *Engine) confirmWrites() {
-	if !e.requests.Replicas.IsConfirming() || e.epochs.GetStatus().IsFetching {
+	if !e.requests.IsConfirming() || e.epochs.GetStatus().IsFetching {
 		return
 	}
 	if writeID := e.requests.ConfirmWrites(e.ctx.Slot); writeID != 0 {

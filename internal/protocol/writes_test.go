@@ -106,3 +106,40 @@ func TestMaintenanceOfAThirdMemberOfAReplicaGroupIsRefused(t *testing.T) {
 		c.applyOutput(id)
 	}
 }
+
+func TestUnchangedRewriteIsNotConfirmedAfterAMissedRelease(t *testing.T) {
+	const id = 7
+	c := startClusterWithZeroProposer(t)
+	engine := c.members[id].engine
+	c.writeRegister(id, 60_000, 100)
+	c.runFor(2 * time.Second)
+	c.isolateMember(id)
+	testutil.RequireNoError(t, c.submitCommand(0, model.Command{Kind: model.CommandRelease}))
+	c.runFor(3 * model.SlotDuration)
+	c.writeRegister(id, 60_000, 100)
+	c.runFor(model.SlotDuration)
+	testutil.RequireEqual(t, "confirmed without a link", engine.GetUnconfirmedWrite(master) == 0, false)
+	c.isLost = func(model.NodeID, protocol.Datagram) bool { return false }
+	for deadline := c.elapsed + 3*time.Second; engine.GetUnconfirmedWrite(master) != 0; c.runFor(stepDuration) {
+		if c.elapsed > deadline {
+			t.Fatal("expected a confirmation after the repair:", engine.ExplainUnconfirmedWrite())
+		}
+	}
+	c.stopMembers(id)
+	c.runFor(3 * time.Second)
+	c.requireOutputs(time.Second, 60_000)
+}
+
+func TestUnchangedRewriteWaitsOnlyForTheCurrentDecision(t *testing.T) {
+	const id = 7
+	c := startClusterWithZeroProposer(t)
+	c.writeRegister(id, 60_000, 100)
+	c.runFor(2 * time.Second)
+	c.stopMembers(c.members[id].topology.ReplicaGroups[id][2:]...)
+	c.runFor(3 * time.Second)
+	for range 20 {
+		c.writeRegister(id, 60_000, 100)
+		c.runFor(110 * time.Millisecond)
+		testutil.RequireEqual(t, "unconfirmed write", c.members[id].engine.GetUnconfirmedWrite(master), 0)
+	}
+}

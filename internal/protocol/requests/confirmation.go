@@ -38,11 +38,13 @@ type storedWrite struct {
 	slot    model.Slot
 }
 
-// confirmations numbers the writes that change a hold, from 1.
+// confirmations numbers the writes whose clients wait, from 1.
 type confirmations struct {
 	lastWriteID, confirmedWriteID uint64
 	// stored has each slot at the index of getRoundIndex.
 	stored [keptRounds]storedWrite
+	// rewrites repeat a confirmed hold from their slots on, and wait for the decisions before those. They precede every unconfirmed change.
+	rewrites []storedWrite
 }
 
 // GetUnconfirmedWrite returns the ID that ConfirmWrites must reach to confirm the newest write of name, or 0 if that is confirmed.
@@ -55,7 +57,16 @@ func (r *Registry) GetUnconfirmedWrite(name model.Source) uint64 {
 
 // acceptWrite makes next the newest write of name.
 func (r *Registry) acceptWrite(name model.Source, next write) {
-	if writer, changesHold := r.sources.addWrite(name, next, r.Replicas.getOwn().record.Requests, &r.observed); changesHold {
+	writer, changesHold := r.sources.addWrite(name, next, r.Replicas.getOwn().record.Requests, &r.observed)
+	// A decision that has yet to arrive can have ended the hold that next repeats. A repetition of an unconfirmed change shares its ID.
+	needsDecision := next.request.IsStanding() && next.request.Kilowatts > 0 && r.observed.GetSlot() < next.from-1 && writer.writeID <= r.getLastStoredWriteID()
+	if !changesHold && needsDecision && r.lastWriteID == r.getLastStoredWriteID() {
+		earlier := slices.DeleteFunc(r.rewrites, func(rewrite storedWrite) bool {
+			return rewrite.slot >= next.from || rewrite.slot < next.from-keptRounds
+		})
+		r.rewrites = append(earlier, storedWrite{r.lastWriteID + 1, next.from})
+	}
+	if changesHold || needsDecision {
 		r.lastWriteID++
 		writer.writeID = r.lastWriteID
 	}
@@ -64,9 +75,29 @@ func (r *Registry) acceptWrite(name model.Source, next write) {
 	}
 }
 
+// IsConfirming reports whether ConfirmWrites can confirm a write.
+func (r *Registry) IsConfirming() bool { return len(r.rewrites) > 0 || r.Replicas.IsConfirming() }
+
+// getLastStoredWriteID returns the ID up to which the writes need no replication: they are confirmed, or repeat a confirmed hold.
+func (r *Registry) getLastStoredWriteID() uint64 {
+	if len(r.rewrites) > 0 {
+		return r.rewrites[len(r.rewrites)-1].writeID
+	}
+	return r.confirmedWriteID
+}
+
+// replicateEndedRewrites treats the waiting rewrites as changes if the observed state has ended a hold that one of them repeats.
+func (r *Registry) replicateEndedRewrites() {
+	if len(r.rewrites) > 0 && slices.ContainsFunc(r.sources, func(writer source) bool {
+		return writer.writeID != 0 && slices.ContainsFunc(writer.writes, func(w write) bool { return w.from >= r.rewrites[0].slot && r.observed.HasEnded(w.request) })
+	}) {
+		r.rewrites = nil
+	}
+}
+
 // hasUnpublishedWrite reports whether a client can be waiting for a write that is in no publication.
 func (r *Registry) hasUnpublishedWrite() bool {
-	return r.lastWriteID > max(r.confirmedWriteID, r.Replicas.getNewestPublication().writeID) && r.config.Clock.GetMonotonic() < r.Replicas.confirmationDeadline
+	return r.lastWriteID > max(r.getLastStoredWriteID(), r.Replicas.getNewestPublication().writeID) && r.config.Clock.GetMonotonic() < r.Replicas.confirmationDeadline
 }
 
 // addPublication follows the cut-off of slot, if the site's record reflects the writes that are in force then.
@@ -94,6 +125,11 @@ func (r *Registry) ConfirmWrites(slot model.Slot) (writeID uint64) {
 			writeID = max(writeID, stored.writeID)
 		}
 	}
+	for _, rewrite := range r.rewrites {
+		if rewrite.slot <= anchor.Slot+1 {
+			writeID = max(writeID, rewrite.writeID)
+		}
+	}
 	if writeID <= r.confirmedWriteID || !r.isServed(&anchor) {
 		return 0
 	}
@@ -104,6 +140,7 @@ func (r *Registry) ConfirmWrites(slot model.Slot) (writeID uint64) {
 		}
 	}
 	r.Replicas.publications = slices.DeleteFunc(r.Replicas.publications, func(published publication) bool { return published.writeID <= writeID })
+	r.rewrites = slices.DeleteFunc(r.rewrites, func(rewrite storedWrite) bool { return rewrite.writeID <= writeID })
 	return writeID
 }
 

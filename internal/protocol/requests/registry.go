@@ -118,6 +118,7 @@ func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely boo
 	r.Replicas.observeState(&state, r.doesFloorCoverHolds())
 	// The state can forget an unblock, so the site itself deletes what the block has ended. A later write can follow the unblock.
 	r.observed = state
+	r.replicateEndedRewrites()
 	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
 		newest, _ := known.findWrite(shedding.Forever, &state)
 		return newest.from <= slot && state.HasEnded(newest.request)
