@@ -1,0 +1,35 @@
+package acceptance_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// Narrow trunks and small budgets overload this network without any fault. While no slot is applied, the output can neither rise nor fall.
+func TestKnownIssueFaultFreeOverloadAppliesNoSlot(t *testing.T) {
+	t.Parallel()
+	summary, err := sim.Run(t.Context(), parseScenario(t, `controllers: 500
+max_faults: 13
+zones: 16
+depth: 2
+slots: 44
+seed: 5001220
+link: {rate_kbit_s: 512, delay_ms: 1, jitter_ms: 2, loss_percent: 0.1, duplicate_percent: 0, budget_per_slot: 128}
+link_overrides:
+  - {target: {random: 50}, declared: true, budget_per_slot: 16, overhead_bytes: 56}
+  - {target: {zone: random}, declared: true, rate_kbit_s: 10000, delay_ms: 2, jitter_ms: 1, budget_per_slot: 64}
+  - {target: {random: 50}, loss_percent: 2, burst_ms: 5}
+trunk_kbit_s: 2500
+policy: {confirmation_count: 3}
+proposals: {pattern: emergency, per_slot: 500, min_kw: 0, max_kw: 1000000, slot_count: 2, hold_until_lowered: true, active_slots: 5, gap_slots: 79, trend: distinct, repeat_slots: 58}
+simulator: {clock_offset_ms: 0, fsync_ms: 0.1}`), sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	isStalled := strings.Contains(fmt.Sprint(summary.Violations), "no controller applied any of the last 40 slots")
+	testutil.ExpectFailure(t, "W13", "is stalled", isStalled, true, false)
+}
