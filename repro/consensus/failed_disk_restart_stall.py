@@ -12,8 +12,10 @@ cluster.start_nodes(cluster.ids)
 cluster.wait_for_output(0)
 if not IS_CONTROL:
     cluster.fill_disk(FULL_DISK_ID)
-    # A start rewrites the vote log, which needs free space.
+    # A start repairs a corrupt copy of the identity, which needs free space.
     cluster.kill_nodes([FULL_DISK_ID])
+    with open(cluster.get_data_directory(FULL_DISK_ID) + '/identity', 'r+b') as identity:
+        identity.write(b'corrupt')
     cluster.start_nodes([FULL_DISK_ID])
     wait_until(lambda: 'disk failed' in cluster.get_status(FULL_DISK_ID).get('voting_problem', ''))
 time.sleep(2)

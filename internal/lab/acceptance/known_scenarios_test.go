@@ -1,0 +1,42 @@
+package acceptance_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// Each file in testdata/known is a failing run of the fault campaign. Its first line has the ID of the open bug, and a part of the failure.
+func TestKnownIssueScenariosFail(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join("testdata", "known", "*.yaml"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d scenarios, expected at least 1: %v", len(paths), err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			contents, err := os.ReadFile(path)
+			testutil.RequireNoError(t, err)
+			headline, _, _ := strings.Cut(strings.TrimPrefix(string(contents), "# "), "\n")
+			bugID, expectedFailure, _ := strings.Cut(headline, ": ")
+			summary, err := sim.Run(t.Context(), parseScenario(t, "%s", contents), sim.Options{})
+			var failure string
+			if err != nil {
+				failure = err.Error()
+			}
+			if summary != nil && summary.ViolationCount > 0 {
+				failure += fmt.Sprint(summary.Violations)
+			}
+			if strings.Contains(failure, expectedFailure) {
+				failure = expectedFailure
+			}
+			testutil.ExpectFailure(t, bugID, "failure", failure, expectedFailure, "")
+		})
+	}
+}
