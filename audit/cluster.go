@@ -32,6 +32,8 @@ type cluster struct {
 	proposalSequence atomic.Int64
 	fileSequence     atomic.Int64
 	loadPattern      atomic.Int32
+	// addedSitesConfigPath is the cluster file of the added sites. Only the injector sets it.
+	addedSitesConfigPath string
 
 	mutex           sync.Mutex // Guards the fields below.
 	record          *Record
@@ -169,8 +171,11 @@ func (c *cluster) createCommand(ctx context.Context, configPath string, controll
 	return command
 }
 
-// startNode uses the cluster file of init, because a change of the configuration requires no new file.
+// startNode uses the cluster file of init, because a change of the configuration requires no new file. An added site without its disk is not in that file.
 func (c *cluster) startNode(controller int, disk Disk, parent int, clockOffset *time.Duration) error {
+	if controller >= c.options.controllerCount && disk != diskKept {
+		return c.startNodeFromFile(c.addedSitesConfigPath, controller, disk, parent, clockOffset)
+	}
 	return c.startNodeFromFile(c.getConfigPath(), controller, disk, parent, clockOffset)
 }
 

@@ -64,6 +64,7 @@ func (i *injector) addSites() {
 	}
 	startSites := func(controllers []int, file clusterFile) {
 		path := i.saveFile(file)
+		i.addedSitesConfigPath = path
 		for _, controller := range controllers {
 			if err := i.startNodeFromFile(path, controller, diskEmpty, noProcess, nil); err != nil {
 				i.addError("%v", err)

@@ -41,4 +41,23 @@ Of 2,983 runs on the unchanged engine, three failed:
 - Seed 2373 was an error in the new bound. It required a floor for a write that a release had ended just before its confirmation.
 - Seed 1138 is a remainder of D4. All 11 controllers lose power, three stay down, and a reported `refused` slot can be read nowhere.
 
+After N37's fix, two of 2,173 further runs failed, both like seed 1138: seeds 10551 and 10561.
+Two of 381 ordinary runs with up to 40 controllers failed. Seed 7700280 broke the round bound, and was not traced. Seed 7700297 was the
+error of seed 2373 in another form, which the first correction had missed: a lower write came between a write and its confirmation.
+
 **Not covered:** several sources on one site, added sites, clock faults aimed at the group, and faults at the replicas that a change brings in.
+
+## The audit
+
+The audit took a 504 for a lost reply, and never wrote to that process again, so its steps failed. It now records such a write as in force but unconfirmed.
+The steps `stale-replica` and `unconfirmed-write` are new.
+
+Two full runs with 25 real processes on two shared cores, seeds 1 and 2, showed no lost hold and no split slot. They showed:
+
+| Finding | State |
+|---|---|
+| Without a fault, writes were not confirmed in 43 slots of the second run, mostly in emergencies. Those that the report lists were Modbus writes that got exception 5 after 0.8 s | Open. `proposal-accepted` fails |
+| An output that is over 32 s old has `known_depth` 0, because `Actuation.Read` takes the depth from the window of decisions | Open |
+| After a restart of all, complete counts of one slot had `rounds` 5 at one controller and 8 at another, with `hops` 8 | Open. The guarantees allow different `rounds` only with `hops` 0 |
+| The audit restarted an added site without its disk from the first cluster file, which the site rightly refused | Corrected in the audit |
+| One slot was below the new lower bound | The error of seed 2373 |

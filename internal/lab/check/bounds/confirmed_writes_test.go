@@ -57,3 +57,14 @@ func TestOnlyTooManyLostDisksMayEndAConfirmedHold(t *testing.T) {
 		})
 	}
 }
+
+func TestLateConfirmationOfAReplacedWriteRequiresNoFloor(t *testing.T) {
+	f := newFixture(t, model.Policy{})
+	confirmation := history.NewConfirmationRecord(&history.Record{At: f.getSubmissionTime()})
+	confirmation.At = f.getSubmissionTime() + 2*model.SlotDuration
+	for _, kilowatts := range []uint32{80_000, 0, 80_000} {
+		f.writeRequest(0, kilowatts, daySlots)
+		f.model.AddConfirmation(&confirmation)
+		f.requireBounds(f.decideSlots(1, refused, 0), 0, 80_000)
+	}
+}

@@ -184,9 +184,10 @@ func (s *source) getRecordedRequest(slot model.Slot) recordedRequest {
 
 // getConfirmedKilowatts returns the hold that was confirmed just before slot, as far as no later write or command can have lowered it.
 func (s *source) getConfirmedKilowatts(slot model.Slot) uint32 {
-	for index := len(s.writes) - 1; index >= 0; index-- {
-		if w := &s.writes[index]; w.confirmedSlot == slot && slot < w.holdEnd.earliest {
-			return min(w.kilowatts.Low, s.getRecordedRequest(slot).kilowatts.Low)
+	kilowatts := uint32(math.MaxUint32)
+	for index := len(s.writes) - 1; index >= 0 && slot < s.writes[index].holdEnd.earliest; index-- {
+		if kilowatts = min(kilowatts, s.writes[index].kilowatts.Low); s.writes[index].confirmedSlot == slot {
+			return kilowatts
 		}
 	}
 	return 0
