@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N44
 """A host gets a new IP address, and the operator mistypes it in `address`. Once that change is in force, the old address is removed. The operator then corrects `address`.
 
 Expected (C4, S14; CHANGELOG: "While its host lacks its address, its UDP port is open on all addresses"): the controller follows without a restart.

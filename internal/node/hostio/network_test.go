@@ -134,6 +134,15 @@ func TestNeighborTableCountsDistinctHostsOnTheSubnet(t *testing.T) {
 }
 
 func TestTransportUsesEveryAddressWhileTheHostHasLostItsOwn(t *testing.T) {
+	checkWildcardSocket(t, netip.MustParseAddrPort("10.0.0.2:12000"))
+}
+
+func TestTransportUsesEveryAddressWhileItsOwnCannotBeBound(t *testing.T) {
+	checkWildcardSocket(t, netip.MustParseAddrPort("10.9.0.22:12000"))
+}
+
+// checkWildcardSocket moves the host from 10.0.0.2 to 10.9.0.2, while the transport has the address configured.
+func checkWildcardSocket(t *testing.T, configured netip.AddrPort) {
 	if !enterNamespace(t, "ip link set lo up; ip address add 10.0.0.2/32 dev lo; ip address add 10.9.0.2/32 dev lo") {
 		return
 	}
@@ -143,7 +152,7 @@ func TestTransportUsesEveryAddressWhileTheHostHasLostItsOwn(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer transport.Close()
 	testutil.RequireNoError(t, exec.Command("ip", "address", "del", "10.0.0.2/32", "dev", "lo").Run())
-	if err := transport.SetAddresses([]netip.AddrPort{previous}); err == nil {
+	if err := transport.SetAddresses([]netip.AddrPort{configured}); err == nil {
 		t.Error("no error, expected one for the lost address")
 	}
 	testutil.RequireNoError(t, peer.Send(next, []byte{1}))
@@ -156,4 +165,24 @@ func TestTransportUsesEveryAddressWhileTheHostHasLostItsOwn(t *testing.T) {
 	if len(transport.sockets) != 1 || transport.sockets[0].address != next {
 		t.Errorf("%d sockets, the first on %s, expected only one on %s", len(transport.sockets), transport.sockets[0].address, next)
 	}
+}
+
+func TestTransportKeepsItsSenderWhileItsAddressCannotBeBound(t *testing.T) {
+	if !enterNamespace(t, "ip link set lo up; ip address add 10.0.0.2/32 dev lo; ip address add 10.9.0.2/32 dev lo") {
+		return
+	}
+	previous := netip.MustParseAddrPort("10.0.0.2:12000")
+	peer, _ := listenOnFreePort(t, "127.0.0.1")
+	transport, err := OpenTransport(previous, 0, new(Clock))
+	testutil.RequireNoError(t, err)
+	defer transport.Close()
+	if err := transport.SetAddresses([]netip.AddrPort{netip.MustParseAddrPort("10.9.0.22:12000")}); !errors.Is(err, unix.EADDRNOTAVAIL) {
+		t.Errorf("error=%v, expected EADDRNOTAVAIL", err)
+	}
+	testutil.RequireEqual(t, "sender", transport.sockets[0].address.String(), previous.String())
+	testutil.RequireNoError(t, peer.Send(netip.MustParseAddrPort("10.9.0.2:12000"), []byte{1}))
+	testutil.WaitUntil(t, 10*time.Second, "a datagram arrives at the new address", func() bool {
+		packets, _ := transport.ReceiveBatch()
+		return len(packets) > 0
+	})
 }

@@ -1,12 +1,15 @@
 package hostio
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -91,13 +94,17 @@ func (t *Transport) SetAddresses(addresses []netip.AddrPort) error {
 		_, _ = t.bindSocket(address)
 	}
 	err := t.selectSender(addresses[0])
-	if err != nil {
-		return err
-	}
 	// The epoch that names the host's new address arrives only at that address.
-	if t.sockets[0].hasLostAddress() {
-		wildcard := netip.PrefixFrom(addresses[0].Addr(), 0).Masked().Addr()
-		return errors.Join(fmt.Errorf("the host no longer has the address %s", addresses[0].Addr()), t.selectSender(netip.AddrPortFrom(wildcard, addresses[0].Port())))
+	wildcard := netip.AddrPortFrom(netip.PrefixFrom(addresses[0].Addr(), 0).Masked().Addr(), addresses[0].Port())
+	switch sender := t.sockets[0]; {
+	case sender.hasLostAddress():
+		return errors.Join(cmp.Or(err, fmt.Errorf("the host no longer has the address %s", sender.address.Addr())), t.selectSender(wildcard))
+	case errors.Is(err, unix.EADDRNOTAVAIL):
+		// The previous socket remains the sender, because peers reply only to a source address that an epoch has named.
+		_, wildcardError := t.bindSocket(wildcard)
+		return errors.Join(err, wildcardError)
+	case err != nil:
+		return err
 	}
 	t.sockets = slices.DeleteFunc(t.sockets, func(socket *Socket) bool {
 		if slices.Contains(addresses, socket.address) {
