@@ -19,12 +19,9 @@ func (e *Engine) CheckMaintenance() error {
 	if err := e.absence.CheckLimits(roster.DefectMaintenance); err != nil {
 		return fmt.Errorf("%w: without controller %d, %w", model.ErrRefused, e.ctx.ID, err)
 	}
-	members, _ := e.decisions.GetNewestRoster()
-	if sites := e.requests.Replicas.ListDependentSites(members); len(sites) > 0 {
-		return fmt.Errorf("%w: without controller %d, the holds of the sites %v would be unknown, and no load could be restored; first put back or start their other replicas", model.ErrRefused, e.ctx.ID, sites)
-	}
 	// A controller that lacks the pending configuration has not confirmed it, and in maintenance it will not.
 	if pending := e.epochs.GetPending(); pending != nil && pending.BeginsTerm() {
+		members, _ := e.decisions.GetNewestRoster()
 		if err := members.CheckCommittee(e.ctx.ID, roster.DefectMaintenance, pending.Cluster.Committee, pending.Cluster.MaxFaults); err != nil {
 			return fmt.Errorf("%w: without controller %d in the committee of the pending epoch %d, %w", model.ErrRefused, e.ctx.ID, pending.Epoch, err)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
@@ -82,7 +83,8 @@ func TestConcurrentMaintenanceStaysWithinTheLimits(t *testing.T) {
 	t.Parallel()
 	for reason, expectedCount := range map[string]int{"a quorum needs 4": 1, "max_faults is 2": 2, "max_excluded is 4": 4} {
 		c := startChangingCluster(t)
-		ids := c.listPlainMembers()
+		// These are two acceptors and at most two members of a replica group, so only max_excluded limits them.
+		ids := []model.NodeID{0, 1, 2, 5, 11}
 		if !strings.Contains(reason, "max_excluded") {
 			ids = c.getNewest().Cluster.Committee
 		}
@@ -124,10 +126,12 @@ func TestMaintenanceCountsEveryFailedDisk(t *testing.T) {
 	c := startChangingCluster(t)
 	c.applyChange(0, func(next *model.Cluster) { next.MaxExcluded = 6 })
 	// From a third of the controllers on, the roster omits the defects that only affect roles.
-	c.setMaintenance(true, c.listPlainMembers()[:4]...)
+	c.setMaintenance(true, 2, 5, 11)
 	c.runChecked(3 * time.Second)
 	committee := c.getNewest().Cluster.Committee
-	c.failDisks(committee[:3]...)
+	testutil.RequireEqual(t, "controllers in maintenance", len(c.getStatus(0).InMaintenance), 3)
+	c.failDisks(committee[0])
+	c.failDisks(committee[1:3]...)
 	requireRefusal(t, c.members[committee[3]].engine.CheckMaintenance(), "a quorum needs 4")
 }
 
@@ -141,6 +145,61 @@ func TestRepeatedMaintenanceIsRefusedWhileTheQuorumNeedsTheVote(t *testing.T) {
 	c.stopMembers(committee[1:4]...)
 	c.runChecked(4 * time.Second)
 	requireRefusal(t, c.members[committee[0]].engine.CheckMaintenance(), "a quorum needs 4")
+}
+
+func TestRepeatedMaintenanceIsRefusedBeyondMaxExcluded(t *testing.T) {
+	t.Parallel()
+	c := startChangingCluster(t)
+	ids := c.listPlainMembers()
+	c.setMaintenance(true, ids[0])
+	c.stopMembers(ids[1:4]...)
+	c.runFor(4 * time.Second)
+	if err := c.members[ids[0]].engine.CheckMaintenance(); err != nil && strings.Contains(err.Error(), "max_excluded") {
+		t.Fatalf("error=%v, expected that 4 unlisted controllers do not exceed max_excluded", err)
+	}
+	c.stopMembers(ids[4])
+	c.runFor(4 * time.Second)
+	requireRefusal(t, c.members[ids[0]].engine.CheckMaintenance(), "would be 5, and max_excluded is 4")
+}
+
+// startGroupCluster returns a cluster in which only the read quorums limit maintenance in group, the replica group of site 0.
+func startGroupCluster(t *testing.T) (c *cluster, group []model.NodeID) {
+	const controllerCount = 16
+	topology := overlay.NewTopology(model.NewCluster(controllerCount, 4, 4))
+	c = newCluster(t, slices.Repeat([]*overlay.Topology{topology}, controllerCount), 1)
+	c.runFor(4 * time.Second)
+	return c, topology.ReplicaGroups[0]
+}
+
+func TestConcurrentMaintenanceKeepsAReadQuorum(t *testing.T) {
+	t.Parallel()
+	c, group := startGroupCluster(t)
+	c.setMaintenance(true, group[:3]...)
+	c.runFor(4 * time.Second)
+	admittedCount := 0
+	for _, id := range group[:3] {
+		if engine := c.members[id].engine; engine.GetMaintenanceState() == model.MaintenanceOn {
+			admittedCount++
+			testutil.RequireNoError(t, engine.CheckMaintenance())
+		} else {
+			requireRefusal(t, engine.CheckMaintenance(), "would be unknown")
+		}
+	}
+	testutil.RequireEqual(t, "admittedCount", admittedCount, 2)
+}
+
+func TestRepeatedMaintenanceIsRefusedWithoutAReadQuorum(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []int{2, 3} {
+		c, group := startGroupCluster(t)
+		c.setMaintenance(true, group[1:1+replicaCount]...)
+		c.runFor(4 * time.Second)
+		c.members[group[0]].engine = nil
+		c.runFor(4 * time.Second)
+		for _, id := range group[1 : 1+replicaCount] {
+			requireRefusal(t, c.members[id].engine.CheckMaintenance(), "the holds of the sites [0")
+		}
+	}
 }
 
 // submitNewCommittee returns the change's author, and the acceptors that it adds.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N39
 """While 50,000 kW are shed, `maintenance on` runs at the same time at three sites of one replica group. All keep running, and none has had a request.
 Expected (P6, W3, docs/deployment.md): one of the three is refused, or the output can still fall. --control runs the three commands one after the other."""
 from concurrent.futures import ThreadPoolExecutor

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N45
 """A site outside the committee is in maintenance. Two other sites then crash, which exceeds max_excluded = 2 and disarms the cluster. As docs/deployment.md
 advises, the technician repeats `maintenance on` before switching off. Expected (N11): it is refused, because `maintenance off` would arm the cluster again.
 --control leaves out the first `maintenance on`."""

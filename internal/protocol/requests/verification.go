@@ -90,14 +90,3 @@ func (c *recordCopy) hasEnoughAnswers() bool {
 func (r *Replicas) IsVerifying() bool {
 	return slices.ContainsFunc(r.copies, func(held *recordCopy) bool { return !held.isVerified && r.isAwaitingAnswer(held) })
 }
-
-// ListDependentSites returns the sites of which members lists a read quorum only with this controller.
-func (r *Replicas) ListDependentSites(members *roster.Roster) (sites []model.NodeID) {
-	for _, held := range r.copies {
-		others := held.selectMembers(func(peer member) bool { return members.Lists(peer.id) })
-		if members.Lists(r.id) && !held.isDisregarded && !others.HasReadQuorum(held.groupSize) && (others | held.ownMask).HasReadQuorum(held.groupSize) {
-			sites = append(sites, held.site)
-		}
-	}
-	return sites
-}
