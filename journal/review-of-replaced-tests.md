@@ -1,17 +1,18 @@
 # Review of the tests that changed after bdbd3e2
 
 This review is model-labelled. A model that had written none of the changes read the diff of each test, Spin model, checker rule and fault script
-that lost or changed lines, through cbdffe7. No file in scenarios/ and no existing acceptance test changed. A verdict rests on reading unless its row names a run.
+that lost or changed lines, through 4eebf39. No file in scenarios/ and no existing acceptance test changed. A verdict rests on reading unless its row names a run.
 
 ## Weaker, and now an expected failure
 
 All follow from [the quorum rule](hold-quorums.md). The strict forms are in internal/protocol/requests/quorum_known_issues_test.go.
+All three give the correct result on bdbd3e2 (run), so they are regressions.
 
 | Change | Verdict | Strict form |
 |---|---|---|
 | Both `requests/stale_replicas_untracked_*` scripts pass on 504, whatever the output does | **Weaker, and it hides a regression.** With `--control`, bdbd3e2 replies 200 and keeps 80,000 kW. Now the reply is 504 and the output falls to 0 kW (one run each, on real processes). H1 is fixed only for confirmed writes | `TestKnownIssueUnconfirmedHoldIsLostAlthoughTwoDisksHaveIt` |
 | The checker's `isDurable` needs a confirmation or three copies, instead of two copies. `TestTwoStaleReplicasMustKeepARequest` has one stale replica | **Weaker** in the same case. The old rule stated a promise of bdbd3e2 | The same |
-| `TestOutputStaysWithinTheReferenceBounds` protects a confirmed write or three copies, instead of one listed holder | **Weaker** for unconfirmed writes; stricter for absences and lost disks | The same |
+| `TestOutputStaysWithinTheReferenceBounds` protects a confirmed write or three copies, instead of one listed holder | **Weaker** for unconfirmed writes; stricter for absences and lost disks. 12,000 seeds pass at 9f66df6 | The same |
 | `TestTwoReplicasThatHaveCaughtUp...` has three replicas. The checker and the property test expect a fall only with a read quorum | **Weaker.** The old test was right; [N26](bug-n26-two-absent-members.md) argues why the wait is needed | `TestKnownIssueTwoCurrentReplicasAllowNoFallAfterARestartOfTheCluster` |
 | The warm-up of the request tests is 8 slots instead of 4 | **A changed timing that hides failures.** With 4, at 9f66df6, seeds 25, 1049 and 1181 of the property test and one other test miss a fall. Disks count as empty until their first verification, so early faults prevent falls. No failure had too low an output | `TestKnownIssueFaultsJustAfterTheFirstStartPreventAFall` |
 
@@ -29,8 +30,9 @@ All follow from [the quorum rule](hold-quorums.md). The strict forms are in inte
 |---|---|
 | The checker lets a minimum hold or a step end up to two response times later, unless the slot is lossless | Timers now start at a mark whose arrival it cannot see. Its lower bound became stricter |
 | The checker takes a later epoch's replica groups from the origin's roster | The groups now depend on it. The checker is that much less independent |
+| The checker requires no floor for a write that is replaced before its confirmation | That bound is new since bdbd3e2, and had overlooked the replacement |
 | The checker lets a release resume after a dropped rise | The old rule was N36's. The new one permits the fall, and does not require it |
-| `records.pml` lost the groups of two, and seven broken variants | Those variants removed rules that no longer exist; `quorums.pml` has nine for their replacements. Groups of two have no model |
+| `records.pml` lost the groups of two, and eight broken variants | Those variants removed rules that no longer exist; `quorums.pml` has nine for their replacements. Groups of two have no model |
 | The search of the Go acceptor stores a recovery promise as a vote | The real range promise has only unit tests |
 | The launcher does not count a standing proposal that waits behind an equal one | The count is only printed. A real run skips values while a confirmation is pending |
 | `leads/rollback_restores_load` follows another procedure | The old one cannot be made safe ([D12](bug-d12-going-back-restores-load.md)). CI does not run `--restore-copies` |
@@ -47,7 +49,8 @@ All follow from [the quorum rule](hold-quorums.md). The strict forms are in inte
 | `TestReleaseSparesALaterRewrite`; the adoption test's order instead of a release | The old ones asserted N19 |
 | `TestUpgradeKeepsMoreThanEightHoldsWithTheirSources` | The old test asserted W7 |
 | `TestRewindMovesLaterRequestsToItsFirstSlot` is deleted | It asserted W10. `TestRewindKeepsEachHoldAsItWas` replaces it |
-| `TestConcurrentMaintenanceStaysWithinTheLimits` | Stricter; it still reaches the quorum limit |
+| `TestConcurrentMaintenanceStaysWithinTheLimits` | Stricter; with other sites, it still reaches each limit |
+| `TestMaintenanceCountsEveryFailedDisk` has three sites in maintenance and an earlier failed disk | Still four defects, and the same assertion |
 | Three tests of corruption in recovery | They now destroy the record, instead of setting a flag |
 | Three tests of recovery promises | They follow the range promise, and still require the sync |
 | Two tests of retention call `MarkExpired` | The old ones asserted D6 |
@@ -67,7 +70,7 @@ All follow from [the quorum rule](hold-quorums.md). The strict forms are in inte
 | The audit takes 504 and exception 5 for unconfirmed writes | It reports them without a fault |
 | `failed_disk_restart_stall`, `full_disk_never_prunes`, `rewind_refusal_blocks_start`, `release_lets_stale_replicas_verify`, `upgrade_migrated_disk_drops_hold` | Other triggers or replies, with the same requirement. Each still fails on bdbd3e2 (run) |
 | `chain.pml`, `restoration.pml`, the depth of the searches | An added option, a removed exemption, a higher limit |
-| CI runs the tests with real clocks apart from the simulations | Less competing load; the same tests and deadlines |
+| CI runs the tests with real clocks apart from the simulations | Less competing load, and 60 minutes for a package of simulations; the same tests |
 | Signatures, format versions, migration markers and texts in all other tests | No assertion is lost |
 
 ## Exceptions that the docs gained
@@ -92,4 +95,4 @@ All follow from [the quorum rule](hold-quorums.md). The strict forms are in inte
 | A hold from an earlier release has a 14-bit hash | The name was never stored (H12) |
 | A wrong clock misdates requests; a new port needs the old address; `up` ends its checks after an addition | Options rejected by argument (R4, S14, R11) |
 
-The test of [S1](bug-s1-t-dead-fence-survivors.md) uses undeclared links, because the round bound fails on 4 of 30 seeds with declared ones. That failure has no test.
+The test of [S1](bug-s1-t-dead-fence-survivors.md) uses undeclared links, because the round bound fails on 4 of 30 seeds with declared ones. `TestKnownIssueScenariosFail` shows that bug, T1, in other scenarios.
