@@ -17,12 +17,12 @@ func (h *history) GetCheckpoint() model.Checkpoint {
 	return h.checkpoint
 }
 
-// encodeCheckpoint names the directory's last rewind, because a further one voids the checkpoint.
+// encodeCheckpoint names the directory's last rewind, so that a repeated call of Rewind does not move the checkpoint twice.
 //
 //	0 rewind slot (8) | 8 the payloads of the entries of one vote
 func encodeCheckpoint(rewindSlot model.Slot, checkpoint model.Checkpoint) []byte {
 	payload := byteOrder.AppendUint64(nil, uint64(rewindSlot))
-	for _, entry := range appendVoteEntries(nil, 0, []model.Vote{{Slot: checkpoint.Slot, Value: checkpoint.Value}}) {
+	for _, entry := range appendVoteEntries(nil, 0, []model.Vote{{Slot: checkpoint.Slot, Promised: checkpoint.Ballot, Accepted: checkpoint.Ballot, Value: checkpoint.Value}}) {
 		payload = append(payload, entry.payload[:]...)
 	}
 	return payload
@@ -44,7 +44,7 @@ func (d *dataDirectory) readCheckpoint() model.Checkpoint {
 	}
 	entries[0].kind = kindVoteWithOutput
 	vote, _ := decodeVote(entries)
-	return model.Checkpoint{Slot: vote.Slot, Value: vote.Value}
+	return model.Checkpoint{Slot: vote.Slot, Ballot: vote.Accepted, Value: vote.Value}
 }
 
 // saveCheckpoint requires syncMutex.

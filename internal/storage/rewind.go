@@ -84,6 +84,9 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 			return report, err
 		}
 	}
+	if err := d.rewindCheckpoint(report.FirstSlot, identity.RewindSlot); err != nil {
+		return report, err
+	}
 	// These steps read the archive, so that a repeated call has the same result.
 	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindHistory} {
 		if err := step(&report); err != nil {
@@ -124,6 +127,37 @@ func (d *dataDirectory) archiveFiles(archivePath string, first model.Slot) error
 	return nil
 }
 
+// getRewoundBallot keeps the order of states that move to one slot, because controllers can have stopped at different slots.
+func getRewoundBallot(slot model.Slot, accepted model.Ballot) model.Ballot {
+	return model.Ballot(slot)<<8 | min(accepted, 255)
+}
+
+// rewindCheckpoint advances the checkpoint to the directory's newest output, and moves it to first unless that output is earlier.
+// It must precede the steps that change the journal and the history. A repeated call reads no checkpoint, and does nothing.
+func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
+	records := openHistory(d, 0)
+	journal, err := openOutputJournal(d, records)
+	checkpoint, newest := records.GetCheckpoint(), journal.newest.output
+	// Slots are also decided while none is applied.
+	for record := range records.ListRecords(max(newest.Slot, records.endSlot-model.Slot(maxEntryGap/model.SlotDuration)), records.endSlot-1) {
+		if record.HasOutput {
+			newest.Slot, newest.Kilowatts = record.Slot, record.OutputKilowatts
+		}
+	}
+	if err := errors.Join(err, journal.closeJournal(), records.closeSegments()); err != nil || checkpoint.Slot == 0 {
+		return err
+	}
+	if last := max(newest.Slot, checkpoint.Slot); last >= first {
+		value := checkpoint.Value
+		if last > checkpoint.Slot {
+			value = model.Value{Output: shedding.RecoverState(shedding.Base{Slot: checkpoint.Slot, Value: value}, last, newest.Kilowatts)}
+		}
+		value = model.Value{Output: shedding.DetachState(last, value, first), Epoch: checkpoint.Value.Epoch}
+		checkpoint = model.Checkpoint{Slot: first, Ballot: getRewoundBallot(last, 0), Value: value}
+	}
+	return d.writeCheckedFile(checkpointFileName, encodeCheckpoint(rewindSlot, checkpoint))
+}
+
 // rewindJournal keeps every entry, because the outputs did occur. It makes the last output belong to the first slot.
 func (d *dataDirectory) rewindJournal(report *RewindReport) error {
 	records := openHistory(d, 0)
@@ -157,8 +191,7 @@ func (d *dataDirectory) rewindVotes(report *RewindReport) error {
 	report.PreviousHorizon, report.VoteCount = original.Horizon, len(original.Votes)-len(log.votes)
 	for _, vote := range original.Votes {
 		if vote.Slot >= first && hasOutputState(vote) {
-			// Acceptors can have stopped at different slots. The ballot keeps the order of their votes.
-			ballot := model.Ballot(vote.Slot)<<8 | min(vote.Accepted, 255)
+			ballot := getRewoundBallot(vote.Slot, vote.Accepted)
 			report.Output = shedding.DetachState(vote.Slot, vote.Value, first)
 			log.votes[first] = model.Vote{Slot: first, Promised: ballot, Accepted: ballot, Value: model.Value{Output: report.Output, Epoch: vote.Value.Epoch}}
 		}

@@ -163,3 +163,29 @@ func TestRewindPreparedInAnEarlierOutageNeedsConfirmation(t *testing.T) {
 		t.Fatalf("err=%v, expected ErrUnprovenRewind", err)
 	}
 }
+
+func TestRewindMovesTheCheckpointOnceByTheDistanceOfTheNewestOutput(t *testing.T) {
+	for _, checkpointSlot := range []model.Slot{baseSlot, futureSlot} {
+		const lastSlot = futureSlot + 9
+		original := memfs.New()
+		store, _ := openBoundStore(t, original, testCommittee)
+		writeAndSyncRecords(t, store, []model.SlotRecord{{Slot: checkpointSlot, CheckpointValue: &heldValue}, {Slot: lastSlot, Decision: model.Decision{HasOutput: true, OutputKilowatts: 70_000}}})
+		for crashIndex, isComplete := 0, false; !isComplete; crashIndex++ {
+			disk := original.Clone()
+			failWritesFrom(disk, crashIndex)
+			_, err := rewindDisk(disk, rewindSlot)
+			isComplete = err == nil
+			disk.SetHook(nil)
+			disk.LosePower()
+			_, err = rewindDisk(disk, rewindSlot)
+			testutil.RequireNoError(t, err)
+			store, _, err := storage.Open(disk, dataDirectory, getRewoundIdentity(rewindSlot), shortRetention)
+			testutil.RequireNoError(t, err)
+			checkpoint := store.GetCheckpoint()
+			state := shedding.DecodeState(checkpoint.Slot, checkpoint.Value)
+			testutil.RequireEqual(t, "slot and distance", []model.Slot{checkpoint.Slot, state.GetRewoundSlots()}, []model.Slot{rewindSlot, lastSlot - rewindSlot})
+			testutil.RequireEqual(t, "floor", state.GetFloor(), 70_000)
+			testutil.RequireEqual(t, "ballot", checkpoint.Ballot, model.Ballot(lastSlot)<<8)
+		}
+	}
+}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N40
 """With confirmation_count 2, a faulty relay at site 5 asks for 90,000 kW all the time, and sheds nothing alone. Site 6 then asks for 50,000 kW, which is shed.
 After a power cut the acceptors have empty disks, and the operator runs `resume`. Site 6 lowers its request to 0.
 Expected (P12): the output falls to 0 kW, because only one site has a hold above that.

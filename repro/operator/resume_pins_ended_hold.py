@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N41
 """Site 5 holds 70,000 kW over HTTP, and site 6 holds 30,000 kW from a Modbus master that writes only on a change. After a power cut the acceptors have
 empty disks, and the operator runs `resume`. Site 5's source then withdraws its proposal, and gets 200. With --expire, the proposal expires instead.
 Expected (P4, P8): the output falls to the remaining hold of 30,000 kW.

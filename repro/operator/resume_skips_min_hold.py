@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N43
 """min_hold_ms is 30,000. A relay with one stage sheds 50,000 kW, an operator blocks another site meanwhile, and the load is restored. The relay then sheds the same
 50,000 kW again, and returns to 0. After a power cut 6 s later, the acceptors have empty disks, and the operator runs `resume`.
 Expected (P13): the output stays at 50,000 kW until 30 s after the second rise.

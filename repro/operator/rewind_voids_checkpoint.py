@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N38
 """An order of 60,000 kW and a block of site 6 stand. The cluster runs with clocks 8 h ahead, and is rewound. The acceptors' directories are replaced by
 empty ones, as docs/rewind.md#mistakes advises for two mistakes. Sites 5 to 8 keep theirs. The operator runs `resume`, and a relay writes its usual 0 kW.
 Expected (O11, docs/deployment.md#lost-disks): the order and the block stand.

@@ -25,9 +25,9 @@ func (w *Writer) updateCheckpoint(entry *Entry) {
 func (t *Table) GetStoredPredecessor(slot model.Slot) consensus.Predecessor {
 	newest := t.GetPredecessor(slot)
 	if checkpoint := t.History.GetCheckpoint(); checkpoint.Slot != 0 && checkpoint.Slot < slot {
-		// Without a ballot, it ranks below every vote of its slot.
+		// It ranks below every vote of its original slot.
 		value := model.Value{Roster: checkpoint.Value.Roster, Output: shedding.ProtectLaterHolds(shedding.Base{Slot: checkpoint.Slot, Value: checkpoint.Value}), Epoch: checkpoint.Value.Epoch}
-		newest.Merge(consensus.Predecessor{Slot: checkpoint.Slot, Value: value})
+		newest.Merge(consensus.Predecessor{Slot: checkpoint.Slot, Ballot: checkpoint.Ballot, Value: value})
 	}
 	return newest
 }

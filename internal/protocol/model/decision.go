@@ -108,8 +108,10 @@ type SlotRecord struct {
 
 // Checkpoint is a decided value that a controller stores, because its output alone lacks the order, the blocks and the epoch. The zero value is "none".
 type Checkpoint struct {
-	Slot  Slot
-	Value Value
+	// Ballot is 0 unless a rewind has moved the checkpoint to Slot. It then keeps the order of the original slots, like that of a moved vote.
+	Ballot Ballot
+	Slot   Slot
+	Value  Value
 }
 
 // History is the protocol's read access to stored decisions. It must include

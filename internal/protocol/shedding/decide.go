@@ -73,7 +73,7 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, slot model.Slot) {
 	}
 	checksum := computePolicyChecksum(&cluster.Policy)
 	if s.policyChecksum != 0 && s.policyChecksum != checksum {
-		s.retained, s.isPinned = s.output, true
+		s.retained, s.isPinned, s.isPinRecovered = s.output, true, false
 		// A proposal that already stands would end the pin at once, so the load then keeps waiting for its release.
 		s.isAwaitingRelease = s.isAwaitingRelease && s.setpoint.Present
 	}
@@ -102,13 +102,18 @@ func (s *State) advanceTo(slot model.Slot) {
 // raiseFloor raises the floor to what requests confirm. They must be standing, and have been active in one slot.
 func (s *State) raiseFloor(requests ranking, confirmationCount int) {
 	if confirmed := requests.getConfirmed(confirmationCount); confirmed > s.floor {
-		if s.floor > 0 && s.confirmationCount < confirmationCount {
-			s.earlierFloor = earlierFloor{s.floor, cmp.Or(s.earlierFloor.confirmationCount, s.confirmationCount)}
-		}
-		s.floor, s.confirmationCount = confirmed, confirmationCount
+		s.replaceFloor(confirmed, confirmationCount)
 		s.discardEarlierCensuses()
 		s.protectRequests(requests[:confirmationCount])
 	}
+}
+
+// replaceFloor sets a higher floor. The previous one becomes the earlierFloor if fewer sites have confirmed it.
+func (s *State) replaceFloor(kilowatts uint32, confirmationCount int) {
+	if s.floor > 0 && s.confirmationCount < confirmationCount {
+		s.earlierFloor = earlierFloor{s.floor, cmp.Or(s.earlierFloor.confirmationCount, s.confirmationCount)}
+	}
+	s.floor, s.confirmationCount = kilowatts, confirmationCount
 }
 
 // lowerFloor lowers the floor to what requests confirm. They must be the highest of a census that states every site.

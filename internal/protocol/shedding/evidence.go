@@ -64,6 +64,11 @@ func (s *State) mergeCensuses(evidence *Evidence) (requests ranking, blockers []
 	return requests, blockers
 }
 
+// isRecoveredOutputHeld reports whether the holds in census account for an output that RecoverState has pinned.
+func (s *State) isRecoveredOutputHeld(census *Census) bool {
+	return s.isPinRecovered && min(s.floor, census.requests.getConfirmed(s.confirmationCount)) >= s.retained
+}
+
 // applyEvidence moves the floor to what the census confirms. The setpoint of s must be set.
 func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	census := &evidence.Census
@@ -76,6 +81,7 @@ func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 	if requests, blockers := s.mergeCensuses(evidence); s.canLowerFloor(&evidence.CertifiedCensus) && len(blockers) == 0 {
 		s.lowerFloor(requests)
 	}
+	s.isPinned = s.isPinned && !s.isRecoveredOutputHeld(census)
 	if census.hasStandingRequest && !s.setpoint.Present && !s.isPinned {
 		s.retained = 0
 	}

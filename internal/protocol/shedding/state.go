@@ -67,7 +67,9 @@ type State struct {
 	// output from before a change of the configuration, and no census ends it.
 	retained uint32
 	isPinned bool
-	isShadow bool
+	// isPinRecovered means that RecoverState has set isPinned, because the hold behind the output may be lost. A census that states that hold ends the pin.
+	isPinRecovered bool
+	isShadow       bool
 	restoration
 	withholding withholding
 
@@ -166,21 +168,40 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 	return s.encode()
 }
 
-// RecoverState returns the state of slot if only its output is known. It keeps the commands of base, an earlier slot. Any site's
-// request on record can have caused a change of the output, so that stays until a new setpoint or a command, and until a census.
+// RecoverState returns the state of slot if only its output is known. It keeps the commands of base, an earlier slot. Even an
+// equal output can have fallen and risen since. Unless it is still that of the order, it stays until a new setpoint, a command
+// or a census that states its holds, and until a census lowers the floor.
 func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputState {
 	s := DecodeState(base.Slot, base.Value)
-	s.withholding, s.unapplied, s.suspended = withholding{}, unappliedRise{}, suspendedRelease{}
-	if s.advanceTo(slot); s.output == kilowatts {
-		return s.encode()
-	}
-	if s.order.kilowatts > kilowatts {
+	if s.advanceTo(slot); s.order.kilowatts > kilowatts {
 		s.order = order{}
 	}
-	s.output, s.floor, s.confirmationCount, s.retained, s.isPinned, s.restoration = kilowatts, kilowatts, 1, kilowatts, kilowatts > 0, restoration{}
-	// The change can have been a rise or a step, and a controller has applied it.
+	isOutputEqual := s.output == kilowatts
+	if !isOutputEqual || s.order.kilowatts < kilowatts {
+		s.isPinRecovered = s.isPinRecovered || !s.isPinned || !isOutputEqual
+		s.retained, s.isPinned = kilowatts, kilowatts > 0
+	}
+	s.recoverFloor(kilowatts)
+	// The last change can have been a rise or a step, and a controller has applied it.
 	change := timer{start: slot, isPending: true}
-	s.minHold, s.step, s.earlierFloor = change, change, earlierFloor{}
-	s.discardEarlierCensuses()
+	s.restoration = restoration{minHold: change, step: change, isAwaitingRelease: s.isAwaitingRelease && isOutputEqual}
+	s.output, s.withholding = kilowatts, withholding{}
+	if !base.Value.Output.Present {
+		// The cause can also be an order, which no census states, or a hold under any earlier confirmation count.
+		s.confirmationCount, s.isPinRecovered = 1, false
+	}
 	return s.encode()
+}
+
+// recoverFloor sets the floor to kilowatts until a census lowers it. The floor of s keeps its confirmation count.
+// Every epoch has a checkpoint, so any excess has the configured count, to which the next slot lowers MaxConfirmationCount.
+func (s *State) recoverFloor(kilowatts uint32) {
+	switch {
+	case kilowatts > s.floor:
+		s.replaceFloor(kilowatts, model.MaxConfirmationCount)
+	case kilowatts <= s.earlierFloor.kilowatts:
+		s.confirmationCount, s.earlierFloor = max(1, s.earlierFloor.confirmationCount), earlierFloor{}
+	}
+	s.floor = kilowatts
+	s.discardEarlierCensuses()
 }

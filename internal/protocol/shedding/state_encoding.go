@@ -70,6 +70,7 @@ const (
 	flagRewound
 	// flagSuspended: varint(age of riseSlot * 2 + 1 if the fall was authorized). It precedes the section of flagInherited.
 	flagSuspended
+	flagPinRecovered
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -123,7 +124,7 @@ func (s *State) getFlags() uint64 {
 		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
 		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unapplied.kilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
 		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) | packBit(s.rewoundSlots > 0, flagRewound) | packBit(len(s.inherited) > 0, flagInherited) |
-		packBit(s.suspended.riseSlot != 0, flagSuspended)
+		packBit(s.suspended.riseSlot != 0, flagSuspended) | packBit(s.isPinned && s.isPinRecovered, flagPinRecovered)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -243,6 +244,7 @@ func (s *State) readFloorSections(r *fieldReader, flags uint64) {
 		}, CompareRequests)
 	}
 	s.retained, s.isPinned = readIfSet(r, flags, flagRetained, math.MaxUint32, s.setpoint.Kilowatts), flags&flagPinned != 0
+	s.isPinRecovered = s.isPinned && flags&flagPinRecovered != 0
 }
 
 func (s *State) readCommandSections(r *fieldReader, flags uint64) {

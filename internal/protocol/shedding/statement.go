@@ -69,7 +69,7 @@ func (s *Statement) GetCensus() Census {
 // only names the holds in the status. So it is left out if there is no floor, or if it equals recent, which everyone has received.
 func CertifyCensus(cluster *model.Cluster, anchor *State, merged, recent Census) Census {
 	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
-	hasEffect := merged.appliedKilowatts > 0 || merged.hasStandingRequest || merged.hasUnpurgedSite || merged.hasUnsyncedHold ||
+	hasEffect := merged.appliedKilowatts > 0 || merged.hasStandingRequest || merged.hasUnpurgedSite || merged.hasUnsyncedHold || anchor.isRecoveredOutputHeld(&merged) ||
 		merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
 		anchor.CanFloorFall() && (merged.requests.getConfirmed(anchor.confirmationCount) < anchor.floor || anchor.peak > anchor.getStandingSetpoint())
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.unverified, recent.unverified)

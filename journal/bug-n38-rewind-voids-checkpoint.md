@@ -1,0 +1,9 @@
+# N38: a rewind voided the checkpoint
+
+- **Found by** a model tester of the latest changes.
+- **Symptom:** after a rewind, the loss of the acceptors' disks and `resume`, the order and the blocks were gone, and `release` did not end a hold.
+- **Cause:** only votes carried the rewound state. Without its distance, the request records stayed 8 hours ahead of every release.
+- **Fix:** `rewind apply` advances the checkpoint to the directory's newest output, and moves it like a vote. Its ballot ranks it by its original slot, so a stale directory loses.
+- **Tests:** `TestRewindMovesTheCheckpointOnceByTheDistanceOfTheNewestOutput`; repro/operator/rewind_voids_checkpoint.py, also with `--release`.
+- **Cost:** one replaced file per rewind.
+- **Left:** a directory of an earlier release that is rewound before its first decision under this one has no checkpoint, and so does not store the distance.

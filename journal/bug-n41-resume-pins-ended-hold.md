@@ -1,0 +1,11 @@
+# N41: `resume` kept the output of a hold that then ended
+
+- **Found by** a model tester of the latest changes.
+- **Symptom:** 70,000 kW stayed shed after its hold was withdrawn or had expired, although only one of 30,000 kW remained.
+- **Cause:** a recovered output was pinned until a new setpoint or a command.
+- **Fix:** that pin also ends once a census states holds that account for the output. A new flag tells it from the pin of a policy change.
+- **Tests:** `TestRecoveredDemandFollowsTheCensus`, `TestRecoveredOutputStaysIfItsHoldsAreLost`; repro/operator/resume_pins_ended_hold.py, also with `--expire`.
+- **Cost:** up to 2 bytes per value while the pin lasts. An output that equals that of the checkpoint is now pinned too.
+- **Left:** a hold that ends before the first census looks like a lost one, so its output stays until a new setpoint or a command.
+
+The first attempt dropped the pin. It passed every script, but with 8 of 9 disks erased, a hold that nobody had ended did not keep its output in 4 of 5 runs on real processes.
