@@ -51,7 +51,7 @@ type Actuation struct {
 func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, recordApplied func(*decisions.Entry, time.Duration)) *Actuation {
 	a := &Actuation{ctx: ctx, decisions: slots, recordApplied: recordApplied, isLastOutputLost: lastOutput.IsOutdated}
 	if !lastOutput.IsOutdated {
-		a.output = model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, ChangedAt: lastOutput.ChangedAt}
+		a.output = model.Actuation{Slot: lastOutput.Slot, Kilowatts: lastOutput.Kilowatts, KnownDepth: lastOutput.KnownDepth, ChangedAt: lastOutput.ChangedAt}
 	}
 	return a
 }
@@ -183,6 +183,8 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 	hasApplied := a.applyNewest(since)
 	a.isOutputStale, a.lastSlot = !hasApplied && (a.isOutputStale || ctx.Slot < a.lastSlot), ctx.Slot
 	output := a.Read(ctx.Slot, standing)
+	// The output can outlast the entry of its slot.
+	a.output.KnownDepth = output.KnownDepth
 	if output.Valid && (!standing.IsLive || output.Slot >= ctx.Slot) {
 		panic(fmt.Sprintf("actuation: valid output=%+v in slot=%d with isLive=%t, expected a live controller and an earlier slot", output, ctx.Slot, standing.IsLive))
 	}

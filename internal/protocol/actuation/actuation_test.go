@@ -291,3 +291,26 @@ func TestSlotIsNotAppliedWithoutItsConfiguration(t *testing.T) {
 	f.Decisions.FindTopology = func(model.EpochState) *overlay.Topology { return nil }
 	f.checkOutput(slot+1, 0, false)
 }
+
+func TestOutputKeepsItsDepthAfterItsSlotLeavesTheWindow(t *testing.T) {
+	f := newFixture(t)
+	const lastSlot = slot + model.Slot(time.Minute/model.SlotDuration)
+	for during := slot + 1; during <= lastSlot; during++ {
+		if output := f.readOutput(during); output.Slot != slot || output.KnownDepth != 1 {
+			t.Fatalf("slot+%d: output=%+v, expected slot=%d with depth 1", during-slot, output, slot)
+		}
+		f.decideSlot(during, 100, 1)
+	}
+}
+
+func TestOutputFromBeforeTheStartKeepsItsStoredDepth(t *testing.T) {
+	f := newRestartedFixture(t, model.Actuation{Slot: slot - 1000, Kilowatts: 100, KnownDepth: 2})
+	if output := f.readOutput(slot); output.KnownDepth != 2 {
+		t.Errorf("output=%+v, expected depth 2", output)
+	}
+	f.decideSlot(slot, 100, 1)
+	f.certifySlot(slot, slot+1)
+	if output := f.readOutput(slot + 1); output.Slot != slot || output.KnownDepth != 1 {
+		t.Errorf("output=%+v, expected slot=%d with depth 1", output, slot)
+	}
+}
