@@ -21,3 +21,5 @@ With untracked staleness, a dead site with a hold and one without leave the same
 
 Two cases remain, both found by reading. With a `confirmation_count` above 1, a hold that shed nothing at the upgrade is not counted while its site is dead, if all three replicas missed it.
 And a site's disk of format 3 that lacks its own hold, because it is an old copy or had not synced it, still verifies with two replicas that missed it too.
+`TestKnownIssueUpgradeLosesAHoldThatShedNothing` and `TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold` show them as expected failures, each with a control that keeps the hold.
+In the second, the output falls only once the replica that has the hold, which is down, is blocked. Neither was shown on real processes.

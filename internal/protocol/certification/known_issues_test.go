@@ -1,0 +1,44 @@
+package certification_test
+
+import (
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// certifyCounts returns the complete total of a certifier to which one leaf states leafCounts, and another one round 5.
+func certifyCounts(t *testing.T, leafCounts model.Counts) model.Counts {
+	f := newCertifier(nil, nil)
+	leaves := []model.NodeID{findLeafID(), f.layout.GetOccupant(len(f.layout.Positions) - 1)}
+	f.acknowledgeGroups(0, leaves...)
+	for index, counts := range []model.Counts{leafCounts, {Datagrams: 1, Rounds: 5}} {
+		ack := newAck()
+		ack.Counts = counts
+		f.HandleAck(leaves[index], ack)
+	}
+	certificates := f.takeCertificates(f.Now)
+	if len(certificates) == 0 || len(certificates[0].Totals) != 1 || len(certificates[0].Totals[0].Toggles) > 0 {
+		t.Fatalf("certificates=%+v, expected one with a complete total", certificates)
+	}
+	return certificates[0].Totals[0].Counts
+}
+
+// A leaf learns the decision of the counted slot between the polls of two certifiers.
+func TestKnownIssueCompleteTotalsOfOneSlotDifferInRounds(t *testing.T) {
+	leaf := newAcknowledger(componenttest.FindLeaf)
+	leaf.SetTime((slot + 1).GetStart())
+	anchor := leaf.Decide(slot+1, 200)
+	leaf.AnswerPoll(0, anchor)
+	late := componenttest.NewDecide(slot, 100, anchor.Roster)
+	late.Round = 8
+	leaf.Learn(late)
+	leaf.AnswerPoll(1, anchor)
+	acks := leaf.takeAcks().Messages
+	testutil.RequireEqual(t, "acknowledgement count", len(acks), 2)
+	first, second := certifyCounts(t, acks[0].Counts), certifyCounts(t, acks[1].Counts)
+	t.Logf("totals=%+v and %+v", first, second)
+	testutil.RequireEqual(t, "datagrams", second.Datagrams, first.Datagrams)
+	testutil.ExpectFailure(t, "N47", "difference in rounds", int(second.Rounds)-int(first.Rounds), 3, 0)
+}
