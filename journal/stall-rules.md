@@ -34,7 +34,7 @@ The scenario files were last run before the final three fixes, on their own seed
 | All outputs lapse for single slots. Not traced; see [S20](bug-s20-outputs-invalid-after-the-faults.md) | 5006825, 5022273, 5022529, 6002138, 9600375, 9603205 |
 | A change of the committee waits for disks | 5000314 |
 
-**S10 is not fixed.** It has the same cause as the congested group, and the [fix of S2](bug-s2-delay-between-zones.md) has made it worse: acting takes up to 30 s. **S21 was not reached.**
+**S10 is not fixed.** It has the same cause as the congested group. On 2 of 6 seeds, acting still takes 10 to 15 s. **S21 was not reached.**
 
 On new seeds, 3 of 1,000 runs with permanent kills failed to recover at bdbd3e2, and none now. Of 2,000 runs with up to 100 controllers, 1 did then, and 3 now; two of those have a change that stays in preparation.
 No campaign of large clusters was run.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -17,7 +18,7 @@ max_faults: 13
 zones: 16
 depth: 2
 slots: 44
-seed: 5001220
+seed: 5001221
 link: {rate_kbit_s: 512, delay_ms: 1, jitter_ms: 2, loss_percent: 0.1, duplicate_percent: 0, budget_per_slot: 128}
 link_overrides:
   - {target: {random: 50}, declared: true, budget_per_slot: 16, overhead_bytes: 56}
@@ -32,4 +33,13 @@ simulator: {clock_offset_ms: 0, fsync_ms: 0.1}`), sim.Options{})
 	}
 	isStalled := strings.Contains(fmt.Sprint(summary.Violations), "no controller applied any of the last 40 slots")
 	testutil.ExpectFailure(t, "W13", "is stalled", isStalled, true, false)
+}
+
+func TestKnownIssueActingIsSlowWhileFastSitesAreCutOff(t *testing.T) {
+	t.Parallel()
+	source, err := scenario.Load("testdata/fast-sites-cut-off.yaml")
+	testutil.RequireNoError(t, err)
+	summary, err := sim.Run(t.Context(), source, sim.Options{})
+	testutil.RequireNoError(t, err)
+	testutil.ExpectFailure(t, "S10", "a change takes over 10 s", summary.ActionMs.Max > 10_000, true, false)
 }

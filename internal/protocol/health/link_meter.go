@@ -61,7 +61,7 @@ type LinkMeter struct {
 	peakSocketWait time.Duration
 	// remoteSampleSlot is the slot of the last round trip that remoteDelay has taken.
 	remoteSampleSlot model.Slot
-	hasLocalQuorum   bool
+	separatesZones   bool
 	// isSlowInZone is set while the measured delay stems from a peer of the own zone.
 	isSlowInZone bool
 }
@@ -118,7 +118,7 @@ func (m *LinkMeter) StartSlot() {
 	// The limit keeps a single pause from hiding a slow link.
 	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*timeconst.SkewAllowance) - m.hostDelay) / timeconst.ReactionSlots
 	m.peakSocketWait /= 2
-	m.hasLocalQuorum = m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
+	m.separatesZones = m.needsSeparateZones()
 	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
 		age := m.ctx.Slot - max(peer.sentSlot, peer.receivedSlot)
 		return age < 0 || age > timeconst.ReactionSlots
@@ -149,9 +149,15 @@ func (m *LinkMeter) needsRemoteSample() bool {
 	return m.measured.Delay > 0 && (m.ctx.Slot-m.remoteSampleSlot > maxAge || m.ctx.Slot < m.remoteSampleSlot)
 }
 
-// isRemote reports whether peer is in another zone. Any peer counts if the own zone has most of the acceptors, because the rounds then do without the trunk.
+// needsSeparateZones reports whether a slow trunk can be what delays the rounds. Otherwise, the queues of other zones' peers would count against the own link.
+func (m *LinkMeter) needsSeparateZones() bool {
+	members, _ := m.schedule.Decisions.GetNewestRoster()
+	return (members.Network.Delay > 0 || m.schedule.AreRolesFailing()) && !m.schedule.Topology.HasQuorumInZoneOf(m.ctx.ID)
+}
+
+// isRemote reports whether peer is in another zone. Any peer counts unless needsSeparateZones held at the slot's start.
 func (m *LinkMeter) isRemote(peer model.NodeID) bool {
-	return m.hasLocalQuorum || !m.schedule.Topology.Cluster.AreInSameZone(m.ctx.ID, peer)
+	return !m.separatesZones || !m.schedule.Topology.Cluster.AreInSameZone(m.ctx.ID, peer)
 }
 
 // HandleTimer pulls an item, if no traffic is left to measure. Nobody answers a controller that
