@@ -23,7 +23,7 @@ In each of the five other failing seeds that were traced, a stepped acceptor als
 The simulator sets `socketWait` only for host delays, and not for the `pause` fault. A real process deducts its wait, so there the late round trip may need another cause, such as a queue.
 The bug has not been shown on real processes.
 
-## A fix that works in the simulator, not yet in the code
+## An attempt that repairs the scenario, but breaks a test
 
 A frame verifies an acceptor's clock only if a majority of the committee agreed with that clock:
 
@@ -31,7 +31,7 @@ A frame verifies an acceptor's clock only if a majority of the committee agreed 
 - In `serveOwnRead` in `clocksync/waiters.go`, set `result.frame.IsContested = len(agreeing) < s.term.Quorums.Majority` before `isFinal`.
   Delete the same comparison from `isFinal`, because `isSufficient` now implies it.
 
-Of the seeds 7100196 to 7100216, 6 fail without it and none with it, under the same checker. The mean share of valid outputs falls from 78.21% to 78.12%. No Go test has run with it.
+Of the seeds 7100196 to 7100216, 6 fail without it and none with it, under the same checker. The mean share of valid outputs falls from 78.21% to 78.12%. But `TestMinorityThatStartsDecadesOffVotesAndIsLiveOnceItsClocksAreSet` then fails, because a corrected clock stays fenced, so it is not in the code.
 
 By the code, it has a cost and leaves a gap:
 

@@ -1,9 +1,9 @@
 # N50: a fall of the action delay ends the minimum hold early
 
-Open. The engine is wrong, and the checker is right. All figures are simulated.
+Fixed. The engine was wrong, and the checker right. All figures are simulated.
 
 A model developer found it in campaigns on new seeds, while comparing the [stall rules](stall-rules.md) with bdbd3e2. Scenario 7200278 sheds too little load
-with 2 of 30 seeds at bdbd3e2, and with 6 of 30 under the stall rules. `TestKnownIssueScenariosFail` runs it.
+with 2 of 30 seeds at bdbd3e2, and with 6 of 30 under the stall rules. `TestReducedCampaignFailuresPass` runs it as action-delay-falls-in-a-minimum-hold.
 
 ## Cause
 
@@ -21,7 +21,7 @@ The scenario's minimum hold is 5 s, or 20 slots:
 No request is lost, and the output is not below the demand. The two other failing seeds that were traced have the same pattern, with L falling from 10 to 3 and from 9 to 4.
 By the code, the step interval has the same fault, and the error is at most 14 slots.
 
-## A fix that works in the simulator, not yet in the code
+## Fix
 
 Require that the timers have elapsed at the earliest boundary at which any slot can apply the fall:
 
@@ -29,7 +29,7 @@ Require that the timers have elapsed at the earliest boundary at which any slot 
 - In `convertLegacyEnd`, use `t.legacyEnd+1` for `t.legacyEnd+actionDelay`, so that a migrated timer ends in the same slot as before.
 - Delete the unused parameter `actionDelay` from both, and from `startMissingTimers`.
 
-Of the seeds 7200278 to 7200298, 3 fail without it and none with it, under the same checker. No Go test has run with it, and `spec/restoration.pml` was not compared with it.
+Of the seeds 7200278 to 7200298, 3 fail without it and none with it, under the same checker. `spec/restoration.pml` was not compared with it.
 
 By the code it costs nothing at L = 1. Otherwise the minimum hold and each step interval last up to L-1 slots longer.
 

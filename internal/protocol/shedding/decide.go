@@ -21,7 +21,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
 	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
-	s.startMissingTimers(&cluster.Policy, base.Progress.ActionDelay, base.Value.Epoch.Stage.IsPending())
+	s.startMissingTimers(&cluster.Policy, base.Value.Epoch.Stage.IsPending())
 	s.observeProgress(&base.Progress, evidence)
 	s.applyOldestCommand(cluster, offer.commands, evidence)
 	s.deleteNamedRequests(func(r Request) bool {
@@ -58,7 +58,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 			return slices.Concat(confirming, offer.overdue, evidence.Census.requests).containsSite(site)
 		}))
 	}
-	s.advanceOutput(&cluster.Policy, base.Progress.ActionDelay)
+	s.advanceOutput(&cluster.Policy)
 	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
 	return s.setpoint, s.encode()
 }

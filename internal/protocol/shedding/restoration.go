@@ -31,9 +31,9 @@ func (t *timer) hasElapsed(duration time.Duration, dueSlot model.Slot) bool {
 }
 
 // convertLegacyEnd gives the timer the start from which it elapses at legacyEnd.
-func (t *timer) convertLegacyEnd(duration time.Duration, slot, actionDelay model.Slot) {
+func (t *timer) convertLegacyEnd(duration time.Duration, slot model.Slot) {
 	if t.legacyEnd != 0 {
-		*t = timer{start: min(slot, t.legacyEnd+actionDelay-countSlots(duration))}
+		*t = timer{start: min(slot, t.legacyEnd+1-countSlots(duration))}
 	}
 }
 
@@ -79,7 +79,7 @@ func (r *restoration) authorizeFall() { r.isMinHoldLifted, r.isAuthorized = true
 
 // startMissingTimers completes a state that was decided without a restoration policy, or has an earlier format.
 // mayHaveNewPolicy states that the policy can differ from that of the previous state.
-func (s *State) startMissingTimers(policy *model.Policy, actionDelay model.Slot, mayHaveNewPolicy bool) {
+func (s *State) startMissingTimers(policy *model.Policy, mayHaveNewPolicy bool) {
 	switch {
 	case s.minHold != timer{} || s.output == 0:
 	case mayHaveNewPolicy:
@@ -88,14 +88,15 @@ func (s *State) startMissingTimers(policy *model.Policy, actionDelay model.Slot,
 	default:
 		s.minHold.legacyEnd = s.slot
 	}
-	s.minHold.convertLegacyEnd(policy.MinHold, s.slot, actionDelay)
-	s.step.convertLegacyEnd(policy.RestoreInterval, s.slot, actionDelay)
+	s.minHold.convertLegacyEnd(policy.MinHold, s.slot)
+	s.step.convertLegacyEnd(policy.RestoreInterval, s.slot)
 }
 
-// advanceOutput raises the output to the demand at once, and lowers it as policy allows. The slot is due after actionDelay slots.
+// advanceOutput raises the output to the demand at once, and lowers it as policy allows.
+// The timers must have elapsed by the next slot: if the action delay falls, a later slot applies the fall before this one is due.
 // After a gap in the slots or in the marks it still falls by one step only.
-func (s *State) advanceOutput(policy *model.Policy, actionDelay model.Slot) {
-	demand, dueSlot, change := s.getDemand(), s.slot+actionDelay, timer{start: s.slot, isPending: true}
+func (s *State) advanceOutput(policy *model.Policy) {
+	demand, dueSlot, change := s.getDemand(), s.slot+1, timer{start: s.slot, isPending: true}
 	needsRelease := (policy.RestoresOnlyOnRelease || s.isAwaitingRelease) && !s.isAuthorized
 	mayFall := demand < s.output && !needsRelease && (s.isMinHoldLifted || s.minHold.hasElapsed(policy.MinHold, dueSlot))
 	switch {

@@ -1,4 +1,4 @@
-# N50: too little load is shed
+# A fall of the action delay ended the minimum hold early.
 name: campaign-7200278
 controllers: 9
 max_faults: 4
