@@ -10,3 +10,6 @@
 A datagram leaves, for this count, when the engine hands it to the host. A host that is late at a boundary can still pass it to the kernel in the next slot: one audit run
 with 5 ms of host lag had 123 and 65 against the kernel's 122 and 66. A random driver that goes by timestamps, which include the expected time in the link's queue, saw
 shifted counts in 18 of 22 runs on a starved host, and in 0 of 3 runs of 9 controllers on cores of their own.
+
+**Still open on a busy host.** repro/history/counts_in_wrong_slot.py passed in three runs after the fix, and in a fourth, beside a test suite, had 8 of 121 totals wrong: datagrams were counted in the neighbouring slot.
+The fault driver and the audit show the same under host lag. The probable cause, which is not traced, is a process that is descheduled between its clock read and the send.
