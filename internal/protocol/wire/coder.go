@@ -70,6 +70,10 @@ func (c *coder) codeDuration(duration *time.Duration) {
 	})
 }
 
+func (c *coder) codeMilliseconds(duration *time.Duration) {
+	codeMapped(c, duration, uint64(duration.Milliseconds()), 1<<20, func(encoded uint64) time.Duration { return time.Duration(encoded) * time.Millisecond })
+}
+
 // codeFlags packs flags into a varint, the first in bit 0. It takes one byte unless a flag after the seventh is set.
 func (c *coder) codeFlags(flags ...*bool) {
 	var index int

@@ -98,7 +98,7 @@ func (m *Verdict) code(c *coder) {
 	codeOptional(isOwn || isPrevious, &certificate.Levels, c.codeLevels)
 	codeOptional(hasToggles, &certificate.Toggles, c.codeMembers)
 	if hasNotBefore {
-		codeMapped(c, &certificate.NotBefore, uint64(certificate.NotBefore.Milliseconds()), 1<<20, func(encoded uint64) time.Duration { return time.Duration(encoded) * time.Millisecond })
+		c.codeMilliseconds(&certificate.NotBefore)
 	}
 	if hasCensus {
 		c.codeCensus(&certificate.Census, certificate.Anchor)

@@ -40,7 +40,11 @@ type ProbeReply struct {
 	// If HasClock, the clocks read from Time to Time+Width, and may verify another for Validity.
 	HasClock, HasHorizon  bool
 	Time, Width, Validity time.Duration
-	Horizon               model.Slot
+	// LowInset and HighInset are the clock.Insets of a frame. They are sent in whole milliseconds, rounded down.
+	LowInset, HighInset time.Duration
+	// FrameTermAge is Term minus the term whose committee the frame describes.
+	FrameTermAge model.TermID
+	Horizon      model.Slot
 	// Origin is the oldest stored decision, or 0 if there is none.
 	Origin model.Slot
 	// SyncDuration is that of the sender's last vote if it was slow, and else 0.
@@ -56,9 +60,16 @@ type ProbeReply struct {
 }
 
 func (m *ProbeReply) code(c *coder) {
-	hasTerm, hasSeal := m.Term != 0, m.Seal.IsPresent()
-	if c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasTerm, &hasSeal); hasTerm {
+	hasTerm, hasSeal, hasEarlierFrame, hasInsets := m.Term != 0, m.Seal.IsPresent(), m.FrameTermAge != 0, max(m.LowInset, m.HighInset) >= time.Millisecond
+	if c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasTerm, &hasSeal, &hasEarlierFrame, &hasInsets); hasTerm {
 		codeUnsigned(c, &m.Term, math.MaxUint32)
+	}
+	if hasEarlierFrame {
+		codeUnsigned(c, &m.FrameTermAge, uint64(m.Term))
+	}
+	if hasInsets {
+		c.codeMilliseconds(&m.LowInset)
+		c.codeMilliseconds(&m.HighInset)
 	}
 	if hasSeal {
 		c.codeSeal(&m.Seal)
