@@ -6,8 +6,8 @@
 
 **Fix:** a roster's ID states whether it records a transition. A coordinator keeps such an ID for 8 decisions, during which controllers pull the list from a holder.
 
-**Not chosen:** waiting for every unknown roster, which would add 2 s to each full restart. Storing the list would also cover a full restart, and remains the better fix.
+**Not chosen:** waiting for every unknown roster, which would add 2 s to each full restart. Storing the list also covers a full restart, and [followed](bug-n42-restart-forgets-added-sites.md).
 
-**Cost:** while a site is joining or leaving, each value is about 7 bytes longer, and a restart of all controllers takes 8 slots more.
+**Cost:** while a site is joining or leaving, each value is about 7 bytes longer.
 
 **Tests:** `TestAddedSitesThatNeverRanDoNotCountTowardMaxExcluded`; `repro/changes/acceptor_restart_disarms_with_added_sites.py`.

@@ -24,7 +24,7 @@ The coordinators then propose an initial roster whose ID gives the roles to the 
 **Cause:** only the roster records that a site has never been listed, and an initial roster dropped that.
 
 **Fix:** an initial roster keeps those sites unlisted. Its ID has a hash of them, so coordinators with the same predecessor propose the same ID, and the list travels like a draft's.
-After a restart of the whole cluster nobody has the list, as before.
+The list is [stored](bug-n42-restart-forgets-added-sites.md), so it outlasts a restart of the whole cluster.
 
 **Not chosen:** certifiers that restore the flag from memory. One that was cut off would exempt sites that have run since.
 

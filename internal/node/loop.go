@@ -138,6 +138,11 @@ func (n *Node) applyOutput(now model.Instant) {
 		diskError = n.queueVotes(output)
 	}
 	n.store.RaisePrunedEnd(output.PrunedEnd)
+	if output.Transitions != nil || output.EmptyVoteLog != 0 {
+		n.store.BufferTransitions(output.Transitions)
+		n.store.BufferEmptyVoteLog(output.EmptyVoteLog)
+		sendSignal(n.outputSyncRequested)
+	}
 	if output.RequestSequence != 0 {
 		n.queueRequests(output)
 	}

@@ -81,7 +81,7 @@ func (c *cluster) startMembers(ids ...model.NodeID) {
 		started.engine = protocol.NewEngine(protocol.Config{
 			ID: id, Topology: started.topology, Authenticator: c.keyring, History: store, Configurations: started.configurations, Seed: c.seed + uint64(c.elapsed),
 			Horizon: recovered.Horizon, Votes: recovered.Votes, Seal: recovered.Seal, Disk: recovered.Disk, Requests: recovered.Requests, LastOutput: recovered.LastOutput,
-			RecoveryState: recovered.RecoveryState, MaxProtocolVersion: started.maxProtocolVersion,
+			RecoveryState: recovered.RecoveryState, Transitions: recovered.Transitions, MaxProtocolVersion: started.maxProtocolVersion,
 		}, c.getInstant(id))
 	}
 }
@@ -137,6 +137,8 @@ func (c *cluster) applyOutput(id model.NodeID) {
 	}
 	store := c.members[id].store
 	store.BufferOutputs(c.getInstant(id), c.output.Events)
+	store.BufferTransitions(c.output.Transitions)
+	store.BufferEmptyVoteLog(c.output.EmptyVoteLog)
 	if store.RaisePrunedEnd(c.output.PrunedEnd); c.output.SyncSequence != 0 {
 		store.BufferSeal(c.output.Seal)
 		store.BufferRecoveryState(c.output.RecoveryState)

@@ -62,6 +62,8 @@ type Config struct {
 	Disk model.DiskState
 	// LastOutput is the output before the start. It is shown, flagged invalid, until a slot is applied.
 	LastOutput model.Actuation
+	// Transitions is the last stored Effects.Transitions.
+	Transitions model.Transitions
 	// IsInMaintenance is the stored argument of the last SetMaintenance.
 	IsInMaintenance bool
 	// MaxProtocolVersion, unless it is 0, replaces model.ProtocolVersion, to emulate another build.
@@ -146,6 +148,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 	e.schedule = schedule.New(ctx, e.decisions.Table)
 	e.absence = absence.New(ctx, e.schedule, config.IsInMaintenance)
 	e.decisions.SetLastOutput(config.LastOutput)
+	e.decisions.RestoreTransitions(config.Transitions)
 	e.log = votelog.New(ctx, termTable, acceptor, config.Horizon, getStartDiskStatus(&config, acceptor))
 	e.log.RestoreRecoveryState(config.RecoveryState)
 	e.restoreTerms(&config)

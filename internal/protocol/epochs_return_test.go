@@ -113,7 +113,7 @@ func TestChangeCompletesIfItsOnlyHolderIsWeak(t *testing.T) {
 	c.runUntil("epoch 2", 40*time.Second, func() bool { return c.getNewest().Epoch == 2 })
 }
 
-func TestKnownIssueNewAcceptorsThatMissedTheChangeCountAsLostDisks(t *testing.T) {
+func TestNewAcceptorsThatMissedTheChangeCountAsIntactDisks(t *testing.T) {
 	t.Parallel()
 	c := startTermCluster(t)
 	absent := c.listPlainMembers()[:2]
@@ -124,6 +124,5 @@ func TestKnownIssueNewAcceptorsThatMissedTheChangeCountAsLostDisks(t *testing.T)
 	c.eraseDisks(model.DiskEmpty, added[2:4]...)
 	c.runFor(5 * time.Second)
 	c.startStopped()
-	c.runChecked(15 * time.Second)
-	testutil.ExpectFailure(t, "S13", "hasDecided", c.getStatus(c.holder).NewestDecidedSlot > c.getNewest().StartSlot, false, true)
+	c.runUntil("a decision", 15*time.Second, func() bool { return c.getStatus(c.holder).NewestDecidedSlot > c.getNewest().StartSlot })
 }

@@ -50,6 +50,15 @@ func (d *dataDirectory) readCheckedFile(name string) ([]byte, error) {
 	return payload, nil
 }
 
+// readOptionalFile is readCheckedFile for a file that the controller can do without. It reports an unreadable one as corruption.
+func (d *dataDirectory) readOptionalFile(name string) []byte {
+	payload, err := d.readCheckedFile(name)
+	if err != nil {
+		d.corruption = errors.Join(d.corruption, fmt.Errorf("data directory %s: file %q is unreadable", d.path, name))
+	}
+	return payload
+}
+
 func newUnreadableFileError(name string) error {
 	return fmt.Errorf("%w: file %q has no intact copy; move the directory away to start with an empty disk", ErrUnknownOwner, name)
 }

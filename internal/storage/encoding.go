@@ -10,7 +10,7 @@ import (
 
 const (
 	// formatVersion covers every file of a data directory. Open migrates each earlier one.
-	formatVersion = 4
+	formatVersion = 5
 	// layoutVersion is stored in history cells and checked files. It is the format version in which their layouts last changed.
 	layoutVersion = 2
 	// legacyFormatVersion has other history cells, and no committee file.

@@ -87,7 +87,7 @@ func TestVersion1DirectoryOpensWholeWithoutRewritingItsHistory(t *testing.T) {
 	migrated := readAllFiles(t, disk)
 	testutil.RequireEqual(t, "segment is unchanged", migrated[baseSegmentName] == original[baseSegmentName], true)
 	// Format version 1 refuses any other version in either copy.
-	testutil.RequireEqual(t, "versions", []byte{migrated["identity"][8], migrated["identity"][512+8]}, []byte{4, 4})
+	testutil.RequireEqual(t, "versions", []byte{migrated["identity"][8], migrated["identity"][512+8]}, []byte{5, 5})
 
 	records := append(makeVersion1Records(), makeRecords(baseSlot+40, 30)...)
 	for index := range records[20:50] {
@@ -194,6 +194,15 @@ func TestVersion3DirectoryOpensWhole(t *testing.T) {
 		LastOutput: model.Actuation{Slot: baseSlot + 39, Kilowatts: makeRecord(baseSlot + 39).OutputKilowatts, KnownDepth: 2},
 	})
 	testutil.RequireEqual(t, "pruned end", store.GetPrunedEnd(), baseSlot-20)
+	requireRecords(t, store, makeRecords(baseSlot-20, 60))
+}
+
+func TestVersion4DirectoryOpensWhole(t *testing.T) {
+	store, recovered := openBoundStore(t, loadGoldenDisk(t, "v4"), testCommittee)
+	testutil.RequireEqual(t, "recovered", recovered, storage.Recovered{
+		Horizon: baseSlot + 43, Votes: makeOutputVotes(baseSlot+40, 2), RecoveryState: model.RecoveryState{LostThrough: baseSlot - 21}, Requests: makeRequests(1),
+		LastOutput: model.Actuation{Slot: baseSlot + 39, Kilowatts: makeRecord(baseSlot + 39).OutputKilowatts, KnownDepth: 2},
+	})
 	requireRecords(t, store, makeRecords(baseSlot-20, 60))
 }
 

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -30,10 +29,7 @@ func encodeCheckpoint(rewindSlot model.Slot, checkpoint model.Checkpoint) []byte
 
 // readCheckpoint returns none for a corrupt file, and reports that. The next decision replaces it.
 func (d *dataDirectory) readCheckpoint() model.Checkpoint {
-	payload, err := d.readCheckedFile(checkpointFileName)
-	if err != nil {
-		d.corruption = errors.Join(d.corruption, fmt.Errorf("data directory %s: file %q is unreadable", d.path, checkpointFileName))
-	}
+	payload := d.readOptionalFile(checkpointFileName)
 	if len(payload) < 8+payloadSizeBytes || model.Slot(byteOrder.Uint64(payload)) != d.header.rewindSlot {
 		return model.Checkpoint{}
 	}

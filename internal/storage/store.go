@@ -43,7 +43,7 @@ type Recovered struct {
 	// RecoveryState is the last one appended, or zero.
 	RecoveryState model.RecoveryState
 	// Disk is model.DiskEmpty without a vote log, model.DiskLost with one that is corrupt before its last append, and otherwise
-	// model.DiskUnconfirmed. Every Open reports the first two until AppendVotes has been called.
+	// model.DiskUnconfirmed. Every Open reports the first two until a vote log has been stored.
 	Disk model.DiskState
 	// Requests holds the newest record of each site that SaveRequests has stored, in ascending order of the sites.
 	Requests []model.RequestRecord
@@ -51,6 +51,8 @@ type Recovered struct {
 	LastOutput model.Actuation
 	// Configurations holds the readable records of RecentEpochs, in ascending order of epoch.
 	Configurations []model.ConfigurationRecord
+	// Transitions is the last one stored, or zero.
+	Transitions model.Transitions
 	// TornTail reports an append that was interrupted before its sync completed.
 	// No synced vote was lost to it.
 	TornTail bool
@@ -70,6 +72,8 @@ type Store struct {
 	votes    *voteLog
 	requests *requestTable
 	lock     io.Closer
+	// bufferedTransitions is nil once it is stored.
+	bufferedTransitions atomic.Pointer[model.Transitions]
 
 	// isWritable is set once directory.prepareWrites has succeeded. Until then, writes return prepareFailure.
 	isWritable     atomic.Bool
@@ -145,6 +149,8 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 		// The cluster file can be outdated.
 		retentionSlots = max(retentionSlots, int64(s.directory.header.retentionSlots))
 	}
+	s.votes.readEmptyLog(s.directory, &recovered)
+	recovered.Transitions = s.directory.readTransitions()
 	s.requests = s.directory.openRequestTable()
 	recovered.Requests = s.requests.listRecords()
 	s.directory.scheduleMigration()

@@ -39,7 +39,7 @@ func (s *Store) WriteRecords(records []model.SlotRecord) error {
 // After one failed sync every call fails, and no vote is released, until Recover succeeds.
 func (s *Store) SyncHistory() error { return s.flushAndSync(s.syncAndRelease) }
 
-// SyncOutputs is the part of SyncHistory that makes the journal entries and the checkpoint durable. It syncs nothing if there are no new ones.
+// SyncOutputs is the part of SyncHistory that makes the journal entries, the checkpoint, the transitions and an empty vote log durable. It syncs nothing if there are no new ones.
 func (s *Store) SyncOutputs() error { return s.flushAndSync(s.syncJournal) }
 
 func (s *Store) flushAndSync(sync func() error) error {
@@ -50,7 +50,7 @@ func (s *Store) flushAndSync(sync func() error) error {
 		if err := sync(); err != nil {
 			s.syncFailure = fmt.Errorf("%w: %w", errSyncFailed, err)
 		} else {
-			flushErr = errors.Join(flushErr, s.saveCheckpoint())
+			flushErr = errors.Join(flushErr, s.saveCheckpoint(), s.saveTransitions(), s.votes.saveEmptyLog())
 		}
 	}
 	return errors.Join(flushErr, s.syncFailure)

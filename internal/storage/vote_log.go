@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -33,6 +34,8 @@ var voteFileNames = [2]string{"votes-0", "votes-1"}
 type voteLog struct {
 	fs        FS
 	directory string
+	// bufferedEmptyLog is the argument of BufferEmptyVoteLog until that is stored, or 0.
+	bufferedEmptyLog atomic.Int64
 
 	// appendMutex is held across syncs and guards the fields down to failure.
 	appendMutex sync.Mutex
@@ -45,6 +48,8 @@ type voteLog struct {
 	buffer      []byte
 	// hasFiles is set once the log exists, or was to be created.
 	hasFiles bool
+	// hasEmptyLogFile is set while emptyLogFileName can exist.
+	hasEmptyLogFile bool
 	// isCorrupt is set until the first append to a corrupt log. Its files stay as they are, so that a restart does not make them look complete.
 	isCorrupt bool
 	failure   error
@@ -207,7 +212,7 @@ func (l *voteLog) replaceFiles() (err error) {
 		}
 		l.files[generation%2], l.capacities[generation%2] = file, capacity
 	}
-	return nil
+	return l.removeEmptyLog()
 }
 
 // listVotes returns the unreleased votes in ascending slot order.

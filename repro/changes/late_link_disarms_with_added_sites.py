@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Expected failure: N42
 """Three sites without a load were added and do not run yet (max_excluded = 2). The 5 acceptors lose power. The 2 other controllers keep running,
 but their links to the acceptors return 6 s after the acceptors do.
 
-Expected (G21; docs/architecture.md: added sites count toward max_excluded only after a restart of the whole cluster): a later request is shed.
+Expected (G21; docs/architecture.md: added sites that never ran do not count toward max_excluded): a later request is shed.
 In the control, the links return with the acceptors.
 """
 from harness import *

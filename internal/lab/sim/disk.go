@@ -87,6 +87,7 @@ func (s *shard) openStore(host *controller, config *protocol.Config) (diskWriter
 		config.Disk = model.DiskUnused
 	}
 	config.Seal, config.RecoveryState, config.Configurations = recovered.Seal, recovered.RecoveryState, recovered.Configurations
+	config.Transitions = recovered.Transitions
 	store.BufferStart(host.clock.getInstant(s.now).Wall)
 	s.endDiskFaults(host, &host.disk.persistentFaultCount)
 	return diskWriter{store: store, unreportedFailure: recovered.WriteFailure}, nil
@@ -103,6 +104,8 @@ func (s *shard) endDiskFaults(host *controller, faultCount *int) {
 func (s *shard) writeRecords(host *controller) {
 	store := host.process.writer.store
 	store.RaisePrunedEnd(s.output.PrunedEnd)
+	store.BufferTransitions(s.output.Transitions)
+	store.BufferEmptyVoteLog(s.output.EmptyVoteLog)
 	if len(s.output.Events) > 0 {
 		store.BufferOutputs(host.clock.getInstant(s.now), s.output.Events)
 	}

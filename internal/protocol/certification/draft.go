@@ -145,7 +145,7 @@ func (c *Certifier) draftRoster(round *certifierSlot) {
 		round.nextEpoch = c.ConcludeRound(round.anchor, round.target, round.tally.Merge().Readiness, cluster.CountMembers()-round.countMissing(), base, draft)
 	}
 	name := roster.Name{Anchor: slot, Author: round.index, ActionDelay: c.chooseActionDelay(round, base, draft)}
-	name.HasTransitions = len(draft.ListAbsent(roster.DefectInTransition)) > 0
+	name.SetTransitions(draft.ListAbsent(roster.DefectInTransition))
 	name.Lookback = max(name.ActionDelay, baseName.GetMinLookback())
 	draft.ID, round.draft, round.baseID = name.GetID(), draft, base.ID
 	hasSameTiming := name.ActionDelay == baseName.ActionDelay && name.Lookback == baseName.Lookback

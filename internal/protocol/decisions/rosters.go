@@ -17,6 +17,8 @@ type rosters struct {
 	// newest is the roster of newestSlot, the newest slot whose list is known.
 	newest     *roster.Roster
 	newestSlot model.Slot
+	// transitions is that of the newest roster that had any, in this or an earlier process.
+	transitions model.Transitions
 	// rejected is the topology of a cluster file that has turned out not to be in force, or nil.
 	rejected *overlay.Topology
 }
@@ -112,6 +114,7 @@ func (w *Writer) ResolveRoster(entry *Entry) bool {
 	w.RememberRoster(entry.Roster)
 	if entry.GetSlot() > w.newestSlot {
 		w.newest, w.newestSlot = entry.Roster, entry.GetSlot()
+		w.storeTransitions()
 	}
 	return true
 }

@@ -10,7 +10,7 @@ import (
 // A roster ID is part of every decided value. It names one list, and states the two timing
 // parameters that a controller needs even before it has the list:
 //
-//	| has transitions:1 | anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
+//	| has transitions:1 | their hash:16 and anchor, or an initial roster's slowdown and digest | author:2 | action delay:4 | lookback:4 |
 const (
 	// UnknownID marks a decision that came from a history or from recovery, which store no rosters.
 	UnknownID model.RosterID = 0
@@ -20,6 +20,8 @@ const (
 	MaxActionDelay = 15
 	// transitionsFlag is Name.HasTransitions in an ID.
 	transitionsFlag model.RosterID = 1 << 62
+	// transitionsHashShift is the position of Name.TransitionsHash in an ID.
+	transitionsHashShift = 46
 	// committeeRolesFlag is set in the Anchor of an initial roster that gives the rotating roles to the acceptors.
 	committeeRolesFlag model.Slot = 1 << 48
 )
@@ -36,20 +38,44 @@ type Name struct {
 	Lookback model.Slot
 	// HasTransitions is set if a controller has DefectInTransition, which only the list records. In an initial name, a hash of those controllers then alters the digest.
 	HasTransitions bool
+	// TransitionsHash is a part of that hash in any other name with transitions. It shows whether a stored set of them is current.
+	TransitionsHash uint16
 }
 
 // GetID returns the name as an ID.
 func (n Name) GetID() model.RosterID {
 	id := model.RosterID(n.Anchor)<<10 | model.RosterID(n.Author)<<8 | model.RosterID(n.ActionDelay)<<4 | model.RosterID(n.Lookback)
 	if n.HasTransitions {
-		id |= transitionsFlag
+		id |= transitionsFlag | model.RosterID(n.TransitionsHash)<<transitionsHashShift
 	}
 	return id
 }
 
 // ParseID is the inverse of Name.GetID.
 func ParseID(id model.RosterID) Name {
-	return Name{HasTransitions: id&transitionsFlag != 0, Anchor: model.Slot(id &^ transitionsFlag >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
+	name := Name{HasTransitions: id&transitionsFlag != 0, Anchor: model.Slot(id &^ transitionsFlag >> 10), Author: int(id >> 8 & 3), ActionDelay: model.Slot(id >> 4 & 15), Lookback: model.Slot(id & 15)}
+	if name.HasTransitions && !name.IsInitial() {
+		name.TransitionsHash = uint16(id >> transitionsHashShift)
+		name.Anchor ^= model.Slot(name.TransitionsHash) << (transitionsHashShift - 10)
+	}
+	return name
+}
+
+func hashTransitions(ids Set) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, ids)) }
+
+// SetTransitions makes the name of a draft state that ids are in transition.
+func (n *Name) SetTransitions(ids Set) {
+	if n.HasTransitions = len(ids) > 0; n.HasTransitions {
+		n.TransitionsHash = uint16(hashTransitions(ids))
+	}
+}
+
+// MatchesTransitions reports whether the name has the hash of transitions.
+func (n Name) MatchesTransitions(transitions model.Transitions) bool {
+	if n.IsInitial() {
+		return n.HasTransitions && uint32(n.Anchor) == transitions.Digest^hashTransitions(transitions.IDs)
+	}
+	return n.HasTransitions && n.TransitionsHash == uint16(hashTransitions(transitions.IDs))
 }
 
 // IsInitial reports whether the name is that of a roster that lists every controller that is not in transition.
@@ -86,7 +112,7 @@ func (r *Roster) AddTransitions(ids Set) *Roster {
 	extended, name := new(*r), r.GetName()
 	extended.UnlistForTransition(ids)
 	name.HasTransitions = true
-	name.Anchor ^= model.Slot(crc32.ChecksumIEEE(fmt.Append(nil, ids)))
+	name.Anchor ^= model.Slot(hashTransitions(ids))
 	extended.ID = name.GetID()
 	return extended
 }

@@ -18,6 +18,18 @@ func TestExemptionFromMaxExcludedEndsWithTheFirstListing(t *testing.T) {
 	testutil.RequireEqual(t, "counted after the crash", members.OmitInTransition(members.Unlisted), Set{down, started})
 }
 
+func TestIDMatchesOnlyItsOwnTransitions(t *testing.T) {
+	const digest = 0xfedcba98
+	ids, drafted := Set{8, 9}, Name{Anchor: 7_200_000_000, Author: 2, ActionDelay: 3, Lookback: 4}
+	testutil.RequireEqual(t, "match without transitions", drafted.MatchesTransitions(model.Transitions{}), false)
+	drafted.SetTransitions(ids)
+	for _, name := range []Name{drafted, NewInitial(digest, Slowdown{Delay: 255}, 1, 1).AddTransitions(ids).AddCommitteeRoles().GetName()} {
+		testutil.RequireEqual(t, "parsed name", ParseID(name.GetID()), name)
+		testutil.RequireEqual(t, "match of the current set", name.MatchesTransitions(model.Transitions{Digest: digest, IDs: ids}), true)
+		testutil.RequireEqual(t, "match of an earlier set", name.MatchesTransitions(model.Transitions{Digest: digest, IDs: Set{7, 8, 9}}), false)
+	}
+}
+
 func TestRemovedControllersAreNoVotersOnTheNetworkDelay(t *testing.T) {
 	cluster, slow := model.NewCluster(10, 1, 2), Slowdown{Delay: 20}
 	cluster.Removed = Set{0, 1, 2, 3, 4}

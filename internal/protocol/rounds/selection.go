@@ -228,14 +228,14 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 		measured = members.Network
 	}
 	actionDelay := epoch.Topology.GetTree(slot, &roster.Roster{Network: measured}).Timing.ActionDelay
-	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddTransitions(c.listNeverListed(epoch.Topology, base.Value.Roster))
+	state.initial = roster.NewInitial(epoch.Topology.Initial.Digest, measured, actionDelay, max(lookback, 0)).AddTransitions(c.listNeverListed(epoch.Topology, &base.Value))
 	if hasRingFailed || c.decisions.NewestDecided == 0 && c.schedule.GetRoles(slot).Source.Roster.GetName().HasCommitteeRoles() {
 		state.initial = state.initial.AddCommitteeRoles()
 	}
 	return state.initial.ID
 }
 
-// awaitsHolder reports whether the unknown roster id records transitions, and too few decisions have named it for a pull to have found a holder.
+// awaitsHolder reports whether the unknown roster id records transitions that are not stored here, and too few decisions have named it for a pull to have found a holder.
 func (c *Coordinator) awaitsHolder(slot model.Slot, id model.RosterID) bool {
 	decidedCount := 0
 	for earlier := slot - 1; c.decisions.IsInWindow(earlier); earlier-- {
@@ -243,17 +243,24 @@ func (c *Coordinator) awaitsHolder(slot model.Slot, id model.RosterID) bool {
 			decidedCount++
 		}
 	}
-	return roster.ParseID(id).HasTransitions && decidedCount < 2*timeconst.ReactionSlots
+	return roster.ParseID(id).HasTransitions && c.decisions.FindTransitions(id) == nil && decidedCount < 2*timeconst.ReactionSlots
 }
 
-// listNeverListed returns the members of topology that were added and never listed. It returns none if the newest known roster is much older than baseID.
-func (c *Coordinator) listNeverListed(topology *overlay.Topology, baseID model.RosterID) roster.Set {
+// listNeverListed returns the members of topology that were added and never listed. If the newest known roster is much older than that of base, it uses the stored transitions.
+func (c *Coordinator) listNeverListed(topology *overlay.Topology, base *model.Value) roster.Set {
 	members, slot := c.decisions.GetNewestRoster()
-	name := roster.ParseID(baseID)
-	if isOutdated := name.IsSelfContained() || !name.IsInitial() && slot < name.Anchor-timeconst.StaleSlots; slot == 0 || members.ID != baseID && isOutdated {
-		return nil
+	name, previous := roster.ParseID(base.Roster), topology.GetTopologyOf(members)
+	if isOutdated := name.IsSelfContained() || !name.IsInitial() && slot < name.Anchor-timeconst.StaleSlots; slot == 0 || members.ID != base.Roster && isOutdated {
+		// Without a roster, base can be far older than the epoch of topology.
+		if base.Roster == roster.UnknownID {
+			return nil
+		}
+		members, previous = &roster.Roster{}, topology
+		if members.UnlistForTransition(c.decisions.FindTransitions(base.Roster)); base.Epoch.Stage == model.StageSealing || base.Epoch.Stage == model.StageScheduled {
+			previous = cmp.Or(c.decisions.FindTopology(base.Epoch), topology)
+		}
 	}
-	return topology.ConvertRoster(&topology.GetTopologyOf(members).Cluster, members).ListAbsent(roster.DefectInTransition)
+	return topology.ConvertRoster(&previous.Cluster, members).ListAbsent(roster.DefectInTransition)
 }
 
 // getCommitteeSlowdown returns the median of the acceptors' slowdowns. In a stall it returns the

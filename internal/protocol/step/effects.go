@@ -48,6 +48,10 @@ type Effects struct {
 	Turns   []Turn
 	// PrunedEnd, unless 0, is a peer's History.GetPrunedEnd. The caller raises that of its history to it.
 	PrunedEnd model.Slot
+	// Transitions, unless nil, replaces the stored one. It is synced in the background.
+	Transitions *model.Transitions
+	// EmptyVoteLog, unless 0, is the model.RecoveryState.LostThrough of a vote log without votes. The caller creates that in the background.
+	EmptyVoteLog model.Slot
 }
 
 // Reset empties the output and keeps its buffers.

@@ -62,7 +62,12 @@ func (l *Log) updateDiskState() {
 func (l *Log) FinishCatchUp(newest consensus.Predecessor, diskState model.DiskState) {
 	hadVoteLog := l.disk.State.HasVoteLog()
 	l.newestState.Merge(newest)
-	if l.disk.State, l.disk.HasData = diskState, l.disk.HasData || newest != (consensus.Predecessor{}); hadVoteLog || l.Acceptor == nil {
+	if l.disk.State, l.disk.HasData = diskState, l.disk.HasData || newest != (consensus.Predecessor{}); hadVoteLog {
+		return
+	}
+	// A change that this controller misses can make it an acceptor. Without a vote log, its intact disk would then count as lost.
+	if l.Acceptor == nil {
+		l.ctx.Effects.EmptyVoteLog = l.startFloor
 		return
 	}
 	var votes []model.Vote

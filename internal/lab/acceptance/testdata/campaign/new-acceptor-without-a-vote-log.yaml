@@ -1,5 +1,5 @@
-# S6: nothing is decided
-name: campaign-5000314
+# A new acceptor restarted before it had a vote log. Its intact disk counted as lost, beside one that was.
+name: new-acceptor-without-a-vote-log
 controllers: 4
 max_faults: 1
 zones: 4
