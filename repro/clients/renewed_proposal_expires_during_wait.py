@@ -1,0 +1,40 @@
+#!/usr/bin/python3
+# Expected failure: N52
+"""An HTTP client asks for 80,000 kW without a break: it renews a proposal of 8 slots (2 s) every 0.5 s on one connection, and repeats
+at once after a 504, as docs/api.md says. Another site proposes 0 kW. Then two replicas of the client's site crash (n = 9, t = 2).
+Expected: the output stays at 80,000 kW, as under bdbd3e2. The control crashes no controller."""
+from harness import *
+
+cluster = Cluster(9, 2)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(3)
+SITE, REPLICAS, OBSERVER = 5, [6, 7], 8
+assert cluster.put_proposal(OBSERVER, 0)[0] == 200
+replies = []
+
+
+def renew_proposal():
+    connection = http.client.HTTPConnection('127.0.0.1', API_PORT + SITE, timeout=10)
+    while True:
+        start = time.time()
+        try:
+            connection.request('PUT', '/v1/proposal', json.dumps({'setpoint_kw': 80000, 'slot_count': 8}))
+            reply = connection.getresponse()
+            replies.append((reply.status, json.load(reply)))
+        except OSError:
+            return
+        if reply.status != 504:
+            time.sleep(max(0, start + 0.5 - time.time()))
+
+
+start_thread(renew_proposal)
+cluster.wait_for_output(80000)
+time.sleep(2)
+if not IS_CONTROL:
+    cluster.kill_nodes(REPLICAS)
+changes = cluster.trace_output(OBSERVER, 16)
+print('statuses:', [status for status, _ in replies], 'last reply:', replies[-1])
+print('(elapsed_ms, kW):', [(at, new[0]) for (_, old), (at, new) in zip(changes, changes[1:]) if old and new and old[0] != new[0]])
+restored_ms = sum_duration(changes, lambda output: output[0] < 80000)
+report_result(restored_ms > 0, f'output below 80000 kW: expected 0 ms, got {restored_ms} ms of 16000')

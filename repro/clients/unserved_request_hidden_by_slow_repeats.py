@@ -1,0 +1,21 @@
+#!/usr/bin/python3
+# Expected failure: N53
+"""A site is cut off. Its Modbus master asks for 90,000 kW every 3 s, within the proposal lifetime of 5 s, and gets exception 6.
+Expected: gridpact_request_unserved_seconds exceeds 5, so that GridpactRequestNotServed fires. The control writes every second."""
+from harness import *
+import urllib.request
+
+cluster = Cluster(7, 2)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(2)
+cluster.isolate_nodes([0])
+time.sleep(4)
+highest_s = 0
+for index in range(72):
+    if index % (4 if IS_CONTROL else 12) == 0:
+        assert cluster.write_proposal(0, 90000) == 6, 'expected exception 6 from the cut-off site'
+    time.sleep(0.25)
+    metrics = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f'http://127.0.0.1:{API_PORT}/metrics').read().decode()
+    highest_s = max(highest_s, float(re.search(r'^gridpact_request_unserved_seconds (\S+)', metrics, re.M)[1]))
+report_result(highest_s <= 5, f'highest gridpact_request_unserved_seconds in 18 s: expected over 5, got {highest_s}')

@@ -1,0 +1,51 @@
+#!/usr/bin/python3
+# Expected failure: N54
+"""Datagrams to one site are delayed by 550 ms. Its Modbus master writes 80,000 kW and gets exception 5. An operator's release through another
+controller gets 200. The master then repeats its write, as documented, and that is confirmed. The site crashes directly after the confirmation.
+Expected (docs/guarantees.md#requests): a hold that was written and confirmed after the release keeps the output at 80,000 kW.
+--control omits the delay."""
+from harness import *
+
+MODBUS_PORT = 15500
+network = Network()
+cluster = Cluster(12, 2)
+site, observer = cluster.list_others(cluster.committee)[-1], cluster.committee[0]
+cluster.start_nodes(cluster.list_others([site]))
+cluster.processes[site] = subprocess.Popen([cluster.binary, 'node', '--config', cluster.cluster_file, '--id', str(site), '--data-dir', f'{cluster.directory}/data{site}',
+                                            '--modbus-listen', f'127.0.0.1:{MODBUS_PORT}'], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+cluster.wait_for_output(0)
+time.sleep(3)
+master, release_replies = socket.create_connection(('127.0.0.1', MODBUS_PORT), 5), []
+
+
+def write_proposal(kilowatts):
+    """Return 0 if the write is confirmed, or the exception code."""
+    master.sendall(struct.pack('>HHHBBHHBI', 1, 0, 11, 1, 16, 0, 2, 4, kilowatts))
+    reply = master.recv(300)[7:]
+    return 0 if reply[0] == 16 else reply[1]
+
+
+def send_release(slot):
+    time.sleep(slot / 4 - 0.12 - time.time())
+    release_replies.append(cluster.send_request(observer, 'POST', '/v1/release'))
+
+
+first_slot = sleep_until_offset(170)
+if not IS_CONTROL:
+    network.set_rules([{'receivers': {site}, 'delay_ms': 550}])
+release_thread = start_thread(send_release, first_slot + 4)
+first_code = write_proposal(80000)
+release_thread.join()
+assert release_replies[0][0] == 200, f'release_replies={release_replies}'
+repeat_codes = []
+while 0 not in repeat_codes:
+    assert len(repeat_codes) < 30, f'no repetition is confirmed: repeat_codes={repeat_codes}'
+    if repeat_codes:
+        network.set_rules([])
+        time.sleep(0.25)
+    repeat_codes.append(write_proposal(80000))
+cluster.kill_nodes([site])
+time.sleep(4)
+output = cluster.get_status(observer)['output']
+report_result(output['setpoint_kw'] != 80000, f'expected output_kw=80000 after a confirmed write that followed the release; got output_kw={output["setpoint_kw"]} '
+              f'valid={output["valid"]} first_code={first_code} repeat_codes={repeat_codes}')
