@@ -15,9 +15,11 @@
 | Answer `pending` until the sync | A stream or the output can already have shown the slot, so it would turn `pending` without any kill |
 | 503 after 0.5 s | A disk whose every sync takes that long would never serve a recent slot |
 | Hold back events too | Equipment follows them, and they are ordered. A stalled disk would make one site miss a switch |
-| 503 on a failed or full disk too | That lasts for days, and the site's record of its outputs then exists only in this process |
+| 503 on a failed or full disk too | Chosen later, for `/v1/slots`. Not for `/v1/history`: the failure lasts for days, and the site's record of its outputs then exists only in this process |
 
-So a stream, the page, or a controller whose disk has failed or is full can still report a slot that its restart loses. It says `pending` until it has fetched the slot again.
+An acceptor with a full disk now [stores what it reports](bug-s11-full-disks-and-bad-blocks.md). The tests are `TestAcceptorWithAFullDiskStoresTheSlotThatItReports` and `TestReadOfASlotFailsIfTheDiskCannotStoreIt`.
+
+So a stream, the page, or the history of a controller whose disk cannot store it can still report a slot that its restart loses. After that restart, its disk equals that of a controller that was down. It says `pending` until it has fetched the slot again.
 `TestKnownIssueControllerReportsADecisionThatItCannotStore` shows it.
 
 **The two setpoints are not fixed.** [The earlier argument](pruned-slots-and-minority-votes.md#two-setpoints-in-one-slot) still holds with known losses, because it needs only old disks. `chain.pml` and `TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords` show the case.

@@ -21,3 +21,6 @@
 - **Cost:** two syncs of one page per change, at most 8 in a burst and then 2 per 5 s, and none while the output changes in every slot. A power cut in the slot around a change leaves the site without an output until it rejoins.
 
 `TestKnownIssuePreviousOutputReturnsIfNoWriteReachedTheDisk` shows what is left. In one run the output stays at 500 kW until the cut. In the other it rises to 80,000 kW, and no write is synced. Both start from the same disk.
+
+One case can be told apart: a disk that still takes no write at the next start. That start now rewrites the journal's last entry in place, and shows no output if this fails
+(`TestDiskThatTakesNoWriteShowsNoOutputAfterAKill`). A recorded stop is no exception, because a later process can have run on the same disk. The cost is one sync per start.

@@ -7,8 +7,20 @@
 - **Tests:** `TestAcceptorWithAFullDiskVotesAndNamesTheProblem`, `TestFullDiskKeepsVotesAndDecisionsDurable`, `TestFullDiskDeletesItsExpiredSegments`, `TestUnreadableBlockLosesOnlyItsSlotsAndIsRewritten`; four scripts in repro/consensus.
 - **Cost:** a transient read error can cost 64 slots, which are fetched again.
 
-Votes still stop once the vote log is full: by calculation after about 1,000 different decisions. Dropping those instead would lose reported decisions in a power cut.
-Preallocating segments would give 68 minutes, but not for their lists. `TestKnownIssueFullDiskStopsVotesAfterManyDifferentDecisions` shows the limit. The simulator still treats a full disk as a failed one.
+Votes still stopped after about 1,000 different decisions, or 4 minutes, because those filled the vote log. An acceptor now preallocates the file `overflow`, with room for the decisions of a whole write buffer.
+A sync of the history on a full disk appends them there, and releases their votes. `TestFullDiskVotesAfterManyDifferentDecisions` was an expected failure before.
+`TestOverflowMovesToTheHistoryDespiteACrashAtAnyOperation` and `TestRewindDropsTheLaterDecisionsOfTheOverflow` cover the way back. The cost is 2 MiB per acceptor, which each start reads.
+
+| Option | Verdict |
+|---|---|
+| Drop the oldest logged decisions | Disks of one size fill together, and a power cut would then lose reported decisions |
+| Delete history within the retention | Loses them for certain |
+| Preallocate segments | 68 minutes, and not for their lists |
+| A file that is deleted when space is needed | Whatever has filled the disk takes that space too |
+| A larger vote log | Each start and each compaction would write megabytes |
+| **A preallocated file for decisions** | Chosen |
+
+No finite disk can both save and vote without end. The limit is now that of the write buffer, 4.5 hours, whatever the setpoints. The simulator still treats a full disk as a failed one.
 
 A start on a full disk did not vote either, because it wrote the vote log to new files. It now writes both files back, syncs them, and compacts in place:
 `TestRestartOnAFullDiskVotesAndLosesNoVoteInACrash`, `TestAcceptorVotesAfterARestartOnAFullDisk`. A torn or corrupt log still needs space, because it can depend on the generation that a compaction overwrites.

@@ -13,6 +13,9 @@ import (
 // ErrUnsynced means that a restart could lose a decision, so that it must not be reported as stored.
 var ErrUnsynced = errors.New("the disk has not synced a requested decision in time; retry, request earlier slots, or use another controller")
 
+// ErrUnstored is ErrUnsynced for a disk that has failed or is full.
+var ErrUnstored = errors.New("the disk has failed or is full, and has not stored a requested decision; use another controller")
+
 // WriteTimeout is how long a Confirmation waits for the site's replicas.
 const WriteTimeout = 3 * time.Second
 
@@ -32,7 +35,7 @@ func NewConfirmation(result error) Confirmation {
 //
 // An error wraps model.ErrRefused if the policy or a limit forbids a request, and
 // model.ErrUndeliverable if the request cannot reach the coordinators now. Any other
-// error, except ErrUnsynced and those of ExecuteCommand, means that the controller is stopping.
+// error, except ErrUnsynced, ErrUnstored and those of ExecuteCommand, means that the controller is stopping.
 type Backend interface {
 	// GetConfiguration returns the configuration in force. A later call can return another one.
 	GetConfiguration() *Configuration
@@ -42,7 +45,7 @@ type Backend interface {
 	GetOutput(ctx context.Context) (Output, error)
 	// GetRecord returns false if the outcome of slot is not known here, which includes
 	// future slots and corrupt records. The caller applies the retention limit.
-	// It waits until the decision is synced, unless the disk has failed or is full. If the sync stalls or ctx ends, it returns the record with ErrUnsynced.
+	// It waits until the decision is synced. It returns the record with ErrUnsynced if the sync stalls or ctx ends, and with ErrUnstored if it fails.
 	GetRecord(ctx context.Context, slot model.Slot) (model.SlotRecord, bool, error)
 	// ListHistory returns, for the slots from first to last, what GetRecord finds, and what the controller output meanwhile.
 	// The results are complete with ErrUnsynced too.

@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -24,13 +26,19 @@ func (n *Node) ListHistory(ctx context.Context, first, last model.Slot) ([]model
 	}
 	records := slices.AppendSeq(make([]model.SlotRecord, 0, last-first+1), n.store.ListRecords(first, last))
 	for index := len(records) - 1; index >= 0 && records[index].Slot > model.GetSlot(readAt)-recentSlotCount && index >= len(records)-recentSlotCount; index-- {
-		if record, found, _ := n.GetRecord(ctx, records[index].Slot); found {
-			records[index] = record
-		}
+		_ = n.callEngine(func(model.Instant) {
+			if record, found := n.engine.GetRecentRecord(records[index].Slot); found {
+				records[index] = record
+			}
+		})
 	}
 	var syncError error
 	for index := 0; index < len(records) && syncError == nil; index++ {
 		syncError = n.waitUntilSynced(ctx, records[index].Slot)
+	}
+	// The record of the outputs then exists only in this process, and must stay readable.
+	if errors.Is(syncError, backend.ErrUnstored) {
+		syncError = nil
 	}
 	spans, err := n.store.ListOutputSpans(first.GetStart(), (last + 1).GetStart(), readAt)
 	return records, spans, cmp.Or(err, syncError)

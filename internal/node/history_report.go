@@ -16,6 +16,8 @@ const reportSyncTimeout = 4 * time.Second
 type reportSync struct {
 	deadline time.Time
 	done     chan struct{}
+	// err is set before done is closed.
+	err error
 }
 
 // reportSyncs lets concurrent reports share a sync.
@@ -27,19 +29,27 @@ type reportSyncs struct {
 // waitUntilSynced precedes each report of a decision to a client, so that a power cut does not make it pending again.
 // A sync of every slot would wear out the flash storage of controllers that nobody reads.
 func (n *Node) waitUntilSynced(ctx context.Context, slot model.Slot) error {
+	hasFailed := false
 	// The first sync can have begun before the decision arrived.
 	for range 2 {
-		if !n.store.HasUnsyncedDecision(slot) || n.hasDiskFailed.Load() || n.diskMonitor.isOutOfSpace.Load() {
+		if !n.store.HasUnsyncedDecision(slot) {
 			return nil
+		}
+		if n.hasDiskFailed.Load() {
+			return backend.ErrUnstored
 		}
 		running := n.joinReportSync()
 		select {
 		case <-running.done:
+			hasFailed = running.err != nil
 		case <-time.After(time.Until(running.deadline)):
 			return backend.ErrUnsynced
 		case <-ctx.Done():
 			return backend.ErrUnsynced
 		}
+	}
+	if hasFailed && n.store.HasUnsyncedDecision(slot) {
+		return backend.ErrUnstored
 	}
 	return nil
 }
@@ -52,9 +62,10 @@ func (n *Node) joinReportSync() *reportSync {
 		syncs.running = &reportSync{deadline: time.Now().Add(reportSyncTimeout), done: make(chan struct{})}
 		go func() {
 			// The store keeps a failure, and runHistorySyncs reports it.
-			_ = n.diskMonitor.observeOperation(n.store.SyncHistory)
+			err := n.diskMonitor.observeOperation(n.store.SyncHistory)
 			syncs.mutex.Lock()
 			defer syncs.mutex.Unlock()
+			syncs.running.err = err
 			close(syncs.running.done)
 			syncs.running = nil
 		}()

@@ -37,6 +37,10 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 			sync = n.store.SyncHistory
 		}
 		err := n.diskMonitor.observeBufferedWrite(sync)
+		if isDue := count == int(n.options.ID) || count%syncsPerFullSync == 0; isDue && err == nil && !n.diskMonitor.isOutOfSpace.Load() {
+			// The controller works without that file, and tries again.
+			_ = n.diskMonitor.observeOperation(n.store.AllocateOverflow)
+		}
 		n.reportStoredConflicts()
 		if time.Since(usageSavedAt) >= usageSaveInterval && !n.hasDiskFailed.Load() {
 			usageSavedAt = time.Now()

@@ -1,46 +1,40 @@
 package storage_test
 
 import (
-	"errors"
-	"syscall"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestKnownIssuePreviousOutputReturnsIfNoWriteReachedTheDisk(t *testing.T) {
-	for name, isPowerCut := range map[string]bool{"power cut before the sync of the flag": true, "disk that takes no write": false} {
-		t.Run(name, func(t *testing.T) {
-			disk, store := createStore(t)
-			bootID := "a"
-			store.CheckBoot(bootID)
-			bufferOutput(store, 1, 500, true)
-			testutil.RequireNoError(t, store.SyncOutputs())
-			if !isPowerCut {
-				failWritesFrom(disk, 0)
-			}
-			store.BufferChanging(getTime(2), true)
-			bufferOutput(store, 2, 80_000, true)
-			testutil.RequireEqual(t, "is written", store.FlushRecords() == nil, isPowerCut)
-			if disk.KillProcess(); isPowerCut {
-				disk.LosePower()
-				bootID = "b"
-			}
-			store, recovered := openStore(t, disk)
-			testutil.ExpectFailure(t, "D9", "shows the previous output", !store.CheckBoot(bootID) && recovered.LastOutput.Kilowatts == 500, true, false)
-		})
+// restartDuringChange ends the process after a change of the output that has not reached the disk, and reports whether the next one shows the previous output.
+func restartDuringChange(t *testing.T, isPowerCut bool) (showsPreviousOutput bool) {
+	t.Helper()
+	disk, store := createStore(t)
+	bootID := "a"
+	store.CheckBoot(bootID)
+	bufferOutput(store, 1, 500, true)
+	testutil.RequireNoError(t, store.SyncOutputs())
+	if !isPowerCut {
+		failWritesFrom(disk, 0)
 	}
+	store.BufferChanging(getTime(2), true)
+	bufferOutput(store, 2, 80_000, true)
+	testutil.RequireEqual(t, "is written", store.FlushRecords() == nil, isPowerCut)
+	if disk.KillProcess(); isPowerCut {
+		disk.LosePower()
+		bootID = "b"
+	}
+	store, recovered := openStore(t, disk)
+	return !store.CheckBoot(bootID) && recovered.LastOutput.Kilowatts == 500
 }
 
-func TestKnownIssueFullDiskStopsVotesAfterManyDifferentDecisions(t *testing.T) {
-	disk, store := createStore(t)
-	err := store.AppendVotes(baseSlot, nil)
-	disk.SetFull(true)
-	for slot := baseSlot; slot < baseSlot+5000 && err == nil; slot++ {
-		err = errors.Join(store.AppendVotes(slot, makeOutputVotes(slot, 1)), store.BufferRecords(makeRecords(slot, 1)))
-	}
-	testutil.ExpectFailure(t, "S11", "vote fails with ENOSPC", errors.Is(err, syscall.ENOSPC), true, false)
+func TestDiskThatTakesNoWriteShowsNoOutputAfterAKill(t *testing.T) {
+	testutil.RequireEqual(t, "shows the previous output", restartDuringChange(t, false), false)
+}
+
+func TestKnownIssuePreviousOutputReturnsIfNoWriteReachedTheDisk(t *testing.T) {
+	testutil.ExpectFailure(t, "D9", "shows the previous output", restartDuringChange(t, true), true, false)
 }
 
 func TestKnownIssueWrongClockThatKeepsTheOrderMisdatesTheRecord(t *testing.T) {

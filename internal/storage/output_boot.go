@@ -6,13 +6,14 @@ import "path/filepath"
 const bootFileName = "boot"
 
 // CheckBoot reports whether the last output is outdated. It makes it so if the output was changing, and the host has
-// rebooted since, because the entry of the change can then be lost. An empty bootID counts as a reboot. It precedes BufferStart.
+// rebooted since, because the entry of the change can then be lost, or if the disk takes no write. An empty bootID counts as a reboot. It precedes BufferStart.
 func (j *outputJournal) CheckBoot(bootID string) (isOutdated bool) {
 	stored, err := readFile(j.fs, filepath.Join(j.path, bootFileName))
 	if err != nil || bootID == "" || string(stored) != bootID {
 		j.unwrittenBootID = bootID
 		j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.isChanging
 	}
+	j.newest.output.IsOutdated = j.newest.output.IsOutdated || j.mayHaveMissedWrites()
 	return j.newest.output.IsOutdated
 }
 

@@ -88,7 +88,7 @@ func (d *dataDirectory) rewindDirectory(identity Identity, rewindSlots []model.S
 		return report, err
 	}
 	// These steps read the archive, so that a repeated call has the same result.
-	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindHistory} {
+	for _, step := range []func(*RewindReport) error{d.rewindJournal, d.rewindVotes, d.rewindOverflow, d.rewindHistory} {
 		if err := step(&report); err != nil {
 			return report, err
 		}
@@ -114,7 +114,9 @@ func (d *dataDirectory) archiveFiles(archivePath string, first model.Slot) error
 	if err := d.fs.MakeDirectory(archivePath); err != nil {
 		return err
 	}
-	names := slices.DeleteFunc(slices.Clone(d.names), func(name string) bool { return !isVoteFile(name) && !d.reachesSlot(name, first) })
+	names := slices.DeleteFunc(slices.Clone(d.names), func(name string) bool {
+		return !isVoteFile(name) && name != overflowFileName && !d.reachesSlot(name, first)
+	})
 	for _, name := range append(names, identityFileName) {
 		contents, err := readFile(d.fs, filepath.Join(d.path, name))
 		if err == nil {

@@ -82,6 +82,7 @@ type Store struct {
 	// syncMutex is held across syncs, and guards the fields below.
 	syncMutex   sync.Mutex
 	directory   *dataDirectory
+	overflow    *overflowFile
 	syncFailure error
 	isClosed    bool
 }
@@ -157,11 +158,12 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	s.history = openHistory(s.directory, s.directory.header.retentionSlots)
 	s.scheduleRetentionChange(model.Slot(retentionSlots))
 	s.written = s.votes.syncedSlots.intersectRange(s.GetPrunedEnd(), noSlot)
-	var journalErr error
+	var journalErr, overflowErr error
+	s.overflow, overflowErr = readOverflowFile(fs, path)
 	s.outputJournal, journalErr = openOutputJournal(s.directory, s.history)
 	recovered.LastOutput = s.newest.output
 	recovered.LastOutput.Armed, recovered.LastOutput.Valid = false, false
-	recovered.Corruption = errors.Join(recovered.Corruption, s.directory.corruption, journalErr, s.restoreDecisions())
+	recovered.Corruption = errors.Join(recovered.Corruption, s.directory.corruption, journalErr, overflowErr, s.restoreDecisions())
 	return recovered, nil
 }
 

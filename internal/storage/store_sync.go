@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -37,7 +38,15 @@ func (s *Store) WriteRecords(records []model.SlotRecord) error {
 // releases the votes of their slots, and deletes files past retention. The caller runs
 // it periodically; it makes no system call if nothing changed and no vote is open.
 // After one failed sync every call fails, and no vote is released, until Recover succeeds.
-func (s *Store) SyncHistory() error { return s.flushAndSync(s.syncAndRelease) }
+func (s *Store) SyncHistory() error {
+	err := s.flushAndSync(s.syncAndRelease)
+	if !IsOutOfSpace(err) {
+		return err
+	}
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	return cmp.Or(s.saveOverflow(), err)
+}
 
 // SyncOutputs is the part of SyncHistory that makes the journal entries, the checkpoint, the transitions and an empty vote log durable. It syncs nothing if there are no new ones.
 func (s *Store) SyncOutputs() error { return s.flushAndSync(s.syncJournal) }
@@ -66,8 +75,11 @@ func (s *Store) syncAndRelease() error {
 			decidedSlots = append(decidedSlots, slot)
 		}
 	}
-	flushed := s.listFlushedSlots()
+	flushed, isOverflowFlushed := s.listFlushedSlots(), s.scheduleOverflowSync()
 	newestSlot, err := s.syncSegments()
+	if err == nil && isOverflowFlushed {
+		err = s.overflow.clearEntries()
+	}
 	if err != nil {
 		return err
 	}

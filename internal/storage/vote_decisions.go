@@ -105,11 +105,17 @@ func (s *Store) HasUnsyncedDecision(slot model.Slot) bool {
 	return isWritten && !isSynced
 }
 
-// restoreDecisions puts the decisions of the vote log that the history has lost into its write buffer.
+// restoreDecisions puts the decisions of the vote log and of the overflow file that the history has lost into its write buffer.
 func (s *Store) restoreDecisions() error {
 	s.votes.votesMutex.Lock()
 	decisions := maps.Clone(s.votes.decisions)
 	s.votes.votesMutex.Unlock()
+	s.syncMutex.Lock()
+	overflowed, _ := decodeOverflowEntries(s.overflow.entries)
+	s.syncMutex.Unlock()
+	for index := range overflowed {
+		decisions[overflowed[index].Slot] = overflowed[index].Decision
+	}
 	var records []model.SlotRecord
 	for _, slot := range slices.Sorted(maps.Keys(decisions)) {
 		if _, isStored := s.GetDecision(slot); !isStored && slot >= s.GetPrunedEnd() {

@@ -1,0 +1,84 @@
+package storage_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/storage"
+	"github.com/mistral-grid/gridpact/internal/storage/memfs"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+// createOverflowingStore returns a store that has voted for and synced slotCount different decisions on a full disk.
+func createOverflowingStore(t *testing.T, slotCount model.Slot) (*memfs.FS, *storage.Store) {
+	t.Helper()
+	const syncPeriodSlots = 120
+	disk, store := createStore(t)
+	testutil.RequireNoError(t, errors.Join(store.AppendVotes(baseSlot, makeOutputVotes(baseSlot, 1)), store.AllocateOverflow()))
+	disk.SetFull(true)
+	for slot := baseSlot; slot < baseSlot+slotCount; slot++ {
+		testutil.RequireNoError(t, errors.Join(store.AppendVotes(slot, makeOutputVotes(slot, 1)), store.BufferRecords(makeRecords(slot, 1))))
+		if slot%syncPeriodSlots == 0 || slot == baseSlot+slotCount-1 {
+			testutil.RequireEqual(t, "is out of space", storage.IsOutOfSpace(store.SyncHistory()), true)
+		}
+	}
+	return disk, store
+}
+
+func requireDecisions(t *testing.T, store *storage.Store, slotCount model.Slot) {
+	t.Helper()
+	for slot := baseSlot; slot < baseSlot+slotCount; slot++ {
+		if decision, found := store.GetDecision(slot); !found || decision != makeRecord(slot).Decision {
+			t.Fatalf("slot=%d: found=%t decision=%+v, expected %+v", slot, found, decision, makeRecord(slot).Decision)
+		}
+	}
+}
+
+func TestFullDiskVotesAfterManyDifferentDecisions(t *testing.T) {
+	const slotCount = 5000
+	disk, store := createOverflowingStore(t, slotCount)
+	testutil.RequireEqual(t, "has an unsynced decision", store.HasUnsyncedDecision(baseSlot+slotCount-1), false)
+	disk.LosePower()
+	store, recovered := openStore(t, disk)
+	testutil.RequireNoError(t, errors.Join(recovered.WriteFailure, recovered.Corruption))
+	requireDecisions(t, store, slotCount)
+}
+
+func TestOverflowMovesToTheHistoryDespiteACrashAtAnyOperation(t *testing.T) {
+	const slotCount = 1000
+	full, _ := createOverflowingStore(t, slotCount)
+	full.LosePower()
+	for crashIndex, isComplete := 0, false; !isComplete; crashIndex++ {
+		disk := full.Clone()
+		disk.SetFull(false)
+		store, _ := openStore(t, disk)
+		failWritesFrom(disk, crashIndex)
+		isComplete = store.SyncHistory() == nil
+		disk.SetHook(nil)
+		disk.KillProcess()
+		store, _ = openStore(t, disk)
+		testutil.RequireNoError(t, store.SyncHistory())
+		testutil.RequireEqual(t, "used bytes", len(strings.Trim(readAllFiles(t, disk)["overflow"], "\x00")), 0)
+		disk.LosePower()
+		store, _ = openStore(t, disk)
+		requireDecisions(t, store, slotCount)
+	}
+}
+
+func TestRewindDropsTheLaterDecisionsOfTheOverflow(t *testing.T) {
+	const keptCount = 10
+	disk, _ := createOverflowingStore(t, 2*keptCount)
+	disk.LosePower()
+	disk.SetFull(false)
+	identity := testIdentity
+	identity.RewindSlot = baseSlot + keptCount
+	_, err := storage.Rewind(disk, dataDirectory, identity, []model.Slot{identity.RewindSlot}, identity.RewindSlot, true)
+	testutil.RequireNoError(t, err)
+	store, _, err := storage.Open(disk, dataDirectory, identity, shortRetention)
+	testutil.RequireNoError(t, err)
+	requireDecisions(t, store, keptCount)
+	_, found := store.GetDecision(identity.RewindSlot + 1)
+	testutil.RequireEqual(t, "has a rewound slot", found, false)
+}
