@@ -1,19 +1,27 @@
-# N48: a Modbus write gets exception 5 without a fault (open)
+# N48: a Modbus write gets exception 5 without a fault (partly fixed)
 
-- **Found by** the black-box audit, check `proposal-accepted`, in the steps `emergency` and `emergency-outage`.
-- **Symptom:** a changed write gets exception 5 after 0.8 s, in emergencies and on links with about 90 ms of delay. The write is in force, and the master must repeat it.
-- **Cause:** the timeout is a constant, and the confirmation is not bounded by it. That waits for the next cut-off, the replication at a quiet time, the replicas' acknowledgements
-  and a decision that serves the hold (`Registry.ConfirmWrites`). The share of each was not measured.
-- **Fix:** not attempted. A longer timeout would exceed the usual 1 s of masters, and a reply before the confirmation would bring back H3.
-- **Test:** `TestKnownIssueConfirmationExceedsTheModbusTimeoutWithoutAFault`, an expected failure. It measures the engine's confirmation, without a Modbus server.
+- **Found by** the black-box audit, check `proposal-accepted`, in its emergencies.
+- **Symptom:** a changed write got exception 5 after 0.8 s. The write is in force, and the master must repeat it.
+- **Causes:** bursts of replication came from saved credit, which masters used up after two writes. A record for the third replica displaced the acknowledgements that other sites awaited.
+  On a small budget, an acknowledgement waited for the next slot, although the current one had a datagram left.
+- **Fix:** there is no credit; only writes that outrun their confirmations lose the burst. Acknowledgements go first, and those from earlier slots always fit. They leave at once on any link, within the allowance.
+- **Tests:** `TestWritesOnShortLinksAreConfirmedWithinTheModbusTimeout`, two of whose cases were expected failures before the fix.
+- **Cost:** by the rule, a site in a sustained emergency sends two or three datagrams of replication per slot instead of one.
 
-Simulated with 24 controllers, as the longest of ten rises at different offsets within a slot. Four other seeds gave 840 to 965 ms in the last three rows.
+Simulated with 24 controllers and four seeds. Each master writes a new value as soon as the last is confirmed.
 
-| Sites that write together | Delay | Budget | Longest confirmation |
-|---|---|---|---|
-| 1 (the control) | 5 ms | 128 | 395 ms |
-| 24 | 5 ms | 128 | 870 ms |
-| 1 | 5 ms | 32 | 885 ms |
-| 1 | 90 ms | 128 | 965 ms |
+| Writers | Delay | Budget | Over 0.8 s before | After | Longest after |
+|---|---|---|---|---|---|
+| 24 | 5 ms | 128 | 53% | 0 of 6,585 | 755 ms |
+| 24 | 20 ms | 128 | 44% | 1.2% | 1.27 s |
+| 1 | 5 ms | 32 | 2.6% | 0 of 236 | 665 ms |
+| 24 | 5 ms | 32 | 27% | 58% | 2 s (3 s before) |
+| 1 | 90 ms | 128 | 15% | 15% | 965 ms |
 
-The test found the case of the small budget. In single trials, 24 writers at a budget of 32 took up to 1.38 s, and one writer among 8 controllers at 90 ms up to 1.69 s.
+## What is left
+
+`TestKnownIssueConfirmationExceedsTheModbusTimeoutWithoutAFault` has the last two rows.
+
+- On a small budget, replication gets one datagram per slot, and a clique in which all four write needs three from each. [Faster replication](hold-quorums.md#what-did-not-work) delayed the shedding itself.
+- A confirmation needs the next cut-off, a round trip to the replicas, and the decision that raises the floor. With 90 ms per hop, the replicas had every late write by 0.8 s, and only the decision was missing.
+  No rule meets a fixed timeout on every link. A longer timeout would exceed the usual 1 s of masters, which then report a lost controller, and an earlier reply would bring back H3.

@@ -55,17 +55,24 @@ func measureLongestConfirmation(t *testing.T, writerCount, budgetPerSlot int, de
 	return longest
 }
 
+// modbusTimeout is confirmationTimeout of package modbus.
+const modbusTimeout = 800 * time.Millisecond
+
+func TestWritesOnShortLinksAreConfirmedWithinTheModbusTimeout(t *testing.T) {
+	for name, test := range map[string]struct{ writerCount, budgetPerSlot int }{"one site": {1, 128}, "all sites": {24, 128}, "one site with a budget of 32": {1, 32}} {
+		t.Run(name, func(t *testing.T) {
+			testutil.RequireEqual(t, "confirmation times out", measureLongestConfirmation(t, test.writerCount, test.budgetPerSlot, stepDuration) > modbusTimeout, false)
+		})
+	}
+}
+
 func TestKnownIssueConfirmationExceedsTheModbusTimeoutWithoutAFault(t *testing.T) {
-	// modbusTimeout is confirmationTimeout of package modbus.
-	const modbusTimeout = 800 * time.Millisecond
-	testutil.RequireEqual(t, "one writer on fast links times out", measureLongestConfirmation(t, 1, 128, stepDuration) > modbusTimeout, false)
 	for name, test := range map[string]struct {
 		writerCount, budgetPerSlot int
 		delay                      time.Duration
 	}{
-		"all sites write": {24, 128, stepDuration},
-		"delay of 90 ms":  {1, 128, 90 * time.Millisecond},
-		"budget of 32":    {1, 32, stepDuration},
+		"delay of 90 ms":                {1, 128, 90 * time.Millisecond},
+		"all sites with a budget of 32": {24, 32, stepDuration},
 	} {
 		t.Run(name, func(t *testing.T) {
 			longest := measureLongestConfirmation(t, test.writerCount, test.budgetPerSlot, test.delay)

@@ -19,8 +19,8 @@ const (
 	// maxRecordBytes is the size from which a message takes no further record, so that it delays a slot's datagrams only briefly.
 	maxRecordBytes = 160
 	// A controller sends each peer one datagram in turnSlots on average, however many records change. So that is one per slot in a
-	// uniform cluster. For unconfirmed writes it sends up to burstFactor times as many, from what it has left unused in up to creditSlots.
-	turnSlots, burstFactor, creditSlots = membership.ReplicaGroupSize - 1, 2, 6
+	// uniform cluster. For unconfirmed writes it sends up to burstFactor times as many, or all acknowledgements that it owes from earlier slots.
+	turnSlots, burstFactor = membership.ReplicaGroupSize - 1, 2
 	// A site sends no burst to replicas whose membership.GetReplicaLoad exceeds maxBurstLoad. It also skips slots if the turns of all their sites would exceed maxPacedLoad.
 	maxBurstLoad, maxPacedLoad = 1.0 / 4, 2.0 / 3
 )
@@ -102,10 +102,9 @@ func (r *Replicas) getSendRate() int { return (len(r.peers) + turnSlots - 1) / t
 // StartSlot renews the allowance, and advances the timeouts. They count calls, because the slot number can go back.
 func (r *Replicas) StartSlot(hasSpareCapacity bool) {
 	r.tick++
-	r.credit = min(r.credit+r.getSendRate(), creditSlots*r.getSendRate())
-	// A site whose writes come faster than their confirmations would only spend its credit at the start of an emergency.
+	// A site whose writes come faster than their confirmations would send a burst in every slot of an emergency.
 	if r.allowance = r.getSendRate(); hasSpareCapacity && !r.hasBusyReplica && len(r.publications) <= 1 {
-		r.allowance = min(r.credit, burstFactor*r.getSendRate())
+		r.allowance = max(burstFactor*r.getSendRate(), r.countDueAcknowledgements())
 	}
 }
 
@@ -124,7 +123,12 @@ func (r *Replicas) HasPendingMessages() bool {
 // SendMessages passes at most maxCount messages to send, first those for which a client waits. A verification asks all peers at once.
 func (r *Replicas) SendMessages(maxCount int, send func(to model.NodeID, message *wire.Replicate)) {
 	own := r.getOwn()
-	sentCount := r.sendInTurn(min(maxCount, r.allowance), send, func(id model.NodeID) bool {
+	// Within a burst, a record for the third replica must not displace an acknowledgement.
+	sentCount := 0
+	if r.allowance > r.getSendRate() {
+		sentCount = r.sendInTurn(min(maxCount, r.allowance), send, r.isAcknowledgementDue)
+	}
+	sentCount += r.sendInTurn(min(maxCount-sentCount, r.allowance), send, func(id model.NodeID) bool {
 		peer := own.findMember(id)
 		return peer != nil && r.needsAcknowledgement(own, peer) && r.isRecordDue(own, peer) || r.isAcknowledgementDue(id)
 	})
@@ -147,7 +151,7 @@ func (r *Replicas) sendInTurn(maxCount int, send func(model.NodeID, *wire.Replic
 		}
 		if message := r.BuildMessage(peer); message != nil {
 			send(peer, message)
-			sentCount, r.credit, r.allowance = sentCount+1, max(0, r.credit-1), max(0, r.allowance-1)
+			sentCount, r.allowance = sentCount+1, max(0, r.allowance-1)
 		}
 	}
 	return sentCount
@@ -156,6 +160,15 @@ func (r *Replicas) sendInTurn(maxCount int, send func(model.NodeID, *wire.Replic
 func (r *Replicas) isAcknowledgementDue(site model.NodeID) bool {
 	held := r.findCopy(site)
 	return held != nil && !held.isFormer() && held.findMember(site).needsEcho && r.isSynced(held)
+}
+
+func (r *Replicas) countDueAcknowledgements() (count int) {
+	for _, peer := range r.peers {
+		if r.isAcknowledgementDue(peer) {
+			count++
+		}
+	}
+	return count
 }
 
 // BuildMessage returns what is due for a peer, or nil. The caller must send it.

@@ -69,8 +69,8 @@ type Replicas struct {
 	// tick counts the slots of this process. The site spreads its record only in one of publicationPeriod slots.
 	tick, publicationPeriod int
 	hasBusyReplica          bool
-	// credit is the number of datagrams that the controller has saved up, and allowance how many of them it may still send in this slot.
-	credit, allowance int
+	// allowance is the number of datagrams that the controller may still send in this slot.
+	allowance int
 	// publications holds those with unconfirmed writes, oldest first. No client waits for them after the monotonic confirmationDeadline.
 	publications         []publication
 	confirmationDeadline time.Duration

@@ -79,9 +79,9 @@ func (r *Replicator) hasSpareCapacity() bool {
 	return !r.schedule.GetOwnPath().HasTightBudget() && r.getPeriod() == 1
 }
 
-// sendAcknowledgements does not wait for the quiet time, if the link allows that.
+// sendAcknowledgements does not wait for the quiet time, unless decisions are late.
 func (r *Replicator) sendAcknowledgements() {
-	if r.hasSpareCapacity() {
+	if r.getPeriod() == 1 {
 		r.replicas.SendAcknowledgements(r.ctx.Governor.GetRemaining(budget.Reply), r.sendReply)
 	}
 }
