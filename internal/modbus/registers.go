@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/fieldbus"
 	"github.com/mistral-grid/gridpact/internal/inbound"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -39,23 +40,35 @@ type registerMap struct {
 	mayBeAbandoned bool
 }
 
-// handleRequest returns the response PDU for a request PDU that is not empty.
-func (m *registerMap) handleRequest(ctx context.Context, request []byte) []byte {
+// deferredResponse waits until a response is known, and returns it.
+type deferredResponse func() []byte
+
+func deferResponse(response []byte) deferredResponse { return func() []byte { return response } }
+
+// handleRequest runs a request PDU that is not empty. Input registers are read only when their response is due, so that it is current.
+func (m *registerMap) handleRequest(ctx context.Context, request []byte) deferredResponse {
 	switch function := request[0]; function {
 	case functionReadHolding:
-		return readRegisters(request, binary.BigEndian.AppendUint32(nil, *cmp.Or(m.station.GetLastProposal(), new(uint32(noValue)))))
+		return deferResponse(readRegisters(request, binary.BigEndian.AppendUint32(nil, *cmp.Or(m.station.GetLastProposal(), new(uint32(noValue))))))
 	case functionReadInput:
-		state, err := m.station.ReadState(ctx)
-		if err != nil {
-			return encodeException(function, exceptionServerFailure)
+		return func() []byte {
+			state, err := m.station.ReadState(ctx)
+			if err != nil {
+				return encodeException(function, exceptionServerFailure)
+			}
+			return readRegisters(request, encodeInputRegisters(state))
 		}
-		return readRegisters(request, encodeInputRegisters(state))
 	case functionWriteSingle:
-		return encodeException(function, exceptionIllegalAddress) // Each holding register is half of a value.
+		return deferResponse(encodeException(function, exceptionIllegalAddress)) // Each holding register is half of a value.
 	case functionWriteMultiple:
-		return m.writeProposal(ctx, request)
+		confirmation, exception := m.writeProposal(ctx, request)
+		if exception != nil {
+			return deferResponse(exception)
+		}
+		deadline := time.Now().Add(confirmationTimeout)
+		return func() []byte { return waitForWriteResponse(ctx, request, confirmation, deadline) }
 	default:
-		return encodeException(function, exceptionIllegalFunction)
+		return deferResponse(encodeException(function, exceptionIllegalFunction))
 	}
 }
 
@@ -109,18 +122,18 @@ func readRegisters(request, registers []byte) []byte {
 	return append([]byte{request[0], byte(2 * count)}, registers[2*address:2*(address+count)]...)
 }
 
-// writeProposal answers the request: 0 function | 1-2 address | 3-4 register count | 5 byte count | values.
-func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte {
+// writeProposal runs or refuses the request: 0 function | 1-2 address | 3-4 register count | 5 byte count | values.
+func (m *registerMap) writeProposal(ctx context.Context, request []byte) (confirmation backend.Confirmation, exception []byte) {
 	if len(request) < 6 {
-		return encodeException(request[0], exceptionIllegalValue)
+		return nil, encodeException(request[0], exceptionIllegalValue)
 	}
 	address, count := decodeRegisterRange(request)
 	values := request[6:]
 	if count == 0 || len(values) != 2*count || len(values) != int(request[5]) {
-		return encodeException(request[0], exceptionIllegalValue)
+		return nil, encodeException(request[0], exceptionIllegalValue)
 	}
 	if address != 0 || count != 2 {
-		return encodeException(request[0], exceptionIllegalAddress)
+		return nil, encodeException(request[0], exceptionIllegalAddress)
 	}
 	write := inbound.Write{Connection: m.connection, ReceivedAt: m.connection.GetReceiveTime(), ProbeClient: func() error {
 		m.connection.WaitForPendingClose()
@@ -130,14 +143,20 @@ func (m *registerMap) writeProposal(ctx context.Context, request []byte) []byte 
 	if err != nil {
 		m.station.LogRefusal(m.connection.Host, err)
 		m.mayBeAbandoned = errors.Is(err, inbound.ErrOrderUnknown)
-		return encodeException(request[0], getExceptionCode(err))
+		return nil, encodeException(request[0], getExceptionCode(err))
 	}
+	return confirmation, nil
+}
+
+func waitForWriteResponse(ctx context.Context, request []byte, confirmation backend.Confirmation, deadline time.Time) []byte {
 	select {
 	case err := <-confirmation:
 		if err == nil {
 			return request[:5]
 		}
-	case <-time.After(confirmationTimeout):
+	// The minimum lets a result that has arrived win over a deadline that passed behind earlier responses.
+	case <-time.After(max(time.Until(deadline), time.Millisecond)):
+	case <-ctx.Done():
 	}
 	return encodeException(request[0], exceptionAcknowledge)
 }

@@ -209,6 +209,24 @@ func TestUnconfirmedWriteGetsExceptionFive(t *testing.T) {
 	}
 }
 
+func TestPipelinedWritesRunBeforeTheFirstIsConfirmed(t *testing.T) {
+	const writeCount = 100
+	server, controller := startServer(t)
+	connection := dialServer(t, server)
+	controller.UpdateState(func(state *backendtest.State) { state.Confirmation = make(chan error) })
+	for kilowatts := range writeCount {
+		_, _ = connection.Write(encodeTestFrame(fmt.Sprintf("10 0000 0002 04 %08x", kilowatts)))
+	}
+	// One after another, the writes would take writeCount*confirmationTimeout.
+	testutil.WaitUntil(t, writeCount*confirmationTimeout/4, "all writes have run", func() bool { return len(controller.ListProposals()) == writeCount })
+	_, _ = connection.Write(encodeTestFrame(readValid))
+	expected := append(bytes.Repeat(encodeTestFrame("90 05"), writeCount), encodeTestFrame("04 02 0001")...)
+	actual := make([]byte, len(expected))
+	_, err := io.ReadFull(connection, actual)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "responses", actual, expected)
+}
+
 func TestProposalAboveTheCapIsAudited(t *testing.T) {
 	server, controller := startServer(t)
 	assertResponse(t, dialServer(t, server), "10 0000 0002 04 000f4241", "90 03")
@@ -265,7 +283,7 @@ func FuzzRequest(f *testing.F) {
 		testutil.RequireNoError(t, err)
 		defer station.Close()
 		registers := registerMap{station: station, connection: fieldbustest.AcceptFrom(t, "127.0.0.1", station)}
-		response := registers.handleRequest(t.Context(), request)
+		response := registers.handleRequest(t.Context(), request)()
 		if len(response) < 2 || len(response) > maxPDUBytes || response[0]|0x80 != request[0]|0x80 {
 			t.Fatalf("request=%x: response=%x, expected a PDU of the same function", request, response)
 		}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N51
 """No fault. A Modbus master writes a measured value, which differs each time, once per slot on one connection, and matches the replies
 by transaction ID. After 15 s the value rises from about 1,000 to about 80,000 kW.
 Expected: the rise is shed within 2 s (G15: 250 to 500 ms), as under bdbd3e2. The control writes once a second."""
