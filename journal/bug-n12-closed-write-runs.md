@@ -6,8 +6,8 @@
 - **Fix:** every write that can have been retransmitted waits for a FIN first. A connection waits at most once in 200 ms, so a backlog is not slowed. IEC 104 waits in its reader, so reports go on.
 - **Tests:** `TestRetransmittedWriteOfAClientThatHasClosedRunsOnNoProtocol`; repro/clients/closed_write_applied_after_release.py.
 
-Cost: two round trips and a margin for each such write. The margin was 20 ms, which would make 8% of writes miss their cut-off, so it is now 40 round trips, from 2 to 20 ms.
-The median of 20 Modbus writes over loopback rose from 0.46 to 2.6 ms. Long round trips were not measured.
+Cost: two round trips and a margin for each such write. The margin of 20 ms makes 8% of them miss their cut-off, by calculation.
+A margin of 2 ms on fast networks was tried, and [let a superseded write run](bug-n66-superseded-write-runs.md).
 
 Skipping the wait for an unchanged value was a wrong idea: after a release, that value sheds load again.
 If the FIN or the acknowledgement is lost as well, the write still runs, unless the source has written since. Only a time tag can tell it from a new one.

@@ -14,11 +14,9 @@ import (
 const (
 	// kernelTick is the coarsest resolution of the times in TCP_INFO, that of a kernel with CONFIG_HZ=100.
 	kernelTick = 10 * time.Millisecond
-	// The margin of a wait for a FIN covers the queues and the retransmitted segments that can precede it. Within
-	// its bounds it is closeWaitMarginFactor round trips, because most writes pay it.
-	minCloseWaitMargin, maxCloseWaitMargin = 2 * time.Millisecond, 20 * time.Millisecond
-	closeWaitMarginFactor                  = 40
-	maxCloseWait                           = 500 * time.Millisecond
+	// closeWaitMargin covers the queues and the retransmitted segments that can precede a FIN.
+	closeWaitMargin = 20 * time.Millisecond
+	maxCloseWait    = 500 * time.Millisecond
 )
 
 // Conn is an accepted connection. It is safe for concurrent use.
@@ -113,7 +111,7 @@ func (c *Conn) WaitForPendingClose() {
 	// The option sends a delayed acknowledgement at once.
 	c.controlSocket(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 	roundTrip := time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
-	time.Sleep(min(2*roundTrip+min(max(closeWaitMarginFactor*roundTrip, minCloseWaitMargin), maxCloseWaitMargin), maxCloseWait))
+	time.Sleep(min(2*roundTrip+closeWaitMargin, maxCloseWait))
 	c.probedAt.Store(new(time.Now()))
 }
 

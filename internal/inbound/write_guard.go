@@ -64,13 +64,14 @@ func (w Write) CheckClient() error {
 
 // canPrecede reports whether the client can have sent w before other, although other ran first.
 // The kernel's times cannot order other and the opening of w's connection within kernelTick. w then counts as the later
-// write if it is current, or if other's connection closed at about that time, as with a client that connects for each write.
+// write if it is current, or if other's connection had its last reply and closed at about that time, as with a client that connects for each write.
 func (w Write) canPrecede(other sourceState) bool {
 	if other.connection == nil || other.connection == w.Connection {
 		return other.isUnordered
 	}
 	margin := -kernelTick
-	if closedAt := other.connection.closedAt.Load(); w.IsCurrent() || closedAt != nil && closedAt.Sub(w.Connection.openedAt) < concurrencyWindow {
+	closedAt, wasAnswered := other.connection.closedAt.Load(), other.connection.GetReplyTime().Sub(w.Connection.openedAt) <= kernelTick
+	if w.IsCurrent() || wasAnswered && closedAt != nil && closedAt.Sub(w.Connection.openedAt) < concurrencyWindow {
 		margin = kernelTick
 	}
 	return other.connection.acceptEvent > w.Connection.acceptEvent || other.receivedAt.After(w.Connection.openedAt.Add(margin))

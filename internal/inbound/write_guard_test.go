@@ -225,3 +225,21 @@ func TestConcurrentWriteRunsOnlyIfItAsksForNoLess(t *testing.T) {
 		}
 	}
 }
+
+func TestConnectionThatOpenedBeforeTheOtherWriteWasAnsweredProvesNoOrder(t *testing.T) {
+	openedAt := time.Now().Add(-time.Second)
+	for replyDelay, expected := range map[time.Duration]bool{-time.Millisecond: true, 100 * time.Millisecond: false} {
+		pooled := &Conn{acceptEvent: 1}
+		pooled.repliedAt.Store(new(openedAt.Add(replyDelay)))
+		pooled.closedAt.Store(new(openedAt.Add(101 * time.Millisecond)))
+		write := Write{Connection: &Conn{acceptEvent: 2, openedAt: openedAt}}
+		testutil.RequireEqual(t, fmt.Sprint("isProvablyLater with replyDelay=", replyDelay), write.isProvablyLater(sourceState{connection: pooled, receivedAt: openedAt}), expected)
+	}
+}
+
+func TestWaitForACloseHasItsWholeMarginOnAFastNetwork(t *testing.T) {
+	_, server := newGuardFixture(t).openConnection()
+	start := time.Now()
+	server.WaitForPendingClose()
+	testutil.RequireEqual(t, "the wait lasts at least 20 ms", time.Since(start) >= 20*time.Millisecond, true)
+}
