@@ -62,7 +62,7 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 	stopError := n.callEngine(func(now model.Instant) {
 		first, last, err = n.engine.SetProposal(now, request, &n.output)
 		if n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
-			confirmation = n.trackWrite(now, request)
+			confirmation = n.trackWrite(now, request, getConfirmationTimeout(now, request, first))
 		}
 	})
 	return first, last, confirmation, cmp.Or(stopError, err)
@@ -75,7 +75,7 @@ func (n *Node) WithdrawProposal(_ context.Context, source model.Source) (last mo
 			n.auditLog.RecordRefusedWithdrawal(now.Wall, source, err)
 			return
 		}
-		confirmation = n.trackWrite(now, model.ProposalRequest{Source: source})
+		confirmation = n.trackWrite(now, model.ProposalRequest{Source: source}, backend.WriteTimeout)
 		n.auditLog.RecordWithdrawal(now.Wall, source, last)
 	})
 	return last, confirmation, cmp.Or(stopError, err)

@@ -18,9 +18,17 @@ type unconfirmedWrite struct {
 	result   chan error
 }
 
+// getConfirmationTimeout lets a client that waits for each reply renew request, whose first slot is first, before it expires.
+func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot) time.Duration {
+	if request.HoldsUntilLowered || request.Kilowatts == 0 {
+		return backend.WriteTimeout
+	}
+	return min(backend.WriteTimeout, (first+model.Slot(request.SlotCount+1)/2).GetStart()-now.Wall)
+}
+
 // trackWrite returns the confirmation of the write that the engine has just accepted. It requires the mutex.
-func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest) backend.Confirmation {
-	write := unconfirmedWrite{n.engine.GetUnconfirmedWrite(request.Source), request, now.Monotonic + backend.WriteTimeout, make(chan error, 1)}
+func (n *Node) trackWrite(now model.Instant, request model.ProposalRequest, timeout time.Duration) backend.Confirmation {
+	write := unconfirmedWrite{n.engine.GetUnconfirmedWrite(request.Source), request, now.Monotonic + timeout, make(chan error, 1)}
 	if write.id == 0 {
 		return backend.NewConfirmation(nil)
 	}

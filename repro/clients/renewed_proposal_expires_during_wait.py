@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N52
 """An HTTP client asks for 80,000 kW without a break: it renews a proposal of 8 slots (2 s) every 0.5 s on one connection, and repeats
 at once after a 504, as docs/api.md says. Another site proposes 0 kW. Then two replicas of the client's site crash (n = 9, t = 2).
 Expected: the output stays at 80,000 kW, as under bdbd3e2. The control crashes no controller."""

@@ -1,0 +1,11 @@
+# N52: a renewed proposal expired while its reply waited
+
+- **Found by** a model tester of the clients. The fix of H3 had caused it.
+- **Symptom:** with two replicas down, a program renewed a proposal of 2 s after each reply. The whole cluster shed and restored its load every 3 s.
+- **Cause:** the reply waited 3 s for a confirmation, whatever the proposal's lifetime.
+- **Fix:** the reply to an expiring proposal above 0 kW waits at most for half of its slots. A field protocol's hold does not expire, so it needs no such limit.
+- **Not chosen:** 504 at once while the roster shows no write quorum. That misses the time before the roster changes, and a client that repeats at once would spin.
+- **Tests:** `TestUnconfirmedShortProposalIsAnsweredBeforeAnEarlierLongOne`; repro/clients/renewed_proposal_expires_during_wait.py.
+- **Cost:** a proposal of a few slots can get 504 without a fault, if its confirmation takes longer than that.
+
+A client that waits for each reply still sends its next value up to 3 s late, or 0.8 s over Modbus, while no write quorum runs.
