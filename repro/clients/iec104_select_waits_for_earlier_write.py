@@ -1,0 +1,33 @@
+#!/usr/bin/python3
+# Expected failure: N68
+"""Two replicas of a site are down (n = 9, t = 2), and the station has --iec104-require-select. A master selects and executes 30,000 kW.
+0.6 s later, without waiting for the replies, it selects 90,000 kW, and executes that when the selection is confirmed.
+Expected: 90,000 kW is shed within 1.5 s of the select command (G15), as under bdbd3e2. The control crashes no controller."""
+from harness import *
+
+SITE, REPLICAS, OBSERVER, SELECT_BIT = 5, [6, 7], 8, 0x80
+cluster = Cluster(9, 2)
+cluster.start_nodes(cluster.ids, ['--iec104-require-select'])
+cluster.wait_for_output(0)
+time.sleep(3)
+if not IS_CONTROL:
+    cluster.kill_nodes(REPLICAS)
+time.sleep(4)
+master = IEC104Master(SITE)
+
+
+def select_and_execute(kilowatts):
+    master.send_asdu(struct.pack('<BBBBHHBfB', 50, 1, 6, 0, 1, 2000, 0, kilowatts, SELECT_BIT))
+    while (frame := master.receive_frame(10))[2] & 1 or frame[6] != 50 or frame[-1] != SELECT_BIT:
+        pass
+    assert frame[8] == 7, f'reply to the select command: expected cause=7, got {frame[8]}'
+    master.send_asdu(struct.pack('<BBBBHHBfB', 50, 1, 6, 0, 1, 2000, 0, kilowatts, 0))
+
+
+select_and_execute(30000)
+time.sleep(0.6)
+start = time.time()
+select_and_execute(90000)
+wait_until(lambda: (cluster.read_output(OBSERVER) or [0])[0] == 90000)
+delay_s = time.time() - start
+report_result(delay_s > 1.5, f'delay of the second stage: expected at most 1.5 s, got {delay_s:.2f} s')

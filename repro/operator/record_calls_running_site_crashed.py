@@ -1,0 +1,33 @@
+#!/usr/bin/python3
+# Expected failure: N63
+"""Every disk write of site 6 fails for 50 s (RLIMIT_FSIZE=0). It keeps running, and from second 40 on shows a valid 70,000 kW like all others. Then it is restarted with a working disk.
+Expected (O18, O20, docs/record.md): the report calls its share taken or unconfirmed. "Without a record ... it is untaken if the site was counted out, and otherwise unconfirmed."
+
+Usage: BINARY [--control]. In the control the disk works."""
+import resource
+from operator_harness import *
+
+SITE = 6
+cluster = OperatorCluster(7, 1, ['--sheddable-kw', '20000'])
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+time.sleep(2)
+if not IS_CONTROL:
+    resource.prlimit(cluster.processes[SITE].pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+time.sleep(40)
+cluster.write_accepted_proposal(0, 70000)
+cluster.wait_for_output(70000)
+first_slot = get_slot() + 2
+observed_kw = {output[0] for _, output in cluster.trace_output(SITE, 8) if output}
+last_slot = get_slot() - 2
+assert observed_kw == {70000}
+time.sleep(2)
+cluster.stop_nodes([SITE])
+cluster.start_nodes([SITE])
+cluster.wait_for_output(70000)
+time.sleep(3)
+result, report = cluster.read_report(first_slot, last_slot)
+print(result.stdout)
+untaken_kw, site = max(period['untaken_kw'] or 0 for period in report['outputs']), report['sites'][SITE]
+report_result(untaken_kw > 0, f"untaken_kw={untaken_kw} stopped_slots={site['stopped_slots']} counted_out_slots={site['counted_out_slots']} exit_status={result.returncode}, "
+              f'while Modbus reads of the site returned {observed_kw} (expected untaken_kw=0)')
