@@ -69,7 +69,9 @@ class IEC104Gateway:
 
     def __init__(self, host: str, port: int) -> None:
         self._master = iec104_master.Master(host, port, TIMEOUT_SECONDS)
-        self._master.interrogate_station()
+        if self._master.interrogate_station()[-1].ack:
+            self.close()
+            raise ConnectionError("the station ended the interrogation negatively")
 
     def close(self) -> None:
         self._master.close()

@@ -279,6 +279,31 @@ func TestPendingConfirmationDelaysOnlyTheRepliesToLaterCommands(t *testing.T) {
 	master.requireMessages(confirmed)
 }
 
+func TestSelectDoesNotWaitForAnEarlierConfirmation(t *testing.T) {
+	master, _, controller := startMasters(t, newTestOptions(), 12)
+	controller.UpdateState(func(state *backendtest.State) { state.Confirmation = make(chan error) })
+	master.sendRequest(newExecute(1))
+	master.sendRequest(newSelect(2))
+	master.requireMessages("10 negative; " + confirmed)
+}
+
+func TestPendingCommandIsAcknowledgedAtOnce(t *testing.T) {
+	options := newTestOptions()
+	options.Link.T1, options.Link.T2, options.Link.T3 = 200*time.Second, 100*time.Second, 250*time.Second
+	master, _, controller := startMasters(t, options, 12)
+	controller.UpdateState(func(state *backendtest.State) { state.Confirmation = make(chan error) })
+	master.sendRequest(newExecute(1))
+	requireFrames(t, master, "", "68 04 0100 0200")
+}
+
+func TestStoppedControllerClosesTheConnection(t *testing.T) {
+	options := newTestOptions()
+	options.Link.T3 = 250 * time.Second
+	master, _, controller := startMasters(t, options, 12)
+	controller.UpdateState(func(state *backendtest.State) { state.Error = net.ErrClosed })
+	fieldbustest.RequireDisconnected(t, master)
+}
+
 func TestAcknowledgementWhileStoppedClosesConnection(t *testing.T) {
 	master, _, _ := startMasters(t, newTestOptions(), 12)
 	requireFrames(t, master, stopActivation, stopConfirmation)

@@ -78,7 +78,11 @@ func serveSession(ctx context.Context, masterLink *link, current *session, chang
 		}
 		if isReportDue && masterLink.canSend() {
 			// Points can change while a report waits for the window, so another report follows one that sent anything.
-			isReportDue, _ = current.reporter.sendChanges(ctx)
+			var err error
+			if isReportDue, err = current.reporter.sendChanges(ctx); !errors.Is(err, errTransferStopped) {
+				// A master keeps the last reported quality for as long as its connection lasts.
+				masterLink.recordFailure(err)
+			}
 		}
 		var nextResult backend.Confirmation
 		if masterLink.canSend() {
@@ -91,6 +95,10 @@ func serveSession(ctx context.Context, masterLink *link, current *session, chang
 		} else if next, found := masterLink.takeRequest(); found {
 			current.handleRequest(ctx, next)
 		} else if masterLink.err == nil && (!isReportDue || !masterLink.canSend()) {
+			if nextResult != nil {
+				// The command's reply can take longer than the master's t1.
+				masterLink.sendAcknowledgement()
+			}
 			select {
 			case received := <-masterLink.frames:
 				masterLink.handleFrame(received)

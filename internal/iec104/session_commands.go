@@ -44,6 +44,7 @@ func (s *session) runSetpoint(ctx context.Context, request *asdu.ASDU, now time.
 	command := request.First().(asdu.SetpointFloat)
 	if command.Select {
 		s.selector.selectSetpoint(kilowatts, now)
+		s.expirePendingCommands()
 		return backend.NewConfirmation(nil), s.station.CheckProposal(s.arrival.Connection.Host, kilowatts)
 	}
 	if err := s.selector.consumeSelection(kilowatts, now); err != nil {
@@ -51,6 +52,15 @@ func (s *session) runSetpoint(ctx context.Context, request *asdu.ASDU, now time.
 	}
 	s.arrival.TimeTag = command.Time.Time
 	return s.station.SetProposal(ctx, s.arrival, kilowatts)
+}
+
+// expirePendingCommands ends the waits for confirmations, because a master executes its next setpoint only after the reply to the select.
+func (s *session) expirePendingCommands() {
+	for index, pending := range s.pendingCommands {
+		if len(pending.result) == 0 {
+			s.pendingCommands[index].result = backend.NewConfirmation(backend.ErrOutcomeUnknown)
+		}
+	}
 }
 
 // getNextResult returns the result of the oldest pending command, or nil. The caller passes what it receives to answerCommand.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N68
 """Two replicas of a site are down (n = 9, t = 2), and the station has --iec104-require-select. A master selects and executes 30,000 kW.
 0.6 s later, without waiting for the replies, it selects 90,000 kW, and executes that when the selection is confirmed.
 Expected: 90,000 kW is shed within 1.5 s of the select command (G15), as under bdbd3e2. The control crashes no controller."""

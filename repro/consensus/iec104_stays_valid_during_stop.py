@@ -1,15 +1,12 @@
 #!/usr/bin/python3
-# Expected failure: N67
 """A controller whose disk is stalled gets SIGTERM while another one is cut off (n = 3), so it stops its engine at once, and waits for its last sync.
 The other one returns, and the cluster sheds 80,000 kW. The example's IEC 104 gateway (t3 = 1 s, t1 = 2 s) follows the stopping controller.
-Expected: the gateway loses its connection, or has an invalid output. The control does not stall the disk.
-
-Run it from the repository root, or set GRIDPACT_SOURCE, with a Python that has the example's packages (scapy, pymodbus)."""
+Expected: the gateway loses its connection, or has an invalid output. The control does not stall the disk."""
 from harness import *
 import logging
 
 logging.disable()
-sys.path.insert(0, os.environ.get('GRIDPACT_SOURCE', '.') + '/examples/under-frequency')
+sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + '/../../examples/under-frequency')
 from gateways import IEC104Gateway
 
 IEC104_PORT = 15000
