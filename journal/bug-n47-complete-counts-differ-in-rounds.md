@@ -1,16 +1,15 @@
-# N47: complete counts of one slot differ in `rounds` (open)
+# N47: complete counts of one slot differed in `rounds`
 
 - **Found by** the black-box audit, check `counts-equal`, in one slot of the step `restart-during-change`.
 - **Symptom:** after a restart of all controllers, one reported `rounds` 5 and another 8. Both totals were complete, and their other fields were equal.
-- **Probable cause:** `Acknowledger.getCounts` reads the round and the hops anew for each statement. A controller that learns the counted slot between two statements
-  gives two certifiers different values. Both totals are complete, and `Writer.RecordTotal` keeps the first that arrives.
-  The test produces 5 and 8 in that way. The audit's run was not traced, so it can have had another cause.
-- **Fix:** not attempted.
-- **Test:** `TestKnownIssueCompleteTotalsOfOneSlotDifferInRounds`, an expected failure.
+- **Causes:** the audit's run was not traced, but the code had two, and both are fixed.
+  1. `Acknowledger.getCounts` read the round and the hops anew for each statement. A controller that learned the counted slot between two statements gave two certifiers different values.
+  2. If no controller had decided the slot, `Writer.reportCounts` took each controller's own round. Announcers of different rounds can decide the same value.
+- **Fix:** a controller's part is fixed by its first statement. A certifier does not publish a total that would be complete without any round.
+- **Tests:** `TestCompleteTotalsOfOneSlotAreEqual` and `TestTotalWithoutARoundIsNotComplete`. The lab's checker had exempted `rounds` and `hops` from the comparison, and now compares all fields of complete counts.
+- **Cost:** a slot that nobody has decided when everybody acknowledges the next one gets no complete counts. It got exact datagrams and an unreliable round before. No datagram is added.
 
-| Option, not tried | Assessment |
+| Option that lost | Reason |
 |---|---|
-| Keep a controller's round and hops from its first statement | The totals agree, but omit a round that was learned late |
-| Name a controller without the decision as uncounted | Fewer slots get complete counts |
-
-Found by reading: if no controller had decided, `Writer.reportCounts` uses each controller's own round, which can differ too. The first option leaves that.
+| Name a controller without the decision as uncounted | A slot that a chain of crashes delays beyond the next one would get no counts at all, and its round count matters most |
+| Publish complete counts with `rounds` 0 | They would be equal, and wrong |

@@ -109,8 +109,9 @@ func (c *Checker) addCounts(record *history.Record) {
 		cost.totals = append(cost.totals, reportedTotal{*counts, record.Excluded, record.Controller})
 		return
 	}
-	// Rounds and hops can grow while stragglers decide.
-	if first := &cost.totals[index]; !state.hasClockFault && (counts.Datagrams != first.Datagrams || counts.Bytes != first.Bytes || counts.Calls != first.Calls) {
+	// Incomplete counts can take their rounds from the reporter's own decision.
+	if first := &cost.totals[index]; !state.hasClockFault && (counts.Datagrams != first.Datagrams || counts.Bytes != first.Bytes || counts.Calls != first.Calls ||
+		counts.Complete && *counts != first.Counts) {
 		c.addViolation(newViolation(PromiseCost, record.Slot, listIDs(first.reporter, record.Controller),
 			"controller %d reported the counts %+v, but controller %d reported %+v for the same controllers", first.reporter, first.Counts, record.Controller, *counts))
 	}

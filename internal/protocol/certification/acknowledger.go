@@ -95,6 +95,8 @@ type Acknowledger struct {
 	marker    *Marker
 	reporter  Reporter
 	slots     step.SlotStates[acknowledgerSlot]
+	// undecidedCounts holds the slots whose counts the controller has stated before it had their decision.
+	undecidedCounts step.SlotStates[struct{}]
 }
 
 // NewAcknowledger returns an acknowledger that states the levels that marker has marked.
@@ -105,6 +107,7 @@ func NewAcknowledger(ctx *step.Context, slotSchedule *schedule.Schedule, marker 
 // StartSlot drops old state. A controller whose acknowledgements are too slow to get it listed tells the certifiers of its link directly.
 func (a *Acknowledger) StartSlot() {
 	a.slots.Retain(a.schedule.IsActive)
+	a.undecidedCounts.Retain(a.decisions.IsInWindow)
 	members, _ := a.decisions.GetNewestRoster()
 	if members.Lists(a.ctx.ID) || a.schedule.IsStalled() || a.ctx.Slot%2 != 0 || members.GetAbsence(a.ctx.ID) != 0 && a.reporter.IsAbsent() {
 		return

@@ -47,7 +47,7 @@ func newAcknowledger(choose func(*overlay.Topology) model.NodeID) *acknowledgerF
 
 // newAck returns the acknowledgement of a controller that holds only the anchor, and sent one datagram.
 func newAck() *wire.Ack {
-	return &wire.Ack{Anchor: slot, Statement: knowledge.Statement{Levels: knowledge.Levels{1}, Sums: knowledge.Sums{Counts: model.Counts{Datagrams: 1}}}}
+	return &wire.Ack{Anchor: slot, Statement: knowledge.Statement{Levels: knowledge.Levels{1}, Sums: knowledge.Sums{Counts: model.Counts{Datagrams: 1, Rounds: 2}}}}
 }
 
 func (f *acknowledgerFixture) acknowledgeFrom(ids []model.NodeID) {

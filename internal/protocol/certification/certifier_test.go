@@ -85,7 +85,7 @@ func TestCertificateFollowsTheLastGroupAndNothingElseIsSent(t *testing.T) {
 	f.RunUntil((slot + 3).GetStart(), f)
 	sent := componenttest.TakeSent[wire.Message](f.Fixture)
 	expected := &wire.Verdict{Slot: slot, ToHead: true, Certificate: wire.Certificate{Anchor: slot, Levels: groupLevels},
-		Totals: []wire.Total{{Slot: slot - 1, Counts: model.Counts{Datagrams: uint32(len(f.layout.Heads))}}}}
+		Totals: []wire.Total{{Slot: slot - 1, Counts: model.Counts{Datagrams: uint32(len(f.layout.Heads)), Rounds: 2}}}}
 	if !slices.Equal(sent.To, f.Schedule.GetRoles(slot).Heads) || fmt.Sprint(sent.Messages[0]) != fmt.Sprint(expected) {
 		t.Errorf("messages=%v to %v, expected %+v to each head", sent.Messages, sent.To, expected)
 	}

@@ -14,10 +14,14 @@ import (
 // An acknowledgement round sums the cost of the slot before its anchor. If that slot had no round, it sums the one before that too.
 
 // getCounts returns the controller's part of the cost of slot, and false unless it is exact and final.
+// It omits a decision that has arrived since the first call, so that all totals of the same controllers are equal.
 func (a *Acknowledger) getCounts(slot model.Slot) (model.Counts, bool) {
 	counts, isExact := a.reporter.GetSent(slot)
-	entry := a.decisions.Load(slot)
-	counts.Rounds, counts.Hops = entry.Record.Round, entry.Hops
+	if entry := a.decisions.FindDecided(slot); entry == nil {
+		a.undecidedCounts.Get(slot)
+	} else if a.undecidedCounts.Find(slot) == nil {
+		counts.Rounds, counts.Hops = entry.Record.Round, entry.Hops
+	}
 	return counts, isExact
 }
 
@@ -26,7 +30,7 @@ func (a *Acknowledger) addCounts(statement *knowledge.Statement, anchor model.Sl
 	var isExact bool
 	statement.Counts, isExact = a.getCounts(anchor - 1)
 	// A total of the earlier slot needs the part of every counted controller, so one that lacks the decision states it too.
-	if previous := a.decisions.Load(anchor - 1); isExact && (skipsRound(previous) || !previous.HasValue()) {
+	if previous := a.decisions.Load(anchor - 1); isExact && (skipsRound(previous) || !previous.HasValue() || statement.Counts.Rounds == 0) {
 		statement.HasEarlierCounts = true
 		statement.EarlierCounts, isExact = a.getCounts(anchor - 2)
 	}
@@ -67,7 +71,8 @@ func (c *Certifier) takeTotals(round *certifierSlot, statement *knowledge.Statem
 	if previous := c.decisions.GetDecidedRoster(slot - 1); previous != nil && statement.HasEarlierCounts {
 		totals = append(totals, wire.Total{Slot: slot - 2, Counts: statement.EarlierCounts, Toggles: previous.Unlisted.Toggle(uncounted.Union(c.listRemovedSenders(slot-2, round.anchor)))})
 	}
-	return totals
+	// Without a round, each controller would add that of its own decision, and complete counts could differ.
+	return slices.DeleteFunc(totals, func(total wire.Total) bool { return len(uncounted) == 0 && total.Counts.Rounds == 0 })
 }
 
 // publishFinalTotal offers a total that no certificate carried, or that late acknowledgements completed, for a later verdict.

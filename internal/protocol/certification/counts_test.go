@@ -26,7 +26,7 @@ func certifyCounts(t *testing.T, leafCounts model.Counts) model.Counts {
 }
 
 // A leaf learns the decision of the counted slot between the polls of two certifiers.
-func TestKnownIssueCompleteTotalsOfOneSlotDifferInRounds(t *testing.T) {
+func TestCompleteTotalsOfOneSlotAreEqual(t *testing.T) {
 	leaf := newAcknowledger(componenttest.FindLeaf)
 	leaf.SetTime((slot + 1).GetStart())
 	anchor := leaf.Decide(slot+1, 200)
@@ -38,7 +38,17 @@ func TestKnownIssueCompleteTotalsOfOneSlotDifferInRounds(t *testing.T) {
 	acks := leaf.takeAcks().Messages
 	testutil.RequireEqual(t, "acknowledgement count", len(acks), 2)
 	first, second := certifyCounts(t, acks[0].Counts), certifyCounts(t, acks[1].Counts)
-	t.Logf("totals=%+v and %+v", first, second)
-	testutil.RequireEqual(t, "datagrams", second.Datagrams, first.Datagrams)
-	testutil.ExpectFailure(t, "N47", "difference in rounds", int(second.Rounds)-int(first.Rounds), 3, 0)
+	testutil.RequireEqual(t, "second total", second, first)
+}
+
+func TestTotalWithoutARoundIsNotComplete(t *testing.T) {
+	f := newCertifier(nil, nil)
+	for group, head := range f.Schedule.GetRoles(slot).Heads {
+		ack := newAck()
+		ack.ForGroup, ack.Group, ack.Counts.Rounds = true, group, 0
+		f.HandleAck(head, ack)
+	}
+	if certificates := f.takeCertificates(f.Now); len(certificates) == 0 || len(certificates[0].Totals) > 0 {
+		t.Errorf("certificates=%+v, expected one without a total", certificates)
+	}
 }
