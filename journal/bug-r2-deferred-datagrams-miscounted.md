@@ -7,9 +7,15 @@
 - **Tests:** `TestDeferredDatagramsAreCountedAndChargedInTheSlotInWhichTheyLeave`; `knowledge/deferred_datagrams_miscounted` (0 of 81 wrong) and `history/counts_in_wrong_slot` (0 of 121) in repro/.
 - **Cost:** a deferred datagram takes budget in both slots.
 
-A datagram leaves, for this count, when the engine hands it to the host. A host that is late at a boundary can still pass it to the kernel in the next slot: one audit run
-with 5 ms of host lag had 123 and 65 against the kernel's 122 and 66. A random driver that goes by timestamps, which include the expected time in the link's queue, saw
-shifted counts in 18 of 22 runs on a starved host, and in 0 of 3 runs of 9 controllers on cores of their own.
+## The remainder on a busy host
 
-**Still open on a busy host.** repro/history/counts_in_wrong_slot.py passed in three runs after the fix, and in a fourth, beside a test suite, had 8 of 121 totals wrong: datagrams were counted in the neighbouring slot.
-The fault driver and the audit show the same under host lag. The probable cause, which is not traced, is a process that is descheduled between its clock read and the send.
+- **Symptom:** beside a test suite, `history/counts_in_wrong_slot` still had 8 of 121 totals wrong. One audit run with 5 ms of host lag had 123 and 65 datagrams against the kernel's 122 and 66.
+- **Cause:** the product, not the capture. A datagram counted in the slot of the clock read that began its engine call. A build that logged the clock around each send ran three
+  clusters beside six busy loops on three cores. The one failing run had three datagrams a slot early, and the log had four bursts that crossed a boundary:
+  in three, one send took 3 to 6 ms because the process lost the CPU, and the rest of the burst followed it. In the fourth, the engine call itself began 28 µs before the boundary, which needs no load.
+- **Fix:** the node reads the clock before and after each send. A send that starts in a later slot is counted there, and charged to that budget. If one send spans the boundary, the process cannot know
+  on which side the datagram left, so it names itself as uncounted. A send within 100 µs of a boundary waits for it, so that this is rare on an idle host.
+- **Tests:** `TestDatagramThatTheHostSendsLateIsCountedAndChargedInTheNextSlot`, `TestSendThatSpansABoundaryLeavesBothSlotsUncounted`, and the script, which is unchanged.
+- **Cost:** three clock reads per datagram. A send that spans a boundary makes the counts of two to four slots incomplete.
+
+The kernel's transmit timestamps would resolve such a send too. They need a read of the error queue for every datagram, and were not built.

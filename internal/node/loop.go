@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/node/hostio"
+	"github.com/mistral-grid/gridpact/internal/protocol"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
@@ -128,10 +129,7 @@ func (n *Node) applyOutput(now model.Instant) {
 	}
 	host.Observer.BeginEffects(now, output)
 	for index := range output.Datagrams {
-		datagram := &output.Datagrams[index]
-		if address := n.addresses.getDestination(now.Monotonic, datagram.To); address.IsValid() && host.Transport.Send(now, address, datagram) {
-			n.usage.sent.addDatagram(datagram.Payload)
-		}
+		n.sendDatagram(now, &output.Datagrams[index])
 	}
 	var diskError error
 	if output.SyncSequence != 0 {
@@ -163,6 +161,16 @@ func (n *Node) applyOutput(now model.Instant) {
 		n.handleDiskFailure(now, diskError)
 		n.applyOutput(now)
 	}
+}
+
+// sendDatagram reads the clock around the send, because the slot of the engine call at now can have ended.
+func (n *Node) sendDatagram(now model.Instant, datagram *protocol.Datagram) {
+	time.Sleep(n.engine.GetSendDelay(n.readClock().Monotonic))
+	n.engine.BeginSend(n.readClock().Monotonic, datagram)
+	if address := n.addresses.getDestination(now.Monotonic, datagram.To); address.IsValid() && n.options.Host.Transport.Send(now, address, datagram) {
+		n.usage.sent.addDatagram(datagram.Payload)
+	}
+	n.engine.EndSend(n.readClock().Monotonic, datagram)
 }
 
 func (n *Node) updateTimer() { n.options.Host.Transport.SetDeadline(n.engine.GetNextWake()) }

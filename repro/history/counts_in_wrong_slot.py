@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: R2 (intermittent)
 """Controllers are paused for 230 ms in turn, so that they send shortly before a slot boundary. A packet socket counts the datagrams by their own timestamps.
 Expected (G10; "a datagram belongs to the slot in which it was sent"): each complete total equals that count. --control omits the pauses."""
 from harness import *

@@ -33,6 +33,8 @@ type Governor struct {
 	total    int
 	sent     [classCount]int
 	received int
+	// nextTotal is the total with which the next slot starts.
+	nextTotal int
 	// refusedCount counts the datagrams that Admit has refused in all slots.
 	refusedCount uint64
 }
@@ -45,7 +47,7 @@ func (g *Governor) SetBudget(budgetPerSlot int) { g.budget = budgetPerSlot }
 
 // StartSlot resets the counts, and holds expectedCurrent datagrams for the Current class.
 func (g *Governor) StartSlot(expectedCurrent int) {
-	*g = Governor{budget: g.budget, refusedCount: g.refusedCount, expected: min(expectedCurrent, g.budget-g.getReserve())}
+	*g = Governor{budget: g.budget, total: g.nextTotal, refusedCount: g.refusedCount, expected: min(expectedCurrent, g.budget-g.getReserve())}
 }
 
 // getReserve returns the part that consensus and gossip leave to the other classes.
@@ -79,6 +81,9 @@ func (g *Governor) Admit(class Class) bool {
 	g.total++
 	return true
 }
+
+// ChargeNextSlot counts an admitted datagram again, because it leaves after the end of this slot.
+func (g *Governor) ChargeNextSlot() { g.nextTotal++ }
 
 // GetRefusedCount returns how many datagrams Admit has refused since the start.
 func (g *Governor) GetRefusedCount() uint64 { return g.refusedCount }

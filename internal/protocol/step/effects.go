@@ -8,6 +8,8 @@ type Datagram struct {
 	// Slot is the slot whose budget and counts include the datagram.
 	Slot    model.Slot
 	Payload []byte
+	// IsReply is set if the datagram starts no call.
+	IsReply bool
 }
 
 // Turn reports that the Datagrams of an Effects include a coordinator's broadcast.

@@ -76,7 +76,6 @@ type Meter interface {
 // Flush seals the outbox into the effects.
 func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 	t.requeueDeferred(ctx)
-	slot := ctx.Slot
 	for index := 0; index < len(ctx.Outbox); index++ {
 		bundle := &ctx.Outbox[index]
 		if t.deferBundle(ctx, meter, bundle) {
@@ -91,21 +90,27 @@ func (t *Transport) Flush(ctx *step.Context, meter Meter) {
 			continue
 		}
 		meter.ObserveSent(len(payload))
-		counts, byteCount := &t.counts[uint64(slot)%countedSlots], len(payload)+model.HeaderOverheadBytes
-		if counts.slot != slot {
-			*counts = slotCounts{slot: slot}
-		}
 		t.counters.SentDatagrams++
-		t.counters.SentBytes += uint64(byteCount)
-		counts.sent.Datagrams++
-		counts.sent.Bytes += uint32(byteCount)
-		if !bundle.IsReply {
-			counts.sent.Calls++
-		}
-		ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, step.Datagram{To: bundle.To, Slot: slot, Payload: payload})
+		t.counters.SentBytes += uint64(len(payload) + model.HeaderOverheadBytes)
+		datagram := step.Datagram{To: bundle.To, Slot: ctx.Slot, Payload: payload, IsReply: bundle.IsReply}
+		t.countDatagram(&datagram, 1)
+		ctx.Effects.Datagrams = append(ctx.Effects.Datagrams, datagram)
 	}
 	clear(ctx.Outbox)
 	ctx.Outbox = ctx.Outbox[:0]
+}
+
+// countDatagram adds datagram to the counts of its slot if sign is 1, and subtracts it if sign is -1.
+func (t *Transport) countDatagram(datagram *step.Datagram, sign int) {
+	counts := &t.counts[uint64(datagram.Slot)%countedSlots]
+	if counts.slot != datagram.Slot {
+		*counts = slotCounts{slot: datagram.Slot}
+	}
+	counts.sent.Datagrams += uint32(sign)
+	counts.sent.Bytes += uint32(sign * (len(datagram.Payload) + model.HeaderOverheadBytes))
+	if !datagram.IsReply {
+		counts.sent.Calls += uint32(sign)
+	}
 }
 
 // InvalidateCounts records that the time has jumped from one slot to another, so that the counts of both are wrong.

@@ -1,0 +1,28 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// A driver whose sends take time encloses each in BeginSend and EndSend, before its next engine call. All times are monotonic.
+
+// maxSendDuration exceeds the duration of a send on a host that does not deschedule the process.
+const maxSendDuration = 100 * time.Microsecond
+
+// GetSendDelay returns how long to wait from now, so that a send does not span a slot boundary.
+func (e *Engine) GetSendDelay(now time.Duration) time.Duration {
+	protocolTime := e.ctx.ConvertToProtocolTime(now)
+	return max(0, model.GetSlot(protocolTime+maxSendDuration).GetStart()-protocolTime)
+}
+
+// BeginSend moves datagram to the counts and the budget of the slot of now.
+func (e *Engine) BeginSend(now time.Duration, datagram *Datagram) {
+	e.transport.BeginSend(&e.ctx, now, datagram)
+}
+
+// EndSend makes the controller uncounted if the slot has changed since BeginSend.
+func (e *Engine) EndSend(now time.Duration, datagram *Datagram) {
+	e.transport.EndSend(&e.ctx, now, datagram)
+}
