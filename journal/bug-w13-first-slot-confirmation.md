@@ -13,6 +13,4 @@ This row's campaign seed, "too much load is shed", has another cause, and is not
 any fault. At bdbd3e2, slots 344 to 404 were not applied, and their marks came up to 15 s late. With no census the floor could not fall from 997,601 kW, which
 the checker requires within 40 fault-free slots. The first slot that was applied afterwards had the right output. So the overload is the bug, and not the policy.
 
-The overload is open. This seed and the next no longer exceed the output's bound, but their outputs are valid for only 63% and 60% of the time.
-`TestKnownIssueFaultFreeOverloadAppliesNoSlot` reduces it to 500 simulated controllers, with trunks of 2,500 kbit/s and no faults or changes. No slot is applied for 10 s.
-In 44 slots, outputs were valid for 0% of the time with the seeds 1 to 3, and at bdbd3e2 with the original seed. Versions with 200 and 300 controllers pass. The cause was not traced.
+The overload has [its own entry](bug-w13-roles-overload-a-trunk.md).

@@ -1,8 +1,6 @@
 package acceptance_test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
@@ -10,10 +8,10 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-// Narrow trunks and small budgets overload this network without any fault. While no slot is applied, the output can neither rise nor fall.
-func TestKnownIssueFaultFreeOverloadAppliesNoSlot(t *testing.T) {
+// One zone has the best links, but its trunk cannot carry the traffic of all roles.
+func TestRolesDoNotOverloadTheTrunkOfTheFastestZone(t *testing.T) {
 	t.Parallel()
-	summary, err := sim.Run(t.Context(), parseScenario(t, `controllers: 500
+	result := runSimulation(t, parseScenario(t, `controllers: 500
 max_faults: 13
 zones: 16
 depth: 2
@@ -28,11 +26,7 @@ trunk_kbit_s: 2500
 policy: {confirmation_count: 3}
 proposals: {pattern: emergency, per_slot: 500, min_kw: 0, max_kw: 1000000, slot_count: 2, hold_until_lowered: true, active_slots: 5, gap_slots: 79, trend: distinct, repeat_slots: 58}
 simulator: {clock_offset_ms: 0, fsync_ms: 0.1}`), sim.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	isStalled := strings.Contains(fmt.Sprint(summary.Violations), "no controller applied any of the last 40 slots")
-	testutil.ExpectFailure(t, "W13", "is stalled", isStalled, true, false)
+	result.checkMarked(0, 44)
 }
 
 func TestKnownIssueActingIsSlowWhileFastSitesAreCutOff(t *testing.T) {

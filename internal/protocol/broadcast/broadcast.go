@@ -29,6 +29,8 @@ type slotState struct {
 	// receivers are those to which the decision was last forwarded.
 	hasForwarded, wasTimely bool
 	receivers               []model.NodeID
+	// wasDecidedLate is set if the decision arrived late, and not because it was lost. isPullWaiting is set while getFirstPullTime postpones its repair.
+	wasDecidedLate, isPullWaiting bool
 	// sender is where the decision came from.
 	sender model.NodeID
 	// verdict is the best one received. candidate merges what the certifiers offered to this head, and issued is what it has sent.
@@ -101,7 +103,7 @@ func (b *Broadcast) GetGroup(slot model.Slot) int {
 
 // BuildDecide returns the decision of entry. Its value must be known.
 func BuildDecide(entry *decisions.Entry) *wire.Decide {
-	return &wire.Decide{Slot: entry.GetSlot(), Hops: entry.GetNextHops(), Value: entry.Value, Round: entry.Record.Round, IsTimely: entry.IsTimely, IsSteady: entry.IsSteady}
+	return &wire.Decide{Slot: entry.GetSlot(), Hops: entry.GetNextHops(), Value: entry.Value, Round: entry.Record.Round, IsTimely: entry.IsTimely, IsSteady: entry.IsSteady, SkippedCount: entry.SkippedCount}
 }
 
 // GetExtraDelay returns how much longer than a typical one the broadcast of entry takes, with its roster.
@@ -186,6 +188,7 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 	slot, layout, state := entry.GetSlot(), b.schedule.GetLayout(entry.GetSlot()), b.slots.Get(entry.GetSlot())
 	if !state.hasForwarded {
 		state.sender = from
+		b.resumeWaitingPulls()
 		if b.finishRepair(from, slot, wire.ItemDecision); b.GetOrigin(from, slot) != OriginPush {
 			b.pullEarlierDecisions(from, slot)
 		}
@@ -213,6 +216,11 @@ func (b *Broadcast) Forward(from model.NodeID, entry *decisions.Entry) {
 	}
 	state.hasForwarded, state.wasTimely, state.receivers = true, entry.IsTimely, receivers
 	short, long := b.classifyRoster(entry, layout)
+	// Behind the schedule, the next proposals wait for the roster, which must not queue behind the tree.
+	if long != nil && b.ctx.Now > (slot+1).GetStart()+layout.Timing.Collect-layout.Timing.Spread {
+		b.ctx.SendToAll(fedCoordinators, b.schedule.GetClass(slot), long)
+		fedCoordinators = nil
+	}
 	b.sendDecision(entry, short, slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return slices.Contains(previous, id) }))
 	if short != nil {
 		b.ctx.SendToAll(slices.DeleteFunc(slices.Clone(receivers), func(id model.NodeID) bool { return !slices.Contains(previous, id) }), b.schedule.GetClass(slot), short)

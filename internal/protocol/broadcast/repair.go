@@ -9,6 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
 )
@@ -24,6 +25,8 @@ type repair struct {
 	// dueAt is when the schedule expects the item. It is 0 if no repair was scheduled, and model.Never once the item has arrived.
 	dueAt        time.Duration
 	attemptCount int
+	// answerDueAt is when a peer of the last attempt has answered, if it held the item.
+	answerDueAt time.Duration
 	// peers were asked for the item.
 	peers []model.NodeID
 	// hasAskedHolder is set once one of them is known to hold it.
@@ -117,6 +120,7 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 		lateness, b.repairingPeer, b.repairedSlot = 0, from, b.ctx.Slot
 	}
 	if item == wire.ItemDecision {
+		b.slots.Get(slot).wasDecidedLate = lateness > 0 || state.attemptCount > 0 && b.ctx.Now > state.answerDueAt
 		b.lateness.addSample(min(lateness, (2 + b.schedule.GetAddedDelay()).GetStart()))
 	}
 	state.dueAt = model.Never
@@ -159,12 +163,13 @@ func (b *Broadcast) wasRepaired(slot model.Slot) bool {
 // sendPull asks peer for an item. With subscribes, a peer that lacks the item sends it later.
 func (b *Broadcast) sendPull(peer model.NodeID, slot model.Slot, item wire.Item, subscribes bool) {
 	pull, state := &wire.Pull{Slot: slot, Item: item, Subscribes: subscribes}, &b.slots.Get(slot).repairs[item]
+	class := b.schedule.GetClass(b.ctx.Slot)
 	if item == wire.ItemRoster {
 		base, _ := b.decisions.GetNewestRoster()
-		pull.Roster, pull.Base = b.decisions.Load(slot).Value.Roster, base.ID
+		pull.Roster, pull.Base, class = b.decisions.Load(slot).Value.Roster, base.ID, b.schedule.GetEssentialClass(b.ctx.Slot)
 	}
 	state.peers = append(state.peers, peer)
-	b.ctx.Send(peer, b.schedule.GetClass(b.ctx.Slot), pull)
+	b.ctx.Send(peer, class, pull)
 }
 
 // pullEarlierDecisions asks a peer that has answered the pull of slot for the earlier decisions whose repairs are
@@ -193,6 +198,13 @@ func (b *Broadcast) ObserveProposal(from model.NodeID, propose *wire.Propose) {
 // one of each attempt after the intervals have begun to double, in case that peer has failed.
 func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	layout, state := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item]
+	if waiting := b.slots.Get(slot); item == wire.ItemDecision && state.attemptCount == 0 {
+		pullAt := b.getFirstPullTime(slot)
+		if waiting.isPullWaiting = pullAt > b.ctx.Now; waiting.isPullWaiting {
+			b.SetTimer(step.TimerKind(item), slot, min(pullAt, b.ctx.Now+timeconst.MaxRetryDelay))
+			return
+		}
+	}
 	// The slot waits for an earlier one. The first attempt has subscribed, and more would take the budget of that slot's rounds.
 	if item == wire.ItemDecision && state.attemptCount > 0 && b.schedule.IsInGatherChain(slot) && !b.schedule.MayGather(slot) {
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+model.SlotDuration)
@@ -203,10 +215,12 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		scheduledAttempts = layout.Timing.VerdictAttempts
 	}
 	isNarrow := b.schedule.GetOwnPath().IsNarrow()
+	// The duties under an outdated roster can keep the link busy for good.
+	endsBacklog := item == wire.ItemRoster && state.attemptCount == 0 && slot%timeconst.StaleSlots == 0 && b.schedule.FindRoundSource(slot) == nil
 	if item == wire.ItemVerdict && state.attemptCount < scheduledAttempts {
 		// Any delay of these attempts would make the outputs differ.
 		policy = backoff.Backoff{}
-	} else if backlog := b.schedule.GetLinkBacklog(); backlog > 0 && (isNarrow || state.attemptCount > 0 || policy.GetLevel() > 0) {
+	} else if backlog := b.schedule.GetLinkBacklog(); backlog > 0 && !endsBacklog && (isNarrow || state.attemptCount > 0 || policy.GetLevel() > 0) {
 		// The item, or the last attempt, can be in a queue of the controller's own link, which further attempts would lengthen.
 		b.SetTimer(step.TimerKind(item), slot, b.ctx.Now+backlog)
 		return
@@ -239,9 +253,10 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	for index, peer := range peers {
 		b.sendPull(peer, slot, item, index < subscriptionCount)
 	}
+	roundTrip := 2 * b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
+	state.answerDueAt = b.ctx.Now + roundTrip
 	// From one slot after it is due, the item is left to catch-up.
 	if state.attemptCount++; state.attemptCount <= scheduledAttempts || b.ctx.Slot <= slot+layout.Timing.ActionDelay {
-		roundTrip := 2 * b.schedule.GetOwnPath().GetHop(layout.Timing.Core)
 		retryCount := max(0, state.attemptCount-scheduledAttempts)
 		if retryCount > 1 {
 			// Two subscriptions stand. Further attempts gain little if others lack the item too.

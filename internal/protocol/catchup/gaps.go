@@ -91,6 +91,10 @@ func (c *CatchUp) trackEndedSlots() {
 	// On a slow link, a slot's decision is not due until a later slot.
 	timing := c.schedule.GetTiming()
 	first, last := c.trackedThrough+1, c.ctx.Slot-1-model.GetSlot(timing.GetPullOffset(c.schedule.GetLayout(c.ctx.Slot).GetPosition(c.ctx.ID)))
+	// Under tight budgets, the slots after the newest decision are still waiting for their rounds.
+	if c.schedule.HasTightBudget() && !c.schedule.IsStalled() {
+		last = min(last, c.decisions.NewestDecided-1)
+	}
 	if first > last {
 		return
 	}

@@ -1,6 +1,8 @@
 package certification
 
 import (
+	"time"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
@@ -16,6 +18,9 @@ const minLateMarkCount, congestionSlots = 12, 6 * timeconst.ConditionPeriod
 func (c *Certifier) countLateMarks(slotCount model.Slot) (count int) {
 	for slot := c.ctx.Slot; slot > c.ctx.Slot-slotCount; slot-- {
 		entry := c.decisions.FindDecided(slot)
+		if c.decisions.IsSkipped(slot) {
+			count++
+		}
 		if entry == nil || !entry.IsTimely || entry.Roster == nil || entry.IsSteady || entry.GetDueSlot() > c.ctx.Slot {
 			continue
 		}
@@ -31,13 +36,17 @@ func (c *Certifier) countLateMarks(slotCount model.Slot) (count int) {
 func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.Roster) model.Slot {
 	anchor, delay := round.anchor.GetSlot(), base.GetName().ActionDelay
 	timing := &c.schedule.Topology.GetTree(anchor, draft).Timing
-	if !timing.Core.HasTightBudget() {
+	if !timing.HasTightBudget {
 		return 0
 	}
 	// A change of the links moves the scheduled part.
 	shift := timing.ActionDelay - c.schedule.Topology.GetTree(anchor, base).Timing.ActionDelay
 	lag := model.GetSlot(max(0, round.announcedAt-anchor.GetStart()-round.layout.Timing.Announce))
 	isRaised := delay+shift > timing.ActionDelay+1
+	// Leases must outlast the stall that ends such a backlog, and its gather.
+	if lag >= timeconst.ReturningSlots {
+		isRaised, lag = true, 3*(lag-1)
+	}
 	switch recentCount := c.countLateMarks(delay + timeconst.ConditionPeriod); {
 	case c.countLateMarks(delay+timeconst.ReactionSlots) > 0 && c.countLateMarks(congestionSlots) >= minLateMarkCount:
 		delay = max(delay, round.anchor.Roster.GetName().ActionDelay+1, timing.ActionDelay+2-shift)
@@ -47,4 +56,11 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 		delay--
 	}
 	return min(max(delay+shift, timing.ActionDelay+lag), roster.MaxActionDelay, timing.ActiveSlots-timeconst.ReturningSlots)
+}
+
+// getQueueAllowance returns what the timeouts of the round add for queues, once these have raised the action delay.
+// A controller that is unlisted because of a queue costs two rosters, which lengthen the queues.
+func (r *certifierSlot) getQueueAllowance() time.Duration {
+	addedDelay := r.anchor.GetDueSlot() - r.anchor.GetSlot() - r.layout.Timing.ActionDelay
+	return min(max(0, addedDelay-1), timeconst.ReactionSlots).GetStart() / 2
 }

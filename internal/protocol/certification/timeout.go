@@ -61,7 +61,7 @@ func (r *certifierSlot) getTimeout(index int) time.Duration {
 		// The leaf pulls the decision, and acknowledges to its grandparent.
 		askedAt = r.announcedAt + r.layout.Timing.GetPullOffset(position) - r.layout.Timing.Announce + 2*position.Hop
 	}
-	return max(askedAt+model.ToleratedPause, sent.firstAt+position.Hop) + position.Hop
+	return max(askedAt+model.ToleratedPause, sent.firstAt+position.Hop) + position.Hop + r.getQueueAllowance()
 }
 
 // mayBeCutOff reports whether silentCount is twice the number of acknowledgements, and these include no majority of the acceptors.

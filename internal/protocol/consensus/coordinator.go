@@ -19,6 +19,8 @@ type Report struct {
 	Value    model.Value
 	// IsLate is Acceptor.IsLate at the time of the vote.
 	IsLate bool
+	// SkippedCount is Acceptor.CountSkippedSlots at the time of a vote in a gathered ballot.
+	SkippedCount model.Slot
 	// Predecessor is set in a promise without a vote.
 	Predecessor Predecessor
 	// Holding is set with a Predecessor that is not known to be decided.
@@ -42,6 +44,8 @@ type Coordinator struct {
 	predecessor Predecessor
 	// holders are the acceptors that have reported predecessor.
 	holders []holder
+	// skippedCounts holds the highest Report.SkippedCount of each acceptor, unless that is 0.
+	skippedCounts map[model.NodeID]model.Slot
 }
 
 type promiseGroup struct {
@@ -71,6 +75,7 @@ func appendUnique[T comparable](list []T, item T) []T {
 // HandleReport records a report. Duplicates have no effect.
 func (c *Coordinator) HandleReport(acceptor model.NodeID, report Report) {
 	c.reporters = appendUnique(c.reporters, acceptor)
+	c.recordSkippedCount(acceptor, report.SkippedCount)
 	if report.Accepted != 0 {
 		index := slices.IndexFunc(c.votes, func(group voteGroup) bool { return group.ballot == report.Accepted && group.value == report.Value })
 		if index < 0 {

@@ -38,6 +38,10 @@ func (w *Writer) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 		return false
 	}
 	w.ObserveHops(decide.Slot, decide.Hops)
+	entry.SkippedCount = max(entry.SkippedCount, decide.SkippedCount)
+	for skipped := decide.Slot - decide.SkippedCount; skipped < decide.Slot; skipped++ {
+		w.Load(skipped).isSkipped = true
+	}
 	if hasChanged = !entry.HasValue() || decide.IsTimely && !entry.IsTimely; !hasChanged {
 		return false
 	}

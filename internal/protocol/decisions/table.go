@@ -30,6 +30,8 @@ type Entry struct {
 	Roster *roster.Roster
 	// IsTimely states that every later slot derives from Value. IsSteady states that nobody waits for the slot's certificate.
 	IsTimely, IsSteady bool
+	// SkippedCount is how many slots directly before this one can never be timely.
+	SkippedCount model.Slot
 	// Level is the depth marked by this run. Record.KnownDepth includes earlier runs.
 	Level uint8
 	// Hops is the longest causal chain of the slot's datagrams seen before the decision.
@@ -39,6 +41,8 @@ type Entry struct {
 
 	// isDirty is set while the history lacks a change of Record.
 	isDirty bool
+	// isSkipped is set if the SkippedCount of a later slot includes this one.
+	isSkipped bool
 }
 
 // GetSlot returns the entry's slot.
@@ -118,6 +122,12 @@ func (t *Table) FindDecided(slot model.Slot) *Entry {
 		return entry
 	}
 	return nil
+}
+
+// IsSkipped reports whether slot is known never to be timely. It need not be decided.
+func (t *Table) IsSkipped(slot model.Slot) bool {
+	entry := &t.entries[uint64(slot)%windowSlots]
+	return entry.GetSlot() == slot && entry.isSkipped
 }
 
 // Load returns the entry of a slot in the window, and reads it from the history on first use.

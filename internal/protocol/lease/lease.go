@@ -81,6 +81,15 @@ func (l *Lease) findListing(slot model.Slot) *decisions.Entry {
 	return nil
 }
 
+// findPreviousListing is findListing for the last slot before slot that is not skipped.
+func (l *Lease) findPreviousListing(slot model.Slot) *decisions.Entry {
+	previous := slot - 1
+	for l.decisions.IsSkipped(previous) {
+		previous--
+	}
+	return l.findListing(previous)
+}
+
 // Renew takes the lease from the newest slot that grants one.
 func (l *Lease) Renew() {
 	defer l.Update()
@@ -103,7 +112,7 @@ func (l *Lease) Renew() {
 			return
 		}
 		start := model.Never
-		for first := granting; first != nil && start > l.ctx.Instant.Monotonic; first = l.findListing(first.GetSlot() - 1) {
+		for first := granting; first != nil && start > l.ctx.Instant.Monotonic; first = l.findPreviousListing(first.GetSlot()) {
 			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration+skew))
 		}
 		if start <= l.ctx.Instant.Monotonic {

@@ -37,7 +37,7 @@ func (c *fixedClock) GetStartSlot() model.Slot      { return c.startSlot }
 func (c *fixedClock) GetLeaseFrame() *clock.Frame   { return &c.frame }
 
 // decisionMasks describes the slots from firstSlot on. Bit i of each mask is about firstSlot+i.
-type decisionMasks struct{ unlisted, slow, late, unknown int }
+type decisionMasks struct{ unlisted, slow, late, unknown, skipped int }
 
 // newTable returns a table that holds the decisions, each with the least lookback that is permitted.
 func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
@@ -45,7 +45,12 @@ func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
 	ctx.Now = ctx.Slot.GetStart()
 	slots := decisions.New(ctx, topology, emptyHistory{})
 	var name roster.Name
+	var skippedCount model.Slot
 	for index := range model.Slot(slotCount) {
+		if d.skipped>>index&1 == 1 {
+			skippedCount++
+			continue
+		}
 		delay := 1 + (longDelay-1)*model.Slot(d.slow>>index&1)
 		name = roster.Name{Anchor: firstSlot + index - 1, ActionDelay: delay, Lookback: max(delay, name.GetMinLookback())}
 		members := &roster.Roster{ID: name.GetID(), Digest: topology.Initial.Digest, Network: roster.Slowdown{Delay: uint8(20 * (delay - 1))}}
@@ -55,7 +60,8 @@ func (d decisionMasks) newTable() (*step.Context, *decisions.Table) {
 		if d.unknown>>index&1 == 0 {
 			slots.RememberRoster(members)
 		}
-		slots.LearnValue(0, &wire.Decide{Slot: firstSlot + index, Value: model.Value{Roster: members.ID}, IsTimely: d.late>>index&1 == 0})
+		slots.LearnValue(0, &wire.Decide{Slot: firstSlot + index, Value: model.Value{Roster: members.ID}, IsTimely: d.late>>index&1 == 0, SkippedCount: skippedCount})
+		skippedCount = 0
 		slots.ResolveRoster(slots.Load(firstSlot + index))
 	}
 	return ctx, slots.Table

@@ -10,6 +10,8 @@
 // A timeout certificate also counts out controllers that a and a+1 list. By the same two rules for u = a, such a controller is live
 // only with a run that includes a. It holds every decision of its run, so the certificate states depth 1 of a, and nothing else.
 //
+// Both a and u are timely, so a run need not include the skipped slots, which never are.
+//
 // A run starts after the controller's own start, so no certificate holds an acknowledgement of an earlier process either.
 // All these times are the committee's. Each controller errs on the safe side by the uncertainty of its own
 // clock frame, so a slow link needs no agreed error bound. A holder also allows for the committee's clocks moving by

@@ -23,7 +23,9 @@ const (
 	rotationStride  = 131
 )
 
-func (b *builder) getCost(id model.NodeID) time.Duration { return b.paths[id].getCost() }
+func (b *builder) getCost(id model.NodeID) time.Duration {
+	return max(b.paths[id].getCost(), b.trunkCost)
+}
 
 // hashID is injective. Its multiplier is that of Fibonacci hashing.
 func hashID(id model.NodeID) uint32 {
@@ -103,7 +105,7 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 		capable = slices.Clone(order)
 	}
 	capable = b.removeSmallBudgets(capable, minRootBudget, b.PreparedSetSize)
-	standard := b.paths[capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.getRemainingFaults()+b.PreparedSetSize))-1]].getCost()
+	standard := b.getCost(capable[min(len(capable), max(min(minCoreCount, len(order)/4), b.getRemainingFaults()+b.PreparedSetSize))-1])
 	capable = slices.DeleteFunc(capable, func(id model.NodeID) bool { return b.paths[id].getCost() > standard*5/4 })
 	capable = b.removeSmallBudgets(capable, ampleBudget, b.getRemainingFaults()+b.PreparedSetSize)
 	b.core = b.paths[capable[0]]

@@ -9,6 +9,9 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
+// maxConcurrentGathers is how many rounds can begin in one slot unless budgets are tight: two each of four open slots.
+const maxConcurrentGathers = 8
+
 // Timing holds the schedule of a slot. Offsets count from the slot start.
 type Timing struct {
 	// Core is the path of the controllers with rotating roles, and Hop the longest time from a send among them to its handling.
@@ -30,6 +33,8 @@ type Timing struct {
 	Announce time.Duration
 	// Spread is the time that a decision takes from there to every leaf that is not slow.
 	Spread time.Duration
+	// HasTightBudget is set if the links of the rotating roles have no room for the gathers of several slots: each is too narrow, or they are too few.
+	HasTightBudget bool
 	// HasSlack is set if a slot that takes one more hop, with a verdict in its datagrams, still meets the deadline after a repair.
 	HasSlack bool
 	// FeedsCoordinators makes the heads send the decision to the next slot's coordinators, for which the tree is too slow.
@@ -60,6 +65,7 @@ func (b *builder) deriveTiming() {
 	timing := &b.Timing
 	timing.Core, timing.Hop = b.core, b.core.GetHop(b.core)
 	timing.RoundTrip = 2 * timing.Hop
+	timing.HasTightBudget = b.core.HasTightBudget() || len(b.ring)*b.core.Budget < maxConcurrentGathers*consensus.CoordinatorsPerRound*len(b.Committee)
 	for index := range b.Positions {
 		b.Positions[index].Receivers = slices.Clone(b.Positions[index].Children)
 	}

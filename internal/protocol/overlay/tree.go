@@ -92,6 +92,8 @@ type builder struct {
 	hasSmallCore bool
 	// maxRelayBudget caches getMaxRelayBudget.
 	maxRelayBudget int
+	// trunkCost caches getTrunkCost.
+	trunkCost time.Duration
 }
 
 // buildShape returns a builder that has the positions and the ring for links, and no schedule yet.
@@ -102,6 +104,7 @@ func (t *Topology) buildShape(rotation int, links roster.Roster) *builder {
 		b.budgets[id] = b.paths[id].Budget
 	}
 	b.applySlowdowns()
+	b.trunkCost = b.getTrunkCost()
 	order := b.rankControllers()
 	capable := b.findCore(order)
 	b.maxRelayBudget = b.getMaxRelayBudget(order)

@@ -184,6 +184,11 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 			panic(fmt.Sprintf("rounds: slot=%d has a vote in ballot %d, expected one above the last in ballot %d", slot, vote.Accepted, state.vote.Accepted))
 		}
 		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
+		if vote.Accepted != consensus.PreparedBallot {
+			// No lease outlasts more skipped slots than the action delay.
+			first := max(a.log.Guard.GetFloor()+1, a.log.Terms.Find(slot).FirstSlot, slot+1-roster.ParseID(vote.Value.Roster).ActionDelay)
+			report.SkippedCount = acceptor.CountSkippedSlots(first, slot)
+		}
 		state.vote, state.isSteady = report, propose.IsSteady
 		a.enterRound(slot, state, max(state.round, report.Round))
 		a.scheduleRepeat(slot, state)

@@ -191,7 +191,7 @@ func (c *Coordinator) announceDecision(slot model.Slot, state *coordinatorSlot) 
 		panic(fmt.Sprintf("rounds: slot=%d is announced in round %d, expected a quorum of equal votes", slot, state.round))
 	}
 	report := state.lastReport
-	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(report.Round), IsTimely: isTimely, IsSteady: report.IsSteady}
+	decide := &wire.Decide{Slot: slot, Value: value, Round: uint8(report.Round), IsTimely: isTimely, IsSteady: report.IsSteady, SkippedCount: state.CountSkippedSlots()}
 	c.Announcements = append(c.Announcements, Announcement{decide, report.Index})
 	if report.Index < consensus.CoordinatorsPerRound {
 		c.recordTurn(slot, report.Round, report.Index)

@@ -28,7 +28,7 @@ func (s *Schedule) HasSpareBudget(id model.NodeID) bool {
 
 // HasTightBudget reports whether one gather takes most of a coordinator's slot.
 func (s *Schedule) HasTightBudget() bool {
-	return s.timing.Core.HasTightBudget() || s.IsStalledOnNarrowLinks()
+	return s.timing.HasTightBudget || s.IsStalledOnNarrowLinks()
 }
 
 // IsStalledOnNarrowLinks reports whether a stall omits the low rate of this controller, or of a quarter of
@@ -98,7 +98,7 @@ func (s *Schedule) IsInGatherChain(slot model.Slot) bool {
 // getMaxDecisionSlots limits the part of the action delay that postpones a stall. Under tight budgets, a chain of
 // prepared ballots gains almost nothing on the schedule, so the gather of a stall returns to it sooner.
 func getMaxDecisionSlots(timing *overlay.Timing) model.Slot {
-	if !timing.Core.HasTightBudget() {
+	if !timing.HasTightBudget {
 		return roster.MaxActionDelay
 	}
 	return max(1, model.GetSlot(timing.Announce+timing.Spread))

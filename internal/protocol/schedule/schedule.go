@@ -100,7 +100,7 @@ func (s *Schedule) getActiveSlots() model.Slot {
 
 // GetStaleAge returns the age of the newest decision beyond which the cluster is stalled.
 func (s *Schedule) GetStaleAge() model.Slot {
-	return timeconst.StaleSlots + min(s.maxDecisionSlots+s.GetAddedDelay(), max(s.Decisions.GetActionDelay(), s.timing.ActionDelay))
+	return timeconst.StaleSlots + min(s.maxDecisionSlots+s.GetAddedDelay()/3, max(s.Decisions.GetActionDelay(), s.timing.ActionDelay))
 }
 
 // GetAddedDelay returns by how much congestion has raised the action delay. Decisions may lag by as much.
@@ -204,6 +204,14 @@ func (s *Schedule) GetClass(slot model.Slot) budget.Class {
 		return budget.Current
 	}
 	return budget.Old
+}
+
+// GetEssentialClass is GetClass for a datagram on which the lease depends. If the controller's other roles have used up the slot's class, it takes the reserve.
+func (s *Schedule) GetEssentialClass(slot model.Slot) budget.Class {
+	if class := s.GetClass(slot); s.ctx.Governor.GetRemaining(class) > 0 {
+		return class
+	}
+	return budget.Reply
 }
 
 // IsBusyRoot reports whether id has a duty in this slot that leaves its link no room for a read of the committee.

@@ -90,7 +90,7 @@ type Report struct {
 
 func (m *Report) code(c *coder) {
 	// The vote of a fault-free slot needs no round or ballot.
-	isFirstVote := m.Round == 2 && m.Accepted == consensus.PreparedBallot && m.Binding && !m.IsLate
+	isFirstVote := m.Round == 2 && m.Accepted == consensus.PreparedBallot && m.Binding && !m.IsLate && m.SkippedCount == 0
 	hasAddressee := m.Addressee != 0
 	c.codeIndexAndFlags(&m.Index, &isFirstVote, &m.IsSteady, &hasAddressee)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
@@ -102,7 +102,9 @@ func (m *Report) code(c *coder) {
 		isDecided := m.Predecessor.Ballot == consensus.DecidedBallot
 		hasApplied := m.Predecessor.Applied.Slot != 0
 		hasSlowdown := m.Slowdown != roster.Slowdown{}
-		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown, &hasApplied)
+		hasSkipped := m.SkippedCount != 0
+		c.codeFlags(&m.Binding, &m.IsLate, &hasPredecessor, &isDecided, &m.IsUninformed, &hasSlowdown, &hasApplied, &hasSkipped)
+		codeOptional(hasSkipped, &m.SkippedCount, c.codeSkippedCount)
 		codeOptional(hasSlowdown, &m.Slowdown, c.codeSlowdown)
 		c.codeRound(&m.Round)
 		c.codeBallot(&m.Accepted)
@@ -125,6 +127,8 @@ func (m *Report) code(c *coder) {
 	}
 }
 
+func (c *coder) codeSkippedCount(count *model.Slot) { codeUnsigned(c, count, roster.MaxActionDelay) }
+
 // Horizon tells the acceptors that a quorum has stored a horizon that includes Slot.
 type Horizon struct{ Slot model.Slot }
 
@@ -141,11 +145,14 @@ type Decide struct {
 	IsSteady bool
 	// IsPoll asks for an Ack to the sender.
 	IsPoll bool
+	// SkippedCount is how many slots directly before this one can never be timely.
+	SkippedCount model.Slot
 }
 
 func (m *Decide) code(c *coder) {
-	isSecondRound := m.Round == 2
-	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound)
+	isSecondRound, hasSkipped := m.Round == 2, m.SkippedCount != 0
+	c.codeFlags(&m.IsTimely, &m.IsSteady, &m.IsPoll, &isSecondRound, &hasSkipped)
+	codeOptional(hasSkipped, &m.SkippedCount, c.codeSkippedCount)
 	c.codeSlotAndHops(&m.Slot, &m.Hops)
 	c.codeValue(&m.Value)
 	codeDefault(c, isSecondRound, &m.Round, 2, c.codeByte)

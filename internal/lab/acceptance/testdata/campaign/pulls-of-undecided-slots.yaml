@@ -1,5 +1,5 @@
-# S6: 17 of 17 controllers are fenced
-name: campaign-1897
+# Controllers pulled each decision of a backlog before it existed, and the pulls kept the slots from catching up.
+name: pulls-of-undecided-slots
 controllers: 17
 max_faults: 8
 zones: 1

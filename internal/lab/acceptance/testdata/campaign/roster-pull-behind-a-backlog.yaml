@@ -1,5 +1,5 @@
-# S5: warm-up exceeded
-name: campaign-5014078
+# The duties under an outdated roster kept a narrow link busy, so its controller never pulled the new roster.
+name: roster-pull-behind-a-backlog
 controllers: 3
 max_faults: 1
 zones: 2

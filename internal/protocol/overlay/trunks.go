@@ -1,0 +1,46 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// peakDatagramsPerMember is what the relays and the rotating roles exchange with one controller in a slot of an emergency, repairs included.
+const peakDatagramsPerMember = 8
+
+// getTrunkCost returns the cost below which a link counts as no better. The roles go to the best links, and if all of those were in one
+// zone, its trunk would carry the traffic of the whole cluster. So further links count as equal until no zone has more of them than its trunk can serve.
+func (b *builder) getTrunkCost() time.Duration {
+	if b.Cluster.TrunkKbitPerSecond == 0 {
+		return 0
+	}
+	getCost := func(id model.NodeID) time.Duration { return b.paths[id].getCost() }
+	members, zones := sortByDuration(b.Cluster.ListMembers(), getCost), b.Cluster.Zones
+	var trunkTime time.Duration
+	zoneSizes, bestCounts := map[int]int{}, map[int]int{}
+	for _, id := range members {
+		trunkTime += peakDatagramsPerMember * b.paths[id].trunkDelay
+		zoneSizes[zones[id]]++
+	}
+	// A zone that has less than twice its share of the best links gains little from equal ones.
+	isAnyOverloaded := func(bestCount int) bool {
+		for zone, count := range bestCounts {
+			if trunkTime*time.Duration(count) > model.SlotDuration*time.Duration(bestCount) && count*len(members) >= 2*zoneSizes[zone]*bestCount {
+				return true
+			}
+		}
+		return false
+	}
+	var trunkCost time.Duration
+	for rank, id := range members[:len(members)-1] {
+		bestCounts[zones[id]]++
+		if nextCost := getCost(members[rank+1]); nextCost > getCost(id) && rank+1 >= min(minCoreCount, len(members)/4) {
+			if !isAnyOverloaded(rank + 1) {
+				break
+			}
+			trunkCost = nextCost
+		}
+	}
+	return trunkCost
+}
