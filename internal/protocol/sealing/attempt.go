@@ -107,9 +107,16 @@ func (s *Sealing) StartSlot() {
 	if s.attempt != nil {
 		// The replies to two slots' requests can arrive in one. A leader without spare budget must still make progress.
 		s.requestQuota = max(2, s.schedule.GetSpareBudget(s.ctx.ID)/2)
-		s.SetTimer(timerRequests, 0, s.schedule.DrawQuietTime())
+		if s.isBlockingRounds() {
+			s.SetTimer(timerRequests, 0, s.ctx.Now)
+		} else {
+			s.SetTimer(timerRequests, 0, s.schedule.DrawQuietTime())
+		}
 	}
 }
+
+// isBlockingRounds reports whether nothing is decided until the acceptors have the choice. Its requests then take the time and the budget of the rounds.
+func (s *Sealing) isBlockingRounds() bool { return s.schedule.IsStalled() }
 
 func (s *Sealing) isFirstAcceptor() bool {
 	return s.log.IsAcceptor() && s.schedule.GetRoles(s.ctx.Slot).GetAcceptors()[0] == s.ctx.ID
@@ -210,6 +217,10 @@ func (s *Sealing) HandleTimer(timer step.Timer) {
 
 // sendBurst sends the next requests to those that have not answered.
 func (s *Sealing) sendBurst(a *attempt) {
+	class := budget.Recovery
+	if s.isBlockingRounds() {
+		class = budget.Old
+	}
 	for sentCount := 0; sentCount < timeconst.RequestBurstDatagrams; a.cursor++ {
 		if a.cursor == len(a.receivers) {
 			a.cursor = 0
@@ -217,10 +228,10 @@ func (s *Sealing) sendBurst(a *attempt) {
 			return
 		}
 		if id := a.receivers[a.cursor]; !a.hasAnswered(id) {
-			if s.requestQuota == 0 || s.ctx.Governor.GetRemaining(budget.Recovery) == 0 {
+			if s.requestQuota == 0 || s.ctx.Governor.GetRemaining(class) == 0 {
 				return
 			}
-			s.ctx.Send(id, budget.Recovery, a.message)
+			s.ctx.Send(id, class, a.message)
 			sentCount++
 			s.requestQuota--
 		}
