@@ -3,19 +3,20 @@
 - **Found by** the fault campaign, and a model tester who reproduced the journal's open items.
 - **Symptom:** with at most t staying down, 1 to 11 of 32 reported decisions read `pending` everywhere.
 - **Cause:** histories were synced every 30 s, and votes alone prove a decision only to a majority plus t. One vote of a higher ballot also reset the count of equal votes.
-- **Fix:** the API syncs the history before it reports a decision. An acceptor logs each decision with its next vote, and a new setpoint at once. Recovery counts votes per ballot, and one copy of a decision closes its slot.
+- **Fix:** the API syncs the history before it reports a decision. An acceptor syncs each decision at once. Recovery counts votes per ballot, and one copy of a decision closes its slot.
 - **Tests:** `TestReportedDecisionSurvivesAPowerCutOfItsReporter`, `TestDecisionsSurviveAPowerCutAfterWhichMaxFaultsStayDown`, `TestHigherBallotDoesNotHideAChosenValue`; repro/known/reported_decisions_unreadable.py, repro/known/decided_vote_hides_decision.py.
-- **Cost:** by construction, 64 more bytes per vote, a second flush on acceptors when the setpoint changes, and up to one flush per slot on a controller that is read. The wear was not measured again.
+- **Cost:** by construction, 64 more bytes per vote, a second flush on acceptors in each slot, and up to one flush per slot on a controller that is read. The wear was not measured again.
 
 | Option | Verdict |
 |---|---|
 | Sync every slot on every controller | Nine times the flushes on controllers that nobody reads, and the event loop would wait for flash storage |
 | Only log with the next vote | Tried: the script still lost 1 of 32, the last slot |
 | Also sync for a reader | **Chosen.** 0 of 32. Seed 9500920 still failed in the simulator, where the reporter stays down |
-| Also sync a new setpoint at the acceptors | **Chosen.** That seed passes. Doing so in every slot would double their wear |
-| Report only once t+1 disks have logged the decision | A third round in each slot, against the bound of f+2 |
+| Also sync a new setpoint at the acceptors | That seed passes. But steady and refused slots waited for the next vote, which is most of a slot |
+| Sync every decision at the acceptors | **Chosen**, although it doubles their wear. See below |
+| Report only once t+1 disks have logged the decision | Tried, and dropped. See below |
 
-So one case remains: the last slot before a cut, if all its reporters stay down and fewer than a majority of its votes can be read. It is `pending`, never different, and returns with them.
+So one case remains: a slot whose decision no running controller has synced by the cut, if all its reporters stay down and fewer than a majority of its votes can be read. It is `pending`, never different, and returns with them.
 With 20 other seeds, the scenarios of 9500920 and 9501423 each fail 5 times on bdbd3e2, and now never.
 
 `TestKnownIssueLastSlotBeforeAPowerCutIsPendingWithoutItsReporters` shows that case. No rule for recovery closes it. Of seven acceptors with t=3, two stay down. Three of the others show a vote for A, and two show none:
@@ -23,6 +24,35 @@ With 20 other seeds, the scenarios of 9500920 and 9501423 each fail 5 times on b
 1. The absent ones voted for A too, and reported it.
 2. The absent ones chose and reported B in a later round, with the two that show no vote, whose disks are old.
 
-Only the last option above, a further round before each report, would avoid the wait. It was not attempted.
+Only the last option above, a further exchange before each report, avoids the wait.
 
 The status gave no reason for such slots while the cluster was armed. It now has `pending_reason`, with the recovery quorum: `TestStatusExplainsPendingSlotsUntilTheyAreClosed`.
+
+## The last two options
+
+We had assumed that the remaining case was rare. It was not. These are simulated runs that lose the last slot, with 11 controllers and t=4:
+
+| Scenario | Sync a new setpoint | Sync every decision | Report after t+1 syncs |
+|---|--:|--:|--:|
+| A steady setpoint. All lose power at one random instant, and 4 do not return | 123 of 200 | 1 | 0 |
+| The same, each at its own instant of one slot | 90 of 200 | 3 | 0 |
+| Replica-group seed 1138, on other seeds | 25 of 100 | 0 | Not run |
+
+Seeds 1138, 10551 and 10561 now pass. The test is `TestLastSteadyDecisionIsReadableAfterAPowerCutWithMaxFaultsDown`.
+
+In the prototype of the last option, the three coordinators of round 2 divided t+1 acceptors and a few spares among them, and sent them the chosen value. Those synced it and answered the heads,
+which announced the decision after t+1 answers. The schedule allowed for that, and the exchange counted as part of round 2. The known test then passed. With 1,000 simulated controllers, one run each:
+
+| | Before | Prototype |
+|---|--:|--:|
+| `calm`, 300 slots: median decision, ms | 81 | 106 |
+| `storm`, 300 slots: latest decision, ms | 106 | 140 |
+| `emergency/step`: time to shed, ms | 250 | **500** |
+| `emergency/step`: datagrams in the costliest slot | 7,615 | 12,934 |
+
+The verdict no longer fits into its slot, so every change of the output comes a slot later. That alone would be a cost to accept. But 20 of the 123 acceptance tests failed, and some by other promises:
+without a fault, slots exceeded the linear bound on datagrams, small budgets and f+2 rounds, and tight networks stayed fenced. The prototype was not tuned, and a complete one
+would need the same exchange in recovery. Those failures stop load shedding, whereas a pending slot affects no equipment and is on a majority of the disks.
+
+Two variants were only reasoned about. With a majority plus t equal votes no exchange is needed, but that is 64 of 67 acceptors, so the schedule must still allow for it.
+Delaying only the API's report until the next decision needs no datagram, but no client would see a decision within 150 ms, nor the last one before a stall.

@@ -28,17 +28,16 @@ func (l *Log) MayBeFirstStart() bool {
 // every output for which an earlier process has voted, so it makes the disk current, even an empty one.
 func (l *Log) ObserveState(state consensus.Predecessor) {
 	if state.Value.Output.Present || state.Applied.Slot != 0 {
-		l.syncChangedDecision(state)
+		l.syncDecision(state)
 		l.disk.HasData = true
 		l.newestState.Merge(state)
 		l.updateDiskState()
 	}
 }
 
-// syncChangedDecision starts a sync for a decision with a new setpoint. Any other decision reaches the vote log with the next vote.
-func (l *Log) syncChangedDecision(decided consensus.Predecessor) {
-	isChanged := decided.Slot > l.newestState.Slot && decided.Value.Present && decided.Value.Kilowatts != l.newestState.Value.Kilowatts
-	if isChanged && l.CanVote() && l.Acceptor.HasAccepted(decided.Slot) && l.GetSlowSync(l.ctx.Instant.Monotonic) == 0 {
+// syncDecision starts a sync for a new decision, because votes alone may not restore it after a power cut. A slow disk logs it with the next vote.
+func (l *Log) syncDecision(decided consensus.Predecessor) {
+	if decided.Slot > l.newestState.Slot && l.CanVote() && l.Acceptor.HasAccepted(decided.Slot) && l.GetSlowSync(l.ctx.Instant.Monotonic) == 0 {
 		l.requestSync(nil)
 	}
 }

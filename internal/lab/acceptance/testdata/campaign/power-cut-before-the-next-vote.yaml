@@ -1,5 +1,5 @@
-# D4: found the slot nowhere
-name: replica-group-1138
+# The acceptors logged a refusal only with their next vote. The power failed before that, and three of them stayed down.
+name: power-cut-before-the-next-vote
 controllers: 11
 max_faults: 4
 zones: 1
