@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N69
 """On `gridpact up`, without a fault: propose 70,000 kW for 10,000 slots, and run `gridpact release`.
 Expected: no violation, and exit status 0. The control withdraws the proposal instead."""
 from harness import *

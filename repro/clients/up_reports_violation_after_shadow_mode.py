@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N70
 """On `gridpact up`, the commissioning of docs/wiring.md: enter shadow mode, propose 70,000 kW, and leave shadow mode, which ends
 the proposal (docs/policy.md). Expected: no violation, and exit status 0. The control stays in shadow mode."""
 from harness import *

@@ -66,6 +66,9 @@ func NewChecker(header *history.Header) *Checker {
 		header: *header, size: size, boundsEpoch: 1, controllers: make([]controller, size),
 		leased: bitset.New(size), outcomes: newOutcomeTable(), bounds: bounds.NewModel(header.Cluster.Policy, groups),
 	}
+	if header.HasBuiltInProposals {
+		checker.bounds.AddUnrecordedSources()
+	}
 	checker.epochs = NewEpochTable(&checker.header)
 	checker.markedEpoch = checker.epochs.GetEpoch(0)
 	for id := range model.NodeID(size) {

@@ -19,6 +19,8 @@ type Header struct {
 	Changes []model.Cluster `json:"changes,omitempty"`
 	// HasUnplannedChanges is set if an operator can apply other files too. Such a run has no history file.
 	HasUnplannedChanges bool `json:"-"`
+	// HasBuiltInProposals is set if each controller proposes for single slots beside its clients. Such a run has no history file.
+	HasBuiltInProposals bool `json:"-"`
 	// SlotCount is the number of measured slots, or 0 for a run without a planned end.
 	SlotCount int64 `json:"slot_count"`
 	// Simulated is false for real processes, whose last records a SIGKILL can lose.

@@ -72,7 +72,7 @@ func RunDemo(ctx context.Context, options DemoOptions) (err error) {
 	defer func() { err = errors.Join(err, cluster.close()) }()
 	terminal := newDemoTerminal(cluster, &options, fmt.Sprintf("http://%s/", listener.Addr()))
 	recorder, err := report.NewRecorder(report.Options{
-		Header: history.Header{Name: source.Name, Seed: source.Seed, Cluster: cluster.cluster, HasUnplannedChanges: true}, OnSlot: terminal.printSlot,
+		Header: history.Header{Name: source.Name, Seed: source.Seed, Cluster: cluster.cluster, HasUnplannedChanges: true, HasBuiltInProposals: true}, OnSlot: terminal.printSlot,
 		ReorderWindow: 2 * model.SlotDuration,
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package bounds
 import (
 	"slices"
 
+	"github.com/mistral-grid/gridpact/internal/lab/history"
 	"github.com/mistral-grid/gridpact/internal/protocol/membership"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -14,7 +15,9 @@ const maxStallSlots = maxActionDelay + 4
 // and the replica groups of next, but admits proposals by the members and caps of previous, and by the higher confirmation count.
 // unlisted holds the controllers that were unlisted when the change was requested.
 func (m *Model) ChangeConfiguration(previous, next *model.Cluster, startSlot model.Slot, unlisted []model.NodeID) {
-	if !hasSameRestoration(&m.policy, &next.Policy) {
+	if previous.Policy.IsShadow && !next.Policy.IsShadow {
+		m.leaveShadowMode(startSlot)
+	} else if !hasSameRestoration(&m.policy, &next.Policy) {
 		m.pinOutput(startSlot)
 		m.restoration.changePolicy(&m.policy, startSlot)
 	}
@@ -27,6 +30,12 @@ func (m *Model) ChangeConfiguration(previous, next *model.Cluster, startSlot mod
 	for id, group := range membership.UpdateReplicaGroups(previous, groups, next, func(id model.NodeID) bool { return !slices.Contains(unlisted, id) }) {
 		m.requests.replaceGroup(id, group)
 	}
+}
+
+// leaveShadowMode is a release in slot that no restoration policy delays.
+func (m *Model) leaveShadowMode(slot model.Slot) {
+	release := &command{request: history.Record{Command: model.CommandRelease}, applied: slotRange{slot, slot}, hasSucceeded: true}
+	m.commands.pending, m.restoration = append(m.commands.pending, release), restoration{}
 }
 
 func hasSameRestoration(a, b *model.Policy) bool {

@@ -65,3 +65,30 @@ func TestChangeOfTheRestorationPolicyMustNotEndADelayedFall(t *testing.T) {
 	f.requireBounds(f.decideSlots(2*responseSlots, refused, 80_000), 80_000, 80_000)
 	f.requireBounds(f.decideSlots(1, 7, 10_000), 10_000, 10_000)
 }
+
+func TestLeavingShadowModeMustEndHoldsAndOrdersAtOnce(t *testing.T) {
+	previous := model.NewCluster(siteCount, 1, 1)
+	previous.Policy = model.Policy{IsShadow: true, MinHold: time.Hour, RestoreStepKilowatts: 1000, RestoreInterval: time.Minute}
+	f := newHoldingFixture(t, previous.Policy)
+	f.executeCommand(model.Command{Kind: model.CommandOrder, Kilowatts: 90_000})
+	f.decideSlots(responseSlots, 0, 90_000)
+	next := previous
+	next.Policy.IsShadow = false
+	f.model.ChangeConfiguration(&previous, &next, f.slot, nil)
+	f.requireBounds(f.decideSlots(1, refused, 0), 0, 0)
+	f.requireBounds(f.decideSlots(responseSlots, refused, 0), 0, 0)
+}
+
+func TestReleasedRequestDoesNotExcludeTheProposalsOfAnUnrecordedSource(t *testing.T) {
+	for hasSecondSource, expected := range map[bool]uint32{false: 0, true: 500} {
+		f := newHoldingFixture(t, model.Policy{})
+		if hasSecondSource {
+			f.model.AddUnrecordedSources()
+		}
+		f.executeCommand(model.Command{Kind: model.CommandRelease})
+		f.proposals = [siteCount]model.Proposal{{Kilowatts: 500, Present: true}}
+		if actual := f.advanceSlot(model.Decision{}, true).MaxSetpointKilowatts; actual != expected {
+			t.Errorf("hasSecondSource=%t: MaxSetpointKilowatts=%d, expected %d", hasSecondSource, actual, expected)
+		}
+	}
+}

@@ -64,6 +64,13 @@ func (l *requestLog) addSource(id model.NodeID, group []model.NodeID) {
 	l.sites[id], l.sources = append(l.sites[id], added), append(l.sources, added)
 }
 
+// AddUnrecordedSources gives each site a further source, which proposes for single slots and has no KindRequested records.
+func (m *Model) AddUnrecordedSources() {
+	for id, sources := range m.requests.sites {
+		m.requests.addSource(model.NodeID(id), sources[0].group)
+	}
+}
+
 // AddRequest takes a KindRequested record. All those of a controller have one source.
 func (m *Model) AddRequest(record *history.Record) {
 	owner := m.requests.sites[record.Controller][0]
