@@ -61,6 +61,7 @@ func (n *Node) GetRecord(ctx context.Context, slot model.Slot) (record model.Slo
 func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (first, last model.Slot, confirmation backend.Confirmation, err error) {
 	stopError := n.callEngine(func(now model.Instant) {
 		first, last, err = n.engine.SetProposal(now, request, &n.output)
+		n.auditLog.ForgetEndedRequest(request.Source, n.engine.HasEndedRequest)
 		if n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
 			confirmation = n.trackWrite(now, request, getConfirmationTimeout(now, request, first))
 		}

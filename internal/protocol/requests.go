@@ -22,6 +22,11 @@ func (e *Engine) GetUnconfirmedWrite(source model.Source) uint64 {
 	return e.requests.GetUnconfirmedWrite(source)
 }
 
+// HasEndedRequest reports whether a command has ended this controller's requests with the first slot first.
+func (e *Engine) HasEndedRequest(first model.Slot) bool {
+	return e.requests.GetObserved().HasEnded(shedding.Request{Site: e.ctx.ID, First: first})
+}
+
 // ExplainUnconfirmedWrite says what the last write waits for.
 func (e *Engine) ExplainUnconfirmedWrite() string {
 	if e.epochs.GetStatus().IsFetching {

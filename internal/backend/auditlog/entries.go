@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// RefreshInterval is how often an unchanged proposal above 0 kW is recorded again. That
-	// shows for how long it stood, and that it was renewed after a release on another controller.
+	// RefreshInterval is how often an unchanged proposal above 0 kW is recorded again. That shows for how long it stood.
 	RefreshInterval = time.Minute
 	// maxTrackedSources bounds the refreshFilter. Beyond it, refreshes are recorded.
 	maxTrackedSources = 1024
@@ -50,6 +49,15 @@ func (l *Log) RecordProposal(at time.Duration, request model.ProposalRequest, fi
 		entry.Slot = int64(first)
 	}
 	l.addProposalEntry(request, entry)
+}
+
+// ForgetEndedRequest makes the next request of source a change if hasEnded is true for the first slot of its last entry.
+func (l *Log) ForgetEndedRequest(source model.Source, hasEnded func(first model.Slot) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if last := l.refreshes[source]; last.outcome == client.AuditAccepted && last.request.Kilowatts > 0 && hasEnded(model.Slot(last.recordedSlot)) {
+		delete(l.refreshes, source)
+	}
 }
 
 // RecordWithdrawal takes the argument and result of a WithdrawProposal call at the Unix time at.
@@ -167,6 +175,8 @@ type lastRequest struct {
 	outcome    client.AuditOutcome
 	firstSlot  int64
 	recordedAt time.Time
+	// recordedSlot is the first slot of the entry of recordedAt.
+	recordedSlot int64
 	// isUnconfirmed is set once an entry with AuditUnknown follows the one of recordedAt.
 	isUnconfirmed bool
 }
@@ -185,7 +195,7 @@ func (f refreshFilter) observeRequest(request model.ProposalRequest, entry clien
 	isRecent := entry.Time.Sub(last.recordedAt).Abs() < RefreshInterval
 	isRefresh = found && last.request == request && last.outcome == entry.Outcome && (request.Kilowatts == 0 || isRecent && !hasLapsed)
 	if !isRefresh {
-		last = lastRequest{request: request, outcome: entry.Outcome, recordedAt: entry.Time}
+		last = lastRequest{request: request, outcome: entry.Outcome, recordedAt: entry.Time, recordedSlot: entry.Slot}
 	}
 	if !found && len(f) == maxTrackedSources {
 		clear(f)

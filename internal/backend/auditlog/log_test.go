@@ -298,3 +298,14 @@ func TestUnconfirmedWriteIsRecordedOncePerRefreshInterval(t *testing.T) {
 		testutil.RequireEqual(t, "entries", listSummaries(t, f.Log), []string{"1 192.0.2.7 propose 5 accepted", "2 192.0.2.7 propose 5 unknown", "3 alice withdraw unknown"})
 	})
 }
+
+func TestRepeatOfARequestThatAnotherControllersCommandEndedIsRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLog(t, memfs.New())
+		for slotOffset := range model.Slot(6) {
+			f.ForgetEndedRequest(relay, func(first model.Slot) bool { return slotOffset > 2 && first <= firstSlot+2 })
+			f.recordProposal(slotOffset, relay, 5, nil)
+		}
+		testutil.RequireEqual(t, "entries", listSummaries(t, f.Log), []string{"1 192.0.2.7 propose 5 accepted", "2 192.0.2.7 propose 5 accepted"})
+	})
+}
