@@ -1,6 +1,7 @@
 package api
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/mistral-grid/gridpact/client"
@@ -21,33 +22,66 @@ type requestMonitor struct {
 	mutex                            sync.Mutex
 	sinceSlot, lastSlot              model.Slot
 	lowestKilowatts, outputKilowatts uint32
+	// refusedLastSlots holds the end of the lifetime of each source's undeliverable request, until the controller is live again.
+	refusedLastSlots map[model.Source]model.Slot
 }
 
 // addEvent is an observer of the backend's events.
 func (m *requestMonitor) addEvent(event *model.Event) {
-	if event.Kind != model.EventProposed && event.Kind != model.EventProposalUndeliverable && event.Kind != model.EventOutputChanged {
-		return
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if event.Kind == model.EventOutputChanged {
+	switch event.Kind {
+	case model.EventOutputChanged:
 		if m.outputKilowatts = event.Output.Kilowatts; m.lowestKilowatts <= m.outputKilowatts {
 			m.lowestKilowatts = 0 // The wait has ended, even if the output falls before the next proposal.
 		}
-	} else if event.Decision.Kilowatts > m.outputKilowatts {
-		if gap := event.Slot - m.lastSlot; gap < 0 || gap > maxProposalGapSlots || m.lowestKilowatts == 0 {
-			m.sinceSlot, m.lowestKilowatts = event.Slot, event.Decision.Kilowatts
-		}
-		m.lastSlot, m.lowestKilowatts = event.Slot, min(m.lowestKilowatts, event.Decision.Kilowatts)
+	case model.EventProposed:
+		m.addProposal(event.Slot, event.Decision.Kilowatts)
+	case model.EventProposalUndeliverable:
+		m.addRefusedRequest(event.Slot, event.Request)
+	case model.EventLive:
+		m.refusedLastSlots = nil
+	default:
 	}
+}
+
+func (m *requestMonitor) addProposal(slot model.Slot, kilowatts uint32) {
+	if kilowatts <= m.outputKilowatts {
+		return
+	}
+	if gap := slot - m.getLastSlot(slot); gap < 0 || gap > maxProposalGapSlots || m.lowestKilowatts == 0 {
+		m.sinceSlot, m.lowestKilowatts = slot, kilowatts
+	}
+	m.lastSlot, m.lowestKilowatts = slot, min(m.lowestKilowatts, kilowatts)
+}
+
+func (m *requestMonitor) addRefusedRequest(slot model.Slot, request *model.ProposalRequest) {
+	m.addProposal(slot, request.Kilowatts)
+	if m.refusedLastSlots == nil {
+		m.refusedLastSlots = map[model.Source]model.Slot{}
+	}
+	maps.DeleteFunc(m.refusedLastSlots, func(source model.Source, last model.Slot) bool { return last < slot || source == request.Source })
+	if request.Kilowatts > m.outputKilowatts {
+		m.refusedLastSlots[request.Source] = slot + model.Slot(request.SlotCount)
+	}
+}
+
+// getLastSlot returns the last slot in which a source has asked for more than the output, as of currentSlot.
+func (m *requestMonitor) getLastSlot(currentSlot model.Slot) model.Slot {
+	lastSlot := m.lastSlot
+	for _, last := range m.refusedLastSlots {
+		lastSlot = max(lastSlot, min(last, currentSlot))
+	}
+	return lastSlot
 }
 
 // findUnservedRequest returns nil if there is none at the time of status.
 func (m *requestMonitor) findUnservedRequest(status *model.Status) *client.UnservedRequest {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isOverdue := m.lastSlot-m.sinceSlot > model.Slot(status.ActionDelay+serviceTimeoutSlots)
-	if !isOverdue || status.Slot-m.lastSlot > maxProposalGapSlots || m.lowestKilowatts <= status.Output.Kilowatts {
+	lastSlot := m.getLastSlot(status.Slot)
+	isOverdue := lastSlot-m.sinceSlot > model.Slot(status.ActionDelay+serviceTimeoutSlots)
+	if !isOverdue || status.Slot-lastSlot > maxProposalGapSlots || m.lowestKilowatts <= status.Output.Kilowatts {
 		return nil
 	}
 	return &client.UnservedRequest{Kilowatts: int64(m.lowestKilowatts), SinceSlot: int64(m.sinceSlot)}

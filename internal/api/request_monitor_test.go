@@ -55,9 +55,29 @@ func TestUndeliverableRiseBesideAServedProposalIsUnserved(t *testing.T) {
 	monitor.addEvent(&model.Event{Kind: model.EventOutputChanged, Output: status.Output})
 	for status.Slot = 1000; status.Slot < 1040; status.Slot++ {
 		monitor.addEvent(new(newProposedEvent(status.Slot, 20)))
-		refusal := newProposedEvent(status.Slot, 80)
-		refusal.Kind = model.EventProposalUndeliverable
-		monitor.addEvent(&refusal)
+		monitor.addEvent(newUndeliverableEvent(status.Slot, 80, 1))
 	}
 	testutil.RequireEqual(t, "unserved request", monitor.findUnservedRequest(&status), &client.UnservedRequest{Kilowatts: 80, SinceSlot: 1000})
+}
+
+func newUndeliverableEvent(slot model.Slot, kilowatts uint32, slotCount int64) *model.Event {
+	return &model.Event{Kind: model.EventProposalUndeliverable, Slot: slot, Request: &model.ProposalRequest{Kilowatts: kilowatts, SlotCount: slotCount}}
+}
+
+func TestUndeliverableRequestIsUnservedForItsLifetime(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastEvent  *model.Event
+		slot       model.Slot
+		isUnserved bool
+	}{
+		"repeated after 3 s": {newUndeliverableEvent(1012, 80, 20), 1023, true},
+		"lapsed":             {newUndeliverableEvent(1012, 80, 20), 1041, false},
+		"lowered":            {newUndeliverableEvent(1012, 0, 20), 1023, false},
+		"live again":         {&model.Event{Kind: model.EventLive}, 1023, false},
+	} {
+		var monitor requestMonitor
+		monitor.addEvent(newUndeliverableEvent(1000, 80, 20))
+		monitor.addEvent(test.lastEvent)
+		testutil.RequireEqual(t, name, monitor.findUnservedRequest(&model.Status{Slot: test.slot, ActionDelay: 1}) != nil, test.isUnserved)
+	}
 }

@@ -96,7 +96,7 @@ func (e *Engine) SetProposal(now model.Instant, request model.ProposalRequest, e
 	defer e.beginCall(now, effects).endCall()
 	if err := e.checkDeliverable(); err != nil {
 		if e.explainAbsence() == "" {
-			e.ctx.Emit(model.Event{Kind: model.EventProposalUndeliverable, Slot: e.ctx.Slot, Decision: model.Decision{Proposal: model.Proposal{Kilowatts: request.Kilowatts}}})
+			e.ctx.Emit(model.Event{Kind: model.EventProposalUndeliverable, Slot: e.ctx.Slot, Request: new(request)})
 		}
 		return 0, 0, err
 	}

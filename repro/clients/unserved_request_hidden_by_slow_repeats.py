@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N53
 """A site is cut off. Its Modbus master asks for 90,000 kW every 3 s, within the proposal lifetime of 5 s, and gets exception 6.
 Expected: gridpact_request_unserved_seconds exceeds 5, so that GridpactRequestNotServed fires. The control writes every second."""
 from harness import *

@@ -45,7 +45,7 @@ const (
 	EventConfigurationStored
 	// EventWritesConfirmed: the proposals and withdrawals of this process up to the write CommandID are confirmed.
 	EventWritesConfirmed
-	// EventProposalUndeliverable: during Slot, this controller was in service, but could not deliver Decision.Proposal.
+	// EventProposalUndeliverable: during Slot, this controller was in service, but could not deliver Request.
 	EventProposalUndeliverable
 )
 
@@ -71,4 +71,5 @@ type Event struct {
 	// CommandError wraps ErrCommandExpired, ErrCommandSuperseded or ErrRefused.
 	CommandError  error
 	Configuration *Configuration
+	Request       *ProposalRequest
 }
