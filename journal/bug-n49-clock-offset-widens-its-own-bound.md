@@ -1,12 +1,12 @@
 # N49: a clock offset widens its own bound
 
-Open. The engine is wrong, and the checker is right. All figures are simulated.
+Fixed. The engine was wrong, and the checker was right. All figures are simulated.
 
 A model developer found it in campaigns on new seeds, while comparing the [stall rules](stall-rules.md) with bdbd3e2. In scenario 7100196, valid outputs differ for about 6 ms
-after repeated clock steps of 51 ms, with 20 of 80 seeds at bdbd3e2, and with 23 of 80 under the stall rules. `TestKnownIssueScenariosFail` runs it.
+after repeated clock steps of 51 ms, with 20 of 80 seeds at bdbd3e2, and with 23 of 80 under the stall rules.
 The 6 ms are the excess over the 46.5 ms that the checker allows: the controller changes its valid output 52.5 ms before the slot boundary.
 
-Scenario 7200213, with many steps of 5 ms, once had valid outputs that differed for 23 ms. It passes since the draws moved, and its cause is unknown.
+Scenario 7200213, with many steps of 5 ms, once had valid outputs that differed for 23 ms. It had [another cause](bug-acceptor-counts-its-clock-twice.md).
 
 ## Cause
 
@@ -22,6 +22,21 @@ In each of the five other failing seeds that were traced, a stepped acceptor als
 
 The simulator sets `socketWait` only for host delays, and not for the `pause` fault. A real process deducts its wait, so there the late round trip may need another cause, such as a queue.
 The bug has not been shown on real processes.
+
+## Fix
+
+A frame also has **insets**: how far inside its two ends the offsets begin that a majority's samples do not exclude. A clock over 12 ms outside those is contested, and not verified under any bound.
+Every majority includes a true clock, so the error is at most 12 ms plus the real delays of one sample. A wider bound no longer adds to that.
+
+The insets describe the acceptors' clocks, and not the verdict on the own one. So a corrected clock is verified at once, and a reply passes them on to a controller outside the committee, in two bytes.
+The link meter is unchanged: it can still blame its own link for one late round trip, which costs time.
+
+Of the seeds 7100196 to 7100295, 30 failed before, and none now.
+
+**Tests:** `TestWideBoundVerifiesNoClockWithoutAnAgreeingMajority`, and `clock-offset-widens-its-bound.yaml` in `TestReducedCampaignFailuresPass`.
+
+**Cost:** if every reachable majority includes a clock that is over 12 ms plus one delay off, the true clocks are fenced too once their frames expire. Before, that took the bound, 38 ms.
+They cannot tell which side the absent acceptors are on. The status names the cause.
 
 ## An attempt that repairs the scenario, but breaks a test
 

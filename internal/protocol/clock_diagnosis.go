@@ -20,6 +20,8 @@ func (e *Engine) explainUnverifiedClock(now model.Instant) string {
 		limit = timeconst.ClockTolerance
 	case step != 0:
 		return fmt.Sprintf("it has stepped or drifted by %v, and the round trips to the acceptors do not show that this was a correction; if the clock is right now, a restart of this controller ends the wait", step.Round(time.Millisecond))
+	case frame.Contests(now, timeconst.ClockTolerance):
+		return fmt.Sprintf("no majority of the acceptors has answered with a clock within %v of it; check this host's clock and theirs, and start those that are down", timeconst.ClockTolerance)
 	}
 	return fmt.Sprintf("it differs from the acceptors' by %v, give or take %v, and the limit is %v",
 		(now.Wall - frame.EstimateTime(now)).Round(time.Millisecond), (frame.GetWidth() / 2).Round(time.Millisecond), limit.Round(time.Millisecond))

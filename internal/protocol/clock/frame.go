@@ -86,11 +86,23 @@ func FindMajority(samples []Interval, count int) (Interval, bool) {
 	return best, found
 }
 
+// Insets are the distances from the two ends of a frame to the offsets that a majority's samples do not exclude.
+// They overlap if the clocks behind the frame are proven to differ. A further round trip moves the ends, and leaves the insets.
+type Insets struct{ Low, High time.Duration }
+
+// FindInsets returns the insets of interval, which contains count of samples. They are at least 0 if count is a majority of samples.
+func FindInsets(interval Interval, samples []Interval, count int) Insets {
+	byLow := slices.SortedFunc(slices.Values(samples), func(a, b Interval) int { return cmp.Compare(a.Low, b.Low) })
+	byHigh := slices.SortedFunc(slices.Values(samples), func(a, b Interval) int { return cmp.Compare(b.High, a.High) })
+	return Insets{Low: byLow[count-1].Low - interval.Low, High: interval.High - byHigh[count-1].High}
+}
+
 // Frame is an interval that contains the clocks of a majority of the committee.
 // Two majorities share a member, so two clocks that each lie within a bound of
 // their whole frame differ by at most twice the bound. The zero value is "not measured".
 type Frame struct {
 	Interval
+	Insets   Insets
 	Measured bool
 	// UpdatedAt is the monotonic time at which Interval held.
 	UpdatedAt time.Duration
@@ -128,6 +140,13 @@ func (f *Frame) Verifies(now model.Instant, bound time.Duration) bool {
 func (f *Frame) Refutes(now model.Instant, bound time.Duration) bool {
 	interval, offset := f.GetInterval(now.Monotonic), now.Wall-now.Monotonic
 	return f.Measured && (offset < interval.Low-bound || offset > interval.High+bound)
+}
+
+// Contests reports whether the samples that are within tolerance of the wall clock are no majority. An acceptor that has not answered counts against the clock.
+func (f *Frame) Contests(now model.Instant, tolerance time.Duration) bool {
+	inner := *f
+	inner.Interval = Interval{f.Low + f.Insets.Low, f.High - f.Insets.High}
+	return inner.Refutes(now, tolerance)
 }
 
 // EstimateTime returns the committee's time, at the middle of the frame.

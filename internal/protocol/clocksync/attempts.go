@@ -44,7 +44,7 @@ type attempts struct {
 	isCheckPending            bool
 	// decisionOffset is the last decision's timestamp minus the monotonic time at which it was processed, or 0 before the first.
 	decisionOffset time.Duration
-	// targets is the committee in a random order, and targetIndex the position of the last one chosen.
+	// targets holds the other acceptors in a random order, and targetIndex the position of the last one chosen.
 	targets     []model.NodeID
 	targetIndex int
 }

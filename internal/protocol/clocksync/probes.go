@@ -30,14 +30,14 @@ func (s *Synchronizer) chooseAcceptor() (id model.NodeID) {
 		}
 	}
 	if s.targets == nil {
-		s.targets = slices.Clone(s.term.Committee)
+		s.targets = slices.DeleteFunc(slices.Clone(s.term.Committee), func(id model.NodeID) bool { return id == s.ctx.ID })
 		s.ctx.Random.Shuffle(len(s.targets), func(a, b int) { s.targets[a], s.targets[b] = s.targets[b], s.targets[a] })
 	}
 	members, _ := s.decisions.GetNewestRoster()
 	// If all are skipped, the last iteration advances by one.
 	for range len(s.targets) + 1 {
 		s.targetIndex = (s.targetIndex + 1) % len(s.targets)
-		if id = s.targets[s.targetIndex]; id != s.ctx.ID && (members.IsPreferred(id) && !s.schedule.IsBusyRoot(id) || s.unansweredCount > len(s.targets)) {
+		if id = s.targets[s.targetIndex]; members.IsPreferred(id) && !s.schedule.IsBusyRoot(id) || s.unansweredCount > len(s.targets) {
 			break
 		}
 	}
@@ -79,6 +79,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
 	} else if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock {
 		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
+		frame.Insets = clock.Insets{Low: reply.LowInset, High: reply.HighInset}
 		s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
 		s.finishAttempt()
 	}

@@ -13,11 +13,12 @@ import (
 // correction. Symmetric noise centers at most a quarter of the frames on a wrong clock, so a run has a probability below 2e-5.
 const correctionFrameCount = 8
 
-// verifier judges the wall clock. The clock is verified while both hold:
+// verifier judges the wall clock. The clock is verified while all of these hold:
 //   - it lies within bound of the whole frame, which proves an upper limit of its error;
+//   - the frame does not contest it, so a majority, and thus one true clock, is within timeconst.ClockTolerance and the delays of its sample;
 //   - it lies within timeconst.ClockTolerance of expected, so neither a step nor a frame has shown an error.
 //
-// Slow or reordered replies widen a frame. That can only fail the first condition, and does not change the second.
+// Slow or reordered replies widen a frame. That can only fail the first condition, and does not change the last.
 type verifier struct {
 	frame, leaseFrame clock.Frame
 	// bound is the largest agreed clock bound since frame was adopted. A frame from a slower link thus lasts until it is replaced.
@@ -48,7 +49,15 @@ func (v *verifier) hasStepped(now model.Instant) bool {
 
 // getVerifiedUntil returns the monotonic time until which frame verifies the wall clock within bound.
 func (v *verifier) getVerifiedUntil(frame *clock.Frame, now model.Instant, bound time.Duration) time.Duration {
-	if v.hasStepped(now) || frame.Refutes(now, timeconst.ClockTolerance) {
+	if v.hasStepped(now) {
+		return math.MinInt64
+	}
+	return getConfirmedUntil(frame, now, bound)
+}
+
+// getConfirmedUntil is getVerifiedUntil for a wall clock that has not stepped.
+func getConfirmedUntil(frame *clock.Frame, now model.Instant, bound time.Duration) time.Duration {
+	if frame.Contests(now, timeconst.ClockTolerance) {
 		return math.MinInt64
 	}
 	return frame.GetVerifiedUntil(now, bound)
@@ -83,14 +92,16 @@ func (v *verifier) expectWallClock(now model.Instant) {
 // isBetterFrame reports whether frame should replace the current one. A slow round trip never ends a verification.
 func (v *verifier) isBetterFrame(frame *clock.Frame, now model.Instant, bound, targetBound time.Duration) bool {
 	current := &v.frame
+	until, currentUntil := getConfirmedUntil(frame, now, bound), getConfirmedUntil(current, now, v.bound)
+	targetUntil, currentTargetUntil := getConfirmedUntil(frame, now, targetBound), getConfirmedUntil(current, now, targetBound)
 	switch refutes, wasRefuted := frame.Refutes(now, timeconst.ClockTolerance), current.Refutes(now, timeconst.ClockTolerance); {
 	case !current.IsCurrent(now) || refutes && !wasRefuted:
 		return true
 	case wasRefuted:
-	case frame.Verifies(now, targetBound) || current.Verifies(now, targetBound):
-		return frame.GetVerifiedUntil(now, targetBound) > current.GetVerifiedUntil(now, targetBound) || isExpiring(current, now) && frame.GetVerifiedUntil(now, bound) > current.ExpiresAt
-	case frame.Verifies(now, bound) || current.Verifies(now, v.bound):
-		return frame.GetVerifiedUntil(now, bound) > current.GetVerifiedUntil(now, v.bound)
+	case max(targetUntil, currentTargetUntil) > now.Monotonic:
+		return targetUntil > currentTargetUntil || isExpiring(current, now) && until > current.ExpiresAt
+	case max(until, currentUntil) > now.Monotonic:
+		return until > currentUntil
 	}
 	return frame.GetWidth() <= current.GetInterval(now.Monotonic).GetWidth() || excludesMiddle(frame, current) || isExpiring(current, now)
 }

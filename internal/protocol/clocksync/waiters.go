@@ -85,14 +85,11 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	if !found {
 		return false
 	}
-	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
+	result.frame = clock.Frame{Interval: interval, Insets: clock.FindInsets(interval, intervals, s.term.Quorums.Majority), Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
 	// More answers can narrow the frame, until each member has had the time to answer.
 	monotonic, memberCount := s.ctx.Instant.Monotonic, len(s.read.members)
 	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), timeconst.ProbeTimeout/2) + timeconst.MaxProbeDelay
-	// A wide frame can verify a clock that some of its members refute. Only the other answers show whether a majority does.
-	offset := s.ctx.Instant.Wall - monotonic
-	agreeing := slices.DeleteFunc(intervals, func(answer clock.Interval) bool { return !answer.Widen(timeconst.ClockTolerance).Contains(offset) })
-	isFinal := s.isSufficient(&result.frame) && len(agreeing) >= s.term.Quorums.Majority || count == memberCount || monotonic-w.arrivedAt > timeout
+	isFinal := s.isSufficient(&result.frame) || count == memberCount || monotonic-w.arrivedAt > timeout
 	if isFinal || s.isSearching() {
 		s.adoptReading(&result)
 	}
@@ -122,6 +119,7 @@ func (s *Synchronizer) replyToDependent(w waiter, result reading) {
 	if frame.IsCurrent(s.ctx.Instant) {
 		interval := frame.GetInterval(monotonic)
 		reply.HasClock, reply.Time, reply.Width, reply.Validity = true, monotonic+interval.Low, interval.GetWidth(), frame.ExpiresAt-monotonic
+		reply.LowInset, reply.HighInset = frame.Insets.Low, frame.Insets.High
 	}
 	s.sendReply(w.id, reply)
 }

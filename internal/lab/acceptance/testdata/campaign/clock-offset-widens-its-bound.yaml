@@ -1,5 +1,5 @@
-# N49: had the valid output
-name: campaign-7100196
+# An acceptor whose clock was 51 ms ahead took that for a slow link, and the wider bound verified the clock against most answers.
+name: clock-offset-widens-its-bound
 controllers: 9
 max_faults: 2
 zones: 2

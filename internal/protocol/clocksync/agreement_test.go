@@ -1,0 +1,59 @@
+package clocksync_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/wire"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func TestWideBoundVerifiesNoClockWithoutAnAgreeingMajority(t *testing.T) {
+	for difference, expected := range map[time.Duration]bool{10 * time.Millisecond: true, 51 * time.Millisecond: false, -51 * time.Millisecond: false} {
+		acceptor, dependent := newFixture(true), newFixture(false)
+		// Exactly a majority runs. One other acceptor, and the dependent, have the clock of this one.
+		acceptor.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply {
+			switch index := slices.Index(acceptor.Topology.Committee, from); {
+			case index >= acceptor.Topology.Quorums.Majority:
+				return nil
+			case index > 1:
+				now += difference
+			}
+			return newReply(now)
+		}
+		acceptor.setAgreedDelay(50)
+		acceptor.runFor(2 * time.Second)
+		testutil.RequireEqual(t, "acceptor is verified at "+difference.String(), acceptor.IsVerifiedAt(acceptor.Instant), expected)
+
+		acceptor.HandleProbe(dependent.ID, &wire.Probe{ForCommittee: true})
+		sent := componenttest.TakeSent[*wire.ProbeReply](acceptor.Fixture).Messages[0]
+		dependent.getReply = func(_ model.NodeID, now time.Duration) *wire.ProbeReply {
+			reply := *sent
+			reply.Time += now - acceptor.Now
+			return &reply
+		}
+		dependent.setAgreedDelay(50)
+		dependent.runFor(2 * time.Second)
+		testutil.RequireEqual(t, "dependent is verified at "+difference.String(), dependent.IsVerifiedAt(dependent.Instant), expected)
+	}
+}
+
+// The answer would count as a second sample of the acceptor's own clock, which is a majority of three.
+func TestAcceptorDoesNotCheckItsClockAgainstItself(t *testing.T) {
+	f := newFixture(true)
+	f.runFor(time.Second)
+	f.members, f.probeCount = f.NewRoster(f.Slot, 1, roster.Roster{Unlisted: roster.NewSet(slices.Clone(f.Topology.Committee))}), 0
+	f.getReply = func(from model.NodeID, now time.Duration) *wire.ProbeReply {
+		if from == f.ID {
+			t.Fatalf("probe %d went to the own id=%d", f.probeCount, from)
+		}
+		return newReply(now)
+	}
+	for ; f.probeCount < 4*len(f.Topology.Committee); f.runFor(model.SlotDuration) {
+		f.ObserveTimestamp(f.Now - time.Second)
+	}
+}
