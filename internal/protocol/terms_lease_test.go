@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
 )
 
-func TestLeasesEndEarlierWhileFramesOfTwoCommitteesAreInUse(t *testing.T) {
+func TestLeasesEndEarlierOnlyWithoutAFrameOfThePreviousCommittee(t *testing.T) {
 	t.Parallel()
 	c := startChangingCluster(t)
 	// The monotonic clock runs with the slots, so the remainder shows the offset of a lease's end.
@@ -23,10 +22,18 @@ func TestLeasesEndEarlierWhileFramesOfTwoCommitteesAreInUse(t *testing.T) {
 	usualOffset := endOffset
 	c.applyChange(0, func(next *model.Cluster) { next.MaxFaults, next.Committee = 1, next.Committee[:5] })
 	c.requireConvergence(30 * time.Second)
-	for _, expected := range []time.Duration{timeconst.ClockTolerance, 0} {
+	requireMargin := func(after, expected time.Duration) {
+		t.Helper()
+		c.runChecked(after)
 		if margin := usualOffset - endOffset; (margin - expected).Abs() >= timeconst.ClockTolerance/2 {
 			t.Errorf("leases end earlier by %v, expected about %v", margin, expected)
 		}
-		c.runChecked(clock.Validity)
 	}
+	requireMargin(time.Second, 0)
+	c.stopMembers(8)
+	c.runChecked(2 * time.Second)
+	c.startMembers(8)
+	topology := c.members[8].topology
+	requireMargin(3*time.Second, topology.GetClockBound(0, topology.Initial, 8))
+	requireMargin(10*time.Second, 0)
 }

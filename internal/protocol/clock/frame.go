@@ -53,6 +53,11 @@ func (i Interval) Widen(margin time.Duration) Interval {
 	return Interval{i.Low - margin, i.High + margin}
 }
 
+// GetHull returns the narrowest interval that contains both.
+func (i Interval) GetHull(other Interval) Interval {
+	return Interval{min(i.Low, other.Low), max(i.High, other.High)}
+}
+
 // FindAgreement is FindMajority for clocks that can be within a slot of each other. Any other interval says nothing about the time.
 func FindAgreement(samples []Interval, count int) (Interval, bool) {
 	interval, found := FindMajority(samples, count)
@@ -108,8 +113,8 @@ type Frame struct {
 	UpdatedAt time.Duration
 	// ExpiresAt is the monotonic time at which the oldest reading behind Interval expires.
 	ExpiresAt time.Duration
-	// CommitteeSkew is how far other controllers' frames can be from this one, because they are those of another committee.
-	CommitteeSkew time.Duration
+	// Term is that of the committee. The frames of two terms need not share a clock.
+	Term model.TermID
 }
 
 // GetInterval returns the interval at a later monotonic time, widened by drift.

@@ -64,7 +64,7 @@ func (s *Synchronizer) isSufficient(frame *clock.Frame) bool {
 	_, targetBound := s.getAgreedBounds()
 	// A wider frame delays the votes. It is replaced once the link has recovered, before the roster shortens the rounds.
 	targetBound = min(targetBound, clock.MaxVoteLead+2*s.getOwnHop())
-	return s.getVerifiedUntil(frame, s.ctx.Instant, targetBound) > s.ctx.Instant.Monotonic+s.renewalMargin
+	return !s.isTermOutdated(frame) && s.getVerifiedUntil(frame, s.ctx.Instant, targetBound) > s.ctx.Instant.Monotonic+s.renewalMargin
 }
 
 // isSearching reports whether the controller lacks its floor or the committee's time.
@@ -184,7 +184,7 @@ func (s *Synchronizer) isRenewalDue() bool {
 	isHalfway := elapsed >= s.frame.GetVerifiedUntil(now, s.bound)-now.Monotonic
 	// A frame from a link that has recovered since is wider than the schedule allows for, so it ends every lease too early.
 	isTooWide := !s.frame.Verifies(now, s.agreedBound)
-	return isHalfway || (delay < timeconst.MaxRetryDelay || isTooWide) && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
+	return isHalfway || (delay < timeconst.MaxRetryDelay || isTooWide || s.isTermOutdated(&s.frame)) && elapsed >= delay && s.isOwnTurn(1) && !s.schedule.IsBusyRoot(s.ctx.ID)
 }
 
 // finishAttempt records an attempt that has ended with a frame.

@@ -54,8 +54,5 @@ func (s *Synchronizer) UpdateLeaseFrame() {
 		}
 		s.leaseFrame.Low = min(s.leaseFrame.Low, max(fastest+s.frame.GetWidth(), s.frame.Low-timeconst.MaxTimestampCorrection))
 	}
-	// The frames of two committees need not share a clock. A change of the committee only shows that no frame has refuted the new one's clocks.
-	if s.ctx.Now < s.log.Terms.GetNewest().FirstSlot.GetStart()+clock.Validity {
-		s.leaseFrame.CommitteeSkew = timeconst.ClockTolerance
-	}
+	s.coverTerms()
 }

@@ -79,7 +79,7 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
 	} else if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock {
 		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
-		frame.Insets = clock.Insets{Low: reply.LowInset, High: reply.HighInset}
+		frame.Term, frame.Insets = reply.Term-reply.FrameTermAge, clock.Insets{Low: reply.LowInset, High: reply.HighInset}
 		s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
 		s.finishAttempt()
 	}

@@ -97,6 +97,8 @@ func (v *verifier) isBetterFrame(frame *clock.Frame, now model.Instant, bound, t
 	switch refutes, wasRefuted := frame.Refutes(now, timeconst.ClockTolerance), current.Refutes(now, timeconst.ClockTolerance); {
 	case !current.IsCurrent(now) || refutes && !wasRefuted:
 		return true
+	case frame.Term != current.Term && (until > now.Monotonic) == (currentUntil > now.Monotonic):
+		return frame.Term > current.Term
 	case wasRefuted:
 	case max(targetUntil, currentTargetUntil) > now.Monotonic:
 		return targetUntil > currentTargetUntil || isExpiring(current, now) && until > current.ExpiresAt

@@ -85,7 +85,8 @@ func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	if !found {
 		return false
 	}
-	result.frame = clock.Frame{Interval: interval, Insets: clock.FindInsets(interval, intervals, s.term.Quorums.Majority), Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
+	result.frame = clock.Frame{Interval: interval, Measured: true, UpdatedAt: w.arrivedAt, ExpiresAt: w.arrivedAt + clock.Validity}
+	result.frame.Term, result.frame.Insets = s.term.ID, clock.FindInsets(interval, intervals, s.term.Quorums.Majority)
 	// More answers can narrow the frame, until each member has had the time to answer.
 	monotonic, memberCount := s.ctx.Instant.Monotonic, len(s.read.members)
 	timeout := min(time.Duration(memberCount)*s.getProbeInterval(), timeconst.ProbeTimeout/2) + timeconst.MaxProbeDelay
@@ -119,7 +120,7 @@ func (s *Synchronizer) replyToDependent(w waiter, result reading) {
 	if frame.IsCurrent(s.ctx.Instant) {
 		interval := frame.GetInterval(monotonic)
 		reply.HasClock, reply.Time, reply.Width, reply.Validity = true, monotonic+interval.Low, interval.GetWidth(), frame.ExpiresAt-monotonic
-		reply.LowInset, reply.HighInset = frame.Insets.Low, frame.Insets.High
+		reply.FrameTermAge, reply.LowInset, reply.HighInset = s.term.ID-frame.Term, frame.Insets.Low, frame.Insets.High
 	}
 	s.sendReply(w.id, reply)
 }

@@ -97,7 +97,6 @@ func (l *Lease) Renew() {
 	if l.isSuspended || l.clock.GetStartSlot() == 0 || !frame.IsCurrent(l.ctx.Instant) {
 		return
 	}
-	skew := timeconst.SkewAllowance + frame.CommitteeSkew
 	_, slot := l.decisions.GetNewestRoster()
 	// After the time has gone back, the newest roster can be decades ahead.
 	slot = min(slot, l.ctx.Slot+1)
@@ -107,13 +106,13 @@ func (l *Lease) Renew() {
 		if granting == nil || !granting.IsTimely || !l.decisions.MatchesSchedule(granting.Roster) {
 			continue
 		}
-		end := frame.GetEarliestAt(getLeaseEnd(l.decisions, granting) - skew)
+		end := frame.GetEarliestAt(getLeaseEnd(l.decisions, granting) - timeconst.SkewAllowance)
 		if end <= max(l.monotonicEnd+time.Millisecond, l.ctx.Instant.Monotonic) {
 			return
 		}
 		start := model.Never
 		for first := granting; first != nil && start > l.ctx.Instant.Monotonic; first = l.findPreviousListing(first.GetSlot()) {
-			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration+skew))
+			start = min(start, frame.GetLatestAt(getLookbackEnd(first)+model.SlotDuration+timeconst.SkewAllowance))
 		}
 		if start <= l.ctx.Instant.Monotonic {
 			l.monotonicEnd, l.grantingSlot = end, slot

@@ -77,13 +77,9 @@ func (s span) isNear(other span) bool {
 
 // listLeases renews at each slot boundary and timer, and returns what each renewal grants. The
 // holder knows every decision from the outset. Its monotonic clock is the committee's time, which lies in frame.
-func (d decisionMasks) listLeases(frame clock.Interval, startSlot model.Slot) []span {
-	return d.listLeasesWithSkew(frame, startSlot, 0)
-}
-
-func (d decisionMasks) listLeasesWithSkew(frame clock.Interval, startSlot model.Slot, committeeSkew time.Duration) (leases []span) {
+func (d decisionMasks) listLeases(frame clock.Interval, startSlot model.Slot) (leases []span) {
 	ctx, slots := d.newTable()
-	source := &fixedClock{clock.Frame{Interval: frame, Measured: true, UpdatedAt: firstSlot.GetStart(), ExpiresAt: model.Never, CommitteeSkew: committeeSkew}, startSlot}
+	source := &fixedClock{clock.Frame{Interval: frame, Measured: true, UpdatedAt: firstSlot.GetStart(), ExpiresAt: model.Never}, startSlot}
 	holder := New(ctx, slots, source, func() string { return "" })
 	for now := firstSlot.GetStart(); now < (firstSlot + slotCount + longDelay + 2).GetStart(); now = min(holder.GetNextDue(), (ctx.Slot + 1).GetStart()) {
 		ctx.Instant, ctx.Now, ctx.Slot = model.Instant{Wall: now, Monotonic: now}, now, model.GetSlot(now)
