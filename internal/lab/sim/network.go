@@ -83,6 +83,9 @@ func (s *shard) sendDatagrams(sender *controller, datagrams []protocol.Datagram,
 			s.tracePacket(&sent, Fate(transmission.Fate.String()))
 		}
 		for _, at := range transmission.Arrivals[:transmission.CopyCount] {
+			if s.options.GetExtraDelay != nil {
+				at += s.options.GetExtraDelay(sender.id, datagram.To)
+			}
 			s.outbox = append(s.outbox, arrival{at, sent})
 		}
 	}

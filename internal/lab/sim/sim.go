@@ -37,6 +37,8 @@ type Options struct {
 	OnStatus func(Time, model.Status)
 	// DropDatagram is asked at each send, and makes the network lose the datagram by returning true.
 	DropDatagram func(TracedDatagram) bool
+	// GetExtraDelay returns a delay of at least 0 for one direction of a path. The checker does not know it, and goroutines call it concurrently.
+	GetExtraDelay func(from, to model.NodeID) time.Duration
 	// ChangeAttachment stands for the names and addresses that each changed configuration carries.
 	ChangeAttachment []byte
 }
