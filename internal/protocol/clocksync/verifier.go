@@ -74,13 +74,22 @@ func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, ta
 		v.frame, v.bound = *frame, bound
 	}
 	isObsolete := !v.expected.Measured || excludesMiddle(frame, &v.expected) || isCorrected
-	// A step within the tolerance leaves expected as it is, so that several such steps add up.
 	switch isRefuted := frame.Refutes(now, timeconst.ClockTolerance); {
 	case isRefuted && (isObsolete || !hasStepped):
 		v.expected = *frame
-	case !isRefuted && (isObsolete || !v.expected.Refutes(now, 0)):
+	case !isRefuted && isObsolete:
 		v.expectWallClock(now)
+	case !isRefuted && !hasStepped:
+		v.followWallClock(now)
 	}
+}
+
+// followWallClock moves the reference toward the wall clock, at most at the rate that is assumed of true clocks. Frequent frames thus hide no series of small steps.
+func (v *verifier) followWallClock(now model.Instant) {
+	skew := (now.Monotonic - v.expected.UpdatedAt) / (clock.Validity / timeconst.SkewAllowance)
+	limits := v.expected.GetInterval(now.Monotonic).Widen(skew - min(timeconst.SkewAllowance, v.expected.GetWidth()/2))
+	now.Wall = min(max(now.Wall, now.Monotonic+limits.Low), now.Monotonic+limits.High)
+	v.expectWallClock(now)
 }
 
 // expectWallClock makes the wall clock at now the reference for later steps.

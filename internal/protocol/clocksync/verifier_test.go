@@ -130,3 +130,28 @@ func TestStepBackEndsAFenceOnlyIfItIsTheCorrection(t *testing.T) {
 		}
 	}
 }
+
+func TestStepsWithinTheSkewAllowanceAddUpAcrossFrames(t *testing.T) {
+	for _, step := range []time.Duration{3 * ms, -3 * ms} {
+		var host verifiedHost
+		for range 6 {
+			host.observeRoundTrip(100*ms, 100*ms)
+			host.now.Wall += step
+		}
+		if host.isVerified() {
+			t.Errorf("verified after six steps of %v", step)
+		}
+	}
+}
+
+func TestClockAtTheAssumedRateStaysVerified(t *testing.T) {
+	var host verifiedHost
+	for host.now.Monotonic < 10*time.Minute {
+		if host.now.Wall += clock.GetDrift(model.SlotDuration); host.now.Monotonic%clock.Validity == 0 {
+			host.now.Wall += 4 * ms
+		}
+		if host.observeRoundTrip(100*ms, 100*ms); !host.isVerified() {
+			t.Fatalf("not verified at %+v", host.now)
+		}
+	}
+}
