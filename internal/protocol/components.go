@@ -199,6 +199,7 @@ func NewEngine(config Config, now model.Instant) *Engine {
 		{&e.catchUp.Timers, e.catchUp.HandleTimer}, {&e.recovery.Timers, e.recovery.HandleTimer}, {&e.linkMeter.Timers, e.linkMeter.HandleTimer},
 		{&e.peers.Timers, e.peers.HandleTimer}, {&e.transfer.Timers, e.transfer.HandleTimer}, {&e.replicator.Timers, e.replicator.HandleTimer},
 		{&e.submitter.Timers, e.submitter.HandleTimer}, {&e.distributor.Timers, e.distributor.HandleTimer}, {&e.sealing.Timers, e.sealing.HandleTimer},
+		{&e.actuation.Timers, func(step.Timer) { e.isOutputDirty = true }},
 	}
 	return e
 }

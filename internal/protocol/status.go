@@ -11,8 +11,10 @@ import (
 )
 
 func (e *Engine) getStanding(now model.Instant) actuation.Standing {
-	isSlotAhead := e.clock.GetProtocolTime(now) < e.ctx.Slot.GetStart()-timeconst.SkewAllowance
-	return actuation.Standing{IsLive: e.lease.IsLiveAt(now), IsSlotAhead: isSlotAhead, LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.marker.NewestAnchor}
+	standing := actuation.Standing{IsLive: e.lease.IsLiveAt(now), LeaseEnd: e.lease.GetEnd(), LeaseSlot: e.lease.GetSlot(), NewestAnchor: e.marker.NewestAnchor, Now: e.clock.GetProtocolTime(now)}
+	standing.IsSlotAhead = standing.Now < e.ctx.Slot.GetStart()-timeconst.SkewAllowance
+	standing.Lag, standing.Lead = e.clock.GetStepUncertainty(now)
+	return standing
 }
 
 // GetOutput computes the output and its flags at now. It changes no state, so the caller first calls ObserveClock.

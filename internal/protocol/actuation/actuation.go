@@ -22,16 +22,35 @@ type Standing struct {
 	LeaseSlot model.Slot
 	// NewestAnchor is that of the newest certificate used.
 	NewestAnchor model.Slot
+	// After a step of the clock that no frame has proven right, the time can be Lag behind or Lead ahead of the protocol time Now.
+	// A slot is then applied by the earliest of these times, and the output is valid only if it is current at the latest too.
+	Now, Lag, Lead time.Duration
 }
+
+// countSlotsTo returns the slot of Now+offset minus that of Now.
+func (s Standing) countSlotsTo(offset time.Duration) model.Slot {
+	return model.GetSlot(s.Now+offset) - model.GetSlot(s.Now)
+}
+
+// getNextBoundary returns the protocol time at which the time Now+offset enters its next slot.
+func (s Standing) getNextBoundary(offset time.Duration) time.Duration {
+	return (model.GetSlot(s.Now+offset) + 1).GetStart() - offset
+}
+
+// timerBoundary calls for an Update.
+const timerBoundary step.TimerKind = 0
 
 // Actuation belongs to one controller.
 type Actuation struct {
+	step.Timers
 	ctx           *step.Context
 	decisions     *decisions.Table
 	recordApplied func(entry *decisions.Entry, appliedAt time.Duration)
 	// output has no flags. value is that of its slot, or zero for the output from before the start.
 	output model.Actuation
 	value  model.Value
+	// applySlot is the slot in which the output was applied.
+	applySlot model.Slot
 	// isShadow is the mode of the applied slot.
 	isShadow bool
 	// isLastOutputLost means that the output from before the start is unknown.
@@ -76,20 +95,21 @@ func (a *Actuation) IsWithholding() bool {
 }
 
 // applyNewest applies the newest marked slot, unless that is withheld.
-func (a *Actuation) applyNewest(since time.Duration) (hasApplied bool) {
+func (a *Actuation) applyNewest(since time.Duration, standing Standing) (hasApplied bool) {
 	var appliedSlot model.Slot
 	if a.hasApplied() {
 		appliedSlot = a.output.Slot
 	}
 	// A frame that is slightly ahead of the wall clock can come from a fast oscillator, so a slot must then be due by both.
-	currentSlot := a.ctx.Slot
+	currentSlot := a.ctx.Slot + standing.countSlotsTo(-standing.Lag)
 	if lead := a.ctx.Slot.GetStart() - a.ctx.Instant.Wall; lead > 0 && lead < time.Second {
-		currentSlot = model.GetSlot(a.ctx.Instant.Wall)
+		currentSlot = min(currentSlot, model.GetSlot(a.ctx.Instant.Wall))
 	}
 	entry := a.decisions.FindNewestMarked(currentSlot, appliedSlot)
 	if entry == nil || a.isWithheld(entry) {
 		return false
 	}
+	a.applySlot, a.output.KnownDepth = currentSlot, entry.Record.KnownDepth
 	wasShadow := a.isShadow
 	a.isShadow = a.decisions.FindTopology(entry.Value.Epoch).Cluster.Policy.IsShadow
 	// Equipment sees 0 kW in shadow mode.
@@ -152,11 +172,14 @@ func (a *Actuation) getLastCurrentSlot() model.Slot {
 func (a *Actuation) Read(slot model.Slot, standing Standing) model.Actuation {
 	output := a.output
 	if entry := a.decisions.FindDecided(output.Slot); entry != nil {
-		output.KnownDepth = entry.Record.KnownDepth
+		output.KnownDepth = max(output.KnownDepth, entry.Record.KnownDepth)
 	}
 	// Equipment follows an armed output. A certificate arrives before its slot is due, and until then the output can be of any age.
 	output.Armed = standing.IsLive && a.hasApplied() && !a.isOutputStale && slot <= min(standing.NewestAnchor+a.decisions.GetActionDelay(), a.getLastCurrentSlot())+shedding.ArmedSlots
 	output.Valid = output.Armed && !standing.IsSlotAhead && a.isCurrent(slot, standing.LeaseSlot)
+	if output.Valid && standing.Lag+standing.Lead > 0 {
+		output.Valid = a.applySlot <= slot+standing.countSlotsTo(-standing.Lag) && a.isCurrent(slot+standing.countSlotsTo(standing.Lead), standing.LeaseSlot)
+	}
 	return output
 }
 
@@ -180,7 +203,7 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 		lapsed.Valid, lapsed.Armed = false, standing.LeaseEnd > at
 		a.reportOutput(end, end, lapsed)
 	}
-	hasApplied := a.applyNewest(since)
+	hasApplied := a.applyNewest(since, standing)
 	a.isOutputStale, a.lastSlot = !hasApplied && (a.isOutputStale || ctx.Slot < a.lastSlot), ctx.Slot
 	output := a.Read(ctx.Slot, standing)
 	// The output can outlast the entry of its slot.
@@ -188,8 +211,15 @@ func (a *Actuation) Update(since time.Duration, standing Standing) {
 	if output.Valid && (!standing.IsLive || output.Slot >= ctx.Slot) {
 		panic(fmt.Sprintf("actuation: valid output=%+v in slot=%d with isLive=%t, expected a live controller and an earlier slot", output, ctx.Slot, standing.IsLive))
 	}
+	boundary := (ctx.Slot + 1).GetStart()
+	if standing.Lag+standing.Lead > 0 {
+		a.SetTimer(timerBoundary, 0, min(standing.getNextBoundary(-standing.Lag), standing.getNextBoundary(standing.Lead)))
+		if !a.isCurrent(ctx.Slot+standing.countSlotsTo(standing.Lead)+1, standing.LeaseSlot) {
+			boundary = min(boundary, standing.getNextBoundary(standing.Lead))
+		}
+	}
 	// A step of the clock within its bound moves the boundary.
-	if until := ctx.ConvertToMonotonic((ctx.Slot + 1).GetStart()); output.Valid && (hasApplied || a.currentSlot != ctx.Slot || (until-a.currentUntil).Abs() >= time.Millisecond) {
+	if until := ctx.ConvertToMonotonic(boundary); output.Valid && (hasApplied || a.currentSlot != ctx.Slot || (until-a.currentUntil).Abs() >= time.Millisecond) {
 		a.currentSlot, a.currentUntil = ctx.Slot, until
 		ctx.Emit(model.Event{Kind: model.EventOutputCurrent, At: at, Slot: output.Slot, Until: a.currentUntil})
 	} else if !output.Valid && a.currentSlot != 0 {

@@ -18,3 +18,27 @@ func TestSlotWaitsForAWallClockThatIsSlightlyBehindTheFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestOutputIsValidOnlyByBothTimesOfAnUnprovenStep(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		lag, lead, offset       time.Duration
+		nextKilowatts, expected uint32
+		isValid                 bool
+	}{
+		{0, 40 * ms, -41 * ms, 200, 100, true}, {0, 40 * ms, -40 * ms, 200, 100, false}, {0, 40 * ms, 0, 200, 200, true}, {0, 40 * ms, -ms, 100, 100, true},
+		{40 * ms, 0, -ms, 200, 100, true}, {40 * ms, 0, 39 * ms, 200, 100, false}, {40 * ms, 0, 40 * ms, 200, 200, true}, {40 * ms, 0, ms, 100, 100, true},
+	} {
+		f := newFixture(t)
+		f.decideSlot(slot+1, test.nextKilowatts, 1)
+		f.certifySlot(slot+1, slot+2)
+		f.SetTime((slot + 2).GetStart() + test.offset)
+		f.standing.Now, f.standing.Lag, f.standing.Lead = f.Now, test.lag, test.lead
+		if output := f.readOutput(f.Slot); output.Kilowatts != test.expected || output.Valid != test.isValid {
+			t.Errorf("%+v: output=%+v", test, output)
+		}
+		if remaining := f.subject.GetCurrentUntil() - f.Instant.Monotonic; test.isValid && test.expected != test.nextKilowatts && remaining != ms {
+			t.Errorf("%+v: valid for another %v, expected 1ms", test, remaining)
+		}
+	}
+}

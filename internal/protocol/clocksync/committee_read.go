@@ -227,7 +227,8 @@ func (s *Synchronizer) recordConflict(source *member) {
 		}
 	}
 	if agreeingCount < s.term.Quorums.Majority {
-		s.expected, s.HasUnhandledReading = reading, true
+		s.replaceReference(reading)
+		s.HasUnhandledReading = true
 	}
 }
 

@@ -2,6 +2,7 @@ package clocksync
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/clock"
@@ -12,6 +13,12 @@ import (
 // correctionFrameCount is how many frames in a row must be centered on a stepped clock before the step counts as a
 // correction. Symmetric noise centers at most a quarter of the frames on a wrong clock, so a run has a probability below 2e-5.
 const correctionFrameCount = 8
+
+// centeredFrameWeight is how many frames that are centered on neither position, as on an asymmetric link, count as one that is centered on the stepped clock.
+const centeredFrameWeight = 3
+
+// maxFormerReferences bounds the memory of a clock that keeps stepping. The oldest references are kept.
+const maxFormerReferences = 16
 
 // verifier judges the wall clock. The clock is verified while all of these hold:
 //   - it lies within bound of the whole frame, which proves an upper limit of its error;
@@ -25,7 +32,9 @@ type verifier struct {
 	bound time.Duration
 	// expected is where the wall clock lies unless it has stepped, or else the reading that has refuted it. It never expires.
 	expected clock.Frame
-	// correctionCount counts the last frames in a row that were centered on a clock that expected refutes.
+	// formerReferences holds the earlier values of expected that no frame has excluded. If the link is asymmetric, one of them can be the true time.
+	formerReferences []clock.Frame
+	// correctionCount is the weighted count of the last frames in a row that fit a clock which expected refutes.
 	correctionCount int
 	// lastInstant is the previous argument of observeWallClock.
 	lastInstant model.Instant
@@ -66,36 +75,64 @@ func getConfirmedUntil(frame *clock.Frame, now model.Instant, bound time.Duratio
 // observeFrame takes a new frame. bound is the agreed clock bound, and targetBound a smaller one that the frame should meet if it can.
 func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, targetBound time.Duration) {
 	offset, hasStepped := now.Wall-now.Monotonic, v.hasStepped(now)
-	if v.correctionCount++; !hasStepped || 2*(offset-frame.GetMiddle()).Abs() >= (v.expected.GetMiddle()-frame.GetMiddle()).Abs() {
+	switch distance, expectedDistance := (offset - frame.GetMiddle()).Abs(), (v.expected.GetMiddle() - frame.GetMiddle()).Abs(); {
+	case hasStepped && 2*distance < expectedDistance:
+		v.correctionCount += centeredFrameWeight
+	case hasStepped && distance < 2*expectedDistance && !frame.Contests(now, timeconst.ClockTolerance):
+		v.correctionCount++
+	default:
 		v.correctionCount = 0
 	}
-	isCorrected := v.correctionCount >= correctionFrameCount
+	isCorrected := v.correctionCount >= correctionFrameCount*centeredFrameWeight
 	if isCorrected || v.isBetterFrame(frame, now, bound, targetBound) {
 		v.frame, v.bound = *frame, bound
 	}
 	isObsolete := !v.expected.Measured || excludesMiddle(frame, &v.expected) || isCorrected
 	switch isRefuted := frame.Refutes(now, timeconst.ClockTolerance); {
 	case isRefuted && (isObsolete || !hasStepped):
-		v.expected = *frame
+		v.replaceReference(*frame)
 	case !isRefuted && isObsolete:
 		v.expectWallClock(now)
 	case !isRefuted && !hasStepped:
 		v.followWallClock(now)
 	}
+	v.formerReferences = slices.DeleteFunc(v.formerReferences, func(former clock.Frame) bool {
+		return excludesMiddle(frame, &former) || former.GetInterval(now.Monotonic).Contains(v.expected.GetMiddle()) && !v.hasStepped(now)
+	})
+}
+
+func (v *verifier) replaceReference(reference clock.Frame) {
+	if v.expected.Measured && len(v.formerReferences) < maxFormerReferences {
+		v.formerReferences = append(v.formerReferences, v.expected)
+	}
+	v.expected = reference
+}
+
+// GetStepUncertainty returns by how much the time can be behind and ahead of a verified wall clock, if the steps that count as corrections were none.
+func (v *verifier) GetStepUncertainty(now model.Instant) (lag, lead time.Duration) {
+	for index := range v.formerReferences {
+		if former := &v.formerReferences[index]; former.Refutes(now, timeconst.ClockTolerance) && now.Monotonic < v.getVerifiedUntil(&v.frame, now, v.bound) {
+			bounds := former.GetBounds(now.Monotonic)
+			lag, lead = max(lag, now.Wall-bounds.High), max(lead, bounds.Low-now.Wall)
+		}
+	}
+	return lag, lead
 }
 
 // followWallClock moves the reference toward the wall clock, at most at the rate that is assumed of true clocks. Frequent frames thus hide no series of small steps.
 func (v *verifier) followWallClock(now model.Instant) {
 	skew := (now.Monotonic - v.expected.UpdatedAt) / (clock.Validity / timeconst.SkewAllowance)
 	limits := v.expected.GetInterval(now.Monotonic).Widen(skew - min(timeconst.SkewAllowance, v.expected.GetWidth()/2))
-	now.Wall = min(max(now.Wall, now.Monotonic+limits.Low), now.Monotonic+limits.High)
-	v.expectWallClock(now)
+	v.expected = newReference(min(max(now.Wall-now.Monotonic, limits.Low), limits.High), now.Monotonic)
 }
 
 // expectWallClock makes the wall clock at now the reference for later steps.
 func (v *verifier) expectWallClock(now model.Instant) {
-	offset := now.Wall - now.Monotonic
-	v.expected = clock.Frame{Interval: clock.Interval{Low: offset, High: offset}.Widen(timeconst.SkewAllowance), Measured: true, UpdatedAt: now.Monotonic}
+	v.replaceReference(newReference(now.Wall-now.Monotonic, now.Monotonic))
+}
+
+func newReference(offset, monotonic time.Duration) clock.Frame {
+	return clock.Frame{Interval: clock.Interval{Low: offset, High: offset}.Widen(timeconst.SkewAllowance), Measured: true, UpdatedAt: monotonic}
 }
 
 // isBetterFrame reports whether frame should replace the current one. A slow round trip never ends a verification.

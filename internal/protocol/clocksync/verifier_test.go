@@ -155,3 +155,23 @@ func TestClockAtTheAssumedRateStaysVerified(t *testing.T) {
 		}
 	}
 }
+
+func TestStepOnAnAsymmetricLinkIsVerifiedWithBothTimesUntilAFrameExcludesOne(t *testing.T) {
+	for _, test := range []struct{ from, to, outbound, inbound, lag, lead time.Duration }{
+		{45 * ms, 0, 45 * ms, 5 * ms, 0, 40 * ms}, {0, -45 * ms, 0, 50 * ms, 0, 40 * ms}, {0, 30 * ms, 65 * ms, 5 * ms, 25 * ms, 0},
+	} {
+		host := verifiedHost{now: model.Instant{Wall: test.from}}
+		host.observeRoundTrip(test.outbound, test.inbound)
+		host.now.Wall += test.to - test.from
+		for range correctionFrameCount * centeredFrameWeight {
+			host.observeRoundTrip(test.outbound, test.inbound)
+		}
+		if lag, lead := host.GetStepUncertainty(host.now); !host.isVerified() || lag.Round(ms) != test.lag || lead.Round(ms) != test.lead {
+			t.Errorf("%+v: isVerified=%t lag=%v lead=%v", test, host.isVerified(), lag, lead)
+		}
+		host.observeRoundTrip(5*ms+test.to, 5*ms-test.to)
+		if lag, lead := host.GetStepUncertainty(host.now); lag+lead != 0 {
+			t.Errorf("%+v: lag=%v lead=%v after a narrow frame, expected 0", test, lag, lead)
+		}
+	}
+}
