@@ -1,12 +1,12 @@
 # D14: early marks between two committees, or under fast drift
 
-Partly fixed. A model review found it by reading: leases allow 4 ms between two frames, but frames of two committees need not share a clock, and both
+Fixed, but for drift beyond the assumption. A model review found it by reading: leases allow 4 ms between two frames, but frames of two committees need not share a clock, and both
 are in use for 90 s after a change. A mark could then count out a controller whose lease has not ended.
 
 It was not reproduced. 800 simulated runs with 21 controllers, clocks up to 24 ms apart, 0.1 ms links, a replaced committee and about 20 isolations each
 had no early mark; half of them had one 40 ms link, to raise the action delay. The lease frame already extends to the controller's own clock and to the fastest timestamp, which hides most of the gap.
 
-## Options
+## The first two rules
 
 60 simulated controllers, a new committee, and then a crash every 4 s. Each cell has the time for which outputs were valid, and for which they differed (one seed).
 
@@ -14,7 +14,7 @@ had no early mark; half of them had one 40 ms link, to raise the action delay. T
 |---|---|---|---|
 | Before | 96.77%, 24 ms | 99.65%, 13 ms | 99.36%, 5 ms |
 | Widen each old frame by the clock bound | 96.61%, 337 ms | 98.96%, 1,047 ms | 13.90%, 1 ms |
-| **Every holder allows 12 ms more, until 90 s after the change** | 96.77%, 24 ms | 99.65%, 13 ms | 99.35%, 5 ms |
+| Every holder allows 12 ms more, until 90 s after the change | 96.77%, 24 ms | 99.65%, 13 ms | 99.35%, 5 ms |
 
 The first rule covers the whole bound, and passed the existing tests of committee changes. But controllers with old frames used timeout certificates later than the others, which split the
 equipment, and on slow links the frame was too wide to mark at all. The second changes only leases, so all controllers still act together.
@@ -22,10 +22,33 @@ equipment, and on slow links the frame was too wide to mark at all. The second c
 A change needs verified clocks from the new acceptors, and a clock is refuted beyond 12 ms plus the one-way delay. The holder's and the marker's frames each err by their own
 one-way delay. So 16 ms suffice on symmetric links, unless the new acceptors' links were much slower at the check than afterwards.
 
-Test: `TestLeasesEndEarlierWhileFramesOfTwoCommitteesAreInUse`. It checks the margin, and not a mark.
+That left differences from 17 ms to the clock bound.
+
+## The fix: a handover of the time
+
+Two lease frames must contain a majority of the same committee. Each frame now names its term, also in a probe reply, and a controller keeps its last frame of each term.
+
+| Time since the new term's first slot | Every lease frame contains a frame of |
+|---|---|
+| Up to 10 s | The old committee. Acceptors renew their frames after 0.75 to 1.75 s, and the others after 3 to 7 s |
+| 10 to 14.75 s, which exceeds the longest lease | Both |
+| Later | The new committee |
+
+A controller that has both frames pays only their real difference, and assumes nothing about it. One that lacks the required frame, because it has restarted or could not renew, widens its own by the clock bound.
+That is the first rule above, but for few controllers. The fixed 12 ms are gone.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Holders allow the whole bound for 90 s | It exceeds a lease's spare time on slow links |
+| A controller without the required frame waits | A restart during a change would take up to 15 s |
+
+**Tests:** `TestLeaseFramesOverlapAcrossAChangeOfTheCommittee` runs real synchronizers with clocks up to 38 ms apart, restarts, partitions and asymmetric delays. With a fixed 12 ms it fails on 18 of 40 seeds, and now on none of 600.
+`TestLeasesEndEarlierOnlyWithoutAFrameOfThePreviousCommittee` checks the margins in whole engines.
+
+**Cost:** one more renewal of each frame per change. A controller that restarts in those 15 s ends its leases a bound earlier, and uses timeout certificates a bound later.
+By calculation, on links of 100 ms its frame is then too wide to mark until the 15 s are over.
 
 ## What is left
 
-- A difference of 16 ms up to the clock bound, which only asymmetric or changing delays let through.
-  `TestKnownIssueLeaseOverlapsACertificateOfAnotherCommittee` gives the lease code such a frame: the lease overlaps the certificate at 17 and 38 ms, and not at 16 ms. No cluster has shown it.
-- Drift far above 100 ppm. An isolated controller has only its own oscillator to end its lease, so some bound on drift must be assumed. Nothing was changed.
+- Drift far above 100 ppm. An isolated controller has only its own oscillator to end its lease, so some bound on drift must be assumed.
+- A controller with only one of the frames assumes that the two majorities are within its own bound. The change has checked the new acceptors' bounds, which are wider if the old committee's links were slower.

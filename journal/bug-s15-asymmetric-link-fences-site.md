@@ -18,10 +18,27 @@ So a link that becomes asymmetric later fences its site once, briefly, when the 
 
 **Tests:** `TestMeterSchedulesTheSlowerDirectionIfTheClockFrameShowsIt`; `repro/knowledge/one_way_delay_fences_site.py`.
 
-## A corrected clock: no fix is possible
+## A corrected clock: fixed by serving both times
 
 A link has 45 ms up and 5 ms down. Its controller starts 45 ms ahead, and is then stepped to the exact time. It stays fenced for 283 s.
 
 Every frame reaches from 5 ms behind to 45 ms ahead of the true time. The clock moves from one end of that to 5 ms from the other. Now take a link with 0 ms up and 50 ms down,
 and an exact clock that is wrongly stepped back by 45 ms. All of its probes and timestamps read the same. So a rule that accepts the first step accepts the second, which the guarantees say is fenced.
-The controller waits, and a restart ends the wait. `repro/knowledge/corrected_clock_stays_fenced.py` stays an expected failure.
+The first conclusion, that no fix is possible, was wrong: the output does not have to choose.
+
+Generated runs also showed the opposite error. If the asymmetry centered the frames on a wrong step, eight of them counted as a correction. Valid outputs then differed for up to 42 ms, in 9 of 1,000 simulated runs, of which 8 pass with the fix.
+
+**Fix:** the earlier reading stays a candidate until a frame excludes it, or the assumed drift covers the step. Meanwhile a slot is applied by the earlier of the two times,
+and the output is valid only if it is current by both. Accepting a step is then safe either way. So 24 frames in a row that are centered on neither reading now end the fence too.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Keep the time from before the step | A corrected site would go on showing valid outputs 45 ms early |
+| Accept the reading nearer to the frame's middle | It accepts more wrong steps, and helps only if the step exceeds the asymmetry |
+
+**Tests:** `TestStepOnAnAsymmetricLinkIsVerifiedWithBothTimesUntilAFrameExcludesOne`, `TestOutputIsValidOnlyByBothTimesOfAnUnprovenStep`; `repro/knowledge/corrected_clock_stays_fenced.py`.
+
+**Cost:** after a true correction on a link that is too slow to prove it, that site's output is invalid around each change for the size of the step, less 4 ms, and can change that much later.
+This shrinks by 1 ms in 10 s, and ends at 12 ms: after 290 s for a step of 45 ms.
+
+**Left:** if the frames are centered on the wrong reading, the correction looks exactly like a wrong step on a symmetric link, which must stay fenced. That lasts for the same time, or until a restart.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: S15
 """Links are declared with 50 ms. One site's has 45 ms up and 5 ms down. The site starts with its clock 45 ms ahead, which its
 bound allows, and NTP then steps the clock to the exact time. Expected: the site is armed again within 45 s.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N56
 """All controllers are killed directly after they have applied a rise. More than max_excluded stay down, so the restarted ones stay disarmed.
 Expected (G14, the audit's status-fields): the output that each shows has a known_depth of at least 1. --control restarts nobody."""
 from harness import *
