@@ -47,6 +47,8 @@ type SiteOutput struct {
 	Armed     bool  `json:"armed"`
 	Valid     bool  `json:"valid"`
 	IsShadow  bool  `json:"shadow,omitzero"`
+	// IsTimeUnverified is set if a clock that was never verified has dated this state, which can then belong to another time.
+	IsTimeUnverified bool `json:"time_unverified,omitzero"`
 	// LastActivity is when RunStateCrashed began, in Unix microseconds. The process can have run for up to MaxCrashDelay longer.
 	LastActivity int64 `json:"last_activity_us,omitzero"`
 }

@@ -6,8 +6,14 @@
 - **Fix:** a history carries `pruned_end`, and its iterator skips deleted slots. An export says how many it skipped, and fails if that is all.
   The export of a directory fails if the output journal proves that a pending slot was stored: an output came from it, or stayed valid through more pending slots than the longest action delay.
 - **Rejected:** the vote log's list of synced slots. It is exact, but only acceptors have one, and the archive of a rewind has it without the older segments.
-- **Left:** the loss of slots that the site fetched after an absence leaves no such proof. Fewer lost slots than that delay are noticed only if the range has an output from one of them.
 - **Tests:** `TestPrunedSlotsAreNotExportedAsPending`, `TestExportOfStoppedControllerSaysWhatTheSiteOutput`; `operator/pruned_slots_read_pending`.
 - **Cost:** a directory's export also exits with 1 for slots that a power loss dropped before their sync.
 
-`TestKnownIssueTruncationOfFetchedSlotsIsNotReported` shows what is left. Outside the committee, that directory equals one whose site never fetched the slots. A stored length of each segment would tell them apart; it was not attempted.
+## Slots that were fetched
+
+The journal proves nothing about slots that the site fetched after an absence. The file `synced-slots` now lists the ranges that the history has synced, and the export fails if one of them reads as pending.
+
+- **Rejected:** a length in each segment, which misses a deleted segment and zeroed cells.
+- **Tests:** `TestTruncationOfFetchedSlotsIsReported`, `TestListOfSyncedSlotsOutlastsPowerLossesButNoRewind`.
+- **Cost:** the file is replaced at a stop and after 1,024 slots, about 340 times a day.
+- **Left:** after a crash, only the journal covers up to 1,023 slots that were synced last. After a rewind or an upgrade, the list is empty until the controller has run.

@@ -92,6 +92,10 @@ func describeSiteOutput(output *client.SiteOutput, instant time.Time) string {
 	switch {
 	case output == nil:
 		return "unknown"
+	case output.IsTimeUnverified:
+		stated := *output
+		stated.IsTimeUnverified = false
+		return describeSiteOutput(&stated, instant) + " (by an unverified clock)"
 	case record.MayHaveRun(output, instant):
 		return "not running (crashed), or about to crash"
 	case output.State != client.RunStateRunning:

@@ -53,7 +53,7 @@ func writeSiteDirectory(t *testing.T, id model.NodeID, isCutOff bool) string {
 func TestExportOfStoppedControllerSaysWhatTheSiteOutput(t *testing.T) {
 	directory := writeSiteDirectory(t, 4, true)
 	runCommand(t, "slots --format csv --last 1 --data-dir "+directory, 0,
-		"\n6400000039,2020-09-13T12:26:49.750Z,decided,60000,2,,1,2,,,,,,,,false,,60000,2020-09-13T12:27:00.000Z,running,0,false,false,false\n")
+		"\n6400000039,2020-09-13T12:26:49.750Z,decided,60000,2,,1,2,,,,,,,,false,,60000,2020-09-13T12:27:00.000Z,running,0,false,false,false,true\n")
 	runCommand(t, "slots --format csv --from 2020-09-13T12:30:00Z --data-dir "+directory, 0, ",pending,", ",stopped,")
 	runCommand(t, "slots --data-dir "+t.TempDir(), exitUsage, `"identity" does not exist`)
 
@@ -73,7 +73,7 @@ func TestRecordAnswersForAnInstant(t *testing.T) {
 	runCommand(t, "record --at 2020-09-13T14:26:43+02:00 "+directories, 0,
 		"2 of 3 sites: 60000 kW, valid", "1 of 3 sites: 0 kW, invalid, not armed",
 		"Slot 6400000012: decided 60000 kW from site 2, output 60000 kW. Late: agreement was on time (90 ms)", "site 4 was last, at 17000 ms")
-	runCommand(t, "record --at 2020-09-13T12:27:05Z "+directories, 0, "3 of 3 sites: not running (stopped)")
+	runCommand(t, "record --at 2020-09-13T12:27:05Z "+directories, 0, "2 of 3 sites: not running (stopped)\n", "1 of 3 sites: not running (stopped) (by an unverified clock)")
 	runCommand(t, "record --at 2020-09-13T12:26:39Z "+directories, 0, "3 of 3 sites: unknown")
 	var report instantReport
 	testutil.RequireNoError(t, json.Unmarshal([]byte(runCommand(t, "record --json --at 6400000001 "+directories, 0)), &report))
@@ -87,11 +87,11 @@ func TestRecordGathersARangeAndNamesWhatItCannotRead(t *testing.T) {
 	arguments := fmt.Sprintf("record --from %d --to %d --out %s %s %s", recordStart, recordStart+client.MaxHistorySlots, outputDirectory, directory, writeSiteDirectory(t, 4, true))
 	runCommand(t, arguments+" "+stopped.address, exitFailure, "6400000000  2020-09-13T12:26:40.000Z  10s ", "agreement was on time", "1 of 3 controllers could not be read", "connection refused")
 	for name, expected := range map[string]string{
-		"site-0-outputs.csv": `from,until,site_state,site_output_kw,site_armed,site_valid,site_shadow
-2020-09-13T12:26:40.000Z,2020-09-13T12:26:40.250Z,running,,false,false,false
-2020-09-13T12:26:40.250Z,2020-09-13T12:26:50.000Z,running,60000,true,true,false
-2020-09-13T12:26:50.000Z,2020-09-13T12:27:01.000Z,running,60000,true,false,false
-2020-09-13T12:27:01.000Z,2020-09-13T12:43:44.250Z,stopped,,,,
+		"site-0-outputs.csv": `from,until,site_state,site_output_kw,site_armed,site_valid,site_shadow,site_time_unverified
+2020-09-13T12:26:40.000Z,2020-09-13T12:26:40.250Z,running,,false,false,false,false
+2020-09-13T12:26:40.250Z,2020-09-13T12:26:50.000Z,running,60000,true,true,false,false
+2020-09-13T12:26:50.000Z,2020-09-13T12:27:01.000Z,running,60000,true,false,false,false
+2020-09-13T12:27:01.000Z,2020-09-13T12:43:44.250Z,stopped,,,,,false
 `,
 		"site-4-slots.csv": runCommand(t, "slots --format csv --last 1 --data-dir "+directory, 0)[:100],
 		"slots.csv":        "\n6400000001,2020-09-13T12:26:40.250Z,decided,60000,2,60000,1,90,19750,4,1,0,",

@@ -25,7 +25,7 @@ type slotSequence = iter.Seq2[client.Slot, error]
 var slotWritersByFormat = map[string]func(io.Writer, slotSequence) error{"table": writeSlotTable, "csv": writeSlotCSV, "json": writeSlotJSON}
 
 var (
-	siteOutputColumns = []string{"site_state", "site_output_kw", "site_armed", "site_valid", "site_shadow"}
+	siteOutputColumns = []string{"site_state", "site_output_kw", "site_armed", "site_valid", "site_shadow", "site_time_unverified"}
 	// New columns go last, because scripts select columns by index.
 	slotRecordColumns = append([]string{
 		"slot", "start_time", "state", "setpoint_kw", "proposer", "proposer_name", "round", "known_depth", "excluded",
@@ -102,15 +102,15 @@ func (f *slotFormatter) formatSlot(slot *client.Slot) []string {
 func (f *slotFormatter) appendSiteOutput(cells []string, output *client.SiteOutput) []string {
 	switch {
 	case output == nil:
-		return append(cells, "", "", "", "", "")
+		return append(cells, "", "", "", "", "", "")
 	case output.State != client.RunStateRunning:
-		return append(cells, f.formatText(string(output.State)), "", "", "", "")
+		return append(cells, f.formatText(string(output.State)), "", "", "", "", strconv.FormatBool(output.IsTimeUnverified))
 	}
 	kilowatts := ""
 	if output.AppliedSlot != 0 {
 		kilowatts = formatInteger(output.Kilowatts)
 	}
-	return append(cells, string(output.State), kilowatts, strconv.FormatBool(output.Armed), strconv.FormatBool(output.Valid), strconv.FormatBool(output.IsShadow))
+	return append(cells, string(output.State), kilowatts, strconv.FormatBool(output.Armed), strconv.FormatBool(output.Valid), strconv.FormatBool(output.IsShadow), strconv.FormatBool(output.IsTimeUnverified))
 }
 
 func writeSlotCSV(output io.Writer, slots slotSequence) error {

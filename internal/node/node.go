@@ -93,7 +93,9 @@ type Node struct {
 	failure error
 	// journaledKilowatts is the newest output in the journal's buffer.
 	journaledKilowatts uint32
-	outputChanges      outputChanges
+	// journaledAt is the last reading of the clocks that the journal has checked for a step.
+	journaledAt   model.Instant
+	outputChanges outputChanges
 	// loopReached, unless nil, is closed at the end of the event loop's next iteration.
 	loopReached chan struct{}
 }
@@ -200,7 +202,9 @@ func (n *Node) stopLoopLocked() {
 	if !n.isStopped {
 		n.isStopped = true
 		n.resolveWrites(n.readClock(), nil)
-		n.store.BufferStop(n.readClock().Wall)
+		now := n.readClock()
+		n.store.BufferClockStep(n.journaledAt, now)
+		n.store.BufferStop(now.Wall)
 		n.options.Host.Transport.SetDeadline(0)
 	}
 }

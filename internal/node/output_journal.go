@@ -7,6 +7,8 @@ import (
 // journalOutputs buffers the output changes among events, and reports whether the output's value changed. The
 // next decision flushes a change of the flags; a controller that is not armed may see none, so it flushes at once.
 func (n *Node) journalOutputs(now model.Instant, events []model.Event) (hasNewKilowatts bool) {
+	n.store.BufferClockStep(n.journaledAt, now)
+	n.journaledAt = now
 	var output model.Actuation
 	hasChanged := false
 	for index := range events {
@@ -44,7 +46,8 @@ func (n *Node) journalStart(lastOutput model.Actuation) model.Actuation {
 			"data_directory", n.options.DataDirectory, "stored_kw", lastOutput.Kilowatts)
 	}
 	n.outputChanges = outputChanges{output: lastOutput}
-	n.store.BufferStart(n.readClock().Wall)
+	n.journaledAt = n.readClock()
+	n.store.BufferStart(n.journaledAt.Wall)
 	n.journaledKilowatts = lastOutput.Kilowatts
 	return lastOutput
 }

@@ -62,12 +62,12 @@ func (d *Directory) GetHistory(_ context.Context, first, last int64) (*client.Hi
 	}
 	history := NewHistory(&d.configuration, firstSlot, lastSlot, d.ListRecords(firstSlot, lastSlot), spans)
 	history.PrunedEnd = int64(d.GetPrunedEnd())
-	d.lostSlot.CompareAndSwap(0, findLostSlot(history))
+	d.lostSlot.CompareAndSwap(0, d.findLostSlot(history))
 	return history, nil
 }
 
-// findLostSlot returns a pending slot whose decision the output journal proves to have been stored, or 0. A truncated or deleted segment fails no checksum.
-func findLostSlot(history *client.History) int64 {
+// findLostSlot returns a pending slot that was synced, or 0. The output journal also proves some that the directory does not list: the newest, and those of an earlier format.
+func (d *Directory) findLostSlot(history *client.History) int64 {
 	isApplied := map[int64]bool{}
 	for _, span := range history.Outputs {
 		isApplied[span.AppliedSlot] = true
@@ -78,7 +78,7 @@ func findLostSlot(history *client.History) int64 {
 			validPendingCount = 0
 		}
 		// A valid output needs the decision of the slot that is due.
-		if slot.State == client.StatePending && isApplied[slot.Slot] || validPendingCount > int64(roster.MaxActionDelay) {
+		if slot.State == client.StatePending && (isApplied[slot.Slot] || d.WasSynced(model.Slot(slot.Slot))) || validPendingCount > int64(roster.MaxActionDelay) {
 			return slot.Slot
 		}
 	}

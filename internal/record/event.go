@@ -119,7 +119,7 @@ func MayHaveRun(output *client.SiteOutput, instant time.Time) bool {
 
 // addSlot reports whether the record shows how much the site took. Equipment keeps its load while its controller has no output.
 func (s *SiteResult) addSlot(slot *client.Slot) bool {
-	switch output := slot.SiteOutput; {
+	switch output := findVerifiedOutput(slot); {
 	case output == nil:
 		return false
 	case output.State != client.RunStateRunning:

@@ -85,6 +85,7 @@ func convertSpan(span model.OutputSpan) client.OutputSpan {
 	if span.State == model.RunStateRunning {
 		converted.SiteOutput = client.SiteOutput{AppliedSlot: int64(span.Slot), Kilowatts: int64(span.Kilowatts), Armed: span.Armed, Valid: span.Valid, IsShadow: span.IsShadow}
 	}
+	converted.IsTimeUnverified = span.IsTimeUnverified
 	converted.State, converted.LastActivity = client.RunState(span.State.String()), span.LastActivity.Microseconds()
 	return converted
 }

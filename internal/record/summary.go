@@ -48,7 +48,7 @@ type Arrival struct {
 // AddSite adds one site's record of the slot. The result does not depend on the order of the sites, unless they conflict.
 func (s *SlotSummary) AddSite(siteID int, slot *client.Slot) {
 	s.SiteCount++
-	output := slot.SiteOutput
+	output := findVerifiedOutput(slot)
 	if slot.State != client.StatePending {
 		s.addOutcome(slot)
 	}
@@ -86,6 +86,14 @@ func (s *SlotSummary) AddSite(siteID int, slot *client.Slot) {
 			s.UnarmedCount++
 		}
 	}
+}
+
+// findVerifiedOutput returns slot.SiteOutput, or nil if that can belong to another time.
+func findVerifiedOutput(slot *client.Slot) *client.SiteOutput {
+	if slot.SiteOutput == nil || slot.SiteOutput.IsTimeUnverified {
+		return nil
+	}
+	return slot.SiteOutput
 }
 
 // HasArrivalTime reports whether slot.DecidedAt measures the delivery to a site that ran. Without a record of

@@ -15,7 +15,7 @@ type outputEntry struct {
 	at time.Duration
 	// state is 0 for an entry that is torn or corrupt.
 	state model.RunState
-	// isStart marks the first entry of a process.
+	// isStart marks the first entry of a process, or the first after a step of its clock.
 	isStart  bool
 	isShadow bool
 	// isChanging is set if equipment may see another output before a later entry is synced.

@@ -87,6 +87,19 @@ func (j *outputJournal) bufferRunState(now time.Duration, state model.RunState) 
 	j.bufferEntry(entry)
 }
 
+// BufferClockStep records it if the wall clock has stepped between two readings. An entry that verifies the clock on one side of the step says nothing about the other.
+func (j *outputJournal) BufferClockStep(previous, now model.Instant) {
+	if (now.Wall - previous.Wall - (now.Monotonic - previous.Monotonic)).Abs() <= maxBackwardStep {
+		return
+	}
+	j.journalMutex.Lock()
+	defer j.journalMutex.Unlock()
+	output := j.newest.output
+	j.bufferEntry(outputEntry{at: previous.Wall, state: model.RunStateRunning, output: output})
+	output.Armed, output.Valid = false, false
+	j.bufferEntry(outputEntry{at: now.Wall, state: model.RunStateRunning, isStart: true, output: output})
+}
+
 // BufferShadowMode records whether equipment sees 0 kW from the Unix time now on. Until then, the mode of the last process applies.
 func (j *outputJournal) BufferShadowMode(now time.Duration, isShadow bool) {
 	j.journalMutex.Lock()

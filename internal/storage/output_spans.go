@@ -79,25 +79,27 @@ func (b *spanBuilder) addEntry(next outputEntry) {
 	}
 }
 
-// flushEntries adds the spans between the pending entries. If their times run backwards, some clock was wrong, and the
-// entries do not show which. Only the spans that continue an armed entry within its process are added then.
+// flushEntries adds the spans between the pending entries. Only those that continue an armed entry within its process have verified times.
+// The others are left out if the times run backwards, because some clock was wrong then.
 func (b *spanBuilder) flushEntries() {
 	entries, last := b.pending, len(b.pending)-1
-	unknownFirst, unknownEnd := 0, 0
-	if hasBackwardStep(entries) {
-		for entries[0].output.Armed && unknownFirst < last && isContinuous(&entries[unknownFirst], &entries[unknownFirst+1]) {
-			unknownFirst++
-		}
-		for unknownEnd = last; entries[last].output.Armed && unknownEnd > 0 && isContinuous(&entries[unknownEnd-1], &entries[unknownEnd]); unknownEnd-- {
-			// A short step forward, which corrects the clock, looks continuous.
-			if entries[0].output.Armed && entries[unknownEnd-1].at < entries[unknownFirst].at-maxBackwardStep {
-				break
-			}
+	unknownFirst, unknownEnd := 0, last
+	for entries[0].output.Armed && unknownFirst < last && isContinuous(&entries[unknownFirst], &entries[unknownFirst+1]) {
+		unknownFirst++
+	}
+	for ; entries[last].output.Armed && unknownEnd > 0 && isContinuous(&entries[unknownEnd-1], &entries[unknownEnd]); unknownEnd-- {
+		// A short step forward, which corrects the clock, looks continuous.
+		if entries[0].output.Armed && entries[unknownEnd-1].at < entries[unknownFirst].at-maxBackwardStep {
+			break
 		}
 	}
+	isOrdered := !hasBackwardStep(entries)
 	for index := range last {
 		if index < unknownFirst || index >= unknownEnd {
-			b.addSpan(&entries[index], &entries[index+1])
+			b.addSpan(&entries[index], &entries[index+1], true)
+		} else if isOrdered {
+			// A single stop lies between two verified times, or lasts from one to the present.
+			b.addSpan(&entries[index], &entries[index+1], unknownEnd == unknownFirst+1 && entries[0].output.Armed)
 		}
 	}
 	b.pending = append(entries[:0], entries[last])
@@ -119,7 +121,7 @@ func isContinuous(entry, next *outputEntry) bool {
 	return entry.state == model.RunStateRunning && next.state != 0 && !next.isStart && next.at-entry.at >= -maxBackwardStep && next.at-entry.at <= maxEntryGap
 }
 
-func (b *spanBuilder) addSpan(entry, next *outputEntry) {
+func (b *spanBuilder) addSpan(entry, next *outputEntry, isTimeVerified bool) {
 	output := entry.output
 	// A stop can last for any time, so only the applied slot shows that it does not begin too early.
 	isDown := entry.state != 0 && entry.state != model.RunStateRunning && next.state != 0 && output.Slot != 0 && entry.at >= output.Slot.GetStart()
@@ -130,7 +132,7 @@ func (b *spanBuilder) addSpan(entry, next *outputEntry) {
 		output = model.Actuation{}
 	}
 	span := model.OutputSpan{
-		From: max(entry.at, b.from), Until: min(next.at, b.until), State: entry.state,
+		From: max(entry.at, b.from), Until: min(next.at, b.until), State: entry.state, IsTimeUnverified: !isTimeVerified,
 		Slot: output.Slot, Kilowatts: output.Kilowatts, Armed: output.Armed, Valid: output.Valid, IsShadow: entry.isShadow,
 	}
 	if span.From >= span.Until {

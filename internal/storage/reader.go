@@ -15,6 +15,7 @@ type Reader struct {
 	ControllerID model.NodeID
 	records      *history
 	journal      *outputJournal
+	syncedSlots  slotSet
 }
 
 // OpenReader refuses a directory that a controller has locked. It keeps no lock, so the controller can start.
@@ -38,7 +39,7 @@ func openReader(fs FS, path string) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{ClusterID: directory.header.clusterID, ControllerID: directory.header.controllerID, records: openHistory(directory, 0)}
+	reader := &Reader{ClusterID: directory.header.clusterID, ControllerID: directory.header.controllerID, records: openHistory(directory, 0), syncedSlots: directory.readSyncedSlots()}
 	if reader.journal, err = openOutputJournal(directory, reader.records); err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}

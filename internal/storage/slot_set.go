@@ -44,3 +44,10 @@ func (s slotSet) intersectRange(low, high model.Slot) (result slotSet) {
 	}
 	return result
 }
+
+func (s slotSet) countSlots() (count model.Slot) {
+	for _, member := range s {
+		count += member.last - member.first + 1
+	}
+	return count
+}

@@ -83,6 +83,7 @@ type Store struct {
 	syncMutex   sync.Mutex
 	directory   *dataDirectory
 	overflow    *overflowFile
+	synced      syncedSlots
 	syncFailure error
 	isClosed    bool
 }
@@ -157,6 +158,7 @@ func (s *Store) loadFiles(fs FS, path string, identity Identity, retentionSlots 
 	s.directory.scheduleMigration()
 	s.history = openHistory(s.directory, s.directory.header.retentionSlots)
 	s.scheduleRetentionChange(model.Slot(retentionSlots))
+	s.synced.slots = s.directory.readSyncedSlots()
 	s.written = s.votes.syncedSlots.intersectRange(s.GetPrunedEnd(), noSlot)
 	var journalErr, overflowErr error
 	s.overflow, overflowErr = readOverflowFile(fs, path)
@@ -205,6 +207,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.isClosed = true
+	s.saveSyncedSlots(1)
 	s.requests.closeTable()
 	s.syncFailure = fmt.Errorf("sync history: %w", os.ErrClosed)
 	return errors.Join(s.votes.closeLog(), s.closeSegments(), s.closeJournal(), s.lock.Close())

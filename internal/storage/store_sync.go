@@ -83,6 +83,8 @@ func (s *Store) syncAndRelease() error {
 	if err != nil {
 		return err
 	}
+	s.synced.addSlots(flushed)
+	s.saveSyncedSlots(maxUnlistedSlots)
 	retentionStart, err := s.pruneHistory(newestSlot)
 	s.votes.releaseVotes(decidedSlots, flushed, retentionStart)
 	if retentionStart > 0 {

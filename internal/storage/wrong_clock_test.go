@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/storage"
@@ -67,4 +68,60 @@ func TestRewindNeedsAClockJumpInTheHistoryOrAConfirmation(t *testing.T) {
 		_, err = storage.Rewind(disk, dataDirectory, getRewoundIdentity(first), []model.Slot{first}, first, true)
 		testutil.RequireNoError(t, err)
 	}
+}
+
+func TestTimesOfAProcessThatNeverVerifiedItsClockAreFlagged(t *testing.T) {
+	const offsetSeconds = 100
+	disk, store := createStore(t)
+	bufferOutput(store, 0, 700, true)
+	// The second process runs from second 22 to second 30.
+	for _, seconds := range [][2]int64{{20, 22 + offsetSeconds}, {30 + offsetSeconds, 200}} {
+		store.BufferStop(getTime(seconds[0]))
+		testutil.RequireNoError(t, store.SyncOutputs())
+		disk.LosePower()
+		store, _ = openStore(t, disk)
+		store.BufferStart(getTime(seconds[1]))
+	}
+	bufferOutput(store, 202, 700, true)
+	testutil.RequireEqual(t, "seconds with verified times", listVerifiedSeconds(t, store, 10, 25, 125, 150, 201, 205), []int64{10, 201, 205})
+}
+
+func listVerifiedSeconds(t *testing.T, store *storage.Store, seconds ...int64) []int64 {
+	return slices.DeleteFunc(seconds, func(second int64) bool {
+		spans, err := store.ListOutputSpans(getTime(second), getTime(second+1), getTime(210))
+		testutil.RequireNoError(t, err)
+		return len(spans) == 0 || spans[0].IsTimeUnverified
+	})
+}
+
+func TestArmingVerifiesNoTimeFromBeforeAStepOfTheClock(t *testing.T) {
+	for step, expected := range map[time.Duration][]int64{0: {10, 21, 25, 53, 55, 100}, 20 * time.Second: {10, 53, 55, 100}} {
+		_, store := createStore(t)
+		bufferOutput(store, 0, 700, true)
+		store.BufferStop(getTime(20))
+		store.BufferStart(getTime(22))
+		store.BufferClockStep(model.Instant{Wall: getTime(52) - step}, model.Instant{Wall: getTime(52)})
+		bufferOutput(store, 54, 700, true)
+		store.BufferStop(getTime(60))
+		testutil.RequireEqual(t, "seconds with verified times", listVerifiedSeconds(t, store, 10, 21, 25, 53, 55, 100), expected)
+	}
+}
+
+func TestListOfSyncedSlotsOutlastsPowerLossesButNoRewind(t *testing.T) {
+	disk := memfs.New()
+	for _, first := range []model.Slot{baseSlot, futureSlot} {
+		store, _ := openBoundStore(t, disk, testCommittee)
+		writeAndSyncRecords(t, store, makeRecords(first, 1024))
+		testutil.RequireNoError(t, store.WriteRecords(makeRecords(first+1024, 1)))
+		disk.LosePower()
+	}
+	listSynced := func() []bool {
+		reader, err := storage.OpenReader(disk, dataDirectory)
+		testutil.RequireNoError(t, err)
+		return []bool{reader.WasSynced(baseSlot + 1023), reader.WasSynced(baseSlot + 1024), reader.WasSynced(futureSlot + 1023)}
+	}
+	testutil.RequireEqual(t, "synced", listSynced(), []bool{true, false, true})
+	_, err := storage.Rewind(disk, dataDirectory, getRewoundIdentity(baseSlot+2000), []model.Slot{baseSlot + 2000}, baseSlot+2000, true)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "synced after the rewind", listSynced(), []bool{false, false, false})
 }

@@ -26,6 +26,8 @@ type OutputSpan struct {
 	Armed, Valid bool
 	// IsShadow is set if equipment saw 0 kW instead of Kilowatts.
 	IsShadow bool
+	// IsTimeUnverified is set if From or Until comes from a clock that was never verified.
+	IsTimeUnverified bool
 	// LastActivity is when RunStateCrashed began, also if From is later. It is 0 in other states.
 	LastActivity time.Duration
 }

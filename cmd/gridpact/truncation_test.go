@@ -10,7 +10,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestKnownIssueTruncationOfFetchedSlotsIsNotReported(t *testing.T) {
+func TestTruncationOfFetchedSlotsIsReported(t *testing.T) {
 	path := writeSiteDirectory(t, 4, true)
 	testutil.RequireNoError(t, os.Truncate(filepath.Join(path, fmt.Sprint("history-", recordStart)), 64))
 	directory, err := record.OpenDirectory(path, nil)
@@ -18,5 +18,5 @@ func TestKnownIssueTruncationOfFetchedSlotsIsNotReported(t *testing.T) {
 	defer directory.Close()
 	_, err = directory.GetHistory(t.Context(), int64(recordStart), int64(recordStart)+39)
 	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "R8", "loss is reported", directory.CheckCorruption() != nil, false, true)
+	testutil.RequireEqual(t, "loss is reported", directory.CheckCorruption() != nil, true)
 }
