@@ -127,6 +127,8 @@ The opposite case: a frame from a link of 100 ms stayed in use for up to 45 s af
 
 ## The resulting rules
 
+The [safety argument](clock-safety.md) has the later changes.
+
 A slower round trip never replaces a frame that still verifies the clock. The host clock is **verified** while all of these hold:
 
 - It lies within a **bound** of the whole frame. The bound follows the controller's link and those of the acceptors as the roster states them, never a measurement.
