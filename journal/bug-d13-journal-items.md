@@ -22,4 +22,8 @@ An acceptor with a full disk now [stores what it reports](bug-s11-full-disks-and
 So a stream, the page, or the history of a controller whose disk cannot store it can still report a slot that its restart loses. After that restart, its disk equals that of a controller that was down. It says `pending` until it has fetched the slot again.
 `TestKnownIssueControllerReportsADecisionThatItCannotStore` shows it.
 
-**The two setpoints are not fixed.** [The earlier argument](pruned-slots-and-minority-votes.md#two-setpoints-in-one-slot) still holds with known losses, because it needs only old disks. `chain.pml` and `TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords` show the case.
+**The two setpoints are fixed where the later one cannot have been chosen.** Recovery used whichever quorum answered first. It now omits the promises that outrank an adopted copy, if the others
+are a recovery quorum, and waits 2 s for that. Any quorum is safe in `recovery.pml`, and `BROKEN_OMITTED_PROMISE_COUNTS` splits a slot. The tests are `TestSlotRecordsTheContinuedSetpointIfAQuorumExcludesTheOther`
+and `TestRecoveryDoesNotWaitForAnAbsentAcceptorToExcludeASetpoint`. After a power cut, that covers as many later voters as the slack.
+
+The other cases remain. [The earlier argument](pruned-slots-and-minority-votes.md#two-setpoints-in-one-slot) still holds with known losses, because it needs only old disks. `chain.pml` and `TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords` show the case.

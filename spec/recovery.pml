@@ -51,7 +51,7 @@ inline count_reply(integrity) {
 	lost_count = lost_count + ((integrity) == LOST)
 }
 
-/* The leader receives any subset of the promises. */
+/* The leader uses any subset of the promises: some are lost, and it can omit those that outrank a copy. */
 inline propose_value() {
 	for (acceptor : 0 .. ACCEPTORS - 1) {
 		if
@@ -59,6 +59,9 @@ inline propose_value() {
 		:: FIELD(acceptor, SENT_PROMISE(ballot)) != 0 ->
 			count_reply((FIELD(acceptor, SENT_PROMISE(ballot)) - 1) % 3);
 			vote = MAX(vote, (FIELD(acceptor, SENT_PROMISE(ballot)) - 1) / 3)
+#ifdef BROKEN_OMITTED_PROMISE_COUNTS
+		:: FIELD(acceptor, SENT_PROMISE(ballot)) != 0 -> count_reply((FIELD(acceptor, SENT_PROMISE(ballot)) - 1) % 3)
+#endif
 		fi
 	}
 	if

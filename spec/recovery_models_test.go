@@ -17,7 +17,7 @@ func listRecoveryModelSizes() []modelSize {
 		}},
 		{name: "chain_2_slots_confirmed_disk", file: "chain.pml", parameters: formatChain(3, 2, 1, 0, 1) + " CONFIRMATION", variants: []string{"BROKEN_MAJORITY_CONFIRMS_DISK"}},
 		{name: "recovery_3_acceptors_one_old", file: recovery, parameters: formatRecovery(3, 1, 2, 1, 1), variants: []string{
-			"BROKEN_ZEROED_DECISION_UNNOTICED", "BROKEN_ONLY_KNOWN_LOSSES_COUNT",
+			"BROKEN_ZEROED_DECISION_UNNOTICED", "BROKEN_ONLY_KNOWN_LOSSES_COUNT", "BROKEN_OMITTED_PROMISE_COUNTS",
 		}},
 		{name: "recovery_3_acceptors_all_empty_2_leaders", file: recovery, parameters: formatRecovery(3, 1, 2, 3, 0), large: true},
 		{name: "recovery_5_acceptors_all_empty", file: recovery, parameters: formatRecovery(5, 1, 1, 5, 0), large: true},

@@ -72,23 +72,38 @@ func TestStatusExplainsPendingSlotsUntilTheyAreClosed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords(t *testing.T) {
-	const otherKilowatts = 70
-	c := startZoneCluster(t, 7, 3)
+const laterBallotKilowatts = 70
+
+// recoverSlotWithTwoSetpoints lets the output continue a minority's vote, after which the acceptors returning come back. It returns the setpoint that the slot records.
+func recoverSlotWithTwoSetpoints(t *testing.T, maxFaults int, laterVoters, returning []model.NodeID) uint32 {
+	c := startZoneCluster(t, 7, maxFaults)
 	slot := c.cutAllLinks()
 	c.injectVotes(slot, 100, shedKilowatts, 0)
-	c.injectVotes(slot, 101, otherKilowatts, 5, 6)
+	c.injectVotes(slot, 101, laterBallotKilowatts, laterVoters...)
 	c.stopMembers(listIDs(0, 7)...)
 	c.runFor(13 * time.Second)
 	// Five restarted acceptors decide new slots, but are no recovery quorum.
 	c.isLost = nil
 	c.startMembers(listIDs(0, 5)...)
 	c.runFor(20 * time.Second)
-	c.startMembers(5, 6)
+	c.startMembers(returning...)
 	c.runFor(30 * time.Second)
 	testutil.RequireEqual(t, "slot is decided", c.hasDecision(0, slot), true)
 	decision, _ := c.members[0].store.GetDecision(slot)
-	testutil.ExpectFailure(t, "D13", "output kW", c.getStatus(0).Output.Kilowatts, shedKilowatts, decision.Kilowatts)
+	testutil.RequireEqual(t, "output kW", c.getStatus(0).Output.Kilowatts, shedKilowatts)
+	return decision.Kilowatts
+}
+
+func TestSlotRecordsTheContinuedSetpointIfAQuorumExcludesTheOther(t *testing.T) {
+	testutil.RequireEqual(t, "recorded kW", recoverSlotWithTwoSetpoints(t, 2, listIDs(5, 6), listIDs(5, 7)), shedKilowatts)
+}
+
+func TestRecoveryDoesNotWaitForAnAbsentAcceptorToExcludeASetpoint(t *testing.T) {
+	testutil.RequireEqual(t, "recorded kW", recoverSlotWithTwoSetpoints(t, 2, listIDs(5, 6), listIDs(5, 6)), laterBallotKilowatts)
+}
+
+func TestKnownIssueOutputContinuesAnotherSetpointThanItsSlotRecords(t *testing.T) {
+	testutil.ExpectFailure(t, "D13", "recorded kW", recoverSlotWithTwoSetpoints(t, 3, listIDs(5, 7), listIDs(5, 7)), laterBallotKilowatts, shedKilowatts)
 }
 
 func TestKnownIssueEmptyCutOffFirstSitesStartASecondCluster(t *testing.T) {

@@ -72,6 +72,12 @@ func (t *integrityTally) addReply(integrity Integrity) {
 	}
 }
 
+func (t *integrityTally) removeReply(integrity Integrity) {
+	var removed integrityTally
+	removed.addReply(integrity)
+	*t = integrityTally{t.replyCount - 1, t.restartedCount - removed.restartedCount, t.lostCount - removed.lostCount}
+}
+
 func (t *integrityTally) hasQuorum(quorums Quorums) bool {
 	return t.replyCount >= quorums.GetRecoveryQuorum(t.restartedCount, t.lostCount)
 }

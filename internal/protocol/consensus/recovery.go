@@ -123,6 +123,7 @@ type RecoveryLeader struct {
 	// witnesses holds the controllers that have stated that their histories lack the range. lostWitnessCount of them have lost data since.
 	witnesses                     map[model.NodeID]bool
 	lostWitnessCount, clusterSize int
+	copyTracker
 }
 
 type slotBallot struct {
@@ -136,7 +137,8 @@ func NewRecoveryLeader(quorums Quorums, clusterSize int, ballot model.Ballot, fi
 		panic(fmt.Sprintf("consensus: attempt with ballot=%d count=%d, expected a recovery ballot and 1 to %d slots", ballot, count, MaxRecoverySlots))
 	}
 	return &RecoveryLeader{Ballot: ballot, First: first, quorums: quorums, highest: make([]model.Vote, count),
-		voteCounts: map[slotBallot]int{}, chosen: map[model.Slot]model.Vote{}, witnesses: map[model.NodeID]bool{}, clusterSize: clusterSize}
+		voteCounts: map[slotBallot]int{}, chosen: map[model.Slot]model.Vote{}, witnesses: map[model.NodeID]bool{}, clusterSize: clusterSize,
+		copyTracker: copyTracker{copies: map[model.Slot]model.Vote{}, reports: map[model.Slot][]reportedBallot{}}}
 }
 
 // GetCount returns the length of the range. It shrinks when a reply covers only a prefix.
@@ -189,6 +191,9 @@ func (c *RecoveryLeader) HandlePromise(acceptor model.NodeID, reply Reply, first
 	if skipCount := reply.LostThrough + 1 - c.First; c.tally.lostCount >= c.quorums.MaxFaults && skipCount > 0 && skipCount < model.Slot(len(c.highest)) {
 		c.First, c.highest = c.First+skipCount, c.highest[skipCount:]
 	}
+	for _, vote := range votes {
+		c.addVote(vote, reply.GetIntegrity(c.First))
+	}
 	c.countReply(acceptor, reply)
 	return c.HandleWitness(acceptor, reply)
 }
@@ -221,11 +226,19 @@ func (c *RecoveryLeader) HandleWitness(id model.NodeID, reply Reply) bool {
 	if !c.witnesses[id] && reply.GetIntegrity(c.First) == IntegrityLost {
 		c.lostWitnessCount++
 	}
-	if c.witnesses[id] = true; c.Runs != nil || !c.tally.hasQuorum(c.quorums) || c.NeedsWitnesses() {
+	c.witnesses[id] = true
+	return c.tryStartAcceptPhase()
+}
+
+func (c *RecoveryLeader) tryStartAcceptPhase() bool {
+	if c.Runs != nil || !c.tally.hasQuorum(c.quorums) || c.NeedsWitnesses() {
 		return false
 	}
-	c.Runs, c.repliers, c.tally = compressVotes(c.highest), nil, integrityTally{}
-	return true
+	votes, isFinal := c.selectVotes()
+	if isFinal {
+		c.Runs, c.repliers, c.tally = compressVotes(votes), nil, integrityTally{}
+	}
+	return isFinal
 }
 
 // ListChosen returns, newest first and at most MaxRuns, the votes that a majority has reported from one round, and the copies of decisions.

@@ -67,6 +67,10 @@ func (r *Recovery) StartSlot() {
 	if r.attempt == nil && r.slotCount >= r.holdUntil && r.log.CanVote() && r.log.Guard.Permits(slot) && r.schedule.GetRoles(slot).GetAcceptors()[0] == r.ctx.ID {
 		r.startAttempt()
 	}
+	// No new replier has answered for half of the timeout.
+	if r.attempt != nil && r.slotCount >= r.expiresAt-timeconst.RecoveryTimeoutSlots/2 && r.attempt.EndWait() {
+		r.startAcceptPhase()
+	}
 	if r.attempt != nil {
 		// The replies to two slots' requests can arrive in one. A leader without spare budget must still make progress.
 		r.requestQuota = max(1, r.schedule.GetSpareBudget(r.ctx.ID)/2)
@@ -224,9 +228,13 @@ func (r *Recovery) HandleReply(from model.NodeID, reply *wire.RecoverReply) {
 	if len(runs) > 0 {
 		r.announceBatch(&wire.Batch{Runs: runs})
 	} else if isPrepared {
-		r.cursor, r.expiresAt = 0, r.slotCount+timeconst.RecoveryTimeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
-		r.SetTimer(timerRequests, 0, r.ctx.Now)
+		r.startAcceptPhase()
 	}
+}
+
+func (r *Recovery) startAcceptPhase() {
+	r.cursor, r.expiresAt = 0, r.slotCount+timeconst.RecoveryTimeoutSlots*model.Slot(1+len(r.schedule.Topology.Committee)/r.schedule.GetOwnPath().Budget)
+	r.SetTimer(timerRequests, 0, r.ctx.Now)
 }
 
 // announceBatch ends the attempt, and gives the chosen values to this controller and some acceptors. All others fetch them.
