@@ -30,6 +30,7 @@ func getHistorySyncOffset(id model.NodeID) time.Duration {
 func (n *Node) runHistorySyncs(ctx context.Context) {
 	defer n.bufferFinalRecords()
 	offset, usageSavedAt := getHistorySyncOffset(n.options.ID), time.Now()
+	var overflowError error
 	for count := int(n.options.ID); timeutil.SleepUnlessDone(ctx, historySyncInterval-(timeutil.GetUnixTime()-offset)%historySyncInterval); count++ {
 		n.journalHeartbeat()
 		sync := n.store.SyncOutputs
@@ -37,9 +38,9 @@ func (n *Node) runHistorySyncs(ctx context.Context) {
 			sync = n.store.SyncHistory
 		}
 		err := n.diskMonitor.observeBufferedWrite(sync)
-		if isDue := count == int(n.options.ID) || count%syncsPerFullSync == 0; isDue && err == nil && !n.diskMonitor.isOutOfSpace.Load() {
-			// The controller works without that file, and tries again.
-			_ = n.diskMonitor.observeOperation(n.store.AllocateOverflow)
+		if isDue := overflowError == nil || count%syncsPerFullSync == 0; isDue && err == nil && !n.diskMonitor.isOutOfSpace.Load() {
+			// The controller works without that file, and tries again less often.
+			overflowError = n.diskMonitor.observeOperation(n.store.AllocateOverflow)
 		}
 		n.reportStoredConflicts()
 		if time.Since(usageSavedAt) >= usageSaveInterval && !n.hasDiskFailed.Load() {
