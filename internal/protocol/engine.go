@@ -25,6 +25,7 @@ func (e *Engine) startSlot(slot model.Slot, enteredAt time.Duration) {
 	e.schedule.StartSlot()
 	e.decisions.StartSlot()
 	e.ctx.Governor.SetBudget(e.schedule.GetSendLimit())
+	e.ctx.Governor.AdaptRequestLimit(e.linkMeter.IsOverloaded())
 	e.ctx.Governor.StartSlot(e.estimateDutyDatagrams())
 	e.lease.StartSlot()
 	e.actuation.Update(enteredAt, e.getStanding(e.ctx.Instant))

@@ -132,7 +132,7 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 func (b *Broadcast) choosePeers(layout *overlay.Layout, count int, asked []model.NodeID) (peers []model.NodeID) {
 	cluster := &b.schedule.Topology.Cluster
 	for range count {
-		peers = append(peers, b.schedule.ChoosePeer(func(peer model.NodeID) bool {
+		peers = append(peers, b.schedule.ChooseRepairPeer(func(peer model.NodeID) bool {
 			position := layout.GetPosition(peer)
 			return !slices.Contains(asked, peer) && position.IsLeaf() && position.Group != layout.GetPosition(b.ctx.ID).Group && !slices.ContainsFunc(peers, func(chosen model.NodeID) bool {
 				return layout.GetPosition(chosen).Group == position.Group || cluster.AreInSameZone(chosen, peer)
@@ -198,6 +198,9 @@ func (b *Broadcast) ObserveProposal(from model.NodeID, propose *wire.Propose) {
 // one of each attempt after the intervals have begun to double, in case that peer has failed.
 func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 	layout, state := b.schedule.GetLayout(slot), &b.slots.Get(slot).repairs[item]
+	if b.decisions.IsSkipped(slot) {
+		return
+	}
 	if waiting := b.slots.Get(slot); item == wire.ItemDecision && state.attemptCount == 0 {
 		pullAt := b.getFirstPullTime(slot)
 		if waiting.isPullWaiting = pullAt > b.ctx.Now; waiting.isPullWaiting {

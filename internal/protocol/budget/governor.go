@@ -33,6 +33,8 @@ type Governor struct {
 	total    int
 	sent     [classCount]int
 	received int
+	// requestLimit bounds the datagrams of the classes from Probe to Replication together.
+	requestLimit int
 	// nextTotal is the total with which the next slot starts.
 	nextTotal int
 	// refusedCount counts the datagrams that Admit has refused in all slots.
@@ -40,14 +42,30 @@ type Governor struct {
 }
 
 // NewGovernor returns a governor for budgetPerSlot datagrams.
-func NewGovernor(budgetPerSlot int) Governor { return Governor{budget: budgetPerSlot} }
+func NewGovernor(budgetPerSlot int) Governor {
+	return Governor{budget: budgetPerSlot, requestLimit: budgetPerSlot}
+}
 
 // SetBudget changes the budget from the next StartSlot on.
 func (g *Governor) SetBudget(budgetPerSlot int) { g.budget = budgetPerSlot }
 
 // StartSlot resets the counts, and holds expectedCurrent datagrams for the Current class.
 func (g *Governor) StartSlot(expectedCurrent int) {
-	*g = Governor{budget: g.budget, total: g.nextTotal, refusedCount: g.refusedCount, expected: min(expectedCurrent, g.budget-g.getReserve())}
+	*g = Governor{budget: g.budget, requestLimit: g.requestLimit, total: g.nextTotal, refusedCount: g.refusedCount, expected: min(expectedCurrent, g.budget-g.getReserve())}
+}
+
+func (g *Governor) countRequests() int {
+	return g.sent[Probe] + g.sent[CatchUp] + g.sent[Recovery] + g.sent[Replication]
+}
+
+// AdaptRequestLimit precedes StartSlot. It halves the background requests after a slot in which
+// the link was overloaded, and otherwise allows one more. The real link can carry far less than its budget.
+func (g *Governor) AdaptRequestLimit(wasOverloaded bool) {
+	if wasOverloaded {
+		g.requestLimit = max(1, g.countRequests()/2)
+	} else {
+		g.requestLimit++
+	}
 }
 
 // getReserve returns the part that consensus and gossip leave to the other classes.
@@ -61,6 +79,9 @@ func (g *Governor) GetRemaining(class Class) int {
 	}
 	if class <= Old {
 		free -= max(0, g.getReserve()-(g.total-g.sent[Current]-g.sent[Old]))
+	}
+	if class >= Probe && class < Reply {
+		free = min(free, g.requestLimit-g.countRequests())
 	}
 	return max(0, min(free, g.budget*capSixteenths[class]/16-g.sent[class]))
 }

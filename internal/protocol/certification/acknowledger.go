@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/broadcast"
-	"github.com/mistral-grid/gridpact/internal/protocol/budget"
 	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -165,15 +164,6 @@ func (a *Acknowledger) JoinSkippedRound(slot model.Slot) {
 	}
 }
 
-// getAckClass returns the budget class of an acknowledgement of slot. If the controller's
-// other roles have used up the slot's class, it takes the reserve, because silence would cost the lease.
-func (a *Acknowledger) getAckClass(slot model.Slot) budget.Class {
-	if class := a.schedule.GetClass(slot); a.ctx.Governor.GetRemaining(class) > 0 {
-		return class
-	}
-	return budget.Reply
-}
-
 // sendFirstAcks acknowledges as a leaf, and starts the controller's collectors.
 func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 	slot, layout, state := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.slots.Get(entry.GetSlot())
@@ -191,7 +181,7 @@ func (a *Acknowledger) sendFirstAcks(entry *decisions.Entry) {
 	}
 	if position := &layout.Positions[index]; position.IsLeaf() || !matchesSchedule {
 		parent, class := a.schedule.GetOccupant(slot, layout, position.Parent), a.schedule.GetClass(slot)
-		a.ctx.Reply(parent, a.getAckClass(slot), own)
+		a.ctx.Reply(parent, a.schedule.GetEssentialClass(slot), own)
 		a.ctx.SendCopies(parent, class, own, position.AckCopies)
 		a.scheduleBypass(own)
 	} else {
@@ -246,7 +236,7 @@ func (a *Acknowledger) addCondition(statement *knowledge.Statement, members *ros
 		statement.Requests = roster.Entries{{ID: a.ctx.ID, Condition: request}}
 	}
 	if len(statement.Returning) == 0 {
-		statement.Votes = roster.NewVote(measured.Slowdown, members.Network, a.schedule.Topology.IsAcceptor(a.ctx.ID))
+		statement.Votes = roster.NewVote(measured.Slowdown, members.Network, &a.schedule.Topology.Cluster, a.schedule.Topology.IsAcceptor(a.ctx.ID))
 	}
 }
 
@@ -268,7 +258,7 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 	} else {
 		ack.Statement = a.buildOwnStatement(entry)
 	}
-	a.ctx.Reply(to, a.getAckClass(entry.GetSlot()), ack)
+	a.ctx.Reply(to, a.schedule.GetEssentialClass(entry.GetSlot()), ack)
 }
 
 // getRange returns the positions [first, end) that an acknowledgement is about.
@@ -329,7 +319,7 @@ func (a *Acknowledger) advanceCollector(entry *decisions.Entry, role int, source
 
 // sendMerged acknowledges to the parent. The first acknowledgement answers the parent's Decide.
 func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
-	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.getAckClass(entry.GetSlot())
+	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetEssentialClass(entry.GetSlot())
 	position := &layout.Positions[source.position]
 	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: source.tally.Merge()}
 	source.lastAckAt = a.ctx.Now

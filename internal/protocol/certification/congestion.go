@@ -55,7 +55,7 @@ func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.
 	case recentCount == 0 && anchor%timeconst.ConditionPeriod == 0:
 		delay--
 	}
-	return min(max(delay+shift, timing.ActionDelay+lag), roster.MaxActionDelay, timing.ActiveSlots-timeconst.ReturningSlots)
+	return min(max(delay+shift, timing.ActionDelay+lag), roster.MaxActionDelay)
 }
 
 // getQueueAllowance returns what the timeouts of the round add for queues, once these have raised the action delay.

@@ -39,6 +39,7 @@ type peerRecord struct {
 // The roster is the only lasting record. Without evidence the meter agrees with it, so a restart changes nothing.
 type LinkMeter struct {
 	step.Timers
+	overloadDetector
 	// GetFrameOffset returns the distance of the wall clock from the middle of the clock frame. By default it is 0.
 	GetFrameOffset func() time.Duration
 	ctx            *step.Context
@@ -118,6 +119,7 @@ func (m *LinkMeter) StartSlot() {
 	// The limit keeps a single pause from hiding a slow link.
 	m.hostDelay += (min(m.ctx.Now-m.ctx.Slot.GetStart(), 2*m.hostDelay+2*timeconst.SkewAllowance) - m.hostDelay) / timeconst.ReactionSlots
 	m.peakSocketWait /= 2
+	m.overloadDetector = overloadDetector{wasOverloaded: m.IsOverloaded()}
 	m.separatesZones = m.needsSeparateZones()
 	maps.DeleteFunc(m.peers, func(_ model.NodeID, peer peerRecord) bool {
 		age := m.ctx.Slot - max(peer.sentSlot, peer.receivedSlot)
@@ -246,6 +248,11 @@ func (m *LinkMeter) ObserveDatagram(received *wire.Received, payloadBytes int, s
 	}
 	// A peer that was sent a datagram and echoes nothing has found that one on time. If this controller is unlisted, it may not have arrived.
 	sample.isRoundTrip = hasEcho || members.Lists(m.ctx.ID) && m.ctx.Slot-peer.sentSlot < timeconst.ReactionSlots && delay <= sample.declaredLimit
+	if hasEcho {
+		m.observeRoundTrip(transit - overhead + echo.Delay - 2*declared)
+	} else if sample.isRoundTrip {
+		m.observeRoundTrip(0)
+	}
 	if isQueued && mean > sample.ownLimit {
 		return
 	}
@@ -300,7 +307,7 @@ func (m *LinkMeter) observeGap(arrivedAt, sentAt time.Duration, payloadBytes int
 		return false
 	}
 	showsRecovery := m.measured.Serialization > 0 && spacing < max(own.SerializationDelay/2, declared+roster.SerializationUnit/2)
-	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap, showsRecovery}, m.ctx.Slot); isComplete {
+	if low, high, isComplete := m.rate.observeGap(gapSample{spacing, 2*sendGap <= gap || m.wasOverloaded, showsRecovery}, m.ctx.Slot); isComplete {
 		quantize := func(spacing time.Duration) roster.Slowdown {
 			return roster.Slowdown{Delay: m.measured.Delay, Serialization: roster.Quantize(spacing-declared-roster.SerializationUnit/2, roster.SerializationUnit)}
 		}

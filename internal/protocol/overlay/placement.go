@@ -120,6 +120,16 @@ func (b *builder) findCore(order []model.NodeID) []model.NodeID {
 	return capable
 }
 
+// reserveCore returns the order in which the controllers enter the tree. If a few among many can take the rotating roles, and
+// need their budgets for those, they come last.
+func (b *builder) reserveCore(order, capable []model.NodeID) []model.NodeID {
+	if 4*len(capable) > len(order) || len(capable)*b.core.Budget >= minCoreCount*ampleBudget/2 {
+		return order
+	}
+	others := slices.DeleteFunc(slices.Clone(order), func(id model.NodeID) bool { return slices.Contains(capable, id) })
+	return append(others, capable...)
+}
+
 // sender is a position while the tree grows.
 type sender struct {
 	id       model.NodeID

@@ -108,7 +108,7 @@ func (t *Topology) buildShape(rotation int, links roster.Roster) *builder {
 	order := b.rankControllers()
 	capable := b.findCore(order)
 	b.maxRelayBudget = b.getMaxRelayBudget(order)
-	b.growTree(order)
+	b.growTree(b.reserveCore(order, capable))
 	b.chooseRing(order, capable)
 	return b
 }

@@ -51,9 +51,10 @@ func newComponentVote(measured, network uint8) (vote ComponentVotes) {
 }
 
 // NewVote returns the vote of one controller. Only acceptors vote on the rate, because only they receive a burst in each slot.
-func NewVote(measured, network Slowdown, isAcceptor bool) Votes {
+// The others vote against a rate at which nobody could coordinate, because their links may be the only ones that can.
+func NewVote(measured, network Slowdown, cluster *model.Cluster, isAcceptor bool) Votes {
 	vote := Votes{Delay: newComponentVote(measured.Delay, network.Delay)}
-	if isAcceptor {
+	if isAcceptor || measured.Serialization < network.Serialization && needsFastLinks(cluster, network.Serialization) {
 		vote.Serialization = newComponentVote(measured.Serialization, network.Serialization)
 	}
 	return vote
@@ -90,16 +91,23 @@ func (v ComponentVotes) selectValue(current uint8, voterCount, memberCount int) 
 // needsEntries reports that the lowered value leaves many uncovered.
 func (v ComponentVotes) selectSerialization(current uint8, voterCount int, cluster *model.Cluster) (value uint8, needsEntries bool) {
 	memberCount := cluster.CountMembers()
+	if v.Faster.Count >= minFastCount && needsFastLinks(cluster, current) {
+		return v.Faster.getMean(), true
+	}
 	switch value = v.selectValue(current, voterCount, memberCount); {
 	case memberCount > MaxRequests || value < narrowSerialization:
 	case value > current && 100*int(v.Slower.Count) <= minRaisingPercent*voterCount,
-		value > current && voterCount-int(v.Slower.Count) >= minFastCount && !canCoordinate(cluster, value):
+		value > current && memberCount-int(v.Slower.Count) >= minFastCount && needsFastLinks(cluster, value):
 		return current, false
-	case value == current && 100*int(v.Faster.Count) > (100-maxLoweringPercent)*voterCount,
-		value == current && v.Faster.Count >= minFastCount && !canCoordinate(cluster, value):
+	case value == current && 100*int(v.Faster.Count) > (100-maxLoweringPercent)*voterCount:
 		return v.Faster.getMean(), true
 	}
 	return value, false
+}
+
+// needsFastLinks reports whether entries must state a slowdown by serialization, so that the links without it get the roles.
+func needsFastLinks(cluster *model.Cluster, serialization uint8) bool {
+	return cluster.CountMembers() <= MaxRequests && serialization >= narrowSerialization && !canCoordinate(cluster, serialization)
 }
 
 // canCoordinate reports whether the default link of cluster carries a coordinator's datagrams under a slowdown by serialization.

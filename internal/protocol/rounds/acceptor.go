@@ -39,6 +39,8 @@ type acceptorSlot struct {
 	reportedSlot model.Slot
 	// firstProposalAt is when the first proposal arrived, or 0.
 	firstProposalAt time.Duration
+	// skippedCount is the highest consensus.Acceptor.CountSkippedSlots so far. A late vote lowers that, but leaves its slot skipped.
+	skippedCount model.Slot
 	roundClock
 }
 
@@ -124,6 +126,7 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 		if !ok {
 			return
 		}
+		a.countSkippedSlots(slot, state)
 		report.Binding, report.Accepted, report.Value, report.IsLate = true, vote.Accepted, vote.Value, state.vote.IsLate
 		if vote.Accepted == 0 {
 			report.Predecessor, _ = a.findPredecessor(slot)
@@ -136,6 +139,11 @@ func (a *Acceptor) openRound(slot model.Slot, round int) {
 			a.sendReport(slot, report, 0)
 		}
 	})
+}
+
+func (a *Acceptor) countSkippedSlots(slot model.Slot, state *acceptorSlot) {
+	first := max(a.log.Guard.GetFloor()+1, a.log.Terms.Find(slot).FirstSlot, slot-roster.MaxActionDelay)
+	state.skippedCount = max(state.skippedCount, a.log.Acceptor.CountSkippedSlots(first, slot))
 }
 
 // HandleHorizon takes proof that a quorum has stored the horizon slot. The acceptor's report then becomes a promise. If that waited for the
@@ -186,8 +194,8 @@ func (a *Acceptor) handleProposal(from model.NodeID, propose *wire.Propose, isPa
 		report := consensus.Report{Round: consensus.GetRound(vote.Promised), Binding: true, Accepted: vote.Accepted, Value: vote.Value, IsLate: isLate}
 		if vote.Accepted != consensus.PreparedBallot {
 			// No lease outlasts more skipped slots than the action delay.
-			first := max(a.log.Guard.GetFloor()+1, a.log.Terms.Find(slot).FirstSlot, slot+1-roster.ParseID(vote.Value.Roster).ActionDelay)
-			report.SkippedCount = acceptor.CountSkippedSlots(first, slot)
+			a.countSkippedSlots(slot, state)
+			report.SkippedCount = min(state.skippedCount, max(0, roster.ParseID(vote.Value.Roster).ActionDelay-1))
 		}
 		state.vote, state.isSteady = report, propose.IsSteady
 		a.enterRound(slot, state, max(state.round, report.Round))

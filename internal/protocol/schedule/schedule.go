@@ -36,6 +36,8 @@ type Schedule struct {
 	narrowReporters map[model.NodeID]bool
 	// measured is the slowdown of this controller's own link, agreed or not. It paces only what this controller sends.
 	measured roster.Slowdown
+	// repairLoad counts the recent requests to the servers that exceed this controller's share.
+	repairLoad float64
 	// startedSlotCount counts the calls of StartSlot.
 	startedSlotCount model.Slot
 	// irregularCount counts the periods with decisions since the roster last changed, or round 1 last succeeded. countedSlot is the newest decided slot that it includes.
@@ -58,6 +60,7 @@ func (s *Schedule) StartSlot() {
 	s.ctx.Backoff.ObserveSlot(s.getDueSlotOutcome())
 	s.startedSlotCount++
 	s.countIrregularDecisions()
+	s.drainRepairLoad()
 	if s.updateTiming(); s.oldestActive == 0 || s.oldestActive >= s.ctx.Slot {
 		// This is the first slot, or the time has gone back. The guard excludes the slots in which the controller has acted.
 		s.oldestActive = s.ctx.Slot - s.timing.ActiveSlots
@@ -95,7 +98,7 @@ func (s *Schedule) getActiveSlots() model.Slot {
 	if _, slot := s.Decisions.GetNewestRoster(); slot < s.ctx.Slot-s.GetStaleAge() {
 		return max(s.timing.ActiveSlots, roster.MaxActionDelay+model.GetSlot(timeconst.MaxRetryDelay))
 	}
-	return s.timing.ActiveSlots
+	return max(s.timing.ActiveSlots, s.scheduledDelay+s.GetAddedDelay()+timeconst.ReturningSlots)
 }
 
 // GetStaleAge returns the age of the newest decision beyond which the cluster is stalled.
@@ -246,7 +249,7 @@ func (s *Schedule) ChoosePeer(isSuitable func(model.NodeID) bool) model.NodeID {
 // ChooseIdlePeer is ChoosePeer for background requests, which would delay a relay.
 func (s *Schedule) ChooseIdlePeer() model.NodeID {
 	layout := s.GetLayout(s.ctx.Slot)
-	return s.ChoosePeer(func(peer model.NodeID) bool { return layout.GetPosition(peer).IsLeaf() && !s.Topology.IsAcceptor(peer) })
+	return s.ChooseRepairPeer(func(peer model.NodeID) bool { return layout.GetPosition(peer).IsLeaf() && !s.Topology.IsAcceptor(peer) })
 }
 
 // ChooseAcceptor returns a random member of the committee, preferably a healthy one with spare budget.

@@ -1,4 +1,4 @@
-# S13: 296 of 296 controllers are fenced
+# S13: no recovery
 name: campaign-9600619
 controllers: 296
 max_faults: 17
