@@ -139,6 +139,10 @@ func (a *Actuation) isCurrent(slot, leaseSlot model.Slot) bool {
 	}
 	lastRequired := max(leaseSlot, slot-a.decisions.GetActionDelay())
 	for later := max(a.decisions.NewestDecided, lastRequired); later > a.output.Slot; later-- {
+		// Recovery closes a skipped slot, and the history must show that before long.
+		if a.decisions.IsSkipped(later) && later > slot-2*roster.MaxActionDelay {
+			continue
+		}
 		if entry := a.decisions.FindDecided(later); entry == nil && later <= lastRequired || entry != nil && entry.GetDueSlot() <= slot && !a.leavesOutput(entry) {
 			return false
 		}
@@ -150,7 +154,15 @@ func (a *Actuation) isCurrent(slot, leaseSlot model.Slot) bool {
 // without an output state count as such, because they serve no request. A later rise of the action delay does not extend it.
 func (a *Actuation) getLastCurrentSlot() model.Slot {
 	last, actionDelay := a.output.Slot, roster.ParseID(a.value.Roster).ActionDelay
-	for entry := a.decisions.FindDecided(last + 1); entry != nil && entry.HasValue(); entry = a.decisions.FindDecided(entry.GetSlot() + 1) {
+	for later := last + 1; ; later++ {
+		if a.decisions.IsSkipped(later) {
+			last = later
+			continue
+		}
+		entry := a.decisions.FindDecided(later)
+		if entry == nil || !entry.HasValue() {
+			break
+		}
 		if actionDelay = entry.GetDueSlot() - entry.GetSlot(); !a.leavesOutput(entry) {
 			break
 		}
