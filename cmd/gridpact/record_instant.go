@@ -98,6 +98,8 @@ func describeSiteOutput(output *client.SiteOutput, instant time.Time) string {
 		return describeSiteOutput(&stated, instant) + " (by an unverified clock)"
 	case record.MayHaveRun(output, instant):
 		return "not running (crashed), or about to crash"
+	case output.State == client.RunStateCrashed:
+		return "not running (crashed), or its disk had failed"
 	case output.State != client.RunStateRunning:
 		return fmt.Sprintf("not running (%s)", escapeForTerminal(string(output.State)))
 	case output.AppliedSlot == 0:

@@ -37,8 +37,22 @@ type SiteResult struct {
 	UnknownSlots    int64 `json:"unknown_slots"`
 	CountedOutSlots int64 `json:"counted_out_slots"`
 
-	// recordedRanges holds the ascending bounds of the half-open ranges of slots for which the site has a record.
-	recordedRanges []int64
+	// recordedRanges holds the slots for which the site has a record.
+	recordedRanges slotRanges
+	// crashedRanges holds the slots after a process's last stored entry. It may have run on with a failed disk, which only the marks show.
+	crashedRanges slotRanges
+}
+
+// slotRanges holds the ascending bounds of half-open ranges of slots.
+type slotRanges []int64
+
+// addSlot requires a slot after all earlier ones.
+func (r *slotRanges) addSlot(slot int64) {
+	if last := len(*r) - 1; last >= 0 && (*r)[last] == slot {
+		(*r)[last]++
+	} else {
+		*r = append(*r, slot, slot+1)
+	}
 }
 
 // NewEvent takes the epochs for their members and sheddable loads.
@@ -128,15 +142,28 @@ func (s *SiteResult) addSlot(slot *client.Slot) bool {
 		s.DisarmedSlots++
 	}
 	s.UnknownSlots--
-	if output := slot.SiteOutput; MayHaveRun(output, slot.StartTime) || output.State == client.RunStateRunning && output.AppliedSlot == 0 {
+	switch output := slot.SiteOutput; {
+	case output.State == client.RunStateCrashed:
+		s.crashedRanges.addSlot(slot.Slot)
+		return false
+	case output.State == client.RunStateRunning && output.AppliedSlot == 0:
 		return false
 	}
-	if last := len(s.recordedRanges) - 1; last >= 0 && s.recordedRanges[last] == slot.Slot {
-		s.recordedRanges[last]++
-	} else {
-		s.recordedRanges = append(s.recordedRanges, slot.Slot, slot.Slot+1)
-	}
+	s.recordedRanges.addSlot(slot.Slot)
 	return true
+}
+
+// countRefutedCrashSlots returns how many of the slots in which site reads as crashed are not after the last marks that include it.
+func (e *Event) countRefutedCrashSlots(site *SiteResult) (count int64) {
+	for bounds := range slices.Chunk(site.crashedRanges, 2) {
+		for slot := bounds[1] - 1; slot >= bounds[0]; slot-- {
+			if outputs := &e.outputs[slot-e.FirstSlot]; outputs.hasMarks && !slices.Contains(outputs.countedOut, site.ID) {
+				count += slot + 1 - bounds[0]
+				break
+			}
+		}
+	}
+	return count
 }
 
 // hasRecord accepts a nil site.
@@ -166,7 +193,8 @@ func (e *Event) ListSites() []SiteResult {
 		if highestOffset >= 0 {
 			result.ShareKilowatts = getShare(e.getOutputCluster(highestOffset), id, e.outputs[highestOffset].kilowatts)
 		}
-		result.CountedOutSlots = countedOutSlots[id]
+		refutedCount := e.countRefutedCrashSlots(site)
+		result.CountedOutSlots, result.StoppedSlots, result.UnknownSlots = countedOutSlots[id], site.StoppedSlots-refutedCount, site.UnknownSlots+refutedCount
 		results = append(results, result)
 	}
 	slices.SortFunc(results, func(a, b SiteResult) int { return cmp.Compare(a.ID, b.ID) })

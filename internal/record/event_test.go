@@ -51,12 +51,12 @@ func TestUntakenAndUnconfirmedShares(t *testing.T) {
 		untaken, unconfirmed int64
 	}{
 		"site 1 follows":              {func(*model.OutputSpan) {}, 18_000, 0},
-		"site 1 has crashed":          {func(span *model.OutputSpan) { span.State = model.RunStateCrashed }, 45_000, 0},
+		"site 1 has crashed":          {func(span *model.OutputSpan) { span.State = model.RunStateCrashed }, 18_000, 27_000},
+		"site 1 has stopped":          {func(span *model.OutputSpan) { span.State = model.RunStateStopped }, 45_000, 0},
 		"site 1 is in shadow mode":    {func(span *model.OutputSpan) { span.IsShadow = true }, 45_000, 0},
 		"site 1 keeps a lower output": {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 30_000 }, 36_000, 0},
 		"site 1 keeps a higher one":   {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 5, 100_000 }, 18_000, 0},
 		"site 1 has no output":        {func(span *model.OutputSpan) { span.Slot, span.Kilowatts = 0, 0 }, 18_000, 27_000},
-		"site 1 may still run":        {func(span *model.OutputSpan) { span.State, span.LastActivity = model.RunStateCrashed, span.From }, 18_000, 27_000},
 		"site 1 has no record":        {func(span *model.OutputSpan) { span.Until = span.From }, 18_000, 27_000},
 	} {
 		event, span := newTestEvent(), spanAfterRise
@@ -187,4 +187,14 @@ func TestOnlyAStandingRequestIsApplied(t *testing.T) {
 		newTestEvent().SetEffects(requests)
 		testutil.RequireEqual(t, name, []bool{requests[0].AppliedAt != nil, requests[0].UnknownReason != ""}, []bool{test.isApplied, test.isUnknown})
 	}
+}
+
+func TestCrashCountsOnlyIfTheMarksCountTheSiteOut(t *testing.T) {
+	event, span := newTestEvent(), spanAfterRise
+	span.State = model.RunStateCrashed
+	event.AddHistory(newSiteHistory(1, spanBeforeRise, span))
+	event.AddHistory(newSiteHistory(2, spanBeforeRise, span))
+	sites, slotCount := event.ListSites(), int64(endSlot-riseSlot-1)
+	testutil.RequireEqual(t, "stopped and unknown slots", []int64{sites[1].StoppedSlots, sites[1].UnknownSlots, sites[2].StoppedSlots, sites[2].UnknownSlots}, []int64{0, slotCount, slotCount, 0})
+	testutil.RequireEqual(t, "untaken kW", *event.ListOutputPeriods()[1].UntakenKilowatts, 18_000)
 }

@@ -12,7 +12,7 @@ import (
 const maxBackwardStep = time.Second
 
 // ListOutputSpans returns the spans in [from, until), cut to that range, in order of recording. The last span ends at the
-// Unix time now. The output is unknown at a time that no span covers. Spans overlap if the whole cluster's clocks stepped back.
+// Unix time now. The output is unknown at a time that no span covers. If the whole cluster's clocks went back, the span that was recorded later counts.
 func (j *outputJournal) ListOutputSpans(from, until, now time.Duration) ([]model.OutputSpan, error) {
 	j.journalMutex.Lock()
 	files, unsynced := j.files, j.unsynced
@@ -53,7 +53,11 @@ func (j *outputJournal) ListOutputSpans(from, until, now time.Duration) ([]model
 	}
 	builder.addEntry(end)
 	builder.flushEntries()
-	return slices.Clip(builder.spans), nil
+	for index := range builder.spans {
+		span := &builder.spans[index]
+		span.From, span.Until = max(span.From, from), min(span.Until, until)
+	}
+	return slices.Clip(slices.DeleteFunc(builder.spans, func(span model.OutputSpan) bool { return span.From >= span.Until })), nil
 }
 
 func (j *outputJournal) decodeFile(file journalFile, unsynced []locatedEntry) ([]outputEntry, error) {
@@ -70,7 +74,9 @@ type spanBuilder struct {
 	from, until time.Duration
 	// pending holds the entries from the last armed one on. Only an armed controller is known to have a verified clock.
 	pending []outputEntry
-	spans   []model.OutputSpan
+	// spans holds those that reach into the range, uncut. None ends after highestUntil.
+	spans        []model.OutputSpan
+	highestUntil time.Duration
 }
 
 func (b *spanBuilder) addEntry(next outputEntry) {
@@ -88,13 +94,14 @@ func (b *spanBuilder) flushEntries() {
 		unknownFirst++
 	}
 	for ; entries[last].output.Armed && unknownEnd > 0 && isContinuous(&entries[unknownEnd-1], &entries[unknownEnd]); unknownEnd-- {
-		// A short step forward, which corrects the clock, looks continuous.
-		if entries[0].output.Armed && entries[unknownEnd-1].at < entries[unknownFirst].at-maxBackwardStep {
+		// A short step forward, which corrects the clock, looks continuous. If the armed entries run backwards too, the whole cluster has gone back.
+		if limit := entries[unknownFirst].at - maxBackwardStep; entries[0].output.Armed && entries[unknownEnd-1].at < limit && entries[last].at >= limit {
 			break
 		}
 	}
 	isOrdered := !hasBackwardStep(entries)
 	for index := range last {
+		b.endStopsAt(entries[index].at)
 		if index < unknownFirst || index >= unknownEnd {
 			b.addSpan(&entries[index], &entries[index+1], true)
 		} else if isOrdered {
@@ -132,12 +139,14 @@ func (b *spanBuilder) addSpan(entry, next *outputEntry, isTimeVerified bool) {
 		output = model.Actuation{}
 	}
 	span := model.OutputSpan{
-		From: max(entry.at, b.from), Until: min(next.at, b.until), State: entry.state, IsTimeUnverified: !isTimeVerified,
+		From: entry.at, Until: next.at, State: entry.state, IsTimeUnverified: !isTimeVerified,
 		Slot: output.Slot, Kilowatts: output.Kilowatts, Armed: output.Armed, Valid: output.Valid, IsShadow: entry.isShadow,
 	}
-	if span.From >= span.Until {
+	if max(span.From, b.from) >= min(span.Until, b.until) {
 		return
 	}
+	b.removeOverlaps(&span)
+	b.highestUntil = max(b.highestUntil, span.Until)
 	if entry.state == model.RunStateCrashed {
 		span.LastActivity = entry.at
 	}
@@ -150,4 +159,24 @@ func (b *spanBuilder) addSpan(entry, next *outputEntry, isTimeVerified bool) {
 		}
 	}
 	b.spans = append(b.spans, span)
+}
+
+// endStopsAt takes the time of an entry that was recorded after all spans. A stop that includes it was ended by a start under a wrong clock.
+func (b *spanBuilder) endStopsAt(at time.Duration) {
+	for index := 0; index < len(b.spans) && at < b.highestUntil; index++ {
+		if span := &b.spans[index]; span.State != model.RunStateRunning && span.From < at {
+			span.Until = min(span.Until, at)
+		}
+	}
+}
+
+// removeOverlaps cuts the interval of later out of all spans. It can leave empty ones.
+func (b *spanBuilder) removeOverlaps(later *model.OutputSpan) {
+	for index := 0; index < len(b.spans) && later.From < b.highestUntil; index++ {
+		if span := b.spans[index]; max(span.From, later.From) < min(span.Until, later.Until) {
+			if b.spans[index].Until, span.From = later.From, later.Until; span.From < span.Until {
+				b.spans = slices.Insert(b.spans, index+1, span)
+			}
+		}
+	}
 }

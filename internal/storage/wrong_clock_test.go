@@ -125,3 +125,19 @@ func TestListOfSyncedSlotsOutlastsPowerLossesButNoRewind(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "synced after the rewind", listSynced(), []bool{false, false, false})
 }
+
+func TestSpansFromAfterARewindReplaceThoseOfTheWrongClocks(t *testing.T) {
+	_, store := createStore(t)
+	bufferOutput(store, 0, 100, true)
+	store.BufferStop(getTime(10))
+	store.BufferStart(getTime(200))
+	bufferOutput(store, 201, 700, true)
+	store.BufferStop(getTime(210))
+	// The site is cut off until second 30, and paused from second 40 to second 190.
+	store.BufferStart(getTime(20))
+	for _, second := range []int64{30, 40, 190} {
+		bufferOutput(store, second, 350, true)
+	}
+	requireSpans(t, store, 10, 220, "10..20 stopped 100 kW", "20..30 running 700 kW", "30..40 running 350 kW armed valid", "190..220 running 350 kW armed valid")
+	requireSpans(t, store, 100, 101)
+}

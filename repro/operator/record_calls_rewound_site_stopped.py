@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N65
 """An order of 70,000 kW stands. The cluster runs with clocks 8 h ahead, and is rewound. Site 6 is cut off when the controllers start again, and shows 70,000 kW to its
 equipment throughout. It then rejoins.
 Expected (O18, O20): the report calls its share taken, or at least unknown, for the time after the rewind.

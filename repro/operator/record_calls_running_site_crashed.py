@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N63
 """Every disk write of site 6 fails for 50 s (RLIMIT_FSIZE=0). It keeps running, and from second 40 on shows a valid 70,000 kW like all others. Then it is restarted with a working disk.
 Expected (O18, O20, docs/record.md): the report calls its share taken or unconfirmed. "Without a record ... it is untaken if the site was counted out, and otherwise unconfirmed."
 

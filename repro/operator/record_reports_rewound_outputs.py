@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N64
 """With clocks 25 s ahead, the cluster sheds 70,000 kW and restores it. It is rewound, and runs through the same time again, now with a true event of 35,000 kW
 during which site 6 is stopped. `record --from` reports on that event.
 Expected (O18, O20, docs/record.md#precision: "Intervals overlap. The one recorded later counts"): the running sites took 5,000 kW, and site 6 nothing.
