@@ -8,4 +8,4 @@
 - **Cost:** one replaced file per command and controller. A resume takes up to 4 s while any controller is down.
 
 Recovering the output as an order without an owner would keep the load shed, but lose the blocks, and never end. Storing every change of the state would add two flushes for each change of the output.
-The checkpoint is synced with the output journal, so a power cut within 5 s of a command, with the loss of every acceptor's disk, can still lose that command.
+At first the checkpoint was synced only every 5 s; see [N62](bug-n62-resume-loses-recent-command.md).

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N62
 """A relay sheds 80,000 kW. An operator orders 60,000 kW, which is confirmed and changes no output. Every process is killed directly afterwards; no power fails.
 The acceptors' disks are replaced, and sites 5 and 6 keep theirs. The operator runs `resume`, and the relay returns to 0 kW.
 Expected (O5, docs/deployment.md#lost-disks): the order stands, and the output falls to 60,000 kW.
