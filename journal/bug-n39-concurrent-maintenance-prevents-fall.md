@@ -6,4 +6,4 @@
 - **Fix:** the check is part of `Roster.CheckAbsence`, which both the controller and the draft use. A shutdown is not limited, because a refusal does not prevent it.
 - **Rejected option:** a second local check once the controller is unlisted. All three could then be refused, and a controller whose command has timed out or crashed would never check.
 - **Test:** `TestConcurrentMaintenanceKeepsAReadQuorum`. Two older tests put a whole group into maintenance to reach other limits; they now reach them with other controllers.
-- **Cost:** the roster does not know which sites are blocked or waived, so their groups now limit maintenance too. The groups of a pending epoch are not checked.
+- **Cost:** the roster does not know which sites are blocked or waived, so their groups now limit maintenance too.

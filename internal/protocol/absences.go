@@ -20,10 +20,10 @@ func (e *Engine) CheckMaintenance() error {
 		return fmt.Errorf("%w: without controller %d, %w", model.ErrRefused, e.ctx.ID, err)
 	}
 	// A controller that lacks the pending configuration has not confirmed it, and in maintenance it will not.
-	if pending := e.epochs.GetPending(); pending != nil && pending.BeginsTerm() {
+	if pending := e.epochs.GetPending(); pending != nil {
 		members, _ := e.decisions.GetNewestRoster()
-		if err := members.CheckCommittee(e.ctx.ID, roster.DefectMaintenance, pending.Cluster.Committee, pending.Cluster.MaxFaults); err != nil {
-			return fmt.Errorf("%w: without controller %d in the committee of the pending epoch %d, %w", model.ErrRefused, e.ctx.ID, pending.Epoch, err)
+		if err := members.CheckAbsence(e.ctx.ID, roster.DefectMaintenance, &pending.Cluster, pending.Cluster.Committee, pending.ReplicaGroups); err != nil {
+			return fmt.Errorf("%w: without controller %d in the pending epoch %d, %w", model.ErrRefused, e.ctx.ID, pending.Epoch, err)
 		}
 	}
 	return nil

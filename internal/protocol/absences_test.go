@@ -231,3 +231,32 @@ func TestAcceptorsInMaintenanceConfirmNoNewCommittee(t *testing.T) {
 		t.Fatalf("error=%v, expected an abandoned change with 4 of its 7 acceptors in maintenance", err)
 	}
 }
+
+func lowerMaxExcluded(next *model.Cluster) { next.MaxExcluded = 2 }
+
+func TestMaintenanceRespectsTheScheduledMaxExcluded(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	sites := c.listPlainMembers()
+	c.setMaintenance(true, sites[:2]...)
+	c.runChecked(2 * time.Second)
+	_, err := c.submitChange(c.holder, func(next *model.Cluster) {
+		lowerMaxExcluded(next)
+		next.MaxFaults, next.Committee = 1, nil
+	})
+	testutil.RequireNoError(t, err)
+	site := sites[len(sites)-2]
+	testutil.RequireNoError(t, c.members[site].engine.CheckMaintenance())
+	c.runUntil("a scheduled change", 10*time.Second, func() bool { return c.getStatus(site).Configuration.Stage == model.StageScheduled })
+	requireRefusal(t, c.members[site].engine.CheckMaintenance(), "max_excluded is 2")
+}
+
+func TestChangeIsAbandonedIfAbsencesExceedItsMaxExcludedDuringThePreparation(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	sites := slices.DeleteFunc(c.listPlainMembers(), func(id model.NodeID) bool { return id == c.holder })
+	author, err := c.submitChange(c.holder, lowerMaxExcluded)
+	testutil.RequireNoError(t, err)
+	c.setMaintenance(true, sites[0], sites[3], sites[7])
+	requireRefusal(t, c.awaitResult(author, 30*time.Second), "max_excluded=2")
+}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N59
 """Two of 13 sites are in maintenance. `config apply` lowers max_faults from 2 to 1, and max_excluded from 4 to 2. While that change is
 committed but not yet in force, an operator runs `maintenance on` at a third site. No process fails. A relay then asks for 50,000 kW.
 Expected (C9, C10): `on` is refused, and the load is shed.

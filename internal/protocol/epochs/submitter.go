@@ -161,6 +161,8 @@ func (s *Submitter) UpdateResult() {
 	if running == nil {
 		return
 	}
+	members, _ := s.schedule.Decisions.GetNewestRoster()
+	absenceError := checkAbsences(&s.tracker.Catalog.GetCurrent().Cluster, &running.item.Cluster, members)
 	switch committed := s.tracker.Catalog.FindCommitted(running.item.Epoch); {
 	case committed != nil && committed.Hash != running.item.Hash:
 		s.reportResult(fmt.Errorf("%w: epoch %d is a change through controller %d", model.ErrCommandSuperseded, committed.Epoch, committed.Origin))
@@ -180,6 +182,8 @@ func (s *Submitter) UpdateResult() {
 		s.tracker.AddItem(running.item)
 	case state.GetEpoch() >= running.item.Epoch || slot < running.lastRequested:
 		// The controller has yet to fetch the committed configuration, or a request can still be taken.
+	case running.lastStage == model.StagePreparing && absenceError != nil:
+		s.reportResult(fmt.Errorf("%w: %w", model.ErrRefused, absenceError))
 	case running.lastStage == model.StageChecking:
 		s.reportResult(describeFailedCheck(&s.tracker.Catalog.GetCurrent().Cluster, &running.item.Cluster))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots && s.tracker.raisesVersion(&running.item.ConfigurationContent):

@@ -52,9 +52,13 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 	case state.Stage == model.StageScheduled:
 		return t.concludeScheduledRound(state, &topology.Cluster, target, target-anchor.GetSlot(), draft)
 	case state.Stage == model.StagePreparing && isReady:
-		if next := t.tracker.Catalog.FindByHash(state.Hash); next != nil && next.BeginsTerm() {
+		switch next := t.tracker.Catalog.FindByHash(state.Hash); {
+		case next == nil:
+		case checkAbsences(&topology.Cluster, &next.Cluster, draft) != nil:
+			return model.EpochState{ChangeCount: state.ChangeCount}
+		case next.BeginsTerm():
 			state.Stage = model.StageChecking
-		} else if next != nil && t.adaptRoster(&topology.Cluster, next, base, draft) {
+		case t.adaptRoster(&topology.Cluster, next, base, draft):
 			return model.EpochState{ChangeCount: state.ChangeCount + 1, Stage: model.StageStarting, Hash: state.Hash, Origin: state.Origin}
 		}
 	case state.Stage == model.StageChecking && (age < 0 || age >= checkSlots),
