@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/consensus"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
@@ -35,9 +36,21 @@ func (e *Engine) observeDecidedState(decide *wire.Decide) {
 	}
 }
 
+// explainFutureState returns why no state can be continued under the present clocks, or "".
+func (e *Engine) explainFutureState() string {
+	if lead := e.transfer.GetNewestStateSlot().GetStart() - e.ctx.Now; lead > time.Second {
+		return fmt.Sprintf("nothing is decided, because too few acceptors have a current disk, and the newest stored state is %v ahead of the clock. "+
+			"Set the clocks; if they are right, stop all controllers and repair them with gridpact rewind", lead.Round(time.Second))
+	}
+	return ""
+}
+
 func (e *Engine) submitResume() (commandID uint64, err error) {
 	if !e.clock.IsWaitingForDisks() && !e.isStalledInTermChange() {
 		return 0, fmt.Errorf("%w: controller %d does not report that the cluster waits for acceptors with current disks; see its status", model.ErrRefused, e.ctx.ID)
+	}
+	if reason := e.explainFutureState(); reason != "" {
+		return 0, fmt.Errorf("%w: %s", model.ErrRefused, reason)
 	}
 	e.isResumePending = true
 	e.transfer.SubmitResume()

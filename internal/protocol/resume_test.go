@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -139,4 +140,28 @@ func TestResumeKeepsAHoldThatBeganUnderAnOrder(t *testing.T) {
 	if output := c.getStatus(5).Output; !output.Valid || output.Kilowatts < shedKilowatts {
 		t.Errorf("output=%+v, expected at least a valid %d kW", output, shedKilowatts)
 	}
+}
+
+func TestResumeWaitsWhileAStateIsAheadOfTheClocks(t *testing.T) {
+	c := startZoneCluster(t, 7, 1)
+	c.executeCommand(6, model.Command{Kind: model.CommandOrder, Kilowatts: shedKilowatts})
+	c.stopMembers(listIDs(0, 7)...)
+	c.eraseDisks(model.DiskEmpty, listIDs(0, 5)...)
+	c.setClockStep(-10*time.Minute, listIDs(0, 7)...)
+	c.startMembers(listIDs(0, 7)...)
+	c.runFor(10 * time.Second)
+	testutil.RequireNoError(t, c.submitResume(0))
+	c.runFor(10 * time.Second)
+	for _, status := range c.listStatuses() {
+		if status.Output.Valid || !strings.Contains(status.Reason, "gridpact rewind") {
+			t.Fatalf("controller=%d: output=%+v reason=%q, expected a wait for the clocks", status.ID, status.Output, status.Reason)
+		}
+	}
+	requireRefusal(t, c.submitResume(6), "gridpact rewind")
+	c.setClockStep(0, listIDs(0, 7)...)
+	c.runFor(100 * time.Second)
+	if !c.getStatus(0).Live {
+		testutil.RequireNoError(t, c.submitResume(0))
+	}
+	c.waitForOutputs(shedKilowatts)
 }

@@ -223,6 +223,15 @@ func (t *Transfer) HandleReply(from model.NodeID, reply *wire.StateReply) {
 	t.finishIfComplete()
 }
 
+// GetNewestStateSlot returns the slot of the newest state that the controller holds, or has read from others.
+func (t *Transfer) GetNewestStateSlot() model.Slot {
+	newest := t.getNewestState()
+	if t.read != nil {
+		newest.Merge(t.read.newest)
+	}
+	return max(newest.Slot, newest.Applied.Slot)
+}
+
 func (t *Transfer) finishIfComplete() {
 	r, term, state := t.read, t.read.term, t.log.GetDiskStatus().State
 	hasAskedAll := len(r.hasAnswered) >= term.Cluster.CountMembers() || r.acceptors.completedCount > requestsPerPeer && r.tally.CountAnswers() >= term.Quorums.Majority
@@ -230,6 +239,9 @@ func (t *Transfer) finishIfComplete() {
 	switch {
 	case state == model.DiskCurrent:
 	case t.IsFetching || t.log.Terms.IsOutdated():
+		return
+	case t.isResuming && t.GetNewestStateSlot() >= t.ctx.Slot:
+		// No earlier slot can continue that state, and the horizons that would stop the votes are lost.
 		return
 	case hasAskedAll && t.isResuming && hasAskedOthers:
 		if r.hasData {
