@@ -56,3 +56,9 @@ would need the same exchange in recovery. Those failures stop load shedding, whe
 
 Two variants were only reasoned about. With a majority plus t equal votes no exchange is needed, but that is 64 of 67 acceptors, so the schedule must still allow for it.
 Delaying only the API's report until the next decision needs no datagram, but no client would see a decision within 150 ms, nor the last one before a stall.
+
+## A slow catch-up that the further syncs revealed
+
+They moved the compactions of the vote log, and `TestHistoriesThatAreZeroedBetweenTwoStartsRefuseNoDecidedSlot` failed. A log restores only the slots in which its acceptor has voted,
+and each of the hundreds of short gaps between them took a fetch of its own. With 4 of 15 lengths of that run, the history filled in 43 to 50 s, and 30 s are promised.
+The first fetch of an old gap now also covers the missing ones among the 64 slots up to its end. All 15 take at most 21 s (`TestOneFetchCoversManyShortRunsOfOldSlots`).

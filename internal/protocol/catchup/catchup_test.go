@@ -166,3 +166,18 @@ func TestGapIsFetchedAfterTheClockStepsBack(t *testing.T) {
 		t.Error("the slots that the wrong clock took for expired are still missing")
 	}
 }
+
+func TestOneFetchCoversManyShortRunsOfOldSlots(t *testing.T) {
+	const origin, runCount = slot - 1000, 160
+	f, server := newFixture(0), newFixture(1)
+	server.History.Store(origin, slot-1, 100)
+	for index := range model.Slot(runCount) {
+		f.History.Store(origin+4*index+1, origin+4*index+3, 100)
+	}
+	f.History.Store(origin+4*runCount, slot-1, 100)
+	f.ExtendHistory(origin)
+	fetchCount := f.fetchFrom(server, 200)
+	if missing, found := f.History.FindNewestMissing(origin, slot-1); found || fetchCount > runCount/8 {
+		t.Errorf("fetchCount=%d, missing slot=%d, expected at most %d fetches and a complete history", fetchCount, missing, runCount/8)
+	}
+}

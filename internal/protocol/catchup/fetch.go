@@ -120,6 +120,9 @@ func (c *CatchUp) fetchNextWindow(g *Gap) bool {
 		if isRepeated && g.Last < c.trackedThrough && c.mayAskAcceptor() {
 			peer = c.schedule.ChooseAcceptor()
 		}
+		if g.attempts == 0 && !c.decisions.IsInWindow(run.last) {
+			run.first = c.findOldestNearbyMissing(run)
+		}
 		if !c.ctx.Send(peer, budget.CatchUp, &wire.Fetch{Last: run.last, Count: int(run.last - run.first + 1)}) {
 			return true
 		}

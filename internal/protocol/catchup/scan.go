@@ -28,3 +28,22 @@ func (c *CatchUp) scanGap(g Gap, maxCount model.Slot) (scan, bool) {
 	}
 	return result, true
 }
+
+// nearbySlots is the range in which one request covers several runs of missing slots.
+const nearbySlots = 64
+
+// findOldestNearbyMissing returns the first slot of a request that covers run and the missing slots shortly before it.
+// A vote log restores only the slots in which its acceptor has voted, which leaves a short run every few slots.
+func (c *CatchUp) findOldestNearbyMissing(run scan) model.Slot {
+	history, oldest := c.decisions.History, max(c.origin, run.last-nearbySlots+1)
+	if !history.TryRead(func() {
+		for ; oldest < run.first; oldest++ {
+			if _, isStored := history.GetDecision(oldest); !isStored {
+				return
+			}
+		}
+	}) {
+		return run.first
+	}
+	return min(oldest, run.first)
+}
