@@ -31,6 +31,9 @@ Generated runs also showed the opposite error. If the asymmetry centered the fra
 **Fix:** the earlier reading stays a candidate until a frame excludes it, or the assumed drift covers the step. Meanwhile a slot is applied by the earlier of the two times,
 and the output is valid only if it is current by both. Accepting a step is then safe either way. So 24 frames in a row that are centered on neither reading now end the fence too.
 
+The first version had two errors, which generated runs found. It dropped a reading that lay 5 ms outside a frame, although a reading may be 12 ms off (2 of 2,500 runs).
+And the step shrank between setting a timer and its expiry, so a read and the events disagreed for microseconds.
+
 | Rejected, by reasoning | Why |
 |---|---|
 | Keep the time from before the step | A corrected site would go on showing valid outputs 45 ms early |
@@ -40,5 +43,6 @@ and the output is valid only if it is current by both. Accepting a step is then 
 
 **Cost:** after a true correction on a link that is too slow to prove it, that site's output is invalid around each change for the size of the step, less 4 ms, and can change that much later.
 This shrinks by 1 ms in 10 s, and ends at 12 ms: after 290 s for a step of 45 ms.
+If the output changes in every slot, that fails the lab's recovery check: 1 of 1,170 campaign runs, and `unproven-clock-correction.yaml`, which passed before.
 
 **Left:** if the frames are centered on the wrong reading, the correction looks exactly like a wrong step on a symmetric link, which must stay fenced. That lasts for the same time, or until a restart.

@@ -52,7 +52,8 @@ at which the two clocks cross a boundary. A verified clock's error is at most th
 
 ## Where the checker asks for more
 
-Two of 1,000 generated runs met these limits, but not the checker's. The checker is unchanged, and the generator avoids both cases.
+Three of 3,500 generated runs met these limits, but not the checker's. The checker is unchanged, and the generator avoids these cases.
 
 - A process started 48 ms ahead while all its datagrams were delayed by up to 120 ms. No round trip could show the offset, and the roster widened the bound. The checker does not count reordering as delay.
 - A process started 20 ms ahead on an asymmetric link, was corrected, and later crept to 37 ms. That is within 16 ms, plus drift, of its start. The checker had forgotten the wrong start.
+- Two of five acceptors were 57 ms ahead, one since its start, and a slow link hid that from a third. The checker allows for one wrong acceptor only.

@@ -63,6 +63,8 @@ simulator: {clock_offset_ms: %d}
 	text.WriteString("faults:\n")
 	hasRestarts := random.IntN(2) == 0
 	if hasRestarts {
+		// The checker allows for one acceptor that has started with a wrong clock, and not for several that confirm each other.
+		wrongIDs = wrongIDs[:1]
 		// A permanent fault keeps the checker from forgetting that a process has started with a wrong reference for steps.
 		fmt.Fprintf(&text, "  - {at_slot: 0, action: clock_drift, target: {ids: %s}, drift_ppm: 10}\n", formatIDs(wrongIDs))
 	}

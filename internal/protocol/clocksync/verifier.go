@@ -97,7 +97,10 @@ func (v *verifier) observeFrame(frame *clock.Frame, now model.Instant, bound, ta
 		v.followWallClock(now)
 	}
 	v.formerReferences = slices.DeleteFunc(v.formerReferences, func(former clock.Frame) bool {
-		return excludesMiddle(frame, &former) || former.GetInterval(now.Monotonic).Contains(v.expected.GetMiddle()) && !v.hasStepped(now)
+		// A reference can be off by the tolerance itself, so one just outside the frame is excluded only if the frame is centered on the clock.
+		interval, middle := former.GetInterval(now.Monotonic), frame.GetMiddle()
+		isNear := frame.Widen(timeconst.ClockTolerance).Contains(former.GetMiddle()) && 2*(offset-middle).Abs() >= (former.GetMiddle()-middle).Abs()
+		return excludesMiddle(frame, &former) && !isNear || interval.Contains(v.expected.GetMiddle()) && !v.hasStepped(now)
 	})
 }
 
@@ -110,10 +113,13 @@ func (v *verifier) replaceReference(reference clock.Frame) {
 
 // GetStepUncertainty returns by how much the time can be behind and ahead of a verified wall clock, if the steps that count as corrections were none.
 func (v *verifier) GetStepUncertainty(now model.Instant) (lag, lead time.Duration) {
+	// The result is constant within a slot, so that the output's timers and its reads agree on the boundaries.
+	elapsed := now.Wall % model.SlotDuration
+	slotStart := model.Instant{Wall: now.Wall - elapsed, Monotonic: now.Monotonic - elapsed}
 	for index := range v.formerReferences {
-		if former := &v.formerReferences[index]; former.Refutes(now, timeconst.ClockTolerance) && now.Monotonic < v.getVerifiedUntil(&v.frame, now, v.bound) {
-			bounds := former.GetBounds(now.Monotonic)
-			lag, lead = max(lag, now.Wall-bounds.High), max(lead, bounds.Low-now.Wall)
+		if former := &v.formerReferences[index]; former.Refutes(slotStart, timeconst.ClockTolerance) && now.Monotonic < v.getVerifiedUntil(&v.frame, now, v.bound) {
+			bounds := former.GetBounds(slotStart.Monotonic)
+			lag, lead = max(lag, slotStart.Wall-bounds.High), max(lead, bounds.Low-slotStart.Wall)
 		}
 	}
 	return lag, lead

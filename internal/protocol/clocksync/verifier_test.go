@@ -169,9 +169,23 @@ func TestStepOnAnAsymmetricLinkIsVerifiedWithBothTimesUntilAFrameExcludesOne(t *
 		if lag, lead := host.GetStepUncertainty(host.now); !host.isVerified() || lag.Round(ms) != test.lag || lead.Round(ms) != test.lead {
 			t.Errorf("%+v: isVerified=%t lag=%v lead=%v", test, host.isVerified(), lag, lead)
 		}
+		lag, lead := host.GetStepUncertainty(host.now)
+		if laterLag, laterLead := host.GetStepUncertainty(model.Instant{Wall: host.now.Wall + 40*ms, Monotonic: host.now.Monotonic + 40*ms}); laterLag != lag || laterLead != lead {
+			t.Errorf("%+v: lag=%v lead=%v later in the slot, expected %v and %v", test, laterLag, laterLead, lag, lead)
+		}
 		host.observeRoundTrip(5*ms+test.to, 5*ms-test.to)
 		if lag, lead := host.GetStepUncertainty(host.now); lag+lead != 0 {
 			t.Errorf("%+v: lag=%v lead=%v after a narrow frame, expected 0", test, lag, lead)
 		}
+	}
+}
+
+func TestReferenceJustOutsideAnAsymmetricFrameStaysACandidate(t *testing.T) {
+	host := verifiedHost{now: model.Instant{Wall: 6 * ms}}
+	host.observeRoundTrip(0, 54*ms)
+	host.now.Wall -= 60 * ms
+	host.observeRoundTrip(0, 54*ms)
+	if _, lead := host.GetStepUncertainty(host.now); host.isVerified() && lead < 54*ms {
+		t.Errorf("a clock that is 54 ms behind is verified with lead=%v", lead)
 	}
 }
