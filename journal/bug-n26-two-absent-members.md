@@ -4,5 +4,14 @@
 - **Symptom:** no fall until a release, with two of a group down and (a) a restart while load is shed, or, with k = 2, (b) any restart of a third member, or (c) two that have never started.
 - **Cause:** two disks verify nothing, because one can be old and the other can have missed the write.
 - **Fix:** only (c): two members without intact copies and without any version may state their site once they have seen a floor of 0 kW. **(a) and (b) are open by choice.** Their answers equal those of an old disk beside a replica that missed a confirmed hold, so no rule can end the wait and keep that hold.
-- **Tests:** `TestFirstStartWithoutOneOrTwoMembersPreventsNoFall`, `TestRestartWithTwoMembersDownPreventsAFallOnlyIfLoadIsShed`. `requests/two_absent_members_prevent_fall` in repro/ is expected to fail, and passes with `--first-start`.
+- **Tests:** `TestFirstStartWithoutOneOrTwoMembersPreventsNoFall`, `TestRestartWithTwoMembersDownPreventsAFallOnlyIfLoadIsShed`. `requests/two_absent_members_prevent_fall` in repro/ then passed only with `--first-start`.
 - **Cost:** with k above 1, a hold that sheds nothing yet can be missed if two members lose their disks while the other two are down.
+
+## Groups without a hold
+
+"No rule can end the wait" was wrong: it holds only for rules that ask the group.
+
+- **Fix:** the output state lists [the holders](holders.md), and a fall waits for no other site. That also replaces the fix of (c), and its cost.
+- **Tests:** `TestGroupWithoutAHoldPreventsNoFallAfterARestartOfTheCluster`, `TestFaultsJustAfterTheFirstStartPreventNoFallWithFewHolders`, `TestUnregisteredSiteConfirmsNoHold`, `TestOnlyASiteWithoutAHoldExpires`,
+  `TestAbsentGroupIsWaivedAmongManyHoldersUnlessItHasAHold`. The script now passes.
+- **Left:** the wait for a group that has a hold, and for any group while more than 16 sites have had one. `TestKnownIssueTwoCurrentReplicas...` and `TestKnownIssueFaultsJustAfterTheFirstStart...` show them.

@@ -19,7 +19,12 @@
 
 With untracked staleness, a dead site with a hold and one without leave the same copies and the same state. A rule that reads only those must wait for both, or lose the hold.
 
-Two cases remain, both found by reading. With a `confirmation_count` above 1, a hold that shed nothing at the upgrade is not counted while its site is dead, if all three replicas missed it.
-And a site's disk of format 3 that lacks its own hold, because it is an old copy or had not synced it, still verifies with two replicas that missed it too.
-`TestKnownIssueUpgradeLosesAHoldThatShedNothing` and `TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold` show them as expected failures, each with a control that keeps the hold.
-In the second, the output falls only once the replica that has the hold, which is down, is blocked. Neither was shown on real processes.
+Two more cases were found by reading, and not shown on real processes.
+
+With a `confirmation_count` above 1, a hold that shed nothing at the upgrade was not counted while its site was dead, if all three replicas had missed it. A migrated copy now
+becomes intact only by a state in which its site is no [holder](holders.md), and with that count a floor of 0 kW does not show this. `TestUpgradeKeepsAHoldThatShedNothing` covers it.
+The cost: with that count, a site that is dead at any upgrade prevents falls until a `block` or a `release`.
+
+**Left:** a site's disk of format 3 that lacks its own hold, because it is an old copy or had not synced it, still verifies with two replicas that missed it too. The output falls once the
+replica that has the hold, which is down, is blocked (`TestKnownIssueUpgradeTrustsASiteDiskThatLacksItsHold`). Those three disks equal those of any group with a dead member and no hold.
+The only remedy is to require all four. Blocking a dead site would then never end the wait, which `TestBlockOfTheOneDeadSiteEndsTheWaitAfterAnUpgrade` and the script above require.

@@ -22,7 +22,7 @@ Rosters were meant to show who had missed a write. Each of their gaps had been c
 6. An acknowledgement counts for 1 s after the site has sent its record. A process queries other replicas only 1 s after its start; it asks the site, and the site asks them, at once. Both rest on a stamp that replies echo.
 7. An unchanged rewrite inherits the confirmation of the write that it repeats. A proposal of one slot waits only if it ends a hold that the site knows of.
 
-These avoid a wait where no confirmed hold can exist. Tests cover them, but no Spin model does:
+These avoided a wait where no confirmed hold can exist, until [the holders](holders.md) replaced them:
 
 - With k = 1, rule 2 makes the floor cover every confirmed hold. So a copy whose process has seen a floor of 0 may be stated, although it verifies no other: it can still have an ended hold.
 - With k = 1, a rise from 0 waives the groups that are absent. Waiving in every idle slot would add their list to every vote.
@@ -84,7 +84,6 @@ The busiest slot of step has about 1,000 more datagrams. The mean rises by at mo
 
 ## Still open
 
-- A write that two absent replicas leave unconfirmed is lost if its site and the third replica go down, and the two return without a restart. The tracking of stale replicas kept it in some such cases.
 - A proposal of one slot, at a site with a lost disk that has no answer yet, succeeds at once. If the site then dies, a hold that it replaces stands.
-- After `confirmation_count` is lowered to 1, an absent group's hold that never shed load is disregarded.
+- After `confirmation_count` is lowered to 1, an absent group's hold that never shed load is disregarded if the state omits the holders.
 - The checker derives the groups of a later epoch from the roster at the request. In a real run it reads that roster a few milliseconds early, and the audit uses the absences at the switch.

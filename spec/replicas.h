@@ -6,9 +6,9 @@
 #ifdef BROKEN_SMALL_WRITE_QUORUM
 #define HAS_WRITE_QUORUM(mask) (COUNT_MEMBERS(mask) >= MEMBERS - 2)
 #else
-#define HAS_WRITE_QUORUM(mask) (COUNT_MEMBERS(mask) >= MEMBERS - 1)
+#define HAS_WRITE_QUORUM(mask) (COUNT_MEMBERS(mask) >= MAX(2, MEMBERS - 1))
 #endif
-#define HAS_READ_QUORUM(mask) (HAS(mask, SITE) || COUNT_MEMBERS(mask) >= 2)
+#define HAS_READ_QUORUM(mask) (HAS(mask, SITE) || COUNT_MEMBERS(mask) >= MIN(2, MEMBERS - 1))
 
 #ifdef BROKEN_ONE_REPLICA_STATES
 #define MAY_STATE(mask) ((mask) != 0)
@@ -37,6 +37,6 @@ inline add_answer(index, sender) {
 	answers[index].from_intact = answers[index].from_intact | (verified | intact) & BIT(sender)
 }
 
-/* recordCopy.hasEnoughAnswers, while there is a floor. */
+/* recordCopy.hasEnoughAnswers, while the site is a holder. */
 #define HAS_ENOUGH_ANSWERS(index, group) (MAY_VERIFY(answers[index].from_verified) || ((answers[index].senders | BIT(index)) & (group)) == (group) || \
 	COUNT_MEMBERS(answers[index].from_intact | intact & BIT(index) & (group)) >= DISK_QUORUM)

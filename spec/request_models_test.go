@@ -15,7 +15,7 @@ func formatQuorums(members, restarts, lostDisks, oldDisks int) string {
 }
 
 func listRequestModelSizes() []modelSize {
-	const quorums = "quorums.pml"
+	const quorums, holders = "quorums.pml", "holders.pml"
 	const requests, records, commands = "requests.pml", "records.pml", "commands.pml"
 	const allOptions = " EXTRA_SITE OVERDUE RELEASES BLOCKS ORDERS"
 	return []modelSize{
@@ -60,6 +60,22 @@ func listRequestModelSizes() []modelSize {
 		{name: "quorums_3_members_change_3_restarts", file: quorums, parameters: formatQuorums(3, 3, 1, 1) + " CHANGE RELEASE", large: true},
 		{name: "quorums_4_members_change", file: quorums, parameters: formatQuorums(4, 1, 2, 1) + " CHANGE"},
 		{name: "quorums_4_members_change_2_restarts", file: quorums, parameters: formatQuorums(4, 2, 2, 1) + " CHANGE", large: true},
+		{name: "quorums_2_members_shortcuts", file: quorums, parameters: formatQuorums(2, 3, 1, 1) + " SHORTCUTS FIRST_START"},
+		{name: "quorums_3_members_shortcuts", file: quorums, parameters: formatQuorums(3, 1, 1, 1) + " SHORTCUTS FIRST_START", variants: []string{
+			"BROKEN_HOLDER_COUNTS_AS_UNUSED", "BROKEN_NO_HOLD_SEEN_AT_THE_START",
+		}, goals: []string{"STATED_WITHOUT_VERIFICATION", "VERIFIED_AS_UNUSED"}},
+		{name: "quorums_3_members_shortcuts_2_restarts", file: quorums, parameters: formatQuorums(3, 2, 1, 1) + " SHORTCUTS FIRST_START", large: true},
+		{name: "quorums_4_members_shortcuts", file: quorums, parameters: formatQuorums(4, 1, 1, 1) + " SHORTCUTS"},
+		{name: "quorums_4_members_shortcuts_2_restarts", file: quorums, parameters: formatQuorums(4, 2, 2, 1) + " SHORTCUTS", large: true},
+		{name: "quorums_4_members_unstored", file: quorums, parameters: formatQuorums(4, 2, 0, 0) + " UNSTORED", variants: []string{
+			"BROKEN_STALE_COPY_STATED", "BROKEN_OMITTED_WRITE_STATED_BY_TWO", "BROKEN_REGISTRATION_ENDS_BEFORE_SYNC", "BROKEN_REGISTRATION_ENDS_WITH_ONE_REPLICA",
+		}, goals: []string{"REGISTRATION_ENDED"}},
+
+		{name: "holders", file: holders, parameters: "MAX_AGE=2 PERIOD=3", variants: []string{
+			"BROKEN_CONFIRMED_WITHOUT_REGISTRATION", "BROKEN_CONFIRMED_WHILE_EXPIRING", "BROKEN_CONFIRMED_WHILE_WAIVED", "BROKEN_CONFIRMED_WITHOUT_FLOOR",
+			"BROKEN_HOLDER_WAIVED", "BROKEN_UNSTATED_HOLDER_EXPIRES", "BROKEN_EXPIRY_BY_EARLIER_CENSUS",
+			"BROKEN_REPLICAS_DO_NOT_REGISTER", "BROKEN_IDLE_STATE_HAS_NO_HOLDER",
+		}, goals: []string{"EXPIRED", "WAIVED_AMONG_MANY", "REGISTERED_BY_CENSUS"}},
 
 		{name: "commands_2_origins", file: commands, parameters: "ORIGINS=2 SLOTS=6 LIFETIME=3", variants: []string{
 			"BROKEN_ORDER_OF_ARRIVAL", "BROKEN_EQUAL_SLOT_ACCEPTED", "BROKEN_NO_EXPIRY", "BROKEN_SHORT_RECEIPT",

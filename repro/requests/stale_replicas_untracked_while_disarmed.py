@@ -31,4 +31,4 @@ print(f'site={site} third_replica={third_replica} absent_replicas={absent_replic
 cluster.start_nodes([site, third_replica])
 time.sleep(5)
 print('after the site has returned:', cluster.get_summary(observer))
-report_result(status == 200 and lowest_kw < 60000, f'expected status=504 or lowest_output_kw>=60000, got status={status} and lowest_output_kw={lowest_kw}')
+report_result(lowest_kw < 60000, f'expected lowest_output_kw>=60000, got status={status} and lowest_output_kw={lowest_kw}')

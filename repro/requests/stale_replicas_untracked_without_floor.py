@@ -27,4 +27,4 @@ time.sleep(3)
 assert cluster.put_proposal(site_a, 0)[0] == 200
 lowest_kw = min(output[0] for _, output in cluster.trace_output(site_a, 5) if output)
 print(cluster.get_summary(site_a))
-report_result(status == 200 and lowest_kw < 80000, f'expected status=504 or lowest_output_kw=80000, got status={status} and lowest_output_kw={lowest_kw}')
+report_result(lowest_kw < 80000, f'expected lowest_output_kw=80000, got status={status} and lowest_output_kw={lowest_kw}')

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N26
 """All controllers lose power while 50,000 kW are shed. Two of one replica group stay down (t = 4); no member of it has ever had a request.
 Expected (B4, P7): the output follows the only request to 0 kW, because two members run with their disks. --control keeps two sites of different groups down.
 --first-start: confirmation_count is 2, nothing restarts, and the two sites have never been started.

@@ -61,6 +61,7 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 	if state.IsUnblocked(r.config.ID) && !r.hasPurgedEndedRequests(&state) {
 		stated.AddUnpurgedSite()
 	}
+	r.stateRegistration(&stated, &state)
 	// No fall waits for an unlisted controller.
 	if anchor.Roster != nil && !anchor.Roster.Lists(r.config.ID) {
 		return stated.GetCensus()
@@ -81,6 +82,8 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 		recorded := held.record.Rewind(state.GetRewoundSlots()).Requests
 		if held.site == r.config.ID {
 			recorded = r.sources.listStanding(recorded, anchor.Slot, &state)
+		} else if state.AreHoldersExpiring() {
+			stated.AddHolder(shedding.NewHolder(sources(nil).listStanding(recorded, anchor.Slot, &state), true))
 		}
 		for _, request := range recorded {
 			stated.AddRecorded(request)

@@ -152,7 +152,7 @@ func (r *Registry) isServed(anchor *Anchor) bool {
 		found, _ := writer.findWrite(anchor.Slot, state)
 		isAwaited := writer.writeID != 0 && (anchor.Slot-found.from).GetStart() < confirmationTimeout
 		isHold := found.request.IsStanding() && found.request.Kilowatts > 0 && found.request.Last >= anchor.Slot && !state.HasEnded(found.request)
-		return isAwaited && isHold && (state.IsWaived(r.config.ID) || r.doesFloorCoverHolds() && !state.ProtectsRequest(found.request, actionDelay))
+		return isAwaited && isHold && (state.IsWaived(r.config.ID) || !state.IsRegistered(r.config.ID) || r.doesFloorCoverHolds() && !state.ProtectsRequest(found.request, actionDelay))
 	})
 }
 

@@ -256,7 +256,7 @@ func TestRestartWithTwoMembersDownPreventsAFallOnlyIfLoadIsShed(t *testing.T) {
 
 func TestFirstStartWithoutOneOrTwoMembersPreventsNoFall(t *testing.T) {
 	for absentCount := 1; absentCount <= 2; absentCount++ {
-		g, outsider := newGridWithOutsider(t)
+		g, outsider := newGridWithFewHolders(t)
 		for id := range model.NodeID(len(g.controllers)) {
 			g.restartWithEmptyDisk(id)
 		}

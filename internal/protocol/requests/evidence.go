@@ -27,6 +27,10 @@ func (r *Registry) GetEvidence(slot model.Slot) *shedding.Evidence {
 		evidence := &shedding.Evidence{
 			CertifiedCensus: r.buildCertifiedCensus(&anchor, certificate), DueSlot: dueSlot, MaxLaterFloor: maxLaterFloor,
 			Excluded: excluded, Absent: absent, Adopted: r.listAdopted(&state, anchor.Roster, excluded, &certificate.Census),
+			Stored:                 r.listStoredWrites(state.GetHolders(), anchor.Roster.Unlisted.Union(excluded), &certificate.Census),
+			AreOmittedWritesStored: state.GetHolders().OmitsUnstoredWrites() && !certificate.Census.HasUnsyncedHold(),
+			AreHoldersExpiring:     state.AreHoldersExpiring(),
+			TimingOut:              slices.DeleteFunc(slices.Clone(excluded), anchor.Roster.Unlisted.Contains),
 		}
 		evidence.Earlier = r.listEarlierCensuses(&evidence.CertifiedCensus, slot)
 		return evidence
@@ -67,18 +71,26 @@ func (r *Registry) selectMembers(site model.NodeID, isSelected func(model.NodeID
 	return members
 }
 
-// buildCertifiedCensus finds the sites for which the census has no verified statement: their own if they are listed, and else those of two replicas.
+// selectVerifiedMembers returns the members of site's group that have stated a verified copy in census.
+func (r *Registry) selectVerifiedMembers(site model.NodeID, silent roster.Set, census *shedding.Census) shedding.MemberMask {
+	return r.selectMembers(site, func(id model.NodeID) bool { return !silent.Contains(id) }) &^ census.GetUnverified().GetMembers(site)
+}
+
+// buildCertifiedCensus finds the sites for which the census has no verified statement: their own if they are
+// listed, and else those of two replicas. While the anchor omits unstored writes, it takes those of all replicas.
 func (r *Registry) buildCertifiedCensus(anchor *Anchor, certificate *Certificate) shedding.CertifiedCensus {
 	silent, unverified := anchor.Roster.Unlisted.Union(certificate.Toggles), certificate.Census.GetUnverified()
 	candidates := slices.Clone(silent)
 	for _, subset := range unverified {
 		candidates = candidates.Union(roster.Set{subset.Site})
 	}
+	state := shedding.DecodeState(anchor.Slot, anchor.Value)
 	unstated := slices.DeleteFunc(candidates, func(site model.NodeID) bool {
-		verified := r.selectMembers(site, func(id model.NodeID) bool { return !silent.Contains(id) }) &^ unverified.GetMembers(site)
-		return verified&shedding.SiteMask != 0 || r.hasReadQuorum(site, verified) && !anchor.Roster.Lists(site)
+		verified := r.selectVerifiedMembers(site, silent, &certificate.Census)
+		lacksReplica := state.GetHolders().OmitsUnstoredWrites() && verified.CountMembers() < len(findGroup(r.config.Groups, site))-1
+		return verified&shedding.SiteMask != 0 || r.hasReadQuorum(site, verified) && !lacksReplica && !anchor.Roster.Lists(site)
 	})
-	return shedding.CertifiedCensus{Anchor: anchor.Slot, AnchorFloor: anchor.getFloor(), Census: certificate.Census, Unstated: unstated}
+	return shedding.CertifiedCensus{Anchor: anchor.Slot, AnchorFloor: state.GetFloor(), Census: certificate.Census, Unstated: unstated}
 }
 
 // listEarlierCensuses returns shedding.Evidence.Earlier for slot.

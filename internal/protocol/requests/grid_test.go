@@ -71,6 +71,8 @@ type grid struct {
 	marked     []requests.Anchor
 	// statedOutput is the output that each controller states in its census.
 	statedOutput model.Actuation
+	// If hasManyHolders is set, each offer above 0 kW also registers more sites than a state lists. A fall then needs a statement about every site.
+	hasManyHolders bool
 }
 
 func newGrid(t failer, size int, policy model.Policy) *grid {
@@ -181,6 +183,9 @@ func (g *grid) collectOffers() {
 		offer.RemoveInadmissible(g.cluster, &relayState)
 		g.offer.Merge(&offer, g.cluster)
 		g.offerCount++
+	}
+	for site := model.NodeID(0); site < 32 && g.hasManyHolders && g.offer.GetHighest().Kilowatts > 0; site++ {
+		g.offer.AddHolder(shedding.NewHolder([]shedding.Request{{Site: site, Kilowatts: 1, Last: shedding.Forever}}, true))
 	}
 }
 

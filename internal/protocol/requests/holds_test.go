@@ -71,6 +71,7 @@ func TestRefusedSlotKeepsTheSetpointUnlessARequestIsOnRecord(t *testing.T) {
 
 func TestAbsentGroupPreventsAFallUntilAReleaseWaivesIt(t *testing.T) {
 	g := newGrid(t, 12, model.Policy{})
+	g.hasManyHolders = true
 	absent := roster.NewSet(append([]model.NodeID(nil), g.groups[0]...))
 	setDown := func(isDown bool) {
 		for _, id := range absent {
@@ -103,6 +104,7 @@ func TestAbsentGroupPreventsAFallUntilAReleaseWaivesIt(t *testing.T) {
 
 func TestFloorFallsAlthoughEveryRoundLacksAnotherListedSite(t *testing.T) {
 	g := newGrid(t, 12, model.Policy{})
+	g.hasManyHolders = true
 	g.writeRegister(0, 500)
 	g.isListed = func(id model.NodeID) bool { return id != model.NodeID(1+(g.slot-1)%11) }
 	for index := range 20 {
@@ -213,6 +215,7 @@ func TestReplicasPassOnTheLastWriteOfADeadSite(t *testing.T) {
 
 func TestRestartDelaysAFallByOneSlot(t *testing.T) {
 	g := newGridWithZeroProposer(t, model.Policy{})
+	g.hasManyHolders = true
 	g.writeRegister(1, 900)
 	g.requireOutput(10, 900)
 	g.restartController(2)

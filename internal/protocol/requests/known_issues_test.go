@@ -10,18 +10,7 @@ import (
 )
 
 func TestKnownIssueEndedRequestIsShedWhileAGroupIsAbsent(t *testing.T) {
-	const size = 20
-	runOutage := func(isGroupAbsent bool) uint32 {
-		g := newGrid(t, size, model.Policy{})
-		g.runDisarmedRequest(800)
-		absentSite := slices.IndexFunc(g.groups, func(group []model.NodeID) bool { return !slices.Contains(group, 1) })
-		for _, id := range g.groups[absentSite] {
-			g.controllers[id].isDown = isGroupAbsent
-		}
-		return slices.Max(g.listAppliedOutputs(0, 40))
-	}
-	testutil.RequireEqual(t, "highest output kW with every group", runOutage(false), 0)
-	testutil.ExpectFailure(t, "W1", "highest output kW", runOutage(true), 800, 0)
+	testutil.ExpectFailure(t, "W1", "highest output kW", runEndedRequestWithAnAbsentGroup(newGridWithOutsider(t)), 800, 0)
 }
 
 func TestKnownIssueOneSlotProposalIsShedAfterAnOutage(t *testing.T) {

@@ -44,6 +44,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 	r := &trial{random: rand.New(rand.NewPCG(seed, 1))}
 	r.confirmationCount, r.diskLoss = 1+r.random.IntN(3), r.drawRate(0, 0.2, 0.6)
 	r.grid = newGrid(t, siteCount, model.Policy{ConfirmationCount: r.confirmationCount})
+	r.hasManyHolders = seed%3 == 0
 	r.actionDelay = 1 + model.Slot(r.random.IntN(4))
 	r.censusSlots, r.repairSlots = 2*int(r.actionDelay)+2, 24
 	r.isLost = func() bool { return r.drawBool(r.loss) }
@@ -223,6 +224,7 @@ func (r *trial) observeSetpoint(slot model.Slot, setpoint model.Proposal) (stand
 	// A request that its site takes for replicated is not named, so a replica that has just returned may lack it.
 	if standingSetpoint > 0 && len(named) == 1 && named[0].first == slot && !named[0].isRewrite {
 		named[0].isStored = named[0].isStored || len(r.listPresentMembers(setpoint.Proposer)) >= 3
+		named[0].hasShedLoad = true
 	}
 	return standingSetpoint
 }
@@ -239,6 +241,9 @@ func (r *trial) observeRoster(slot model.Slot) {
 	r.healthySlotCount++
 	for site := range model.NodeID(siteCount) {
 		present := r.listPresentMembers(site)
+		if !slices.Contains(present, site) && r.mayHaveUnstoredHold(site) {
+			r.healthySlotCount = min(r.healthySlotCount, r.repairSlots)
+		}
 		if !r.isCalm || !r.canVerify(site, present) {
 			r.healthySlotCount = 0
 		} else if r.calmSlotCount >= r.repairSlots {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
 // The reference bounds the output by what clients and the fault schedule show. It knows no record, version or census.
@@ -21,6 +22,8 @@ type clientWrite struct {
 	isRewrite, hasLostProcess bool
 	// isWaiting is set if its client has to wait for a confirmation. isStored is set once that has come, or three members must have the write.
 	isWaiting, isStored bool
+	// hasShedLoad is set if it has been a standing setpoint. It then keeps the floor even without a write quorum, while no disk is lost.
+	hasShedLoad bool
 	// These count the members that have since lost their disks, and those of them that have got an old one.
 	lostDiskCount, oldDiskCount int
 }
@@ -69,6 +72,21 @@ func (r *reference) visitWrites(site model.NodeID, visit func(*clientWrite)) {
 	}
 }
 
+// mayHaveUnstoredHold reports whether a fall can wait for site itself, because its replicas can lack a hold that no command has ended.
+func (r *reference) mayHaveUnstoredHold(site model.NodeID) bool {
+	for _, history := range r.writes[site] {
+		for _, written := range slices.Backward(history) {
+			if written.isProtected() {
+				break
+			}
+			if written.kilowatts > 0 && written.last > written.first && written.endedAt == shedding.Forever {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // computeLevels takes any write of a source for possible, back to its newest protected one.
 func (r *reference) computeLevels(slot model.Slot) (levels slotLevels) {
 	for site := range siteCount {
@@ -80,8 +98,10 @@ func (r *reference) computeLevels(slot model.Slot) (levels slotLevels) {
 				if written.isActiveIn(slot) {
 					levels.active[site] = max(levels.active[site], kilowatts)
 				}
-				if written.isProtected() {
+				if written.isProtected() || written.hasShedLoad && written.lostDiskCount == 0 {
 					levels.certain[site] = max(levels.certain[site], lowest)
+				}
+				if written.isProtected() {
 					break
 				}
 			}

@@ -115,7 +115,7 @@ func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely boo
 	if !isTimely || !value.Output.Present || slot <= r.observed.GetSlot() {
 		return nil
 	}
-	r.Replicas.observeState(&state, r.doesFloorCoverHolds())
+	r.Replicas.observeState(&state, r.config.Cluster)
 	// The state can forget an unblock, so the site itself deletes what the block has ended. A later write can follow the unblock.
 	r.observed = state
 	r.replicateEndedRewrites()
@@ -147,7 +147,8 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 			Proposal: highest.GetProposal(), Offer: shedding.NewRequestOffer(r.config.Cluster, slot, r.Replicas.shortenTag(highest), r.Replicas.isReplicated(highest)),
 			IsSuppressible: r.observed.Suppresses(highest) && slot-r.observed.GetSlot() <= maxStateAge,
 		}
-		if submission.IsSuppressible && submission.Proposal == previous && !submission.Offer.HasSpare() {
+		holder := r.observed.SelectUnregistered(r.config.Cluster, r.buildOwnHolder(slot, &r.observed), highest.Kilowatts > 0)
+		if submission.Offer.AddHolder(holder); submission.IsSuppressible && submission.Proposal == previous && !submission.Offer.HasSpare() && holder.IsEmpty() {
 			submission.Offer = shedding.Offer{}
 		}
 	}
@@ -171,7 +172,8 @@ func (r *Registry) publishRecord(slot model.Slot) (reflectsWrites bool) {
 	next.RewoundSlots = own.record.RewoundSlots
 	unexpired := slices.DeleteFunc(slices.Clone(own.record.Requests), func(request shedding.Request) bool { return request.Last < slot })
 	// The first version of a process, and that of a withdrawal, also supersede whatever a replica that was absent during the verification holds.
-	if !r.hasPublished && own.encoded != "" || r.hasUnpublishedWrite() || !slices.Equal(next.Requests, unexpired) {
+	// So does one after a registered write that an earlier process had not synced.
+	if !r.hasPublished && own.encoded != "" || r.hasUnpublishedWrite() || r.observed.GetHolders().IsRecordStale(own.site, own.record) || !slices.Equal(next.Requests, unexpired) {
 		r.hasPublished = true
 		r.Replicas.storeRecord(own, next)
 	}

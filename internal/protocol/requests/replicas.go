@@ -41,9 +41,9 @@ type recordCopy struct {
 type tenure struct {
 	// heldSince is the first slot with a frame and a roster, or 0.
 	heldSince model.Slot
-	// isReleased is set once a release has ended all earlier writes. lacksNoHold is set once the floor has shown that none of them is a confirmed hold above 0 kW.
+	// isReleased is set once a release has ended all earlier writes. lacksNoHold is set once a state has shown that none of them is a confirmed hold above 0 kW.
 	// Such a copy can still have an ended hold, so it may be stated, but verifies no other.
-	isReleased, lacksNoHold, hasSeenZeroFloor bool
+	isReleased, lacksNoHold bool
 }
 
 func (c *recordCopy) selectMembers(isSelected func(member) bool) (members shedding.MemberMask) {

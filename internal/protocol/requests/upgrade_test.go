@@ -17,8 +17,9 @@ import (
 // format3Marker is that of a disk of data format 3 that has recorded an output of 0 kW.
 var format3Marker = model.RequestRecord{Site: model.MigrationMarkerSite, IsIntact: true, IsMigrated: true}
 
-// migrateDisks replaces the flags of all stored records with marker.
+// migrateDisks replaces the flags of all stored records with marker, and the state with one that lists no holders.
 func (g *grid) migrateDisks(marker model.RequestRecord) {
+	g.base.Value = model.Value{Output: shedding.ProtectLaterHolds(g.base)}
 	for _, c := range g.controllers {
 		for site, record := range c.disk {
 			c.disk[site] = model.RequestRecord{Site: site, Encoded: record.Encoded}
@@ -257,4 +258,26 @@ func TestDeadSitePreventsNoFallAfterAnUpgradeFromFormat2(t *testing.T) {
 	g.requireOutput(20, 80_000)
 	g.controllers[2].WithdrawProposal(operator, g.slot)
 	g.requireFall(60_000)
+}
+
+// Site 0 alone holds 60,000 kW at the upgrade, and never starts again. Later two other sites request 90,000 kW, and one lowers its request.
+func TestUpgradeKeepsAHoldThatShedNothing(t *testing.T) {
+	for _, copyCount := range []int{1, 4} {
+		g := newGrid(t, 12, model.Policy{ConfirmationCount: 2})
+		g.migrateDisks(format3Marker)
+		for _, id := range g.groups[0][:copyCount] {
+			g.storeHold(id)
+		}
+		g.restartClusterWithout(0)
+		g.requireOutput(12, 0)
+		g.proposeLoad(1, 90_000, shedding.MaxStandingSlots)
+		g.proposeLoad(2, 90_000, shedding.MaxStandingSlots)
+		g.runSlots(12)
+		g.requireOutput(1, 90_000)
+		g.proposeLoad(2, 0, shedding.MaxStandingSlots)
+		g.requireOutput(40, 90_000)
+		g.restartController(0)
+		g.runSlots(8)
+		g.requireOutput(8, 60_000)
+	}
 }

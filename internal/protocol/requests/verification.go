@@ -32,33 +32,32 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 			held.isVerified = true
 			r.setIntact(held, true)
 		}
-		// Two members that have never had a verified copy need not wait for two that have never started.
-		if !held.isIntact && !held.isIncoming && held.isUnused() && held.selectMembers(func(peer member) bool { return peer.isIntact }) == 0 {
-			held.lacksNoHold = held.lacksNoHold || held.selectMembers(func(peer member) bool { return peer.hasAnswered }) != 0
-		}
 	}
 }
 
-// observeState takes the state of a timely slot. floorCoversHolds states that no write is confirmed before the floor has reached it.
-func (r *Replicas) observeState(state *shedding.State, floorCoversHolds bool) {
+// observeState takes the state of a timely slot.
+func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
 	for _, held := range r.copies {
 		if state.GetRewoundSlots() > held.record.RewoundSlots {
 			r.storeRecord(held, held.record.Rewind(state.GetRewoundSlots()))
 		}
 		held.isDisregarded = state.IsBlocked(held.site) || state.IsWaived(held.site)
-		held.hasSeenZeroFloor = held.hasSeenZeroFloor || state.GetFloor() == 0
-		if held.isMigrated && held.hasSeenZeroFloor {
+		hasNoHold := !state.MayHaveHold(cluster, held.site)
+		if held.isMigrated && hasNoHold {
 			r.setIntact(held, true)
 		}
 		if held.heldSince != 0 {
 			held.isReleased = held.isReleased || state.GetReleaseSlot() >= held.heldSince+maxWriteLeadSlots
-			held.lacksNoHold = held.lacksNoHold || floorCoversHolds && state.GetFloor() == 0 && state.GetSlot() >= held.heldSince+maxConfirmationSlots
+			// The acknowledgement of a replica's earlier process can still confirm a write. The site's earlier process confirms nothing more.
+			if age := state.GetSlot() - held.heldSince; hasNoHold && (age >= maxConfirmationSlots || age >= 0 && held.site == r.id) {
+				held.lacksNoHold = true
+			}
 		}
 	}
 }
 
 // isIntactFor reports whether receiver may count the copy for diskQuorum. A hold of data format 3 can be on its site's
-// disk alone. So a migrated copy counts only beside that disk, until a floor of 0 kW shows that no such hold keeps load shed.
+// disk alone. So a migrated copy counts only beside that disk, until a state shows that the site has no hold.
 func (c *recordCopy) isIntactFor(receiver model.NodeID) bool {
 	return c.isIntact || c.isMigrated && receiver == c.site
 }
@@ -68,8 +67,8 @@ func (r *Replicas) isAwaitingAnswer(held *recordCopy) bool {
 	return slices.ContainsFunc(held.members, func(peer member) bool { return peer.mask != 0 && !peer.hasAnswered && r.members.Lists(peer.id) })
 }
 
-// isUnused reports whether the copy looks like one of a first start: no answer shows that the site has ever published a record, and no load was shed.
-func (c *recordCopy) isUnused() bool { return c.record.Version == 0 && c.hasSeenZeroFloor }
+// isUnused reports whether the copy looks like one of a first start: no answer shows that the site has ever published a record, and a state has shown no hold.
+func (c *recordCopy) isUnused() bool { return c.record.Version == 0 && c.lacksNoHold }
 
 // hasEnoughAnswers reports whether the copies that were merged into held include one with every confirmed write.
 func (c *recordCopy) hasEnoughAnswers() bool {

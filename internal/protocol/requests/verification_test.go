@@ -7,11 +7,12 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// newGridWithOutsider returns 12 controllers, and one outside the group of site 0 that holds 0 kW.
+// newGridWithOutsider returns 12 controllers with hasManyHolders, and one outside the group of site 0 that holds 0 kW.
 func newGridWithOutsider(t *testing.T) (g *grid, outsider model.NodeID) {
 	for g = newGrid(t, 12, model.Policy{}); slices.Contains(g.groups[0], outsider); {
 		outsider++
 	}
+	g.hasManyHolders = true
 	g.writeRegister(outsider, 0)
 	return g, outsider
 }

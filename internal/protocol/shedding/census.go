@@ -12,7 +12,7 @@ type Census struct {
 	hasStandingRequest bool
 	// hasUnpurgedSite is set if the record of any unblocked site can still have a request that the block has ended.
 	hasUnpurgedSite bool
-	// hasUnsyncedHold is set if any controller has not synced an inherited hold that it has adopted from the anchor.
+	// hasUnsyncedHold is set if any controller has not synced an inherited hold or an unstored write of the anchor, or has an omitted one.
 	hasUnsyncedHold bool
 	// appliedKilowatts is the highest output of any controller, of those that the anchor takes for unapplied.
 	appliedKilowatts uint32
@@ -20,6 +20,8 @@ type Census struct {
 	hasKnownOutput bool
 	// unverified holds the members whose copy of a site's record can lack requests.
 	unverified GroupSubsets
+	// holders holds the registrations that the anchor lacks.
+	holders Holders
 }
 
 // GetUnverified returns the members whose copy of a site's record can lack requests. If it is full, there can be others.
@@ -35,6 +37,7 @@ func (c *Census) IsPresent() bool { return c.limit > 0 }
 func (c *Census) Merge(other *Census) {
 	c.limit = max(c.limit, other.limit)
 	c.requests.merge(other.requests, c.limit)
+	c.holders.merge(other.holders)
 	c.hasStandingRequest = c.hasStandingRequest || other.hasStandingRequest
 	c.hasUnpurgedSite = c.hasUnpurgedSite || other.hasUnpurgedSite
 	c.hasUnsyncedHold = c.hasUnsyncedHold || other.hasUnsyncedHold
@@ -50,7 +53,7 @@ func (c *Census) Merge(other *Census) {
 
 // A census that is present is encoded relative to its anchor, with the fields of fields.go:
 //
-//	census   header varint, [applied kW], [count, varint(site * 16 + unverified members)...], request...
+//	census   header varint, [applied kW], [count, varint(site * 16 + unverified members)...], [holders], request...
 //	header   bits 2-0: the limit minus 1; above them the census flags
 //	request  varint(site * 16 + request flags + interface), kW, lifetime; with its source also tag, age of the first slot
 const (
@@ -62,6 +65,7 @@ const (
 	censusHasApplied         = 1 << 7
 	censusHasUnsyncedHold    = 1 << 8
 	censusHasKnownOutput     = 1 << 9
+	censusHasHolders         = 1 << 10
 
 	interfaceMask       = 3
 	requestHasSource    = 1 << 2
@@ -72,11 +76,15 @@ const (
 func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(c.limit-1)|packBit(len(c.requests) > 0, censusHasRequests)|
 		packBit(c.hasStandingRequest, censusHasStandingRequest)|packBit(len(c.unverified) > 0, censusHasUnverified)|packBit(c.hasUnpurgedSite, censusHasUnpurgedSite)|
-		packBit(c.appliedKilowatts > 0, censusHasApplied)|packBit(c.hasUnsyncedHold, censusHasUnsyncedHold)|packBit(c.hasKnownOutput, censusHasKnownOutput))
+		packBit(c.appliedKilowatts > 0, censusHasApplied)|packBit(c.hasUnsyncedHold, censusHasUnsyncedHold)|packBit(c.hasKnownOutput, censusHasKnownOutput)|
+		packBit(!c.holders.IsEmpty(), censusHasHolders))
 	if c.appliedKilowatts > 0 {
 		buffer = appendVarint(buffer, c.appliedKilowatts)
 	}
 	buffer = appendGroupSubsets(buffer, c.unverified)
+	if !c.holders.IsEmpty() {
+		buffer = appendHolders(buffer, anchor, &c.holders)
+	}
 	for index, request := range c.requests {
 		buffer = appendSiteAndFlags(buffer, request.Site, uint64(request.Source.GetInterface())|
 			packBit(request.HasSource(), requestHasSource)|packBit(index+1 < len(c.requests), requestHasSuccessor))
@@ -91,7 +99,7 @@ func (c *Census) Append(buffer []byte, anchor model.Slot) []byte {
 // ParseCensus decodes the census of anchor at the start of buffer, and returns the bytes after it. ok is false for malformed input.
 func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Census, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: anchor, clusterSize: clusterSize}
-	header := reader.readVarint(2*censusHasKnownOutput - 1)
+	header := reader.readVarint(2*censusHasHolders - 1)
 	census.hasKnownOutput = header&censusHasKnownOutput != 0
 	if header&censusHasApplied != 0 {
 		census.appliedKilowatts = reader.readKilowatts()
@@ -100,6 +108,9 @@ func ParseCensus(buffer []byte, anchor model.Slot, clusterSize int) (census Cens
 	census.limit, census.hasStandingRequest = int(header&censusLimitMask)+1, header&censusHasStandingRequest != 0
 	if header&censusHasUnverified != 0 {
 		census.unverified = reader.readGroupSubsets()
+	}
+	if header&censusHasHolders != 0 {
+		census.holders = reader.readHolders()
 	}
 	for hasNext := header&censusHasRequests != 0; hasNext; {
 		site, flags := reader.readSiteAndFlags()

@@ -103,6 +103,7 @@ func (s *State) waiveSites(lists ...[]model.NodeID) {
 // endAllRequests ends the order, and every request whose first slot is at most that of s.
 func (s *State) endAllRequests() {
 	s.floor, s.earlierFloor, s.retained, s.order, s.releasedThrough, s.unblocked = 0, earlierFloor{}, 0, order{}, s.slot, nil
+	s.holders = Holders{}
 	s.discardEarlierCensuses()
 }
 

@@ -19,6 +19,9 @@ type Base struct {
 // which is always present. It is deterministic. base.Slot must be less than slot.
 func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evidence *Evidence) (model.Proposal, model.OutputState) {
 	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
+	if !base.Value.Output.Present || s.hasImpliedHolders(confirmationCount) {
+		s.holders = Holders{}
+	}
 	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
 	s.startMissingTimers(&cluster.Policy, base.Value.Epoch.Stage.IsPending())
@@ -28,8 +31,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 		return s.HasEnded(r) || evidence.isUsableIn(slot) && slices.Contains(evidence.Adopted, r)
 	})
 
-	// No hold is confirmed before the floor has reached it, so the groups that are absent when the floor rises from 0 kW have none.
-	hasNoHold := s.floor == 0 && confirmationCount == 1
+	named, previousHolders := slices.Clone(s.unreplicated), s.holders
 	offer.RemoveInadmissible(cluster, &s)
 	// A proposal for this slot alone can precede the release too, and refused slots would retain it.
 	if s.releasedThrough == slot {
@@ -53,10 +55,12 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if s.setpoint.Present {
 		s.protectRequests(confirming)
 	}
-	if hasNoHold && s.floor > 0 {
-		s.waiveSites(s.waived, slices.DeleteFunc(slices.Clone(evidence.Absent), func(site model.NodeID) bool {
-			return slices.Concat(confirming, offer.overdue, evidence.Census.requests).containsSite(site)
-		}))
+	s.updateHolders(&offer, evidence)
+	s.registerDisplacedRequests(named, base.Progress.ActionDelay)
+	s.waiveOmittedSites(&previousHolders, slices.Concat(confirming, offer.overdue, evidence.Census.requests), evidence.Absent)
+	// The next configuration can have a higher confirmation count.
+	if !base.Value.Epoch.Stage.IsPending() {
+		s.omitImpliedHolders(confirmationCount)
 	}
 	s.advanceOutput(&cluster.Policy)
 	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
@@ -145,6 +149,7 @@ func (s *State) protectRequests(confirming ranking) {
 	var added []Request
 	confirmed, limit := confirming.getConfirmed(len(confirming)), len(s.unreplicated)
 	for _, request := range confirming {
+		s.registerHolders(NewHolder([]Request{request}, true))
 		// The release that waived the site has not ended this request.
 		if confirmed > 0 && request.IsStanding() {
 			s.waived = slices.DeleteFunc(s.waived, func(site model.NodeID) bool { return site == request.Site })

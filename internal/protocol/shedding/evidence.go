@@ -32,6 +32,14 @@ type Evidence struct {
 	Excluded []model.NodeID
 	// Adopted holds the requests that the anchor names, and whose listed replicas, enough for a write quorum, have all acknowledged it.
 	Adopted []Request
+	// Stored holds the unstored writes of the anchor that a write quorum has synced. AreOmittedWritesStored
+	// is set if the anchor omits such writes, and no site that has acknowledged it still has one.
+	Stored                 []UnstoredWrite
+	AreOmittedWritesStored bool
+	// AreHoldersExpiring is that of the anchor.
+	AreHoldersExpiring bool
+	// TimingOut holds the excluded controllers that are still listed. A fall waits for their replicas, which can have a hold that is not registered yet.
+	TimingOut []model.NodeID
 	// Absent holds the ascending sites of whose groups the newest roster lists no read quorum. It needs no certificate.
 	Absent []model.NodeID
 }
@@ -45,15 +53,20 @@ func (s *State) canLowerFloor(certified *CertifiedCensus) bool {
 	return certified.Census.IsPresent() && !certified.Census.unverified.IsFull() && certified.Anchor >= s.censusFrom && certified.AnchorFloor >= s.floor
 }
 
-// mergeCensuses merges the censuses of evidence, newest first, until each site is stated in one of them. So the floor falls even if every
-// round lacks another site. blockers holds the sites that remain unstated, and whose requests could keep the floor.
-func (s *State) mergeCensuses(evidence *Evidence) (requests ranking, blockers []model.NodeID) {
-	requests = evidence.Census.requests
+// listBlockers returns the sites that the newest census does not state, and whose requests could keep the floor.
+func (s *State) listBlockers(evidence *Evidence) (blockers []model.NodeID) {
 	for _, site := range evidence.Unstated {
-		if !s.IsBlocked(site) && !slices.Contains(s.waived, site) {
+		if !s.IsBlocked(site) && !s.IsWaived(site) && (s.holders.containsSite(site) || slices.Contains(evidence.TimingOut, site)) {
 			blockers = append(blockers, site)
 		}
 	}
+	return blockers
+}
+
+// mergeCensuses merges the censuses of evidence, newest first, until each site is stated in one of them. So the floor falls even if every
+// round lacks another site. blockers holds the sites that remain unstated, and whose requests could keep the floor.
+func (s *State) mergeCensuses(evidence *Evidence) (requests ranking, blockers []model.NodeID) {
+	requests, blockers = evidence.Census.requests, s.listBlockers(evidence)
 	for _, earlier := range evidence.Earlier {
 		if len(blockers) == 0 || !s.canLowerFloor(&earlier) {
 			break
@@ -79,7 +92,11 @@ func (s *State) applyEvidence(evidence *Evidence, confirmationCount int) {
 		return evidence.Anchor >= u.through+minUnblockAge && !slices.Contains(evidence.Excluded, u.site) && !census.hasUnpurgedSite
 	})
 	if requests, blockers := s.mergeCensuses(evidence); s.canLowerFloor(&evidence.CertifiedCensus) && len(blockers) == 0 {
-		s.lowerFloor(requests)
+		hadFloor := s.floor > 0
+		// See hasImpliedHolders.
+		if s.lowerFloor(requests); hadFloor && s.floor == 0 && confirmationCount == 1 {
+			s.holders = Holders{}
+		}
 	}
 	s.isPinned = s.isPinned && !s.isRecoveredOutputHeld(census)
 	if census.hasStandingRequest && !s.setpoint.Present && !s.isPinned {

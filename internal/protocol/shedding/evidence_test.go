@@ -25,7 +25,7 @@ func TestEarlierCensusStatesTheSitesThatTheNewestLacks(t *testing.T) {
 		"anchor with a lower floor":  {newCensus(2, 500, 500), 900},
 		"too many unverified copies": {truncated, 900},
 	} {
-		state := State{slot: testSlot - 1, output: 900, floor: 900, confirmationCount: 1, censusFrom: testSlot - 4}
+		state := State{slot: testSlot - 1, output: 900, floor: 900, confirmationCount: 1, censusFrom: testSlot - 4, holders: Holders{omitsSites: true}}
 		evidence := &Evidence{CertifiedCensus: newCensus(1, 900, 100, 3), Earlier: []CertifiedCensus{test.earlier}, DueSlot: testSlot}
 		_, output := Decide(newTestCluster(1), testSlot, Base{Slot: state.slot, Value: model.Value{Output: state.encode()}}, Offer{}, evidence)
 		testutil.RequireEqual(t, name, output.Kilowatts, test.expected)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
@@ -76,11 +77,18 @@ func appendList[T any](buffer []byte, list []T, appendElement func([]byte, T) []
 }
 
 func appendSites(buffer []byte, sites []model.NodeID) []byte {
-	var previous model.NodeID
-	return appendList(buffer, sites, func(buffer []byte, site model.NodeID) []byte {
-		buffer, previous = appendVarint(buffer, site-previous), site
+	if len(sites) == 0 {
 		return buffer
-	})
+	}
+	return appendSiteDeltas(appendVarint(buffer, len(sites)), sites)
+}
+
+func appendSiteDeltas(buffer []byte, sites []model.NodeID) []byte {
+	var previous model.NodeID
+	for _, site := range sites {
+		buffer, previous = appendVarint(buffer, site-previous), site
+	}
+	return buffer
 }
 
 // fieldReader decodes the fields of one slot. After the first error, every read returns a zero field.
@@ -129,9 +137,14 @@ func (r *fieldReader) readCount(limit int) int {
 
 // readSortedList reads a count of 1 to limit, and that many strictly ascending elements.
 func readSortedList[T any](reader *fieldReader, limit int, readElement func() T, compare func(a, b T) int) []T {
-	list := make([]T, reader.readCount(limit))
-	for index := range list {
-		list[index] = readElement()
+	return readSortedElements(reader, reader.readCount(limit), readElement, compare)
+}
+
+// readSortedElements reads count strictly ascending elements.
+func readSortedElements[T any](reader *fieldReader, count int, readElement func() T, compare func(a, b T) int) []T {
+	list := slices.Grow([]T(nil), count)
+	for index := range count {
+		list = append(list, readElement())
 		reader.requireTrue(index == 0 || compare(list[index-1], list[index]) < 0)
 	}
 	return list
@@ -144,8 +157,12 @@ func (r *fieldReader) readController() model.NodeID {
 }
 
 func (r *fieldReader) readSites(limit int) []model.NodeID {
+	return r.readSiteDeltas(r.readCount(limit))
+}
+
+func (r *fieldReader) readSiteDeltas(count int) []model.NodeID {
 	var site model.NodeID
-	return readSortedList(r, limit, func() model.NodeID {
+	return readSortedElements(r, count, func() model.NodeID {
 		site += model.NodeID(r.readVarint(uint64(r.clusterSize - 1 - int(site))))
 		return site
 	}, cmp.Compare)

@@ -52,6 +52,7 @@ func buildLargestState() State {
 			isMinHoldLifted: true, isAwaitingRelease: true, isAuthorized: true, policyChecksum: math.MaxUint16,
 		},
 		order: order{high, testSlot + MaxStandingSlots - 1, lastSite, model.InterfaceLab, true}, releasedThrough: 1, lastCommand: receipt{lastSite, testSlot},
+		holders: Holders{omitsSites: true},
 	}
 	for index := range model.NodeID(MaxBlockedControllers) {
 		s.unblocked = append(s.unblocked, unblock{9000 + index, testSlot - maxUnblockAge + 1})
@@ -77,6 +78,7 @@ func TestLargestWithheldStateFits(t *testing.T) {
 	s.earlierFloor, s.lastCommandDelay = earlierFloor{s.floor - 1, 7}, -1
 	s.withholding = withholding{testSlot + 16, testSlot, 0}
 	expected := s
+	s.holders, s.areHoldersExpiring = Holders{sites: []model.NodeID{9999}, unstored: []UnstoredWrite{{9999, 1, true}}}, true
 	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1}, s.floor, suspendedRelease{1, true}
 	output := s.encode()
 	testutil.RequireEqual(t, "fits", len(output.Encoded) <= model.MaxOutputStateBytes, true)

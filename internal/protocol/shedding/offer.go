@@ -20,6 +20,8 @@ type Offer struct {
 	commands []command
 	// spareMask has the bit of each spare site whose standing request was merged.
 	spareMask uint16
+	// holders holds the registrations that the state has lacked.
+	holders Holders
 }
 
 // NewOffer returns an offer of one proposal that stands for one slot.
@@ -42,6 +44,9 @@ func NewRequestOffer(cluster *model.Cluster, slot model.Slot, request Request, i
 	}
 	return Offer{candidates: ranking{request}, spareMask: getSpareBit(cluster, slot, request.Site)}
 }
+
+// AddHolder adds a result of State.SelectUnregistered.
+func (o *Offer) AddHolder(holder Holders) { o.holders.merge(holder) }
 
 // IsEmpty reports whether the offer has no proposal for its slot and no command.
 func (o *Offer) IsEmpty() bool { return len(o.candidates) == 0 && !o.HasCommand() }
@@ -72,13 +77,14 @@ func (o *Offer) CanRaiseSetpoint(earlier *Offer) bool {
 	return false
 }
 
-// Merge adds other, an offer of the same slot, and reports whether that changed the requests or commands of o.
+// Merge adds other, an offer of the same slot, and reports whether that changed the requests, commands or holders of o.
 // Each list keeps the first elements of a total order, so Merge is commutative, associative and idempotent.
 func (o *Offer) Merge(other *Offer, cluster *model.Cluster) (hasChanged bool) {
 	o.spareMask |= other.spareMask
 	hasNewCandidate := o.candidates.merge(other.candidates, cluster.GetConfirmationCount())
 	hasNewOverdue := o.overdue.merge(other.overdue, cluster.GetConfirmationCount())
-	return o.mergeCommands(other.commands) || hasNewCandidate || hasNewOverdue
+	hasNewHolder := o.holders.merge(other.holders)
+	return o.mergeCommands(other.commands) || hasNewCandidate || hasNewOverdue || hasNewHolder
 }
 
 func (o *Offer) mergeCommands(other []command) (hasChanged bool) {
@@ -103,8 +109,9 @@ func (o *Offer) RemoveInadmissible(cluster *model.Cluster, state *State) {
 	o.candidates, o.overdue = o.candidates.removeFunc(isInadmissible), o.overdue.removeFunc(isInadmissible)
 }
 
-// GetOverdue returns an offer, for the next slot, of the standing proposals of o that exceed the floor of state.
+// GetOverdue returns an offer, for the next slot, of the standing proposals of o that exceed the floor of state, and of the registrations that state lacks.
 func (o *Offer) GetOverdue(state *State) (overdue Offer, hasRequests bool) {
 	overdue.overdue = o.candidates.removeFunc(func(r Request) bool { return !r.IsStanding() || r.Kilowatts <= state.floor || state.HasEnded(r) })
-	return overdue, len(overdue.overdue) > 0
+	overdue.holders = state.holders.selectMissing(o.holders)
+	return overdue, len(overdue.overdue) > 0 || !overdue.holders.IsEmpty()
 }

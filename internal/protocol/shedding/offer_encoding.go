@@ -4,7 +4,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 // An offer is encoded relative to its slot, and its overdue requests relative to the slot before, with the fields of fields.go:
 //
-//	offer      header byte, candidate..., [spare mask], [count, overdue candidate...], [count, command...]
+//	offer      header varint, candidate..., [spare mask], [holders], [count, overdue candidate...], [count, command...]
 //	header     bits 3-0: the number of candidates; above them a flag for each optional part
 //	candidate  varint(site * 4 + kind), then the fields that the kind names
 //	command    kind, origin, age; an order: interface, kW, slot count; a block or an unblock: target
@@ -13,6 +13,7 @@ const (
 	offerHasSpares   = 1 << 4
 	offerHasOverdue  = 1 << 5
 	offerHasCommands = 1 << 6
+	offerHasHolders  = 1 << 7
 )
 
 // Kinds of candidates.
@@ -31,12 +32,15 @@ const (
 // Append encodes the offer, which must have been built for slot.
 func (o *Offer) Append(buffer []byte, slot model.Slot) []byte {
 	buffer = appendVarint(buffer, uint64(len(o.candidates))|packBit(o.HasSpare(), offerHasSpares)|
-		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands))
+		packBit(len(o.overdue) > 0, offerHasOverdue)|packBit(o.HasCommand(), offerHasCommands)|packBit(!o.holders.IsEmpty(), offerHasHolders))
 	for _, candidate := range o.candidates {
 		buffer = appendCandidate(buffer, slot, candidate)
 	}
 	if o.HasSpare() {
 		buffer = appendVarint(buffer, o.spareMask)
+	}
+	if !o.holders.IsEmpty() {
+		buffer = appendHolders(buffer, slot, &o.holders)
 	}
 	buffer = appendList(buffer, o.overdue, func(buffer []byte, r Request) []byte { return appendCandidate(buffer, slot-1, r) })
 	return appendList(buffer, o.commands, func(buffer []byte, c command) []byte {
@@ -70,10 +74,13 @@ func appendCandidate(buffer []byte, slot model.Slot, r Request) []byte {
 // ok is false for malformed input. The offer does not alias buffer.
 func ParseOffer(buffer []byte, slot model.Slot, clusterSize int) (offer Offer, rest []byte, ok bool) {
 	reader := fieldReader{buffer: buffer, slot: slot, clusterSize: clusterSize}
-	header := reader.readVarint(2*offerHasCommands - 1)
+	header := reader.readVarint(2*offerHasHolders - 1)
 	offer.candidates = reader.readCandidates(int(header & offerCountMask))
 	if header&offerHasSpares != 0 {
 		offer.spareMask = uint16(reader.readVarint(1<<spareMaskBits - 1))
+	}
+	if header&offerHasHolders != 0 {
+		offer.holders = reader.readHolders()
 	}
 	if header&offerHasOverdue != 0 {
 		reader.slot--

@@ -11,6 +11,7 @@ func ProtectLaterHolds(base Base) model.OutputState {
 		s.confirmationCount = model.MaxConfirmationCount
 	}
 	s.floor, s.waived = max(s.floor, s.output), nil
+	s.registerHolders(Holders{omitsSites: true})
 	s.discardEarlierCensuses()
 	return s.encode()
 }

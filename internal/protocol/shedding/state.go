@@ -60,8 +60,11 @@ type State struct {
 	// inherited.go has the rules of inherited. isFloorUnconfirmed is set from inheritHolds until confirmInherited, and is not encoded.
 	inherited          []Request
 	isFloorUnconfirmed bool
-	// waived holds the ascending sites that no read quorum could state at the last release, or rise from 0 kW, and ever since. They confirm no hold.
+	// waived holds the ascending sites that no read quorum could state at the last release, or when the holders exceeded their bound, and ever since. They confirm no hold.
 	waived []model.NodeID
+	// registration.go has the rules of holders. areHoldersExpiring is set from time to time while the floor is 0, until a site registers.
+	holders            Holders
+	areHoldersExpiring bool
 
 	// retained is the last setpoint, which refused slots keep. If isPinned, it is the
 	// output from before a change of the configuration, and no census ends it.
@@ -165,6 +168,7 @@ func DetachState(slot model.Slot, value model.Value, target model.Slot) model.Ou
 		s.releasedThrough = 0
 	}
 	s.setpoint, s.isStanding, s.hasSpares, s.censusFrom = model.Proposal{}, false, false, slot
+	s.areHoldersExpiring = false
 	return s.encode()
 }
 
@@ -203,5 +207,6 @@ func (s *State) recoverFloor(kilowatts uint32) {
 		s.confirmationCount, s.earlierFloor = max(1, s.earlierFloor.confirmationCount), earlierFloor{}
 	}
 	s.floor = kilowatts
+	s.registerHolders(Holders{omitsSites: true})
 	s.discardEarlierCensuses()
 }

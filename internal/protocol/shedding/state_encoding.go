@@ -1,6 +1,7 @@
 package shedding
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 
@@ -9,7 +10,7 @@ import (
 
 // OutputState.Encoded is empty if the output is the last setpoint and nothing else is set. Otherwise it is
 // a varint of flags, followed by the section of each set flag, in this order, with the fields of fields.go.
-// The flags of a floor that the slot's setpoint confirms take one byte, and have no section.
+// The flags of a floor that the slot's setpoint confirms take one byte, and have no section. Any bytes after the sections are the holders of holders.go.
 const (
 	// formatMarker is a combination of bits that no state of legacy_state.go has.
 	formatMarker = 3
@@ -80,20 +81,27 @@ const (
 	orderHasOrigin                                         = 4
 )
 
+// holdersExpiringMarker follows the holders if State.areHoldersExpiring is set.
+const holdersExpiringMarker = "\x01"
+
 // maxThreeByteAge is the highest age whose varint has 3 bytes.
 const maxThreeByteAge = 1<<21 - 1
 
-// encode returns the state. Beside a long block list, it omits unreplicated requests and waivers, and then shrinks the inherited holds, until the encoding fits.
+// encode returns the state. Beside a long block list, it omits holders, unreplicated requests, waivers and unstored writes, and then shrinks the inherited holds, until the encoding fits.
 // Then it takes the whole output for applied, and none of it for requested. Both only delay a change.
 // Last, an unblock whose site has not returned for 6 days counts as only that old.
 func (s *State) encode() model.OutputState {
 	var storage [model.MaxOutputStateBytes]byte
 	encoded := s.appendSections(storage[:0])
 	for ; len(encoded) > model.MaxOutputStateBytes; encoded = s.appendSections(storage[:0]) {
-		if count := len(s.unreplicated); count > 0 {
+		if !s.holders.omitsSites || s.areHoldersExpiring {
+			s.registerHolders(Holders{omitsSites: true})
+		} else if count := len(s.unreplicated); count > 0 {
 			s.unreplicated = s.unreplicated[:count-1]
 		} else if count := len(s.waived); count > 0 {
 			s.waived = s.waived[:count-1]
+		} else if s.holders.HasUnstoredWrite() {
+			s.holders = Holders{omitsSites: true, omitsUnstored: !s.holders.omitsUnstored}
 		} else if len(s.inherited) > 0 {
 			s.shrinkInherited()
 		} else if s.unapplied != (unappliedRise{}) || s.withholding.requestedKilowatts > 0 || s.suspended.riseSlot != 0 {
@@ -129,7 +137,7 @@ func (s *State) getFlags() uint64 {
 
 func (s *State) appendSections(buffer []byte) []byte {
 	flags := s.getFlags()
-	if flags&^flagRetained == 0 {
+	if flags&^flagRetained == 0 && !s.hasHolderSection() {
 		return buffer
 	}
 	buffer = appendVarint(buffer, flags|formatMarker)
@@ -167,7 +175,13 @@ func (s *State) appendSections(buffer []byte) []byte {
 	appendIfSet(flagRewound, int64(s.rewoundSlots))
 	appendIfSet(flagCommandDelay, int64(s.lastCommandDelay+1))
 	appendIfSet(flagSuspended, s.packTimer(timer{start: s.suspended.riseSlot, isPending: s.suspended.wasAuthorized}))
-	return s.appendInherited(buffer)
+	if buffer = s.appendInherited(buffer); s.hasHolderSection() {
+		buffer = appendHolders(buffer, s.slot, &s.holders)
+	}
+	if s.areHoldersExpiring {
+		buffer = append(buffer, holdersExpiringMarker...)
+	}
+	return buffer
 }
 
 func (s *State) packTimer(t timer) int64 {
@@ -193,7 +207,7 @@ func (s *State) appendUnreplicated(buffer []byte, r Request) []byte {
 // state must not restore load, so it becomes an order of the output, which only a command ends.
 func DecodeState(slot model.Slot, value model.Value) State {
 	output, encoded := value.Output.Kilowatts, value.Output.Encoded
-	plain := State{slot: slot, setpoint: value.Proposal, output: output, retained: output, confirmationCount: 1, censusFrom: slot + 1}
+	plain := State{slot: slot, setpoint: value.Proposal, output: output, retained: output, confirmationCount: 1, censusFrom: slot + 1, holders: Holders{omitsSites: true}}
 	if encoded == "" {
 		return plain
 	}
@@ -207,6 +221,10 @@ func DecodeState(slot model.Slot, value model.Value) State {
 		s.readProgressSections(reader, flags)
 		if flags&flagInherited != 0 {
 			s.inherited = reader.readHoldTable(reader.readAge(maxAge), false)
+		}
+		if len(reader.buffer) > 0 {
+			s.holders = reader.readHolders()
+			reader.buffer, s.areHoldersExpiring = bytes.CutPrefix(reader.buffer, []byte(holdersExpiringMarker))
 		}
 	} else {
 		s.readLegacySections(reader, flags)

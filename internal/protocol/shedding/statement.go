@@ -47,19 +47,27 @@ func (s *Statement) AddRecorded(request Request) {
 // AddUnpurgedSite states that the controller's unblock must not be forgotten yet.
 func (s *Statement) AddUnpurgedSite() { s.census.hasUnpurgedSite = true }
 
-// AddUnsyncedHold states that the inherited holds must stay in the state, because the controller has not synced one of them.
+// AddUnsyncedHold states that the inherited holds and the unstored writes must stay in the state, because one of them is not synced.
 func (s *Statement) AddUnsyncedHold() { s.census.hasUnsyncedHold = true }
 
-// AddUnverified states that member's copy of the record of site, which the statement includes, can lack requests. That matters if the floor can fall.
+// AddUnverified states that member's copy of the record of site, which the statement includes, can lack requests. That matters if the floor can fall, or the holders expire.
 func (s *Statement) AddUnverified(site model.NodeID, member MemberMask) {
-	if s.anchor.CanFloorFall() && !s.anchor.IsBlocked(site) {
-		s.census.unverified.AddMembers(site, member)
+	if (s.anchor.CanFloorFall() || s.anchor.areHoldersExpiring) && !s.anchor.IsBlocked(site) && s.anchor.holders.containsSite(site) {
+		s.AddStaleCopy(site, member)
 	}
 }
 
+// AddStaleCopy states that member's copy of the record of site lacks the unstored write that the anchor lists.
+func (s *Statement) AddStaleCopy(site model.NodeID, member MemberMask) {
+	s.census.unverified.AddMembers(site, member)
+}
+
+// AddHolder states a result of State.SelectUnregistered.
+func (s *Statement) AddHolder(holder Holders) { s.census.holders.merge(holder) }
+
 // GetCensus returns the statement.
 func (s *Statement) GetCensus() Census {
-	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnpurgedSite && !s.census.hasUnsyncedHold && len(s.census.unverified) == 0 {
+	if len(s.census.requests) == 0 && !s.census.hasStandingRequest && !s.census.hasUnpurgedSite && !s.census.hasUnsyncedHold && len(s.census.unverified) == 0 && s.census.holders.IsEmpty() {
 		return Census{}
 	}
 	return s.census
@@ -70,6 +78,7 @@ func (s *Statement) GetCensus() Census {
 func CertifyCensus(cluster *model.Cluster, anchor *State, merged, recent Census) Census {
 	merged.limit = max(merged.limit, cluster.GetConfirmationCount())
 	hasEffect := merged.appliedKilowatts > 0 || merged.hasStandingRequest || merged.hasUnpurgedSite || merged.hasUnsyncedHold || anchor.isRecoveredOutputHeld(&merged) ||
+		!merged.holders.IsEmpty() || (anchor.holders.HasUnstoredWrite() || anchor.areHoldersExpiring) && len(merged.unverified) > 0 ||
 		merged.requests.getConfirmed(cluster.GetConfirmationCount()) > anchor.floor ||
 		anchor.CanFloorFall() && (merged.requests.getConfirmed(anchor.confirmationCount) < anchor.floor || anchor.peak > anchor.getStandingSetpoint())
 	isRepetition := recent.IsPresent() && slices.Equal(merged.requests, recent.requests) && slices.Equal(merged.unverified, recent.unverified)

@@ -1,0 +1,65 @@
+package requests
+
+import (
+	"slices"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+)
+
+// maxUnansweredAttempts is the highest member.attemptCount that records can reach without a timeout.
+const maxUnansweredAttempts = 2
+
+// expectsWriteQuorum reports whether a write quorum has synced the site's record, or is listed and answers.
+func (r *Replicas) expectsWriteQuorum() bool {
+	own := r.getOwn()
+	return own.hasWriteQuorum(true, func(peer *member) bool {
+		return peer.syncedChecksum == own.checksum || r.members.Lists(peer.id) && peer.attemptCount <= maxUnansweredAttempts
+	})
+}
+
+// buildOwnHolder returns what the state must have about this site in slot.
+func (r *Registry) buildOwnHolder(slot model.Slot, state *shedding.State) shedding.Holders {
+	var recorded []shedding.Request
+	for _, request := range r.Replicas.getOwn().record.Rewind(state.GetRewoundSlots()).Requests {
+		request.First = min(request.First, slot)
+		recorded = append(recorded, request)
+	}
+	return shedding.NewHolder(r.sources.listStanding(recorded, slot, state), r.Replicas.expectsWriteQuorum())
+}
+
+// stateRegistration adds the site's registration to a census of state, and how far the controller's copies reflect the registered writes.
+func (r *Registry) stateRegistration(stated *shedding.Statement, state *shedding.State) {
+	stated.AddHolder(state.SelectUnregistered(r.config.Cluster, r.buildOwnHolder(state.GetSlot(), state), false))
+	registered := state.GetHolders()
+	if !registered.HasUnstoredWrite() {
+		return
+	}
+	for _, held := range r.Replicas.copies {
+		switch _, isListed := registered.FindUnstoredWrite(held.site); {
+		case held.ownMask == 0:
+		case held.site != r.config.ID && registered.IsRecordStale(held.site, held.record.Rewind(state.GetRewoundSlots())):
+			stated.AddStaleCopy(held.site, held.ownMask)
+		case held.site != r.config.ID && isListed && !r.Replicas.isSynced(held), registered.OmitsUnstoredWrites() && r.Replicas.isSpreadingHold(held):
+			stated.AddUnsyncedHold()
+		}
+	}
+}
+
+// isSpreadingHold reports whether this controller sends held to the other members, and a hold in it has not reached a write quorum. The site counts as one of those.
+func (r *Replicas) isSpreadingHold(held *recordCopy) bool {
+	return (held.site == r.id || !r.members.Lists(held.site)) && slices.ContainsFunc(held.record.Requests, func(request shedding.Request) bool { return request.Kilowatts > 0 }) &&
+		!held.hasWriteQuorum(r.isSynced(held), func(peer *member) bool { return peer.id == held.site || peer.syncedChecksum == held.checksum })
+}
+
+// listStoredWrites returns shedding.Evidence.Stored, given the holders, the silent controllers and the census of the anchor.
+func (r *Registry) listStoredWrites(holders *shedding.Holders, silent roster.Set, census *shedding.Census) []shedding.UnstoredWrite {
+	if census.HasUnsyncedHold() || census.GetUnverified().IsFull() {
+		return nil
+	}
+	return holders.SelectUnstoredWrites(func(site model.NodeID) bool {
+		groupSize := len(findGroup(r.config.Groups, site))
+		return groupSize == 0 || (r.selectVerifiedMembers(site, silent, census)|shedding.SiteMask).CountMembers() >= shedding.GetWriteQuorum(groupSize)
+	})
+}
