@@ -63,7 +63,7 @@ func (n *Node) SetProposal(_ context.Context, request model.ProposalRequest) (fi
 		first, last, err = n.engine.SetProposal(now, request, &n.output)
 		n.auditLog.ForgetEndedRequest(request.Source, n.engine.HasEndedRequest)
 		if n.auditLog.RecordProposal(now.Wall, request, first, err); err == nil {
-			confirmation = n.trackWrite(now, request, getConfirmationTimeout(now, request, first))
+			confirmation = n.trackWrite(now, request, getConfirmationTimeout(now, request, first, n.engine.CanStoreWrites()))
 		}
 	})
 	return first, last, confirmation, cmp.Or(stopError, err)

@@ -18,12 +18,19 @@ type unconfirmedWrite struct {
 	result   chan error
 }
 
+// faultFreeConfirmationTimeout covers a confirmation on ordinary links.
+const faultFreeConfirmationTimeout = 800 * time.Millisecond
+
 // getConfirmationTimeout lets a client that waits for each reply renew request, whose first slot is first, before it expires.
-func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot) time.Duration {
+func getConfirmationTimeout(now model.Instant, request model.ProposalRequest, first model.Slot, hasWriteQuorum bool) time.Duration {
 	if request.HoldsUntilLowered || request.Kilowatts == 0 {
 		return backend.WriteTimeout
 	}
-	return min(backend.WriteTimeout, (first+model.Slot(request.SlotCount+1)/2).GetStart()-now.Wall)
+	timeout := (first + model.Slot(request.SlotCount+1)/2).GetStart() - now.Wall
+	if hasWriteQuorum {
+		timeout = max(timeout, faultFreeConfirmationTimeout)
+	}
+	return min(timeout, backend.WriteTimeout)
 }
 
 // trackWrite returns the confirmation of the write that the engine has just accepted. It requires the mutex.

@@ -22,6 +22,9 @@ func (e *Engine) GetUnconfirmedWrite(source model.Source) uint64 {
 	return e.requests.GetUnconfirmedWrite(source)
 }
 
+// CanStoreWrites reports whether enough of this controller's replicas are likely to run for a confirmation.
+func (e *Engine) CanStoreWrites() bool { return e.requests.Replicas.HasReachableWriteQuorum() }
+
 // HasEndedRequest reports whether a command has ended this controller's requests with the first slot first.
 func (e *Engine) HasEndedRequest(first model.Slot) bool {
 	return e.requests.GetObserved().HasEnded(shedding.Request{Site: e.ctx.ID, First: first})

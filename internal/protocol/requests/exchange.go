@@ -70,6 +70,11 @@ func (r *Replicas) isReachable(peer *member) bool {
 	return r.members.Lists(peer.id) || r.members.GetAbsence(peer.id) == roster.DefectMaintenance
 }
 
+// HasReachableWriteQuorum reports whether a write quorum of the site's own group is likely to run.
+func (r *Replicas) HasReachableWriteQuorum() bool {
+	return r.getOwn().hasWriteQuorum(true, r.isReachable)
+}
+
 // getFirstQueryTime returns the monotonic time from which the answer to a query counts. See ackLifetime. The site itself has every write that it can still confirm.
 func (r *Replicas) getFirstQueryTime(held *recordCopy, peer *member) time.Duration {
 	if held.site == r.id || held.site == peer.id {
