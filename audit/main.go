@@ -59,6 +59,8 @@ func parseOptions() (options, error) {
 	flag.BoolVar(&parsed.recheck, "recheck", false, "check the records in --out again, without running a cluster")
 	flag.Int64Var(&parsed.dumpSlot, "dump-slot", 0, "with --recheck, print the faults and events of this slot instead")
 	steps := flag.String("steps", strings.Join(slices.Sorted(maps.Keys(faultSteps)), ","), "fault steps to run")
+	shardCount := flag.Int("shard-count", 1, "number of runs among which the steps are divided")
+	shardIndex := flag.Int("shard-index", 0, "which of those runs this is, from 0")
 	counts := flag.String("confirmation-counts", "1,3", "confirmation count of each cluster; the steps are divided among them")
 	nodeFlags := flag.String("node-flags", "", "further flags of gridpact node, separated by spaces")
 	flag.Parse()
@@ -71,6 +73,11 @@ func parseOptions() (options, error) {
 			return parsed, fmt.Errorf("--steps: unknown step %q", name)
 		}
 	}
+	if *shardIndex < 0 || *shardIndex >= *shardCount {
+		return parsed, fmt.Errorf("--shard-index=%d, expected 0 to %d", *shardIndex, *shardCount-1)
+	}
+	allSteps := slices.Clone(parsed.stepNames)
+	parsed.stepNames = slices.DeleteFunc(parsed.stepNames, func(name string) bool { return slices.Index(allSteps, name)%*shardCount != *shardIndex })
 	if parsed.controllerCount < 5 || parsed.controllerCount > 10000 {
 		return parsed, fmt.Errorf("--controllers=%d, expected 5 to 10000", parsed.controllerCount)
 	}
