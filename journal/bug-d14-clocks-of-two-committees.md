@@ -34,7 +34,8 @@ Two lease frames must contain a majority of the same committee. Each frame now n
 | 10 to 14.75 s, which exceeds the longest lease | Both |
 | Later | The new committee |
 
-A controller that has both frames pays only their real difference, and assumes nothing about it. One that lacks the required frame, because it has restarted or could not renew, widens its own by the clock bound.
+A controller that has both frames pays only their real difference, and assumes nothing about it. A restarted one gets the old committee's frame in an acceptor's reply.
+One that still lacks the required frame, because the acceptors have restarted too or it could not renew, widens its own by the clock bound.
 That is the first rule above, but for few controllers. The fixed 12 ms are gone.
 
 | Rejected, by reasoning | Why |
@@ -45,8 +46,16 @@ That is the first rule above, but for few controllers. The fixed 12 ms are gone.
 **Tests:** `TestLeaseFramesOverlapAcrossAChangeOfTheCommittee` runs real synchronizers with clocks up to 38 ms apart, restarts, partitions and asymmetric delays. With a fixed 12 ms it fails on 18 of 40 seeds, and now on none of 600.
 `TestLeasesEndEarlierOnlyWithoutAFrameOfThePreviousCommittee` checks the margins in whole engines.
 
-**Cost:** one more renewal of each frame per change. A controller that restarts in those 15 s ends its leases a bound earlier, and uses timeout certificates a bound later.
-By calculation, on links of 100 ms its frame is then too wide to mark until the 15 s are over.
+**Cost:** one more renewal of each frame per change. Below are 60 simulated controllers with a new committee and a restart every 4 s, over 80 s (one seed).
+Each cell has the time for which outputs were valid, and the longest for which any differed, valid or not.
+
+| Rule | 5 ms links | 25 ms | 100 ms |
+|---|---|---|---|
+| The fixed 12 ms | 94.35%, 0.1 ms | 99.86%, 0.1 ms | 98.72%, 0.1 ms |
+| The handover, but every restarted controller widens its frame | 94.35%, 19 ms | 99.85%, 58 ms | 98.23%, 15 s |
+| **Acceptors also pass on the old frame** | 94.35%, 0.1 ms | 99.85%, 11 ms | 98.70%, 87 ms |
+
+If all acceptors restart within those 15 s, the second row applies: on links of 100 ms, the frames are too wide to mark until the 15 s are over.
 
 ## What is left
 

@@ -33,6 +33,10 @@ func TestLeasesEndEarlierOnlyWithoutAFrameOfThePreviousCommittee(t *testing.T) {
 	c.stopMembers(8)
 	c.runChecked(2 * time.Second)
 	c.startMembers(8)
+	requireMargin(2*time.Second, 0)
+	running := c.listRunning()
+	c.stopMembers(running...)
+	c.startMembers(running...)
 	topology := c.members[8].topology
 	requireMargin(3*time.Second, topology.GetClockBound(0, topology.Initial, 8))
 	requireMargin(10*time.Second, 0)

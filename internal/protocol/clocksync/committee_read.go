@@ -97,7 +97,7 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 		s.answerTermQuery(from)
 	case !s.isAcceptor:
 	case probe.ForCommittee:
-		added := waiter{id: from, token: probe.Token, arrivedAt: s.ctx.Instant.Monotonic, requestsFloor: probe.RequestsFloor}
+		added := waiter{id: from, token: probe.Token, arrivedAt: s.ctx.Instant.Monotonic, requestsFloor: probe.RequestsFloor, requestsPreviousFrame: probe.RequestsPreviousFrame}
 		s.addWaiter(added)
 		s.continueRead(0)
 		// A reply without a horizon ends the sender's search, and lets it acknowledge before the read is complete.
@@ -117,7 +117,8 @@ func (s *Synchronizer) HandleProbe(from model.NodeID, probe *wire.Probe) {
 			s.reportedDiskWaitUntil = s.ctx.Instant.Monotonic + timeconst.DiskWaitValidity
 		}
 		own := s.takeOwnSample()
-		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Horizon: own.horizon, Origin: own.origin, Seal: s.log.GetSeal()})
+		s.sendReply(from, &wire.ProbeReply{Token: probe.Token, HasClock: own.hasClock, Time: s.ctx.Instant.Wall, Horizon: own.horizon, Origin: own.origin, Seal: s.log.GetSeal(),
+			PreviousFrame: s.describePreviousFrame(probe.RequestsPreviousFrame)})
 	}
 }
 
@@ -188,7 +189,9 @@ func (s *Synchronizer) probeNextMember(isEligible func(index int) bool) bool {
 		if id != s.ctx.ID && s.isProbeDue(target, read.waiters[0].arrivedAt) && isEligible(read.cursor) {
 			target.unansweredCount++
 			target.probedAt = s.ctx.Instant.Monotonic
-			return s.ctx.Send(id, budget.Probe, &wire.Probe{Term: s.term.ID, Token: s.createToken(), IsWaitingForDisks: s.hasObservedDiskWait(), Origin: s.findEarlierOrigin()})
+			probe := s.createProbe()
+			probe.IsWaitingForDisks = s.hasObservedDiskWait()
+			return s.ctx.Send(id, budget.Probe, probe)
 		}
 	}
 	return false

@@ -17,7 +17,20 @@ func (s *Synchronizer) probeAcceptor() {
 		s.attemptedAt = s.probedAt
 	}
 	s.unansweredCount++
-	s.ctx.Send(s.chooseAcceptor(), budget.Probe, &wire.Probe{Term: s.term.ID, Token: s.createToken(), ForCommittee: !s.isAcceptor, RequestsFloor: !s.log.Guard.HasFloor(), Origin: s.findEarlierOrigin()})
+	probe := s.createProbe()
+	probe.ForCommittee, probe.RequestsFloor = !s.isAcceptor, !s.log.Guard.HasFloor()
+	s.ctx.Send(s.chooseAcceptor(), budget.Probe, probe)
+}
+
+func (s *Synchronizer) createProbe() *wire.Probe {
+	return &wire.Probe{Term: s.term.ID, Token: s.createToken(), RequestsPreviousFrame: s.lacksPreviousFrame(), Origin: s.findEarlierOrigin()}
+}
+
+// measureFrame converts what the reply to a probe of the monotonic time sentAt states, after the acceptor has held it for hold.
+func (s *Synchronizer) measureFrame(stated wire.TermFrame, sentAt, hold time.Duration) clock.Frame {
+	// The wire rounds Time and Width down to microseconds.
+	interval := clock.Measure(clock.Interval{Low: stated.Time, High: stated.Time + stated.Width + 2*time.Microsecond}, sentAt+hold, s.ctx.Instant.Monotonic)
+	return clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + hold + min(stated.Validity, clock.Validity), Term: stated.Term}
 }
 
 // chooseAcceptor takes the acceptors in turn, so that a dead or faulty one is not asked twice before the others.
@@ -72,14 +85,15 @@ func (s *Synchronizer) HandleProbeReply(from model.NodeID, reply *wire.ProbeRepl
 		s.LastDiskReport = DiskReport{from, reply.SyncDuration, reply.HasDiskFailed, monotonic}
 	}
 	s.LastRoundTrip = monotonic - sentAt - reply.Hold
-	// The wire rounds Time and Width down to microseconds.
-	interval := clock.Measure(clock.Interval{Low: reply.Time, High: reply.Time + reply.Width + 2*time.Microsecond}, sentAt+reply.Hold, monotonic)
+	if reply.PreviousFrame.Validity > 0 && s.lacksPreviousFrame() {
+		s.recordTermFrame(s.measureFrame(reply.PreviousFrame, sentAt, reply.Hold))
+	}
+	frame := s.measureFrame(wire.TermFrame{Term: reply.Term - reply.FrameTermAge, Time: reply.Time, Width: reply.Width, Validity: reply.Validity}, sentAt, reply.Hold)
 	s.unansweredCount, s.reportedHorizon = 0, max(s.reportedHorizon, reply.Horizon)
 	if s.isAcceptor {
-		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
+		s.recordSample(from, sample{sentAt: sentAt, hasClock: reply.HasClock, interval: frame.Interval, horizon: reply.Horizon, origin: reply.Origin, disk: reply.Disk})
 	} else if s.adoptDiskWait(reply.IsWaitingForDisks); reply.HasClock {
-		frame := clock.Frame{Interval: interval, Measured: true, UpdatedAt: sentAt, ExpiresAt: sentAt + reply.Hold + min(reply.Validity, clock.Validity)}
-		frame.Term, frame.Insets = reply.Term-reply.FrameTermAge, clock.Insets{Low: reply.LowInset, High: reply.HighInset}
+		frame.Insets = clock.Insets{Low: reply.LowInset, High: reply.HighInset}
 		s.adoptReading(&reading{frame: frame, hasHorizon: reply.HasHorizon, horizon: reply.Horizon, origin: reply.Origin})
 		s.finishAttempt()
 	}

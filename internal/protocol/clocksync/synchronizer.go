@@ -62,7 +62,7 @@ type Synchronizer struct {
 	attempts
 	read       committeeRead
 	timestamps timestampWindow
-	// termFrames holds the last adopted frame of each recent term.
+	// termFrames holds one frame of each recent term.
 	termFrames []clock.Frame
 	// startSlot is the last slot in which an earlier process can have acted, or 0 until the committee's time is known.
 	startSlot model.Slot
@@ -153,7 +153,7 @@ func (s *Synchronizer) adoptReading(result *reading) {
 	now := s.ctx.Instant
 	bound, targetBound := s.getAgreedBounds()
 	s.observeFrame(&result.frame, now, bound, targetBound)
-	s.recordTermFrame()
+	s.recordTermFrame(s.frame)
 	uptime := now.Monotonic - s.startedAt
 	startSlot := model.GetSlot(result.frame.GetBounds(now.Monotonic).High - uptime + clock.GetDrift(uptime) + clock.MaxVoteLead)
 	// Each frame gives an upper bound, unless the committee's clocks have stepped back since.

@@ -17,10 +17,10 @@ const maxWaiters = 64
 
 // waiter needs replies to probes that were sent after it arrived. All times here are monotonic.
 type waiter struct {
-	id            model.NodeID
-	token         uint64
-	arrivedAt     time.Duration
-	requestsFloor bool
+	id                                   model.NodeID
+	token                                uint64
+	arrivedAt                            time.Duration
+	requestsFloor, requestsPreviousFrame bool
 }
 
 func (s *Synchronizer) isOwnWaiter(w waiter) bool { return w.id == s.ctx.ID }
@@ -122,5 +122,6 @@ func (s *Synchronizer) replyToDependent(w waiter, result reading) {
 		reply.HasClock, reply.Time, reply.Width, reply.Validity = true, monotonic+interval.Low, interval.GetWidth(), frame.ExpiresAt-monotonic
 		reply.FrameTermAge, reply.LowInset, reply.HighInset = s.term.ID-frame.Term, frame.Insets.Low, frame.Insets.High
 	}
+	reply.PreviousFrame = s.describePreviousFrame(w.requestsPreviousFrame)
 	s.sendReply(w.id, reply)
 }

@@ -110,6 +110,8 @@ func listExamples() []Message {
 		&Draft{Slot: testSlot, BaseEpoch: model.EpochState{ChangeCount: 40}, NextEpoch: model.EpochState{ChangeCount: 40, Stage: model.StagePreparing, Origin: 999, Hash: 1<<64 - 1, Since: testSlot}},
 		&ProbeReply{Configuration: ConfigurationID{Epoch: 2, ShortHash: 1<<32 - 1}},
 		&ProbeReply{HasClock: true, Time: testNow.Wall, Width: 63 * time.Millisecond, LowInset: 51 * time.Millisecond, HighInset: 7 * time.Millisecond, Term: 4, FrameTermAge: 3},
+		&Probe{Term: 4, RequestsPreviousFrame: true},
+		&ProbeReply{Term: 4, PreviousFrame: TermFrame{Term: 1, Time: testNow.Wall, Width: 9 * time.Millisecond, Validity: time.Minute}},
 		&ChunkRequest{Key: ConfigurationKey{Epoch: 2, Hash: 7}, Base: 9},
 		&Chunk{ChunkRequest: ChunkRequest{Key: ConfigurationKey{Epoch: 2}, Checksum: 5, Offset: 800}, Size: 803, Data: "end"},
 	}

@@ -17,6 +17,8 @@ type Probe struct {
 	IsTermQuery bool
 	// ForCommittee asks for what a majority holds. RequestsFloor also asks for a horizon read that starts after this probe.
 	ForCommittee, RequestsFloor bool
+	// RequestsPreviousFrame asks for ProbeReply.PreviousFrame.
+	RequestsPreviousFrame bool
 	// IsWaitingForDisks is that of ProbeReply, as the sender's own reads have shown it.
 	IsWaitingForDisks bool
 	// Origin is the sender's oldest stored decision, or 0 if the committee is known to have one as old.
@@ -25,11 +27,17 @@ type Probe struct {
 
 func (m *Probe) code(c *coder) {
 	hasTerm, hasOrigin := m.Term != 0, m.Origin != 0
-	if c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks, &m.IsTermQuery, &hasTerm, &hasOrigin); hasTerm {
+	if c.codeFlags(&m.ForCommittee, &m.RequestsFloor, &m.IsWaitingForDisks, &m.IsTermQuery, &hasTerm, &hasOrigin, &m.RequestsPreviousFrame); hasTerm {
 		codeUnsigned(c, &m.Term, math.MaxUint32)
 	}
 	codeUnsigned(c, &m.Token, math.MaxUint64)
 	codeOptional(hasOrigin, &m.Origin, c.codeSlot)
+}
+
+// TermFrame states that the clocks of a majority of the committee of Term read from Time to Time+Width. It is absent if Validity is 0.
+type TermFrame struct {
+	Term                  model.TermID
+	Time, Width, Validity time.Duration
 }
 
 // ProbeReply answers a Probe. It is accepted at any clock offset.
@@ -43,8 +51,9 @@ type ProbeReply struct {
 	// LowInset and HighInset are the clock.Insets of a frame. They are sent in whole milliseconds, rounded down.
 	LowInset, HighInset time.Duration
 	// FrameTermAge is Term minus the term whose committee the frame describes.
-	FrameTermAge model.TermID
-	Horizon      model.Slot
+	FrameTermAge  model.TermID
+	PreviousFrame TermFrame
+	Horizon       model.Slot
 	// Origin is the oldest stored decision, or 0 if there is none.
 	Origin model.Slot
 	// SyncDuration is that of the sender's last vote if it was slow, and else 0.
@@ -61,11 +70,19 @@ type ProbeReply struct {
 
 func (m *ProbeReply) code(c *coder) {
 	hasTerm, hasSeal, hasEarlierFrame, hasInsets := m.Term != 0, m.Seal.IsPresent(), m.FrameTermAge != 0, max(m.LowInset, m.HighInset) >= time.Millisecond
-	if c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasTerm, &hasSeal, &hasEarlierFrame, &hasInsets); hasTerm {
+	hasPreviousFrame := m.PreviousFrame.Validity >= time.Millisecond
+	if c.codeFlags(&m.HasClock, &m.HasHorizon, &m.HasDiskFailed, &hasTerm, &hasSeal, &hasEarlierFrame, &hasInsets, &hasPreviousFrame); hasTerm {
 		codeUnsigned(c, &m.Term, math.MaxUint32)
 	}
 	if hasEarlierFrame {
 		codeUnsigned(c, &m.FrameTermAge, uint64(m.Term))
+	}
+	if hasPreviousFrame {
+		codeUnsigned(c, &m.PreviousFrame.Term, uint64(m.Term))
+		c.codeDuration(&m.PreviousFrame.Time)
+		c.codeDuration(&m.PreviousFrame.Width)
+		c.codeMilliseconds(&m.PreviousFrame.Validity)
+		c.require(m.PreviousFrame.Validity > 0)
 	}
 	if hasInsets {
 		c.codeMilliseconds(&m.LowInset)
