@@ -10,8 +10,12 @@
 - **Tests:** `TestReleaseResumesAfterADroppedRise`, `TestAppliedRiseEndsARelease`, `TestOnlyAnAppliedRiseEndsARelease`, the variant `BROKEN_OLD_MARK_COUNTS`; `requests/dropped_rise_cancels_release` in repro/.
 - **Cost:** by the encoding, about 3 bytes in the value, from the first rise after a command until its mark.
 
-## What is left
+## Two more causes
 
-- `TestKnownIssueEndedRequestWithinOneStepEndsARelease`: under `restore_only_on_release`, a step that is decided while the cluster is disarmed can reach a request, which ends the release.
-  Keeping it until the step is marked was rejected by argument: an armed cluster could then restore load without a release.
-- `TestKnownIssueDroppedRiseRestartsTheMinHold`: without a release, the load below a dropped rise waits for another minimum hold. A fix needs the earlier timer in the state, and was not attempted.
+- Under `restore_only_on_release`, a step that was decided while the cluster was disarmed could reach a request, which ended the release although that request ended too. That last step now waits
+  until the cluster is armed and a setpoint or a census shows the request (`TestOnlyACurrentRequestWithinOneStepEndsARelease`). Keeping the release until the step is marked was rejected by argument:
+  an armed cluster could then restore load without a release. A step in the first L+4 slots of an outage still ends the release, because the cluster then counts as armed.
+- Without a release, the load below a dropped rise waited for another minimum hold. The unapplied rise now keeps the earlier start of that hold, and an applied part of it
+  restarts it (`TestDroppedRiseKeepsTheEndOfTheMinHold`, `TestAppliedPartOfADroppedRiseRestartsTheMinHold`). By the encoding that costs 2 to 4 bytes until a rise is marked.
+
+The Spin model has neither rule.

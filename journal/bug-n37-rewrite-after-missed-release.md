@@ -15,7 +15,6 @@ has ended the hold, or another source's change is unconfirmed.
 **Cost:** a rewrite that arrives before the current slot's decision waits for it. In the simulator, that was up to 200 ms with 60 ms between the zones. If decisions are
 more than 0.8 s late, a Modbus master now gets exception 5 for a rewrite too.
 
-**Left:** the repetition of a change that is not yet confirmed shares that change's confirmation. If decisions arrive over a slot late, that could
-precede the state of F-1. This is from reading the code; no run has shown it.
+The repetition of a change that was not yet confirmed kept this fault, as [N54](bug-n54-repetition-confirmed-after-missed-release.md).
 
 **Tests:** `TestUnchangedRewriteIsNotConfirmedAfterAMissedRelease` fails without the fix. `TestUnchangedRewriteWaitsOnlyForTheCurrentDecision` checks that rewrites need no replicas.

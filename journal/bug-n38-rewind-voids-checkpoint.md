@@ -6,4 +6,5 @@
 - **Fix:** `rewind apply` advances the checkpoint to the directory's newest output, and moves it like a vote. Its ballot ranks it by its original slot, so a stale directory loses.
 - **Tests:** `TestRewindMovesTheCheckpointOnceByTheDistanceOfTheNewestOutput`; repro/operator/rewind_voids_checkpoint.py, also with `--release`.
 - **Cost:** one replaced file per rewind.
-- **Left:** a directory of an earlier release that is rewound before its first decision under this one has no checkpoint, and so does not store the distance.
+- **A sibling:** a directory of bdbd3e2 that was rewound before its first decision under this release had no checkpoint, and so did not store the distance. On real processes, a released hold of 40,000 kW returned.
+  The rewind now creates a checkpoint from the newest output. `TestRewindStoresItsDistanceInADirectoryWithoutACheckpoint` and repro/operator/rewind_after_upgrade_revives_hold.py fail without that.

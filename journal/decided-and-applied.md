@@ -44,9 +44,9 @@ overload of one receiver at the end of a stall: 3 of 200 seeds, against 1 of 200
 
 ## Limits
 
-- While an absent replica group prevents every fall, a hold cannot be told from an ended one. It is then applied after the timeout of rule 3, and delays lower requests until then.
+- While the absent replica group of a [holder](holders.md) prevents every fall, a hold cannot be told from an ended one. It is then applied after the timeout of rule 3, and delays lower requests until then.
   `TestKnownIssueEndedRequestIsShedWhileAGroupIsAbsent` shows it. Without the timeout the cluster would stay disarmed, and dropping the rise could lose a confirmed hold of that group.
 - A proposal for one slot is the last setpoint, which refused slots keep. If no site has a hold, it is applied after an outage of any length, as it would have stayed without one.
   `TestKnownIssueOneSlotProposalIsShedAfterAnOutage` shows it. Without a restoration policy the state does not follow what was applied, so dropping it could restore load.
+  It would also fail a client that proposes once and relies on the refused slots, and nothing tells that client from one whose request has ended.
 - A controller that was absent goes to the others' output at once, because valid outputs are equal. That also holds if it alone had applied a rise.
-- A dropped rise restarts the minimum hold of the load below it.

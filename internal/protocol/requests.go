@@ -79,8 +79,10 @@ func (e *Engine) observeValue(decide *wire.Decide) {
 }
 
 func (e *Engine) getCensus(anchor *decisions.Entry) shedding.Census {
-	census, state := e.requests.GetCensus(e.findAnchor(anchor.GetSlot())), shedding.DecodeState(anchor.GetSlot(), anchor.Value)
-	census.AddAppliedOutput(&state, e.actuation.GetLastOutput())
+	state, output := shedding.DecodeState(anchor.GetSlot(), anchor.Value), e.actuation.GetLastOutput()
+	e.requests.ObserveOutput(&state, output)
+	census := e.requests.GetCensus(e.findAnchor(anchor.GetSlot()))
+	census.AddAppliedOutput(&state, output)
 	return census
 }
 

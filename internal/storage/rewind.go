@@ -146,7 +146,9 @@ func (d *dataDirectory) rewindCheckpoint(first, rewindSlot model.Slot) error {
 			newest.Slot, newest.Kilowatts = record.Slot, record.OutputKilowatts
 		}
 	}
-	if err := errors.Join(err, journal.closeJournal(), records.closeSegments()); err != nil || checkpoint.Slot == 0 {
+	// An earlier release wrote no checkpoint. Without one that has the distance, a resume would leave the request records ahead of every release.
+	needsFirstCheckpoint := newest.Slot >= first && !slices.Contains(d.names, checkpointFileName)
+	if err := errors.Join(err, journal.closeJournal(), records.closeSegments()); err != nil || checkpoint.Slot == 0 && !needsFirstCheckpoint {
 		return err
 	}
 	if last := max(newest.Slot, checkpoint.Slot); last >= first {

@@ -189,3 +189,14 @@ func TestRewindMovesTheCheckpointOnceByTheDistanceOfTheNewestOutput(t *testing.T
 		}
 	}
 }
+
+func TestRewindStoresItsDistanceInADirectoryWithoutACheckpoint(t *testing.T) {
+	disk := loadGoldenDisk(t, "v3")
+	_, err := rewindDisk(disk, baseSlot+10)
+	testutil.RequireNoError(t, err)
+	store, _, err := storage.Open(disk, dataDirectory, getRewoundIdentity(baseSlot+10), shortRetention)
+	testutil.RequireNoError(t, err)
+	checkpoint := store.GetCheckpoint()
+	state := shedding.DecodeState(checkpoint.Slot, checkpoint.Value)
+	testutil.RequireEqual(t, "slot and distance", []model.Slot{checkpoint.Slot, state.GetRewoundSlots()}, []model.Slot{baseSlot + 10, 29})
+}

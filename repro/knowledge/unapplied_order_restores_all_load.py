@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N55
 """Under restore_only_on_release, 100,000 kW is shed and waits for a release. More than max_excluded sites are cut off for 6 s. Just then an operator
 orders MORE, 150,000 kW for 2 s. The order is decided, and expires before any controller can apply it. Nobody releases.
 Expected (P13): the output stays at 100,000 kW or more, as it does both without the order and if the order is applied.

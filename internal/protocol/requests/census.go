@@ -66,6 +66,9 @@ func (r *Registry) buildCensus(anchor *Anchor) shedding.Census {
 	if anchor.Roster != nil && !anchor.Roster.Lists(r.config.ID) {
 		return stated.GetCensus()
 	}
+	for _, request := range r.recovered.requests {
+		stated.AddRecorded(request)
+	}
 	for _, hold := range state.GetInherited() {
 		if !r.Replicas.trackInheritedSync(hold.Site) {
 			stated.AddUnsyncedHold()

@@ -23,6 +23,8 @@ const (
 	storedLifetimeSlots = 2
 	// maxPublications covers those whose acknowledgements have not expired.
 	maxPublications = int(ackLifetime/model.SlotDuration) + 1
+	// maxRewrites bounds the waiting rewrites. A later one also confirms those that are deleted.
+	maxRewrites = 2 * keptRounds
 )
 
 // publication states that the site's record has reflected the writes up to writeID since the cut-off of slot, at a monotonic time.
@@ -38,13 +40,19 @@ type storedWrite struct {
 	slot    model.Slot
 }
 
+// rewrite repeats a hold from a slot on. It waits for the decision before that slot, and for the confirmation of the changes up to changeID.
+type rewrite struct {
+	writeID, changeID uint64
+	from              model.Slot
+}
+
 // confirmations numbers the writes whose clients wait, from 1.
 type confirmations struct {
-	lastWriteID, confirmedWriteID uint64
+	// lastChangeID is that of the newest write that needs replication.
+	lastWriteID, lastChangeID, confirmedWriteID uint64
 	// stored has each slot at the index of getRoundIndex.
-	stored [keptRounds]storedWrite
-	// rewrites repeat a confirmed hold from their slots on, and wait for the decisions before those. They precede every unconfirmed change.
-	rewrites []storedWrite
+	stored   [keptRounds]storedWrite
+	rewrites []rewrite
 }
 
 // GetUnconfirmedWrite returns the ID that ConfirmWrites must reach to confirm the newest write of name, or 0 if that is confirmed.
@@ -58,17 +66,19 @@ func (r *Registry) GetUnconfirmedWrite(name model.Source) uint64 {
 // acceptWrite makes next the newest write of name.
 func (r *Registry) acceptWrite(name model.Source, next write) {
 	writer, changesHold := r.sources.addWrite(name, next, r.Replicas.getOwn().record.Requests, &r.observed)
-	// A decision that has yet to arrive can have ended the hold that next repeats. A repetition of an unconfirmed change shares its ID.
-	needsDecision := next.request.IsStanding() && next.request.Kilowatts > 0 && r.observed.GetSlot() < next.from-1 && writer.writeID <= r.getLastStoredWriteID()
-	if !changesHold && needsDecision && r.lastWriteID == r.getLastStoredWriteID() {
-		earlier := slices.DeleteFunc(r.rewrites, func(rewrite storedWrite) bool {
-			return rewrite.slot >= next.from || rewrite.slot < next.from-keptRounds
-		})
-		r.rewrites = append(earlier, storedWrite{r.lastWriteID + 1, next.from})
-	}
+	// A decision that has yet to arrive can have ended the hold that next repeats.
+	needsDecision := next.request.IsStanding() && next.request.Kilowatts > 0 && r.observed.GetSlot() < next.from-1
 	if changesHold || needsDecision {
 		r.lastWriteID++
 		writer.writeID = r.lastWriteID
+	}
+	if changesHold {
+		r.lastChangeID = r.lastWriteID
+	} else if needsDecision {
+		earlier := slices.DeleteFunc(r.rewrites, func(waiting rewrite) bool {
+			return waiting.from >= next.from && waiting.changeID == r.lastChangeID || waiting.from < next.from-keptRounds
+		})
+		r.rewrites = append(earlier[max(0, len(earlier)+1-maxRewrites):], rewrite{r.lastWriteID, r.lastChangeID, next.from})
 	}
 	if r.GetUnconfirmedWrite(name) != 0 {
 		r.Replicas.confirmationDeadline = r.config.Clock.GetMonotonic() + confirmationTimeout
@@ -78,26 +88,20 @@ func (r *Registry) acceptWrite(name model.Source, next write) {
 // IsConfirming reports whether ConfirmWrites can confirm a write.
 func (r *Registry) IsConfirming() bool { return len(r.rewrites) > 0 || r.Replicas.IsConfirming() }
 
-// getLastStoredWriteID returns the ID up to which the writes need no replication: they are confirmed, or repeat a confirmed hold.
-func (r *Registry) getLastStoredWriteID() uint64 {
-	if len(r.rewrites) > 0 {
-		return r.rewrites[len(r.rewrites)-1].writeID
-	}
-	return r.confirmedWriteID
-}
-
-// replicateEndedRewrites treats the waiting rewrites as changes if the observed state has ended a hold that one of them repeats.
-func (r *Registry) replicateEndedRewrites() {
-	if len(r.rewrites) > 0 && slices.ContainsFunc(r.sources, func(writer source) bool {
-		return writer.writeID != 0 && slices.ContainsFunc(writer.writes, func(w write) bool { return w.from >= r.rewrites[0].slot && r.observed.HasEnded(w.request) })
+// replicateEndedRuns takes the successor of the observed state. If that ends a run of identical writes,
+// what the replicas have stored so far has ended too. So an unconfirmed write that continues the run becomes a change.
+func (r *Registry) replicateEndedRuns(state *shedding.State) {
+	if slices.ContainsFunc(r.sources, func(writer source) bool {
+		return writer.writeID != 0 && slices.ContainsFunc(writer.writes, func(w write) bool { return state.HasEnded(w.request) && !r.observed.HasEnded(w.request) })
 	}) {
-		r.rewrites = nil
+		r.lastChangeID, r.rewrites, r.Replicas.publications = r.lastWriteID, nil, nil
+		clear(r.stored[:])
 	}
 }
 
 // hasUnpublishedWrite reports whether a client can be waiting for a write that is in no publication.
 func (r *Registry) hasUnpublishedWrite() bool {
-	return r.lastWriteID > max(r.getLastStoredWriteID(), r.Replicas.getNewestPublication().writeID) && r.config.Clock.GetMonotonic() < r.Replicas.confirmationDeadline
+	return r.lastChangeID > max(r.confirmedWriteID, r.Replicas.getNewestPublication().writeID) && r.config.Clock.GetMonotonic() < r.Replicas.confirmationDeadline
 }
 
 // addPublication follows the cut-off of slot, if the site's record reflects the writes that are in force then.
@@ -125,9 +129,9 @@ func (r *Registry) ConfirmWrites(slot model.Slot) (writeID uint64) {
 			writeID = max(writeID, stored.writeID)
 		}
 	}
-	for _, rewrite := range r.rewrites {
-		if rewrite.slot <= anchor.Slot+1 {
-			writeID = max(writeID, rewrite.writeID)
+	for _, waiting := range r.rewrites {
+		if waiting.from <= anchor.Slot+1 && waiting.changeID <= max(writeID, r.confirmedWriteID) {
+			writeID = max(writeID, waiting.writeID)
 		}
 	}
 	if writeID <= r.confirmedWriteID || !r.isServed(&anchor) {
@@ -140,7 +144,7 @@ func (r *Registry) ConfirmWrites(slot model.Slot) (writeID uint64) {
 		}
 	}
 	r.Replicas.publications = slices.DeleteFunc(r.Replicas.publications, func(published publication) bool { return published.writeID <= writeID })
-	r.rewrites = slices.DeleteFunc(r.rewrites, func(rewrite storedWrite) bool { return rewrite.writeID <= writeID })
+	r.rewrites = slices.DeleteFunc(r.rewrites, func(waiting rewrite) bool { return waiting.writeID <= writeID })
 	return writeID
 }
 

@@ -438,3 +438,25 @@ func TestLateDecisionOfABlockEndsNoWriteFromAfterTheUnblock(t *testing.T) {
 	g.runSlots(1)
 	g.requireOutput(8, 700)
 }
+
+// The site gets each decision one or two slots late, and so repeats its write before it has seen the release.
+func TestRepetitionOfAnUnconfirmedWriteOutlastsAMissedRelease(t *testing.T) {
+	for lateSlotCount := model.Slot(1); lateSlotCount <= 2; lateSlotCount++ {
+		g, outsider := newGridWithOutsider(t)
+		site := &g.controllers[0]
+		site.isDeaf, g.isListed = true, func(model.NodeID) bool { return true }
+		g.writeRegister(0, 80_000)
+		g.runSlots(3)
+		g.submitCommand(outsider, releaseCommand)
+		g.runSlots(1)
+		g.writeRegister(0, 80_000)
+		for slot := g.slot - lateSlotCount; site.GetUnconfirmedWrite(relay) != 0 && slot < g.slot; slot++ {
+			site.ObserveValue(slot, g.anchors[slot].Value, true)
+			site.ConfirmWrites(g.slot - 1)
+		}
+		site.isDeaf = false
+		testutil.RequireEqual(t, "confirmed", g.runUntilConfirmed(0, relay), true)
+		site.isDown, g.isListed = true, func(id model.NodeID) bool { return id != 0 }
+		g.requireOutput(20, 80_000)
+	}
+}

@@ -230,6 +230,7 @@ func (g *grid) certifyAnchor(anchor requests.Anchor, learners []model.NodeID) {
 		}
 		c.results = append(c.results, c.ObserveValue(anchor.Slot, anchor.Value, true)...)
 		c.Replicas.ObserveRoster(anchor.Roster, anchor.Slot)
+		c.ObserveOutput(c.GetObserved(), g.statedOutput)
 		stated, output := c.GetCensus(anchor), g.statedOutput
 		output.IsOutdated = c.hasLostOutput
 		if stated.AddAppliedOutput(c.GetObserved(), output); stated.IsPresent() {

@@ -47,6 +47,7 @@ type Registry struct {
 	observed shedding.State
 	// hasPublished is set once this process has published a record.
 	hasPublished bool
+	recovered    recoveredHolds
 	censuses
 	confirmations
 }
@@ -117,12 +118,12 @@ func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely boo
 	}
 	r.Replicas.observeState(&state, r.config.Cluster)
 	// The state can forget an unblock, so the site itself deletes what the block has ended. A later write can follow the unblock.
-	r.observed = state
-	r.replicateEndedRewrites()
 	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
 		newest, _ := known.findWrite(shedding.Forever, &state)
 		return newest.from <= slot && state.HasEnded(newest.request)
 	})
+	r.replicateEndedRuns(&state)
+	r.observed = state
 	return r.commands.CollectResults(r.config.Cluster, &r.observed)
 }
 

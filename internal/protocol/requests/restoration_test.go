@@ -278,3 +278,68 @@ func TestAppliedRiseEndsARelease(t *testing.T) {
 		})
 	}
 }
+
+func TestUnappliedOrderAboveTheOutputRestoresNothing(t *testing.T) {
+	for _, policy := range []model.Policy{{RestoresOnlyOnRelease: true}, {MinHold: time.Hour}} {
+		g := newGridWithZeroProposer(t, policy)
+		g.proposeLoad(1, 400, 1)
+		g.requireOutput(4, 400)
+		g.isDisarmed = true
+		g.submitCommand(2, model.Command{Kind: model.CommandOrder, Kilowatts: 600, SlotCount: 8})
+		g.runSlots(24)
+		g.isDisarmed = false
+		testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(400, 40)), []uint32{400})
+	}
+}
+
+// The request is no rise, but the step that is due while the cluster is disarmed would reach it.
+func TestOnlyACurrentRequestWithinOneStepEndsARelease(t *testing.T) {
+	for kilowatts, expected := range map[uint32][]uint32{0: {300, 200, 100, 0}, 250: {300, 250}} {
+		for _, actionDelay := range []model.Slot{1, 4, 15} {
+			g := newGridWithZeroProposer(t, model.Policy{RestoresOnlyOnRelease: true, RestoreStepKilowatts: 100, RestoreInterval: 3 * time.Second})
+			g.actionDelay = actionDelay
+			g.writeRegister(1, 400)
+			g.requireOutput(40, 400)
+			g.submitCommand(2, releaseCommand)
+			g.requireOutput(1, 300)
+			g.isDisarmed = true
+			for _, written := range []uint32{250, 250, kilowatts} {
+				g.writeRegister(1, written)
+				g.runSlots(20)
+			}
+			g.isDisarmed = false
+			testutil.RequireEqual(t, "applied outputs", slices.Compact(append([]uint32{300}, g.listAppliedOutputs(300, 200)...)), expected)
+			g.writeRegister(1, 0)
+			g.requireOutput(80, kilowatts)
+		}
+	}
+}
+
+func TestDroppedRiseKeepsTheEndOfTheMinHold(t *testing.T) {
+	listOutputs := func(kilowatts uint32) []uint32 {
+		g := newGridWithZeroProposer(t, model.Policy{MinHold: 25 * time.Second})
+		g.proposeLoad(1, 400, 1)
+		g.requireOutput(40, 400)
+		g.runDisarmedRequest(kilowatts)
+		return g.listAppliedOutputs(400, 40)
+	}
+	expected := listOutputs(0)
+	testutil.RequireEqual(t, "slots until the fall without a rise", slices.Index(expected, 0), 20)
+	testutil.RequireEqual(t, "applied outputs", listOutputs(800), expected)
+}
+
+func TestAppliedPartOfADroppedRiseRestartsTheMinHold(t *testing.T) {
+	for _, isRiseMarked := range []bool{true, false} {
+		g := newGridWithZeroProposer(t, model.Policy{MinHold: 25 * time.Second})
+		g.actionDelay = 4
+		g.proposeLoad(1, 400, 1)
+		g.requireOutput(90, 400)
+		if g.isDisarmed = !isRiseMarked; g.isDisarmed {
+			g.statedOutput = model.Actuation{Slot: g.slot, Kilowatts: 600}
+		}
+		g.writeRegister(1, 600)
+		g.requireOutput(1, 600)
+		g.runDisarmedRequest(800)
+		testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(600, 60)), []uint32{600})
+	}
+}

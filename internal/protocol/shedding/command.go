@@ -86,7 +86,10 @@ func (s *State) applyOldestCommand(cluster *model.Cluster, commands []command, e
 		if c.slotCount > 0 {
 			s.order.last = s.slot + c.slotCount - 1
 		}
-		s.authorizeFall()
+		// A higher order is a rise. If that is dropped, it must leave no fall to resume.
+		if c.kilowatts <= s.output {
+			s.authorizeFall()
+		}
 	case model.CommandBlock:
 		s.blockSite(c.target)
 	case model.CommandUnblock:

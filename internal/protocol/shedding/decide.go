@@ -62,7 +62,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	if !base.Value.Epoch.Stage.IsPending() {
 		s.omitImpliedHolders(confirmationCount)
 	}
-	s.advanceOutput(&cluster.Policy)
+	s.advanceOutput(&cluster.Policy, s.mayDemandBeStale(&base.Progress, evidence))
 	s.updateWithholding(&cluster.Policy, &base.Progress, evidence)
 	return s.setpoint, s.encode()
 }

@@ -79,7 +79,7 @@ func TestLargestWithheldStateFits(t *testing.T) {
 	s.withholding = withholding{testSlot + 16, testSlot, 0}
 	expected := s
 	s.holders, s.areHoldersExpiring = Holders{sites: []model.NodeID{9999}, unstored: []UnstoredWrite{{9999, 1, true}}}, true
-	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1}, s.floor, suspendedRelease{1, true}
+	s.unapplied, s.withholding.requestedKilowatts, s.suspended = unappliedRise{s.floor, 1, 1}, s.floor, suspendedRelease{1, true}
 	output := s.encode()
 	testutil.RequireEqual(t, "fits", len(output.Encoded) <= model.MaxOutputStateBytes, true)
 	testutil.RequireEqual(t, "state", DecodeState(testSlot, model.Value{Output: output}), expected)

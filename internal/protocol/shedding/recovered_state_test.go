@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestRecoveredStateDropsExpiredRequestsAndKeepsTheBlocks(t *testing.T) {
@@ -74,12 +73,4 @@ func TestRecoveredOutputStaysIfItsHoldsAreLost(t *testing.T) {
 			t.Errorf("state=%+v, expected a demand of 500 kW", state)
 		}
 	}
-}
-
-// The only hold of 500 kW has expired during the outage. The census equals that of a lost hold.
-func TestKnownIssueEndedHoldKeepsARecoveredOutput(t *testing.T) {
-	state := recoverTestState(State{output: 500, floor: 500, confirmationCount: 1}, 500)
-	state.adoptConfiguration(&model.Cluster{}, state.slot)
-	applyTestCensus(&state, 200, 100)
-	testutil.ExpectFailure(t, "N41", "demand", state.getDemand(), 500, 200)
 }

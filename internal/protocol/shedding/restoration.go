@@ -95,17 +95,22 @@ func (s *State) startMissingTimers(policy *model.Policy, mayHaveNewPolicy bool) 
 // advanceOutput raises the output to the demand at once, and lowers it as policy allows.
 // The timers must have elapsed by the next slot: if the action delay falls, a later slot applies the fall before this one is due.
 // After a gap in the slots or in the marks it still falls by one step only.
-func (s *State) advanceOutput(policy *model.Policy) {
+// If mayDemandBeStale is set, the step that would reach the demand, and so end a release, waits.
+func (s *State) advanceOutput(policy *model.Policy, mayDemandBeStale bool) {
 	demand, dueSlot, change := s.getDemand(), s.slot+1, timer{start: s.slot, isPending: true}
 	needsRelease := (policy.RestoresOnlyOnRelease || s.isAwaitingRelease) && !s.isAuthorized
 	mayFall := demand < s.output && !needsRelease && (s.isMinHoldLifted || s.minHold.hasElapsed(policy.MinHold, dueSlot))
 	switch {
 	case demand > s.output:
+		if s.unapplied.kilowatts == 0 && policy.MinHold > 0 && !s.minHold.isPending {
+			s.unapplied.minHoldStart = s.minHold.start
+		}
 		s.unapplied.setKilowatts(s.unapplied.kilowatts+demand-s.output, s.slot)
 		s.output, s.minHold = demand, change
 		s.suspendRelease()
 	case mayFall && policy.RestoreStepKilowatts == 0:
 		s.lowerOutput(s.output - demand)
+	case mayDemandBeStale && policy.RestoresOnlyOnRelease && s.output-demand <= policy.RestoreStepKilowatts:
 	case mayFall && !s.step.isPending && s.step.hasElapsed(policy.RestoreInterval, dueSlot):
 		s.lowerOutput(min(s.output-demand, policy.RestoreStepKilowatts))
 		s.step = change

@@ -110,6 +110,9 @@ func (s *State) ListUnreplicated() []Request {
 	return slices.DeleteFunc(slices.Concat(s.unreplicated, s.inherited), func(r Request) bool { return !r.HasSource() })
 }
 
+// IsPinRecovered reports whether the output is that of RecoverState, and no census has accounted for it yet.
+func (s *State) IsPinRecovered() bool { return s.isPinned && s.isPinRecovered }
+
 // IsWaived reports whether the floor can fall without a statement about site.
 func (s *State) IsWaived(site model.NodeID) bool { return slices.Contains(s.waived, site) }
 

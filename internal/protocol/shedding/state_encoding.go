@@ -72,6 +72,8 @@ const (
 	// flagSuspended: varint(age of riseSlot * 2 + 1 if the fall was authorized). It precedes the section of flagInherited.
 	flagSuspended
 	flagPinRecovered
+	// flagEarlierMinHold: age of unappliedRise.minHoldStart. It precedes the section of flagInherited.
+	flagEarlierMinHold
 	allFlags = 1<<(7+iota) - 1
 )
 
@@ -132,7 +134,7 @@ func (s *State) getFlags() uint64 {
 		packBit(s.minHold.start != 0, flagMinHoldStart) | packBit(s.step.start != 0, flagStepStart) | packBit(s.isMinHoldLifted, flagMinHoldLifted) |
 		packBit(s.isAwaitingRelease, flagAwaitingRelease) | packBit(s.unapplied.kilowatts > 0, flagUnapplied) | packBit(s.IsWithheld(), flagWithheld) |
 		packBit(s.earlierFloor.kilowatts > 0, flagEarlierFloor) | packBit(s.lastCommandDelay != 0, flagCommandDelay) | packBit(s.rewoundSlots > 0, flagRewound) | packBit(len(s.inherited) > 0, flagInherited) |
-		packBit(s.suspended.riseSlot != 0, flagSuspended) | packBit(s.isPinned && s.isPinRecovered, flagPinRecovered)
+		packBit(s.suspended.riseSlot != 0, flagSuspended) | packBit(s.IsPinRecovered(), flagPinRecovered) | packBit(s.unapplied.minHoldStart != 0, flagEarlierMinHold)
 }
 
 func (s *State) appendSections(buffer []byte) []byte {
@@ -175,6 +177,7 @@ func (s *State) appendSections(buffer []byte) []byte {
 	appendIfSet(flagRewound, int64(s.rewoundSlots))
 	appendIfSet(flagCommandDelay, int64(s.lastCommandDelay+1))
 	appendIfSet(flagSuspended, s.packTimer(timer{start: s.suspended.riseSlot, isPending: s.suspended.wasAuthorized}))
+	appendIfSet(flagEarlierMinHold, int64(min(s.slot-s.unapplied.minHoldStart, maxTimerSlots)))
 	if buffer = s.appendInherited(buffer); s.hasHolderSection() {
 		buffer = appendHolders(buffer, s.slot, &s.holders)
 	}
@@ -322,6 +325,7 @@ func (s *State) readProgressSections(r *fieldReader, flags uint64) {
 		packed := r.readTimer()
 		s.suspended = suspendedRelease{packed.start, packed.isPending}
 	}
+	s.unapplied.minHoldStart = s.slot - readIfSet(r, flags, flagEarlierMinHold, maxTimerSlots, s.slot)
 }
 
 func compareUnblocks(a, b unblock) int { return cmp.Compare(a.site, b.site) }

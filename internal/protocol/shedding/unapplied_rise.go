@@ -12,13 +12,23 @@ type unappliedRise struct {
 	kilowatts uint32
 	// firstSlot is the earliest slot that can have made it.
 	firstSlot model.Slot
+	// minHoldStart is the start of the minimum hold of the load below the rise, or 0 if that is unknown.
+	minHoldStart model.Slot
 }
 
 // setKilowatts takes firstSlot only for a new rise.
 func (u *unappliedRise) setKilowatts(kilowatts uint32, firstSlot model.Slot) {
-	if *u = (unappliedRise{kilowatts, cmp.Or(u.firstSlot, firstSlot)}); kilowatts == 0 {
+	if *u = (unappliedRise{kilowatts, cmp.Or(u.firstSlot, firstSlot), u.minHoldStart}); kilowatts == 0 {
 		*u = unappliedRise{}
 	}
+}
+
+// setExcess takes how far the output is above one that has been applied. An applied part of the rise restarts the minimum hold below the rest.
+func (s *State) setExcess(kilowatts uint32, firstSlot model.Slot) {
+	if s.unapplied.minHoldStart != 0 && kilowatts < s.unapplied.kilowatts {
+		s.unapplied.minHoldStart = s.slot
+	}
+	s.unapplied.setKilowatts(kilowatts, firstSlot)
 }
 
 // getExcess returns how far the output is above kilowatts.
@@ -47,7 +57,7 @@ func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 		}
 		// A mark from before the rise covers none of it, because a fall can lie between them.
 		if excess := s.getExcess(marked.output); s.minHold.isPending && (marked.slot >= s.unapplied.firstSlot || excess > s.unapplied.kilowatts) {
-			s.unapplied.setKilowatts(excess, marked.slot+1)
+			s.setExcess(excess, marked.slot+1)
 		}
 		s.minHold.observeApplied(marked.slot, s.slot)
 		s.step.observeApplied(marked.slot, s.slot)
@@ -56,12 +66,14 @@ func (s *State) observeProgress(progress *Progress, evidence *Evidence) {
 		return
 	}
 	if excess := s.getExcess(evidence.Census.appliedKilowatts); excess < s.unapplied.kilowatts {
-		s.unapplied.setKilowatts(excess, s.slot)
+		s.setExcess(excess, s.slot)
 		s.suspended = suspendedRelease{}
 	}
 	// Nobody who has acknowledged the anchor has applied the rest, or still can. The output rises again if the demand has it.
 	if s.IsWithheld() && evidence.Anchor >= s.withholding.lastMarkSlot {
-		s.resumeRelease()
+		if s.resumeRelease(); s.unapplied.minHoldStart != 0 {
+			s.minHold = timer{start: s.unapplied.minHoldStart}
+		}
 		s.lowerOutput(s.unapplied.kilowatts)
 	}
 }

@@ -58,6 +58,12 @@ func (s *State) updateWithholding(policy *model.Policy, progress *Progress, evid
 	}
 }
 
+// mayDemandBeStale reports whether the requests behind the demand can end, or have ended, before the slot is applied: the cluster is disarmed, or a census that can show that is yet to come.
+func (s *State) mayDemandBeStale(progress *Progress, evidence *Evidence) bool {
+	isShown := s.getDemand() <= max(s.setpoint.Kilowatts, s.getCertifiedDemand(evidence))
+	return s.getDemand() > s.order.kilowatts && (progress.MarkedSlot == 0 || !isShown && (s.IsAwaitingCensus() || !evidence.isUsableIn(s.slot)))
+}
+
 // getCertifiedDemand returns the value that the holds in the census of evidence confirm, or the last setpoint if that is
 // higher and the census has not ended it. A certificate omits only a census that confirms its anchor's floor.
 func (s *State) getCertifiedDemand(evidence *Evidence) uint32 {

@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+"""Site 5 holds 70,000 kW for 10 s over HTTP, and site 6 holds 30,000 kW from a Modbus master that writes only on a change. The first hold expires
+during a power cut, after which the acceptors have empty disks, and the operator runs `resume`.
+Expected (P4, P8): the output falls to the remaining hold of 30,000 kW.
+
+Usage: BINARY [--control]. The control keeps the disks, and so needs no resume."""
+from operator_harness import *
+
+cluster = OperatorCluster(9, 1)
+cluster.start_nodes(cluster.ids)
+cluster.wait_for_output(0)
+cluster.write_accepted_proposal(6, 30000)
+wait_until(lambda: cluster.put_proposal(5, 70000, 40)[0] == 200)
+cluster.wait_for_output(70000)
+time.sleep(6)
+cluster.kill_nodes(cluster.ids)
+time.sleep(5)
+if not IS_CONTROL:
+    cluster.erase_disks(cluster.committee)
+cluster.start_nodes(cluster.ids)
+if not IS_CONTROL:
+    wait_until(lambda: 'gridpact resume' in cluster.get_status(8).get('reason', ''))
+    cluster.run_client(8, 'resume')
+wait_until(lambda: cluster.get_status(8)['output']['valid'])
+time.sleep(8)
+output_kw = cluster.get_output_kw(8)
+report_result(output_kw != 30000, f'output_kw={output_kw} after the hold of 70000 kW expired (expected 30000)')
