@@ -181,3 +181,19 @@ func TestOneFetchCoversManyShortRunsOfOldSlots(t *testing.T) {
 		t.Errorf("fetchCount=%d, missing slot=%d, expected at most %d fetches and a complete history", fetchCount, missing, runCount/8)
 	}
 }
+
+// stalledHistory times out on each read of old slots.
+type stalledHistory struct{ *componenttest.History }
+
+func (stalledHistory) TryRead(func()) bool { return false }
+
+func TestGapExpiresWhileTheDiskStalls(t *testing.T) {
+	f, server := newFixture(0), newFixture(1)
+	f.Topology.Cluster.RetentionSlots = model.MinRetentionSlots
+	f.ExtendHistory(slot - 10)
+	f.fetchFrom(server, 20)
+	f.Decisions.History = stalledHistory{f.History}
+	if f.fetchFrom(server, 2*model.MinRetentionSlots); len(f.ListOpenGaps()) > 0 {
+		t.Errorf("gaps=%+v, expected none before the retention", f.ListOpenGaps())
+	}
+}

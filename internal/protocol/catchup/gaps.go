@@ -159,6 +159,10 @@ func (c *CatchUp) narrowGap(index int) *Gap {
 	if g.attempts >= maxPrunedAttempts {
 		g.First = max(g.First, c.decisions.History.GetPrunedEnd())
 	}
+	if g.First > g.Last {
+		c.gaps = slices.Delete(c.gaps, index, index+1)
+		return nil
+	}
 	// While fetches succeed, the search for the run's start covers only one request.
 	maxCount := model.Slot(consensus.MaxRecoverySlots + 1)
 	if g.attempts == minOpenAttempts-1 {
