@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -218,20 +219,25 @@ func FuzzEngineSurvivesAuthenticMessages(f *testing.F) {
 }
 
 // measureBytes estimates the memory that is reachable from value, without following interfaces.
-func measureBytes(value reflect.Value, visited map[uintptr]bool) (total int) {
+// Unless slotStates is nil, it appends the states of each step.SlotStates to that instead of counting them.
+func measureBytes(value reflect.Value, visited map[uintptr]bool, slotStates *[]reflect.Value) (total int) {
+	if slotStates != nil && strings.HasPrefix(value.Type().Name(), "SlotStates[") {
+		*slotStates = append(*slotStates, value.FieldByName("states"))
+		return 0
+	}
 	switch value.Kind() {
 	case reflect.Pointer:
 		if !value.IsNil() && !visited[value.Pointer()] {
 			visited[value.Pointer()] = true
-			total = int(value.Type().Elem().Size()) + measureBytes(value.Elem(), visited)
+			total = int(value.Type().Elem().Size()) + measureBytes(value.Elem(), visited, slotStates)
 		}
 	case reflect.Struct:
 		for _, field := range value.Fields() {
-			total += measureBytes(field, visited)
+			total += measureBytes(field, visited, slotStates)
 		}
 	case reflect.Map, reflect.Slice, reflect.Array:
 		for _, element := range value.Seq2() {
-			if total += measureBytes(element, visited); value.Kind() != reflect.Array {
+			if total += measureBytes(element, visited, slotStates); value.Kind() != reflect.Array {
 				total += max(8, int(element.Type().Size()))
 			}
 		}
@@ -243,8 +249,10 @@ func measureBytes(value reflect.Value, visited map[uintptr]bool) (total int) {
 func TestEngineMemoryIsBoundedUnderArbitraryMessages(t *testing.T) {
 	const (
 		slotCount, messagesPerSlot = 3000, clusterBudget
-		// An engine takes about 50 kB. A leak of 2 bytes per message exceeds the limit.
-		limitBytes = 200 << 10
+		// An engine takes about 130 kB beside the states of its active slots. A leak of 1 byte per message exceeds the limit.
+		limitBytes = 150 << 10
+		// An injected roster of slow links raises the number of active slots for a while.
+		maxActiveSlots, maxStateBytes = 64, 2 << 10
 	)
 	actions := script{startCluster(t), drawInput(1, slotCount*messagesPerSlot*80)}
 	var sizes []int
@@ -253,7 +261,14 @@ func TestEngineMemoryIsBoundedUnderArbitraryMessages(t *testing.T) {
 			actions.injectMessage(0)
 		}
 		if actions.runFor(model.SlotDuration); slot%250 == 249 {
-			sizes = append(sizes, measureBytes(reflect.ValueOf(actions.members[0].engine), map[uintptr]bool{}))
+			var slotStates []reflect.Value
+			visited := map[uintptr]bool{}
+			sizes = append(sizes, measureBytes(reflect.ValueOf(actions.members[0].engine), visited, &slotStates))
+			for _, states := range slotStates {
+				if size := measureBytes(states, visited, nil); states.Len() > maxActiveSlots || size > states.Len()*maxStateBytes {
+					t.Errorf("slot=%d: %v has %d states in %d bytes, expected at most %d of %d bytes each", slot, states.Type(), states.Len(), size, maxActiveSlots, maxStateBytes)
+				}
+			}
 		}
 	}
 	counters := actions.getStatus(0).Counters
