@@ -39,6 +39,8 @@ type member struct {
 	// unconfirmedSync and unconfirmedRequests are confirmed in the next step.
 	unconfirmedSync, unconfirmedRequests uint64
 	maxProtocolVersion                   int
+	// losesConfigurations makes each write of a configuration fail.
+	losesConfigurations bool
 }
 
 // cluster runs real engines, keys and stores in steps. Unlike the simulator, it lets a test call the engines.
@@ -121,6 +123,9 @@ func (c *cluster) getStatus(id model.NodeID) model.Status {
 
 func (c *cluster) storeConfigurations(id model.NodeID) {
 	owner := &c.members[id]
+	if owner.losesConfigurations {
+		return
+	}
 	for _, record := range c.output.Configurations {
 		owner.configurations = append(slices.DeleteFunc(owner.configurations, func(stored model.ConfigurationRecord) bool { return stored.Epoch == record.Epoch }), record)
 		slices.SortFunc(owner.configurations, func(a, b model.ConfigurationRecord) int { return cmp.Compare(a.Epoch, b.Epoch) })

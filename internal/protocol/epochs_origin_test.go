@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,5 +50,23 @@ func TestChangeThatIsBuiltDuringAnotherOneIsRefused(t *testing.T) {
 	c.applyChange(1, changeDepth)
 	if err := engine.CheckConfiguration(<-built); !errors.Is(err, model.ErrCommandSuperseded) {
 		t.Errorf("error=%v, expected a superseded change", err)
+	}
+}
+
+func TestChangeNeedsMoreThanMaxFaultsDisks(t *testing.T) {
+	t.Parallel()
+	for diskCount := range 4 {
+		c := startChangingCluster(t)
+		for index := diskCount; index < len(c.members); index++ {
+			c.members[index].losesConfigurations = true
+		}
+		author, err := c.submitChange(0, changeDepth)
+		testutil.RequireNoError(t, err)
+		if err = c.awaitResult(author, 12*time.Second); diskCount > c.getNewest().Cluster.MaxFaults {
+			testutil.RequireNoError(t, err)
+			c.requireConvergence(8 * time.Second)
+		} else if !errors.Is(err, model.ErrCommandExpired) || !strings.Contains(err.Error(), "disks") {
+			t.Errorf("diskCount=%d: error=%v, expected an abandoned change that names the disks", diskCount, err)
+		}
 	}
 }

@@ -254,7 +254,7 @@ func (a *Acknowledger) AnswerPoll(to model.NodeID, entry *decisions.Entry) {
 	state.answered = append(state.answered, to)
 	ack := &wire.Ack{Anchor: entry.GetSlot()}
 	if relay := state.collectors[roleRelay]; relay != nil {
-		ack.ForSubtree, ack.Statement = true, relay.tally.Merge()
+		ack.ForSubtree, ack.Statement = true, a.mergeStatements(relay)
 	} else {
 		ack.Statement = a.buildOwnStatement(entry)
 	}
@@ -317,11 +317,17 @@ func (a *Acknowledger) advanceCollector(entry *decisions.Entry, role int, source
 	}
 }
 
+func (a *Acknowledger) mergeStatements(source *collector) knowledge.Statement {
+	statement := source.tally.Merge()
+	statement.Readiness.TrimHolders(a.schedule.Topology.Cluster.MaxFaults)
+	return statement
+}
+
 // sendMerged acknowledges to the parent. The first acknowledgement answers the parent's Decide.
 func (a *Acknowledger) sendMerged(entry *decisions.Entry, source *collector) {
 	slot, layout, class := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot()), a.schedule.GetEssentialClass(entry.GetSlot())
 	position := &layout.Positions[source.position]
-	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: source.tally.Merge()}
+	ack := &wire.Ack{Anchor: slot, ForSubtree: !position.IsHead(), ForGroup: position.IsHead(), Statement: a.mergeStatements(source)}
 	source.lastAckAt = a.ctx.Now
 	switch source.ackCount++; {
 	case position.IsHead():

@@ -189,7 +189,8 @@ func (s *Submitter) UpdateResult() {
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots && s.tracker.raisesVersion(&running.item.ConfigurationContent):
 		s.reportResult(fmt.Errorf("%w: not all members have confirmed protocol_version=%d; upgrade those whose status or metrics show a lower max_protocol_version", model.ErrRefused, running.item.ProtocolVersion))
 	case running.announcedSlot != 0 && slot < running.announcedSlot+preparationSlots:
-		s.reportResult(fmt.Errorf("%w: the change was abandoned, because this controller was unreachable before any other had its configuration", model.ErrCommandExpired))
+		s.reportResult(fmt.Errorf("%w: the change was abandoned, because no more than max_faults controllers stored its configuration; "+
+			"their disks may be full or failed, or this controller was unreachable", model.ErrCommandExpired))
 	case running.announcedSlot != 0:
 		s.reportResult(fmt.Errorf("%w: the change was abandoned, because not all running controllers were ready for it within %v; "+
 			"a link may be too slow for it, a build too old, "+

@@ -13,6 +13,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/knowledge"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/overlay"
+	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/step"
 	"github.com/mistral-grid/gridpact/internal/protocol/terms"
 	"github.com/mistral-grid/gridpact/internal/protocol/wire"
@@ -221,5 +222,8 @@ func (t *Tracker) GetReadiness(state model.EpochState) knowledge.Readiness {
 	if item == nil || state.Stage == model.StageStarting && !item.IsCommitted {
 		return knowledge.Readiness{HasUnready: true}
 	}
-	return knowledge.Readiness{HasUnready: !isSynced && t.ctx.Instant.Monotonic < t.writtenAt+syncTimeout, HasSyncedHolder: isSynced}
+	if isSynced {
+		return knowledge.Readiness{SyncedHolders: roster.Set{t.ctx.ID}}
+	}
+	return knowledge.Readiness{HasUnready: t.ctx.Instant.Monotonic < t.writtenAt+syncTimeout}
 }

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// A change is abandoned after preparationSlots, or after holderTimeoutSlots if no controller that acknowledges has its configuration.
+	// A change is abandoned after preparationSlots, or after holderTimeoutSlots if no controller that acknowledges has synced its configuration,
+	// or if too few have and no other is still working on it.
 	preparationSlots, holderTimeoutSlots = 480, 16
 	// checkSlots is how long a change of the committee waits for the acceptors to confirm that they are ready.
 	checkSlots = 80
@@ -47,8 +48,11 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 	if state.Stage == model.StageStable || !anchor.IsTimely || topology == nil || ackCount < topology.Quorums.Majority {
 		return state
 	}
+	// Once the votes name an epoch, no slot is decided without its configuration, so that must survive max_faults absent disks.
+	isDurable := len(readiness.SyncedHolders) > topology.Cluster.MaxFaults
+	lacksHolders := len(readiness.SyncedHolders) == 0 || !isDurable && !readiness.HasUnready
 	// The age is negative after the time has gone back.
-	switch isReady := readiness.HasSyncedHolder && !readiness.HasUnready; {
+	switch isReady := isDurable && !readiness.HasUnready; {
 	case state.Stage == model.StageScheduled:
 		return t.concludeScheduledRound(state, &topology.Cluster, target, target-anchor.GetSlot(), draft)
 	case state.Stage == model.StagePreparing && isReady:
@@ -62,7 +66,7 @@ func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, 
 			return model.EpochState{ChangeCount: state.ChangeCount + 1, Stage: model.StageStarting, Hash: state.Hash, Origin: state.Origin}
 		}
 	case state.Stage == model.StageChecking && (age < 0 || age >= checkSlots),
-		state.Stage == model.StagePreparing && (age < 0 || age >= preparationSlots || readiness.HasOutdatedBuild || age >= holderTimeoutSlots && !readiness.HasSyncedHolder),
+		state.Stage == model.StagePreparing && (age < 0 || age >= preparationSlots || readiness.HasOutdatedBuild || age >= holderTimeoutSlots && lacksHolders),
 		state.Stage == model.StageStarting && isReady && (age < 0 || age >= minStartingSlots):
 		return model.EpochState{ChangeCount: state.ChangeCount}
 	}

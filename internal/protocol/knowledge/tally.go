@@ -31,14 +31,21 @@ type Statement struct {
 
 // Readiness is what controllers state about a change of the configuration that the anchor names. Each flag holds if it does for any of them.
 type Readiness struct {
-	// HasUnready states that a controller has not completed the anchor's stage, and HasSyncedHolder that one has the configuration on its disk.
-	HasUnready, HasSyncedHolder bool
+	// HasUnready states that a controller has not completed the anchor's stage.
+	HasUnready bool
+	// SyncedHolders are some of the controllers that have the configuration on their disks. Statements can overlap, so a count would not do.
+	SyncedHolders roster.Set
 	// HasOutdatedBuild states that a controller does not implement the protocol version of the configuration.
 	HasOutdatedBuild bool
 }
 
 func (r *Readiness) addFlags(other Readiness) {
-	*r = Readiness{r.HasUnready || other.HasUnready, r.HasSyncedHolder || other.HasSyncedHolder, r.HasOutdatedBuild || other.HasOutdatedBuild}
+	*r = Readiness{r.HasUnready || other.HasUnready, r.SyncedHolders.Union(other.SyncedHolders), r.HasOutdatedBuild || other.HasOutdatedBuild}
+}
+
+// TrimHolders keeps only as many of SyncedHolders as a change needs.
+func (r *Readiness) TrimHolders(maxFaults int) {
+	r.SyncedHolders = r.SyncedHolders[:min(len(r.SyncedHolders), maxFaults+1)]
 }
 
 // Sums is the part of a statement that must include each controller exactly once.

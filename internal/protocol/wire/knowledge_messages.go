@@ -27,8 +27,9 @@ type Ack struct {
 func (m *Ack) code(c *coder) {
 	hasMissing, hasUncounted, hasVotes := len(m.Missing) > 0, len(m.Uncounted) > 0, m.Votes != roster.Votes{}
 	hasRequests, hasReturning, hasCensus := len(m.Requests) > 0, len(m.Returning) > 0, m.Census.IsPresent()
+	hasSyncedHolders := len(m.Readiness.SyncedHolders) > 0
 	c.codeFlags(&m.ForSubtree, &m.ForGroup, &m.HasEarlierCounts, &hasMissing, &hasCensus, &hasUncounted, &hasVotes, &hasRequests, &hasReturning, &m.IsBypass,
-		&m.Readiness.HasUnready, &m.Readiness.HasSyncedHolder, &m.Readiness.HasOutdatedBuild)
+		&m.Readiness.HasUnready, &hasSyncedHolders, &m.Readiness.HasOutdatedBuild)
 	c.codeSlot(&m.Anchor)
 	if m.ForGroup {
 		codeUnsigned(c, &m.Group, MaxIndex)
@@ -41,6 +42,7 @@ func (m *Ack) code(c *coder) {
 	codeOptional(hasVotes, &m.Votes, c.codeVotes)
 	codeOptional(hasRequests, &m.Requests, c.codeEntries)
 	codeOptional(hasReturning, &m.Returning, c.codeMembers)
+	codeOptional(hasSyncedHolders, &m.Readiness.SyncedHolders, c.codeMembers)
 	if hasCensus {
 		c.codeCensus(&m.Census, m.Anchor)
 	}
