@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/clock"
 	"github.com/mistral-grid/gridpact/internal/protocol/componenttest"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
@@ -55,5 +56,29 @@ func TestAcceptorDoesNotCheckItsClockAgainstItself(t *testing.T) {
 	}
 	for ; f.probeCount < 4*len(f.Topology.Committee); f.runFor(model.SlotDuration) {
 		f.ObserveTimestamp(f.Now - time.Second)
+	}
+}
+
+func TestAcceptorRenewsItsFrameFromTheFastSamplesOfSeveralReads(t *testing.T) {
+	f := newFixture(true)
+	f.runFor(time.Second)
+	// Exactly a majority runs, and each read has answers that have waited in a queue.
+	answerCounts := map[model.NodeID]int{}
+	f.getReply = func(from model.NodeID, _ time.Duration) *wire.ProbeReply {
+		index := slices.Index(f.Topology.Committee, from)
+		if index >= f.Topology.Quorums.Majority {
+			return nil
+		}
+		answerCounts[from]++
+		if f.roundTrip = 100 * time.Millisecond; (answerCounts[from]+index)%3 != 0 {
+			return newReply(f.Now + 5*time.Millisecond)
+		}
+		// The fixture delivers in order, so a stated hold stands for a short round trip.
+		reply := newReply(f.Now + 95*time.Millisecond)
+		reply.Hold = 90 * time.Millisecond
+		return reply
+	}
+	if unverified := f.runFor(3 * clock.Validity); unverified > 0 {
+		t.Errorf("unverified for %v, expected 0", unverified)
 	}
 }

@@ -32,6 +32,8 @@ type member struct {
 	hasAnswered, hasWrongClock bool
 	// conflict is the member's last clock reading that refuted this controller's wall clock.
 	conflict clock.Frame
+	// narrowest is the best recent clock reading that the later ones have not contradicted.
+	narrowest clock.Frame
 	// unansweredCount counts the probes since the member last replied, or sent a probe itself.
 	unansweredCount int
 	// probedAt is the time of the last probe, or 0 if the member has replied since.
@@ -202,7 +204,7 @@ func (s *Synchronizer) recordSample(from model.NodeID, answer sample) {
 	if index < 0 || read.members[index].hasAnswered && read.members[index].sentAt > answer.sentAt {
 		return
 	}
-	read.members[index] = member{sample: answer, hasAnswered: true, conflict: read.members[index].conflict}
+	read.members[index] = member{sample: answer, hasAnswered: true, conflict: read.members[index].conflict, narrowest: chooseNarrowest(read.members[index].narrowest, &answer)}
 	s.recordConflict(&read.members[index])
 	if !answer.hasClock || s.frame.IsCurrent(now) && (answer.interval.Low > s.frame.High+s.bound || answer.interval.High < s.frame.Low-s.bound) {
 		read.members[index].hasWrongClock, s.WrongClocks = true, append(s.WrongClocks, from)

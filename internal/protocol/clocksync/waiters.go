@@ -81,6 +81,7 @@ func (s *Synchronizer) serveWaiters() {
 func (s *Synchronizer) serveOwnRead(w waiter) (isDone bool) {
 	result, intervals, count := s.summarizeSamples(w.arrivedAt)
 	s.observeDisks(&result.disks, w.arrivedAt)
+	s.renewFromNarrowest()
 	interval, found := clock.FindAgreement(intervals, s.term.Quorums.Majority)
 	if !found {
 		return false
