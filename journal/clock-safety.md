@@ -57,3 +57,8 @@ Three of 3,500 generated runs met these limits, but not the checker's. The check
 - A process started 48 ms ahead while all its datagrams were delayed by up to 120 ms. No round trip could show the offset, and the roster widened the bound. The checker does not count reordering as delay.
 - A process started 20 ms ahead on an asymmetric link, was corrected, and later crept to 37 ms. That is within 16 ms, plus drift, of its start. The checker had forgotten the wrong start.
 - Two of five acceptors were 57 ms ahead, one since its start, and a slow link hid that from a third. The checker allows for one wrong acceptor only.
+
+## A lead that stays open
+
+A model tester once saw event streams with two valid outputs that differed for 11 ms after a boundary, on a busy host. The events were not kept, and 600 slots of 12 real processes with the same jitter did not repeat it.
+By reading, `readAnchor` accepts its eighth reading even if that was preempted, which misdates events like a step of that size. A step of 11 ms is within the tolerance.

@@ -45,6 +45,8 @@ type outputJournal struct {
 	hasOverflowed        bool
 	newest               outputEntry
 	isShadow, isChanging bool
+	// steppedAt is the monotonic time at which the last step of the clock was noticed.
+	steppedAt time.Duration
 	// reportedEntries holds the corrupt entries that were reported.
 	reportedEntries sync.Map
 }
@@ -94,6 +96,7 @@ func (j *outputJournal) BufferClockStep(previous, now model.Instant) {
 	}
 	j.journalMutex.Lock()
 	defer j.journalMutex.Unlock()
+	j.steppedAt = now.Monotonic
 	output := j.newest.output
 	j.bufferEntry(outputEntry{at: previous.Wall, state: model.RunStateRunning, output: output})
 	output.Armed, output.Valid = false, false
@@ -125,6 +128,10 @@ func (j *outputJournal) BufferOutputs(now model.Instant, events []model.Event) (
 			entry := outputEntry{at: now.Wall + event.At - now.Monotonic, state: model.RunStateRunning, output: event.Output}
 			entry.output.ValidUntil = 0
 			j.journalMutex.Lock()
+			// The flags of an event from before a step say nothing about the stepped clock.
+			if event.At < j.steppedAt {
+				entry.at, entry.output.Armed, entry.output.Valid = now.Wall, false, false
+			}
 			if entry.output.Slot == 0 && j.newest.output.IsOutdated {
 				entry.output = j.newest.output
 			}

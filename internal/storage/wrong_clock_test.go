@@ -141,3 +141,16 @@ func TestSpansFromAfterARewindReplaceThoseOfTheWrongClocks(t *testing.T) {
 	requireSpans(t, store, 10, 220, "10..20 stopped 100 kW", "20..30 running 700 kW", "30..40 running 350 kW armed valid", "190..220 running 350 kW armed valid")
 	requireSpans(t, store, 100, 101)
 }
+
+func TestLapseBeforeAStepOfTheClockVerifiesNoTimeAfterIt(t *testing.T) {
+	_, store := createStore(t)
+	bufferOutput(store, 0, 700, true)
+	bufferOutput(store, 40, 0, true)
+	now := model.Instant{Wall: getTime(10), Monotonic: time.Second}
+	store.BufferClockStep(model.Instant{Wall: getTime(50)}, now)
+	store.BufferOutputs(now, []model.Event{
+		{Kind: model.EventOutputChanged, At: time.Millisecond, Output: model.Actuation{Slot: baseSlot, Armed: true}},
+		{Kind: model.EventOutputChanged, At: now.Monotonic, Output: model.Actuation{Slot: baseSlot}},
+	})
+	requireSpans(t, store, 0, 30, "0..30 running 700 kW armed valid")
+}
