@@ -14,3 +14,15 @@ Round 1 timed out while the proposals were still being sent. The late slot then 
 **Cost:** with a long value, a starved host has less time for its offer before the slot is refused. A refusal lowers no floor.
 
 **Test:** `TestRefusalWithALongValueIsDecidedInItsFirstRound`.
+
+## Schedules without a margin
+
+| Cause | Fix | Test |
+|---|---|---|
+| In large clusters on mixed links, the schedule just fitted its action delay. Long values or polls then made one mark in six late, for good. Only tight budgets raised the delay, and only from 12 late marks in 96 slots | Three lapses in 96 slots without a crash add two slots, unless the links need only one. The cluster tries to do without them once in 1,024 slots | `TestRepeatedLapsesWithoutACrashRaiseTheActionDelay` |
+| Declared loss lengthens the leases, but discovered loss did not. A burst then ended one site's lease (9602245) | Three lossy links make the action delay at least 2 | `TestLinksThatLoseMoreThanDeclaredLengthenTheLeases` |
+
+**Measured (simulated),** as valid outputs in the last 100 slots: 6002138 rose from 83% to 100%, 6000066 from 85% to 100%, and 9600375 from 86% to 97%. 9602245 passes on 8 of 8 seeds.
+So does 5006825, since the fixes of [backlogs](skipped-slots.md); which of those cured it was not isolated.
+
+**Cost:** requests act 500 ms later for up to 256 s, or 250 ms later while the loss lasts. With a scheduled delay of one slot, lapses still raise nothing, so that pauses do not slow the reference link.

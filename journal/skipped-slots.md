@@ -45,7 +45,18 @@ The action delay must outlast the stall and its gather. So it rises by three slo
 | 32 blocks and unblocks on 96 kbit/s | 80% | 94% |
 | 11006223: 64 kbit/s with 56 bytes of overhead, which `init` would refuse | Never starts | Passes |
 
+Four further changes were each run on the same 19 overloaded scenarios. Differences of 3 points are noise.
+
+| Change | Valid outputs |
+|---|--:|
+| None | 83.2% |
+| The backoff ignores the added action delay (chosen, because a ring of 14 links rose from 58% to 99.9%) | 85.9% |
+| The same, without longer rounds | 85.0% |
+| No prepared ballot in the two slots before a stall | 82.9% |
+| A ninth of the added delay postpones the stall | 82.4% |
+
 **Cost:** a skipped slot closes as `refused`, so a proposal for that slot alone is not served. After a backlog of three slots, requests act up to 3.75 s later, and the delay falls by one slot every 4 s.
 
 **Tests:** `TestSkippedSlotNeverBecomesTimely`, `TestNoLeaseAcrossSkippedSlotsOverlapsACertificateThatCountsItsHolderOut`, `TestLeaseOutlastsSkippedSlotsButNotUnknownOnes`, and the
-scenario `pulls-of-undecided-slots`. The Spin models do not have skipped slots.
+scenario `pulls-of-undecided-slots`. `spec/skipped.pml` checks the reports under restarts with any disk, and `spec/leases.pml` the leases.
+That model first failed: it let a certificate rest on an unlisting in a late slot. The code has never allowed that, and now must not.

@@ -147,6 +147,13 @@ hidden byte first, granting;
 #define BREAKS_RUN(slot) ((slot) < first_slot || !HAS(listed, slot) || LACKS_DECISION(slot))
 #endif
 
+/* A run may omit the late slot, which stands for a skipped one. skipped.pml establishes that such a slot is not timely. */
+#ifdef BROKEN_TIMELY_SLOT_SKIPPED
+#define IS_SKIPPED(slot) BREAKS_RUN(slot)
+#else
+#define IS_SKIPPED(slot) (BREAKS_RUN(slot) && (slot) == late_slot)
+#endif
+
 /* A decision, its acknowledgement and a restart together take longer than FRAME_SKEW. */
 #if defined(BROKEN_LISTINGS_FROM_BEFORE_START)
 #define FIRST_SLOT 0
@@ -166,6 +173,12 @@ hidden byte first, granting;
 #define EXCUSES(slot) IS_DECIDED(slot)
 #else
 #define EXCUSES(slot) (IS_DECIDED(slot) && !HAS(listed, slot))
+#endif
+
+#ifdef BROKEN_UNLISTED_BY_SKIPPED_SLOT
+#define MAY_EXCUSE_BY_NEXT true
+#else
+#define MAY_EXCUSE_BY_NEXT (anchor + 1 != late_slot)
 #endif
 
 #ifdef BROKEN_NOT_BEFORE_OF_ANCHOR
@@ -219,7 +232,8 @@ inline assert_fenced() {
 	for (granting : 0 .. SLOTS - 1) {
 		first = granting + 1;
 		do
-		:: first > 0 && HAS(listed, granting) && MAY_GRANT(granting) && !BREAKS_RUN(first - 1) ->
+		:: first > 0 && first <= granting && IS_SKIPPED(first - 1) -> first--
+		:: first > 0 && !(first <= granting && IS_SKIPPED(first - 1)) && HAS(listed, granting) && MAY_GRANT(granting) && !BREAKS_RUN(first - 1) ->
 			first--;
 			assert(!HAS(listed, first) || LACKS_DECISION(first) || LACKS_DECISION(granting) || HOLDER_LOW < LEASE_START(first) + SKEW_ALLOWANCE ||
 				HOLDER_HIGH >= LEASE_END(granting, MARGIN(granting)) - SKEW_ALLOWANCE)
@@ -245,7 +259,7 @@ inline use_certificate() {
 	if
 	:: has_acknowledged -> not_before = START(anchor)
 	:: EXCUSES(anchor) -> compute_not_before(anchor)
-	:: EXCUSES(anchor + 1) && HAS(listed, anchor) -> compute_not_before(NEXT_NOT_BEFORE_SLOT)
+	:: MAY_EXCUSE_BY_NEXT && EXCUSES(anchor + 1) && HAS(listed, anchor) -> compute_not_before(NEXT_NOT_BEFORE_SLOT)
 	:: TIMEOUTS -> issue_timeout_certificate()
 	:: else -> not_before = EXPIRY + SLOT_TICKS
 	fi;

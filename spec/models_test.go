@@ -76,6 +76,7 @@ func listModelSizes() []modelSize {
 		{name: "horizon_5_acceptors_3_restarts", file: horizon, parameters: formatHorizon(5, 1, 3, 1), large: true},
 
 		{name: "leases_4_slots", file: leases, parameters: "SLOTS=4 MAX_DELAY=3 RESTARTS=0", variants: []string{
+			"BROKEN_TIMELY_SLOT_SKIPPED", "BROKEN_UNLISTED_BY_SKIPPED_SLOT",
 			"BROKEN_LEASE_END_BY_LOW_BOUND", "BROKEN_LEASE_START_BY_HIGH_BOUND", "BROKEN_NOT_BEFORE_BY_HIGH_BOUND", "BROKEN_EXPIRY_BY_LOW_BOUND",
 			"BROKEN_ONE_UNCERTAINTY_FOR_ALL_LINKS", "BROKEN_MARGIN_OF_LATER_ROSTER", "BROKEN_LATE_EXPIRY", "BROKEN_EARLY_LEASE_START",
 			"BROKEN_LOOKBACK_OF_OWN_DELAY", "BROKEN_LOOKBACK_OF_BASE_DELAY", "BROKEN_LOOKBACK_FALLS_TWICE_IN_GAP", "BROKEN_LEASE_FROM_LATE_SLOT",
@@ -86,6 +87,11 @@ func listModelSizes() []modelSize {
 		{name: "leases_3_slots_restart", file: leases, parameters: "SLOTS=3 MAX_DELAY=3 RESTARTS=1", variants: []string{
 			"BROKEN_LISTINGS_FROM_BEFORE_START", "BROKEN_START_SLOT_WITHOUT_VOTE_LEAD", "BROKEN_EARLY_DECISION",
 		}},
+		{name: "skipped_3_acceptors", file: "skipped.pml", parameters: "ACCEPTORS=3 SLOTS=3 FIRST_SLOT=1 RESTARTS=3", variants: []string{
+			"BROKEN_SKIPPED_BY_MINORITY", "BROKEN_SKIPPED_BELOW_FLOOR", "BROKEN_SKIPPED_IN_EARLIER_TERM", "BROKEN_SKIPPED_AFTER_RETIREMENT",
+			"BROKEN_SKIPPED_DESPITE_VOTE", "BROKEN_VOTE_AFTER_PROMISE_IS_TIMELY",
+		}},
+		{name: "skipped_2_slots_in_a_row", file: "skipped.pml", parameters: "ACCEPTORS=3 SLOTS=3 FIRST_SLOT=0 RESTARTS=0"},
 		{name: "leases_5_slots", file: leases, parameters: "SLOTS=5 MAX_DELAY=3 RESTARTS=0", large: true},
 		{name: "leases_4_slots_restart", file: leases, parameters: "SLOTS=4 MAX_DELAY=3 RESTARTS=1", large: true},
 

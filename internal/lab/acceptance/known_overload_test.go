@@ -29,11 +29,13 @@ simulator: {clock_offset_ms: 0, fsync_ms: 0.1}`), sim.Options{})
 	result.checkMarked(0, 44)
 }
 
-func TestKnownIssueActingIsSlowWhileFastSitesAreCutOff(t *testing.T) {
+func TestChangesActWhileFastSitesAreCutOff(t *testing.T) {
 	t.Parallel()
 	source, err := scenario.Load("testdata/fast-sites-cut-off.yaml")
 	testutil.RequireNoError(t, err)
 	summary, err := sim.Run(t.Context(), source, sim.Options{})
 	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "S10", "a change takes over 10 s", summary.ActionMs.Max > 10_000, true, false)
+	if summary.ActionMs.Max > 10_000 {
+		t.Errorf("the slowest change took %v ms, expected at most 10 s", summary.ActionMs.Max)
+	}
 }

@@ -3,6 +3,7 @@ package certification
 import (
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/decisions"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/roster"
 	"github.com/mistral-grid/gridpact/internal/protocol/schedule/timeconst"
@@ -14,19 +15,47 @@ import (
 // minLateMarkCount late marks within congestionSlots are more than a burst of crashes or an outage causes.
 const minLateMarkCount, congestionSlots = 12, 6 * timeconst.ConditionPeriod
 
-// countLateMarks returns how many timely slots of the last slotCount were not marked when they became due.
+const (
+	// minLapseCount separate runs of late marks within congestionSlots, without a crash, show a schedule that lacks a margin.
+	minLapseCount = 3
+	// marginPeriodSlots is how often the cluster tries to do without that margin. The lapses that restore it take under 1% of the time.
+	marginPeriodSlots = 1024
+	// From minLossyCount links that lose more than declared, leases get the second slot that declared loss gives them.
+	minLossyCount, lossyActionDelay = 3, 2
+)
+
+// isMarkLate reports whether slot was skipped, or is timely and was not marked when it became due.
+func (c *Certifier) isMarkLate(slot model.Slot) bool {
+	entry := c.decisions.FindDecided(slot)
+	if entry == nil || !entry.IsTimely || entry.Roster == nil || entry.IsSteady || entry.GetDueSlot() > c.ctx.Slot {
+		return c.decisions.IsSkipped(slot)
+	}
+	// No action delay helps while too many are unlisted.
+	return (entry.Level == 0 || entry.ActSlot > entry.GetDueSlot()) && (entry.Roster != c.decisions.GetDecidedRoster(slot-timeconst.ConditionPeriod) || len(entry.Roster.OmitInTransition(entry.Roster.Unlisted)) <= c.schedule.Topology.Cluster.MaxExcluded)
+}
+
+// countLateMarks returns for how many of the last slotCount slots isMarkLate holds.
 func (c *Certifier) countLateMarks(slotCount model.Slot) (count int) {
 	for slot := c.ctx.Slot; slot > c.ctx.Slot-slotCount; slot-- {
-		entry := c.decisions.FindDecided(slot)
-		if c.decisions.IsSkipped(slot) {
+		if c.isMarkLate(slot) {
 			count++
 		}
-		if entry == nil || !entry.IsTimely || entry.Roster == nil || entry.IsSteady || entry.GetDueSlot() > c.ctx.Slot {
-			continue
-		}
-		// No action delay helps while too many are unlisted.
-		if (entry.Level == 0 || entry.ActSlot > entry.GetDueSlot()) && (entry.Roster != c.decisions.GetDecidedRoster(slot-timeconst.ConditionPeriod) || len(entry.Roster.OmitInTransition(entry.Roster.Unlisted)) <= c.schedule.Topology.Cluster.MaxExcluded) {
-			count++
+	}
+	return count
+}
+
+// countLapses returns how many runs of late marks within congestionSlots have ended with no more controllers counted out than before.
+func (c *Certifier) countLapses() (count int) {
+	var lastOnTime *decisions.Entry
+	hasLapsed := false
+	for slot := c.ctx.Slot - congestionSlots; slot <= c.ctx.Slot; slot++ {
+		if entry := c.decisions.FindDecided(slot); c.isMarkLate(slot) {
+			hasLapsed = true
+		} else if entry != nil && entry.Level > 0 {
+			if hasLapsed && lastOnTime != nil && roster.Set(lastOnTime.Record.Excluded).Includes(entry.Record.Excluded) {
+				count++
+			}
+			lastOnTime, hasLapsed = entry, false
 		}
 	}
 	return count
@@ -36,26 +65,34 @@ func (c *Certifier) countLateMarks(slotCount model.Slot) (count int) {
 func (c *Certifier) getCongestedDelay(round *certifierSlot, base, draft *roster.Roster) model.Slot {
 	anchor, delay := round.anchor.GetSlot(), base.GetName().ActionDelay
 	timing := &c.schedule.Topology.GetTree(anchor, draft).Timing
-	if !timing.HasTightBudget {
+	if timing.ActionDelay == 1 && !timing.HasTightBudget {
+		if len(draft.ListAbsent(roster.DefectLoss)) >= minLossyCount {
+			return lossyActionDelay
+		}
 		return 0
 	}
 	// A change of the links moves the scheduled part.
-	shift := timing.ActionDelay - c.schedule.Topology.GetTree(anchor, base).Timing.ActionDelay
-	lag := model.GetSlot(max(0, round.announcedAt-anchor.GetStart()-round.layout.Timing.Announce))
-	isRaised := delay+shift > timing.ActionDelay+1
-	// Leases must outlast the stall that ends such a backlog, and its gather.
-	if lag >= timeconst.ReturningSlots {
-		isRaised, lag = true, 3*(lag-1)
+	addedDelay := delay - c.schedule.Topology.GetTree(anchor, base).Timing.ActionDelay
+	canBuildBacklog := timing.HasTightBudget || timing.Announce+timing.Spread > model.DecisionDeadline
+	mayFall := addedDelay > timeconst.MinAddedDelay || anchor%marginPeriodSlots <= timeconst.ConditionPeriod
+	switch hasRecentLateMark := c.countLateMarks(delay+timeconst.ReactionSlots) > 0; {
+	case hasRecentLateMark && canBuildBacklog && c.countLateMarks(congestionSlots) >= minLateMarkCount:
+		addedDelay = max(addedDelay+max(0, round.anchor.Roster.GetName().ActionDelay+1-delay), timeconst.MinAddedDelay)
+	case hasRecentLateMark && c.countLapses() >= minLapseCount:
+		addedDelay = max(addedDelay, timeconst.MinAddedDelay)
+	case addedDelay < timeconst.MinAddedDelay:
+		addedDelay = 0
+	case mayFall && anchor%timeconst.ConditionPeriod == 0 && c.countLateMarks(delay+timeconst.ConditionPeriod) == 0:
+		addedDelay--
 	}
-	switch recentCount := c.countLateMarks(delay + timeconst.ConditionPeriod); {
-	case c.countLateMarks(delay+timeconst.ReactionSlots) > 0 && c.countLateMarks(congestionSlots) >= minLateMarkCount:
-		delay = max(delay, round.anchor.Roster.GetName().ActionDelay+1, timing.ActionDelay+2-shift)
-	case !isRaised:
-		return 0
-	case recentCount == 0 && anchor%timeconst.ConditionPeriod == 0:
-		delay--
+	switch lag := model.GetSlot(max(0, round.announcedAt-anchor.GetStart()-round.layout.Timing.Announce)); {
+	case lag >= timeconst.ReturningSlots && timing.HasTightBudget:
+		// Leases must outlast the stall that ends such a backlog, and its gather.
+		addedDelay = max(addedDelay, 3*(lag-1))
+	case addedDelay > 0:
+		addedDelay = max(addedDelay, lag)
 	}
-	return min(max(delay+shift, timing.ActionDelay+lag), roster.MaxActionDelay)
+	return min(timing.ActionDelay+addedDelay, roster.MaxActionDelay)
 }
 
 // getQueueAllowance returns what the timeouts of the round add for queues, once these have raised the action delay.

@@ -78,7 +78,11 @@ func (c *Certifier) observeRound(round *certifierSlot, base *roster.Roster) rost
 	}
 	// Where tight links are congested, so many timeouts show queues. Unlisting the controllers would add long rosters to those.
 	if cluster := &c.schedule.Topology.Cluster; len(observation.Failed) > max(cluster.MaxExcluded, cluster.MaxFaults) || len(observation.Failed) > cluster.MaxFaults && round.layout.Timing.Core.HasTightBudget() && c.schedule.AreRolesFailing() {
-		observation.Failed = slices.DeleteFunc(observation.Failed, func(id model.NodeID) bool { return round.polls[round.layout.GetIndex(id)].count == 0 })
+		observation.Failed = slices.DeleteFunc(observation.Failed, func(id model.NodeID) bool {
+			// No round polls for an inherited timeout, so the relays that silence the others would stay listed for good.
+			index := round.layout.GetIndex(id)
+			return round.polls[index].count == 0 && (round.layout.Positions[index].IsLeaf() || !round.hasParentReported(index))
+		})
 	}
 	observation.Requests = c.listSilent(round, base, observation.Missing).Override(observation.Requests)
 	return observation

@@ -18,7 +18,9 @@ import (
 func (s *Schedule) getDueSlotOutcome() backoff.Outcome {
 	if entry := s.Decisions.FindDecided(s.ctx.Slot - s.Decisions.GetActionDelay()); entry != nil && entry.IsTimely && entry.Roster != nil {
 		layout := s.GetLayout(entry.GetSlot())
-		if entry.Record.DecidedAt-layout.GetPosition(s.ctx.ID).Arrival+layout.Timing.AckTime <= layout.Timing.GetVerdictEnd(entry.GetDueSlot()) {
+		// The action delay that congestion has added must not hide the congestion from the backoff.
+		dueSlot := entry.GetDueSlot() - max(0, s.GetAddedDelay()-timeconst.MinAddedDelay)
+		if entry.Record.DecidedAt-layout.GetPosition(s.ctx.ID).Arrival+layout.Timing.AckTime <= layout.Timing.GetVerdictEnd(dueSlot) {
 			return backoff.SlotOnTime
 		}
 	}

@@ -108,7 +108,7 @@ func (s *Schedule) GetStaleAge() model.Slot {
 
 // GetAddedDelay returns by how much congestion has raised the action delay. Decisions may lag by as much.
 func (s *Schedule) GetAddedDelay() model.Slot {
-	if added := s.Decisions.GetActionDelay() - s.scheduledDelay; added > 1 {
+	if added := s.Decisions.GetActionDelay() - s.scheduledDelay; added >= timeconst.MinAddedDelay {
 		return added
 	}
 	return 0

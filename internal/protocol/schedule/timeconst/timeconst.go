@@ -63,6 +63,8 @@ const (
 	MaxBackoffLevel = 4
 	// MaxRetryDelay bounds how far the backoff stretches the wait for an answer. None arrives later, because receivers drop datagrams of that age.
 	MaxRetryDelay = 2 * time.Second
+	// MinAddedDelay is the least that congestion adds to the action delay. One slot is added for other reasons too.
+	MinAddedDelay = 2
 	// MaxRoundStretch covers the four hops of a gathered ballot on the longest link that a roster can state.
 	MaxRoundStretch = 2 * model.SlotDuration
 )

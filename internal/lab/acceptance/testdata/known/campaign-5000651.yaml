@@ -1,4 +1,4 @@
-# S6: 72 of 72 controllers are fenced
+# S6: the clock is not verified
 name: campaign-5000651
 controllers: 72
 max_faults: 27
@@ -6,7 +6,7 @@ max_excluded: 69
 zones: 1
 depth: 2
 slots: 400
-seed: 5000651
+seed: 2
 link: {rate_kbit_s: 1000, delay_ms: 5, jitter_ms: 0, loss_percent: 0.1, duplicate_percent: 0, budget_per_slot: 512}
 proposals: {pattern: stages, per_slot: 25, min_kw: 0, max_kw: 1000000, stage_count: 4, mean_hold_slots: 1}
 faults:

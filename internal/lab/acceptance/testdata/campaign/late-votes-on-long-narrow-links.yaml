@@ -1,5 +1,5 @@
-# S20: was invalid for
-name: campaign-5006825
+# Every slot gathered behind its schedule, so promises kept making the votes of earlier slots late.
+name: late-votes-on-long-narrow-links
 controllers: 98
 max_faults: 3
 zones: 19
