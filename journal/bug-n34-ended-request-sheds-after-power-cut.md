@@ -8,3 +8,7 @@
 - **Tests:** `TestLostOutputCountsAsAppliedOnlyIfNoOutputIsKnown`; `requests/ended_request_sheds_after_power_cut` in repro/. The Spin model has one controller, and does not cover this.
 - **Cost:** by the encoding, up to 2 bytes in each acknowledgement of a withheld slot, under a restoration policy.
 - **Limits:** if every site in the census has lost its output, the rise is shed. If only the sites that applied it have, and no decision reflects its mark, the policy does not protect it after its request ends, as if they were absent.
+
+Reading found a sibling. If all running sites applied a rise and lost power, the known output of one that had been down since before it overrode theirs, which restored the load without a release.
+An output from an earlier process now counts as known only if it is from after the rise (`TestControllerThatWasDownDuringARiseOverridesNoLostOutput`). The cost: if every site has restarted and one has lost its output, an ended request is shed.
+That was a wrong guess at the cause of campaign seed 13000135, which still restores load. There all eight sites restart with their previous output and take it for known, as in [D9](bug-d9-power-cut-restores-output.md).

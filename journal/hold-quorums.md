@@ -84,6 +84,5 @@ The busiest slot of step has about 1,000 more datagrams. The mean rises by at mo
 
 ## Still open
 
-- A proposal of one slot, at a site with a lost disk that has no answer yet, succeeds at once. If the site then dies, a hold that it replaces stands.
 - After `confirmation_count` is lowered to 1, an absent group's hold that never shed load is disregarded if the state omits the holders.
 - The checker derives the groups of a later epoch from the roster at the request. In a real run it reads that roster a few milliseconds early, and the audit uses the absences at the switch.

@@ -82,7 +82,8 @@ func (e *Engine) getCensus(anchor *decisions.Entry) shedding.Census {
 	state, output := shedding.DecodeState(anchor.GetSlot(), anchor.Value), e.actuation.GetLastOutput()
 	e.requests.ObserveOutput(&state, output)
 	census := e.requests.GetCensus(e.findAnchor(anchor.GetSlot()))
-	census.AddAppliedOutput(&state, output)
+	_, applied := e.actuation.GetApplied()
+	census.AddAppliedOutput(&state, output, !applied.Output.Present)
 	return census
 }
 

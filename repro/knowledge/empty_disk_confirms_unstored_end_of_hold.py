@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N83
 """A source has a confirmed hold of 80,000 kW. Its site restarts with an empty disk. The source retries `PUT /v1/proposal {"setpoint_kw": 0}`,
 with the default of one slot, until it gets 200. The site then crashes. Expected (docs/guarantees.md#requests): a confirmed write that ends
 a hold survives the crash, so the output falls to 0 kW. --control keeps the disk."""

@@ -77,15 +77,12 @@ func New(ctx *step.Context, slots *decisions.Table, lastOutput model.Actuation, 
 
 func (a *Actuation) hasApplied() bool { return a.value.Output.Present }
 
-// isWithheld reports whether entry would change the output, and must not.
+// isWithheld reports whether entry must not be applied.
 func (a *Actuation) isWithheld(entry *decisions.Entry) bool {
 	kilowatts := entry.Value.Output.Kilowatts
-	if kilowatts == a.output.Kilowatts {
-		return false
-	}
 	state := shedding.DecodeState(entry.GetSlot(), entry.Value)
 	// The first certificate after a gap also marks the slots from before it. They are the newest with an output if its anchor has none.
-	return state.IsWithheld() || kilowatts > a.output.Kilowatts && !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
+	return state.IsWithheldFrom(a.output) || kilowatts > a.output.Kilowatts && !a.decisions.IsMarkRecent(entry, a.ctx.Slot)
 }
 
 // IsWithholding reports whether the newest marked slot would change the output, and must not.

@@ -65,7 +65,11 @@ func (r *Registry) GetUnconfirmedWrite(name model.Source) uint64 {
 
 // acceptWrite makes next the newest write of name.
 func (r *Registry) acceptWrite(name model.Source, next write) {
-	writer, changesHold := r.sources.addWrite(name, next, r.Replicas.getOwn().record.Requests, &r.observed)
+	// Even a proposal of one slot ends a hold of its source, which an unverified record can lack.
+	own := r.Replicas.getOwn()
+	mayEndUnknownHold := r.sources.findIndex(name) < 0 && !own.isVerified && !own.lacksNoHold && (r.observed.GetSlot() == 0 || r.observed.MayHaveHold(r.config.Cluster, own.site))
+	writer, changesHold := r.sources.addWrite(name, next, own.record.Requests, &r.observed)
+	changesHold = changesHold || mayEndUnknownHold
 	// A decision that has yet to arrive can have ended the hold that next repeats.
 	needsDecision := next.request.IsStanding() && next.request.Kilowatts > 0 && r.observed.GetSlot() < next.from-1
 	if changesHold || needsDecision {

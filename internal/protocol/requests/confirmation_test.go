@@ -460,3 +460,18 @@ func TestRepetitionOfAnUnconfirmedWriteOutlastsAMissedRelease(t *testing.T) {
 		g.requireOutput(20, 80_000)
 	}
 }
+
+func TestOneSlotProposalAtAnUnverifiedSiteWaitsOnlyIfThatIsAHolder(t *testing.T) {
+	for _, kilowatts := range []uint32{80_000, 0} {
+		g, outsider := newGridWithFewHolders(t)
+		g.writeConfirmed(0, kilowatts)
+		g.runSlots(12)
+		g.restartWithEmptyDisk(0)
+		g.controllers[0].ObserveValue(g.base.Slot, g.base.Value, true)
+		g.requireNoError(g.setRequest(0, model.ProposalRequest{Source: relay, SlotCount: 1}))
+		testutil.RequireEqual(t, "the proposal waits", g.controllers[0].GetUnconfirmedWrite(relay) != 0, kilowatts > 0)
+		testutil.RequireEqual(t, "confirmed", g.runUntilConfirmed(0, relay), true)
+		g.controllers[0].isDown = true
+		g.requireOutputAfterEmergency(outsider, 0)
+	}
+}

@@ -233,7 +233,7 @@ func (g *grid) certifyAnchor(anchor requests.Anchor, learners []model.NodeID) {
 		c.ObserveOutput(c.GetObserved(), g.statedOutput)
 		stated, output := c.GetCensus(anchor), g.statedOutput
 		output.IsOutdated = c.hasLostOutput
-		if stated.AddAppliedOutput(c.GetObserved(), output); stated.IsPresent() {
+		if stated.AddAppliedOutput(c.GetObserved(), output, false); stated.IsPresent() {
 			parsed, _, ok := shedding.ParseCensus(stated.Append(nil, anchor.Slot), anchor.Slot, g.cluster.GetSize())
 			if merged.Merge(&parsed); !ok {
 				g.t.Fatalf("census=%+v cannot be parsed", stated)

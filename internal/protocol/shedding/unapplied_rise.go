@@ -35,11 +35,12 @@ func (s *State) setExcess(kilowatts uint32, firstSlot model.Slot) {
 func (s *State) getExcess(kilowatts uint32) uint32 { return s.output - min(s.output, kilowatts) }
 
 // AddAppliedOutput states a controller's output in its census of anchor, if anchor is withheld and takes that output for unapplied.
-func (c *Census) AddAppliedOutput(anchor *State, output model.Actuation) {
+func (c *Census) AddAppliedOutput(anchor *State, output model.Actuation, isFromEarlierProcess bool) {
 	if !anchor.IsWithheld() || anchor.unapplied.kilowatts == 0 {
 		return
 	}
-	c.limit, c.hasKnownOutput = max(c.limit, 1), !output.IsOutdated
+	// A controller that can have been down during the rise does not know whether the others have applied it.
+	c.limit, c.hasKnownOutput = max(c.limit, 1), !output.IsOutdated && (!isFromEarlierProcess || output.Slot >= anchor.unapplied.firstSlot)
 	// The controller's last change is lost, and can have been that rise. Merge prefers any output that is known.
 	if output.IsOutdated {
 		output.Slot, output.Kilowatts = anchor.slot, anchor.output

@@ -38,6 +38,12 @@ type withholding struct {
 // IsWithheld reports whether a controller with another output must not apply the state.
 func (s *State) IsWithheld() bool { return s.withholding != withholding{} }
 
+// IsWithheldFrom reports whether a controller with output must not apply the state. An equal output from before
+// the unapplied rise has missed a fall. If its controller applied the state, its census would state that rise as applied.
+func (s *State) IsWithheldFrom(output model.Actuation) bool {
+	return s.IsWithheld() && (output.Kilowatts != s.output || output.Slot < s.unapplied.firstSlot)
+}
+
 // updateWithholding runs once the output is known. A state is withheld from the first slot without a recent mark, until current requests
 // account for its output. An absent replica group can prevent that, so the run also ends after the time of two censuses.
 func (s *State) updateWithholding(policy *model.Policy, progress *Progress, evidence *Evidence) {
