@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N60
 # Upgrades from: bdbd3e2
 """bdbd3e2 runs with clocks 8 h ahead. Site 4 has a hold of 40,000 kW. The cluster is rewound by bdbd3e2 while site 3 is down, the relay returns to 0 kW,
 and the cluster is upgraded. Site 4 then has a confirmed hold of 70,000 kW, and crashes. Site 3 returns: it gets `rewind apply` ("also weeks or several

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N61
 """A cluster has once been rewound by 8 h. Later, site 3 is down, all others lose their disks, and the operator runs `resume`. Site 3 returns. Site 4 then gets a
 confirmed HTTP hold of 70,000 kW for 1 h, and restarts. A relay writes its usual 0 kW.
 Expected (P3, P4): the output stays at 70,000 kW.

@@ -178,6 +178,9 @@ func (r *Replicas) countDueAcknowledgements() (count int) {
 
 // BuildMessage returns what is due for a peer, or nil. The caller must send it.
 func (r *Replicas) BuildMessage(to model.NodeID) *wire.Replicate {
+	if !r.timeBase.isKnown {
+		return nil
+	}
 	var copies []wire.Copy
 	recordBytes := 0
 	for _, held := range r.copies {
@@ -214,6 +217,9 @@ func (r *Replicas) BuildMessage(to model.NodeID) *wire.Replicate {
 // HandleMessage merges a peer's records. It reports whether the peer has just
 // started and waits for an answer, which should then not wait for the peer's turn.
 func (r *Replicas) HandleMessage(from model.NodeID, message *wire.Replicate) (hasQuery bool) {
+	if !r.timeBase.isKnown {
+		return false
+	}
 	for _, stated := range message.Copies {
 		if held := r.findCopy(stated.Site); held != nil && held.findMember(from) != nil {
 			r.mergeCopy(held, held.findMember(from), &stated)
@@ -236,6 +242,8 @@ func (r *Replicas) mergeCopy(held *recordCopy, peer *member, stated *wire.Copy) 
 		if stated.HasStamp {
 			peer.stamp, peer.needsEcho = stated.Stamp, true
 		}
+		// The peer has converted its record too. The distances differ only while one of the two has missed a resume.
+		record.RewoundSlots = r.timeBase.rewoundSlots
 		r.mergeRecord(held, record)
 		peer.needsRecord, peer.needsConfirmation = peer.needsRecord || stated.IsQuery || held.encoded != stated.Record, held.encoded != "" || peer.needsEcho
 	}

@@ -16,7 +16,7 @@ func TestHandoverWaitsOnlyForAnOutgoingReplicaWithTheLastIntactCopy(t *testing.T
 	for down, expected := range map[model.NodeID]bool{remaining: true, outgoing: false} {
 		cluster, now := model.NewCluster(len(groups), 1, 1), time.Duration(0)
 		r := newReplicas(&Config{Cluster: &cluster, ID: incoming, Groups: groups, Clock: Clock{func() time.Duration { return now }, func() bool { return true }}})
-		now = ackLifetime
+		now, r.timeBase.isKnown = ackLifetime, true
 		if r.setGroups(&cluster, groups, pending); r.IsHandoverComplete() {
 			t.Fatal("the hand-over is complete without any answer")
 		}

@@ -110,13 +110,17 @@ func (r *Registry) CancelCommand(id uint64) { r.commands.Cancel(id) }
 // isTimely states that every later slot derives from it.
 func (r *Registry) ObserveValue(slot model.Slot, value model.Value, isTimely bool) []shedding.CommandResult {
 	state := shedding.DecodeState(slot, value)
+	isNewest := isTimely && value.Output.Present && slot > r.observed.GetSlot()
+	// The copies must be in the time of the state before they adopt its requests.
+	if isNewest {
+		r.Replicas.observeState(&state, r.config.Cluster)
+	}
 	for _, request := range state.ListUnreplicated() {
 		r.Replicas.adoptRequest(request, state.GetRewoundSlots())
 	}
-	if !isTimely || !value.Output.Present || slot <= r.observed.GetSlot() {
+	if !isNewest {
 		return nil
 	}
-	r.Replicas.observeState(&state, r.config.Cluster)
 	// The state can forget an unblock, so the site itself deletes what the block has ended. A later write can follow the unblock.
 	r.sources = slices.DeleteFunc(r.sources, func(known source) bool {
 		newest, _ := known.findWrite(shedding.Forever, &state)

@@ -64,8 +64,9 @@ type Replicas struct {
 	peers    roster.Set
 	nextPeer int
 	// members is the newest roster that the caller has passed.
-	members *roster.Roster
-	clock   stampClock
+	members  *roster.Roster
+	clock    stampClock
+	timeBase timeBase
 	// tick counts the slots of this process. The site spreads its record only in one of publicationPeriod slots.
 	tick, publicationPeriod int
 	hasBusyReplica          bool
@@ -175,6 +176,10 @@ func (r *Replicas) HandleSync(sequence uint64) { r.syncedSequence = max(r.synced
 
 // adoptRequest adds a request that a decision names, unless the copy of its site is newer.
 func (r *Replicas) adoptRequest(request shedding.Request, rewoundSlots model.Slot) {
+	// A rewind needs a restart, so a higher distance is one that the state has lost since.
+	if r.timeBase.isKnown {
+		rewoundSlots = min(rewoundSlots, r.timeBase.rewoundSlots)
+	}
 	if held := r.findCopy(request.Site); held != nil {
 		r.mergeRecord(held, shedding.Record{Requests: []shedding.Request{request}, RewoundSlots: rewoundSlots})
 	}

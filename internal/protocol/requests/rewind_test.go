@@ -65,3 +65,53 @@ func TestRewindKeepsAReleaseFromBeforeTheClockJump(t *testing.T) {
 	g.setCutOff(true, 0)
 	g.requireOutputAfterEmergency(outsider, 20_000)
 }
+
+// requireHoldAfterReturn gives site 0 a hold, and lets one of its replicas return with stored.
+func (g *grid) requireHoldAfterReturn(outsider model.NodeID, stored shedding.Record) {
+	g.t.Helper()
+	late := g.groups[0][1]
+	g.setCutOff(true, late)
+	g.proposeLoad(0, 70_000, 1000)
+	g.runSlots(20)
+	g.controllers[late].disk[0] = model.RequestRecord{Encoded: stored.Encode(), IsIntact: true}
+	g.restartController(late)
+	g.restartController(0)
+	g.runSlots(24)
+	g.requireOutputAfterEmergency(outsider, 70_000)
+	g.submitCommand(outsider, releaseCommand)
+	g.runSlots(4)
+	g.requireOutputAfterEmergency(outsider, 0)
+}
+
+func TestRecordThatMissedARewindOfAnEarlierReleaseReplacesNoHold(t *testing.T) {
+	// In the second case, the wrong time has been reached when the replica returns.
+	for _, leadSlots := range []model.Slot{clockJumpSlots, 16} {
+		g, outsider := newGridInEmergency(t)
+		version := g.slot + leadSlots
+		stored := shedding.NewRecord(version, []shedding.Request{
+			{Source: shedding.ComputeSourceTag(relay), Kilowatts: 40_000, First: version + 1, Last: shedding.Forever},
+			{Source: shedding.ComputeSourceTag(operator), Kilowatts: 30_000, First: version, Last: version + 100},
+		})
+		stored.RewindSlot = version - clockJumpSlots
+		g.requireHoldAfterReturn(outsider, stored)
+	}
+}
+
+func TestRecordWithARewindThatTheStateHasLostExpiresNoHold(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	g.requireHoldAfterReturn(outsider, shedding.Record{Version: g.slot - 100, RewoundSlots: clockJumpSlots})
+}
+
+func TestHoldThatIsAheadInEveryCopyLastsUntilARelease(t *testing.T) {
+	g, outsider := newGridInEmergency(t)
+	for index, id := range g.groups[0] {
+		hold := shedding.Request{Source: shedding.ComputeSourceTag(relay), Kilowatts: 40_000 + uint32(index), First: g.slot + clockJumpSlots - model.Slot(index), Last: shedding.Forever}
+		g.controllers[id].disk[0] = model.RequestRecord{Encoded: shedding.Record{Version: hold.First, Requests: []shedding.Request{hold}, RewindSlot: g.slot}.Encode(), IsIntact: true}
+		g.restartController(id)
+	}
+	g.runSlots(12)
+	g.requireOutputAfterEmergency(outsider, 40_000)
+	g.submitCommand(outsider, releaseCommand)
+	g.runSlots(4)
+	g.requireOutputAfterEmergency(outsider, 0)
+}

@@ -23,7 +23,10 @@ const (
 
 // ObserveRoster takes a current roster during slot, and verifies the copies.
 func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
-	r.members = members
+	if r.members = members; r.clock.HasFrame() {
+		r.timeBase.observeSlot(slot)
+		r.convertRecords()
+	}
 	for _, held := range r.copies {
 		if held.heldSince == 0 && !held.isFormer() && r.clock.HasFrame() {
 			held.heldSince = slot
@@ -37,10 +40,9 @@ func (r *Replicas) ObserveRoster(members *roster.Roster, slot model.Slot) {
 
 // observeState takes the state of a timely slot.
 func (r *Replicas) observeState(state *shedding.State, cluster *model.Cluster) {
+	r.timeBase.stateSlot, r.timeBase.rewoundSlots = state.GetSlot(), state.GetRewoundSlots()
+	r.convertRecords()
 	for _, held := range r.copies {
-		if state.GetRewoundSlots() > held.record.RewoundSlots {
-			r.storeRecord(held, held.record.Rewind(state.GetRewoundSlots()))
-		}
 		held.isDisregarded = state.IsBlocked(held.site) || state.IsWaived(held.site)
 		hasNoHold := !state.MayHaveHold(cluster, held.site)
 		if held.isMigrated && hasNoHold {

@@ -14,8 +14,13 @@ const (
 	maxRecordedRequests = MaxHoldsPerSite + 8
 	// maxRecordSlot keeps slot arithmetic far from overflow.
 	maxRecordSlot = 1<<42 - 1
-	// recordIsRewound is a flag above the version.
-	recordIsRewound = maxRecordSlot + 1
+	// recordIsRewound and recordHasRewindSlot are flags above the version.
+	recordIsRewound     = maxRecordSlot + 1
+	recordHasRewindSlot = recordIsRewound << 1
+	// maxRecordLeadSlots, one minute, is how far a record may be ahead of the state that a rewind has moved.
+	maxRecordLeadSlots = 240
+	// demotionSlots is 34 years. As a slot, it is before the start of any cluster.
+	demotionSlots = 1 << 32
 )
 
 // Record holds the standing requests of one site, at most one for each source. It is immutable. The zero value is empty.
@@ -27,6 +32,8 @@ type Record struct {
 	Requests []Request
 	// RewoundSlots is State.GetRewoundSlots of the states in whose time the slots of the record are.
 	RewoundSlots model.Slot
+	// RewindSlot is the first slot of a rewind of the data directory that ApplyRewind has yet to complete, or 0.
+	RewindSlot model.Slot
 }
 
 func compareSources(a, b Request) int { return cmp.Compare(a.Source, b.Source) }
@@ -69,7 +76,7 @@ func (r Record) Merge(other Record) Record {
 		}
 	}
 	merged := NewRecord(r.Version, requests)
-	merged.RewoundSlots = r.RewoundSlots
+	merged.RewoundSlots, merged.RewindSlot = r.RewoundSlots, max(r.RewindSlot, other.RewindSlot)
 	return merged
 }
 
@@ -89,20 +96,42 @@ func (r Record) Rewind(rewoundSlots model.Slot) Record {
 	for index, request := range requests {
 		requests[index].First, requests[index].Last = moveSlot(request.First), moveSlot(request.Last)
 	}
-	return Record{moveSlot(r.Version), requests, rewoundSlots}
+	return Record{moveSlot(r.Version), requests, rewoundSlots, r.RewindSlot}
+}
+
+// ApplyRewind is Rewind for the first state from r.RewindSlot on. That lacks the distance if an earlier release made the rewind, or a resume has lost it.
+// A version or a first slot that is then still ahead becomes older than all correct ones. Such slots keep their order, in case no copy is correct.
+func (r Record) ApplyRewind(rewoundSlots model.Slot) Record {
+	r = r.Rewind(rewoundSlots)
+	demoteSlot := func(slot model.Slot) model.Slot {
+		if slot <= r.RewindSlot+maxRecordLeadSlots {
+			return slot
+		}
+		return max(1, min(slot-demotionSlots, demotionSlots))
+	}
+	requests := slices.Clone(r.Requests)
+	for index, request := range requests {
+		if requests[index].First = demoteSlot(request.First); !request.IsStanding() {
+			requests[index].Last = requests[index].First
+		}
+	}
+	return Record{demoteSlot(r.Version), requests, r.RewoundSlots, 0}
 }
 
 // Encode returns the form of the record on the wire and on disk. It is empty for the zero value, and else has the fields of fields.go:
 //
-//	record   version and recordIsRewound, [rewound slots], [count, request..., [the extension of each request's tag...]]
+//	record   version and flags, [rewound slots], [rewind slot], [count, request..., [the extension of each request's tag...]]
 //	request  short tag, kW, first slot, lifetime from the first slot
 func (r Record) Encode() string {
 	if r.Version == 0 && len(r.Requests) == 0 {
 		return ""
 	}
-	encoded := appendVarint(nil, uint64(r.Version)|packBit(r.RewoundSlots > 0, recordIsRewound))
+	encoded := appendVarint(nil, uint64(r.Version)|packBit(r.RewoundSlots > 0, recordIsRewound)|packBit(r.RewindSlot > 0, recordHasRewindSlot))
 	if r.RewoundSlots > 0 {
 		encoded = appendVarint(encoded, r.RewoundSlots)
+	}
+	if r.RewindSlot > 0 {
+		encoded = appendVarint(encoded, r.RewindSlot)
 	}
 	encoded = appendList(encoded, r.Requests, func(buffer []byte, request Request) []byte {
 		buffer = appendVarint(appendVarint(appendShortTag(buffer, request.Source), request.Kilowatts), request.First)
@@ -122,8 +151,9 @@ func ParseRecord(site model.NodeID, encoded string) (record Record, ok bool) {
 		return Record{}, true
 	}
 	reader := &fieldReader{buffer: []byte(encoded)}
-	header := reader.readVarint(recordIsRewound | maxRecordSlot)
+	header := reader.readVarint(recordHasRewindSlot | recordIsRewound | maxRecordSlot)
 	record.Version, record.RewoundSlots = model.Slot(header&maxRecordSlot), readIfSet[model.Slot](reader, header, recordIsRewound, maxRecordSlot, 0)
+	record.RewindSlot = readIfSet[model.Slot](reader, header, recordHasRewindSlot, maxRecordSlot, 0)
 	if len(reader.buffer) > 0 {
 		record.Requests = make([]Request, reader.readCount(maxRecordedRequests))
 	}

@@ -1,0 +1,40 @@
+package requests
+
+import (
+	"cmp"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// maxStartStateAge is how many slots before timeBase.firstSlot a state counts as current. No rewind or resume is that fast.
+const maxStartStateAge = 2
+
+// timeBase relates the slots of the records to those of the cluster. A stored record can have missed a rewind, or have had
+// one that the state has lost since. Merging it would move or supersede correct copies, so none is exchanged before isKnown.
+type timeBase struct {
+	// firstSlot is the lowest slot with a frame and a roster, or 0.
+	firstSlot model.Slot
+	// stateSlot and rewoundSlots are those of the newest timely state.
+	stateSlot, rewoundSlots model.Slot
+	isKnown                 bool
+}
+
+func (b *timeBase) observeSlot(slot model.Slot) {
+	b.firstSlot = min(cmp.Or(b.firstSlot, slot), slot)
+}
+
+// convertRecords brings every copy into the time of the newest state. A state from before the start of this process can precede a rewind.
+func (r *Replicas) convertRecords() {
+	base := &r.timeBase
+	base.isKnown = base.isKnown || base.firstSlot != 0 && base.stateSlot >= base.firstSlot-maxStartStateAge
+	for _, held := range r.copies {
+		if held.record.RewindSlot != 0 && (base.isKnown || base.stateSlot >= held.record.RewindSlot) {
+			r.storeRecord(held, held.record.ApplyRewind(base.rewoundSlots))
+		}
+		if base.isKnown && held.record.RewoundSlots != base.rewoundSlots {
+			record := held.record.Rewind(base.rewoundSlots)
+			record.RewoundSlots = base.rewoundSlots
+			r.storeRecord(held, record)
+		}
+	}
+}
