@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
@@ -61,4 +62,24 @@ func TestFirstSlotOfAnEpochNeedsItsHigherConfirmationCount(t *testing.T) {
 	if decision, _ := c.members[0].store.GetDecision(c.getNewest().StartSlot); decision.Kilowatts != 600 {
 		t.Errorf("decision=%+v, expected the second highest proposal, 600 kW", decision)
 	}
+}
+
+func TestMinHoldCountsFromAnOfflineChange(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithZeroProposer(t)
+	c.writeRegister(7, 700, shedding.MaxStandingSlots)
+	c.runFor(2 * time.Second)
+	next := *c.members[0].engine.GetConfiguration()
+	next.Epoch, next.Predecessor, next.Cluster.Policy.MinHold = 2, next.Hash, 20*time.Second
+	item, ids := catalog.NewItem(next).BuildCommitted(model.GetSlot(c.getInstant(0).Wall)+4), next.Cluster.ListMembers()
+	c.stopMembers(ids...)
+	for _, id := range ids {
+		c.members[id].configurations = append(c.members[id].configurations, model.ConfigurationRecord{Epoch: 2, Encoded: item.Record})
+	}
+	c.runFor(2 * time.Second)
+	c.startMembers(ids...)
+	c.runFor(6 * time.Second)
+	c.writeRegister(7, 0, shedding.MaxStandingSlots)
+	c.requireOutputs(10*time.Second, 700)
+	c.requireOutputs(10*time.Second, 700, 0)
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected failure: N58
 """A cluster without a restoration policy sheds 50,000 kW. `config offline` sets min_hold_ms to 60,000. After the start, the relay returns to 0 kW.
 Expected (P13, docs/policy.md#changes-of-the-configuration): "If there was no restoration policy, the minimum hold counts from the change", so the output stays.
 

@@ -147,7 +147,7 @@ func TestRaisedMinHoldProtectsLoadThatIsAlreadyShed(t *testing.T) {
 		g := newGridWithZeroProposer(t, model.Policy{MinHold: minHold})
 		g.proposeLoad(1, 400, 25)
 		g.requireOutput(20, 400)
-		g.base.Value.Epoch.Stage, g.cluster.Policy.MinHold = model.StagePreparing, 10*time.Second
+		g.base.MayHaveOtherPolicy, g.cluster.Policy.MinHold = true, 10*time.Second
 		g.requireOutput(expectedSlots, 400)
 		g.requireOutput(1, 0)
 	}

@@ -13,6 +13,8 @@ type Base struct {
 	Value model.Value
 	// Progress says how far the marks have followed the decisions.
 	Progress Progress
+	// MayHaveOtherPolicy states that the policy can have changed since Slot.
+	MayHaveOtherPolicy bool
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -24,7 +26,7 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	}
 	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
-	s.startMissingTimers(&cluster.Policy, base.Value.Epoch.Stage.IsPending())
+	s.startMissingTimers(&cluster.Policy, base.MayHaveOtherPolicy)
 	s.observeProgress(&base.Progress, evidence)
 	s.applyOldestCommand(cluster, offer.commands, evidence)
 	s.deleteNamedRequests(func(r Request) bool {
