@@ -121,11 +121,12 @@ func (e *Engine) SubmitCommand(now model.Instant, command model.Command, effects
 	if err := e.checkDeliverable(); err != nil {
 		return 0, err
 	}
-	if command.Kind == model.CommandRelease {
+	id, err := e.requests.SubmitCommand(command, e.ctx.Slot)
+	if err == nil && command.Kind == model.CommandRelease {
 		// A site that has passed a cut-off accepts proposals for the slot after it, which a release in that slot would spare.
-		e.requests.DeferCommands(e.collection.GetNewestCutOffSlot())
+		e.requests.DeferCommand(id, e.ctx.Slot, e.collection.GetNewestCutOffSlot())
 	}
-	return e.requests.SubmitCommand(command, e.ctx.Slot)
+	return id, err
 }
 
 // GetNextWake returns the monotonic time of the next HandleTimer call. Any call can change it.

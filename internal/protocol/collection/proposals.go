@@ -13,11 +13,15 @@ func (c *Collection) getFirstSlot() model.Slot {
 	return c.ctx.Slot + 1
 }
 
-// GetNewestCutOffSlot returns the newest slot whose cut-off any controller has passed.
+// GetNewestCutOffSlot returns the newest slot whose cut-off any controller can have passed, by a clock that is within its bound.
 func (c *Collection) GetNewestCutOffSlot() (slot model.Slot) {
 	layout := c.schedule.GetLayout(c.ctx.Slot)
+	topology := c.schedule.Topology.GetTopologyOf(layout.Roster)
+	latestTime := c.ctx.Now + topology.GetClockBound(c.ctx.Slot, layout.Roster, c.ctx.ID)
 	for index := range layout.Positions {
-		slot = max(slot, model.GetSlot(c.ctx.Now+layout.Positions[index].Lead))
+		if position := &layout.Positions[index]; !position.IsHead() {
+			slot = max(slot, model.GetSlot(latestTime+topology.GetClockBound(c.ctx.Slot, layout.Roster, layout.GetOccupant(index))+position.Lead))
+		}
 	}
 	return slot
 }

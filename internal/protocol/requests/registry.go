@@ -41,8 +41,6 @@ type Registry struct {
 	config   Config
 	sources  sources
 	commands shedding.CommandQueue
-	// skippedCommandSlot is a slot for which no command is offered.
-	skippedCommandSlot model.Slot
 	// observed is the newest state from which all later slots derive.
 	observed shedding.State
 	// hasPublished is set once this process has published a record.
@@ -100,8 +98,10 @@ func (r *Registry) SubmitCommand(command model.Command, slot model.Slot) (uint64
 	return r.commands.Submit(r.config.Cluster, &r.observed, r.config.ID, slot, command)
 }
 
-// DeferCommands offers no command for slot.
-func (r *Registry) DeferCommands(slot model.Slot) { r.skippedCommandSlot = slot }
+// DeferCommand offers a command that has arrived during slot only for slots after through. It leaves the command half of its lifetime.
+func (r *Registry) DeferCommand(id uint64, slot, through model.Slot) {
+	r.commands.DeferCommand(id, min(through, slot+model.CommandLifetimeSlots/2))
+}
 
 // CancelCommand stops offering a command.
 func (r *Registry) CancelCommand(id uint64) { r.commands.Cancel(id) }
@@ -157,9 +157,7 @@ func (r *Registry) PassCutOff(slot model.Slot, previous model.Proposal, maxState
 			submission.Offer = shedding.Offer{}
 		}
 	}
-	if slot != r.skippedCommandSlot {
-		r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
-	}
+	r.commands.AddOldest(r.config.Cluster, &r.observed, slot, &submission.Offer)
 	return submission
 }
 

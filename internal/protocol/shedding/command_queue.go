@@ -21,6 +21,8 @@ type queuedCommand struct {
 	isCanceled bool
 	// lastOffered is the last slot for which the command was offered, or 0. No slot up to checkedThrough has applied it.
 	lastOffered, checkedThrough model.Slot
+	// deferredThrough is the last slot for which the command must not be offered, or 0.
+	deferredThrough model.Slot
 }
 
 // CommandResult is the outcome of a command. Error is nil if it was applied.
@@ -94,6 +96,13 @@ func (q *CommandQueue) Cancel(id uint64) {
 	}
 }
 
+// DeferCommand offers the command id for no slot up to through. Later commands wait too, because they would supersede it.
+func (q *CommandQueue) DeferCommand(id uint64, through model.Slot) {
+	if index := slices.IndexFunc(q.entries, func(entry queuedCommand) bool { return entry.id == id }); index >= 0 {
+		q.entries[index].deferredThrough = through
+	}
+}
+
 // AddOldest adds to offer, the offer for slot, the oldest command that observed does not rule out.
 func (q *CommandQueue) AddOldest(cluster *model.Cluster, observed *State, slot model.Slot, offer *Offer) {
 	if observed.slot == 0 {
@@ -105,6 +114,9 @@ func (q *CommandQueue) AddOldest(cluster *model.Cluster, observed *State, slot m
 		// A command of an earlier process can have the same receipt, so its outcome must be known first.
 		isReceiptAmbiguous := entry.issued <= q.firstSlot && observed.slot < q.firstSlot
 		if !entry.isCanceled && !isReceiptAmbiguous && entry.issued <= slot && observed.checkCommand(cluster, slot, entry.command) == nil {
+			if slot <= entry.deferredThrough {
+				return
+			}
 			if entry.lastOffered <= entry.checkedThrough {
 				entry.checkedThrough = slot - 1
 			}

@@ -1,0 +1,10 @@
+# N72: a proposal from a clock that was ahead survived a later release
+
+- **Found by** a model tester of the promises.
+- **Symptom:** a site with a clock 10 ms ahead accepted a proposal at the end of a slot. A later release through another controller got 200, and 120,000 kW stayed shed.
+- **Cause:** the release waited for early cut-offs, but by its own controller's clock alone.
+- **Fix:** it waits for the newest cut-off that any site can have passed, given the clock bounds of that site and of this controller. The wait belongs to the queued command, so it ends with it, and later commands neither prolong it nor overtake it.
+- **Rejected:** twice `ClockTolerance` is too little on slow links. One deadline for all commands would outlast a step of the clock, and repeated releases would move it for ever.
+- **Tests:** `TestReleaseEndsAProposalFromAClockThatIsAhead`; repro/knowledge/clock_offset_lets_proposal_survive_release.py.
+- **Cost,** computed from the bounds: a release is on average 76 ms later on 5 ms links, 276 ms on 55 ms links, and 1.3 s on 305 ms links. Proposals from that time are ended too.
+- **Left:** the wait is at most 2 s, half of a command's lifetime. On links above about 430 ms, two verified clocks could differ by more.
