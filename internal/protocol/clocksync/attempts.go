@@ -22,6 +22,8 @@ const (
 	implausibleTimestampLimit = 3
 	// quietAttemptLimit is the retryCount from which drawProbeTime can leave the quiet part of the slot.
 	quietAttemptLimit = 2
+	// wideFrameRetryDelay keeps the reads of the largest committee at two probes per slot.
+	wideFrameRetryDelay = 4 * timeconst.MaxRetryDelay
 	// minAcceptorCapacity is how many probes a link of 64 kbit/s answers in a slot.
 	minAcceptorCapacity = 24
 )
@@ -179,6 +181,10 @@ func (s *Synchronizer) isRenewalDue() bool {
 	elapsed, delay := now.Monotonic-s.attemptedAt, s.ctx.Backoff.GetDelay(2*s.getRoundTrip(), s.retryCount+s.unansweredCount/probesPerBackoff)
 	if !s.IsVerifiedAt(now) {
 		return elapsed >= max(delay, s.overloadDelay)
+	}
+	// An acceptor's frame can verify its own clock, and yet be too wide for its dependents.
+	if _, targetBound := s.getAgreedBounds(); elapsed >= wideFrameRetryDelay && !s.frame.Verifies(now, targetBound) {
+		return s.isOwnTurn(1)
 	}
 	// The next attempt comes halfway to the end of the verification at the latest, and only then once the backoff is at its limit.
 	isHalfway := elapsed >= s.frame.GetVerifiedUntil(now, s.bound)-now.Monotonic

@@ -97,7 +97,7 @@ func (s *Synchronizer) getAgreedBounds() (bound, targetBound time.Duration) {
 	if bound = topology.GetClockBound(slot, members, s.ctx.ID); !s.isAcceptor || len(topology.Committee) == topology.Cluster.CountMembers() {
 		return bound, bound
 	}
-	return bound, bound - topology.GetTree(slot, members).Timing.Hop - timeconst.SkewAllowance
+	return bound, bound - topology.GetDependentMargin(slot, members, s.ctx.ID)
 }
 
 // GetFrame returns the frame, which the synchronizer updates in place.

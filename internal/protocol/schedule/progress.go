@@ -24,7 +24,8 @@ func (s *Schedule) isCommitteeTurn(slot model.Slot) bool {
 // keepsNarrowTiming reports whether a stall follows the narrow links that the newest roster records. The rounds of the declared links would
 // overload those. In one of three phases it does not, so that controllers with different rosters have the same timeouts.
 func (s *Schedule) keepsNarrowTiming() bool {
-	return s.maxDecisionSlots < roster.MaxActionDelay && (s.ctx.Slot/phaseSlots%3 != 0 || s.FindRoundSource(s.ctx.Slot) != nil)
+	hasRateRecovered := s.measured.Serialization < s.newest.GetSlowdown(s.ctx.ID).Serialization/2
+	return s.maxDecisionSlots < roster.MaxActionDelay && !hasRateRecovered && (s.ctx.Slot/phaseSlots%3 != 0 || s.FindRoundSource(s.ctx.Slot) != nil)
 }
 
 // HasStarted reports whether the controller has run for startupSlots.

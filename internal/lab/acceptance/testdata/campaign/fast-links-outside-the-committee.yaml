@@ -1,5 +1,5 @@
-# S6: the clock is not verified
-name: campaign-5000651
+# Only controllers outside the committee had fast links. They got no roles, and the frames of the acceptors were too wide for their clock bounds.
+name: fast-links-outside-the-committee
 controllers: 72
 max_faults: 27
 max_excluded: 69
