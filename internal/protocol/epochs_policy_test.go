@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 func TestStricterPolicyKeepsTheShedLoadUntilItsSourceLowersIt(t *testing.T) {
@@ -64,22 +65,42 @@ func TestFirstSlotOfAnEpochNeedsItsHigherConfirmationCount(t *testing.T) {
 	}
 }
 
-func TestMinHoldCountsFromAnOfflineChange(t *testing.T) {
-	t.Parallel()
-	c := startClusterWithZeroProposer(t)
-	c.writeRegister(7, 700, shedding.MaxStandingSlots)
-	c.runFor(2 * time.Second)
+// changeOffline stops a cluster in epoch 1, and installs epoch 2.
+func (c *cluster) changeOffline(edit func(*model.Cluster)) {
 	next := *c.members[0].engine.GetConfiguration()
-	next.Epoch, next.Predecessor, next.Cluster.Policy.MinHold = 2, next.Hash, 20*time.Second
+	next.Epoch, next.Predecessor = 2, next.Hash
+	edit(&next.Cluster)
 	item, ids := catalog.NewItem(next).BuildCommitted(model.GetSlot(c.getInstant(0).Wall)+4), next.Cluster.ListMembers()
 	c.stopMembers(ids...)
 	for _, id := range ids {
 		c.members[id].configurations = append(c.members[id].configurations, model.ConfigurationRecord{Epoch: 2, Encoded: item.Record})
 	}
 	c.runFor(2 * time.Second)
-	c.startMembers(ids...)
+}
+
+func TestMinHoldCountsFromAnOfflineChange(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithZeroProposer(t)
+	c.writeRegister(7, 700, shedding.MaxStandingSlots)
+	c.runFor(2 * time.Second)
+	c.changeOffline(func(next *model.Cluster) { next.Policy.MinHold = 20 * time.Second })
+	c.startMembers(listIDs(0, clusterSize)...)
 	c.runFor(6 * time.Second)
 	c.writeRegister(7, 0, shedding.MaxStandingSlots)
 	c.requireOutputs(10*time.Second, 700)
 	c.requireOutputs(10*time.Second, 700, 0)
+}
+
+func TestConcurrentMaintenanceRespectsThePendingEpoch(t *testing.T) {
+	t.Parallel()
+	c := startTermCluster(t)
+	sites := slices.DeleteFunc(c.listPlainMembers(), func(id model.NodeID) bool { return id == c.holder })
+	sites = []model.NodeID{sites[0], sites[3], sites[7]}
+	author, err := c.submitChange(c.holder, func(next *model.Cluster) { next.MaxExcluded, next.MaxFaults, next.Committee = 2, 1, nil })
+	testutil.RequireNoError(t, err)
+	c.runUntil("a scheduled change", 10*time.Second, func() bool { return c.getStatus(sites[0]).Configuration.Stage == model.StageScheduled })
+	c.setMaintenance(true, sites...)
+	testutil.RequireNoError(t, c.awaitResult(author, 30*time.Second))
+	admitted := slices.DeleteFunc(sites, func(id model.NodeID) bool { return c.members[id].engine.GetMaintenanceState() != model.MaintenanceOn })
+	testutil.RequireEqual(t, "admittedCount", len(admitted), 2)
 }

@@ -6,15 +6,16 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
 )
 
-// updateCheckpoint stores the value of entry if a command or an epoch can have changed since the newest known value.
+// updateCheckpoint stores the value of entry if a command, an epoch or a floor of an earlier confirmation count can have changed since the newest known value.
 func (w *Writer) updateCheckpoint(entry *Entry) {
 	slot, previous := entry.GetSlot(), &w.newestValue
 	if slot <= previous.Slot {
 		return
 	}
-	state := shedding.DecodeState(slot, entry.Value)
+	state, previousState := shedding.DecodeState(slot, entry.Value), shedding.DecodeState(previous.Slot, previous.Value)
+	hasChanged := entry.Value.Epoch != previous.Value.Epoch || !state.HasSameEarlierFloors(&previousState, w.Topology.Cluster.GetConfirmationCount())
 	// A state names a command for longer than that command's lifetime.
-	if commandSlot := state.GetLastCommandSlot(); commandSlot > w.checkpointCommandSlot || slot-previous.Slot > model.CommandLifetimeSlots || entry.Value.Epoch != previous.Value.Epoch {
+	if commandSlot := state.GetLastCommandSlot(); commandSlot > w.checkpointCommandSlot || slot-previous.Slot > model.CommandLifetimeSlots || hasChanged {
 		record := entry.Record
 		record.CheckpointValue = new(entry.Value)
 		w.ctx.Effects.Records, w.checkpointCommandSlot = append(w.ctx.Effects.Records, record), commandSlot

@@ -44,6 +44,9 @@ func (t *Transitions) RetainDrafts(isActive func(model.Slot) bool) { t.drafts.Re
 func (t *Transitions) ConcludeRound(anchor *decisions.Entry, target model.Slot, readiness knowledge.Readiness, ackCount int, base, draft *roster.Roster) model.EpochState {
 	state := anchor.Value.Epoch
 	topology, age := t.tracker.FindTopology(state), anchor.GetSlot()-state.Since
+	if next := t.tracker.Catalog.FindByHash(state.Hash); next != nil && state.Stage.IsPending() {
+		draft.LimitMaintenance(base, next.Configuration)
+	}
 	// A majority of the committee's size exceeds max_faults, so some holder of the configuration stays reachable.
 	if state.Stage == model.StageStable || !anchor.IsTimely || topology == nil || ackCount < topology.Quorums.Majority {
 		return state
@@ -116,10 +119,21 @@ type Selection struct {
 	Cluster *model.Cluster
 	// IsDraftUsable is set if the coordinator's draft is a roster of Topology.
 	IsDraftUsable bool
+	// BaseConfirmationCount is that of the predecessor's epoch, or 1 if the controller lacks that.
+	BaseConfirmationCount int
 }
 
 // SelectEpoch is the one transition of the epoch state. base is that of the predecessor of slot. draftID is the roster that the coordinator would propose, or roster.UnknownID.
 func (t *Transitions) SelectEpoch(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {
+	selection := t.selectState(slot, base, draftID)
+	selection.BaseConfirmationCount = 1
+	if item := t.tracker.findItem(base); item != nil {
+		selection.BaseConfirmationCount = item.Cluster.GetConfirmationCount()
+	}
+	return selection
+}
+
+func (t *Transitions) selectState(slot model.Slot, base model.EpochState, draftID model.RosterID) Selection {
 	tracker := t.tracker
 	// An older base than a committed epoch belongs to a slot that cannot be timely, or stems from a last output after the loss of all votes.
 	if committed := tracker.Catalog.GetNewestCommitted(); committed != nil && base.GetEpoch() <= committed.Epoch && tracker.findItem(base) != committed &&

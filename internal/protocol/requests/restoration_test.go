@@ -343,3 +343,16 @@ func TestAppliedPartOfADroppedRiseRestartsTheMinHold(t *testing.T) {
 		testutil.RequireEqual(t, "applied outputs", slices.Compact(g.listAppliedOutputs(600, 60)), []uint32{600})
 	}
 }
+
+func TestLoadKeepsWaitingForAReleaseIfThePolicyChangesInARefusedSlot(t *testing.T) {
+	g := newGrid(t, 5, model.Policy{RestoresOnlyOnRelease: true})
+	for _, kilowatts := range []uint32{400, 0} {
+		g.writeRegister(1, kilowatts)
+		g.requireOutput(12, 400)
+	}
+	g.cluster.Policy.RestoresOnlyOnRelease = false
+	g.writeRegister(1, 0)
+	g.requireOutput(20, 400)
+	g.submitCommand(2, releaseCommand)
+	g.requireOutput(1, 0)
+}

@@ -89,6 +89,13 @@ func (r *Roster) CheckCommittee(id model.NodeID, absence Defects, committee []mo
 	return nil
 }
 
+// LimitMaintenance drops the maintenance that a draft has newly admitted, as far as next, a pending configuration, cannot afford it.
+func (r *Roster) LimitMaintenance(base *Roster, next *model.Configuration) {
+	admitted := slices.DeleteFunc(r.ListAbsent(DefectMaintenance), func(id model.NodeID) bool { return !base.Lists(id) || r.Lists(id) })
+	r.Unlisted = r.Unlisted.Toggle(admitted)
+	r.admitAbsences(base, &next.Cluster, next.Cluster.Committee, next.ReplicaGroups)
+}
+
 // admitAbsences unlists the controllers of a draft that have a planned absence. It drops the
 // absences that the cluster cannot afford, so that concurrent requests cannot exceed the limits together.
 func (r *Roster) admitAbsences(base *Roster, cluster *model.Cluster, committee []model.NodeID, replicaGroups [][]model.NodeID) {

@@ -15,6 +15,8 @@ type Base struct {
 	Progress Progress
 	// MayHaveOtherPolicy states that the policy can have changed since Slot.
 	MayHaveOtherPolicy bool
+	// ConfirmationCount is that of the epoch of Value, or 0 if it is that of the slot to decide.
+	ConfirmationCount int
 }
 
 // Decide returns the setpoint of slot, which is absent for a refused slot, and the output state,
@@ -23,6 +25,10 @@ func Decide(cluster *model.Cluster, slot model.Slot, base Base, offer Offer, evi
 	s, confirmationCount := DecodeState(base.Slot, base.Value), cluster.GetConfirmationCount()
 	if !base.Value.Output.Present || s.hasImpliedHolders(confirmationCount) {
 		s.holders = Holders{}
+	}
+	// See recoverFloor.
+	if s.confirmationCount == model.MaxConfirmationCount {
+		s.confirmationCount = cmp.Or(base.ConfirmationCount, confirmationCount)
 	}
 	s.adoptConfiguration(cluster, slot)
 	s.advanceTo(slot)
@@ -79,9 +85,8 @@ func (s *State) adoptConfiguration(cluster *model.Cluster, slot model.Slot) {
 	}
 	checksum := computePolicyChecksum(&cluster.Policy)
 	if s.policyChecksum != 0 && s.policyChecksum != checksum {
+		// Any routine proposal ends the pin, so load that waits for a release keeps waiting for it.
 		s.retained, s.isPinned, s.isPinRecovered = s.output, true, false
-		// A proposal that already stands would end the pin at once, so the load then keeps waiting for its release.
-		s.isAwaitingRelease = s.isAwaitingRelease && s.setpoint.Present
 	}
 	s.isShadow, s.policyChecksum = cluster.Policy.IsShadow, checksum
 	// A floor needs no more sites than confirmed it.

@@ -74,3 +74,13 @@ func TestRecoveredOutputStaysIfItsHoldsAreLost(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveredOutputOfAnOrderEndsWithIt(t *testing.T) {
+	state := recoverTestState(State{output: 800, floor: 800, retained: 800, confirmationCount: 2, order: order{kilowatts: 600, last: testSlot + 1100}}, 600)
+	if applyTestCensus(&state, 200, 200); state.getDemand() != 600 {
+		t.Errorf("state=%+v, expected a demand of 600 kW", state)
+	}
+	if state.advanceTo(testSlot + 1101); state.getDemand() != 200 {
+		t.Errorf("state=%+v, expected a demand of 200 kW", state)
+	}
+}

@@ -153,6 +153,17 @@ func (s *State) getStandingSetpoint() uint32 {
 // getDemand returns what the output would be without a restoration policy.
 func (s *State) getDemand() uint32 { return max(s.floor, s.retained, s.order.kilowatts) }
 
+// HasSameEarlierFloors reports whether other has the same floors that fewer than confirmationCount sites keep.
+func (s *State) HasSameEarlierFloors(other *State, confirmationCount int) bool {
+	getFloor := func(state *State) earlierFloor {
+		if state.floor == 0 || state.confirmationCount >= confirmationCount {
+			return earlierFloor{}
+		}
+		return earlierFloor{state.floor, state.confirmationCount}
+	}
+	return s.earlierFloor == other.earlierFloor && getFloor(s) == getFloor(other)
+}
+
 // CanFloorFall reports whether the floor exceeds what the offers of the slot have confirmed.
 func (s *State) CanFloorFall() bool { return s.floor > s.getStandingSetpoint() }
 
@@ -184,9 +195,11 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 		s.order = order{}
 	}
 	isOutputEqual := s.output == kilowatts
-	if !isOutputEqual || s.order.kilowatts < kilowatts {
+	if s.order.kilowatts < kilowatts {
 		s.isPinRecovered = s.isPinRecovered || !s.isPinned || !isOutputEqual
-		s.retained, s.isPinned = kilowatts, kilowatts > 0
+		s.retained, s.isPinned = kilowatts, true
+	} else if !isOutputEqual {
+		s.retained, s.isPinned = min(s.retained, kilowatts), false
 	}
 	s.recoverFloor(kilowatts)
 	// The last change can have been a rise or a step, and a controller has applied it.
@@ -201,7 +214,7 @@ func RecoverState(base Base, slot model.Slot, kilowatts uint32) model.OutputStat
 }
 
 // recoverFloor sets the floor to kilowatts until a census lowers it. The floor of s keeps its confirmation count.
-// Every epoch has a checkpoint, so any excess has the configured count, to which the next slot lowers MaxConfirmationCount.
+// Every epoch with a decision has a checkpoint, so any excess has the count of that epoch, to which the next slot lowers MaxConfirmationCount.
 func (s *State) recoverFloor(kilowatts uint32) {
 	switch {
 	case kilowatts > s.floor:

@@ -1,0 +1,57 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/shedding"
+	"github.com/mistral-grid/gridpact/internal/testutil"
+)
+
+func raiseConfirmationCount(next *model.Cluster) { next.Policy.ConfirmationCount = 2 }
+
+func (c *cluster) writeRegisters(kilowatts uint32, ids ...model.NodeID) {
+	for _, id := range ids {
+		c.writeRegister(id, kilowatts, shedding.MaxStandingSlots)
+	}
+	c.runFor(4 * time.Second)
+}
+
+// resumeWithoutVotes starts a stopped cluster, whose acceptors have lost their disks.
+func (c *cluster) resumeWithoutVotes(expectedKilowatts uint32) {
+	committee := c.members[0].topology.Committee
+	c.eraseDisks(model.DiskEmpty, committee...)
+	c.startMembers(c.members[0].topology.Cluster.ListMembers()...)
+	c.runFor(5 * time.Second)
+	testutil.RequireNoError(c.t, c.submitResume(committee[0]))
+	c.waitForOutputs(expectedKilowatts)
+}
+
+func TestResumeKeepsAHoldFromBeforeAnOfflineRiseOfTheConfirmationCount(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithPolicy(t, 12, model.Policy{})
+	sites := watchChanges(c).listPlainMembers()
+	c.onEvent = nil
+	c.writeRegisters(700, sites[0])
+	c.changeOffline(raiseConfirmationCount)
+	c.resumeWithoutVotes(700)
+	c.writeRegisters(0, sites[1:3]...)
+	c.requireOutputs(2*time.Second, 700)
+}
+
+func TestResumeForgetsTheConfirmationCountOfAnEndedEvent(t *testing.T) {
+	t.Parallel()
+	c := watchChanges(startClusterWithPolicy(t, 12, model.Policy{}))
+	sites := c.listPlainMembers()
+	c.writeRegisters(700, sites[0])
+	c.applyChange(0, raiseConfirmationCount)
+	c.requireConvergence(6 * time.Second)
+	c.onEvent = nil
+	c.writeRegisters(0, sites[:2]...)
+	c.writeRegisters(600, sites[1:3]...)
+	c.stopMembers(c.listRunning()...)
+	c.resumeWithoutVotes(600)
+	c.writeRegisters(0, sites[:2]...)
+	c.requireOutputs(2*time.Second, 0)
+}
